@@ -1,0 +1,57 @@
+// Command entente runs, governs and tests Entente networks.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// A command is one top-level verb. Each registers itself from its own file.
+type command struct {
+	name, group, help string
+	cmd               any
+}
+
+// The groups of the help page.
+const (
+	groupTry     = "Try it:"
+	groupUse     = "Report and read:"
+	groupGovern  = "Govern a network:"
+	groupOperate = "Operate a network:"
+)
+
+var commands []command
+
+func register(name, group, help string, cmd any) {
+	commands = append(commands, command{name, group, help, cmd})
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	options := []kong.Option{
+		kong.Name("entente"),
+		kong.Description("Independent networks run apart, then merge what each observed into one picture."),
+		kong.ShortUsageOnError(),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	}
+	order := []string{groupTry, groupUse, groupGovern, groupOperate}
+	slices.SortFunc(commands, func(a, b command) int {
+		if a.group != b.group {
+			return slices.Index(order, a.group) - slices.Index(order, b.group)
+		}
+		return strings.Compare(a.name, b.name)
+	})
+	for _, c := range commands {
+		options = append(options, kong.DynamicCommand(c.name, c.help, c.group, c.cmd))
+	}
+	parsed := kong.Parse(&struct{}{}, options...)
+	parsed.FatalIfErrorf(parsed.Run())
+}

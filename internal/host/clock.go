@@ -1,0 +1,38 @@
+// Package host is what a node needs from its machine: a clock and a disk. Both
+// are handed in, so that a simulation can supply its own.
+package host
+
+import (
+	"context"
+	"time"
+)
+
+// A Clock is what a node measures with. Timers and deadlines use package time
+// directly: they cost only delay when wrong, and never reach an answer.
+type Clock interface {
+	// Mono is the time since some instant in the past. It never steps back, but
+	// it may drift, and it stands still while the machine is suspended.
+	Mono() time.Duration
+	// Wall is the machine's idea of the date, which may be anything.
+	Wall() time.Time
+}
+
+// SystemClock returns the machine's own clock.
+func SystemClock() Clock { return systemClock{time.Now()} }
+
+type systemClock struct{ start time.Time }
+
+func (c systemClock) Mono() time.Duration { return time.Since(c.start) }
+func (systemClock) Wall() time.Time       { return time.Now().Round(0) }
+
+// Sleep waits for d, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

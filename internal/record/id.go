@@ -1,0 +1,118 @@
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// An ID names an observation by what its source said, not by when it arrived,
+// so every retry of a report has the same ID.
+type ID [16]byte
+
+// String returns the ID in hexadecimal.
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText writes the ID in hexadecimal.
+func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText reads the ID from hexadecimal.
+func (id *ID) UnmarshalText(text []byte) error {
+	if len(text) == 2*len(id) {
+		if _, err := hex.Decode(id[:], text); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%.40q is not an observation id: want 32 hexadecimal digits", text)
+}
+
+// An ExtraDigest stands for an Extra inside an ID. It is zero for none.
+type ExtraDigest [sha256.Size]byte
+
+// Digest returns the SHA-256 of the fields as a row spells them, or zero for nil.
+func (e *Extra) Digest() ExtraDigest {
+	if e == nil {
+		return ExtraDigest{}
+	}
+	var buf [256]byte
+	return sha256.Sum256(e.appendTo(buf[:0]))
+}
+
+// ID returns the observation's ID.
+func (r *Record) ID() ID { return r.IDWith(r.Extra.Digest()) }
+
+// IDWith returns the ID for a caller that kept only the digest of the Extra. It
+// is the first half of the SHA-256 of "entente id 1\n", network, source, boot,
+// thing, attribute, seq, value, reading, confidence, home-only and that digest.
+func (r *Record) IDWith(extra ExtraDigest) ID {
+	var buf [256]byte
+	b := append(buf[:0], "entente id 1\n"...)
+	for _, s := range [...]string{r.Teller.Network, r.Teller.Source, r.Teller.Boot, r.Thing, r.Attribute} {
+		b = appendText(b, s)
+	}
+	b = r.Value.appendTo(binary.AppendUvarint(b, r.Seq))
+	b = append(binary.AppendVarint(b, r.ObservedAt), r.Confidence, bit(r.HomeOnly, 1))
+	sum := sha256.Sum256(append(b, extra[:]...))
+	return ID(sum[:len(ID{})])
+}
+
+// A Sum is an order-free digest of a set: the sum of its members' 128-bit hashes.
+// It shows honest nodes where they differ. Signatures never rest on it.
+type Sum struct{ Hi, Lo uint64 }
+
+// SumOf returns the Sum of the set whose one member is b.
+func SumOf(b []byte) Sum { return Sum(xxh3.Hash128(b)) }
+
+// Plus returns the Sum of the union of two disjoint sets.
+func (s Sum) Plus(t Sum) Sum { return Sum{s.Hi + t.Hi, s.Lo + t.Lo} }
+
+// Minus returns the Sum of a set without one of its subsets.
+func (s Sum) Minus(t Sum) Sum { return Sum{s.Hi - t.Hi, s.Lo - t.Lo} }
+
+// String returns the Sum in hexadecimal.
+func (s Sum) String() string { return fmt.Sprintf("%016x%016x", s.Hi, s.Lo) }
+
+// Sum returns the Sum of the set that holds just this stamped observation.
+func (r *Record) Sum() Sum {
+	var buf [192]byte
+	b := buf[:0]
+	for _, n := range [...]uint64{
+		r.Teller.Hash, r.Seq, uint64(r.Value.Mant), uint64(r.ObservedAt), uint64(r.Stamp.Era),
+		uint64(uint32(r.Stamp.Earliest))<<32 | uint64(uint32(r.Stamp.Latest)),
+		uint64(uint16(r.Value.Exp))<<24 | uint64(r.Value.Kind)<<16 | uint64(r.Confidence)<<8 | uint64(bit(r.HomeOnly, 1)),
+	} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	b = appendText(appendText(appendText(b, r.Thing), r.Attribute), r.Value.Text)
+	if r.Extra != nil {
+		b = r.Extra.appendTo(b)
+	}
+	return SumOf(b)
+}
+
+const rulingVersion = 1
+
+// NewRuling returns the Extra.Ruling of a ruling that weighed these inputs.
+func NewRuling(weighed []ID) string {
+	b := []byte{rulingVersion}
+	for _, id := range weighed {
+		b = append(b, id[:]...)
+	}
+	return string(b)
+}
+
+// Weighed returns the inputs that an Extra.Ruling names, or false if it is unreadable.
+func Weighed(ruling string) ([]ID, bool) {
+	const size = len(ID{})
+	if len(ruling)%size != 1 || ruling[0] != rulingVersion {
+		return nil, false
+	}
+	ids := make([]ID, len(ruling)/size)
+	for i := range ids {
+		copy(ids[i][:], ruling[1+i*size:])
+	}
+	return ids, true
+}

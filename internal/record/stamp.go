@@ -1,0 +1,61 @@
+package record
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// Tick is the unit of stamps. Bounds are rounded outward to it, once.
+const Tick = 250 * time.Millisecond
+
+// An Era names a stretch of one network's agreed time, and means nothing apart
+// from that network. Its high 34 bits are its label: the wall-clock time of its
+// zero, in ticks since 1970, for people to read. The low 30 bits are random.
+type Era uint64
+
+const eraRandomBits = 30
+
+// NewEra returns an era whose zero is labelled with the tick at or before wall.
+func NewEra(wall time.Time, random uint32) Era {
+	ticks := min(max(wall.UnixMilli()/Tick.Milliseconds(), 0), 1<<(64-eraRandomBits)-1)
+	return Era(uint64(ticks)<<eraRandomBits | uint64(random)&(1<<eraRandomBits-1))
+}
+
+// Label returns the time to show for a reading taken since the era's zero.
+func (e Era) Label(sinceZero time.Duration) time.Time {
+	return time.UnixMilli(int64(e>>eraRandomBits) * Tick.Milliseconds()).Add(sinceZero).UTC()
+}
+
+// The bounds of a stamp that has none on that side.
+const (
+	NoEarliest = math.MinInt32
+	NoLatest   = math.MaxInt32
+)
+
+// A Stamp is an interval, in ticks of an era, that holds the true time of a report.
+type Stamp struct {
+	Era              Era
+	Earliest, Latest int32
+}
+
+// Labels returns the bounds as times to show, or nil where unbounded.
+func (s Stamp) Labels() (earliest, latest *time.Time) {
+	if s.Earliest != NoEarliest {
+		earliest = new(s.Era.Label(time.Duration(s.Earliest) * Tick))
+	}
+	if s.Latest != NoLatest {
+		latest = new(s.Era.Label(time.Duration(s.Latest) * Tick))
+	}
+	return earliest, latest
+}
+
+// CompareCopies orders two stamped copies of one observation, such as a retry
+// leaves. Both are true; the first in this order, the narrowest, stands for all.
+func CompareCopies(a Stamp, aTeller *Teller, b Stamp, bTeller *Teller) int {
+	return cmp.Or(
+		cmp.Compare(int64(a.Latest)-int64(a.Earliest), int64(b.Latest)-int64(b.Earliest)),
+		cmp.Compare(a.Era, b.Era),
+		cmp.Compare(a.Latest, b.Latest),
+		CompareTellers(aTeller, bTeller))
+}

@@ -1,0 +1,71 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// Errors that keep their identity across a call. Wrap them to add the cause.
+var (
+	// ErrUnavailable means that this node cannot answer now. Try another, or later.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded means that the node is working but full. Wait, then try again.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrRefused means that the request itself is wrong. Sending it again is no use.
+	ErrRefused = errors.New("refused")
+	// ErrForbidden means that the caller may not do this.
+	ErrForbidden = errors.New("forbidden")
+	// ErrOutdated means that the caller acted on old knowledge. Refresh it and try again.
+	ErrOutdated = errors.New("outdated")
+)
+
+var errTooLarge = fmt.Errorf("message is over %d MiB", MaxMessage>>20)
+
+var statuses = []struct {
+	err    error
+	status int
+}{
+	{ErrOverloaded, http.StatusTooManyRequests},
+	{ErrUnavailable, http.StatusServiceUnavailable},
+	{ErrRefused, http.StatusBadRequest},
+	{ErrForbidden, http.StatusForbidden},
+	{ErrOutdated, http.StatusConflict},
+}
+
+// Status returns the HTTP status that stands for err.
+func Status(err error) int {
+	for _, s := range statuses {
+		if errors.Is(err, s.err) {
+			return s.status
+		}
+	}
+	return http.StatusInternalServerError
+}
+
+// WriteError answers a call with err.
+func WriteError(w http.ResponseWriter, err error) { http.Error(w, err.Error(), Status(err)) }
+
+type remoteError struct {
+	text string
+	kind error
+}
+
+func (e remoteError) Error() string { return e.text }
+func (e remoteError) Unwrap() error { return e.kind }
+
+func readError(resp *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048)) // the status alone is enough
+	e := remoteError{text: strings.TrimSpace(string(text))}
+	for _, s := range statuses {
+		if s.status == resp.StatusCode {
+			e.kind = s.err
+		}
+	}
+	if e.text == "" {
+		e.text = http.StatusText(resp.StatusCode)
+	}
+	return e
+}

@@ -1,0 +1,132 @@
+// Package rpc is how nodes call each other: CBOR over HTTP. The transport is
+// handed in. In production it is mutual TLS; a simulation calls handlers directly.
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"entente/internal/wire"
+)
+
+// Version starts the path of every call. A node answers 404 to one it lacks.
+const Version = "/1/"
+
+// MaxMessage bounds a request, an answer, and each message of a stream.
+const MaxMessage = 128 << 20
+
+// An Endpoint is somewhere to send calls: a node, or a route through a gateway.
+type Endpoint struct {
+	Transport http.RoundTripper
+	URL       string // scheme, host and any path prefix, with no slash at the end
+}
+
+// A Peer is the proven identity of a caller.
+type Peer struct {
+	Network string
+	Node    string // empty for a partner, whose calls come through a gateway
+	Role    string
+}
+
+type peerKey struct{}
+
+// WithCaller records who is calling. Only code that has authenticated the caller uses it.
+func WithCaller(ctx context.Context, p Peer) context.Context {
+	return context.WithValue(ctx, peerKey{}, p)
+}
+
+// Caller returns who is calling a handler.
+func Caller(ctx context.Context) Peer {
+	p, _ := ctx.Value(peerKey{}).(Peer)
+	return p
+}
+
+// A Method is a call with one request and one answer. Its value is its name.
+type Method[Req, Resp any] string
+
+// Call sends req and waits for the answer. After an error the call may or may
+// not have had its effect, so methods are idempotent.
+func (m Method[Req, Resp]) Call(ctx context.Context, to Endpoint, req Req) (resp Resp, err error) {
+	r, err := post(ctx, to, string(m), req)
+	if err != nil {
+		return resp, err
+	}
+	defer r.Body.Close()
+	if err := readMessage(r.Body, r.ContentLength, &resp); err != nil {
+		return resp, fmt.Errorf("%s: read answer: %w", m, err)
+	}
+	return resp, nil
+}
+
+// Handle serves the method on mux.
+func (m Method[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context, Req) (Resp, error)) {
+	handle(mux, string(m), func(ctx context.Context, req Req, w http.ResponseWriter) error {
+		resp, err := serve(ctx, req)
+		if err != nil {
+			return err
+		}
+		b, err := wire.Marshal(resp)
+		if err != nil {
+			return err
+		}
+		w.Header().Set("Content-Length", fmt.Sprint(len(b)))
+		_, _ = w.Write(b) // the caller sees a short answer as an error
+		return nil
+	})
+}
+
+func post(ctx context.Context, to Endpoint, name string, req any) (*http.Response, error) {
+	b, err := wire.Marshal(req)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL+Version+name, bytes.NewReader(b))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	// Neither header is sent. The second lets net/http resend a call that met a
+	// kept-alive connection which had died.
+	r.Header = http.Header{"User-Agent": {""}, "Idempotency-Key": nil}
+	resp, err := to.Transport.RoundTrip(r)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		return nil, fmt.Errorf("%s: %w", name, readError(resp))
+	}
+	return resp, nil
+}
+
+func handle[Req any](mux *http.ServeMux, name string, serve func(context.Context, Req, http.ResponseWriter) error) {
+	mux.HandleFunc("POST "+Version+name, func(w http.ResponseWriter, r *http.Request) {
+		// Every byte of an idle link is paid for.
+		w.Header()["Date"], w.Header()["Content-Type"] = nil, nil
+		var req Req
+		if err := readMessage(r.Body, r.ContentLength, &req); err != nil {
+			WriteError(w, fmt.Errorf("%w: read request: %w", ErrRefused, err))
+		} else if err := serve(r.Context(), req, w); err != nil {
+			WriteError(w, err)
+		}
+	})
+}
+
+// readMessage decodes all of r. A declared size is only a hint, so that a
+// caller must really send the bytes that it makes this node hold.
+func readMessage(r io.Reader, size int64, into any) error {
+	const trustedSize = 4 << 20
+	if size > MaxMessage {
+		return errTooLarge
+	}
+	buf := bytes.NewBuffer(make([]byte, 0, min(max(size, 0), trustedSize)+bytes.MinRead))
+	if _, err := buf.ReadFrom(io.LimitReader(r, MaxMessage+1)); err != nil {
+		return err
+	}
+	if buf.Len() > MaxMessage {
+		return errTooLarge
+	}
+	return wire.Unmarshal(buf.Bytes(), into)
+}
