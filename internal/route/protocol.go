@@ -1,0 +1,42 @@
+// Package route is a store's view of its own network's gateways: which are
+// alive, and which of them have a link to which other network.
+package route
+
+import (
+	"time"
+
+	"entente/internal/rpc"
+)
+
+// The states of a link.
+const (
+	Up     = "up"
+	Down   = "down"
+	Paused = "paused" // by either network's operator
+)
+
+// Links maps partner networks to the state of one gateway's link. It omits those that are down.
+type Links map[string]string
+
+// Watch asks a gateway for its links. The answer comes as soon as they differ
+// from the ones sent, and otherwise after Hold. Stores ask without a break, so
+// the same call tells each end that the other is alive.
+const Watch rpc.Method[Links, Links] = "watch"
+
+const (
+	// Hold is the longest that a gateway keeps a Watch waiting.
+	Hold = 750 * time.Millisecond
+	// Patience is the gap between Watch calls after which each end takes the other for dead.
+	Patience = 3 * Hold
+)
+
+// Prefix starts the path of a call that a gateway is to forward. The partner
+// network and its store follow, then the call's own path.
+const Prefix = "/to/"
+
+// AnyStore stands in a path for whichever of the partner's stores is alive.
+const AnyStore = "*"
+
+// CallerHeader names the partner network on a call that a gateway hands to its
+// own store. A store gives every call that has it to its partner mux.
+const CallerHeader = "Entente-Partner"
