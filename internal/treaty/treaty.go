@@ -1,0 +1,208 @@
+// Package treaty reads the merge rules that every member network signs: who
+// the members are, how their levels map onto shared classes, and how the
+// reports on each attribute are weighed. docs/treaty.md describes the file.
+package treaty
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"time"
+
+	"entente/internal/record"
+)
+
+// Format is the version of the file's layout that this package reads.
+const Format = 1
+
+// Limits on a treaty. They also keep every sum in a verdict inside 63 bits.
+const (
+	MaxBytes   = 256 << 10
+	MaxMembers = 32
+	MaxClasses = 16
+	MaxWeight  = 10_000
+	MaxValues  = 64 // in one list of hazards or of clear values
+)
+
+// A Treaty is one version of the merge rules. It never changes once parsed.
+type Treaty struct {
+	Version int
+	Parent  string // the Digest of the version before, or "" for version 1
+
+	Classes []Class // lowest first; a class is named elsewhere by its index
+	Members []Member
+
+	// A report is credible if its class and confidence are at least these.
+	CredibleClass      int
+	CredibleConfidence int
+
+	UrgentKinds []string
+	Default     Rule
+	Rules       map[string][]Rule // by attribute
+	Issuers     []Issuer
+	Mandates    []Mandate
+}
+
+// A Class is a degree of trust that all members share.
+type Class struct {
+	Name   string
+	Weight int64
+}
+
+// A Member is a network that signs the treaty.
+type Member struct {
+	Name    string
+	RootKey string  // opaque here
+	Levels  []Level // lowest first
+}
+
+// A Level is one of a member's own authority levels, and the class it maps to.
+type Level struct {
+	Name  string
+	Class int
+}
+
+// Hundredths is a decimal with two places: 150 is 1.5.
+type Hundredths int64
+
+// A Rule says how the reports on one attribute are weighed.
+type Rule struct {
+	Kinds []string // the kinds of thing it covers; none means all others
+
+	Window   time.Duration // how much later a report must be to set another aside
+	HalfLife time.Duration
+	Margin   Hundredths // how many times its opposition the leader must weigh
+	Cap      Hundredths // one network's class weighs at most this many times its heaviest report
+	Dissent  Hundredths // lower classes contest at this many times the leader's weight, both uncapped
+
+	Hazards []record.Value // most dangerous first
+	Clear   []record.Value // most cautious first
+
+	Tolerance        record.Value  // numbers this close agree
+	TolerancePercent Hundredths    // and so do numbers this many percent apart
+	LowIsCautious    bool          // as for a load limit; otherwise high is, as for a depth
+	HazardAt         *record.Value // numbers at least this cautious are hazards
+}
+
+// An Issuer is an outside body whose bulletins' names start with Prefix.
+type Issuer struct {
+	Prefix string
+	Class  int
+}
+
+// A Mandate says who may rule on some kinds of thing.
+type Mandate struct {
+	Kinds    []string // none means all others
+	By       []string // member networks
+	Together bool     // all of By must rule alike; otherwise any one may rule
+	Class    int      // the least class that may rule
+}
+
+// Member returns the member of that name, or nil. A nil treaty has no members.
+func (t *Treaty) Member(name string) *Member {
+	if t == nil {
+		return nil
+	}
+	for i := range t.Members {
+		if t.Members[i].Name == name {
+			return &t.Members[i]
+		}
+	}
+	return nil
+}
+
+// Class returns the class that a level maps to. A nil member maps none.
+func (m *Member) Class(level string) (class int, mapped bool) {
+	if m == nil {
+		return 0, false
+	}
+	for _, l := range m.Levels {
+		if l.Name == level {
+			return l.Class, true
+		}
+	}
+	return 0, false
+}
+
+// LevelNames returns the member's levels, lowest first.
+func (m *Member) LevelNames() []string {
+	names := make([]string, len(m.Levels))
+	for i, l := range m.Levels {
+		names[i] = l.Name
+	}
+	return names
+}
+
+// Urgent reports whether a kind of thing crosses the link ahead of the rest.
+func (t *Treaty) Urgent(kind string) bool {
+	return t != nil && slices.Contains(t.UrgentKinds, kind)
+}
+
+// Rule returns the rule for an attribute of a kind of thing.
+func (t *Treaty) Rule(kind, attribute string) *Rule {
+	found, rules := &t.Default, t.Rules[attribute]
+	for i := range rules {
+		if len(rules[i].Kinds) == 0 {
+			found = &rules[i]
+		} else if slices.Contains(rules[i].Kinds, kind) {
+			return &rules[i]
+		}
+	}
+	return found
+}
+
+// Mandate returns who may rule on a kind of thing, or nil if nobody may.
+func (t *Treaty) Mandate(kind string) *Mandate {
+	if t == nil {
+		return nil
+	}
+	var found *Mandate
+	for i := range t.Mandates {
+		if len(t.Mandates[i].Kinds) == 0 {
+			found = &t.Mandates[i]
+		} else if slices.Contains(t.Mandates[i].Kinds, kind) {
+			return &t.Mandates[i]
+		}
+	}
+	return found
+}
+
+// MayRule reports whether a source at a network's level may rule on a kind of thing.
+func (t *Treaty) MayRule(kind, network, level string) bool {
+	mandate := t.Mandate(kind)
+	class, mapped := t.Member(network).Class(level)
+	return mandate != nil && mapped && class >= mandate.Class && slices.Contains(mandate.By, network)
+}
+
+// IssuerOf returns the listed issuer with the longest prefix of a bulletin's
+// name. Any other bulletin has the lowest class, and its issuer is its name up
+// to the last colon or slash.
+func (t *Treaty) IssuerOf(bulletin string) Issuer {
+	var found Issuer
+	for _, issuer := range t.Issuers {
+		if len(issuer.Prefix) > len(found.Prefix) && strings.HasPrefix(bulletin, issuer.Prefix) {
+			found = issuer
+		}
+	}
+	if found.Prefix == "" {
+		found.Prefix = bulletin[:strings.LastIndexAny(bulletin, ":/")+1]
+	}
+	return found
+}
+
+// Digest returns what members sign and the next version names as its parent:
+// the SHA-256, in hexadecimal, of "entente treaty 1\n" and the normal text.
+func Digest(text []byte) string {
+	sum := sha256.Sum256(append([]byte("entente treaty 1\n"), normal(text)...))
+	return hex.EncodeToString(sum[:])
+}
+
+// normal undoes what editors and mail do to a file: it drops a byte order mark,
+// turns CRLF into LF and ends the text with exactly one LF. Parse reads only
+// the normal text, so files with one digest have one meaning.
+func normal(text []byte) []byte {
+	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
+	return append(bytes.TrimRight(text, "\n"), '\n')
+}
