@@ -1,0 +1,212 @@
+// Package client calls an Entente network over its HTTP API.
+//
+// A [Client] knows several stores of one network, and moves to another when one
+// is dead, paused or cut off. A [Device] adds what a reporting device needs:
+// numbering, time tokens and an outbox.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Config says which network to call, and as whom.
+type Config struct {
+	URLs  []string // of some of the network's stores; see [Client.Discover]
+	Token string
+	CA    []byte // PEM; when set, the only authority trusted for https
+
+	// Timeout bounds a call with all its retries. The default is 30 seconds.
+	Timeout time.Duration
+	// Transport, when set, carries every call in place of the client's own connections.
+	Transport http.RoundTripper
+}
+
+// A Client is safe for concurrent use. Every call may be sent more than once,
+// to more than one store; the API makes that harmless.
+type Client struct {
+	*fleet
+	authorization []string
+	transport     http.RoundTripper
+	taste         uint64 // ranks the stores, differently for each client
+}
+
+// New returns a client. It makes no call.
+func New(c Config) (*Client, error) {
+	if len(c.URLs) == 0 {
+		return nil, errors.New("no store URL given")
+	}
+	secure := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+	if len(c.CA) > 0 {
+		if secure.RootCAs = x509.NewCertPool(); !secure.RootCAs.AppendCertsFromPEM(c.CA) {
+			return nil, errors.New("read CA: no PEM certificate in it")
+		}
+	}
+	f := &fleet{timeout: cmp.Or(c.Timeout, 30*time.Second), connect: func() http.RoundTripper {
+		if c.Transport != nil {
+			return c.Transport
+		}
+		return newTransport(secure)
+	}}
+	f.prober = f.connect()
+	if err := f.learn(c.URLs); err != nil {
+		return nil, err
+	}
+	return f.client(c.Token, f.prober), nil
+}
+
+func newTransport(secure *tls.Config) *http.Transport {
+	// A process may run thousands of these, so their buffers fit just a small batch.
+	const buffer = 2048
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+		TLSClientConfig:     secure,
+		TLSHandshakeTimeout: 20 * time.Second,
+		MaxIdleConnsPerHost: 256,
+		DisableCompression:  true,
+		ReadBufferSize:      buffer,
+		WriteBufferSize:     buffer,
+	}
+}
+
+func (f *fleet) client(token string, t http.RoundTripper) *Client {
+	return &Client{fleet: f, authorization: []string{"Bearer " + token}, transport: t, taste: rand.Uint64()}
+}
+
+// As returns a client with another token and its own connections. It shares
+// what c knows of the stores, so one of them finds a dead store for all.
+func (c *Client) As(token string) *Client { return c.client(token, c.connect()) }
+
+// Close hangs up idle connections. A later call dials again.
+func (c *Client) Close() {
+	if t, ok := c.transport.(interface{ CloseIdleConnections() }); ok {
+		t.CloseIdleConnections()
+	}
+}
+
+// An Error is a store's answer to a call that failed.
+type Error struct {
+	Status     int           // the HTTP status
+	Detail     string        // the cause, in the store's words
+	RetryAfter time.Duration // how long the store asked to be left alone
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("%s (%d %s)", e.Detail, e.Status, http.StatusText(e.Status))
+}
+
+// Refused reports whether err says that the call itself is wrong or forbidden,
+// so that making it again is no use.
+func Refused(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Status < http.StatusInternalServerError &&
+		e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout
+}
+
+func readError(resp *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10)) // the status alone is enough
+	var problem struct{ Detail string }
+	if json.Unmarshal(text, &problem) != nil {
+		problem.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(text))
+	}
+	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // none is no wait
+	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second}
+}
+
+// A request is a call, ready to go to any store.
+type request struct {
+	method, path string
+	query        url.Values
+	contentType  string
+	body         []byte
+	streamed     bool // the caller reads the answer as it comes
+}
+
+// A reply is the body of a successful answer: all of it, or the stream.
+type reply struct {
+	body   []byte
+	stream io.ReadCloser
+}
+
+// send makes one attempt at one store.
+func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) {
+	target := *s.url
+	target.Path += r.path
+	target.RawQuery = r.query.Encode()
+	// The last header is not sent. It lets net/http resend a call that met a
+	// kept-alive connection which had died.
+	header := http.Header{"Authorization": c.authorization, "User-Agent": {""}, "Idempotency-Key": nil}
+	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
+	if r.body != nil {
+		header["Content-Type"] = []string{r.contentType}
+		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(r.body)), nil }
+		req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(r.body)), int64(len(r.body))
+	}
+	resp, err := c.transport.RoundTrip(req)
+	if err != nil {
+		return reply{}, fmt.Errorf("reach %s: %w", s.url, err)
+	}
+	ok := resp.StatusCode/100 == 2
+	if ok && r.streamed {
+		return reply{stream: resp.Body}, nil
+	}
+	defer resp.Body.Close()
+	if !ok {
+		return reply{}, readError(resp)
+	}
+	const trustedSize = 4 << 20
+	buf := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), trustedSize)+bytes.MinRead))
+	if _, err := buf.ReadFrom(resp.Body); err != nil {
+		return reply{}, fmt.Errorf("read answer of %s: %w", s.url, err)
+	}
+	return reply{body: buf.Bytes()}, nil
+}
+
+// get makes a GET whose answer is JSON.
+func get[Out any](ctx context.Context, c *Client, path string, query url.Values) (*Out, error) {
+	return callJSON[Out](ctx, c, &request{method: http.MethodGet, path: path, query: query})
+}
+
+// post makes a POST whose request and answer are JSON.
+func post[Out any](ctx context.Context, c *Client, path string, in any) (*Out, error) {
+	body, err := json.Marshal(in)
+	if err != nil {
+		return nil, err
+	}
+	return callJSON[Out](ctx, c, &request{method: http.MethodPost, path: path, contentType: "application/json", body: body})
+}
+
+func callJSON[Out any](ctx context.Context, c *Client, r *request) (*Out, error) {
+	answer, err := c.call(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	out := new(Out)
+	if err := json.Unmarshal(answer.body, out); err != nil {
+		return nil, fmt.Errorf("read answer to %s: %w", r.path, err)
+	}
+	return out, nil
+}
+
+func parseURL(s string) (*url.URL, error) {
+	u, err := url.Parse(strings.TrimRight(s, "/"))
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not a store's URL: want https://HOST:PORT or http://HOST:PORT", s)
+	}
+	return u, nil
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// DeviceConfig describes a device. Its zero value is a new boot, with this
+// process's steady clock and an outbox in memory.
+type DeviceConfig struct {
+	// Clock reads the device's own clock, which may be set to any date.
+	Clock func() time.Time
+	// Steady says that Clock never steps within a boot. It may drift by 2%, or freeze.
+	Steady bool
+	// Boot names the first boot. An Outbox that already has one keeps its own.
+	Boot   string
+	Outbox Outbox
+	// MaxBatch is the most observations sent at once. The default is 2,000.
+	MaxBatch int
+}
+
+// A Device is one source that reports through an outbox. It starts no goroutine
+// of its own, and is safe for concurrent use.
+type Device struct {
+	client   *Client
+	clock    func() time.Time
+	outbox   Outbox
+	maxBatch int
+	flushing sync.Mutex
+}
+
+// NewDevice returns a device that reports as c's source.
+func NewDevice(c *Client, config DeviceConfig) (*Device, error) {
+	if config.Clock == nil {
+		start := time.Now()
+		config.Clock, config.Steady = func() time.Time { return start.Round(0).Add(time.Since(start)) }, true
+	}
+	if config.Outbox == nil {
+		config.Outbox = new(memoryOutbox)
+	}
+	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, maxBatch: min(cmp.Or(config.MaxBatch, 2000), MaxBatch)}
+	return d, d.outbox.Update(func(s *State) []Entry {
+		if s.Boot == "" {
+			s.Boot, s.Steady = cmp.Or(config.Boot, NewBoot()), config.Steady
+		}
+		return nil
+	})
+}
+
+// NewBoot returns a name that no other boot has.
+func NewBoot() string { return rand.Text()[:12] }
+
+// Reboot says that the device's numbering and clock have started again. What is
+// in the outbox stays there, under its old boot.
+func (d *Device) Reboot(boot string) error {
+	return d.outbox.Update(func(s *State) []Entry {
+		s.Reboot(boot, d.clock())
+		return nil
+	})
+}
+
+// Observe puts observations in the outbox: all of them, or none if one is
+// invalid. It fills in the Seq and ObservedAt of each; see [State.Enter].
+func (d *Device) Observe(observations ...Observation) error {
+	for i := range observations {
+		if err := observations[i].Check(); err != nil {
+			return err
+		}
+	}
+	return d.outbox.Update(func(s *State) []Entry {
+		entries, now := make([]Entry, len(observations)), d.clock()
+		for i := range observations {
+			entries[i] = s.Enter(&observations[i], now)
+		}
+		return entries
+	})
+}
+
+// Sync fetches a time token, which dates later observations from below. Every
+// Flush that sends something brings one too.
+func (d *Device) Sync(ctx context.Context) error {
+	t, err := d.client.Time(ctx)
+	if err != nil {
+		return err
+	}
+	return d.hold(t.Token)
+}
+
+func (d *Device) hold(token string) error {
+	return d.outbox.Update(func(s *State) []Entry {
+		if token != "" {
+			s.Token = TimeToken{token, d.clock()}
+		}
+		return nil
+	})
+}
+
+// Flush sends the outbox until it is empty. It calls settled, if not nil, for each
+// entry that is saved or refused for good. After an error the rest stay in the outbox.
+func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error {
+	d.flushing.Lock()
+	defer d.flushing.Unlock()
+	for limit := d.maxBatch; ; {
+		entries, err := d.outbox.Oldest(limit)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		batch, err := d.batch(entries)
+		if err != nil {
+			return err
+		}
+		receipt, err := d.client.Report(ctx, batch)
+		if sent := len(batch.Observations); errors.Is(err, errTimeout) && sent > 1 {
+			// A link too thin for this batch would otherwise never carry anything.
+			d.maxBatch = (sent + 1) / 2
+		}
+		if err != nil {
+			return err
+		}
+		var unsaved error
+		for i, result := range receipt.Results {
+			if result.Retry {
+				unsaved = fmt.Errorf("save %.80q: %s", entries[i].Thing, result.Error)
+			} else if settled != nil {
+				settled(&entries[i], result)
+			}
+		}
+		if err := errors.Join(d.outbox.Settle(receipt.Results), d.hold(receipt.TimeToken), unsaved); err != nil {
+			return err
+		}
+	}
+}
+
+const (
+	// tokenSlack is how much wider an observation's interval may grow, so that
+	// it can share a batch, and that batch's older token, with those before it.
+	tokenSlack = 2 * time.Second
+	// batchText keeps a batch of long notes and shapes far below the request limit.
+	batchText = 4 << 20
+)
+
+// batch takes the longest run of entries that can share a header. Entries are in
+// the order made, so the first one's token was held before all of them.
+func (d *Device) batch(entries []Entry) (*Batch, error) {
+	first := &entries[0]
+	b := &Batch{Observations: make([]Observation, 0, len(entries))}
+	b.Boot, b.Steady = first.Boot, first.Steady
+	if first.Token.Text != "" {
+		b.TimeToken, b.TimeTokenAt = first.Token.Text, first.Token.At
+	}
+	for i, text := 0, 0; i < len(entries) && text < batchText; i++ {
+		e := &entries[i]
+		if e.Boot != first.Boot || e.Steady != first.Steady || (e.Token.Text == "") != (first.Token.Text == "") ||
+			e.Token.At.Sub(first.Token.At).Abs() > tokenSlack {
+			break
+		}
+		b.Observations = append(b.Observations, e.Observation)
+		text += len(e.Thing) + len(e.Value.Text) + len(e.Note) + len(e.Location) + len(e.Cites)
+	}
+	return b, d.outbox.Update(func(s *State) []Entry {
+		// The clock of a later boot says nothing about how long ago an earlier one ran.
+		if now := d.clock(); s.Boot == first.Boot {
+			b.SentAt = now
+		}
+		return nil
+	})
+}

@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"entente/internal/host"
+)
+
+const (
+	maxRounds   = 3 // of failures; a store that is only full is asked until the timeout
+	maxAnswered = 3 // stores that may say "unavailable" in one round
+	firstPause  = 50 * time.Millisecond
+	maxPause    = 4 * time.Second
+
+	minPatience = 20 * time.Millisecond // before a quiet store is probed
+	maxPatience = 200 * time.Millisecond
+	stuckAfter  = 600 * time.Millisecond // before a store that passes probes is passed over
+)
+
+var errTimeout = fmt.Errorf("no store answered in time: %w", context.DeadlineExceeded)
+
+// call gets an answer from some store, within the client's timeout.
+func (c *Client) call(ctx context.Context, r *request) (reply, error) {
+	deadline := time.Now().Add(c.timeout)
+	for round, failures := 0, 0; ; round++ {
+		answer, err := c.race(ctx, r, deadline)
+		if err == nil || Refused(err) || ctx.Err() != nil {
+			return answer, err
+		}
+		if !overloaded(err) {
+			failures++
+		}
+		pause := Backoff(round, err)
+		if failures == maxRounds || pause > time.Until(deadline) || !host.Sleep(ctx, pause) {
+			return reply{}, err
+		}
+	}
+}
+
+// Backoff returns how long to wait after a run of failures that ended in err. It
+// honours a store's Retry-After, and adds up to as much again at random, so that
+// devices that were turned away together do not return together.
+func Backoff(failures int, err error) time.Duration {
+	pause := min(firstPause<<min(failures, 10), maxPause)
+	if e, ok := errors.AsType[*Error](err); ok {
+		pause = max(pause, e.RetryAfter)
+	}
+	return pause + rand.N(pause)
+}
+
+func overloaded(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Status == http.StatusTooManyRequests
+}
+
+type outcome struct {
+	reply
+	err    error
+	cancel context.CancelFunc
+}
+
+// race is one round. It asks the favourite store, then the next whenever one
+// fails or falls silent, and takes the first answer.
+func (c *Client) race(parent context.Context, r *request, deadline time.Time) (reply, error) {
+	round, end := context.WithDeadlineCause(parent, deadline, errTimeout)
+	defer end()
+	outcomes := make(chan outcome)
+	var (
+		tried             []*store
+		running, answered int
+		failure           error
+		silence           <-chan struct{}
+		stopWatching      = func() bool { return false }
+	)
+	defer func() { stopWatching() }()
+	next := func() {
+		stopWatching()
+		silence = nil
+		s := c.pick(tried)
+		if s == nil {
+			return
+		}
+		tried, running = append(tried, s), running+1
+		go c.attempt(parent, round, s, r, outcomes)
+		silence, stopWatching = c.watch(round, slices.Clip(tried), len(r.body))
+	}
+	for next(); running > 0; {
+		select {
+		case <-round.Done():
+			return reply{}, context.Cause(round)
+		case <-silence:
+			next()
+		case o := <-outcomes:
+			running--
+			// Every write ends at the same replicas, so another store is no less full.
+			if o.err == nil || Refused(o.err) || overloaded(o.err) {
+				return o.reply, o.err
+			}
+			// What a store said explains more than a store that could not be reached.
+			if _, said := errors.AsType[*Error](o.err); said {
+				failure, answered = o.err, answered+1
+			} else if failure == nil {
+				failure = o.err
+			}
+			if answered < maxAnswered {
+				next()
+			}
+		}
+	}
+	return reply{}, failure
+}
+
+// attempt calls one store. A stream that wins the round outlives it.
+func (c *Client) attempt(parent, round context.Context, s *store, r *request, outcomes chan<- outcome) {
+	ctx, start := round, time.Now()
+	var o outcome
+	var detach func() bool
+	if r.streamed {
+		ctx, o.cancel = context.WithCancel(parent)
+		detach = context.AfterFunc(round, o.cancel)
+	}
+	switch o.reply, o.err = c.send(ctx, s, r); {
+	case o.err == nil || Refused(o.err) || overloaded(o.err):
+		s.succeeded(time.Since(start))
+	case ctx.Err() == nil:
+		s.shun()
+	default:
+		return
+	}
+	if o.stream != nil {
+		detach()
+		o.stream = cancelOnClose{o.stream, o.cancel}
+	}
+	select {
+	case outcomes <- o:
+	case <-round.Done():
+		if o.stream != nil {
+			o.stream.Close()
+		}
+	}
+}
+
+type cancelOnClose struct {
+	io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (c cancelOnClose) Close() error {
+	defer c.cancel()
+	return c.ReadCloser.Close()
+}
+
+// watch signals when the last store tried is worth passing over. A slow store is
+// not: sending a busy network every call twice is how it collapses. A store is
+// passed over if it is silent to probes while another answers them, or if it has
+// finished no call for anyone in much longer than is usual.
+func (c *Client) watch(ctx context.Context, tried []*store, size int) (<-chan struct{}, func() bool) {
+	s, start := tried[len(tried)-1], time.Now()
+	_, latency := s.pace()
+	patience := min(max(2*latency, minPatience), maxPatience)
+	stuck := stuckAfter + 4*latency + time.Duration(size)*time.Microsecond
+	signal := make(chan struct{})
+	timer := time.AfterFunc(patience, func() {
+		for other := c.pick(tried); other != nil; patience = min(2*patience, maxPatience) {
+			answered, _ := s.pace()
+			quiet := min(time.Since(answered), time.Since(start))
+			if quiet >= stuck || quiet >= patience && c.silent(ctx, s, other, stuck-quiet) {
+				if ctx.Err() == nil {
+					s.shun()
+					close(signal)
+				}
+				return
+			}
+			if !host.Sleep(ctx, patience) {
+				return
+			}
+		}
+	})
+	return signal, timer.Stop
+}
+
+// silent probes two stores at once, and reports whether s is far behind the other.
+// Comparing them needs no guess at the link's delay or this machine's load.
+func (c *Client) silent(ctx context.Context, s, other *store, limit time.Duration) bool {
+	start := time.Now()
+	suspect, control := c.probe(s), c.probe(other)
+	timer := time.NewTimer(limit)
+	defer timer.Stop()
+	for controlDone := control.done; ; {
+		select {
+		case <-suspect.done:
+			return !suspect.ready
+		case <-controlDone:
+			if controlDone = nil; control.ready {
+				timer.Reset(minPatience + 2*time.Since(start))
+			}
+		case <-timer.C:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

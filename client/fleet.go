@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"hash/maphash"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A fleet is what the clients of one process know about a network's stores.
+type fleet struct {
+	timeout time.Duration
+	connect func() http.RoundTripper
+	prober  http.RoundTripper
+
+	learning sync.Mutex
+	stores   atomic.Pointer[[]*store] // only ever grows
+}
+
+// A store is one store's address and health.
+type store struct {
+	url     *url.URL
+	salt    uint64
+	shunned atomic.Bool // failed, and has not passed a probe since
+
+	mu       sync.Mutex
+	answered time.Time     // when it last finished a call, for anyone
+	latency  time.Duration // of its calls, smoothed
+	penalty  time.Duration // doubles while it passes probes but fails calls
+	until    time.Time     // when a shunned store is next probed
+	probing  *probe
+}
+
+// A probe is one question to a store, shared by all who wait for it: are you ready?
+type probe struct {
+	done  chan struct{}
+	ready bool
+}
+
+const (
+	probeTimeout = 3 * time.Second
+	firstPenalty = 500 * time.Millisecond
+	maxPenalty   = 16 * time.Second
+)
+
+func (f *fleet) learn(urls []string) error {
+	f.learning.Lock()
+	defer f.learning.Unlock()
+	var stores []*store
+	if known := f.stores.Load(); known != nil {
+		stores = slices.Clone(*known)
+	}
+	for _, text := range urls {
+		u, err := parseURL(text)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(stores, func(s *store) bool { return *s.url == *u }) {
+			stores = append(stores, &store{url: u, salt: rand.Uint64()})
+		}
+	}
+	f.stores.Store(&stores)
+	return nil
+}
+
+// URLs returns the stores that the client knows of.
+func (c *Client) URLs() []string {
+	var urls []string
+	for _, s := range *c.stores.Load() {
+		urls = append(urls, s.url.String())
+	}
+	return urls
+}
+
+var rankSeed = maphash.MakeSeed()
+
+// pick returns the client's favourite among the stores not yet tried, or nil.
+// Ranking by hash keeps a client on one connection, and spreads the clients of
+// a failed store evenly over the rest. Shunned stores come last.
+func (c *Client) pick(tried []*store) (best *store) {
+	var bestRank uint64
+	for _, s := range *c.stores.Load() {
+		if slices.Contains(tried, s) {
+			continue
+		}
+		rank := maphash.Comparable(rankSeed, c.taste^s.salt) >> 1
+		if s.shunned.Load() {
+			c.reconsider(s)
+		} else {
+			rank |= 1 << 63
+		}
+		if best == nil || rank > bestRank {
+			best, bestRank = s, rank
+		}
+	}
+	return best
+}
+
+// reconsider probes a shunned store in the background, once it has served its time.
+func (f *fleet) reconsider(s *store) {
+	s.mu.Lock()
+	now := time.Now()
+	due := now.After(s.until)
+	if due {
+		s.until = now.Add(firstPenalty)
+	}
+	s.mu.Unlock()
+	if due {
+		f.probe(s)
+	}
+}
+
+func (f *fleet) probe(s *store) *probe {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.probing == nil {
+		p := &probe{done: make(chan struct{})}
+		s.probing = p
+		go func() {
+			p.ready = f.ready(s)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if s.probing = nil; p.ready {
+				s.shunned.Store(false)
+			}
+			close(p.done)
+		}()
+	}
+	return s.probing
+}
+
+func (f *fleet) ready(s *store) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url.String()+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	resp, err := f.prober.RoundTrip(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection is kept
+	return resp.StatusCode == http.StatusOK
+}
+
+func (s *store) succeeded(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answered, s.penalty = time.Now(), 0
+	s.latency += (took - s.latency) / 8
+	s.shunned.Store(false)
+}
+
+func (s *store) shun() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.shunned.Swap(true) {
+		s.penalty = min(max(2*s.penalty, firstPenalty), maxPenalty)
+		s.until = time.Now().Add(s.penalty)
+	}
+}
+
+func (s *store) pace() (answered time.Time, latency time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.answered, s.latency
+}

@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// MaxEnrolments is the most enrolments that one request may hold.
+const MaxEnrolments = 10_000
+
+// An Enrolment is a source or reader, and the standing that its network gives it.
+type Enrolment struct {
+	Name      string `json:"name"`
+	Authority string `json:"authority,omitempty" doc:"Whom a source reports for. Required for a source."`
+	Level     string `json:"level,omitempty" doc:"One of the network's own levels. Required for a source."`
+	Role      string `json:"role,omitempty" enum:"source,reader" doc:"The default is source."`
+	Unmapped  bool   `json:"allow_unmapped,omitempty" doc:"The level is meant, although the treaty does not map it. Its reports weigh nothing until a treaty does."`
+}
+
+// Enrolments is a request to enrol many at once.
+type Enrolments struct {
+	Sources []Enrolment `json:"sources"`
+}
+
+// Enrolled is the answer to one enrolment: a token or an error.
+type Enrolled struct {
+	Name  string `json:"name"`
+	Token string `json:"token,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// EnrolledList is the answer to Enrolments.
+type EnrolledList struct {
+	Results []Enrolled `json:"results" doc:"One for each enrolment, in order."`
+}
+
+// Enrol enrols a source or reader, and returns its token. Enrolling the same name
+// with the same standing again returns a token again.
+func (c *Client) Enrol(ctx context.Context, e Enrolment) (token string, err error) {
+	enrolled, err := post[Enrolled](ctx, c, "/v1/sources", e)
+	if err != nil {
+		return "", err
+	}
+	return enrolled.Token, nil
+}
+
+// EnrolEach enrols any number, and returns a token or an error for each.
+func (c *Client) EnrolEach(ctx context.Context, all []Enrolment) (results []Enrolled, err error) {
+	for some := range slices.Chunk(all, MaxEnrolments) {
+		list, err := post[EnrolledList](ctx, c, "/v1/sources/bulk", Enrolments{some})
+		if err != nil {
+			return results, err
+		}
+		results = append(results, list.Results...)
+	}
+	return results, nil
+}
+
+// EnrolAll is EnrolEach for a caller that needs every token.
+func (c *Client) EnrolAll(ctx context.Context, all []Enrolment) (tokens []string, err error) {
+	results, err := c.EnrolEach(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range results {
+		if r.Error != "" {
+			return nil, fmt.Errorf("enrol %q: %s", r.Name, r.Error)
+		}
+		tokens = append(tokens, r.Token)
+	}
+	return tokens, nil
+}
+
+// A Source is an enrolment as the network holds it.
+type Source struct {
+	Name      string `json:"name"`
+	Role      string `json:"role"`
+	Authority string `json:"authority,omitempty"`
+	Level     string `json:"level,omitempty"`
+	Revoked   bool   `json:"revoked,omitempty"`
+}
+
+// A SourcePage is some of a network's sources, in order of name.
+type SourcePage struct {
+	Sources []Source `json:"sources"`
+	Next    string   `json:"next,omitempty" doc:"Pass it as after for the next page. Absent on the last."`
+}
+
+// Sources returns every source and reader that the network has enrolled.
+func (c *Client) Sources(ctx context.Context) (all []Source, err error) {
+	for after := ""; ; {
+		page, err := get[SourcePage](ctx, c, "/v1/sources", url.Values{"after": {after}, "limit": {"10000"}})
+		if err != nil {
+			return nil, err
+		}
+		if all, after = append(all, page.Sources...), page.Next; after == "" {
+			return all, nil
+		}
+	}
+}
+
+// A Revocation names the source or reader to revoke.
+type Revocation struct {
+	Name string `json:"name"`
+}
+
+// Revoke refuses a source's tokens for good, and takes the weight from its reports.
+func (c *Client) Revoke(ctx context.Context, name string) error {
+	_, err := post[Source](ctx, c, "/v1/revocations", Revocation{name})
+	return err
+}
+
+// Documents are signed governance documents: credentials, maps, treaties and the like.
+type Documents struct {
+	Documents [][]byte `json:"documents"`
+}
+
+// Published is the answer to Documents.
+type Published struct {
+	PolicyVersion string `json:"policy_version"`
+}
+
+// Publish hands documents to the network, and returns once they are durable.
+func (c *Client) Publish(ctx context.Context, documents ...[]byte) error {
+	_, err := post[Published](ctx, c, "/v1/documents", Documents{documents})
+	return err
+}
+
+// Documents returns the documents that a store holds.
+func (c *Client) Documents(ctx context.Context) ([][]byte, error) {
+	d, err := get[Documents](ctx, c, "/v1/documents", nil)
+	if err != nil {
+		return nil, err
+	}
+	return d.Documents, nil
+}
+
+// Stores is where a network's stores take calls.
+type Stores struct {
+	Network string   `json:"network"`
+	URLs    []string `json:"urls"`
+}
+
+// Stores returns the network's name and its stores' URLs.
+func (c *Client) Stores(ctx context.Context) (*Stores, error) {
+	return get[Stores](ctx, c, "/v1/stores", nil)
+}
+
+// Discover adds the network's other stores to those that c, and every client
+// made from it, spreads its calls over. It never moves from https to http.
+func (c *Client) Discover(ctx context.Context) error {
+	stores, err := c.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	scheme := (*c.stores.Load())[0].url.Scheme + "://"
+	return c.learn(slices.DeleteFunc(stores.URLs, func(u string) bool { return !strings.HasPrefix(u, scheme) }))
+}
+
+// A Code is the answer to one enrolment by code: a one-time code or an error.
+type Code struct {
+	Name  string `json:"name"`
+	Code  string `json:"code,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// Codes is the answer to Enrolments, when devices are to fetch their own tokens.
+type Codes struct {
+	Results []Code `json:"results" doc:"One for each enrolment, in order."`
+}
+
+// Codes enrols any number, and returns a one-time code or an error for each.
+func (c *Client) Codes(ctx context.Context, all []Enrolment) (results []Code, err error) {
+	for some := range slices.Chunk(all, MaxEnrolments) {
+		list, err := post[Codes](ctx, c, "/v1/codes", Enrolments{some})
+		if err != nil {
+			return results, err
+		}
+		results = append(results, list.Results...)
+	}
+	return results, nil
+}
+
+// A Redemption trades a one-time code for a token.
+type Redemption struct {
+	Code   string `json:"code"`
+	Secret string `json:"secret" doc:"At least 16 random characters that the device chose and kept. With the same secret it may ask again, should the answer be lost."`
+}
+
+// Redeem uses up a code. The client needs no token.
+func (c *Client) Redeem(ctx context.Context, r Redemption) (*Enrolled, error) {
+	return post[Enrolled](ctx, c, "/v1/codes/redeem", r)
+}

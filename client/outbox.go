@@ -1,0 +1,103 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// A TimeToken is a store's token, with the device's clock when it arrived.
+type TimeToken struct {
+	Text string    `json:"text"`
+	At   time.Time `json:"at"`
+}
+
+// An Entry is an observation in an outbox, with what is needed to date it.
+type Entry struct {
+	Observation
+	Boot   string
+	Steady bool      // ObservedAt was read from the steady clock of this boot
+	Token  TimeToken // held before the observation was made; zero if none was
+}
+
+// State is what a device remembers between observations.
+type State struct {
+	Boot   string    `json:"boot"`
+	Steady bool      `json:"steady"` // the clock never steps within this boot
+	Seq    uint64    `json:"seq"`    // the last one used
+	Token  TimeToken `json:"token"`  // the newest
+}
+
+// Enter numbers an observation that is made as the device's clock reads now.
+// One that already has an ObservedAt was made at some other time, by some other
+// clock, so it goes without the token and is known only to precede its arrival.
+func (s *State) Enter(o *Observation, now time.Time) Entry {
+	if o.Seq == 0 {
+		o.Seq = s.Seq + 1
+	}
+	s.Seq = max(s.Seq, o.Seq)
+	if !o.ObservedAt.IsZero() {
+		return Entry{Observation: *o, Boot: s.Boot}
+	}
+	o.ObservedAt = now
+	return Entry{Observation: *o, Boot: s.Boot, Steady: s.Steady, Token: s.Token}
+}
+
+// Reboot starts a new numbering on a new clock, which now reads as given. The
+// token stays: the device has held it since at least this reading.
+func (s *State) Reboot(boot string, now time.Time) {
+	s.Boot, s.Seq, s.Token.At = boot, 0, now
+}
+
+// An Outbox holds a device's state, and its observations until they are saved.
+// Update may be called concurrently with anything; the others, one at a time.
+type Outbox interface {
+	// Update runs change on the state, and appends the entries that it returns.
+	// Both are kept, or neither is.
+	Update(change func(*State) []Entry) error
+	// Oldest returns up to limit entries from the front, and leaves them there.
+	Oldest(limit int) ([]Entry, error)
+	// Settle takes a result for each of the first entries that Oldest returned,
+	// and removes those entries, except where the result says Retry.
+	Settle(results []Result) error
+}
+
+// memoryOutbox is an Outbox that lasts as long as its process.
+type memoryOutbox struct {
+	mu      sync.Mutex
+	state   State
+	entries []Entry
+}
+
+func (m *memoryOutbox) Update(change func(*State) []Entry) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if added := change(&m.state); m.entries == nil {
+		m.entries = added
+	} else {
+		m.entries = append(m.entries, added...)
+	}
+	return nil
+}
+
+func (m *memoryOutbox) Oldest(limit int) ([]Entry, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clip(m.entries[:min(limit, len(m.entries))]), nil
+}
+
+func (m *memoryOutbox) Settle(results []Result) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	front := len(results)
+	for i := len(results) - 1; i >= 0; i-- {
+		if results[i].Retry {
+			front--
+			m.entries[front] = m.entries[i]
+		}
+	}
+	if m.entries = m.entries[front:]; len(m.entries) == 0 {
+		m.entries = nil // an idle device holds no buffer
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+// Package intake is what a source sends and what it is told back: the shape of a
+// batch, its JSON and compact encodings, its limits, and the checks that turn an
+// observation into a record. It is pure, and shared by the server and the client.
+package intake
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"entente/internal/record"
+)
+
+// Limits on a batch. Lengths are in bytes.
+const (
+	MaxBody     = 32 << 20 // a request
+	MaxRows     = 100_000  // observations in a batch
+	MaxName     = 256      // a source, authority, level, network, boot or attribute
+	MaxThing    = 1024     // a thing or a bulletin
+	MaxText     = 64 << 10 // a value, a note or cites
+	MaxLocation = 1 << 20
+	MaxWeighed  = 50_000 // inputs that one ruling names
+	MaxDepth    = 16     // nesting of a location
+)
+
+// A Header is what all observations of a batch share.
+type Header struct {
+	Boot        string    `json:"boot" doc:"Names one life of the device's numbering and clock. Any text."`
+	SentAt      time.Time `json:"sent_at,omitzero" doc:"The device's clock when it sent the batch."`
+	TimeToken   string    `json:"time_token,omitzero" doc:"A token that the device held before it made any observation in the batch."`
+	TimeTokenAt time.Time `json:"time_token_at,omitzero" doc:"The device's clock when it received that token."`
+	Steady      bool      `json:"steady,omitzero" doc:"The device's clock never steps within this boot."`
+	Accuracy    float64   `json:"accuracy_seconds,omitzero" doc:"For imports: every observed_at is within this many seconds of the true date and time."`
+}
+
+// A Batch is one request to save observations.
+type Batch struct {
+	Header
+	Observations []Observation `json:"observations"`
+}
+
+// An Observation is one report, as its source sends it.
+type Observation struct {
+	Seq        uint64          `json:"seq" doc:"Rises with each report of this boot."`
+	Thing      string          `json:"thing" doc:"Any text. A prefix before a slash is the thing's kind."`
+	Attribute  string          `json:"attribute"`
+	Value      record.Value    `json:"value,omitzero" doc:"A string, number or boolean. Required unless withdrawn."`
+	ObservedAt time.Time       `json:"observed_at,omitzero" doc:"The device's clock when it made the observation."`
+	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100"`
+	Withdrawn  bool            `json:"withdrawn,omitzero" doc:"The source takes back its claim on this fact."`
+	HomeOnly   bool            `json:"home_only,omitzero" doc:"Never leaves this network."`
+	Note       string          `json:"note,omitzero"`
+	Location   json.RawMessage `json:"location,omitzero" doc:"A GeoJSON geometry, in longitude and latitude."`
+	Cites      json.RawMessage `json:"cites,omitzero" doc:"What this first-hand report refers to: an id, a reference as in repeats, free text, or a list of them."`
+	Bulletin   string          `json:"bulletin,omitzero" doc:"The outside message that this report retells."`
+	Repeats    *Reference      `json:"repeats,omitzero" doc:"The observation that this report retells."`
+	Ruling     *Ruling         `json:"ruling,omitzero" doc:"Makes this a ruling. Give the reason in note."`
+}
+
+// A Reference names an observation by who said it.
+type Reference struct {
+	Network string `json:"network"`
+	Source  string `json:"source"`
+	Boot    string `json:"boot"`
+	Seq     uint64 `json:"seq"`
+}
+
+// A Ruling names the inputs that its author weighed.
+type Ruling struct {
+	Weighed []record.ID `json:"weighed"`
+}
+
+// A Receipt is the answer to a batch.
+type Receipt struct {
+	Results   []Result `json:"results" doc:"One for each observation, in order."`
+	TimeToken string   `json:"time_token" doc:"A token for observations made from now on."`
+}
+
+// A Result says what became of one observation.
+type Result struct {
+	ID    record.ID `json:"id,omitzero" doc:"Present when the observation is saved."`
+	Error string    `json:"error,omitzero" doc:"Present when it is not known to be saved."`
+	Retry bool      `json:"retry,omitzero" doc:"Nothing is wrong with the observation: send it again."`
+}
+
+// Saved reports whether a majority of replicas hold the observation.
+func (r *Result) Saved() bool { return r.Error == "" }
+
+// A FieldError is input that will never be accepted as it is.
+type FieldError struct {
+	Field, Problem string
+}
+
+func (e *FieldError) Error() string { return e.Field + ": " + e.Problem }
+
+func bad(field, format string, args ...any) error {
+	return &FieldError{field, fmt.Sprintf(format, args...)}
+}
+
+// ErrTooManyRows means that a batch is to be split.
+var ErrTooManyRows = bad("observations", "more than %d in one batch", MaxRows)
+
+// A Reader yields the observations of an encoded batch, one at a time.
+type Reader struct {
+	Header
+	Count int
+	// Next fills in the next observation, which has yet to be checked. A
+	// *FieldError spoils only that observation; any other error, the batch.
+	Next func(*Observation) error
+}

@@ -1,0 +1,210 @@
+package intake
+
+import (
+	"bytes"
+	"math"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"entente/internal/record"
+)
+
+// maxAccuracy is a year, in seconds. A vaguer time bounds nothing of use.
+const maxAccuracy = 366 * 24 * 60 * 60
+
+// Check returns a *FieldError if no batch with this header can be saved. Clock
+// readings and the time token are never a reason.
+func (h *Header) Check() error {
+	if !(0 <= h.Accuracy && h.Accuracy <= maxAccuracy) {
+		return bad("accuracy_seconds", "must be between 0 and %d", maxAccuracy)
+	}
+	return CheckName("boot", h.Boot, MaxName)
+}
+
+// CheckName returns a *FieldError unless s is 1 to limit bytes of UTF-8.
+func CheckName(field, s string, limit int) error {
+	if s == "" {
+		return bad(field, "is required")
+	}
+	return checkText(field, s, limit)
+}
+
+// CheckThing returns a *FieldError unless s can name a thing.
+func CheckThing(s string) error {
+	if s != "" && s[0] == 0 {
+		return bad("thing", "must not start with a NUL character")
+	}
+	return CheckName("thing", s, MaxThing)
+}
+
+func checkText(field, s string, limit int) error {
+	if len(s) > limit {
+		return tooLong(field, len(s), limit)
+	}
+	if !utf8.ValidString(s) {
+		return bad(field, "is not valid UTF-8")
+	}
+	return nil
+}
+
+func tooLong(field string, size, limit int) error {
+	return bad(field, "is %d bytes long; the limit is %d", size, limit)
+}
+
+// Check returns a *FieldError if a store would refuse the observation.
+func (o *Observation) Check() error { return o.Record(new(record.Record)) }
+
+// Record checks the observation and writes it to r, leaving the teller and stamp unset.
+func (o *Observation) Record(r *record.Record) error {
+	if err := CheckThing(o.Thing); err != nil {
+		return err
+	}
+	if err := CheckName("attribute", o.Attribute, MaxName); err != nil {
+		return err
+	}
+	if o.Confidence < 0 || o.Confidence > 100 {
+		return errConfidence
+	}
+	value, err := o.value()
+	if err != nil {
+		return err
+	}
+	*r = record.Record{
+		Thing: o.Thing, Attribute: o.Attribute, Seq: o.Seq, Value: value,
+		ObservedAt: Reading(o.ObservedAt), Confidence: uint8(o.Confidence), HomeOnly: o.HomeOnly,
+	}
+	if o.hasExtra() {
+		r.Extra, err = o.extra()
+	}
+	return err
+}
+
+var errConfidence = bad("confidence", "must be a whole number from 1 to 100")
+
+// Reading returns a device's clock reading in Unix microseconds. One that is
+// missing, or that RFC 3339 could not spell, is record.NoReading.
+func Reading(t time.Time) int64 {
+	const year0, year10000 = -62167219200, 253402300800
+	if s := t.Unix(); t.IsZero() || s < year0 || s >= year10000 {
+		return record.NoReading
+	}
+	return t.UnixMicro()
+}
+
+func (o *Observation) value() (record.Value, error) {
+	switch v := o.Value; {
+	case o.Withdrawn && v != record.Value{}:
+		return v, bad("value", "must be left out of a withdrawal")
+	case o.Withdrawn:
+		return record.Value{Kind: record.Withdrawn}, nil
+	case v.Kind >= record.Withdrawn:
+		return v, errValue
+	case !v.Canonical():
+		return v, bad("value", "number has more than %d digits, or an exponent beyond ±%d", record.MaxDigits, record.MaxExp)
+	default:
+		return v, checkText("value", v.Text, MaxText)
+	}
+}
+
+var errValue = bad("value", `must be a string, number or boolean (to take a claim back, send "withdrawn": true)`)
+
+func (o *Observation) hasExtra() bool {
+	return o.Note != "" || len(o.Location) > 0 || len(o.Cites) > 0 || o.Bulletin != "" || o.Repeats != nil || o.Ruling != nil
+}
+
+func (o *Observation) extra() (_ *record.Extra, err error) {
+	e := record.Extra{Note: o.Note, Bulletin: o.Bulletin}
+	if err = checkText("note", o.Note, MaxText); err != nil {
+		return nil, err
+	}
+	if err = checkText("bulletin", o.Bulletin, MaxThing); err != nil {
+		return nil, err
+	}
+	if e.Location, err = compactJSON("location", o.Location, MaxLocation, checkLocation); err != nil {
+		return nil, err
+	}
+	if e.Cites, err = compactJSON("cites", o.Cites, MaxText, checkCites); err != nil {
+		return nil, err
+	}
+	if o.Repeats != nil {
+		if err = o.Repeats.check("repeats"); err != nil {
+			return nil, err
+		}
+		b, _ := json.Marshal(o.Repeats) // checked text always encodes
+		e.Repeats = string(b)
+	}
+	if o.Ruling != nil {
+		if n := len(o.Ruling.Weighed); n == 0 || n > MaxWeighed {
+			return nil, bad("ruling.weighed", "must name 1 to %d inputs", MaxWeighed)
+		}
+		if o.Repeats != nil || o.Bulletin != "" {
+			return nil, bad("ruling", "is first-hand, so it cannot have repeats or bulletin")
+		}
+		e.Ruling = record.NewRuling(o.Ruling.Weighed)
+	}
+	if e == (record.Extra{}) {
+		return nil, nil
+	}
+	return &e, nil
+}
+
+// compactJSON returns raw without spaces between tokens, or "" for none or null.
+func compactJSON(field string, raw []byte, limit int, check func(jsontext.Value) error) (string, error) {
+	if len(raw) == 0 {
+		return "", nil
+	}
+	v := jsontext.Value(bytes.Clone(raw))
+	if err := v.Compact(jsontext.AllowInvalidUTF8(false), jsontext.AllowDuplicateNames(false)); err != nil {
+		return "", explain(field, err)
+	}
+	if v.Kind() == 'n' {
+		return "", nil
+	}
+	if len(v) > limit {
+		return "", tooLong(field, len(v), limit)
+	}
+	return string(v), check(v)
+}
+
+func (r *Reference) check(field string) error {
+	for _, name := range [...][2]string{{"network", r.Network}, {"source", r.Source}, {"boot", r.Boot}} {
+		if err := CheckName(field+"."+name[0], name[1], MaxName); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkCites(v jsontext.Value) error {
+	items := []jsontext.Value{v}
+	if v.Kind() == '[' {
+		items = nil
+		if err := json.Unmarshal(v, &items); err != nil {
+			return explain("cites", err)
+		}
+	}
+	for _, item := range items {
+		switch item.Kind() {
+		case '"':
+		case '{':
+			var r Reference
+			if err := json.Unmarshal(item, &r, strict); err != nil {
+				return explain("cites", err)
+			}
+			if err := r.check("cites"); err != nil {
+				return err
+			}
+		default:
+			return bad("cites", "must be a string, a reference (network, source, boot, seq), or a list of them")
+		}
+	}
+	return nil
+}
+
+// StatedAccuracy returns the header's accuracy, rounded up.
+func (h *Header) StatedAccuracy() time.Duration {
+	return time.Duration(math.Ceil(h.Accuracy*1000)) * time.Millisecond
+}

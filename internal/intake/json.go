@@ -1,0 +1,193 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"entente/internal/record"
+)
+
+var (
+	// A misspelt "home_only" must not send a report abroad, so unknown fields are refused.
+	strict = json.RejectUnknownMembers(true)
+	// What is wrong inside one observation is for that observation's result to say.
+	envelope = json.JoinOptions(strict, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+)
+
+// ReadJSON opens a batch in JSON. The Reader keeps body.
+func ReadJSON(body []byte) (*Reader, error) {
+	// Tools on Windows start UTF-8 with this mark, which RFC 8259 lets a parser skip.
+	body = bytes.TrimPrefix(body, []byte("\xef\xbb\xbf"))
+	in := struct {
+		Header
+		Observations rawRows `json:"observations"`
+	}{Observations: rawRows{body: body}}
+	if err := json.Unmarshal(body, &in, envelope); errors.Is(err, ErrTooManyRows) {
+		return nil, ErrTooManyRows
+	} else if err != nil {
+		return nil, explain("", err)
+	}
+	rows := in.Observations.rows
+	if rows == nil {
+		return nil, bad("observations", "is required")
+	}
+	var row jsonRow
+	return &Reader{Header: in.Header, Count: len(rows), Next: func(o *Observation) error {
+		raw := rows[0]
+		rows = rows[1:]
+		err := row.read(raw, o)
+		if err == nil && row.Seq == nil {
+			err = bad("seq", "is required")
+		}
+		return err
+	}}, nil
+}
+
+// ReadObservation reads one observation in JSON, for a device to number: it has no seq.
+func ReadObservation(raw []byte) (o Observation, err error) {
+	var row jsonRow
+	if err = row.read(raw, &o); err == nil && row.Seq != nil {
+		err = bad("seq", "must be left out, because the device numbers its reports")
+	}
+	return o, err
+}
+
+// rawRows finds where each observation lies in body, without reading any.
+type rawRows struct {
+	body []byte
+	rows [][]byte
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (r *rawRows) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if open, err := d.ReadToken(); err != nil {
+		return err
+	} else if open.Kind() != '[' || r.rows != nil {
+		return errors.New("must be one list")
+	}
+	r.rows = [][]byte{}
+	for d.PeekKind() != ']' {
+		row, err := d.ReadValue()
+		if err != nil {
+			return err
+		}
+		if len(r.rows) == MaxRows {
+			return ErrTooManyRows
+		}
+		end := int(d.InputOffset())
+		r.rows = append(r.rows, r.body[end-len(row):end])
+	}
+	_, err := d.ReadToken()
+	return err
+}
+
+// A jsonRow hides the fields whose absence differs from their zero.
+type jsonRow struct {
+	Observation
+	Seq        *uint64        `json:"seq"`
+	Value      jsontext.Value `json:"value"`
+	Confidence *int           `json:"confidence"`
+}
+
+// maxRow leaves room for every field at its limit, indented.
+const maxRow = 8 << 20
+
+func (r *jsonRow) read(raw []byte, o *Observation) error {
+	if len(raw) > maxRow {
+		return tooLong("observation", len(raw), maxRow)
+	}
+	*r = jsonRow{Value: r.Value[:0]}
+	if err := json.Unmarshal(raw, r, strict); err != nil {
+		return explain("", err)
+	}
+	*o = r.Observation
+	if r.Seq != nil {
+		o.Seq = *r.Seq
+	}
+	if r.Confidence != nil {
+		if o.Confidence = *r.Confidence; o.Confidence == 0 {
+			return errConfidence
+		}
+	}
+	switch r.Value.Kind() {
+	case 0, 'n':
+		if !o.Withdrawn {
+			return errValue
+		}
+	case '"':
+		var buf [64]byte
+		text, _ := jsontext.AppendUnquote(buf[:0], r.Value) // Unmarshal has checked it
+		o.Value = record.TextValue(string(text))
+	default:
+		if err := o.Value.UnmarshalJSON(r.Value); err != nil {
+			return bad("value", "%v", err)
+		}
+	}
+	return nil
+}
+
+// explain rewords a decoder's error in the terms of the API, without Go's types.
+func explain(within string, err error) error {
+	field := func(p jsontext.Pointer) string {
+		name := strings.Trim(within+strings.ReplaceAll(string(p), "/", "."), ".")
+		if name == "" {
+			return "JSON"
+		}
+		return fmt.Sprintf("%.80s", name)
+	}
+	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return bad(field(e.JSONPointer), "malformed at byte %d: %v", e.ByteOffset, e.Err)
+	}
+	e, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return bad(field(""), "%v", err)
+	}
+	if errors.Is(e.Err, json.ErrUnknownName) {
+		return bad(field(e.JSONPointer), "is not a known field")
+	}
+	return bad(field(e.JSONPointer), "must be %s", spell(e.GoType))
+}
+
+func spell(t reflect.Type) string {
+	switch t {
+	case nil:
+		return "of another type"
+	case reflect.TypeFor[time.Time]():
+		return "an RFC 3339 time, such as 2027-01-02T03:10:07Z"
+	case reflect.TypeFor[record.ID]():
+		return "an observation's id, of 32 hexadecimal digits"
+	case reflect.TypeFor[rawRows]():
+		return "one list"
+	}
+	switch t.Kind() {
+	case reflect.Pointer:
+		return spell(t.Elem())
+	case reflect.String:
+		return "a string"
+	case reflect.Bool:
+		return "true or false"
+	case reflect.Int, reflect.Uint64:
+		return "a whole number, not below 0"
+	case reflect.Float64:
+		return "a number"
+	case reflect.Slice:
+		return "a list"
+	default:
+		return "an object"
+	}
+}
+
+// Decode reads a request other than a batch, as strictly. Its error is a *FieldError.
+func Decode(body []byte, into any) error {
+	if err := json.Unmarshal(body, into, strict); err != nil {
+		return explain("", err)
+	}
+	return nil
+}
