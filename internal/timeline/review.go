@@ -1,0 +1,100 @@
+package timeline
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Tightening is how much a crossing must narrow one side of the cone to be
+// worth a new policy version.
+const Tightening = 30 * time.Second
+
+// Wants reports whether a crossing is worth recording. Between networks it is
+// at the first contact of its two eras, if it breaks the cone, or if it tightens
+// the cone by Tightening. At home it is if it relates what was not related.
+func (o *Order) Wants(c Crossing) bool {
+	if o == nil {
+		return true
+	}
+	if c.A.Network == c.B.Network {
+		return o.cone(c.B, c.A) == nil || !c.OneWay && o.cone(c.A, c.B) == nil
+	}
+	met := func(held Crossing) bool { return held.A == c.A && held.B == c.B }
+	if !slices.ContainsFunc(o.between[c.A.Network][c.B.Network], met) {
+		return true
+	}
+	for _, c := range []Crossing{c, c.reversed()} {
+		r := o.cone(c.A, c.B)
+		if r.cone(c.Sent) > c.Latest || c.Earliest-r.cone(c.Back) >= Tightening.Milliseconds() {
+			return true
+		}
+	}
+	return false
+}
+
+// Alarms says, in order, what the evidence shows to have gone wrong.
+func (o *Order) Alarms() (alarms []string) {
+	if o == nil {
+		return nil
+	}
+	for era := range o.caps {
+		alarms = append(alarms, fmt.Sprintf("%s signed a stamp ahead of its own time: %s is capped", era.Network, era))
+	}
+	for era, ceilings := range o.ceilings {
+		for _, c := range ceilings {
+			alarms = append(alarms, fmt.Sprintf("%s holds stamps of %s that are ahead of the cone", c.Witness.Network, era))
+		}
+	}
+	networks := slices.Sorted(maps.Keys(o.between))
+	for i, a := range networks {
+		for _, b := range networks[i+1:] {
+			if o.broke(a, b) {
+				alarms = append(alarms, fmt.Sprintf("the crossings of %s and %s do not fit the drift cone: a clock broke", a, b))
+			}
+		}
+	}
+	slices.Sort(alarms)
+	return slices.Compact(alarms)
+}
+
+// broke reports whether the newest eras of two networks are related by crossings
+// or routes that contradict each other.
+func (o *Order) broke(a, b string) bool {
+	from, to := o.newest(a), o.newest(b)
+	if len(o.between[a][b]) > 0 {
+		_, breaks := o.direct(from, to)
+		return breaks > 0
+	}
+	there, back := o.cone(from, to), o.cone(to, from)
+	if there == nil || back == nil {
+		return false
+	}
+	// Out by one route and back by another must not arrive in the future.
+	t := o.lastSeen(from)
+	for _, out := range there.routes {
+		for _, in := range back.routes {
+			if in[1].cone(in[0].cone(out[1].cone(out[0].cone(t)))) > t {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// newest returns the greatest era of a network that has met another network.
+func (o *Order) newest(network string) EraKey {
+	era := EraKey{Network: network}
+	for _, crossings := range o.between[network] {
+		for _, c := range crossings {
+			era.Era = max(era.Era, c.A.Era)
+		}
+	}
+	return era
+}
+
+// String names the era by its network and label.
+func (k EraKey) String() string {
+	return fmt.Sprintf("%s's era of %s", k.Network, k.Era.Label(0).Format(time.RFC3339))
+}
