@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	// beat is the time between the dialler's heartbeats. The listener answers
+	// each at once, so that its heartbeat and TCP's acknowledgement share a packet.
+	beat = 2500 * time.Millisecond
+	// silentChecks is the number of checks, a second apart, that must find no new
+	// byte before a link is dead. Counting checks, not time, keeps a gateway
+	// that was itself suspended from blaming its links.
+	silentChecks = 6
+)
+
+// listen reads the partner's signals. It calls admitted when the partner has let this gateway in.
+func (l *link) listen(control io.Reader, admitted func()) error {
+	var buf [256]byte
+	for {
+		n, err := control.Read(buf[:])
+		for _, b := range buf[:n] {
+			switch s := signal(b); s {
+			case signalReady, signalPaused:
+				admitted()
+				l.hear(s)
+			case signalWant:
+				if l.dialler() {
+					l.supply(useListenerCalls)
+				}
+			case signalNotInTreaty:
+				return Trouble{NotInTreaty, "the treaty in force at the partner does not name this network"}
+			case signalWrongKey:
+				return Trouble{WrongKey, "the partner does not accept this gateway's key under the root key that its treaty pins"}
+			default:
+				return Trouble{Lost, fmt.Sprintf("the partner sent the unknown signal %q", b)}
+			}
+		}
+		if err != nil {
+			return Trouble{Lost, "the connection closed: " + err.Error()}
+		}
+	}
+}
+
+func (l *link) hear(s signal) {
+	l.g.mu.Lock()
+	defer l.g.mu.Unlock()
+	if l.theirs != s {
+		l.theirs = s
+		l.reconsider()
+		l.g.changed.Raise()
+	} else if !l.dialler() {
+		l.pinged.Store(true)
+		l.wake()
+	}
+}
+
+func (l *link) wake() {
+	select {
+	case l.speak <- struct{}{}:
+	default:
+	}
+}
+
+// talk writes this end's signals. The listener also beats unprompted, in case
+// the dialler's heartbeats are stuck behind a backlog.
+func (l *link) talk(control io.Writer) error {
+	period := beat
+	if !l.dialler() {
+		period += beat / 5
+	}
+	next := time.NewTimer(period)
+	defer next.Stop()
+	var said signal
+	for due := false; ; due = false {
+		select {
+		case <-l.speak:
+		case <-next.C:
+			due = true
+		case <-l.ctx.Done():
+			return nil
+		}
+		l.g.mu.Lock()
+		ours := l.ours
+		l.g.mu.Unlock()
+		out := bytes.Repeat([]byte{byte(signalWant)}, int(l.wanted.Swap(0)))
+		if (l.pinged.Swap(false) || due || ours != said) && ours != 0 {
+			out, said = append(out, byte(ours)), ours
+			next.Reset(period)
+		}
+		if _, err := control.Write(out); err != nil {
+			return Trouble{Lost, "the connection closed: " + err.Error()}
+		}
+	}
+}
+
+// guard holds the link to the terms as they change, and returns when it is barred or silent.
+func (l *link) guard() error {
+	check := time.NewTicker(time.Second)
+	defer check.Stop()
+	changed := l.g.changed.Wait()
+	err := l.obey()
+	for received, silent := int64(0), 0; err == nil; {
+		select {
+		case <-changed:
+			changed = l.g.changed.Wait()
+			err = l.obey()
+		case <-check.C:
+			if now := l.received.Load(); now != received {
+				received, silent = now, 0
+			} else if silent++; silent >= silentChecks/2 && l.acknowledged() && silent > silentChecks/2 {
+				silent = silentChecks / 2
+			} else if silent >= silentChecks {
+				err = Trouble{NoRoute, fmt.Sprintf("nothing has arrived for %d seconds", silentChecks)}
+			}
+		case <-l.ctx.Done():
+			err = context.Cause(l.ctx)
+		}
+	}
+	return err
+}
+
+// acknowledged reports whether a distant kernel has acknowledged more of this
+// end's bytes since the last call. When a backlog fills a deep queue one way,
+// it also holds up the acknowledgements that the partner needs to go on sending
+// heartbeats, and this is the only sign of life left.
+func (l *link) acknowledged() (progress bool) {
+	for _, w := range l.attached() {
+		acked, roundTrip := tcpProgress(w.Conn)
+		// Quick acknowledgements come from a proxy on the way, and prove nothing.
+		progress = progress || acked != w.acked && roundTrip > 250*time.Millisecond
+		w.acked = acked
+	}
+	return progress
+}
+
+func (l *link) obey() error {
+	if _, err := l.g.admit(l.certificate); err != nil {
+		return err
+	}
+	l.g.mu.Lock()
+	defer l.g.mu.Unlock()
+	ours := signalReady
+	if l.g.terms.Partners[l.peer.Network].Paused {
+		ours = signalPaused
+	}
+	if ours != l.ours {
+		l.ours = ours
+		l.reconsider()
+		l.wake()
+	}
+	return nil
+}

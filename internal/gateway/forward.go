@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"entente/internal/route"
+	"entente/internal/rpc"
+)
+
+const (
+	// chunk is the most that is read from an answer before it is passed on.
+	chunk = 32 << 10
+	// maxHeader bounds a partner's HTTP headers. Honest ones are under 100 bytes.
+	maxHeader = 4 << 10
+)
+
+var methodName = regexp.MustCompile(`^[\w-][\w.-]*(/[\w-][\w.-]*)*$`)
+
+// callOut forwards a home store's call over a link.
+func (g *Gateway) callOut(w http.ResponseWriter, r *http.Request) {
+	l, open, err := g.pick(r.PathValue("partner"))
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	l.partner.callsOut.Add(1)
+	hop{
+		// The link has one far end, so its host name can be as short as any.
+		to:     rpc.Endpoint{Transport: l.transport, URL: "http://l/" + url.PathEscape(r.PathValue("store"))},
+		header: http.Header{},
+		ask:    l.partner.outward, answer: l.partner.inward,
+	}.forward(w, r, open)
+}
+
+// callIn forwards a partner's call to a home store.
+func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
+	l := r.Context().Value(linkKey{}).(*link)
+	open, err := l.awaitOpen(r.Context())
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	address, alive, err := g.stores.find(r.PathValue("store"))
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	held := min(max(r.ContentLength, 0), MaxRequest)
+	if !l.partner.requests.TryAcquire(held) {
+		refuse(w, fmt.Errorf("%w: requests in progress are over %d MiB", rpc.ErrOverloaded, maxRequestBytes>>20))
+		return
+	}
+	defer l.partner.requests.Release(held)
+	l.partner.callsIn.Add(1)
+	hop{
+		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address},
+		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
+		ask:    l.partner.inward, answer: l.partner.outward,
+	}.forward(w, r, open, alive)
+}
+
+type linkKey struct{}
+
+func (g *Gateway) partnerServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /{store}"+rpc.Version+"{method...}", g.callIn)
+	return &http.Server{
+		Handler:        mux,
+		MaxHeaderBytes: maxHeader,
+		ErrorLog:       slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, linkKey{}, c.(*conn).link)
+		},
+	}
+}
+
+// A hop is the next leg of a call. Only the method's name, the two bodies and
+// the status are passed on, so no header or path of a caller's means anything beyond it.
+type hop struct {
+	to          rpc.Endpoint
+	header      http.Header
+	ask, answer *rate.Limiter
+}
+
+// forward makes the call r, and breaks it off if any of lives ends.
+func (h hop) forward(w http.ResponseWriter, r *http.Request, lives ...context.Context) {
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	for _, life := range lives {
+		defer context.AfterFunc(life, func() { cancel(context.Cause(life)) })()
+	}
+	resp, err := h.send(ctx, r)
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	defer resp.Body.Close()
+	bare(w)
+	if resp.ContentLength >= 0 {
+		w.Header().Set("Content-Length", strconv.FormatInt(resp.ContentLength, 10))
+	}
+	w.WriteHeader(resp.StatusCode)
+	if h.relay(ctx, w, resp.Body) != nil {
+		panic(http.ErrAbortHandler) // so that the caller cannot take the part for the whole
+	}
+}
+
+func (h hop) send(ctx context.Context, r *http.Request) (*http.Response, error) {
+	method := r.PathValue("method")
+	switch {
+	case !methodName.MatchString(method):
+		return nil, fmt.Errorf("%w: %.64q is not the name of a call", rpc.ErrRefused, method)
+	case r.ContentLength < 0 || r.ContentLength > MaxRequest:
+		return nil, fmt.Errorf("%w: a request between networks states its length and is at most %d MiB", rpc.ErrRefused, MaxRequest>>20)
+	}
+	body := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, body); err != nil {
+		return nil, fmt.Errorf("%w: read request: %w", rpc.ErrUnavailable, err)
+	}
+	if err := pace(ctx, h.ask, len(body)); err != nil {
+		return nil, err
+	}
+	next, err := http.NewRequestWithContext(ctx, http.MethodPost, h.to.URL+rpc.Version+method, bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	// As in package rpc: neither is sent, and the second allows a resend on a dead connection.
+	h.header["User-Agent"], h.header["Idempotency-Key"] = []string{""}, nil
+	next.Header = h.header
+	resp, err := h.to.Transport.RoundTrip(next)
+	if err != nil {
+		return nil, fmt.Errorf("%w: gateway: %w", rpc.ErrUnavailable, err)
+	}
+	if resp.StatusCode < http.StatusOK {
+		resp.Body.Close()
+		return nil, fmt.Errorf("%w: gateway: the answer has status %d", rpc.ErrUnavailable, resp.StatusCode)
+	}
+	return resp, nil
+}
+
+var chunks = sync.Pool{New: func() any { return new([chunk]byte) }}
+
+// relay copies an answer as it comes.
+func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (err error) {
+	out := http.NewResponseController(w)
+	// A caller that has stopped reading must not hold a call that has ended.
+	expired := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(expired)
+		_ = out.SetWriteDeadline(time.Now()) // where unsupported, writes do not block
+	})
+	defer func() {
+		if !stop() {
+			<-expired
+			err = context.Cause(ctx)
+		}
+	}()
+	buf := chunks.Get().(*[chunk]byte)
+	defer chunks.Put(buf)
+	for {
+		n, readErr := body.Read(buf[:])
+		if n > 0 {
+			if err := pace(ctx, h.answer, n); err != nil {
+				return err
+			}
+			if _, err := w.Write(buf[:n]); err != nil {
+				return err
+			}
+		}
+		if errors.Is(readErr, io.EOF) {
+			return nil
+		}
+		if err := errors.Join(readErr, out.Flush()); err != nil {
+			return err
+		}
+	}
+}
+
+// bare drops the headers that net/http would add. Every byte on a link is paid for.
+func bare(w http.ResponseWriter) { w.Header()["Date"], w.Header()["Content-Type"] = nil, nil }
+
+func refuse(w http.ResponseWriter, err error) {
+	bare(w)
+	w.WriteHeader(rpc.Status(err))
+	fmt.Fprint(w, err)
+}

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"entente/internal/rpc"
+)
+
+// What one partner can make one gateway hold.
+const (
+	// MaxRequest bounds the request of a call between networks. Answers are streamed.
+	MaxRequest = 4 << 20
+
+	maxRequestBytes = 64 << 20 // of all its calls in progress
+	maxConnections  = 4096     // and so its calls in progress
+	maxLinks        = 64
+)
+
+// A partner is another network. Each has bounds of its own, so that one cannot starve another.
+type partner struct {
+	name  string
+	links []*link // guarded by Gateway.mu
+
+	requests        *semaphore.Weighted
+	connections     atomic.Int64
+	outward, inward *rate.Limiter
+
+	sent, received    atomic.Int64 // bytes on the wire
+	callsIn, callsOut atomic.Int64
+	linkUps           atomic.Int64
+}
+
+func newPartner(name string) *partner {
+	return &partner{
+		name:     name,
+		requests: semaphore.NewWeighted(maxRequestBytes),
+		outward:  rate.NewLimiter(rate.Inf, chunk),
+		inward:   rate.NewLimiter(rate.Inf, chunk),
+	}
+}
+
+func (p *partner) limit(bytesPerSecond int64) {
+	limit := rate.Inf
+	if bytesPerSecond > 0 {
+		limit = rate.Limit(bytesPerSecond)
+	}
+	p.outward.SetLimit(limit)
+	p.inward.SetLimit(limit)
+}
+
+// pace waits until n more bytes fit under a cap.
+func pace(ctx context.Context, limiter *rate.Limiter, n int) error {
+	for ; n > 0; n -= chunk {
+		if err := limiter.WaitN(ctx, min(n, chunk)); err != nil {
+			return fmt.Errorf("%w: wait under the rate cap: %w", rpc.ErrUnavailable, err)
+		}
+	}
+	return nil
+}

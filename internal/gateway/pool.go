@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/rpc"
+)
+
+// spares is the number of unused connections kept ready, so that a call seldom waits for a handshake.
+const spares = 2
+
+// A pool holds the connections on which this end has not yet called. Once used,
+// a connection belongs to the link's http.Transport, which reuses it.
+type pool struct {
+	mu      sync.Mutex
+	fresh   []net.Conn
+	stock   int // connections fresh or on order, less the calls waiting for one
+	arrived host.Signal
+}
+
+// fill opens both directions' pools at once.
+func (l *link) fill() {
+	for range l.g.Pool {
+		l.supply(useDiallerCalls)
+		l.supply(useListenerCalls)
+	}
+}
+
+// employ puts a new connection to work, for this end's calls or the partner's.
+func (l *link) employ(c *conn, ours bool) {
+	if !ours {
+		l.g.inbound.put(c)
+		return
+	}
+	l.pool.mu.Lock()
+	l.pool.fresh = append(l.pool.fresh, c)
+	l.pool.mu.Unlock()
+	l.pool.arrived.Raise()
+}
+
+// order has one more connection opened for this end's calls.
+func (l *link) order() {
+	if l.dialler() {
+		l.supply(useDiallerCalls)
+		return
+	}
+	l.wanted.Add(1)
+	l.wake()
+}
+
+// take returns a fresh connection. It is the link transport's way to dial.
+func (l *link) take(context.Context, string, string) (net.Conn, error) {
+	p := &l.pool
+	p.mu.Lock()
+	short := p.stock <= spares
+	if !short {
+		p.stock--
+	}
+	p.mu.Unlock()
+	if short {
+		l.order()
+	}
+	late := time.NewTimer(handshakeTimeout)
+	defer late.Stop()
+	for {
+		arrived := p.arrived.Wait()
+		if c := p.pop(); c != nil {
+			return c, nil
+		}
+		select {
+		case <-arrived:
+		case <-late.C:
+			// One on order was lost on the way. The next call orders its own.
+			return nil, fmt.Errorf("%w: no connection came in %s", rpc.ErrUnavailable, handshakeTimeout)
+		case <-l.ctx.Done():
+			return nil, l.errShut()
+		}
+	}
+}
+
+func (p *pool) pop() net.Conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.fresh) == 0 {
+		return nil
+	}
+	c := p.fresh[0]
+	p.fresh = p.fresh[1:]
+	return c
+}
