@@ -1,9 +1,15 @@
 // Package column packs a sorted set of records into the body of a block, and
 // unpacks it. docs/formats/block-body.md defines the bytes.
+//
+// A body predicts each field from what came before it, and stores the errors.
+// Predictions use wrapping integer arithmetic, so a bad one costs space and
+// never exactness.
 package column
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"entente/internal/record"
 )
@@ -14,7 +20,17 @@ const (
 	MaxPlain   = 64 << 20 // the most that the Sizes of its records may add up to
 )
 
-const formatRows = 1
+// The first byte of a body.
+const (
+	formatRows    = 1
+	formatColumns = 2
+)
+
+// fewRecords is the count below which a body is plain rows.
+const fewRecords = 64
+
+// fixedSize is what a record counts toward MaxPlain besides its strings.
+const fixedSize = 96
 
 // ErrMalformed means that bytes are not a body. They are damaged, or of a later format.
 var ErrMalformed = errors.New("malformed block body")
@@ -22,8 +38,7 @@ var ErrMalformed = errors.New("malformed block body")
 // Size is what a record counts toward MaxPlain: the bytes of all its strings,
 // shared or not, and 96 for the rest. No row of it is longer.
 func Size(r *record.Record) int {
-	t := r.Teller
-	n := 96 + len(r.Thing) + len(r.Attribute) + len(r.Value.Text) + len(t.Source) + len(t.Boot) + len(t.Authority) + len(t.Level)
+	n := fixedSize + len(r.Thing) + len(r.Attribute) + len(r.Value.Text) + tellerSize(r.Teller)
 	if r.Extra != nil {
 		for _, field := range r.Extra.Fields() {
 			n += len(*field)
@@ -32,8 +47,12 @@ func Size(r *record.Record) int {
 	return n
 }
 
+func tellerSize(t *record.Teller) int {
+	return len(t.Source) + len(t.Boot) + len(t.Authority) + len(t.Level)
+}
+
 // Fit returns how many records from the front of a slice fit in one body.
-// Neither limit depends on the order of the records.
+// Whether a whole set fits does not depend on its order.
 func Fit(records []record.Record) int {
 	plain := 0
 	for i := range records {
@@ -44,39 +63,92 @@ func Fit(records []record.Record) int {
 	return len(records)
 }
 
-// Encode packs records of one network that are sorted by record.Compare and all Fit.
+// Encode packs records of one network, exact duplicates included. It panics
+// unless they are sorted by record.Compare and all Fit, because no reader would
+// accept the result.
 func Encode(sorted []record.Record) []byte {
-	return record.AppendRows([]byte{formatRows}, sorted)
+	if Fit(sorted) < len(sorted) || !inOrder(sorted) {
+		panic("column: records to encode are too many or out of order")
+	}
+	if len(sorted) < fewRecords {
+		return record.AppendRows([]byte{formatRows}, sorted)
+	}
+	return encodeColumns(sorted)
+}
+
+func inOrder(records []record.Record) bool {
+	for i := 1; i < len(records); i++ {
+		if record.Compare(&records[i-1], &records[i]) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Decode yields each thing's records, in order, in a buffer that it reuses.
+// Strings and Extras outlive the call but share large buffers, so clone any
+// that is kept for long. If yield returns false, Decode stops and returns nil.
+//
+// On any input, Decode yields exactly n sorted records that Fit and whose values
+// are canonical, or returns an error. The error may come after some yields.
 func Decode(network string, body []byte, n int, yield func(run []record.Record) bool) error {
-	if len(body) == 0 || body[0] != formatRows || n > MaxRecords {
-		return ErrMalformed
+	return decode(network, body, n, nil, yield)
+}
+
+// Find returns one thing's records. It unpacks only the page that holds them.
+func Find(network string, body []byte, n int, thing string) ([]record.Record, error) {
+	var found []record.Record
+	err := decode(network, body, n, &thing, func(run []record.Record) bool {
+		if run[0].Thing == thing {
+			found = slices.Clone(run)
+		}
+		return run[0].Thing < thing
+	})
+	return found, err
+}
+
+// decode may skip things other than only, if that is not nil.
+func decode(network string, body []byte, n int, only *string, yield func([]record.Record) bool) error {
+	switch {
+	case len(body) == 0:
+		return fmt.Errorf("%w: empty", ErrMalformed)
+	case n < 0 || n > MaxRecords:
+		return fmt.Errorf("%w: %d records, and the limit is %d", ErrMalformed, n, MaxRecords)
+	case body[0] == formatRows:
+		return decodeRows(network, body[1:], n, yield)
+	case body[0] == formatColumns:
+		return decodeColumns(network, body[1:], n, only, yield)
 	}
-	records, err := record.ReadRows(network, body[1:], n)
-	if err != nil || Fit(records) < n {
-		return ErrMalformed
+	return fmt.Errorf("%w: format %d is unknown to this version", ErrMalformed, body[0])
+}
+
+func decodeRows(network string, rows []byte, n int, yield func([]record.Record) bool) error {
+	if len(rows) > MaxPlain {
+		return fmt.Errorf("%w: %w", ErrMalformed, errTooLarge)
 	}
-	for start, i := 0, 1; i <= n; i++ {
-		if i == n || records[i].Thing != records[start].Thing {
-			if !yield(records[start:i]) {
-				break
-			}
-			start = i
+	records, err := record.ReadRows(network, rows, n)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	case Fit(records) < n:
+		return fmt.Errorf("%w: %w", ErrMalformed, errTooLarge)
+	case !inOrder(records):
+		return fmt.Errorf("%w: %w", ErrMalformed, errOrder)
+	}
+	for len(records) > 0 {
+		run := leadingThing(records)
+		if records = records[len(run):]; !yield(run) {
+			break
 		}
 	}
 	return nil
 }
 
-// Find returns one thing's records.
-func Find(network string, body []byte, n int, thing string) ([]record.Record, error) {
-	var found []record.Record
-	err := Decode(network, body, n, func(run []record.Record) bool {
-		if run[0].Thing == thing {
-			found = append(found, run...)
-		}
-		return run[0].Thing < thing
-	})
-	return found, err
+// leadingThing returns the records at the front that are about the same thing.
+func leadingThing(records []record.Record) []record.Record {
+	n := 1
+	for n < len(records) && records[n].Thing == records[0].Thing {
+		n++
+	}
+	return records[:n]
 }
