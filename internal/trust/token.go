@@ -1,0 +1,137 @@
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The roles of bearer tokens.
+const (
+	RoleSource   = "source"   // reports
+	RoleReader   = "reader"   // reads
+	RoleOperator = "operator" // reads, enrols, revokes and publishes
+)
+
+// MaxClaim bounds each text of a token, in bytes.
+const MaxClaim = 256
+
+const (
+	tokenPrefix = "ent1_"
+	maxToken    = 2048
+	// maxVerified bounds a TokenChecker's memory, at about 70 MB.
+	maxVerified = 1 << 21
+)
+
+var tokenEncoding = base64.RawURLEncoding.Strict()
+
+// ErrBadToken means that a token is malformed, or was not signed by this network.
+var ErrBadToken = errors.New("token is not valid for this network")
+
+// Claims are what a bearer token says of its holder.
+type Claims struct {
+	Role string
+	// Name is the source, or a label by which another kind of token is revoked.
+	Name             string
+	Authority, Level string // required of a source
+}
+
+// Check says why no token may hold these claims.
+func (c Claims) Check() error {
+	if c.Role != RoleSource && c.Role != RoleReader && c.Role != RoleOperator {
+		return fmt.Errorf("role: %.40q is not %s, %s or %s", c.Role, RoleSource, RoleReader, RoleOperator)
+	}
+	for _, f := range [...]struct {
+		name, text string
+		required   bool
+	}{{"name", c.Name, true}, {"authority", c.Authority, c.Role == RoleSource}, {"level", c.Level, c.Role == RoleSource}} {
+		switch {
+		case f.required && f.text == "":
+			return fmt.Errorf("%s: is empty", f.name)
+		case len(f.text) > MaxClaim:
+			return fmt.Errorf("%s: is over %d bytes", f.name, MaxClaim)
+		case !utf8.ValidString(f.text) || strings.ContainsFunc(f.text, unicode.IsControl):
+			return fmt.Errorf("%s: holds a control character or is not UTF-8", f.name)
+		}
+	}
+	return nil
+}
+
+func tokenPurpose(network string) string { return "token of " + network }
+
+// Token implements Signer. A token is "ent1_" and then, in unpadded base64url,
+// the signer's KeyID, the four claims with newlines between, and the signature
+// of both. The same signer and claims always give the same token.
+func (k *keyholder) Token(c Claims) (string, error) {
+	if err := c.Check(); err != nil {
+		return "", err
+	}
+	signed := fmt.Appendf(nil, "%s%s\n%s\n%s\n%s", k.id[:], c.Role, c.Name, c.Authority, c.Level)
+	return tokenPrefix + tokenEncoding.EncodeToString(append(signed, k.Sign(tokenPurpose(k.anchor.Network), signed)...)), nil
+}
+
+// TokenKeys says whose tokens count.
+type TokenKeys interface {
+	Home() string
+	// TokenKey finds a key whose tokens are good now.
+	TokenKey(KeyID) (PublicKey, bool)
+}
+
+// A TokenChecker checks one network's tokens, and remembers which signatures it
+// has verified. Its zero value is ready, and it is safe for concurrent use.
+type TokenChecker struct {
+	mu       sync.RWMutex
+	verified map[[16]byte]struct{}
+}
+
+// Check returns a token's claims, or ErrBadToken. It knows nothing of revocation.
+func (t *TokenChecker) Check(token string, keys TokenKeys) (Claims, error) {
+	text, ok := strings.CutPrefix(token, tokenPrefix)
+	if !ok || len(text) > maxToken {
+		return Claims{}, ErrBadToken
+	}
+	raw, err := tokenEncoding.DecodeString(text)
+	end := len(raw) - ed25519.SignatureSize
+	if err != nil || end < len(KeyID{}) {
+		return Claims{}, ErrBadToken
+	}
+	key, ok := keys.TokenKey(KeyID(raw))
+	if !ok {
+		return Claims{}, ErrBadToken
+	}
+	sum := sha256.Sum256(raw)
+	id := [16]byte(sum[:])
+	t.mu.RLock()
+	_, verified := t.verified[id]
+	t.mu.RUnlock()
+	if !verified && !key.Verify(tokenPurpose(keys.Home()), raw[:end], raw[end:]) {
+		return Claims{}, ErrBadToken
+	}
+	var c Claims
+	rest := string(raw[len(KeyID{}):end])
+	c.Role, rest, _ = strings.Cut(rest, "\n")
+	c.Name, rest, _ = strings.Cut(rest, "\n")
+	c.Authority, c.Level, _ = strings.Cut(rest, "\n")
+	if !verified {
+		if c.Check() != nil {
+			return Claims{}, ErrBadToken
+		}
+		t.remember(id)
+	}
+	return c, nil
+}
+
+func (t *TokenChecker) remember(id [16]byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.verified == nil || len(t.verified) >= maxVerified {
+		t.verified = map[[16]byte]struct{}{}
+	}
+	t.verified[id] = struct{}{}
+}
