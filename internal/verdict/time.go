@@ -1,0 +1,192 @@
+package verdict
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"entente/internal/record"
+	"entente/internal/timeline"
+)
+
+// The bounds, in milliseconds, of a stamp that has none on that side.
+const (
+	noEarliest = math.MinInt64
+	noLatest   = math.MaxInt64
+)
+
+// eras numbers the eras that a Judge has met under one policy.
+type eras struct {
+	order  *timeline.Order
+	all    []era
+	byKey  map[timeline.EraKey]int32
+	recent [64]int32 // an index into all, by the low bits of the era; perhaps a wrong one
+	pairs  [256]pair // the relations last asked for
+}
+
+type pair struct {
+	from, to int32 // equal in an empty entry
+	relation *timeline.Relation
+}
+
+type era struct {
+	timeline.EraKey
+	member uint8 // see standing.member
+	capMS  int64
+}
+
+func (e *eras) reset(order *timeline.Order) {
+	*e = eras{order: order, byKey: map[timeline.EraKey]int32{}}
+}
+
+func (e *eras) index(c *Claim, member uint8) int32 {
+	hint := &e.recent[(uint64(c.Stamp.Era)+7*uint64(member))%uint64(len(e.recent))]
+	if int(*hint) < len(e.all) {
+		if known := &e.all[*hint]; known.Era == c.Stamp.Era && known.member == member && member != 0 {
+			return *hint
+		}
+	}
+	key := timeline.EraKey{Network: c.Teller.Network, Era: c.Stamp.Era}
+	i, ok := e.byKey[key]
+	if !ok {
+		capMS, capped := e.order.Cap(key)
+		if !capped {
+			capMS = noLatest
+		}
+		i = int32(len(e.all))
+		e.all, e.byKey[key] = append(e.all, era{key, member, capMS}), i
+	}
+	*hint = i
+	return i
+}
+
+// bounds returns a stamp of this era in milliseconds.
+func (e *era) bounds(s record.Stamp) (earliest, latest int64) {
+	earliest, latest = noEarliest, noLatest
+	if s.Earliest > s.Latest {
+		return earliest, latest
+	}
+	if s.Earliest != record.NoEarliest {
+		earliest = min(int64(s.Earliest)*record.Tick.Milliseconds(), e.capMS)
+	}
+	if s.Latest != record.NoLatest {
+		latest = min(int64(s.Latest)*record.Tick.Milliseconds(), e.capMS)
+	}
+	return earliest, latest
+}
+
+// floor returns the least that one era can have read when another read ms.
+func (e *eras) floor(from int32, ms int64, to int32) int64 {
+	if from == to || ms == noEarliest {
+		return ms
+	}
+	p := &e.pairs[uint8(from<<4+to)]
+	if p.from != from || p.to != to {
+		*p = pair{from, to, e.order.Relation(e.all[from].EraKey, e.all[to].EraKey)}
+	}
+	if least, ok := p.relation.Floor(ms); ok {
+		return least
+	}
+	return noEarliest
+}
+
+// past returns by how much floor is after a claim's latest bound, or 0.
+func past(floor int64, x *note) int64 {
+	if floor <= x.latest {
+		return 0
+	}
+	return floor - x.latest
+}
+
+// anchorsPerNetwork bounds the eras that speak for a set, so that a fact whose
+// claims lie in thousands of eras does not compare each with each.
+const anchorsPerNetwork = 4
+
+// A horizon stands for a set of claims in the question "by how much is some
+// member provably later than x?". Floor is monotonic, so it needs only the
+// greatest earliest bound in each era. Add every member before asking.
+type horizon struct {
+	marks   []mark  // by era
+	anchors []int32 // the eras that have members; cut down to the anchors when first asked
+	touched []int32 // the eras whose marks are not zero
+	trimmed bool
+}
+
+type mark struct {
+	newest, floor int64
+	held, asked   bool // whether newest and floor are set
+}
+
+func (h *horizon) reset() {
+	for _, era := range h.touched {
+		h.marks[era] = mark{}
+	}
+	h.anchors, h.touched, h.trimmed = h.anchors[:0], h.touched[:0], false
+}
+
+func (h *horizon) mark(era int32) *mark {
+	if int(era) >= len(h.marks) {
+		h.marks = append(h.marks, make([]mark, int(era)+1-len(h.marks))...)
+	}
+	return &h.marks[era]
+}
+
+func (h *horizon) add(era int32, earliest int64) {
+	if earliest == noEarliest {
+		return
+	}
+	m := h.mark(era)
+	if m.held {
+		m.newest = max(m.newest, earliest)
+		return
+	}
+	m.held, m.newest = true, earliest
+	h.anchors, h.touched = append(h.anchors, era), append(h.touched, era)
+}
+
+// lead returns by how many milliseconds the set is provably later than x, or 0.
+func (h *horizon) lead(e *eras, x *note) int64 {
+	if int(x.era) < len(h.marks) && h.marks[x.era].asked {
+		return past(h.marks[x.era].floor, x)
+	}
+	if len(h.anchors) == 0 {
+		return 0
+	}
+	if len(h.anchors) > anchorsPerNetwork && !h.trimmed {
+		h.trim(e)
+	}
+	m := h.mark(x.era)
+	m.asked, m.floor = true, noEarliest
+	if m.held {
+		m.floor = m.newest
+	} else {
+		h.touched = append(h.touched, x.era)
+	}
+	for _, from := range h.anchors {
+		m.floor = max(m.floor, e.floor(from, h.marks[from].newest, x.era))
+	}
+	return past(m.floor, x)
+}
+
+func (h *horizon) trim(e *eras) {
+	slices.SortFunc(h.anchors, func(a, b int32) int {
+		return cmp.Or(strings.Compare(e.all[a].Network, e.all[b].Network), cmp.Compare(e.all[b].Era, e.all[a].Era))
+	})
+	kept := h.anchors[:0]
+	for _, era := range h.anchors {
+		if n := len(kept) - anchorsPerNetwork; n < 0 || e.all[kept[n]].Network != e.all[era].Network {
+			kept = append(kept, era)
+		}
+	}
+	h.anchors, h.trimmed = kept, true
+}
+
+// horizonOf returns the horizon of a list of claims. It lasts until the next call.
+func (j *Judge) horizonOf(list []int32) *horizon {
+	j.later.reset()
+	for _, i := range list {
+		j.later.add(j.notes[i].era, j.notes[i].earliest)
+	}
+	return &j.later
+}
