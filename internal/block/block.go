@@ -1,0 +1,65 @@
+// Package block is the unit that stores keep and exchange: the records of one
+// span of a log, as a sorted set, with the origin's signature over their hash.
+package block
+
+import (
+	"errors"
+	"fmt"
+
+	"entente/internal/column"
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+// A Block is the records at one span's positions. Which record has which
+// position is left out, because saying so would cost a quarter of the bytes.
+type Block struct {
+	_    struct{} `cbor:",toarray"`
+	Span frontier.Span
+	Body []byte // the records in canonical order; see package column
+	Seal *Seal  // nil only between the origin's own stores
+
+	// Positions has three big-endian bytes for each record of Body: its place in
+	// the span. With it, the origin's stores can cut out any smaller span. It
+	// never crosses a link.
+	Positions []byte
+
+	// Treaty is the version under which this network imported the block, or 0.
+	Treaty int
+}
+
+const positionSize = 3
+
+// Each yields the block's records, one thing at a time, in a buffer that is reused.
+func (b *Block) Each(yield func(run []record.Record) bool) error {
+	if err := column.Decode(b.Span.Log.Origin, b.Body, b.Span.Len(), yield); err != nil {
+		return fmt.Errorf("block %s: %w", b.Span, err)
+	}
+	return nil
+}
+
+// Find returns the block's records about one thing.
+func (b *Block) Find(thing string) ([]record.Record, error) {
+	return column.Find(b.Span.Log.Origin, b.Body, b.Span.Len(), thing)
+}
+
+// Open unpacks the block.
+func (b *Block) Open() (Set, error) {
+	s := Set{Span: b.Span, Records: make([]record.Record, 0, min(b.Span.Len(), column.MaxRecords))}
+	err := b.Each(func(run []record.Record) bool {
+		s.Records = append(s.Records, run...)
+		return true
+	})
+	if err != nil || b.Positions == nil {
+		return s, err
+	}
+	if len(b.Positions) != positionSize*len(s.Records) {
+		return s, errors.New("block has the wrong number of positions")
+	}
+	s.Positions = make([]uint32, len(s.Records))
+	for i := range s.Positions {
+		p := b.Positions[positionSize*i:]
+		s.Positions[i] = uint32(p[0])<<16 | uint32(p[1])<<8 | uint32(p[2])
+	}
+	return s, nil
+}

@@ -1,0 +1,54 @@
+package block
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+// A Receipt proves, with no server, what one block says about one thing: these
+// rows, and no others.
+type Receipt struct {
+	Span   frontier.Span
+	Seal   *Seal
+	Treaty int // the version under which the block was imported; not signed
+	Count  int
+	Rows   []byte
+	Leaf   int64
+	Proof  []tlog.Hash
+}
+
+// Receipt returns the receipt for a thing, or nil if the block does not mention it.
+func (b *Block) Receipt(thing string) (*Receipt, error) {
+	var t tree
+	var r *Receipt
+	err := b.Each(func(run []record.Record) bool {
+		if run[0].Thing == thing {
+			r = &Receipt{
+				Span: b.Span, Seal: b.Seal, Treaty: b.Treaty,
+				Count: len(run), Rows: record.AppendRows(nil, run), Leaf: t.leaves,
+			}
+		}
+		t.add(run)
+		return r != nil || run[0].Thing < thing
+	})
+	if err != nil || r == nil {
+		return nil, err
+	}
+	r.Proof, err = tlog.ProveRecord(t.leaves, r.Leaf, &t)
+	return r, err
+}
+
+// Verify checks the receipt and returns its records.
+func (r *Receipt) Verify(keys Verifier) ([]record.Record, error) {
+	if err := r.Seal.Verify(r.Span, keys); err != nil {
+		return nil, fmt.Errorf("receipt for %s: %w", r.Span, err)
+	}
+	if err := tlog.CheckRecord(r.Proof, r.Seal.Things, tlog.Hash(r.Seal.Root), r.Leaf, tlog.RecordHash(r.Rows)); err != nil {
+		return nil, fmt.Errorf("receipt for %s: its rows are not the ones signed: %w", r.Span, err)
+	}
+	return record.ReadRows(r.Span.Log.Origin, r.Rows, r.Count)
+}

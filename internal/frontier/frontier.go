@@ -1,0 +1,106 @@
+package frontier
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// An Entry is what is held of one log.
+type Entry struct {
+	Log  Log
+	Held Ranges
+	hash uint64
+}
+
+// NewEntry returns the entry for a log.
+func NewEntry(log Log, held Ranges) Entry {
+	var buf [128]byte
+	b := append(binary.BigEndian.AppendUint64(buf[:0], uint64(log.Life)), byte(log.Lane))
+	for _, r := range held {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, r.From), r.To)
+	}
+	return Entry{log, held, xxh3.Hash(append(b, log.Origin...))}
+}
+
+// A Frontier is what is held of one partition, in the order of CompareLogs. It
+// is never changed once built.
+type Frontier []Entry
+
+// Only returns the entries whose logs keep accepts.
+func (f Frontier) Only(keep func(Log) bool) Frontier {
+	out := make(Frontier, 0, len(f))
+	for _, e := range f {
+		if keep(e.Log) {
+			out = append(out, e)
+		}
+	}
+	return out
+}
+
+// Held returns what is held of a log.
+func (f Frontier) Held(log Log) Ranges {
+	if i, ok := slices.BinarySearchFunc(f, log, func(e Entry, l Log) int { return CompareLogs(e.Log, l) }); ok {
+		return f[i].Held
+	}
+	return nil
+}
+
+// Minus returns the spans that f has and g lacks.
+func (f Frontier) Minus(g Frontier) (out []Span) {
+	for _, e := range f {
+		theirs := g.Held(e.Log)
+		for _, r := range e.Held {
+			out = append(out, theirs.Lacks(r).Spans(e.Log)...)
+		}
+	}
+	return out
+}
+
+// A Summary describes a frontier in a size that grows with the logarithm of
+// the number of lives. Lives are cut, newest first, into buckets of 1, 2, 4 and
+// so on. Each bucket is its oldest life and the sum of its entries' hashes, in
+// eight bytes each. Old logs no longer change, so they stay in buckets that agree.
+type Summary []byte
+
+const bucketSize = 16
+
+// Summary returns the frontier's summary.
+func (f Frontier) Summary() (s Summary) {
+	for lives := 1; len(f) > 0; lives *= 2 {
+		var oldest Life
+		var sum uint64
+		for n := 0; n < lives && len(f) > 0; n++ {
+			oldest = f[0].Log.Life
+			for ; len(f) > 0 && f[0].Log.Life == oldest; f = f[1:] {
+				sum += f[0].hash
+			}
+		}
+		s = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s, uint64(oldest)), sum)
+	}
+	return s
+}
+
+// Beyond returns spans that include everything which f has and the frontier
+// behind theirs lacks: all of f that lies outside the buckets that agree.
+func (f Frontier) Beyond(theirs Summary) (out []Span) {
+	offer := func(entries Frontier) {
+		for _, e := range entries {
+			out = append(out, e.Held.Spans(e.Log)...)
+		}
+	}
+	for ; len(theirs) >= bucketSize; theirs = theirs[bucketSize:] {
+		oldest := Life(binary.BigEndian.Uint64(theirs))
+		n, sum := 0, uint64(0)
+		for ; n < len(f) && f[n].Log.Life >= oldest; n++ {
+			sum += f[n].hash
+		}
+		if sum != binary.BigEndian.Uint64(theirs[8:]) {
+			offer(f[:n])
+		}
+		f = f[n:]
+	}
+	offer(f)
+	return out
+}

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/record"
+	"entente/internal/shelf"
+	"entente/internal/wire"
+)
+
+// Append adds fresh home records. On success all of them are durable and held.
+// Spans that are held already are harmless.
+func (l *Ledger) Append(batches ...Batch) error {
+	defer l.appenders.enter()()
+	payloads := make([][]byte, len(batches))
+	for i, b := range batches {
+		payloads[i] = b.Bytes
+	}
+	if _, err := l.wal.Append(payloads...); err != nil {
+		return err
+	}
+	for _, b := range batches {
+		for set := range b.Sets {
+			turn := l.turn(set.Span.Log)
+			turn <- struct{}{}
+			l.addSet(set)
+			<-turn
+		}
+	}
+	l.changed.Raise()
+	return nil
+}
+
+// addSet adds what is lacking of a durable set to the tail. The caller has the turn.
+func (l *Ledger) addSet(set block.Set) {
+	for _, lacking := range l.Lacks(set.Span) {
+		fresh := set.Cut(lacking.Range)
+		c := counter{ledger: l, log: lacking.Log}
+		fresh.Each(c.add)
+		c.commit(lacking, func(into *log) { into.tail = append(into.tail, fresh) })
+		l.weighTail([]block.Set{fresh}, +1)
+	}
+}
+
+// Put adds blocks that have been verified, or that come from a home replica. On
+// success all of them are durable and held. Blocks that are held are harmless.
+func (l *Ledger) Put(blocks ...block.Block) error {
+	var whole, loose []*block.Block
+	var payloads [][]byte
+	for i := range blocks {
+		b := &blocks[i]
+		switch lacking := l.Lacks(b.Span); {
+		case len(lacking) == 0:
+		case b.Positions != nil && (b.Seal == nil || lacking[0] != b.Span):
+			loose = append(loose, b)
+		default:
+			whole, payloads = append(whole, b), append(payloads, wire.MustMarshal(b))
+		}
+	}
+	err := l.appendLoose(loose)
+	if len(whole) == 0 {
+		return err
+	}
+	defer l.readers.enter()()
+	places, appendErr := l.packs.Append(payloads...)
+	if appendErr != nil {
+		return errors.Join(err, appendErr)
+	}
+	for i, b := range whole {
+		turn := l.turn(b.Span.Log)
+		turn <- struct{}{}
+		err = errors.Join(err, l.addBlock(b, places[i]))
+		<-turn
+	}
+	l.changed.Raise()
+	return err
+}
+
+// appendLoose treats small or partly held home blocks as fresh records, so that
+// a log's pieces do not overlap and can go on being joined.
+func (l *Ledger) appendLoose(blocks []*block.Block) error {
+	var batches []Batch
+	for _, b := range blocks {
+		set, err := b.Open()
+		if err != nil {
+			return err
+		}
+		for _, s := range l.Lacks(b.Span) {
+			batches = append(batches, NewBatch([]frontier.Span{s}, set.Cut(s.Range).Unsort()))
+		}
+	}
+	if len(batches) == 0 {
+		return nil
+	}
+	return l.Append(batches...)
+}
+
+// addBlock makes a durable block a piece. The caller has the turn.
+func (l *Ledger) addBlock(b *block.Block, at shelf.Place) error {
+	if len(l.Lacks(b.Span)) == 0 {
+		return nil
+	}
+	c := counter{ledger: l, log: b.Span.Log}
+	s := newSurvey()
+	if err := b.Each(func(run []record.Record) bool { s.add(run); return c.add(run) }); err != nil {
+		return fmt.Errorf("unpack a block that was accepted: %w", err)
+	}
+	p := newPiece(b, at)
+	s.describe(p)
+	c.commit(b.Span, func(into *log) { l.shelve(into, p) })
+	return nil
+}

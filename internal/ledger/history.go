@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+
+	"entente/internal/block"
+	"entente/internal/record"
+)
+
+// History returns each observation of a thing once, under its narrowest stamp.
+func (l *Ledger) History(thing string) ([]record.Record, error) {
+	defer l.readers.enter()()
+	pieces, tail := l.contents(record.PartitionOf(thing), every)
+	var all []record.Record
+	for _, p := range pieces {
+		b, err := l.read(p)
+		if err != nil {
+			return nil, err
+		}
+		found, err := b.Find(thing)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	for _, s := range tail {
+		all = append(all, about(s, thing)...)
+	}
+	return distinct(all), nil
+}
+
+func about(s block.Set, thing string) []record.Record {
+	from := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing >= thing })
+	to := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing > thing })
+	return s.Records[from:to]
+}
+
+// distinct sorts records, and keeps of each observation the copy that stands for all.
+func distinct(records []record.Record) []record.Record {
+	order := make([]*record.Record, len(records))
+	for i := range records {
+		order[i] = &records[i]
+	}
+	slices.SortFunc(order, record.Compare)
+	out := make([]record.Record, 0, len(records))
+	for len(order) > 0 {
+		n := 1
+		for n < len(order) && numberOf(order[n]) == numberOf(order[0]) && order[n].Attribute == order[0].Attribute {
+			n++
+		}
+		if n == 1 {
+			out = append(out, *order[0])
+		} else {
+			out = appendNarrowest(out, order[:n])
+		}
+		order = order[n:]
+	}
+	return out
+}
+
+func appendNarrowest(out []record.Record, copies []*record.Record) []record.Record {
+	at := map[record.ID]int{}
+	for _, r := range copies {
+		id := r.ID()
+		if i, ok := at[id]; !ok {
+			at[id], out = len(out), append(out, *r)
+		} else if record.CompareCopies(r.Stamp, r.Teller, out[i].Stamp, out[i].Teller) < 0 {
+			out[i] = *r
+		}
+	}
+	return out
+}
+
+// Scan yields the History of each thing of a partition whose name sorts after
+// after, in order of name.
+func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.Record) bool) error {
+	large, small, err := l.snapshot(p)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(small.Records, func(a, b record.Record) int { return strings.Compare(a.Thing, b.Thing) })
+	sources := []iter.Seq[[]record.Record]{small.Each}
+	for _, b := range large {
+		// Every piece was unpacked without error when it was added.
+		sources = append(sources, func(yield func([]record.Record) bool) { _ = b.Each(yield) })
+	}
+	type cursor struct {
+		run  []record.Record
+		next func() ([]record.Record, bool)
+	}
+	var cursors []*cursor
+	for _, source := range sources {
+		next, stop := iter.Pull(source)
+		defer stop()
+		if run, ok := next(); ok {
+			cursors = append(cursors, &cursor{run, next})
+		}
+	}
+	var all []record.Record
+	for len(cursors) > 0 {
+		thing := slices.MinFunc(cursors, func(a, b *cursor) int { return strings.Compare(a.run[0].Thing, b.run[0].Thing) }).run[0].Thing
+		all = all[:0]
+		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool {
+			if c.run[0].Thing == thing {
+				if thing > after {
+					all = append(all, c.run...)
+				}
+				c.run, _ = c.next()
+			}
+			return c.run == nil
+		})
+		if len(all) > 0 && !yield(distinct(all)) {
+			break
+		}
+	}
+	return nil
+}
+
+// snapshot returns a partition's large blocks still packed, and all its other records.
+func (l *Ledger) snapshot(p record.Partition) (large []*block.Block, small block.Set, err error) {
+	defer l.readers.enter()()
+	pieces, tail := l.contents(p, every)
+	for _, s := range tail {
+		small.Records = append(small.Records, s.Records...)
+	}
+	for _, piece := range pieces {
+		b, err := l.read(piece)
+		if err != nil {
+			return nil, small, err
+		}
+		if piece.span.Len() >= smallBlock {
+			large = append(large, b)
+			continue
+		}
+		if err := b.Each(func(run []record.Record) bool { small.Records = append(small.Records, run...); return true }); err != nil {
+			return nil, small, err
+		}
+	}
+	return large, small, nil
+}
+
+// Receipts returns a receipt from every block that mentions a thing.
+func (l *Ledger) Receipts(thing string) ([]block.Receipt, error) {
+	defer l.readers.enter()()
+	pieces, tail := l.contents(record.PartitionOf(thing), every)
+	var blocks []*block.Block
+	for _, p := range pieces {
+		b, err := l.read(p)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, b)
+	}
+	for _, s := range tail {
+		if len(about(s, thing)) > 0 {
+			blocks = append(blocks, l.sealed(s))
+		}
+	}
+	var receipts []block.Receipt
+	for _, b := range blocks {
+		r, err := b.Receipt(thing)
+		if err != nil {
+			return nil, err
+		}
+		if r != nil {
+			receipts = append(receipts, *r)
+		}
+	}
+	return receipts, nil
+}
+
+func (l *Ledger) sealed(s block.Set) *block.Block {
+	b := s.Pack()
+	b.Seal = s.Sign(l.Signer)
+	return &b
+}

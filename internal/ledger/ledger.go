@@ -1,0 +1,151 @@
+// Package ledger is one store's copy of its partitions' logs: what is on disk,
+// what that adds up to, and how to cut any part of it out for a peer.
+//
+// Fresh home records go to a write-ahead shelf and stay in memory as a log's
+// tail. Blocks go to the pack shelf and become a log's pieces. In the background
+// tails are packed, and small pieces are joined into large ones. Nothing counts
+// as held until it is both durable and in the picture.
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/record"
+	"entente/internal/shelf"
+)
+
+// A Picture is told of every report. See picture.Partition.Apply.
+type Picture interface {
+	Apply(p record.Partition, run []record.Record, doubts []int) []int
+	Drop(p record.Partition)
+}
+
+// Config is what a Ledger needs.
+type Config struct {
+	Home    string
+	Life    frontier.Life
+	Disk    host.Disk
+	Signer  block.Signer
+	Picture Picture
+	Workers int // how many cores Flush may use
+
+	// Lost is called when part of a partition turns out to be unreadable, and
+	// again when that part has been struck from the frontier.
+	Lost func(record.Partition, error)
+}
+
+// A Ledger is safe for concurrent use, except as its upkeep methods say.
+type Ledger struct {
+	Config
+	wal, packs *shelf.Shelf
+	partitions [record.Partitions]partition
+
+	appenders grace // those between a write-ahead commit and the tail
+	readers   grace // those who may know a place on the pack shelf
+
+	tailRecords, tailBytes atomic.Int64
+	changed                host.Signal
+
+	lives []Mark
+
+	saving                   chan struct{} // held while the state file is written; guards the rest
+	notes                    func() []byte
+	retiredWAL, retiredPacks []uint32
+}
+
+type partition struct {
+	// Records are counted by one caller at a time for home's logs, and one for
+	// the others', so that a large import never holds up a write.
+	homeTurn, importTurn chan struct{}
+
+	mu       sync.Mutex
+	logs     []*log            // in the order of frontier.CompareLogs
+	frontier frontier.Frontier // nil when out of date
+	counts   map[string]int64
+	sum      record.Sum
+	broken   bool // a piece could not be read
+}
+
+func (l *Ledger) turn(log frontier.Log) chan struct{} {
+	if log.Origin == l.Home {
+		return l.partitions[log.Partition].homeTurn
+	}
+	return l.partitions[log.Partition].importTurn
+}
+
+// Frontier returns what is held of a partition.
+func (l *Ledger) Frontier(p record.Partition) frontier.Frontier {
+	part := &l.partitions[p]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	if part.frontier == nil {
+		part.frontier = make(frontier.Frontier, len(part.logs))
+		for i, log := range part.logs {
+			part.frontier[i] = log.Entry
+		}
+	}
+	return part.frontier
+}
+
+// Lacks returns the parts of spans that are not held.
+func (l *Ledger) Lacks(spans ...frontier.Span) (out []frontier.Span) {
+	for _, s := range spans {
+		part := &l.partitions[s.Log.Partition]
+		part.mu.Lock()
+		held := part.peek(s.Log).Held
+		part.mu.Unlock()
+		out = append(out, held.Lacks(s.Range).Spans(s.Log)...)
+	}
+	return out
+}
+
+// Tally returns the number of distinct shareable observations from each
+// network, and the digest of their distinct stamped copies.
+func (l *Ledger) Tally(p record.Partition) (map[string]int64, record.Sum) {
+	part := &l.partitions[p]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	return maps.Clone(part.counts), part.sum
+}
+
+// Changed returns a channel that is closed when more is next held.
+func (l *Ledger) Changed() <-chan struct{} { return l.changed.Wait() }
+
+// Drop forgets a partition. Its bytes are reclaimed by Collect.
+func (l *Ledger) Drop(p record.Partition) {
+	defer l.exclusive(p)()
+	l.clear(p)
+}
+
+func (l *Ledger) exclusive(p record.Partition) (release func()) {
+	part := &l.partitions[p]
+	part.homeTurn <- struct{}{}
+	part.importTurn <- struct{}{}
+	return func() { <-part.importTurn; <-part.homeTurn }
+}
+
+// clear empties a partition and returns the logs that it had.
+func (l *Ledger) clear(p record.Partition) []*log {
+	part := &l.partitions[p]
+	part.mu.Lock()
+	logs := slices.Clone(part.logs)
+	for _, log := range logs {
+		l.weighTail(log.tail, -1)
+	}
+	part.logs, part.frontier, part.counts, part.sum = nil, nil, map[string]int64{}, record.Sum{}
+	part.mu.Unlock()
+	l.Picture.Drop(p)
+	return logs
+}
+
+// Close closes the files.
+func (l *Ledger) Close() {
+	l.wal.Close()
+	l.packs.Close()
+}

@@ -1,0 +1,149 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"entente/internal/block"
+	"entente/internal/column"
+	"entente/internal/frontier"
+	"entente/internal/record"
+	"entente/internal/shelf"
+	"entente/internal/wire"
+)
+
+// A log is what is held of one frontier.Log. Its partition's mutex guards it.
+type log struct {
+	frontier.Entry
+	pieces []*piece    // by first position; none contains another
+	tail   []block.Set // in order of arrival
+}
+
+// A piece is a block on the pack shelf.
+type piece struct {
+	span     frontier.Span
+	place    atomic.Pointer[shelf.Place] // Collect moves it
+	cuttable bool                        // the block has positions
+	plain    int                         // the sum of column.Size
+	sessions []seqRange
+}
+
+func newPiece(b *block.Block, at shelf.Place) *piece {
+	p := &piece{span: b.Span, cuttable: b.Positions != nil}
+	p.place.Store(&at)
+	return p
+}
+
+func (p *partition) search(id frontier.Log) (int, bool) {
+	return slices.BinarySearchFunc(p.logs, id, func(l *log, id frontier.Log) int { return frontier.CompareLogs(l.Log, id) })
+}
+
+var noLog log
+
+// peek returns a log for reading, which is empty if nothing of it is held.
+func (p *partition) peek(id frontier.Log) *log {
+	if i, ok := p.search(id); ok {
+		return p.logs[i]
+	}
+	return &noLog
+}
+
+// hold adds a span to the frontier, and returns its log.
+func (p *partition) hold(s frontier.Span) *log {
+	i, ok := p.search(s.Log)
+	if !ok {
+		p.logs = slices.Insert(p.logs, i, &log{})
+	}
+	l := p.logs[i]
+	l.Entry, p.frontier = frontier.NewEntry(s.Log, l.Held.Plus(s.Range)), nil
+	return l
+}
+
+// shelve adds a piece in place of the pieces and tail that it contains.
+func (l *Ledger) shelve(into *log, p *piece) {
+	into.pieces = slices.DeleteFunc(into.pieces, func(q *piece) bool { return p.span.Range.Contains(q.span.Range) })
+	i, _ := slices.BinarySearchFunc(into.pieces, p, byPosition)
+	into.pieces = slices.Insert(into.pieces, i, p)
+	into.tail = slices.DeleteFunc(into.tail, func(s block.Set) bool {
+		packed := p.span.Range.Contains(s.Span.Range)
+		if packed {
+			l.weighTail([]block.Set{s}, -1)
+		}
+		return packed
+	})
+}
+
+// byPosition puts a piece before those that start later and those that it contains.
+func byPosition(a, b *piece) int {
+	return cmp.Or(cmp.Compare(a.span.Range.From, b.span.Range.From), cmp.Compare(b.span.Range.To, a.span.Range.To))
+}
+
+func (l *Ledger) weighTail(sets []block.Set, sign int64) {
+	for _, s := range sets {
+		l.tailRecords.Add(sign * int64(len(s.Records)))
+		l.tailBytes.Add(sign * int64(plainSize(s.Records)))
+	}
+}
+
+func plainSize(records []record.Record) (n int) {
+	for i := range records {
+		n += column.Size(&records[i])
+	}
+	return n
+}
+
+// contents returns the pieces and tails of the logs that keep accepts. The
+// caller has entered l.readers if it means to read the pieces.
+func (l *Ledger) contents(p record.Partition, keep func(frontier.Log) bool) (pieces []*piece, tail []block.Set) {
+	part := &l.partitions[p]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	for _, log := range part.logs {
+		if keep(log.Log) {
+			pieces, tail = append(pieces, log.pieces...), append(tail, log.tail...)
+		}
+	}
+	return pieces, tail
+}
+
+func only(id frontier.Log) func(frontier.Log) bool {
+	return func(l frontier.Log) bool { return l == id }
+}
+
+func every(frontier.Log) bool { return true }
+
+// payload returns a piece's bytes. The caller has entered l.readers, or is upkeep.
+func (l *Ledger) payload(p *piece) ([]byte, error) {
+	payload, err := l.packs.Read(*p.place.Load())
+	if errors.Is(err, shelf.ErrDamaged) {
+		part := &l.partitions[p.span.Log.Partition]
+		part.mu.Lock()
+		part.broken = true
+		part.mu.Unlock()
+		l.Lost(p.span.Log.Partition, err)
+	}
+	return payload, err
+}
+
+func (l *Ledger) read(p *piece) (*block.Block, error) {
+	b := new(block.Block)
+	payload, err := l.payload(p)
+	if err == nil {
+		err = wire.Unmarshal(payload, b)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", p.span, err)
+	}
+	return b, nil
+}
+
+func (l *Ledger) open(p *piece) (block.Set, error) {
+	b, err := l.read(p)
+	if err != nil {
+		return block.Set{}, err
+	}
+	return b.Open()
+}

@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/record"
+	"entente/internal/wire"
+)
+
+// Flush, Join, Collect, Scrub and Mend are the ledger's upkeep. Joins may run
+// together; otherwise only one of them runs at a time.
+
+// Tail returns how much is held in memory for want of packing.
+func (l *Ledger) Tail() (records, bytes int64) { return l.tailRecords.Load(), l.tailBytes.Load() }
+
+// Flush packs every tail, and deletes the write-ahead files that held them.
+func (l *Ledger) Flush() error {
+	written := l.wal.Rotate()
+	l.appenders.wait()
+	var g errgroup.Group
+	g.SetLimit(l.Workers)
+	const partitionsPerSync = 8
+	for first := 0; first < record.Partitions; first += partitionsPerSync {
+		g.Go(func() error {
+			var packed []packed
+			for p := first; p < first+partitionsPerSync; p++ {
+				packed = append(packed, l.packTails(record.Partition(p))...)
+			}
+			return l.replace(packed...)
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	if err := l.save(nil, written, nil); err != nil {
+		return err
+	}
+	return l.wal.Remove(written)
+}
+
+// A packed is a block that is ready to replace the parts that it was made from.
+type packed struct {
+	block *block.Block
+	piece *piece
+}
+
+func newPacked(s block.Set, b *block.Block) packed {
+	p := &piece{span: s.Span, cuttable: s.Positions != nil}
+	survey := newSurvey()
+	survey.add(s.Records)
+	survey.describe(p)
+	return packed{b, p}
+}
+
+func (l *Ledger) packTails(p record.Partition) (out []packed) {
+	_, tail := l.contents(p, every)
+	slices.SortFunc(tail, func(a, b block.Set) int {
+		return cmp.Or(frontier.CompareLogs(a.Span.Log, b.Span.Log), cmp.Compare(a.Span.Range.From, b.Span.Range.From))
+	})
+	g := gatherer{emit: func(s block.Set) { out = append(out, newPacked(s, l.sealed(s))) }}
+	for i, s := range tail {
+		if i > 0 && s.Span.Log != tail[i-1].Span.Log {
+			g.flush()
+		}
+		g.add(s)
+	}
+	g.flush()
+	return out
+}
+
+// replace stores blocks whose records are all held already.
+func (l *Ledger) replace(all ...packed) error {
+	if len(all) == 0 {
+		return nil
+	}
+	payloads := make([][]byte, len(all))
+	for i, p := range all {
+		payloads[i] = wire.MustMarshal(p.block)
+	}
+	places, err := l.packs.Append(payloads...)
+	if err != nil {
+		return err
+	}
+	for i, p := range all {
+		p.piece.place.Store(&places[i])
+		span := p.piece.span
+		part := &l.partitions[span.Log.Partition]
+		part.mu.Lock()
+		log := part.peek(span.Log)
+		// Meanwhile the partition may have been dropped, or a larger block put.
+		if len(log.Held.Lacks(span.Range)) == 0 &&
+			!slices.ContainsFunc(log.pieces, func(q *piece) bool { return q.span.Range.Contains(span.Range) }) {
+			l.shelve(log, p.piece)
+		}
+		part.mu.Unlock()
+	}
+	return nil
+}
+
+// A Thrift says which joins are worth their cost.
+type Thrift struct {
+	Growth float64 // the result is at least this many times its largest piece
+	Pieces int     // and replaces at least this many
+}
+
+// Joins returns spans that are worth holding as one block, at most one a log.
+func (l *Ledger) Joins(home, imported Thrift) (spans []frontier.Span) {
+	for p := range l.partitions {
+		part := &l.partitions[p]
+		part.mu.Lock()
+		for _, log := range part.logs {
+			thrift := imported
+			if log.Log.Origin == l.Home {
+				thrift = home
+			}
+			if r, ok := thrift.choose(log.pieces); ok {
+				spans = append(spans, frontier.Span{Log: log.Log, Range: r})
+			}
+		}
+		part.mu.Unlock()
+	}
+	return spans
+}
+
+func (t Thrift) choose(pieces []*piece) (frontier.Range, bool) {
+	// A run that fills a block can wait for nothing better.
+	const enoughWhenFull = 3
+	for i := range max(len(pieces)-t.Pieces+1, 0) {
+		r, largest, plain, growth := pieces[i].span.Range, pieces[i].span.Len(), pieces[i].plain, t.Growth
+		n := 1
+		for _, next := range pieces[i+1:] {
+			if next.span.Range.From != r.To {
+				break
+			}
+			if !fits(r.Len()+next.span.Len(), plain+next.plain) {
+				growth = min(growth, enoughWhenFull)
+				break
+			}
+			r.To, largest, plain, n = next.span.Range.To, max(largest, next.span.Len()), plain+next.plain, n+1
+		}
+		if n >= t.Pieces && float64(r.Len()) >= growth*float64(largest) {
+			return r, true
+		}
+	}
+	return frontier.Range{}, false
+}
+
+// ErrForked means that an origin signed something other than the records that
+// it had sent for the same span. Keep the seal as evidence, and do not retry.
+var ErrForked = errors.New("the origin signed two histories of one log")
+
+// Join replaces the pieces of a span from Joins with one block. A span of
+// another network needs that network's seal, already verified.
+func (l *Ledger) Join(s frontier.Span, seal *block.Seal) error {
+	defer l.readers.enter()()
+	var sets []block.Set
+	next, treaty := s.Range.From, 0
+	for _, p := range l.parts(s) {
+		if p.piece == nil || p.From != next || p.To > s.Range.To {
+			continue
+		}
+		b, err := l.read(p.piece)
+		if err != nil {
+			return err
+		}
+		set, err := b.Open()
+		if err != nil {
+			return err
+		}
+		sets, next, treaty = append(sets, set), p.To, cmp.Or(treaty, b.Treaty)
+	}
+	if next != s.Range.To {
+		return nil // the pieces have changed since Joins
+	}
+	set := block.Join(sets)
+	if seal == nil {
+		return l.replace(newPacked(set, l.sealed(set)))
+	}
+	if own := set.Unsigned(); own.Things != seal.Things || !bytes.Equal(own.Root, seal.Root) {
+		return ErrForked
+	}
+	b := set.Pack()
+	b.Seal, b.Treaty = seal, treaty
+	return l.replace(newPacked(set, &b))
+}

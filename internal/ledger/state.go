@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/shelf"
+	"entente/internal/wire"
+)
+
+// StateFormat is the version of the state file, and of the directory as a whole.
+const StateFormat = 1
+
+// StateFile is one byte of format, the state in CBOR, and a big-endian CRC-32 of both.
+const StateFile = "state"
+
+type state struct {
+	WAL, Packs shelf.Manifest
+	Lives      []Mark // how far each earlier life got, then the present life
+	Notes      []byte
+}
+
+// A Mark says how far one life of a store had got with its write-ahead shelf.
+// Peers remember the marks on its acknowledgements.
+type Mark struct {
+	_    struct{} `cbor:",toarray"`
+	Life frontier.Life
+	End  uint64
+}
+
+// ErrNotEmpty means that a directory already belongs to a store.
+var ErrNotEmpty = errors.New("the directory already holds a store")
+
+// Create writes the state of a ledger that holds nothing and has promised nothing.
+func Create(disk host.Disk, notes []byte) error {
+	names, err := disk.List()
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, StateFile) {
+		return ErrNotEmpty
+	}
+	return writeState(disk, state{Notes: notes})
+}
+
+func writeState(disk host.Disk, s state) error {
+	b := append([]byte{StateFormat}, wire.MustMarshal(s)...)
+	return host.WriteFile(disk, StateFile, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
+
+// readState describes the damage if the file is missing or spoiled.
+func readState(disk host.Disk) (s state, damage []string, err error) {
+	b, err := host.ReadFile(disk, StateFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, []string{StateFile + " is missing"}, nil
+	} else if err != nil {
+		return s, nil, err
+	}
+	end := len(b) - crc32.Size
+	if end < 1 || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+		return s, []string{StateFile + " is damaged"}, nil
+	}
+	if b[0] != StateFormat {
+		return s, nil, fmt.Errorf("the directory is in format %d, and this release reads format %d", b[0], StateFormat)
+	}
+	return s, nil, wire.Unmarshal(b[1:end], &s)
+}
+
+// Save makes the owner's notes durable, along with the list of files. Until its
+// first success, damage that Open found will be found again. notes is called
+// once no other save can overtake this one.
+func (l *Ledger) Save(notes func() []byte) error { return l.save(notes, nil, nil) }
+
+func (l *Ledger) save(notes func() []byte, dropWAL, dropPacks []uint32) error {
+	l.saving <- struct{}{}
+	defer func() { <-l.saving }()
+	if notes != nil {
+		l.notes = notes
+	}
+	if l.notes == nil {
+		return errors.New("the ledger's owner has not yet saved its notes")
+	}
+	l.retiredWAL, l.retiredPacks = retire(l.retiredWAL, dropWAL), retire(l.retiredPacks, dropPacks)
+	s := state{WAL: l.wal.Manifest(l.retiredWAL), Packs: l.packs.Manifest(l.retiredPacks), Lives: l.lives}
+	s.Notes = l.notes()
+	if err := writeState(l.Disk, s); err != nil {
+		return fmt.Errorf("save %s: %w", StateFile, err)
+	}
+	return nil
+}
+
+// retire keeps files that are about to be deleted out of every save in between.
+func retire(before, now []uint32) []uint32 {
+	if now == nil {
+		return before
+	}
+	return now
+}
+
+// Mark returns how far this life has got.
+func (l *Ledger) Mark() Mark { return Mark{Life: l.Life, End: l.wal.End()} }
+
+// Reached reports whether this disk has everything that was written up to a
+// mark. If not, it is an older copy, or another disk altogether.
+func (l *Ledger) Reached(m Mark) bool {
+	return m.Life == l.Life || slices.ContainsFunc(l.lives, func(past Mark) bool { return past.Life == m.Life && past.End >= m.End })
+}
