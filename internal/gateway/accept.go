@@ -38,7 +38,7 @@ func (g *Gateway) accept(ctx context.Context) {
 			defer cancel()
 			w := &wire{Conn: raw}
 			if !g.greet(ctx, proving, w) {
-				w.Close()
+				_ = w.Close()
 			}
 		})
 	}

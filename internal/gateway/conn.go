@@ -50,7 +50,7 @@ func (w *wire) abort() {
 	if tcp, ok := w.Conn.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0) // fails only if already closed
 	}
-	w.Close()
+	_ = w.Close()
 }
 
 // A conn is a wire with TLS on it.

@@ -112,9 +112,14 @@ func (l *link) guard() error {
 		case <-check.C:
 			if now := l.received.Load(); now != received {
 				received, silent = now, 0
-			} else if silent++; silent >= silentChecks/2 && l.acknowledged() && silent > silentChecks/2 {
-				silent = silentChecks / 2
-			} else if silent >= silentChecks {
+				continue
+			}
+			// Halfway, the first look at the kernel's counters sets their baseline.
+			const halfway = silentChecks / 2
+			if silent++; silent >= halfway && l.acknowledged() {
+				silent = halfway
+			}
+			if silent >= silentChecks {
 				err = Trouble{NoRoute, fmt.Sprintf("nothing has arrived for %d seconds", silentChecks)}
 			}
 		case <-l.ctx.Done():

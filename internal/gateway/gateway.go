@@ -131,11 +131,10 @@ func (g *Gateway) Run(ctx context.Context) {
 		wg.Go(func() { g.accept(ctx) })
 	}
 	server := g.partnerServer()
-	defer server.Close()
-	defer g.inbound.Close()
 	wg.Go(func() { _ = server.Serve(g.inbound) }) // ends only by Close
-	defer g.stores.close()
 	<-ctx.Done()
+	g.stores.close()
+	_ = server.Close() // closes g.inbound, which cannot fail
 }
 
 // watch answers route.Watch.

@@ -46,7 +46,7 @@ func (h *Host) RoundTrip(r *http.Request) (*http.Response, error) {
 	reply := &reply{r.Context(), w.pipe, out, nil}
 	reply.stop = context.AfterFunc(r.Context(), reply.hangUp)
 	if _, err := reply.Read(make([]byte, 1)); err != nil {
-		reply.Close()
+		_ = reply.Close()
 		return nil, err
 	}
 	resp := &http.Response{StatusCode: w.status, Header: w.sent, Body: reply, ContentLength: -1, Request: r}

@@ -128,8 +128,9 @@ func (t *Table) Run(ctx context.Context) {
 				ctx, stop := context.WithCancel(ctx)
 				following[g] = stop
 				wg.Go(func() {
-					for t.follow(ctx, g.name, g.address); host.Sleep(ctx, retry); {
+					for ctx.Err() == nil {
 						t.follow(ctx, g.name, g.address)
+						host.Sleep(ctx, retry)
 					}
 				})
 			}
@@ -154,7 +155,7 @@ func (t *Table) follow(ctx context.Context, name, address string) {
 		links, err := Watch.Call(call, to, known)
 		cancel()
 		if err != nil {
-			if t.forget(name, run) && ctx.Err() == nil {
+			if t.forget(run, name) && ctx.Err() == nil {
 				t.log.Warn("gateway stopped answering", "gateway", name, "error", err)
 			}
 			return
@@ -170,7 +171,7 @@ func (t *Table) follow(ctx context.Context, name, address string) {
 }
 
 // forget drops a gateway if run is still its current contact.
-func (t *Table) forget(name string, run context.Context) bool {
+func (t *Table) forget(run context.Context, name string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.alive[name].ctx != run {

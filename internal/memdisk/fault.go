@@ -1,0 +1,114 @@
+package memdisk
+
+import (
+	"maps"
+	"slices"
+)
+
+func (d *Disk) change(f func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f()
+	d.resumed.Raise()
+}
+
+// Unmount ends the process. What it had not synced stays readable, and at risk.
+func (d *Disk) Unmount() { d.change(func() { d.life, d.paused = d.life+1, false }) }
+
+// Pause holds every sync, or lets them go.
+func (d *Disk) Pause(paused bool) { d.change(func() { d.paused = paused }) }
+
+// SetRoom lets files grow by only so many bytes more. A negative number lifts the limit.
+func (d *Disk) SetRoom(bytes int64) { d.change(func() { d.room = bytes }) }
+
+// CutPower ends the process. Of the unsynced changes of names, only the first
+// few survive. Of each file's unsynced writes any may, and any of those may be torn.
+func (d *Disk) CutPower() {
+	d.Unmount()
+	d.change(func() {
+		for _, change := range d.unsynced[:d.random.IntN(len(d.unsynced)+1)] {
+			change(d.durable)
+		}
+		after := Image{}
+		for _, name := range slices.Sorted(maps.Keys(d.durable)) {
+			n := d.durable[name]
+			survival := []float64{0, 0.5, 1}[d.random.IntN(3)]
+			for i, w := range n.unsynced {
+				if d.random.Float64() >= survival {
+					continue
+				}
+				if w.bytes != nil && (i == len(n.unsynced)-1 || d.random.IntN(4) == 0) {
+					w.bytes = w.bytes[:d.random.IntN(len(w.bytes)+1)]
+				}
+				n.durable = w.onto(n.durable)
+			}
+			after[name] = n.durable
+		}
+		d.load(after)
+	})
+}
+
+// An Image is a copy of every file.
+type Image map[string][]byte
+
+// Copy returns the files as they are at this instant.
+func (d *Disk) Copy() Image {
+	image := Image{}
+	d.change(func() {
+		for name, n := range d.names {
+			image[name] = slices.Clone(n.bytes)
+		}
+	})
+	return image
+}
+
+// Restore ends the process and puts an image in place of every file. A nil image wipes the disk.
+func (d *Disk) Restore(image Image) {
+	d.Unmount()
+	d.change(func() { d.load(image) })
+}
+
+func (d *Disk) load(image Image) {
+	d.names, d.unsynced = map[string]*inode{}, nil
+	for name, b := range image {
+		d.names[name] = &inode{bytes: slices.Clone(b), durable: slices.Clone(b)}
+	}
+	d.durable = maps.Clone(d.names)
+}
+
+// damage picks a file that is not empty and a place in it, and returns the file's name.
+func (d *Disk) damage(harm func(name string, n *inode, at int)) (name string) {
+	d.change(func() {
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.names)), func(name string) bool { return len(d.names[name].bytes) == 0 })
+		if len(names) > 0 {
+			name = names[d.random.IntN(len(names))]
+			harm(name, d.names[name], d.random.IntN(len(d.names[name].bytes)))
+		}
+	})
+	return name
+}
+
+// FlipBit flips one bit of some file, whose name it returns.
+func (d *Disk) FlipBit() string {
+	return d.damage(func(_ string, n *inode, at int) {
+		bit := byte(1) << d.random.IntN(8)
+		if n.bytes[at] ^= bit; at < len(n.durable) {
+			n.durable[at] ^= bit
+		}
+	})
+}
+
+// Truncate cuts the end off some file, whose name it returns.
+func (d *Disk) Truncate() string {
+	return d.damage(func(_ string, n *inode, at int) {
+		n.bytes, n.durable = n.bytes[:at], n.durable[:min(at, len(n.durable))]
+	})
+}
+
+// Delete removes some file, whose name it returns.
+func (d *Disk) Delete() string {
+	return d.damage(func(name string, _ *inode, _ int) {
+		delete(d.names, name)
+		delete(d.durable, name)
+	})
+}
