@@ -1,0 +1,227 @@
+package board
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"entente/internal/charter"
+	"entente/internal/trust"
+)
+
+const (
+	buckets = 256
+	// maxBatch bounds the bytes of documents in one message, so that a slow link
+	// that keeps breaking still makes progress.
+	maxBatch = 64 << 10
+	// maxHomeBatch is the same for calls at home.
+	maxHomeBatch = 8 << 20
+	// maxTags bounds the tags that one message makes a node look at.
+	maxTags = 1 << 20
+)
+
+// A tag is the first eight bytes of a document's ID. Tags are compared within
+// one network's documents, so a network that forges a clash hides only its own.
+type tag = uint64
+
+// A message is one turn of an exchange. Both ends answer it by the same rule,
+// until one has nothing to say.
+type message struct {
+	Offers    []offer            `cbor:"1,keyasint,omitempty"`
+	Wants     []want             `cbor:"2,keyasint,omitempty"`
+	Documents []charter.Document `cbor:"3,keyasint,omitempty"`
+	More      bool               `cbor:"4,keyasint,omitempty"` // some documents did not fit
+}
+
+func (m *message) empty() bool { return len(m.Offers)+len(m.Wants)+len(m.Documents) == 0 }
+
+// An offer describes the sender's documents of one network, at one of three
+// levels: a sum of all the tags, a sum for each bucket, or the tags themselves.
+type offer struct {
+	Network uint32   `cbor:"1,keyasint"`
+	Sum     uint64   `cbor:"2,keyasint,omitempty"`
+	Sums    []uint64 `cbor:"3,keyasint,omitempty"`
+	Listed  bool     `cbor:"4,keyasint,omitempty"`
+	Tags    []tag    `cbor:"5,keyasint,omitempty"`
+	Within  []byte   `cbor:"6,keyasint,omitempty"` // the buckets that Tags covers; none means all
+}
+
+type want struct {
+	Network uint32 `cbor:"1,keyasint"`
+	Tags    []tag  `cbor:"2,keyasint"`
+}
+
+// A shelf is the documents of one network that a peer may see.
+type shelf struct {
+	network uint32
+	sum     uint64
+	sums    [buckets]uint64
+	tags    []tag
+	places  []int // of each tag's document in State.Held
+}
+
+// A view is the shelves for one kind of peer.
+type view struct {
+	held    []charter.Held
+	shelves []*shelf
+	batch   int
+}
+
+// A snapshot is a State and its views, which are made when first needed.
+type snapshot struct {
+	state        *charter.State
+	home, shared func() *view
+}
+
+func newSnapshot(state *charter.State) *snapshot {
+	return &snapshot{
+		state:  state,
+		home:   sync.OnceValue(func() *view { return newView(state, false) }),
+		shared: sync.OnceValue(func() *view { return newView(state, true) }),
+	}
+}
+
+func (s *snapshot) view(partner string) *view {
+	if partner == "" {
+		return s.home()
+	}
+	return s.shared()
+}
+
+func newView(state *charter.State, sharedOnly bool) *view {
+	v := &view{held: state.Held(), batch: maxHomeBatch}
+	if sharedOnly {
+		v.batch = maxBatch
+	}
+	byAnchor := map[trust.Anchor]*shelf{}
+	byNumber := map[uint32]*shelf{}
+	for _, anchor := range state.Networks() {
+		sum := sha256.Sum256([]byte(anchor.String()))
+		number := binary.BigEndian.Uint32(sum[:])
+		// Networks whose numbers clash share a shelf.
+		if byNumber[number] == nil {
+			byNumber[number] = &shelf{network: number}
+			v.shelves = append(v.shelves, byNumber[number])
+		}
+		byAnchor[anchor] = byNumber[number]
+	}
+	for place, h := range v.held {
+		if h.Shared || !sharedOnly {
+			s, t := byAnchor[h.Anchor], binary.BigEndian.Uint64(h.ID[:])
+			s.sum, s.tags, s.places = s.sum+t, append(s.tags, t), append(s.places, place)
+			s.sums[byte(t)] += t
+		}
+	}
+	return v
+}
+
+func (v *view) sum() (total uint64) {
+	for _, s := range v.shelves {
+		total += s.sum
+	}
+	return total
+}
+
+// opening returns the offers that start an exchange. Detail costs up to 2 KiB
+// a network, and saves a round trip when there is a difference.
+func (v *view) opening(detail bool) []offer {
+	var offers []offer
+	for _, s := range v.shelves {
+		if detail {
+			offers = append(offers, s.detail())
+		} else {
+			offers = append(offers, offer{Network: s.network, Sum: s.sum})
+		}
+	}
+	return offers
+}
+
+func (s *shelf) detail() offer {
+	if len(s.tags) <= buckets {
+		return offer{Network: s.network, Listed: true, Tags: s.tags}
+	}
+	return offer{Network: s.network, Sums: s.sums[:]}
+}
+
+// answer returns the reply to m, whose documents the view already includes.
+// Offers of networks unknown here get no reply.
+func (v *view) answer(m message) (reply message) {
+	var send []int
+	for _, s := range v.shelves {
+		if i := slices.IndexFunc(m.Offers, func(o offer) bool { return o.Network == s.network }); i >= 0 {
+			send = append(send, s.answer(m.Offers[i], &reply)...)
+		}
+		if i := slices.IndexFunc(m.Wants, func(w want) bool { return w.Network == s.network }); i >= 0 {
+			wanted := setOf(m.Wants[i].Tags)
+			for j, t := range s.tags {
+				if wanted[t] {
+					send = append(send, s.places[j])
+				}
+			}
+		}
+	}
+	slices.Sort(send)
+	var docs []charter.Document
+	for _, place := range slices.Compact(send) {
+		docs = append(docs, v.held[place].Document)
+	}
+	reply.Documents = firstBatch(docs, v.batch)
+	reply.More = len(reply.Documents) < len(docs)
+	return reply
+}
+
+// answer adds to reply what narrows the difference, and returns the places of
+// the documents that the sender is known to lack.
+func (s *shelf) answer(o offer, reply *message) (send []int) {
+	switch {
+	case o.Listed:
+		theirs, within := setOf(o.Tags), setOf(o.Within)
+		for i, t := range s.tags {
+			if !theirs[t] && (len(within) == 0 || within[byte(t)]) {
+				send = append(send, s.places[i])
+			}
+			delete(theirs, t)
+		}
+		if len(theirs) > 0 {
+			lacking := slices.DeleteFunc(slices.Clone(o.Tags), func(t tag) bool { return !theirs[t] })
+			reply.Wants = append(reply.Wants, want{s.network, lacking})
+		}
+	case len(o.Sums) == buckets:
+		list := offer{Network: s.network, Listed: true}
+		for i, sum := range o.Sums {
+			if sum != s.sums[i] {
+				list.Within = append(list.Within, byte(i))
+			}
+		}
+		for _, t := range s.tags {
+			if o.Sums[byte(t)] != s.sums[byte(t)] {
+				list.Tags = append(list.Tags, t)
+			}
+		}
+		if len(list.Within) > 0 {
+			reply.Offers = append(reply.Offers, list)
+		}
+	case o.Sum != s.sum:
+		reply.Offers = append(reply.Offers, s.detail())
+	}
+	return send
+}
+
+func setOf[T comparable](list []T) map[T]bool {
+	set := map[T]bool{}
+	for _, item := range list[:min(len(list), maxTags)] {
+		set[item] = true
+	}
+	return set
+}
+
+// firstBatch returns as many of docs as fit in limit bytes, and at least one.
+func firstBatch(docs []charter.Document, limit int) []charter.Document {
+	for i, doc := range docs {
+		if limit -= len(doc); limit < 0 && i > 0 {
+			return docs[:i]
+		}
+	}
+	return docs
+}

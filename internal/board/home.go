@@ -1,0 +1,236 @@
+package board
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"entente/internal/charter"
+	"entente/internal/host"
+	"entente/internal/placement"
+	"entente/internal/rpc"
+)
+
+const (
+	// pushCall answers whether the documents are held and on disk.
+	pushCall rpc.Method[[]charter.Document, bool] = "docs/push"
+	// watchCall answers, with a store's sum, once that is not the one sent or after watchHold.
+	watchCall rpc.Method[uint64, uint64] = "docs/watch"
+)
+
+const (
+	gossipEvery = 4 * time.Second
+	watchHold   = 10 * time.Second
+	firstRetry  = 50 * time.Millisecond
+	lastRetry   = 2 * time.Second
+	// witnesses is how many stores a starting store asks at once.
+	witnesses = 3
+)
+
+func (b *Board) endpoint(address string) rpc.Endpoint {
+	return rpc.Endpoint{Transport: b.c.Transport, URL: "https://" + address}
+}
+
+// homeMaps returns the maps that are in use in any of the states.
+func homeMaps(states ...*charter.State) []*placement.Map {
+	var maps []*placement.Map
+	for _, s := range states {
+		for _, m := range []*placement.Map{s.Map(s.Home()), s.PreviousMap()} {
+			if m != nil && !slices.Contains(maps, m) {
+				maps = append(maps, m)
+			}
+		}
+	}
+	return maps
+}
+
+// otherStores returns the addresses of the home stores, in a random order.
+func (b *Board) otherStores() []string {
+	addresses := slices.Clone(b.c.Seeds)
+	for _, m := range homeMaps(b.State()) {
+		for _, store := range m.Stores {
+			if store.Name != b.c.Identity.Node {
+				addresses = append(addresses, store.Address)
+			}
+		}
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
+}
+
+// spread pushes documents to every home node, and returns when a majority of
+// one map's stores have saved them. Any map will do: the stores that a new one
+// adds may not have started, and those that it removes may be dead.
+func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) error {
+	if len(docs) == 0 {
+		return nil
+	}
+	maps, nodes := homeMaps(states...), map[placement.Node]bool{}
+	for _, m := range maps {
+		for _, n := range slices.Concat(m.Stores, m.Gateways) {
+			if n.Name != b.c.Identity.Node {
+				nodes[placement.Node{Name: n.Name, Address: n.Address}] = true
+			}
+		}
+	}
+	type result struct {
+		node string
+		err  error
+	}
+	// The pushes outlive the caller, but not the node.
+	b.mu.Lock()
+	life := b.life
+	b.mu.Unlock()
+	if life == nil {
+		life = ctx
+	}
+	results := make(chan result, len(nodes))
+	for n := range nodes {
+		go func() { results <- result{n.Name, b.push(life, b.endpoint(n.Address), docs)} }()
+	}
+	saved := map[string]bool{b.c.Identity.Node: savedHere}
+	cause := errors.New("this store cannot save them")
+	for pending := len(nodes); !slices.ContainsFunc(maps, func(m *placement.Map) bool { return majority(m, saved) }); pending-- {
+		if pending == 0 {
+			return fmt.Errorf("%w: documents are not yet on a majority of stores: %s", rpc.ErrUnavailable, cause.Error())
+		}
+		select {
+		case r := <-results:
+			if saved[r.node] = saved[r.node] || r.err == nil; r.err != nil {
+				cause = fmt.Errorf("%s: %w", r.node, r.err)
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("%w: publish documents: %w", rpc.ErrUnavailable, ctx.Err())
+		}
+	}
+	return nil
+}
+
+func majority(m *placement.Map, saved map[string]bool) bool {
+	n := 0
+	for _, store := range m.Stores {
+		if saved[store.Name] {
+			n++
+		}
+	}
+	return n > len(m.Stores)/2
+}
+
+func (b *Board) push(ctx context.Context, to rpc.Endpoint, docs []charter.Document) error {
+	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
+	defer cancel()
+	held, err := pushCall.Call(ctx, to, docs)
+	if err != nil || held {
+		return err
+	}
+	// The node lacks something that they depend on, such as a credential.
+	if err := b.SyncWith(ctx, to); err != nil {
+		return err
+	}
+	if held, err = pushCall.Call(ctx, to, docs); err == nil && !held {
+		return errors.New("it holds a document that contradicts them")
+	}
+	return err
+}
+
+func (b *Board) servePush(ctx context.Context, docs []charter.Document) (bool, error) {
+	in := b.take(ctx, docs, false)
+	if in.unsaved != nil {
+		return false, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, in.unsaved)
+	}
+	return in.refused == nil, nil
+}
+
+// tellHome passes on what this store was the first at home to hear from a partner.
+func (b *Board) tellHome(ctx context.Context) {
+	for {
+		posted := b.posted.Wait()
+		if err := b.spread(ctx, b.takeNews(""), true, b.State()); err != nil {
+			b.c.Log.Debug("a partner's documents are left to gossip", "error", err)
+		}
+		select {
+		case <-posted:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// gossip repairs what pushes missed. Each store asks one other at a time, so
+// the work grows with the number of stores and not with its square.
+func (b *Board) gossip(ctx context.Context) {
+	b.catchUp(ctx)
+	for host.Sleep(ctx, jitter(gossipEvery)) {
+		if stores := b.otherStores(); len(stores) > 0 {
+			if err := b.exchange(ctx, b.endpoint(stores[0]), "", nil, false); err != nil {
+				b.c.Log.Debug("gossip failed", "store", stores[0], "error", err)
+			}
+		}
+	}
+}
+
+// catchUp asks a few stores at once, again and again until one has answered.
+func (b *Board) catchUp(ctx context.Context) {
+	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+		stores := b.otherStores()
+		stores = stores[:min(len(stores), witnesses)]
+		results := make(chan error, len(stores))
+		for _, address := range stores {
+			go func() { results <- b.SyncWith(ctx, b.endpoint(address)) }()
+		}
+		answered := len(stores) == 0
+		for range stores {
+			answered = <-results == nil || answered
+		}
+		if answered || !host.Sleep(ctx, wait) {
+			return
+		}
+	}
+}
+
+// follow keeps a gateway up to date. It moves to another store after each
+// answer, so one that is cut off from the rest cannot keep it behind.
+func (b *Board) follow(ctx context.Context) {
+	for wait := firstRetry; ctx.Err() == nil; {
+		stores := b.otherStores()
+		if len(stores) > 0 && b.watch(ctx, b.endpoint(stores[0])) {
+			wait = firstRetry
+			continue
+		}
+		host.Sleep(ctx, wait)
+		wait = min(2*wait, lastRetry)
+	}
+}
+
+// watch waits for a store to differ, and reports whether the two then agree.
+func (b *Board) watch(ctx context.Context, store rpc.Endpoint) bool {
+	call, cancel := context.WithTimeout(ctx, watchHold+homeTimeout)
+	defer cancel()
+	theirs, err := watchCall.Call(call, store, b.sum())
+	if err == nil && theirs != b.sum() {
+		err = b.SyncWith(ctx, store)
+	}
+	return err == nil && theirs == b.sum()
+}
+
+func (b *Board) sum() uint64 { return b.now.Load().home().sum() }
+
+func (b *Board) serveWatch(ctx context.Context, theirs uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, watchHold)
+	defer cancel()
+	if changed := b.Changed(); b.sum() == theirs {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return b.sum(), nil
+}
+
+// jitter returns between half and one and a half times d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

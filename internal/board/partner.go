@@ -1,0 +1,140 @@
+package board
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/charter"
+	"entente/internal/host"
+	"entente/internal/placement"
+)
+
+const (
+	// envoys is how many stores start an exchange the moment a link comes up. The
+	// partner's do too, and one exchange carries documents both ways.
+	envoys = 3
+	// checkEvery is how often one of a network's stores compares sums with an idle partner.
+	checkEvery = 20 * time.Second
+	// maxNews bounds the documents queued for a partner. An exchange finds the rest.
+	maxNews = 256
+)
+
+// post queues documents for partners, or for home under the name "".
+func (b *Board) post(added []charter.Held, to ...string) {
+	shared := documentsOf(slices.DeleteFunc(slices.Clone(added), func(h charter.Held) bool { return !h.Shared }))
+	if len(shared) == 0 {
+		return
+	}
+	b.mu.Lock()
+	for _, name := range to {
+		if name == "" || len(b.news[name]) < maxNews {
+			b.news[name] = append(b.news[name], shared...)
+		}
+	}
+	b.mu.Unlock()
+	b.posted.Raise()
+}
+
+func (b *Board) takeNews(name string) []charter.Document {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	docs := b.news[name]
+	delete(b.news, name)
+	return docs
+}
+
+// meetPartners keeps one goroutine for each network that is or becomes a partner.
+func (b *Board) meetPartners(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	met := map[string]bool{}
+	for {
+		changed := b.Changed()
+		for _, partner := range b.State().Partners() {
+			if !met[partner] {
+				met[partner] = true
+				wg.Go(func() { b.meet(ctx, partner) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// meet exchanges with a partner when a link comes up, when this store has news,
+// and now and then in case both of those were missed.
+func (b *Board) meet(ctx context.Context, partner string) {
+	var (
+		linked         []string
+		due, different bool // an exchange is owed; and it will probably find a difference
+		wait           = firstRetry
+	)
+	check := time.NewTimer(b.untilCheck())
+	defer check.Stop()
+	for {
+		rerouted, posted := b.c.Routes.Changed(), b.posted.Wait()
+		gateways := b.c.Routes.Gateways(partner)
+		if len(linked) == 0 && len(gateways) > 0 && b.isEnvoy() {
+			due, different = true, true
+		}
+		if linked = gateways; len(gateways) == 0 {
+			wait = firstRetry
+		} else if news := b.takeNews(partner); due || len(news) > 0 {
+			to := b.c.Routes.Endpoint(gateways[rand.N(len(gateways))], partner, "")
+			if err := b.exchange(ctx, to, partner, news, different && len(news) == 0); err != nil {
+				b.c.Log.Debug("exchange of documents failed", "partner", partner, "error", err)
+				due = true
+				if !b.pause(ctx, wait, rerouted) {
+					return
+				}
+				wait = min(2*wait, checkEvery)
+				continue
+			}
+			due, different, wait = false, false, firstRetry
+		}
+		select {
+		case <-rerouted:
+		case <-posted:
+		case <-check.C:
+			due = due || len(linked) > 0
+			check.Reset(b.untilCheck())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// pause is host.Sleep, cut short when the routes change.
+func (b *Board) pause(ctx context.Context, d time.Duration, rerouted <-chan struct{}) bool {
+	select {
+	case <-rerouted:
+		return host.Sleep(ctx, time.Millisecond)
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (b *Board) homeStores() []placement.Node {
+	if m := b.State().Map(b.c.Identity.Network); m != nil {
+		return m.Stores
+	}
+	return nil
+}
+
+// untilCheck grows with the number of stores, so the link's cost does not.
+func (b *Board) untilCheck() time.Duration {
+	return jitter(checkEvery * time.Duration(max(len(b.homeStores()), 1)))
+}
+
+func (b *Board) isEnvoy() bool {
+	stores := b.homeStores()
+	return slices.ContainsFunc(stores[:min(len(stores), envoys)], func(n placement.Node) bool { return n.Name == b.c.Identity.Node })
+}

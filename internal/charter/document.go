@@ -1,0 +1,129 @@
+// Package charter turns a set of signed documents into the State by which a
+// network is governed: whose keys count, which treaty is in force, where
+// partitions live and which sources are revoked. It is pure.
+package charter
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"entente/internal/trust"
+)
+
+// A Document is a signed note. It proves itself, whoever carried it.
+type Document = trust.Document
+
+// The kinds of document, besides trust.KindRotation and trust.KindCredential.
+const (
+	kindRetirement      = "retirement"
+	kindTreaty          = "treaty"
+	kindSignature       = "treaty-signature"
+	kindRefusal         = "treaty-refusal"
+	kindMap             = "map"
+	kindRoster          = "roster"
+	kindSettled         = "settled"
+	kindRevocation      = "revocation"
+	kindTokenRevocation = "token-revocation"
+	kindPause           = "pause"
+	kindCap             = "cap"
+	kindStatement       = "statement"
+	kindMemo            = "memo"
+)
+
+// A body is the JSON of one kind of document.
+type body interface {
+	// check says why the body is malformed, and prepares what is derived from it.
+	check() error
+}
+
+// A kind is the rules for one kind of document.
+type kind struct {
+	name            string
+	newBody         func() body
+	byRoot, byStore bool // who may sign it
+	homeOnly        bool // it never crosses a link
+	founding        bool // it decides which other documents count
+	budgetMiB       int  // the most of this kind that is held for one network
+}
+
+// kinds is ordered so that a document comes after those that it depends on.
+var kinds = []kind{
+	{name: trust.KindRotation, newBody: fresh[rotation], byRoot: true, founding: true, budgetMiB: 4},
+	{name: trust.KindCredential, newBody: fresh[credential], byRoot: true, founding: true, budgetMiB: 4},
+	{name: kindRetirement, newBody: fresh[retirement], byRoot: true, founding: true, budgetMiB: 4},
+	{name: kindTreaty, newBody: fresh[treatyText], byRoot: true, founding: true, budgetMiB: 8},
+	{name: kindSignature, newBody: fresh[vote], byRoot: true, founding: true, budgetMiB: 1},
+	{name: kindRefusal, newBody: fresh[vote], byRoot: true, founding: true, budgetMiB: 1},
+	{name: kindMap, newBody: fresh[layout], byRoot: true, homeOnly: true, budgetMiB: 16},
+	{name: kindRoster, newBody: fresh[layout], byRoot: true, budgetMiB: 8},
+	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4},
+	{name: kindRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, budgetMiB: 32},
+	{name: kindTokenRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true, budgetMiB: 4},
+	{name: kindPause, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true, budgetMiB: 4},
+	{name: kindCap, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true, budgetMiB: 4},
+	{name: kindStatement, newBody: fresh[statement], byStore: true, budgetMiB: 32},
+	{name: kindMemo, newBody: fresh[statement], byStore: true, homeOnly: true, budgetMiB: 32},
+}
+
+func fresh[T any, P interface {
+	*T
+	body
+}]() body {
+	return P(new(T))
+}
+
+// Errors that a caller acts on.
+var (
+	// ErrUnknownKey means that no certified key fits, as far as this State knows.
+	// Fetch newer documents and try again.
+	ErrUnknownKey = errors.New("unknown key")
+	// ErrRevoked means that a token was genuine, but has been revoked.
+	ErrRevoked = errors.New("token has been revoked")
+)
+
+// An entry is a document whose form and signature have been checked.
+type entry struct {
+	Held
+	signer trust.PublicKey
+	rank   int // its kind's place in kinds
+	body   body
+}
+
+// Held describes a document that a State holds.
+type Held struct {
+	Document Document
+	ID       trust.DocumentID
+	Anchor   trust.Anchor // whose it is
+	Kind     string
+	Shared   bool // it may cross a link
+}
+
+func (e *entry) rules() *kind { return &kinds[e.rank] }
+
+func (e *entry) refuse(err error) error {
+	return fmt.Errorf("%s of %s: %w", e.Kind, e.Anchor.Network, err)
+}
+
+func open(doc Document) (*entry, error) {
+	c, err := doc.Open()
+	if err != nil {
+		return nil, err
+	}
+	for rank, k := range kinds {
+		if k.name != c.Kind {
+			continue
+		}
+		// The copy frees the message or file that the document came in.
+		held := Held{Document: append(Document(nil), doc...), ID: doc.ID(), Anchor: c.Anchor, Kind: k.name, Shared: !k.homeOnly}
+		e := &entry{Held: held, signer: c.Signer, rank: rank, body: k.newBody()}
+		if err = json.Unmarshal(c.Body, e.body); err == nil {
+			err = e.body.check()
+		}
+		if err != nil {
+			return nil, e.refuse(err)
+		}
+		return e, nil
+	}
+	return nil, fmt.Errorf("document of %s has the unknown kind %.40q", c.Anchor.Network, c.Kind)
+}

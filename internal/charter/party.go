@@ -1,0 +1,268 @@
+package charter
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"entente/internal/trust"
+)
+
+type rotation struct{ trust.Rotation }
+
+func (*rotation) check() error { return nil }
+
+type credential struct{ trust.Credential }
+
+func (c *credential) check() error { return c.Check() }
+
+// A retirement shuts a node's key out of every connection.
+type retirement struct {
+	Key trust.PublicKey `json:"key"`
+	// Stolen also voids the key's tokens, and its documents other than Keeps.
+	Stolen bool               `json:"stolen,omitempty"`
+	Keeps  []trust.DocumentID `json:"keeps,omitempty"`
+}
+
+func (*retirement) check() error { return nil }
+
+// Rotate returns the next root, and the document that hands the network to it.
+// Whatever the old root signed that s does not hold becomes void.
+func (s *State) Rotate(root *trust.Root) (*trust.Root, Document) {
+	return root.Rotate(s.signedBy(root.PublicKey()))
+}
+
+// Retire returns the document that shuts a node's key out. The records that
+// it signed still verify, and unless it was stolen so do its tokens.
+func (s *State) Retire(root *trust.Root, key trust.PublicKey, stolen bool) Document {
+	r := retirement{Key: key, Stolen: stolen}
+	if stolen {
+		r.Keeps = s.signedBy(key)
+	}
+	return root.Document(kindRetirement, r)
+}
+
+func (s *State) signedBy(key trust.PublicKey) []trust.DocumentID {
+	ids := []trust.DocumentID{}
+	for _, h := range s.Held() {
+		if h.Anchor == s.home && s.held[h.ID].signer == key {
+			ids = append(ids, h.ID)
+		}
+	}
+	return ids
+}
+
+// A party is the keys of one network.
+type party struct {
+	anchor    trust.Anchor
+	root      trust.PublicKey
+	rootID    trust.KeyID
+	rotations []*entry // oldest first
+	nodes     map[trust.KeyID]*Key
+	// keeps holds, for each former root and stolen key, its documents that still count.
+	keeps map[trust.PublicKey]map[trust.DocumentID]bool
+	roots map[trust.PublicKey]bool // present and former
+}
+
+// A Key is a certified key of a node.
+type Key struct {
+	trust.Credential
+	Retired, Stolen bool
+}
+
+func newParty(anchor trust.Anchor, entries []*entry) *party {
+	p := &party{
+		anchor: anchor, root: anchor.Key, nodes: map[trust.KeyID]*Key{},
+		keeps: map[trust.PublicKey]map[trust.DocumentID]bool{}, roots: map[trust.PublicKey]bool{anchor.Key: true},
+	}
+	for len(p.rotations) < trust.MaxRotations {
+		i := slices.IndexFunc(entries, func(e *entry) bool {
+			r, ok := e.body.(*rotation)
+			return ok && e.signer == p.root && !p.roots[r.Key]
+		})
+		if i < 0 {
+			break
+		}
+		r := entries[i].body.(*rotation)
+		p.keep(p.root, append(slices.Clip(r.Keeps), entries[i].ID))
+		p.root, p.roots[r.Key], p.rotations = r.Key, true, append(p.rotations, entries[i])
+	}
+	p.rootID = p.root.ID()
+	for _, e := range entries {
+		c, ok := e.body.(*credential)
+		if !ok || p.judge(e) != nil {
+			continue
+		}
+		// If a root gives one key two names, every node must believe the same one.
+		if k := p.nodes[c.Key.ID()]; k == nil || compareCredentials(c.Credential, k.Credential) < 0 {
+			p.nodes[c.Key.ID()] = &Key{Credential: c.Credential}
+		}
+	}
+	for _, e := range entries {
+		if r, ok := e.body.(*retirement); ok && p.judge(e) == nil && !p.roots[r.Key] {
+			k := p.nodes[r.Key.ID()]
+			if k == nil {
+				k = &Key{Credential: trust.Credential{Key: r.Key}}
+				p.nodes[r.Key.ID()] = k
+			}
+			k.Retired, k.Stolen = true, k.Stolen || r.Stolen
+			if r.Stolen {
+				p.keep(r.Key, r.Keeps)
+			}
+		}
+	}
+	return p
+}
+
+func compareCredentials(a, b trust.Credential) int {
+	return cmp.Or(strings.Compare(a.Node, b.Node), strings.Compare(a.Role, b.Role), slices.Compare(a.Key[:], b.Key[:]))
+}
+
+func (p *party) keep(key trust.PublicKey, ids []trust.DocumentID) {
+	if p.keeps[key] == nil {
+		p.keeps[key] = map[trust.DocumentID]bool{}
+	}
+	for _, id := range ids {
+		p.keeps[key][id] = true
+	}
+}
+
+// judge says why the document's signer may not sign it.
+func (p *party) judge(e *entry) error {
+	if keeps, former := p.keeps[e.signer]; former && !keeps[e.ID] {
+		return errors.New("its key has been replaced, and the replacement does not vouch for it")
+	}
+	if p.roots[e.signer] {
+		if !e.rules().byRoot {
+			return errors.New("only a store may sign it")
+		}
+		if e.Kind == trust.KindRotation && !slices.ContainsFunc(p.rotations, func(r *entry) bool { return r.ID == e.ID }) {
+			return errors.New("it does not continue the chain of roots")
+		}
+		return nil
+	}
+	k := p.nodes[e.signer.ID()]
+	if k == nil || k.Key != e.signer || k.Role == "" {
+		return fmt.Errorf("%w %s", ErrUnknownKey, e.signer.ID())
+	}
+	if k.Role != trust.RoleStore || !e.rules().byStore {
+		return fmt.Errorf("a %s may not sign it", k.Role)
+	}
+	return nil
+}
+
+// admit says why a node may not connect. Its proof may run ahead of what is
+// known here, which is how a link returns after rotations during a cut.
+func (p *party) admit(proof *trust.Proof) error {
+	if k := p.nodes[proof.Key.ID()]; k != nil && k.Retired {
+		return fmt.Errorf("key %s of %s has been retired", proof.Key.ID(), proof.Node)
+	}
+	theirs := proof.Documents[:len(proof.Documents)-1]
+	for i, known := range p.rotations {
+		if i == len(theirs) {
+			if !p.keeps[known.signer][proof.ID] {
+				return fmt.Errorf("credential of %s was signed by a root that %s has replaced", proof.Node, p.anchor.Network)
+			}
+			break
+		}
+		if !slices.Equal(theirs[i], known.Document) {
+			return fmt.Errorf("credential of %s rests on a rival of rotation %d of %s", proof.Node, i+1, p.anchor.Network)
+		}
+	}
+	return nil
+}
+
+// AdmitHome says why the holder of a proof is not a node of the home network.
+func (s *State) AdmitHome(proof *trust.Proof) error {
+	if proof.Anchor != s.home {
+		return fmt.Errorf("%s of %s is not under the root key of %s", proof.Node, proof.Anchor.Network, s.Home())
+	}
+	return s.parties[s.home].admit(proof)
+}
+
+// AdmitPartner says why the holder of a proof may not link to a home gateway.
+// It must be a gateway of another network that the treaty in force names and maps.
+func (s *State) AdmitPartner(proof *trust.Proof) error {
+	name := proof.Anchor.Network
+	switch {
+	case !slices.Contains(s.partners, name):
+		return fmt.Errorf("%s has no treaty in force with %s", s.Home(), name)
+	case s.members[name] != proof.Anchor:
+		return fmt.Errorf("%s of %s is not under the root key that the treaty names", proof.Node, name)
+	case len(s.Treaty().Member(name).Levels) == 0:
+		return fmt.Errorf("the treaty maps no level of %s", name)
+	case proof.Role != trust.RoleGateway:
+		return fmt.Errorf("%s of %s is not a gateway", proof.Node, name)
+	}
+	return s.parties[proof.Anchor].admit(proof)
+}
+
+// Key finds a certified key of home, or of a present or former treaty member.
+func (s *State) Key(network string, id trust.KeyID) (Key, bool) {
+	if p := s.parties[s.members[network]]; p != nil {
+		if k := p.nodes[id]; k != nil && k.Role != "" {
+			return *k, true
+		}
+	}
+	return Key{}, false
+}
+
+// Keys lists the home network's node keys, by node.
+func (s *State) Keys() []Key {
+	var keys []Key
+	for k := range maps.Values(s.parties[s.home].nodes) {
+		keys = append(keys, *k)
+	}
+	slices.SortFunc(keys, func(a, b Key) int { return compareCredentials(a.Credential, b.Credential) })
+	return keys
+}
+
+// Verify checks a signature by a store of the network. Retired keys still
+// verify, because what they signed is kept for ever.
+func (s *State) Verify(network string, key trust.KeyID, purpose string, msg, sig []byte) error {
+	k, ok := s.Key(network, key)
+	switch {
+	case !ok:
+		return fmt.Errorf("%w %s of %.70q", ErrUnknownKey, key, network)
+	case k.Role != trust.RoleStore:
+		return fmt.Errorf("%s of %s is not a store", k.Node, network)
+	case !k.Key.Verify(purpose, msg, sig):
+		return fmt.Errorf("signature is not that of %s of %s", k.Node, network)
+	}
+	return nil
+}
+
+// TokenKey finds a key whose tokens are good: home's present root, or a home
+// store's key that was not stolen.
+func (s *State) TokenKey(id trust.KeyID) (trust.PublicKey, bool) {
+	if p := s.parties[s.home]; id == p.rootID {
+		return p.root, true
+	}
+	k, ok := s.Key(s.Home(), id)
+	return k.Key, ok && k.Role == trust.RoleStore && !k.Stolen
+}
+
+// Rotations returns the home root's rotations, oldest first.
+func (s *State) Rotations() []Document {
+	var docs []Document
+	for _, e := range s.parties[s.home].rotations {
+		docs = append(docs, e.Document)
+	}
+	return docs
+}
+
+// Networks returns the anchor of every network whose documents are accepted:
+// home, treaty members past and present, and those in drafts that home signed.
+func (s *State) Networks() []trust.Anchor {
+	return slices.SortedFunc(maps.Keys(s.parties), compareAnchors)
+}
+
+func compareAnchors(a, b trust.Anchor) int {
+	return cmp.Or(strings.Compare(a.Network, b.Network), slices.Compare(a.Key[:], b.Key[:]))
+}
+
+// counts reports whether a document is by home, or by a member past or present.
+func (s *State) counts(e *entry) bool { return s.members[e.Anchor.Network] == e.Anchor }

@@ -1,0 +1,73 @@
+package charter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"entente/internal/trust"
+)
+
+// SignTreaty returns the documents by which home signs a treaty, or says why it
+// must not. A network that joins late first adds a member's documents to s, for
+// the parent's text.
+func (s *State) SignTreaty(root *trust.Root, text []byte) ([]Document, error) {
+	t, err := s.readDraft(text)
+	if err != nil {
+		return nil, err
+	}
+	docs := []Document{root.Document(kindTreaty, t), root.Document(kindSignature, vote{Treaty: t.digest})}
+	d := s.Draft(t.digest)
+	switch {
+	case d != nil && d.Status == Refused:
+		return nil, errors.New("it has been refused: change the text, if only a comment, to propose it again")
+	case d != nil && slices.Contains(d.Signed, s.Home()):
+		return nil, nil
+	case s.inForce != nil && t.treaty.Parent != s.inForce.Digest && (len(s.partners) > 0 || t.treaty.Version <= s.inForce.Treaty.Version):
+		return nil, fmt.Errorf("its parent must be the treaty in force, version %d, %s", s.inForce.Treaty.Version, s.inForce.Digest)
+	}
+	if rival := s.findDraft(func(d *Draft) bool { return d.Status == Waiting && slices.Contains(d.Signed, s.Home()) }); rival != nil {
+		return nil, fmt.Errorf("%s has signed the draft %s, which must be refused before it signs another", s.Home(), rival.Digest)
+	}
+	return docs, nil
+}
+
+// RefuseTreaty returns the documents by which home refuses a draft. The draft
+// dies, and frees its signers, once a member that has not signed it refuses it,
+// or all who have signed it do.
+func (s *State) RefuseTreaty(root *trust.Root, text []byte, reason string) ([]Document, error) {
+	t := &treatyText{Text: string(text)}
+	if err := t.check(); err != nil {
+		return nil, err
+	}
+	if d := s.Draft(t.digest); d != nil && (d.Status == InForce || d.Status == Superseded) {
+		return nil, errors.New("every member has signed it, so only a new version can change it")
+	}
+	return []Document{root.Document(kindTreaty, t), root.Document(kindRefusal, vote{t.digest, reason})}, nil
+}
+
+func (s *State) readDraft(text []byte) (*treatyText, error) {
+	t := &treatyText{Text: string(text)}
+	if err := t.check(); err != nil {
+		return nil, err
+	}
+	if !utf8.Valid(text) {
+		return nil, errors.New("it is not UTF-8")
+	}
+	// A text proves itself by its digest, so an unknown network's copy will do.
+	parent := s.texts()[t.treaty.Parent]
+	for _, e := range s.waiting {
+		if other, ok := e.body.(*treatyText); ok && other.digest == t.treaty.Parent {
+			parent = other
+		}
+	}
+	signers, err := t.signers(parent)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(signers, s.home) {
+		return nil, fmt.Errorf("it does not name %s with its root key, %s", s.Home(), s.home)
+	}
+	return t, nil
+}

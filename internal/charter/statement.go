@@ -1,0 +1,57 @@
+package charter
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"entente/internal/trust"
+)
+
+type statement struct {
+	Kind string `json:"kind"`
+	Body []byte `json:"body"`
+}
+
+func (*statement) check() error { return nil }
+
+// A Statement is something that a store has signed for another package to read,
+// such as a crossing. Only its author has been checked.
+type Statement struct {
+	Network, Node string
+	Body          []byte
+	Shared        bool     // partners hold it too
+	Document      Document // the proof of it
+}
+
+// NewStatement returns a store's statement. One that is not shared stays home.
+// The body may be up to 700 KiB.
+func NewStatement(id *trust.Identity, kind string, body []byte, shared bool) Document {
+	if shared {
+		return id.Document(kindStatement, statement{kind, body})
+	}
+	return id.Document(kindMemo, statement{kind, body})
+}
+
+func (s *State) deriveStatements() {
+	s.statements = map[string][]Statement{}
+	for _, e := range slices.Concat(s.byKind[kindStatement], s.byKind[kindMemo]) {
+		if b := e.body.(*statement); s.counts(e) {
+			node := s.parties[e.Anchor].nodes[e.signer.ID()].Node
+			s.statements[b.Kind] = append(s.statements[b.Kind], Statement{e.Anchor.Network, node, b.Body, e.Shared, e.Document})
+		}
+	}
+	for _, list := range s.statements {
+		slices.SortFunc(list, func(a, b Statement) int {
+			if c := cmp.Or(strings.Compare(a.Network, b.Network), strings.Compare(a.Node, b.Node), bytes.Compare(a.Body, b.Body)); c != 0 {
+				return c
+			}
+			return bytes.Compare(a.Document, b.Document)
+		})
+	}
+}
+
+// Statements returns those of one kind by the stores of home and of treaty
+// members, in order of network, node and body. The caller must not change them.
+func (s *State) Statements(kind string) []Statement { return s.statements[kind] }

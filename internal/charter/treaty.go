@@ -1,0 +1,278 @@
+package charter
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"entente/internal/treaty"
+	"entente/internal/trust"
+)
+
+// A treatyText carries a treaty or a draft of one. It binds nobody.
+type treatyText struct {
+	Text string `json:"text"`
+
+	treaty  *treaty.Treaty
+	digest  string
+	anchors []trust.Anchor // of the members
+}
+
+func (t *treatyText) check() (err error) {
+	if t.treaty, err = treaty.Parse([]byte(t.Text)); err != nil {
+		return err
+	}
+	t.digest = treaty.Digest([]byte(t.Text))
+	for _, m := range t.treaty.Members {
+		anchor, err := trust.ParseKey(m.RootKey)
+		if err == nil && anchor.Network != m.Name {
+			err = fmt.Errorf("it is the key of %s", anchor.Network)
+		}
+		if err != nil {
+			line := 1 + strings.Count(t.Text[:max(strings.LastIndex(t.Text, m.RootKey), 0)], "\n")
+			return fmt.Errorf("line %d: root key of %s: %w", line, m.Name, err)
+		}
+		t.anchors = append(t.anchors, anchor)
+	}
+	return nil
+}
+
+// A vote is a signature or a refusal of the treaty with this digest.
+type vote struct {
+	Treaty string `json:"treaty"`
+	Reason string `json:"reason,omitempty"`
+}
+
+func (v *vote) check() error {
+	if v.Treaty == "" {
+		return errors.New("it names no treaty")
+	}
+	return nil
+}
+
+// Where a Draft stands.
+const (
+	InForce    = "in force"
+	Superseded = "superseded" // an ancestor of the treaty in force
+	Waiting    = "waiting"    // for signatures
+	Refused    = "refused"
+	Overtaken  = "overtaken" // another version took its place
+)
+
+// A Draft is one treaty text and where it stands.
+type Draft struct {
+	Digest, Status string
+	Text           []byte
+	Treaty         *treaty.Treaty
+	// Signed and Unsigned divide the networks that must sign: its members and its parent's.
+	Signed, Unsigned []string
+	Refusals         map[string]string // network -> reason
+
+	text     *treatyText
+	complete bool
+}
+
+type treaties struct {
+	drafts   []*Draft // by version, then digest
+	inForce  *Draft
+	members  map[string]trust.Anchor // home, and all who are or were members
+	partners []string
+}
+
+func (s *State) texts() map[string]*treatyText {
+	texts := map[string]*treatyText{}
+	for _, e := range s.byKind[kindTreaty] {
+		texts[e.body.(*treatyText).digest] = e.body.(*treatyText)
+	}
+	return texts
+}
+
+// strangers returns the networks not yet taken in that are named by a treaty
+// which home signed, or by its ancestors. Nobody else can make a network known.
+func (s *State) strangers() []trust.Anchor {
+	texts, found := s.texts(), map[trust.Anchor]bool{}
+	for _, e := range s.byKind[kindSignature] {
+		if e.Anchor != s.home {
+			continue
+		}
+		for t := texts[e.body.(*vote).Treaty]; t != nil; t = texts[t.treaty.Parent] {
+			for _, anchor := range t.anchors {
+				if s.parties[anchor] == nil {
+					found[anchor] = true
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(found), compareAnchors)
+}
+
+// signers returns who must sign t. Those who leave sign too, or a partner could
+// write itself a treaty that needed nobody else.
+func (t *treatyText) signers(parent *treatyText) ([]trust.Anchor, error) {
+	all := slices.Clone(t.anchors)
+	version := 1
+	if t.treaty.Parent != "" {
+		if parent == nil {
+			return all, fmt.Errorf("its parent, %s, is not known here", t.treaty.Parent)
+		}
+		all, version = append(all, parent.anchors...), parent.treaty.Version+1
+	}
+	slices.SortFunc(all, compareAnchors)
+	all = slices.Compact(all)
+	if t.treaty.Version != version {
+		return all, fmt.Errorf("its version is %d, and must be %d", t.treaty.Version, version)
+	}
+	for i := 1; i < len(all); i++ {
+		if all[i].Network == all[i-1].Network {
+			return all, fmt.Errorf("it changes the root key of %s, which only a rotation can do", all[i].Network)
+		}
+	}
+	return all, nil
+}
+
+type voter struct {
+	anchor trust.Anchor
+	digest string
+}
+
+func (s *State) votes(kind string) map[voter]string {
+	votes := map[voter]string{}
+	for _, e := range s.byKind[kind] {
+		v := e.body.(*vote)
+		votes[voter{e.Anchor, v.Treaty}] = max(votes[voter{e.Anchor, v.Treaty}], v.Reason)
+	}
+	return votes
+}
+
+func (s *State) deriveTreaties() {
+	texts, signatures, refusals := s.texts(), s.votes(kindSignature), s.votes(kindRefusal)
+	for digest, t := range texts {
+		d := &Draft{Digest: digest, Status: Waiting, Text: []byte(t.Text), Treaty: t.treaty, Refusals: map[string]string{}, text: t}
+		signers, err := t.signers(texts[t.treaty.Parent])
+		withdrawn := 0
+		for _, a := range signers {
+			_, signed := signatures[voter{a, digest}]
+			reason, refused := refusals[voter{a, digest}]
+			if refused {
+				d.Refusals[a.Network] = reason
+			}
+			switch {
+			case !signed:
+				d.Unsigned = append(d.Unsigned, a.Network)
+			case refused:
+				withdrawn++
+				fallthrough
+			default:
+				d.Signed = append(d.Signed, a.Network)
+			}
+		}
+		// Without the second case, a draft for a network that never answers would bind its signers for ever.
+		if len(d.Refusals) > withdrawn || withdrawn > 0 && withdrawn == len(d.Signed) {
+			d.Status = Refused
+		}
+		d.complete = err == nil && len(d.Unsigned) == 0 && slices.Contains(signers, s.home)
+		s.drafts = append(s.drafts, d)
+	}
+	slices.SortFunc(s.drafts, func(a, b *Draft) int {
+		return cmp.Or(a.Treaty.Version-b.Treaty.Version, strings.Compare(a.Digest, b.Digest))
+	})
+	// Two versions of one number are both complete only if a member signed what it
+	// had refused. A refusal cannot undo a treaty, but it does decide between them.
+	for _, d := range s.drafts {
+		if f := s.inForce; d.complete && (f == nil || d.Treaty.Version > f.Treaty.Version || len(d.Refusals) < len(f.Refusals)) {
+			s.inForce = d
+		}
+	}
+	s.deriveLineage()
+}
+
+func (s *State) deriveLineage() {
+	s.members = map[string]trust.Anchor{s.Home(): s.home}
+	if s.inForce == nil {
+		return
+	}
+	for _, d := range s.drafts {
+		if (d.Status == Waiting || d.complete) && d.Treaty.Version <= s.inForce.Treaty.Version {
+			d.Status = Overtaken
+		}
+	}
+	for d := s.inForce; d != nil; d = s.Draft(d.Treaty.Parent) {
+		d.Status = Superseded
+		for _, a := range d.text.anchors {
+			if _, named := s.members[a.Network]; !named {
+				s.members[a.Network] = a
+			}
+		}
+	}
+	s.inForce.Status = InForce
+	if slices.Contains(s.inForce.text.anchors, s.home) {
+		for _, a := range s.inForce.text.anchors {
+			if a != s.home {
+				s.partners = append(s.partners, a.Network)
+			}
+		}
+		slices.Sort(s.partners)
+	}
+}
+
+// Treaty returns the treaty in force, or nil before any.
+func (s *State) Treaty() *treaty.Treaty {
+	if s.inForce == nil {
+		return nil
+	}
+	return s.inForce.Treaty
+}
+
+// TreatyDigest returns the digest of the treaty in force, or "" before any.
+func (s *State) TreatyDigest() string {
+	if s.inForce == nil {
+		return ""
+	}
+	return s.inForce.Digest
+}
+
+// Partners returns the other members of the treaty in force, sorted.
+func (s *State) Partners() []string { return s.partners }
+
+// Drafts returns every known treaty text, by version. The caller must not change them.
+func (s *State) Drafts() []*Draft { return s.drafts }
+
+// Draft returns the text with this digest, or nil.
+func (s *State) Draft(digest string) *Draft {
+	return s.findDraft(func(d *Draft) bool { return d.Digest == digest })
+}
+
+// TreatyVersion returns the treaty in force or its ancestor with this number, or nil.
+func (s *State) TreatyVersion(n int) *Draft {
+	return s.findDraft(func(d *Draft) bool {
+		return d.Treaty.Version == n && (d.Status == InForce || d.Status == Superseded)
+	})
+}
+
+func (s *State) findDraft(wanted func(*Draft) bool) *Draft {
+	if i := slices.IndexFunc(s.drafts, wanted); i >= 0 {
+		return s.drafts[i]
+	}
+	return nil
+}
+
+// Alarms tells of members that signed two rival treaties without cause.
+func (s *State) Alarms() []string {
+	var alarms []string
+	for i, a := range s.drafts {
+		for _, b := range s.drafts[i+1:] {
+			if b.Treaty.Version != a.Treaty.Version || len(alarms) >= maxReasons {
+				break
+			}
+			for _, network := range a.Signed {
+				if slices.Contains(b.Signed, network) && (len(a.Refusals)+len(b.Refusals) == 0 || a.complete && b.complete) {
+					alarms = append(alarms, fmt.Sprintf("%s signed two treaties of version %d: %s and %s", network, a.Treaty.Version, a.Digest, b.Digest))
+				}
+			}
+		}
+	}
+	return alarms
+}

@@ -1,0 +1,84 @@
+package found
+
+import (
+	"errors"
+	"fmt"
+
+	"entente/internal/charter"
+	"entente/internal/treaty"
+)
+
+// Draft returns a treaty to edit and sign: the next version of the one in force,
+// or the example if there is none, with an entry for each joiner.
+func (n *Network) Draft(joiners ...treaty.Member) ([]byte, error) {
+	current := n.State.Draft(n.State.TreatyDigest())
+	if current == nil {
+		return treaty.Example(append([]treaty.Member{n.Member()}, joiners...)), nil
+	}
+	text, err := treaty.Successor(current.Text)
+	for _, m := range joiners {
+		text = append(text, treaty.ExampleEntry(m)...)
+	}
+	return text, err
+}
+
+// Sign signs a treaty. It is in force here once Adopt has brought the others' signatures.
+func (n *Network) Sign(text []byte) error {
+	docs, err := n.State.SignTreaty(n.Root, text)
+	if err != nil {
+		return fmt.Errorf("sign treaty: %w", err)
+	}
+	return n.Add(docs...)
+}
+
+// Refuse refuses a draft.
+func (n *Network) Refuse(text []byte, reason string) error {
+	docs, err := n.State.RefuseTreaty(n.Root, text, reason)
+	if err != nil {
+		return fmt.Errorf("refuse treaty: %w", err)
+	}
+	return n.Add(docs...)
+}
+
+// Public returns what this network gives another before they have a link. It
+// holds no secret and no address.
+func (n *Network) Public() []charter.Document { return n.State.SharedDocuments() }
+
+// Adopt takes in another network's Public documents. Those of a network that is
+// in no treaty signed here give charter.ErrUnknownKey; they count if Sign follows.
+func (n *Network) Adopt(docs ...charter.Document) error {
+	state, err := n.State.AddShared(docs...)
+	n.State = state
+	return errors.Join(err, n.Add())
+}
+
+// Agree passes a treaty round networks that one process holds, as a lab or a
+// test does: each signs by itself, and they exchange only Public documents.
+// With no text, the first network drafts one that admits all the others.
+func Agree(text []byte, networks ...*Network) (err error) {
+	if text == nil {
+		var joiners []treaty.Member
+		for _, n := range networks[1:] {
+			if networks[0].State.Treaty().Member(n.Name()) == nil {
+				joiners = append(joiners, n.Member())
+			}
+		}
+		if text, err = networks[0].Draft(joiners...); err != nil {
+			return err
+		}
+	}
+	var passed []charter.Document
+	for _, n := range networks {
+		_ = n.Adopt(passed...) // strangers until it has signed; the second round reports what is really wrong
+		if err := n.Sign(text); err != nil {
+			return fmt.Errorf("%s: %w", n.Name(), err)
+		}
+		passed = append(passed, n.Public()...)
+	}
+	for _, n := range networks {
+		if err := n.Adopt(passed...); err != nil {
+			return fmt.Errorf("%s: adopt treaty: %w", n.Name(), err)
+		}
+	}
+	return nil
+}
