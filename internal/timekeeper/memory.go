@@ -1,0 +1,101 @@
+package timekeeper
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/record"
+	"entente/internal/wire"
+)
+
+// FileName is the keeper's one file: a memory in CBOR, then its CRC-32. No clock
+// outlives its process, so the file holds only what stays true for ever.
+const FileName = "time"
+
+// format is the version of the file, of statements and of signed readings.
+const format = 1
+
+const (
+	// saveGap is the least time between saves. After a power cut, the old era's
+	// last reports, this many, are not provably earlier than the new era's first.
+	saveGap = time.Second
+	// idleSaveGap is how far an era may run on unsaved while nothing is stamped.
+	idleSaveGap = time.Minute
+)
+
+type memory struct {
+	Format int
+	Era    *era
+	Floor  *time.Duration
+	Claims map[string]map[record.Era]int32
+}
+
+func (k *Keeper) recall() error {
+	b, err := host.ReadFile(k.c.Disk, FileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	n := len(b) - crc32.Size
+	if n < 0 || crc32.ChecksumIEEE(b[:n]) != binary.BigEndian.Uint32(b[n:]) {
+		k.c.Log.Warn("the time file is damaged; the other stores hold what it held")
+		return nil
+	}
+	var m memory
+	if err := wire.Unmarshal(b[:n], &m); m.Format != format {
+		return fmt.Errorf("it has format %d, and this program reads %d", m.Format, format)
+	} else if err != nil {
+		return err
+	}
+	if m.Claims != nil {
+		k.claims = m.Claims
+	}
+	if m.Era != nil {
+		k.current = k.trackOf(*m.Era)
+		if m.Floor != nil {
+			k.current.raiseFloor(*m.Floor)
+		}
+	}
+	return nil
+}
+
+// remember saves in the background, so that a slow or full disk delays no stamp.
+func (k *Keeper) remember(ctx context.Context) {
+	var saved time.Duration
+	for running := true; running; {
+		running = await(ctx, 0, k.wantSave, k.tended.Wait())
+		k.mu.Lock()
+		m, floor := memory{Format: format, Claims: k.claims}, saved
+		if t := k.current; t != nil {
+			m.Era = &t.era
+			if t.hasFloor {
+				floor, m.Floor = t.floor, &t.floor
+			}
+		}
+		var b []byte
+		if k.unsaved || floor-saved > idleSaveGap || !running && floor != saved {
+			b, k.unsaved = wire.MustMarshal(m), false
+		}
+		k.mu.Unlock()
+		if b == nil {
+			continue
+		}
+		gap := saveGap
+		if err := host.WriteFile(k.c.Disk, FileName, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))); err != nil {
+			k.c.Log.Warn("save the time file", "error", err)
+			k.mu.Lock()
+			k.unsaved = true
+			k.mu.Unlock()
+			gap = 10 * saveGap
+		}
+		saved = floor
+		host.Sleep(ctx, gap)
+	}
+}

@@ -1,0 +1,148 @@
+package timekeeper
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/placement"
+	"entente/internal/rpc"
+	"entente/internal/timeline"
+)
+
+const (
+	// nowTimeout is how long Now waits for a majority.
+	nowTimeout = 2 * time.Second
+	// roundGap spaces a busy store's rounds, so that each serves many callers.
+	roundGap = 2 * time.Millisecond
+	// straggle is how long a round whose first majority disagrees waits for the rest.
+	straggle = 25 * time.Millisecond
+	// shunWitnesses is how long a store asks the committee after its witnesses failed it.
+	shunWitnesses = 250 * time.Millisecond
+)
+
+var errNoTime = fmt.Errorf("%w: no majority of stores confirms the time", rpc.ErrUnavailable)
+
+// A batch is the callers of Now that one round will answer.
+type batch struct {
+	done    chan struct{}
+	reading timeline.Reading
+	ok      bool
+}
+
+// Now returns a reading that a majority confirmed after the call: Latest is at or
+// after the era's time at the call, and Earliest at or before its time at the
+// return. It waits for no minority. Without a majority, the error wraps
+// rpc.ErrUnavailable.
+func (k *Keeper) Now(ctx context.Context) (timeline.Reading, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, nowTimeout, errNoTime)
+	defer cancel()
+	for {
+		tended := k.tended.Wait()
+		b := k.joinBatch()
+		if await(ctx, 0, b.done, nil) && b.ok {
+			return b.reading, nil
+		}
+		if !await(ctx, 50*time.Millisecond, tended, nil) {
+			return timeline.Reading{}, fmt.Errorf("read time: %w", context.Cause(ctx))
+		}
+	}
+}
+
+func (k *Keeper) joinBatch() *batch {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.next == nil {
+		k.next = &batch{done: make(chan struct{})}
+		k.wantNow.send()
+	}
+	return k.next
+}
+
+// Floor returns the greatest time that a majority has confirmed to this store,
+// as Earliest, with no round trip. Latest is unbounded. It is never carried
+// forward by this store's own clock, which might be running fast.
+func (k *Keeper) Floor() (timeline.Reading, bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.current
+	if t == nil || !t.hasFloor {
+		return timeline.Reading{}, false
+	}
+	if t.anchored && t.tracked(k.c.Clock.Mono()).Lo > t.floor+time.Second {
+		k.wantTend.send()
+	}
+	r := interval{t.floor, t.floor}.reading(t.era.ID)
+	r.Latest = timeline.MaxMS
+	return r, true
+}
+
+// confirmBatches holds one round at a time, for the callers that came before it.
+func (k *Keeper) confirmBatches(ctx context.Context) {
+	c := confirmer{k: k}
+	for await(ctx, 0, k.wantNow, nil) {
+		k.mu.Lock()
+		b := k.next
+		k.next = nil
+		k.mu.Unlock()
+		start := time.Now()
+		b.reading, b.ok = c.confirm(ctx)
+		close(b.done)
+		if rest := roundGap - time.Since(start); rest > 0 {
+			host.Sleep(ctx, rest)
+		}
+	}
+}
+
+type confirmer struct {
+	k         *Keeper
+	of        *placement.Map
+	witnesses []string
+	shunned   time.Time // until
+}
+
+func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
+	k := c.k
+	e, ok := k.currentEra()
+	if !ok {
+		return timeline.Reading{}, false
+	}
+	r := c.byWitnesses(ctx, e)
+	// A second try gets past time that jumped in mid-round.
+	for try := 0; try < 2 && (r == nil || r.ok() && r.confirmed().width() > tight); try++ {
+		r = k.read(ctx, e.ID, e.Members, style{patience: straggle})
+	}
+	if !r.ok() || r.confirmed().width() > tight || k.c.Clock.Mono()-r.sent > time.Second {
+		k.wantTend.send()
+	}
+	if !r.ok() {
+		return timeline.Reading{}, false
+	}
+	reading := r.confirmed().reading(e.ID)
+	k.mu.Lock()
+	k.width, k.unsaved = time.Duration(reading.Latest-reading.Earliest)*time.Millisecond, true
+	k.mu.Unlock()
+	k.wantSave.send()
+	return reading, true
+}
+
+// byWitnesses confirms with this store's fellow replicas, where the network is
+// so large that the committee should not hear of every write. It returns nil if
+// they give no tight answer.
+func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
+	m := c.k.homeMap()
+	if len(m.Stores) <= 5 || time.Now().Before(c.shunned) {
+		return nil
+	}
+	if m != c.of {
+		c.of, c.witnesses = m, witnesses(m, c.k.c.Identity.Node)
+	}
+	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, patience: 4 * straggle})
+	if r.ok() && r.confirmed().width() <= tight {
+		return r
+	}
+	c.shunned = time.Now().Add(shunWitnesses)
+	c.k.wantTend.send()
+	return nil
+}

@@ -1,0 +1,257 @@
+package timekeeper
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+const (
+	// callTimeout ends a call to a home store.
+	callTimeout = time.Second
+	// callsPerPeer bounds the calls that wait on one store, so that a paused one
+	// does not collect a connection for every write.
+	callsPerPeer = 3
+	// tight is the width at which a round need not wait for more answers.
+	tight = 100 * time.Millisecond
+)
+
+// A reply is one store's answer, and this store's counter when it came.
+type reply[Resp any] struct {
+	store string
+	resp  Resp
+	err   error
+	got   time.Duration
+}
+
+// ask calls every store at once, and this one through local. Closing stop drops
+// the calls that have not begun. The others run on, which keeps their connections.
+func ask[Req, Resp any](ctx context.Context, k *Keeper, stop <-chan struct{}, stores []string,
+	method rpc.Method[Req, Resp], local func(context.Context, Req) (Resp, error), req Req,
+) <-chan reply[Resp] {
+	replies := make(chan reply[Resp], len(stores))
+	for _, store := range stores {
+		if store == k.c.Identity.Node {
+			resp, err := local(ctx, req)
+			replies <- reply[Resp]{store, resp, err, k.c.Clock.Mono()}
+			continue
+		}
+		go func() {
+			gate := k.gate(store)
+			select {
+			case gate <- struct{}{}:
+				defer func() { <-gate }()
+			case <-stop:
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			r := reply[Resp]{store: store}
+			var to rpc.Endpoint
+			if to, r.err = k.endpoint(store); r.err == nil {
+				r.resp, r.err = method.Call(ctx, to, req)
+			}
+			r.got = k.c.Clock.Mono()
+			replies <- r
+		}()
+	}
+	return replies
+}
+
+// gather hands replies to take until all have come, or patience after take first
+// reports enough, or at once when it reports done.
+func gather[Resp any](ctx context.Context, replies <-chan reply[Resp], patience time.Duration,
+	take func(reply[Resp]) (enough, done bool),
+) {
+	deadline := time.NewTimer(callTimeout)
+	defer deadline.Stop()
+	for left, waiting := cap(replies), false; left > 0; left-- {
+		select {
+		case r := <-replies:
+			enough, done := take(r)
+			if done {
+				return
+			}
+			if enough && !waiting {
+				waiting = true
+				deadline.Reset(patience)
+			}
+		case <-deadline.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (k *Keeper) gate(store string) chan struct{} {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.gates[store] == nil {
+		k.gates[store] = make(chan struct{}, callsPerPeer)
+	}
+	return k.gates[store]
+}
+
+func (k *Keeper) endpoint(store string) (rpc.Endpoint, error) {
+	node, ok := k.homeMap().Store(store)
+	if previous := k.c.Board.State().PreviousMap(); !ok && previous != nil {
+		node, ok = previous.Store(store)
+	}
+	if !ok {
+		return rpc.Endpoint{}, fmt.Errorf("%s is not in the map", store)
+	}
+	return rpc.Endpoint{Transport: k.c.Transport, URL: "https://" + node.Address}, nil
+}
+
+const readCall rpc.Method[readRequest, readAnswer] = "time/read"
+
+type readRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Era     record.Era
+	Tracked bool           // ask for the tracked interval, in place of a member's clock
+	Floor   *time.Duration // the caller's; a store that is behind it checks its clock
+}
+
+type readAnswer struct {
+	_     struct{}  `cbor:",toarray"`
+	Time  *interval // nil if the store has none for that era
+	Later *era      // the store's own era, if later than the one asked for
+}
+
+func (k *Keeper) serveRead(_ context.Context, req readRequest) (a readAnswer, _ error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.current != nil && k.current.era.ID > req.Era {
+		a.Later = new(k.current.era)
+	}
+	mono := k.c.Clock.Mono()
+	switch t := k.tracks[req.Era]; {
+	case t == nil:
+	case req.Tracked && t.anchored:
+		a.Time = new(t.tracked(mono))
+	case !req.Tracked && t.hasClock:
+		a.Time = &interval{mono + t.offset, mono + t.offset}
+	}
+	if a.Time != nil && req.Floor != nil && a.Time.Hi+margin < *req.Floor ||
+		req.Tracked && (a.Time == nil || a.Time.width() > tight) {
+		k.wantTend.send()
+	}
+	return a, nil
+}
+
+// A sample is one store's reading, taken at some instant of a round.
+type sample struct {
+	interval
+	store string
+	got   time.Duration
+}
+
+// A round is the readings of one era that a group of stores gave to one request.
+type round struct {
+	sent    time.Duration // this store's counter before the request
+	size    int           // of the group
+	samples []sample
+	lacking int // stores that answered that they have no reading
+}
+
+func (r *round) ok() bool { return len(r.samples) >= majority(r.size) }
+
+// lost reports whether so many stores lack the era that no majority can have it.
+func (r *round) lost() bool { return r.size-r.lacking < majority(r.size) }
+
+// across returns the greatest Lo that a majority reached, and the least Hi that
+// a majority did not pass, of the samples as adjust gives them.
+func (r *round) across(adjust func(sample) interval) interval {
+	var los, his []time.Duration
+	for _, s := range r.samples {
+		i := adjust(s)
+		los, his = append(los, i.Lo), append(his, i.Hi)
+	}
+	slices.Sort(los)
+	slices.Sort(his)
+	return interval{los[len(los)-majority(r.size)], his[majority(r.size)-1]}
+}
+
+// confirmed bounds the era's time at the round's end from below, and at its
+// start from above. It trusts no clock in particular, this store's included.
+func (r *round) confirmed() interval {
+	return r.across(func(s sample) interval { return s.interval })
+}
+
+// carried returns what a sample says of the instant when this store's counter read mono.
+func (r *round) carried(s sample, mono time.Duration) interval {
+	return interval{s.after(mono - s.got).Lo, s.after(mono - r.sent).Hi}
+}
+
+// at bounds the era's time when this store's counter read mono, if that counter is healthy.
+func (r *round) at(mono time.Duration) interval {
+	return r.across(func(s sample) interval { return r.carried(s, mono) })
+}
+
+// discord is by how much, at least, the closest majority disagrees. Delay on the
+// way, or time that passed for everyone in mid-round, does not add to it.
+func (r *round) discord(mono time.Duration) time.Duration {
+	return r.across(func(s sample) interval {
+		i := r.carried(s, mono)
+		return interval{i.Hi, i.Lo}
+	}).width()
+}
+
+// A style says how a round is held.
+type style struct {
+	tracked  bool          // of witnesses, not members
+	thorough bool          // wait for every store even when a majority agrees
+	patience time.Duration // for the rest, once a majority has answered
+}
+
+// read asks a group of stores for their readings of an era.
+func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s style) *round {
+	req := readRequest{Era: id, Tracked: s.tracked}
+	k.mu.Lock()
+	if t := k.tracks[id]; t != nil && t.hasFloor {
+		req.Floor = new(t.floor)
+	}
+	k.mu.Unlock()
+
+	stop := make(chan struct{})
+	defer close(stop)
+	r := &round{sent: k.c.Clock.Mono(), size: len(stores)}
+	gather(ctx, ask(ctx, k, stop, stores, readCall, k.serveRead, req), s.patience, func(a reply[readAnswer]) (enough, done bool) {
+		switch {
+		case a.err != nil:
+		case a.resp.Time == nil:
+			r.lacking++
+		default:
+			r.samples = append(r.samples, sample{*a.resp.Time, a.store, a.got})
+		}
+		k.hearOf(a.resp.Later)
+		// Witnesses have the committee to fall back on, so they get only patience.
+		return r.ok() || s.tracked, r.lost() || !s.thorough && r.ok() && r.confirmed().width() <= tight
+	})
+	if r.ok() {
+		k.mu.Lock()
+		if t := k.tracks[id]; t != nil {
+			t.raiseFloor(r.confirmed().Lo)
+		}
+		k.mu.Unlock()
+	}
+	return r
+}
+
+// hearOf notes another store's era, which may be nil, for upkeep to try.
+func (k *Keeper) hearOf(e *era) {
+	if e == nil {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if (k.current == nil || e.ID > k.current.era.ID) && (k.rival == nil || e.ID > k.rival.ID) {
+		k.rival = e
+		k.wantTend.send()
+	}
+}

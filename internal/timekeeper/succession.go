@@ -1,0 +1,94 @@
+package timekeeper
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"entente/internal/timeline"
+)
+
+// dutyTurn is how long a store leaves a crossing to each store before it in line.
+const dutyTurn = 2 * time.Second
+
+// relateEras records how the current era follows those before it: by a round
+// trip while both can be read, and otherwise only as "later".
+func (k *Keeper) relateEras(ctx context.Context) {
+	var last era
+	var entered time.Time
+	for tended := k.tended.Wait(); await(ctx, 0, tended, nil); {
+		tended = k.tended.Wait()
+		e, _ := k.currentEra()
+		if e.ID != last.ID {
+			last, entered = e, time.Now()
+		}
+		myTurn := func(line []string) bool {
+			turn := slices.Index(line, k.c.Identity.Node)
+			return turn >= 0 && time.Since(entered) >= time.Duration(turn)*dutyTurn
+		}
+		for _, old := range k.formerEras() {
+			if myTurn(slices.Concat(e.Members, old.Members)) {
+				k.crossAtHome(ctx, e, old)
+			}
+		}
+		if myTurn(e.Members) {
+			for _, m := range e.After {
+				k.recordAtHome(ctx, timeline.Crossing{
+					A: k.key(m.Era), B: k.key(e.ID), OneWay: true,
+					Sent: (m.At - margin).Milliseconds(), Latest: (e.Born + margin).Milliseconds(),
+				})
+			}
+		}
+	}
+}
+
+// formerEras returns the eras that this store has lately left.
+func (k *Keeper) formerEras() (eras []era) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, t := range k.tracks {
+		if t.lived && t != k.current {
+			eras = append(eras, t.era)
+		}
+	}
+	return eras
+}
+
+func (k *Keeper) crossAtHome(ctx context.Context, e, old era) {
+	c := timeline.Crossing{A: k.key(e.ID), B: k.key(old.ID)}
+	if !k.Order().Wants(c) {
+		return
+	}
+	// With the old committee gone, the stores that tracked it still bound it.
+	for _, s := range []style{{patience: tight}, {patience: tight, tracked: true}} {
+		group := old.Members
+		if s.tracked {
+			group = witnesses(k.homeMap(), k.c.Identity.Node)
+		}
+		before := k.read(ctx, e.ID, e.Members, style{patience: tight})
+		then := k.read(ctx, old.ID, group, s)
+		after := k.read(ctx, e.ID, e.Members, style{patience: tight})
+		if !before.ok() || !then.ok() || !after.ok() {
+			continue
+		}
+		own := interval{before.confirmed().Lo, after.confirmed().Hi}
+		// A wider one saw time jump or this store pause. The next poll tries again.
+		if own.width() <= 3*callTimeout {
+			a, b := own.reading(e.ID), then.confirmed().reading(old.ID)
+			c.Sent, c.Back, c.Earliest, c.Latest = a.Earliest, a.Latest, b.Earliest, b.Latest
+			k.recordAtHome(ctx, c)
+		}
+		return
+	}
+}
+
+// recordAtHome leaves a failure to the next poll, which finds the crossing still wanted.
+func (k *Keeper) recordAtHome(ctx context.Context, c timeline.Crossing) {
+	if !k.Order().Wants(c) {
+		return
+	}
+	h := homeCrossing{To: c.B.Era, Sent: c.Sent, Back: c.Back, Earliest: c.Earliest, Latest: c.Latest, OneWay: c.OneWay}
+	if err := k.publish(ctx, statement{Format: format, Era: c.A.Era, Home: &h}); err != nil {
+		k.c.Log.Debug("record crossing", "from", c.A, "to", c.B, "error", err)
+	}
+}

@@ -1,0 +1,123 @@
+package timekeeper
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"entente/internal/record"
+	"entente/internal/timeline"
+	"entente/internal/trust"
+)
+
+// A token is, in unpadded base64url: a format byte, an era (8 bytes), a tick that
+// the era had reached (4), a store's key ID (8), and that key's signature of the rest.
+const (
+	tokenFormat  = 1
+	tokenPurpose = "time token"
+	tokenSigned  = 1 + 8 + 4 + len(trust.KeyID{})
+	tokenSize    = tokenSigned + ed25519.SignatureSize
+)
+
+// checkedTokens is how many tokens each of the cache's two generations holds.
+const checkedTokens = 1 << 14
+
+var tokenEncoding = base64.RawURLEncoding.Strict()
+
+// ErrBadToken means that a time token proves nothing. Stamp the report without it.
+var ErrBadToken = errors.New("unusable time token")
+
+type tokenBody struct {
+	era  record.Era
+	tick int32
+}
+
+// tokens spares signatures: a store issues one token for each tick.
+type tokens struct {
+	mu             sync.Mutex
+	last           tokenBody
+	text           string
+	checked, older map[string]tokenBody
+}
+
+// Token returns proof that the network's time has reached Floor, or "" if this
+// store does not know the time.
+func (k *Keeper) Token() string {
+	floor, ok := k.Floor()
+	if !ok {
+		return ""
+	}
+	body := tokenBody{floor.Era, timeline.TickAtOrBefore(floor.Earliest)}
+	c := &k.tokens
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.text == "" || body.era != c.last.era || body.tick > c.last.tick {
+		key := k.c.Identity.KeyID()
+		b := binary.BigEndian.AppendUint64([]byte{tokenFormat}, uint64(body.era))
+		b = append(binary.BigEndian.AppendUint32(b, uint32(body.tick)), key[:]...)
+		c.last, c.text = body, tokenEncoding.EncodeToString(append(b, k.c.Identity.Sign(tokenPurpose, b)...))
+		c.note(c.text, body)
+	}
+	return c.text
+}
+
+func (c *tokens) note(text string, body tokenBody) {
+	if c.checked == nil || len(c.checked) >= checkedTokens {
+		c.older, c.checked = c.checked, map[string]tokenBody{}
+	}
+	c.checked[text] = body
+}
+
+// ReadToken returns a time that era in had reached when any store of this network
+// issued the token, as Earliest. Latest is unbounded. Errors wrap ErrBadToken.
+func (k *Keeper) ReadToken(s string, in record.Era) (*timeline.Reading, error) {
+	body, err := k.checkToken(s)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadToken, err)
+	}
+	earliest := int64(body.tick) * timeline.TickMS
+	if body.era != in {
+		var related bool
+		if earliest, related = k.Order().Floor(k.key(body.era), earliest, k.key(in)); !related {
+			return nil, fmt.Errorf("%w: no clock survived from its era to this one", ErrBadToken)
+		}
+	}
+	return &timeline.Reading{Era: in, Earliest: earliest, Latest: timeline.MaxMS}, nil
+}
+
+func (k *Keeper) checkToken(s string) (tokenBody, error) {
+	if want := tokenEncoding.EncodedLen(tokenSize); len(s) != want {
+		return tokenBody{}, fmt.Errorf("it has %d characters, not %d", len(s), want)
+	}
+	c := &k.tokens
+	c.mu.Lock()
+	body, ok := c.checked[s]
+	if !ok {
+		body, ok = c.older[s]
+	}
+	c.mu.Unlock()
+	if ok {
+		return body, nil
+	}
+
+	b, err := tokenEncoding.DecodeString(s)
+	switch {
+	case err != nil || len(b) != tokenSize:
+		return body, errors.New("it is not base64url")
+	case b[0] != tokenFormat:
+		return body, fmt.Errorf("it has format %d, and this program reads %d", b[0], tokenFormat)
+	}
+	key := trust.KeyID(b[13:tokenSigned])
+	if err := k.c.Board.State().Verify(k.c.Identity.Network, key, tokenPurpose, b[:tokenSigned], b[tokenSigned:]); err != nil {
+		return body, err
+	}
+	body = tokenBody{record.Era(binary.BigEndian.Uint64(b[1:])), int32(binary.BigEndian.Uint32(b[9:]))}
+	c.mu.Lock()
+	c.note(strings.Clone(s), body)
+	c.mu.Unlock()
+	return body, nil
+}
