@@ -6,7 +6,8 @@ import (
 	"entente/internal/record"
 )
 
-// An encoder writes the pages of one body.
+// An encoder writes the pages of one body. A page is written in passes over
+// its records, so that a decoder can run each as one tight loop.
 type encoder struct {
 	*survey
 	writer
@@ -15,168 +16,191 @@ type encoder struct {
 	mask       stream
 	attributes map[string]int
 	words      map[record.Value]int64
+	facts      []fact
+	cells      []cell // one for each record
+	start      int    // the index of its first record
 
-	cast   []int32 // the sessions of the group
-	counts []uint32
-	fact   factState
+	cast     []int32 // the sessions of the group
+	contexts []stream
 }
 
-// factState is what the values of one fact are coded against.
-type factState struct {
-	memory
-	scale  int16
-	scaled bool
+// A fact is the records of one thing and attribute in a page.
+type fact struct {
+	thing, attribute string
+	end              int // the index in the page after its last record
+	scale            int16
+	scaled           bool
+}
+
+// A cell is a record's numbers, as the passes hand them on.
+type cell struct {
+	point
+	value            int64 // a decimal or the index of a word
+	session          int32
+	left             int32 // how many records of its run remain, itself included
+	era              int32
+	earliest, latest int32
+	flags, slot      uint8
 }
 
 func encodeColumns(sorted []record.Record) []byte {
 	e := encoder{survey: newSurvey(sorted)}
 	e.head.write(&e.writer)
 	body := e.flush([]byte{formatColumns}, headStreams)
-	start := 0
 	for _, p := range e.pages {
-		e.page(start, start+p.records)
-		body, start = e.flush(body, pageStreams), start+p.records
+		e.page(sorted[e.start:][:p.records])
+		body, e.start = e.flush(body, pageStreams), e.start+p.records
 	}
 	return body
 }
 
-func (e *encoder) page(start, end int) {
-	e.mask, e.attributes, e.words = contextMask(end-start), map[string]int{}, map[record.Value]int64{}
-	for i := start; i < end; {
-		if i > start {
-			e.text(pageThing, e.records[i-1].Thing, e.records[i].Thing)
+func (e *encoder) page(records []record.Record) {
+	e.mask, e.attributes, e.words = contextMask(len(records)), map[string]int{}, map[record.Value]int64{}
+	e.facts, e.cells = e.facts[:0], resize(e.cells, len(records))
+	for i := 0; i < len(records); i = e.group(records, i) {
+		if i > 0 {
+			e.text(pageThing, records[i-1].Thing, records[i].Thing)
 		}
-		i = e.group(i, end)
+	}
+	e.points(records)
+	e.stamps()
+	start := 0
+	for _, f := range e.facts {
+		e.values(f, records[start:f.end], e.cells[start:f.end])
+		start = f.end
+	}
+	for i := range records {
+		e.rareParts(&records[i], e.places[e.start+i])
 	}
 }
 
-// group writes the next few facts of one thing, and returns where they end.
-func (e *encoder) group(start, pageEnd int) (end int) {
-	bounds := append(make([]int, 0, groupFacts+1), start)
+// group writes the outline of the next few facts of one thing, and returns where they end.
+func (e *encoder) group(records []record.Record, start int) (end int) {
+	places, bounds := e.places[e.start:], append(make([]int, 0, groupFacts+1), start)
 	e.cast = e.cast[:0]
-	for end = start; end < pageEnd && e.records[end].Thing == e.records[start].Thing; end++ {
-		if end > start && e.records[end].Attribute != e.records[end-1].Attribute {
+	for end = start; end < len(records) && records[end].Thing == records[start].Thing; end++ {
+		if end > start && records[end].Attribute != records[end-1].Attribute {
 			if len(bounds) == groupFacts {
 				break
 			}
 			bounds = append(bounds, end)
 		}
-		if end == start || e.places[end].session != e.places[end-1].session {
-			e.cast = append(e.cast, e.places[end].session)
+		if end == start || places[end].session != places[end-1].session {
+			e.cast = append(e.cast, places[end].session)
 		}
 	}
 	slices.Sort(e.cast)
-	e.cast = slices.Compact(e.cast)
+	e.cast, e.contexts = slices.Compact(e.cast), e.contexts[:0]
 
 	e.count(pageFacts, len(bounds)-1)
 	e.count(pageCast, len(e.cast)-1)
 	next := int32(0)
 	for i, session := range e.cast {
 		e.shifted(pageCastGap, uint64(session-next), gapShift(uint64(len(e.sessions))-uint64(next), len(e.cast)-i))
-		next = session + 1
+		next, e.contexts = session+1, append(e.contexts, firstCountContext(len(e.cast)))
 	}
-	e.counts = append(e.counts[:0], make([]uint32, len(e.cast))...)
 	bounds = append(bounds, end)
 	for n := range len(bounds) - 1 {
-		e.writeFact(n, bounds[n], bounds[n+1])
+		e.outline(records[:bounds[n+1]], bounds[n])
 	}
 	return end
 }
 
-func (e *encoder) writeFact(n, start, end int) {
-	attribute := e.records[start].Attribute
-	index, ok := e.attributes[attribute]
+// outline writes the attribute, scale and run lengths of the fact records[start:].
+func (e *encoder) outline(records []record.Record, start int) {
+	f := fact{attribute: records[start].Attribute, end: len(records)}
+	index, ok := e.attributes[f.attribute]
 	if e.count(pageAttribute, index); !ok {
-		e.attributes[attribute] = len(e.attributes) + 1
-		e.text(pageText, "", attribute)
+		e.attributes[f.attribute] = len(e.attributes) + 1
+		e.text(pageText, "", f.attribute)
 	}
-	e.fact.filled = 0
-	if e.fact.scale, e.fact.scaled = scaleOf(e.records[start:end]); e.fact.scaled {
-		e.number(pageScale, 1+zigzag(int64(e.fact.scale)))
+	if f.scale, f.scaled = scaleOf(records[start:]); f.scaled {
+		e.number(pageScale, 1+zigzag(int64(f.scale)))
 	} else {
 		e.number(pageScale, 0)
 	}
+	e.facts = append(e.facts, f)
 	for member, session := range e.cast {
 		length := 0
-		for start+length < end && e.places[start+length].session == session {
+		for start+length < f.end && e.places[e.start+start+length].session == session {
 			length++
 		}
-		e.count(pageCount+countContext(n, len(e.cast), e.counts[member])&e.mask, length)
-		e.counts[member] = uint32(length)
-		s := &e.sessions[session]
-		for from := s.first; length > 0; length-- {
-			from = e.record(start, s, from, length)
-			start++
+		e.count(pageCount+e.contexts[member]&e.mask, length)
+		e.contexts[member] = nextCountContext(length)
+		for ; length > 0; length, start = length-1, start+1 {
+			c := &e.cells[start]
+			*c = cell{session: session, left: int32(length)}
+			if c.value, ok = decimalOf(&records[start].Value, f.scale); f.scaled && !ok {
+				c.flags = asWord
+			}
 		}
 	}
 }
 
-// record writes record i, the first of left that remain in its run.
-func (e *encoder) record(i int, s *session, from point, left int) point {
-	r := &e.records[i]
-	to, flags := e.step(i, s, from)
-	decimal, isDecimal := decimalOf(&r.Value, e.fact.scale)
-	flags |= byte(bitIf(r.Stamp.Earliest == record.NoEarliest)*noEarliest | bitIf(e.fact.scaled && !isDecimal)*asWord |
-		bitIf(r.Confidence != 0)*hasConfidence | bitIf(r.Extra != nil)*hasExtra | bitIf(r.HomeOnly)*isHomeOnly)
-	e.byte(pageFlags+bitIf(s.jitter != 0), flags)
-	if s.standings > 1 {
-		e.count(pageStanding, int(e.places[i].standing))
-	}
-	if flags&(atStart|atEnd) == 0 {
-		e.point(s, from, to, left, flags)
-	}
-	e.stamp(i, s, to.clock, flags)
-
-	slot := e.slots.of(e.latest(i))
-	switch guess, distance := e.fact.nearest(slot); {
-	case flags&asWord != 0:
-		e.word(&r.Value, 0, 0)
-	case e.fact.scaled:
-		e.signed(pageDecimal+decimalContext(guess, distance)&e.mask, decimal-guess)
-		e.fact.put(slot, decimal)
-	default:
-		e.fact.put(slot, e.word(&r.Value, guess, distance))
-	}
-	if r.Confidence != 0 {
-		e.byte(pageConfidence, r.Confidence)
-	}
-	if r.Extra != nil {
-		e.extra(r.Extra)
-	}
-	return to
-}
-
-func (e *encoder) point(s *session, from, to point, left int, flags byte) {
-	gap, room := to.seq-from.seq, s.last.seq-from.seq
-	if left == 1 {
-		e.uniform(gap, room)
-	} else {
-		e.shifted(pageSeq+bitIf(left > 3)&e.mask, gap, gapShift(room, left))
-	}
-	if flags&noReading == 0 {
-		guess, shift := s.clockAfter(from, gap)
-		e.shifted(pageClock, zigzag(to.clock-guess), shift)
+// points writes each record's flags, sequence number and clock.
+func (e *encoder) points(records []record.Record) {
+	var from point
+	for i := range records {
+		r, c := &records[i], &e.cells[i]
+		s := &e.sessions[c.session]
+		if i == 0 || e.cells[i-1].left == 1 {
+			from = s.first
+		}
+		to, flags := e.step(e.start+i, s, from)
+		c.flags |= flags | byte(bitIf(r.Stamp.Earliest == record.NoEarliest)*noEarliest|
+			bitIf(r.Confidence != 0)*hasConfidence|bitIf(r.Extra != nil)*hasExtra|bitIf(r.HomeOnly)*isHomeOnly)
+		e.byte(pageFlags+bitIf(s.jitter != 0), c.flags)
+		if flags&(atStart|atEnd) == 0 {
+			gap, room := to.seq-from.seq, s.last.seq-from.seq
+			shift := gapShift(room, int(c.left))
+			e.shifted(pageSeq+seqContext(room>>shift, int(c.left))&e.mask, gap, shift)
+			if flags&noReading == 0 {
+				e.shifted(pageClock, zigzag(to.clock-s.clockAfter(from, gap)), s.clockShift(from, gap))
+			}
+		}
+		c.point, from = to, to
 	}
 }
 
-func (e *encoder) stamp(i int, s *session, clock int64, flags byte) {
-	if len(e.eras) > 1 {
-		e.count(pageEra, int(e.places[i].era))
+func (e *encoder) stamps() {
+	for i := range e.cells {
+		c := &e.cells[i]
+		s, width, latest := &e.sessions[c.session], e.width(e.start+i), e.latest(e.start+i)
+		if len(e.eras) > 1 {
+			e.count(pageEra, int(e.places[e.start+i].era))
+		}
+		if c.flags&noEarliest == 0 {
+			e.signed(pageWidth+bitIf(s.jitter != 0), width-int64(s.width))
+		}
+		if s.unit != stampUnit {
+			context, shift := s.tickContext(c.flags, width, e.mask)
+			e.shifted(pageTick+context, zigzag(latest-s.tickAt(c.clock)-width>>1), shift)
+		}
+		c.slot = e.slots.of(latest)
 	}
-	width := e.width(i)
-	if flags&noEarliest == 0 {
-		e.signed(pageWidth+bitIf(s.jitter != 0), width-int64(s.width))
-	}
-	if s.unit != stampUnit {
-		context, shift := s.tickContext(flags, width)
-		e.shifted(pageTick+min(context, 1|e.mask&7), zigzag(e.latest(i)-s.tickAt(clock)-width>>1), shift)
+}
+
+func (e *encoder) values(f fact, records []record.Record, cells []cell) {
+	var m memory
+	for i := range cells {
+		switch c := &cells[i]; {
+		case !f.scaled:
+			steps, guess := m.nearest(c.slot)
+			m.put(c.slot, e.word(&records[i].Value, steps, guess))
+		case c.flags&asWord != 0:
+			e.word(&records[i].Value, slotCount, 0)
+		default:
+			steps, guess := m.nearest(c.slot)
+			e.signed(pageDecimal+decimalContext(steps, guess)&e.mask, c.value-guess)
+			m.put(c.slot, c.value)
+		}
 	}
 }
 
 // word writes a value as 0 if it is the guess, 1 if it is new, or else two more
 // than its index, which it returns.
-func (e *encoder) word(v *record.Value, guess int64, distance stream) int64 {
-	column := pageWord + distance&e.mask
+func (e *encoder) word(v *record.Value, steps int, guess int64) int64 {
+	column := pageWord + wordContext(steps)&e.mask
 	index, ok := e.words[*v]
 	switch {
 	case !ok:
@@ -192,15 +216,22 @@ func (e *encoder) word(v *record.Value, guess int64, distance stream) int64 {
 	return index
 }
 
-func (e *encoder) extra(extra *record.Extra) {
-	var present byte
-	for i, field := range extra.Fields() {
-		present |= byte(bitIf(*field != "")) << i
+func (e *encoder) rareParts(r *record.Record, p place) {
+	if e.sessions[p.session].standings > 1 {
+		e.count(pageStanding, int(p.standing))
 	}
-	e.byte(pageExtras, present)
-	for i, field := range extra.Fields() {
+	if r.Confidence != 0 {
+		e.byte(pageConfidence, r.Confidence)
+	}
+	if r.Extra == nil {
+		return
+	}
+	var present byte
+	for i, field := range r.Extra.Fields() {
 		if *field != "" {
+			present |= 1 << i
 			e.text(pageExtra+stream(i)*textStreams, "", *field)
 		}
 	}
+	e.byte(pageExtras, present)
 }

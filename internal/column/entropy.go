@@ -21,7 +21,7 @@ const (
 	packBits = 3
 )
 
-// huffmanBytes is the range of stream lengths for Huffman coding: under it the
+// The range of stream lengths for Huffman coding: under it the
 // jump table costs too much, and over it the format cannot count.
 const minHuffmanBytes, maxHuffmanBytes = 256, 1 << 17
 
@@ -41,7 +41,8 @@ var packers = sync.Pool{New: func() any {
 	if err != nil {
 		panic(err) // the options are constants
 	}
-	return &packer{zstd: z, huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone}}
+	// Small FSE tables are quicker to build, and a page has dozens.
+	return &packer{zstd: z, fse: fse.Scratch{TableLog: 9}, huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone}}
 }}
 
 // pack appends a stream in its shortest packing. Only text is offered to zstd,
@@ -56,8 +57,8 @@ func (p *packer) pack(dst, data []byte, text bool) []byte {
 			method, best = packFSE, out
 		}
 		if minHuffmanBytes <= len(data) && len(data) <= maxHuffmanBytes {
-			// Huffman codes unpack several times as fast, which is worth 3% of a stream.
-			if out, _, err := huff0.Compress4X(data, &p.huffman); err == nil && len(out) < len(best)+len(best)/32 {
+			// Huffman codes unpack several times as fast, which is worth a quarter of a bit each.
+			if out, _, err := huff0.Compress4X(data, &p.huffman); err == nil && len(out) < min(len(best)+len(data)/32, len(data)) {
 				method, best = packHuffman, out
 			}
 		}

@@ -95,7 +95,7 @@ func (v *survey) findJitters() {
 		to, flags := v.step(i, s, from)
 		if flags == 0 {
 			gap := to.seq - from.seq
-			guess, _ := s.clockAfter(from, gap)
+			guess := s.clockAfter(from, gap)
 			t := &tallies[p.session]
 			t.halfBits += int32(2*bitLen(zigzag(to.clock-guess)) - bitLen(min(gap, s.last.seq-to.seq)))
 			t.points++

@@ -50,7 +50,7 @@ const (
 	pageCount
 	pageFlags   = pageCount + countContexts
 	pageSeq     = pageFlags + 2
-	pageWidth   = pageSeq + 2
+	pageWidth   = pageSeq + seqContexts
 	pageTick    = pageWidth + 2
 	pageWord    = pageTick + tickContexts
 	pageDecimal = pageWord + 1 + distances
@@ -96,19 +96,27 @@ func contextMask(n int) stream {
 
 const countContexts = 9
 
-// countContext picks the stream for the length of a run: in a group's first
-// fact by the size of the cast, and then by the session's run in the fact before.
-func countContext(fact, cast int, before uint32) stream {
-	if fact == 0 {
-		return stream(min(bitLen(uint64(cast))/2, 3)+1) / 2
-	}
-	return 3 + stream(min(bitLen(uint64(before)), 5))
-}
+// firstCountContext picks the stream for the lengths of the runs in a group's
+// first fact. The larger the cast, the busier the thing.
+func firstCountContext(cast int) stream { return bitIf(cast >= 2) + bitIf(cast >= 16) }
+
+// nextCountContext picks the stream for a session's run in the fact after one
+// in which it had this length.
+func nextCountContext(length int) stream { return 3 + stream(min(bitLen(uint64(length)), 5)) }
 
 // gapShift returns how many low bits go raw in the first of `left` gaps that
 // share `room` between them.
-func gapShift(room uint64, left int) uint {
-	return uint(max(bitLen(room/uint64(left))-4, 0))
+func gapShift(room uint64, left int) uint8 {
+	return uint8(max(bitLen(room)-bitLen(uint64(left))-3, 0))
+}
+
+const seqContexts = 7
+
+// seqContext picks the stream for a gap between sequence numbers. The last of a
+// run may be anything up to the room, so there it goes by the room's leading bits.
+func seqContext(shiftedRoom uint64, left int) stream {
+	last := bitIf(left == 1)
+	return (3+stream(shiftedRoom>>1&3))&-last | (bitIf(left == 2)+2*bitIf(left == 3))&(last-1)
 }
 
 func bitIf(set bool) stream {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 )
 
 var (
@@ -16,22 +17,26 @@ var (
 
 // A reader takes numbers and texts from one section. After a failure, which it
 // remembers in err, it returns harmless values.
+//
+// The quick methods do not check for the end of the section, so that they
+// inline. The buffers have room for a page to overrun by a quick read of each
+// column for each record, and overrun tells afterwards whether it did.
 type reader struct {
-	streams [pageStreams]cursor
-	texts   [pageStreams]string // a stream of text bytes, copied on first use
-	raw     []byte              // followed by eight zero bytes
-	at      uint                // bits of raw taken
+	tokens  []byte      // every stream, end to end
+	at, end [128]uint32 // of each stream in tokens
+	raw     []byte
+	bit     uint // how many of raw's bits have been taken
+	rawBits uint
 	err     error
 
+	texts    [pageStreams]string // streams of text bytes, copied on first use
+	joined   strings.Builder     // texts put together from two pieces
 	unpacker *unpacker
-	unpacked []byte
 	budget   int // how many more bytes the body's streams may unpack to
 }
 
-type cursor struct {
-	data []byte
-	at   uint
-}
+// rawSlack is more raw bytes than one record's quick reads can take.
+const rawSlack = 128
 
 func (r *reader) fail(err error) {
 	if r.err == nil {
@@ -63,116 +68,108 @@ func (r *reader) section(b []byte) (section, rest []byte) {
 	return r.cut(b, n)
 }
 
-// open unpacks a section of n streams.
-func (r *reader) open(section []byte, n stream) {
-	clear(r.streams[:])
-	clear(r.texts[:])
-	r.unpacked = r.unpacked[:0]
+// open unpacks a section of n streams, with room for quick reads of so many records.
+func (r *reader) open(section []byte, n stream, records int) {
+	r.at, r.end, r.texts = [len(r.at)]uint32{}, [len(r.end)]uint32{}, [len(r.texts)]string{}
+	var packed [pageStreams][]byte
+	var methods [pageStreams]int
+	total := 0
 	present, section := r.cut(section, uint64(n+7)/8)
 	for s := stream(0); s < n && r.err == nil; s++ {
 		if present[s/8]>>(s%8)&1 != 0 {
-			r.streams[s].data, section = r.stream(section)
+			r.at[s] = uint32(total)
+			var length int
+			length, methods[s], packed[s], section = r.stream(section)
+			total += length
+			r.end[s] = uint32(total)
 		}
 	}
-	r.raw, r.at = append(append(r.raw[:0], section...), make([]byte, 8)...), 0
+	r.tokens = resize(r.tokens, total+records+1)
+	for s := stream(0); s < n && r.err == nil; s++ {
+		if r.at[s] < r.end[s] {
+			r.fail(r.unpacker.unpack(r.tokens[r.at[s]:r.end[s]], packed[s], methods[s]))
+		}
+	}
+	r.raw = resize(r.raw, len(section)+(records+1)*rawSlack)
+	r.bit, r.rawBits = 0, 8*uint(copy(r.raw, section))
 }
 
-func (r *reader) stream(b []byte) (data, rest []byte) {
+// resize returns a slice of length n, whose contents mean nothing.
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+func (r *reader) stream(b []byte) (length, method int, packed, rest []byte) {
 	header, b := r.uvarint(b)
-	length, method := header>>packBits, int(header&(1<<packBits-1))
-	var packed []byte
-	switch method {
+	switch method = int(header & (1<<packBits - 1)); method {
 	case packPlain:
-		packed, b = r.cut(b, length)
+		packed, b = r.cut(b, header>>packBits)
 	case packRepeat:
 		packed, b = r.cut(b, 1)
 	default:
 		packed, b = r.section(b)
 	}
-	if length == 0 {
-		r.fail(errStream)
-	} else if length > uint64(r.budget) {
+	if header>>packBits > uint64(r.budget) {
 		r.fail(errTooLarge)
+		return 0, 0, nil, nil
 	}
-	if r.err != nil {
-		return nil, nil
+	if length = int(header >> packBits); length == 0 {
+		r.fail(errStream)
 	}
-	r.budget -= int(length)
-	data = carve(&r.unpacked, int(length))
-	r.fail(r.unpacker.unpack(data, packed, method))
-	return data, b
+	r.budget -= length
+	return length, method, packed, b
 }
 
-// carve takes n bytes from the spare room of an arena, or of a new and larger
-// one. Earlier slices keep the old arena, so nothing is copied.
-func carve(arena *[]byte, n int) []byte {
-	if cap(*arena)-len(*arena) < n {
-		*arena = slices.Grow([]byte(nil), max(n, min(2*cap(*arena), 4<<20)))
-	}
-	start := len(*arena)
-	*arena = (*arena)[:start+n]
-	return (*arena)[start:]
-}
-
-// close checks that the section has been read to its end.
-func (r *reader) close() {
-	check := func(taken, length uint) {
-		if taken > length {
+// overrun fails if a read has gone past the end of a stream or of the raw bits.
+func (r *reader) overrun() {
+	for s := range pageStreams {
+		if r.at[s] > r.end[s] || r.bit > r.rawBits {
 			r.fail(errShort)
-		} else if taken < length {
-			r.fail(errLeftOver)
 		}
 	}
-	for s := range r.streams {
-		check(r.streams[s].at, uint(len(r.streams[s].data)))
+}
+
+// close fails unless the section has been read exactly to its end.
+func (r *reader) close() {
+	if r.overrun(); r.at != r.end || r.bit+7 < r.rawBits {
+		r.fail(errLeftOver)
 	}
-	check((r.at+7)/8, uint(len(r.raw)-8))
+}
+
+func (r *reader) quickByte(s stream) byte {
+	at := &r.at[s&127]
+	*at++
+	return r.tokens[*at-1]
+}
+
+// quickBits reads n bits, for n up to 64.
+func (r *reader) quickBits(n uint8) uint64 {
+	at := r.bit
+	r.bit += uint(n)
+	b := (*[9]byte)(r.raw[at/8:])
+	return (binary.LittleEndian.Uint64(b[:])>>(at%8) | uint64(b[8])<<1<<(^(at%8)%64)) & lowBits[n]
 }
 
 func (r *reader) byte(s stream) byte {
-	c := &r.streams[s]
-	if c.at >= uint(len(c.data)) {
+	if r.at[s] >= r.end[s] {
 		r.fail(errShort)
 		return 0
 	}
-	c.at++
-	return c.data[c.at-1]
+	return r.quickByte(s)
 }
 
-// mostPeeked is how many bits of a peek are good.
-const mostPeeked = 56
-
-func (r *reader) peek() uint64 {
-	if r.at/8+8 > uint(len(r.raw)) {
+func (r *reader) bits(n uint8) uint64 {
+	if r.bit+uint(n) > r.rawBits {
 		r.fail(errShort)
 		return 0
 	}
-	return binary.LittleEndian.Uint64(r.raw[r.at/8:]) >> (r.at % 8)
+	return r.quickBits(n)
 }
 
-func (r *reader) bits(n uint) uint64 {
-	if n > 64 {
-		r.fail(errRange)
-		return 0
-	} else if n > mostPeeked {
-		low := r.bits(32)
-		return low | r.bits(n-32)<<32
+func (r *reader) shifted(s stream, shift uint8) uint64 {
+	top, n := untoken(r.byte(s), shift)
+	if n == 0 {
+		return top
 	}
-	v := r.peek() & (1<<n - 1)
-	r.at += n
-	return v
-}
-
-func (r *reader) shifted(s stream, shift uint) uint64 {
-	token := r.byte(s)
-	n := uint(tokenRaw[token]) + shift
-	if n > mostPeeked {
-		return uint64(tokenTop[token])<<n | r.bits(n)
-	}
-	// This is bits again, spelled out because the call is a tenth of all decoding.
-	v := uint64(tokenTop[token])<<(n&63) | r.peek()&(1<<(n&63)-1)
-	r.at += n
-	return v
+	return top | r.bits(n)
 }
 
 func (r *reader) number(s stream) uint64 { return r.shifted(s, 0) }
@@ -180,36 +177,37 @@ func (r *reader) signed(s stream) int64  { return unzigzag(r.shifted(s, 0)) }
 
 // count reads a number from 0 to most, and returns 0 for any other.
 func (r *reader) count(s stream, most int) int {
-	v := r.shifted(s, 0)
-	if most < 0 || v > uint64(most) {
+	top, n := untoken(r.byte(s), 0)
+	if n > 0 {
+		top |= r.bits(n)
+	}
+	if most < 0 || top > uint64(most) {
 		r.fail(errRange)
 		return 0
 	}
-	return int(v)
-}
-
-func (r *reader) uniform(most uint64) uint64 {
-	width, short := shortCodes(most)
-	v := r.bits(width)
-	// Whether a bit follows is a coin toss, so this takes no branch on it.
-	long := uint64(bitIf(v >= short))
-	v += (v - short + r.peek()&1) & -long
-	r.at += uint(long)
-	return v
+	return int(top)
 }
 
 // text reads from a text column. before is what the writer was given.
 func (r *reader) text(s stream, before string) string {
-	shared := r.count(s+textShared, len(before))
-	c := &r.streams[s+textBytes]
+	shared, bytes := r.count(s+textShared, len(before)), s+textBytes
+	left := int(r.end[bytes] - r.at[bytes])
 	if r.texts[s] == "" {
-		r.texts[s] = string(c.data)
+		r.texts[s] = string(r.tokens[r.at[bytes]:r.end[bytes]])
 	}
-	start := c.at
-	c.at += uint(r.count(s+textLength, len(c.data)-int(start)))
-	rest := r.texts[s][start:c.at]
-	if shared == len(before) && rest == "" {
-		return before
+	n := r.count(s+textLength, left)
+	rest := r.texts[s][len(r.texts[s])-left:][:n]
+	r.at[bytes] += uint32(n)
+	switch {
+	case shared == 0:
+		return rest
+	case n == 0:
+		return before[:shared]
+	case r.joined.Cap()-r.joined.Len() < shared+n:
+		r.joined.Reset()
+		r.joined.Grow(max(shared+n, 4096))
 	}
-	return before[:shared] + rest
+	r.joined.WriteString(before[:shared])
+	r.joined.WriteString(rest)
+	return r.joined.String()[r.joined.Len()-shared-n:]
 }

@@ -15,7 +15,7 @@ type session struct {
 	size        int32 // the bytes in the names of teller
 	unit        uint8
 	jitter      uint8          // twice the bits of its clock's usual error; 0 if it has no points but its ends
-	teller      *record.Teller // the first, once a reader has needed it
+	teller      *record.Teller // of the record that a decoder last made
 }
 
 // A point is a sequence number and the clock at that report.
@@ -33,12 +33,15 @@ var unitMicros = [8]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1}
 const tickMicros = 250_000
 
 // clockAfter predicts the clock of the report that comes gap after a point, on
-// the straight way to the session's last point. It also returns how many low
-// bits of the error go raw: a random walk strays by the root of its length.
-func (s *session) clockAfter(from point, gap uint64) (clock int64, shift uint) {
-	room := s.last.seq - from.seq
-	shift = uint(min(max((int(s.jitter)+bitLen(min(gap, room-gap)))/2-4, 0), 56))
-	return from.clock + (s.last.clock-from.clock)*int64(gap)/max(int64(room), 1), shift
+// the straight way to the session's last point.
+func (s *session) clockAfter(from point, gap uint64) int64 {
+	return from.clock + (s.last.clock-from.clock)*int64(gap)/max(int64(s.last.seq-from.seq), 1)
+}
+
+// clockShift returns how many low bits of clockAfter's error go raw. A random
+// walk strays by the square root of its distance from the nearer fixed point.
+func (s *session) clockShift(from point, gap uint64) uint8 {
+	return uint8(min(max((int(s.jitter)+bitLen(min(gap, s.last.seq-from.seq-gap)))>>1-4, 0), 56))
 }
 
 // tickAt predicts the middle of the stamp of a report.
@@ -53,16 +56,12 @@ var widthContexts = [32]uint8{2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 6,
 
 // tickContext picks the stream and the raw bits for the error of tickAt. The
 // true time lies anywhere in a stamp, so the error grows with the width.
-func (s *session) tickContext(flags byte, width int64) (context stream, shift uint) {
-	switch {
-	case s.jitter == 0:
-		return 0, 0
-	case flags&(noEarliest|noReading) != 0:
-		return 1, 0
+func (s *session) tickContext(flags byte, width int64, mask stream) (context stream, shift uint8) {
+	if s.jitter == 0 || flags&(noEarliest|noReading) != 0 {
+		return bitIf(s.jitter != 0), 0
 	}
-	w := uint64(uint32(width))
-	shift = uint(max(bitLen(w)-5, 0))
-	return stream(widthContexts[w>>shift&31]), shift
+	shift = uint8(bitLen(uint64(uint32(width) >> 5)))
+	return stream(widthContexts[uint32(width)>>(shift%32)%32])&mask | 1&^mask, shift
 }
 
 // origins are the body's own zeros, from which its sessions are measured.

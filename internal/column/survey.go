@@ -192,7 +192,7 @@ func (v *survey) step(i int, s *session, from point) (to point, flags byte) {
 	r := &v.records[i]
 	to = point{r.Seq, v.places[i].clock}
 	if r.ObservedAt == record.NoReading && s.unit != stampUnit {
-		to.clock, _ = s.clockAfter(from, to.seq-from.seq)
+		to.clock = s.clockAfter(from, to.seq-from.seq)
 		flags = noReading
 	}
 	switch to {

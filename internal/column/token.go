@@ -9,12 +9,12 @@ import "math/bits"
 func bitLen(v uint64) int { return bits.Len64(v) }
 
 // tokenOf returns v's token, and how many of v's low bits the token leaves out.
-func tokenOf(v uint64) (token byte, raw uint) {
+func tokenOf(v uint64) (token byte, raw uint8) {
 	if v < 16 {
 		return byte(v), 0
 	}
-	raw = uint(bitLen(v) - 3)
-	return byte(4*raw + 4 + uint(v>>raw)), raw
+	raw = uint8(bitLen(v) - 3)
+	return 4*raw + 4 + uint8(v>>raw), raw
 }
 
 // tokenTop and tokenRaw undo tokenOf: v is tokenTop<<tokenRaw plus the raw bits.
@@ -28,12 +28,19 @@ var tokenTop, tokenRaw = func() (top, raw [256]uint8) {
 	return top, raw
 }()
 
+// untoken returns a number less its raw bits, and how many of those it has.
+func untoken(token byte, shift uint8) (top uint64, raw uint8) {
+	raw = tokenRaw[token] + shift
+	return uint64(tokenTop[token]) << (raw % 64), raw
+}
+
 func zigzag(v int64) uint64   { return uint64(v<<1 ^ v>>63) }
 func unzigzag(v uint64) int64 { return int64(v>>1) ^ -int64(v&1) }
 
-// shortCodes describes the truncated binary code for 0 to most: the values
-// below short take width bits, and the others one more.
-func shortCodes(most uint64) (width uint, short uint64) {
-	width = uint(bitLen(most|1) - 1)
-	return width, 2<<width - 1 - most
-}
+// lowBits[n] has its low n bits set.
+var lowBits = func() (masks [256]uint64) {
+	for n := range masks {
+		masks[n] = 1<<n - 1
+	}
+	return masks
+}()

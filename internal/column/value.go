@@ -22,8 +22,8 @@ type slots struct {
 	shift uint
 }
 
-func (s slots) of(tick int64) uint {
-	return uint(min(max((tick-s.start)>>(s.shift&63), 0), slotCount-1))
+func (s slots) of(tick int64) uint8 {
+	return uint8(min(max((tick-s.start)>>(s.shift&63), 0), slotCount-1))
 }
 
 // A memory holds the last decimal or word of one fact in each slot.
@@ -32,33 +32,45 @@ type memory struct {
 	values [slotCount]int64
 }
 
-func (m *memory) put(slot uint, v int64) {
+func (m *memory) put(slot uint8, v int64) {
 	m.filled |= 1 << (slot % slotCount)
 	m.values[slot%slotCount] = v
 }
 
-var distanceContexts = [slotCount + 1]uint8{1, 1, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 0}
-
-// nearest returns the value in the nearest filled slot, the earlier on a tie,
-// and a class for its distance from 1 to 3. An empty memory returns 0 and 0.
-func (m *memory) nearest(slot uint) (v int64, distance stream) {
-	back := uint(bits.LeadingZeros32(m.filled << (^slot % slotCount)))
-	ahead := uint(bits.TrailingZeros32(m.filled >> (slot % slotCount)))
-	at := slot - back
-	if ahead < back {
-		at = slot + ahead
-	}
-	if v = m.values[at%slotCount]; m.filled == 0 {
-		v = 0
-	}
-	return v, stream(distanceContexts[min(back, ahead)])
+// nearest returns how far it is to the nearest filled slot, the earlier on a
+// tie, and the value there. An empty memory returns slotCount and 0. It takes
+// no branch, because none of them could be predicted.
+func (m *memory) nearest(slot uint8) (steps int, v int64) {
+	back := bits.LeadingZeros32(m.filled << (^slot % slotCount))
+	ahead := bits.TrailingZeros32(m.filled >> (slot % slotCount))
+	forward := (ahead - back) >> 8
+	return back + (ahead-back)&forward, m.values[(int(slot)-back+(ahead+back)&forward)&(slotCount-1)]
 }
 
-// decimalContext picks the stream for a decimal's error, which grows with its
-// size and with the time from the report that predicted it.
-func decimalContext(guess int64, distance stream) stream {
-	magnitude := stream(min(max(bitLen(zigzag(guess))-8, 0)/2, magnitudes-1))
-	return max((distance-1)*magnitudes+magnitude+1, 0)
+// wordContexts picks the stream for a word by the steps to the one that
+// predicts it: none to predict it, under 2, under 6, or more.
+var wordContexts = func() (contexts [2 * slotCount]uint8) {
+	for steps := range slotCount {
+		contexts[steps] = uint8(1 + bitIf(steps >= 2) + bitIf(steps >= 6))
+	}
+	return contexts
+}()
+
+// decimalContexts picks the stream for a decimal's error by its word context
+// and the bits in its prediction, because the error grows with both.
+var decimalContexts = func() (contexts [1 + distances][128]uint8) {
+	for distance := range distances {
+		for length := range 65 {
+			contexts[1+distance][length] = uint8(1 + distance*magnitudes + min(max(length-8, 0)/2, magnitudes-1))
+		}
+	}
+	return contexts
+}()
+
+func wordContext(steps int) stream { return stream(wordContexts[steps&(2*slotCount-1)]) }
+
+func decimalContext(steps int, guess int64) stream {
+	return stream(decimalContexts[wordContext(steps)&3][bitLen(zigzag(guess))])
 }
 
 // scaleOf returns the least exponent among a fact's numbers, or false if most

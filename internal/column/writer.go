@@ -8,11 +8,11 @@ type writer struct {
 	isText  [pageStreams]bool
 	raw     []byte
 	pending uint64 // bits not yet in raw
-	used    uint   // how many; under 32
+	used    uint8  // how many; under 32
 }
 
 // bits appends the low n bits of v, for n up to 64.
-func (w *writer) bits(v uint64, n uint) {
+func (w *writer) bits(v uint64, n uint8) {
 	if n > 32 {
 		w.bits(v, 32)
 		v, n = v>>32, n-32
@@ -27,7 +27,7 @@ func (w *writer) bits(v uint64, n uint) {
 func (w *writer) byte(s stream, b byte) { w.streams[s] = append(w.streams[s], b) }
 
 // shifted appends v, with a token for all but its low shift bits.
-func (w *writer) shifted(s stream, v uint64, shift uint) {
+func (w *writer) shifted(s stream, v uint64, shift uint8) {
 	token, raw := tokenOf(v >> shift)
 	w.byte(s, token)
 	w.bits(v, raw+shift)
@@ -36,16 +36,6 @@ func (w *writer) shifted(s stream, v uint64, shift uint) {
 func (w *writer) number(s stream, v uint64) { w.shifted(s, v, 0) }
 func (w *writer) signed(s stream, v int64)  { w.shifted(s, zigzag(v), 0) }
 func (w *writer) count(s stream, n int)     { w.shifted(s, uint64(n), 0) }
-
-// uniform appends a v that is as likely to be any number from 0 to most.
-func (w *writer) uniform(v, most uint64) {
-	if width, short := shortCodes(most); v < short {
-		w.bits(v, width)
-	} else {
-		w.bits(short+(v-short)/2, width)
-		w.bits(v-short, 1)
-	}
-}
 
 // text appends text to a text column, less what it shares with before.
 func (w *writer) text(s stream, before, text string) {

@@ -1,0 +1,110 @@
+package column
+
+import (
+	"slices"
+
+	"entente/internal/record"
+)
+
+// yieldThings turns the page's cells into records, and reports whether to go
+// on. If only is not nil, it makes records of that thing alone.
+func (d *decoder) yieldThings(only *string, yield func([]record.Record) bool) bool {
+	start := 0
+	d.run = d.run[:0]
+	for i := range d.facts {
+		f := &d.facts[i]
+		cells := d.cells[start:f.end]
+		if start = f.end; only != nil && f.thing != *only {
+			d.skip(cells)
+			continue
+		}
+		d.run = slices.Grow(d.run, len(cells))[:len(d.run)+len(cells)]
+		d.expand(f, cells, d.run[len(d.run)-len(cells):])
+		if i+1 == len(d.facts) {
+			d.close()
+		} else if d.facts[i+1].thing == f.thing && d.err == nil {
+			continue
+		}
+		if d.err != nil || !yield(d.run) {
+			return false
+		}
+		d.run = d.run[:0]
+	}
+	return true
+}
+
+// skip reads past the rare parts of some records.
+func (d *decoder) skip(cells []cell) {
+	var r record.Record
+	for i := range cells {
+		if s := &d.sessions[cells[i].session]; s.standings > 1 {
+			d.count(pageStanding, int(s.standings)-1)
+		}
+		d.rareParts(&r, cells[i].flags)
+	}
+}
+
+// expand makes the records of one fact.
+func (d *decoder) expand(f *fact, cells []cell, records []record.Record) {
+	for i := range cells {
+		c, r := &cells[i], &records[i]
+		s := &d.sessions[c.session]
+		if s.teller == nil || s.standings > 1 {
+			d.findTeller(s)
+		}
+		r.Thing, r.Attribute, r.Teller, r.Seq = f.thing, f.attribute, s.teller, c.seq
+		if r.ObservedAt = c.clock * unitMicros[s.unit%8]; c.flags&noReading != 0 || s.unit == stampUnit {
+			r.ObservedAt = record.NoReading
+		}
+		r.Stamp = record.Stamp{Era: d.eras[c.era].name, Earliest: c.earliest, Latest: c.latest}
+		if !f.scaled || c.flags&asWord != 0 {
+			r.Value = d.words[c.value]
+		} else if r.Value = record.NumberValue(c.value, f.scale); c.value <= -1e18 || c.value >= 1e18 || r.Value.Exp > record.MaxExp {
+			d.fail(errRange)
+		}
+		r.Confidence, r.Extra, r.HomeOnly = 0, nil, c.flags&isHomeOnly != 0
+		if c.flags&(hasConfidence|hasExtra) != 0 {
+			d.rareParts(r, c.flags)
+		}
+		if d.charge(int(s.size) + len(r.Value.Text)); d.err != nil {
+			return
+		}
+		// Order holds by construction, except between reports that share a number.
+		if i > 0 && c.seq == cells[i-1].seq && record.Compare(&records[i-1], r) > 0 {
+			d.fail(errOrder)
+		}
+	}
+}
+
+// findTeller sets a session's teller to that of its next record.
+func (d *decoder) findTeller(s *session) {
+	t := &d.tellers[s.standing]
+	if s.standings > 1 {
+		t = &d.tellers[int(s.standing)+d.count(pageStanding, int(s.standings)-1)]
+	}
+	s.teller = record.Intern(d.network, t.source, t.boot, t.authority, t.level)
+	s.size = int32(len(t.source) + len(t.boot) + len(t.authority) + len(t.level))
+}
+
+func (d *decoder) rareParts(r *record.Record, flags byte) {
+	if flags&hasConfidence != 0 {
+		r.Confidence = d.byte(pageConfidence)
+	}
+	if flags&hasExtra == 0 {
+		return
+	}
+	if len(d.extras) == 0 {
+		d.extras = make([]record.Extra, 32)
+	}
+	r.Extra, d.extras = &d.extras[0], d.extras[1:]
+	present, bytes := d.byte(pageExtras), 0
+	for i, field := range r.Extra.Fields() {
+		if present>>i&1 != 0 {
+			*field = d.text(pageExtra+stream(i)*textStreams, "")
+			bytes += len(*field)
+		}
+	}
+	if d.charge(bytes); bytes == 0 || present>>record.ExtraFields != 0 {
+		d.fail(errRange)
+	}
+}
