@@ -56,17 +56,17 @@ func Successor(text []byte) ([]byte, error) {
 }
 
 func readTreaty(top setting) *Treaty {
-	if format := top.get("format"); format.whole(1, unlimited) != Format {
+	if format := top.get("format"); format.whole(unlimited) != Format {
 		format.fail("is %d, but this program reads only format %d: upgrade it", format.value, Format)
 	}
 	top.table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence",
 		"default", "attribute", "issuer", "ruling", "member")
-	t := &Treaty{Version: top.get("version").whole(1, unlimited), Rules: map[string][]Rule{}}
+	t := &Treaty{Version: top.get("version").whole(unlimited), Rules: map[string][]Rule{}}
 	t.readParent(top.get("parent"))
 	t.UrgentKinds = readKinds(top.get("urgent"), 0, map[string]bool{})
 	t.readClasses(top.get("classes"))
 	t.CredibleClass = t.readClass(top.get("credible_class"))
-	t.CredibleConfidence = top.get("credible_confidence").whole(1, 100)
+	t.CredibleConfidence = top.get("credible_confidence").whole(100)
 	t.readRules(top)
 	t.readIssuers(top.get("issuer"))
 	t.readMembers(top.get("member"))
@@ -115,7 +115,7 @@ func (t *Treaty) readClasses(s setting) {
 	seen, below := map[string]bool{}, int64(0)
 	for _, entry := range s.list(1, MaxClasses) {
 		entry.table("name", "weight")
-		class := Class{entry.get("name").unique(seen), int64(entry.get("weight").whole(1, MaxWeight))}
+		class := Class{entry.get("name").unique(seen), int64(entry.get("weight").whole(MaxWeight))}
 		if class.Weight < below {
 			entry.get("weight").fail("is less than that of the class before: list classes lowest first")
 		}
@@ -209,9 +209,9 @@ func readRule(table setting, base *Rule) Rule {
 	}
 	read("window", func(s setting) { r.Window = s.duration(0) })
 	read("half_life", func(s setting) { r.HalfLife = s.duration(time.Second) })
-	read("margin", func(s setting) { r.Margin = s.hundredths(101, 100_00) })
-	read("cap", func(s setting) { r.Cap = s.hundredths(100, 100_00) })
-	read("dissent", func(s setting) { r.Dissent = s.hundredths(1, 100_00) })
+	read("margin", func(s setting) { r.Margin = s.hundredths(101) })
+	read("cap", func(s setting) { r.Cap = s.hundredths(100) })
+	read("dissent", func(s setting) { r.Dissent = s.hundredths(1) })
 	read("hazards", func(s setting) { r.Hazards = readValues(s) })
 	read("clear", func(s setting) { r.Clear = readValues(s) })
 	read("tolerance", func(s setting) {
@@ -219,7 +219,7 @@ func readRule(table setting, base *Rule) Rule {
 			s.want("0 or more")
 		}
 	})
-	read("tolerance_percent", func(s setting) { r.TolerancePercent = s.hundredths(0, 100_00) })
+	read("tolerance_percent", func(s setting) { r.TolerancePercent = s.hundredths(0) })
 	read("cautious", func(s setting) { r.LowIsCautious = s.choice("high", "low") == 1 })
 	if s := table.get("hazard_at"); s.present() {
 		r.HazardAt = new(s.number())

@@ -129,9 +129,10 @@ func (s setting) flag() bool {
 	return b
 }
 
-func (s setting) whole(least, most int) int {
+func (s setting) whole(most int) int {
+	const least = 1
 	n, ok := s.value.(int64)
-	if !ok || n < int64(least) || n > int64(most) {
+	if !ok || n < least || n > int64(most) {
 		s.want(fmt.Sprintf("a whole number from %d to %d", least, most))
 		return least
 	}
@@ -155,7 +156,8 @@ func (s setting) number() record.Value {
 	return v
 }
 
-func (s setting) hundredths(least, most Hundredths) Hundredths {
+func (s setting) hundredths(least Hundredths) Hundredths {
+	const most Hundredths = 100_00
 	v := s.number()
 	n := Hundredths(v.Mant)
 	for exp := v.Exp; exp > -2 && 0 < n && n <= most; exp-- {

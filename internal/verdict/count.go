@@ -48,7 +48,7 @@ func (j *Judge) count(v *Verdict) {
 		v.Rule = Unopposed
 	case v.Support == 0 || 100*v.Support < int64(j.rule.Margin)*v.Opposition:
 		v.Rule = NoMargin
-	case j.holdsHazard(ballots[:leader.from]):
+	case !isHazard(j.rule, &j.claims[leader.claim].Value) && j.holdsHazard(ballots[:leader.from]):
 		v.Rule = HazardHeld
 	case j.strongDissent(leader):
 		v.Rule = StrongDissent
@@ -128,6 +128,7 @@ func (j *Judge) median(from, to int) candidate {
 	return c
 }
 
+// holdsHazard looks only before the leader, since hazards sort first.
 func (j *Judge) holdsHazard(moreCautious []ballot) bool {
 	for k := range moreCautious {
 		if i := moreCautious[k].claim; j.notes[i].credible && isHazard(j.rule, &j.claims[i].Value) {

@@ -32,6 +32,7 @@ type Judge struct {
 	unmapped []int32   // inputs with that role
 	shared   [][]int32 // for each source or issuer with several standing claims, those
 
+	spare     []int32
 	seen      []uint64 // a hash table of sources
 	eras      eras
 	later     horizon                    // for whichever set is in hand
@@ -46,6 +47,7 @@ type Judge struct {
 // A note is what has been worked out about a claim.
 type note struct {
 	earliest, latest int64 // milliseconds, or noEarliest and noLatest
+	witness          uint32
 	era              int32 // an index into eras
 	network          uint8 // the bloc's: standing.member, or 0 for a bulletin
 	barred           Role  // see standing.barred
@@ -99,22 +101,26 @@ func (j *Judge) read() {
 	j.rulings, j.repeats, j.unmapped = j.rulings[:0], j.repeats[:0], j.unmapped[:0]
 
 	shift := 28
-	for 1<<(32-shift) < 3*len(claims) {
+	for 1<<(32-shift) < 8*len(claims) {
 		shift--
 	}
 	j.seen = sized(j.seen, 1<<(32-shift))
 	clear(j.seen)
 	seen, inputs, notes := j.seen, j.inputs, j.notes
 
+	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
+	for i := range claims {
+		notes[i].witness = claims[i].Teller.Witness
+	}
 	for i := range claims {
 		c, n := &claims[i], &notes[i]
 		s := j.policy.standing(c.Teller)
 		inputs[i] = Input{Class: s.class()}
-		*n = note{era: j.eras.index(c, s.member()), network: s.member(), barred: s.barred()}
+		n.era, n.network, n.barred, n.crowded = j.eras.index(c, s.member()), s.member(), s.barred(), false
 		n.earliest, n.latest = j.eras.all[n.era].bounds(c.Stamp)
-		n.credible = int(s.class()) >= j.terms.CredibleClass && confidence(c) >= j.terms.CredibleConfidence
+		n.credible = min(int(s.class())-j.terms.CredibleClass, confidence(c)-j.terms.CredibleConfidence) >= 0
 
-		witness := c.Teller.Witness
+		witness := n.witness
 		at := int(witness * 0x9e3779b1 >> shift)
 		for seen[at] != 0 && uint32(seen[at]>>32) != witness {
 			at = (at + 1) & (len(seen) - 1)
@@ -217,13 +223,14 @@ func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 // open drops from a list, in place, the claims that have been given a role.
 func (j *Judge) open(list []int32) []int32 {
-	kept := list[:0]
+	kept := 0
 	for _, i := range list {
+		list[kept] = i // so that the test below needs no branch
 		if j.inputs[i].Role == undecided {
-			kept = append(kept, i)
+			kept++
 		}
 	}
-	return kept
+	return list[:kept]
 }
 
 // cut splits a sorted list after its first run of claims that are alike.

@@ -93,10 +93,7 @@ func (e *eras) floor(from int32, ms int64, to int32) int64 {
 
 // past returns by how much floor is after a claim's latest bound, or 0.
 func past(floor int64, x *note) int64 {
-	if floor <= x.latest {
-		return 0
-	}
-	return floor - x.latest
+	return max(floor, x.latest) - x.latest
 }
 
 // anchorsPerNetwork bounds the eras that speak for a set, so that a fact whose
@@ -143,6 +140,12 @@ func (h *horizon) add(era int32, earliest int64) {
 	}
 	m.held, m.newest = true, earliest
 	h.anchors, h.touched = append(h.anchors, era), append(h.touched, era)
+}
+
+func (h *horizon) addAll(other *horizon) {
+	for _, era := range other.anchors {
+		h.add(era, other.marks[era].newest)
+	}
 }
 
 // lead returns by how many milliseconds the set is provably later than x, or 0.

@@ -8,21 +8,35 @@ const pointsPerPercent = 10
 
 // setAside is step 5. It leaves the horizons of credible claims for step 9.
 func (j *Judge) setAside() {
-	least := j.terms.CredibleClass
-	for class := least; class < len(j.terms.Classes); class++ {
+	// Whether a claim is credible, or is set aside, is as good as random, so the
+	// loops over claims are written to compile without branches.
+	credible, n := sized(j.spare, len(j.counted)), 0
+	for _, i := range j.counted {
+		credible[n] = i
+		if j.notes[i].credible {
+			n++
+		}
+	}
+	j.spare = credible
+	least, top := j.terms.CredibleClass, len(j.terms.Classes)-1
+	for class := least; class <= top; class++ {
 		j.credible[class].reset()
 	}
-	for _, i := range j.counted {
-		if n := &j.notes[i]; n.credible {
-			for class := least; class <= int(j.inputs[i].Class); class++ {
-				j.credible[class].add(n.era, n.earliest)
-			}
-		}
+	if n == 0 {
+		return
+	}
+	for _, i := range credible[:n] {
+		j.credible[j.inputs[i].Class].add(j.notes[i].era, j.notes[i].earliest)
+	}
+	for class := top; class > least; class-- {
+		j.credible[class-1].addAll(&j.credible[class])
 	}
 	for _, i := range j.counted {
+		role := undecided
 		if j.overtaken(i) {
-			j.inputs[i].Role = RoleSetAside
+			role = RoleSetAside
 		}
+		j.inputs[i].Role = role
 	}
 	j.counted = j.openOrAll(j.counted)
 }
@@ -40,9 +54,7 @@ func (j *Judge) weigh() {
 	for _, i := range j.counted {
 		in := &j.inputs[i]
 		in.Weight = j.terms.Classes[in.Class].Weight * int64(confidence(&j.claims[i])) * pointsPerPercent
-		if age := newest.lead(&j.eras, &j.notes[i]); age >= halfLife {
-			in.Weight >>= uint64(age / halfLife)
-		}
+		in.Weight >>= uint64(newest.lead(&j.eras, &j.notes[i])) / uint64(halfLife)
 	}
 	for _, list := range j.shared {
 		var shares int64

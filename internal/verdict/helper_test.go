@@ -1,0 +1,47 @@
+package verdict_test
+
+import (
+	"strings"
+	"testing"
+
+	"entente/internal/record"
+	"entente/internal/timeline"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// networks are the members of the treaty that tests use.
+var networks = []string{"norvale", "tessaly"}
+
+// exampleTreaty returns the example after some edits, each old text then new.
+func exampleTreaty(t testing.TB, edits ...string) *treaty.Treaty {
+	t.Helper()
+	text := string(treaty.Example([]treaty.Member{{Name: networks[0], RootKey: "n"}, {Name: networks[1], RootKey: "t"}}))
+	for i := 0; i < len(edits); i += 2 {
+		if !strings.Contains(text, edits[i]) {
+			t.Fatalf("the example treaty has no %q", edits[i])
+		}
+		text = strings.ReplaceAll(text, edits[i], edits[i+1])
+	}
+	parsed, err := treaty.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed
+}
+
+// crossing is a round trip of 100 ms between two eras that read alike.
+func crossing(a, b timeline.EraKey, ms int64) timeline.Crossing {
+	return timeline.Crossing{A: a, B: b, Sent: ms, Back: ms + 100, Earliest: ms + 50, Latest: ms + 50}
+}
+
+// decide judges the records of one fact. The verdict's Inputs are its own.
+func decide(judge *verdict.Judge, p *verdict.Policy, records []record.Record) verdict.Verdict {
+	claims := make([]verdict.Claim, len(records))
+	for i := range records {
+		claims[i] = verdict.ClaimOf(&records[i])
+	}
+	v := judge.Decide(p, records[0].Thing, records[0].Attribute, claims, func(i int) record.ID { return records[i].ID() })
+	v.Inputs = append([]verdict.Input(nil), v.Inputs...)
+	return v
+}

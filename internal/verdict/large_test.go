@@ -1,0 +1,101 @@
+package verdict_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+func largeTeller(source, boot int) *record.Teller {
+	network := networks[source%2]
+	return record.Intern(network, fmt.Sprint("large", source), fmt.Sprint(boot), "test", treaty.ExampleLevel(network, 4-source%5))
+}
+
+// shapes are the ways in which one fact can be enormous. Each changes claim i of
+// a fact on which every source says "open" once, all at the same time.
+var shapes = []struct {
+	name   string
+	change func(i int, c *verdict.Claim)
+	want   verdict.Rule
+}{
+	{"sources", func(i int, c *verdict.Claim) { c.Stamp.Earliest, c.Stamp.Latest = int32(i), int32(i+40) }, verdict.Unopposed},
+	{"texts", func(i int, c *verdict.Claim) { c.Value.Text = fmt.Sprint(i * 7919 % 500_009) }, verdict.NoMargin},
+	{"numbers", func(i int, c *verdict.Claim) { c.Value = record.NumberValue(int64(i*7919%500_009), -1) }, verdict.NoMargin},
+	{"eras", func(i int, c *verdict.Claim) { c.Stamp.Era = record.Era(i) }, verdict.Unopposed},
+	{"boots", func(i int, c *verdict.Claim) { c.Teller = largeTeller(0, i) }, verdict.Unopposed},
+	{"twins", func(_ int, c *verdict.Claim) { c.Teller = largeTeller(0, 0) }, verdict.Unopposed},
+	{"restarts", func(i int, c *verdict.Claim) {
+		c.Teller, c.Seq, c.Stamp = largeTeller(0, 0), uint64(1e9-i), record.Stamp{Era: record.Era(i % 1000), Earliest: int32(i), Latest: int32(i)}
+	}, verdict.Unopposed},
+	{"bulletins", func(i int, c *verdict.Claim) { c.Lineage, c.Ref = verdict.Bulletin, fmt.Sprint(i%1000, ":", i%3000) }, verdict.Unopposed},
+	{"rulings", func(i int, c *verdict.Claim) {
+		if i%2 == 0 {
+			c.Lineage, c.Ref = verdict.Ruling, record.NewRuling([]record.ID{largeID(i + 1)})
+		}
+	}, verdict.Ruled},
+}
+
+func largeID(i int) (id record.ID) {
+	binary.BigEndian.PutUint64(id[:], uint64(i))
+	return id
+}
+
+func largeFact(n int, change func(int, *verdict.Claim)) []verdict.Claim {
+	claims := make([]verdict.Claim, n)
+	for i := range claims {
+		claims[i] = verdict.Claim{Teller: largeTeller(i, 0), Value: record.TextValue("open"), Stamp: record.Stamp{Era: 1, Latest: 40}}
+		change(i, &claims[i])
+	}
+	return claims
+}
+
+func TestLargeFacts(t *testing.T) {
+	p := verdict.NewPolicy(exampleTreaty(t), nil, stormOrder(), "")
+	for _, shape := range shapes {
+		if v := new(verdict.Judge).Decide(p, "bridge/1", "status", largeFact(50_000, shape.change), largeID); v.Rule != shape.want {
+			t.Errorf("%s: decided by %v, want %v", shape.name, v.Rule, shape.want)
+		}
+	}
+}
+
+func BenchmarkLargeFact(b *testing.B) {
+	const n = 500_000
+	for _, shape := range shapes {
+		b.Run(shape.name, func(b *testing.B) {
+			p, claims := verdict.NewPolicy(exampleTreaty(b), nil, stormOrder(), ""), largeFact(n, shape.change)
+			var judge verdict.Judge
+			judge.Decide(p, "bridge/1", "status", claims, largeID)
+			for b.Loop() {
+				judge.Decide(p, "bridge/1", "status", claims, largeID)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/claim")
+		})
+	}
+}
+
+// The standard library's fmt imports os, so for os only this module's own packages are held to the rule.
+func TestImportsNoNetworkOrDisk(t *testing.T) {
+	out := must(exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, ".", "../treaty").Output())
+	if !strings.Contains(string(out), "entente/internal/treaty") {
+		t.Fatalf("go list printed %q", out)
+	}
+	for line := range strings.Lines(string(out)) {
+		names := strings.Fields(line)
+		banned := []string{"net", "net/http", "os/exec"}
+		if strings.HasPrefix(names[0], "entente/") {
+			banned = append(banned, "os", "io/fs", "syscall", "math/rand", "math/rand/v2", "entente/internal/host")
+		}
+		for _, name := range names[1:] {
+			if slices.Contains(banned, name) {
+				t.Errorf("%s imports %s", names[0], name)
+			}
+		}
+	}
+}
