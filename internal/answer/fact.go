@@ -1,0 +1,113 @@
+// Package answer defines what reads return, under the names that the HTTP API
+// uses. Stores and clients share these types, so it imports nothing of a store.
+package answer
+
+import (
+	"encoding/json"
+	"time"
+
+	"entente/internal/record"
+)
+
+// An Import is the last import point of another network.
+type Import struct {
+	AsOf *time.Time `json:"as_of" doc:"Everything that network saved before this time, on its own timeline, is reflected. Null before the first import."`
+	Link string     `json:"link" doc:"up, down or paused."`
+}
+
+// Freshness says how current an answer is, and under which policy it was made.
+type Freshness struct {
+	Imports       map[string]Import `json:"imports" doc:"The last import point of each other network."`
+	PolicyVersion string            `json:"policy_version" doc:"A digest of the treaty, revocations and crossings that the answer rests on."`
+	Stale         bool              `json:"stale,omitempty" doc:"No majority confirmed this answer, so it may lack saved observations."`
+}
+
+// A Key names a fact.
+type Key struct {
+	Thing     string `json:"thing"`
+	Attribute string `json:"attribute"`
+}
+
+// A Point is a position in WGS 84 degrees.
+type Point struct {
+	Lon float64 `json:"lon"`
+	Lat float64 `json:"lat"`
+}
+
+// A Summary is a fact's verdict without its inputs.
+type Summary struct {
+	Key
+	Status     string       `json:"status" doc:"settled, contested, hearsay or unknown."`
+	Value      record.Value `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
+	Rule       string       `json:"rule" doc:"The rule that decided."`
+	Rank       int          `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
+	Network    string       `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
+	Authority  string       `json:"authority,omitempty" doc:"The authority of the leading input."`
+	Source     string       `json:"source,omitempty" doc:"The source of the leading input."`
+	ReportedBy *time.Time   `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline."`
+	InputCount int          `json:"input_count"`
+	Position   *Point       `json:"position,omitempty" doc:"Where the thing is, if any report has said."`
+}
+
+// A Verdict is a fact's summary and one page of its inputs. Those that count
+// come first, by weight; the order is the same on every node.
+type Verdict struct {
+	Summary
+	Sentence     string  `json:"sentence" doc:"What the fact is and why, in plain words."`
+	Support      int64   `json:"support" doc:"The capped weight for the leading value."`
+	Opposition   int64   `json:"opposition" doc:"The capped weight against it."`
+	Inputs       []Input `json:"inputs"`
+	InputsDigest string  `json:"inputs_digest" doc:"Covers the verdict and all its inputs. Pages with one digest belong together."`
+	NextOffset   int     `json:"next_offset,omitempty" doc:"The offset of the next page of inputs. Absent on the last."`
+}
+
+// A Fact is the answer about one fact.
+type Fact struct {
+	Verdict
+	Freshness
+}
+
+// A Thing is the answer about all facts of one thing, in order of attribute.
+type Thing struct {
+	Thing    string    `json:"thing"`
+	Position *Point    `json:"position,omitempty"`
+	Facts    []Verdict `json:"facts"`
+	Next     string    `json:"next,omitempty" doc:"The attribute after which more facts follow. Absent on the last page."`
+	Freshness
+}
+
+// Provenance says who made a report, when, and what it retells.
+type Provenance struct {
+	ID         record.ID       `json:"id"`
+	Network    string          `json:"network"`
+	Authority  string          `json:"authority"`
+	Source     string          `json:"source"`
+	Level      string          `json:"level" doc:"The level that the source's own network gave it."`
+	Boot       string          `json:"boot"`
+	Seq        uint64          `json:"seq"`
+	ObservedAt *time.Time      `json:"observed_at,omitempty" doc:"What the device's own clock read. It decides nothing."`
+	Earliest   *time.Time      `json:"earliest" doc:"On the origin network's timeline. Null when unbounded."`
+	Latest     *time.Time      `json:"latest" doc:"On the origin network's timeline. Null when unbounded."`
+	Confidence uint8           `json:"confidence,omitempty"`
+	Withdrawn  bool            `json:"withdrawn,omitempty"`
+	HomeOnly   bool            `json:"home_only,omitempty"`
+	Repeats    json.RawMessage `json:"repeats,omitempty"`
+	Cites      json.RawMessage `json:"cites,omitempty"`
+	Bulletin   string          `json:"bulletin,omitempty"`
+	Ruling     *Ruling         `json:"ruling,omitempty"`
+	Flags      []string        `json:"flags,omitempty" doc:"What is odd about the report, such as twin: another report has its source, boot and seq."`
+}
+
+// A Ruling names the inputs that someone weighed to settle a fact.
+type Ruling struct {
+	Weighed []record.ID `json:"weighed"`
+}
+
+// An Input is a claim on a fact, and the part that it played in the verdict.
+type Input struct {
+	Provenance
+	Value  *record.Value `json:"value,omitempty"`
+	Class  string        `json:"class" doc:"The treaty's class for the level. Empty when it has none."`
+	Weight int64         `json:"weight"`
+	Role   string        `json:"role"`
+}

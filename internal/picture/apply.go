@@ -1,0 +1,63 @@
+package picture
+
+import (
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// Apply takes records of one thing and one network. Order, batching and
+// repetition make no difference to the result, but canonical order is fastest.
+// It keeps nothing that run refers to.
+//
+// It appends to doubts, in rising order, the index of each record that may have
+// been applied before: one with the same record.ID, in an earlier call or
+// earlier in this run. A record that is not listed is certainly new.
+func (p *Partition) Apply(run []record.Record, doubts []int) []int {
+	if len(run) == 0 {
+		return doubts
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if network := run[0].Teller.Network; !slices.Contains(p.networks, network) {
+		p.networks = append(p.networks, network)
+	}
+	thingID := p.thingID(run[0].Thing)
+	for at := 0; at < len(run); {
+		attribute := run[at].Attribute
+		p.edit.open(p, p.factID(thingID, attribute))
+		for at < len(run) && run[at].Attribute == attribute {
+			last := chain(run, at)
+			highest, held := p.edit.offer(p.pack(&run[last]))
+			for ; held && at <= last && run[at].Seq <= highest; at++ {
+				doubts = append(doubts, at)
+			}
+			at = last + 1
+		}
+		p.edit.close()
+	}
+	p.sight(thingID, run)
+	return doubts
+}
+
+// chain returns the end of the stretch from run[at] in which each record is a
+// first-hand claim that supersedes the one before. Only the last of them can
+// matter, and passing over the rest saves most of the work.
+func chain(run []record.Record, at int) int {
+	var pair [2]verdict.Claim
+	for first := at; at+1 < len(run); at++ {
+		a, b := &run[at], &run[at+1]
+		if a.Teller != b.Teller || a.Seq >= b.Seq || a.HomeOnly != b.HomeOnly || a.Attribute != b.Attribute {
+			break
+		}
+		x, y := &pair[at&1], &pair[(at+1)&1]
+		if at == first {
+			*x = verdict.ClaimOf(a)
+		}
+		if *y = verdict.ClaimOf(b); y.Lineage != verdict.FirstHand || !verdict.Supersedes(y, x) {
+			break
+		}
+	}
+	return at
+}

@@ -1,0 +1,115 @@
+package picture
+
+import (
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// A bench is where copies of facts are judged, away from the partition's lock.
+type bench struct {
+	picture *Picture
+	judge   verdict.Judge
+	bits    []uint8 // see authorityBit
+	buf     []byte
+
+	cases   []docket
+	claims  []verdict.Claim
+	details []detail
+	extras  []extra
+}
+
+// A docket is the copy of one fact.
+type docket struct {
+	id       uint32
+	key      answer.Key
+	from, to int // its part of the bench's claims and details
+	located  bool
+}
+
+// A detail is what a verdict.Claim leaves out of a claim.
+type detail struct {
+	reading  int64
+	value    uint64 // the mantissa, or the hash of the text
+	hash     uint64 // of the stamped observation, once weighed
+	extra    int32  // one more than an index of the bench's extras, or zero
+	homeOnly bool
+}
+
+func (p *Picture) takeBench() *bench {
+	if b, ok := p.benches.Get().(*bench); ok {
+		b.clear()
+		return b
+	}
+	return &bench{picture: p}
+}
+
+func (b *bench) giveBack() { b.picture.benches.Put(b) }
+
+func (b *bench) clear() {
+	b.cases, b.claims, b.details, b.extras = b.cases[:0], b.claims[:0], b.details[:0], b.extras[:0]
+}
+
+// full reports whether the bench has as much as one hold of the lock should copy.
+func (b *bench) full() bool { return len(b.claims) >= 1024 }
+
+// copy adds a fact to the bench. The caller holds the partition's lock.
+func (b *bench) copy(p *Partition, id uint32) {
+	f := p.facts.at(id)
+	d := docket{id: id, key: p.key(f), from: len(b.claims), to: len(b.claims) + len(f.claims), located: f.marks&isLocated != 0}
+	b.cases = append(b.cases, d)
+	b.claims = slices.Grow(b.claims, len(f.claims))[:d.to]
+	b.details = slices.Grow(b.details, len(f.claims))[:d.to]
+	claims, details := b.claims[d.from:], b.details[d.from:]
+	for i := range f.claims {
+		c := &f.claims[i]
+		s := &p.shapes[c.shape]
+		p.unpack(c, &claims[i])
+		details[i] = detail{reading: c.reading, value: uint64(claims[i].Value.Mant), homeOnly: s.marks&isHomeOnly != 0}
+		if hasText(s.kind) {
+			details[i].value = p.words.at(uint32(p.numbers(c).mant)).hash
+		}
+		if s.marks&hasExtra != 0 {
+			b.extras = append(b.extras, p.extra(c))
+			details[i].extra, details[i].reading = int32(len(b.extras)), b.extras[len(b.extras)-1].reading
+		}
+	}
+}
+
+// shareable returns a copy of a fact without its home-only claims.
+func (b *bench) shareable(d docket) docket {
+	from := len(b.claims)
+	for i := d.from; i < d.to; i++ {
+		if !b.details[i].homeOnly {
+			b.claims, b.details = append(b.claims, b.claims[i]), append(b.details, b.details[i])
+		}
+	}
+	d.from, d.to = from, len(b.claims)
+	return d
+}
+
+// record returns the record behind claim i, with only the lineage of its Extra, and its ID.
+func (b *bench) record(key answer.Key, i int) (record.Record, record.ID) {
+	c, d := &b.claims[i], &b.details[i]
+	r := record.Record{
+		Thing: key.Thing, Attribute: key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
+		ObservedAt: d.reading, Stamp: c.Stamp, Confidence: c.Confidence, HomeOnly: d.homeOnly,
+	}
+	if d.extra == 0 {
+		return r, r.IDWith(record.ExtraDigest{})
+	}
+	e := &b.extras[d.extra-1]
+	if e.lineage != (extra{}).lineage {
+		r.Extra = new(e.lineage.Value())
+	}
+	return r, r.IDWith(e.digest)
+}
+
+func (b *bench) decide(policy *verdict.Policy, d docket) verdict.Verdict {
+	return b.judge.Decide(policy, d.key.Thing, d.key.Attribute, b.claims[d.from:d.to], func(i int) record.ID {
+		_, id := b.record(d.key, d.from+i)
+		return id
+	})
+}

@@ -1,0 +1,171 @@
+package picture
+
+import (
+	"math"
+	"unique"
+
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// A claim is a record that may still matter to a verdict, in 32 bytes and with
+// no pointer. It means something only beside its partition's tables.
+type claim struct {
+	reading          int64  // the device's clock, or with hasExtra the id of an extra
+	seq              uint32 // or with isWide the id of a wide
+	mant             int32  // the mantissa, or the id of a word
+	earliest, latest int32
+	teller           uint32 // record.Teller.Index
+	shape            uint32
+}
+
+// A shape is the parts of a claim that take few different values.
+type shape struct {
+	era        record.Era
+	exp        int16
+	kind       record.Kind
+	confidence uint8
+	lineage    verdict.Lineage
+	marks      uint8
+}
+
+// The marks of a shape.
+const (
+	isHomeOnly = 1 << iota
+	hasExtra
+	isWide
+)
+
+// A wide holds the numbers of a claim that do not fit in 32 bits.
+type wide struct {
+	seq  uint64
+	mant int64
+}
+
+// An extra is what a claim keeps of a record.Extra.
+type extra struct {
+	digest  record.ExtraDigest
+	reading int64
+	// lineage has no note or location, and is the zero handle if nothing is left.
+	// One bulletin is retold in every partition, so the process holds it once.
+	lineage unique.Handle[record.Extra]
+	point   point
+}
+
+// tables hold the parts of a partition's claims that are shared or rare.
+type tables struct {
+	lexicon
+	shapes     []shape
+	shapeIndex index
+	wides      slab[wide]
+	extras     slab[extra]
+}
+
+func hasText(k record.Kind) bool { return k == record.Text || k > record.Withdrawn }
+
+// pack returns r as a claim, which must be kept or discarded.
+func (t *tables) pack(r *record.Record) claim {
+	lineage, _ := verdict.LineageOf(r)
+	s := shape{era: r.Stamp.Era, exp: r.Value.Exp, kind: r.Value.Kind, confidence: r.Confidence, lineage: lineage}
+	mant := r.Value.Mant
+	if hasText(s.kind) {
+		mant = int64(t.hold(r.Value.Text))
+	}
+	c := claim{
+		reading: r.ObservedAt, seq: uint32(r.Seq), mant: int32(mant),
+		earliest: r.Stamp.Earliest, latest: r.Stamp.Latest, teller: r.Teller.Index,
+	}
+	if r.HomeOnly {
+		s.marks |= isHomeOnly
+	}
+	if r.Seq > math.MaxUint32 || mant != int64(c.mant) {
+		s.marks |= isWide
+		c.seq = t.wides.add(wide{r.Seq, mant})
+	}
+	if r.Extra != nil {
+		s.marks |= hasExtra
+		c.reading = int64(t.extras.add(extraOf(r)))
+	}
+	c.shape = t.shapeID(s)
+	return c
+}
+
+func extraOf(r *record.Record) extra {
+	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location)}
+	lineage := record.Extra{Cites: r.Extra.Cites, Bulletin: r.Extra.Bulletin, Repeats: r.Extra.Repeats, Ruling: r.Extra.Ruling}
+	if lineage != (record.Extra{}) {
+		e.lineage = unique.Make(lineage) // clones the strings
+	}
+	return e
+}
+
+// discard gives back what pack took.
+func (t *tables) discard(c *claim) {
+	s := &t.shapes[c.shape]
+	if hasText(s.kind) {
+		t.release(uint32(t.numbers(c).mant))
+	}
+	if s.marks&isWide != 0 {
+		t.wides.remove(c.seq)
+	}
+	if s.marks&hasExtra != 0 {
+		t.extras.remove(uint32(c.reading))
+	}
+}
+
+func (t *tables) numbers(c *claim) wide {
+	if t.shapes[c.shape].marks&isWide != 0 {
+		return *t.wides.at(c.seq)
+	}
+	return wide{uint64(c.seq), int64(c.mant)}
+}
+
+// extra returns the claim's extra, or an empty one with the claim's reading.
+func (t *tables) extra(c *claim) extra {
+	if t.shapes[c.shape].marks&hasExtra != 0 {
+		return *t.extras.at(uint32(c.reading))
+	}
+	return extra{reading: c.reading}
+}
+
+// unpack writes what a verdict reads of c.
+func (t *tables) unpack(c *claim, out *verdict.Claim) {
+	s, n := &t.shapes[c.shape], t.numbers(c)
+	out.Teller, out.Seq, out.Confidence, out.Lineage = record.TellerAt(c.teller), n.seq, s.confidence, s.lineage
+	out.Stamp = record.Stamp{Era: s.era, Earliest: c.earliest, Latest: c.latest}
+	out.Value, out.Ref = t.value(s.kind, n.mant, s.exp), ""
+	switch s.lineage {
+	case verdict.Bulletin:
+		out.Ref = t.bulletin(c)
+	case verdict.Ruling:
+		out.Ref = t.extra(c).lineage.Value().Ruling
+	}
+}
+
+func (t *tables) value(kind record.Kind, mant int64, exp int16) record.Value {
+	if hasText(kind) {
+		return record.Value{Kind: kind, Text: t.text(uint32(mant))}
+	}
+	return record.Value{Kind: kind, Mant: mant, Exp: exp}
+}
+
+func (t *tables) bulletin(c *claim) string {
+	return t.extras.at(uint32(c.reading)).lineage.Value().Bulletin
+}
+
+func (s shape) hash() uint32 {
+	return hashNumber(uint64(s.era) ^ uint64(uint16(s.exp))<<32 ^
+		uint64(s.kind)<<24 ^ uint64(s.confidence)<<16 ^ uint64(s.lineage)<<8 ^ uint64(s.marks))
+}
+
+func (t *tables) shapeID(s shape) uint32 {
+	for id := range t.shapeIndex.candidates(s.hash()) {
+		if t.shapes[id] == s {
+			return id
+		}
+	}
+	id := uint32(len(t.shapes))
+	t.shapes = append(t.shapes, s)
+	t.shapeIndex.insert(id, func(id uint32) uint32 { return t.shapes[id].hash() })
+	return id
+}

@@ -1,0 +1,155 @@
+package picture
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/least"
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// A Span chooses a page of a list. Limit is at least 1.
+type Span struct{ Offset, Limit int }
+
+// Fact judges one fact afresh under any policy, and returns the verdict with a
+// page of its inputs, or false if nothing was ever reported on it. It never
+// waits for Settle.
+func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
+	verdicts := p.explain(policy, key.Thing, inputs, func(thing uint32) []uint32 {
+		if id, ok := p.findFact(thing, key.Attribute); ok {
+			return []uint32{id}
+		}
+		return nil
+	})
+	if len(verdicts) == 0 {
+		return answer.Verdict{}, false
+	}
+	return verdicts[0], true
+}
+
+// Thing is Fact for a thing's first n facts, in order of attribute, that come
+// after the given attribute.
+func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inputs Span) []answer.Verdict {
+	return p.explain(policy, name, inputs, func(thing uint32) []uint32 {
+		page := least.New(n, func(a, b uint32) int {
+			return strings.Compare(p.text(p.facts.at(a).attribute), p.text(p.facts.at(b).attribute))
+		})
+		for id, f := range p.factsOf(thing) {
+			if after == "" || p.text(f.attribute) > after {
+				page.Add(id)
+			}
+		}
+		return page.Sorted()
+	})
+}
+
+// explain judges those facts of a thing that choose picks under the lock.
+func (p *Partition) explain(policy *verdict.Policy, name string, inputs Span, choose func(thing uint32) []uint32) []answer.Verdict {
+	b := p.picture.takeBench()
+	defer b.giveBack()
+	var chosen []uint32
+	var best spot
+	p.mu.Lock()
+	if thing, ok := p.findThing(name); ok {
+		chosen = choose(thing)
+		for _, id := range chosen {
+			b.copy(p, id)
+		}
+		if place := p.places.peek(thing); place != nil && place.lastSeen != (spot{}) {
+			// The position rests on the weights in the thing's other facts too.
+			best = place.lastSeen
+			for id, f := range p.factsOf(thing) {
+				if f.marks&isLocated != 0 && !slices.Contains(chosen, id) {
+					b.copy(p, id)
+				}
+			}
+		}
+	}
+	p.mu.Unlock()
+
+	verdicts := make([]answer.Verdict, len(chosen))
+	for i, d := range b.cases {
+		f := b.weigh(policy, d)
+		best = better(best, f.spot)
+		if i < len(chosen) {
+			verdicts[i] = b.present(policy, d, &f, inputs)
+		}
+	}
+	for i := range verdicts {
+		verdicts[i].Position = best.point.answer()
+	}
+	return verdicts
+}
+
+func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span) answer.Verdict {
+	v := answer.Verdict{
+		Summary:  summary(d.key, f.Rule, f.Value, f.Rank, f.inputs, f.lead, f.reportedBy),
+		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
+		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
+	}
+	if span.Offset >= v.InputCount {
+		return v
+	}
+	end := span.Offset + min(span.Limit, v.InputCount-span.Offset)
+	if end < v.InputCount {
+		v.NextOffset = end
+	}
+	page := least.New(end, func(i, j int) int { return b.compareInputs(f, d, i, j) })
+	for i, in := range f.Inputs {
+		if in.Role.IsInput() {
+			page.Add(i)
+		}
+	}
+	v.Inputs = make([]answer.Input, end-span.Offset)
+	for n, i := range page.Sorted()[span.Offset:] {
+		r, id := b.record(d.key, d.from+i)
+		in := f.Inputs[i]
+		v.Inputs[n] = answer.Input{
+			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value),
+			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(),
+		}
+		v.Inputs[n].Flags = in.Flags.Names()
+	}
+	return v
+}
+
+func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16, inputs, lead, reportedBy uint32) answer.Summary {
+	s := answer.Summary{Key: key, Status: rule.Status().String(), Value: value, Rule: rule.String(), Rank: int(rank), InputCount: int(inputs)}
+	if lead != none {
+		t := record.TellerAt(lead)
+		s.Network, s.Authority, s.Source = t.Network, t.Authority, t.Source
+	}
+	if reportedBy != 0 {
+		s.ReportedBy = new(time.Unix(int64(reportedBy), 0).UTC())
+	}
+	return s
+}
+
+// Compare judges every fact under two policies, and calls differs for each whose
+// status or value is not the same under both. It returns how many it judged.
+func (p *Partition) Compare(now, draft *verdict.Policy, differs func(key answer.Key, now, draft *verdict.Verdict)) int {
+	b := p.picture.takeBench()
+	defer b.giveBack()
+	for next := uint32(0); ; {
+		b.clear()
+		p.mu.Lock()
+		for ; next < p.facts.used && !b.full(); next++ {
+			b.copy(p, next)
+		}
+		p.mu.Unlock()
+		if len(b.cases) == 0 {
+			return int(next)
+		}
+		for _, d := range b.cases {
+			x, y := b.decide(now, d), b.decide(draft, d)
+			if x.Status != y.Status || x.Value != y.Value {
+				x.Inputs, y.Inputs = nil, nil
+				differs(d.key, new(x), new(y))
+			}
+		}
+	}
+}

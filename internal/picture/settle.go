@@ -1,0 +1,146 @@
+package picture
+
+import (
+	"slices"
+
+	"entente/internal/timeline"
+	"entente/internal/verdict"
+)
+
+// Settle brings up to date every verdict that was out of date when it was
+// called. It holds up Apply only while it copies or stores a few facts.
+func (p *Partition) Settle() {
+	p.settling.Lock()
+	defer p.settling.Unlock()
+	p.settle()
+}
+
+func (p *Partition) settle() {
+	p.mu.Lock()
+	if policy := p.Policy(); policy != p.policy {
+		p.soilUnder(policy)
+		p.policy = policy
+	}
+	todo := p.dirty
+	p.dirty = nil
+	p.mu.Unlock()
+	if len(todo) == 0 {
+		return
+	}
+	b := p.picture.takeBench()
+	defer b.giveBack()
+	var results []result
+	for len(todo) > 0 {
+		b.clear()
+		p.mu.Lock()
+		for ; len(todo) > 0 && !b.full(); todo = todo[1:] {
+			p.facts.at(todo[0]).marks &^= isDirty
+			b.copy(p, todo[0])
+		}
+		p.mu.Unlock()
+
+		results = slices.Grow(results[:0], len(b.cases))[:len(b.cases)]
+		for i, d := range b.cases {
+			r := &results[i]
+			r.finding = b.weigh(p.policy, d)
+			r.sharedHash, r.sharedStatus = r.hash, r.Status
+			if r.homeOnly {
+				shared := b.weigh(p.policy, b.shareable(d))
+				r.sharedHash, r.sharedStatus = shared.hash, shared.Status
+			}
+		}
+		p.store(b.cases, results)
+	}
+}
+
+// A result is a fact's finding, and how it would be without home-only claims.
+type result struct {
+	finding
+	sharedHash   uint64
+	sharedStatus verdict.Status
+}
+
+// soilUnder marks the facts whose verdicts may differ under another policy.
+func (p *Partition) soilUnder(next *verdict.Policy) {
+	all := !p.policy.SameButTime(next) || p.capsDiffer(p.policy.Order, next.Order)
+	for id := range p.facts.used {
+		if all || p.facts.at(id).marks&spansEras != 0 {
+			p.soil(id)
+		}
+	}
+}
+
+// capsDiffer reports whether two orders cap any era held here differently. A
+// cap is the only way in which crossings reach a fact that lies in one era.
+func (p *Partition) capsDiffer(a, b *timeline.Order) bool {
+	seen := map[timeline.EraKey]bool{}
+	for _, s := range p.shapes {
+		for _, network := range p.networks {
+			if era := (timeline.EraKey{Network: network, Era: s.era}); !seen[era] {
+				seen[era] = true
+				aCap, aCapped := a.Cap(era)
+				if bCap, bCapped := b.Cap(era); aCapped != bCapped || aCapped && aCap != bCap {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (p *Partition) store(cases []docket, results []result) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var located []uint32
+	for i, d := range cases {
+		p.storeVerdict(d.id, &results[i])
+		if d.located {
+			*p.spots.reach(d.id) = results[i].spot
+			located = append(located, p.facts.at(d.id).thing)
+		}
+	}
+	p.locate(located)
+}
+
+func (p *Partition) storeVerdict(id uint32, r *result) {
+	f := p.facts.at(id)
+	before := f.hash
+	if r.homeOnly {
+		// A home-only claim is displaced only by another, so a fact never loses its entry.
+		if hash, ok := p.localHashes[id]; ok {
+			before = hash
+		}
+		p.localHashes[id] = r.hash
+	}
+	if r.hash != before {
+		p.localSum += r.hash - before
+		p.touch(id)
+	}
+
+	p.totals = p.totals.minus(f.totals())
+	f.hash = r.sharedHash
+	f.marks &^= spansEras | countsAsDisputed
+	if r.spansEras {
+		f.marks |= spansEras
+	}
+	if r.sharedStatus == verdict.Contested {
+		f.marks |= countsAsDisputed
+	}
+	p.totals = p.totals.Plus(f.totals())
+
+	if p.value(f.kind, f.mant, f.exp) != r.Value {
+		if hasText(f.kind) {
+			p.release(uint32(f.mant))
+		}
+		f.kind, f.mant, f.exp = r.Value.Kind, r.Value.Mant, r.Value.Exp
+		if hasText(f.kind) {
+			f.mant = int64(p.hold(r.Value.Text))
+		}
+	}
+	f.rule, f.rank, f.inputs, f.authorities = r.Rule, r.Rank, r.inputs, r.authorities
+	f.lead, f.reportedBy = r.lead, r.reportedBy
+	p.escalated[id/64] &^= 1 << (id % 64)
+	if f.rank > 0 {
+		p.escalated[id/64] |= 1 << (id % 64)
+	}
+}
