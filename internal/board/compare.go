@@ -166,7 +166,7 @@ func (v *view) answer(m message) (reply message) {
 	for _, place := range slices.Compact(send) {
 		docs = append(docs, v.held[place].Document)
 	}
-	reply.Documents = firstBatch(docs, v.batch)
+	reply.Documents = trust.FirstBatch(docs, v.batch)
 	reply.More = len(reply.Documents) < len(docs)
 	return reply
 }
@@ -214,14 +214,4 @@ func setOf[T comparable](list []T) map[T]bool {
 		set[item] = true
 	}
 	return set
-}
-
-// firstBatch returns as many of docs as fit in limit bytes, and at least one.
-func firstBatch(docs []charter.Document, limit int) []charter.Document {
-	for i, doc := range docs {
-		if limit -= len(doc); limit < 0 && i > 0 {
-			return docs[:i]
-		}
-	}
-	return docs
 }

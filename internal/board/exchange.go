@@ -11,6 +11,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/route"
 	"entente/internal/rpc"
+	"entente/internal/trust"
 )
 
 const exchangeCall rpc.Method[message, message] = "docs"
@@ -40,7 +41,7 @@ func (b *Board) receive(ctx context.Context, docs []charter.Document, partner st
 	if len(docs) == 0 {
 		return false, nil
 	}
-	if limit := b.now.Load().view(partner).batch; len(firstBatch(docs, limit)) < len(docs) {
+	if limit := b.now.Load().view(partner).batch; len(trust.FirstBatch(docs, limit)) < len(docs) {
 		return false, fmt.Errorf("%w: over %d KiB of documents in one message", rpc.ErrRefused, limit>>10)
 	}
 	in := b.take(ctx, docs, partner != "")
@@ -67,7 +68,7 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, partner string, n
 	var sent []charter.Document
 	for range maxPasses {
 		v := b.now.Load().view(partner)
-		m := message{Offers: v.opening(detail), Documents: firstBatch(news, v.batch)}
+		m := message{Offers: v.opening(detail), Documents: trust.FirstBatch(news, v.batch)}
 		unfinished, progress := false, false
 		for turn := 0; turn < maxTurns && !m.empty(); turn++ {
 			call, cancel := context.WithTimeout(ctx, timeout)

@@ -6,8 +6,16 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"entente/internal/treaty"
 	"entente/internal/trust"
 )
+
+// ParseTreaty is treaty.Parse, and also checks the members' root keys.
+func ParseTreaty(text []byte) (*treaty.Treaty, error) {
+	t := &treatyText{Text: string(text)}
+	err := t.check()
+	return t.treaty, err
+}
 
 // SignTreaty returns the documents by which home signs a treaty, or says why it
 // must not. A network that joins late first adds a member's documents to s, for

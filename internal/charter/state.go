@@ -57,8 +57,8 @@ func Build(home trust.Anchor, docs ...Document) (*State, error) {
 
 // Add returns the State that also holds docs; s itself if none is new. The
 // State is usable even when there is an error, which tells of the documents
-// that were left out. One whose signer is not known yet gives ErrUnknownKey,
-// and is kept aside to count as soon as it can.
+// that were left out. One whose signer is not known yet is kept aside, to count
+// as soon as it can; the error is ErrUnknownKey if nothing worse happened.
 func (s *State) Add(docs ...Document) (*State, error) { return s.add(docs, false) }
 
 // AddShared is Add for documents that came from another network. It leaves out
@@ -224,6 +224,10 @@ func (r *refusals) add(id trust.DocumentID, err error) {
 }
 
 func (r *refusals) err() error {
+	// ErrUnknownKey must mean that waiting is all that is wrong.
+	if invalid := slices.DeleteFunc(slices.Clone(r.reasons), func(err error) bool { return errors.Is(err, ErrUnknownKey) }); len(invalid) > 0 {
+		r.reasons = invalid
+	}
 	if more := len(r.reasons) - maxReasons; more > 0 {
 		return errors.Join(append(r.reasons[:maxReasons], fmt.Errorf("and %d more documents", more))...)
 	}
@@ -247,7 +251,9 @@ func (s *State) Held() []Held { return s.list() }
 func (s *State) Documents() []Document { return s.documents(func(Held) bool { return true }) }
 
 // SharedDocuments returns the documents that another network may see.
-func (s *State) SharedDocuments() []Document { return s.documents(func(h Held) bool { return h.Shared }) }
+func (s *State) SharedDocuments() []Document {
+	return s.documents(func(h Held) bool { return h.Shared })
+}
 
 // Since returns the documents that s holds and old does not.
 func (s *State) Since(old *State) []Held {

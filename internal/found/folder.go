@@ -30,6 +30,9 @@ const (
 // the key that the documents call for, whichever that is.
 func rootKeyFile(rotations int) string { return fmt.Sprintf("root-%d.key", rotations+1) }
 
+// PublicFile returns the name of the file that holds the Public documents.
+func (n *Network) PublicFile() string { return n.Name() + ".public" }
+
 // NodeFolder returns where Save puts a node's folder.
 func NodeFolder(dir, name string) string { return filepath.Join(dir, nodesDir, name) }
 
@@ -48,6 +51,7 @@ func (n *Network) Save(dir string) error {
 	}
 	err = writeFiles(dir,
 		file{documentsFile, trust.Join(n.State.Documents())},
+		file{n.PublicFile(), trust.Join(n.Public())},
 		file{TokenFile, []byte(n.OperatorToken() + "\n")},
 		file{PublicKeyFile, []byte(n.Root.Anchor().String() + "\n")})
 	for old := 0; old < rotations && err == nil; old++ {
@@ -99,7 +103,12 @@ func load(dir string) (*Network, error) {
 			}
 		}
 	}
-	return n, n.Add()
+	// A crash may have come between saving a node's new key and saving its credential here.
+	var proofs []charter.Document
+	for _, node := range n.Nodes {
+		proofs = append(proofs, node.Identity.Proof.Documents...)
+	}
+	return n, n.Add(proofs...)
 }
 
 // ReadAnchor reads a network's root.pub.

@@ -134,12 +134,8 @@ func (n *Network) checkUnused(spec Spec) error {
 }
 
 func inMap(m *placement.Map, name string) bool {
-	if m == nil {
-		return false
-	}
-	_, store := m.Store(name)
-	_, gateway := m.Gateway(name)
-	return store || gateway
+	_, ok := m.Node(name)
+	return ok
 }
 
 // InUse reports whether the node is in a map that is in force or still to come.

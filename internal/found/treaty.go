@@ -3,9 +3,11 @@ package found
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"entente/internal/charter"
 	"entente/internal/treaty"
+	"entente/internal/trust"
 )
 
 // Draft returns a treaty to edit and sign: the next version of the one in force,
@@ -50,6 +52,15 @@ func (n *Network) Adopt(docs ...charter.Document) error {
 	state, err := n.State.AddShared(docs...)
 	n.State = state
 	return errors.Join(err, n.Add())
+}
+
+// HoldsAnyForeign reports whether any of docs is another network's, and is held.
+func (n *Network) HoldsAnyForeign(docs []charter.Document) bool {
+	offered := map[trust.DocumentID]bool{}
+	for _, doc := range docs {
+		offered[doc.ID()] = true
+	}
+	return slices.ContainsFunc(n.State.Held(), func(h charter.Held) bool { return offered[h.ID] && h.Anchor != n.Root.Anchor() })
 }
 
 // Agree passes a treaty round networks that one process holds, as a lab or a

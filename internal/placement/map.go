@@ -49,6 +49,25 @@ func (m *Map) Store(name string) (Node, bool) { return find(m.Stores, name) }
 // Gateway finds a gateway by name.
 func (m *Map) Gateway(name string) (Node, bool) { return find(m.Gateways, name) }
 
+// Node finds a store or gateway by name. A nil map has none.
+func (m *Map) Node(name string) (Node, bool) {
+	if m == nil {
+		return Node{}, false
+	}
+	return find(slices.Concat(m.Stores, m.Gateways), name)
+}
+
+// Weigh turns any measure of each partition's load into Weights. Every partition
+// weighs something, since an idle one may not stay so.
+func Weigh(loads []uint64) []int {
+	const heaviest = 1000
+	most, weights := max(slices.Max(loads), 1), make([]int, len(loads))
+	for p, load := range loads {
+		weights[p] = max(int(float64(load)/float64(most)*heaviest), 1)
+	}
+	return weights
+}
+
 func find(nodes []Node, name string) (Node, bool) {
 	for _, n := range nodes {
 		if n.Name == name {

@@ -114,6 +114,16 @@ func Split(file []byte) []Document {
 	return docs
 }
 
+// FirstBatch returns as many of docs as fit in limit bytes, and at least one.
+func FirstBatch(docs []Document, limit int) []Document {
+	for i, doc := range docs {
+		if limit -= len(doc); limit < 0 && i > 0 {
+			return docs[:i]
+		}
+	}
+	return docs
+}
+
 // A Signer is a private key that speaks for a network: its Root, or a node's Identity.
 type Signer interface {
 	// Document signs a document. The body is anything that encodes as JSON.

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"entente/internal/found"
+	"entente/internal/terminal"
+	"entente/internal/trust"
+)
+
+func init() {
+	register("found", groupGovern, "Found a network: make its root key and its nodes' folders.", &foundCmd{})
+	register("sync", groupGovern, "Exchange documents between a network's folder and its running nodes.", &syncCmd{})
+	register("publish", groupGovern, "Hand files of signed documents to a running network.", &publishCmd{})
+	register("rotate", groupGovern, "Replace a network's root key.", &rotateCmd{})
+}
+
+type foundCmd struct {
+	Folder   string `arg:"" help:"A new folder, which will hold the root key. Its name is the network's."`
+	Nodes    string `arg:"" help:"A TOML file of [[store]] and [[gateway]] tables."`
+	Name     string `help:"The network's name, if it is not the folder's."`
+	Replicas int    `help:"Copies of each partition: 3 or 5." default:"3"`
+}
+
+func (*foundCmd) Help() string {
+	return `The file has one table for each node:
+
+  [[store]]
+  name = "store-1"
+  zone = "north"
+  address = "10.1.0.1:7401"
+  url = "https://store-1.norvale.example:7400"
+
+  [[gateway]]
+  name = "gateway-1"
+  address = "10.1.0.11:7401"
+  link = ":7402"
+
+Examples:
+
+  entente found norvale nodes.toml
+  entente found /media/key/network nodes.toml --name norvale --replicas 5`
+}
+
+func (c *foundCmd) Run() error { return terminal.Error(c.run()) }
+
+func (c *foundCmd) run() error {
+	if entries, err := os.ReadDir(c.Folder); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, and may hold a root key; name a new folder", c.Folder)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	specs, err := readSpecs(c.Nodes)
+	if err != nil {
+		return err
+	}
+	if c.Name == "" {
+		c.Name = filepath.Base(c.Folder)
+	}
+	n, err := found.New(c.Name, c.Replicas, specs...)
+	if err != nil {
+		return err
+	}
+	if err := n.Save(c.Folder); err != nil {
+		return err
+	}
+	fmt.Printf("Founded %s. Its public key, in %s, is\n\n  %s\n\n%s\n",
+		n.Name(), filepath.Join(c.Folder, found.PublicKeyFile), n.Root.Anchor(), startHint(c.Folder, specs))
+	return nil
+}
+
+func readSpecs(path string) ([]found.Spec, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	specs, err := found.ParseSpecs(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, s := range specs {
+		if s.Role == trust.RoleStore && s.URL == "" {
+			return nil, fmt.Errorf("%s: store %q needs a url for its public API", path, s.Name)
+		}
+	}
+	return specs, nil
+}
+
+func startHint(folder string, specs []found.Spec) string {
+	hint := "Copy each node's folder to its machine, and there run:\n"
+	for _, s := range specs {
+		node := found.NodeFolder(folder, s.Name)
+		if hint += "\n  "; s.Role == trust.RoleStore {
+			hint += "entente provision " + node + " && "
+		}
+		hint += "entente serve " + node
+	}
+	return hint
+}
+
+type syncCmd struct {
+	Folder string   `arg:"" help:"The network's folder."`
+	URL    []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
+}
+
+func (*syncCmd) Help() string {
+	return `It publishes what was signed with --offline, and copies the running network's documents into the folder and its nodes' folders.
+
+Examples:
+
+  entente sync norvale`
+}
+
+func (c *syncCmd) Run(ctx context.Context) error {
+	s, err := found.Begin(ctx, c.Folder)
+	if err != nil {
+		return terminal.Error(err)
+	}
+	defer s.Close()
+	if err = s.Fetch(ctx, c.URL); err == nil {
+		err = s.Commit(ctx)
+	}
+	if err == nil {
+		fmt.Printf("The folder and the running network hold the same %d documents.\n", len(s.State.Held()))
+	}
+	return terminal.Error(err)
+}
+
+type publishCmd struct {
+	Files []string `arg:"" help:"A network folder's 'documents', or a partner's .public file."`
+	remote
+}
+
+func (*publishCmd) Help() string {
+	return `It needs only an operator's token, so the root key can stay on a machine with no network.
+
+Examples:
+
+  entente publish /media/stick/documents --url https://store-1:7400 --ca ca.pem`
+}
+
+func (c *publishCmd) Run(ctx context.Context) error {
+	docs, err := readDocuments(c.Files...)
+	if err != nil {
+		return terminal.Error(err)
+	}
+	api, err := c.connect()
+	if err == nil {
+		err = found.Publish(ctx, api, docs)
+	}
+	if err == nil {
+		fmt.Printf("Published %d documents.\n", len(docs))
+	}
+	return terminal.Error(err)
+}
+
+type rotateCmd struct{ governed }
+
+func (*rotateCmd) Help() string {
+	return `Partners need not be told, or reachable: the old key signs the new one. Nodes and sources' tokens go on working. Tokens made by 'entente token mint', and the old operator.token, stop.
+
+Examples:
+
+  entente rotate norvale`
+}
+
+func (c *rotateCmd) Run(ctx context.Context) error {
+	return c.change(ctx, func(n *found.Network) (string, error) {
+		return fmt.Sprintf("Rotated the root of %s. Back up %s again; its %s is new.", n.Name(), c.Folder, found.TokenFile), n.RotateRoot()
+	})
+}

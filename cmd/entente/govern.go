@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"entente/internal/found"
+	"entente/internal/terminal"
+	"entente/internal/trust"
+)
+
+// governed is the first argument and the flags of every command that uses a
+// network's folder.
+type governed struct {
+	Folder  string   `arg:"" help:"The network's folder, made by 'entente found'."`
+	Offline bool     `help:"Call no store: the nodes have not started, or this machine cannot reach them."`
+	URL     []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
+}
+
+// change brings the folder up to date, runs act, then saves and publishes the
+// result. What act returns is printed only once all of that has worked.
+func (g *governed) change(ctx context.Context, act func(*found.Network) (string, error)) error {
+	return g.read(ctx, func(s *found.Session) error {
+		said, err := act(s.Network)
+		if err != nil {
+			return err
+		}
+		if err := s.Commit(ctx); err != nil {
+			return err
+		}
+		fmt.Println(said)
+		if g.Offline {
+			fmt.Fprintf(os.Stderr, "Nodes that are already running learn of this from: entente sync %s\n", g.Folder)
+		}
+		return nil
+	})
+}
+
+// read is change for a command that alters nothing.
+func (g *governed) read(ctx context.Context, look func(*found.Session) error) error {
+	s, err := found.Begin(ctx, g.Folder)
+	if err != nil {
+		return terminal.Error(err)
+	}
+	defer s.Close()
+	if !g.Offline {
+		if err := s.Fetch(ctx, g.URL); err != nil {
+			return terminal.Error(fmt.Errorf("%w; nothing was changed; if no node runs yet, add --offline", err))
+		}
+	}
+	return terminal.Error(look(s))
+}
+
+// readDocuments reads files of documents, and checks that each is whole.
+func readDocuments(paths ...string) (docs []trust.Document, err error) {
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		some := trust.Split(text)
+		if len(some) == 0 {
+			return nil, fmt.Errorf("%s is empty", path)
+		}
+		for i, doc := range some {
+			if _, err := doc.Open(); err != nil {
+				return nil, fmt.Errorf("%s, document %d: %w; want a network's .public file, byte for byte", path, i+1, err)
+			}
+		}
+		docs = append(docs, some...)
+	}
+	return docs, nil
+}

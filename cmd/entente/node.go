@@ -1,0 +1,253 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"entente/internal/found"
+	"entente/internal/placement"
+	"entente/internal/record"
+	"entente/internal/terminal"
+	"entente/internal/trust"
+)
+
+func init() {
+	register("node", groupGovern, "List, add, drain and replace stores and gateways, and change their keys.", &nodeCmd{})
+}
+
+type nodeCmd struct {
+	List      nodeListCmd      `cmd:"" help:"Show the nodes, their share of the partitions, and whether any are moving."`
+	Add       nodeAddCmd       `cmd:"" help:"Add the nodes of a file, and publish the new map."`
+	Drain     nodeDrainCmd     `cmd:"" help:"Publish a map without some nodes."`
+	Replace   nodeReplaceCmd   `cmd:"" help:"Drain one node and add others, in one map."`
+	Rebalance nodeRebalanceCmd `cmd:"" help:"Place partitions by how busy they are, or change the number of replicas."`
+	Rekey     nodeRekeyCmd     `cmd:"" help:"Give a node a new key."`
+	Retire    nodeRetireCmd    `cmd:"" help:"Shut out a drained node, or the old keys of a rekeyed one."`
+}
+
+func (*nodeCmd) Help() string {
+	return `Maps take effect one at a time, while the network runs. Keep a drained store running until 'node list' says that the map is settled.
+
+Examples:
+
+  entente node add norvale more.toml
+  entente node drain norvale store-2
+  entente node list norvale
+  entente node retire norvale store-2`
+}
+
+// remap signs and publishes the next map, and says what it moves.
+func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Network) (found.Change, error)) error {
+	act := func(n *found.Network) (string, error) {
+		before := n.State.LatestMap()
+		change, err := plan(n)
+		if err == nil {
+			err = n.Change(change)
+		}
+		if err != nil {
+			return "", err
+		}
+		after := n.State.LatestMap()
+		if copies := len(after.Replicas(0)); copies < len(before.Replicas(0)) && copies < after.Copies {
+			return "", fmt.Errorf("that would leave %d stores for %d replicas of each partition", len(after.Stores), after.Copies)
+		}
+		said := fmt.Sprintf("Map %d has %d stores and %d gateways, and moves %d of %d replicas.", after.Version,
+			len(after.Stores), len(after.Gateways), placement.Moves(before, after), record.Partitions*len(after.Replicas(0)))
+		if len(change.Add) > 0 && !dryRun {
+			said += "\n" + startHint(g.Folder, change.Add)
+		}
+		return said, nil
+	}
+	if !dryRun {
+		return g.change(ctx, act)
+	}
+	return g.read(ctx, func(s *found.Session) error {
+		said, err := act(s.Network)
+		if err == nil {
+			fmt.Println(said, "Nothing was changed.")
+		}
+		return err
+	})
+}
+
+type dryRunFlag struct {
+	DryRun bool `help:"Say what would move, and change nothing."`
+}
+
+type nodeAddCmd struct {
+	governed
+	Nodes string `arg:"" help:"A TOML file of [[store]] and [[gateway]] tables, as for 'entente found'."`
+	dryRunFlag
+}
+
+func (*nodeAddCmd) Help() string { return "Examples:\n\n  entente node add norvale more.toml" }
+
+func (c *nodeAddCmd) Run(ctx context.Context) error { return c.addAndDrain(ctx) }
+
+func (c *nodeAddCmd) addAndDrain(ctx context.Context, drain ...string) error {
+	specs, err := readSpecs(c.Nodes)
+	if err != nil {
+		return terminal.Error(err)
+	}
+	return c.remap(ctx, c.DryRun, func(*found.Network) (found.Change, error) { return found.Change{Add: specs, Drain: drain}, nil })
+}
+
+type nodeDrainCmd struct {
+	governed
+	Names []string `arg:"" help:"The stores and gateways to take out."`
+	dryRunFlag
+}
+
+func (*nodeDrainCmd) Help() string {
+	return "Examples:\n\n  entente node drain norvale store-2 store-5 --dry-run"
+}
+
+func (c *nodeDrainCmd) Run(ctx context.Context) error {
+	return c.remap(ctx, c.DryRun, func(*found.Network) (found.Change, error) { return found.Change{Drain: c.Names}, nil })
+}
+
+type nodeReplaceCmd struct {
+	governed
+	Name  string `arg:"" help:"The node to take out. It may be dead."`
+	Nodes string `arg:"" help:"A TOML file that describes its successor."`
+	dryRunFlag
+}
+
+func (*nodeReplaceCmd) Help() string {
+	return `A store that has only lost its disk needs no replacing: start it again and it refills.
+
+Examples:
+
+  entente node replace norvale store-2 store-4.toml`
+}
+
+func (c *nodeReplaceCmd) Run(ctx context.Context) error {
+	return (&nodeAddCmd{c.governed, c.Nodes, c.dryRunFlag}).addAndDrain(ctx, c.Name)
+}
+
+type nodeRebalanceCmd struct {
+	governed
+	Weights  string `help:"A file of 256 numbers, such as each partition's observations, in order." placeholder:"FILE"`
+	Replicas int    `help:"Copies of each partition: 3 or 5."`
+	dryRunFlag
+}
+
+func (*nodeRebalanceCmd) Help() string {
+	return "Examples:\n\n  entente node rebalance norvale --weights counts.txt\n  entente node rebalance norvale --replicas 5"
+}
+
+func (c *nodeRebalanceCmd) Run(ctx context.Context) error {
+	return c.remap(ctx, c.DryRun, func(*found.Network) (change found.Change, err error) {
+		if change.Copies = c.Replicas; c.Weights != "" {
+			change.Weights, err = readWeights(c.Weights)
+		} else if c.Replicas == 0 {
+			err = fmt.Errorf("give --weights or --replicas")
+		}
+		return change, err
+	})
+}
+
+func readWeights(path string) ([]int, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var counts []uint64
+	for i, field := range strings.Fields(string(text)) {
+		n, err := strconv.ParseUint(field, 10, 48)
+		if err != nil {
+			return nil, fmt.Errorf("%s: partition %d: %.30q is not a whole number", path, i, field)
+		}
+		counts = append(counts, n)
+	}
+	if len(counts) != record.Partitions {
+		return nil, fmt.Errorf("%s has %d numbers; want one for each of %d partitions", path, len(counts), record.Partitions)
+	}
+	return placement.Weigh(counts), nil
+}
+
+type nodeRekeyCmd struct {
+	governed
+	Name string `arg:"" help:"The node. Its folder must be in the network's."`
+}
+
+func (*nodeRekeyCmd) Help() string { return "Examples:\n\n  entente node rekey norvale store-1" }
+
+func (c *nodeRekeyCmd) Run(ctx context.Context) error {
+	return c.change(ctx, func(n *found.Network) (string, error) {
+		return fmt.Sprintf("Copy %s to its machine and restart the node. Then: entente node retire %s %s",
+			found.NodeFolder(c.Folder, c.Name), c.Folder, c.Name), n.Rekey(c.Name)
+	})
+}
+
+type nodeRetireCmd struct {
+	governed
+	Name   string `arg:"" help:"The node."`
+	Stolen bool   `help:"Also void every token that those keys signed. Its sources must be enrolled again."`
+}
+
+func (*nodeRetireCmd) Help() string {
+	return `Records that a retired key signed still verify.
+
+Examples:
+
+  entente node retire norvale store-2
+  entente node rekey norvale store-1 && entente node retire norvale store-1 --stolen`
+}
+
+func (c *nodeRetireCmd) Run(ctx context.Context) error {
+	return c.change(ctx, func(n *found.Network) (string, error) {
+		keys, err := n.Retire(c.Name, c.Stolen)
+		return fmt.Sprintf("Keys of %s retired: %d.", c.Name, keys), err
+	})
+}
+
+type nodeListCmd struct{ governed }
+
+func (*nodeListCmd) Help() string { return "Examples:\n\n  entente node list norvale" }
+
+func (c *nodeListCmd) Run(ctx context.Context) error {
+	return c.read(ctx, func(s *found.Session) error {
+		now, previous, latest := s.State.Map(s.Name()), s.State.PreviousMap(), s.State.LatestMap()
+		t := terminal.NewTable(os.Stdout)
+		t.Row("NODE", "ROLE", "STATE", "ZONE", "ADDRESS", "REPLICAS", "WRITES", "KEY")
+		for _, key := range s.State.Keys() {
+			if key.Retired {
+				continue
+			}
+			state, node := "drained", placement.Node{}
+			for _, stage := range []struct {
+				m     *placement.Map
+				state string
+			}{{previous, "draining"}, {now, "draining"}, {latest, "in use"}} {
+				if n, ok := stage.m.Node(key.Node); ok {
+					state, node = stage.state, n
+				}
+			}
+			replicas, writes := 0, 0
+			for _, stores := range now.Partitions {
+				if i := slices.Index(stores, key.Node); i == 0 {
+					replicas, writes = replicas+1, writes+1
+				} else if i > 0 {
+					replicas++
+				}
+			}
+			if key.Role == trust.RoleStore {
+				t.Row(key.Node, key.Role, state, node.Zone, node.Address, replicas, writes, key.Key.ID())
+			} else {
+				t.Row(key.Node, key.Role, state, node.Zone, node.Address, "", "", key.Key.ID())
+			}
+		}
+		t.Row()
+		if previous == nil {
+			t.Row(fmt.Sprintf("Map %d is settled.", now.Version))
+		} else {
+			t.Row(fmt.Sprintf("Map %d is moving %d replicas, and %d more maps wait.", now.Version, placement.Moves(previous, now), latest.Version-now.Version))
+		}
+		return t.Flush()
+	})
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"entente/client"
+	"entente/internal/terminal"
+)
+
+func init() {
+	register("source", groupGovern, "Enrol, list and revoke the sensors, crews and shelters that report.", &sourceCmd{})
+}
+
+type sourceCmd struct {
+	Enrol  sourceEnrolCmd  `cmd:"" aliases:"enroll" help:"Enrol a source, and print its token."`
+	List   sourceListCmd   `cmd:"" help:"List the network's sources and readers."`
+	Revoke sourceRevokeCmd `cmd:"" help:"Shut a source out for good, and take the weight from its reports."`
+}
+
+func (*sourceCmd) Help() string {
+	return `These need an operator's token, and no key.
+
+Examples:
+
+  entente source enrol crew-7 --authority "County Roads" --level officer --dir demo
+  entente source list --dir demo
+  entente source revoke crew-7 --dir demo`
+}
+
+// operate calls a network as its operator.
+func (r *remote) operate(call func(*client.Client) error) error {
+	api, err := r.connect()
+	if err == nil {
+		err = call(api)
+	}
+	return terminal.Error(err)
+}
+
+type sourceEnrolCmd struct {
+	Name      string `arg:"" help:"The source's name, which stays on all that it reports."`
+	Authority string `help:"Whom it reports for." required:""`
+	Level     string `help:"One of the network's own levels, as the treaty spells it." required:""`
+	Unmapped  bool   `help:"The level is meant, although the treaty does not map it yet."`
+	remote
+}
+
+func (*sourceEnrolCmd) Help() string {
+	return "Examples:\n\n  entente source enrol crew-7 --authority \"County Roads\" --level officer --dir demo"
+}
+
+func (c *sourceEnrolCmd) Run(ctx context.Context) error {
+	return c.operate(func(api *client.Client) error {
+		token, err := api.Enrol(ctx, client.Enrolment{Name: c.Name, Authority: c.Authority, Level: c.Level, Unmapped: c.Unmapped})
+		if err == nil {
+			fmt.Println(terminal.Text(token))
+		}
+		return err
+	})
+}
+
+type sourceListCmd struct {
+	remote
+	JSON bool `help:"Print JSON." name:"json"`
+}
+
+func (*sourceListCmd) Help() string { return "Examples:\n\n  entente source list --dir demo --json" }
+
+func (c *sourceListCmd) Run(ctx context.Context) error {
+	return c.operate(func(api *client.Client) error {
+		sources, err := api.Sources(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return terminal.JSON(os.Stdout, client.SourcePage{Sources: append([]client.Source{}, sources...)})
+		}
+		t := terminal.NewTable(os.Stdout)
+		t.Row("NAME", "ROLE", "AUTHORITY", "LEVEL", "STATE")
+		for _, s := range sources {
+			state := "enrolled"
+			if s.Revoked {
+				state = "revoked"
+			}
+			t.Row(s.Name, s.Role, s.Authority, s.Level, state)
+		}
+		return t.Flush()
+	})
+}
+
+type sourceRevokeCmd struct {
+	Name string `arg:"" help:"The source or reader. The name can never be used again."`
+	remote
+}
+
+func (*sourceRevokeCmd) Help() string {
+	return "Examples:\n\n  entente source revoke crew-7 --dir demo"
+}
+
+func (c *sourceRevokeCmd) Run(ctx context.Context) error {
+	return c.operate(func(api *client.Client) error {
+		err := api.Revoke(ctx, c.Name)
+		if err == nil {
+			fmt.Printf("Revoked %q.\n", c.Name)
+		}
+		return err
+	})
+}

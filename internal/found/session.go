@@ -1,0 +1,153 @@
+package found
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"entente/client"
+	"entente/internal/host"
+	"entente/internal/trust"
+)
+
+const (
+	lockFile = "lock"
+	// formerTokensFile holds a token of each root whose rotation may not have been
+	// published. Until it is, the running network knows no later root.
+	formerTokensFile = "former.tokens"
+
+	callTimeout = 10 * time.Second
+	// publishBatch keeps one request under the API's limit on size.
+	publishBatch = 2 << 20
+)
+
+// A Session is one command's hold on a network's folder, and on the running
+// network if it has called Fetch.
+type Session struct {
+	*Network
+	dir   string
+	lock  *flock.Flock
+	first *trust.Root // the root when the session began
+
+	api  *client.Client
+	live map[trust.DocumentID]bool // what the running network holds
+}
+
+// Begin loads a folder, and keeps other commands out of it until Close.
+func Begin(ctx context.Context, dir string) (*Session, error) {
+	if _, err := os.Stat(filepath.Join(dir, PublicKeyFile)); err != nil {
+		return nil, fmt.Errorf("%s is not a network's folder: %w", dir, err)
+	}
+	s := &Session{dir: dir, lock: flock.New(filepath.Join(dir, lockFile))}
+	if _, err := s.lock.TryLockContext(ctx, 50*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	var err error
+	if s.Network, err = Load(dir); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.first = s.Root
+	return s, nil
+}
+
+// Close lets other commands in.
+func (s *Session) Close() error { return s.lock.Unlock() }
+
+// commandToken has a name that nobody can have revoked.
+func commandToken(root *trust.Root) string {
+	token, _ := root.Token(trust.Claims{Role: trust.RoleOperator, Name: "command-" + rand.Text()}) // these claims are valid
+	return token
+}
+
+func (s *Session) formerTokens() []string {
+	text, _ := host.ReadFile(host.Dir(s.dir), formerTokensFile) // there are usually none
+	return strings.Fields(string(text))
+}
+
+// Fetch takes in the documents of the running network, from these stores or
+// else from those in the map.
+func (s *Session) Fetch(ctx context.Context, urls []string) error {
+	if len(urls) == 0 {
+		urls = s.URLs()
+	}
+	var (
+		docs [][]byte
+		err  error
+	)
+	for _, token := range append([]string{commandToken(s.Root)}, s.formerTokens()...) {
+		if s.api, err = s.connect(urls, token); err != nil {
+			return err
+		}
+		docs, err = s.api.Documents(ctx)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusUnauthorized {
+			break
+		}
+		err = fmt.Errorf("the stores do not know this root key; the folder may be older than a rotation: %w", err)
+	}
+	if err != nil {
+		return fmt.Errorf("fetch documents: %w", err)
+	}
+	s.live = map[trust.DocumentID]bool{}
+	fetched := make([]trust.Document, len(docs))
+	for i, doc := range docs {
+		fetched[i], s.live[trust.Document(doc).ID()] = doc, true
+	}
+	rotations := len(s.State.Rotations())
+	// What an unpublished rotation or retirement has voided is rightly left out. A
+	// real contradiction shows when the stores refuse this folder's side of it.
+	_ = s.Add(fetched...)
+	if len(s.State.Rotations()) != rotations {
+		return errors.New("the root has been rotated since this folder was copied")
+	}
+	return nil
+}
+
+func (s *Session) connect(urls []string, token string) (*client.Client, error) {
+	return client.New(client.Config{URLs: urls, Token: token, CA: s.CA.Public, Timeout: callTimeout})
+}
+
+// Commit saves the folder. After Fetch, it then publishes what the running network lacks.
+func (s *Session) Commit(ctx context.Context) error {
+	if s.Root != s.first {
+		tokens := strings.Join(append(s.formerTokens(), commandToken(s.first)), "\n")
+		if err := writeFiles(s.dir, file{formerTokensFile, []byte(tokens + "\n")}); err != nil {
+			return err
+		}
+	}
+	if err := s.Save(s.dir); err != nil || s.live == nil {
+		return err
+	}
+	if err := s.publish(ctx); err != nil {
+		return fmt.Errorf("saved in %s but not published; run 'entente sync %s': %w", s.dir, s.dir, err)
+	}
+	return os.RemoveAll(filepath.Join(s.dir, formerTokensFile))
+}
+
+func (s *Session) publish(ctx context.Context) error {
+	missing := slices.DeleteFunc(s.State.Documents(), func(doc trust.Document) bool { return s.live[doc.ID()] })
+	return Publish(ctx, s.api, missing)
+}
+
+// Publish hands documents to a running network, those that others depend on first.
+func Publish(ctx context.Context, api *client.Client, docs []trust.Document) error {
+	for len(docs) > 0 {
+		var batch [][]byte
+		for _, doc := range trust.FirstBatch(docs, publishBatch) {
+			batch = append(batch, doc)
+		}
+		if err := api.Publish(ctx, batch...); err != nil {
+			return err
+		}
+		docs = docs[len(batch):]
+	}
+	return nil
+}
