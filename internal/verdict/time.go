@@ -153,23 +153,25 @@ func (h *horizon) lead(e *eras, x *note) int64 {
 	if int(x.era) < len(h.marks) && h.marks[x.era].asked {
 		return past(h.marks[x.era].floor, x)
 	}
-	if len(h.anchors) == 0 {
-		return 0
-	}
+	return past(h.ask(e, x.era), x)
+}
+
+// ask works out, once, the least that an era can have read when the set was complete.
+func (h *horizon) ask(e *eras, era int32) int64 {
 	if len(h.anchors) > anchorsPerNetwork && !h.trimmed {
 		h.trim(e)
 	}
-	m := h.mark(x.era)
+	m := h.mark(era)
 	m.asked, m.floor = true, noEarliest
 	if m.held {
 		m.floor = m.newest
 	} else {
-		h.touched = append(h.touched, x.era)
+		h.touched = append(h.touched, era)
 	}
 	for _, from := range h.anchors {
-		m.floor = max(m.floor, e.floor(from, h.marks[from].newest, x.era))
+		m.floor = max(m.floor, e.floor(from, h.marks[from].newest, era))
 	}
-	return past(m.floor, x)
+	return m.floor
 }
 
 func (h *horizon) trim(e *eras) {
