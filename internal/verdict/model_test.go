@@ -1,0 +1,55 @@
+package verdict_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"entente/internal/drill/check"
+	"entente/internal/record"
+	"entente/internal/timeline"
+	"entente/internal/verdict"
+)
+
+type modelOrder struct{ order *timeline.Order }
+
+func eraKey(e check.Era) timeline.EraKey { return timeline.EraKey{Network: e.Network, Era: e.ID} }
+
+func (m modelOrder) Cap(e check.Era) (int64, bool) { return m.order.Cap(eraKey(e)) }
+
+func (m modelOrder) Floor(from check.Era, ms int64, to check.Era) (int64, bool) {
+	return m.order.Floor(eraKey(from), ms, eraKey(to))
+}
+
+// The drill's model is docs/verdict.md written out plainly. It has no rulings,
+// revocations, unreadable records or copies, and does not break ties by id.
+func TestAgreesWithTheDrillsModel(t *testing.T) {
+	eachWorld(t, func(w *world, records []record.Record) error {
+		var kept []record.Record
+		var held []check.Held
+		for _, r := range records {
+			lineage, _ := verdict.LineageOf(&r)
+			if lineage == verdict.Ruling || lineage == verdict.Unreadable || slices.ContainsFunc(kept, func(k record.Record) bool {
+				return k.ID() == r.ID() || lineage == verdict.Bulletin && k.Teller == r.Teller && k.Seq == r.Seq
+			}) {
+				continue
+			}
+			o := check.Observation{Network: r.Teller.Network, Authority: r.Teller.Authority, Level: r.Teller.Level,
+				Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq,
+				Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, Confidence: r.Confidence}
+			if r.Extra != nil {
+				o.Extra = *r.Extra
+			}
+			kept, held = append(kept, r), append(held, check.Held{Observation: o, Stamp: r.Stamp})
+		}
+		if len(kept) == 0 {
+			return nil
+		}
+		got := decide(&sharedJudge, verdict.NewPolicy(w.policy.Treaty, nil, w.policy.Order, ""), kept)
+		want := (&check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}).Decide(held)
+		if got.Rule.String() != want.Rule || got.Value != want.Value {
+			return fmt.Errorf("%v by %v; the model says %v by %s", got.Value, got.Rule, want.Value, want.Rule)
+		}
+		return nil
+	})
+}
