@@ -29,7 +29,9 @@ func (p *Partition) Apply(run []record.Record, doubts []int) []int {
 		p.edit.open(p, p.factID(thingID, attribute))
 		for at < len(run) && run[at].Attribute == attribute {
 			last := chain(run, at)
-			highest, held := p.edit.offer(p.pack(&run[last]))
+			var c claim
+			p.pack(&run[last], &c)
+			highest, held := p.edit.offer(&c)
 			for ; held && at <= last && run[at].Seq <= highest; at++ {
 				doubts = append(doubts, at)
 			}
@@ -45,17 +47,19 @@ func (p *Partition) Apply(run []record.Record, doubts []int) []int {
 // first-hand claim that supersedes the one before. Only the last of them can
 // matter, and passing over the rest saves most of the work.
 func chain(run []record.Record, at int) int {
-	var pair [2]verdict.Claim
-	for first := at; at+1 < len(run); at++ {
+	// Between first-hand claims only these fields count. Filling in whole claims
+	// took a seventh of Apply's time.
+	var x, y verdict.Claim
+	x.Teller, y.Teller = run[at].Teller, run[at].Teller
+	for ; at+1 < len(run); at++ {
 		a, b := &run[at], &run[at+1]
 		if a.Teller != b.Teller || a.Seq >= b.Seq || a.HomeOnly != b.HomeOnly || a.Attribute != b.Attribute {
 			break
 		}
-		x, y := &pair[at&1], &pair[(at+1)&1]
-		if at == first {
-			*x = verdict.ClaimOf(a)
-		}
-		if *y = verdict.ClaimOf(b); y.Lineage != verdict.FirstHand || !verdict.Supersedes(y, x) {
+		x.Lineage, _ = verdict.LineageOf(a)
+		y.Lineage, _ = verdict.LineageOf(b)
+		x.Seq, x.Stamp, y.Seq, y.Stamp = a.Seq, a.Stamp, b.Seq, b.Stamp
+		if y.Lineage != verdict.FirstHand || !verdict.Supersedes(&y, &x) {
 			break
 		}
 	}

@@ -22,6 +22,7 @@ type claim struct {
 // A shape is the parts of a claim that take few different values.
 type shape struct {
 	era        record.Era
+	rest       uint64 // the fields below, packed
 	exp        int16
 	kind       record.Kind
 	confidence uint8
@@ -34,6 +35,7 @@ const (
 	isHomeOnly = 1 << iota
 	hasExtra
 	isWide
+	isKey // its teller's Index is its slot key
 )
 
 // A wide holds the numbers of a claim that do not fit in 32 bits.
@@ -63,31 +65,30 @@ type tables struct {
 
 func hasText(k record.Kind) bool { return k == record.Text || k > record.Withdrawn }
 
-// pack returns r as a claim, which must be kept or discarded.
-func (t *tables) pack(r *record.Record) claim {
+// pack writes r as a claim, which must be kept or discarded.
+func (t *tables) pack(r *record.Record, c *claim) {
 	lineage, _ := verdict.LineageOf(r)
-	s := shape{era: r.Stamp.Era, exp: r.Value.Exp, kind: r.Value.Kind, confidence: r.Confidence, lineage: lineage}
-	mant := r.Value.Mant
-	if hasText(s.kind) {
+	mant, marks := r.Value.Mant, uint8(0)
+	if hasText(r.Value.Kind) {
 		mant = int64(t.hold(r.Value.Text))
 	}
-	c := claim{
-		reading: r.ObservedAt, seq: uint32(r.Seq), mant: int32(mant),
-		earliest: r.Stamp.Earliest, latest: r.Stamp.Latest, teller: r.Teller.Index,
-	}
+	c.reading, c.seq, c.mant = r.ObservedAt, uint32(r.Seq), int32(mant)
+	c.earliest, c.latest, c.teller = r.Stamp.Earliest, r.Stamp.Latest, r.Teller.Index
 	if r.HomeOnly {
-		s.marks |= isHomeOnly
+		marks |= isHomeOnly
+	}
+	if r.Teller.Session == r.Teller.Index && lineage != verdict.Bulletin {
+		marks |= isKey
 	}
 	if r.Seq > math.MaxUint32 || mant != int64(c.mant) {
-		s.marks |= isWide
+		marks |= isWide
 		c.seq = t.wides.add(wide{r.Seq, mant})
 	}
 	if r.Extra != nil {
-		s.marks |= hasExtra
+		marks |= hasExtra
 		c.reading = int64(t.extras.add(extraOf(r)))
 	}
-	c.shape = t.shapeID(s)
-	return c
+	c.shape = t.shapeID(r.Stamp.Era, r.Value.Exp, r.Value.Kind, r.Confidence, lineage, marks)
 }
 
 func extraOf(r *record.Record) extra {
@@ -153,19 +154,17 @@ func (t *tables) bulletin(c *claim) string {
 	return t.extras.at(uint32(c.reading)).lineage.Value().Bulletin
 }
 
-func (s shape) hash() uint32 {
-	return hashNumber(uint64(s.era) ^ uint64(uint16(s.exp))<<32 ^
-		uint64(s.kind)<<24 ^ uint64(s.confidence)<<16 ^ uint64(s.lineage)<<8 ^ uint64(s.marks))
-}
-
-func (t *tables) shapeID(s shape) uint32 {
-	for id := range t.shapeIndex.candidates(s.hash()) {
-		if t.shapes[id] == s {
+// shapeID finds or adds a shape. It takes the parts in registers, and compares
+// them as one word, which is faster than a struct of bytes.
+func (t *tables) shapeID(era record.Era, exp int16, kind record.Kind, confidence uint8, lineage verdict.Lineage, marks uint8) uint32 {
+	rest := uint64(uint16(exp))<<32 | uint64(kind)<<24 | uint64(confidence)<<16 | uint64(lineage)<<8 | uint64(marks)
+	for id := range t.shapeIndex.candidates(hashNumber(uint64(era) ^ rest)) {
+		if s := &t.shapes[id]; s.era == era && s.rest == rest {
 			return id
 		}
 	}
 	id := uint32(len(t.shapes))
-	t.shapes = append(t.shapes, s)
-	t.shapeIndex.insert(id, func(id uint32) uint32 { return t.shapes[id].hash() })
+	t.shapes = append(t.shapes, shape{era, rest, exp, kind, confidence, lineage, marks})
+	t.shapeIndex.insert(id, func(id uint32) uint32 { return hashNumber(uint64(t.shapes[id].era) ^ t.shapes[id].rest) })
 	return id
 }

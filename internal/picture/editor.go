@@ -66,25 +66,25 @@ func withRoom(claims []claim, n int) []claim {
 //
 // A claim is spent when another of its slot supersedes it, unless it has the
 // slot's highest seq. So no record with a higher seq was ever offered.
-func (e *editor) offer(c claim) (highest uint64, held bool) {
-	key := e.slotKey(&c)
-	e.findSlot(&c, key)
+func (e *editor) offer(c *claim) (highest uint64, held bool) {
+	key := e.slotKey(c)
+	e.findSlot(c, key)
 	if len(e.slot) == 0 {
 		e.add(c, key)
 		return 0, false
 	}
 	e.rivals = slices.Grow(e.rivals[:0], len(e.slot)+1)[:len(e.slot)+1]
 	own := &e.rivals[len(e.slot)]
-	e.unpack(&c, own)
+	e.unpack(c, own)
 	superseded, known := false, false
 	for i, at := range e.slot {
 		e.unpack(&e.claims[at], &e.rivals[i])
 		highest = max(highest, e.rivals[i].Seq)
 		superseded = superseded || verdict.Supersedes(&e.rivals[i], own)
-		known = known || e.rivals[i] == *own && e.sameExtra(&c, &e.claims[at])
+		known = known || e.rivals[i] == *own && e.sameExtra(c, &e.claims[at])
 	}
 	if known || superseded && own.Seq < highest {
-		e.discard(&c)
+		e.discard(c)
 		return highest, true
 	}
 	e.spent = e.spent[:0]
@@ -126,7 +126,7 @@ func (e *editor) findSlot(c *claim, key uint32) {
 }
 
 // replace puts c in the place of the spent claims.
-func (e *editor) replace(c claim, key uint32) {
+func (e *editor) replace(c *claim, key uint32) {
 	if len(e.spent) == 0 {
 		e.add(c, key)
 		return
@@ -137,22 +137,22 @@ func (e *editor) replace(c claim, key uint32) {
 		e.drop(at)
 	}
 	e.discard(&e.claims[e.spent[0]])
-	e.claims[e.spent[0]], e.changed = c, true
+	e.claims[e.spent[0]], e.changed = *c, true
 }
 
 func (e *editor) hashOf(at uint32) uint32 { return hashNumber(uint64(e.slotKey(&e.claims[at]))) }
 
-func (e *editor) add(c claim, key uint32) {
+func (e *editor) add(c *claim, key uint32) {
 	e.changed = true
 	n := len(e.claims)
 	if e.crowd == nil && n < crowdSize {
-		e.claims, e.keys[n] = append(e.claims, c), key
+		e.claims, e.keys[n] = append(e.claims, *c), key
 		return
 	}
 	if n == cap(e.claims) {
 		e.claims = withRoom(e.claims, n+n/8)
 	}
-	e.claims = append(e.claims, c)
+	e.claims = append(e.claims, *c)
 	if e.crowd == nil {
 		e.crowd = new(index)
 		e.crowds[e.id] = e.crowd

@@ -79,7 +79,18 @@ func hashFact(thing, attribute uint32) uint32 {
 	return hashNumber(uint64(thing)<<32 | uint64(attribute))
 }
 
+// listedFacts is how many of a thing's facts are found by walking its list. Any
+// further down are in the fact index, which is therefore nearly empty.
+const listedFacts = 4
+
 func (p *Partition) findFact(thing uint32, attribute string) (uint32, bool) {
+	id := p.things.at(thing).first
+	for range listedFacts {
+		if id == none || p.text(p.facts.at(id).attribute) == attribute {
+			return id, id != none
+		}
+		id = p.facts.at(id).next
+	}
 	if word, ok := p.ids[attribute]; ok {
 		for id := range p.factIndex.candidates(hashFact(thing, word)) {
 			if f := p.facts.at(id); f.thing == thing && f.attribute == word {
@@ -97,10 +108,13 @@ func (p *Partition) factID(thing uint32, attribute string) uint32 {
 	}
 	t := p.things.at(thing)
 	t.first = p.facts.add(fact{thing: thing, attribute: p.hold(attribute), next: t.first, kind: record.Withdrawn})
-	p.factIndex.insert(t.first, func(id uint32) uint32 {
-		f := p.facts.at(id)
-		return hashFact(f.thing, f.attribute)
-	})
+	depth := 0
+	for id := range p.factsOf(thing) {
+		if depth++; depth > listedFacts {
+			p.factIndex.insert(id, func(id uint32) uint32 { return hashFact(p.facts.at(id).thing, p.facts.at(id).attribute) })
+			break
+		}
+	}
 	if t.first%64 == 0 {
 		p.escalated = append(p.escalated, 0)
 	}

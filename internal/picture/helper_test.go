@@ -93,6 +93,8 @@ func tangle(rng *rand.Rand, n, sources int) []record.Record {
 			r.Seq += 1 << 40
 		case 3:
 			r.Value = pick(rng, record.Value{Kind: record.Withdrawn}, record.Value{Kind: 9, Text: "later"}, record.BoolValue(true))
+		case 7:
+			r.Attribute = fmt.Sprint("gauge-", rng.IntN(2*listedFacts))
 		case 4, 5, 6:
 			r.Attribute, r.Value = "depth", record.NumberValue(pick[int64](rng, 101, 102, 1e15+1), -1)
 		}

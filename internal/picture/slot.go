@@ -11,6 +11,9 @@ import (
 
 // slotKey returns a number that all claims of a slot share, and few others.
 func (t *tables) slotKey(c *claim) uint32 {
+	if t.shapes[c.shape].marks&isKey != 0 {
+		return c.teller // nearly always, and reading the teller would miss the cache
+	}
 	key := record.TellerAt(c.teller).Session
 	if t.shapes[c.shape].lineage == verdict.Bulletin {
 		key ^= hashText(t.bulletin(c)) ^ hashNumber(uint64(t.numbers(c).mant))
