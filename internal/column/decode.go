@@ -39,7 +39,7 @@ func decodeColumns(network string, body []byte, n int, only *string, yield func(
 
 	section, body := d.section(body)
 	d.open(section, headStreams, 0)
-	d.head.read(&d.reader, n)
+	d.readHead(&d.reader, n)
 	if d.close(); d.err != nil {
 		return fmt.Errorf("%w: head: %w", ErrMalformed, d.err)
 	}

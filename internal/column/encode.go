@@ -45,7 +45,7 @@ type cell struct {
 
 func encodeColumns(sorted []record.Record) []byte {
 	e := encoder{survey: newSurvey(sorted)}
-	e.head.write(&e.writer)
+	e.writeHead(&e.writer)
 	body := e.flush([]byte{formatColumns}, headStreams)
 	for _, p := range e.pages {
 		e.page(sorted[e.start:][:p.records])

@@ -35,7 +35,7 @@ type tellerNames struct {
 
 type standing struct{ authority, level string }
 
-func (h *head) write(w *writer) {
+func (h *head) writeHead(w *writer) {
 	w.count(headNumbers, len(h.pages)-1)
 	before := ""
 	for _, p := range h.pages {
@@ -94,9 +94,9 @@ func (h *head) writeSession(w *writer, s *session) {
 	}
 }
 
-// read replaces h with the head of a body of n records. Every page, era and
+// readHead replaces h with the head of a body of n records. Every page, era and
 // teller stands for at least one record, which bounds their numbers.
-func (h *head) read(r *reader, n int) {
+func (h *head) readHead(r *reader, n int) {
 	*h = head{pages: h.pages[:0], eras: h.eras[:0], sessions: h.sessions[:0], tellers: h.tellers[:0]}
 	plain := 0 // shared prefixes expand, and only records are charged for them later
 	charge := func(bytes int) {

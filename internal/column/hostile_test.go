@@ -116,7 +116,7 @@ func TestExpansionBombsAreRefusedCheaply(t *testing.T) {
 		sources.tellers[i].source = long[:len(long)-n+i]
 	}
 	var w writer
-	sources.write(&w)
+	sources.writeHead(&w)
 
 	longTeller := record.Intern(network, "s", "b", long, "l")
 	for name, body := range map[string][]byte{
