@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// envoys is how many stores start an exchange the moment a link comes up. The
-	// partner's do too, and one exchange carries documents both ways.
-	envoys = 3
+	// envoys is how many stores start an exchange when a link comes up. The first
+	// does so at once. The rest only check its work, envoyGap apart, or all of them
+	// would fetch the same documents.
+	envoys   = 3
+	envoyGap = 3 * time.Second
 	// checkEvery is how often one of a network's stores compares sums with an idle partner.
 	checkEvery = 20 * time.Second
 	// maxNews bounds the documents queued for a partner. An exchange finds the rest.
@@ -80,8 +82,12 @@ func (b *Board) meet(ctx context.Context, partner string) {
 	for {
 		rerouted, posted := b.c.Routes.Changed(), b.posted.Wait()
 		gateways := b.c.Routes.Gateways(partner)
-		if len(linked) == 0 && len(gateways) > 0 && b.isEnvoy() {
-			due, different = true, true
+		if len(linked) == 0 && len(gateways) > 0 {
+			if rank := b.rank(); rank == 0 {
+				due, different = true, true
+			} else if rank > 0 && rank < envoys {
+				check.Reset(time.Duration(rank) * envoyGap)
+			}
 		}
 		if linked = gateways; len(gateways) == 0 {
 			wait = firstRetry
@@ -134,7 +140,7 @@ func (b *Board) untilCheck() time.Duration {
 	return jitter(checkEvery * time.Duration(max(len(b.homeStores()), 1)))
 }
 
-func (b *Board) isEnvoy() bool {
-	stores := b.homeStores()
-	return slices.ContainsFunc(stores[:min(len(stores), envoys)], func(n placement.Node) bool { return n.Name == b.c.Identity.Node })
+// rank returns this store's place in the map, or -1.
+func (b *Board) rank() int {
+	return slices.IndexFunc(b.homeStores(), func(n placement.Node) bool { return n.Name == b.c.Identity.Node })
 }

@@ -166,7 +166,10 @@ func (s *State) judge(e *entry) error {
 	if p == nil {
 		return fmt.Errorf("%w: no treaty that %s has signed names this network with this root key", ErrUnknownKey, s.Home())
 	}
-	if err := p.judge(e); err != nil {
+	// A partner's signature binds it for good. If a rotation could disown it, the
+	// partner could put an earlier treaty back in force by itself.
+	binding := e.Anchor != s.home && p.roots[e.signer] && (e.Kind == kindSignature || e.Kind == kindTreaty)
+	if err := p.judge(e); err != nil && !binding {
 		return err
 	}
 	if budget := e.rules().budgetMiB; s.spent[account{e.Anchor, e.rank}]+len(e.Document) > budget<<20 {

@@ -53,14 +53,15 @@ func Begin(ctx context.Context, dir string) (*Session, error) {
 	}
 	var err error
 	if s.Network, err = Load(dir); err != nil {
-		return nil, errors.Join(err, s.Close())
+		s.Close()
+		return nil, err
 	}
 	s.first = s.Root
 	return s, nil
 }
 
 // Close lets other commands in.
-func (s *Session) Close() error { return s.lock.Unlock() }
+func (s *Session) Close() { _ = s.lock.Unlock() } // the lock ends with the process in any case
 
 // commandToken has a name that nobody can have revoked.
 func commandToken(root *trust.Root) string {

@@ -98,7 +98,7 @@ func (t *TokenChecker) Check(token string, keys TokenKeys) (Claims, error) {
 	}
 	raw, err := tokenEncoding.DecodeString(text)
 	end := len(raw) - ed25519.SignatureSize
-	if err != nil || end < len(KeyID{}) {
+	if err != nil || end < len(KeyID{}) || len(text) != tokenEncoding.EncodedLen(len(raw)) { // the decoder skips newlines
 		return Claims{}, ErrBadToken
 	}
 	key, ok := keys.TokenKey(KeyID(raw))

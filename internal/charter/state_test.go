@@ -1,0 +1,311 @@
+package charter_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"entente/internal/charter"
+	"entente/internal/found"
+	"entente/internal/trust"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func refused(t *testing.T, err error, cause string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), cause) {
+		t.Errorf("want an error with %q, got %v", cause, err)
+	}
+}
+
+func errOf[T any](_ T, err error) error { return err }
+
+func storeSpec(name string) found.Spec {
+	return found.Spec{Name: name, Role: trust.RoleStore, Zone: "secret-zone-" + name, Address: name + ".secret:1"}
+}
+
+func network(name string) *found.Network {
+	return must(found.New(name, 3, storeSpec("s1"), storeSpec("s2"), storeSpec("s3"),
+		found.Spec{Name: "g1", Role: trust.RoleGateway, Address: "g1.secret:1"}))
+}
+
+func allies() (a, b *found.Network) {
+	a, b = network("norvale"), network("tessaly")
+	check(found.Agree(nil, a, b))
+	return a, b
+}
+
+func store(n *found.Network) *trust.Identity   { return n.Nodes["s1"].Identity }
+func gateway(n *found.Network) *trust.Identity { return n.Nodes["g1"].Identity }
+
+// meet passes public documents round until each holds all that it can.
+func meet(networks ...*found.Network) {
+	for range 2 {
+		for _, to := range networks {
+			for _, from := range networks {
+				if err := to.Adopt(from.Public()...); !errors.Is(err, charter.ErrUnknownKey) {
+					check(err)
+				}
+			}
+		}
+	}
+}
+
+// describe spells out everything that a State says.
+func describe(s *charter.State) string {
+	var drafts []string
+	for _, d := range s.Drafts() {
+		drafts = append(drafts, fmt.Sprint(d.Digest, d.Status, d.Signed, d.Refusals))
+	}
+	return string(must(json.Marshal([]any{
+		s.Documents(), drafts, s.Partners(), s.PolicyVersion(nil), s.Keys(), s.Map("norvale"), s.PreviousMap(), s.Map("tessaly"),
+		s.Paused("tessaly"), s.RateCap("tessaly"), s.Statements("note"), s.Revoked(),
+	})))
+}
+
+func TestArrivalOrderMakesNoDifference(t *testing.T) {
+	a, b := allies()
+	thief := b.Root
+	check(b.RotateRoot())
+	check(b.Rekey("s1"))
+	c := network("ostia")
+	check(found.Agree(nil, a, b, c))
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	check(a.Change(found.Change{Drain: []string{"s2"}}))
+	check(a.Add(a.State.NewPause(a.Root, "tessaly", true), a.State.NewRateCap(store(a), "tessaly", 1e6), charter.NewSettled(store(a), 2)))
+	check(a.Add(a.State.NewPause(store(a), "tessaly", false)))
+	for _, n := range []*found.Network{a, b, c} {
+		check(n.Add(charter.NewRevocation(store(n), "crew"), charter.NewStatement(store(n), "note", []byte("hello"), true)))
+	}
+	meet(a, b, c)
+	docs := append(a.State.Documents(), charter.NewRevocation(thief, "victim"), charter.NewRevocation(network("stranger").Root, "x"))
+	want := describe(a.State)
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		random.Shuffle(len(docs), func(i, j int) { docs[i], docs[j] = docs[j], docs[i] })
+		s := must(charter.Build(a.Root.Anchor()))
+		for batch := range slices.Chunk(docs, 1+random.IntN(4)) {
+			s, _ = s.Add(batch...) // many come too early
+		}
+		if describe(s) != want {
+			t.Fatalf("seed %d gives another State", seed)
+		}
+	}
+	if len(a.State.Revoked()) != 3 || len(a.State.Statements("note")) != 3 || a.State.Paused("tessaly") || a.State.RateCap("tessaly") != 1e6 {
+		t.Errorf("the State itself is wrong: %v", a.State.Revoked())
+	}
+	if a.State.Policy(nil).Version != b.State.Policy(nil).Version || b.State.PolicyVersion(nil) != c.State.PolicyVersion(nil) {
+		t.Error("members disagree on the policy version")
+	}
+}
+
+func TestAddLeavesTheOldStateAlone(t *testing.T) {
+	a, _ := allies()
+	base := must(a.State.Add(charter.NewRevocation(a.Root, "1"), charter.NewRevocation(a.Root, "2"), charter.NewRevocation(a.Root, "3")))
+	left := must(base.Add(charter.NewRevocation(a.Root, "left")))
+	right := must(base.Add(charter.NewRevocation(a.Root, "right")))
+	left = must(left.Add(charter.NewRevocation(a.Root, "4")))
+	if base.SourceRevoked("norvale", "left") || left.SourceRevoked("norvale", "right") || !left.SourceRevoked("norvale", "left") {
+		t.Error("States share what they should not")
+	}
+	if base.PolicyVersion(nil) == right.PolicyVersion(nil) || must(right.Add(right.Documents()...)) != right {
+		t.Error("a revocation must change the version, and a repeat nothing")
+	}
+}
+
+func TestAPartnerGovernsOnlyItself(t *testing.T) {
+	a, b := allies()
+	before := a.State
+	for _, doc := range []charter.Document{
+		b.State.NewPause(b.Root, "tessaly", true), charter.NewTokenRevocation(b.Root, "operator"), charter.NewStatement(store(b), "note", nil, false),
+		charter.NewMap(b.Root, b.State.LatestMap())[0],
+	} {
+		refused(t, a.Add(doc), "stays in its own network")
+	}
+	refused(t, a.Adopt(a.State.NewPause(a.Root, "tessaly", true)), "stays in its own network")
+	refused(t, a.Add(charter.NewRevocation(gateway(b), "crew")), "a gateway may not")
+	refused(t, a.Add(store(a).Document("credential", store(b).Proof.Credential)), "a store may not")
+	impostor := network("norvale")
+	if err := a.Add(charter.NewRevocation(impostor.Root, "crew")); !errors.Is(err, charter.ErrUnknownKey) {
+		t.Errorf("a network that took home's name: %v", err)
+	}
+	if describe(a.State) != describe(before) {
+		t.Error("something got in")
+	}
+	check(a.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), 2)))
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	if a.State.SourceRevoked("norvale", "crew") || !a.State.SourceRevoked("tessaly", "crew") || a.State.PreviousMap() == nil {
+		t.Error("the partner's word counted at home")
+	}
+	refused(t, a.State.AdmitHome(gateway(b).Proof), "not under the root key")
+	refused(t, a.State.AdmitHome(store(impostor).Proof), "not under the root key")
+	refused(t, a.State.AdmitPartner(gateway(network("tessaly")).Proof), "not under the root key")
+	refused(t, a.State.AdmitPartner(gateway(network("ostia")).Proof), "no treaty in force")
+	refused(t, a.State.AdmitPartner(store(b).Proof), "not a gateway")
+	if _, ok := a.State.TokenKey(store(b).KeyID()); ok {
+		t.Error("a partner's store can mint tokens")
+	}
+	if public := string(trust.Join(a.Public())); strings.Contains(public, "secret") {
+		t.Error("an address or zone is public")
+	}
+}
+
+func TestAFloodIsBounded(t *testing.T) {
+	a, b := allies()
+	body, size := make([]byte, 700<<10), 0
+	for i := range 40 {
+		body[0] = byte(i)
+		_ = a.Add(charter.NewStatement(store(b), "flood", body, true)) // the last few are refused
+	}
+	refused(t, a.Add(charter.NewStatement(store(b), "more", body, true)), "32 MiB at most")
+	for _, doc := range a.State.Documents() {
+		size += len(doc)
+	}
+	if size > 33<<20 {
+		t.Errorf("holding %d MiB", size>>20)
+	}
+	check(a.Add(charter.NewRevocation(b.Root, "crew"), charter.NewStatement(store(a), "note", body, true)))
+}
+
+func TestTwoRotationsDuringACut(t *testing.T) {
+	a, b := allies()
+	oldStore, oldGateway, thief := store(b), gateway(b), b.Root
+	signature := oldStore.Sign("block", []byte("old"))
+	for range 2 {
+		check(b.RotateRoot())
+		for _, node := range []string{"s1", "g1"} {
+			check(b.Rekey(node))
+			must(b.Retire(node, false))
+		}
+	}
+	check(a.State.AdmitPartner(gateway(b).Proof))
+	if err := a.State.Verify("tessaly", store(b).KeyID(), "block", nil, nil); !errors.Is(err, charter.ErrUnknownKey) {
+		t.Errorf("before the documents cross: %v", err)
+	}
+	meet(a, b)
+	check(a.State.AdmitPartner(gateway(b).Proof))
+	check(b.State.AdmitHome(b.Nodes["s2"].Identity.Proof))
+	check(a.State.Verify("tessaly", oldStore.KeyID(), "block", []byte("old"), signature))
+	check(a.State.Verify("tessaly", store(b).KeyID(), "block", nil, store(b).Sign("block", nil)))
+	refused(t, a.State.Verify("tessaly", oldStore.KeyID(), "block", []byte("new"), signature), "signature is not")
+	refused(t, a.State.Verify("norvale", oldStore.KeyID(), "block", []byte("old"), signature), "unknown key")
+	refused(t, a.State.Verify("tessaly", gateway(b).KeyID(), "block", nil, gateway(b).Sign("block", nil)), "not a store")
+	refused(t, a.State.AdmitPartner(oldGateway.Proof), "retired")
+	if a.State.Treaty() == nil || b.State.Treaty() == nil {
+		t.Error("the treaty did not survive")
+	}
+
+	// The old root is now worth nothing.
+	refused(t, a.State.AdmitPartner(must(thief.Certify("g9", trust.RoleGateway)).Proof), "has replaced")
+	refused(t, a.Add(charter.NewRevocation(thief, "crew")), "does not vouch")
+	rivalRoot, rival := thief.Rotate(nil)
+	refused(t, a.Add(rival), "does not vouch")
+	refused(t, a.State.AdmitPartner(must(rivalRoot.Certify("g9", trust.RoleGateway)).Proof), "rival")
+	if _, ok := b.State.TokenKey(thief.KeyID()); ok {
+		t.Error("the old root's tokens are good")
+	}
+}
+
+func TestStolenKey(t *testing.T) {
+	a, _ := allies()
+	old := store(a)
+	check(a.Add(charter.NewRevocation(old, "rightly")))
+	check(a.Rekey("s1"))
+	must(a.Retire("s1", false))
+	if _, ok := a.State.TokenKey(old.KeyID()); !ok {
+		t.Error("a routine change of key voided its sources' tokens")
+	}
+	must(a.Retire("s1", true))
+	refused(t, a.Add(charter.NewRevocation(old, "wrongly")), "does not vouch")
+	if _, ok := a.State.TokenKey(old.KeyID()); ok || !a.State.SourceRevoked("norvale", "rightly") {
+		t.Error("want its tokens void and its earlier documents kept")
+	}
+}
+
+func TestMapsTakeTurns(t *testing.T) {
+	a, b := allies()
+	rival := *a.State.LatestMap()
+	rival.Version = 2
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	check(a.Change(found.Change{Drain: []string{"s2"}}))
+	refused(t, a.Add(charter.NewMap(a.Root, &rival)...), "same version")
+	for _, step := range []struct{ settle, now, previous int }{{1, 2, 1}, {2, 3, 2}, {3, 3, 0}} {
+		check(a.Add(charter.NewSettled(store(a), step.settle)))
+		meet(a, b)
+		now, seen, previous := a.State.Map("norvale"), b.State.Map("norvale"), 0
+		if m := a.State.PreviousMap(); m != nil {
+			previous = m.Version
+		}
+		if now.Version != step.now || previous != step.previous || seen.Version != now.Version || !slices.Equal(seen.Replicas(7), now.Replicas(7)) {
+			t.Errorf("%+v: map %d after %d; the partner sees %d", step, now.Version, previous, seen.Version)
+		}
+	}
+}
+
+func TestTheStricterOfTwoControlsWins(t *testing.T) {
+	a, _ := allies()
+	s := a.State
+	check(a.Add(s.NewPause(a.Root, "tessaly", true), s.NewPause(store(a), "tessaly", false), s.NewRateCap(a.Root, "tessaly", 0), s.NewRateCap(a.Root, "tessaly", 5)))
+	if !a.State.Paused("tessaly") || a.State.RateCap("tessaly") != 5 || a.State.Paused("ostia") {
+		t.Error("it did not")
+	}
+}
+
+// FuzzBody signs what it is given, as a partner that misbehaves would.
+func FuzzBody(f *testing.F) {
+	a, b := allies()
+	check(b.RotateRoot())
+	check(b.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), 2), charter.NewStatement(store(b), "note", nil, true),
+		b.State.Retire(b.Root, gateway(b).PublicKey(), true)))
+	meet(a, b)
+	for _, doc := range b.State.Documents() {
+		c := must(doc.Open())
+		f.Add(c.Kind, c.Body)
+	}
+	home := func(s *charter.State) string {
+		return fmt.Sprint(s.TreatyDigest(), s.Partners(), s.Keys(), s.Map("norvale"), s.Paused("tessaly"), s.SourceRevoked("norvale", "crew"))
+	}
+	f.Fuzz(func(t *testing.T, kind string, body []byte) {
+		if trust.CheckName(kind) != nil || !json.Valid(body) || strings.ToValidUTF8(string(body), "") != string(body) {
+			return
+		}
+		s, _ := a.State.Add(b.Root.Document(kind, json.RawMessage(body)), store(b).Document(kind, json.RawMessage(body)))
+		if home(s) != home(a.State) {
+			t.Fatalf("a partner's %s changed home's governance", kind)
+		}
+	})
+}
+
+func BenchmarkAdd(b *testing.B) {
+	a, _ := allies()
+	var docs []charter.Document
+	for i := range 10_000 {
+		docs = append(docs, charter.NewRevocation(store(a), fmt.Sprint("crew-", i)))
+	}
+	s := must(a.State.Add(docs...))
+	for name, doc := range map[string]charter.Document{
+		"statement":  charter.NewStatement(store(a), "note", nil, true),
+		"revocation": charter.NewRevocation(store(a), "one more"),
+		"credential": must(a.Root.Certify("s9", trust.RoleStore)).Proof.Documents[0],
+	} {
+		b.Run(name+" to 10000", func(b *testing.B) {
+			for b.Loop() {
+				must(s.Add(doc))
+			}
+		})
+	}
+}
