@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -42,7 +41,7 @@ type link struct {
 	shut         context.CancelCauseFunc
 
 	mu    sync.Mutex
-	wires map[*wire]bool
+	wires []*wire
 	tasks sync.WaitGroup
 }
 
@@ -51,7 +50,7 @@ func (g *Gateway) newLink(ctx context.Context, peer rpc.Peer, certificate *x509.
 	defer g.mu.Unlock()
 	l := &link{
 		g: g, partner: g.partners[peer.Network], peer: peer, certificate: certificate, target: target,
-		speak: make(chan struct{}, 1), wires: map[*wire]bool{},
+		speak: make(chan struct{}, 1),
 	}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.pool.stock = g.Pool
@@ -115,7 +114,7 @@ func (l *link) attach(w *wire) error {
 		l.partner.connections.Add(-1)
 		return fmt.Errorf("%w: %s has %d connections", rpc.ErrOverloaded, l.partner.name, maxConnections)
 	}
-	l.wires[w], w.link = true, l
+	l.wires, w.link = append(l.wires, w), l
 	l.count(w.sent, w.received)
 	return nil
 }
@@ -123,14 +122,14 @@ func (l *link) attach(w *wire) error {
 func (l *link) detach(w *wire) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.wires, w)
+	l.wires = slices.DeleteFunc(l.wires, func(other *wire) bool { return other == w })
 	l.partner.connections.Add(-1)
 }
 
 func (l *link) attached() []*wire {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Collect(maps.Keys(l.wires))
+	return slices.Clone(l.wires)
 }
 
 func (l *link) count(sent, received int64) {
