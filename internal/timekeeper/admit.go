@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// MaxEras bounds the eras of one origin whose stamps a store admits.
-	MaxEras = 1 << 14
+	// maxClaims bounds the eras of one origin whose stamps a store admits.
+	maxClaims = 8 * timeline.MaxEras
 	// maxExhibit bounds the proof that one statement carries, in bytes.
 	maxExhibit = 256 << 10
 	// relayGrace is how long a store that cannot ask the origin waits for the
@@ -75,8 +75,8 @@ func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
 	}
 	for era, tick := range newest {
 		last, ok := held[era]
-		if !ok && len(held) >= MaxEras {
-			return fmt.Errorf("%w: %s has stamps of more than %d eras", rpc.ErrRefused, origin, MaxEras)
+		if !ok && len(held) >= maxClaims {
+			return fmt.Errorf("%w: %s has stamps of more than %d eras", rpc.ErrRefused, origin, maxClaims)
 		}
 		if !ok || tick > last {
 			held[era], k.unsaved = tick, true

@@ -105,8 +105,8 @@ type track struct {
 	hasFloor bool
 	floor    time.Duration // the greatest time that a majority has confirmed
 
-	lived bool      // it has been this store's current era
-	idle  time.Time // since when it has not been
+	left bool      // it was once this store's current era
+	idle time.Time // when it was last current, or tried
 }
 
 func (t *track) raiseFloor(to time.Duration) {
@@ -143,10 +143,10 @@ func (k *Keeper) currentEra() (era, bool) {
 func (k *Keeper) adopt(e era) {
 	k.mu.Lock()
 	if k.current != nil {
-		k.current.idle = time.Now()
+		k.current.left, k.current.idle = true, time.Now()
 	}
 	k.current = k.trackOf(e)
-	k.current.lived, k.unsaved = true, true
+	k.unsaved = true
 	k.mu.Unlock()
 	k.wantSave.send()
 	k.c.Log.Info("entered era", "era", e.ID.Label(0), "members", e.Members)

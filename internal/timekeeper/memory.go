@@ -36,6 +36,8 @@ type memory struct {
 	Claims map[string]map[record.Era]int32
 }
 
+func withChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)) }
+
 func (k *Keeper) recall() error {
 	b, err := host.ReadFile(k.c.Disk, FileName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -88,7 +90,7 @@ func (k *Keeper) remember(ctx context.Context) {
 			continue
 		}
 		gap := saveGap
-		if err := host.WriteFile(k.c.Disk, FileName, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))); err != nil {
+		if err := host.WriteFile(k.c.Disk, FileName, withChecksum(b)); err != nil {
 			k.c.Log.Warn("save the time file", "error", err)
 			k.mu.Lock()
 			k.unsaved = true

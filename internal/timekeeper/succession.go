@@ -47,7 +47,7 @@ func (k *Keeper) formerEras() (eras []era) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, t := range k.tracks {
-		if t.lived && t != k.current {
+		if t.left && t != k.current {
 			eras = append(eras, t.era)
 		}
 	}

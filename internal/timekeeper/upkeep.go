@@ -109,7 +109,11 @@ func (k *Keeper) lookAbroad(ctx context.Context, turn int) {
 	stores := candidates(k.homeMap())
 	if len(stores) > len(e.Members) && slices.Contains(e.Members, k.c.Identity.Node) {
 		offset := slices.Index(e.Members, k.c.Identity.Node) * len(stores) / len(e.Members)
-		go k.read(ctx, e.ID, []string{stores[(turn+offset)%len(stores)]}, style{})
+		go func() {
+			for _, r := range k.survey(ctx, []string{stores[(turn+offset)%len(stores)]}, 1) {
+				k.hearOf(r.resp.Era)
+			}
+		}()
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"entente/internal/record"
 )
 
 // An Order relates eras by the evidence that it was made from. It is immutable,
@@ -39,8 +41,9 @@ func NewOrder(e Evidence) *Order {
 		ceilings: map[EraKey][]Ceiling{},
 	}
 	hash := sha256.New()
+	oldest := oldestKept(e.Crossings)
 	for _, c := range slices.Compact(slices.SortedFunc(slices.Values(e.Crossings), Crossing.compare)) {
-		if c.Check() == nil {
+		if c.Check() == nil && c.A.Era >= oldest[c.A.Network] && c.B.Era >= oldest[c.B.Network] {
 			o.addCrossing(c)
 			fmt.Fprintf(hash, "crossing %q %d %q %d %d %d %d %d %t\n",
 				c.A.Network, c.A.Era, c.B.Network, c.B.Era, c.Sent, c.Back, c.Earliest, c.Latest, c.OneWay)
@@ -63,6 +66,25 @@ func NewOrder(e Evidence) *Order {
 	}
 	hash.Sum(o.digest[:0])
 	return o
+}
+
+// MaxEras bounds the eras of one network that an Order relates, because the
+// work grows with their square. Beyond it, the oldest are related to nothing.
+const MaxEras = 2048
+
+func oldestKept(crossings []Crossing) map[string]record.Era {
+	eras := map[string][]record.Era{}
+	for _, c := range crossings {
+		eras[c.A.Network] = append(eras[c.A.Network], c.A.Era)
+		eras[c.B.Network] = append(eras[c.B.Network], c.B.Era)
+	}
+	oldest := map[string]record.Era{}
+	for network, list := range eras {
+		slices.Sort(list)
+		list = slices.Compact(list)
+		oldest[network] = list[max(len(list)-MaxEras, 0)]
+	}
+	return oldest
 }
 
 func (o *Order) addCrossing(c Crossing) {
