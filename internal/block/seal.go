@@ -7,7 +7,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"entente/internal/frontier"
-	"entente/internal/record"
 	"entente/internal/trust"
 )
 
@@ -18,12 +17,27 @@ const purpose = "block seal 1"
 // an RFC 6962 Merkle tree. Each leaf is all the span's rows about one thing, in
 // canonical order. The packing is not covered, so a block can be repacked.
 type Seal struct {
-	_         struct{} `cbor:",toarray"`
-	Things    int64
-	Root      []byte // may be left out on a link, as the receiver computes it anyway
+	_ struct{} `cbor:",toarray"`
+	Digest
 	Key       trust.KeyID
 	Signature []byte
 }
+
+// A Digest is what a seal says of its records. It may be left out on a link, as
+// the receiver computes it anyway.
+type Digest struct {
+	Things int64
+	Root   []byte
+}
+
+// A Head is a block without its records.
+type Head struct {
+	Span frontier.Span
+	Seal *Seal
+}
+
+// Head returns the block's head.
+func (b *Block) Head() Head { return Head{b.Span, b.Seal} }
 
 // A Signer is a store's key.
 type Signer interface {
@@ -38,10 +52,10 @@ type Verifier interface {
 
 // Checkpoint returns the signed text: the log, the range, the number of leaves
 // and the root in base64, each on its own line.
-func (s *Seal) Checkpoint(span frontier.Span) []byte {
+func (d Digest) Checkpoint(span frontier.Span) []byte {
 	var root tlog.Hash
-	copy(root[:], s.Root)
-	return fmt.Appendf(nil, "%s\n%d-%d\n%d\n%s\n", span.Log, span.Range.From, span.Range.To, s.Things, root)
+	copy(root[:], d.Root)
+	return fmt.Appendf(nil, "%s\n%d-%d\n%d\n%s\n", span.Log, span.Range.From, span.Range.To, d.Things, root)
 }
 
 // Verify checks the signature, but not that any records have this root.
@@ -52,45 +66,17 @@ func (s *Seal) Verify(span frontier.Span, keys Verifier) error {
 	return keys.Verify(span.Log.Origin, s.Key, purpose, s.Checkpoint(span), s.Signature)
 }
 
-// Unsigned returns the set's seal with no signature.
-func (s Set) Unsigned() *Seal {
+// Digest returns what a seal on the set would say.
+func (s Set) Digest() Digest {
 	var t tree
 	for run := range s.Each {
 		t.add(run)
 	}
-	return &Seal{Things: t.leaves, Root: t.root()}
+	return t.digest()
 }
 
 // Sign returns the set's seal.
 func (s Set) Sign(by Signer) *Seal {
-	seal := s.Unsigned()
-	seal.Key, seal.Signature = by.KeyID(), by.Sign(purpose, seal.Checkpoint(s.Span))
-	return seal
-}
-
-// A tree is a Merkle tree in the storage order of package tlog. Its reader
-// cannot fail, so neither can tlog's functions over it.
-type tree struct {
-	hashes []tlog.Hash
-	leaves int64
-	rows   []byte
-}
-
-func (t *tree) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	out := make([]tlog.Hash, len(indexes))
-	for i, at := range indexes {
-		out[i] = t.hashes[at]
-	}
-	return out, nil
-}
-
-func (t *tree) add(run []record.Record) {
-	t.rows = record.AppendRows(t.rows[:0], run)
-	hashes, _ := tlog.StoredHashes(t.leaves, t.rows, t)
-	t.hashes, t.leaves = append(t.hashes, hashes...), t.leaves+1
-}
-
-func (t *tree) root() []byte {
-	root, _ := tlog.TreeHash(t.leaves, t)
-	return root[:]
+	d := s.Digest()
+	return &Seal{Digest: d, Key: by.KeyID(), Signature: by.Sign(purpose, d.Checkpoint(s.Span))}
 }

@@ -70,13 +70,20 @@ func (l *Ledger) Put(blocks ...block.Block) error {
 		return errors.Join(err, appendErr)
 	}
 	for i, b := range whole {
-		turn := l.turn(b.Span.Log)
-		turn <- struct{}{}
-		err = errors.Join(err, l.addBlock(b, places[i]))
-		<-turn
+		err = errors.Join(err, l.addBlockInTurn(b, places[i]))
 	}
 	l.changed.Raise()
 	return err
+}
+
+func (l *Ledger) addBlockInTurn(b *block.Block, at shelf.Place) error {
+	if b.Span.Len() >= SmallBlock {
+		defer l.Busy()()
+	}
+	turn := l.turn(b.Span.Log)
+	turn <- struct{}{}
+	defer func() { <-turn }()
+	return l.addBlock(b, at)
 }
 
 // appendLoose treats small or partly held home blocks as fresh records, so that

@@ -7,13 +7,14 @@ import (
 	"strings"
 
 	"entente/internal/block"
+	"entente/internal/frontier"
 	"entente/internal/record"
 )
 
 // History returns each observation of a thing once, under its narrowest stamp.
 func (l *Ledger) History(thing string) ([]record.Record, error) {
 	defer l.readers.enter()()
-	pieces, tail := l.contents(record.PartitionOf(thing), every)
+	pieces, tail := l.contents(record.PartitionOf(thing), lanesOf(thing))
 	var all []record.Record
 	for _, p := range pieces {
 		b, err := l.read(p)
@@ -30,6 +31,12 @@ func (l *Ledger) History(thing string) ([]record.Record, error) {
 		all = append(all, about(s, thing)...)
 	}
 	return distinct(all), nil
+}
+
+// lanesOf accepts the logs in which a thing can be.
+func lanesOf(thing string) func(frontier.Log) bool {
+	private := strings.HasPrefix(thing, block.PrivatePrefix)
+	return func(l frontier.Log) bool { return private == (l.Lane == frontier.Private) }
 }
 
 func about(s block.Set, thing string) []record.Record {
@@ -75,9 +82,10 @@ func appendNarrowest(out []record.Record, copies []*record.Record) []record.Reco
 }
 
 // Scan yields the History of each thing of a partition whose name sorts after
-// after, in order of name.
+// after, in order of name. It yields only private things if after is one, and
+// otherwise none.
 func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.Record) bool) error {
-	large, small, err := l.snapshot(p)
+	large, small, err := l.snapshot(p, lanesOf(after))
 	if err != nil {
 		return err
 	}
@@ -120,9 +128,9 @@ func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.
 }
 
 // snapshot returns a partition's large blocks still packed, and all its other records.
-func (l *Ledger) snapshot(p record.Partition) (large []*block.Block, small block.Set, err error) {
+func (l *Ledger) snapshot(p record.Partition, keep func(frontier.Log) bool) (large []*block.Block, small block.Set, err error) {
 	defer l.readers.enter()()
-	pieces, tail := l.contents(p, every)
+	pieces, tail := l.contents(p, keep)
 	for _, s := range tail {
 		small.Records = append(small.Records, s.Records...)
 	}
@@ -131,7 +139,7 @@ func (l *Ledger) snapshot(p record.Partition) (large []*block.Block, small block
 		if err != nil {
 			return nil, small, err
 		}
-		if piece.span.Len() >= smallBlock {
+		if piece.span.Len() >= SmallBlock {
 			large = append(large, b)
 			continue
 		}
@@ -145,7 +153,7 @@ func (l *Ledger) snapshot(p record.Partition) (large []*block.Block, small block
 // Receipts returns a receipt from every block that mentions a thing.
 func (l *Ledger) Receipts(thing string) ([]block.Receipt, error) {
 	defer l.readers.enter()()
-	pieces, tail := l.contents(record.PartitionOf(thing), every)
+	pieces, tail := l.contents(record.PartitionOf(thing), lanesOf(thing))
 	var blocks []*block.Block
 	for _, p := range pieces {
 		b, err := l.read(p)

@@ -35,6 +35,9 @@ type Config struct {
 	Picture Picture
 	Workers int // how many cores Flush may use
 
+	// Busy waits for a core on which to unpack a large block.
+	Busy func() (done func())
+
 	// Lost is called when part of a partition turns out to be unreadable, and
 	// again when that part has been struck from the frontier.
 	Lost func(record.Partition, error)
@@ -57,6 +60,7 @@ type Ledger struct {
 	saving                   chan struct{} // held while the state file is written; guards the rest
 	notes                    func() []byte
 	retiredWAL, retiredPacks []uint32
+	closed                   bool
 }
 
 type partition struct {
@@ -146,6 +150,9 @@ func (l *Ledger) clear(p record.Partition) []*log {
 
 // Close closes the files.
 func (l *Ledger) Close() {
+	l.saving <- struct{}{}
+	defer func() { <-l.saving }()
+	l.closed = true
 	l.wal.Close()
 	l.packs.Close()
 }

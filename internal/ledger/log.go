@@ -109,10 +109,6 @@ func (l *Ledger) contents(p record.Partition, keep func(frontier.Log) bool) (pie
 	return pieces, tail
 }
 
-func only(id frontier.Log) func(frontier.Log) bool {
-	return func(l frontier.Log) bool { return l == id }
-}
-
 func every(frontier.Log) bool { return true }
 
 // payload returns a piece's bytes. The caller has entered l.readers, or is upkeep.

@@ -183,7 +183,7 @@ func (l *Ledger) Join(s frontier.Span, seal *block.Seal) error {
 	if seal == nil {
 		return l.replace(newPacked(set, l.sealed(set)))
 	}
-	if own := set.Unsigned(); own.Things != seal.Things || !bytes.Equal(own.Root, seal.Root) {
+	if !bytes.Equal(set.Digest().Checkpoint(s), seal.Checkpoint(s)) {
 		return ErrForked
 	}
 	b := set.Pack()

@@ -10,9 +10,9 @@ import (
 	"entente/internal/frontier"
 )
 
-// smallBlock is the size under which a block packs badly, so that it is worth
+// SmallBlock is the size under which a block packs badly, so that it is worth
 // joining with its neighbours before it is sent.
-const smallBlock = 4096
+const SmallBlock = 4096
 
 // A part is a piece, or else a set from a tail.
 type part struct {
@@ -44,7 +44,7 @@ func (l *Ledger) parts(s frontier.Span) (out []part) {
 // Split divides spans where large blocks end, so that each can be fetched by
 // itself and be sent as it lies on disk.
 func (l *Ledger) Split(spans []frontier.Span) (out []frontier.Span) {
-	const least = 8 * smallBlock
+	const least = 8 * SmallBlock
 	for _, s := range spans {
 		if s.Len() > least {
 			for _, p := range l.parts(s) {
@@ -66,7 +66,7 @@ func (l *Ledger) Serve(s frontier.Span, export bool) ([]block.Block, error) {
 	var out []block.Block
 	g := gatherer{emit: func(set block.Set) {
 		b := set.Pack()
-		if export || len(set.Records) >= smallBlock {
+		if export || len(set.Records) >= SmallBlock {
 			b.Seal = set.Sign(l.Signer)
 		}
 		out = append(out, b)
@@ -108,7 +108,7 @@ func (p part) sendWhole(want frontier.Range, export, alone bool) bool {
 	case !p.piece.cuttable:
 		return true
 	case want == p.Range:
-		return alone || p.Len() >= smallBlock
+		return alone || p.Len() >= SmallBlock
 	default:
 		// Repacking would keep the link waiting, to save under 2% of the block.
 		return export && 50*(p.Len()-want.Len()) < p.Len()

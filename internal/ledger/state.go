@@ -83,8 +83,8 @@ func (l *Ledger) save(notes func() []byte, dropWAL, dropPacks []uint32) error {
 	if notes != nil {
 		l.notes = notes
 	}
-	if l.notes == nil {
-		return errors.New("the ledger's owner has not yet saved its notes")
+	if l.closed || l.notes == nil {
+		return errors.New("the ledger is closed, or has not been given its owner's notes")
 	}
 	l.retiredWAL, l.retiredPacks = retire(l.retiredWAL, dropWAL), retire(l.retiredPacks, dropPacks)
 	s := state{WAL: l.wal.Manifest(l.retiredWAL), Packs: l.packs.Manifest(l.retiredPacks), Lives: l.lives}

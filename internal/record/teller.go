@@ -2,9 +2,12 @@ package record
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unique"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 )
@@ -17,7 +20,7 @@ type Teller struct {
 	// These numbers are dense, and mean something only inside this process.
 	// They may be compared for equality; their order must reach no answer.
 	Index   uint32 // the teller itself; see TellerAt
-	Session uint32 // shared by tellers of one network, source and boot
+	Session uint32 // the Index of the first teller of this network, source and boot
 	Witness uint32 // shared by tellers of one network and source
 
 	// Hash covers all five names, and is the same in every process.
@@ -29,7 +32,7 @@ type Teller struct {
 // tellers is shared by the whole process, so that tens of millions of claims
 // can name their teller in four bytes.
 var tellers struct {
-	byKey   sync.Map // network and row -> *Teller
+	byHash  atomic.Pointer[tellerTable]
 	byIndex atomic.Pointer[[]*Teller]
 
 	mu        sync.Mutex
@@ -38,49 +41,77 @@ var tellers struct {
 	witnesses map[[2]string]uint32
 }
 
-type tellerKey struct{ network, row string }
+// A tellerTable is an open-addressed hash table, at most half full, that is read
+// without a lock. A block can name 50,000 tellers, and a sync.Map takes several
+// times as many cache misses to find each.
+type tellerTable []atomic.Pointer[Teller]
+
+// tellerSeed keeps a partner from choosing names that collide in the table.
+var tellerSeed = rand.Uint64()
+
+// find returns a teller, or nil and the slot where it belongs.
+func (table tellerTable) find(network, row string) (*Teller, *atomic.Pointer[Teller]) {
+	for i := xxh3.HashStringSeed(row, tellerSeed); ; i++ {
+		slot := &table[i&uint64(len(table)-1)]
+		if t := slot.Load(); t == nil || t.row == row && t.Network == network {
+			return t, slot
+		}
+	}
+}
 
 // Intern returns the one Teller with these names.
 func Intern(network, source, boot, authority, level string) *Teller {
 	var buf [128]byte
 	row := appendText(appendText(appendText(appendText(buf[:0], source), boot), authority), level)
-	return internRow(network, string(row))
+	return internRow(network, unsafe.String(&row[0], len(row)))
 }
 
-// internRow takes a row that is known to hold exactly four texts.
+// internRow takes a row that is known to hold exactly four texts, and keeps only a copy.
 func internRow(network, row string) *Teller {
-	if t, ok := tellers.byKey.Load(tellerKey{network, row}); ok {
-		return t.(*Teller)
+	if table := tellers.byHash.Load(); table != nil {
+		if t, _ := table.find(network, row); t != nil {
+			return t
+		}
 	}
 	tellers.mu.Lock()
 	defer tellers.mu.Unlock()
-	key := tellerKey{strings.Clone(network), strings.Clone(row)}
-	if t, ok := tellers.byKey.Load(key); ok {
-		return t.(*Teller)
+	table := tellers.byHash.Load()
+	if table == nil || 2*len(tellers.all) >= len(*table) {
+		table = new(make(tellerTable, max(4*len(tellers.all), 1024)))
+		for _, t := range tellers.all {
+			_, slot := table.find(t.Network, t.row)
+			slot.Store(t)
+		}
+		tellers.byHash.Store(table)
 	}
-	t := &Teller{Network: key.network, row: key.row, Index: uint32(len(tellers.all))}
+	t, slot := table.find(network, row)
+	if t != nil {
+		return t
+	}
+	t = &Teller{Network: unique.Make(network).Value(), row: strings.Clone(row), Index: uint32(len(tellers.all))}
 	t.Hash = xxh3.HashStringSeed(t.row, xxh3.HashString(t.Network))
 	r := reader{rest: t.row}
 	t.Source, t.Boot = r.text(), r.text()
 	session := t.row[:len(t.row)-len(r.rest)]
 	t.Authority, t.Level = r.text(), r.text()
-	t.Session = number(&tellers.sessions, [2]string{t.Network, session})
-	t.Witness = number(&tellers.witnesses, [2]string{t.Network, t.Source})
+	t.Session = number(&tellers.sessions, [2]string{t.Network, session}, t.Index)
+	t.Witness = number(&tellers.witnesses, [2]string{t.Network, t.Source}, uint32(len(tellers.witnesses)))
 
 	tellers.all = append(tellers.all, t)
 	all := tellers.all
 	tellers.byIndex.Store(&all)
-	tellers.byKey.Store(key, t)
+	slot.Store(t)
 	return t
 }
 
-func number(numbers *map[[2]string]uint32, key [2]string) uint32 {
+// number returns the number of a key, which is fresh if the key is new.
+func number(numbers *map[[2]string]uint32, key [2]string, fresh uint32) uint32 {
 	if *numbers == nil {
 		*numbers = map[[2]string]uint32{}
 	}
 	n, ok := (*numbers)[key]
 	if !ok {
-		n = uint32(len(*numbers))
+		n = fresh
 		(*numbers)[key] = n
 	}
 	return n

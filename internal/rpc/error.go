@@ -69,3 +69,6 @@ func readError(resp *http.Response) error {
 	}
 	return e
 }
+
+// Answered reports whether err came from the node called, which is therefore alive.
+func Answered(err error) bool { return errors.As(err, new(remoteError)) }

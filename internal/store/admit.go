@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"entente/internal/block"
+	"entente/internal/charter"
+	"entente/internal/frontier"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/wire"
+)
+
+// errBadBlock means that the sender is at fault, so asking again soon is no use.
+var errBadBlock = errors.New("block refused")
+
+// admit checks blocks from another network, and stores the good ones on a
+// majority of replicas, this one last. So whatever an importer holds is saved,
+// and its frontier is the only cursor. done is called once the slowest replica
+// has finished with the blocks, which may be after admit returns.
+func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) (err error) {
+	var users atomic.Int32
+	users.Add(1)
+	release := func() {
+		if users.Add(-1) == 0 {
+			done()
+		}
+	}
+	defer release()
+
+	var good []block.Block
+	var spans []frontier.Span
+	for _, b := range blocks {
+		if why := s.vet(from, &b); why != nil {
+			if err = errors.Join(err, why); errors.Is(why, errBadBlock) {
+				s.alarm("partner "+partner, "%v", why)
+				break
+			}
+			continue
+		}
+		good, spans = append(good, b), append(spans, b.Span)
+	}
+	if len(good) == 0 {
+		return err
+	}
+	l := s.layout()
+	for _, name := range replicasOf(l, partitionsOf(spans)) {
+		if name != s.name {
+			users.Add(1)
+		}
+	}
+	short, why := s.quorum(l, spans, true, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+		defer release()
+		req := putRequest{Map: l.version()}
+		for _, i := range share {
+			req.Blocks = append(req.Blocks, good[i])
+		}
+		if to.dead() {
+			return receipt{}, errNoMajority
+		}
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+		defer cancel()
+		return ask(ctx, to, (*peer).dead, callPut, nil, req)
+	})
+	if len(short) > 0 {
+		return errors.Join(err, why)
+	}
+	if why := s.keep(good); why != nil {
+		s.alarm("write", "cannot write to disk: %v", why)
+		return errors.Join(err, why)
+	}
+	s.activity.imported.Add(int64(frontier.Count(spans)))
+	return err
+}
+
+// vet checks that a block is what its origin signed, agrees with what is held,
+// and is not post-dated.
+func (s *Store) vet(from rpc.Endpoint, b *block.Block) error {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+	defer cancel()
+	b.Positions = nil
+	if !s.member(b.Span.Log.Origin) {
+		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
+	}
+	newest, err := s.verify(ctx, from, b)
+	if err != nil {
+		return err
+	}
+	if lacking := s.ledger.Lacks(b.Span); len(lacking) != 1 || lacking[0] != b.Span {
+		held, err := s.ledger.Contradiction(b)
+		if err != nil {
+			return err
+		}
+		if held != nil {
+			s.reportFork(held.Head(), b.Head())
+			return fmt.Errorf("%w: %s contradicts %s", errBadBlock, b.Span, held.Span)
+		}
+	}
+	if s.isHome(b.Span.Log) {
+		b.Treaty = 0
+		return nil
+	}
+	if err := s.Keeper.Admit(ctx, b, newest); err != nil {
+		return fmt.Errorf("check the stamps of %s: %w", b.Span, err)
+	}
+	if treaty := s.Board.State().Treaty(); treaty != nil {
+		b.Treaty = treaty.Version
+	}
+	return nil
+}
+
+func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block) (map[record.Era]int32, error) {
+	done := s.busyWith(b.Span.Len())
+	newest, err := b.Verify(s.Board.State())
+	done()
+	if errors.Is(err, charter.ErrUnknownKey) {
+		// The key may have been certified during the cut.
+		if err := s.Board.SyncWith(ctx, from); err != nil {
+			return nil, fmt.Errorf("fetch the key that sealed %s: %w", b.Span, err)
+		}
+		err = b.Seal.Verify(b.Span, s.Board.State())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBadBlock, err)
+	}
+	return newest, nil
+}
+
+// ForkStatement is the kind of the charter statement that keeps, as a CBOR list
+// of block.Head, the seals of an origin that signed two histories of one log.
+const ForkStatement = "fork"
+
+func (s *Store) reportFork(heads ...block.Head) {
+	const mostReports = 64
+	log := heads[0].Span.Log
+	s.alarm("fork "+log.Origin, "%s has signed two histories of log %s; the first is kept", log.Origin, log)
+	if _, seen := s.activity.forks.LoadOrStore(log, true); seen || s.activity.forkReports.Add(1) > mostReports {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	if err := s.Board.Publish(ctx, charter.NewStatement(s.Identity, ForkStatement, wire.MustMarshal(heads), true)); err != nil {
+		s.activity.forks.Delete(log)
+		s.Log.Warn("keep the evidence of a fork", "log", log, "error", err)
+	}
+}
+
+type putRequest struct {
+	Map    int
+	Blocks []block.Block
+}
+
+const callPut rpc.Method[putRequest, receipt] = "store/put"
+
+// servePut takes blocks that a home store has verified, and does not verify them again.
+func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
+	if req.Map > s.layout().version() {
+		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
+	}
+	spans := make([]frontier.Span, len(req.Blocks))
+	for i, b := range req.Blocks {
+		spans[i] = b.Span
+	}
+	return s.accept(req.Map, spans, func() error { return s.keep(req.Blocks) })
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/record"
+)
+
+// barrier returns once this store, which is ready for the partitions, holds all
+// that was saved at home in them before the call. Every saved record is on a
+// majority, so it is enough to catch up with any majority.
+func (s *Store) barrier(ctx context.Context, l layout, parts []record.Partition) error {
+	if len(parts) == 1 {
+		return s.meetMajority(ctx, l, parts)
+	}
+	groups := map[string][]record.Partition{}
+	for _, p := range parts {
+		key := strings.Join(slices.Sorted(slices.Values(l.now.Replicas(p))), " ")
+		groups[key] = append(groups[key], p)
+	}
+	var g errgroup.Group
+	for _, group := range groups {
+		g.Go(func() error { return s.meetMajority(ctx, l, group) })
+	}
+	return g.Wait()
+}
+
+// meetMajority is barrier for partitions that have the same replicas.
+func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition) error {
+	replicas := l.now.Replicas(parts[0])
+	need := majority(replicas)
+	var healthy, doubtful []*peer
+	for _, name := range replicas {
+		switch p := s.peer(name); {
+		case p.self():
+			need--
+		case !p.suspect():
+			healthy = append(healthy, p)
+		case !p.stalled():
+			doubtful = append(doubtful, p)
+		}
+	}
+	others := append(healthy, doubtful...)
+	outcomes := make(chan error, len(others))
+	for pending := 0; need > 0; pending-- {
+		for ; pending < need && len(others) > 0; pending++ {
+			p, giveUp := others[0], (*peer).suspect
+			if others = others[1:]; len(others) == 0 || others[0].suspect() {
+				giveUp = (*peer).stalled
+			}
+			go func() {
+				_, err := attend(ctx, p, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts) })
+				outcomes <- err
+			}()
+		}
+		if pending < need {
+			return errNoMajority
+		}
+		if <-outcomes == nil {
+			need--
+		}
+	}
+	return nil
+}
+
+// meet catches up with one replica's home logs.
+func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition) error {
+	reply, err := call(ctx, p, callCompare, compareRequest{Holding: s.holding(parts, s.isHome)})
+	if err != nil {
+		return err
+	}
+	if reply.Map != l.version() {
+		s.catchUpMap(ctx, p.name)
+		return errOtherMap(p.name, reply.Map, l.version())
+	}
+	if len(reply.Uncounted) > 0 {
+		return errNotReady(p.name)
+	}
+	lacking := s.ledger.Lacks(reply.Offers...)
+	if len(lacking) == 0 {
+		return nil
+	}
+	if err := s.fetch(ctx, p.endpoint(), lacking, s.keep); err != nil {
+		return err
+	}
+	if len(s.ledger.Lacks(lacking...)) > 0 {
+		return errors.New("the peer did not send all that it offered")
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// A holding summarises what the sender holds of some partitions. Every exchange,
+// at home or with another network, starts with one.
+type holding struct {
+	Partitions []record.Partition
+	Summaries  []frontier.Summary
+}
+
+func (s *Store) holding(parts []record.Partition, scope func(frontier.Log) bool) holding {
+	h := holding{parts, make([]frontier.Summary, len(parts))}
+	for i, p := range parts {
+		h.Summaries[i] = s.frontier(p, scope).Summary()
+	}
+	return h
+}
+
+func (h holding) check() error {
+	if len(h.Partitions) != len(h.Summaries) || len(h.Partitions) > record.Partitions {
+		return fmt.Errorf("%w: malformed summaries", rpc.ErrRefused)
+	}
+	return nil
+}
+
+// frontier returns the logs of a partition that are in scope; nil means all.
+func (s *Store) frontier(p record.Partition, scope func(frontier.Log) bool) frontier.Frontier {
+	if scope == nil {
+		return s.ledger.Frontier(p)
+	}
+	return s.ledger.Frontier(p).Only(scope)
+}
+
+func (s *Store) isHome(log frontier.Log) bool { return log.Origin == s.home }
+
+func isShared(log frontier.Log) bool { return log.Lane.Shared() }
+
+type compareRequest struct {
+	Holding holding
+	// Repair asks about every log and about standing. Without it, the comparison
+	// is a read barrier, and covers only what was written at home.
+	Repair bool
+	Memory []ledger.Mark // what the caller remembers of the callee
+	Poke   bool          // the caller has news, so the callee should compare too
+}
+
+type compareReply struct {
+	Map       int
+	Offers    []frontier.Span // includes all that the callee has and the caller lacks
+	Uncounted []record.Partition
+
+	// The rest is for repair. Slices run parallel to the partitions asked about.
+	Mark    ledger.Mark
+	Memory  []ledger.Mark
+	Unready []record.Partition
+	Copied  []int
+	Imports map[string][]point
+}
+
+const callCompare rpc.Method[compareRequest, compareReply] = "store/compare"
+
+func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareReply, error) {
+	if err := req.Holding.check(); err != nil {
+		return compareReply{}, err
+	}
+	parts, scope := req.Holding.Partitions, s.isHome
+	if req.Repair {
+		scope = nil
+		s.confront(rpc.Caller(ctx).Node, req.Memory)
+	}
+	// Every claim about this store is read before the frontier that must bear it out.
+	l := s.layout()
+	reply := compareReply{Map: l.version(), Uncounted: s.standing.uncounted(parts)}
+	losses := s.standing.lossCounts()
+	if req.Repair {
+		caller := rpc.Caller(ctx).Node
+		reply.Mark, reply.Memory, reply.Unready = s.ledger.Mark(), s.standing.memoryOf(caller), s.unready(l)
+		reply.Copied, reply.Imports = s.standing.report(parts)
+		if req.Poke {
+			s.peer(caller).poked.Raise()
+		}
+	}
+	for i, p := range parts {
+		reply.Offers = append(reply.Offers, s.frontier(p, scope).Beyond(req.Holding.Summaries[i])...)
+	}
+	if req.Repair {
+		reply.Offers = s.ledger.Split(reply.Offers)
+	}
+	if s.standing.lossCounts() != losses {
+		return compareReply{}, errNotReady(s.name)
+	}
+	return reply, nil
+}
+
+func (st *standing) report(parts []record.Partition) (copied []int, imports map[string][]point) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	imports = map[string][]point{}
+	for _, p := range parts {
+		copied = append(copied, st.Copied[p])
+		for origin, points := range st.Imports {
+			imports[origin] = append(imports[origin], points[p])
+		}
+	}
+	return copied, imports
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/ledger"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// callWatch is how another network follows some partitions: one zstd stream of
+// bulletins. The first offers what the watcher may lack, and each later one
+// brings what is new. Large spans are only offered, and come through callFetch,
+// so that new reports never queue behind a backlog.
+const callWatch rpc.Stream[watchRequest] = "store/watch"
+
+type watchRequest struct {
+	Holding holding
+	Relay   []string // third networks to which the watcher has no link of its own
+}
+
+type bulletin struct {
+	_      struct{} `cbor:",toarray"`
+	Blocks []block.Block
+	Offers []frontier.Span
+	// At, unless zero, is a time before which all that the sender's network saved
+	// in these partitions has been sent or offered.
+	At point
+	// Relayed is the same for third networks, for each partition asked about.
+	Relayed map[string][]point
+}
+
+const (
+	heartbeat   = 2500 * time.Millisecond
+	watchWindow = 1 << 20
+)
+
+// An export is the sending end of a watch.
+type export struct {
+	store *Store
+	watchRequest
+	// What the watcher has been told of, for each partition. Its own logs and
+	// those that it gets directly are only mentioned now and then, in case it has lost any.
+	prompt, rest []frontier.Frontier
+	restAt       time.Time
+	relayedAt    time.Time
+}
+
+func (e *export) isPrompt(log frontier.Log) bool {
+	return isShared(log) && (e.store.isHome(log) || slices.Contains(e.Relay, log.Origin))
+}
+
+func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) error {
+	if err := req.Holding.check(); err != nil {
+		return err
+	}
+	out, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(watchWindow), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	e := &export{store: s, watchRequest: req}
+	for n := 0; ; n++ {
+		b, err := e.next(ctx)
+		if err != nil {
+			return err
+		}
+		if err := rpc.Send(out, b); err != nil {
+			return err
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		// Each block costs a signature, so a busy stream waits to make them larger.
+		gap := min(50*time.Millisecond+time.Duration(len(b.Blocks))*5*time.Millisecond, time.Second)
+		limit := heartbeat
+		if n == 0 || b.At == (point{}) {
+			limit = 200 * time.Millisecond
+		}
+		if !e.waitForNews(ctx, gap, limit) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool {
+	for start := time.Now(); host.Sleep(ctx, gap); gap = 50 * time.Millisecond {
+		changed := e.store.ledger.Changed()
+		if time.Since(start) >= limit {
+			return true
+		}
+		for i, p := range e.Holding.Partitions {
+			if len(e.store.frontier(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
+				return true
+			}
+		}
+		pause(ctx, limit-time.Since(start), changed)
+	}
+	return false
+}
+
+func (e *export) next(ctx context.Context) (b bulletin, err error) {
+	const restEvery = 10 * time.Second
+	s, parts := e.store, e.Holding.Partitions
+	l, losses := s.layout(), s.standing.lossCounts()
+	if slices.ContainsFunc(parts, func(p record.Partition) bool { return !s.ready(l, p) }) {
+		return b, errNotReady(s.name)
+	}
+	// The order is the proof: read the clock, then meet a majority, then look.
+	if now, ok := s.Keeper.Floor(); ok && s.barrier(ctx, l, parts) == nil {
+		b.At = point{Era: now.Era, MS: now.Earliest}
+	}
+	if len(e.Relay) > 0 && time.Since(e.relayedAt) > heartbeat/2 {
+		_, b.Relayed = s.standing.report(parts)
+		for origin := range b.Relayed {
+			if !slices.Contains(e.Relay, origin) {
+				delete(b.Relayed, origin)
+			}
+		}
+		e.relayedAt = time.Now()
+	}
+	first, tellRest := e.prompt == nil, time.Since(e.restAt) > restEvery
+	if first {
+		e.prompt, e.rest = make([]frontier.Frontier, len(parts)), make([]frontier.Frontier, len(parts))
+	}
+	var fresh []frontier.Span
+	for i, p := range parts {
+		shared := s.frontier(p, isShared)
+		prompt := shared.Only(e.isPrompt)
+		if first {
+			b.Offers = append(b.Offers, shared.Beyond(e.Holding.Summaries[i])...)
+		} else {
+			fresh = append(fresh, prompt.Minus(e.prompt[i])...)
+		}
+		if e.prompt[i] = prompt; tellRest {
+			rest := shared.Only(func(log frontier.Log) bool { return !e.isPrompt(log) })
+			if !first {
+				b.Offers = append(b.Offers, rest.Minus(e.rest[i])...)
+			}
+			e.rest[i], e.restAt = rest, time.Now()
+		}
+	}
+	if err := e.enclose(&b, fresh); err != nil {
+		return b, err
+	}
+	if s.standing.lossCounts() != losses {
+		return b, errNotReady(s.name)
+	}
+	b.Offers = s.ledger.Split(b.Offers)
+	return b, nil
+}
+
+// enclose puts small home spans into a bulletin, urgent first, and offers the rest.
+func (e *export) enclose(b *bulletin, fresh []frontier.Span) error {
+	room := 2 << 20
+	slices.SortStableFunc(fresh, func(x, y frontier.Span) int { return int(x.Log.Lane) - int(y.Log.Lane) })
+	for _, span := range fresh {
+		if !e.store.isHome(span.Log) || span.Len() >= ledger.SmallBlock || room <= 0 {
+			b.Offers = append(b.Offers, span)
+			continue
+		}
+		blocks, err := e.store.ledger.Serve(span, true)
+		if err != nil {
+			return err
+		}
+		for _, block := range blocks {
+			b.Blocks, room = append(b.Blocks, forLink(block)), room-len(block.Body)
+		}
+	}
+	return nil
+}

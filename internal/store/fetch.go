@@ -1,0 +1,205 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/block"
+	"entente/internal/column"
+	"entente/internal/frontier"
+	"entente/internal/rpc"
+)
+
+// callFetch streams the blocks that cover some spans, at home and between
+// networks alike. Each is a fetchHeader, then its body from Offset on.
+const callFetch rpc.Stream[fetchRequest] = "store/fetch"
+
+type fetchRequest struct {
+	Spans  []frontier.Span
+	Resume map[uint64]int `cbor:",omitempty"` // how much the caller has of the body with each hash
+}
+
+type fetchHeader struct {
+	_            struct{}    `cbor:",toarray"`
+	Block        block.Block // without its body
+	Size, Offset int
+	Hash         uint64
+}
+
+func (s *Store) serveHomeFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
+	if err := requireStore(ctx); err != nil {
+		return err
+	}
+	return s.serveFetch(ctx, req, w, false)
+}
+
+func (s *Store) servePartnerFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
+	if err := checkExportable(req.Spans); err != nil {
+		return err
+	}
+	return s.serveFetch(ctx, req, w, true)
+}
+
+func checkExportable(spans []frontier.Span) error {
+	const mostSpans = 4096
+	if len(spans) > mostSpans || slices.ContainsFunc(spans, func(s frontier.Span) bool { return !s.Valid() || !isShared(s.Log) }) {
+		return fmt.Errorf("%w: at most %d spans, all of shared lanes", rpc.ErrRefused, mostSpans)
+	}
+	return nil
+}
+
+func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, export bool) error {
+	out := bufio.NewWriterSize(w, 32<<10)
+	for _, asked := range req.Spans {
+		for _, span := range s.ledger.Split([]frontier.Span{asked}) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			s.activity.bulk(span.Len())
+			blocks, err := s.ledger.Serve(span, export)
+			if err != nil {
+				return err
+			}
+			for _, b := range blocks {
+				if export {
+					b = forLink(b)
+				}
+				body := b.Body
+				b.Body = nil
+				h := fetchHeader{Block: b, Size: len(body), Hash: xxh3.Hash(body)}
+				h.Offset = min(max(req.Resume[h.Hash], 0), h.Size)
+				if err := rpc.Send(out, h); err != nil {
+					return err
+				}
+				if _, err := out.Write(body[h.Offset:]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return out.Flush()
+}
+
+// forLink leaves out of a block's seal what the receiver will compute anyway.
+func forLink(b block.Block) block.Block {
+	b.Seal = &block.Seal{Key: b.Seal.Key, Signature: b.Seal.Signature}
+	return b
+}
+
+// fetch asks for spans, and hands over their blocks a few at a time. If the
+// stream breaks, whole blocks are still handed over and the rest can be resumed.
+func (s *Store) fetch(ctx context.Context, from rpc.Endpoint, spans []frontier.Span, deliver func([]block.Block) error) error {
+	const stall = 30 * time.Second
+	ctx, watchdog := newWatchdog(ctx, stall)
+	defer watchdog.stop()
+	resume := s.partials.of(spans)
+	req := fetchRequest{Spans: spans, Resume: map[uint64]int{}}
+	for hash, body := range resume {
+		req.Resume[hash] = len(body)
+	}
+	stream, err := callFetch.Open(ctx, from, req)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
+	var blocks []block.Block
+	for records := 0; ; {
+		b, err := s.readBlock(in, spans, resume)
+		if err == nil {
+			blocks, records = append(blocks, b), records+b.Span.Len()
+		}
+		if len(blocks) > 0 && (err != nil || records >= largestJob/2) {
+			if err := deliver(blocks); err != nil {
+				return err
+			}
+			blocks, records = nil, 0
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) readBlock(in io.Reader, asked []frontier.Span, resume map[uint64][]byte) (block.Block, error) {
+	var h fetchHeader
+	if err := rpc.Receive(in, &h); err != nil {
+		return block.Block{}, err
+	}
+	b, start := h.Block, resume[h.Hash]
+	wanted := slices.ContainsFunc(asked, func(s frontier.Span) bool { return s.Log == b.Span.Log && s.Range.Within(b.Span.Range).Len() > 0 })
+	if !wanted || h.Offset != len(start) || h.Offset > h.Size || h.Size > 2*column.MaxPlain {
+		return b, fmt.Errorf("%w: block %s was not asked for, or has an impossible size", rpc.ErrRefused, b.Span)
+	}
+	const trustedSize = 4 << 20
+	body := bytes.NewBuffer(append(make([]byte, 0, min(h.Size, trustedSize)+bytes.MinRead), start...))
+	_, err := body.ReadFrom(io.LimitReader(in, int64(h.Size-h.Offset)))
+	if b.Body = body.Bytes(); len(b.Body) < h.Size {
+		s.partials.set(b.Span, h.Hash, b.Body)
+		return b, fmt.Errorf("block %s: %w", b.Span, errors.Join(io.ErrUnexpectedEOF, err))
+	}
+	s.partials.set(b.Span, h.Hash, nil)
+	return b, nil
+}
+
+// keep stores blocks that are known to be good.
+func (s *Store) keep(blocks []block.Block) error {
+	for _, b := range blocks {
+		s.activity.bulk(b.Span.Len())
+		defer s.judging.arriving(b.Span)()
+	}
+	return s.ledger.Put(blocks...)
+}
+
+// partials are the beginnings of bodies whose streams broke. With them even a
+// link that never stays up for one whole block makes progress.
+type partials struct {
+	mu   sync.Mutex
+	list []partial // oldest first
+}
+
+type partial struct {
+	span frontier.Span
+	hash uint64
+	body []byte
+}
+
+// set keeps the beginning of a body, or with none forgets it.
+func (p *partials) set(span frontier.Span, hash uint64, body []byte) {
+	const mostBytes = 128 << 20
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.list = slices.DeleteFunc(p.list, func(old partial) bool { return old.span == span })
+	if len(body) > 0 {
+		p.list = append(p.list, partial{span, hash, body})
+	}
+	for i, size := len(p.list)-1, 0; i >= 0; i-- {
+		if size += cap(p.list[i].body); size > mostBytes {
+			p.list = slices.Delete(p.list, 0, i+1)
+			break
+		}
+	}
+}
+
+func (p *partials) of(spans []frontier.Span) map[uint64][]byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	bodies := map[uint64][]byte{}
+	for _, old := range p.list {
+		if slices.ContainsFunc(spans, func(s frontier.Span) bool { return s.Log == old.span.Log }) {
+			bodies[old.hash] = old.body
+		}
+	}
+	return bodies
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"entente/internal/charter"
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/ledger"
+	"entente/internal/record"
+	"entente/internal/timeline"
+	"entente/internal/verdict"
+)
+
+// judging keeps verdicts up to date in the background. Reads do not depend on
+// it, as each settles what it needs; it only keeps them from having much to do.
+type judging struct {
+	arrivals [record.Partitions]atomic.Int32 // large blocks on their way in
+	due      [record.Partitions]atomic.Bool
+	wake     host.Signal
+
+	mu    sync.Mutex
+	state *charter.State
+	order *timeline.Order
+}
+
+// arriving holds a partition's verdicts back until a large block is in.
+func (j *judging) arriving(span frontier.Span) (arrived func()) {
+	if span.Len() < ledger.SmallBlock {
+		return func() {}
+	}
+	p := span.Log.Partition
+	j.arrivals[p].Add(1)
+	return func() {
+		j.due[p].Store(true)
+		j.arrivals[p].Add(-1)
+		j.wake.Raise()
+	}
+}
+
+// Policy returns the policy under which a read that begins now is answered.
+func (s *Store) Policy() *verdict.Policy {
+	j := &s.judging
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if state, order := s.Board.State(), s.Keeper.Order(); state != j.state || order != j.order {
+		j.state, j.order = state, order
+		if state.PolicyVersion(order) != s.picture.Policy().Version {
+			s.picture.SetPolicy(state.Policy(order))
+			for p := range j.due {
+				j.due[p].Store(true)
+			}
+			j.wake.Raise()
+		}
+	}
+	return s.picture.Policy()
+}
+
+func (s *Store) runJudging() {
+	j := &s.judging
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(s.sweepVerdicts)
+	for p := range j.due {
+		j.due[p].Store(true)
+	}
+	for {
+		wake, board, keeper := j.wake.Wait(), s.Board.Changed(), s.Keeper.Changed()
+		s.Policy()
+		for _, p := range allPartitions() {
+			if j.arrivals[p].Load() == 0 && j.due[p].Swap(false) {
+				wg.Go(func() {
+					defer s.busy()()
+					if s.ctx.Err() == nil {
+						s.picture.Partition(p).Settle()
+					}
+				})
+			}
+		}
+		select {
+		case <-wake:
+		case <-board:
+		case <-keeper:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// sweepVerdicts takes in what single writes have changed. A busy fact is judged
+// whole each time, so this rests for far longer than it works.
+func (s *Store) sweepVerdicts() {
+	for rest := time.Second; pause(s.ctx, rest, nil); {
+		start := time.Now()
+		for _, p := range allPartitions() {
+			if s.ctx.Err() == nil && s.judging.arrivals[p].Load() == 0 {
+				s.picture.Partition(p).Settle()
+			}
+		}
+		rest = min(max(time.Second, 5*time.Since(start)), 10*time.Second)
+	}
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/rpc"
+	"entente/internal/trust"
+)
+
+const (
+	callTimeout = 8 * time.Second         // of a small call between home stores
+	deadAfter   = 1500 * time.Millisecond // of silence, before a peer's duties are taken over
+	lookEvery   = 8 * time.Millisecond    // while a call is outstanding
+)
+
+const callPing rpc.Method[struct{}, struct{}] = "store/ping"
+
+// A peer is what this store believes about one store of its network, which may
+// be itself. The beliefs steer work away from trouble; no answer rests on them.
+//
+// A slow answer alone proves little, since the disk or the query may be slow.
+// So a peer that has gone quiet is pinged, and only an unanswered ping counts.
+type peer struct {
+	store *Store
+	name  string
+
+	writes  outbox
+	appends atomic.Int32 // calls in flight
+	poked   host.Signal  // asks for a round of repair
+
+	mu       sync.Mutex
+	heard    time.Time
+	silent   time.Time // since when a ping has been unanswered; zero if none is
+	failed   bool      // the last call did not get through
+	pinging  bool
+	pinged   time.Time
+	pingTime time.Duration // smoothed
+	unready  partitionSet  // as it last said
+}
+
+func (s *Store) peer(name string) *peer {
+	p, ok := s.peers.Load(name)
+	if !ok {
+		p, _ = s.peers.LoadOrStore(name, &peer{store: s, name: name})
+	}
+	return p.(*peer)
+}
+
+func (p *peer) self() bool { return p.name == p.store.name }
+
+func (p *peer) endpoint() rpc.Endpoint {
+	return rpc.Endpoint{Transport: p.store.Transport, URL: "https://" + p.store.layout().address(p.name)}
+}
+
+// note learns from the outcome of a call.
+func (p *peer) note(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case err == nil || rpc.Answered(err):
+		p.heard, p.silent, p.failed = time.Now(), time.Time{}, false
+	case !errors.Is(err, context.Canceled) && time.Since(p.heard) > lookEvery:
+		if p.failed = true; p.silent.IsZero() {
+			p.silent = time.Now()
+		}
+	}
+}
+
+// probe pings a peer that has not been heard just now.
+func (p *peer) probe() {
+	const gapWhenFailed = 100 * time.Millisecond
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if p.self() || now.Sub(p.heard) < lookEvery || p.failed && now.Sub(p.pinged) < gapWhenFailed {
+		return
+	}
+	if p.silent.IsZero() {
+		p.silent = now
+	}
+	if p.pinging {
+		return
+	}
+	p.pinging, p.pinged = true, now
+	go func() {
+		ctx, cancel := context.WithTimeout(p.store.ctx, time.Second)
+		defer cancel()
+		_, err := callPing.Call(ctx, p.endpoint(), struct{}{})
+		p.note(err)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.pinging = false; err == nil {
+			p.pingTime += (min(time.Since(now), 300*time.Millisecond) - p.pingTime) / 4
+		}
+	}()
+}
+
+// silentFor reports whether the peer has been silent for d more than its pings explain.
+func (p *peer) silentFor(d time.Duration) bool {
+	p.mu.Lock()
+	silent := !p.silent.IsZero() && time.Since(p.silent) > d+3*p.pingTime
+	p.mu.Unlock()
+	if silent {
+		p.probe()
+	}
+	return silent
+}
+
+// down reports whether calls are failing outright.
+func (p *peer) down() bool {
+	p.mu.Lock()
+	failed := p.failed
+	p.mu.Unlock()
+	if failed {
+		p.probe()
+	}
+	return failed
+}
+
+// suspect reports whether another replica is likely to answer sooner.
+func (p *peer) suspect() bool { return p.down() || p.silentFor(12*time.Millisecond) }
+
+// stalled reports whether waiting is useless even with nobody else to ask.
+func (p *peer) stalled() bool { return p.silentFor(500 * time.Millisecond) }
+
+func (p *peer) dead() bool { return p.silentFor(deadAfter) }
+
+// await waits for an outcome from the peer, until giveUp says not to.
+func await[T any](ctx context.Context, p *peer, giveUp func(*peer) bool, outcome <-chan T) (T, error) {
+	var none T
+	look := time.NewTicker(lookEvery)
+	defer look.Stop()
+	for looks := 0; ; looks++ {
+		select {
+		case v := <-outcome:
+			return v, nil
+		case <-ctx.Done():
+			return none, fmt.Errorf("%w: %w", rpc.ErrUnavailable, ctx.Err())
+		case <-look.C:
+		}
+		if p.probe(); giveUp(p) && len(outcome) == 0 {
+			return none, fmt.Errorf("%w: %s does not answer", rpc.ErrUnavailable, p.name)
+		}
+		if looks == 16 {
+			look.Reset(10 * lookEvery)
+		}
+	}
+}
+
+// attend runs a conversation with a peer, and breaks it off when giveUp says so.
+func attend[T any](ctx context.Context, p *peer, giveUp func(*peer) bool, talk func(context.Context) (T, error)) (T, error) {
+	type result struct {
+		v   T
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcome := make(chan result, 1)
+	go func() {
+		v, err := talk(ctx)
+		outcome <- result{v, err}
+	}()
+	r, err := await(ctx, p, giveUp, outcome)
+	if err != nil {
+		return r.v, err
+	}
+	return r.v, r.err
+}
+
+// ask calls a method of a peer, or serve if the peer is this store.
+func ask[Req, Resp any](ctx context.Context, p *peer, giveUp func(*peer) bool,
+	method rpc.Method[Req, Resp], serve func(context.Context, Req) (Resp, error), req Req,
+) (Resp, error) {
+	if p.self() {
+		return serve(ctx, req)
+	}
+	return attend(ctx, p, giveUp, func(ctx context.Context) (Resp, error) { return call(ctx, p, method, req) })
+}
+
+func call[Req, Resp any](ctx context.Context, p *peer, method rpc.Method[Req, Resp], req Req) (Resp, error) {
+	resp, err := method.Call(ctx, p.endpoint(), req)
+	p.note(err)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", p.name, err)
+	}
+	return resp, err
+}
+
+// fromStore keeps a call from gateways, which face other networks and so are trusted less.
+func fromStore[Req, Resp any](serve func(context.Context, Req) (Resp, error)) func(context.Context, Req) (Resp, error) {
+	return func(ctx context.Context, req Req) (resp Resp, err error) {
+		if err := requireStore(ctx); err != nil {
+			return resp, err
+		}
+		return serve(ctx, req)
+	}
+}
+
+func requireStore(ctx context.Context) error {
+	if rpc.Caller(ctx).Role != trust.RoleStore {
+		return fmt.Errorf("%w: only a store may make this call", rpc.ErrForbidden)
+	}
+	return nil
+}

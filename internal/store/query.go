@@ -1,0 +1,198 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/block"
+	"entente/internal/host"
+	"entente/internal/ledger"
+	"entente/internal/picture"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// A Shard is one partition as one store holds it, after a barrier.
+type Shard struct {
+	Store     string
+	Partition record.Partition
+	Picture   *picture.Partition
+	ledger    *ledger.Ledger
+}
+
+// Tally returns the number of distinct shareable observations from each
+// network, and the digest of their distinct stamped copies.
+func (s Shard) Tally() (map[string]int64, record.Sum) { return s.ledger.Tally(s.Partition) }
+
+// History returns each observation of a thing once, under its narrowest stamp.
+func (s Shard) History(thing string) ([]record.Record, error) { return s.ledger.History(thing) }
+
+// Scan yields the History of each thing whose name sorts after after, in order.
+func (s Shard) Scan(after string, yield func(run []record.Record) bool) error {
+	return s.ledger.Scan(s.Partition, after, yield)
+}
+
+// Receipts returns signed proofs of all of a thing's records.
+func (s Shard) Receipts(thing string) ([]block.Receipt, error) { return s.ledger.Receipts(thing) }
+
+// Freshness says how current an answer is.
+type Freshness = answer.Freshness
+
+// Import is the last import point of another network.
+type Import = answer.Import
+
+// A Query is a read that runs where the data is. Run gets all the shards that
+// one store answers for. It may be run more than once, and an error that wraps
+// rpc.ErrRefused is not tried elsewhere.
+type Query[Req, Resp any] struct {
+	Name string
+	Run  func(ctx context.Context, shards []Shard, req Req) (Resp, error)
+}
+
+type queryRequest[Req any] struct {
+	Partitions []record.Partition
+	Stale      bool
+	Request    Req
+}
+
+type queryReply[Resp any] struct {
+	Unready  []record.Partition // left out of the answer
+	Response Resp
+	Imports  map[string]point
+	Policy   string
+}
+
+func (q Query[Req, Resp]) method() rpc.Method[queryRequest[Req], queryReply[Resp]] {
+	return rpc.Method[queryRequest[Req], queryReply[Resp]]("query/" + q.Name)
+}
+
+// Register lets other stores ask this one.
+func (q Query[Req, Resp]) Register(s *Store, home *http.ServeMux) {
+	q.method().Handle(home, fromStore(q.server(s)))
+}
+
+func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Req]) (queryReply[Resp], error) {
+	return func(ctx context.Context, req queryRequest[Req]) (reply queryReply[Resp], err error) {
+		l, losses := s.layout(), s.standing.lossCounts()
+		var parts []record.Partition
+		var shards []Shard
+		for _, p := range req.Partitions {
+			if s.ready(l, p) {
+				parts, shards = append(parts, p), append(shards, Shard{s.name, p, s.picture.Partition(p), s.ledger})
+			} else {
+				reply.Unready = append(reply.Unready, p)
+			}
+		}
+		if len(parts) == 0 {
+			return reply, errNotReady(s.name)
+		}
+		if !req.Stale {
+			if err := s.barrier(ctx, l, parts); err != nil {
+				return reply, err
+			}
+		}
+		// The import points are read first, so that the answer reflects at least them.
+		reply.Imports = s.importPoints(parts)
+		for reply.Policy != s.Policy().Version && err == nil {
+			reply.Policy = s.Policy().Version
+			reply.Response, err = q.Run(ctx, shards, req.Request)
+		}
+		if now := s.standing.lossCounts(); slices.ContainsFunc(parts, func(p record.Partition) bool { return now[p] != losses[p] }) {
+			err = errNotReady(s.name)
+		}
+		return reply, err
+	}
+}
+
+// Ask runs the query on one replica of each partition, or of all if parts is nil.
+// The answers reflect everything that was saved at home before the call. With
+// stale, a partition that has no majority is answered anyway, and so labelled.
+func (q Query[Req, Resp]) Ask(ctx context.Context, s *Store, parts []record.Partition, stale bool, req Req) ([]Resp, Freshness, error) {
+	return q.AskAt(ctx, s, nil, parts, stale, req)
+}
+
+// AskAt is Ask, trying first the store that prefer names for each partition, if any.
+func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(record.Partition) string,
+	parts []record.Partition, stale bool, req Req,
+) ([]Resp, Freshness, error) {
+	if parts == nil {
+		parts = allPartitions()
+	}
+	first := func(p record.Partition) string {
+		if prefer != nil {
+			if name := prefer(p); name != "" {
+				return name
+			}
+		}
+		return s.name
+	}
+	for tries := 0; ; tries++ {
+		replies, wasStale, err := q.gather(ctx, s, first, parts, stale, req)
+		if err != nil {
+			return nil, Freshness{}, err
+		}
+		if len(replies) == 0 {
+			return nil, Freshness{Imports: s.imports(nil), PolicyVersion: s.Policy().Version}, nil
+		}
+		// A new policy reaches the stores within moments, and one answer must not mix two.
+		if slices.ContainsFunc(replies, func(r queryReply[Resp]) bool { return r.Policy != replies[0].Policy }) {
+			if tries == 20 || !host.Sleep(ctx, 50*time.Millisecond) {
+				return nil, Freshness{}, fmt.Errorf("%w: the stores do not yet agree on the policy", rpc.ErrUnavailable)
+			}
+			continue
+		}
+		var responses []Resp
+		oldest := replies[0].Imports
+		for _, r := range replies {
+			responses = append(responses, r.Response)
+			for origin, at := range oldest {
+				if s.later(origin, at, r.Imports[origin]) {
+					oldest[origin] = r.Imports[origin]
+				}
+			}
+		}
+		return responses, Freshness{Imports: s.imports(oldest), PolicyVersion: replies[0].Policy, Stale: wasStale}, nil
+	}
+}
+
+func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(record.Partition) string,
+	parts []record.Partition, allowStale bool, req Req,
+) (replies []queryReply[Resp], stale bool, err error) {
+	var mu sync.Mutex
+	sc := scatter{store: s, prefer: prefer, patience: 2 * time.Second,
+		try: func(ctx context.Context, to *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
+			reply, err := ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, stale, req})
+			if err != nil {
+				return some, err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if replies = append(replies, reply); len(reply.Unready) > 0 {
+				err = errNotReady(to.name)
+			}
+			return reply.Unready, err
+		},
+	}
+	if allowStale {
+		sc.patience = 100 * time.Millisecond
+	}
+	if parts, err = sc.run(ctx, parts); err != nil && allowStale && !final(err) {
+		stale = true
+		_, err = sc.run(ctx, parts)
+	}
+	return replies, stale, err
+}
+
+// imports labels import points for a reader, with an entry for every partner.
+func (s *Store) imports(points map[string]point) map[string]Import {
+	out := map[string]Import{}
+	for _, partner := range s.Board.State().Partners() {
+		out[partner] = Import{AsOf: points[partner].label(), Link: s.Routes.Link(partner)}
+	}
+	return out
+}

@@ -1,0 +1,172 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"entente/internal/column"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+const (
+	savePatience   = 3 * time.Second
+	writeBytes     = 8 << 20   // of column.Size; no record joins a write past this
+	outboxBytes    = 256 << 20 // waiting for one writer
+	writesInFlight = 3         // to one writer; the rest wait, and go together
+)
+
+// Save returns once stamped records are synced on a majority of their replicas.
+// It returns nil if all are, and otherwise an entry for each record. A record
+// with an error may still turn out to be held; saving it again is harmless.
+func (s *Store) Save(ctx context.Context, records []record.Record) (errs []error) {
+	for start := 0; start < len(records); {
+		end, size := start, 0
+		for ; end < len(records) && size < writeBytes; end++ {
+			size += column.Size(&records[end])
+		}
+		parts := make([]record.Partition, end-start)
+		for i := range parts {
+			parts[i] = record.PartitionOf(records[start+i].Thing)
+		}
+		if left, err := s.save(ctx, records[start:end], parts); len(left) > 0 {
+			if errs == nil {
+				errs = make([]error, len(records))
+			}
+			failed := setOf(left)
+			for i, p := range parts {
+				if failed[p] {
+					errs[start+i] = err
+				}
+			}
+		}
+		start = end
+	}
+	return errs
+}
+
+func (s *Store) save(ctx context.Context, records []record.Record, parts []record.Partition) ([]record.Partition, error) {
+	present := setOf(parts)
+	return scatter{store: s, patience: savePatience,
+		try: func(ctx context.Context, writer *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
+			e := &errand{done: make(chan writeOutcome, 1)}
+			wanted := setOf(some)
+			n := 0
+			for _, p := range parts {
+				if wanted[p] {
+					n++
+				}
+			}
+			e.records, e.parts = make([]record.Record, 0, n), make([]record.Partition, 0, n)
+			for i, p := range parts {
+				if wanted[p] {
+					e.records, e.parts, e.size = append(e.records, records[i]), append(e.parts, p), e.size+column.Size(&records[i])
+				}
+			}
+			if err := writer.writes.send(writer, e); err != nil {
+				return some, err
+			}
+			outcome, err := await(ctx, writer, giveUp, e.done)
+			if err != nil {
+				e.abandoned.Store(true)
+				return some, err
+			}
+			if outcome.err == nil {
+				return nil, nil
+			}
+			return partitionsWhere(func(p record.Partition) bool { return wanted[p] && outcome.failed[p] }), outcome.err
+		},
+	}.run(ctx, partitionsWhere(func(p record.Partition) bool { return present[p] }))
+}
+
+// An outbox gathers the records that wait for one writer into few calls.
+type outbox struct {
+	mu      sync.Mutex
+	queue   []*errand
+	size    int
+	senders int
+}
+
+type errand struct {
+	records   []record.Record
+	parts     []record.Partition // of each record
+	size      int
+	done      chan writeOutcome
+	abandoned atomic.Bool
+}
+
+type writeOutcome struct {
+	failed *partitionSet
+	err    error // nil if none failed
+}
+
+func (o *outbox) send(to *peer, e *errand) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.size > outboxBytes {
+		return fmt.Errorf("%w: too many writes are waiting for %s", rpc.ErrOverloaded, to.name)
+	}
+	o.queue, o.size = append(o.queue, e), o.size+e.size
+	if o.senders < writesInFlight {
+		o.senders++
+		go o.drain(to)
+	}
+	return nil
+}
+
+func (o *outbox) drain(to *peer) {
+	for {
+		errands, n := o.take()
+		if errands == nil {
+			return
+		}
+		records, parts := errands[0].records, errands[0].parts
+		if len(errands) > 1 {
+			records, parts = make([]record.Record, 0, n), make([]record.Partition, 0, n)
+			for _, e := range errands {
+				records, parts = append(records, e.records...), append(parts, e.parts...)
+			}
+		}
+		left, err := to.write(records, parts)
+		outcome := writeOutcome{err: err}
+		if err != nil {
+			outcome.failed = new(setOf(left))
+		}
+		for _, e := range errands {
+			e.done <- outcome
+		}
+	}
+}
+
+// take returns the next call's errands, or nil to end a sender.
+func (o *outbox) take() (errands []*errand, records int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for size := 0; len(o.queue) > 0 && size < writeBytes; {
+		e := o.queue[0]
+		o.queue[0], o.queue, o.size = nil, o.queue[1:], o.size-e.size
+		if !e.abandoned.Load() {
+			errands, records, size = append(errands, e), records+len(e.records), size+e.size
+		}
+	}
+	if errands == nil {
+		o.senders--
+	}
+	return errands, records
+}
+
+type writeRequest struct {
+	Partitions []record.Partition // of each row
+	Rows       []byte
+}
+
+type writeReply struct {
+	Failed     []record.Partition
+	Why        string
+	Overloaded bool
+}
+
+const callWrite rpc.Method[writeRequest, writeReply] = "store/write"

@@ -1,0 +1,322 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/ledger"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/wire"
+)
+
+// notes is the part of a store's standing that survives a restart.
+type notes struct {
+	// Old marks the partitions of which this store may lack something that it
+	// acknowledged. It then serves repair, but counts toward no majority.
+	Old partitionSet
+	// Copied is, for each partition, the newest map for which this store has
+	// everything that was saved under earlier ones. That is trivial for the first.
+	Copied [record.Partitions]int
+	// Peers holds how far each peer is known to have got.
+	Peers map[string][]ledger.Mark
+	// Imports holds each partition's import point for each other network.
+	Imports map[string]*[record.Partitions]point
+}
+
+// standing is what decides whether this store may be believed about a partition.
+type standing struct {
+	mu sync.Mutex
+	notes
+	dirty bool
+
+	checked  bool // every peer in reach has said what it remembers of this store
+	caughtUp bool // and has been caught up with
+
+	// losses counts the times that a partition's holdings were put in doubt.
+	// Whatever was concluded under an earlier count is void.
+	losses  [record.Partitions]int
+	heard   [record.Partitions]map[string]witness
+	changed host.Signal
+}
+
+// A witness is a peer whose frontier this store has wholly caught up with.
+type witness struct {
+	version int // of its map, when it took that frontier
+	old     bool
+	copied  int
+}
+
+func (st *standing) load(found ledger.Found) error {
+	if found.Notes != nil {
+		if err := wire.Unmarshal(found.Notes, &st.notes); err != nil {
+			return err
+		}
+	}
+	if st.Peers == nil {
+		st.Peers = map[string][]ledger.Mark{}
+	}
+	if st.Imports == nil {
+		st.Imports = map[string]*[record.Partitions]point{}
+	}
+	if len(found.Damage) > 0 {
+		st.doubt(allPartitions())
+	}
+	return nil
+}
+
+// doubt makes partitions old.
+func (st *standing) doubt(parts []record.Partition) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, p := range parts {
+		st.Old[p] = true
+		st.forget(p)
+	}
+}
+
+func (st *standing) forget(p record.Partition) {
+	st.Copied[p], st.heard[p], st.dirty = 0, nil, true
+	st.losses[p]++
+	for _, points := range st.Imports {
+		points[p] = point{}
+	}
+	st.changed.Raise()
+}
+
+// lose is called by the ledger when part of a partition is unreadable.
+func (s *Store) lose(p record.Partition, err error) {
+	s.standing.doubt([]record.Partition{p})
+	s.alarm("disk", "partition %d: %v; refilling from peers", p, err)
+}
+
+func (st *standing) lossCounts() [record.Partitions]int {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.losses
+}
+
+// uncounted returns the partitions for which this store is part of no majority.
+func (st *standing) uncounted(parts []record.Partition) (out []record.Partition) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, p := range parts {
+		if !st.checked || st.Old[p] {
+			out = append(out, p)
+		}
+	}
+	return out
+}
+
+// ready reports whether this store may write and answer for a partition.
+func (s *Store) ready(l layout, p record.Partition) bool {
+	st := &s.standing
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.caughtUp && st.whole(l, p) && l.holds(s.name, p)
+}
+
+func (st *standing) whole(l layout, p record.Partition) bool {
+	return !st.Old[p] && max(st.Copied[p], 1) >= l.version()
+}
+
+func errNotReady(name string) error {
+	return fmt.Errorf("%w: %s is still catching up", rpc.ErrUnavailable, name)
+}
+
+// Ready reports whether this store answers for all of its partitions.
+func (s *Store) Ready() bool { return s.layout().version() > 0 && len(s.unready(s.layout())) == 0 }
+
+func (s *Store) unready(l layout) []record.Partition {
+	return partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) && !s.ready(l, p) })
+}
+
+// hear records a witness for a partition, if given, and draws the conclusions.
+func (s *Store) hear(l layout, p record.Partition, losses int, name string, w witness) {
+	broken := s.ledger.Broken(p)
+	st := &s.standing
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.whole(l, p) || st.losses[p] != losses || broken {
+		return
+	}
+	if st.heard[p] == nil {
+		st.heard[p] = map[string]witness{}
+	}
+	if name != "" {
+		st.heard[p][name] = w
+	}
+	h := hearing{l, p, s.name, st.heard[p]}
+	if st.Old[p] && h.coversOwnMajorities() {
+		st.Old[p], st.dirty = false, true
+	}
+	if h.coversEarlierMaps(witness{l.version(), st.Old[p], st.Copied[p]}) {
+		st.Copied[p], st.dirty = l.version(), true
+	}
+	if st.whole(l, p) {
+		st.heard[p] = nil
+		st.changed.Raise()
+	}
+}
+
+// A hearing is the witnesses for one partition. Only those who knew the present map count.
+type hearing struct {
+	layout
+	partition record.Partition
+	self      string
+	heard     map[string]witness
+}
+
+// count returns how many of the others among names have been heard, how many of
+// those were not old, and how many others there are.
+func (h hearing) count(names []string) (heard, sound, others int) {
+	for _, name := range names {
+		if name == h.self {
+			continue
+		}
+		others++
+		if w, ok := h.heard[name]; ok && w.version == h.version() {
+			if heard++; !w.old {
+				sound++
+			}
+		}
+	}
+	return heard, sound, others
+}
+
+// coversOwnMajorities reports whether every majority that this store was part of
+// has another member among the witnesses, or else there is nobody left to ask.
+func (h hearing) coversOwnMajorities() bool {
+	covers := func(replicas []string) bool {
+		heard, sound, others := h.count(replicas)
+		return !slices.Contains(replicas, h.self) || heard == others || sound > len(replicas)-majority(replicas)
+	}
+	return covers(h.now.Replicas(h.partition)) && (h.before == nil || covers(h.before.Replicas(h.partition)))
+}
+
+// coversEarlierMaps reports whether the witnesses, with this store, have all
+// that was saved under earlier maps, and no more can be.
+func (h hearing) coversEarlierMaps(self witness) bool {
+	if heard, _, others := h.count(h.holders(h.partition)); heard == others {
+		return true
+	}
+	for _, w := range h.heard {
+		if w.version == h.version() && !w.old && w.copied >= h.version() {
+			return true
+		}
+	}
+	if h.before == nil {
+		return false
+	}
+	replicas := h.before.Replicas(h.partition)
+	fenced, complete := 0, false
+	for _, name := range replicas {
+		w := h.heard[name]
+		if name == h.self {
+			w = self
+		}
+		if w.version == h.version() && !w.old {
+			fenced, complete = fenced+1, complete || max(w.copied, 1) >= h.before.Version
+		}
+	}
+	return fenced >= majority(replicas) && complete
+}
+
+// remember notes how far a peer has got.
+func (st *standing) remember(name string, m ledger.Mark) {
+	const livesKept = 8
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	marks := st.Peers[name]
+	if i := slices.IndexFunc(marks, func(known ledger.Mark) bool { return known.Life == m.Life }); i < 0 {
+		st.Peers[name], st.dirty = append(marks[:min(len(marks), livesKept)], m), true
+	} else if m.End > marks[i].End {
+		marks[i].End, st.dirty = m.End, true
+	}
+}
+
+func (st *standing) memoryOf(name string) []ledger.Mark {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return slices.Clone(st.Peers[name])
+}
+
+// confronted drops the marks of earlier lives that a peer has now been shown.
+func (st *standing) confronted(name string, shown []ledger.Mark, present ledger.Mark) {
+	st.remember(name, present)
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.Peers[name] = slices.DeleteFunc(st.Peers[name], func(m ledger.Mark) bool {
+		return m.Life != present.Life && slices.Contains(shown, m)
+	})
+}
+
+// confront makes this store old if its disk lacks what a peer remembers of it.
+func (s *Store) confront(peer string, marks []ledger.Mark) {
+	for _, m := range marks {
+		if s.ledger.Reached(m) {
+			continue
+		}
+		if _, seen := s.activity.disowned.LoadOrStore(m.Life, true); !seen {
+			s.standing.doubt(allPartitions())
+			s.alarm("disk", "the disk lacks writes that %s saw acknowledged; refilling from peers", peer)
+			s.saveNotes()
+		}
+	}
+}
+
+func (s *Store) saveNotes() {
+	st := &s.standing
+	err := s.ledger.Save(func() []byte {
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		st.dirty = false
+		return wire.MustMarshal(&st.notes)
+	})
+	if err != nil {
+		st.mu.Lock()
+		st.dirty = true
+		st.mu.Unlock()
+		s.alarm("write", "cannot write to disk: %v", err)
+	}
+}
+
+// runNotes saves changes of standing at once, and marks and import points soon.
+func (s *Store) runNotes() {
+	for pause(s.ctx, time.Second, s.standing.changed.Wait()) && host.Sleep(s.ctx, 20*time.Millisecond) {
+		s.standing.mu.Lock()
+		dirty := s.standing.dirty
+		s.standing.mu.Unlock()
+		if dirty {
+			s.saveNotes()
+		}
+	}
+}
+
+// dropStrays forgets the partitions that a settled map has taken from this store.
+func (s *Store) dropStrays() {
+	l := s.layout()
+	if l.version() == 0 {
+		return
+	}
+	strays := partitionsWhere(func(p record.Partition) bool { return !l.holds(s.name, p) && len(s.ledger.Frontier(p)) > 0 })
+	if len(strays) == 0 {
+		return
+	}
+	// Should the next map bring a partition back meanwhile, being old keeps it honest.
+	s.standing.doubt(strays)
+	s.saveNotes()
+	for _, p := range strays {
+		s.ledger.Drop(p)
+	}
+	now := s.layout()
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	for _, p := range strays {
+		s.standing.Old[p] = now.version() != l.version()
+		s.standing.forget(p)
+	}
+}

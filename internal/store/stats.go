@@ -1,0 +1,113 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/record"
+)
+
+// activity is what this life of the store has been doing.
+type activity struct {
+	appended, imported atomic.Int64 // records
+	packTime           atomic.Int64 // nanoseconds, summed over workers
+	bulkAt             atomic.Int64 // when a large block last came or went, in Unix nanoseconds
+	news               atomic.Int64 // rises when the peers should hear of new import points
+	sealCalls          atomic.Int64
+	forkReports        atomic.Int64
+
+	forks    sync.Map // frontier.Log -> true
+	disowned sync.Map // frontier.Life -> true: lives of this store that its disk knows too little of
+	alarms   sync.Map // subject -> Alarm
+}
+
+func (a *activity) bulk(records int) {
+	if records >= ledger.SmallBlock {
+		a.bulkAt.Store(time.Now().UnixNano())
+	}
+}
+
+// merging reports whether large blocks are moving, so that work which can wait should.
+func (a *activity) merging() bool { return time.Since(time.Unix(0, a.bulkAt.Load())) < 5*time.Second }
+
+func (a *activity) packing() (done func()) {
+	start := time.Now()
+	return func() { a.packTime.Add(int64(time.Since(start))) }
+}
+
+// An Alarm is the latest trouble with one subject, such as the disk or a partner.
+type Alarm struct {
+	Subject string    `json:"subject"`
+	Message string    `json:"message"`
+	At      time.Time `json:"at"`
+}
+
+func (s *Store) alarm(subject, format string, args ...any) {
+	a := Alarm{subject, fmt.Sprintf(format, args...), time.Now().UTC()}
+	if last, ok := s.activity.alarms.Load(subject); ok && a.At.Sub(last.(Alarm).At) < time.Second {
+		return
+	}
+	s.activity.alarms.Store(subject, a)
+	s.Log.Error("alarm", "subject", subject, "message", a.Message)
+}
+
+// Stats describes one store, without asking any other.
+type Stats struct {
+	Name          string                   `json:"name"`
+	MapVersion    int                      `json:"map_version"`
+	MapSettled    bool                     `json:"map_settled"`
+	Partitions    int                      `json:"partitions" doc:"How many this store holds."`
+	NotReady      int                      `json:"not_ready" doc:"Of those, how many it is still catching up on."`
+	Appended      int64                    `json:"appended" doc:"Home records received since this store started."`
+	Imported      int64                    `json:"imported" doc:"Records that this store has fetched from other networks since it started."`
+	Unpacked      int64                    `json:"unpacked" doc:"Records that packing has yet to deal with."`
+	PackCPU       time.Duration            `json:"pack_ns" doc:"Time spent packing, summed over workers, waits for the disk included."`
+	DiskBytes     int64                    `json:"disk_bytes"`
+	Backlog       map[string]int64         `json:"backlog" doc:"Records that each partner has offered this store and that it does not yet hold."`
+	UrgentBacklog map[string]int64         `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
+	Imports       map[string]answer.Import `json:"imports" doc:"The oldest import point over this store's partitions."`
+	PolicyVersion string                   `json:"policy_version"`
+	PeersDown     []string                 `json:"peers_down"`
+	Alarms        []Alarm                  `json:"alarms"`
+}
+
+// Stats returns the store's present Stats.
+func (s *Store) Stats() Stats {
+	l := s.layout()
+	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
+	tail, _ := s.ledger.Tail()
+	st := Stats{
+		Name: s.name, MapVersion: l.version(), MapSettled: l.before == nil,
+		Partitions: len(held), NotReady: len(s.unready(l)),
+		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(),
+		Unpacked: tail + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
+		PackCPU:  time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes(),
+		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},
+		Imports: s.imports(s.importPoints(held)), PolicyVersion: s.Policy().Version,
+	}
+	s.importers.Range(func(partner, im any) bool {
+		var all, urgent int64
+		for _, span := range im.(*importer).owed() {
+			if all += int64(span.Len()); span.Log.Lane == frontier.Urgent {
+				urgent += int64(span.Len())
+			}
+		}
+		st.Backlog[partner.(string)], st.UrgentBacklog[partner.(string)] = all, urgent
+		return true
+	})
+	for _, name := range replicasOf(l, held) {
+		if s.peer(name).dead() {
+			st.PeersDown = append(st.PeersDown, name)
+		}
+	}
+	s.activity.alarms.Range(func(_, a any) bool { st.Alarms = append(st.Alarms, a.(Alarm)); return true })
+	slices.SortFunc(st.Alarms, func(a, b Alarm) int { return strings.Compare(a.Subject, b.Subject) })
+	return st
+}

@@ -1,0 +1,176 @@
+// Package store is one store's part in its network: it saves writes on a
+// majority, answers reads after a majority barrier, repairs itself from its
+// peers, and imports from other networks by that same exchange.
+//
+// There is no leader. A write goes forward through save.go, write.go and the
+// ledger; it leaves through export.go and arrives through import.go; a read goes
+// through query.go and barrier.go. standing.go says when a store may be believed.
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"entente/internal/block"
+	"entente/internal/board"
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/ledger"
+	"entente/internal/picture"
+	"entente/internal/record"
+	"entente/internal/route"
+	"entente/internal/timekeeper"
+	"entente/internal/trust"
+	"entente/internal/wire"
+)
+
+// PrivatePrefix starts the things that are the network's own records. They are
+// replicated like the rest, but never exported, counted or pictured.
+const PrivatePrefix = block.PrivatePrefix
+
+// Config is what a store needs from its node.
+type Config struct {
+	Identity  *trust.Identity
+	Disk      host.Disk
+	Transport http.RoundTripper // to home nodes
+	Board     *board.Board
+	Keeper    *timekeeper.Keeper
+	Routes    *route.Table
+	Log       *slog.Logger
+}
+
+// A Store is safe for concurrent use.
+type Store struct {
+	Config
+	home, name string
+	life       frontier.Life
+
+	ledger  *ledger.Ledger
+	picture *picture.Picture
+
+	ctx   context.Context // ends when the store stops
+	stop  context.CancelFunc
+	cores chan struct{}       // one token for each core that bulk work may use
+	room  *semaphore.Weighted // bytes of imports that are fetched but not yet stored
+
+	standing  standing
+	peers     sync.Map // name -> *peer
+	positions positions
+	claims    claims
+	partials  partials
+	judging   judging
+	activity  activity
+	importers sync.Map // partner -> *importer
+}
+
+// Provision marks a new store's empty directory as complete. Any other empty
+// directory is taken to have been wiped, and is refilled before it is believed.
+func Provision(d host.Disk) error {
+	return ledger.Create(d, wire.MustMarshal(notes{}))
+}
+
+// Open loads the store's directory.
+func Open(c Config) (*Store, error) {
+	const importRoom = 96 << 20
+	s := &Store{
+		Config: c, home: c.Identity.Network, name: c.Identity.Node,
+		life:  frontier.NewLife(time.Now(), rand.Uint32()),
+		cores: make(chan struct{}, bulkCores()),
+		room:  semaphore.NewWeighted(importRoom),
+	}
+	s.picture = picture.New(c.Board.State().Policy(c.Keeper.Order()))
+	var found ledger.Found
+	var err error
+	s.ledger, found, err = ledger.Open(ledger.Config{
+		Home: s.home, Life: s.life, Disk: c.Disk, Signer: c.Identity, Picture: ledgerPicture{s.picture},
+		Workers: packCores(), Busy: s.busy, Lost: s.lose,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", s.name, err)
+	}
+	if err := s.standing.load(found); err != nil {
+		s.ledger.Close()
+		return nil, fmt.Errorf("open store %s: %w", s.name, err)
+	}
+	for _, damage := range found.Damage {
+		s.alarm("disk", "%s; refilling from peers", damage)
+	}
+	// A full disk must not stop reads. Until a save succeeds, a restart finds this
+	// life missing from the disk, which is safe.
+	s.saveNotes()
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// bulkCores leaves a share of the machine to writes and reads.
+func bulkCores() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }
+
+// packCores is lower still, as joining blocks takes some 100 MB a core.
+func packCores() int { return min(bulkCores(), 6) }
+
+func (s *Store) busy() (done func()) {
+	s.cores <- struct{}{}
+	return func() { <-s.cores }
+}
+
+// busyWith is busy for work on this many records. Small work does not queue behind large.
+func (s *Store) busyWith(records int) (done func()) {
+	if records < ledger.SmallBlock {
+		return func() {}
+	}
+	return s.busy()
+}
+
+// Register adds the calls that home nodes and other networks may make.
+func (s *Store) Register(home, partner *http.ServeMux) {
+	callPing.Handle(home, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	callWrite.Handle(home, fromStore(s.serveWrite))
+	callAppend.Handle(home, fromStore(s.serveAppend))
+	callCompare.Handle(home, fromStore(s.serveCompare))
+	callPut.Handle(home, fromStore(s.servePut))
+	callMoved.Handle(home, fromStore(s.serveMoved))
+	callFetch.Handle(home, s.serveHomeFetch)
+
+	callWatch.Handle(partner, s.serveWatch)
+	callFetch.Handle(partner, s.servePartnerFetch)
+	callSeal.Handle(partner, s.serveSeal)
+}
+
+// Run does the store's background work until ctx ends, then closes its files.
+func (s *Store) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, s.stop)()
+	var wg sync.WaitGroup
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runSettleMap, s.runNotes} {
+		wg.Go(loop)
+	}
+	wg.Wait()
+	s.saveNotes()
+	s.ledger.Close()
+	return nil
+}
+
+// pause waits for d or for wake, and reports whether the store is still running.
+func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+type ledgerPicture struct{ *picture.Picture }
+
+func (p ledgerPicture) Apply(n record.Partition, run []record.Record, doubts []int) []int {
+	return p.Partition(n).Apply(run, doubts)
+}

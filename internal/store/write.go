@@ -1,0 +1,228 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// write has the peer append records to its own logs. It returns the partitions
+// whose records may not have been saved, and why.
+func (p *peer) write(records []record.Record, parts []record.Partition) ([]record.Partition, error) {
+	s := p.store
+	if p.self() {
+		return s.write(records, parts)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	const usualRow = 80
+	rows := record.AppendRows(make([]byte, 0, usualRow*len(records)), records)
+	reply, err := ask(ctx, p, (*peer).dead, callWrite, nil, writeRequest{parts, rows})
+	switch {
+	case err != nil:
+		return parts, err
+	case len(reply.Failed) == 0:
+		return nil, nil
+	case reply.Overloaded:
+		return reply.Failed, fmt.Errorf("%w: %s", rpc.ErrOverloaded, reply.Why)
+	default:
+		return reply.Failed, fmt.Errorf("%s: %s", p.name, reply.Why)
+	}
+}
+
+func (s *Store) serveWrite(_ context.Context, req writeRequest) (writeReply, error) {
+	records, err := record.ReadRows(s.home, req.Rows, len(req.Partitions))
+	if err != nil {
+		return writeReply{}, err
+	}
+	failed, err := s.write(records, req.Partitions)
+	if err != nil {
+		return writeReply{failed, err.Error(), errors.Is(err, rpc.ErrOverloaded)}, nil //nolint:nilerr // the reply carries it
+	}
+	return writeReply{}, nil
+}
+
+// write appends records to this store's logs, on a majority of their replicas.
+func (s *Store) write(records []record.Record, parts []record.Partition) (failed []record.Partition, why error) {
+	l := s.layout()
+	present := setOf(parts)
+	if err := s.checkTail(writerTailLimit); err != nil {
+		return partitionsWhere(func(p record.Partition) bool { return present[p] }), err
+	}
+	// Refusing here keeps a write that is bound to fail from filling the log with retries.
+	hopeless := map[string]bool{}
+	for _, p := range partitionsWhere(func(p record.Partition) bool { return present[p] }) {
+		if err := s.canWrite(l, p, hopeless); err != nil {
+			present[p], failed, why = false, append(failed, p), err
+		}
+	}
+	spans, sorted := s.sequence(records, parts, &present)
+	if len(spans) == 0 {
+		return failed, why
+	}
+	if short, err := s.replicate(l, spans, sorted); len(short) > 0 {
+		failed, why = append(failed, short...), err
+	}
+	return failed, why
+}
+
+func (s *Store) canWrite(l layout, p record.Partition, hopeless map[string]bool) error {
+	// Being ready under this map also proves that the replicas of the last have stopped taking its writes.
+	if !s.ready(l, p) {
+		return errNotReady(s.name)
+	}
+	alive := 0
+	for _, name := range l.now.Replicas(p) {
+		gone, known := hopeless[name]
+		if !known {
+			gone = s.peer(name).down() || s.peer(name).stalled()
+			hopeless[name] = gone
+		}
+		if !gone {
+			alive++
+		}
+	}
+	if alive < majority(l.now.Replicas(p)) {
+		return errNoMajority
+	}
+	return nil
+}
+
+var errNoMajority = fmt.Errorf("%w: a majority of the partition's replicas cannot be reached", rpc.ErrUnavailable)
+
+// positions is the length of each of this life's logs.
+type positions struct {
+	mu   sync.Mutex
+	next [record.Partitions][frontier.Private + 1]uint64
+}
+
+// sequence gives the records of the wanted partitions their places in this life's logs.
+func (s *Store) sequence(records []record.Record, parts []record.Partition, wanted *partitionSet) ([]frontier.Span, []record.Record) {
+	type slot struct {
+		partition record.Partition
+		lane      frontier.Lane
+		index     int32
+	}
+	treaty := s.Board.State().Treaty()
+	slots := make([]slot, 0, len(records))
+	for i, p := range parts {
+		if !wanted[p] {
+			continue
+		}
+		lane := frontier.Bulk
+		switch r := &records[i]; {
+		case strings.HasPrefix(r.Thing, PrivatePrefix):
+			lane = frontier.Private
+		case r.HomeOnly:
+			lane = frontier.Home
+		case treaty != nil && treaty.Urgent(record.KindOf(r.Thing)):
+			lane = frontier.Urgent
+		}
+		slots = append(slots, slot{p, lane, int32(i)})
+	}
+	slices.SortFunc(slots, func(a, b slot) int {
+		if a.partition != b.partition || a.lane != b.lane {
+			return cmp.Or(cmp.Compare(a.partition, b.partition), cmp.Compare(a.lane, b.lane))
+		}
+		return record.Compare(&records[a.index], &records[b.index])
+	})
+	sorted := make([]record.Record, len(slots))
+	for i, slot := range slots {
+		sorted[i] = records[slot.index]
+	}
+	var spans []frontier.Span
+	s.positions.mu.Lock()
+	defer s.positions.mu.Unlock()
+	for i, slot := range slots {
+		next := &s.positions.next[slot.partition][slot.lane]
+		if i == 0 || slot.partition != slots[i-1].partition || slot.lane != slots[i-1].lane {
+			log := frontier.Log{Origin: s.home, Life: s.life, Partition: slot.partition, Lane: slot.lane}
+			spans = append(spans, frontier.Span{Log: log, Range: frontier.Range{From: *next}})
+		}
+		*next++
+		spans[len(spans)-1].Range.To = *next
+	}
+	return spans, sorted
+}
+
+// replicate sends each replica its share, and returns once every partition has
+// a majority or cannot get one. The slower replicas still get theirs.
+func (s *Store) replicate(l layout, spans []frontier.Span, records []record.Record) ([]record.Partition, error) {
+	starts := make([]int, len(spans)+1)
+	for i, span := range spans {
+		starts[i+1] = starts[i] + span.Len()
+	}
+	whole := sync.OnceValue(func() ledger.Batch { return ledger.NewBatch(spans, records) })
+	return s.quorum(l, spans, false, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+		if len(share) == len(spans) {
+			return to.append(ctx, l, whole())
+		}
+		var some []frontier.Span
+		var rows []record.Record
+		for _, i := range share {
+			some, rows = append(some, spans[i]), append(rows, records[starts[i]:starts[i+1]]...)
+		}
+		return to.append(ctx, l, ledger.NewBatch(some, rows))
+	})
+}
+
+type appendRequest struct {
+	Map   int
+	Mark  ledger.Mark
+	Batch []byte
+}
+
+const callAppend rpc.Method[appendRequest, receipt] = "store/append"
+
+func (p *peer) append(ctx context.Context, l layout, batch ledger.Batch) (receipt, error) {
+	s := p.store
+	if p.self() {
+		return s.acceptBatch(l.version(), batch)
+	}
+	// Calls to a peer that has stopped would pile up. It repairs itself when it is back.
+	const pileLimit = 32
+	defer p.appends.Add(-1)
+	if n := p.appends.Add(1); p.stalled() || n > pileLimit && p.suspect() {
+		return receipt{}, errNoMajority
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	start := time.Now()
+	r, err := ask(ctx, p, (*peer).stalled, callAppend, nil, appendRequest{l.version(), s.ledger.Mark(), batch.Bytes})
+	if err == nil && time.Since(start) > callTimeout {
+		// This store was paused, and the peer may have lost its disk since it answered.
+		err = context.DeadlineExceeded
+	}
+	return r, err
+}
+
+func (s *Store) serveAppend(ctx context.Context, req appendRequest) (receipt, error) {
+	batch, err := ledger.ReadBatch(s.home, req.Batch)
+	if err != nil {
+		return receipt{}, err
+	}
+	caller := rpc.Caller(ctx).Node
+	s.standing.remember(caller, req.Mark)
+	if req.Map > s.layout().version() {
+		s.catchUpMap(ctx, caller)
+	}
+	return s.acceptBatch(req.Map, batch)
+}
+
+func (s *Store) acceptBatch(version int, batch ledger.Batch) (receipt, error) {
+	if err := s.checkTail(2 * writerTailLimit); err != nil {
+		return receipt{}, err
+	}
+	s.activity.appended.Add(int64(len(batch.Records)))
+	return s.accept(version, batch.Spans, func() error { return s.ledger.Append(batch) })
+}
