@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"entente/internal/found"
+	"entente/internal/gateway"
+	"entente/internal/node"
+	"entente/internal/rpc"
+	"entente/internal/terminal"
+)
+
+func init() { register("link", groupOperate, "Look at the links to other networks.", &linkCmd{}) }
+
+type linkCmd struct {
+	Test linkTestCmd `cmd:"" help:"Say which links are up, and what is wrong with the rest."`
+}
+
+type linkTestCmd struct {
+	Folder string `arg:"" type:"existingdir" help:"The folder of any node of your network. Its key is used to ask the gateways."`
+	JSON   bool   `help:"Print JSON, with byte and call counts."`
+}
+
+func (*linkTestCmd) Help() string {
+	return `Exits non-zero unless every link is up.
+
+Example:
+
+  entente link test norvale/nodes/norvale-gateway-1`
+}
+
+// A gatewayReport is one gateway's account of its links, or why it gave none.
+type gatewayReport struct {
+	Gateway string `json:"gateway"`
+	Error   string `json:"error,omitempty"`
+	gateway.Stats
+}
+
+func (c *linkTestCmd) Run(ctx context.Context) error {
+	setup, err := found.LoadNode(c.Folder)
+	if err != nil {
+		return err
+	}
+	transport, state, err := node.Connect(setup)
+	if err != nil {
+		return err
+	}
+	layout := state.LatestMap()
+	if layout == nil || len(layout.Gateways) == 0 {
+		return fmt.Errorf("the map in %s has no gateways", c.Folder)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	reports := make([]gatewayReport, len(layout.Gateways))
+	var wg sync.WaitGroup
+	for i, g := range layout.Gateways {
+		wg.Go(func() {
+			stats, err := gateway.Report.Call(ctx, rpc.Endpoint{Transport: transport, URL: "https://" + g.Address}, struct{}{})
+			if reports[i] = (gatewayReport{Gateway: g.Name, Stats: stats}); err != nil {
+				reports[i].Error = err.Error()
+			}
+		})
+	}
+	wg.Wait()
+	if c.JSON {
+		return errors.Join(terminal.JSON(os.Stdout, reports), printLinks(io.Discard, reports))
+	}
+	return printLinks(os.Stdout, reports)
+}
+
+// printLinks writes a row for each link, and returns an error unless all are up.
+func printLinks(w io.Writer, reports []gatewayReport) (problem error) {
+	table := terminal.NewTable(w)
+	table.Row("GATEWAY", "PARTNER", "ADDRESS", "STATE", "DETAIL")
+	row := func(name, partner, address, state, detail string) {
+		table.Row(name, partner, address, state, detail)
+		if state != "up" {
+			problem = errors.New("not every link is up")
+		}
+	}
+	for _, r := range reports {
+		if r.Error != "" {
+			row(r.Gateway, "-", "-", "no answer", "your own gateway cannot be asked: "+r.Error)
+		} else if len(r.Partners) == 0 {
+			row(r.Gateway, "-", "-", string(gateway.NotInTreaty), "no treaty with another network is in force here")
+		}
+		unheard := r.Error == "" && len(r.Partners) == 0
+		for _, p := range r.Partners {
+			for _, l := range p.Links {
+				if l.Address == "" {
+					l.Address = "(dials us)"
+					unheard = unheard || l.Gateway == ""
+				}
+				if l.Trouble.Kind == "" {
+					l.Trouble = gateway.Trouble{Kind: "up", Detail: fmt.Sprintf("to %s, under treaty version %d", l.Gateway, r.TreatyVersion)}
+				}
+				row(r.Gateway, p.Network, l.Address, string(l.Trouble.Kind), l.Trouble.Detail)
+			}
+		}
+		if unheard && r.Stranger.Kind != "" {
+			row(r.Gateway, "(last caller)", "-", string(r.Stranger.Kind), r.Stranger.Detail)
+		}
+	}
+	return errors.Join(table.Flush(), problem)
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/board"
+	"entente/internal/charter"
+	"entente/internal/gateway"
+	"entente/internal/host"
+	"entente/internal/placement"
+	"entente/internal/rpc"
+	"entente/internal/trust"
+)
+
+func openGateway(c Config) (_ *Node, err error) {
+	n := &Node{}
+	if n.Board, err = board.Open(board.Config{
+		Identity: c.Identity, Documents: c.Documents, Transport: c.Transport, Seeds: c.Seeds, Log: c.Log,
+	}); err != nil {
+		return nil, err
+	}
+	gate, err := trust.NewGate(c.Identity, n.Board.AdmitPartner)
+	if err != nil {
+		return nil, err
+	}
+	n.Gateway = gateway.New(gateway.Config{
+		Certificate: gate.Config("").Certificates[0],
+		Identify: func(certificate *x509.Certificate) (rpc.Peer, error) {
+			peer, err := gate.Peer(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}})
+			if claimed := certificate.Subject.Organization; err != nil && len(claimed) == 1 {
+				peer.Network = claimed[0] // only words the refusal
+			}
+			return peer, err
+		},
+		Listener: c.Listener, Targets: c.Targets, Dial: c.Dial, Pool: c.Pool,
+		Transport: c.Transport, Log: c.Log,
+	})
+	home := http.NewServeMux()
+	n.Board.Register(home, nil)
+	n.Gateway.Register(home)
+	n.Home = home
+
+	var mu sync.Mutex // keeps older terms from overtaking newer
+	enforce := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		n.Gateway.SetTerms(termsOf(n.Board.State()))
+	}
+	n.follow(enforce)
+	n.run(n.Board.Run, func(ctx context.Context) {
+		n.catchUp(ctx, c)
+		enforce()
+		n.Gateway.Run(ctx)
+	})
+	return n, nil
+}
+
+// catchUp returns once a home store has brought the board up to date. A gateway
+// starts from the documents in its folder, which know of no later pause or treaty.
+func (n *Node) catchUp(ctx context.Context, c Config) {
+	const perTry, betweenTries = 2 * time.Second, 50 * time.Millisecond
+	for try := rand.IntN(placement.MaxNodes); ctx.Err() == nil; try++ {
+		stores := append(slices.Sorted(maps.Values(termsOf(n.Board.State()).Stores)), c.Seeds...)
+		if len(stores) > 0 {
+			call, cancel := context.WithTimeout(ctx, perTry)
+			err := n.Board.SyncWith(call, rpc.Endpoint{Transport: c.Transport, URL: "https://" + stores[try%len(stores)]})
+			if cancel(); err == nil {
+				return
+			}
+		}
+		host.Sleep(ctx, betweenTries)
+	}
+}
+
+func termsOf(s *charter.State) gateway.Terms {
+	terms := gateway.Terms{
+		TreatyDigest: s.TreatyDigest(),
+		Partners:     map[string]gateway.Admission{},
+		Stores:       addresses(s, func(m *placement.Map) []placement.Node { return m.Stores }),
+	}
+	if t := s.Treaty(); t != nil {
+		terms.TreatyVersion = t.Version
+	}
+	for _, name := range s.Partners() {
+		terms.Partners[name] = gateway.Admission{Paused: s.Paused(name), BytesPerSecond: (s.RateCap(name) + 7) / 8}
+	}
+	return terms
+}

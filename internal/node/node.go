@@ -1,0 +1,121 @@
+// Package node puts a store or a gateway together from its parts. New takes the
+// clock, disk and network as given, so that a simulation runs the same nodes
+// that Serve runs on a real machine.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/api"
+	"entente/internal/board"
+	"entente/internal/charter"
+	"entente/internal/gateway"
+	"entente/internal/host"
+	"entente/internal/placement"
+	"entente/internal/store"
+	"entente/internal/timekeeper"
+	"entente/internal/trust"
+)
+
+// Config is a node's identity and its machine.
+type Config struct {
+	Identity  *trust.Identity
+	Documents []charter.Document // those that it starts from
+	Seeds     []string           // host:port of stores to ask besides those in the map
+	Transport http.RoundTripper  // to the nodes of its own network
+	Log       *slog.Logger
+
+	// For a store.
+	Clock host.Clock
+	Disk  host.Disk
+
+	// For a gateway; see gateway.Config.
+	Listener net.Listener
+	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	Targets  []gateway.Target
+	Pool     int
+}
+
+// A Node is a store or a gateway. The parts of the other role are nil.
+type Node struct {
+	// Home serves the nodes of its own network. Whoever has proven the caller sets rpc.Caller.
+	Home  http.Handler
+	Board *board.Board
+
+	Store  *store.Store
+	Keeper *timekeeper.Keeper
+	API    *api.Server
+
+	Gateway *gateway.Gateway
+
+	tasks []func(context.Context) error
+}
+
+// New opens a node, which does nothing of its own accord until Run.
+func New(c Config) (*Node, error) {
+	open := openStore
+	if c.Identity.Role == trust.RoleGateway {
+		open = openGateway
+	}
+	n, err := open(c)
+	if err != nil {
+		return nil, fmt.Errorf("open %s %s: %w", c.Identity.Role, c.Identity.Node, err)
+	}
+	return n, nil
+}
+
+// Run runs the node until ctx ends, or until a part of it cannot go on.
+func (n *Node) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range n.tasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	return group.Wait()
+}
+
+// run adds tasks that cannot fail.
+func (n *Node) run(tasks ...func(context.Context)) {
+	for _, task := range tasks {
+		n.tasks = append(n.tasks, func(ctx context.Context) error {
+			task(ctx)
+			return nil
+		})
+	}
+}
+
+// follow calls apply now, and again whenever the charter changes.
+func (n *Node) follow(apply func()) {
+	changed := n.Board.Changed()
+	apply()
+	n.run(func(ctx context.Context) {
+		for {
+			select {
+			case <-changed:
+				changed = n.Board.Changed()
+				apply()
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// addresses returns where the nodes of one role are, by name. While partitions
+// move, the nodes that they are leaving still count.
+func addresses(s *charter.State, role func(*placement.Map) []placement.Node) map[string]string {
+	found := map[string]string{}
+	for _, m := range []*placement.Map{s.PreviousMap(), s.Map(s.Home())} {
+		if m != nil {
+			for _, node := range role(m) {
+				found[node.Name] = node.Address
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/charter"
+	"entente/internal/found"
+	"entente/internal/gateway"
+	"entente/internal/host"
+	"entente/internal/trust"
+)
+
+// drainTime is how long clients' requests get to finish when a store is stopped.
+const drainTime = 5 * time.Second
+
+// Hooks let a test put faults into a real node. The zero value has none.
+type Hooks struct {
+	Clock    host.Clock
+	WrapDisk func(host.Disk) host.Disk
+	// Dial opens the connections to other nodes of the same network.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Serve runs the node that a folder describes until ctx ends. It logs to standard error.
+func Serve(ctx context.Context, folder string, hooks Hooks) error {
+	setup, err := found.LoadNode(folder)
+	if err != nil {
+		return err
+	}
+	var n *Node
+	gate, err := trust.NewGate(setup.Identity, func(p *trust.Proof) error { return n.Board.AdmitHome(p) })
+	if err != nil {
+		return err
+	}
+	c := Config{
+		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds,
+		Transport: homeTransport(gate, hooks), Clock: hooks.Clock, Dial: gateway.DialTCP,
+		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
+	}
+	if c.Clock == nil {
+		c.Clock = host.SystemClock()
+	}
+	if setup.Role == trust.RoleStore {
+		// A directory that has gone is a wiped disk, which the store refills.
+		dir := setup.DataDir(folder)
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return fmt.Errorf("data directory: %w", err)
+		}
+		lock, err := LockData(dir)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		if c.Disk = host.Dir(dir); hooks.WrapDisk != nil {
+			c.Disk = hooks.WrapDisk(c.Disk)
+		}
+	}
+	for _, p := range setup.Partners {
+		c.Targets = append(c.Targets, gateway.Target(p))
+	}
+	if setup.Link != "" {
+		if c.Listener, err = gateway.ListenTCP(ctx, setup.Link); err != nil {
+			return fmt.Errorf("link: %w", err)
+		}
+		defer c.Listener.Close()
+	}
+	paceCollector(ctx)
+	// A store listens only once it is open, so that callers meanwhile fail over at once.
+	if n, err = New(c); err != nil {
+		return err
+	}
+	return n.serve(ctx, folder, setup, gate, c.Log)
+}
+
+func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate *trust.Gate, log *slog.Logger) error {
+	home, err := net.Listen("tcp", setup.Listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	defer home.Close()
+	public, err := listenForClients(setup)
+	if err != nil {
+		return fmt.Errorf("api: %w", err)
+	}
+
+	// The node outlives ctx, for the requests that are in progress when it ends.
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	group, life := errgroup.WithContext(life)
+	start := func(listener net.Listener, server *http.Server) *http.Server {
+		server.ErrorLog = serverLog(log)
+		context.AfterFunc(life, func() { _ = server.Close() })
+		group.Go(func() error {
+			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+			}
+			return nil
+		})
+		return server
+	}
+	start(tls.NewListener(home, gate.Config("")), &http.Server{Handler: gate.Handler(n.Home), ReadHeaderTimeout: homeHandshake})
+	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {
+		log.Warn("no profiles", "error", err) // the folder may well be read-only
+	} else {
+		start(listener, &http.Server{Handler: handler, ReadHeaderTimeout: homeHandshake})
+	}
+	clients := &http.Server{}
+	if public != nil {
+		n.API.Attach(clients)
+		start(public, clients)
+	}
+	group.Go(func() error { return n.Run(life) })
+	log.Info("serving", "network", setup.Network, "role", setup.Role, "listen", setup.Listen, "api", setup.API, "link", setup.Link)
+
+	select {
+	case <-life.Done():
+	case <-ctx.Done():
+		log.Info("stopping")
+		draining, cancel := context.WithTimeout(life, drainTime)
+		defer cancel()
+		if clients.Shutdown(draining) != nil {
+			log.Warn("broke off requests that were still in progress")
+		}
+	}
+	stop()
+	return group.Wait()
+}
+
+// listenForClients returns nil for a node with no public API.
+func listenForClients(setup *found.Node) (net.Listener, error) {
+	config, err := setup.APITLS()
+	if err != nil || setup.API == "" {
+		return nil, err
+	}
+	if config != nil {
+		return tls.Listen("tcp", setup.API, config)
+	}
+	return net.Listen("tcp", setup.API)
+}
+
+// Connect returns a transport with a node's identity, for a command that calls
+// the running nodes of its network, and the charter as the node's folder has it.
+func Connect(setup *found.Node) (http.RoundTripper, *charter.State, error) {
+	state, err := charter.Build(setup.Identity.Anchor(), setup.Documents...)
+	if err != nil {
+		return nil, nil, err
+	}
+	gate, err := trust.NewGate(setup.Identity, state.AdmitHome)
+	if err != nil {
+		return nil, nil, err
+	}
+	return homeTransport(gate, Hooks{}), state, nil
+}

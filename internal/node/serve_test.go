@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/found"
+	"entente/internal/gateway"
+	"entente/internal/host"
+	"entente/internal/route"
+	"entente/internal/rpc"
+	"entente/internal/store"
+	"entente/internal/treaty"
+	"entente/internal/trust"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func freeAddresses(n int) (addresses []string) {
+	for range n {
+		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer l.Close()
+		addresses = append(addresses, l.Addr().String())
+	}
+	return addresses
+}
+
+func TestAReportCrossesRealSockets(t *testing.T) {
+	at := freeAddresses(7)
+	a := must(found.New("a", 3,
+		found.Spec{Name: "a-store", Role: trust.RoleStore, Address: at[0], URL: "https://" + at[1]},
+		found.Spec{Name: "a-gateway", Role: trust.RoleGateway, Address: at[2], Link: at[3]}))
+	b := must(found.New("b", 3,
+		found.Spec{Name: "b-store", Role: trust.RoleStore, Address: at[4], URL: "http://" + at[5]},
+		found.Spec{Name: "b-gateway", Role: trust.RoleGateway, Address: at[6], Partners: []found.Partner{{Network: "a", Address: at[3]}}}))
+	if err := found.Agree(nil, a, b); err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var nodes sync.WaitGroup
+	defer nodes.Wait()
+	defer cancel()
+	for _, n := range []*found.Network{a, b} {
+		for name, setup := range n.Nodes {
+			folder := filepath.Join(dir, name)
+			err := setup.Save(folder)
+			if data := setup.DataDir(folder); setup.Role == trust.RoleStore {
+				err = errors.Join(err, os.MkdirAll(data, 0o700), store.Provision(host.Dir(data)))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			nodes.Go(func() {
+				if err := Serve(ctx, folder, Hooks{}); err != nil {
+					t.Errorf("%s: %v", name, err)
+				}
+			})
+		}
+	}
+	eventually := func(try func() error) {
+		t.Helper()
+		for err := try(); err != nil; err = try() {
+			if !host.Sleep(ctx, 50*time.Millisecond) {
+				t.Fatal(err)
+			}
+		}
+	}
+
+	token := must(a.Root.Token(trust.Claims{Role: trust.RoleSource, Name: "crew", Authority: "roads", Level: treaty.ExampleLevels("a")[0]}))
+	device := must(client.NewDevice(must(client.New(client.Config{URLs: a.URLs(), CA: a.CA.Public, Token: token})), client.DeviceConfig{}))
+	if err := device.Observe(client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text("closed")}); err != nil {
+		t.Fatal(err)
+	}
+	eventually(func() error { return device.Flush(ctx, nil) })
+	reader := must(client.New(client.Config{URLs: b.URLs(), Token: b.OperatorToken()}))
+	eventually(func() error {
+		fact, err := reader.Fact(ctx, "bridge/1", "status")
+		if err == nil && (fact.Value != client.Text("closed") || fact.Network != "a") {
+			t.Errorf("got %+v", fact)
+		}
+		return err
+	})
+
+	transport, _, err := Connect(b.Nodes["b-store"])
+	if err != nil {
+		t.Fatal(err)
+	}
+	stats := must(gateway.Report.Call(ctx, rpc.Endpoint{Transport: transport, URL: "https://" + at[6]}, struct{}{}))
+	if p := stats.Partners[0]; p.State != route.Up || p.Links[0].Gateway != "a-gateway" || p.ReceivedBytes == 0 {
+		t.Errorf("got %+v", stats)
+	}
+	if _, err := gateway.Report.Call(ctx, rpc.Endpoint{Transport: transport, URL: "https://" + at[2]}, struct{}{}); err == nil {
+		t.Error("a node of b made a home call in a")
+	}
+	folder := filepath.Join(dir, "a-store")
+	if err := Serve(ctx, folder, Hooks{}); err == nil || !strings.Contains(err.Error(), "in use by another process") {
+		t.Errorf("a second store on one directory gave %v", err)
+	}
+	profiles := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(folder, ProfileFile)))))
+	resp, err := http.Get(profiles + "/heap")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+		t.Errorf("heap profile: %s", resp.Status)
+	}
+}
+
+func TestOnlyAGatewayCallsForAPartner(t *testing.T) {
+	mux := func(name string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Served", name+" "+rpc.Caller(r.Context()).Network)
+		}
+	}
+	for _, c := range []struct {
+		role   string
+		header []string
+		want   string
+	}{
+		{trust.RoleStore, nil, "home a"},
+		{trust.RoleGateway, []string{"b"}, "partner b"},
+		{trust.RoleGateway, []string{""}, ""},
+		{trust.RoleGateway, []string{"a"}, ""},
+		{trust.RoleStore, []string{"b"}, ""},
+	} {
+		ctx := rpc.WithCaller(t.Context(), rpc.Peer{Network: "a", Node: "n", Role: c.role})
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/1/x", nil)
+		for _, name := range c.header {
+			r.Header.Add(route.CallerHeader, name)
+		}
+		if divide(mux("home"), mux("partner")).ServeHTTP(w, r); w.Header().Get("Served") != c.want {
+			t.Errorf("a %s naming %q was served by %q", c.role, c.header, w.Header().Get("Served"))
+		}
+	}
+}
+
+func TestCollectorRoom(t *testing.T) {
+	for live, want := range map[uint64]int{0: 800, 16 << 20: 800, 192 << 20: 100, 2 << 30: 15, 64 << 30: 15} {
+		if got := gcPercent(live); got != want {
+			t.Errorf("%d MiB live: got %d%%, want %d%%", live>>20, got, want)
+		}
+	}
+}

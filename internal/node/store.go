@@ -1,0 +1,74 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"entente/internal/api"
+	"entente/internal/board"
+	"entente/internal/placement"
+	"entente/internal/query"
+	"entente/internal/route"
+	"entente/internal/rpc"
+	"entente/internal/store"
+	"entente/internal/timekeeper"
+	"entente/internal/trust"
+)
+
+func openStore(c Config) (_ *Node, err error) {
+	n, routes := &Node{}, route.New(c.Transport, c.Log)
+	if n.Board, err = board.Open(board.Config{
+		Identity: c.Identity, Documents: c.Documents, Disk: c.Disk,
+		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log,
+	}); err != nil {
+		return nil, err
+	}
+	if n.Keeper, err = timekeeper.New(timekeeper.Config{
+		Identity: c.Identity, Clock: c.Clock, Disk: c.Disk,
+		Transport: c.Transport, Board: n.Board, Routes: routes, Log: c.Log,
+	}); err != nil {
+		return nil, err
+	}
+	if n.Store, err = store.Open(store.Config{
+		Identity: c.Identity, Disk: c.Disk,
+		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log,
+	}); err != nil {
+		return nil, err
+	}
+	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Log: c.Log})
+
+	home, partner := http.NewServeMux(), http.NewServeMux()
+	n.Board.Register(home, partner)
+	n.Keeper.Register(home, partner)
+	n.Store.Register(home, partner)
+	query.Register(n.Store, home)
+	n.API.Register(home)
+	n.Home = divide(home, partner)
+
+	n.follow(func() {
+		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))
+	})
+	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run)
+	n.tasks = append(n.tasks, n.Store.Run)
+	return n, nil
+}
+
+// divide gives the calls that a gateway makes for a partner to the partner mux,
+// with that partner as their caller, and all others to the home mux.
+func divide(home, partner http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		named, forwarded := r.Header[route.CallerHeader]
+		if !forwarded {
+			home.ServeHTTP(w, r)
+			return
+		}
+		gateway := rpc.Caller(r.Context())
+		network, err := url.PathUnescape(named[0])
+		if err != nil || gateway.Role != trust.RoleGateway || network == "" || network == gateway.Network {
+			rpc.WriteError(w, fmt.Errorf("%w: only a gateway calls for another network", rpc.ErrForbidden))
+			return
+		}
+		partner.ServeHTTP(w, r.WithContext(rpc.WithCaller(r.Context(), rpc.Peer{Network: network})))
+	})
+}

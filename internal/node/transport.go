@@ -1,0 +1,45 @@
+package node
+
+import (
+	"bytes"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"entente/internal/trust"
+)
+
+// homeHandshake bounds the opening of a connection inside a network.
+const homeHandshake = 10 * time.Second
+
+// homeTransport is HTTP/1.1, so that a large answer never holds up a small one.
+func homeTransport(gate *trust.Gate, hooks Hooks) *http.Transport {
+	if hooks.Dial == nil {
+		// The probes find a peer that lost power while a call waited on it.
+		probes := net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 2 * time.Second, Count: 3}
+		hooks.Dial = (&net.Dialer{Timeout: homeHandshake, KeepAliveConfig: probes}).DialContext
+	}
+	return &http.Transport{
+		DialContext:         hooks.Dial,
+		TLSClientConfig:     gate.Config(""),
+		TLSHandshakeTimeout: homeHandshake,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     2 * time.Minute,
+	}
+}
+
+// serverLog passes on net/http's complaints, such as a handler's panic. It
+// drops those about handshakes, which callers abandon all the time.
+func serverLog(to *slog.Logger) *log.Logger { return log.New(complaints{to}, "", 0) }
+
+type complaints struct{ log *slog.Logger }
+
+func (c complaints) Write(line []byte) (int, error) {
+	if !bytes.HasPrefix(line, []byte("http: TLS handshake error")) {
+		c.log.Error(string(bytes.TrimSpace(line)))
+	}
+	return len(line), nil
+}
