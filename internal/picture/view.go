@@ -8,10 +8,10 @@ import (
 	"entente/internal/verdict"
 )
 
-// A View is a partition's stored verdicts, all under one policy and held still.
+// A View is a partition's stored verdicts, all under the policy that was in force when
+// the read began, and held still.
 type View struct {
-	Policy *verdict.Policy
-	p      *Partition
+	p *Partition
 }
 
 // Read settles the partition and shows it to look, which holds up Apply and so
@@ -22,7 +22,7 @@ func (p *Partition) Read(look func(View)) {
 	p.settle()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	look(View{p.policy, p})
+	look(View{p})
 }
 
 // Totals returns the partition's totals.

@@ -1,0 +1,153 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/picture"
+	"entente/internal/record"
+	"entente/internal/store"
+)
+
+// A ChangesRequest asks for the next stretch of the change feed.
+type ChangesRequest struct {
+	Cursor string // from the answer before, a few kilobytes long; empty to be sent every fact
+	// FromNow asks for no facts, only a cursor from which later changes follow.
+	// To follow a list, take that cursor first and read the list afterwards.
+	FromNow bool
+	Limit   int // MaxLimit if zero
+	Stale   bool
+}
+
+// Changes returns facts whose verdict, inputs or position changed since the cursor,
+// for any reason: a report, an import or a new policy. A client that stores each fact
+// it is sent, and asks until More is false, then holds what Export would give it.
+//
+// A cursor names the replica that counted each partition's changes, and asks that
+// one again. If it is gone or has restarted, another carries on where it can prove
+// that the client lacks nothing, and otherwise sends the partition again. Changes
+// does not wait for news: poll it.
+func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answer.Changes, err error) {
+	ask := changesAsk{FromNow: req.FromNow}
+	if ask.Limit, err = pageSize(req.Limit, MaxLimit); err != nil {
+		return changes, err
+	}
+	if ask.feed, err = decodeFeed(req.Cursor); err != nil {
+		return changes, err
+	}
+	prefer := func(p record.Partition) string { return ask.Stores[p] }
+	parts, fresh, err := changesQuery.AskAt(ctx, r.store, prefer, nil, req.Stale, ask)
+	if err != nil {
+		return changes, err
+	}
+	stretches := slices.Concat(parts...)
+	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
+	changes = answer.Changes{Facts: []answer.Summary{}, More: len(stretches) < record.Partitions, Freshness: fresh}
+	next := ask.feed
+	for _, s := range stretches {
+		if len(changes.Facts)+len(s.Facts) > ask.Limit {
+			changes.More = true
+			break
+		}
+		changes.Facts, changes.More = append(changes.Facts, s.Facts...), changes.More || s.More
+		next.Marks[s.Partition], next.Stores[s.Partition] = s.Mark, s.Store
+		if len(s.Facts) > 0 {
+			next.Turn = s.Partition + 1
+		}
+	}
+	changes.Cursor = next.encode()
+	return changes, nil
+}
+
+// A feed is how far a client has read.
+type feed struct {
+	Marks  [record.Partitions]picture.Mark
+	Stores [record.Partitions]string // that made the marks
+	Turn   record.Partition          // is read first, so that a busy partition starves no other
+}
+
+func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, b-f.Turn) }
+
+// A packedFeed names each store once, to keep a cursor short enough for a URL.
+type packedFeed struct {
+	_        struct{} `cbor:",toarray"`
+	Counters []counter
+	Marks    [][3]uint64 // an index of Counters, the count and the state
+	Turn     record.Partition
+}
+
+type counter struct {
+	_     struct{} `cbor:",toarray"`
+	Store string
+	Life  uint64
+}
+
+func (f *feed) encode() string {
+	packed := packedFeed{Turn: f.Turn}
+	for p, m := range f.Marks {
+		c := counter{Store: f.Stores[p], Life: m.Life}
+		if !slices.Contains(packed.Counters, c) {
+			packed.Counters = append(packed.Counters, c)
+		}
+		packed.Marks = append(packed.Marks, [3]uint64{uint64(slices.Index(packed.Counters, c)), m.Count, m.State})
+	}
+	return encodeCursor(changesCursor, packed)
+}
+
+func decodeFeed(cursor string) (f feed, err error) {
+	packed, err := decodeCursor[packedFeed](changesCursor, cursor)
+	if packed == nil {
+		return f, err
+	}
+	if len(packed.Marks) != record.Partitions {
+		return f, errBadCursor
+	}
+	for p, m := range packed.Marks {
+		if m[0] >= uint64(len(packed.Counters)) {
+			return f, errBadCursor
+		}
+		c := packed.Counters[m[0]]
+		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2]}, c.Store
+	}
+	f.Turn = packed.Turn
+	return f, nil
+}
+
+type changesAsk struct {
+	feed
+	FromNow bool
+	Limit   int
+}
+
+// A stretch is one partition's changes.
+type stretch struct {
+	Partition record.Partition
+	Store     string
+	Facts     []answer.Summary
+	Mark      picture.Mark
+	More      bool
+}
+
+// changesQuery reads partitions in turn, and leaves out those past the limit.
+var changesQuery = store.Query[changesAsk, []stretch]{
+	Name: "changes",
+	Run: func(ctx context.Context, shards []store.Shard, ask changesAsk) ([]stretch, error) {
+		var stretches []stretch
+		room := ask.Limit
+		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {
+			if room == 0 || ctx.Err() != nil {
+				break
+			}
+			s := stretch{Partition: shard.Partition, Store: shard.Store}
+			shard.Picture.Read(func(v picture.View) {
+				if s.Mark = v.Now(); !ask.FromNow {
+					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], room)
+				}
+			})
+			stretches, room = append(stretches, s), room-len(s.Facts)
+		}
+		return stretches, ctx.Err()
+	},
+}

@@ -1,0 +1,106 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"entente/internal/answer"
+	"entente/internal/least"
+	"entente/internal/rpc"
+	"entente/internal/store"
+	"entente/internal/verdict"
+)
+
+// A PreviewRequest asks what a draft treaty would change.
+type PreviewRequest struct {
+	Treaty []byte // the draft's text; it need not be signed
+	Cursor string // the Next of the page before
+	Limit  int    // DefaultLimit if zero
+	Stale  bool
+}
+
+// Preview judges every fact under both the treaty in force and a draft, and
+// returns counts and a page, in order of name, of those whose status or value
+// would differ. It changes nothing. Each page judges everything again, which takes
+// seconds at millions of facts, so offer it only to operators.
+func (r *Reader) Preview(ctx context.Context, req PreviewRequest) (preview answer.Preview, err error) {
+	ask := previewAsk{Treaty: req.Treaty}
+	if len(req.Treaty) == 0 {
+		return preview, fmt.Errorf("%w: treaty: the draft is empty", rpc.ErrRefused)
+	}
+	if ask.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
+		return preview, err
+	}
+	if ask.After, err = decodeCursor[position](nameCursor, req.Cursor); err != nil {
+		return preview, err
+	}
+	preview, fresh, err := previewQuery.ask(ctx, r, nil, req.Stale, ask)
+	preview.Facts, preview.Freshness = filled(preview.Facts), fresh
+	if len(preview.Facts) > ask.Limit {
+		preview.Facts = preview.Facts[:ask.Limit]
+		preview.Next = encodeCursor(nameCursor, listOfFacts.position(0, preview.Facts[ask.Limit-1].Key))
+	}
+	return preview, err
+}
+
+type previewAsk struct {
+	Treaty []byte
+	After  *position
+	Limit  int
+}
+
+func (ask previewAsk) newPage() *least.Set[answer.Difference] {
+	return least.New(ask.Limit+1, func(a, b answer.Difference) int { return compareKeys(a.Key, b.Key) })
+}
+
+func outcome(v *verdict.Verdict) answer.Outcome {
+	return answer.Outcome{Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String()}
+}
+
+func count(n *int64, when bool) {
+	if when {
+		*n++
+	}
+}
+
+var previewQuery = newSurvey("preview",
+	func(ask previewAsk, shards iter.Seq[store.Shard]) (sum answer.Preview, err error) {
+		var now, draft *verdict.Policy
+		page := ask.newPage()
+		for shard := range shards {
+			if now == nil {
+				now = shard.Picture.Policy()
+				if draft, err = under(now, ask.Treaty); err != nil {
+					return sum, err
+				}
+			}
+			judged := shard.Picture.Compare(now, draft, func(key answer.Key, was, would *verdict.Verdict) {
+				sum.Changed++
+				count(&sum.ValueChanged, was.Value != would.Value)
+				count(&sum.NewlyContested, was.Status != would.Status && would.Status == verdict.Contested)
+				count(&sum.NewlySettled, was.Status != would.Status && would.Status == verdict.Settled)
+				if ask.After == nil || listOfFacts.position(0, key).compare(*ask.After) > 0 {
+					page.Add(answer.Difference{Key: key, Now: outcome(was), Draft: outcome(would)})
+				}
+			})
+			sum.Examined += int64(judged)
+		}
+		sum.Facts = page.Sorted()
+		return sum, nil
+	},
+	func(ask previewAsk, parts []answer.Preview) (sum answer.Preview) {
+		page := ask.newPage()
+		for _, part := range parts {
+			sum.Examined += part.Examined
+			sum.Changed += part.Changed
+			sum.ValueChanged += part.ValueChanged
+			sum.NewlyContested += part.NewlyContested
+			sum.NewlySettled += part.NewlySettled
+			for _, d := range part.Facts {
+				page.Add(d)
+			}
+		}
+		sum.Facts = page.Sorted()
+		return sum
+	})

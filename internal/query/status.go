@@ -1,0 +1,65 @@
+package query
+
+import (
+	"context"
+	"iter"
+
+	"entente/internal/answer"
+	"entente/internal/picture"
+	"entente/internal/record"
+	"entente/internal/store"
+)
+
+// A StatusRequest asks for the network's counts and digests.
+type StatusRequest struct{ Stale bool }
+
+// Status returns the counts and digests. The picture digest reflects at least the
+// observations that are counted, so Status first judges any facts that the
+// background work has not reached. Otherwise it only adds up 256 totals.
+func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, error) {
+	t, fresh, err := statusQuery.ask(ctx, r, nil, req.Stale, struct{}{})
+	if err != nil {
+		return answer.Status{}, err
+	}
+	if terms := r.store.Policy().Treaty; terms != nil {
+		for _, m := range terms.Members {
+			t.Observations[m.Name] += 0 // listed even if nothing has come from it
+		}
+	}
+	return answer.Status{
+		Observations: t.Observations, HoldingsDigest: t.Holdings.String(), PictureDigest: t.Picture.Digest.String(),
+		Facts: t.Picture.Facts, Contested: t.Picture.Contested, Freshness: fresh,
+	}, nil
+}
+
+type tally struct {
+	Observations map[string]int64
+	Holdings     record.Sum
+	Picture      picture.Totals
+}
+
+func (t *tally) add(u tally) {
+	for origin, n := range u.Observations {
+		t.Observations[origin] += n
+	}
+	t.Holdings, t.Picture = t.Holdings.Plus(u.Holdings), t.Picture.Plus(u.Picture)
+}
+
+var statusQuery = newSurvey("status",
+	func(_ struct{}, shards iter.Seq[store.Shard]) (tally, error) {
+		sum := tally{Observations: map[string]int64{}}
+		for shard := range shards {
+			var t tally
+			t.Observations, t.Holdings = shard.Tally()
+			shard.Picture.Read(func(v picture.View) { t.Picture = v.Totals() })
+			sum.add(t)
+		}
+		return sum, nil
+	},
+	func(_ struct{}, parts []tally) tally {
+		sum := tally{Observations: map[string]int64{}}
+		for _, t := range parts {
+			sum.add(t)
+		}
+		return sum
+	})

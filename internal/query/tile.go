@@ -1,0 +1,153 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/maptile"
+
+	"entente/internal/answer"
+	"entente/internal/picture"
+	"entente/internal/rpc"
+	"entente/internal/store"
+	"entente/internal/verdict"
+)
+
+// Limits on tiles.
+const (
+	MaxZoom       = 24
+	MaxTileThings = 2000          // a tile with more has cells instead
+	TileCells     = 1 << cellZoom // along each side
+
+	cellZoom = 5
+)
+
+// A TileRequest asks for one Web Mercator tile, numbered from the north-west.
+type TileRequest struct {
+	Filter  // its BBox is not used
+	Z, X, Y int
+	Stale   bool
+}
+
+// Tile returns the things in a tile that have a fact which passes the filter: each
+// one, in order of name, if there are at most MaxTileThings, and otherwise counts
+// by status in a grid of cells. A thing is in exactly one tile at each zoom, unless
+// it has no position or is nearer a pole than the projection reaches.
+func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error) {
+	if req.Z < 0 || req.Z > MaxZoom || min(req.X, req.Y) < 0 || max(req.X, req.Y) >= 1<<req.Z {
+		return answer.Tile{}, fmt.Errorf("%w: tile: z must be from 0 to %d, and x and y from 0 to below 2^z", rpc.ErrRefused, MaxZoom)
+	}
+	filter, err := req.check()
+	if err != nil {
+		return answer.Tile{}, err
+	}
+	ask := tileAsk{filter, maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
+	part, fresh, err := tileQuery.ask(ctx, r, nil, req.Stale, ask)
+	tile := answer.Tile{Things: []answer.Summary{}, Cells: []answer.Cell{}, Total: part.Total, Freshness: fresh}
+	if part.Total <= MaxTileThings {
+		tile.Things = filled(part.Things)
+		slices.SortFunc(tile.Things, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
+		return tile, err
+	}
+	for _, c := range part.Cells {
+		n := c.ByStatus
+		things := float64(n[0]+n[1]+n[2]+n[3]) * microdegrees
+		tile.Cells = append(tile.Cells, answer.Cell{
+			Position: answer.Point{Lon: float64(c.Lon) / things, Lat: float64(c.Lat) / things},
+			Counts:   answer.Counts{Settled: n[verdict.Settled], Hearsay: n[verdict.Hearsay], Unknown: n[verdict.Unknown], Contested: n[verdict.Contested]},
+		})
+	}
+	return tile, err
+}
+
+type tileAsk struct {
+	Filter picture.Filter
+	Tile   maptile.Tile
+}
+
+type tilePart struct {
+	Things []answer.Summary // complete only while Total is at most MaxTileThings
+	Cells  []cell           // those that are not empty, in order
+	Total  int64
+}
+
+// Positions are summed in whole numbers, so that a mean does not depend on which
+// store added what.
+const microdegrees = 1e6
+
+type cell struct {
+	_        struct{} `cbor:",toarray"`
+	At       int
+	ByStatus [4]int64
+	Lon, Lat int64
+}
+
+// A grid adds up a tilePart.
+type grid struct {
+	tilePart
+	cells [TileCells * TileCells]cell
+}
+
+func (g *grid) add(c cell) {
+	sum := &g.cells[c.At]
+	sum.At, sum.Lon, sum.Lat = c.At, sum.Lon+c.Lon, sum.Lat+c.Lat
+	for status, n := range c.ByStatus {
+		sum.ByStatus[status] += n
+		g.Total += n
+	}
+}
+
+func (g *grid) part() tilePart {
+	if g.Total > MaxTileThings {
+		g.Things = nil
+	}
+	g.Cells = slices.DeleteFunc(g.cells[:], func(c cell) bool { return c.ByStatus == [4]int64{} })
+	return g.tilePart
+}
+
+// cellAt returns the cell of a tile that holds a point, if any does.
+func cellAt(tile maptile.Tile, p answer.Point) (int, bool) {
+	zoom := tile.Z + cellZoom
+	at := maptile.At(orb.Point{p.Lon, p.Lat}, zoom)
+	at.X = min(at.X, 1<<zoom-1) // 180° east is the last column's edge
+	return int(at.Y%TileCells*TileCells + at.X%TileCells), at.X>>cellZoom == tile.X && at.Y>>cellZoom == tile.Y
+}
+
+var tileQuery = newSurvey("tile",
+	func(ask tileAsk, shards iter.Seq[store.Shard]) (tilePart, error) {
+		g, bound := new(grid), ask.Tile.Bound(0.01) // a margin for rounding; cellAt decides
+		ask.Filter.Box = &picture.Box{West: bound.Left(), South: bound.Bottom(), East: bound.Right(), North: bound.Top()}
+		for shard := range shards {
+			shard.Picture.Read(func(v picture.View) {
+				for row := range v.Things(ask.Filter) {
+					p, _ := row.Position()
+					at, inside := cellAt(ask.Tile, p)
+					if !inside {
+						continue
+					}
+					c := cell{At: at, Lon: int64(math.Round(p.Lon * microdegrees)), Lat: int64(math.Round(p.Lat * microdegrees))}
+					c.ByStatus[row.Status()] = 1
+					if g.add(c); g.Total <= MaxTileThings {
+						g.Things = append(g.Things, row.Summary())
+					}
+				}
+			})
+		}
+		return g.part(), nil
+	},
+	func(_ tileAsk, parts []tilePart) tilePart {
+		g := new(grid)
+		for _, part := range parts {
+			for _, c := range part.Cells {
+				g.add(c)
+			}
+			if g.Total <= MaxTileThings {
+				g.Things = append(g.Things, part.Things...)
+			}
+		}
+		return g.part()
+	})
