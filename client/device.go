@@ -31,7 +31,9 @@ type Device struct {
 	clock    func() time.Time
 	outbox   Outbox
 	maxBatch int
+
 	flushing sync.Mutex
+	halvings int // of maxBatch, while the link is too thin for it
 }
 
 // NewDevice returns a device that reports as c's source.
@@ -105,8 +107,8 @@ func (d *Device) hold(token string) error {
 func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error {
 	d.flushing.Lock()
 	defer d.flushing.Unlock()
-	for limit := d.maxBatch; ; {
-		entries, err := d.outbox.Oldest(limit)
+	for {
+		entries, err := d.outbox.Oldest(max(d.maxBatch>>d.halvings, 1))
 		if err != nil || len(entries) == 0 {
 			return err
 		}
@@ -114,10 +116,12 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 		if err != nil {
 			return err
 		}
+		start := time.Now()
 		receipt, err := d.client.Report(ctx, batch)
-		if sent := len(batch.Observations); errors.Is(err, errTimeout) && sent > 1 {
-			// A link too thin for this batch would otherwise never carry anything.
-			d.maxBatch = (sent + 1) / 2
+		if errors.Is(err, errTimeout) && d.maxBatch>>d.halvings > 1 {
+			d.halvings++
+		} else if err == nil && d.halvings > 0 && time.Since(start) < d.client.timeout/4 {
+			d.halvings--
 		}
 		if err != nil {
 			return err

@@ -149,16 +149,26 @@ func (c *Client) Stores(ctx context.Context) (*Stores, error) {
 	return get[Stores](ctx, c, "/v1/stores", nil)
 }
 
-// Discover adds the network's other stores to those that c, and every client
-// made from it, spreads its calls over. It never moves from https to http.
-func (c *Client) Discover(ctx context.Context) error {
+// Discover adds the network's other stores to those that c, and every client made
+// from it, spreads its calls over, and returns them. It never moves from https to http.
+func (c *Client) Discover(ctx context.Context) ([]string, error) {
 	stores, err := c.Stores(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	scheme := (*c.stores.Load())[0].url.Scheme + "://"
-	return c.learn(slices.DeleteFunc(stores.URLs, func(u string) bool { return !strings.HasPrefix(u, scheme) }))
+	urls := slices.DeleteFunc(stores.URLs, func(u string) bool { return !strings.HasPrefix(u, scheme) })
+	return urls, c.learn(urls)
 }
+
+// A Member is the holder of a token.
+type Member struct {
+	Network string `json:"network"`
+	Source
+}
+
+// Me returns what the network takes the client's token to be.
+func (c *Client) Me(ctx context.Context) (*Member, error) { return get[Member](ctx, c, "/v1/me", nil) }
 
 // A Code is the answer to one enrolment by code: a one-time code or an error.
 type Code struct {

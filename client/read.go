@@ -14,6 +14,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
+	"entente/internal/timeline"
 )
 
 // The answers to reads. docs/api.md describes each field.
@@ -102,6 +103,11 @@ func (c *Client) Changes(ctx context.Context, options ...ReadOption) (*Changes, 
 // Status returns what the network holds.
 func (c *Client) Status(ctx context.Context, options ...ReadOption) (*Status, error) {
 	return get[Status](ctx, c, "/v1/status", query(options))
+}
+
+// Crossings returns the evidence by which verdicts order reports across eras.
+func (c *Client) Crossings(ctx context.Context) (*timeline.Evidence, error) {
+	return get[timeline.Evidence](ctx, c, "/v1/crossings", nil)
 }
 
 // Node decodes one store's own figures, as JSON, into any value. Give the client

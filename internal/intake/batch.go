@@ -30,7 +30,7 @@ type Header struct {
 	TimeToken   string    `json:"time_token,omitzero" doc:"A token that the device held before it made any observation in the batch."`
 	TimeTokenAt time.Time `json:"time_token_at,omitzero" doc:"The device's clock when it received that token."`
 	Steady      bool      `json:"steady,omitzero" doc:"The device's clock never steps within this boot."`
-	Accuracy    float64   `json:"accuracy_seconds,omitzero" doc:"For imports: every observed_at is within this many seconds of the true date and time."`
+	Accuracy    float64   `json:"accuracy_seconds,omitzero" doc:"For imports: every observed_at is right to within this many seconds, by the clock that gave time_token_at or sent_at."`
 }
 
 // A Batch is one request to save observations.
@@ -44,7 +44,7 @@ type Observation struct {
 	Seq        uint64          `json:"seq" doc:"Rises with each report of this boot."`
 	Thing      string          `json:"thing" doc:"Any text. A prefix before a slash is the thing's kind."`
 	Attribute  string          `json:"attribute"`
-	Value      record.Value    `json:"value,omitzero" doc:"A string, number or boolean. Required unless withdrawn."`
+	Value      record.Value    `json:"value" required:"false" doc:"A string, number or boolean. Required unless withdrawn."`
 	ObservedAt time.Time       `json:"observed_at,omitzero" doc:"The device's clock when it made the observation."`
 	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100"`
 	Withdrawn  bool            `json:"withdrawn,omitzero" doc:"The source takes back its claim on this fact."`

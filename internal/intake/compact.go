@@ -110,7 +110,7 @@ func ReadCompact(body []byte) (*Reader, error) {
 	}
 	r := new(Reader)
 	r.Steady, r.Boot, r.TimeToken = c.byte() == 1, c.text(), c.text()
-	r.SentAt, r.TimeTokenAt = instant(c.varint()), instant(c.varint())
+	r.SentAt, r.TimeTokenAt = Instant(c.varint()), Instant(c.varint())
 	r.Accuracy = math.Float64frombits(c.uvarint())
 	if r.Count = c.count(shortestRow); r.Count > MaxRows {
 		return nil, ErrTooManyRows
@@ -124,7 +124,8 @@ func ReadCompact(body []byte) (*Reader, error) {
 	return r, c.end(left == 0)
 }
 
-func instant(reading int64) time.Time {
+// Instant is the inverse of Reading.
+func Instant(reading int64) time.Time {
 	if reading == record.NoReading {
 		return time.Time{}
 	}
@@ -144,7 +145,7 @@ func (c *cursor) observation(o *Observation) {
 	}
 	if flags&hasReading != 0 {
 		c.reading += c.varint()
-		o.ObservedAt = instant(c.reading)
+		o.ObservedAt = Instant(c.reading)
 	}
 	if flags&hasConfidence != 0 {
 		o.Confidence = int(min(max(c.varint(), -1), math.MaxInt16))

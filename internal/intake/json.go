@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -19,20 +20,28 @@ var (
 	strict = json.RejectUnknownMembers(true)
 	// What is wrong inside one observation is for that observation's result to say.
 	envelope = json.JoinOptions(strict, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+	// Tools on Windows start UTF-8 with this mark, which RFC 8259 lets a parser skip.
+	byteOrderMark = []byte("\xef\xbb\xbf")
 )
 
 // ReadJSON opens a batch in JSON. The Reader keeps body.
 func ReadJSON(body []byte) (*Reader, error) {
-	// Tools on Windows start UTF-8 with this mark, which RFC 8259 lets a parser skip.
-	body = bytes.TrimPrefix(body, []byte("\xef\xbb\xbf"))
+	body = bytes.TrimPrefix(body, byteOrderMark)
 	in := struct {
 		Header
-		Observations rawRows `json:"observations"`
+		Boot         jsontext.Value `json:"boot"`
+		Observations rawRows        `json:"observations"`
 	}{Observations: rawRows{body: body}}
 	if err := json.Unmarshal(body, &in, envelope); errors.Is(err, ErrTooManyRows) {
 		return nil, ErrTooManyRows
 	} else if err != nil {
 		return nil, explain("", err)
+	}
+	// The envelope's options would mend broken UTF-8, and a boot is kept byte for byte.
+	if in.Boot != nil {
+		if err := json.Unmarshal(in.Boot, &in.Header.Boot); err != nil {
+			return nil, explain("boot", err)
+		}
 	}
 	rows := in.Observations.rows
 	if rows == nil {
@@ -42,7 +51,7 @@ func ReadJSON(body []byte) (*Reader, error) {
 	return &Reader{Header: in.Header, Count: len(rows), Next: func(o *Observation) error {
 		raw := rows[0]
 		rows = rows[1:]
-		err := row.read(raw, o)
+		err := row.read(raw, &row, o)
 		if err == nil && row.Seq == nil {
 			err = bad("seq", "is required")
 		}
@@ -50,13 +59,17 @@ func ReadJSON(body []byte) (*Reader, error) {
 	}}, nil
 }
 
-// ReadObservation reads one observation in JSON, for a device to number: it has no seq.
-func ReadObservation(raw []byte) (o Observation, err error) {
-	var row jsonRow
-	if err = row.read(raw, &o); err == nil && row.Seq != nil {
-		err = bad("seq", "must be left out, because the device numbers its reports")
+// ReadMessage reads and checks one observation in JSON, for a device to number. In
+// place of a seq it may have a key, by which the device knows it if it comes again.
+func ReadMessage(raw []byte) (o Observation, key string, err error) {
+	var m struct {
+		jsonRow
+		Key string `json:"key"`
 	}
-	return o, err
+	if err = m.read(bytes.TrimPrefix(raw, byteOrderMark), &m, &o); err == nil && m.Seq != nil {
+		err = bad("seq", "must be left out, because the device numbers its reports; use key to mark a report")
+	}
+	return o, m.Key, cmp.Or(err, checkText("key", m.Key, MaxName), o.Check())
 }
 
 // rawRows finds where each observation lies in body, without reading any.
@@ -96,15 +109,16 @@ type jsonRow struct {
 	Confidence *int           `json:"confidence"`
 }
 
-// maxRow leaves room for every field at its limit, indented.
-const maxRow = 8 << 20
+// MaxRow bounds one observation in JSON. It leaves room for every field at its limit, indented.
+const MaxRow = 8 << 20
 
-func (r *jsonRow) read(raw []byte, o *Observation) error {
-	if len(raw) > maxRow {
-		return tooLong("observation", len(raw), maxRow)
+// read decodes raw into outer, which is r or embeds it, and then fills in o.
+func (r *jsonRow) read(raw []byte, outer any, o *Observation) error {
+	if len(raw) > MaxRow {
+		return tooLong("observation", len(raw), MaxRow)
 	}
 	*r = jsonRow{Value: r.Value[:0]}
-	if err := json.Unmarshal(raw, r, strict); err != nil {
+	if err := json.Unmarshal(raw, outer, strict); err != nil {
 		return explain("", err)
 	}
 	*o = r.Observation

@@ -1,0 +1,249 @@
+package client
+
+import (
+	"context"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/intake"
+)
+
+// These tests run in a bubble's pretend time, so their durations are exact, not measured.
+
+type condition int
+
+const (
+	well condition = iota
+	dead
+	paused
+	slow     // answers probes at once, and calls after a while
+	stuck    // answers probes, and never calls
+	minority // says "unavailable"
+	full
+)
+
+// A pretendNetwork is three stores behind an http.RoundTripper.
+type pretendNetwork struct {
+	mu         sync.Mutex
+	conditions map[string]condition
+	delay      time.Duration // of the link
+	writes     map[string]int
+	batches    []Batch
+	tokens     int
+	judge      func(*Observation) Result
+}
+
+func newNetwork(t *testing.T) (*pretendNetwork, *Client) {
+	n := &pretendNetwork{conditions: map[string]condition{}, writes: map[string]int{}}
+	c, err := New(Config{URLs: []string{"http://a", "http://b", "http://c"}, Transport: n})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { time.Sleep(probeTimeout) })
+	return n, c
+}
+
+func (n *pretendNetwork) set(c condition, stores ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, s := range stores {
+		n.conditions[s] = c
+	}
+}
+
+func (n *pretendNetwork) sent() (total int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, count := range n.writes {
+		total += count
+	}
+	return total
+}
+
+func (n *pretendNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
+	n.mu.Lock()
+	is, wait, probe := n.conditions[r.Host], n.delay, r.URL.Path == "/readyz"
+	if r.Method == http.MethodPost {
+		n.writes[r.Host]++
+	}
+	n.mu.Unlock()
+	if is == paused || is == stuck && !probe {
+		wait = time.Hour
+	} else if is == slow && !probe {
+		wait += 450 * time.Millisecond
+	}
+	if !host.Sleep(r.Context(), wait) {
+		return nil, r.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	switch {
+	case is == dead:
+		return nil, errors.New("connection refused")
+	case probe:
+	case is == minority, is == full:
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(map[condition]int{minority: http.StatusServiceUnavailable, full: http.StatusTooManyRequests}[is])
+		fmt.Fprint(w, `{"detail":"no majority"}`)
+	default:
+		n.serve(w, r)
+	}
+	return w.Result(), nil
+}
+
+func (n *pretendNetwork) serve(w http.ResponseWriter, r *http.Request) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.tokens++
+	receipt := Receipt{TimeToken: fmt.Sprint("token ", n.tokens)}
+	if r.Method == http.MethodGet {
+		fmt.Fprintf(w, `{"token":%q}`, receipt.TimeToken)
+		return
+	}
+	body, _ := io.ReadAll(r.Body)
+	in, _ := intake.ReadCompact(body)
+	b := Batch{Header: in.Header, Observations: make([]Observation, in.Count)}
+	receipt.Results = make([]Result, in.Count)
+	for i := range b.Observations {
+		if _ = in.Next(&b.Observations[i]); n.judge != nil {
+			receipt.Results[i] = n.judge(&b.Observations[i])
+		}
+	}
+	n.batches = append(n.batches, b)
+	_, _ = w.Write(receipt.AppendCompact(nil))
+}
+
+func sample(thing string) Observation {
+	return Observation{Thing: thing, Attribute: "status", Value: Text("closed")}
+}
+
+func timedReport(c *Client) (time.Duration, error) {
+	start := time.Now()
+	_, err := c.Report(context.Background(), &Batch{Observations: []Observation{sample("t")}})
+	return time.Since(start), err
+}
+
+func TestAFailedStoreIsPassedOverOnceAndUsedAgainLater(t *testing.T) {
+	for is, limit := range map[condition]time.Duration{dead: 0, minority: 0, paused: 50 * time.Millisecond, stuck: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			n, c := newNetwork(t)
+			favourite := c.pick(nil).url.Host
+			n.set(is, favourite)
+			for _, limit := range []time.Duration{limit, 0} {
+				if took, err := timedReport(c); err != nil || took > limit {
+					t.Errorf("condition %d: took %v, want at most %v: %v", is, took, limit, err)
+				}
+			}
+			n.set(well, favourite)
+			for range 3 {
+				time.Sleep(probeTimeout)
+				c.pick(nil)
+				synctest.Wait()
+			}
+			if now := c.pick(nil).url.Host; now != favourite {
+				t.Errorf("condition %d: still uses %s after %s recovered", is, now, favourite)
+			}
+		})
+	}
+}
+
+func TestSlownessIsNotSilence(t *testing.T) {
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			n, c := newNetwork(t)
+			n.delay = delay
+			n.set(slow, "a", "b", "c")
+			for range 20 {
+				if _, err := timedReport(c); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if n.sent() != 20 {
+				t.Errorf("20 batches were sent %d times", n.sent())
+			}
+		})
+	}
+}
+
+func TestAFullNetworkIsLeftAloneAndClientsReturnApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		n.set(full, "a", "b", "c")
+		took := make([]time.Duration, 300)
+		var devices sync.WaitGroup
+		for i := range took {
+			devices.Go(func() {
+				var err error
+				if took[i], err = timedReport(c.As("")); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		n.set(well, "a", "b", "c")
+		devices.Wait()
+		if first, last := slices.Min(took), slices.Max(took); first < time.Second || last-first < 500*time.Millisecond || n.sent() != 600 {
+			t.Errorf("%d requests came back between %v and %v", n.sent(), first, last)
+		}
+		if len(n.writes) != 3 {
+			t.Errorf("the load is not spread: %v", n.writes)
+		}
+	})
+}
+
+func TestAnErrorSaysWhatAStoreSaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		n.set(dead, "a", "c")
+		n.set(minority, "b")
+		if _, err := timedReport(c); err == nil || Refused(err) || !strings.Contains(err.Error(), "no majority") {
+			t.Errorf("got %v", err)
+		}
+		n.set(paused, "a", "b", "c")
+		if took, err := timedReport(c); !errors.Is(err, context.DeadlineExceeded) || took != c.timeout {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
+
+func TestOnlyThePinnedAuthorityIsTrusted(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") }))
+	defer server.Close()
+	pinned := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	for _, ca := range [][]byte{pinned, nil} {
+		c, err := New(Config{URLs: []string{server.URL}, CA: ca})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Time(t.Context()); (err == nil) != (ca != nil) {
+			t.Errorf("with %d bytes of CA: %v", len(ca), err)
+		}
+	}
+}
+
+func TestABrokenExportIsAnError(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, `{"thing":"t"}`)
+		w.(http.Flusher).Flush()
+		panic(http.ErrAbortHandler)
+	}))
+	defer server.Close()
+	c, err := New(Config{URLs: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	seen := 0
+	if err := c.Observations(t.Context(), func(*Saved) error { seen++; return nil }); err == nil || seen != 1 {
+		t.Errorf("saw %d observations, and then %v", seen, err)
+	}
+}

@@ -1,0 +1,225 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/field"
+	"entente/internal/terminal"
+)
+
+func init() {
+	register("field", groupUse, "Report from a device that may be offline.", &fieldCmd{})
+}
+
+type fieldCmd struct {
+	Codes  fieldCodesCmd  `cmd:"" help:"As an operator: enrol the sources in a file, and print a one-time code for each."`
+	Enrol  fieldEnrolCmd  `cmd:"" help:"Set this device up, with a one-time code or a source's token."`
+	Report fieldReportCmd `cmd:"" help:"Accept one observation, and send it if the network can be reached."`
+	Pipe   fieldPipeCmd   `cmd:"" help:"Accept one JSON observation from each line of standard input."`
+	Serve  fieldRunCmd    `cmd:"" name:"run" help:"Keep sending, and take observations from an MQTT broker."`
+	Status fieldStatusCmd `cmd:"" help:"Show what is waiting and what was refused."`
+}
+
+func (*fieldCmd) Help() string {
+	return `A report is accepted once it is on this device's disk. It stays there until the network has saved it.
+
+Examples:
+
+  entente field enrol --state agent --url https://store-1:7400 --ca ca.pem --code K7QF-2MXA-PL4D-ZR6T
+  entente field report --state agent bridge/1207 status closed
+  entente field run --state agent --mqtt mqtt://localhost:1883 --topic 'reports/#'`
+}
+
+// agentFolder is the flag of every command that runs on the device.
+type agentFolder struct {
+	State string `help:"The agent's folder, on a disk that survives reboots." required:"" env:"ENTENTE_FIELD_STATE" placeholder:"DIR"`
+}
+
+func (f *agentFolder) with(do func(*field.Agent) error) error {
+	agent, err := field.Open(f.State, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	if err != nil {
+		return terminal.Error(err)
+	}
+	defer agent.Close()
+	return terminal.Error(do(agent))
+}
+
+// brief bounds a call that the command can do without.
+func brief(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return call(ctx)
+}
+
+// refresh tries for a fresh time token. Without one, reports are only dated less closely.
+func refresh(ctx context.Context, agent *field.Agent) { _ = brief(ctx, 2*time.Second, agent.Refresh) }
+
+// sendBefore tries to empty the outbox before the command ends, and says so if it could not.
+func sendBefore(ctx context.Context, limit time.Duration, agent *field.Agent) {
+	if err := brief(ctx, limit, agent.Send); err != nil {
+		fmt.Fprintln(os.Stderr, "not sent yet, but safe in the outbox; 'entente field run' keeps trying:", terminal.Error(err))
+	}
+}
+
+type fieldEnrolCmd struct {
+	agentFolder
+	Code string `help:"A one-time code from 'entente field codes'." env:"ENTENTE_CODE"`
+	remote
+}
+
+func (c *fieldEnrolCmd) Run(ctx context.Context) error {
+	if c.Code == "" && c.Token == "" {
+		return errors.New("give --code with a one-time code, or --token with a source's token")
+	}
+	config, err := c.config()
+	if err != nil {
+		return err
+	}
+	source, err := field.Enrol(ctx, c.State, config, c.Code)
+	if err != nil {
+		return terminal.Error(err)
+	}
+	fmt.Println("enrolled as", terminal.Text(source))
+	return c.with(func(agent *field.Agent) error {
+		refresh(ctx, agent)
+		return nil
+	})
+}
+
+type fieldReportCmd struct {
+	observationArgs
+	agentFolder
+	Key  string        `help:"Any text that is unique to this report, so that running the command again adds nothing."`
+	Wait time.Duration `help:"How long to try sending. 0 makes no call, for when 'entente field run' is running." default:"10s"`
+}
+
+func (c *fieldReportCmd) Run(ctx context.Context) error {
+	o, err := c.observation()
+	if err != nil {
+		return terminal.Error(err)
+	}
+	return c.with(func(agent *field.Agent) error {
+		if c.Wait > 0 {
+			refresh(ctx, agent)
+		}
+		seqs, err := agent.Accept(field.Message{Observation: o, Key: c.Key})
+		if err != nil {
+			return err
+		}
+		fmt.Println("accepted as report", seqs[0])
+		if c.Wait > 0 {
+			sendBefore(ctx, c.Wait, agent)
+		}
+		return nil
+	})
+}
+
+// sending runs feed while the agent sends in the background.
+func sending(ctx context.Context, agent *field.Agent, feed func() error) error {
+	ctx, stop := context.WithCancel(ctx)
+	var sender sync.WaitGroup
+	sender.Go(func() { agent.Run(ctx) })
+	defer sender.Wait()
+	defer stop()
+	refresh(ctx, agent)
+	return feed()
+}
+
+type fieldPipeCmd struct {
+	agentFolder
+	Wait time.Duration `help:"How long to go on sending once the input ends." default:"1m"`
+}
+
+func (*fieldPipeCmd) Help() string {
+	return `Prints one JSON line for each line read, with its seq once it is on the disk, or else an error. Exits non-zero if any line had an error.
+
+Example:
+
+  echo '{"thing": "gauge/7", "attribute": "depth_m", "value": 2.4}' | entente field pipe --state agent`
+}
+
+func (c *fieldPipeCmd) Run(ctx context.Context) error {
+	return c.with(func(agent *field.Agent) error {
+		refused := 0
+		err := sending(ctx, agent, func() error {
+			return agent.ReadLines(ctx, os.Stdin, func(ack field.Ack) error {
+				if ack.Error != "" {
+					refused++
+				}
+				return terminal.JSON(os.Stdout, ack)
+			})
+		})
+		if err != nil {
+			return err
+		}
+		if sendBefore(ctx, c.Wait, agent); refused > 0 {
+			return fmt.Errorf("lines that were not accepted: %d", refused)
+		}
+		return nil
+	})
+}
+
+type fieldRunCmd struct {
+	agentFolder
+	MQTT     *url.URL `help:"An MQTT 5 broker: mqtt://HOST:PORT, or mqtts:// for TLS." name:"mqtt" placeholder:"URL" and:"mqtt"`
+	Topic    []string `help:"A topic filter whose messages are JSON observations. May be repeated." sep:"none" and:"mqtt"`
+	Username string   `name:"mqtt-username" env:"ENTENTE_MQTT_USERNAME" help:"The broker's user name."`
+	Password string   `name:"mqtt-password" env:"ENTENTE_MQTT_PASSWORD" help:"The broker's password."`
+	CA       []byte   `name:"mqtt-ca" type:"filecontent" placeholder:"FILE" help:"The broker's CA certificate."`
+}
+
+func (c *fieldRunCmd) Run(ctx context.Context) error {
+	return c.with(func(agent *field.Agent) error {
+		if c.MQTT == nil {
+			agent.Run(ctx)
+			return nil
+		}
+		if !slices.Contains([]string{"mqtt", "mqtts"}, c.MQTT.Scheme) || c.MQTT.Port() == "" {
+			return errors.New("--mqtt: want mqtt://HOST:PORT or mqtts://HOST:PORT")
+		}
+		broker := field.Broker{URL: c.MQTT, Topics: c.Topic, Username: c.Username, Password: c.Password}
+		if len(c.CA) > 0 {
+			broker.TLS = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool()}
+			if !broker.TLS.RootCAs.AppendCertsFromPEM(c.CA) || c.MQTT.Scheme != "mqtts" {
+				return errors.New("--mqtt-ca: needs a PEM certificate, and an mqtts:// broker")
+			}
+		}
+		return sending(ctx, agent, func() error { return agent.Listen(ctx, broker) })
+	})
+}
+
+type fieldStatusCmd struct {
+	agentFolder
+	JSON bool `help:"Print it as JSON." name:"json"`
+}
+
+func (c *fieldStatusCmd) Run() error {
+	return c.with(func(agent *field.Agent) error {
+		status, err := agent.Status()
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return terminal.JSON(os.Stdout, status)
+		}
+		t := terminal.NewTable(os.Stdout)
+		t.Row("source", status.Source+" of "+status.Network)
+		t.Row("stores known", len(status.Stores))
+		t.Row("reports accepted", status.Accepted)
+		t.Row("waiting to be sent", status.Waiting)
+		for _, r := range status.Refused {
+			t.Row("refused", r.Reason+": "+r.Report)
+		}
+		return t.Flush()
+	})
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"entente/client"
+	"entente/internal/field"
+	"entente/internal/terminal"
+)
+
+type fieldCodesCmd struct {
+	File *os.File `arg:"" help:"CSV with the columns name, authority and level, or - for standard input."`
+	remote
+	JSON bool `help:"Print the codes as JSON." name:"json"`
+}
+
+func (*fieldCodesCmd) Help() string {
+	return `Each code enrols one device, once. It needs only this network's stores, so it works while the link to a partner is down. Running the command again makes further codes; the earlier ones stay good.
+
+Example:
+
+  entente field codes --dir demo crews.csv > codes.txt`
+}
+
+func (c *fieldCodesCmd) Run(ctx context.Context) error {
+	return c.operate(func(operator *client.Client) error {
+		defer c.File.Close()
+		enrolments, err := field.ReadEnrolments(c.File)
+		if err != nil {
+			return fmt.Errorf("read %s: %w", c.File.Name(), err)
+		}
+		codes, err := operator.Codes(ctx, enrolments)
+		if err != nil {
+			return err
+		}
+		refused, t := 0, terminal.NewTable(os.Stdout)
+		for _, code := range codes {
+			if code.Error != "" {
+				refused++
+				fmt.Fprintln(os.Stderr, terminal.Text(code.Name+": "+code.Error))
+			} else if !c.JSON {
+				t.Row(code.Code, code.Name)
+			}
+		}
+		if err = t.Flush(); c.JSON {
+			err = terminal.JSON(os.Stdout, client.Codes{Results: codes})
+		}
+		if refused > 0 {
+			return fmt.Errorf("%d of %d sources got no code", refused, len(codes))
+		}
+		return err
+	})
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/terminal"
+)
+
+func init() {
+	register("status", groupUse, "Show what a network holds, and how fresh its partners' data is.", &statusCmd{})
+}
+
+type statusCmd struct{ readFlags }
+
+func (*statusCmd) Help() string {
+	return `Two networks show the same picture when their picture digests are equal.
+
+Examples:
+
+  entente status --dir demo --network tessaly
+  ENTENTE_URL=https://store-1:7400 ENTENTE_TOKEN=... entente status --json`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error { return terminal.Error(c.run(ctx)) }
+
+func (c *statusCmd) run(ctx context.Context) error {
+	reader, err := c.connect()
+	if err != nil {
+		return err
+	}
+	status, err := reader.Status(ctx, c.options()...)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return terminal.JSON(os.Stdout, status)
+	}
+	stores, err := reader.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	t := terminal.NewTable(os.Stdout)
+	t.Row("network", stores.Network)
+	for _, origin := range slices.Sorted(maps.Keys(status.Observations)) {
+		t.Row("observations from "+origin, status.Observations[origin])
+	}
+	t.Row("facts", status.Facts)
+	t.Row("contested", status.Contested)
+	t.Row("holdings digest", status.HoldingsDigest)
+	t.Row("picture digest", status.PictureDigest)
+	printFreshness(t, status.Freshness)
+	return t.Flush()
+}
+
+func printFreshness(t terminal.Table, f answer.Freshness) {
+	t.Row("policy version", f.PolicyVersion)
+	for _, network := range slices.Sorted(maps.Keys(f.Imports)) {
+		point := "nothing imported yet"
+		if asOf := f.Imports[network].AsOf; asOf != nil {
+			point = "complete up to " + asOf.UTC().Format(timeLayout)
+		}
+		t.Row("import from "+network, point+", link "+f.Imports[network].Link)
+	}
+	if f.Stale {
+		t.Row("STALE", "no majority confirmed this answer, so it may lack saved observations")
+	}
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"entente/internal/trust"
+)
+
+// Access is the roles that may use a route. A route with nil needs no token.
+type Access []string
+
+// Who may do what. An operator cannot report: every report has a source.
+var (
+	Sources   = Access{trust.RoleSource}
+	Readers   = Access{trust.RoleReader, trust.RoleOperator}
+	Operators = Access{trust.RoleOperator}
+	Members   = Access{trust.RoleSource, trust.RoleReader, trust.RoleOperator}
+)
+
+// Guard lets through to h only requests whose token gives that access.
+func (s *Server) Guard(access Access, h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := s.authorize(r, access); err != nil {
+			s.WriteError(w, err)
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return trust.Claims{}, problem(http.StatusUnauthorized, "Authorization: send the header as: Bearer TOKEN")
+	}
+	token = strings.TrimSpace(token)
+	claims, err := s.Board.CheckToken(token)
+	if errors.Is(err, trust.ErrBadToken) && !s.Store.Ready() {
+		// The key that signed it may be among the documents that have yet to arrive.
+		return claims, problem(http.StatusServiceUnavailable, "this store is catching up, and does not know the token")
+	} else if err != nil {
+		return claims, problem(http.StatusUnauthorized, "Authorization: %v", err)
+	}
+	if c, ok := r.Context().Value(connectionKey{}).(*connection); ok {
+		c.last.Store(&token)
+	}
+	if !slices.Contains(access, claims.Role) {
+		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access, " or "), claims.Role)
+	}
+	return claims, nil
+}
+
+// connections is the token that was last used on each open connection.
+type connections struct{ open sync.Map } // net.Conn -> *connection
+
+type connection struct{ last atomic.Pointer[string] }
+
+type connectionKey struct{}
+
+func (cs *connections) opened(ctx context.Context, conn net.Conn) context.Context {
+	c := new(connection)
+	cs.open.Store(conn, c)
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+func (cs *connections) changed(conn net.Conn, state http.ConnState) {
+	if state == http.StateClosed || state == http.StateHijacked {
+		cs.open.Delete(conn)
+	}
+}
+
+// end closes the connections whose token is no longer good, with any stream on them.
+func (cs *connections) end(check func(token string) (trust.Claims, error)) {
+	for key, value := range cs.open.Range {
+		conn, token := key.(net.Conn), value.(*connection).last.Load()
+		if token == nil {
+			continue
+		}
+		if _, err := check(*token); err == nil {
+			continue
+		}
+		// Closing TLS politely would wait for a peer that has stopped reading.
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		conn.Close()
+	}
+}

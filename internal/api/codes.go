@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"entente/client"
+	"entente/internal/roster"
+)
+
+// redemptionRate is how many codes one store will look up in a second, for callers without a token.
+const redemptionRate = 500
+
+func (s *Server) routeCodes() {
+	route(s, "POST /v1/codes", Operators, "Enrol many, and get a one-time code for each", s.issueCodes)
+	route(s, "POST /v1/codes/redeem", nil, "Trade a one-time code for a token", s.redeem)
+}
+
+func (s *Server) issueCodes(ctx context.Context, in *body[client.Enrolments]) (out client.Codes, err error) {
+	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources)
+	if err != nil {
+		return out, err
+	}
+	codes, err := s.roster.Issue(ctx, enrolled)
+	if err != nil {
+		return out, err
+	}
+	for i, refusal := range refusals {
+		result := client.Code{Name: in.Body.Sources[i].Name}
+		if refusal != nil {
+			result.Error = refusal.Error()
+		} else {
+			result.Code, codes = codes[0], codes[1:]
+		}
+		out.Results = append(out.Results, result)
+	}
+	return out, nil
+}
+
+func (s *Server) redeem(ctx context.Context, in *body[client.Redemption]) (none client.Enrolled, _ error) {
+	const shortestSecret = 16
+	if len(in.Body.Secret) < shortestSecret {
+		return none, problem(http.StatusBadRequest, "secret: must be at least %d random characters", shortestSecret)
+	}
+	if !s.redemptions.Allow() {
+		return none, problem(http.StatusTooManyRequests, "too many codes are being tried at once")
+	}
+	switch c, err := s.roster.Redeem(ctx, in.Body.Code, in.Body.Secret); {
+	case errors.Is(err, roster.ErrNoCode):
+		return none, problem(http.StatusNotFound, "%v", err)
+	case errors.Is(err, roster.ErrTaken):
+		return none, problem(http.StatusConflict, "%v", err)
+	case err != nil:
+		return none, err
+	case s.Board.State().TokenRevoked(c):
+		return none, problem(http.StatusConflict, "code: its source, %q, has been revoked", c.Name)
+	default:
+		return s.tokenFor(c)
+	}
+}

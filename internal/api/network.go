@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"runtime/metrics"
+
+	"entente/client"
+	"entente/internal/charter"
+	"entente/internal/store"
+	"entente/internal/timekeeper"
+	"entente/internal/timeline"
+)
+
+func (s *Server) routeNetwork() {
+	route(s, "GET /v1/stores", Members, "List the stores' URLs", s.stores)
+	route(s, "GET /v1/node", Operators, "Read this store's own figures", s.node)
+	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
+	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)
+	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",
+		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
+	route(s, "GET /healthz", nil, "Succeed while the process runs",
+		func(context.Context, *struct{}) (Health, error) { return Health{true}, nil })
+	route(s, "GET /readyz", nil, "Succeed once this store has caught up", s.ready)
+}
+
+// Health is the answer of a store that is well.
+type Health struct {
+	OK bool `json:"ok"`
+}
+
+func (s *Server) ready(context.Context, *struct{}) (Health, error) {
+	if !s.Store.Ready() {
+		return Health{}, problem(http.StatusServiceUnavailable, "this store is catching up")
+	}
+	return Health{true}, nil
+}
+
+func (s *Server) stores(context.Context, *struct{}) (client.Stores, error) {
+	out := client.Stores{Network: s.Identity.Network, URLs: []string{}}
+	if m := s.Board.State().Map(out.Network); m != nil {
+		for _, node := range m.Stores {
+			out.URLs = append(out.URLs, node.URL)
+		}
+	}
+	return out, nil
+}
+
+// A Node is one store's account of itself.
+type Node struct {
+	Node          string           `json:"node"`
+	Network       string           `json:"network"`
+	Ready         bool             `json:"ready"`
+	PolicyVersion string           `json:"policy_version"`
+	Store         store.Stats      `json:"store"`
+	Time          timekeeper.Stats `json:"time"`
+	Memory        Memory           `json:"memory"`
+}
+
+// Memory is what a store's process uses.
+type Memory struct {
+	LiveBytes  uint64 `json:"live_bytes" doc:"The heap that was reachable at the last collection."`
+	HeldBytes  uint64 `json:"held_bytes" doc:"All that the Go runtime holds of the system's."`
+	Goroutines int    `json:"goroutines"`
+}
+
+func (s *Server) node(context.Context, *struct{}) (Node, error) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	return Node{
+		Node: s.Identity.Node, Network: s.Identity.Network, Ready: s.Store.Ready(), PolicyVersion: s.Store.Policy().Version,
+		Store: s.Store.Stats(), Time: s.Keeper.Stats(),
+		Memory: Memory{samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64(), runtime.NumGoroutine()},
+	}, nil
+}
+
+func (s *Server) documents(context.Context, *struct{}) (out client.Documents, _ error) {
+	for _, d := range s.Board.State().Documents() {
+		out.Documents = append(out.Documents, d)
+	}
+	return out, nil
+}
+
+func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (client.Published, error) {
+	if len(in.Body.Documents) == 0 {
+		return client.Published{}, problem(http.StatusBadRequest, "documents: is required")
+	}
+	var documents []charter.Document
+	for _, d := range in.Body.Documents {
+		documents = append(documents, d)
+	}
+	if err := s.Board.Publish(ctx, documents...); err != nil {
+		return client.Published{}, fmt.Errorf("documents: %w", err)
+	}
+	return client.Published{PolicyVersion: s.Board.State().PolicyVersion(s.Keeper.Order())}, nil
+}

@@ -1,0 +1,96 @@
+// Package api is a store's public HTTP API. Every route is declared together with
+// its types, and the OpenAPI description is made from those declarations.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"entente/internal/board"
+	"entente/internal/query"
+	"entente/internal/roster"
+	"entente/internal/store"
+	"entente/internal/timekeeper"
+	"entente/internal/trust"
+)
+
+// Config is the parts of the store that the API fronts.
+type Config struct {
+	Store    *store.Store
+	Keeper   *timekeeper.Keeper
+	Board    *board.Board
+	Identity *trust.Identity
+	Log      *slog.Logger
+}
+
+// A Server is the API of one store, as an http.Handler.
+type Server struct {
+	// Mux takes further routes. Wrap them in Guard.
+	Mux *http.ServeMux
+
+	Config
+	api    huma.API
+	reader *query.Reader
+	roster *roster.Roster
+
+	connections connections
+	gate        *gate
+	bodies      *semaphore.Weighted // bytes of large requests that are held in memory
+	redemptions *rate.Limiter
+}
+
+// New returns the API of a store.
+func New(c Config) *Server {
+	s := &Server{
+		Mux: http.NewServeMux(), Config: c,
+		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
+		gate: newGate(), bodies: semaphore.NewWeighted(bodyBudget),
+		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
+	}
+	s.api = describe(s.Mux)
+	s.routeWrites()
+	s.routeReads()
+	s.routeExport()
+	s.routeSources()
+	s.routeCodes()
+	s.routeNetwork()
+	return s
+}
+
+// Register adds the calls that other stores make on the API's behalf.
+func (s *Server) Register(home *http.ServeMux) { s.roster.Register(home) }
+
+// Attach makes h serve the API, with its limits and its watch on connections.
+func (s *Server) Attach(h *http.Server) {
+	h.Handler, h.ConnContext, h.ConnState = s, s.connections.opened, s.connections.changed
+	h.MaxHeaderBytes, h.ReadHeaderTimeout = 16<<10, 30*time.Second
+	// A device that reports rarely should not pay for a handshake each time.
+	h.IdleTimeout = time.Hour
+}
+
+// Run ends the connections of sources as they are revoked, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	for {
+		changed := s.Board.Changed()
+		s.connections.end(s.Board.CheckToken)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+var noSniff = []string{"nosniff"}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header()["X-Content-Type-Options"] = noSniff
+	s.Mux.ServeHTTP(w, r)
+}

@@ -1,0 +1,200 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"entente/client"
+	"entente/internal/intake"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/timeline"
+	"entente/internal/trust"
+)
+
+func (s *Server) routeWrites() {
+	route(s, "GET /v1/time", Members, "Read the network's time, and get a time token", s.time)
+
+	// This route decodes for itself, so that one bad row cannot sink a batch. It is
+	// described from the types that it decodes into.
+	const pattern = "POST /v1/observations"
+	op := operation(pattern, Sources, "Save a batch of observations")
+	op.RequestBody = &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{
+		jsonType: media[intake.Batch](s), intake.CompactType: binaryMedia(),
+	}}
+	op.Responses = map[string]*huma.Response{
+		"200": {Description: "A result for each observation, encoded as the request was.", Content: map[string]*huma.MediaType{
+			jsonType: media[intake.Receipt](s), intake.CompactType: binaryMedia(),
+		}},
+		"default": {Description: "Error", Content: map[string]*huma.MediaType{"application/problem+json": media[huma.ErrorModel](s)}},
+	}
+	s.api.OpenAPI().AddOperation(&op)
+	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if err := s.write(w, r); err != nil {
+			s.WriteError(w, err)
+		}
+	})
+}
+
+func (s *Server) time(ctx context.Context, _ *struct{}) (client.Time, error) {
+	now, err := s.Keeper.Now(ctx)
+	if err != nil {
+		return client.Time{}, err
+	}
+	label := func(ms int64) time.Time { return now.Era.Label(time.Duration(ms) * time.Millisecond) }
+	return client.Time{Token: s.Keeper.Token(), Earliest: label(now.Earliest), Latest: label(now.Latest)}, nil
+}
+
+func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
+	source, err := s.authorize(r, Sources)
+	if err != nil {
+		return err
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return problem(http.StatusUnsupportedMediaType, "Content-Encoding: send the batch uncompressed")
+	}
+	body, held, err := s.readBody(w, r)
+	if held > 0 {
+		defer s.bodies.Release(held)
+	}
+	if err != nil {
+		return err
+	}
+	compact := strings.HasPrefix(r.Header.Get("Content-Type"), intake.CompactType)
+	open := intake.ReadJSON
+	if compact {
+		open = intake.ReadCompact
+	}
+	batch, err := open(body)
+	if err == nil {
+		err = batch.Check()
+	}
+	if err != nil {
+		return malformed(err)
+	}
+	if err := s.gate.enter(r.Context(), source.Name, batch.Count); err != nil {
+		return err
+	}
+	receipt, err := func() (*intake.Receipt, error) {
+		defer s.gate.leave(batch.Count)
+		return s.save(r.Context(), source, batch)
+	}()
+	if err != nil {
+		return err
+	}
+	return writeReceipt(w, receipt, compact)
+}
+
+func malformed(err error) error {
+	if _, ok := errors.AsType[*intake.FieldError](err); ok {
+		return err
+	}
+	return problem(http.StatusBadRequest, "request: %v", err)
+}
+
+// save checks, stamps and saves a batch that has wholly arrived.
+func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Reader) (*intake.Receipt, error) {
+	results := make([]intake.Result, batch.Count)
+	records := make([]record.Record, batch.Count)
+	valid := 0
+	var o intake.Observation
+	for i := range results {
+		err := batch.Next(&o)
+		if err == nil {
+			err = o.Record(&records[valid])
+		}
+		if err == nil {
+			valid++
+		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
+			results[i].Error = err.Error()
+		} else {
+			return nil, malformed(err)
+		}
+	}
+	if records = records[:valid]; valid > 0 {
+		if err := s.stamp(ctx, source, &batch.Header, records); err != nil {
+			return nil, err
+		}
+		if err := s.settle(results, records, s.Store.Save(ctx, records)); err != nil {
+			return nil, err
+		}
+	}
+	return &intake.Receipt{Results: results, TimeToken: s.Keeper.Token()}, nil
+}
+
+// stamp says who told the records, and when they can have been made.
+func (s *Server) stamp(ctx context.Context, source trust.Claims, h *intake.Header, records []record.Record) error {
+	arrival, err := s.Keeper.Now(ctx)
+	if err != nil {
+		return err
+	}
+	var token *timeline.Reading
+	if h.TimeToken != "" {
+		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
+		if reading, err := s.Keeper.ReadToken(h.TimeToken, arrival.Era); err == nil {
+			token = reading
+		}
+	}
+	teller := record.Intern(s.Identity.Network, source.Name, h.Boot, source.Authority, source.Level)
+	device := timeline.DeviceTimes{Steady: h.Steady, TokenAt: h.TimeTokenAt, SentAt: h.SentAt, Accuracy: h.StatedAccuracy()}
+	for i := range records {
+		r := &records[i]
+		device.ObservedAt = intake.Instant(r.ObservedAt)
+		r.Teller, r.Stamp = teller, timeline.Bracket(token, arrival, device)
+	}
+	return nil
+}
+
+// settle fills in the results that are still blank, from what Save said of their
+// records. If none was saved, the whole request fails, so that clients move on.
+func (s *Server) settle(results []intake.Result, records []record.Record, failures []error) error {
+	var last error
+	var text string
+	next, settled := 0, 0
+	for i := range results {
+		if results[i].Error != "" {
+			continue
+		}
+		if failures == nil || failures[next] == nil {
+			results[i].ID = records[next].ID()
+			settled++
+		} else {
+			if !errors.Is(failures[next], last) {
+				last, text = failures[next], s.problemOf(failures[next]).Detail
+			}
+			if results[i] = (intake.Result{Error: text, Retry: !errors.Is(last, rpc.ErrRefused)}); !results[i].Retry {
+				settled++
+			}
+		}
+		next++
+	}
+	if settled == 0 {
+		return last
+	}
+	return nil
+}
+
+func writeReceipt(w http.ResponseWriter, receipt *intake.Receipt, compact bool) (err error) {
+	var out []byte
+	if compact {
+		w.Header().Set("Content-Type", intake.CompactType)
+		out = receipt.AppendCompact(make([]byte, 0, 16+len(receipt.TimeToken)+(1+len(record.ID{}))*len(receipt.Results)))
+	} else {
+		w.Header().Set("Content-Type", jsonType)
+		if out, err = json.Marshal(receipt, jsontext.AllowInvalidUTF8(true)); err != nil {
+			return err
+		}
+		out = append(out, '\n')
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(out)))
+	_, _ = w.Write(out) // a client that has gone sends the batch again
+	return nil
+}

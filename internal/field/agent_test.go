@@ -1,0 +1,239 @@
+package field
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/intake"
+	"entente/internal/record"
+	"entente/internal/uptime"
+)
+
+// A pretendStore counts observations by ID, as a real one does.
+type pretendStore struct {
+	url     string
+	offline atomic.Bool
+
+	mu    sync.Mutex
+	ids   map[record.ID]bool
+	saved []saved // each observation once, in order of arrival
+}
+
+type saved struct {
+	client.Header
+	client.Observation
+}
+
+func newStore(t *testing.T) *pretendStore {
+	s := &pretendStore{ids: map[record.ID]bool{}}
+	server := httptest.NewServer(s)
+	t.Cleanup(server.Close)
+	s.url = server.URL
+	return s
+}
+
+func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.offline.Load() {
+		panic(http.ErrAbortHandler)
+	}
+	if r.Method == http.MethodGet {
+		name := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		fmt.Fprintf(w, `{"network":"norvale","name":%q,"role":"source","token":"time","urls":[]}`, name)
+		return
+	}
+	body, _ := io.ReadAll(r.Body)
+	batch, err := intake.ReadCompact(body)
+	if err != nil {
+		panic(http.ErrAbortHandler) // the agent died in mid-request
+	}
+	receipt := client.Receipt{TimeToken: "time", Results: make([]client.Result, batch.Count)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range receipt.Results {
+		var o client.Observation
+		var rec record.Record
+		if batch.Next(&o) != nil || o.Record(&rec) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		rec.Teller = record.Intern("norvale", "crew", batch.Boot, "", "")
+		if id := rec.ID(); o.Thing == "unwelcome" {
+			receipt.Results[i].Error = "thing: unwelcome"
+		} else if !s.ids[id] {
+			s.ids[id], s.saved = true, append(s.saved, saved{batch.Header, o})
+		}
+	}
+	_, _ = w.Write(receipt.AppendCompact(nil))
+}
+
+func (s *pretendStore) all() []saved {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.saved
+}
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func (s *pretendStore) enrol(t *testing.T) (dir string) {
+	dir = filepath.Join(t.TempDir(), "agent")
+	_, err := Enrol(t.Context(), dir, client.Config{URLs: []string{s.url}, Token: "crew"}, "")
+	must(t, err)
+	return dir
+}
+
+func mustOpen(t *testing.T, dir string) *Agent {
+	a, err := Open(dir, quiet)
+	must(t, err)
+	t.Cleanup(a.Close)
+	return a
+}
+
+func accept(a *Agent, things ...string) error {
+	var messages []Message
+	for _, thing := range things {
+		messages = append(messages, Message{Observation: client.Observation{Thing: thing, Attribute: "status", Value: client.Text("closed")}})
+	}
+	_, err := a.Accept(messages...)
+	return err
+}
+
+// The machine reboots with its date reset to 1970, twice, while offline for days.
+// No span that the agent claims may exceed the time that truly passed.
+func TestDaysOfflineAcrossRebootsClaimNoMoreTimeThanPassed(t *testing.T) {
+	store := newStore(t)
+	dir := store.enrol(t)
+	var truth, bootedAt time.Duration
+	boots, date := 0, time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
+	process := func() *Agent {
+		a, err := open(&outbox{
+			folder: &folder{dir: dir}, wall: func() time.Time { return date.Add(truth - bootedAt) },
+			uptime: func() uptime.Reading { return uptime.Reading{Boot: fmt.Sprint(boots), Elapsed: truth - bootedAt} },
+		}, quiet)
+		must(t, err)
+		t.Cleanup(a.Close)
+		return a
+	}
+	reboot := func() {
+		boots, truth, date = boots+1, truth+time.Hour, time.Unix(0, 0)
+		bootedAt = truth
+		process()
+	}
+	must(t, process().Refresh(t.Context()))
+	store.offline.Store(true)
+	var made []time.Duration
+	for i := range 3 {
+		if i != 1 {
+			reboot()
+		}
+		truth += 24 * time.Hour
+		made = append(made, truth)
+		must(t, accept(process(), fmt.Sprint("bridge/", i)))
+	}
+	if process().Send(t.Context()) == nil {
+		t.Fatal("sent while offline")
+	}
+	truth += time.Minute
+	store.offline.Store(false)
+	must(t, process().Send(t.Context()))
+
+	all := store.all()
+	if len(all) != len(made) {
+		t.Fatalf("%d reports arrived, want %d", len(all), len(made))
+	}
+	for i, s := range all {
+		after, before := s.ObservedAt.Sub(s.TimeTokenAt), s.SentAt.Sub(s.ObservedAt)
+		const downtime = 2 * time.Hour
+		if !s.Steady || s.TimeToken == "" || after > made[i] || before > truth-made[i] || after+before != truth-downtime {
+			t.Errorf("report %d, made at %v of %v, claims %v after its token and %v before it was sent", i, made[i], truth, after, before)
+		}
+		if s.Boot != all[0].Boot || s.Seq != uint64(i+1) {
+			t.Errorf("report %d is numbered %s %d", i, s.Boot, s.Seq)
+		}
+	}
+}
+
+func TestRefusedAndDamagedReportsAreKeptAndHoldUpNothing(t *testing.T) {
+	store := newStore(t)
+	dir := store.enrol(t)
+	a := mustOpen(t, dir)
+	must(t, accept(a, "unwelcome", "bridge/damaged", "bridge/fine"))
+	path := filepath.Join(dir, databaseName)
+	file, err := os.ReadFile(path)
+	must(t, err, os.WriteFile(path, bytes.ReplaceAll(file, []byte("bridge/damaged"), []byte("bridge/dAmaged")), 0o600), a.Send(t.Context()))
+	status, err := a.Status()
+	must(t, err)
+	if all := store.all(); len(all) != 1 || all[0].Thing != "bridge/fine" || status.Waiting != 0 || len(status.Refused) != 2 {
+		t.Errorf("saved %+v, with status %+v", all, status)
+	}
+}
+
+func TestWaitingReportsCannotChangeHands(t *testing.T) {
+	store := newStore(t)
+	dir := store.enrol(t)
+	must(t, accept(mustOpen(t, dir), "bridge/1"))
+	for token, allowed := range map[string]bool{"crew": true, "someone else": false} {
+		if _, err := Enrol(t.Context(), dir, client.Config{URLs: []string{store.url}, Token: token}, ""); (err == nil) != allowed {
+			t.Errorf("enrol again as %s: %v", token, err)
+		}
+	}
+	if _, err := Open(t.TempDir(), quiet); err == nil || !strings.Contains(err.Error(), "field enrol") {
+		t.Errorf("an empty folder: %v", err)
+	}
+}
+
+func TestEachLineIsAnswered(t *testing.T) {
+	a := mustOpen(t, newStore(t).enrol(t))
+	const good = `{"thing":"t","attribute":"a","value":1,"key":"k"}`
+	input := "\ufeff" + good + "\r\n\n" + `{"thing":"t"` + "\n" + strings.Repeat("x", 2*intake.MaxRow) + "\n" + good + "\n" + `{"thing":"t","attribute":"a","value":2}`
+	var got []string
+	must(t, a.ReadLines(t.Context(), strings.NewReader(input), func(ack Ack) error {
+		ack.Error, _, _ = strings.Cut(ack.Error, ":")
+		text, err := json.Marshal(ack)
+		got = append(got, string(text))
+		return err
+	}))
+	want := []string{
+		`{"line":1,"key":"k","seq":1}`, `{"line":3,"error":"JSON"}`, `{"line":4,"error":"observation"}`,
+		`{"line":5,"key":"k","seq":1}`, `{"line":6,"seq":2}`,
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %s\nwant %s", got, want)
+	}
+}
+
+func TestReadEnrolments(t *testing.T) {
+	got, err := ReadEnrolments(strings.NewReader("\ufeff\"Level\",phone, NAME,authority\r\nofficer,1,007,\"Roads, North\"\r\n,,,\r\n"))
+	if want := []client.Enrolment{{Name: "007", Authority: "Roads, North", Level: "officer"}}; err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	const header = "name,authority,level\n"
+	for text, want := range map[string]string{
+		"": "no column", "name;authority;level\n": "commas", header: "no sources", header + "a,b\n": "line 2",
+		header + "a,b,c\na,b,c\n": "line 3", header + "caf\xe9,b,c\n": "UTF-8",
+	} {
+		if _, err := ReadEnrolments(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package field
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func program(t *testing.T, name string) string {
+	for _, candidate := range []string{name, "/usr/sbin/" + name} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return path
+		}
+	}
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("%s is not installed", name)
+	}
+	t.Skipf("%s is not installed", name)
+	return ""
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for " + what)
+		}
+	}
+}
+
+// mosquitto starts a real broker on loopback, and returns a function that runs mosquitto_pub.
+func mosquitto(t *testing.T) (address string, publish func(lines string, flags ...string)) {
+	server, publisher := program(t, "mosquitto"), program(t, "mosquitto_pub")
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err, free.Close())
+	address = free.Addr().String()
+	host, port, _ := net.SplitHostPort(address)
+	config := filepath.Join(t.TempDir(), "mosquitto.conf")
+	must(t, os.WriteFile(config, fmt.Appendf(nil, "listener %s %s\nallow_anonymous true\nmax_queued_messages 0\n", port, host), 0o600))
+	broker := exec.CommandContext(t.Context(), server, "-c", config)
+	must(t, broker.Start())
+	t.Cleanup(func() { _ = broker.Wait() })
+	eventually(t, "the broker", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	return address, func(lines string, flags ...string) {
+		pub := exec.Command(publisher, append(flags, "-h", host, "-p", port, "-t", "reports/gauge", "-q", "1", "-l")...)
+		pub.Stdin = strings.NewReader(lines)
+		if out, err := pub.CombinedOutput(); err != nil {
+			t.Fatalf("mosquitto_pub: %v: %s", err, out)
+		}
+	}
+}
+
+func reading(thing string, n int) string {
+	return fmt.Sprintf(`{"thing":%q,"attribute":"depth","value":%d}`+"\n", thing, n)
+}
+
+func TestMosquitto(t *testing.T) {
+	address, publish := mosquitto(t)
+	store := newStore(t)
+	dir := store.enrol(t)
+	// listen runs an agent until a message that is published now comes through as news.
+	listen := func(thing string) {
+		a := mustOpen(t, dir)
+		must(t, a.Refresh(t.Context()))
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer stop()
+		running.Go(func() { a.Run(ctx) })
+		running.Go(func() {
+			if err := a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: address}, Topics: []string{"reports/#"}}); err != nil {
+				t.Error(err)
+			}
+		})
+		eventually(t, "a message with a time token", func() bool {
+			publish("not JSON\n" + reading(thing, 0))
+			all := store.all()
+			return len(all) > 0 && all[len(all)-1].Thing == thing && all[len(all)-1].TimeToken != ""
+		})
+	}
+	publish(reading("retained", 0), "-r")
+	listen("first")
+
+	// These wait at the broker, and drain through agents that keep being killed.
+	const queued = 20_000
+	var lines strings.Builder
+	for i := range queued {
+		lines.WriteString(reading("queued", i/2)) // a sensor that repeats itself is not an echo
+	}
+	publish(lines.String())
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 60 {
+		live(t, time.Duration(random.IntN(60))*time.Millisecond, func(io.Writer) {}, dir, address)
+	}
+	status, err := mustOpen(t, dir).Status()
+	must(t, err)
+	t.Logf("%d were accepted by agents that were killed", status.Accepted)
+	listen("last")
+
+	count := 0
+	for _, s := range store.all() {
+		if s.Thing == "retained" {
+			t.Error("a retained message was taken as news")
+		}
+		if s.Thing == "queued" {
+			if s.Value.String() != fmt.Sprint(count/2) || s.TimeToken != "" {
+				t.Fatalf("queued message %d arrived as %v, with token %q", count, s.Value, s.TimeToken)
+			}
+			count++
+		}
+	}
+	if count != queued {
+		t.Errorf("%d of %d queued messages arrived", count, queued)
+	}
+}
