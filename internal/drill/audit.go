@@ -1,0 +1,115 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"entente/client"
+	"entente/internal/drill/check"
+	"entente/internal/drill/field"
+	"entente/internal/drill/part"
+	"entente/internal/lab"
+	"entente/internal/record"
+	"entente/internal/timeline"
+)
+
+// audit checks every promise that the networks' final state can show.
+func (d *drill) audit(ctx context.Context, m *Merge) error {
+	d.say("checking")
+	start := time.Now()
+	broke := func(promise string, problems ...string) {
+		for _, p := range problems {
+			d.report.Problems = append(d.report.Problems, promise+": "+p)
+		}
+	}
+	if d.chaos != nil {
+		told, summary, problems, err := d.chaos.Finish(ctx)
+		if err != nil {
+			return err
+		}
+		d.told.Merge(told)
+		d.report.Faults, d.report.Problems = summary, append(d.report.Problems, problems...)
+	}
+	if m.Seconds > promised.Seconds() {
+		broke("P2", fmt.Sprintf("the merge took %.0f s, and the promise is %.0f", m.Seconds, promised.Seconds()))
+	}
+	// The last writes have a moment's journey left. If the stores never agree, the exports say why.
+	patient, cancel := context.WithTimeout(ctx, time.Minute+d.Soak)
+	defer cancel()
+	status, err := d.lab.Agreement(patient, d.lab.Select("", lab.Store))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		broke("P4", err.Error())
+	} else {
+		m.Check.Facts, m.Check.PictureDigest = status.Facts, status.PictureDigest
+	}
+	for _, network := range d.lab.Order {
+		told := d.told.Count(network)
+		if m.Check.Observations += told; status != nil && status.Observations[network] != told {
+			broke("P3", fmt.Sprintf("status counts %d observations of %s, whose clients saved %d", status.Observations[network], network, told))
+		}
+	}
+	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]field.Order, len(d.lab.Order))
+	if err := each(d.lab.Order, func(i int, _ string) (err error) {
+		findings[i], orders[i], err = d.examine(ctx, i)
+		return err
+	}); err != nil {
+		return err
+	}
+	// Devices' times are recovered to 2 ms. Across machines their clocks part too.
+	slack := 2*d.slack + 5*time.Millisecond
+	if len(d.sites) > 0 {
+		slack += time.Since(d.clock.Zero) / 10_000
+	}
+	for i, found := range findings {
+		in := " in " + d.lab.Order[i]
+		broke("P1-P3"+in, check.Compare(d.told, found.Held)...)
+		broke("P4, P6"+in, found.Problems...)
+		tested, wrong := found.Envelope.Misorders(orders[i], slack.Milliseconds())
+		broke("P7"+in, wrong[:min(len(wrong), 5)]...)
+		m.Check.Modelled += found.Modelled
+		m.Check.OrderClaims += tested
+		m.Check.Eras = len(found.Envelope)
+	}
+	m.Check.take(&findings[0].Figures)
+	m.Check.Seconds = time.Since(start).Seconds()
+	return nil
+}
+
+// examine has a network's swarms export all that it holds, each a share.
+func (d *drill) examine(ctx context.Context, network int) (*check.Findings, field.Order, error) {
+	operator, err := client.New(d.world.Networks[network].Access)
+	if err != nil {
+		return nil, field.Order{}, err
+	}
+	defer operator.Close()
+	evidence, err := operator.Crossings(ctx)
+	if err != nil {
+		return nil, field.Order{}, fmt.Errorf("read crossings: %w", err)
+	}
+	rules, err := d.lab.Treaty()
+	if err != nil {
+		return nil, field.Order{}, err
+	}
+	var mu sync.Mutex
+	found := check.NewFindings()
+	err = each(d.swarms, func(_ int, s swarm) error {
+		if s.Network != network || s.Index >= record.Partitions {
+			return nil
+		}
+		share, err := part.Audit.Call(ctx, s.Endpoint, field.Assignment{
+			Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample,
+		})
+		if err != nil {
+			return fmt.Errorf("checker %s: %w", s.Address, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		found.Merge(share)
+		return nil
+	})
+	return found, field.Order{Of: timeline.NewOrder(*evidence)}, err
+}

@@ -1,0 +1,205 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// A Verdict is what the model makes of a fact.
+type Verdict struct {
+	Status, Rule string
+	Value        record.Value
+	inputs       []*claim
+}
+
+// Decide returns the verdict on one fact, given all its observations.
+func (m *Model) Decide(held []Held) Verdict {
+	rule := m.ruleFor(held[0].Thing, held[0].Attribute)
+	inputs := m.inputs(held)
+	m.latestOfSources(where(inputs, func(c *claim) bool { return c.lineage() != "bulletin" }))
+	m.bulletinsOnce(where(inputs, func(c *claim) bool { return c.lineage() == "bulletin" }))
+	counted := m.weigh(left(inputs), rule.Rule)
+
+	v := Verdict{Status: "unknown", Rule: "no-evidence", Value: record.Value{Kind: record.Withdrawn}, inputs: inputs}
+	repeats := where(inputs, func(c *claim) bool { return c.role == "repeat" })
+	if len(repeats) > 0 && !slices.ContainsFunc(inputs, func(c *claim) bool { return c.lineage() != "repeat" }) {
+		v.Status, v.Rule, v.Value = "hearsay", "only-repeats", rule.values(repeats)[0]
+	} else if len(counted) > 0 {
+		v.Status, v.Value = "settled", rule.leader(counted)
+		if v.Rule = m.decide(rule, counted, v.Value); v.Rule != "unopposed" && v.Rule != "margin" {
+			v.Status, v.Value = "contested", rule.values(counted)[0]
+		}
+		supporting, opposing := rule.sides(counted, v.Value)
+		give("supports", supporting)
+		give("opposes", opposing)
+	}
+	return v
+}
+
+// decide is step 8, for a fact with counted claims.
+func (m *Model) decide(r rule, counted []*claim, leader record.Value) string {
+	agreeing, others := r.sides(counted, leader)
+	support, highest := r.strength(agreeing), 0
+	for _, c := range agreeing {
+		highest = max(highest, c.class)
+	}
+	lower := where(others, func(c *claim) bool { return c.class < highest })
+	switch {
+	case len(others) == 0:
+		return "unopposed"
+	case support == 0 || 100*support < int64(r.Margin)*r.strength(others):
+		return "no-margin"
+	case !r.hazard(leader) && slices.ContainsFunc(others, func(c *claim) bool { return m.credible(c) && r.hazard(c.Value) }):
+		return "hazard-held"
+	case 100*total(lower) >= int64(r.Dissent)*total(agreeing):
+		return "strong-dissent"
+	}
+	return "margin"
+}
+
+type rule struct {
+	*treaty.Rule
+	exact map[record.Value]*big.Rat
+}
+
+func (m *Model) ruleFor(thing, attribute string) rule {
+	kind, _, hasKind := strings.Cut(thing, "/")
+	rules, r := m.Treaty.Rules[attribute], rule{&m.Treaty.Default, map[record.Value]*big.Rat{}}
+	if i := slices.IndexFunc(rules, func(r treaty.Rule) bool { return hasKind && slices.Contains(r.Kinds, kind) }); i >= 0 {
+		r.Rule = &rules[i]
+	} else if i := slices.IndexFunc(rules, func(r treaty.Rule) bool { return len(r.Kinds) == 0 }); i >= 0 {
+		r.Rule = &rules[i]
+	}
+	return r
+}
+
+func (r rule) number(v record.Value) *big.Rat {
+	if r.exact[v] == nil {
+		r.exact[v], _ = new(big.Rat).SetString(fmt.Sprintf("%de%d", v.Mant, v.Exp))
+	}
+	return r.exact[v]
+}
+
+// caution is negative if a is more cautious than b.
+func (r rule) caution(a, b record.Value) int {
+	place := func(v record.Value) (tier, index int) {
+		switch {
+		case slices.Contains(r.Hazards, v):
+			return 1, slices.Index(r.Hazards, v)
+		case v.Kind == record.Number:
+			return 2, 0
+		case slices.Contains(r.Clear, v):
+			return 5, slices.Index(r.Clear, v)
+		case v.Kind == record.Text:
+			return 3, 0
+		}
+		return 4, -int(v.Mant)
+	}
+	aTier, aIndex := place(a)
+	bTier, bIndex := place(b)
+	if aTier == 2 && bTier == 2 {
+		if r.LowIsCautious {
+			return r.number(a).Cmp(r.number(b))
+		}
+		return r.number(b).Cmp(r.number(a))
+	}
+	return cmp.Or(aTier-bTier, aIndex-bIndex, strings.Compare(a.Text, b.Text))
+}
+
+func (r rule) hazard(v record.Value) bool {
+	return slices.Contains(r.Hazards, v) || v.Kind == record.Number && r.HazardAt != nil && r.caution(v, *r.HazardAt) <= 0
+}
+
+// values returns the claims' distinct values, most cautious first.
+func (r rule) values(claims []*claim) (values []record.Value) {
+	for _, c := range claims {
+		values = append(values, c.Value)
+	}
+	slices.SortFunc(values, r.caution)
+	return slices.Compact(values)
+}
+
+// sides splits claims into those that agree with v and the others.
+func (r rule) sides(claims []*claim, v record.Value) (agreeing, others []*claim) {
+	agrees := func(c *claim) bool {
+		if c.Value.Kind != record.Number || v.Kind != record.Number {
+			return c.Value == v
+		}
+		gap := new(big.Rat).Sub(r.number(c.Value), r.number(v))
+		share := new(big.Rat).Mul(r.number(v), big.NewRat(int64(r.TolerancePercent), 100*100))
+		return gap.Abs(gap).Cmp(r.number(r.Tolerance)) <= 0 || gap.Cmp(share.Abs(share)) <= 0
+	}
+	split := groupBy(claims, agrees)
+	return split[true], split[false]
+}
+
+func total(claims []*claim) (sum int64) {
+	for _, c := range claims {
+		sum += c.weight
+	}
+	return sum
+}
+
+func (r rule) strength(claims []*claim) (sum int64) {
+	type bloc struct {
+		network string // empty for bulletins
+		class   int
+	}
+	for _, members := range groupBy(claims, func(c *claim) bloc { return bloc{c.witness[0], c.class} }) {
+		heaviest := slices.MaxFunc(members, func(a, b *claim) int { return cmp.Compare(a.weight, b.weight) })
+		sum += min(total(members), int64(r.Cap)*heaviest.weight/100)
+	}
+	return sum
+}
+
+// leader is step 7.
+func (r rule) leader(counted []*claim) (leader record.Value) {
+	numbers := where(counted, func(c *claim) bool { return c.Value.Kind == record.Number })
+	best, haveMedian := int64(-1), false
+	for _, v := range r.values(counted) {
+		if v.Kind == record.Number {
+			if haveMedian {
+				continue
+			}
+			upTo := groupBy(numbers, func(c *claim) bool { return r.caution(c.Value, v) <= 0 })
+			if haveMedian = r.strength(upTo[true]) >= r.strength(upTo[false]); !haveMedian {
+				continue
+			}
+		}
+		if agreeing, _ := r.sides(counted, v); r.strength(agreeing) > best {
+			leader, best = v, r.strength(agreeing)
+		}
+	}
+	return leader
+}
+
+// differs says how a network's answer, with its first page of inputs, departs
+// from the model's verdict, or returns "".
+func (v Verdict) differs(got *answer.Verdict, manyEras bool) string {
+	if got.Status != v.Status || got.Rule != v.Rule || got.Value != v.Value || got.InputCount != len(v.inputs) && !manyEras {
+		return fmt.Sprintf("is %s %v by %s with %d inputs; the model says %s %v by %s with %d",
+			got.Status, got.Value, got.Rule, got.InputCount, v.Status, v.Value, v.Rule, len(v.inputs))
+	}
+	line := func(fields ...any) string { return fmt.Sprintln(fields...) }
+	lines := map[string]int{}
+	for _, c := range v.inputs {
+		lines[line(c.Network, c.Authority, c.Level, c.Source, c.Boot, c.Seq, c.role, c.weight)]++
+	}
+	for _, in := range got.Inputs {
+		if manyEras && (in.Role == "replaced" || in.Role == "retelling") {
+			continue
+		}
+		l := line(in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq, in.Role, in.Weight)
+		if lines[l]--; lines[l] < 0 {
+			return "has an input that the model lacks: " + strings.TrimSpace(l)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,215 @@
+package field
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/client"
+	"entente/internal/drill/check"
+	"entente/internal/storm"
+)
+
+// staleToken is the age at which a device that is about to observe fetches a
+// new token. After five more minutes its intervals are still under 30 seconds.
+const staleToken = 7 * time.Minute
+
+// A Share names one swarm: the Index-th of the Count in a network. It owns every
+// Count-th source, so that the busiest sources are spread over the swarms.
+type Share struct{ Network, Index, Count int }
+
+// A Swarm is one process's field nodes, which move through the storm in steps.
+type Swarm struct {
+	world    *World
+	network  *Network
+	share    Share
+	clock    *Clock
+	operator *client.Client
+	devices  []*device
+
+	ahead chan [][]storm.Observation // each step's observations, by device
+	next  [][]storm.Observation
+
+	mu   sync.Mutex
+	told check.Tally
+}
+
+type device struct {
+	*client.Device
+	source  Source
+	index   int   // in the storm
+	atMS    int64 // the true time of the observation being made, or -1 for now
+	tokenMS int64 // when it last got a token
+	waiting int   // observations in its outbox
+}
+
+// NewSwarm returns a swarm that has no field nodes yet.
+func NewSwarm(w *World, share Share, clock *Clock) (s *Swarm, err error) {
+	n := &w.Networks[share.Network]
+	s = &Swarm{world: w, network: n, share: share, clock: clock, told: check.Tally{}, ahead: make(chan [][]storm.Observation, 2)}
+	s.operator, err = client.New(n.Access)
+	return s, err
+}
+
+// Deploy enrols the swarm's field nodes, and gives each a token. It generates their storm until ctx ends.
+func (s *Swarm) Deploy(ctx context.Context) error {
+	w, n, share, clock := s.world, s.network, s.share, s.clock
+	var enrolments []client.Enrolment
+	for i := share.Index; i < n.Storm.Sources; i += share.Count {
+		enrolments = append(enrolments, Enrolment(n.Name, n.Storm.SourceName(i), n.Storm.Level(i)))
+	}
+	sources, err := Enrol(ctx, s.operator, n.Name, enrolments)
+	if err != nil {
+		return err
+	}
+	epochMS := w.Epoch.UnixMilli()
+	for i, source := range sources {
+		d := &device{source: source, index: share.Index + i*share.Count, atMS: -1}
+		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: Boot, Steady: true, Clock: func() time.Time {
+			at := d.atMS
+			if at < 0 {
+				at = clock.NowMS()
+			}
+			return time.UnixMilli(epochMS + n.Storm.DeviceClock(d.index, at))
+		}})
+		if err != nil {
+			return err
+		}
+		s.devices = append(s.devices, d)
+	}
+	go s.generate(ctx)
+	s.next = <-s.ahead
+	return s.each(ctx, s.devices, func(d *device, _ check.Tally) error { return s.sync(ctx, d) })
+}
+
+// generate keeps a few steps ahead of the uploads.
+func (s *Swarm) generate(ctx context.Context) {
+	defer close(s.ahead)
+	steps, made := s.world.Steps, make([][]storm.Observation, len(s.devices))
+	finishStep := func() bool {
+		// A device is about as busy in one step as in the last.
+		next := make([][]storm.Observation, len(made))
+		for i := range next {
+			next[i] = make([]storm.Observation, 0, len(made[i])*5/4)
+		}
+		select {
+		case s.ahead <- made:
+		case <-ctx.Done():
+		}
+		steps, made = steps[1:], next
+		return ctx.Err() == nil
+	}
+	for o := range s.network.Storm.Each {
+		if o.Source%s.share.Count != s.share.Index {
+			continue
+		}
+		for len(steps) > 1 && o.TrueMS >= steps[0].ToMS {
+			if !finishStep() {
+				return
+			}
+		}
+		made[o.Source/s.share.Count] = append(made[o.Source/s.share.Count], *o)
+	}
+	for len(steps) > 0 && finishStep() {
+		continue
+	}
+}
+
+// Step lives through the next step, whose time has just passed. Each device
+// observes, and uploads if it has coverage. It returns how many observations were saved.
+func (s *Swarm) Step(ctx context.Context, step Step) (int64, error) {
+	made, w := s.next, &s.network.Storm
+	var more bool
+	if s.next, more = <-s.ahead; made == nil {
+		return 0, fmt.Errorf("the storm has only %d steps", len(s.world.Steps))
+	}
+	load := func(d *device) int { return d.waiting + len(made[d.index/s.share.Count]) }
+	// The busiest go first, so that the step does not end waiting for them alone.
+	busiest := slices.SortedFunc(slices.Values(s.devices), func(a, b *device) int { return cmp.Compare(load(b), load(a)) })
+	var saved atomic.Int64
+	err := s.each(ctx, busiest, func(d *device, told check.Tally) error {
+		i := d.index / s.share.Count
+		for j := range made[i] {
+			o := &made[i][j]
+			d.atMS, d.waiting = o.TrueMS+step.ShiftMS, d.waiting+1
+			if err := d.Observe(Report(w, o)); err != nil {
+				return err
+			}
+		}
+		d.atMS = -1
+		switch {
+		case more && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS):
+			d.source.Close()
+		case d.waiting > 0:
+			saved.Add(int64(d.waiting))
+			return s.upload(ctx, d, told)
+		case more && len(s.next[i]) > 0 && s.clock.NowMS()-d.tokenMS > staleToken.Milliseconds():
+			return s.sync(ctx, d)
+		}
+		return nil
+	})
+	return saved.Load(), err
+}
+
+func (s *Swarm) sync(ctx context.Context, d *device) error {
+	d.tokenMS = s.clock.NowMS()
+	return Persist(ctx, func() error { return d.Sync(ctx) })
+}
+
+func (s *Swarm) upload(ctx context.Context, d *device, told check.Tally) error {
+	var refused error
+	d.waiting, d.tokenMS = 0, s.clock.NowMS()
+	err := Persist(ctx, func() error {
+		return d.Flush(ctx, func(e *client.Entry, r client.Result) {
+			if r.Saved() {
+				o := d.source.Told(e.Boot, &e.Observation)
+				told.Add(&o)
+			} else {
+				refused = fmt.Errorf("report on %s was refused: %s", e.Thing, r.Error)
+			}
+		})
+	})
+	return cmp.Or(err, refused)
+}
+
+// each runs do for every device, with enough at once to fill the stores' group commits.
+func (s *Swarm) each(ctx context.Context, devices []*device, do func(*device, check.Tally) error) error {
+	var workers errgroup.Group
+	var taken atomic.Int64
+	for range min(len(devices), 32*runtime.GOMAXPROCS(0), 512) {
+		workers.Go(func() error {
+			told := check.Tally{}
+			defer s.tell(told)
+			for i := taken.Add(1); i <= int64(len(devices)) && ctx.Err() == nil; i = taken.Add(1) {
+				if err := do(devices[i-1], told); err != nil {
+					taken.Store(int64(len(devices)))
+					return fmt.Errorf("%s of %s: %w", devices[i-1].source.Name, s.network.Name, err)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return workers.Wait()
+}
+
+func (s *Swarm) tell(told check.Tally) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.told.Merge(told)
+}
+
+// Told returns everything that the swarm has been told is saved since the last call.
+func (s *Swarm) Told() check.Tally {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	told := s.told
+	s.told = check.Tally{}
+	return told
+}

@@ -1,0 +1,163 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/lab"
+	"entente/internal/lab/machine"
+	"entente/internal/store"
+)
+
+// storeState is what a store says of itself.
+type storeState struct {
+	Store store.Stats
+}
+
+// follow asks each store for its own figures, over and over, until done accepts them.
+func (d *drill) follow(ctx context.Context, stores []lab.Node, done func(i int, s *storeState) bool) error {
+	return each(stores, func(i int, n lab.Node) error {
+		return d.followOne(ctx, n, func(s *storeState) bool { return s != nil && done(i, s) })
+	})
+}
+
+// followOne passes done nil when the store does not answer.
+func (d *drill) followOne(ctx context.Context, n lab.Node, done func(*storeState) bool) error {
+	c, err := d.lab.Client(n)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for {
+		state := new(storeState)
+		if err = c.Node(ctx, state); err != nil {
+			state = nil
+		}
+		if done(state) {
+			return nil
+		}
+		if !host.Sleep(ctx, 50*time.Millisecond+time.Duration(len(d.lab.Nodes))*time.Millisecond) {
+			return fmt.Errorf("%s last said %+v (%v): %w", n.Name, state, err, ctx.Err()) //nolint:errorlint // err may be nil
+		}
+	}
+}
+
+func sum(byPartner map[string]int64) (n int64) {
+	for _, count := range byPartner {
+		n += count
+	}
+	return n
+}
+
+// A course is one store's way through a merge.
+type course struct {
+	importedBefore, imported, backlog int64
+	urgentOwed                        bool
+	stop                              context.CancelFunc // for when it is taken out
+}
+
+// followStore returns once a store's own import points have passed link-up, or it has been taken out.
+func (m *merge) followStore(ctx context.Context, n lab.Node) error {
+	// New urgent reports keep coming, so a few seconds' worth are always on their way.
+	inPassing := int64(m.Writes / 5)
+	c := &course{importedBefore: -1, urgentOwed: true}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	m.mu.Lock()
+	c.stop, m.courses[n.Name] = stop, c
+	m.mu.Unlock()
+	return m.followOne(asking, n, func(s *storeState) bool {
+		if s == nil || m.isDown(n) {
+			return m.isDown(n)
+		}
+		done, urgent := m.reached(n.Network, s.Store.Imports), sum(s.Store.UrgentBacklog)
+		m.mu.Lock()
+		if c.importedBefore < 0 {
+			c.importedBefore = s.Store.Imported
+		}
+		c.imported, c.backlog = max(0, s.Store.Imported-c.importedBefore), sum(s.Store.Backlog)
+		if c.urgentOwed {
+			m.UrgentSeconds = time.Since(m.linkUp).Seconds()
+		}
+		// Until it has heard what there is to fetch, a store owes nothing only in its own eyes.
+		c.urgentOwed = urgent > inPassing || c.imported+c.backlog == 0
+		m.mu.Unlock()
+		if imported, _ := m.tally(); done || 2*imported >= m.owed() {
+			m.halfway.Do(func() { m.strike(ctx) })
+		}
+		return done
+	})
+}
+
+// owed is how many observations the networks have to import, between them.
+func (m *merge) owed() int64 { return m.report.Storm.DuringCut * int64(len(m.lab.Order)-1) }
+
+func (m *merge) tally() (imported, backlog int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range m.courses {
+		imported, backlog = imported+c.imported, backlog+c.backlog
+	}
+	return imported, backlog
+}
+
+// strike does the harm that was asked for at the height of the merge.
+func (m *merge) strike(ctx context.Context) {
+	for _, blow := range []struct {
+		wanted bool
+		role   string
+		verb   machine.Verb
+	}{{m.KillGateway, lab.Gateway, machine.Kill}, {m.KillStore, lab.Store, machine.Kill}, {m.PauseStore, lab.Store, machine.Pause}} {
+		if !blow.wanted {
+			continue
+		}
+		if m.calm == nil {
+			m.trouble.Lock()
+			m.calm = m.trouble.Unlock
+		}
+		victim := m.lab.Select(m.lab.Order[0], blow.role)[0]
+		what := fmt.Sprintf("%s %s at %.1f s", blow.verb, victim.Name, time.Since(m.linkUp).Seconds())
+		if err := m.lab.On(ctx, machine.Task{Verb: blow.verb}, victim); err != nil {
+			what = "could not " + err.Error()
+		}
+		m.say("%s", what)
+		m.mu.Lock()
+		if m.down, m.Trouble = append(m.down, victim), append(m.Trouble, what); m.courses[victim.Name] != nil {
+			m.courses[victim.Name].stop()
+		}
+		m.mu.Unlock()
+	}
+}
+
+func (m *merge) isDown(n lab.Node) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Contains(m.down, n)
+}
+
+// dropLinks breaks every connection at intervals, until during ends.
+func (m *merge) dropLinks(ctx, during context.Context) {
+	if m.DropEvery == 0 {
+		return
+	}
+	drops := 0
+	for ; host.Sleep(during, m.DropEvery); drops++ {
+		// A machine that misses either word comes back with its links up.
+		_ = m.lab.Fault(ctx, "cut")
+		host.Sleep(ctx, 100*time.Millisecond)
+		_ = m.lab.Fault(ctx, "heal")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Trouble = append(m.Trouble, fmt.Sprintf("dropped %d times", drops))
+}
+
+func (m *merge) show(during context.Context) {
+	for m.chaos == nil && host.Sleep(during, 5*time.Second) {
+		imported, backlog := m.tally()
+		m.say("merge: %s of %s observations imported; stores know of %s more copies to fetch", count(imported), count(m.owed()), count(backlog))
+	}
+}

@@ -1,0 +1,124 @@
+package drill
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+)
+
+// Print writes the report for people.
+func (r *Report) Print(w io.Writer) {
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(w, "  %-22s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	fmt.Fprintf(w, "\nThe storm (%s, scale %g, seed %d)\n", r.Workload, r.Scale, r.Seed)
+	line("networks", "%s; %d stores and %d gateways each", strings.Join(r.Networks, ", "), r.Stores, r.Gateways)
+	if r.Machines > 1 {
+		line("machines", "%d", r.Machines)
+	} else {
+		line("machine", "%d cores", r.Cores)
+	}
+	line("observations", "%s about %s things, from %s field nodes", count(r.Observations), count(int64(r.Things)), count(int64(r.FieldNodes)))
+	if r.Storm.DuringCut != r.Observations {
+		line("saved during the cut", "%s", count(r.Storm.DuringCut))
+	}
+	line("ingest", "%.1f s, then %.1f s until packed; packing took %.1f core-seconds", r.Storm.IngestSeconds, r.Storm.PackWaitSeconds, r.Storm.PackCPUSeconds)
+	for _, m := range r.Merges {
+		if m.Seconds > 0 {
+			fmt.Fprintf(w, "\nThe merge (%s)\n", strings.Join(append([]string{m.Link + " link"}, m.Trouble...), "; "))
+			r.printMerge(m, line)
+		}
+		if m.Check.Seconds > 0 {
+			fmt.Fprintf(w, "\nThe check (%.1f s)\n", m.Check.Seconds)
+			m.Check.print(line)
+		}
+	}
+	if r.Faults != nil {
+		fmt.Fprintf(w, "\nThe faults\n")
+		r.Faults.Print(line)
+	}
+	if r.IdleKbits+r.RestartSeconds+r.TreatySeconds+r.BurstPerSecond > 0 {
+		fmt.Fprintf(w, "\nAfterwards\n")
+		r.printAfterwards(line)
+	}
+	if r.OK {
+		fmt.Fprintln(w, "\nEvery promise held: nothing lost, doubled or altered, equal pictures, no pair wrongly ordered.")
+		return
+	}
+	fmt.Fprintln(w, "\nFAILED")
+	for _, problem := range r.Problems {
+		fmt.Fprintln(w, " ", problem)
+	}
+}
+
+type lineFunc = func(label, format string, args ...any)
+
+func (r *Report) printMerge(m *Merge, line lineFunc) {
+	line("merge time", "%.2f s (imported by %.2f s, urgent things by %.2f s)", m.Seconds, m.ImportSeconds, m.UrgentSeconds)
+	line("link bytes", "%s, or %.2f for each observation of the cut", count(m.LinkBytes), share(m.LinkBytes, r.Storm.DuringCut))
+	if m.WireSeconds > 0 {
+		line("bytes over capacity", "%.2f s; the merge took %.2f times that", m.WireSeconds, m.Seconds/m.WireSeconds)
+	}
+	line("writes", "%v", m.Write)
+	line("reads", "%v", m.Read)
+	line("new reports cross", "%v", m.Crossing)
+	if m.SoakWrite != nil {
+		line("writes in the soak", "%v", m.SoakWrite)
+		line("reads in the soak", "%v", m.SoakRead)
+	}
+	line("processor", "stores %.1f core-seconds, gateways %.1f", m.StoreCPUSeconds, m.GatewayCPUSeconds)
+	line("memory", "largest store %d MiB (peak %d), gateway %d", m.StoreMemory>>20, m.StorePeakMemory>>20, m.GatewayPeakMemory>>20)
+	// A store of a larger network holds only its share of the three copies.
+	held := r.Observations * int64(min(3, r.Stores)) / int64(r.Stores)
+	line("disk", "largest store %d MiB, or %.1f bytes an observation", m.StoreDisk>>20, share(m.StoreDisk, held))
+}
+
+func (c *Check) print(line lineFunc) {
+	line("compared", "%s observations in each network, %s facts", count(c.Observations), count(c.Facts))
+	line("recomputed", "%s verdicts with the reference model", count(c.Modelled))
+	line("tested", "%s claims of order against true time, over %d eras", count(c.OrderClaims), c.Eras)
+	line("intervals, covered", "%v", c.Covered)
+	line("intervals, in outages", "%v; %d unbounded", c.Uncovered, c.Unbounded)
+	line("device timestamps", "would misorder %s of %s successive pairs (%.1f%%)",
+		count(c.MisorderedByDevices), count(c.Pairs), 100*share(c.MisorderedByDevices, c.Pairs))
+	line("status facts", "%.1f%% contested, %.1f%% settled but wrong; newest timestamp is wrong on %.1f%% (%s sampled)",
+		100*c.Contested, 100*c.SettledWrong, 100*c.NewestWrong, count(c.StatusFacts))
+}
+
+func (r *Report) printAfterwards(line lineFunc) {
+	if r.IdleKbits > 0 {
+		line("idle link", "%.2f kbit/s, all links and both directions", r.IdleKbits)
+	}
+	if r.RestartSeconds > 0 {
+		line("restart of a store", "%.2f s", r.RestartSeconds)
+	}
+	if r.TreatyRead != nil {
+		line("new treaty", "%.2f s", r.TreatySeconds)
+		line("reads meanwhile", "%v", r.TreatyRead)
+	}
+	if r.BurstPerSecond > 0 {
+		line("batched writes", "%s a second", count(int64(r.BurstPerSecond)))
+	}
+}
+
+func (l Latency) String() string {
+	s := fmt.Sprintf("median %.1f ms, 99%% %.1f ms, slowest %.0f ms; %s calls", l.P50MS, l.P99MS, l.SlowestMS, count(l.Calls))
+	if l.Errors > 0 {
+		s += fmt.Sprintf(", %d failed (%s)", l.Errors, l.FirstError)
+	}
+	return s
+}
+
+func (w Widths) String() string {
+	return fmt.Sprintf("median %.1f s, 99%% %.1f s, widest %.0f s, of %s", w.P50, w.P99, w.Widest, count(w.Count))
+}
+
+// count writes a number that is not negative, with its thousands apart.
+func count(n int64) string {
+	s := strconv.FormatInt(n, 10)
+	for i := len(s) - 3; i > 0; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}

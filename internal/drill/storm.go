@@ -1,0 +1,220 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"entente/internal/drill/check"
+	"entente/internal/drill/field"
+	"entente/internal/drill/part"
+	"entente/internal/host"
+	"entente/internal/lab"
+	"entente/internal/lab/machine"
+	"entente/internal/wire"
+)
+
+// storm lives through the storm, step by step, and leaves the links cut.
+func (d *drill) storm(ctx context.Context) error {
+	var total, saved, beforeCut int64
+	for _, n := range d.world.Networks {
+		total += int64(n.Storm.Observations)
+	}
+	start := time.Now()
+	shown := start
+	for i, b := range d.schedule() {
+		if b.cut {
+			beforeCut = saved
+		}
+		if err := d.beforeStep(ctx, b); err != nil {
+			return err
+		}
+		// The step's observations are made during this advance, after every token so far.
+		step := &d.world.Steps[i]
+		step.ShiftMS = d.clock.NowMS() + 1 - step.FromMS
+		time.Sleep(time.Millisecond)
+		if err := d.advance(ctx, time.Duration(step.ToMS-step.FromMS)*time.Millisecond); err != nil {
+			return err
+		}
+		if err := tell(ctx, d.swarms, part.Live, part.Turn{Advanced: d.clock.Advanced(), Step: *step}, func(n int64) { saved += n }); err != nil {
+			return err
+		}
+		if time.Since(shown) > 5*time.Second || saved == total {
+			shown = time.Now()
+			d.say("storm: %4.1f of 36 hours, %s of %s observations saved, %s a second", float64(step.ToMS)/3600e3,
+				count(saved), count(total), count(int64(float64(saved)/time.Since(start).Seconds())))
+		}
+	}
+	d.report.Storm = Storm{Observations: total, DuringCut: total - beforeCut, IngestSeconds: time.Since(start).Seconds()}
+	if err := d.collect(ctx); err != nil {
+		return err
+	}
+	if d.chaos != nil {
+		return nil // the faults go on, so nothing comes to rest
+	}
+	if err := d.awaitPacking(ctx); err != nil || d.Dir == "" && len(d.Link) == 1 {
+		return err
+	}
+	return d.snapshot(ctx)
+}
+
+func (d *drill) beforeStep(ctx context.Context, b beat) error {
+	if b.gap > 0 || b.cut && d.History > 0 {
+		if err := d.settle(ctx); err != nil {
+			return err
+		}
+	}
+	if b.gap > 0 {
+		if err := d.advance(ctx, b.gap); err != nil {
+			return err
+		}
+	}
+	if b.restart {
+		// Stores restart in turn, as they would for an upgrade.
+		for i := range max(d.Stores, d.Gateways) {
+			var nodes []lab.Node
+			for _, network := range d.Networks {
+				for _, role := range []string{lab.Store, lab.Gateway} {
+					if all := d.lab.Select(network, role); i < len(all) {
+						nodes = append(nodes, all[i])
+					}
+				}
+			}
+			if err := d.restart(ctx, nil, nodes...); err != nil {
+				return err
+			}
+		}
+	}
+	if !b.cut {
+		return nil
+	}
+	d.say("cutting the link")
+	return d.lab.Fault(ctx, "cut")
+}
+
+// restart kills nodes, does something to their disks if asked, and waits until they answer again.
+func (d *drill) restart(ctx context.Context, onDisk *machine.Task, nodes ...lab.Node) error {
+	d.trouble.Lock()
+	defer d.trouble.Unlock()
+	if err := d.lab.On(ctx, machine.Task{Verb: machine.Kill}, nodes...); err != nil {
+		return err
+	}
+	if onDisk != nil {
+		if err := d.lab.On(ctx, *onDisk, nodes...); err != nil {
+			return err
+		}
+	}
+	return within(ctx, func(ctx context.Context) error { return d.lab.Start(ctx, nodes...) })
+}
+
+func (d *drill) advance(ctx context.Context, by time.Duration) error {
+	d.clock.SetAdvanced(d.clock.Advanced() + by)
+	return d.lab.Advance(ctx, by)
+}
+
+// collect adds what the swarms have lately been told is saved.
+func (d *drill) collect(ctx context.Context) error {
+	return tell(ctx, d.swarms, part.Told, part.Nothing{}, d.told.Merge)
+}
+
+// settle waits until every store shows the same.
+func (d *drill) settle(ctx context.Context) error {
+	return within(ctx, func(ctx context.Context) error {
+		_, err := d.lab.Agreement(ctx, d.lab.Select("", lab.Store))
+		return err
+	})
+}
+
+// awaitPacking stands in for the 36 hours in which stores would have packed at leisure.
+func (d *drill) awaitPacking(ctx context.Context) error {
+	start, stores := time.Now(), d.lab.Select("", lab.Store)
+	cpu := make([]time.Duration, len(stores))
+	err := within(ctx, func(ctx context.Context) error {
+		return d.follow(ctx, stores, func(i int, s *storeState) bool {
+			cpu[i] = s.Store.PackCPU
+			return s.Store.Unpacked == 0
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("wait for packing: %w", err)
+	}
+	d.report.Storm.PackWaitSeconds = time.Since(start).Seconds()
+	for _, c := range cpu {
+		d.report.Storm.PackCPUSeconds += c.Seconds()
+	}
+	return nil
+}
+
+// A memory is what a later drill needs, besides the nodes' snapshots, to merge again.
+type memory struct {
+	Format   int
+	World    field.World
+	Advanced time.Duration
+	Slack    time.Duration
+	Told     check.Tally
+	Setting  Setting
+	Storm    Storm
+}
+
+const memoryFile, memoryFormat = "storm.cbor", 1
+
+func (d *drill) snapshot(ctx context.Context) error {
+	d.say("taking a snapshot")
+	d.trouble.Lock()
+	defer d.trouble.Unlock()
+	for _, verb := range []machine.Verb{machine.Pause, machine.Snapshot, machine.Resume} {
+		if err := d.lab.On(ctx, machine.Task{Verb: verb}, d.lab.Nodes...); err != nil {
+			return err
+		}
+	}
+	return host.WriteFile(host.Dir(d.lab.Dir), memoryFile, wire.MustMarshal(memory{
+		memoryFormat, d.world, d.clock.Advanced(), d.slack, d.told, d.report.Setting, d.report.Storm,
+	}))
+}
+
+func (d *drill) readMemory() (m memory, err error) {
+	b, err := host.ReadFile(host.Dir(d.lab.Dir), memoryFile)
+	if err == nil {
+		err = wire.Unmarshal(b, &m)
+	}
+	if err == nil && m.Format != memoryFormat {
+		err = errors.New("it has another format")
+	}
+	if err != nil {
+		return m, fmt.Errorf("read the storm that an earlier drill left: %w", err)
+	}
+	return m, nil
+}
+
+// rewind puts every node back as it was before link-up.
+func (d *drill) rewind(ctx context.Context) error {
+	d.say("going back to the snapshot")
+	m, err := d.readMemory()
+	if err != nil {
+		return err
+	}
+	d.told = m.Told
+	if err := d.lab.Fault(ctx, "cut"); err != nil {
+		return err
+	}
+	if err := d.restart(ctx, &machine.Task{Verb: machine.Rollback}, d.lab.Nodes...); err != nil {
+		return err
+	}
+	return d.follow(ctx, d.lab.Select("", lab.Store), func(_ int, s *storeState) bool { return s.Store.Unpacked == 0 })
+}
+
+// recall takes up the storm of an earlier drill, in place of prepare and storm.
+func (d *drill) recall(ctx context.Context) error {
+	m, err := d.readMemory()
+	if err != nil {
+		return err
+	}
+	d.world, d.slack, d.report.Setting, d.report.Storm = m.World, m.Slack, m.Setting, m.Storm
+	d.clock.Zero = time.Now().Add(-time.Since(m.World.Epoch))
+	d.clock.SetAdvanced(m.Advanced)
+	if err := d.rewind(ctx); err != nil {
+		return err
+	}
+	return d.muster(ctx, true)
+}

@@ -1,0 +1,94 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"entente/internal/host"
+	"entente/internal/store"
+)
+
+func install(dir Dir, t Task) error {
+	folder, data := dir.Folder(t.Network, t.Name), dir.Data(t.Name)
+	if err := errors.Join(os.MkdirAll(folder, 0o700), os.MkdirAll(data, 0o700)); err != nil {
+		return err
+	}
+	for name, content := range t.Files {
+		if !plainName.MatchString(name) {
+			return fmt.Errorf("%q is not a plain file name", name)
+		}
+		if err := os.WriteFile(filepath.Join(folder, name), content, 0o600); err != nil {
+			return err
+		}
+	}
+	if t.Store {
+		return store.Provision(host.Dir(data))
+	}
+	return nil
+}
+
+func alterDisk(dir Dir, t Task) error {
+	data, snapshot := dir.Data(t.Name), dir.snapshot(t.Name)
+	switch t.Verb {
+	case Wipe:
+		return os.RemoveAll(data)
+	case Snapshot:
+		return replaceDir(snapshot, data)
+	case Rollback:
+		return replaceDir(data, snapshot)
+	case Damage:
+		return damage(data, rand.New(rand.NewPCG(uint64(t.Number), 0)))
+	}
+	return errors.New("no such verb for a node")
+}
+
+func replaceDir(dst, src string) error {
+	if _, err := os.Stat(src); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(dst); err != nil {
+		return err
+	}
+	return os.CopyFS(dst, os.DirFS(src))
+}
+
+// damage harms up to three files, each in one of three ways.
+func damage(data string, r *rand.Rand) error {
+	names, err := host.Dir(data).List()
+	if err != nil {
+		return err
+	}
+	r.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	for _, name := range names[:min(3, len(names))] {
+		path := filepath.Join(data, name)
+		b, err := os.ReadFile(path)
+		switch way := r.IntN(4); {
+		case err != nil || len(b) == 0:
+		case way == 0:
+			err = os.Remove(path)
+		case way == 1:
+			err = os.Truncate(path, r.Int64N(int64(len(b))))
+		default:
+			b[r.IntN(len(b))] ^= 1 << r.IntN(8)
+			err = os.WriteFile(path, b, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sizeOf adds up the files that are in a directory while it is being read.
+func sizeOf(dir string) (size int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
+}
