@@ -150,7 +150,11 @@ func (b *Board) Publish(ctx context.Context, docs ...charter.Document) error {
 		}
 	}
 	b.post(in.added, state.Partners()...)
-	err := b.spread(ctx, held, in.unsaved == nil && b.file != nil, before, state)
+	rest, err := b.spread(ctx, held, in.unsaved == nil && b.file != nil, before, state)
+	// An operator's next call may go to any store, and should find the change there.
+	if err == nil && slices.ContainsFunc(in.added, charter.Held.Governs) {
+		rest.await(ctx, stragglerGrace)
+	}
 	if in.refused != nil {
 		return fmt.Errorf("%w: %w", rpc.ErrRefused, in.refused)
 	}

@@ -143,7 +143,7 @@ func TestLinkUpWithBothFirstEnvoysDead(t *testing.T) {
 		w.stop("norvale-s0")
 		w.stop("tessaly-s0")
 		doc := charter.NewRevocation(w.nodes["norvale-s0"].id, "crew")
-		check(w.nodes["norvale-s4"].spread(w.t.Context(), []charter.Document{doc}, true, w.nodes["norvale-s4"].State()))
+		must(w.nodes["norvale-s4"].spread(w.t.Context(), []charter.Document{doc}, true, w.nodes["norvale-s4"].State()))
 		w.nodes["norvale-s4"].take(w.t.Context(), []charter.Document{doc}, false)
 		w.link("norvale", "tessaly")
 		w.await(envoyGap+3*roundTrip, doc, "tessaly-s1", "tessaly-g")

@@ -26,6 +26,8 @@ const (
 	watchHold   = 10 * time.Second
 	firstRetry  = 50 * time.Millisecond
 	lastRetry   = 2 * time.Second
+	// stragglerGrace is how long a publisher waits, after the majority, for the rest.
+	stragglerGrace = 250 * time.Millisecond
 	// witnesses is how many stores a starting store asks at once.
 	witnesses = 3
 )
@@ -63,12 +65,35 @@ func (b *Board) otherStores() []string {
 	return addresses
 }
 
+type result struct {
+	node string
+	err  error
+}
+
+// pushes are those still in flight.
+type pushes struct {
+	results chan result
+	pending int
+}
+
+func (p pushes) await(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for range p.pending {
+		select {
+		case <-p.results:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // spread pushes documents to every home node, and returns when a majority of
 // one map's stores have saved them. Any map will do: the stores that a new one
 // adds may not have started, and those that it removes may be dead.
-func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) error {
+func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) (rest pushes, err error) {
 	if len(docs) == 0 {
-		return nil
+		return rest, nil
 	}
 	maps, nodes := homeMaps(states...), map[placement.Node]bool{}
 	for _, m := range maps {
@@ -78,10 +103,6 @@ func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere b
 			}
 		}
 	}
-	type result struct {
-		node string
-		err  error
-	}
 	// The pushes outlive the caller, but not the node.
 	b.mu.Lock()
 	life := b.life
@@ -89,15 +110,16 @@ func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere b
 	if life == nil {
 		life = ctx
 	}
-	results := make(chan result, len(nodes))
+	rest = pushes{make(chan result, len(nodes)), len(nodes)}
+	results := rest.results
 	for n := range nodes {
 		go func() { results <- result{n.Name, b.push(life, b.endpoint(n.Address), docs)} }()
 	}
 	saved := map[string]bool{b.c.Identity.Node: savedHere}
 	cause := errors.New("this store cannot save them")
-	for pending := len(nodes); !slices.ContainsFunc(maps, func(m *placement.Map) bool { return majority(m, saved) }); pending-- {
-		if pending == 0 {
-			return fmt.Errorf("%w: documents are not yet on a majority of stores: %s", rpc.ErrUnavailable, cause.Error())
+	for ; !slices.ContainsFunc(maps, func(m *placement.Map) bool { return majority(m, saved) }); rest.pending-- {
+		if rest.pending == 0 {
+			return rest, fmt.Errorf("%w: documents are not yet on a majority of stores: %s", rpc.ErrUnavailable, cause.Error())
 		}
 		select {
 		case r := <-results:
@@ -105,10 +127,10 @@ func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere b
 				cause = fmt.Errorf("%s: %w", r.node, r.err)
 			}
 		case <-ctx.Done():
-			return fmt.Errorf("%w: publish documents: %w", rpc.ErrUnavailable, ctx.Err())
+			return rest, fmt.Errorf("%w: publish documents: %w", rpc.ErrUnavailable, ctx.Err())
 		}
 	}
-	return nil
+	return rest, nil
 }
 
 func majority(m *placement.Map, saved map[string]bool) bool {
@@ -150,7 +172,7 @@ func (b *Board) servePush(ctx context.Context, docs []charter.Document) (bool, e
 func (b *Board) tellHome(ctx context.Context) {
 	for {
 		posted := b.posted.Wait()
-		if err := b.spread(ctx, b.takeNews(""), true, b.State()); err != nil {
+		if _, err := b.spread(ctx, b.takeNews(""), true, b.State()); err != nil {
 			b.c.Log.Debug("a partner's documents are left to gossip", "error", err)
 		}
 		select {

@@ -99,6 +99,9 @@ type Held struct {
 	Shared   bool // it may cross a link
 }
 
+// Governs reports whether the document is anything but a Statement.
+func (h Held) Governs() bool { return h.Kind != kindStatement && h.Kind != kindMemo }
+
 func (e *entry) rules() *kind { return &kinds[e.rank] }
 
 func (e *entry) refuse(err error) error {

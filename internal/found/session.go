@@ -38,7 +38,7 @@ type Session struct {
 	lock  *flock.Flock
 	first *trust.Root // the root when the session began
 
-	api  *client.Client
+	urls []string
 	live map[trust.DocumentID]bool // what the running network holds
 }
 
@@ -77,23 +77,14 @@ func (s *Session) formerTokens() []string {
 // Fetch takes in the documents of the running network, from these stores or
 // else from those in the map.
 func (s *Session) Fetch(ctx context.Context, urls []string) error {
-	if len(urls) == 0 {
-		urls = s.URLs()
+	if s.urls = urls; len(urls) == 0 {
+		s.urls = s.URLs()
 	}
-	var (
-		docs [][]byte
-		err  error
-	)
-	for _, token := range append([]string{commandToken(s.Root)}, s.formerTokens()...) {
-		if s.api, err = s.connect(urls, token); err != nil {
-			return err
-		}
-		docs, err = s.api.Documents(ctx)
-		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusUnauthorized {
-			break
-		}
-		err = fmt.Errorf("the stores do not know this root key; the folder may be older than a rotation: %w", err)
-	}
+	var docs [][]byte
+	err := s.call(func(api *client.Client) (err error) {
+		docs, err = api.Documents(ctx)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("fetch documents: %w", err)
 	}
@@ -112,8 +103,21 @@ func (s *Session) Fetch(ctx context.Context, urls []string) error {
 	return nil
 }
 
-func (s *Session) connect(urls []string, token string) (*client.Client, error) {
-	return client.New(client.Config{URLs: urls, Token: token, CA: s.CA.Public, Timeout: callTimeout})
+// call tries each root's token, oldest first. Publishing a rotation voids the
+// token that it was sent with, so a repeat of that very call needs the next.
+func (s *Session) call(try func(*client.Client) error) error {
+	var err error
+	for _, token := range append(s.formerTokens(), commandToken(s.Root)) {
+		var api *client.Client
+		if api, err = client.New(client.Config{URLs: s.urls, Token: token, CA: s.CA.Public, Timeout: callTimeout}); err != nil {
+			return err
+		}
+		err = try(api)
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusUnauthorized {
+			return err
+		}
+	}
+	return fmt.Errorf("the stores do not know this root key; the folder may be older than a rotation: %w", err)
 }
 
 // Commit saves the folder. After Fetch, it then publishes what the running network lacks.
@@ -135,7 +139,7 @@ func (s *Session) Commit(ctx context.Context) error {
 
 func (s *Session) publish(ctx context.Context) error {
 	missing := slices.DeleteFunc(s.State.Documents(), func(doc trust.Document) bool { return s.live[doc.ID()] })
-	return Publish(ctx, s.api, missing)
+	return s.call(func(api *client.Client) error { return Publish(ctx, api, missing) })
 }
 
 // Publish hands documents to a running network, those that others depend on first.

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"entente/internal/found"
+	"entente/internal/host"
+	"entente/internal/node"
+	"entente/internal/store"
+	"entente/internal/trust"
+)
+
+func init() {
+	register("provision", groupOperate, "Prepare a new store's data directory, once.", &provisionCmd{})
+}
+
+type provisionCmd struct {
+	Folder string `arg:"" help:"The store's node folder."`
+}
+
+func (*provisionCmd) Help() string {
+	return `It records that the store has never held anything. Do not run it after a lost disk: start the store on the empty disk, and it refills before it counts.
+
+Examples:
+
+  entente provision /etc/entente/store-1`
+}
+
+func (c *provisionCmd) Run() error {
+	setup, err := found.LoadNode(c.Folder)
+	if err != nil {
+		return err
+	}
+	if setup.Role != trust.RoleStore {
+		return fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
+	}
+	dir := setup.DataDir(c.Folder)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	lock, err := node.LockData(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	files, err := host.Dir(dir).List()
+	if err != nil {
+		return err
+	}
+	if len(files) > 0 {
+		return fmt.Errorf("%s is not empty, so %s is not a new store", dir, setup.Node)
+	}
+	if err := store.Provision(host.Dir(dir)); err != nil {
+		return fmt.Errorf("provision %s: %w", dir, err)
+	}
+	fmt.Printf("%s is ready for %s.\n", dir, setup.Node)
+	return nil
+}
