@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 )
 
-// ProfileFile, in a running node's folder, holds the URL of its profiles:
+// ProfileFile is the file in a running node's folder that holds the URL of its profiles:
 //
 //	go tool pprof "$(cat FOLDER/pprof.url)/heap"
 //

@@ -96,7 +96,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate
 	// The node outlives ctx, for the requests that are in progress when it ends.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	group, life := errgroup.WithContext(life)
-	start := func(listener net.Listener, server *http.Server) *http.Server {
+	start := func(listener net.Listener, server *http.Server) {
 		server.ErrorLog = serverLog(log)
 		context.AfterFunc(life, func() { _ = server.Close() })
 		group.Go(func() error {
@@ -105,7 +105,6 @@ func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate
 			}
 			return nil
 		})
-		return server
 	}
 	start(tls.NewListener(home, gate.Config("")), &http.Server{Handler: gate.Handler(n.Home), ReadHeaderTimeout: homeHandshake})
 	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {

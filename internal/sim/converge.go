@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"entente/client"
+)
+
+// promised is how long after healing the networks have to agree (P2).
+const promised = 10 * time.Minute
+
+// converge waits for every fault to heal and every outbox to empty. Then, with
+// no further write, every store must come to hold everything and show one picture.
+func (w *world) converge() {
+	w.faults.Wait()
+	w.note("converge")
+	h, healed := w.history, time.Now()
+	for _, n := range w.networks {
+		for _, d := range n.devices {
+			if err := w.await(time.Minute, d.flush); err != nil {
+				h.broke("P5", "%s takes no writes after healing: %v; %v", n.name, err, n.ready())
+			}
+		}
+	}
+	if w.t.Failed() {
+		return
+	}
+	if err := w.await(promised, w.agreed); err != nil {
+		h.broke("P2", "%s after healing, %v", promised, err)
+		return
+	}
+	w.note("converged", "after", time.Since(healed))
+	for _, n := range w.networks {
+		w.mu.Lock()
+		clear(n.troubled)
+		w.mu.Unlock()
+		for _, m := range n.allStores() {
+			if err := n.audit(m); err != nil {
+				h.broke("P5", "%s does not answer after healing: %v", m.name, err)
+			}
+		}
+	}
+	records, err := w.networks[0].stamps(w.networks[0].allStores()[0])
+	if err != nil {
+		h.broke("P5", "no export after healing: %v", err)
+	}
+	h.checkOrder(records)
+	h.checkImportPoints()
+}
+
+// agreed says how the stores still differ from the history, or from each other.
+func (w *world) agreed() error {
+	want := w.history.shareable()
+	var first *client.Status
+	for _, n := range w.networks {
+		if err := n.ready(); err != nil {
+			return err
+		}
+		n.readTime(n.allStores()[0])
+	}
+	for _, n := range w.networks {
+		for _, m := range n.allStores() {
+			status, err := n.status(w.ctx, m)
+			if err != nil {
+				return fmt.Errorf("%s: %w", m.name, err)
+			}
+			if first == nil {
+				first = status
+			}
+			if !maps.Equal(status.Observations, want) {
+				return fmt.Errorf("%s counts %v, and devices made %v", m.name, status.Observations, want)
+			}
+			if status.HoldingsDigest != first.HoldingsDigest || status.PolicyVersion != first.PolicyVersion || status.PictureDigest != first.PictureDigest {
+				return fmt.Errorf("%s has %+v, and the first store %+v", m.name, *status, *first)
+			}
+			for origin := range want {
+				if origin != n.name && status.Imports[origin].AsOf == nil {
+					return fmt.Errorf("%s has no import point for %s", m.name, origin)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// audit reads everything from one store, which must by now hold all that may reach it.
+func (n *network) audit(m *machine) error {
+	w, h := n.w, n.w.history
+	n.readTime(m)
+	held := map[key]bool{}
+	for _, thing := range w.things {
+		seen, err := n.observations(w.ctx, thing, m)
+		if err == nil {
+			err = n.readFact(w.ctx, thing, m)
+		}
+		if err != nil {
+			return err
+		}
+		maps.Copy(held, seen)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, r := range h.reports {
+		if !held[r.key] && !r.HomeOnly {
+			h.breach("P2", "%s counts everything, but its history lacks %v", m.name, r.key)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"entente/client"
+	"entente/internal/timeline"
+)
+
+// A key names a report by who made it.
+type key struct {
+	network, source, boot string
+	seq                   uint64
+}
+
+// never is when a report that has had no answer was saved.
+const never = time.Duration(math.MaxInt64)
+
+// A report is an observation as its device made it. Its times are true times.
+type report struct {
+	key
+	client.Observation
+	authority, level string
+	made, saved      time.Duration
+	id               client.ID
+}
+
+// A sighting is an answer. Omits is the earliest time at which anything that it lacks was saved, by origin.
+type sighting struct {
+	what    string
+	imports map[string]time.Time
+	omits   map[string]time.Duration
+}
+
+// A reading is a network's time, taken between two true times.
+type reading struct {
+	era              timeline.EraKey
+	earliest, latest int64
+	asked, told      time.Duration
+}
+
+// A history is what the clients of a world sent and got.
+type history struct {
+	w *world
+
+	mu        sync.Mutex
+	reports   []*report
+	byKey     map[key]*report
+	verdicts  map[string]string // by policy version and inputs
+	sightings []sighting
+	readings  []reading
+	orders    map[[32]byte]*timeline.Order
+	breaches  int
+	tally     tally
+}
+
+// A tally says how much a run put to the test.
+type tally struct {
+	Saved, Reads, Refusals, Faults, ImportPoints, OrderedPairs int
+}
+
+func newHistory(w *world) *history {
+	return &history{w: w, byKey: map[key]*report{}, verdicts: map[string]string{}, orders: map[[32]byte]*timeline.Order{}}
+}
+
+// broke fails the test. It may be called from any goroutine.
+func (h *history) broke(promise, format string, args ...any) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.breach(promise, format, args...)
+}
+
+// breach is broke for a caller that holds h.mu.
+func (h *history) breach(promise, format string, args ...any) {
+	if h.breaches++; h.breaches <= 5 && h.w.ctx.Err() == nil {
+		what := fmt.Sprintf(format, args...)
+		h.w.note("broke", "promise", promise, "how", what)
+		h.w.t.Errorf("seed %d broke %s at %.3f s: %s", h.w.seed, promise, time.Since(h.w.began).Seconds(), what)
+	}
+}
+
+func (h *history) count(f func(*tally)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f(&h.tally)
+}
+
+func (h *history) made(d *device, o client.Observation) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := &report{
+		key: key{d.network.name, d.claims.Name, d.boot, o.Seq}, Observation: o,
+		authority: d.claims.Authority, level: d.claims.Level, made: h.w.now(), saved: never,
+	}
+	h.reports, h.byKey[r.key] = append(h.reports, r), r
+}
+
+func (h *history) answered(k key, result client.Result) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := h.byKey[k]
+	switch {
+	case !result.Saved():
+		h.breach("P5", "%v was refused for good: %s", k, result.Error)
+	case r.saved == never:
+		r.saved, r.id = h.w.now(), result.ID
+		h.tally.Saved++
+	case r.id != result.ID:
+		h.breach("P3", "%v was saved as both %s and %s", k, r.id, result.ID)
+	}
+}
+
+// lastThing returns the thing of a network's latest saved report.
+func (h *history) lastThing(n *network) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	thing, at := h.w.things[0], time.Duration(0)
+	for _, r := range h.reports {
+		if r.network == n.name && r.saved != never && r.saved > at {
+			thing, at = r.Thing, r.saved
+		}
+	}
+	return thing
+}
+
+// shareable counts the reports that may cross a link, by origin.
+func (h *history) shareable() map[string]int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	counts := map[string]int64{}
+	for _, n := range h.w.networks {
+		counts[n.name] = 0
+	}
+	for _, r := range h.reports {
+		if !r.HomeOnly {
+			counts[r.network]++
+		}
+	}
+	return counts
+}

@@ -1,0 +1,130 @@
+// Command run runs a range of the simulation's seeds, each in its own process,
+// on a Go runtime that is patched so that a seed replays exactly.
+//
+//	go run ./internal/sim/run -seeds 1-10000
+//	go run ./internal/sim/run -seeds 4711 -log debug
+//	go run ./internal/sim/run -seeds 1-100 -mutate no-sync
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	seeds  = flag.String("seeds", "1-100", "N, or FIRST-LAST")
+	test   = flag.String("run", "TestSeeds", "the test that each seed runs")
+	jobs   = flag.Int("jobs", runtime.NumCPU(), "seeds to run at once")
+	level  = flag.String("log", "", "print the nodes' logs from this level up: debug, info or warn")
+	mutate = flag.String("mutate", "", fmt.Sprint("break the product, and succeed only if some seed notices: ", slices.Sorted(maps.Keys(mutations))))
+)
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := run(ctx)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) error {
+	var first, last int
+	if n, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); n == 0 {
+		return fmt.Errorf("-seeds %q is not N or FIRST-LAST", *seeds)
+	}
+	last = max(first, last)
+	mutation, known := mutations[*mutate]
+	if !known && *mutate != "" {
+		return fmt.Errorf("no mutation is named %q", *mutate)
+	}
+	dir, err := os.MkdirTemp("", "entente-sim")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	binary := filepath.Join(dir, "sim.test")
+	if err := build(ctx, binary, slices.Concat(exactRuntime, mutation)); err != nil {
+		return err
+	}
+
+	total := totals{counts: map[string]int{}}
+	var group errgroup.Group
+	group.SetLimit(*jobs)
+	for seed := first; seed <= last && ctx.Err() == nil; seed++ {
+		group.Go(func() error { return total.runSeed(ctx, binary, seed, first == last) })
+	}
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	n := last - first + 1
+	fmt.Printf("%d seeds, %d failed, %.2f CPU seconds each; %v\n", n, total.failed, total.cpu.Seconds()/float64(n), total.counts)
+	switch {
+	case *mutate != "" && total.broke == 0:
+		return fmt.Errorf("no check noticed the mutation %s", *mutate)
+	case *mutate == "" && total.failed > 0:
+		return errors.New("replay one with: go run ./internal/sim/run -seeds N -log info")
+	}
+	return nil
+}
+
+type totals struct {
+	mu            sync.Mutex
+	failed, broke int // seeds that failed at all, and those that failed a check
+	cpu           time.Duration
+	counts        map[string]int
+}
+
+var (
+	breach = regexp.MustCompile(`broke \w+ at .{0,400}`)
+	crash  = regexp.MustCompile(`(panic|fatal error|\.go:\d+): .{0,300}`)
+	tally  = regexp.MustCompile(`simulated seconds: .*`)
+	count  = regexp.MustCompile(`(\w+):(\d+)`)
+)
+
+func (t *totals) runSeed(ctx context.Context, binary string, seed int, show bool) error {
+	cmd := exec.CommandContext(ctx, binary, "-test.v", "-test.run", *test, "-seeds", strconv.Itoa(seed), "-log", *level)
+	// A second thread or a collection would let real time decide which goroutine runs next.
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB")
+	out, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	for _, m := range count.FindAllSubmatch(tally.Find(out), -1) {
+		n, _ := strconv.Atoi(string(m[2])) // digits
+		t.counts[string(m[1])] += n
+	}
+	if show {
+		fmt.Printf("%s", out)
+	}
+	if !cmd.ProcessState.Success() && ctx.Err() == nil {
+		t.failed++
+		why := breach.Find(out)
+		if why != nil {
+			t.broke++
+		} else {
+			why = crash.Find(out)
+		}
+		fmt.Printf("seed %d: %s\n", seed, why)
+	}
+	return nil
+}

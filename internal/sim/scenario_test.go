@@ -1,0 +1,306 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/memnet"
+	"entente/internal/route"
+)
+
+// scenario tells a story between two small networks, a and b, with one device
+// each, and then checks that they converge. The -seeds flag, if set, varies it.
+func scenario(t *testing.T, story func(w *world, a, b *network)) {
+	scenarioIn(t, pair, small, func(w *world) { story(w, w.networks[0], w.networks[1]) })
+}
+
+func scenarioIn(t *testing.T, top topology, first shape, story func(w *world)) {
+	eachSeed(t, "1", func(w *world) {
+		w.build(top, first)
+		for _, n := range w.networks {
+			n.enrol(true).report(5)
+		}
+		story(w)
+		w.converge()
+	})
+}
+
+// suffer inflicts the named fault and waits for it to heal.
+func (n *network) suffer(name string, lasts time.Duration) {
+	n.w.inflict(faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })], n, lasts)
+	n.w.faults.Wait()
+}
+
+// underLoad inflicts each fault on each network in turn, while clients work.
+func underLoad(t *testing.T, names ...string) {
+	scenario(t, func(w *world, _, _ *network) {
+		defer w.load()()
+		for _, name := range names {
+			for _, n := range w.networks {
+				w.sleep(2 * time.Second)
+				n.suffer(name, 3*time.Second)
+			}
+		}
+	})
+}
+
+func (n *network) fact(thing, attribute string) *client.Fact {
+	fact, err := n.reader(n.allStores()...).Fact(n.w.ctx, thing, attribute)
+	n.w.must(err)
+	return fact
+}
+
+func status(thing, value string) client.Observation {
+	return client.Observation{Thing: thing, Attribute: "status", Value: client.Text(value)}
+}
+
+func (d *device) say(observations ...client.Observation) {
+	w := d.network.w
+	w.must(d.Sync(w.ctx))
+	d.observe(observations...)
+	w.must(w.await(time.Minute, d.flush))
+}
+
+func TestWipedStoreRefillsAndWritesAgain(t *testing.T) { underLoad(t, "wipe") }
+
+func TestRestoredStoreKeepsBothTails(t *testing.T) { underLoad(t, "roll back") }
+
+func TestPowerCutToEveryStoreLosesNothing(t *testing.T) {
+	underLoad(t, "site power cut", "site power cut")
+}
+
+func TestDamagedFilesHealFromPeers(t *testing.T) { underLoad(t, "flip bits", "truncate", "delete") }
+
+func TestBrokenClocksKeepIntervalsTrue(t *testing.T) { underLoad(t, "freeze", "drift", "step clock") }
+
+func TestRetriesCountOnce(t *testing.T) { underLoad(t, "lost replies", "lossy home") }
+
+func TestMinorityFaultsStopNothing(t *testing.T) {
+	underLoad(t, "kill", "power cut", "pause", "isolate", "full disk")
+}
+
+func TestCrashesDuringImport(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		w.cutLinks(memnet.Reset)
+		a.devices[0].report(1000)
+		w.cutLinks(memnet.Whole)
+		for range 12 {
+			w.sleep(between(w.random, 0, 1500*time.Millisecond))
+			oneOf(w.random, a, b, b).suffer(oneOf(w.random, "kill gateway", "power cut", "site power cut"), 0)
+		}
+	})
+}
+
+func TestBacklogFlowsWithNoFurtherWrite(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		w.cutLinks(memnet.Silent)
+		for _, n := range []*network{a, b} {
+			n.devices[0].report(200)
+			n.suffer("site power cut", time.Second)
+		}
+		w.cutLinks(memnet.Whole)
+	})
+}
+
+func TestMonthLongCutLosesNothingAndEndsAtOnce(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		w.converge()
+		w.cutLinks(memnet.Silent)
+		for range 3 {
+			w.advance(10 * 24 * time.Hour)
+			w.sleep(30 * time.Second)
+			a.devices[0].report(20)
+			b.devices[0].report(20)
+		}
+		if point := a.fact(w.history.reports[0].Thing, w.history.reports[0].Attribute).Imports[b.name]; point.Link != route.Down || point.AsOf == nil {
+			w.t.Errorf("during the cut, an answer is labelled %+v", point)
+		}
+		w.cutLinks(memnet.Whole)
+		before := w.linkBytes()
+		if w.sleep(2 * time.Second); w.linkBytes() == before {
+			w.t.Error("no byte moved within two seconds")
+		}
+	})
+}
+
+func TestFullDisksRefuseWritesOpenly(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		over := a.trouble(a.stores...)
+		for _, m := range a.stores {
+			m.disk.SetRoom(0)
+		}
+		if a.devices[0].invent(500); a.devices[0].flush() == nil {
+			w.t.Error("full disks saved 500 reports")
+		}
+		for _, m := range a.stores {
+			m.disk.SetRoom(-1)
+		}
+		over()
+	})
+}
+
+func TestSlowFlappingLinkConverges(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		w.cutLinks(memnet.Reset)
+		a.devices[0].report(20_000)
+		w.links[0].set(trickle)
+		for round := 0; w.agreed() != nil; round++ {
+			if round == 20 {
+				w.t.Fatalf("after %d rounds: %v", round, w.agreed())
+			}
+			w.cutLinks(memnet.Whole)
+			w.sleep(30 * time.Second)
+			w.cutLinks(memnet.Reset)
+		}
+		w.cutLinks(memnet.Whole)
+		w.t.Log(b.name, "caught up in", w.linkBytes(), "bytes")
+	})
+}
+
+func TestEchoesDieOut(t *testing.T) {
+	for _, top := range []topology{ring, diamond} {
+		t.Run(top.name, func(t *testing.T) {
+			scenarioIn(t, top, small, func(w *world) {
+				for _, n := range w.networks {
+					n.devices[0].report(300)
+				}
+				w.converge()
+				w.sleep(10 * time.Second)
+				before := w.linkBytes()
+				w.sleep(time.Minute)
+				bits := (w.linkBytes() - before) * 8 / 60 / int64(len(w.links))
+				if w.t.Logf("%d bit/s on each idle link", bits); bits > 10_000 {
+					w.t.Fail()
+				}
+			})
+		})
+	}
+}
+
+func TestLateJoinerConvergesThroughAThird(t *testing.T) {
+	scenarioIn(t, joiner, small, func(w *world) {
+		defer w.load()()
+		w.sleep(10 * time.Second)
+		if state := w.networks[2].gateways[0].running().Gateway.Stats(); len(state.Partners) > 0 && state.Partners[0].State != route.Down {
+			w.t.Errorf("a network outside the treaty has a link: %+v", state)
+		}
+		w.admitLast()
+		w.sleep(5 * time.Second)
+	})
+}
+
+func TestMapChangesUnderLoad(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		defer w.load()()
+		// In the end none of the first stores is left.
+		for _, m := range a.allStores() {
+			w.sleep(2 * time.Second)
+			a.reshape(true, m)
+			w.faults.Wait()
+			w.sleep(recovery)
+		}
+	})
+}
+
+func TestKeysRotateTwiceDuringACut(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		w.cutLinks(memnet.Reset)
+		for _, n := range []*network{a, b, a, b} {
+			n.devices[0].report(5)
+			w.must(n.operator.Add(n.stores[0].running().Board.State().Documents()...))
+			w.must(n.operator.RotateRoot())
+			for _, m := range n.machines() {
+				w.must(n.operator.Rekey(m.name))
+				n.publish()
+				m.stop(false)
+				m.identity, m.documents = n.operator.Nodes[m.name].Identity, n.operator.State.Documents()
+				m.start()
+				w.must(w.await(time.Minute, n.ready))
+				_, err := n.operator.Retire(m.name, false)
+				w.must(err)
+			}
+			n.publish()
+		}
+		w.cutLinks(memnet.Whole)
+	})
+}
+
+func TestOneBulletinOnBothSidesIsOneWitness(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		o := status(w.things[0], "closed")
+		o.Attribute, o.Bulletin = "flood", "urn:bulletin:7"
+		a.devices[0].say(o)
+		alone := a.fact(o.Thing, o.Attribute).Support
+		b.devices[0].say(o)
+		o.Bulletin, o.Repeats = "", &client.Reference{Network: a.name, Source: "crew-0", Boot: "0", Seq: 6}
+		b.enrol(true).say(o)
+		w.converge()
+		if fact := b.fact(o.Thing, o.Attribute); fact.Support != alone || alone == 0 || fact.InputCount != 3 {
+			w.t.Errorf("one telling weighed %d, and three give %+v", alone, fact)
+		}
+	})
+}
+
+func TestCorrectionReachesTheOrigin(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		o := status(w.things[0], "open")
+		o.Attribute = "gate"
+		a.devices[0].say(o)
+		w.converge()
+		o.Value, o.Cites = client.Text("closed"), []byte(`"`+b.fact(o.Thing, o.Attribute).Inputs[0].ID.String()+`"`)
+		b.devices[0].say(o)
+		w.converge()
+		if fact := a.fact(o.Thing, o.Attribute); !slices.ContainsFunc(fact.Inputs, func(in client.Input) bool { return in.Network == b.name && in.Weight > 0 }) {
+			w.t.Errorf("the correction has no weight at the origin: %+v", fact)
+		}
+	})
+}
+
+func TestRevocationReachesThePartner(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		o := status(w.things[0], "open")
+		o.Attribute = "gate"
+		d := a.devices[0]
+		_, err := a.operatorClient().Enrol(w.ctx, client.Enrolment{Name: d.claims.Name, Authority: d.claims.Authority, Level: d.claims.Level})
+		w.must(err)
+		d.say(o)
+		w.cutLinks(memnet.Silent)
+		w.must(a.operatorClient().Revoke(w.ctx, d.claims.Name))
+		if err := d.Sync(w.ctx); !client.Refused(err) {
+			w.t.Errorf("a revoked device got %v", err)
+		}
+		w.cutLinks(memnet.Whole)
+		w.converge()
+		if in := b.fact(o.Thing, o.Attribute).Inputs[0]; in.Weight != 0 {
+			w.t.Errorf("at the partner it still counts: %+v", in)
+		}
+	})
+}
+
+func TestRestartedGatewayRemembersAPause(t *testing.T) {
+	scenario(t, func(w *world, a, b *network) {
+		pause := func(paused bool) {
+			w.must(a.operator.Add(a.operator.State.NewPause(a.operator.Root, b.name, paused)))
+			a.publish()
+		}
+		pause(true)
+		w.sleep(time.Second)
+		// Its folder knows of no pause, and for a while no store can tell it.
+		for _, m := range a.stores {
+			w.cutBoth(m.name, a.gateways[0].name, memnet.Silent)
+		}
+		a.suffer("kill gateway", time.Second)
+		before := b.gateways[0].running().Gateway.Stats().Partners[0].LinkUps
+		w.sleep(5 * time.Second)
+		for _, m := range a.stores {
+			w.cutBoth(m.name, a.gateways[0].name, memnet.Whole)
+		}
+		w.sleep(10 * time.Second)
+		if now := b.gateways[0].running().Gateway.Stats().Partners[0]; now.LinkUps != before || now.State != route.Paused {
+			w.t.Errorf("after %d times up: %+v", before, now)
+		}
+		pause(false)
+	})
+}
