@@ -67,7 +67,7 @@ func Open(c Config) (*Board, error) {
 	if err := state.AdmitHome(c.Identity.Proof); err != nil {
 		return nil, fmt.Errorf("open board: %w", err)
 	}
-	b.now.Store(newSnapshot(state))
+	b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	if b.file != nil {
 		if err := b.file.save(state, nil); err != nil {
 			c.Log.Warn("cannot save documents", "error", err)
@@ -81,6 +81,11 @@ func (b *Board) State() *charter.State { return b.now.Load().state }
 
 // Changed returns a channel that is closed when State next changes.
 func (b *Board) Changed() <-chan struct{} { return b.changed.Wait() }
+
+// Drained reports whether no map in use names this node. Nobody pushes to such a
+// node, and once it is retired nobody answers it, so it would miss revocations
+// and rotations. It must not judge tokens.
+func (b *Board) Drained() bool { return b.now.Load().drained }
 
 // AdmitHome is State().AdmitHome, for a trust.Gate.
 func (b *Board) AdmitHome(p *trust.Proof) error { return b.State().AdmitHome(p) }
@@ -128,7 +133,7 @@ func (b *Board) take(ctx context.Context, docs []charter.Document, fromPartner b
 		in.unsaved = b.file.save(state, in.added)
 	}
 	if state != old.state {
-		b.now.Store(newSnapshot(state))
+		b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	}
 	if len(in.added) > 0 {
 		b.changed.Raise()

@@ -111,6 +111,21 @@ func TestANewStoreIsBelievedByOneThatMissedItsCredential(t *testing.T) {
 	})
 }
 
+func TestAStoreLearnsThatItIsDrained(t *testing.T) {
+	inWorld(t, 4, []string{"norvale"}, func(w *world) {
+		n, staying, leaving := w.networks["norvale"], w.nodes["norvale-s0"], w.nodes["norvale-s3"]
+		check(n.Change(found.Change{Drain: []string{"norvale-s3"}}))
+		check(staying.Publish(w.t.Context(), n.State.Documents()...))
+		if leaving.Drained() {
+			t.Error("before it has handed over")
+		}
+		check(staying.Publish(w.t.Context(), charter.NewSettled(staying.id, 2)))
+		if !leaving.Drained() || staying.Drained() {
+			t.Error("after the map is settled")
+		}
+	})
+}
+
 func TestRoundTripsAtLinkUp(t *testing.T) {
 	for _, c := range []struct{ shared, fresh, trips int }{{0, 20, 1}, {1500, 20, 2}, {0, 600, 6}} {
 		inWorld(t, 3, []string{"norvale", "tessaly"}, func(w *world) {

@@ -72,13 +72,17 @@ type view struct {
 type snapshot struct {
 	state        *charter.State
 	home, shared func() *view
+	drained      bool
 }
 
-func newSnapshot(state *charter.State) *snapshot {
+func newSnapshot(state *charter.State, node string) *snapshot {
+	_, present := state.Map(state.Home()).Node(node)
+	_, leaving := state.PreviousMap().Node(node)
 	return &snapshot{
-		state:  state,
-		home:   sync.OnceValue(func() *view { return newView(state, false) }),
-		shared: sync.OnceValue(func() *view { return newView(state, true) }),
+		drained: !present && !leaving,
+		state:   state,
+		home:    sync.OnceValue(func() *view { return newView(state, false) }),
+		shared:  sync.OnceValue(func() *view { return newView(state, true) }),
 	}
 }
 
