@@ -22,10 +22,10 @@ var ErrGone = errors.New("the process has ended")
 
 // A Disk outlives the processes that use it.
 type Disk struct {
-	syncTime time.Duration
-	resumed  host.Signal
+	resumed, syncing host.Signal
 
 	mu       sync.Mutex
+	syncTime time.Duration
 	random   *rand.Rand
 	life     int // of the process that may use it
 	paused   bool
@@ -101,6 +101,7 @@ func (m mount) sync(begin func() (finish func())) error {
 	}); err != nil {
 		return err
 	}
+	m.d.syncing.Raise()
 	time.Sleep(takes)
 	for {
 		resumed, paused := m.d.resumed.Wait(), false

@@ -3,6 +3,7 @@ package memdisk
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 func (d *Disk) change(f func()) {
@@ -17,6 +18,12 @@ func (d *Disk) Unmount() { d.change(func() { d.life, d.paused = d.life+1, false 
 
 // Pause holds every sync, or lets them go.
 func (d *Disk) Pause(paused bool) { d.change(func() { d.paused = paused }) }
+
+// Syncing returns a channel that is closed when the next sync begins.
+func (d *Disk) Syncing() <-chan struct{} { return d.syncing.Wait() }
+
+// SetSyncTime changes the time that New was given.
+func (d *Disk) SetSyncTime(syncTime time.Duration) { d.change(func() { d.syncTime = syncTime }) }
 
 // SetRoom lets files grow by only so many bytes more. A negative number lifts the limit.
 func (d *Disk) SetRoom(bytes int64) { d.change(func() { d.room = bytes }) }

@@ -86,6 +86,7 @@ func (d *device) flush() error {
 	err := d.Flush(w.ctx, func(e *client.Entry, result client.Result) {
 		start = time.Now()
 		w.history.answered(key{d.network.name, d.claims.Name, e.Boot, e.Seq}, result)
+		d.network.saved.Raise()
 	})
 	if err != nil {
 		d.network.refused(start, "a write", err)

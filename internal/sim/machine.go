@@ -21,12 +21,13 @@ const (
 
 // A machine runs one node, and starts it again if it exits, as an init system would.
 type machine struct {
-	w       *world
-	network *network
-	name    string
-	clock   *clock
-	ppm     int64 // the clock's drift when it is healthy
-	disk    *memdisk.Disk
+	w        *world
+	network  *network
+	name     string
+	clock    *clock
+	ppm      int64 // the clock's drift when it is healthy
+	disk     *memdisk.Disk
+	syncTime time.Duration // of the disk when it is healthy
 
 	// Guarded by w.mu.
 	identity  *trust.Identity

@@ -9,6 +9,7 @@ import (
 	"entente/client"
 	"entente/internal/found"
 	"entente/internal/gateway"
+	"entente/internal/host"
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
 	"entente/internal/rpc"
@@ -26,6 +27,7 @@ type network struct {
 	minter   *trust.Identity
 	clients  *memnet.Host
 	devices  []*device
+	saved    host.Signal // raised when a device hears "saved"
 	// victim is the one store whose clock may break and whose disk may lose what
 	// it synced. The design survives that of any minority, and no more.
 	victim *machine
@@ -80,9 +82,10 @@ func (n *network) install(name string) *machine {
 	w := n.w
 	m := &machine{
 		w: w, network: n, name: name, down: 1, identity: n.operator.Nodes[name].Identity,
-		ppm:  oneOf(w.random, -timeline.DriftPPM+1, timeline.DriftPPM-1, w.random.Int64N(100)-50),
-		disk: memdisk.New(w.random.Uint64(), oneOf(w.random, time.Millisecond, 4*time.Millisecond, 20*time.Millisecond)),
+		ppm:      oneOf(w.random, -timeline.DriftPPM+1, timeline.DriftPPM-1, w.random.Int64N(100)-50),
+		syncTime: oneOf(w.random, time.Millisecond, 4*time.Millisecond, 20*time.Millisecond),
 	}
+	m.disk = memdisk.New(w.random.Uint64(), m.syncTime)
 	m.clock = w.newClock(m.ppm, n.wrongBy+between(w.random, -time.Second, time.Second))
 	group := &n.gateways
 	if m.identity.Role == trust.RoleStore {
