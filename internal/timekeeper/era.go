@@ -105,7 +105,6 @@ type track struct {
 	hasFloor bool
 	floor    time.Duration // the greatest time that a majority has confirmed
 
-	left bool      // it was once this store's current era
 	idle time.Time // when it was last current, or tried
 }
 
@@ -143,7 +142,7 @@ func (k *Keeper) currentEra() (era, bool) {
 func (k *Keeper) adopt(e era) {
 	k.mu.Lock()
 	if k.current != nil {
-		k.current.left, k.current.idle = true, time.Now()
+		k.former, k.current.idle = k.current, time.Now()
 	}
 	k.current = k.trackOf(e)
 	k.unsaved = true
@@ -162,6 +161,9 @@ func (k *Keeper) forgetIdle() {
 	for id, t := range k.tracks {
 		if t != k.current && time.Since(t.idle) > idleLife {
 			delete(k.tracks, id)
+			if t == k.former {
+				k.former = nil
+			}
 		}
 	}
 }

@@ -23,6 +23,9 @@ const (
 	// sameWall is how far ahead of a founder's a member's wall clock may be and
 	// still count as the same clock, read a little later.
 	sameWall = 200 * time.Millisecond
+	// maxRest bounds the wait between eras while two clocks keep parting and no
+	// third can settle it. Readings meanwhile are true, only wider.
+	maxRest = 30 * time.Minute
 	// maxHeadStart bounds how far before its zero an era may begin.
 	maxHeadStart = 366 * 24 * time.Hour
 )
@@ -65,7 +68,7 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 		f.troubled = time.Now()
 	}
 	if time.Since(f.troubled) < troubles[h].grace+time.Duration(turn)*foundingTurn ||
-		(h == split || h == cutOff) && time.Since(f.founded) < f.rest {
+		h == split && time.Since(f.founded) < f.rest || h == cutOff && time.Since(f.founded) < min(f.rest, time.Minute) {
 		return false
 	}
 
@@ -81,10 +84,10 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 		return false
 	}
 	k.c.Log.Info("founded era", "because", troubles[h].text)
-	if time.Since(f.founded) > 5*time.Minute {
+	if time.Since(f.founded) > 2*f.rest+5*time.Minute {
 		f.rest = 0
 	}
-	f.founded, f.troubled, f.rest = time.Now(), time.Time{}, min(2*f.rest+time.Second, time.Minute)
+	f.founded, f.troubled, f.rest = time.Now(), time.Time{}, min(2*f.rest+time.Second, maxRest)
 	return true
 }
 

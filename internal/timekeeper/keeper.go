@@ -60,6 +60,7 @@ type Keeper struct {
 	mu        sync.Mutex
 	tracks    map[record.Era]*track
 	current   *track // nil until this store has heard of an era
+	former    *track // the era that it last left, for a while
 	rival     *era   // a later era that another store is in, not yet tried
 	promised  time.Time
 	rank      int // live members before this one, or -1 if it is no working member

@@ -26,10 +26,8 @@ func (k *Keeper) relateEras(ctx context.Context) {
 			turn := slices.Index(line, k.c.Identity.Node)
 			return turn >= 0 && time.Since(entered) >= time.Duration(turn)*dutyTurn
 		}
-		for _, old := range k.formerEras() {
-			if myTurn(slices.Concat(e.Members, old.Members)) {
-				k.crossAtHome(ctx, e, old)
-			}
+		if old, ok := k.formerEra(); ok && myTurn(slices.Concat(e.Members, old.Members)) {
+			k.crossAtHome(ctx, e, old)
 		}
 		if myTurn(e.Members) {
 			for _, m := range e.After {
@@ -42,16 +40,15 @@ func (k *Keeper) relateEras(ctx context.Context) {
 	}
 }
 
-// formerEras returns the eras that this store has lately left.
-func (k *Keeper) formerEras() (eras []era) {
+// formerEra returns the era that this store has just left. Earlier ones must not
+// be read: nobody steers their clocks, so faults on different stores add up.
+func (k *Keeper) formerEra() (era, bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, t := range k.tracks {
-		if t.left && t != k.current {
-			eras = append(eras, t.era)
-		}
+	if k.former == nil || k.former == k.current {
+		return era{}, false
 	}
-	return eras
+	return k.former.era, true
 }
 
 func (k *Keeper) crossAtHome(ctx context.Context, e, old era) {

@@ -29,6 +29,7 @@ const (
 	unsuited
 	capped
 	split
+	stranded
 	cutOff
 	weakened
 	lost
@@ -42,6 +43,7 @@ var troubles = [...]struct {
 	unsuited: {"the map has changed", 0},
 	capped:   {"the era was caught post-dating", 0},
 	split:    {"the members that answer disagree", time.Second},
+	stranded: {"a member restarted, and the others disagree", 200 * time.Millisecond},
 	cutOff:   {"no majority of members answers", time.Second},
 	weakened: {"some members restarted and the rest do not answer", 200 * time.Millisecond},
 	lost:     {"no majority of members has a clock", 0},
@@ -135,6 +137,8 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 	k.steer(t, r, mono)
 	_, isCapped := k.Order().Cap(k.key(e.ID))
 	switch {
+	case r.discord(mono) > maxDiscord && r.lacking > 0:
+		return stranded
 	case r.discord(mono) > maxDiscord:
 		return split
 	case isCapped:

@@ -72,6 +72,13 @@ func TestBrokenConeCoversBothSides(t *testing.T) {
 	wantAlarm(t, o, "a clock broke")
 }
 
+func TestACrossingThatCannotHelpIsNotWanted(t *testing.T) {
+	o := orderOf(met(n1, hour, t1, hour), met(n1, 0, t1, year), met(n1, 2*hour, t1, 2*hour))
+	if o.Wants(met(n1, 3*hour, t1, 3*hour)) {
+		t.Error("a lie makes every later crossing wanted")
+	}
+}
+
 func TestAcrossAGapOnlyLaterIsKnown(t *testing.T) {
 	o := orderOf(Crossing{A: n1, B: n2, Sent: hour, Latest: 100, OneWay: true})
 	wantFloor(t, o, n2, 1100, n1, hour+1000, 1)

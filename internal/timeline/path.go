@@ -87,10 +87,10 @@ func (o *Order) carry(p point, from, a, b, to EraKey) (point, bool) {
 	return p, true
 }
 
-// direct relates two eras by the crossings between their networks.
-func (o *Order) direct(from, to EraKey) (r *Relation, breaks int) {
+// direct relates two eras by the crossings between their networks, and any more.
+func (o *Order) direct(from, to EraKey, more ...Crossing) (r *Relation, breaks int) {
 	var sightings []sighting
-	for _, c := range o.between[from.Network][to.Network] {
+	for _, c := range slices.Concat(o.between[from.Network][to.Network], more) {
 		var s sighting
 		s.below, s.hasBelow = o.carry(c.forward(), from, c.A, c.B, to)
 		back, ok := o.carry(c.backward(), to, c.B, c.A, from)

@@ -27,7 +27,9 @@ func (o *Order) Wants(c Crossing) bool {
 	}
 	for _, c := range []Crossing{c, c.reversed()} {
 		r := o.cone(c.A, c.B)
-		if r.cone(c.Sent) > c.Latest || c.Earliest-r.cone(c.Back) >= Tightening.Milliseconds() {
+		// What counts is the effect: contrary evidence may keep the cone wide whatever is added.
+		with, _ := o.direct(c.A, c.B, c)
+		if r.cone(c.Sent) > c.Latest || with.cone(c.Back)-r.cone(c.Back) >= Tightening.Milliseconds() {
 			return true
 		}
 	}
