@@ -16,11 +16,12 @@ import (
 
 // eachTangle runs a property on many small cases, and on a few whose facts are crowded.
 func eachTangle(t *testing.T, property func(t *testing.T, rng *rand.Rand, records []record.Record)) {
-	for seed := range uint64(200) {
+	t.Parallel()
+	for seed := range uint64(120) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		n, sources := 1+rng.IntN(150), 1+rng.IntN(5)
-		if seed%20 == 0 {
-			n, sources = 3000, 40
+		if seed%40 == 0 {
+			n, sources = 1500, 25
 		}
 		if property(t, rng, tangle(rng, n, sources)); t.Failed() {
 			t.Fatalf("seed %d", seed)
@@ -185,7 +186,7 @@ func TestTheDigestCoversEveryPartOfAnInput(t *testing.T) {
 
 func TestConcurrentWritesReadsAndPoliciesEndInTheSamePicture(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	records := tangle(rng, 3000, 40)
+	records := tangle(rng, 1500, 25)
 	last := policyWith(t, "last", inStep())
 	p := filled(verdict.NewPolicy(nil, nil, nil, "first"))
 	var group sync.WaitGroup

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -82,7 +83,9 @@ func (n *network) start(i int) {
 	m.Node, m.stop = running, func() {
 		h.Kill()
 		cancel()
-		<-ended
+		if err := <-ended; err != nil && !errors.Is(err, context.Canceled) {
+			n.Errorf("%s ended with %v", storeName(i), err)
+		}
 		m.disk.Unmount()
 		m.stop = nil
 	}
