@@ -69,8 +69,8 @@ func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 	m.mu.Lock()
 	c.stop, m.courses[n.Name] = stop, c
 	m.mu.Unlock()
-	return m.followOne(asking, n, func(s *storeState) bool {
-		if s == nil || m.isDown(n) {
+	err := m.followOne(asking, n, func(s *storeState) bool {
+		if s == nil {
 			return m.isDown(n)
 		}
 		done, urgent := m.reached(n.Network, s.Store.Imports), sum(s.Store.UrgentBacklog)
@@ -90,6 +90,10 @@ func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 		}
 		return done
 	})
+	if m.isDown(n) {
+		return nil
+	}
+	return err
 }
 
 // owed is how many observations the networks have to import, between them.

@@ -160,6 +160,9 @@ func (m *merge) soak(ctx context.Context, rates field.Rates) error {
 // weather lets the faults go on into the merge, and then waits for it to finish.
 func (m *merge) weather(ctx context.Context) error {
 	m.chaos.LinkUp(m.told)
+	m.mu.Lock()
+	m.Trouble = append(m.Trouble, fmt.Sprintf("its time includes %v of faults", m.FaultTime))
+	m.mu.Unlock()
 	host.Sleep(ctx, m.FaultTime)
 	if err := m.chaos.Calm(); err != nil {
 		return err

@@ -22,7 +22,7 @@ func init() {
 		return
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	err := machine.Serve(ctx, machine.Dir(os.Args[3]), os.Args[5])
+	err := lab.ServeNode(ctx, os.Args[3], os.Args[5])
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

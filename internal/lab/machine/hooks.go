@@ -38,7 +38,7 @@ type conditions struct {
 type hooks struct{ now atomic.Pointer[conditions] }
 
 // Serve runs a node with fault hooks, as a Machine's child.
-func Serve(ctx context.Context, dir Dir, which string) error {
+func Serve(ctx context.Context, dir Dir, which string, setLinks func(ctx context.Context, up bool) error) error {
 	var network, name string
 	var slot uint
 	if _, err := fmt.Sscan(which, &network, &name, &slot); err != nil || slot >= faultclock.Slots {
@@ -65,6 +65,7 @@ func Serve(ctx context.Context, dir Dir, which string) error {
 		Clock:    clocks.Clock(int(slot)),
 		WrapDisk: func(d host.Disk) host.Disk { return fillableDisk{d, &h} },
 		Dial:     h.dial,
+		SetLinks: setLinks,
 	})
 }
 

@@ -1,0 +1,152 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// world is two networks whose eras start together, with devices whose clocks are right.
+type world struct{ aheadMS int64 } // of what the order claims across networks
+
+func (world) When(o *Observation) Moment {
+	return Moment{TrueMS: o.ObservedAt / 1000, Storm: true, Covered: true}
+}
+func (world) Sample(string) Sample        { return Scored }
+func (world) Status(string, int64) string { return "closed" }
+func (world) Cap(Era) (int64, bool)       { return 0, false }
+
+func (w world) Floor(from Era, ms int64, to Era) (int64, bool) {
+	if from != to {
+		ms += w.aheadMS
+	}
+	return ms, true
+}
+
+func held(network, source string, grade int, thing, value string, seconds int32) Held {
+	return Held{Observation{
+		Network: network, Authority: "a", Level: treaty.ExampleLevel(network, grade), Source: source, Boot: "b", Seq: uint64(seconds),
+		Thing: thing, Attribute: "status", Value: record.TextValue(value), ObservedAt: int64(seconds) * 1e6,
+	}, record.Stamp{Era: 1, Earliest: 4*seconds - 4, Latest: 4*seconds + 4}}
+}
+
+func export() (all []Held) {
+	for i := range int32(400) {
+		all = append(all, held([]string{"norvale", "tessaly"}[i%2], fmt.Sprint("crew-", i%7), 2, fmt.Sprint("road/", i%13), "closed", 10*i))
+	}
+	return all
+}
+
+func model(t *testing.T, w world) Model {
+	rules, err := treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "n"}, {Name: "tessaly", RootKey: "t"}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Model{Treaty: rules, Order: w}
+}
+
+// judge audits an export against what clients were told. The network answers as
+// the model does, and then spoil has its way.
+func judge(t *testing.T, w world, exported []Held, spoil func(*answer.Verdict)) string {
+	told := Tally{}
+	for _, h := range export() {
+		told.Add(&h.Observation)
+	}
+	audit := Audit{Model: model(t, w), Truth: w}
+	audit.Ask = func(_ context.Context, thing, _ string) (*answer.Verdict, error) {
+		v := audit.Model.Decide(slices.DeleteFunc(slices.Clone(exported), func(h Held) bool { return h.Thing != thing }))
+		got := &answer.Verdict{Summary: answer.Summary{Status: v.Status, Rule: v.Rule, Value: v.Value, InputCount: len(v.inputs)}}
+		for _, c := range v.inputs {
+			got.Inputs = append(got.Inputs, answer.Input{Role: c.role, Weight: c.weight, Provenance: answer.Provenance{
+				Network: c.Network, Authority: c.Authority, Level: c.Level, Source: c.Source, Boot: c.Boot, Seq: c.Seq,
+			}})
+		}
+		spoil(got)
+		return got, nil
+	}
+	for i := range exported {
+		audit.Take(&exported[i])
+	}
+	share, err := audit.Finish(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	found := NewFindings()
+	found.Merge(share)
+	_, misorders := found.Envelope.Misorders(w, 5)
+	return strings.Join(slices.Concat(Compare(told, found.Held), found.Problems, misorders), "\n")
+}
+
+func unspoilt(*answer.Verdict) {}
+
+func TestAFaithfulExportPassesInAnyOrder(t *testing.T) {
+	backward := export()
+	slices.Reverse(backward)
+	if problems := judge(t, world{}, backward, unspoilt); problems != "" {
+		t.Error(problems)
+	}
+}
+
+func TestTheCheckerFails(t *testing.T) {
+	alter := func(change func(*Held)) []Held {
+		all := export()
+		change(&all[100])
+		return all
+	}
+	for name, c := range map[string]struct {
+		exported []Held
+		want     string
+	}{
+		"dropped":                {export()[1:], "lost"},
+		"doubled":                {append(export(), export()[5]), "doubled"},
+		"one doubled, one lost":  {alter(func(h *Held) { *h = export()[100-26] }), "altered"},
+		"altered value":          {alter(func(h *Held) { h.Value.Text = "open" }), "altered"},
+		"altered authority":      {alter(func(h *Held) { h.Authority = "other" }), "altered"},
+		"altered level":          {alter(func(h *Held) { h.Level = "commander" }), "altered"},
+		"altered lineage":        {alter(func(h *Held) { h.Extra.Bulletin = "urn:bulletin:1" }), "altered"},
+		"altered origin":         {alter(func(h *Held) { h.Network = "ormond" }), "invented"},
+		"text moved in its row":  {alter(func(h *Held) { h.Source, h.Boot = h.Source+h.Boot, "" }), "altered"},
+		"stamped after its time": {alter(func(h *Held) { h.Stamp.Earliest += 12; h.Stamp.Latest += 12 }), "later than"},
+		"stamped before it":      {alter(func(h *Held) { h.Stamp.Earliest -= 12; h.Stamp.Latest -= 16 }), "later than"},
+	} {
+		if problems := judge(t, world{}, c.exported, unspoilt); !strings.Contains(problems, c.want) {
+			t.Errorf("%s: the checker said %q, want %q in it", name, problems, c.want)
+		}
+	}
+	if problems := judge(t, world{aheadMS: 4000}, export(), unspoilt); !strings.Contains(problems, "later than") {
+		t.Errorf("a false crossing: the checker said %q", problems)
+	}
+	for name, spoil := range map[string]func(*answer.Verdict){
+		"value":  func(v *answer.Verdict) { v.Value = record.TextValue("open") },
+		"status": func(v *answer.Verdict) { v.Status = "contested" },
+		"weight": func(v *answer.Verdict) { v.Inputs[0].Weight++ },
+		"inputs": func(v *answer.Verdict) { v.Inputs = append(v.Inputs, v.Inputs[0]) },
+	} {
+		if problems := judge(t, world{}, export(), spoil); !strings.Contains(problems, "model") {
+			t.Errorf("wrong %s: the checker said %q", name, problems)
+		}
+	}
+}
+
+func TestModel(t *testing.T) {
+	m := model(t, world{})
+	for _, c := range []struct {
+		held []Held
+		want string
+	}{
+		{[]Held{held("norvale", "a", 2, "road/1", "open", 10), held("tessaly", "b", 2, "road/1", "closed", 20)}, "contested closed no-margin"},
+		{[]Held{held("norvale", "a", 2, "road/1", "closed", 10), held("tessaly", "b", 2, "road/1", "open", 700)}, "settled open unopposed"},
+		{[]Held{held("norvale", "a", 4, "road/1", "open", 10), held("tessaly", "b", 0, "road/1", "closed", 20)}, "settled open margin"},
+		{[]Held{held("norvale", "a", 4, "road/1", "open", 10), held("tessaly", "b", 2, "road/1", "closed", 20)}, "contested closed hazard-held"},
+	} {
+		if v := m.Decide(c.held); fmt.Sprint(v.Status, " ", v.Value, " ", v.Rule) != c.want {
+			t.Errorf("got %s %v %s, want %s", v.Status, v.Value, v.Rule, c.want)
+		}
+	}
+}

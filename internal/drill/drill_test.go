@@ -1,0 +1,136 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"entente/internal/drill/part"
+	_ "entente/internal/lab/labtest" // lets this binary be a node
+)
+
+func TestMain(m *testing.M) {
+	if slices.Contains(os.Args, SwarmFlag) {
+		if err := ServeSwarm(context.Background(), os.Args[3]); err != nil {
+			fmt.Println(err)
+		}
+		return
+	}
+	m.Run()
+}
+
+// options reads flags, on top of those of a very small drill.
+func options(t *testing.T, flags string) (o Options) {
+	if _, err := kong.Must(&o).Parse(strings.Fields("--scale 0.0001 --step 3h --sample 50 " + flags)); err != nil {
+		t.Fatal(err)
+	}
+	return o
+}
+
+func pass(t *testing.T, o Options) *Report {
+	t.Helper()
+	report, err := Run(t.Context(), o, t.Output())
+	if report != nil {
+		report.Print(t.Output())
+	}
+	if err != nil || !report.OK {
+		t.Fatalf("the drill failed: %v", err)
+	}
+	for _, m := range report.Merges {
+		if c := m.Check; m.LinkBytes == 0 || c.Observations < report.Observations || c.Modelled == 0 || c.OrderClaims == 0 {
+			t.Errorf("the drill passed without checking: %+v", m)
+		}
+	}
+	return report
+}
+
+func TestDrillAndAgain(t *testing.T) {
+	dir := t.TempDir()
+	if r := pass(t, options(t, "--kill-gateway --dir "+dir)); r.Observations != 12_000 || len(r.Merges[0].Trouble) != 1 {
+		t.Errorf("got %d observations and the trouble %v", r.Observations, r.Merges[0].Trouble)
+	}
+	if r := pass(t, options(t, "--again --pause-store --restart --retreaty --burst 2000 --dir "+dir)); r.TreatySeconds == 0 || r.BurstPerSecond == 0 {
+		t.Errorf("measurements are missing: %+v", r)
+	}
+}
+
+func TestHistoryWithThreeNetworks(t *testing.T) {
+	r := pass(t, options(t, "--history 2 --networks a,b,c --stores 1 --gateways 1 --workload uuid"))
+	if r.Storm.DuringCut == 0 || r.Storm.DuringCut > r.Observations/20 {
+		t.Errorf("%d of %d observations were saved during a 12-minute cut", r.Storm.DuringCut, r.Observations)
+	}
+}
+
+func TestFaults(t *testing.T) {
+	if r := pass(t, options(t, "--faults --fault-time 6s")); len(r.Faults.Injected) < 5 || r.Faults.Writes == 0 || r.Faults.Reads == 0 {
+		t.Errorf("too little happened: %+v", r.Faults)
+	}
+}
+
+// freeRow returns an address that starts a row of free ports.
+func freeRow(t *testing.T) string {
+	for range 100 {
+		first, free := 2000+10*rand.IntN(700), 0
+		for port := first; port < first+4; port++ {
+			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+				l.Close()
+				free++
+			}
+		}
+		if free == 4 {
+			return fmt.Sprint("127.0.0.1:", first)
+		}
+	}
+	t.Fatal("no free ports")
+	return ""
+}
+
+func TestAcrossMachines(t *testing.T) {
+	o := options(t, "--stores 1 --gateways 1 --secret a-secret-for-this-test")
+	for len(o.Hosts) < 9 {
+		if address := freeRow(t); !slices.Contains(o.Hosts, address) {
+			o.Hosts = append(o.Hosts, address)
+		}
+	}
+	var parts sync.WaitGroup
+	t.Cleanup(parts.Wait)
+	for i := 1; i < len(o.Hosts); i++ {
+		mine := o
+		mine.Index, mine.Dir = i, t.TempDir()
+		parts.Go(func() {
+			if err := ServePart(t.Context(), mine); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	stranger, err := part.TLS("some-other-secret")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for err == nil || strings.Contains(err.Error(), "refused") {
+		if _, err = part.Uptime.Call(t.Context(), part.Dial(o.Hosts[1], stranger).Endpoint, part.Nothing{}); err == nil {
+			t.Fatal("a part answered a conductor with another secret")
+		}
+	}
+	pass(t, o)
+	parts.Wait() // the conductor dismisses them
+}
+
+func TestBadOptions(t *testing.T) {
+	for flags, want := range map[string]string{
+		"--scale 0": "--scale", "--networks a": "two names", "--networks a,a": "same name", "--again": "--dir",
+		"--faults --stores 1": "three stores", "--hosts a,b,c": "at least 15 machines", "--networks A!,b": "A!",
+	} {
+		if _, err := Run(t.Context(), options(t, flags), t.Output()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", flags, err, want)
+		}
+	}
+}
