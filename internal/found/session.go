@@ -100,7 +100,8 @@ func (s *Session) Fetch(ctx context.Context, urls []string) error {
 	if len(s.State.Rotations()) != rotations {
 		return errors.New("the root has been rotated since this folder was copied")
 	}
-	return nil
+	// The next command may ask a store that is behind this one, and must not know less.
+	return s.Save(s.dir)
 }
 
 // call tries each root's token, oldest first. Publishing a rotation voids the
