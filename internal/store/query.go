@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -191,7 +192,8 @@ func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(reco
 // imports labels import points for a reader, with an entry for every partner.
 func (s *Store) imports(points map[string]point) map[string]Import {
 	out := map[string]Import{}
-	for _, partner := range s.Board.State().Partners() {
+	// The replicas that answered may already know of a partner that this store does not.
+	for _, partner := range slices.AppendSeq(slices.Clip(s.Board.State().Partners()), maps.Keys(points)) {
 		out[partner] = Import{AsOf: points[partner].label(), Link: s.Routes.Link(partner)}
 	}
 	return out
