@@ -1,5 +1,6 @@
 // Command run runs a range of the simulation's seeds, each in its own process,
-// on a Go runtime that is patched so that a seed replays exactly.
+// on a Go runtime that is patched so that a seed replays exactly. Odd seeds run
+// with miniature thresholds.
 //
 //	go run ./internal/sim/run -seeds 1-10000
 //	go run ./internal/sim/run -seeds 4711 -log debug
@@ -46,7 +47,7 @@ func main() {
 
 func run(ctx context.Context) error {
 	var first, last int
-	if n, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); n == 0 {
+	if n, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); n == 0 || first < 0 {
 		return fmt.Errorf("-seeds %q is not N or FIRST-LAST", *seeds)
 	}
 	last = max(first, last)
@@ -59,16 +60,20 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	binary := filepath.Join(dir, "sim.test")
-	if err := build(ctx, binary, slices.Concat(exactRuntime, mutation)); err != nil {
-		return err
+	binaries := [2]string{filepath.Join(dir, "even"), filepath.Join(dir, "odd")}
+	for parity, sizes := range [2][]patch{nil, miniature} {
+		if first < last || first%2 == parity {
+			if err := build(ctx, binaries[parity], slices.Concat(exactRuntime, sizes, mutation)); err != nil {
+				return err
+			}
+		}
 	}
 
 	total := totals{counts: map[string]int{}}
 	var group errgroup.Group
 	group.SetLimit(*jobs)
 	for seed := first; seed <= last && ctx.Err() == nil; seed++ {
-		group.Go(func() error { return total.runSeed(ctx, binary, seed, first == last) })
+		group.Go(func() error { return total.runSeed(ctx, binaries[seed%2], seed, first == last) })
 	}
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return err
