@@ -31,6 +31,7 @@ type report struct {
 // A sighting is an answer. Omits is the earliest time at which anything that it lacks was saved, by origin.
 type sighting struct {
 	what    string
+	at      time.Duration
 	imports map[string]time.Time
 	omits   map[string]time.Duration
 }
@@ -46,15 +47,18 @@ type reading struct {
 type history struct {
 	w *world
 
-	mu        sync.Mutex
-	reports   []*report
-	byKey     map[key]*report
-	verdicts  map[string]string // by policy version and inputs
-	sightings []sighting
-	readings  []reading
-	orders    map[[32]byte]*timeline.Order
-	breaches  int
-	tally     tally
+	mu          sync.Mutex
+	reports     []*report
+	byKey       map[key]*report
+	verdicts    map[string]string // by policy version and inputs
+	sightings   []sighting
+	readings    []reading
+	orders      map[[32]byte]*timeline.Order
+	eras        map[timeline.EraKey]span
+	brokenClock bool          // some store's clock has frozen, or run far off
+	pull        time.Duration // by how much that may have stretched a gap
+	breaches    int
+	tally       tally
 }
 
 // A tally says how much a run put to the test.
@@ -63,7 +67,10 @@ type tally struct {
 }
 
 func newHistory(w *world) *history {
-	return &history{w: w, byKey: map[key]*report{}, verdicts: map[string]string{}, orders: map[[32]byte]*timeline.Order{}}
+	return &history{
+		w: w, byKey: map[key]*report{}, verdicts: map[string]string{},
+		orders: map[[32]byte]*timeline.Order{}, eras: map[timeline.EraKey]span{},
+	}
 }
 
 // broke fails the test. It may be called from any goroutine.
@@ -86,6 +93,12 @@ func (h *history) count(f func(*tally)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	f(&h.tally)
+}
+
+func (h *history) noteBrokenClock() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.brokenClock = true
 }
 
 func (h *history) made(d *device, o client.Observation) {

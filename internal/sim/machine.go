@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"entente/internal/charter"
@@ -55,7 +56,7 @@ func (m *machine) start() {
 	ctx, cancel := context.WithCancel(m.w.ctx)
 	m.host, m.cancel = h, cancel
 	c := node.Config{
-		Identity: m.identity, Documents: m.documents, Transport: h, Log: m.w.log.With("node", m.name),
+		Identity: m.identity, Documents: m.documents, Transport: h, Log: slog.New(whileAlive{m.w.log.Handler(), ctx}).With("node", m.name),
 		Clock: lifeClock{m.clock, m.clock.Mono()}, Disk: m.disk.Mount(),
 		Dial: h.Dial, Targets: m.targets, Pool: 3,
 	}
@@ -138,3 +139,17 @@ func (m *machine) running() *node.Node {
 }
 
 func (m *machine) url() string { return "https://" + m.name + ":" + apiPort }
+
+// whileAlive drops what the goroutines of a killed process log as they unwind.
+type whileAlive struct {
+	slog.Handler
+	life context.Context
+}
+
+func (h whileAlive) Enabled(ctx context.Context, level slog.Level) bool {
+	return h.life.Err() == nil && h.Handler.Enabled(ctx, level)
+}
+
+func (h whileAlive) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return whileAlive{h.Handler.WithAttrs(attrs), h.life}
+}

@@ -147,6 +147,7 @@ func (w *world) linkBytes() (total int64) {
 
 // boot starts every machine, and waits for the stores.
 func (w *world) boot() {
+	w.work.Go(w.followEras)
 	for _, n := range w.networks {
 		for _, m := range n.machines() {
 			m.documents = n.operator.State.Documents()

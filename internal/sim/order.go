@@ -28,6 +28,12 @@ func (n *network) readTime(m *machine) {
 func (h *history) checkOrder(records []record.Record) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	// Order must always be right. The size of a gap is only as good as the era's
+	// rate, and one broken clock can pull the era as far as the others disagree.
+	h.pull = 0
+	if h.brokenClock {
+		h.pull = 500*time.Millisecond + time.Duration(h.w.advanced.Load())/1e6*2*timeline.DriftPPM
+	}
 	// A reading's bounds hold at its two ends, so it is an instant known only roughly. A report's instant is exact.
 	events := map[timeline.EraKey][]reading{}
 	for _, r := range h.readings {
@@ -63,9 +69,8 @@ func (h *history) checkEras(events map[timeline.EraKey][]reading, order *timelin
 					if floor <= x.latest {
 						continue
 					}
-					// Eras may run a little fast, so a gap in one proves a little less in true time.
-					gap := time.Duration(floor-x.latest) * time.Millisecond
-					if h.tally.OrderedPairs++; y.told-x.asked < gap-gap/100 {
+					gap, truly := time.Duration(floor-x.latest)*time.Millisecond, y.told-x.asked
+					if h.tally.OrderedPairs++; truly < 0 || truly < gap-gap/100-h.pull {
 						h.breach("P7", "%+v is provably %s later than %+v, but truly %s", y, gap, x, y.told-x.asked)
 						return
 					}
@@ -81,40 +86,62 @@ func (h *history) checkImportPoints() {
 	defer h.mu.Unlock()
 	for _, s := range h.sightings {
 		for origin, asOf := range s.imports {
-			after := h.surelyBefore(origin, asOf)
-			if after > 0 {
-				h.tally.ImportPoints++
+			after, known := h.surelyBefore(origin, asOf, s.at)
+			if !known {
+				continue // of an era too brief to have been seen
 			}
-			if s.omits[origin] < after {
+			if h.tally.ImportPoints++; s.omits[origin] < after {
 				h.breach("P5", "%s: the import point of %s is after true time %s, but something saved at %s is missing", s.what, origin, after, s.omits[origin])
 			}
 		}
 	}
 }
 
+// A span is the true times between which an era was in use.
+type span struct{ from, to time.Duration }
+
+// followEras notes when each era is in use, for as long as the world lasts.
+func (w *world) followEras() {
+	h := w.history
+	var before []timeline.EraKey
+	for last := w.now(); w.sleep(100 * time.Millisecond); last = w.now() {
+		var eras []timeline.EraKey
+		for _, n := range w.networks {
+			for _, m := range n.allStores() {
+				if running := m.running(); running != nil {
+					eras = append(eras, timeline.EraKey{Network: n.name, Era: running.Keeper.Stats().Era})
+				}
+			}
+		}
+		h.mu.Lock()
+		for _, era := range append(before, eras...) {
+			if _, known := h.eras[era]; !known {
+				h.eras[era] = span{from: last}
+			}
+			h.eras[era] = span{h.eras[era].from, w.now()}
+		}
+		h.mu.Unlock()
+		before = eras
+	}
+}
+
 // surelyBefore returns a true time that came before a network's timeline showed
-// label, or zero. A label does not name its era, so each that may have shown it counts.
-func (h *history) surelyBefore(network string, label time.Time) time.Duration {
-	before, newest := map[record.Era]time.Duration{}, map[record.Era]time.Time{}
-	var last record.Era
-	for _, r := range h.readings {
-		if era := r.era.Era; r.era.Network == network && !label.Before(era.Label(0)) {
-			shown := era.Label(time.Duration(r.latest) * time.Millisecond)
-			if before[era] += 0; !shown.After(label) {
-				before[era] = max(before[era], r.asked)
-			}
-			if shown.After(newest[era]) {
-				newest[era] = shown
-			}
-			last = era
+// label, which it had by the true time seen. A label does not name its era, so
+// each that may have shown it counts.
+func (h *history) surelyBefore(network string, label time.Time, seen time.Duration) (time.Duration, bool) {
+	least := never
+	for era, in := range h.eras {
+		shown := label.Sub(era.Era.Label(0))
+		if lasted := in.to - in.from; era.Network != network || in.from > seen || shown < -time.Second || shown > lasted+lasted/100+5*time.Second {
+			continue
 		}
-	}
-	least := before[last]
-	for era, at := range before {
-		// Readings are frequent, so an era cannot have run far past its last.
-		if label.Before(newest[era].Add(30 * time.Second)) {
-			least = min(least, at)
+		before := in.from - time.Second
+		for _, r := range h.readings {
+			if r.era == era && r.latest <= shown.Milliseconds() {
+				before = max(before, r.asked)
+			}
 		}
+		least = min(least, before)
 	}
-	return least
+	return least, least != never
 }

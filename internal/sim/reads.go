@@ -76,7 +76,7 @@ func (h *history) original(what string, n *network, fact answer.Key, p answer.Pr
 // began, and notes what it lacks of other networks. The caller holds h.mu.
 func (h *history) covers(what string, n *network, began time.Duration, imports map[string]answer.Import, reflects func(*report) bool) {
 	h.tally.Reads++
-	s := sighting{what, map[string]time.Time{}, map[string]time.Duration{}}
+	s := sighting{what, h.w.now(), map[string]time.Time{}, map[string]time.Duration{}}
 	for origin, point := range imports {
 		if point.AsOf != nil {
 			s.imports[origin], s.omits[origin] = *point.AsOf, never
