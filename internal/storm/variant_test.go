@@ -1,0 +1,66 @@
+package storm
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"testing"
+
+	"entente/internal/record"
+)
+
+var small = Config{Seed: 1, Sources: 400, Things: 2000, Observations: 42_000}
+
+// Every published figure rests on this workload, so it must not drift.
+func TestReferenceIsUnchanged(t *testing.T) {
+	h := sha256.New()
+	for o := range small.With(Reference).Each {
+		fmt.Fprintln(h, small.ThingName(o.Thing), small.SourceName(o.Source), o.Seq, o.Attribute, o.Word, o.Confidence, o.Note)
+	}
+	if got, want := fmt.Sprintf("%x", h.Sum(nil)[:8]), "83b7ec355b565050"; got != want {
+		t.Errorf("digest %s, want %s", got, want)
+	}
+}
+
+func TestVariantsDoWhatTheySay(t *testing.T) {
+	uuid := regexp.MustCompile(`^[a-z]+/[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$`)
+	for v, want := range map[Variant]struct {
+		least, most float64
+		of          func(w Workload, o *Observation) bool
+	}{
+		UUID:   {1, 1, func(w Workload, o *Observation) bool { return uuid.MatchString(w.ThingName(o.Thing)) }},
+		Floats: {0.38, 0.42, func(w Workload, o *Observation) bool { return w.Value(o).Mant > 1e13 }},
+		Notes:  {0.23, 0.27, func(_ Workload, o *Observation) bool { return len(o.Note) > 100 }},
+		Loud:   {0.125, 0.16, func(_ Workload, o *Observation) bool { return o.Source == 0 }},
+	} {
+		w, hits, seqs := small.With(v), 0.0, make([]uint64, small.Sources)
+		for o := range w.Each {
+			if seqs[o.Source]++; o.Seq != seqs[o.Source] || o.DeviceMS != w.DeviceClock(o.Source, o.TrueMS) {
+				t.Fatalf("%s: %+v is out of step with its source", v, o)
+			}
+			if want.of(w, o) {
+				hits++
+			}
+		}
+		if share := hits / float64(w.Observations); share < want.least || share > want.most {
+			t.Errorf("%s: share %.3f, want %.3f to %.3f", v, share, want.least, want.most)
+		}
+	}
+	other := small
+	other.Network = 1
+	if a, b := small.With(Lopsided).Observations, other.With(Lopsided).Observations; a != 80_000 || b != 4000 {
+		t.Errorf("lopsided sides have %d and %d observations", a, b)
+	}
+}
+
+func TestStampsHoldTheTrueTime(t *testing.T) {
+	for _, every := range []int64{0, 300_000} {
+		s := Stamper{Workload: small.With(Reference), UploadEveryMS: every}
+		for o := range s.Each {
+			stamp, tick := s.stamp(o), record.Tick.Milliseconds()
+			if o.TrueMS < int64(stamp.Earliest)*tick || o.TrueMS > int64(stamp.Latest)*tick {
+				t.Fatalf("%+v does not hold %d ms", stamp, o.TrueMS)
+			}
+		}
+	}
+}
