@@ -41,7 +41,7 @@ Examples:
 
 func (c *upCmd) Run(ctx context.Context) error {
 	if c.AsNode != "" {
-		return machine.Serve(ctx, machine.Dir(c.Dir), c.AsNode)
+		return lab.ServeNode(ctx, c.Dir, c.AsNode)
 	}
 	profile, err := linksim.Named(c.Link)
 	if err != nil {
@@ -90,7 +90,7 @@ func welcome(l *lab.Lab) {
 	}
 	fmt.Printf("%s %s: %d nodes, described in %s\n", how, strings.Join(l.Order, ", "), len(l.Nodes), filepath.Join(l.Dir, lab.ClusterFile))
 	for _, name := range l.Order {
-		fmt.Printf("\n%s\n  console  %s/\n  sign in with the operator's token\n  %s\n", name, l.Networks[name].URLs[0], l.Networks[name].OperatorToken)
+		fmt.Printf("\nThe console of %s, signed in as its operator:\n  %s/#token=%s\n", name, l.Networks[name].URLs[0], l.Networks[name].OperatorToken)
 	}
 	fmt.Printf("\nIn another terminal, try:\n  entente status --dir %[1]s\n  entente fault --dir %[1]s cut\n  entente fault --dir %[1]s heal\n", l.Dir)
 	fmt.Println("\nPress Ctrl-C to stop.")

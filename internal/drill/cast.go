@@ -83,14 +83,20 @@ func gather(ctx context.Context, o *Options, dir string) (*cast, error) {
 		c.sites = append(c.sites, lab.Site{Host: p, Hostname: hostname, Port: first + 1})
 	}
 	return c, each(c.parts, func(_ int, p *part.Remote) error {
-		if err := field.Persist(ctx, func() error {
-			_, err := part.Uptime.Call(ctx, p.Endpoint, part.Nothing{})
-			return err
-		}); err != nil {
+		return within(ctx, func(ctx context.Context) error { return reach(ctx, p) })
+	})
+}
+
+// reach waits for a part to start.
+func reach(ctx context.Context, p *part.Remote) error {
+	for {
+		_, err := part.Uptime.Call(ctx, p.Endpoint, part.Nothing{})
+		if err == nil {
+			return nil
+		} else if errors.Is(err, part.ErrStranger) || !host.Sleep(ctx, 250*time.Millisecond) {
 			return fmt.Errorf("reach %s: %w", p.Address, err)
 		}
-		return nil
-	})
+	}
 }
 
 func withPort(name string) string {

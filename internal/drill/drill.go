@@ -67,6 +67,9 @@ func Run(ctx context.Context, o Options, progress io.Writer) (*Report, error) {
 }
 
 func (d *drill) run(ctx context.Context, abort func(error), dir string) (err error) {
+	if len(d.Hosts) > 0 {
+		d.say("waiting for %d machines", len(d.Hosts)-1)
+	}
 	if d.cast, err = gather(ctx, &d.Options, dir); d.cast != nil {
 		defer d.dismiss()
 	}
@@ -178,6 +181,14 @@ func (d *drill) pauseNodes(ctx context.Context) {
 		}
 		d.trouble.Unlock()
 	}
+}
+
+// profile starts the nodes' processor profiles of a phase, or with no name ends them.
+func (d *drill) profile(ctx context.Context, phase string) error {
+	if !d.Profile {
+		return nil
+	}
+	return d.lab.On(ctx, machine.Task{Verb: machine.Profile, Label: phase}, d.lab.Nodes...)
 }
 
 func (d *drill) say(format string, args ...any) {

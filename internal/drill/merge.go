@@ -77,7 +77,7 @@ func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
 	}
 	host.Sleep(ctx, time.Second) // for connections to open
 	before, _, _ := m.lab.Measure(ctx)
-	if err := errors.Join(m.profile(ctx, 1), tell(ctx, m.swarms, part.ResetTraffic, part.Nothing{}, nil)); err != nil {
+	if err := errors.Join(m.profile(ctx, "merge"), tell(ctx, m.swarms, part.ResetTraffic, part.Nothing{}, nil)); err != nil {
 		return err
 	}
 
@@ -109,7 +109,7 @@ func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
 	m.meter(before, after, profile)
 
 	var service field.Service
-	if err := errors.Join(m.stopTraffic(ctx, &service), m.profile(ctx, 0)); err != nil {
+	if err := errors.Join(m.stopTraffic(ctx, &service), m.profile(ctx, "")); err != nil {
 		return err
 	}
 	m.Write, m.Read = latencyOf(service.Writes), latencyOf(service.Reads)
@@ -123,13 +123,6 @@ func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
 		return err
 	}
 	return m.soak(ctx, rates)
-}
-
-func (m *merge) profile(ctx context.Context, on int64) error {
-	if !m.Profile {
-		return nil
-	}
-	return m.lab.On(ctx, machine.Task{Verb: machine.Profile, Number: on}, m.lab.Nodes...)
 }
 
 func (m *merge) stopTraffic(ctx context.Context, into *field.Service) error {

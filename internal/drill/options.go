@@ -35,7 +35,7 @@ type Options struct {
 	PauseEvery  time.Duration `group:"During the merge:" placeholder:"10s" help:"Pause some node for a second, this often, during the storm too."`
 	Faults      bool          `group:"During the merge:" help:"Inject every kind of fault, during the storm too, and check each client's record against each promise."`
 	FaultTime   time.Duration `default:"30s" group:"During the merge:" help:"How long --faults goes on after link-up."`
-	Profile     bool          `group:"During the merge:" help:"Write each node's processor profile beside its log. Needs --dir."`
+	Profile     bool          `group:"During the merge:" help:"Write each node's processor profiles of the storm and the merge beside its log. Needs --dir."`
 
 	Soak     time.Duration `group:"Afterwards:" placeholder:"3m" help:"Keep the traffic going this long before the check, while you harm the machines."`
 	Sample   int           `default:"20000" group:"Afterwards:" help:"Things whose verdicts the reference model recomputes."`

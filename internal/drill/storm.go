@@ -21,6 +21,9 @@ func (d *drill) storm(ctx context.Context) error {
 	for _, n := range d.world.Networks {
 		total += int64(n.Storm.Observations)
 	}
+	if err := d.profile(ctx, "storm"); err != nil {
+		return err
+	}
 	start := time.Now()
 	shown := start
 	for i, b := range d.schedule() {
@@ -47,13 +50,13 @@ func (d *drill) storm(ctx context.Context) error {
 		}
 	}
 	d.report.Storm = Storm{Observations: total, DuringCut: total - beforeCut, IngestSeconds: time.Since(start).Seconds()}
-	if err := d.collect(ctx); err != nil {
+	if err := errors.Join(d.profile(ctx, ""), d.collect(ctx)); err != nil {
 		return err
 	}
 	if d.chaos != nil {
 		return nil // the faults go on, so nothing comes to rest
 	}
-	if err := d.awaitPacking(ctx); err != nil || d.Dir == "" && len(d.Link) == 1 {
+	if err := d.awaitPacking(ctx); err != nil || len(d.Link) == 1 && (d.Dir == "" || len(d.Hosts) > 0) {
 		return err
 	}
 	return d.snapshot(ctx)

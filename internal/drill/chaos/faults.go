@@ -108,7 +108,7 @@ func (r *Run) startLane(name, network string, nodes []lab.Node, faults []fault, 
 		}
 		for {
 			for _, i := range l.Perm(len(faults)) {
-				if l.wait(500*time.Millisecond, 2*time.Second); r.harming.Err() != nil {
+				if !l.wait(500*time.Millisecond, 2*time.Second) {
 					return nil
 				}
 				if err := l.inject(faults[i]); err != nil {
@@ -146,8 +146,9 @@ func (l *lane) on(t machine.Task, nodes ...lab.Node) {
 
 func (l *lane) start(nodes ...lab.Node) { l.try(func() error { return l.Lab.Start(l.ctx, nodes...) }) }
 
-func (l *lane) wait(least, most time.Duration) {
-	host.Sleep(l.harming, least+time.Duration(l.Int64N(int64(most-least))))
+// wait reports false, and is cut short, once the faults are to end.
+func (l *lane) wait(least, most time.Duration) bool {
+	return host.Sleep(l.harming, least+time.Duration(l.Int64N(int64(most-least))))
 }
 
 func (l *lane) linger()             { l.wait(300*time.Millisecond, 3*time.Second) }

@@ -61,6 +61,9 @@ const (
 // MinSecret is the shortest secret, in bytes.
 const MinSecret = 16
 
+// ErrStranger means that the other end of a call belongs to another drill.
+var ErrStranger = errors.New("the other end has a different secret")
+
 // TLS returns the configuration of both ends of every call. Both derive one key
 // from the drill's secret, and accept no other: calls carry private keys and tokens.
 func TLS(secret string) (*tls.Config, error) {
@@ -84,7 +87,7 @@ func TLS(secret string) (*tls.Config, error) {
 		InsecureSkipVerify: true, // the key is pinned below
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if !key.Public().(ed25519.PublicKey).Equal(s.PeerCertificates[0].PublicKey) {
-				return errors.New("the other end has a different secret")
+				return ErrStranger
 			}
 			return nil
 		},

@@ -16,6 +16,9 @@ func install(dir Dir, t Task) error {
 	if err := errors.Join(os.MkdirAll(folder, 0o700), os.MkdirAll(data, 0o700)); err != nil {
 		return err
 	}
+	if t.Store && sizeOf(data) > 0 {
+		return fmt.Errorf("%s holds an earlier store's data; choose a new directory", data)
+	}
 	for name, content := range t.Files {
 		if !plainName.MatchString(name) {
 			return fmt.Errorf("%q is not a plain file name", name)

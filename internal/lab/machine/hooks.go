@@ -31,7 +31,7 @@ func nodeArgs(dir Dir, network, name string, slot int) []string {
 type conditions struct {
 	Unreachable []string
 	DiskFull    bool
-	Profile     bool
+	Profile     string
 }
 
 // hooks apply the newest conditions inside a node's process.
@@ -74,10 +74,10 @@ func (h *hooks) hear(input *json.Decoder, profile string) error {
 	if err := input.Decode(next); err != nil {
 		return err
 	}
-	if before := h.now.Swap(next); !next.Profile {
+	if before := h.now.Swap(next); next.Profile == "" {
 		pprof.StopCPUProfile()
-	} else if before == nil || !before.Profile {
-		f, err := os.Create(profile)
+	} else if before == nil || before.Profile == "" {
+		f, err := os.Create(profile + "." + next.Profile + ".pprof")
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func (d Dir) Data(node string) string { return filepath.Join(string(d), "data", 
 // Log returns the file that takes what a process prints.
 func (d Dir) Log(name string) string { return filepath.Join(string(d), "logs", name+".log") }
 
-func (d Dir) profile(node string) string  { return filepath.Join(string(d), "logs", node+".pprof") }
+func (d Dir) profile(node string) string  { return filepath.Join(string(d), "logs", node) }
 func (d Dir) snapshot(node string) string { return filepath.Join(string(d), "snapshots", node) }
 func (d Dir) clocks() string              { return filepath.Join(string(d), "clocks") }
 
@@ -116,8 +117,10 @@ func (m *Machine) Do(ctx context.Context, t Task) (Meter, error) {
 }
 
 func (m *Machine) doNamed(ctx context.Context, t Task) error {
-	if !plainName.MatchString(t.Name) || t.Network != "" && !plainName.MatchString(t.Network) {
-		return errors.New("not a plain name")
+	for _, name := range []string{t.Name, cmp.Or(t.Network, t.Name), cmp.Or(t.Label, t.Name)} {
+		if !plainName.MatchString(name) {
+			return fmt.Errorf("%q is not a plain name", name)
+		}
 	}
 	switch t.Verb {
 	case Install:

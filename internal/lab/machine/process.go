@@ -60,7 +60,7 @@ func (p *process) do(ctx context.Context, t Task) error {
 		p.conditions.DiskFull = t.Number != 0
 		p.tell()
 	case Profile:
-		p.conditions.Profile = t.Number != 0
+		p.conditions.Profile = t.Label
 		p.tell()
 	default:
 		if p.child.Running() && (t.Verb != Snapshot || !p.paused) {

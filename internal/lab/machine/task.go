@@ -28,7 +28,7 @@ const (
 	Drift   Verb = "drift"   // make its clocks gain Number parts in a million
 	Isolate Verb = "isolate" // stall what it sends to Addresses, and nothing else
 	Fill    Verb = "fill"    // fail its disk writes while Number is not 0
-	Profile Verb = "profile" // profile its processor use while Number is not 0
+	Profile Verb = "profile" // profile its processor use under the name Label, until that is empty
 
 	// These need the node to be stopped, or for Snapshot at least paused.
 	Wipe     Verb = "wipe"     // empty its data directory
@@ -57,6 +57,7 @@ type Task struct {
 	Verb      Verb
 	Name      string
 	Network   string            `cbor:",omitempty"` // of the node
+	Label     string            `cbor:",omitempty"`
 	Duration  time.Duration     `cbor:",omitempty"`
 	Number    int64             `cbor:",omitempty"`
 	Slot      int               `cbor:",omitempty"`
