@@ -43,6 +43,11 @@ func (b *Block) Find(thing string) ([]record.Record, error) {
 	return column.Find(b.Span.Log.Origin, b.Body, b.Span.Len(), thing)
 }
 
+// Select is Each for some things, given in order.
+func (b *Block) Select(things []string, yield func(run []record.Record) bool) error {
+	return column.Select(b.Span.Log.Origin, b.Body, b.Span.Len(), things, yield)
+}
+
 // Open unpacks the block.
 func (b *Block) Open() (Set, error) {
 	s := Set{Span: b.Span, Records: make([]record.Record, 0, min(b.Span.Len(), column.MaxRecords))}

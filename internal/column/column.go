@@ -95,20 +95,38 @@ func Decode(network string, body []byte, n int, yield func(run []record.Record) 
 	return decode(network, body, n, nil, yield)
 }
 
-// Find returns one thing's records. It unpacks only the page that holds them.
-func Find(network string, body []byte, n int, thing string) ([]record.Record, error) {
-	var found []record.Record
-	err := decode(network, body, n, &thing, func(run []record.Record) bool {
-		if run[0].Thing == thing {
-			found = slices.Clone(run)
-		}
-		return run[0].Thing < thing
+// Find returns one thing's records.
+func Find(network string, body []byte, n int, thing string) (found []record.Record, err error) {
+	err = Select(network, body, n, []string{thing}, func(run []record.Record) bool {
+		found = slices.Clone(run)
+		return false
 	})
 	return found, err
 }
 
-// decode may skip things other than only, if that is not nil.
-func decode(network string, body []byte, n int, only *string, yield func([]record.Record) bool) error {
+// Select is Decode for some things, given in order. It unpacks only the pages that hold them.
+func Select(network string, body []byte, n int, things []string, yield func(run []record.Record) bool) error {
+	if len(things) == 0 {
+		return nil
+	}
+	return decode(network, body, n, things, func(run []record.Record) bool {
+		if selection(things).has(run[0].Thing) {
+			return yield(run)
+		}
+		return true
+	})
+}
+
+// A selection is things in order, or nil for all.
+type selection []string
+
+func (s selection) has(thing string) bool {
+	_, ok := slices.BinarySearch(s, thing)
+	return ok || s == nil
+}
+
+// decode may skip things that are not selected.
+func decode(network string, body []byte, n int, only selection, yield func([]record.Record) bool) error {
 	switch {
 	case len(body) == 0:
 		return fmt.Errorf("%w: empty", ErrMalformed)

@@ -2,7 +2,7 @@ package column
 
 import (
 	"fmt"
-	"sort"
+	"slices"
 	"sync"
 
 	"entente/internal/record"
@@ -32,7 +32,7 @@ type decoder struct {
 
 var decoders = sync.Pool{New: func() any { return &decoder{reader: reader{unpacker: newUnpacker()}} }}
 
-func decodeColumns(network string, body []byte, n int, only *string, yield func([]record.Record) bool) error {
+func decodeColumns(network string, body []byte, n int, only selection, yield func([]record.Record) bool) error {
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
 	d.network, d.plain, d.budget, d.err = network, 0, MaxPlain, nil
@@ -43,16 +43,11 @@ func decodeColumns(network string, body []byte, n int, only *string, yield func(
 	if d.close(); d.err != nil {
 		return fmt.Errorf("%w: head: %w", ErrMalformed, d.err)
 	}
-	first, last := 0, len(d.pages)-1
-	if only != nil {
-		last = sort.Search(len(d.pages), func(i int) bool { return d.pages[i].thing > *only }) - 1
-		first = last
-	}
-	for i, more := 0, true; i <= last && more; i++ {
+	for i, more := 0, true; i < len(d.pages) && more; i++ {
 		if section, body = d.section(body); i == len(d.pages)-1 && len(body) > 0 {
 			d.fail(errLeftOver)
 		}
-		if i >= first && d.readCells(i, section) {
+		if d.selects(i, only) && d.readCells(i, section) {
 			more = d.yieldThings(only, yield)
 		}
 		if d.err != nil {
@@ -60,6 +55,12 @@ func decodeColumns(network string, body []byte, n int, only *string, yield func(
 		}
 	}
 	return nil
+}
+
+// selects reports whether page n may hold a selected thing.
+func (d *decoder) selects(n int, only selection) bool {
+	i, _ := slices.BinarySearch(only, d.pages[n].thing)
+	return only == nil || i < len(only) && (n+1 == len(d.pages) || only[i] < d.pages[n+1].thing)
 }
 
 // readCells fills the facts and cells from page n, and reports whether all went well.

@@ -8,13 +8,13 @@ import (
 
 // yieldThings turns the page's cells into records, and reports whether to go
 // on. If only is not nil, it makes records of that thing alone.
-func (d *decoder) yieldThings(only *string, yield func([]record.Record) bool) bool {
+func (d *decoder) yieldThings(only selection, yield func([]record.Record) bool) bool {
 	start := 0
 	d.run = d.run[:0]
 	for i := range d.facts {
 		f := &d.facts[i]
 		cells := d.cells[start:f.end]
-		if start = f.end; only != nil && f.thing != *only {
+		if start = f.end; !only.has(f.thing) {
 			d.skip(cells)
 			continue
 		}

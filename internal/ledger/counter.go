@@ -130,6 +130,13 @@ func (c *counter) eachCandidate(doubted *survey, yield func([]record.Record) boo
 	pieces, tail := l.contents(c.log.Partition, func(log frontier.Log) bool {
 		return log.Origin == c.log.Origin && log.Lane.Shared()
 	})
+	// Doubts come in canonical order, so their things are sorted.
+	var things []string
+	for i := range c.doubts {
+		if thing := c.doubts[i].Thing; i == 0 || thing != c.doubts[i-1].Thing {
+			things = append(things, thing)
+		}
+	}
 	for _, s := range tail {
 		yield(s.Records)
 	}
@@ -140,7 +147,7 @@ func (c *counter) eachCandidate(doubted *survey, yield func([]record.Record) boo
 		// A piece that cannot be read has the whole partition counted afresh, and
 		// one that can was unpacked without error when it was added.
 		if b, err := l.read(p); err == nil {
-			_ = b.Each(yield)
+			_ = b.Select(things, yield)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // 15% of room. A small heap gets more, up to a fixed amount, or a busy store
 // would collect without a break.
 func gcPercent(live uint64) int {
-	const least, most = 4 << 20, 192 << 20
+	const least, most = 4 << 20, 512 << 20
 	live = max(live, least)
 	return int(max(15, 100*min(8*live, most)/live))
 }

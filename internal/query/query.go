@@ -30,7 +30,7 @@ import (
 const (
 	MaxLimit      = 10_000
 	DefaultLimit  = 100  // facts
-	DefaultInputs = 1000 // inputs of a fact
+	DefaultInputs = 100 // inputs of a fact
 )
 
 // ErrNotFound means that nothing was reported on a thing or fact. The answer

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,14 +35,15 @@ type peer struct {
 	appends atomic.Int32 // calls in flight
 	poked   host.Signal  // asks for a round of repair
 
-	mu       sync.Mutex
-	heard    time.Time
-	silent   time.Time // since when a ping has been unanswered; zero if none is
-	failed   bool      // the last call did not get through
-	pinging  bool
-	pinged   time.Time
-	pingTime time.Duration // smoothed
-	unready  partitionSet  // as it last said
+	mu      sync.Mutex
+	heard   time.Time
+	silent  time.Time // since when a ping has been unanswered; zero if none is
+	failed  bool      // the last call did not get through
+	pinging bool
+	pinged  time.Time
+	slowest time.Duration // of the pings until slowAt
+	slowAt  time.Time
+	unready partitionSet // as it last said
 }
 
 func (s *Store) peer(name string) *peer {
@@ -96,15 +98,22 @@ func (p *peer) probe() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.pinging = false; err == nil {
-			p.pingTime += (min(time.Since(now), 300*time.Millisecond) - p.pingTime) / 4
+			p.slowest, p.slowAt = max(p.pingTime(), min(time.Since(now), 400*time.Millisecond)), time.Now()
 		}
 	}()
+}
+
+// pingTime is the slowest recent ping. It rises at once and fades over seconds,
+// because handing work on from a peer that is only busy makes everyone busier.
+func (p *peer) pingTime() time.Duration {
+	const halfLife = 2 * time.Second
+	return time.Duration(float64(p.slowest) * math.Exp2(-time.Since(p.slowAt).Seconds()/halfLife.Seconds()))
 }
 
 // silentFor reports whether the peer has been silent for d more than its pings explain.
 func (p *peer) silentFor(d time.Duration) bool {
 	p.mu.Lock()
-	silent := !p.silent.IsZero() && time.Since(p.silent) > d+3*p.pingTime
+	silent := !p.silent.IsZero() && time.Since(p.silent) > d+2*p.pingTime()
 	p.mu.Unlock()
 	if silent {
 		p.probe()
