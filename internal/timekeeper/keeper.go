@@ -65,8 +65,9 @@ type Keeper struct {
 	promised  time.Time
 	rank      int // live members before this one, or -1 if it is no working member
 	width     time.Duration
-	trouble   string    // why the era cannot be read, if it cannot
-	corrected time.Time // when this store's clock was last found far off
+	trouble   string        // why the era cannot be read, if it cannot
+	corrected time.Time     // when this store's clock was last found far off
+	hurriedAt time.Duration // the counter when a call last brought a poll forward
 	next      *batch
 	gates     map[string]chan struct{}
 	claims    map[string]map[record.Era]int32 // the greatest lower bound admitted, by origin

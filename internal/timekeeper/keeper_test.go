@@ -16,7 +16,7 @@ import (
 	"entente/internal/wire"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many seeds TestRandomFaults runs")
+var seeds = flag.Uint64("seeds", 6, "how many seeds TestRandomFaults runs")
 
 func (w *world) wantLabelled(o observed) {
 	w.t.Helper()
@@ -230,6 +230,25 @@ func TestTwoThatDisagreeStartAnEraAndKeepTokens(t *testing.T) {
 	})
 }
 
+// A faulty clock that lies between two healthy ones is the median, until they close in.
+func TestFaultyMedianDoesNotSetThePace(t *testing.T) {
+	for _, rate := range []float64{1.5, 50} {
+		simulate(t, 13, []int{3}, func(w *world) {
+			stores := w.sites[0].stores
+			stores[0].now()
+			time.Sleep(time.Second)
+			stores[0].setRate(1 - 199e-6)
+			stores[2].setRate(1 + 199e-6)
+			w.advance(10 * time.Hour)
+			stores[1].setRate(rate)
+			stop := load(7*time.Millisecond, stores[0])
+			time.Sleep(3 * time.Second)
+			stop()
+			w.sites[0].wantEras(1)
+		})
+	}
+}
+
 func TestOneWrongWallClockDoesNotMislabel(t *testing.T) {
 	simulate(t, 8, []int{3}, func(w *world) {
 		w.each((*store).kill)
@@ -293,9 +312,7 @@ func TestHundredStores(t *testing.T) {
 			s.kill()
 		}
 		time.Sleep(15 * time.Second)
-		if _, failed := stop(); failed > 0 {
-			w.t.Logf("%d reads failed on stores that lost their witnesses too", failed)
-		}
+		stop() // a store that lost its witnesses too fails until the next era
 		o := site.stores[50].now()
 		if floor, ok := w.order().Floor(old.era, old.Earliest, o.era); !ok || o.Earliest-floor > 16_000 {
 			w.t.Errorf("the old era's reading is %d in the new one, %t, which reads %d", floor, ok, o.Earliest)

@@ -110,16 +110,16 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	}
 	r := c.byWitnesses(ctx, e)
 	// A second try gets past time that jumped in mid-round.
-	for try := 0; try < 2 && (r == nil || r.ok() && r.confirmed().width() > tight); try++ {
+	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > tight); try++ {
 		r = k.read(ctx, e.ID, e.Members, style{patience: straggle})
 	}
-	if !r.ok() || r.confirmed().width() > tight || k.c.Clock.Mono()-r.sent > time.Second {
+	if !r.ok() || r.agreed().width() > tight || k.c.Clock.Mono()-r.sent > time.Second {
 		k.wantTend.send()
 	}
 	if !r.ok() {
 		return timeline.Reading{}, false
 	}
-	reading := r.confirmed().reading(e.ID)
+	reading := r.agreed().reading(e.ID)
 	k.mu.Lock()
 	k.width, k.unsaved = time.Duration(reading.Latest-reading.Earliest)*time.Millisecond, true
 	k.mu.Unlock()
@@ -139,7 +139,7 @@ func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
 		c.of, c.witnesses = m, witnesses(m, c.k.c.Identity.Node)
 	}
 	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, patience: 4 * straggle})
-	if r.ok() && r.confirmed().width() <= tight {
+	if r.ok() && r.agreed().width() <= tight {
 		return r
 	}
 	c.shunned = time.Now().Add(shunWitnesses)

@@ -1,6 +1,7 @@
 package timekeeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -123,7 +124,7 @@ type readAnswer struct {
 	Later *era      // the store's own era, if later than the one asked for
 }
 
-func (k *Keeper) serveRead(_ context.Context, req readRequest) (a readAnswer, _ error) {
+func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, _ error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.current != nil && k.current.era.ID > req.Era {
@@ -139,6 +140,12 @@ func (k *Keeper) serveRead(_ context.Context, req readRequest) (a readAnswer, _ 
 	}
 	if a.Time != nil && req.Floor != nil && a.Time.Hi+margin < *req.Floor ||
 		req.Tracked && (a.Time == nil || a.Time.width() > tight) {
+		k.wantTend.send()
+	}
+	// After a jump or a cut the clocks may be apart, and all must close in at once.
+	if t := k.current; t != nil && t.anchored && mono-t.anchoredAt > 2*trackerPeriod &&
+		rpc.Caller(ctx).Node != "" && (mono-k.hurriedAt).Abs() > time.Second {
+		k.hurriedAt = mono
 		k.wantTend.send()
 	}
 	return a, nil
@@ -181,6 +188,23 @@ func (r *round) across(adjust func(sample) interval) interval {
 // start from above. It trusts no clock in particular, this store's included.
 func (r *round) confirmed() interval {
 	return r.across(func(s sample) interval { return s.interval })
+}
+
+// agreed is confirmed, made safe to stamp with. While healthy clocks are apart,
+// a faulty one between them is the median and sets the era's pace. So this spans
+// a majority that agrees closely, or failing that every sample.
+func (r *round) agreed() interval {
+	samples := slices.SortedFunc(slices.Values(r.samples), func(a, b sample) int { return cmp.Compare(a.Lo, b.Lo) })
+	span := func(samples []sample) interval {
+		return interval{samples[0].Lo, slices.MaxFunc(samples, func(a, b sample) int { return cmp.Compare(a.Hi, b.Hi) }).Hi}
+	}
+	best := span(samples)
+	for n := majority(r.size); len(samples) >= n; samples = samples[1:] {
+		if i := span(samples[:n]); i.width() <= min(tight, best.width()) {
+			best = i
+		}
+	}
+	return best
 }
 
 // carried returns what a sample says of the instant when this store's counter read mono.
@@ -231,12 +255,12 @@ func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s sty
 		}
 		k.hearOf(a.resp.Later)
 		// Witnesses have the committee to fall back on, so they get only patience.
-		return r.ok() || s.tracked, r.lost() || !s.thorough && r.ok() && r.confirmed().width() <= tight
+		return r.ok() || s.tracked, r.lost() || !s.thorough && r.ok() && r.agreed().width() <= tight
 	})
 	if r.ok() {
 		k.mu.Lock()
 		if t := k.tracks[id]; t != nil {
-			t.raiseFloor(r.confirmed().Lo)
+			t.raiseFloor(r.agreed().Lo)
 		}
 		k.mu.Unlock()
 	}

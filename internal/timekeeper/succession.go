@@ -68,10 +68,10 @@ func (k *Keeper) crossAtHome(ctx context.Context, e, old era) {
 		if !before.ok() || !then.ok() || !after.ok() {
 			continue
 		}
-		own := interval{before.confirmed().Lo, after.confirmed().Hi}
+		own := interval{before.agreed().Lo, after.agreed().Hi}
 		// A wider one saw time jump or this store pause. The next poll tries again.
 		if own.width() <= 3*callTimeout {
-			a, b := own.reading(e.ID), then.confirmed().reading(old.ID)
+			a, b := own.reading(e.ID), then.agreed().reading(old.ID)
 			c.Sent, c.Back, c.Earliest, c.Latest = a.Earliest, a.Latest, b.Earliest, b.Latest
 			k.recordAtHome(ctx, c)
 		}

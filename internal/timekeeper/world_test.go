@@ -298,21 +298,24 @@ func (w *world) order() *timeline.Order {
 // checkOrder fails if any reading is provably later than another by more than it truly was.
 func (w *world) checkOrder() {
 	order := w.order()
+	check := func(y, x observed) {
+		if x.Latest == timeline.MaxMS {
+			return
+		}
+		floor, ok := order.Floor(y.era, y.Earliest, x.era)
+		truth := y.returned - x.called
+		if claimed := time.Duration(floor-x.Latest) * time.Millisecond; ok && claimed > truth+truth.Abs()/(1e6/timeline.DriftPPM) {
+			w.t.Fatalf("%+v is called %v later than %+v, and was at most %v", y, claimed, x, truth)
+		}
+	}
+	// Each with its neighbours, and with a spread of all the others.
+	stride := 1 + len(w.seen)/200
 	for i, y := range w.seen {
-		// Each with its neighbours, and with a spread of all the others.
-		for j := 0; j < len(w.seen); j++ {
-			if near := i-j < 30 && j-i < 30; !near && (i+j)%(1+len(w.seen)/200) != 0 {
-				continue
-			}
-			x := w.seen[j]
-			if x.Latest == timeline.MaxMS {
-				continue
-			}
-			floor, ok := order.Floor(y.era, y.Earliest, x.era)
-			truth := y.returned - x.called
-			if claimed := time.Duration(floor-x.Latest) * time.Millisecond; ok && claimed > truth+truth.Abs()/(1e6/timeline.DriftPPM) {
-				w.t.Fatalf("%+v is called %v later than %+v, and was at most %v", y, claimed, x, truth)
-			}
+		for _, x := range w.seen[max(i-30, 0):min(i+30, len(w.seen))] {
+			check(y, x)
+		}
+		for j := i % stride; j < len(w.seen); j += stride {
+			check(y, w.seen[j])
 		}
 	}
 }
