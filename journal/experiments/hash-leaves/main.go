@@ -92,7 +92,7 @@ func main() {
 			}
 		})
 	}
-	if want := (block.Set{Records: blocks[0]}).Unsigned().Root; root(byThing(blocks[0])) != tlog.Hash(want) {
+	if want := (block.Set{Records: blocks[0]}).Digest().Root; root(byThing(blocks[0])) != tlog.Hash(want) {
 		panic("this tree is not the product's")
 	}
 	fmt.Println(n, "records")
@@ -116,7 +116,7 @@ func main() {
 		trial.Check(column.Decode(trial.Networks[0], bodies[i], len(blocks[i]), yield))
 	}
 	castagnoli := crc32.MakeTable(crc32.Castagnoli)
-	fmt.Printf("package block's tree %.0f ns\n", each(func(i int) { block.Set{Records: blocks[i]}.Unsigned() }))
+	fmt.Printf("package block's tree %.0f ns\n", each(func(i int) { block.Set{Records: blocks[i]}.Digest() }))
 	fmt.Printf("decode               %.0f ns\n", each(func(i int) { decode(i, func([]record.Record) bool { return true }) }))
 	fmt.Printf("decode and tree      %.0f ns\n", each(func(i int) { root(func(yield func([]record.Record) bool) { decode(i, yield) }) }))
 	fmt.Printf("SHA-256 of the body  %.1f ns\n", each(func(i int) { sha256.Sum256(bodies[i]) }))
