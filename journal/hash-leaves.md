@@ -19,7 +19,7 @@ Times are the best of three on one core of a shared and busy EPYC.
 | 256 records | 90 | 12,600 B | 245 |
 | **One thing's rows** | **90** | **1,046 B** | **0** |
 
-Package `block` took 116 ns for the same tree, as it keeps every node for proofs and goes through `tlog`.
+A second run gave 423, 110, 85 and 107 ns, so the last three are within noise of each other. Package `block` took 116 ns for the same tree, as it keeps every node for proofs and goes through `tlog`.
 
 Where to verify, in nanoseconds a record, from the same run. Every replica decodes anyway, to build its picture.
 
@@ -31,7 +31,7 @@ Where to verify, in nanoseconds a record, from the same run. Every replica decod
 
 ## Choice
 
-One thing's rows. It hashes as fast as the largest fixed run, has the smallest receipt, and discloses nothing about other things.
+One thing's rows. It hashes about as fast as a fixed run, has the smallest receipt, and discloses nothing about other things.
 
 Verify once, at the importer. The first row looks nearly as cheap, but records cannot enter the picture before the root is known,
 so it would have to hold a whole decoded block, 20 MB, at each replica. The real alternative is the third row, which for 120 million

@@ -107,7 +107,7 @@ func factKey(dst []byte, r *record.Record) []byte {
 // each run, in key order, with no write-ahead log and no search for duplicates.
 func onPebble(blocks []block.Set, records int, probes []*record.Record) (claims int) {
 	dir := trial.Must(os.MkdirTemp("", "claims"))
-	defer os.RemoveAll(dir)
+	defer func() { trial.Check(os.RemoveAll(dir)) }()
 	options := func() *pebble.Options {
 		return &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 64 << 20, Merger: &pebble.Merger{
 			Name:  "latest",

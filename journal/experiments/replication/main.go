@@ -132,19 +132,17 @@ func start(ctx context.Context, dir string, newProtocol func(context.Context, *n
 }
 
 // save offers a write to one node after another until one saves it.
-func (c *cluster) save(ctx context.Context, rows []byte) time.Duration {
+func (c *cluster) save(ctx context.Context, rows []byte) {
 	w := &write{c.ids.Add(1), rand.IntN(record.Partitions), rows, make(chan int, 1024)}
-	start := time.Now()
 	for to := int(c.writers[w.partition].Load()); ctx.Err() == nil; to = (to + 1) % nodes {
 		c.send(to, w)
 		select {
 		case by := <-w.saved:
 			c.writers[w.partition].Store(int32(by))
-			return time.Since(start)
+			return
 		case <-time.After(hedge):
 		}
 	}
-	return time.Since(start)
 }
 
 func contest(name, dir string, newProtocol func(context.Context, *node) protocol, batch, one []byte) {
