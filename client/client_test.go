@@ -81,7 +81,7 @@ func (n *pretendNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	if is == paused || is == stuck && !probe {
 		wait = time.Hour
 	} else if is == slow && !probe {
-		wait += 450 * time.Millisecond
+		wait += 3 * time.Second
 	}
 	if !host.Sleep(r.Context(), wait) {
 		return nil, r.Context().Err()
@@ -134,7 +134,7 @@ func timedReport(c *Client) (time.Duration, error) {
 }
 
 func TestAFailedStoreIsPassedOverOnceAndUsedAgainLater(t *testing.T) {
-	for is, limit := range map[condition]time.Duration{dead: 0, minority: 0, paused: 50 * time.Millisecond, stuck: time.Second} {
+	for is, limit := range map[condition]time.Duration{dead: 0, minority: 0, paused: 50 * time.Millisecond, stuck: stuckAfter + time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			n, c := newNetwork(t)
 			favourite := c.pick(nil).url.Host
@@ -158,7 +158,7 @@ func TestAFailedStoreIsPassedOverOnceAndUsedAgainLater(t *testing.T) {
 }
 
 func TestSlownessIsNotSilence(t *testing.T) {
-	for _, delay := range []time.Duration{0, 100 * time.Millisecond} {
+	for _, delay := range []time.Duration{0, 600 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			n, c := newNetwork(t)
 			n.delay = delay

@@ -21,7 +21,10 @@ const (
 
 	minPatience = 20 * time.Millisecond // before a quiet store is probed
 	maxPatience = 200 * time.Millisecond
-	stuckAfter  = 600 * time.Millisecond // before a store that passes probes is passed over
+	maxGrace    = 500 * time.Millisecond // that load adds to the time allowed for a probe
+	// stuckAfter is when a store that passes probes is passed over. It is longer
+	// than a working store takes to say that it is full, or has no majority.
+	stuckAfter = 6 * time.Second
 )
 
 var errTimeout = fmt.Errorf("no store answered in time: %w", context.DeadlineExceeded)
@@ -171,7 +174,7 @@ func (c *Client) watch(ctx context.Context, tried []*store, size int) (<-chan st
 		for other := c.pick(tried); other != nil; patience = min(2*patience, maxPatience) {
 			answered, _ := s.pace()
 			quiet := min(time.Since(answered), time.Since(start))
-			if quiet >= stuck || quiet >= patience && c.silent(ctx, s, other, stuck-quiet) {
+			if quiet >= stuck || quiet >= patience && c.silent(ctx, s, other, min(2*latency, maxGrace), stuck-quiet) {
 				if ctx.Err() == nil {
 					s.shun()
 					close(signal)
@@ -188,8 +191,7 @@ func (c *Client) watch(ctx context.Context, tried []*store, size int) (<-chan st
 
 // silent probes two stores at once, and reports whether s is far behind the other.
 // Comparing them needs no guess at the link's delay or this machine's load.
-func (c *Client) silent(ctx context.Context, s, other *store, limit time.Duration) bool {
-	start := time.Now()
+func (c *Client) silent(ctx context.Context, s, other *store, grace, limit time.Duration) bool {
 	suspect, control := c.probe(s), c.probe(other)
 	timer := time.NewTimer(limit)
 	defer timer.Stop()
@@ -199,7 +201,7 @@ func (c *Client) silent(ctx context.Context, s, other *store, limit time.Duratio
 			return !suspect.ready
 		case <-controlDone:
 			if controlDone = nil; control.ready {
-				timer.Reset(minPatience + 2*time.Since(start))
+				timer.Reset(minPatience + grace + 2*time.Since(control.start))
 			}
 		case <-timer.C:
 			return true

@@ -39,6 +39,7 @@ type store struct {
 
 // A probe is one question to a store, shared by all who wait for it: are you ready?
 type probe struct {
+	start time.Time
 	done  chan struct{}
 	ready bool
 }
@@ -120,7 +121,7 @@ func (f *fleet) probe(s *store) *probe {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.probing == nil {
-		p := &probe{done: make(chan struct{})}
+		p := &probe{start: time.Now(), done: make(chan struct{})}
 		s.probing = p
 		go func() {
 			p.ready = f.ready(s)

@@ -46,7 +46,7 @@ func TestAPI(t *testing.T) {
 	t.Run("failover", s.failover)
 }
 
-func must(t *testing.T, errs ...error) {
+func must(t testing.TB, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
@@ -146,7 +146,7 @@ func (s site) refusals(t *testing.T) {
 		text                 string
 	}{
 		{"GET /v1/status", s.Networks["tessaly"].OperatorToken, "", 401, "Authorization"},
-		{"GET /v1/status", source, "", 403, "reader or operator"},
+		{"GET /v1/status", source, "", 403, "not of a source"},
 		{"GET /v1/status", reader, "", 200, "picture_digest"},
 		{"POST /v1/sources", reader, "{}", 403, "operator"},
 		{"POST /v1/sources", source, "{}", 403, "operator"},
@@ -251,7 +251,9 @@ func (s site) clocks(t *testing.T) {
 	}
 	after, err := source.Time(ctx)
 	must(t, err, s.operator.Observations(ctx, func(o *client.Saved) error {
-		if (o.Earliest != nil) != (o.Seq == 0) || o.Earliest != nil && o.Earliest.After(after.Latest) || o.Latest.Before(before.Earliest) {
+		// A report that says it is older than its token is not bounded by it.
+		bounded := o.Seq == 0 && o.ObservedAt.After(before.Latest)
+		if (o.Earliest != nil) != bounded || o.Earliest != nil && o.Earliest.After(after.Latest) || o.Latest.Before(before.Earliest) {
 			t.Errorf("report %d, made between %v and %v, is stamped %v to %v", o.Seq, before.Earliest, after.Latest, o.Earliest, o.Latest)
 		}
 		return nil

@@ -19,10 +19,10 @@ type Access []string
 
 // Who may do what. An operator cannot report: every report has a source.
 var (
-	Sources   = Access{trust.RoleSource}
-	Readers   = Access{trust.RoleReader, trust.RoleOperator}
+	Sources   = Access{trust.RoleSource, trust.RoleOfficer}
+	Readers   = Access{trust.RoleReader, trust.RoleOfficer, trust.RoleOperator}
 	Operators = Access{trust.RoleOperator}
-	Members   = Access{trust.RoleSource, trust.RoleReader, trust.RoleOperator}
+	Members   = Access{trust.RoleSource, trust.RoleOfficer, trust.RoleReader, trust.RoleOperator}
 )
 
 // Guard lets through to h only requests whose token gives that access.
@@ -36,7 +36,13 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 	})
 }
 
+// A store that has left the map hears no more documents, so it cannot judge a token.
+var errDrained = problem(http.StatusServiceUnavailable, "this store is no longer part of its network")
+
 func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error) {
+	if s.Board.Drained() {
+		return trust.Claims{}, errDrained
+	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return trust.Claims{}, problem(http.StatusUnauthorized, "Authorization: send the header as: Bearer TOKEN")

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"path"
 	"reflect"
@@ -15,7 +16,11 @@ import (
 	"entente/internal/record"
 )
 
-const jsonType = "application/json"
+const (
+	jsonType = "application/json"
+	// maxRequest bounds every request but a batch. The longest enrolments fit, 10,000 at once.
+	maxRequest = 12 << 20
+)
 
 // describe starts the API on mux, and serves its description at /v1/openapi.json and .yaml.
 func describe(mux *http.ServeMux) huma.API {
@@ -33,7 +38,7 @@ func describe(mux *http.ServeMux) huma.API {
 	})
 	schemas.RegisterTypeAlias(reflect.TypeFor[record.Value](), reflect.TypeFor[valueSchema]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[record.ID](), reflect.TypeFor[string]())
-	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: intake.Decode}
+	format := huma.Format{Marshal: writeJSON, Unmarshal: intake.Decode}
 	return humago.New(mux, huma.Config{
 		OpenAPI: &huma.OpenAPI{
 			OpenAPI: "3.1.0",
@@ -48,6 +53,17 @@ func describe(mux *http.ServeMux) huma.API {
 		DefaultFormat: jsonType,
 		Transformers:  []huma.Transformer{flattenProblem},
 	})
+}
+
+// writeJSON fails only if v cannot be encoded. A client that has gone, as one that
+// took another store's answer has, is no fault of the store's.
+func writeJSON(w io.Writer, v any) error { return huma.DefaultJSONFormat.Marshal(forgiving{w}, v) }
+
+type forgiving struct{ io.Writer }
+
+func (f forgiving) Write(p []byte) (int, error) {
+	_, _ = f.Writer.Write(p)
+	return len(p), nil
 }
 
 type valueSchema struct{}
@@ -66,7 +82,7 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 	op := huma.Operation{
 		OperationID: strings.ToLower(method) + strings.ReplaceAll(strings.TrimPrefix(route, "/v1"), "/", "-"),
 		Method:      method, Path: route, Summary: summary, DefaultStatus: http.StatusOK,
-		MaxBodyBytes: intake.MaxBody, BodyReadTimeout: 2 * time.Minute,
+		MaxBodyBytes: maxRequest, BodyReadTimeout: 2 * time.Minute,
 		// Handlers check their own input, and name the field as a batch's results do.
 		SkipValidateBody: true,
 	}

@@ -3,9 +3,12 @@ package api
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,21 +18,43 @@ import (
 	"entente/internal/intake"
 )
 
-func TestAFullGateQueuesBrieflyAndThenPushesBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := &gate{rows: semaphore.NewWeighted(100)}
-		if err := g.enter(t.Context(), "a", 100); err != nil {
-			t.Fatal(err)
-		}
-		p, _ := errors.AsType[*Problem](g.enter(t.Context(), "b", 1))
-		if p == nil || p.Status != http.StatusTooManyRequests || p.GetHeaders().Get("Retry-After") == "" {
-			t.Errorf("a full gate said %+v", p)
-		}
-		time.AfterFunc(queueWait/2, func() { g.leave(100) })
-		if err := g.enter(t.Context(), "b", 100); err != nil {
-			t.Errorf("room came in time, and yet: %v", err)
-		}
-	})
+// The pretend store saves at a fixed rate, first come first served. Like a real
+// one, it has wasted its work on any batch that takes it over three seconds.
+func TestACrowdGetsTheStoresFullRate(t *testing.T) {
+	for _, perSecond := range []int{20_000, 1_000_000} {
+		synctest.Test(t, func(t *testing.T) {
+			const devices, rows, seconds = 4000, 200, 20
+			g, end := newGate(), time.Now().Add(seconds*time.Second)
+			var mu sync.Mutex
+			var crowd sync.WaitGroup
+			busyUntil, saved := time.Now(), 0
+			for device := range devices {
+				crowd.Go(func() {
+					for time.Now().Before(end) {
+						pass, err := g.enter(t.Context(), strconv.Itoa(device), rows)
+						if err != nil {
+							if p, _ := errors.AsType[*Problem](err); p.Status != http.StatusTooManyRequests || p.GetHeaders().Get("Retry-After") == "" {
+								t.Errorf("a full gate said %+v", p)
+							}
+							time.Sleep(time.Second + rand.N(time.Second))
+							continue
+						}
+						mu.Lock()
+						took := max(time.Until(busyUntil), 0) + rows*time.Second/time.Duration(perSecond)
+						if busyUntil = time.Now().Add(took); took < 3*time.Second && busyUntil.Before(end) {
+							saved += rows
+						}
+						mu.Unlock()
+						time.Sleep(took + 50*time.Millisecond) // the disk's delay
+						g.leave(pass)
+					}
+				})
+			}
+			if crowd.Wait(); saved < perSecond*seconds*9/10 || g.inside != 0 || g.queue.Len() != 0 {
+				t.Errorf("a store that can save %d a second saved %d, and %d are left inside", perSecond, saved/seconds, g.inside)
+			}
+		})
+	}
 }
 
 func TestOneSourcesRateLeavesOthersAlone(t *testing.T) {

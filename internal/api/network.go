@@ -23,7 +23,7 @@ func (s *Server) routeNetwork() {
 		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
 	route(s, "GET /healthz", nil, "Succeed while the process runs",
 		func(context.Context, *struct{}) (Health, error) { return Health{true}, nil })
-	route(s, "GET /readyz", nil, "Succeed once this store has caught up", s.ready)
+	route(s, "GET /readyz", nil, "Succeed while this store has caught up and reaches a majority", s.ready)
 }
 
 // Health is the answer of a store that is well.
@@ -31,11 +31,17 @@ type Health struct {
 	OK bool `json:"ok"`
 }
 
-func (s *Server) ready(context.Context, *struct{}) (Health, error) {
+func (s *Server) ready(ctx context.Context, _ *struct{}) (Health, error) {
+	if s.Board.Drained() {
+		return Health{}, errDrained
+	}
 	if !s.Store.Ready() {
 		return Health{}, problem(http.StatusServiceUnavailable, "this store is catching up")
 	}
-	return Health{true}, nil
+	// Telling the time takes a majority. So to a client's probe, a store that is cut
+	// off from its peers is as silent as a paused one, and is passed over as soon.
+	_, err := s.Keeper.Now(ctx)
+	return Health{true}, err
 }
 
 func (s *Server) stores(context.Context, *struct{}) (client.Stores, error) {

@@ -84,7 +84,7 @@ type factQuery struct {
 	Thing     string `query:"thing" required:"true"`
 	Attribute string `query:"attribute" required:"true"`
 	Offset    int    `query:"offset" minimum:"0" doc:"The next_offset of the page before."`
-	Limit     int    `query:"limit" minimum:"0" doc:"Inputs to return. The default is 1,000."`
+	Limit     int    `query:"limit" minimum:"0" doc:"Inputs to return. The default is 100."`
 	TreatyParam
 	StaleParam
 }
@@ -103,7 +103,7 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 type thingQuery struct {
 	Thing string `query:"thing" required:"true"`
 	After string `query:"after" doc:"The next of the page before."`
-	Limit int    `query:"limit" minimum:"0" doc:"Inputs to return of each fact. The default is 1,000."`
+	Limit int    `query:"limit" minimum:"0" doc:"Inputs to return of each fact. The default is 100."`
 	TreatyParam
 	StaleParam
 }

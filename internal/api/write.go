@@ -80,11 +80,12 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return malformed(err)
 	}
-	if err := s.gate.enter(r.Context(), source.Name, batch.Count); err != nil {
+	pass, err := s.gate.enter(r.Context(), source.Name, batch.Count)
+	if err != nil {
 		return err
 	}
 	receipt, err := func() (*intake.Receipt, error) {
-		defer s.gate.leave(batch.Count)
+		defer s.gate.leave(pass)
 		return s.save(r.Context(), source, batch)
 	}()
 	if err != nil {

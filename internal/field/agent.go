@@ -3,10 +3,13 @@ package field
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
 
 	"entente/client"
@@ -60,6 +63,13 @@ func (a *Agent) Close() { a.client.Close() }
 
 // Send empties the outbox, or says why it could not.
 func (a *Agent) Send(ctx context.Context) error {
+	// A second sender could empty the outbox, and so let the clock be set, between
+	// this one's reading of an entry and its reading of the clock.
+	only := flock.New(filepath.Join(a.outbox.dir, "send.lock"))
+	if _, err := only.TryLockContext(ctx, 50*time.Millisecond); err != nil {
+		return fmt.Errorf("wait for the other agent that is sending: %w", err)
+	}
+	defer unlock(only)
 	return a.device.Flush(ctx, func(e *client.Entry, r client.Result) {
 		if !r.Saved() {
 			a.log.Error("the network refused a report; 'entente field status' lists it", "seq", e.Seq, "reason", r.Error)

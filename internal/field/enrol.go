@@ -3,12 +3,12 @@ package field
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 
 	"go.etcd.io/bbolt"
 
 	"entente/client"
+	"entente/internal/trust"
 )
 
 // A membership is how the agent reaches its network.
@@ -59,8 +59,8 @@ func Enrol(ctx context.Context, dir string, config client.Config, code string) (
 	if err != nil {
 		return "", err
 	}
-	if me.Role != "source" {
-		return "", errors.New("only a source can report, and this is the token of a " + me.Role)
+	if !(trust.Claims{Role: me.Role}).Reports() {
+		return "", fmt.Errorf("this token has the role %q, which cannot report", me.Role)
 	}
 	err = f.update(func(tx *bbolt.Tx) error {
 		// A report is in its source's name for ever, so it may not change hands on the way.

@@ -48,7 +48,7 @@ func (f *folder) locked(do func(path string) error) error {
 	if err := lock.Lock(); err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer unlock(lock)
 	return do(filepath.Join(f.dir, databaseName))
 }
 
@@ -96,7 +96,7 @@ func (f *folder) update(do func(*bbolt.Tx) error) error {
 		if err != nil {
 			return err
 		}
-		defer db.Close()
+		defer func() { _ = db.Close() }() // a commit has synced already
 		return db.Update(func(tx *bbolt.Tx) error {
 			var version int
 			if err := getMeta(tx, "format", &version); err != nil || version != format {
@@ -163,3 +163,6 @@ func push(b *bbolt.Bucket, value []byte) (uint64, error) {
 	b.FillPercent = 1 // nothing is ever put between two values
 	return n, b.Put(number(n), value)
 }
+
+// unlock cannot leave a lock held: the system drops it when its file is closed.
+func unlock(lock *flock.Flock) { _ = lock.Close() }

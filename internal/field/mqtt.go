@@ -58,7 +58,7 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 	} else if !locked {
 		return fmt.Errorf("another agent in %s is already listening to a broker", a.outbox.dir)
 	}
-	defer only.Close()
+	defer unlock(only)
 	l := &listener{Agent: a, Broker: b, arrivals: make(chan arrival, inFlight)}
 	if err := a.outbox.Update(func(s *client.State) []client.Entry {
 		l.id = "entente" + s.Boot

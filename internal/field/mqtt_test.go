@@ -1,3 +1,4 @@
+//nolint:misspell // the broker is spelt so
 package field
 
 import (
@@ -38,8 +39,8 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-// mosquitto starts a real broker on loopback, and returns a function that runs mosquitto_pub.
-func mosquitto(t *testing.T) (address string, publish func(lines string, flags ...string)) {
+// startBroker starts a real Mosquitto on loopback, and returns a function that runs mosquitto_pub.
+func startBroker(t *testing.T) (address string, publish func(lines string, flags ...string)) {
 	server, publisher := program(t, "mosquitto"), program(t, "mosquitto_pub")
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err, free.Close())
@@ -68,7 +69,7 @@ func reading(thing string, n int) string {
 }
 
 func TestMosquitto(t *testing.T) {
-	address, publish := mosquitto(t)
+	address, publish := startBroker(t)
 	store := newStore(t)
 	dir := store.enrol(t)
 	// listen runs an agent until a message that is published now comes through as news.

@@ -94,7 +94,7 @@ func (o *outbox) Oldest(limit int) (entries []client.Entry, err error) {
 	return entries, err
 }
 
-// Settle implements client.Outbox. Another process may have settled some entries already.
+// Settle implements client.Outbox.
 func (o *outbox) Settle(results []client.Result) error {
 	return o.update(func(tx *bbolt.Tx) (err error) {
 		for i := 0; i < len(results) && err == nil; i++ {
@@ -140,9 +140,6 @@ type Refusal struct {
 // setAside moves an entry from the outbox to the refusals.
 func setAside(tx *bbolt.Tx, key []byte, reason string) error {
 	value := tx.Bucket(outboxBucket).Get(key)
-	if value == nil {
-		return nil
-	}
 	report := fmt.Appendf(nil, "%q", value)
 	if e, err := readEntry(value); err == nil {
 		report, _ = json.Marshal(e.Observation) // it was checked when it was accepted
