@@ -69,8 +69,6 @@ func typedValue(s string, text bool) client.Value {
 type reportCmd struct {
 	observationArgs
 	remote
-	Rule  bool   `help:"Make it a ruling that has weighed the fact's present inputs. Needs --note, and --dir or --reader-token."`
-	Read  string `help:"A token that may read, for --rule." name:"reader-token" env:"ENTENTE_READER_TOKEN"`
 	Level string `help:"With --dir and no token: report as a source of this level. The default is the highest."`
 	JSON  bool   `help:"Print the result as JSON." name:"json"`
 }
@@ -81,7 +79,6 @@ func (*reportCmd) Help() string {
 Examples:
 
   entente report --dir demo bridge/1207 status closed --note "deck under water"
-  entente report --dir demo bridge/1207 status closed --rule --note "inspected at 09:10"
   ENTENTE_URL=https://store-1:7400 ENTENTE_TOKEN=... entente report shelter/9 free_beds 40`
 }
 
@@ -96,12 +93,7 @@ func (c *reportCmd) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Rule {
-		if o.Ruling, err = c.weigh(ctx, caller); err != nil {
-			return err
-		}
-	}
-	source, err := c.source(ctx, caller)
+	source, err := c.source(ctx, caller, c.Level)
 	if err != nil {
 		return err
 	}
@@ -131,39 +123,20 @@ func (c *reportCmd) run(ctx context.Context) error {
 }
 
 // source returns the caller, or with just the operator token of `up`, a source enrolled for the purpose.
-func (c *reportCmd) source(ctx context.Context, caller *client.Client) (*client.Client, error) {
-	if c.Token != "" {
-		if c.Level != "" {
+func (r *remote) source(ctx context.Context, caller *client.Client, level string) (*client.Client, error) {
+	if r.Token != "" {
+		if level != "" {
 			return nil, errors.New("--level: a token's level is set when its source is enrolled")
 		}
 		return caller, nil
 	}
-	network, n, err := c.lookUp()
+	network, n, err := r.lookUp()
 	if err != nil {
 		return nil, err
 	}
-	level := c.Level
 	if level == "" && len(n.Levels) > 0 {
 		level = n.Levels[len(n.Levels)-1]
 	}
 	token, err := caller.Enrol(ctx, client.Enrolment{Name: "terminal-" + level, Authority: network, Level: level})
 	return caller.As(token), err
-}
-
-func (c *reportCmd) weigh(ctx context.Context, reader *client.Client) (*client.Ruling, error) {
-	if c.Note == "" {
-		return nil, errors.New("--rule: give the reason with --note")
-	}
-	if c.Read != "" {
-		reader = reader.As(c.Read)
-	}
-	fact, err := reader.Fact(ctx, c.Thing, c.Attribute, client.Limit(10_000))
-	if err != nil {
-		return nil, fmt.Errorf("--rule: read the inputs to weigh: %w", err)
-	}
-	ruling := new(client.Ruling)
-	for _, in := range fact.Inputs {
-		ruling.Weighed = append(ruling.Weighed, in.ID)
-	}
-	return ruling, nil
 }

@@ -42,6 +42,7 @@ type sourceEnrolCmd struct {
 	Name      string `arg:"" help:"The source's name, which stays on all that it reports."`
 	Authority string `help:"Whom it reports for." required:""`
 	Level     string `help:"One of the network's own levels, as the treaty spells it." required:""`
+	Role      string `help:"An officer is a source that may also read, and so can rule in the console." enum:"source,officer" default:"source"`
 	Unmapped  bool   `help:"The level is meant, although the treaty does not map it yet."`
 	remote
 }
@@ -52,7 +53,7 @@ func (*sourceEnrolCmd) Help() string {
 
 func (c *sourceEnrolCmd) Run(ctx context.Context) error {
 	return c.operate(func(api *client.Client) error {
-		token, err := api.Enrol(ctx, client.Enrolment{Name: c.Name, Authority: c.Authority, Level: c.Level, Unmapped: c.Unmapped})
+		token, err := api.Enrol(ctx, client.Enrolment{Name: c.Name, Authority: c.Authority, Level: c.Level, Role: c.Role, Unmapped: c.Unmapped})
 		if err == nil {
 			fmt.Println(terminal.Text(token))
 		}

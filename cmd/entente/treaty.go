@@ -22,13 +22,14 @@ func init() {
 }
 
 type treatyCmd struct {
-	Draft  treatyDraftCmd  `cmd:"" help:"Print a treaty to edit: the example, or the next version of the one in force."`
-	Check  treatyCheckCmd  `cmd:"" help:"Check a treaty file and print its digest. It needs no key."`
-	Sign   treatySignCmd   `cmd:"" help:"Sign a treaty file."`
-	Refuse treatyRefuseCmd `cmd:"" help:"Refuse a draft, or withdraw from one."`
-	Adopt  treatyAdoptCmd  `cmd:"" help:"Take in partners' signatures and refusals from their public files."`
-	Status treatyStatusCmd `cmd:"" help:"List versions and drafts, and who has signed each."`
-	Show   treatyShowCmd   `cmd:"" help:"Print the text of a version or draft."`
+	Draft   treatyDraftCmd   `cmd:"" help:"Print a treaty to edit: the example, or the next version of the one in force."`
+	Check   treatyCheckCmd   `cmd:"" help:"Check a treaty file and print its digest. It needs no key."`
+	Preview treatyPreviewCmd `cmd:"" help:"List the facts that a treaty file would change."`
+	Sign    treatySignCmd    `cmd:"" help:"Sign a treaty file."`
+	Refuse  treatyRefuseCmd  `cmd:"" help:"Refuse a draft, or withdraw from one."`
+	Adopt   treatyAdoptCmd   `cmd:"" help:"Take in partners' signatures and refusals from their public files."`
+	Status  treatyStatusCmd  `cmd:"" help:"List versions and drafts, and who has signed each."`
+	Show    treatyShowCmd    `cmd:"" help:"Print the text of a version or draft."`
 }
 
 func (*treatyCmd) Help() string {

@@ -60,6 +60,10 @@ func New(c Config) *Server {
 	s.routeSources()
 	s.routeCodes()
 	s.routeNetwork()
+	s.routeRulings()
+	s.routeHistory()
+	s.routeLinks()
+	s.routeTreaties()
 	return s
 }
 

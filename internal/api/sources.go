@@ -25,8 +25,8 @@ func (s *Server) routeSources() {
 // claimsOf returns what an enrolment's token will say, or why it cannot have one.
 func (s *Server) claimsOf(e client.Enrolment) (trust.Claims, error) {
 	c := trust.Claims{Role: cmp.Or(e.Role, trust.RoleSource), Name: e.Name, Authority: e.Authority, Level: e.Level}
-	if c.Role != trust.RoleSource && c.Role != trust.RoleReader {
-		return c, problem(http.StatusBadRequest, "role: must be source or reader; only the root key makes operators")
+	if !c.Reports() && c.Role != trust.RoleReader {
+		return c, problem(http.StatusBadRequest, "role: must be source, officer or reader; only the root key makes operators")
 	}
 	if err := c.Check(); err != nil {
 		return c, problem(http.StatusBadRequest, "%v", err)
@@ -36,7 +36,7 @@ func (s *Server) claimsOf(e client.Enrolment) (trust.Claims, error) {
 		return c, problem(http.StatusConflict, "name: %q has been revoked; enrol under a new name", c.Name)
 	}
 	// Before any treaty there is nothing to check a level against.
-	if t := state.Treaty(); t != nil && c.Role == trust.RoleSource && !e.Unmapped {
+	if t := state.Treaty(); t != nil && c.Reports() && !e.Unmapped {
 		if member := t.Member(state.Home()); member != nil {
 			if _, mapped := member.Class(c.Level); !mapped {
 				return c, problem(http.StatusBadRequest,
@@ -142,7 +142,7 @@ func (s *Server) revoke(ctx context.Context, in *body[client.Revocation]) (clien
 		return client.Source{}, problem(http.StatusNotFound, "name: %q is not enrolled", in.Body.Name)
 	}
 	revocation := charter.NewRevocation
-	if c.Role != trust.RoleSource {
+	if !c.Reports() {
 		revocation = charter.NewTokenRevocation
 	}
 	err = s.Board.Publish(ctx, revocation(s.Identity, c.Name))

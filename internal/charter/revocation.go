@@ -78,7 +78,7 @@ func (s *State) SourceRevoked(network, name string) bool {
 
 // TokenRevoked reports whether home has revoked the token with these claims.
 func (s *State) TokenRevoked(c trust.Claims) bool {
-	if c.Role == trust.RoleSource {
+	if c.Reports() {
 		return s.SourceRevoked(s.Home(), c.Name)
 	}
 	return s.tokens[c.Name]

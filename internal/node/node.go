@@ -15,6 +15,7 @@ import (
 	"entente/internal/api"
 	"entente/internal/board"
 	"entente/internal/charter"
+	"entente/internal/console"
 	"entente/internal/gateway"
 	"entente/internal/host"
 	"entente/internal/placement"
@@ -32,8 +33,9 @@ type Config struct {
 	Log       *slog.Logger
 
 	// For a store.
-	Clock host.Clock
-	Disk  host.Disk
+	Clock   host.Clock
+	Disk    host.Disk
+	Console console.Config
 
 	// For a gateway; see gateway.Config.
 	Listener net.Listener

@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"entente/internal/charter"
+	"entente/internal/console"
 	"entente/internal/found"
 	"entente/internal/gateway"
 	"entente/internal/host"
@@ -29,6 +31,8 @@ type Hooks struct {
 	WrapDisk func(host.Disk) host.Disk
 	// Dial opens the connections to other nodes of the same network.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// SetLinks lets the console cut and heal the links between networks.
+	SetLinks func(ctx context.Context, up bool) error
 }
 
 // Serve runs the node that a folder describes until ctx ends. It logs to standard error.
@@ -45,7 +49,8 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds,
 		Transport: homeTransport(gate, hooks), Clock: hooks.Clock, Dial: gateway.DialTCP,
-		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
+		Console: console.Config{Basemap: filepath.Join(folder, console.BasemapFile), SetLinks: hooks.SetLinks},
+		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
 	}
 	if c.Clock == nil {
 		c.Clock = host.SystemClock()

@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/api"
 	"entente/internal/board"
+	"entente/internal/console"
 	"entente/internal/placement"
 	"entente/internal/query"
 	"entente/internal/route"
@@ -37,6 +38,7 @@ func openStore(c Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Log: c.Log})
+	console.Mount(n.API, c.Console)
 
 	home, partner := http.NewServeMux(), http.NewServeMux()
 	n.Board.Register(home, partner)

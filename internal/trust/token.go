@@ -15,6 +15,7 @@ import (
 // The roles of bearer tokens.
 const (
 	RoleSource   = "source"   // reports
+	RoleOfficer  = "officer"  // is a source, and also reads
 	RoleReader   = "reader"   // reads
 	RoleOperator = "operator" // reads, enrols, revokes and publishes
 )
@@ -42,15 +43,18 @@ type Claims struct {
 	Authority, Level string // required of a source
 }
 
+// Reports is whether the holder is a source, with an authority and a level.
+func (c Claims) Reports() bool { return c.Role == RoleSource || c.Role == RoleOfficer }
+
 // Check says why no token may hold these claims.
 func (c Claims) Check() error {
-	if c.Role != RoleSource && c.Role != RoleReader && c.Role != RoleOperator {
-		return fmt.Errorf("role: %.40q is not %s, %s or %s", c.Role, RoleSource, RoleReader, RoleOperator)
+	if !c.Reports() && c.Role != RoleReader && c.Role != RoleOperator {
+		return fmt.Errorf("role: %.40q is not %s, %s, %s or %s", c.Role, RoleSource, RoleOfficer, RoleReader, RoleOperator)
 	}
 	for _, f := range [...]struct {
 		name, text string
 		required   bool
-	}{{"name", c.Name, true}, {"authority", c.Authority, c.Role == RoleSource}, {"level", c.Level, c.Role == RoleSource}} {
+	}{{"name", c.Name, true}, {"authority", c.Authority, c.Reports()}, {"level", c.Level, c.Reports()}} {
 		switch {
 		case f.required && f.text == "":
 			return fmt.Errorf("%s: is empty", f.name)

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/timeline"
+)
+
+func (s *Server) routeLinks() {
+	route(s, "GET /v1/links", Readers, "Read how far behind each other network this store is", s.links)
+}
+
+// Links is one store's view of the other networks. It asks no other store, so it
+// is there when no majority is.
+type Links struct {
+	Store    string             `json:"store"`
+	Now      *time.Time         `json:"now" doc:"This network's timeline has reached at least this. Null while the store has no time."`
+	Partners map[string]Partner `json:"partners"`
+}
+
+// A Partner is another network, as one store sees it.
+type Partner struct {
+	answer.Import
+	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove. Subtract as_of from it for the age of its data. Null before any crossing."`
+	Backlog       int64      `json:"backlog" doc:"Records that it has offered this store, and that are still to fetch."`
+	UrgentBacklog int64      `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
+}
+
+func (s *Server) links(context.Context, *struct{}) (Links, error) {
+	stats, eras, order := s.Store.Stats(), newestEras(s.Keeper.Evidence()), s.Keeper.Order()
+	label := func(era record.Era, ms int64) *time.Time { return new(era.Label(time.Duration(ms) * time.Millisecond)) }
+	out := Links{Store: s.Identity.Node, Partners: map[string]Partner{}}
+	now, timed := s.Keeper.Floor()
+	if timed {
+		out.Now = label(now.Era, now.Earliest)
+	}
+	for network, point := range stats.Imports {
+		p := Partner{Import: point, Backlog: stats.Backlog[network], UrgentBacklog: stats.UrgentBacklog[network]}
+		if theirs, met := eras[network]; timed && met {
+			if ms, ok := order.Floor(timeline.EraKey{Network: s.Identity.Network, Era: now.Era}, now.Earliest, theirs); ok {
+				p.Now = label(theirs.Era, ms)
+			}
+		}
+		out.Partners[network] = p
+	}
+	return out, nil
+}
+
+func newestEras(e timeline.Evidence) map[string]timeline.EraKey {
+	eras := map[string]timeline.EraKey{}
+	for _, c := range e.Crossings {
+		for _, era := range [...]timeline.EraKey{c.A, c.B} {
+			if held, ok := eras[era.Network]; !ok || era.Era > held.Era {
+				eras[era.Network] = era
+			}
+		}
+	}
+	return eras
+}

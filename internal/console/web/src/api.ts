@@ -1,0 +1,73 @@
+import { Decimal } from "./types";
+
+export type Params = Record<string, string | number | boolean | undefined>;
+type Options = { params?: Params; signal?: AbortSignal; body?: string; token?: string; patience?: number };
+
+/** A call that failed. Its status is 0 if the store did not answer. */
+export class Failure extends Error {
+  constructor(readonly status: number, message: string) {
+    super(message);
+  }
+}
+
+export const messageOf = (err: unknown) => (err instanceof Error ? err.message : String(err));
+
+/** The token of this tab, and what to do when the store stops accepting it. */
+export const credentials: { token: string; refused?: (why: string) => void } = { token: "" };
+
+export const authorization = (token = credentials.token) => ({ Authorization: `Bearer ${token}` });
+
+/** Returns a path with those of its parameters that are set. */
+export function withParams(path: string, params: Params = {}) {
+  const query = new URLSearchParams();
+  for (const [name, value] of Object.entries(params)) {
+    if (value !== undefined && value !== "") query.set(name, String(value));
+  }
+  return query.size ? `${path}?${query}` : path;
+}
+
+const exactFields = new Set(["value", "seq", "hazard_at"]);
+
+function keepDigits(key: string, value: unknown, context?: { source: string }) {
+  return typeof value === "number" && exactFields.has(key) ? new Decimal(context?.source ?? String(value)) : value;
+}
+
+async function send(path: string, { params, signal, body, token, patience = 15_000 }: Options): Promise<Blob> {
+  // A paused store accepts a connection and says nothing, which must not pass for no news.
+  const timeout = AbortSignal.timeout(patience);
+  let response: Response, content: Blob;
+  try {
+    response = await fetch(withParams(path, params), {
+      method: body === undefined ? "GET" : "POST",
+      headers: authorization(token),
+      cache: "no-store",
+      body,
+      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+    });
+    content = await response.blob();
+  } catch {
+    throw new Failure(0, "The store did not answer.");
+  }
+  if (response.ok) return content;
+  const text = await content.text();
+  const detail = content.type.includes("json") ? (JSON.parse(text) as { detail: string }).detail : text.trim();
+  if (response.status === 401 && token === undefined) credentials.refused?.(detail);
+  throw new Failure(response.status, detail);
+}
+
+/** Calls the store that served the page: a GET, or with a body a POST. */
+export async function call<T>(path: string, options: Options = {}): Promise<T> {
+  const text = await (await send(path, options)).text();
+  return JSON.parse(text || "null", keepDigits) as T;
+}
+
+/** Saves an answer as a file. A plain link could not carry the token. */
+export async function download(name: string, path: string, params: Params) {
+  saveAs(name, await send(path, { params, patience: 600_000 }));
+}
+
+export function saveAs(name: string, content: Blob) {
+  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(content), download: name });
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
+}

@@ -1,0 +1,70 @@
+import { useEffect, useRef, useState } from "preact/hooks";
+import { call, saveAs } from "./api";
+import { count } from "./format";
+import { useAction } from "./live";
+import { Problem, Shown } from "./marks";
+import { whyHref } from "./route";
+import type { Preview } from "./types";
+
+/** The last preview, so that it outlasts a look at one of its facts. */
+let kept: { text: string; preview: Preview } | undefined;
+
+/** A treaty's text, and for an operator the facts that it would change. */
+export function Draft({ text, edit, mayPreview }: { text: string; edit: (text: string) => void; mayPreview: boolean }) {
+  const [result, setResult] = useState(kept);
+  useEffect(() => void (kept = result), [result]);
+  const action = useAction();
+  const preview = (treaty: string, earlier?: Preview) => action.run(async () => {
+    if (!earlier) setResult(undefined);
+    const page = await call<Preview>("/v1/preview", { params: { cursor: earlier?.next, limit: 200 }, body: JSON.stringify({ treaty }), patience: 300_000 });
+    setResult({ text: treaty, preview: { ...page, facts: [...(earlier?.facts ?? []), ...page.facts] } });
+  });
+  const choose = (file?: File) => file && action.run(async () => edit(new TextDecoder("utf-8", { fatal: true }).decode(await file.arrayBuffer())));
+  return (
+    <section>
+      <h2>{mayPreview ? "Preview a draft" : "The text"}</h2>
+      <p class="quiet">
+        {mayPreview ? <>Edit the text, or open a file, to see which facts it would change. Nothing takes effect until every member has signed it with <code>entente treaty sign</code>.</>
+          : "An operator can preview which facts a draft would change."}
+      </p>
+      <textarea class="code" aria-label="Treaty text" rows={16} spellcheck={false} readOnly={!mayPreview} value={text} onInput={(e) => edit(e.currentTarget.value)} />
+      <div class="actions">
+        {mayPreview && <button class="primary" disabled={action.busy} onClick={() => preview(text)}>{action.busy ? "Judging every fact…" : "Preview"}</button>}
+        {mayPreview && <label class="button">Open a file<input class="unseen" type="file" onChange={(e) => choose(e.currentTarget.files?.[0])} /></label>}
+        <button onClick={() => saveAs("treaty.toml", new Blob([text]))}>Save as a file</button>
+      </div>
+      <Problem error={action.error} />
+      {result && result.text !== text && <p class="notice">The text has changed since this preview.</p>}
+      {result && <Differences preview={result.preview} more={action.busy ? undefined : () => preview(result.text, result.preview)} />}
+    </section>
+  );
+}
+
+function Differences({ preview: p, more }: { preview: Preview; more?: () => void }) {
+  const ref = useRef<HTMLDivElement>(null);
+  useEffect(() => ref.current?.scrollIntoView({ block: "nearest" }), []);
+  return (
+    <div class="card wide differences">
+      <div ref={ref} role="status">
+        <p class="sentence">{count(p.changed)} of {count(p.examined)} facts would change.</p>
+        {p.changed > 0 && <p class="quiet">{count(p.value_changed)} in value, {count(p.newly_contested)} newly contested, {count(p.newly_settled)} newly settled.</p>}
+      </div>
+      {p.facts.length > 0 && (
+        <table>
+          <thead><tr><th>Thing</th><th>Attribute</th><th>Now</th><th>Under the draft</th></tr></thead>
+          <tbody>
+            {p.facts.map((d) => (
+              <tr key={whyHref(d)}>
+                <td><a data-row href={whyHref(d)}><bdi>{d.thing}</bdi></a></td>
+                <td class="quiet"><bdi>{d.attribute}</bdi></td>
+                <td><Shown of={d} outcome={d.now} /></td>
+                <td><Shown of={d} outcome={d.draft} /></td>
+              </tr>
+            ))}
+          </tbody>
+        </table>
+      )}
+      {p.next && <div class="pager"><span>The first {count(p.facts.length)}, by name</span><button disabled={!more} onClick={more}>Show more</button></div>}
+    </div>
+  );
+}

@@ -1,0 +1,118 @@
+// How things and groups of things are drawn.
+import type { Feature, FeatureCollection } from "geojson";
+import type { LayerSpecification } from "maplibre-gl";
+import { roughly } from "../format";
+import { symbols, type Sign } from "../marks";
+import { markNames, markOf, type Mark } from "../meaning";
+import { colour } from "../theme";
+import type { Point, Terms } from "../types";
+import type { Contents } from "./tiles";
+
+export const pixelRatio = 3;
+export const font = ["sans-serif"];
+
+export const collection = (features: Feature[]): FeatureCollection => ({ type: "FeatureCollection", features });
+
+export const pointFeature = ({ lon, lat }: Point, properties = {}): Feature => ({ type: "Feature", geometry: { type: "Point", coordinates: [lon, lat] }, properties });
+
+/** Draws each mark, alone and with the sign of staleness, as the page's icons are drawn. */
+export function images() {
+  return Object.keys(markNames).flatMap((mark) => [false, true].map((stale) => {
+    const side = 32 * pixelRatio;
+    const pen = Object.assign(document.createElement("canvas"), { width: side, height: side }).getContext("2d")!;
+    pen.lineCap = pen.lineJoin = "round";
+    const draw = (name: Sign, x: number, y: number, scale: number) => {
+      const { body, inner, solid, dashed } = symbols[name];
+      const outline = new Path2D(body);
+      pen.setTransform(pixelRatio * scale, 0, 0, pixelRatio * scale, x * pixelRatio, y * pixelRatio);
+      Object.assign(pen, { lineWidth: 3.5, strokeStyle: colour("land"), fillStyle: colour(solid ? name : "land") }).stroke(outline);
+      pen.fill(outline);
+      pen.setLineDash(dashed ? [1.6, 2.7] : []);
+      Object.assign(pen, { lineWidth: 1.5, strokeStyle: colour(name) }).stroke(outline);
+      pen.setLineDash([]);
+      Object.assign(pen, { strokeStyle: colour(solid ? "land" : name) }).stroke(new Path2D(inner));
+    };
+    draw(mark as Mark, 8, 8, 1);
+    if (stale) draw("stale", 19.5, 2, 0.7);
+    return [stale ? `${mark}-stale` : mark, pen.getImageData(0, 0, side, side)] as const;
+  }));
+}
+
+/** Marks that need attention are drawn over the others. */
+const stacking: Mark[] = ["other", "clear", "hearsay", "unknown", "hazard", "contested"];
+
+export function features({ things, cells }: Contents, terms: Terms | undefined, isStale: (network?: string) => boolean) {
+  const sizes = cells.map((c) => c.settled + c.contested + c.hearsay + c.unknown);
+  const largest = Math.max(...sizes);
+  return collection([
+    ...things.flatMap((f, index) => {
+      const mark = markOf(terms, f, f);
+      const image = isStale(f.network) ? `${mark}-stale` : mark;
+      return f.position ? [pointFeature(f.position, { index, image, order: stacking.indexOf(mark), name: f.thing.slice(0, 40) })] : [];
+    }),
+    ...cells.map((c, index) => pointFeature(c.position, {
+      index, total: roughly(sizes[index] ?? 0), radius: 13 + 7 * Math.sqrt((sizes[index] ?? 0) / largest), ...(c.contested ? { contested: roughly(c.contested) } : {}),
+    })),
+  ]);
+}
+
+/** Returns the layers over the base map. A group is never green, because it may hide a hazard. */
+export function layers(): LayerSpecification[] {
+  const halo = { "text-halo-color": colour("land"), "text-halo-width": 1.5 };
+  const always = { "text-font": font, "text-allow-overlap": true };
+  return [
+    { id: "pointed", type: "circle", source: "pointed", paint: { "circle-radius": 15, "circle-color": colour("wash"), "circle-stroke-width": 2.5, "circle-stroke-color": colour("accent") } },
+    {
+      id: "cells", type: "circle", source: "picture", filter: ["has", "total"],
+      paint: { "circle-radius": ["get", "radius"], "circle-color": colour("surface"), "circle-stroke-width": 1, "circle-stroke-color": colour("other") },
+    },
+    { id: "totals", type: "symbol", source: "picture", filter: ["has", "total"], layout: { ...always, "text-field": ["get", "total"], "text-size": 11 }, paint: { "text-color": colour("ink") } },
+    {
+      id: "disputes", type: "symbol", source: "picture", filter: ["has", "contested"], paint: { ...halo, "text-color": colour("contested") },
+      layout: {
+        ...always, "text-field": ["get", "contested"], "text-size": 10.5, "text-anchor": "left", "text-offset": [-0.2, 1.5],
+        "icon-image": "contested", "icon-size": 0.7, "icon-offset": [-14, 22], "icon-allow-overlap": true,
+      },
+    },
+    {
+      id: "names", type: "symbol", source: "picture", filter: ["has", "name"], minzoom: 11.5, paint: { ...halo, "text-color": colour("quiet") },
+      layout: { "text-field": ["get", "name"], "text-font": font, "text-size": 11, "text-anchor": "top", "text-offset": [0, 0.9] },
+    },
+    {
+      id: "things", type: "symbol", source: "picture", filter: ["has", "image"],
+      layout: { "icon-image": ["get", "image"], "icon-allow-overlap": true, "icon-ignore-placement": true, "symbol-sort-key": ["get", "order"] },
+    },
+  ];
+}
+
+/** Returns round lines of longitude and latitude over an area, which give an empty map some bearings. */
+export function graticule(west: number, south: number, east: number, north: number) {
+  const lines = (from: number, to: number, line: (at: number) => number[][], signs: string): Feature[] => {
+    const rough = (to - from) / 6;
+    const decade = 10 ** Math.floor(Math.log10(rough));
+    const step = decade * ([1, 2, 5].find((m) => m * decade >= rough) ?? 10);
+    const found: Feature[] = [];
+    for (let n = Math.ceil(from / step); step > 0 && n * step <= to; n++) {
+      const degrees = ((n * step + 540) % 360) - 180;
+      const label = `${Number(Math.abs(degrees).toFixed(6))}° ${signs[Number(degrees < 0)]}`;
+      const coordinates = line(n * step);
+      const [lon = 0, lat = 0] = coordinates[0] ?? [];
+      found.push({ type: "Feature", geometry: { type: "LineString", coordinates }, properties: {} }, pointFeature({ lon, lat }, { label }));
+    }
+    return found;
+  };
+  return collection([
+    ...lines(west, east, (lon) => [[lon, north], [lon, south]], "EW"),
+    ...lines(south, north, (lat) => [[west, lat], [east, lat]], "NS"),
+  ]);
+}
+
+export function graticuleLayers(): LayerSpecification[] {
+  return [
+    { id: "grid", type: "line", source: "grid", paint: { "line-color": colour("line") } },
+    {
+      id: "degrees", type: "symbol", source: "grid", filter: ["has", "label"], paint: { "text-color": colour("quiet") },
+      layout: { "text-field": ["get", "label"], "text-font": font, "text-size": 10, "text-anchor": "top-left", "text-offset": [0.4, 0.3] },
+    },
+  ];
+}

@@ -1,0 +1,51 @@
+import { useState } from "preact/hooks";
+import { FactTable, pageSize } from "./facts";
+import { filterOf, Filters, setFilter } from "./filters";
+import { useLive } from "./live";
+import { MapPanel } from "./map/panel";
+import { Icon } from "./marks";
+import { adjust, type Route } from "./route";
+import { useSituation } from "./situation";
+import type { Page, Summary, Terms } from "./types";
+
+/** The questions asked most: which things of each kind are in their worst state. Urgent kinds come first. */
+function questions(terms: Terms | undefined) {
+  const all = Object.entries(terms?.scales ?? {}).flatMap(([attribute, scales]) =>
+    scales.flatMap((s) => (s.kinds ?? []).flatMap((kind) => (s.hazards?.length && !s.hazard_at ? [{ kind, attribute, value: String(s.hazards[0]) }] : []))));
+  const urgent = (kind: string) => Number(terms?.urgent?.includes(kind) ?? false);
+  return all.sort((a, b) => urgent(b.kind) - urgent(a.kind)).slice(0, 4);
+}
+
+/** The map, and the table of facts beside it. */
+export function Picture({ params }: { params: Route["params"] }) {
+  const { terms } = useSituation();
+  const [view, setView] = useState<string>();
+  const [pointed, setPointed] = useState<Summary>();
+  const filter = filterOf(params);
+  const inView = params.area === "map";
+  const query = { ...filter, cursor: params.cursor, limit: pageSize, stale: true };
+  const live = useLive<Page>("/v1/facts", { ...query, bbox: inView ? view : undefined }, 3000, JSON.stringify(query));
+  const narrowed = inView || Object.keys(filter).length > 0;
+  return (
+    <div class="picture">
+      <h1 class="unseen">The picture</h1>
+      <Filters params={params} rows={live.data?.facts}>
+        <span class="questions">
+          {questions(terms).map((q) => {
+            const on = params.kind === q.kind && params.attribute === q.attribute && params.value === q.value;
+            return <button key={q.kind + q.attribute} aria-pressed={on} onClick={() => setFilter(on ? {} : q)}><Icon name="hazard" />{q.kind} {q.value}</button>;
+          })}
+        </span>
+      </Filters>
+      <MapPanel filter={filter} pointed={pointed?.position} moved={setView} />
+      <FactTable
+        live={live} cursor={params.cursor} noun="fact" pointed={setPointed}
+        empty={narrowed ? "No fact passes these filters. That is not an all-clear: a thing that nobody has reported on is not listed." : "Nothing has been reported yet."}
+      >
+        <label class="check">
+          <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : "map", cursor: undefined })} /> Only what the map shows
+        </label>
+      </FactTable>
+    </div>
+  );
+}

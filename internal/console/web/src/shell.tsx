@@ -1,0 +1,93 @@
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { Banner } from "./banner";
+import { count } from "./format";
+import { Help, useShortcuts } from "./keys";
+import { Picture } from "./picture";
+import { Queue } from "./queue";
+import { adjust, href, useRoute, type Route } from "./route";
+import { SituationContext, useLiveSituation } from "./situation";
+import { toggleTheme } from "./theme";
+import { Treaty } from "./treaty";
+import type { Member } from "./types";
+import { Why } from "./why/page";
+
+const pages = [["", "Picture", "p"], ["contested", "Contested", "c"], ["treaty", "Treaty", "t"]] as const;
+
+/** The frame around every page of someone who has signed in. */
+export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
+  const situation = useLiveSituation(me);
+  const route = useRoute();
+  const { page, params } = route;
+  const [help, setHelp] = useState(false);
+  const main = useRef<HTMLElement>(null);
+  const contested = situation.overview.data?.contested;
+  const title = params.thing ?? pages.find(([name]) => name === page)?.[1] ?? "Picture";
+  useShortcuts();
+  useEffect(() => {
+    document.title = `${title} · ${me.network} · Entente`;
+    main.current?.scrollTo(0, 0);
+    if (document.activeElement === document.body) main.current?.focus();
+  }, [title, me.network]);
+  return (
+    <SituationContext.Provider value={situation}>
+      <button class="skip" onClick={() => main.current?.focus()}>Skip to the page</button>
+      <header class="top">
+        <a class="brand" href={href("")}><img src="/console/icon.svg" alt="Entente" /><b>{me.network}</b></a>
+        <nav aria-label="Pages">
+          {pages.map(([name, label, key]) => (
+            <a key={name} href={href(name)} data-key={key} aria-current={name === page ? "page" : undefined}>
+              {label}{name === "contested" && !!contested && <span class="badge">{count(contested)}</span>}
+            </a>
+          ))}
+        </nav>
+        <Search route={route} />
+        <span class="me"><bdi>{me.name}</bdi> {me.name !== me.role && <span class="quiet">{me.level || me.role}</span>}</span>
+        <button class="plain" onClick={toggleTheme} aria-label="Switch between light and dark" title="Light or dark">
+          <svg class="icon" viewBox="0 0 16 16" aria-hidden="true"><circle cx="8" cy="8" r="6" /><path class="filled" d="M8 2a6 6 0 0 1 0 12z" /></svg>
+        </button>
+        <button class="plain" data-key="?" onClick={() => setHelp(true)}>Keys</button>
+        <button class="plain" onClick={signOut}>Sign out</button>
+      </header>
+      <Banner />
+      <main ref={main} tabIndex={-1}>
+        {page === "why" ? <Why key={params.thing} params={params} />
+          : page === "contested" ? <Queue params={params} />
+          : page === "treaty" ? <Treaty />
+          : <Picture params={params} />}
+      </main>
+      {help && <Help closed={() => setHelp(false)} />}
+    </SituationContext.Provider>
+  );
+}
+
+/** Narrows the list on this page as one types, or from any other page searches the picture. */
+function Search({ route: { page, params } }: { route: Route }) {
+  const input = useRef<HTMLInputElement>(null);
+  const timer = useRef<number | undefined>(undefined);
+  const listing = page === "" || page === "contested";
+  useLayoutEffect(() => {
+    if (input.current && timer.current === undefined) input.current.value = params.text ?? "";
+  }, [page, params.text]);
+  const search = () => {
+    clearTimeout(timer.current);
+    timer.current = undefined;
+    const text = input.current?.value;
+    if (listing) adjust({ text, cursor: undefined });
+    else location.hash = href("", { text });
+  };
+  const typed = () => {
+    clearTimeout(timer.current);
+    if (listing) timer.current = setTimeout(search, 200);
+  };
+  const submit = (e: Event) => {
+    e.preventDefault();
+    search();
+    input.current?.blur();
+  };
+  return (
+    <form role="search" onSubmit={submit}>
+      <input ref={input} type="search" data-key="/" aria-label="Search things by name" placeholder="Search things by name" onInput={typed} />
+      <kbd aria-hidden="true">/</kbd>
+    </form>
+  );
+}

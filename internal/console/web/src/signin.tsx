@@ -1,0 +1,61 @@
+import { useState } from "preact/hooks";
+import { call, credentials, Failure } from "./api";
+import { useAction } from "./live";
+import { Problem } from "./marks";
+import type { Member } from "./types";
+
+const key = "entente.token";
+
+async function signIn(token: string, keep: Storage) {
+  const refused = new Error("This network does not accept that token. It may be mistyped, revoked, or another network's.");
+  if (!/^[!-~]+$/.test(token)) throw refused;
+  const me = await call<Member>("/v1/me", { token }).catch((err: unknown) => {
+    throw err instanceof Failure && err.status === 401 ? refused : err;
+  });
+  if (me.role === "source") throw new Error("That is a device's token, which can report but not read. Ask an operator for an officer's or a reader's.");
+  keep.setItem(key, (credentials.token = token));
+  return me;
+}
+
+/** Signs in with the token of a sign-in link, or with the one that was kept. */
+export async function resume() {
+  const linked = /^#token=(.+)/.exec(location.hash)?.[1];
+  if (linked) history.replaceState(null, "", "#/");
+  const token = linked ?? sessionStorage.getItem(key) ?? localStorage.getItem(key);
+  return token ? signIn(token, sessionStorage) : undefined;
+}
+
+export function forget() {
+  credentials.token = "";
+  sessionStorage.clear();
+  localStorage.removeItem(key);
+}
+
+export function SignIn({ error, signedIn }: { error: unknown; signedIn: (me: Member) => void }) {
+  const [token, setToken] = useState("");
+  const [stay, setStay] = useState(false);
+  const action = useAction();
+  const submit = (e: Event) => {
+    e.preventDefault();
+    action.run(() => signIn(token.trim(), stay ? localStorage : sessionStorage).then(signedIn));
+  };
+  return (
+    <main class="signin">
+      <form class="card" onSubmit={submit}>
+        <h1><img src="/console/icon.svg" alt="" /> Entente</h1>
+        <label class="field">Your token
+          <input type="password" name="token" autocomplete="current-password" required autofocus value={token} onInput={(e) => setToken(e.currentTarget.value)} />
+        </label>
+        <label class="check"><input type="checkbox" checked={stay} onChange={(e) => setStay(e.currentTarget.checked)} /> Stay signed in on this computer</label>
+        <Problem error={action.error ?? error} />
+        <button class="primary" disabled={action.busy}>Sign in</button>
+        <dl class="roles">
+          <dt>Reader</dt><dd>Sees the picture and asks why.</dd>
+          <dt>Officer</dt><dd>Also rules, where the treaty allows.</dd>
+          <dt>Operator</dt><dd>Also enrols officers and previews treaties.</dd>
+        </dl>
+        <p class="quiet small">Your network's operator issues tokens. In a trial, <code>entente up</code> prints a link that signs you in.</p>
+      </form>
+    </main>
+  );
+}

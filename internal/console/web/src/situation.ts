@@ -1,0 +1,39 @@
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import { useLive, type Live } from "./live";
+import { own } from "./meaning";
+import type { Features, Links, Member, Overview, Partner, Terms } from "./types";
+
+/** What every page knows: who is signed in, and how the network stands. */
+export type Situation = { me: Member; links: Live<Links>; overview: Live<Overview>; terms?: Terms; features?: Features };
+
+export const SituationContext = createContext<Situation>(undefined as never);
+
+export const useSituation = () => useContext(SituationContext);
+
+export function useLiveSituation(me: Member): Situation {
+  const links = useLive<Links>("/v1/links", {}, 1000, undefined, 5000);
+  const overview = useLive<Overview>("/v1/status", { stale: true }, 2000);
+  // The policy's version is in the address only so that a new treaty is read at once.
+  const terms = useLive<Terms>("/v1/treaty", { policy: overview.data?.policy_version }, Infinity, "in force").data;
+  const features = useLive<Features>("/console/features", {}, Infinity).data;
+  return { me, links, overview, terms, features };
+}
+
+/** Returns how long ago a network's timeline read some time. This computer's clock plays no part. */
+export function ageOn({ me, links }: Situation, network: string, at: string | null | undefined) {
+  const now = network === me.network ? links.data?.now : own(links.data?.partners, network)?.now;
+  return now && at ? Math.max(0, Date.parse(now) - Date.parse(at)) : undefined;
+}
+
+/** How old an import point may be before the partner's reports are marked stale. */
+export const staleAfter = 120_000;
+
+/** Reports whether a partner may know things that have not arrived. */
+export function isBehind(p: Partner) {
+  return p.link !== "up" || !p.as_of || (p.now !== null && Date.parse(p.now) - Date.parse(p.as_of) > staleAfter);
+}
+
+export function staleNetworks({ links }: Situation) {
+  return Object.entries(links.data?.partners ?? {}).filter(([, p]) => isBehind(p)).map(([name]) => name);
+}

@@ -1,0 +1,90 @@
+import { useEffect, useState } from "preact/hooks";
+import { call } from "./api";
+import { Draft } from "./draft";
+import { listed } from "./format";
+import { useAction, useLive } from "./live";
+import { Caveat, Problem } from "./marks";
+import { describeMandate } from "./meaning";
+import { useSituation } from "./situation";
+import type { Standing, Terms, Treaties } from "./types";
+
+const draftKey = "entente.draft";
+
+/** The treaty in force, its other versions, and what a draft would change. */
+export function Treaty() {
+  const { me, terms } = useSituation();
+  const all = useLive<Treaties & { stale?: never }>("/v1/treaties", {}, 5000);
+  const [edited, setEdited] = useState(() => sessionStorage.getItem(draftKey) ?? undefined);
+  useEffect(() => void (edited !== undefined && sessionStorage.setItem(draftKey, edited)), [edited]);
+  const action = useAction();
+  const load = (t: Standing) => action.run(async () => {
+    setEdited((await call<Terms>("/v1/treaty", { params: { digest: t.digest } })).text);
+    document.querySelector("textarea")?.focus();
+  });
+  return (
+    <article class="page">
+      <header><h1>{terms ? `Treaty, version ${terms.version}` : all.data?.in_force === "" ? "No treaty is in force" : "Treaty"}</h1></header>
+      {terms && <Summary terms={terms} />}
+      <section>
+        <h2>Versions and drafts</h2>
+        <Problem error={action.error} />
+        <div class="card wide">
+          <Caveat live={all} />
+          <table>
+            <thead><tr><th>Version</th><th>Digest</th><th>Standing</th><th>Signed by</th><th><span class="unseen">Text</span></th></tr></thead>
+            <tbody>
+              {all.data?.treaties.toReversed().map((t) => (
+                <tr key={t.digest}>
+                  <td>{t.version}</td>
+                  <td><code title={t.digest}>{t.digest.slice(0, 12)}</code></td>
+                  <td>
+                    {t.status}{t.status === "waiting" && ` for ${listed(t.unsigned ?? [])}`}
+                    {Object.entries(t.refusals ?? {}).map(([network, why]) => <blockquote key={network} dir="auto">{network}: {why}</blockquote>)}
+                  </td>
+                  <td>{listed(t.signed ?? [])}</td>
+                  <td class="number"><button onClick={() => load(t)}>Open the text</button></td>
+                </tr>
+              ))}
+            </tbody>
+          </table>
+        </div>
+      </section>
+      <Draft text={edited ?? terms?.text ?? ""} edit={setEdited} mayPreview={me.role === "operator"} />
+    </article>
+  );
+}
+
+function Summary({ terms }: { terms: Terms }) {
+  const members = Object.entries(terms.levels);
+  return (
+    <div class="pair">
+      <section>
+        <h2>How levels count</h2>
+        <div class="card wide">
+          <table>
+            <thead><tr><th>Class</th><th class="number">Weight</th>{members.map(([name]) => <th key={name}>{name}</th>)}</tr></thead>
+            <tbody>
+              {terms.classes.map((c, index) => (
+                <tr key={c.name}>
+                  <td><b>{c.name}</b></td><td class="number">{c.weight}</td>
+                  {members.map(([name, levels]) => <td key={name}>{levels.filter((l) => l.class === index).map((l) => l.name).join(", ")}</td>)}
+                </tr>
+              )).reverse()}
+            </tbody>
+          </table>
+        </div>
+      </section>
+      <section>
+        <h2>Who may rule</h2>
+        <div class="card wide">
+          {terms.mandates ? (
+            <table>
+              <thead><tr><th>On</th><th>Who</th></tr></thead>
+              <tbody>{terms.mandates.map((m, i) => <tr key={i}><td><b>{m.kinds?.join(", ") ?? "anything else"}</b></td><td>{describeMandate(terms, m)}</td></tr>)}</tbody>
+            </table>
+          ) : <p class="empty">Nobody.</p>}
+        </div>
+      </section>
+    </div>
+  );
+}

@@ -1,0 +1,89 @@
+// The API's answers, as /v1/openapi.json describes them.
+
+/** A number as the store spelt it. A float would round some. */
+export class Decimal {
+  constructor(readonly digits: string) {}
+  toString() {
+    return this.digits;
+  }
+}
+
+export type Value = string | boolean | Decimal;
+export type Status = "settled" | "contested" | "hearsay" | "unknown";
+export type Point = { lon: number; lat: number };
+export type Key = { thing: string; attribute: string };
+export type Import = { as_of: string | null; link: "up" | "down" | "paused" };
+export type Freshness = { imports: Record<string, Import>; policy_version: string; stale?: boolean };
+export type Outcome = { status: Status; value: Value | null; rule: string };
+
+export type Summary = Key & Outcome & {
+  rank?: number;
+  network?: string;
+  authority?: string;
+  source?: string;
+  reported_by?: string;
+  input_count: number;
+  position?: Point;
+};
+
+export type Report = {
+  id: string;
+  value?: Value;
+  network: string;
+  authority: string;
+  source: string;
+  level: string;
+  boot: string;
+  seq: Decimal;
+  observed_at?: string;
+  earliest: string | null;
+  latest: string | null;
+  confidence?: number;
+  withdrawn?: boolean;
+  home_only?: boolean;
+  repeats?: unknown;
+  cites?: unknown;
+  bulletin?: string;
+  ruling?: { weighed: string[] };
+  flags?: string[];
+  note?: string;
+};
+
+export type Input = Report & { class: string; weight: number; role: string };
+export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number };
+export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
+export type Page = Freshness & { facts: Summary[]; total: number; next?: string };
+export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };
+export type Cell = Record<Status, number> & { position: Point };
+export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number };
+export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number };
+export type Partner = Import & { now: string | null; backlog: number; urgent_backlog: number };
+export type Links = { store: string; now: string | null; partners: Record<string, Partner> };
+export type Member = { network: string; name: string; role: "source" | "officer" | "reader" | "operator"; authority?: string; level?: string };
+export type Features = { basemap: boolean; lab: boolean };
+
+export type Standing = { digest: string; version: number; status: string; signed?: string[]; unsigned?: string[]; refusals?: Record<string, string> };
+export type Treaties = { in_force: string; treaties: Standing[] };
+export type Mandate = { kinds?: string[]; by: string[]; together: boolean; class: number };
+export type Scale = { kinds?: string[]; hazards?: Value[]; clear?: Value[]; hazard_at?: Decimal; low_is_cautious: boolean };
+export type Terms = {
+  digest: string;
+  version: number;
+  text: string;
+  urgent?: string[];
+  classes: { name: string; weight: number }[];
+  levels: Record<string, { name: string; class: number }[]>;
+  mandates?: Mandate[];
+  default: Scale;
+  scales: Record<string, Scale[]>;
+};
+
+export type Preview = Freshness & {
+  examined: number;
+  changed: number;
+  value_changed: number;
+  newly_contested: number;
+  newly_settled: number;
+  facts: (Key & { now: Outcome; draft: Outcome })[];
+  next?: string;
+};

@@ -1,0 +1,83 @@
+import { count, interval, span, zone } from "../format";
+import { Tag } from "../marks";
+import { own, roles } from "../meaning";
+import { adjust } from "../route";
+import { staleNetworks, useSituation } from "../situation";
+import type { Input, Verdict } from "../types";
+import { lineage, Remarks, Says } from "./report";
+import { Axis, Bar, shifted, windowOf, type Window } from "./timeline";
+
+export const inputsPerPage = 50;
+
+const standing = ["supports", "opposes", "ruling", "pending", "reopened"];
+
+/** A page of a fact's inputs, each network's on its own timeline. */
+export function Inputs({ fact, offset, notes }: { fact: Verdict; offset: number; notes?: Record<string, string> }) {
+  const situation = useSituation();
+  const { me, links } = situation;
+  const networks = [...new Set(fact.inputs.map((i) => i.network))].sort((a, b) => Number(b === me.network) - Number(a === me.network) || a.localeCompare(b));
+  const ahead = (network: string) => {
+    const [theirs, ours] = [own(links.data?.partners, network)?.now, links.data?.now];
+    return theirs && ours ? 1000 * Math.round((Date.parse(theirs) - Date.parse(ours)) / 1000) : 0;
+  };
+  const home = windowOf(fact.inputs, ahead);
+  const heaviest = Math.max(1, ...fact.inputs.map((i) => i.weight));
+  return (
+    <section>
+      <h2>Inputs <span class="quiet">{count(fact.input_count)}</span></h2>
+      <div class="card wide">
+        <table class="inputs">
+          <thead><tr><th>Says</th><th>Role</th><th>Weight</th><th>Source and authority</th><th>Level and class</th><th class="when">Made within ({zone})</th></tr></thead>
+          {networks.map((network) => {
+            const [lead, lane] = [ahead(network), shifted(home, ahead(network))];
+            return (
+              <tbody key={network}>
+                <tr class="lane">
+                  <th colSpan={5} scope="rowgroup">
+                    {network}{" "}
+                    <span class="quiet">
+                      {network === me.network ? "this network" : "on its own timeline"}
+                      {Math.abs(lead) >= 5000 && `, which reads about ${span(Math.abs(lead))} ${lead > 0 ? "ahead of" : "behind"} ours`}
+                    </span>{" "}
+                    {staleNetworks(situation).includes(network) && <Tag name="stale" />}
+                  </th>
+                  <td><Axis window={lane} /></td>
+                </tr>
+                {fact.inputs.filter((i) => i.network === network).map((i) => <Row key={i.id} fact={fact} input={i} note={own(notes, i.id)} lane={lane} heaviest={heaviest} />)}
+              </tbody>
+            );
+          })}
+        </table>
+        {(offset > 0 || fact.next_offset) && (
+          <div class="pager">
+            <span>{count(offset + 1)} to {count(offset + fact.inputs.length)} of {count(fact.input_count)}; those that count come first</span>
+            <button disabled={offset === 0} onClick={() => adjust({ offset: Math.max(0, offset - inputsPerPage) || undefined })}>Previous</button>
+            <button disabled={!fact.next_offset} onClick={() => adjust({ offset: fact.next_offset })}>Next</button>
+          </div>
+        )}
+      </div>
+      <p class="quiet small">
+        Each bar holds the true time of its report; a dashed end has no bound.
+        {networks.length > 1 && " The networks share no clock, so their timelines are lined up only roughly. The verdict takes one report as later than another only where that is proven."}
+      </p>
+    </section>
+  );
+}
+
+function Row({ fact, input: i, note, lane, heaviest }: { fact: Verdict; input: Input; note?: string; lane: Window; heaviest: number }) {
+  const [role, meaning] = own(roles, i.role) ?? [i.role, ""];
+  const counts = standing.includes(i.role);
+  return (
+    <>
+      <tr class={`input ${counts ? "" : "spent"} role-${i.role}`}>
+        <td><Says of={fact} report={i} /></td>
+        <td title={meaning}><span class="role">{role}</span>{!["supports", "opposes"].includes(i.role) && <div class="quiet small">{meaning}</div>}</td>
+        <td class="weight">{i.weight > 0 ? <>{count(i.weight)}<b style={{ width: `${(100 * i.weight) / heaviest}%` }} /></> : <span class="quiet">none</span>}</td>
+        <td title={`Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><bdi>{i.source}</bdi><div class="quiet small"><bdi>{i.authority}</bdi></div></td>
+        <td><bdi>{i.level}</bdi><div class="quiet small">{i.class ? `counts as ${i.class}` : "has no class"}</div></td>
+        <td><Bar report={i} window={lane} /><div class="quiet small">{interval(i)}</div></td>
+      </tr>
+      {(note || lineage(i).length > 0) && <tr class="remarks"><td /><td colSpan={5}><Remarks report={i} note={note} /></td></tr>}
+    </>
+  );
+}

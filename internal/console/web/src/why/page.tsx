@@ -1,0 +1,133 @@
+import { useState } from "preact/hooks";
+import { download } from "../api";
+import { count, listed, moment } from "../format";
+import { useAction, useLive } from "../live";
+import { Caveat, Icon, Problem, Shown, Tag } from "../marks";
+import { markOf, own } from "../meaning";
+import { adjust, whyHref, type Route } from "../route";
+import { staleNetworks, useSituation } from "../situation";
+import type { Freshness, History as Past, Thing, Treaties, Verdict } from "../types";
+import { History } from "./history";
+import { Inputs, inputsPerPage } from "./inputs";
+import { Decide } from "./ruling";
+
+/** One fact: what it is, why, and all that was ever said of it. */
+export function Why({ params: { thing = "", attribute, treaty, offset } }: { params: Route["params"] }) {
+  const live = useLive<Thing>("/v1/thing", { thing, treaty, limit: 1, stale: true }, 3000, thing);
+  const open = attribute ?? live.data?.facts[0]?.attribute;
+  return (
+    <article class="page">
+      <header>
+        <h1><bdi>{thing}</bdi></h1>
+        <Share thing={thing} />
+      </header>
+      <nav class="tabs" aria-label="Attributes">
+        {live.data?.facts.map((f) => (
+          <a key={f.attribute} href={whyHref(f, treaty)} aria-current={f.attribute === open ? "page" : undefined}>
+            <bdi class="quiet">{f.attribute}</bdi> <Shown of={f} outcome={f} />
+          </a>
+        ))}
+        {live.data?.next && <span class="quiet">The picture's table lists its other attributes.</span>}
+      </nav>
+      {open === undefined ? <Caveat live={live} /> : <Fact key={open} thing={thing} attribute={open} treaty={treaty} offset={Number(offset) || 0} />}
+    </article>
+  );
+}
+
+function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: string; treaty?: string; offset: number }) {
+  const situation = useSituation();
+  const [shown, setShown] = useState(25);
+  const key = { thing, attribute, stale: true };
+  const live = useLive<Verdict & Freshness>("/v1/fact", { ...key, treaty, offset, limit: inputsPerPage }, 2000, `under ${treaty}`);
+  const fact = live.data;
+  // History is read from disk, so it is asked for again only when the inputs change, and then not often if it is long.
+  const [asked, setAsked] = useState<{ ids: string; at: number }>();
+  const past = useLive<Past>(asked && "/v1/history", { ...key, limit: shown, notes_of: asked?.ids }, 60_000, "history", 120_000);
+  const ids = fact?.inputs.map((i) => i.id).sort().join();
+  const total = past.data?.total;
+  if (ids !== undefined && (!asked || (ids !== asked.ids && total !== undefined && Date.now() - asked.at > total / 10))) {
+    setAsked({ ids, at: Date.now() });
+  }
+
+  if (live.error?.status === 404) {
+    return (
+      <section class="verdict unknown">
+        <Icon name="unknown" />
+        <div><p class="sentence">Unknown: no report on this has reached {situation.me.network}. That does not mean all is well.</p><Gaps /></div>
+      </section>
+    );
+  }
+  return (
+    <>
+      <Caveat live={live} />
+      {fact && (
+        <>
+          {treaty && <p class="notice">This is how another treaty text would judge today's reports. <a href={whyHref(fact)}>See the verdict in force</a></p>}
+          <section class={`verdict ${markOf(situation.terms, fact, fact)}`}>
+            <Icon name={markOf(situation.terms, fact, fact)} />
+            <div>
+              <p class="sentence" role="status">{fact.sentence}</p>
+              {fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
+              <Gaps imports={fact.imports} />
+            </div>
+            {!treaty && <Decide fact={fact} />}
+          </section>
+          <Inputs fact={fact} offset={offset} notes={past.data?.notes} />
+          <History live={past} fact={fact} more={shown < 10_000 ? () => setShown(Math.min(10_000, 4 * shown)) : undefined} />
+          <footer class="quiet small">
+            <Under treaty={treaty} />
+            <span>Rule <code>{fact.rule}</code></span>
+            <span>Policy <code>{fact.policy_version.slice(0, 12)}</code></span>
+            {fact.position && <span>At {fact.position.lat.toFixed(5)}, {fact.position.lon.toFixed(5)}</span>}
+          </footer>
+        </>
+      )}
+    </>
+  );
+}
+
+/** Names the networks whose newest reports this verdict may lack. */
+function Gaps({ imports }: Partial<Freshness>) {
+  const situation = useSituation();
+  const gaps = staleNetworks(situation).map((name) => {
+    const point = own(imports ?? situation.links.data?.partners, name)?.as_of;
+    return point ? `${name} since ${moment(point)}` : name;
+  });
+  return gaps.length ? <p><Tag name="stale" /> Reports from {listed(gaps)} may be missing.</p> : null;
+}
+
+function Under({ treaty }: { treaty?: string }) {
+  const all = useLive<Treaties>("/v1/treaties", {}, 30_000).data;
+  if (!all) return null;
+  return (
+    <label>Judged under{" "}
+      <select name="treaty" value={treaty ?? ""} onChange={(e) => adjust({ treaty: e.currentTarget.value, offset: undefined })}>
+        {all.treaties.map((t) => (
+          <option key={t.digest} value={t.digest === all.in_force ? "" : t.digest}>treaty version {t.version}, {t.status} ({t.digest.slice(0, 6)})</option>
+        ))}
+      </select>
+    </label>
+  );
+}
+
+function Share({ thing }: { thing: string }) {
+  const [copied, setCopied] = useState(false);
+  const action = useAction();
+  const copy = () => action.run(async () => {
+    await navigator.clipboard.writeText(location.href);
+    setCopied(true);
+    setTimeout(() => setCopied(false), 2000);
+  });
+  const save = (label: string, hint: string, path: string, suffix: string) => (
+    <button title={hint} disabled={action.busy} onClick={() => action.run(() => download(thing.slice(0, 100) + suffix, path, { thing }))}>{label}</button>
+  );
+  return (
+    <div class="actions">
+      <Problem error={action.error} />
+      <button onClick={copy} aria-live="polite">{copied ? "Copied" : "Copy link"}</button>
+      {save("Evidence", "Save a bundle that 'entente verify' checks with no server", "/v1/evidence", ".evidence")}
+      {save("Lineage", "Save the lineage as W3C PROV-JSON", "/v1/prov", ".prov.json")}
+      {save("All reports", "Save every report on this thing, one JSON object a line", "/v1/observations", ".ndjson")}
+    </div>
+  );
+}

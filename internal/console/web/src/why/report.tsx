@@ -1,0 +1,57 @@
+import { moment, plural, span } from "../format";
+import { Icon, Said } from "../marks";
+import { isHazard, own, scaleOf } from "../meaning";
+import { useSituation } from "../situation";
+import { Decimal, type Key, type Report } from "../types";
+
+export function Says({ of, report }: { of: Key; report: Report }) {
+  const hazard = isHazard(scaleOf(useSituation().terms, of), report.value);
+  return (
+    <>
+      <span class="shown">{hazard && <Icon name="hazard" />}{report.withdrawn ? <i>takes it back</i> : <Said value={report.value} />}</span>
+      {report.confidence !== undefined && report.confidence < 100 && <div class="quiet small">{report.confidence}% sure</div>}
+    </>
+  );
+}
+
+/** Words a reference to another report. A partner's record may hold any JSON there. */
+function reference(to: unknown): string {
+  if (Array.isArray(to)) return to.map(reference).join("; ");
+  if (typeof to === "string") return to;
+  const { network, source, boot, seq } = (to ?? {}) as Partial<Report>;
+  return [network, source, boot].every((part) => typeof part === "string") && seq instanceof Decimal
+    ? `report ${seq.digits} of ${source} in ${network} (boot ${boot})`
+    : JSON.stringify(to);
+}
+
+const flags: Record<string, string> = {
+  twin: "Another report has the same source, boot and number: the device may be cloned",
+  renumbered: "The device started its numbering again",
+  unreadable: "In a later format than this store reads",
+};
+
+/** Returns where a report comes from, if not first-hand, and whatever is odd about it. */
+export function lineage(r: Report) {
+  const lines = [];
+  if (r.ruling && !r.withdrawn) lines.push(`A ruling that weighed ${plural(r.ruling.weighed.length, "input")}`);
+  if (r.repeats) lines.push(`Repeats ${reference(r.repeats)}`);
+  if (r.bulletin) lines.push(`Retells the bulletin ${r.bulletin}`);
+  if (r.cites) lines.push(`Cites ${reference(r.cites)}`);
+  if (r.home_only) lines.push("Home only: no other network sees it");
+  if (r.observed_at) {
+    const read = Date.parse(r.observed_at);
+    const wrong = Math.max(r.latest ? read - Date.parse(r.latest) : 0, r.earliest ? Date.parse(r.earliest) - read : 0);
+    if (wrong > 60_000) lines.push(`The device's own clock read ${moment(read)}, at least ${span(wrong)} off`);
+  }
+  return [...lines, ...(r.flags ?? []).map((flag) => own(flags, flag) ?? flag)];
+}
+
+/** A report's note and lineage. */
+export function Remarks({ report, note = report.note }: { report: Report; note?: string }) {
+  return (
+    <>
+      {note && <blockquote dir="auto">{note}</blockquote>}
+      {lineage(report).map((line) => <div key={line} class="lineage quiet small">{line}</div>)}
+    </>
+  );
+}
