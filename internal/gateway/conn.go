@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -61,6 +62,18 @@ type conn struct {
 }
 
 func newConn(w *wire, secure *tls.Conn) *conn { return &conn{secure, w, w.link} }
+
+// Write makes TLS records of half the usual size. One is of no use until it is
+// whole, which takes seconds on a slow link, and the halving costs 0.1%.
+func (c *conn) Write(p []byte) (n int, err error) {
+	for record := range slices.Chunk(p, 8<<10) {
+		written, err := c.Conn.Write(record)
+		if n += written; err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}
 
 // Close sends no TLS alert, which could block on a dead link. HTTP's own
 // framing shows a cut answer.

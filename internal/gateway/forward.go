@@ -171,8 +171,8 @@ func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (
 	}()
 	buf := chunks.Get().(*[chunk]byte)
 	defer chunks.Put(buf)
-	for {
-		n, readErr := body.Read(buf[:])
+	for size, last := leastPiece, time.Now(); ; size, last = nextPiece(size, time.Since(last)), time.Now() {
+		n, readErr := body.Read(buf[:size])
 		if n > 0 {
 			if err := pace(ctx, h.answer, n); err != nil {
 				return err
@@ -188,6 +188,21 @@ func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (
 			return err
 		}
 	}
+}
+
+const leastPiece = 1 << 10
+
+// nextPiece returns how much of an answer to read next, given how long the last
+// piece took. Large pieces cost less, but are passed on only when whole: on a slow
+// or capped link they would look like a stall, and be lost when it drops.
+func nextPiece(size int, took time.Duration) int {
+	switch {
+	case took < 250*time.Millisecond:
+		return min(2*size, chunk)
+	case took > time.Second:
+		return max(size/4, leastPiece)
+	}
+	return size
 }
 
 // bare drops the headers that net/http would add. Every byte on a link is paid for.

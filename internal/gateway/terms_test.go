@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -132,4 +133,37 @@ func TestPartnerCannotChooseItsNameOrPathOrSize(t *testing.T) {
 			p.Errorf("a store's own large request gave %v", err)
 		}
 	})
+}
+
+// A store takes a long silence in a stream for a stall, and starts again.
+func TestSlowStreamsNeverFallSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		link    memnet.Path
+		cap     int64
+		streams int
+	}{"capped": {near, trickle.BytesPerSecond, 6}, "slow": {memnet.Path{BytesPerSecond: 2000}, 0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, c.link, func(p pair) {
+				p.a.gateway.Pool, p.b.gateway.Pool = 3, 3
+				p.b.admit(Admission{BytesPerSecond: c.cap})
+			}, func(p pair) {
+				time.Sleep(10 * time.Second)
+				var wg sync.WaitGroup
+				defer wg.Wait()
+				for range c.streams {
+					wg.Go(func() {
+						stream := must(pour.Open(p.Context(), p.a.across(), 100_000))
+						defer stream.Close()
+						for range 100 {
+							start := time.Now()
+							if must(io.CopyN(io.Discard, stream, 1000)); time.Since(start) > 10*time.Second {
+								p.Errorf("no byte for %s", time.Since(start))
+								return
+							}
+						}
+					})
+				}
+			})
+		})
+	}
 }

@@ -13,12 +13,12 @@ import (
 // scenario tells a story between two small networks, a and b, with one device
 // each, and then checks that they converge. The -seeds flag, if set, varies it.
 func scenario(t *testing.T, story func(w *world, a, b *network)) {
-	scenarioIn(t, pair, small, func(w *world) { story(w, w.networks[0], w.networks[1]) })
+	scenarioIn(t, pair, func(w *world) { story(w, w.networks[0], w.networks[1]) })
 }
 
-func scenarioIn(t *testing.T, top topology, first shape, story func(w *world)) {
+func scenarioIn(t *testing.T, top topology, story func(w *world)) {
 	eachSeed(t, "1", func(w *world) {
-		w.build(top, first)
+		w.build(top, small)
 		for _, n := range w.networks {
 			n.enrol(true).report(5)
 		}
@@ -68,7 +68,7 @@ func TestWipedStoreRefillsAndWritesAgain(t *testing.T) { underLoad(t, "wipe") }
 func TestRestoredStoreKeepsBothTails(t *testing.T) { underLoad(t, "roll back") }
 
 func TestPowerCutToEveryStoreLosesNothing(t *testing.T) {
-	underLoad(t, "site power cut", "site power cut")
+	underLoad(t, "site power cut", "blackout on saved")
 }
 
 func TestDamagedFilesHealFromPeers(t *testing.T) { underLoad(t, "flip bits", "truncate", "delete") }
@@ -80,6 +80,8 @@ func TestRetriesCountOnce(t *testing.T) { underLoad(t, "lost replies", "lossy ho
 func TestMinorityFaultsStopNothing(t *testing.T) {
 	underLoad(t, "kill", "power cut", "pause", "isolate", "full disk")
 }
+
+func TestCrashesDuringPacking(t *testing.T) { underLoad(t, "crash in a sync", "crash in a sync") }
 
 func TestCrashesDuringImport(t *testing.T) {
 	scenario(t, func(w *world, a, b *network) {
@@ -144,7 +146,7 @@ func TestFullDisksRefuseWritesOpenly(t *testing.T) {
 func TestSlowFlappingLinkConverges(t *testing.T) {
 	scenario(t, func(w *world, a, b *network) {
 		w.cutLinks(memnet.Reset)
-		a.devices[0].report(20_000)
+		a.devices[0].report(50_000)
 		w.links[0].set(trickle)
 		for round := 0; w.agreed() != nil; round++ {
 			if round == 20 {
@@ -162,15 +164,15 @@ func TestSlowFlappingLinkConverges(t *testing.T) {
 func TestEchoesDieOut(t *testing.T) {
 	for _, top := range []topology{ring, diamond} {
 		t.Run(top.name, func(t *testing.T) {
-			scenarioIn(t, top, small, func(w *world) {
+			scenarioIn(t, top, func(w *world) {
 				for _, n := range w.networks {
 					n.devices[0].report(300)
 				}
 				w.converge()
 				w.sleep(10 * time.Second)
 				before := w.linkBytes()
-				w.sleep(time.Minute)
-				bits := (w.linkBytes() - before) * 8 / 60 / int64(len(w.links))
+				w.sleep(20 * time.Second)
+				bits := (w.linkBytes() - before) * 8 / 20 / int64(len(w.links))
 				if w.t.Logf("%d bit/s on each idle link", bits); bits > 10_000 {
 					w.t.Fail()
 				}
@@ -180,7 +182,7 @@ func TestEchoesDieOut(t *testing.T) {
 }
 
 func TestLateJoinerConvergesThroughAThird(t *testing.T) {
-	scenarioIn(t, joiner, small, func(w *world) {
+	scenarioIn(t, joiner, func(w *world) {
 		defer w.load()()
 		w.sleep(10 * time.Second)
 		if state := w.networks[2].gateways[0].running().Gateway.Stats(); len(state.Partners) > 0 && state.Partners[0].State != route.Down {

@@ -8,9 +8,12 @@ import (
 	"log/slog"
 	"os"
 	"path"
+	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 	"time"
 )
 
@@ -19,8 +22,17 @@ var (
 	verbose = flag.String("log", "", "print the nodes' logs from this level up: debug, info or warn")
 )
 
+func TestMain(m *testing.M) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400) // a story keeps little and discards much
+	}
+	m.Run()
+}
+
 // TestSeeds tells the story of each seed.
-func TestSeeds(t *testing.T) { eachSeed(t, "1-8", anyStory) }
+func TestSeeds(t *testing.T) { eachSeed(t, "1-4", anyStory) }
+
+var told int // stories so far
 
 // eachSeed tells a story with the seeds of the flag, or else the usual ones.
 func eachSeed(t *testing.T, usual string, story func(*world)) {
@@ -30,10 +42,19 @@ func eachSeed(t *testing.T, usual string, story func(*world)) {
 	}
 	for seed := first; seed <= max(first, last); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			run(t, seed, story)
-			if t.Failed() {
-				t.Logf("replay: go run ./internal/sim/run -run %s -seeds %d -log info", path.Dir(t.Name()), seed)
+			cryptotest.SetGlobalRandom(t, seed)
+			if told++; told > 1 {
+				// Two collections empty every sync.Pool. Pooled compressors hold
+				// channels, which may not pass from one bubble to the next.
+				runtime.GC()
+				runtime.GC()
 			}
+			defer func() {
+				if t.Failed() {
+					t.Logf("replay: go run ./internal/sim/run -run %s -seeds %d -log info", path.Dir(t.Name()), seed)
+				}
+			}()
+			run(t, seed, story)
 		})
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -46,7 +45,6 @@ type world struct {
 
 // simulate runs a story in a new world, which logs to out.
 func simulate(t *testing.T, seed uint64, out io.Writer, level slog.Level, story func(*world)) {
-	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		w := &world{t: t, ctx: ctx, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), began: time.Now()}
