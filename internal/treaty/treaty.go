@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"entente/internal/record"
+	"entente/internal/settings"
 )
 
 // Format is the version of the file's layout that this package reads.
@@ -203,6 +204,5 @@ func Digest(text []byte) string {
 // turns CRLF into LF and ends the text with exactly one LF. Parse reads only
 // the normal text, so files with one digest have one meaning.
 func normal(text []byte) []byte {
-	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
-	return append(bytes.TrimRight(text, "\n"), '\n')
+	return append(bytes.TrimRight(settings.Plain(text), "\n"), '\n')
 }

@@ -1,4 +1,4 @@
-package treaty
+package settings
 
 import (
 	"bytes"
@@ -9,7 +9,7 @@ import (
 )
 
 // places says where in a text each setting stands. The TOML decoder reports
-// positions only for its own errors, and a wrong class name is not one of them.
+// positions only for its own errors, and a wrong choice is not one of them.
 type places struct {
 	text   []byte
 	ranges map[string]unstable.Range // by path
@@ -102,8 +102,8 @@ func (p places) line(path string) int {
 
 func lineAt(text []byte, offset int) int { return 1 + bytes.Count(text[:offset], []byte("\n")) }
 
-// replace returns the text with another value for a top-level setting.
-func (p places) replace(key, value string) []byte {
-	r := p.ranges[childPath("", key)]
-	return bytes.Join([][]byte{p.text[:r.Offset], p.text[r.Offset+r.Length:]}, []byte(value))
+// Replace returns a valid text with another value for a top-level setting.
+func Replace(text []byte, key, value string) []byte {
+	r := locate(text).ranges[childPath("", key)]
+	return bytes.Join([][]byte{text[:r.Offset], text[r.Offset+r.Length:]}, []byte(value))
 }
