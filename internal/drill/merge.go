@@ -136,14 +136,19 @@ func (m *merge) stopTraffic(ctx context.Context, into *field.Service) error {
 }
 
 func (m *merge) soak(ctx context.Context, rates field.Rates) error {
-	if m.Soak <= 0 {
+	if m.Soak <= 0 && len(m.Resize) == 0 {
 		return nil
 	}
 	if err := tell(ctx, m.swarms, part.StartTraffic, rates.Again(), nil); err != nil {
 		return err
 	}
-	m.say("soaking for %v", m.Soak)
-	host.Sleep(ctx, m.Soak)
+	if err := m.resize(ctx); err != nil {
+		return err
+	}
+	if m.Soak > 0 {
+		m.say("soaking for %v", m.Soak)
+		host.Sleep(ctx, m.Soak)
+	}
 	var service field.Service
 	err := m.stopTraffic(ctx, &service)
 	m.SoakWrite, m.SoakRead = new(latencyOf(service.Writes)), new(latencyOf(service.Reads))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"entente/internal/drill/field"
@@ -38,6 +39,7 @@ type Options struct {
 	Profile     bool          `group:"During the merge:" help:"Write each node's processor profiles of the storm and the merge beside its log. Needs --dir."`
 
 	Soak     time.Duration `group:"Afterwards:" placeholder:"3m" help:"Keep the traffic going this long before the check, while you harm the machines."`
+	Resize   []int         `group:"Afterwards:" placeholder:"6,12,4" help:"Before the check, take the first network to each of these numbers of stores, under traffic and with a kill in each move."`
 	Sample   int           `default:"20000" group:"Afterwards:" help:"Things whose verdicts the reference model recomputes."`
 	Idle     time.Duration `group:"Afterwards:" placeholder:"30s" help:"Measure the idle link for this long."`
 	Restart  bool          `group:"Afterwards:" help:"Time the restart of a store."`
@@ -79,6 +81,10 @@ func (o *Options) complete() error {
 		return errors.New("--faults runs one storm and one merge, and chooses its own faults")
 	case (o.Faults || o.KillStore || o.PauseStore) && o.Stores < 3:
 		return errors.New("a network needs three stores to lose one")
+	case len(o.Resize) > 0 && (len(o.Hosts) > 0 || len(o.Link) > 1 || o.Faults || o.Again || o.Stores < 3):
+		return errors.New("--resize runs on one machine after one fresh merge, from at least three stores, without --faults")
+	case len(o.Resize) > 0 && (slices.Min(o.Resize) < o.Stores || slices.Max(o.Resize) > 40 || o.Resize[len(o.Resize)-1] != o.Stores):
+		return errors.New("--resize must stay between --stores and 40, and end at --stores")
 	case o.KillGateway && o.Gateways < 2:
 		return errors.New("a network needs two gateways to lose one")
 	case o.DropEvery != 0 && o.DropEvery < time.Second || o.PauseEvery < 0:

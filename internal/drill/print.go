@@ -63,6 +63,9 @@ func (r *Report) printMerge(m *Merge, line lineFunc) {
 	line("writes", "%v", m.Write)
 	line("reads", "%v", m.Read)
 	line("new reports cross", "%v", m.Crossing)
+	for _, move := range m.Moves {
+		line("resized", "from %d stores to %d in %.1f s, with %s killed", move.From, move.To, move.Seconds, move.Killed)
+	}
 	if m.SoakWrite != nil {
 		line("writes in the soak", "%v", m.SoakWrite)
 		line("reads in the soak", "%v", m.SoakRead)

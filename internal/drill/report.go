@@ -72,6 +72,7 @@ type Merge struct {
 	Crossing  Latency  `json:"crossing"`
 	SoakWrite *Latency `json:"soak_write,omitempty"`
 	SoakRead  *Latency `json:"soak_read,omitempty"`
+	Moves     []Move   `json:"moves,omitempty"`
 
 	StoreCPUSeconds   float64 `json:"store_cpu_seconds"`
 	GatewayCPUSeconds float64 `json:"gateway_cpu_seconds"`

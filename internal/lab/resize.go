@@ -15,37 +15,48 @@ import (
 	"entente/internal/lab/machine"
 )
 
-// AddStore starts one more store on this machine, and publishes a map that has
-// it. The store is a guest: tasks reach it, but the Cluster does not list it.
-func (l *Lab) AddStore(ctx context.Context, network string) (Node, error) {
-	port, release, err := reservePorts(2)
+// AddStores starts more stores on this machine, and publishes one map that has
+// them. They are guests: tasks reach them, but the Cluster does not list them.
+func (l *Lab) AddStores(ctx context.Context, network string, count int) ([]Node, error) {
+	port, release, err := reservePorts(2 * count)
 	if err != nil {
-		return Node{}, err
+		return nil, err
 	}
 	l.mu.Lock()
-	l.guests++
-	slot := len(l.Nodes) + l.guests
+	firstSlot := len(l.Nodes) + l.guests + 1
+	l.guests += count
 	l.closers = append(l.closers, release)
 	l.mu.Unlock()
-	n := Node{
-		Name: fmt.Sprintf("%s-guest-%d", network, slot), Network: network, Role: Store,
-		Outward: net.JoinHostPort(loopback, strconv.Itoa(port)), Address: net.JoinHostPort(loopback, strconv.Itoa(port+1)),
+	guests := make([]Node, count)
+	var change found.Change
+	for i := range guests {
+		guests[i] = Node{
+			Name: fmt.Sprintf("%s-guest-%d", network, firstSlot+i), Network: network, Role: Store,
+			Outward: net.JoinHostPort(loopback, strconv.Itoa(port+2*i)), Address: net.JoinHostPort(loopback, strconv.Itoa(port+2*i+1)),
+		}
+		change.Add = append(change.Add, l.spec(&guests[i]))
 	}
-	if err := l.changeMap(ctx, network, found.Change{Add: []found.Spec{l.spec(&n)}}); err != nil {
-		return n, err
+	if err := l.changeMap(ctx, network, change); err != nil {
+		return guests, err
 	}
-	if err := l.install(ctx, n, true); err != nil {
-		return n, err
+	for i, n := range guests {
+		if err := l.install(ctx, n, true); err != nil {
+			return guests, err
+		}
+		if err := l.On(ctx, machine.Task{Verb: machine.Declare, Network: network, Slot: firstSlot + i, Address: n.Address}, n); err != nil {
+			return guests, err
+		}
 	}
-	if err := l.On(ctx, machine.Task{Verb: machine.Declare, Network: network, Slot: slot, Address: n.Address}, n); err != nil {
-		return n, err
-	}
-	return n, l.On(ctx, machine.Task{Verb: machine.Start}, n)
+	return guests, l.On(ctx, machine.Task{Verb: machine.Start}, guests...)
 }
 
-// Drain publishes a map without a store. The store must run until the map is settled.
-func (l *Lab) Drain(ctx context.Context, n Node) error {
-	return l.changeMap(ctx, n.Network, found.Change{Drain: []string{n.Name}})
+// Drain publishes a map without some stores. They must run until the map is settled.
+func (l *Lab) Drain(ctx context.Context, network string, stores ...Node) error {
+	var change found.Change
+	for _, n := range stores {
+		change.Drain = append(change.Drain, n.Name)
+	}
+	return l.changeMap(ctx, network, change)
 }
 
 func (l *Lab) changeMap(ctx context.Context, network string, change found.Change) error {

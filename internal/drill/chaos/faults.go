@@ -200,7 +200,7 @@ func (l *lane) blackout() {
 
 // resize adds a store and drains it again, with a kill in the middle of each move.
 func (l *lane) resize() {
-	var guest lab.Node
+	var guests []lab.Node
 	move := func(change func() error) {
 		l.try(change)
 		l.wait(0, 200*time.Millisecond)
@@ -208,12 +208,12 @@ func (l *lane) resize() {
 		l.try(func() error { return l.Lab.AwaitMap(l.ctx, l.network) })
 	}
 	move(func() (err error) {
-		guest, err = l.Lab.AddStore(l.ctx, l.network)
+		guests, err = l.Lab.AddStores(l.ctx, l.network, 1)
 		return err
 	})
 	l.linger()
-	move(func() error { return l.Lab.Drain(l.ctx, guest) })
-	l.on(machine.Task{Verb: machine.Kill}, guest)
+	move(func() error { return l.Lab.Drain(l.ctx, l.network, guests...) })
+	l.on(machine.Task{Verb: machine.Kill}, guests...)
 }
 
 // breakLinks breaks the victim's links, or half the time all links.
