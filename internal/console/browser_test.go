@@ -1,0 +1,191 @@
+package console_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"entente/client"
+	"entente/internal/lab/labtest"
+)
+
+// A tab is a console in its own headless Chromium. Its methods fail the test.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+	url string
+}
+
+func browse(t *testing.T, url string) *tab {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip("no chromium on PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(path), chromedp.WindowSize(1400, 1000), chromedp.WSURLReadTimeout(time.Minute),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		// WebGL in software, for the map.
+		chromedp.Flag("use-angle", "swiftshader"), chromedp.Flag("enable-unsafe-swiftshader", true))
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stop)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	b := &tab{t, ctx, url}
+	b.do(chromedp.Navigate(url))
+	b.run(`window.troubles = [],
+		addEventListener("securitypolicyviolation", (e) => troubles.push(e.violatedDirective + " " + e.blockedURI)),
+		addEventListener("error", (e) => troubles.push(e.message)),
+		addEventListener("unhandledrejection", (e) => troubles.push(String(e.reason)))`)
+	t.Cleanup(func() {
+		if troubles := b.run(`troubles.concat(performance.getEntriesByType("resource").map((r) => r.name).filter((n) => !n.startsWith(origin))).join("\n")`); troubles != "" {
+			t.Errorf("errors, policy violations or requests elsewhere:\n%s", troubles)
+		}
+	})
+	return b
+}
+
+// signedIn opens a network's console with a token.
+func signedIn(t *testing.T, l labtest.Lab, network, token string) *tab {
+	t.Helper()
+	b := browse(t, l.Networks[network].URLs[0])
+	b.fill("[name=token]", token+"\r")
+	b.see(".brand", network)
+	return b
+}
+
+func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, steps...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// run evaluates a script, with args quoted into it, and returns the result as text.
+func (b *tab) run(script string, args ...string) string {
+	b.t.Helper()
+	var quoted []any
+	for _, arg := range args {
+		text, _ := json.Marshal(arg) // a string always encodes
+		quoted = append(quoted, string(text))
+	}
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String((() => { return "+fmt.Sprintf(script, quoted...)+" })())"))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return result
+}
+
+// until waits for an expression to be true.
+func (b *tab) until(expression string, args ...string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(45 * time.Second); b.run("!!("+expression+")", args...) != "true"; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("never true: %s\nwith %q, on this page:\n%s", expression, args, b.run("document.body.innerText"))
+		}
+	}
+}
+
+const element = `[...document.querySelectorAll(%s)].find((e) => e.textContent.includes(%s))`
+
+// see waits until, for each text, an element that the selector matches has it.
+func (b *tab) see(selector string, texts ...string) {
+	b.t.Helper()
+	for _, text := range texts {
+		b.until(element, selector, text)
+	}
+}
+
+func (b *tab) gone(selector string) {
+	b.t.Helper()
+	b.until(`!document.querySelector(%s)`, selector)
+}
+
+// click presses the mouse in the middle of the element that has a text.
+func (b *tab) click(selector, text string) {
+	b.t.Helper()
+	b.see(selector, text)
+	var x, y float64
+	middle := b.run(`((e) => { e.scrollIntoView({block: "nearest"}); const r = e.getBoundingClientRect(); return r.x + r.width/2 + " " + (r.y + r.height/2) })(`+element+`)`, selector, text)
+	if _, err := fmt.Sscan(middle, &x, &y); err != nil {
+		b.t.Fatal(err)
+	}
+	b.do(chromedp.MouseClickXY(x, y))
+}
+
+func (b *tab) press(keys string) {
+	b.t.Helper()
+	b.do(chromedp.KeyEvent(keys))
+}
+
+// fill types over what a field holds.
+func (b *tab) fill(selector, keys string) {
+	b.t.Helper()
+	b.see(selector, "")
+	b.run(`((e) => { e.focus(); e.select() })(document.querySelector(%s))`, selector)
+	b.press(keys)
+}
+
+// why opens a fact by its link.
+func (b *tab) why(thing, attribute string) {
+	b.t.Helper()
+	b.run(`location.hash = "#/why?" + new URLSearchParams({thing: %s, attribute: %s})`, thing, attribute)
+	b.see("h1", thing)
+}
+
+// rule makes a ruling on the fact that is open. An operator must name the officer.
+func (b *tab) rule(value, reason, officer string) {
+	b.t.Helper()
+	b.click("button", "Rule on this")
+	b.click("dialog .choice .value", value)
+	b.fill("[name=reason]", reason)
+	if officer != "" {
+		b.fill("dialog [name=name]", officer)
+	}
+	b.click("button", "Save the ruling")
+	b.gone("dialog")
+}
+
+// enrol returns the token of a new member of a network, at its top level less some steps.
+func enrol(t testing.TB, l labtest.Lab, network, name, role string, below int) string {
+	t.Helper()
+	levels := l.Networks[network].Levels
+	token, err := l.Operator(network).Enrol(t.Context(), client.Enrolment{
+		Name: name, Role: role, Authority: strings.ToUpper(network) + " Works", Level: levels[len(levels)-1-below],
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return token
+}
+
+// report saves observations from a new source, at a network's top level less some steps.
+func report(t testing.TB, l labtest.Lab, network, source string, below int, observations ...client.Observation) {
+	t.Helper()
+	device, err := client.NewDevice(l.Operator(network).As(enrol(t, l, network, source, "source", below)), client.DeviceConfig{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(device.Sync(t.Context()), device.Observe(observations...), device.Flush(t.Context(), func(_ *client.Entry, r client.Result) {
+		if !r.Saved() {
+			t.Error(r.Error)
+		}
+	})); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func status(thing, value string) client.Observation {
+	return client.Observation{Thing: thing, Attribute: "status", Value: client.Text(value)}
+}
