@@ -14,7 +14,7 @@ does not matter at all: each byte an observation costs 32 seconds. So both budge
 | Idea | Why not |
 | --- | --- |
 | Reconciling sets of ids | After a clean cut the difference is nearly everything, and an id costs more than the packed record. |
-| A signature or a hash-tree leaf for each record | One SHA-256 leaf and its share of the tree cost more than decoding the record. See [hash-tree-leaves](hash-tree-leaves.md). |
+| A signature or a hash-tree leaf for each record | One SHA-256 leaf and its share of the tree cost more than decoding the record. See [hash-leaves](hash-leaves.md). |
 | A set of all ids, for counting once | 1.9 GB at 16 bytes each, and a cache miss for every record. |
 | Packing at link-up | Encoding is five times dearer than decoding, and the cut has hours to spare. |
 

@@ -29,7 +29,7 @@ func (b *Block) Receipt(thing string) (*Receipt, error) {
 		if run[0].Thing == thing {
 			r = &Receipt{
 				Span: b.Span, Seal: b.Seal, Treaty: b.Treaty,
-				Count: len(run), Rows: record.AppendRows(nil, run), Leaf: t.leaves,
+				Count: len(run), Rows: record.AppendRows(nil, run), Leaf: int64(len(t.leaves)),
 			}
 		}
 		t.add(run)
@@ -38,7 +38,7 @@ func (b *Block) Receipt(thing string) (*Receipt, error) {
 	if err != nil || r == nil {
 		return nil, err
 	}
-	r.Proof, err = tlog.ProveRecord(t.leaves, r.Leaf, &t)
+	r.Proof, err = t.prove(r.Leaf)
 	return r, err
 }
 

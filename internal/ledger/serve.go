@@ -47,12 +47,15 @@ func (l *Ledger) Split(spans []frontier.Span) (out []frontier.Span) {
 	const least = 8 * SmallBlock
 	for _, s := range spans {
 		if s.Len() > least {
-			for _, p := range l.parts(s) {
-				if head := (frontier.Range{From: s.Range.From, To: p.To}); head.Len() >= least && p.To < s.Range.To {
+			partition := &l.partitions[s.Log.Partition]
+			partition.mu.Lock()
+			for _, p := range partition.peek(s.Log).pieces {
+				if head := (frontier.Range{From: s.Range.From, To: p.span.Range.To}); head.Len() >= least && head.To < s.Range.To {
 					out = append(out, frontier.Span{Log: s.Log, Range: head})
-					s.Range.From = p.To
+					s.Range.From = head.To
 				}
 			}
+			partition.mu.Unlock()
 		}
 		out = append(out, s)
 	}

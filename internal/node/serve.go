@@ -79,6 +79,9 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 		}
 		defer c.Listener.Close()
 	}
+	if setup.Role == trust.RoleStore {
+		useHugePages()
+	}
 	paceCollector(ctx)
 	// A store listens only once it is open, so that callers meanwhile fail over at once.
 	if n, err = New(c); err != nil {

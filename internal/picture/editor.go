@@ -17,6 +17,7 @@ type editor struct {
 	claims  []claim
 	crowd   *index // of claims by slot key; nil while the fact is small
 	changed bool
+	inArena int // how many claims the fact had there when it was opened
 
 	// Scratch, kept from one fact to the next.
 	small  [crowdSize]claim
@@ -28,12 +29,12 @@ type editor struct {
 
 func (e *editor) open(p *Partition, id uint32) {
 	f := p.facts.at(id)
-	e.Partition, e.id, e.changed = p, id, false
+	e.Partition, e.id, e.changed, e.inArena = p, id, false, 0
 	if f.marks&isCrowded != 0 {
 		e.claims, e.crowd = f.claims, p.crowds[id]
 		return
 	}
-	e.claims, e.crowd = append(e.small[:0], f.claims...), nil
+	e.claims, e.crowd, e.inArena = append(e.small[:0], f.claims...), nil, len(f.claims)
 	for i := range e.claims {
 		e.keys[i] = e.slotKey(&e.claims[i])
 	}
@@ -44,12 +45,17 @@ func (e *editor) close() {
 		return
 	}
 	f := e.facts.at(e.id)
+	e.arena.live -= e.inArena
 	if e.crowd != nil {
 		f.claims = e.claims
 	} else {
-		f.claims = append(withRoom(f.claims[:0], len(e.claims)), e.claims...)
+		if cap(f.claims) < len(e.claims) {
+			f.claims = e.arena.room(len(e.claims))
+		}
+		f.claims, e.arena.live = append(f.claims[:0], e.claims...), e.arena.live+len(e.claims)
 	}
 	e.soil(e.id)
+	e.compact(1)
 }
 
 // withRoom returns claims with a capacity of at least n, and no more beyond it

@@ -79,6 +79,7 @@ type Partition struct {
 	facts      slab[fact]
 	factIndex  index
 	crowds     map[uint32]*index // by fact
+	arena      arena
 	edit       editor
 	dirty      []uint32
 

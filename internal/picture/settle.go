@@ -21,6 +21,7 @@ func (p *Partition) settle() {
 		p.soilUnder(policy)
 		p.policy = policy
 	}
+	p.compact(8)
 	todo := p.dirty
 	p.dirty = nil
 	p.mu.Unlock()
@@ -119,7 +120,10 @@ func (p *Partition) storeVerdict(id uint32, r *result) {
 
 	p.totals = p.totals.minus(f.totals())
 	f.hash = r.sharedHash
-	f.marks &^= spansEras | countsAsDisputed
+	f.marks &^= spansEras | countsAsDisputed | showsHazard
+	if r.Hazard {
+		f.marks |= showsHazard
+	}
 	if r.spansEras {
 		f.marks |= spansEras
 	}
@@ -138,7 +142,7 @@ func (p *Partition) storeVerdict(id uint32, r *result) {
 		}
 	}
 	f.rule, f.rank, f.inputs, f.authorities = r.Rule, r.Rank, r.inputs, r.authorities
-	f.lead, f.reportedBy = r.lead, r.reportedBy
+	f.lead, f.leadSeq, f.reportedBy = r.lead, r.leadSeq, r.reportedBy
 	p.escalated[id/64] &^= 1 << (id % 64)
 	if f.rank > 0 {
 		p.escalated[id/64] |= 1 << (id % 64)
