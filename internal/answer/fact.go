@@ -13,6 +13,8 @@ import (
 type Import struct {
 	AsOf *time.Time `json:"as_of" doc:"Everything that network saved before this time, on its own timeline, is reflected. Null before the first import."`
 	Link string     `json:"link" doc:"up, down or paused."`
+
+	Carried bool `json:"carried,omitempty" doc:"as_of came on a drive, with no crossing. Order between the two networks' reports is only as good as the crossings from before."`
 }
 
 // Freshness says how current an answer is, and under which policy it was made.
@@ -41,9 +43,12 @@ type Summary struct {
 	Value      record.Value `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
 	Rule       string       `json:"rule" doc:"The rule that decided."`
 	Rank       int          `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
+	Case       string       `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
 	Network    string       `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
 	Authority  string       `json:"authority,omitempty" doc:"The authority of the leading input."`
 	Source     string       `json:"source,omitempty" doc:"The source of the leading input."`
+	Boot       string       `json:"boot,omitempty" doc:"The boot of the leading input."`
+	Seq        uint64       `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
 	ReportedBy *time.Time   `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline."`
 	InputCount int          `json:"input_count"`
 	Position   *Point       `json:"position,omitempty" doc:"Where the thing is, if any report has said."`

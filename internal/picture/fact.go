@@ -29,6 +29,7 @@ type fact struct {
 	lead        uint32 // the teller of the leading input, or none
 	reportedBy  uint32 // that input's Latest in Unix seconds, or zero
 	inputs      uint32
+	leadSeq     uint64
 	hash        uint64 // of the verdict without home-only claims; zero if that leaves none
 	changed     uint64 // the partition's count of changes when this last changed; zero until judged
 	authorities uint64 // of the inputs; see authorities
@@ -47,6 +48,7 @@ const (
 	isLocated                    // a record on it has had a location
 	spansEras                    // its verdict depends on crossings
 	countsAsDisputed             // it is among Totals.Contested
+	showsHazard                  // its value is one
 )
 
 func (p *Partition) findThing(name string) (uint32, bool) {

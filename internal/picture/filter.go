@@ -11,6 +11,7 @@ import (
 
 // A Filter chooses facts. A fact must pass every field that is set.
 type Filter struct {
+	Thing     string           // the thing's whole name
 	Text      string           // occurs in the thing's name, in any letter case
 	Kind      string           // the thing's kind; see record.KindOf
 	Attribute string           // the fact's attribute
@@ -18,6 +19,7 @@ type Filter struct {
 	Authority string           // the authority of some input
 	Statuses  []verdict.Status // any of these
 	Box       *Box             // holds the thing's position
+	Unplaced  bool             // a thing with no position passes Box too
 }
 
 // A Box is an area in degrees, with its edges. If West is east of East, it spans
@@ -61,11 +63,12 @@ func (p *Partition) sieve(f Filter) *sieve {
 
 func (s *sieve) thing(id uint32) bool {
 	if s.Box != nil {
-		if at := s.p.position(id); at == (point{}) || !s.Box.holds(at.degrees()) {
+		if at := s.p.position(id); at == (point{}) && !s.Unplaced || at != (point{}) && !s.Box.holds(at.degrees()) {
 			return false
 		}
 	}
-	return (s.Kind == "" || record.KindOf(s.p.things.at(id).name) == s.Kind) &&
+	return (s.Thing == "" || s.p.things.at(id).name == s.Thing) &&
+		(s.Kind == "" || record.KindOf(s.p.things.at(id).name) == s.Kind) &&
 		(s.Text == "" || strings.Contains(strings.ToLower(s.p.things.at(id).name), s.Text))
 }
 

@@ -17,6 +17,7 @@ type finding struct {
 	inputs      uint32
 	lead        uint32 // a teller, or none
 	reportedBy  uint32
+	leadSeq     uint64
 	authorities uint64
 	spot        spot
 	spansEras   bool
@@ -54,6 +55,7 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 	}
 	if lead >= 0 && f.Status != verdict.Unknown {
 		f.lead, f.reportedBy = claims[lead].Teller.Index, uint32((labelMS(claims[lead].Stamp)+999)/1000)
+		f.leadSeq = claims[lead].Seq
 	}
 	f.hash = b.hashVerdict(d.key, &f.Verdict, sum)
 	return f

@@ -62,16 +62,18 @@ type geometry struct {
 	Geometries  []geometry
 }
 
-// point returns the middle vertex of a line, which unlike its centroid lies on
+// point returns the middle of a line, which unlike its centroid lies on
 // the road, and the centre of an area's bounds. Of several it takes the middle one.
 func (g geometry) point() point {
 	switch g.Type {
 	case "Point":
 		return position(g.Coordinates)
-	case "MultiPoint", "LineString":
+	case "MultiPoint":
 		return position(middle(g.Coordinates))
+	case "LineString":
+		return halfway(g.Coordinates)
 	case "MultiLineString":
-		return position(middle(middle(g.Coordinates)))
+		return halfway(middle(g.Coordinates))
 	case "MultiPolygon":
 		return centre(middle(g.Coordinates))
 	case "Polygon":
@@ -93,6 +95,20 @@ func item[T any](list []any, i int) (v T, ok bool) {
 func middle(list []any) []any {
 	inner, _ := item[[]any](list, len(list)/2)
 	return inner
+}
+
+// halfway returns a line's middle vertex, or the middle of its middle segment. The
+// end of a single segment is a junction, where other things would hide it.
+func halfway(line []any) point {
+	b := position(middle(line))
+	if len(line) == 0 || len(line)%2 == 1 {
+		return b
+	}
+	a := position(middle(line[:len(line)-1]))
+	if a == (point{}) || b == (point{}) || max(a.x, b.x)-min(a.x, b.x) > 180*perDegree {
+		return b
+	}
+	return point{a.x/2 + b.x/2, a.y/2 + b.y/2}
 }
 
 func position(numbers []any) point {

@@ -145,6 +145,7 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"replaced report": {[]record.Record{located(report(sensor, 1, 0, "open"), there), located(report(sensor, 2, 1, "open"), here), report(sensor, 3, 2, "open")}, want},
 		"height":          {one(`{"type":"Point","coordinates":[10.5,-20.25,7]}`), want},
 		"line":            {one(`{"coordinates":[[0,0],[10.5,-20.25],[9,9]],"type":"LineString"}`), want},
+		"segment":         {one(`{"type":"LineString","coordinates":[[10,-20],[11,-20.5]]}`), want},
 		"area":            {one(`{"type":"MultiPolygon","coordinates":[[[[10,-20],[11,-20],[11,-20.5],[10,-20]]]]}`), want},
 		"collection":      {one(`{"type":"GeometryCollection","geometries":[` + here + `]}`), want},
 		"off the map":     {one(`{"type":"Point","coordinates":[200,0]}`), nil},
@@ -157,6 +158,20 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		if got := s.Stored[bridge].Position; !reflect.DeepEqual(got, c.want) || !reflect.DeepEqual(s.Verdicts[bridge].Position, c.want) {
 			t.Errorf("%s: at %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestAHazardStandsForItsThing(t *testing.T) {
+	depth := report(tellerOf(0, 1, 4), 2, 0, "")
+	depth.Attribute, depth.Value = "water_depth_cm", record.NumberValue(45, 0)
+	var shown []string
+	filled(policyWith(t, "1", inStep()), report(tellerOf(0, 1, 4), 1, 0, "open"), depth).Read(func(v View) {
+		for row := range v.Things(Filter{}) {
+			shown = append(shown, row.Key().Attribute)
+		}
+	})
+	if !slices.Equal(shown, []string{depth.Attribute}) {
+		t.Errorf("an open bridge under water is shown by %q", shown)
 	}
 }
 

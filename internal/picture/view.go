@@ -25,6 +25,13 @@ func (p *Partition) Read(look func(View)) {
 	look(View{p})
 }
 
+// LastTotals returns the totals of the stored verdicts, without settling any.
+func (p *Partition) LastTotals() Totals {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.totals
+}
+
 // Totals returns the partition's totals.
 func (v View) Totals() Totals { return v.p.totals }
 
@@ -52,7 +59,7 @@ func (r Row) Position() (answer.Point, bool) {
 // Summary returns the verdict. It outlives the view.
 func (r Row) Summary() answer.Summary {
 	f := r.f
-	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.inputs, f.lead, f.reportedBy)
+	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.inputs, f.lead, f.reportedBy, f.leadSeq)
 	s.Position = r.p.position(f.thing).answer()
 	return s
 }
@@ -113,14 +120,16 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 
 var urgency = [...]int{verdict.Settled: 0, verdict.Hearsay: 1, verdict.Unknown: 2, verdict.Contested: 3}
 
-// moreUrgent orders a thing's facts by status and rank. Among equals a state,
-// such as "closed", says more at a glance than a gauge does.
+// moreUrgent orders a thing's facts by status, rank and danger. Among equals a
+// state, such as "closed", says more at a glance than a gauge does.
 func (p *Partition) moreUrgent(a, b *fact) bool {
 	switch au, bu := urgency[a.rule.Status()], urgency[b.rule.Status()]; {
 	case au != bu:
 		return au > bu
 	case a.rank != b.rank:
 		return a.rank > b.rank
+	case (a.marks^b.marks)&showsHazard != 0:
+		return a.marks&showsHazard != 0
 	case hasText(a.kind) != hasText(b.kind):
 		return hasText(a.kind)
 	default:

@@ -15,6 +15,8 @@ import (
 // A ListRequest asks for a page of facts or things.
 type ListRequest struct {
 	Filter
+	Thing      string             // if given, only this thing
+	Unplaced   bool               // things without a position pass BBox too
 	Partitions []record.Partition // all if empty
 	Cursor     string             // the Next of the page before, under the same filter
 	Limit      int                // DefaultLimit if zero
@@ -97,6 +99,9 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	}
 	if ask.Filter, err = req.check(); err != nil {
 		return page, err
+	}
+	if ask.Filter.Thing, ask.Filter.Unplaced = req.Thing, req.Unplaced; req.Thing != "" {
+		req.Partitions = []record.Partition{record.PartitionOf(req.Thing)}
 	}
 	if ask.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
 		return page, err

@@ -29,7 +29,7 @@ import (
 // Sizes of pages. A Limit of zero in a request means the default.
 const (
 	MaxLimit      = 10_000
-	DefaultLimit  = 100  // facts
+	DefaultLimit  = 100 // facts
 	DefaultInputs = 100 // inputs of a fact
 )
 
@@ -47,7 +47,10 @@ func New(s *store.Store) *Reader { return &Reader{s} }
 func Register(s *store.Store, home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
-	}{factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, pingQuery} {
+	}{
+		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, reportedQuery, pingQuery,
+		receiptsQuery, openCasesQuery, casesQuery,
+	} {
 		q.Register(s, home)
 	}
 }

@@ -186,6 +186,7 @@ func (j *Judge) labelAndRank(v *Verdict) {
 			in.Role, best = RoleSupports, max(best, in.Class)
 		}
 	}
+	v.Hazard = isHazard(j.rule, &v.Value)
 	contested := v.Status == Contested
 	escalated, hazard, pending := contested || len(j.unmapped) > 0, false, false
 	for _, i := range j.rulings {
@@ -198,7 +199,7 @@ func (j *Judge) labelAndRank(v *Verdict) {
 	if !escalated {
 		return
 	}
-	hazard = hazard || isHazard(j.rule, &v.Value) ||
+	hazard = hazard || v.Hazard ||
 		slices.ContainsFunc(j.unmapped, func(i int32) bool { return isHazard(j.rule, &j.claims[i].Value) })
 	v.Rank = 1 + when(contested, rankContested) + when(hazard, rankHazard) + when(j.terms.Urgent(j.kind), rankUrgent) +
 		when(pending || v.Rule == OpposingRulings || v.Rule == Reopened, rankRulings) + rankClass*uint16(1+best)

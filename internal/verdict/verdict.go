@@ -9,6 +9,8 @@ type Verdict struct {
 	// Rank is 0 unless the fact is escalated, and higher for more danger. Every
 	// contested fact is escalated, and outranks every fact that is not contested.
 	Rank uint16
+	// Hazard says that the treaty counts Value as a danger.
+	Hazard bool
 	// Value is of kind record.Withdrawn, which is null in JSON, when Unknown.
 	Value record.Value
 	// Support and Opposition are the capped weights for and against the leading

@@ -1,0 +1,22 @@
+package answer
+
+// Loaded is what came of restoring a backup, or of importing a carried archive.
+type Loaded struct {
+	Added     int64    `json:"added" doc:"Records that the network lacked, and now has on a majority of replicas."`
+	Held      int64    `json:"held" doc:"Records that it had already."`
+	Documents int      `json:"documents" doc:"Documents that it lacked."`
+	Lacking   int64    `json:"lacking" doc:"Records that the archive's maker signed for, and that the network still lacks."`
+	Refused   []string `json:"refused,omitempty" doc:"Why blocks or inventories were left out. The rest is loaded all the same."`
+	Order     string   `json:"order,omitempty" doc:"For a carried archive, how well the two networks' reports can be put in order."`
+}
+
+// Add counts in what came of another part of the archive.
+func (l *Loaded) Add(more Loaded) {
+	const mostReasons = 20
+	l.Added, l.Held, l.Lacking = l.Added+more.Added, l.Held+more.Held, l.Lacking+more.Lacking
+	l.Documents += more.Documents
+	l.Refused = append(l.Refused, more.Refused[:min(len(more.Refused), mostReasons-len(l.Refused))]...)
+	if more.Order != "" {
+		l.Order = more.Order
+	}
+}
