@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/gateway"
 	"entente/internal/host"
@@ -34,8 +35,10 @@ type network struct {
 
 	// Guarded by w.mu.
 	stores, gateways []*machine
-	made             int                   // stores so far
-	disturbances     int                   // faults at home that are in force
+	made             int // stores so far
+	disturbances     int // faults at home that are in force
+	reshaping        bool
+	settledDocuments []charter.Document    // as of the last map that settled
 	reserved         bool                  // by a fault that must have the network to itself
 	troubled         map[*machine]*trouble // for judging whether a majority was well
 }
@@ -218,61 +221,4 @@ func (n *network) publish() {
 	if err := n.w.await(5*time.Minute, func() error { return c.Publish(n.w.ctx, documents...) }); err != nil {
 		n.w.history.broke("P5", "%s cannot publish: %v", n.name, err)
 	}
-}
-
-// reshape signs a map with one more store, one fewer, or both. Once the
-// partitions have moved, it destroys the store that left.
-func (n *network) reshape(add bool, drain *machine) {
-	w := n.w
-	var change found.Change
-	if add {
-		change.Add = []found.Spec{n.nextStore()}
-	}
-	if drain != nil {
-		change.Drain = []string{drain.name}
-	}
-	w.note("reshape", "network", n.name, "add", add, "drain", change.Drain)
-	w.must(n.operator.Change(change))
-	if add {
-		m := n.install(change.Add[0].Name)
-		m.documents = n.operator.State.Documents()
-		m.start()
-	}
-	n.publish()
-	version, devices := n.operator.State.LatestMap().Version, n.devices
-	w.faults.Go(func() {
-		if err := w.await(10*time.Minute, func() error { return n.settled(version) }); err != nil {
-			w.history.broke("convergence", "%v", err)
-			return
-		}
-		for _, d := range devices {
-			_ = w.await(time.Minute, func() error { // a device that knows too few stores fails a check
-				_, err := d.client.Discover(w.ctx)
-				return err
-			})
-		}
-		if drain != nil {
-			n.destroy(drain)
-		}
-	})
-}
-
-func (n *network) settled(version int) error {
-	for _, m := range n.allStores() {
-		if running := m.running(); running != nil {
-			if s := running.Board.State(); s.Map(n.name).Version == version && s.PreviousMap() == nil {
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("version %d of the map of %s is not settled", version, n.name)
-}
-
-func (n *network) destroy(m *machine) {
-	n.w.note("destroy", "node", m.name)
-	n.trouble(m)()
-	m.stop(false)
-	n.w.mu.Lock()
-	defer n.w.mu.Unlock()
-	n.stores = slices.DeleteFunc(slices.Clone(n.stores), func(s *machine) bool { return s == m })
 }

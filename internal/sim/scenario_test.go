@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -199,10 +200,34 @@ func TestMapChangesUnderLoad(t *testing.T) {
 		// In the end none of the first stores is left.
 		for _, m := range a.allStores() {
 			w.sleep(2 * time.Second)
-			a.reshape(true, m)
+			a.reshape(reshaping{add: 1, drain: m, dead: m == a.victim})
 			w.faults.Wait()
 			w.sleep(recovery)
 		}
+	})
+}
+
+func TestNetworkThatLostEveryDiskRefillsFromItsPartner(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		a.devices[0].report(200)
+		w.converge()
+		for _, m := range a.stores {
+			m.stop(false)
+			m.disk.Restore(nil)
+		}
+		// Nothing can bring back what never left, and until the rest is back reads lack it.
+		w.history.reports = slices.DeleteFunc(w.history.reports, func(r *report) bool { return r.network == a.name && r.HomeOnly })
+		for _, m := range a.stores {
+			m.start()
+		}
+		w.must(w.await(promised, func() error {
+			status, err := a.reader(a.stores...).Status(w.ctx)
+			if err == nil && status.Observations[a.name] < w.history.shareable()[a.name] {
+				err = fmt.Errorf("holds %v", status.Observations)
+			}
+			return err
+		}))
+		a.devices[0].report(5)
 	})
 }
 

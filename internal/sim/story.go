@@ -70,7 +70,7 @@ func anyStory(w *world) {
 
 	const steps = 16
 	first := w.networks[0]
-	joinAt, reshapeAt := r.IntN(steps), r.IntN(4*steps)
+	joinAt, reshapes := r.IntN(steps), r.IntN(4) == 0
 	stop := w.load()
 	for step := range steps {
 		w.sleep(between(r, 0, 3*time.Second))
@@ -80,10 +80,8 @@ func anyStory(w *world) {
 		if t.late && step == joinAt {
 			w.admitLast()
 		}
-		if step == reshapeAt {
-			stores := first.allStores()
-			drain := oneOf(r, nil, oneOf(r, stores...), oneOf(r, stores...))
-			first.reshape(drain == nil || len(stores) == first.operator.State.LatestMap().Copies || r.IntN(2) == 0, drain)
+		if reshapes && r.IntN(6) == 0 {
+			first.reshape(first.anyReshaping())
 		}
 		if w.t.Failed() {
 			break

@@ -18,11 +18,12 @@ import (
 // errBadBlock means that the sender is at fault, so asking again soon is no use.
 var errBadBlock = errors.New("block refused")
 
-// admit checks blocks from another network, and stores the good ones on a
+// admitApart checks blocks from another network, and stores the good ones on a
 // majority of replicas, this one last. So whatever an importer holds is saved,
 // and its frontier is the only cursor. done is called once the slowest replica
-// has finished with the blocks, which may be after admit returns.
-func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) (err error) {
+// has finished with the blocks, which may be after it returns. Blocks from an
+// archive have no partner, and no endpoint to ask for an unknown key.
+func (s *Store) admitApart(partner string, from rpc.Endpoint, blocks []block.Block, done func()) (err error) {
 	var users atomic.Int32
 	users.Add(1)
 	release := func() {
@@ -37,7 +38,9 @@ func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, d
 	for _, b := range blocks {
 		if why := s.vet(from, &b); why != nil {
 			if err = errors.Join(err, why); errors.Is(why, errBadBlock) {
-				s.alarm("partner "+partner, "%v", why)
+				if partner != "" {
+					s.alarm("partner "+partner, "%v", why)
+				}
 				break
 			}
 			continue
@@ -83,7 +86,7 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
 	b.Positions = nil
-	if !s.member(b.Span.Log.Origin) {
+	if from.Transport != nil && !s.member(b.Span.Log.Origin) {
 		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
 	}
 	newest, err := s.verify(ctx, from, b)
@@ -104,7 +107,9 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block) error {
 		b.Treaty = 0
 		return nil
 	}
-	if err := s.Keeper.Admit(ctx, b, newest); err != nil {
+	if err := s.Keeper.Admit(ctx, b, newest); errors.Is(err, rpc.ErrRefused) {
+		return fmt.Errorf("%w: %s: %w", errBadBlock, b.Span, err)
+	} else if err != nil {
 		return fmt.Errorf("check the stamps of %s: %w", b.Span, err)
 	}
 	if treaty := s.Board.State().Treaty(); treaty != nil {
@@ -117,7 +122,7 @@ func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block) (
 	done := s.busyWith(b.Span.Len())
 	newest, err := b.Verify(s.Board.State())
 	done()
-	if errors.Is(err, charter.ErrUnknownKey) {
+	if errors.Is(err, charter.ErrUnknownKey) && from.Transport != nil {
 		// The key may have been certified during the cut.
 		if err := s.Board.SyncWith(ctx, from); err != nil {
 			return nil, fmt.Errorf("fetch the key that sealed %s: %w", b.Span, err)
@@ -158,7 +163,7 @@ const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 // servePut takes blocks that a home store has verified, and does not verify them again.
 func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
-	if req.Map > s.layout().version() {
+	if req.Map > s.layout().version() || s.treatyBehind(req.Blocks) {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
 	spans := make([]frontier.Span, len(req.Blocks))

@@ -23,6 +23,9 @@ import (
 // networks alike. Each is a fetchHeader, then its body from Offset on.
 const callFetch rpc.Stream[fetchRequest] = "store/fetch"
 
+// pageBytes is the size past which no more blocks or documents are gathered to be handled together.
+const pageBytes = 4 << 20
+
 type fetchRequest struct {
 	Spans  []frontier.Span
 	Resume map[uint64]int `cbor:",omitempty"` // how much the caller has of the body with each hash
@@ -113,16 +116,16 @@ func (s *Store) fetch(ctx context.Context, from rpc.Endpoint, spans []frontier.S
 	defer stream.Close()
 	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
 	var blocks []block.Block
-	for records := 0; ; {
+	for records, size := 0, 0; ; {
 		b, err := s.readBlock(in, spans, resume)
 		if err == nil {
-			blocks, records = append(blocks, b), records+b.Span.Len()
+			blocks, records, size = append(blocks, b), records+b.Span.Len(), size+len(b.Body)+len(b.Positions)
 		}
-		if len(blocks) > 0 && (err != nil || records >= largestJob/2) {
+		if len(blocks) > 0 && (err != nil || records >= largestJob/2 || size >= pageBytes) {
 			if err := deliver(blocks); err != nil {
 				return err
 			}
-			blocks, records = nil, 0
+			blocks, records, size = nil, 0, 0
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -155,11 +158,20 @@ func (s *Store) readBlock(in io.Reader, asked []frontier.Span, resume map[uint64
 
 // keep stores blocks that are known to be good.
 func (s *Store) keep(blocks []block.Block) error {
+	if s.treatyBehind(blocks) {
+		return fmt.Errorf("%w: %s does not yet know the treaty under which these blocks were imported", rpc.ErrOutdated, s.name)
+	}
 	for _, b := range blocks {
 		s.activity.bulk(b.Span.Len())
 		defer s.judging.arriving(b.Span)()
 	}
 	return s.ledger.Put(blocks...)
+}
+
+// treatyBehind reports whether a block may be of a network that this store's answers would not name.
+func (s *Store) treatyBehind(blocks []block.Block) bool {
+	treaty := s.Board.State().Treaty()
+	return slices.ContainsFunc(blocks, func(b block.Block) bool { return b.Treaty > 0 && (treaty == nil || b.Treaty > treaty.Version) })
 }
 
 // partials are the beginnings of bodies whose streams broke. With them even a
