@@ -114,7 +114,7 @@ func (c *cast) spawn(ctx context.Context, dir, secret string, secure *tls.Config
 		return err
 	}
 	log := filepath.Join(dir, "log")
-	child, err := machine.Spawn(log, "drill", "--dir", dir, SwarmFlag)
+	child, err := machine.Spawn(log, 0, "drill", "--dir", dir, SwarmFlag)
 	if err != nil {
 		return err
 	}

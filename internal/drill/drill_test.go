@@ -69,6 +69,12 @@ func TestHistoryWithThreeNetworks(t *testing.T) {
 	}
 }
 
+func TestResize(t *testing.T) {
+	if m := pass(t, options(t, "--gateways 1 --resize 4,3")).Merges[0]; len(m.Moves) != 2 || m.SoakWrite.Calls == 0 {
+		t.Errorf("the moves did not happen under traffic: %+v", m)
+	}
+}
+
 func TestFaults(t *testing.T) {
 	if r := pass(t, options(t, "--faults --fault-time 6s")); len(r.Faults.Injected) < 5 || r.Faults.Writes == 0 || r.Faults.Reads == 0 {
 		t.Errorf("too little happened: %+v", r.Faults)

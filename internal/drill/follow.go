@@ -118,9 +118,9 @@ func (m *merge) strike(ctx context.Context) {
 		if !blow.wanted {
 			continue
 		}
-		if m.calm == nil {
+		if !m.troubled {
 			m.trouble.Lock()
-			m.calm = m.trouble.Unlock
+			m.troubled = true
 		}
 		victim := m.lab.Select(m.lab.Order[0], blow.role)[0]
 		what := fmt.Sprintf("%s %s at %.1f s", blow.verb, victim.Name, time.Since(m.linkUp).Seconds())

@@ -52,17 +52,13 @@ type merge struct {
 	courses map[string]*course
 	down    []lab.Node // taken out during the merge
 
-	halfway sync.Once
-	calm    func() // undoes trouble.Lock, once a node has been taken out
+	halfway  sync.Once
+	troubled bool // trouble is locked, because a node has been taken out
 }
 
 func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
 	m.courses = map[string]*course{}
-	defer func() {
-		if m.calm != nil {
-			m.calm()
-		}
-	}()
+	defer m.endTrouble()
 	if err := m.lab.Rewire(ctx, profile); err != nil {
 		return err
 	}
@@ -122,7 +118,15 @@ func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
 	if err := within(ctx, func(ctx context.Context) error { return m.lab.Start(ctx, m.down...) }); err != nil {
 		return err
 	}
+	m.endTrouble()
 	return m.soak(ctx, rates)
+}
+
+func (m *merge) endTrouble() {
+	if m.troubled {
+		m.troubled = false
+		m.trouble.Unlock()
+	}
 }
 
 func (m *merge) stopTraffic(ctx context.Context, into *field.Service) error {

@@ -12,11 +12,14 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 )
 
-// Announce starts taking actions on a loopback port, and writes cluster.json.
+// Announce starts taking actions on a loopback port, and writes cluster.json,
+// which Close removes.
 func (l *Lab) Announce() error {
 	listener, err := net.Listen("tcp", net.JoinHostPort(loopback, "0"))
 	if err != nil {
@@ -24,8 +27,12 @@ func (l *Lab) Announce() error {
 	}
 	l.Control = &Control{URL: "http://" + listener.Addr().String(), Token: rand.Text()}
 	server := &http.Server{Handler: l.controls(), ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(listener) }()                   // ends with Close
-	l.closers = append(l.closers, func() { _ = server.Close() }) // nothing is left to do about an error
+	go func() { _ = server.Serve(listener) }() // ends with Close
+	l.closers = append(l.closers, func() {
+		// A script that runs up again and waits for the file must not find this one.
+		_ = os.Remove(filepath.Join(l.Dir, ClusterFile)) // the next Open tries again
+		_ = server.Close()                               // nothing is left to do about an error
+	})
 	return l.write(l.Dir, ClusterFile)
 }
 

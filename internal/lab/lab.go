@@ -140,7 +140,7 @@ func (l *Lab) install(ctx context.Context, n Node, provision bool) error {
 func (l *Lab) declare(ctx context.Context, site int) error {
 	for slot, n := range l.Nodes {
 		if n.Site == site {
-			if err := l.On(ctx, machine.Task{Verb: machine.Declare, Network: n.Network, Slot: slot, Address: n.Address}, n); err != nil {
+			if err := l.On(ctx, machine.Task{Verb: machine.Declare, Store: n.Role == Store, Network: n.Network, Slot: slot, Address: n.Address}, n); err != nil {
 				return err
 			}
 		}

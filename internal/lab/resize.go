@@ -43,7 +43,7 @@ func (l *Lab) AddStores(ctx context.Context, network string, count int) ([]Node,
 		if err := l.install(ctx, n, true); err != nil {
 			return guests, err
 		}
-		if err := l.On(ctx, machine.Task{Verb: machine.Declare, Network: network, Slot: firstSlot + i, Address: n.Address}, n); err != nil {
+		if err := l.On(ctx, machine.Task{Verb: machine.Declare, Store: true, Network: network, Slot: firstSlot + i, Address: n.Address}, n); err != nil {
 			return guests, err
 		}
 	}

@@ -44,7 +44,7 @@ func (l *Latencies) Merge(m Latencies) {
 // A Service is how a network served traffic.
 type Service struct{ Writes, Reads Latencies }
 
-// Traffic is an open-loop load: each call starts on time, however slow the others are.
+// Traffic is an open-loop load: each report or read is made on time, however slow the others are.
 type Traffic struct {
 	stop  context.CancelFunc
 	calls errgroup.Group
@@ -53,66 +53,107 @@ type Traffic struct {
 	service Service
 }
 
-// maxPending keeps a stalled network from costing the swarm all its sockets.
-// Calls then start late, which their latency shows.
-const maxPending = 4000
+// maxWaiting bounds the reads under way and each source's outbox, so that a stalled
+// network cannot cost the swarm all its sockets. Calls then start late, which their latency shows.
+const maxWaiting = 1000
 
 // StartTraffic starts writes of one report each, and reads of one fact each.
 func (s *Swarm) StartTraffic(ctx context.Context, r Rates) (*Traffic, error) {
-	const writesEach = 25
+	const writesEach = 5
 	label := fmt.Sprintf("%d.%d", r.Round, s.share.Index)
 	lives, err := NewLive(ctx, s.world, s.share.Network, s.clock, label, int(r.Writes/writesEach)+2)
 	if err != nil {
 		return nil, err
 	}
 	t := new(Traffic)
-	t.calls.SetLimit(maxPending)
 	var offering context.Context
 	offering, t.stop = context.WithCancel(ctx)
 	seed := 2 * ((r.Round*len(s.world.Networks)+s.share.Network)*s.share.Count + s.share.Index)
-	t.offer(offering, r.Writes, Aftermath(s.network.Storm, seed), func(i int, o client.Observation, due time.Time) func() error {
-		live := lives[i%len(lives)]
-		batch := live.Observe(o)
-		return func() error {
-			hiccup, err := live.Send(ctx, batch)
-			if t.count(&t.service.Writes, due, hiccup); err == nil {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				live.Count(batch, s.told)
-			}
-			return err
+	outboxes := make([]chan write, len(lives))
+	for i, live := range lives {
+		outboxes[i] = make(chan write, maxWaiting)
+		t.calls.Go(func() error { return s.sendInOrder(ctx, t, live, outboxes[i]) })
+	}
+	t.calls.Go(func() error {
+		pace(offering, r.Writes, Aftermath(s.network.Storm, seed), func(i int, o client.Observation, due time.Time) {
+			outboxes[i%len(lives)] <- write{lives[i%len(lives)].Observe(o), due}
+		})
+		for _, outbox := range outboxes {
+			close(outbox)
 		}
+		return nil
 	})
-	t.offer(offering, r.Reads, Aftermath(s.network.Storm, seed+1), func(_ int, o client.Observation, due time.Time) func() error {
-		return func() error {
-			_, err := s.operator.Fact(ctx, o.Thing, o.Attribute)
+	t.calls.Go(func() error { return s.read(ctx, offering, t, r.Reads, seed+1) })
+	return t, nil
+}
+
+// A write is one report, and when it was due to be made.
+type write struct {
+	batch *client.Batch
+	due   time.Time
+}
+
+// sendInOrder makes one call at a time, as a device does. Reports made during a
+// call go together in the next, and the wait is part of their latency.
+func (s *Swarm) sendInOrder(ctx context.Context, t *Traffic, live *Live, outbox <-chan write) (failure error) {
+	defer live.Close()
+	for first := range outbox {
+		batch, dues := first.batch, []time.Time{first.due}
+		for range len(outbox) {
+			next := <-outbox
+			batch.Observations, dues = append(batch.Observations, next.batch.Observations...), append(dues, next.due)
+		}
+		if failure != nil {
+			continue // the outbox must still be emptied
+		}
+		var hiccup error
+		hiccup, failure = live.Send(ctx, batch)
+		for _, due := range dues {
+			t.count(&t.service.Writes, due, hiccup)
+		}
+		s.mu.Lock()
+		live.Count(batch, s.told)
+		s.mu.Unlock()
+	}
+	return failure
+}
+
+func (s *Swarm) read(ctx, offering context.Context, t *Traffic, rate float64, seed int) error {
+	// Each client favours one store, so it takes many to spread the reads.
+	readers := make([]*client.Client, 64)
+	for i := range readers {
+		readers[i] = s.operator.As(s.network.Access.Token)
+		defer readers[i].Close()
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxWaiting)
+	pace(offering, rate, Aftermath(s.network.Storm, seed), func(i int, o client.Observation, due time.Time) {
+		reads.Go(func() error {
+			_, err := readers[i%len(readers)].Fact(ctx, o.Thing, o.Attribute)
 			if client.NotFound(err) {
 				err = nil
 			}
 			t.count(&t.service.Reads, due, err)
 			return nil
-		}
+		})
 	})
-	return t, nil
+	return reads.Wait()
 }
 
-func (t *Traffic) offer(ctx context.Context, rate float64, reports iter.Seq[client.Observation],
-	prepare func(i int, o client.Observation, due time.Time) func() error) {
+// pace hands on reports at a steady rate, until ctx ends.
+func pace(ctx context.Context, rate float64, reports iter.Seq[client.Observation], take func(i int, o client.Observation, due time.Time)) {
 	if rate <= 0 {
 		return
 	}
-	t.calls.Go(func() error {
-		start, i := time.Now(), 0
-		for o := range reports {
-			due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
-			if !host.Sleep(ctx, time.Until(due)) || ctx.Err() != nil {
-				break
-			}
-			t.calls.Go(prepare(i, o, due))
-			i++
+	start, i := time.Now(), 0
+	for o := range reports {
+		due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
+		if !host.Sleep(ctx, time.Until(due)) || ctx.Err() != nil {
+			return
 		}
-		return nil
-	})
+		take(i, o, due)
+		i++
+	}
 }
 
 func (t *Traffic) count(l *Latencies, due time.Time, err error) {

@@ -21,7 +21,8 @@ type Child struct {
 }
 
 // Spawn runs this program with args, and appends what it prints to the file log.
-func Spawn(log string, args ...string) (*Child, error) {
+// It uses at most so many cores, unless that is 0 or GOMAXPROCS says otherwise.
+func Spawn(log string, cores int, args ...string) (*Child, error) {
 	program, err := self()
 	if err != nil {
 		return nil, fmt.Errorf("find this program: %w", err)
@@ -33,6 +34,9 @@ func Spawn(log string, args ...string) (*Child, error) {
 	defer out.Close()
 	cmd := exec.Command(program, args...)
 	cmd.Args[0] = os.Args[0]
+	if cores > 0 && os.Getenv("GOMAXPROCS") == "" {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(cores, runtime.GOMAXPROCS(0))))
+	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, childAttributes()
 	c := &Child{exited: make(chan struct{})}
 	if c.Input, err = cmd.StdinPipe(); err != nil {

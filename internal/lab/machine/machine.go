@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -49,6 +50,7 @@ type Machine struct {
 	lock     *os.File
 	clocks   *faultclock.File
 	advanced host.Signal
+	stores   atomic.Int64 // how many are declared
 
 	mu     sync.Mutex
 	nodes  map[string]*process
@@ -155,7 +157,10 @@ func (m *Machine) add(t Task) error {
 	case m.nodes[t.Name] != nil:
 		return errors.New("the name is taken")
 	case t.Verb == Declare && t.Slot >= 0 && t.Slot < faultclock.Slots:
-		m.nodes[t.Name] = &process{machine: m, network: t.Network, name: t.Name, slot: t.Slot, address: t.Address}
+		m.nodes[t.Name] = &process{machine: m, network: t.Network, name: t.Name, store: t.Store, slot: t.Slot, address: t.Address}
+		if t.Store {
+			m.stores.Add(1)
+		}
 	case t.Verb == Wire && t.Link != nil && len(t.Addresses) == 1:
 		if old := m.links[t.Name]; old != nil {
 			old.Close()

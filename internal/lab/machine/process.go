@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,6 +22,7 @@ type process struct {
 	machine *Machine
 	network string
 	name    string
+	store   bool
 	slot    int
 	address string
 
@@ -116,9 +118,20 @@ func (p *process) spawn() (child *Child, err error) {
 	if err := os.MkdirAll(dir.Data(p.name), 0o700); err != nil {
 		return nil, err
 	}
-	p.child, err = Spawn(dir.Log(p.name), nodeArgs(dir, p.network, p.name, p.slot)...)
+	p.child, err = Spawn(dir.Log(p.name), p.cores(), nodeArgs(dir, p.network, p.name, p.slot)...)
 	p.tell()
 	return p.child, err
+}
+
+// cores is a node's share of the machine, and half as much again. Processes that
+// each take every core for theirs spend much of it spinning and collecting garbage.
+func (p *process) cores() int {
+	all := runtime.GOMAXPROCS(0)
+	if !p.store {
+		return min(max(all/8, 2), 4)
+	}
+	stores := int(p.machine.stores.Load())
+	return max((3*all+2*stores-1)/(2*stores), 2)
 }
 
 func (p *process) pause() error {

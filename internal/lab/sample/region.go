@@ -83,7 +83,7 @@ func region() (things []thing) {
 
 // harm is how badly a thing is hit, from 0 to under 1, as the storm's eye circles the region.
 func (t *thing) harm(seconds float64) float64 {
-	const lap = 3600
+	const lap = 6 * 3600 // a faster storm leaves most facts contested
 	angle := 2 * math.Pi * seconds / lap
 	distance := math.Hypot(t.x-0.5-0.3*math.Cos(angle), t.y-0.5-0.3*math.Sin(angle))
 	return min(0.999, 1.3*t.frailty*math.Exp(-distance*distance/0.12))
