@@ -1,0 +1,99 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// A promise is one thing that the audit checks.
+type promise string
+
+const (
+	neverLost  promise = "P1 saved is never lost"
+	freshReads promise = "P1 a read reflects all saved at home"
+	arrives    promise = "P2 it arrives in every network"
+	unchanged  promise = "P2 it is unchanged"
+	staysHome  promise = "P2 home-only never crosses"
+	once       promise = "P3 it counts once"
+	noEchoes   promise = "P3 echoes add no weight"
+	sameAnswer promise = "P4 equal holdings give equal verdicts"
+	goesOn     promise = "P5 writes and reads go on"
+	honestAsOf promise = "P5 import points claim only what is held"
+	converges  promise = "P5 all comes to rest by itself"
+	escalated  promise = "P6 conflicts are contested and queued"
+	trueStamps promise = "P7 intervals hold the true time"
+	trueOrder  promise = "P7 only what is later counts as later"
+)
+
+var promises = []promise{neverLost, freshReads, arrives, unchanged, staysHome, once, noEchoes,
+	sameAnswer, goesOn, honestAsOf, converges, escalated, trueStamps, trueOrder}
+
+// Findings are how often each promise was put to the test, and where it broke.
+type findings struct {
+	tested map[promise]int
+	broken map[promise][]string
+}
+
+// expect tests a promise once.
+func (f *findings) expect(p promise, kept bool, format string, args ...any) {
+	f.tested[p]++
+	if !kept {
+		f.broken[p] = append(f.broken[p], fmt.Sprintf(format, args...))
+	}
+}
+
+// print fails if a promise broke, or if nothing in the record tested it.
+func (f *findings) print(out io.Writer) error {
+	var err error
+	for _, p := range promises {
+		broken := f.broken[p]
+		fmt.Fprintf(out, "  %-42s %9d checks, %d failed\n", p, f.tested[p], len(broken))
+		for _, example := range broken[:min(len(broken), 4)] {
+			fmt.Fprintf(out, "      %s\n", example)
+		}
+		if len(broken) > 0 {
+			err = errBroken
+		} else if f.tested[p] == 0 && err == nil {
+			err = fmt.Errorf("nothing tested %q", p)
+		}
+	}
+	return err
+}
+
+// A checker is a record with its indexes.
+type checker struct {
+	*Record
+	findings
+	byName    map[Name]*Report
+	byThing   map[string][]*Report
+	timelines map[string]*timeline
+}
+
+// judge checks a record against every promise.
+func judge(r *Record) *findings {
+	c := &checker{
+		Record:    r,
+		findings:  findings{map[promise]int{}, map[promise][]string{}},
+		byName:    map[Name]*Report{},
+		byThing:   map[string][]*Report{},
+		timelines: map[string]*timeline{},
+	}
+	for _, report := range r.Reports {
+		c.byName[report.name(report.Seq)] = report
+		c.byThing[report.Thing] = append(c.byThing[report.Thing], report)
+	}
+	for _, network := range r.Networks {
+		c.timelines[network] = newTimeline(network, r.Readings)
+	}
+	slices.SortStableFunc(r.Reads, func(a, b *Read) int { return cmp.Compare(a.End.Real, b.End.Real) })
+	c.checkIDs()
+	c.checkHoldings()
+	c.checkVerdicts()
+	c.checkAgreement()
+	c.checkQueues()
+	c.checkTime()
+	c.checkProgress()
+	return &c.findings
+}

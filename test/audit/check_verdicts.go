@@ -1,0 +1,193 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// The example treaty, as docs/treaty.md gives it.
+const (
+	window   = 10 * time.Minute
+	halfLife = time.Hour
+)
+
+var (
+	classWeights = map[string]int64{"unverified": 1, "routine": 2, "trained": 3, "professional": 5, "authoritative": 8}
+	credible     = []string{"trained", "professional", "authoritative"}
+)
+
+func (c *checker) checkVerdicts() {
+	for _, read := range c.Reads {
+		if read.Kind == fact && len(read.Answer.Rows) > 0 {
+			c.checkWeights(read)
+			c.checkConflict(read)
+			c.checkOrder(read)
+		}
+	}
+}
+
+// fullWeight is an input's weight before it ages.
+func fullWeight(row Row) int64 {
+	if row.Confidence == 0 || row.Bulletin != "" {
+		return classWeights[row.Class] * 1000
+	}
+	return classWeights[row.Class] * int64(row.Confidence) * 10
+}
+
+// checkWeights: a repeat weighs nothing, a bulletin counts once, and so does a source.
+func (c *checker) checkWeights(read *Read) {
+	witnesses := map[string]bool{}
+	onlyRepeats := true
+	for _, row := range read.Answer.Rows {
+		if row.Repeats != nil {
+			c.expect(noEchoes, row.Weight == 0 && !row.counted(), "%v gives the repeat %s the role %s and weight %d", read, row.ID, row.Role, row.Weight)
+			continue
+		}
+		onlyRepeats = false
+		if !row.counted() {
+			c.expect(noEchoes, row.Weight == 0, "%v gives %s the role %s but weight %d", read, row.ID, row.Role, row.Weight)
+			continue
+		}
+		witness := text([]any{row.Network, row.Source})
+		if row.Bulletin != "" {
+			witness = text([]any{row.Bulletin, row.Value})
+		}
+		c.expect(noEchoes, !witnesses[witness], "%v counts %s twice", read, witness)
+		c.expect(noEchoes, row.Weight <= fullWeight(row), "%v gives %s, of class %s, weight %d", read, row.ID, row.Class, row.Weight)
+		witnesses[witness] = true
+	}
+	c.expect(noEchoes, onlyRepeats == (read.Answer.Status == "hearsay"), "%v is %v, and having only repeats is %v", read, read.Answer.Status, onlyRepeats)
+}
+
+// checkConflict: a tie is contested, and a credible hazard is never outvoted.
+func (c *checker) checkConflict(read *Read) {
+	a := read.Answer
+	var witnesses []*Report
+	for _, row := range a.Rows {
+		report := c.byName[row.name(row.Seq)]
+		if report == nil || !report.firstHand() {
+			continue
+		}
+		witnesses = append(witnesses, report)
+		hazard := row.Value == "closed" && (strings.HasPrefix(read.Thing, "bridge/") || strings.HasPrefix(read.Thing, "road/"))
+		if hazard && row.counted() && row.Confidence == 0 && slices.Contains(credible, row.Class) {
+			c.expect(escalated, a.Value == "closed", "%v is %v as %v over the hazard %s", read, a.Status, a.Value, row.ID)
+		}
+	}
+	if len(witnesses) != 2 || slices.ContainsFunc(a.Rows, func(row Row) bool { return row.Bulletin != "" }) {
+		return
+	}
+	x, y := witnesses[0], witnesses[1]
+	equals := x.Top && y.Top && x.Confidence == y.Confidence && x.Teller != y.Teller
+	opposed := x.Value == "open" && y.Value == "closed" || x.Value == "closed" && y.Value == "open"
+	if equals && opposed && (x.Made.True-y.Made.True).Abs() < window {
+		c.expect(escalated, a.Status == "contested", "%v is %v, though two of the highest sources disagree", read, a.Status)
+	}
+}
+
+// checkOrder: an input is set aside or loses weight only if another truly was
+// that much later, whatever any wall clock said.
+func (c *checker) checkOrder(read *Read) {
+	var newest time.Duration
+	for _, row := range read.Answer.Rows {
+		if report := c.byName[row.name(row.Seq)]; report != nil && row.counted() {
+			newest = max(newest, report.Made.True)
+		}
+	}
+	sharing := 0 // the bulletins are of one issuer, whose weight they divide
+	for _, row := range read.Answer.Rows {
+		if row.counted() && row.Bulletin != "" {
+			sharing++
+		}
+	}
+	for _, row := range read.Answer.Rows {
+		report := c.byName[row.name(row.Seq)]
+		if report == nil {
+			continue
+		}
+		age := newest - report.Made.True
+		most := age + drift(age)
+		switch {
+		case row.Role == "set-aside":
+			c.expect(trueOrder, most > window, "%v sets %s aside, which is only %v older than the newest", read, row.ID, age)
+		case row.counted():
+			least := fullWeight(row) >> min(62, most/halfLife)
+			if row.Bulletin != "" {
+				least /= int64(sharing)
+			}
+			c.expect(trueOrder, row.Weight >= least, "%v weighs %s at %d, not %d, though it is only %v older than the newest", read, row.ID, row.Weight, least, age)
+		}
+	}
+}
+
+// checkAgreement: under one policy version, the same holdings give the same
+// picture, and the same stamped inputs the same verdict, order and roles.
+func (c *checker) checkAgreement() {
+	type first struct {
+		read   *Read
+		answer string
+	}
+	firsts := map[string]first{}
+	compare := func(read *Read, given, answer any) {
+		key, got := text(given), text(answer)
+		if f, seen := firsts[key]; seen {
+			c.expect(sameAnswer, got == f.answer, "%v and %v differ: %.600s against %.600s", f.read, read, f.answer, got)
+		} else {
+			firsts[key] = first{read, got}
+		}
+	}
+	for _, read := range c.Reads {
+		a := read.Answer
+		switch read.Kind {
+		case status:
+			compare(read, []any{a.Holdings, a.Policy}, []any{a.Counts, a.Picture})
+			if read.Final {
+				compare(read, "at rest", state(read))
+			}
+		case fact:
+			var inputs []string
+			for _, row := range a.Rows {
+				inputs = append(inputs, text([]any{row.ID, row.Earliest, row.Latest}))
+			}
+			slices.Sort(inputs)
+			compare(read, []any{inputs, a.Policy}, []any{a.Status, a.Value, a.Rows})
+			if read.Final && !c.hasHomeOnly(read) {
+				compare(read, Fact{read.Thing, read.Attribute}, []any{a.Status, a.Value, a.Rows})
+			}
+		case history:
+			for _, row := range a.Rows {
+				if read.Final {
+					compare(read, row.name(row.Seq), []any{row.Earliest, row.Latest})
+				}
+			}
+		}
+	}
+}
+
+func (c *checker) hasHomeOnly(read *Read) bool {
+	return slices.ContainsFunc(c.byThing[read.Thing], func(r *Report) bool { return r.HomeOnly && r.Attribute == read.Attribute })
+}
+
+// checkQueues: at rest, each store's queue has its network's contested facts, once, and no settled one.
+func (c *checker) checkQueues() {
+	for _, list := range c.Reads {
+		if list.Kind != queue {
+			continue
+		}
+		listed := map[Fact]int{}
+		for _, f := range list.Answer.Facts {
+			listed[f]++
+		}
+		for _, read := range c.Reads {
+			if read.Final && read.Kind == fact && read.Network == list.Network {
+				want := 0
+				if read.Answer.Status == "contested" {
+					want = 1
+				}
+				got := listed[Fact{read.Thing, read.Attribute}]
+				c.expect(escalated, got == want, "%v is %v, and is in the queue of %s %d times", read, read.Answer.Status, list.Store, got)
+			}
+		}
+	}
+}
