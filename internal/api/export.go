@@ -65,14 +65,7 @@ func (s *Server) export(ctx context.Context, w http.ResponseWriter, format strin
 	}
 	var err error
 	if format == "rows" {
-		w.Header().Set("Content-Type", intake.RowsType)
-		frames := intake.FrameWriter{W: buffer}
-		err = cmp.Or(s.reader.Records(ctx, req, begin, func(run []record.Record) (err error) {
-			for i := 0; i < len(run) && err == nil; i++ {
-				err = frames.Write(&run[i])
-			}
-			return err
-		}), frames.Flush())
+		err = out.frames(func(yield func([]record.Record) error) error { return s.reader.Records(ctx, req, begin, yield) })
 	} else {
 		w.Header().Set("Content-Type", linesType)
 		lines := json.NewEncoder(buffer)
@@ -82,11 +75,16 @@ func (s *Server) export(ctx context.Context, w http.ResponseWriter, format strin
 	if err == nil {
 		err = buffer.Flush()
 	}
+	s.endStream(out, err)
+}
+
+// endStream tells the reader of a stream if it failed.
+func (s *Server) endStream(out *stream, err error) {
 	if err != nil && out.started {
 		// The status has gone out, so only a broken stream can say that this is not all.
 		panic(http.ErrAbortHandler)
 	} else if err != nil {
-		s.WriteError(w, err)
+		s.WriteError(out.w, err)
 	}
 }
 
@@ -100,4 +98,20 @@ func (s *stream) Write(p []byte) (int, error) {
 	control := http.NewResponseController(s.w)
 	_ = control.SetWriteDeadline(time.Now().Add(readerStall)) // a simulated connection has none
 	return s.w.Write(p)
+}
+
+// frames writes all that read yields, as frames of rows.
+func (s *stream) frames(read func(yield func([]record.Record) error) error) error {
+	s.w.Header().Set("Content-Type", intake.RowsType)
+	frames := intake.FrameWriter{W: s}
+	err := read(func(run []record.Record) (err error) {
+		for i := 0; i < len(run) && err == nil; i++ {
+			err = frames.Write(&run[i])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return frames.Flush()
 }

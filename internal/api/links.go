@@ -10,7 +10,8 @@ import (
 )
 
 func (s *Server) routeLinks() {
-	route(s, "GET /v1/links", Readers, "Read how far behind each other network this store is", s.links)
+	route(s, "GET /v1/links", Readers, "Read how far behind each other network this store is",
+		func(context.Context, *struct{}) (Links, error) { return s.Links(), nil })
 }
 
 // Links is one store's view of the other networks. It asks no other store, so it
@@ -29,7 +30,8 @@ type Partner struct {
 	UrgentBacklog int64      `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
 }
 
-func (s *Server) links(context.Context, *struct{}) (Links, error) {
+// Links returns this store's Links.
+func (s *Server) Links() Links {
 	stats, eras, order := s.Store.Stats(), newestEras(s.Keeper.Evidence()), s.Keeper.Order()
 	label := func(era record.Era, ms int64) *time.Time { return new(era.Label(time.Duration(ms) * time.Millisecond)) }
 	out := Links{Store: s.Identity.Node, Partners: map[string]Partner{}}
@@ -46,7 +48,7 @@ func (s *Server) links(context.Context, *struct{}) (Links, error) {
 		}
 		out.Partners[network] = p
 	}
-	return out, nil
+	return out
 }
 
 func newestEras(e timeline.Evidence) map[string]timeline.EraKey {

@@ -18,6 +18,7 @@ import (
 	"entente/internal/store"
 	"entente/internal/timekeeper"
 	"entente/internal/trust"
+	"entente/internal/webhook"
 )
 
 // Config is the parts of the store that the API fronts.
@@ -26,6 +27,7 @@ type Config struct {
 	Keeper   *timekeeper.Keeper
 	Board    *board.Board
 	Identity *trust.Identity
+	Webhooks *webhook.Service
 	Log      *slog.Logger
 }
 
@@ -43,6 +45,8 @@ type Server struct {
 	gate        *gate
 	bodies      *semaphore.Weighted // bytes of large requests that are held in memory
 	redemptions *rate.Limiter
+	cases       *semaphore.Weighted // evidence that is being put together
+	meters      meters
 }
 
 // New returns the API of a store.
@@ -52,11 +56,13 @@ func New(c Config) *Server {
 		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
 		gate: newGate(), bodies: semaphore.NewWeighted(bodyBudget),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
+		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}
 	s.api = describe(s.Mux)
 	s.routeWrites()
 	s.routeReads()
 	s.routeExport()
+	s.routeReported()
 	s.routeSources()
 	s.routeCodes()
 	s.routeNetwork()
@@ -64,6 +70,9 @@ func New(c Config) *Server {
 	s.routeHistory()
 	s.routeLinks()
 	s.routeTreaties()
+	s.routeArchives()
+	s.routeFiles()
+	s.routeWebhooks()
 	return s
 }
 
@@ -96,5 +105,7 @@ var noSniff = []string{"nosniff"}
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header()["X-Content-Type-Options"] = noSniff
+	start := time.Now()
 	s.Mux.ServeHTTP(w, r)
+	s.meters.answered(r.Pattern, start)
 }

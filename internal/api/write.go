@@ -39,7 +39,9 @@ func (s *Server) routeWrites() {
 	s.api.OpenAPI().AddOperation(&op)
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if err := s.write(w, r); err != nil {
-			s.WriteError(w, err)
+			p := s.problemOf(err)
+			s.meters.writeFailed(p)
+			s.WriteError(w, p)
 		}
 	})
 }
@@ -151,6 +153,7 @@ func (s *Server) stamp(ctx context.Context, source trust.Claims, h *intake.Heade
 		device.ObservedAt = intake.Instant(r.ObservedAt)
 		r.Teller, r.Stamp = teller, timeline.Bracket(token, arrival, device)
 	}
+	s.meters.stamped(records[0].Stamp)
 	return nil
 }
 

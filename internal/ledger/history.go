@@ -15,7 +15,7 @@ import (
 func (l *Ledger) History(thing string) ([]record.Record, error) {
 	defer l.readers.enter()()
 	pieces, tail := l.contents(record.PartitionOf(thing), lanesOf(thing))
-	var all []record.Record
+	var all [][]record.Record
 	for _, p := range pieces {
 		b, err := l.read(p)
 		if err != nil {
@@ -25,12 +25,12 @@ func (l *Ledger) History(thing string) ([]record.Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, found...)
+		all = append(all, found)
 	}
 	for _, s := range tail {
-		all = append(all, about(s, thing)...)
+		all = append(all, about(s, thing))
 	}
-	return distinct(all), nil
+	return record.Distinct(slices.Concat(all...)), nil
 }
 
 // lanesOf accepts the logs in which a thing can be.
@@ -43,42 +43,6 @@ func about(s block.Set, thing string) []record.Record {
 	from := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing >= thing })
 	to := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing > thing })
 	return s.Records[from:to]
-}
-
-// distinct sorts records, and keeps of each observation the copy that stands for all.
-func distinct(records []record.Record) []record.Record {
-	order := make([]*record.Record, len(records))
-	for i := range records {
-		order[i] = &records[i]
-	}
-	slices.SortFunc(order, record.Compare)
-	out := make([]record.Record, 0, len(records))
-	for len(order) > 0 {
-		n := 1
-		for n < len(order) && numberOf(order[n]) == numberOf(order[0]) && order[n].Attribute == order[0].Attribute {
-			n++
-		}
-		if n == 1 {
-			out = append(out, *order[0])
-		} else {
-			out = appendNarrowest(out, order[:n])
-		}
-		order = order[n:]
-	}
-	return out
-}
-
-func appendNarrowest(out []record.Record, copies []*record.Record) []record.Record {
-	at := map[record.ID]int{}
-	for _, r := range copies {
-		id := r.ID()
-		if i, ok := at[id]; !ok {
-			at[id], out = len(out), append(out, *r)
-		} else if record.CompareCopies(r.Stamp, r.Teller, out[i].Stamp, out[i].Teller) < 0 {
-			out[i] = *r
-		}
-	}
-	return out
 }
 
 // Scan yields the History of each thing of a partition whose name sorts after
@@ -120,7 +84,7 @@ func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.
 			}
 			return c.run == nil
 		})
-		if len(all) > 0 && !yield(distinct(all)) {
+		if len(all) > 0 && !yield(record.Distinct(all)) {
 			break
 		}
 	}

@@ -36,6 +36,8 @@ type Config struct {
 	Clock   host.Clock
 	Disk    host.Disk
 	Console console.Config
+	DataDir string            // where Disk is, if on a file system
+	Outside http.RoundTripper // to the receivers of webhooks; nil sends none
 
 	// For a gateway; see gateway.Config.
 	Listener net.Listener

@@ -66,6 +66,7 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 			return err
 		}
 		defer lock.Close()
+		c.DataDir, c.Outside = dir, http.DefaultTransport
 		if c.Disk = host.Dir(dir); hooks.WrapDisk != nil {
 			c.Disk = hooks.WrapDisk(c.Disk)
 		}

@@ -8,6 +8,8 @@ import (
 	"entente/internal/api"
 	"entente/internal/board"
 	"entente/internal/console"
+	"entente/internal/metrics"
+	"entente/internal/ogc"
 	"entente/internal/placement"
 	"entente/internal/query"
 	"entente/internal/route"
@@ -15,6 +17,7 @@ import (
 	"entente/internal/store"
 	"entente/internal/timekeeper"
 	"entente/internal/trust"
+	"entente/internal/webhook"
 )
 
 func openStore(c Config) (_ *Node, err error) {
@@ -37,8 +40,11 @@ func openStore(c Config) (_ *Node, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Log: c.Log})
+	hooks := webhook.New(n.Store, c.Outside)
+	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Webhooks: hooks, Log: c.Log})
 	console.Mount(n.API, c.Console)
+	ogc.Mount(n.API)
+	metrics.Mount(n.API, c.DataDir)
 
 	home, partner := http.NewServeMux(), http.NewServeMux()
 	n.Board.Register(home, partner)
@@ -46,12 +52,13 @@ func openStore(c Config) (_ *Node, err error) {
 	n.Store.Register(home, partner)
 	query.Register(n.Store, home)
 	n.API.Register(home)
+	hooks.Register(home)
 	n.Home = divide(home, partner)
 
 	n.follow(func() {
 		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))
 	})
-	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run)
+	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run)
 	n.tasks = append(n.tasks, n.Store.Run)
 	return n, nil
 }

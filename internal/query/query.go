@@ -48,7 +48,7 @@ func Register(s *store.Store, home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, reportedQuery, pingQuery,
+		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, pingQuery,
 		receiptsQuery, openCasesQuery, casesQuery,
 	} {
 		q.Register(s, home)

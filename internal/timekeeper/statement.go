@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -180,10 +181,17 @@ type openedKey struct{ treaty, network, body string }
 // Order returns the relation of all eras by the documents now on the board. It
 // returns the same pointer until the evidence changes.
 func (k *Keeper) Order() *timeline.Order {
-	v := &k.evidence
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	state := k.c.Board.State()
+	k.evidence.mu.Lock()
+	defer k.evidence.mu.Unlock()
+	return k.evidence.update(k.c.Board.State(), k.c.Log)
+}
+
+// OrderOf returns the Order that a Keeper has when its board holds these documents.
+func OrderOf(state *charter.State) *timeline.Order {
+	return new(evidence).update(state, slog.New(slog.DiscardHandler))
+}
+
+func (v *evidence) update(state *charter.State, log *slog.Logger) *timeline.Order {
 	if state == v.state {
 		return v.order
 	}
@@ -201,7 +209,7 @@ func (k *Keeper) Order() *timeline.Order {
 			if errors.Is(err, charter.ErrUnknownKey) {
 				continue // the key's credential may yet come
 			} else if err != nil {
-				k.c.Log.Warn("ignored a statement about time", "network", signed.Network, "store", signed.Node, "error", err)
+				log.Warn("ignored a statement about time", "network", signed.Network, "store", signed.Node, "error", err)
 			}
 		}
 		opened[key] = e

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+
+	"entente/internal/answer"
+)
+
+// An Escalation is the body of a webhook message.
+type Escalation = answer.Escalation
+
+// SecretPrefix starts a webhook's secret.
+const SecretPrefix = "whsec_"
+
+// A Webhook is where a network sends news of escalated facts.
+type Webhook struct {
+	Name         string `json:"name"`
+	URL          string `json:"url" doc:"https, or http to a loopback address."`
+	Secret       string `json:"secret" doc:"whsec_ and then 24 to 64 random bytes in base64. It signs messages, and is never shown again."`
+	EverySeconds int    `json:"every_seconds,omitempty" doc:"The least time between messages. The default is 30."`
+}
+
+// A WebhookName names a webhook to remove.
+type WebhookName struct {
+	Name string `json:"name"`
+}
+
+// A WebhookState is a webhook without its secret, and how sending is going.
+type WebhookState struct {
+	Name         string          `json:"name"`
+	URL          string          `json:"url"`
+	EverySeconds int             `json:"every_seconds"`
+	Senders      []WebhookSender `json:"senders" doc:"The stores that may send. The first in good health does."`
+}
+
+// A WebhookSender is one store's account of one webhook.
+type WebhookSender struct {
+	Store          string `json:"store"`
+	Sent           uint64 `json:"sent" doc:"Messages delivered by any store, when this one last had the turn."`
+	FailingSeconds int    `json:"failing_seconds,omitempty"`
+	Error          string `json:"error,omitempty"`
+}
+
+// Webhooks is a network's webhooks, by name.
+type Webhooks struct {
+	Webhooks []WebhookState `json:"webhooks"`
+}
+
+// NewSecret returns a fresh secret for a Webhook.
+func NewSecret() string {
+	key := make([]byte, 32)
+	rand.Read(key)
+	return SecretPrefix + base64.StdEncoding.EncodeToString(key)
+}
+
+// SetWebhook adds a webhook, in place of any with its name.
+func (c *Client) SetWebhook(ctx context.Context, w Webhook) error {
+	_, err := post[WebhookName](ctx, c, "/v1/webhooks", w)
+	return err
+}
+
+// RemoveWebhook ends the webhook with this name, if there is one.
+func (c *Client) RemoveWebhook(ctx context.Context, name string) error {
+	_, err := post[WebhookName](ctx, c, "/v1/webhooks/remove", WebhookName{name})
+	return err
+}
+
+// Webhooks lists the webhooks.
+func (c *Client) Webhooks(ctx context.Context) (*Webhooks, error) {
+	return get[Webhooks](ctx, c, "/v1/webhooks", nil)
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"entente/client"
+	"entente/internal/terminal"
+)
+
+func init() {
+	register("export", groupUse, "Write every fact as CSV or GeoJSON.", &exportCmd{})
+	register("evidence", groupUse, "Write a thing's signed evidence, or its lineage.", &evidenceCmd{})
+}
+
+// fileFlags is the flags of every command that fetches a file.
+type fileFlags struct {
+	remote
+	Out   string `short:"o" help:"Write this file, whole or not at all. The default is standard output." placeholder:"FILE"`
+	Stale bool   `help:"Take a labelled stale answer if the network has no majority."`
+}
+
+func (f *fileFlags) fetch(options []client.ReadOption, copyTo func(*client.Client, io.Writer, []client.ReadOption) error) error {
+	reader, err := f.connect()
+	if err != nil {
+		return err
+	}
+	if f.Stale {
+		options = append(options, client.Stale())
+	}
+	if f.Out == "" || f.Out == "-" {
+		return terminal.Error(copyTo(reader, safeStdout(), options))
+	}
+	return terminal.Error(writeWhole(f.Out, func(w io.Writer) error { return copyTo(reader, w, options) }))
+}
+
+// safeStdout passes bytes through to a pipe or file, and escapes them for a terminal.
+func safeStdout() io.Writer {
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+		return &escaper{}
+	}
+	return os.Stdout
+}
+
+// An escaper prints whole lines, so that no character is split between two writes.
+type escaper struct{ rest string }
+
+func (e *escaper) Write(p []byte) (int, error) {
+	lines := strings.Split(e.rest+string(p), "\n")
+	e.rest = lines[len(lines)-1]
+	for _, line := range lines[:len(lines)-1] {
+		if _, err := fmt.Println(terminal.Text(line)); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// writeWhole replaces a file only once write has succeeded.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer func() { _ = os.Remove(draft.Name()) }() // gone once renamed
+	defer draft.Close()
+	if err := write(draft); err != nil {
+		return err
+	}
+	if err := draft.Sync(); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), path)
+}
+
+type exportCmd struct {
+	Format    string `help:"csv or geojson. The default follows the name of --out, or else is csv." enum:"csv,geojson," default:""`
+	Kind      string `help:"Only things of this kind, such as bridge."`
+	Attribute string `help:"Only this attribute."`
+	Status    string `help:"Only these, with commas between: settled, contested, hearsay, unknown."`
+	Authority string `help:"Only facts with an input from this authority."`
+	BBox      string `help:"Only things in this box, in degrees." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
+	fileFlags
+}
+
+func (*exportCmd) Help() string {
+	return `Examples:
+
+  entente export --dir demo -o picture.geojson
+  entente export --dir demo --kind bridge --status contested -o bridges.csv`
+}
+
+func (c *exportCmd) Run(ctx context.Context) error {
+	if extension := strings.ToLower(filepath.Ext(c.Out)); c.Format == "" && strings.HasSuffix(extension, "json") {
+		c.Format = "geojson"
+	} else if c.Format == "" {
+		c.Format = "csv"
+	}
+	var filter []client.ReadOption
+	for name, value := range map[string]string{"kind": c.Kind, "attribute": c.Attribute, "status": c.Status, "authority": c.Authority, "bbox": c.BBox} {
+		if value != "" {
+			filter = append(filter, client.Param(name, value))
+		}
+	}
+	return c.fetch(filter, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
+		return reader.Export(ctx, w, c.Format, options...)
+	})
+}
+
+type evidenceCmd struct {
+	Thing    string `arg:"" help:"Such as bridge/1207."`
+	Prov     bool   `help:"Write the lineage as W3C PROV-JSON, in place of a bundle."`
+	HomeOnly bool   `help:"Include home-only reports. The file must then stay in your network."`
+	fileFlags
+}
+
+func (*evidenceCmd) Help() string {
+	return `Examples:
+
+  entente evidence --dir demo bridge/1207 -o bridge.json && entente verify bridge.json
+  entente evidence --dir demo bridge/1207 --prov -o bridge.prov.json`
+}
+
+func (c *evidenceCmd) Run(ctx context.Context) error {
+	var scope []client.ReadOption
+	if c.HomeOnly {
+		scope = append(scope, client.WithHomeOnly())
+	}
+	return c.fetch(scope, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
+		if c.Prov {
+			return reader.Prov(ctx, w, c.Thing, options...)
+		}
+		return reader.Evidence(ctx, w, c.Thing, options...)
+	})
+}

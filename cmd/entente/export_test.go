@@ -1,0 +1,39 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"entente/internal/lab/labtest"
+)
+
+func TestTakingDataOutFromATerminal(t *testing.T) {
+	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer receiver.Close()
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "ENTENTE_DIR="+l.Dir, "RECEIVER="+receiver.URL,
+		"NORVALE="+l.Networks["norvale"].Folder, "TESSALY="+l.Networks["tessaly"].Folder)
+	person.must(`entente report bridge/1 status open --at=-77.04,38.91 && entente report --network tessaly bridge/1 status closed`)
+	l.Settle()
+	for _, step := range [][2]string{
+		{`entente export --kind bridge --bbox=-78,38,-77,39`, "bridge/1,bridge,status,closed,text,,contested"},
+		{`entente export -o picture.geojson && cat picture.geojson`, `"coordinates":[-77.04,38.91]`},
+		{`! entente export --status fine -o picture.geojson && grep -c Feature picture.geojson`, "is not one of"},
+		{`entente webhook add desk "$RECEIVER"`, "whsec_"},
+		{`entente webhook list`, receiver.URL},
+		{`entente webhook remove desk && ! entente webhook remove desk`, "there is no webhook"},
+		{`entente evidence bridge/1 --prov`, "wasDerivedFrom"},
+		{`entente evidence bridge/1 -o bundle && entente verify bundle`, "closed (CONTESTED"},
+		{`entente verify bundle --json --root "$(cat "$NORVALE"/root.pub)" --root "$(cat "$TESSALY"/root.pub)"`, `"pinned":true`},
+		{`! entente verify bundle --root "$(cat "$NORVALE"/root.pub)"`, "root key of tessaly"},
+		{`sed 's/"contested"/"settled"/' bundle > forged && ! entente verify forged`, "not as its store signed it"},
+	} {
+		if out := person.must(step[0]); !strings.Contains(out, step[1]) {
+			t.Errorf("%s\nprinted %q, want %q", step[0], out, step[1])
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"entente/internal/answer"
+	"entente/internal/evidence"
+	"entente/internal/terminal"
+	"entente/internal/trust"
+)
+
+func init() {
+	register("verify", groupUse, "Check an evidence bundle, an archive or a store's directory, with no server.", &verifyCmd{})
+}
+
+type verifyCmd struct {
+	Path   string   `arg:"" type:"path" help:"A file from 'entente evidence', 'backup' or 'carry export', or a stopped store's data directory."`
+	Root   []string `help:"A network's root key, as the treaty spells it. Give one for each network, to refuse a bundle that rests on any other." placeholder:"KEY"`
+	Inputs int      `help:"The most inputs to show for a fact." default:"20"`
+	JSON   bool     `help:"Print JSON, with every input and original." name:"json"`
+}
+
+func (*verifyCmd) Help() string {
+	return `Exits non-zero unless all is in order.
+
+Examples:
+
+  entente verify monday.entente
+  entente verify norvale/nodes/store-1/data
+  entente verify bridge.json
+  entente verify bridge.json --root "$NORVALE_ROOT" --root "$TESSALY_ROOT"`
+}
+
+func (c *verifyCmd) Run() error {
+	info, err := os.Stat(c.Path)
+	if err != nil {
+		return err
+	}
+	if report, err := c.inspect(info); err != nil {
+		return terminal.Error(fmt.Errorf("verify %s: %w", c.Path, err))
+	} else if report != nil {
+		return terminal.Error(c.printReport(report))
+	}
+	if info.Size() > evidence.MaxSize {
+		return fmt.Errorf("%s is over %d MiB, which no bundle is", c.Path, evidence.MaxSize>>20)
+	}
+	return terminal.Error(c.verifyBundle())
+}
+
+func (c *verifyCmd) verifyBundle() error {
+	var pinned []trust.Anchor
+	for _, text := range c.Root {
+		anchor, err := trust.ParseKey(text)
+		if err != nil {
+			return fmt.Errorf("--root: %w", err)
+		}
+		pinned = append(pinned, anchor)
+	}
+	text, err := os.ReadFile(c.Path)
+	if err != nil {
+		return err
+	}
+	proven, err := evidence.Verify(text)
+	if err == nil && pinned != nil {
+		err = proven.Pin(pinned)
+	}
+	if err != nil {
+		return fmt.Errorf("verify %s: %w", c.Path, err)
+	}
+	return c.printCase(proven)
+}
+
+func (c *verifyCmd) printCase(proven *evidence.Case) error {
+	var anchors []string
+	for _, a := range proven.Anchors() {
+		anchors = append(anchors, a.String())
+	}
+	observations := proven.Observations()
+	if c.JSON {
+		return terminal.JSON(os.Stdout, struct {
+			Thing    string   `json:"thing"`
+			Network  string   `json:"network"`
+			Store    string   `json:"store"`
+			Anchors  []string `json:"anchors"`
+			Pinned   bool     `json:"pinned"`
+			HomeOnly bool     `json:"home_only"`
+			answer.Freshness
+			Facts        []answer.Verdict     `json:"facts"`
+			Observations []answer.Observation `json:"observations"`
+		}{proven.Thing, proven.Network(), proven.Store, anchors, c.Root != nil, proven.HomeOnly, proven.Freshness, proven.Verdicts, observations})
+	}
+	t := terminal.NewTable(os.Stdout)
+	for _, v := range proven.Verdicts {
+		v.Inputs = v.Inputs[:min(len(v.Inputs), max(c.Inputs, 0))]
+		printVerdict(t, &v)
+	}
+	t.Row("exported by", proven.Store+" of "+proven.Network())
+	t.Row("observations", fmt.Sprintf("%d, in %d receipts", len(observations), proven.Receipts()))
+	t.Row("home-only reports", map[bool]string{true: "included", false: "left out, if there are any"}[proven.HomeOnly])
+	t.Row("treaty version", proven.Treaty())
+	printFreshness(t, proven.Freshness)
+	for _, a := range anchors {
+		t.Row("root key", a)
+	}
+	t.Row()
+	if c.Root != nil {
+		t.Row("VERIFIED against the root keys given.")
+	} else {
+		t.Row("VERIFIED against the bundle's own root keys. Compare them with keys that you trust, or give those with --root.")
+	}
+	return t.Flush()
+}

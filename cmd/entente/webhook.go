@@ -1,0 +1,105 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"entente/client"
+	"entente/internal/terminal"
+)
+
+func init() {
+	register("webhook", groupOperate, "Send news of contested facts to another system.", &webhookCmd{})
+}
+
+type webhookCmd struct {
+	Add    webhookAddCmd    `cmd:"" help:"Add a webhook, in place of any with its name, and print its secret."`
+	List   webhookListCmd   `cmd:"" help:"List the webhooks, and how sending is going."`
+	Remove webhookRemoveCmd `cmd:"" help:"Remove a webhook."`
+}
+
+type webhookAddCmd struct {
+	Name     string        `arg:"" help:"Such as duty-desk."`
+	Receiver string        `arg:"" help:"The URL to POST to: https, or http to a loopback address."`
+	Every    time.Duration `help:"The least time between messages." default:"30s"`
+	Secret   string        `help:"The secret that signs messages. The default is a fresh one." env:"ENTENTE_WEBHOOK_SECRET"`
+	remote
+}
+
+func (*webhookAddCmd) Help() string {
+	return `Example:
+
+  entente webhook add --dir demo duty-desk https://desk.example/entente`
+}
+
+func (c *webhookAddCmd) Run(ctx context.Context) error {
+	if c.Every < time.Second {
+		return fmt.Errorf("--every: %v is less than a second", c.Every)
+	}
+	operator, err := c.connect()
+	if err != nil {
+		return err
+	}
+	hook := client.Webhook{Name: c.Name, URL: c.Receiver, Secret: cmp.Or(c.Secret, client.NewSecret()), EverySeconds: int(c.Every / time.Second)}
+	if err := operator.SetWebhook(ctx, hook); err != nil {
+		return terminal.Error(err)
+	}
+	fmt.Println(hook.Secret)
+	return nil
+}
+
+type webhookListCmd struct {
+	JSON bool `help:"Print the API's answer as JSON." name:"json"`
+	remote
+}
+
+func (c *webhookListCmd) Run(ctx context.Context) error {
+	_, all, err := webhooksOf(ctx, &c.remote)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return terminal.JSON(os.Stdout, all)
+	}
+	t := terminal.NewTable(os.Stdout)
+	t.Row("NAME", "URL", "EVERY", "SENT", "TROUBLE")
+	for _, h := range all.Webhooks {
+		sent, trouble := uint64(0), ""
+		for _, s := range h.Senders {
+			if sent = max(sent, s.Sent); s.Error != "" {
+				trouble += s.Store + ": " + s.Error + ". "
+			}
+		}
+		t.Row(h.Name, h.URL, time.Duration(h.EverySeconds)*time.Second, sent, cmp.Or(trouble, "none"))
+	}
+	return t.Flush()
+}
+
+func webhooksOf(ctx context.Context, r *remote) (*client.Client, *client.Webhooks, error) {
+	operator, err := r.connect()
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err := operator.Webhooks(ctx)
+	return operator, all, terminal.Error(err)
+}
+
+type webhookRemoveCmd struct {
+	Name string `arg:""`
+	remote
+}
+
+func (c *webhookRemoveCmd) Run(ctx context.Context) error {
+	operator, all, err := webhooksOf(ctx, &c.remote)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(all.Webhooks, func(h client.WebhookState) bool { return h.Name == c.Name }) {
+		return fmt.Errorf("there is no webhook %q; 'entente webhook list' shows those there are", c.Name)
+	}
+	return terminal.Error(operator.RemoveWebhook(ctx, c.Name))
+}

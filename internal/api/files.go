@@ -1,0 +1,114 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"entente/internal/answer"
+	"entente/internal/evidence"
+	"entente/internal/export"
+	"entente/internal/intake"
+	"entente/internal/query"
+	"entente/internal/rpc"
+)
+
+// The most records of one thing that go into a bundle, and into a PROV document.
+const (
+	maxEvidence = 4_000_000
+	maxProv     = 50_000
+)
+
+func (s *Server) routeFiles() {
+	routeFile(s, "GET /v1/export", "Stream every fact as CSV or GeoJSON", s.exportFacts, export.CSVType, export.GeoJSONType)
+	routeFile(s, "GET /v1/evidence", "Get a thing's signed evidence bundle", s.evidence, jsonType)
+	routeFile(s, "GET /v1/prov", "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType)
+}
+
+// routeFile serves readers a file of one of some media types.
+func routeFile[In any](s *Server, pattern, summary string, write func(context.Context, *stream, *In) error, types ...string) {
+	op := operation(pattern, Readers, summary)
+	op.Middlewares = s.guard(Readers)
+	file := &huma.Response{Description: "A file that fails on the way is cut off, never ended cleanly.", Content: map[string]*huma.MediaType{}}
+	for _, t := range types {
+		file.Content[t] = binaryMedia()
+	}
+	op.Responses = map[string]*huma.Response{"200": file}
+	huma.Register(s.api, op, func(_ context.Context, in *In) (*huma.StreamResponse, error) {
+		return &huma.StreamResponse{Body: func(ctx huma.Context) {
+			r, w := humago.Unwrap(ctx)
+			w.Header().Set("Content-Type", types[0])
+			out := &stream{w: w}
+			s.endStream(out, write(r.Context(), out, in))
+		}}, nil
+	})
+}
+
+type factsFileQuery struct {
+	Format string `query:"format" enum:"csv,geojson" default:"csv"`
+	FilterParams
+	StaleParam
+}
+
+func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuery) error {
+	start := export.NewCSV
+	if in.Format == "geojson" {
+		start = export.NewGeoJSON
+		out.w.Header().Set("Content-Type", export.GeoJSONType)
+	}
+	var file export.Writer
+	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), Stale: in.Stale},
+		func(f answer.Freshness) { file = start(out, f) },
+		func(facts []answer.Summary) error { return file.Write(facts) })
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+type caseQuery struct {
+	Thing    string `query:"thing" required:"true"`
+	HomeOnly bool   `query:"home_only" doc:"Include home-only reports. Without them, the verdicts are those that a partner reaches."`
+	StaleParam
+}
+
+// renderCase judges a thing from its receipts, so that verdicts and records agree
+// whatever is written meanwhile. The busiest thing takes a gigabyte, so cases take turns.
+func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
+	if err := intake.CheckThing(in.Thing); err != nil {
+		return err
+	}
+	file, err := func() ([]byte, error) {
+		if err := s.cases.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.cases.Release(1)
+		receipts, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, HomeOnly: in.HomeOnly, Most: most, Stale: in.Stale})
+		if err != nil {
+			return nil, missing(err, fresh)
+		}
+		c, err := evidence.Judge(s.Board.State(), in.Thing, in.HomeOnly, receipts)
+		if err != nil {
+			// The replica that answered may know of keys that this store has yet to.
+			return nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+		}
+		c.Imports, c.Stale = fresh.Imports, fresh.Stale
+		return render(c)
+	}()
+	if err == nil {
+		_, err = out.Write(file)
+	}
+	return err
+}
+
+func (s *Server) evidence(ctx context.Context, out *stream, in *caseQuery) error {
+	return s.renderCase(ctx, out, in, maxEvidence, func(c *evidence.Case) ([]byte, error) { return c.Bundle(s.Identity) })
+}
+
+func (s *Server) prov(ctx context.Context, out *stream, in *caseQuery) error {
+	return s.renderCase(ctx, out, in, maxProv, func(c *evidence.Case) ([]byte, error) { return json.Marshal(c.Prov()) })
+}

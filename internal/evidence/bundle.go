@@ -1,0 +1,183 @@
+// Package evidence puts what a network knows of one thing into a bundle that can
+// be checked with no server, and writes the same lineage as W3C PROV-JSON.
+//
+// A receipt proves that its origin signed these records. It cannot prove that
+// there are no other receipts, so the exporting store signs the whole bundle.
+package evidence
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/block"
+	"entente/internal/charter"
+	"entente/internal/record"
+	"entente/internal/trust"
+	"entente/internal/wire"
+)
+
+// format names the layout of a bundle, and is the purpose of its signature.
+const format = "entente evidence 1"
+
+// MaxSize bounds a bundle, in bytes.
+const MaxSize = 512 << 20
+
+// A bundle is one JSON object. The signature is over the SHA-256 of Contents with
+// no white space between tokens, so that a bundle survives being indented.
+type bundle struct {
+	Format    string          `json:"format"`
+	Contents  json.RawMessage `json:"contents"`
+	Key       []byte          `json:"key"` // a trust.KeyID
+	Signature []byte          `json:"signature"`
+}
+
+// Contents is what the exporting store signs.
+type Contents struct {
+	Thing    string `json:"thing"`
+	Exporter string `json:"exporter"` // the network's anchor
+	// HomeOnly says that home-only reports are included. Without them, the verdicts
+	// are those that a partner reaches.
+	HomeOnly bool `json:"home_only"`
+	answer.Freshness
+	Verdicts  []Finding `json:"verdicts"`
+	Treaty    string    `json:"treaty"` // the text in force, with each network's mapping
+	Documents []string  `json:"documents"`
+	Receipts  [][]byte  `json:"receipts"` // each a block.Receipt in CBOR
+}
+
+// A Finding is a verdict without its wording.
+type Finding struct {
+	Attribute  string `json:"attribute"`
+	Status     string `json:"status"`
+	Value      string `json:"value"`
+	Rule       string `json:"rule"`
+	InputCount int    `json:"input_count"`
+	// Inputs is the SHA-256 of a line for each input, in byte order: its id, role,
+	// weight and class, with a space between.
+	Inputs string `json:"inputs_sha256"`
+}
+
+// findings spells names as JSON will, so that they compare equal once read back.
+func findings(verdicts []answer.Verdict) (all []Finding) {
+	for _, v := range verdicts {
+		lines := make([]string, len(v.Inputs))
+		for i, in := range v.Inputs {
+			lines[i] = fmt.Sprintln(in.ID, in.Role, in.Weight, in.Class)
+		}
+		slices.Sort(lines)
+		sum := sha256.New()
+		for _, line := range lines {
+			sum.Write([]byte(line))
+		}
+		value := ""
+		if v.Value.Kind < record.Withdrawn {
+			value = string([]rune(v.Value.String()))
+		}
+		all = append(all, Finding{string([]rune(v.Attribute)), v.Status, value, v.Rule, v.InputCount, hex.EncodeToString(sum.Sum(nil))})
+	}
+	return all
+}
+
+// Bundle returns the case as a bundle, signed by a store of the network that judged it.
+func (c *Case) Bundle(by block.Signer) ([]byte, error) {
+	contents := Contents{
+		Thing: c.Thing, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Freshness: c.Freshness,
+		Verdicts: findings(c.Verdicts), Treaty: treatyText(c.state),
+	}
+	for _, d := range c.state.SharedDocuments() {
+		contents.Documents = append(contents.Documents, string(d))
+	}
+	for i := range c.receipts {
+		contents.Receipts = append(contents.Receipts, wire.MustMarshal(&c.receipts[i]))
+	}
+	return contents.Sign(by)
+}
+
+// Sign returns a bundle of these contents.
+func (c *Contents) Sign(by block.Signer) ([]byte, error) {
+	text, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	sum, key := sha256.Sum256(text), by.KeyID()
+	out, err := json.MarshalIndent(bundle{format, text, key[:], by.Sign(format, sum[:])}, "", " ")
+	return append(out, '\n'), err
+}
+
+func treatyText(state *charter.State) string {
+	if d := state.Draft(state.TreatyDigest()); d != nil {
+		return string(d.Text)
+	}
+	return ""
+}
+
+// Verify checks a bundle, and judges its records again. Everything in it leads
+// back to the Case's Anchors; whether those are genuine is for Pin to say.
+func Verify(text []byte) (*Case, error) {
+	contents, state, signer, err := open(text)
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]block.Receipt, len(contents.Receipts))
+	for i, packed := range contents.Receipts {
+		if err := wire.Unmarshal(packed, &receipts[i]); err != nil {
+			return nil, fmt.Errorf("read receipt %d: %w", i+1, err)
+		}
+	}
+	c, err := Judge(state, contents.Thing, contents.HomeOnly, receipts)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.PolicyVersion != contents.PolicyVersion || treatyText(state) != contents.Treaty:
+		return nil, errors.New("the documents do not give the treaty, revocations and crossings that the bundle was judged under")
+	case !reflect.DeepEqual(findings(c.Verdicts), contents.Verdicts):
+		return nil, errors.New("the records do not give the verdicts that the bundle states")
+	}
+	c.Store, c.Freshness = signer, contents.Freshness
+	return c, nil
+}
+
+// open checks the exporting store's signature, and returns that store's name.
+func open(text []byte) (c Contents, state *charter.State, store string, err error) {
+	var b bundle
+	var compact bytes.Buffer
+	if err := json.Unmarshal(text, &b); err != nil {
+		return c, nil, "", fmt.Errorf("not an evidence bundle: %w", err)
+	}
+	if b.Format != format {
+		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads %q", b.Format, format)
+	}
+	if err := cmp.Or(json.Compact(&compact, b.Contents), json.Unmarshal(b.Contents, &c)); err != nil {
+		return c, nil, "", fmt.Errorf("read contents: %w", err)
+	}
+	anchor, err := trust.ParseKey(c.Exporter)
+	if err != nil {
+		return c, nil, "", fmt.Errorf("read exporter: %w", err)
+	}
+	documents := make([]charter.Document, len(c.Documents))
+	for i, d := range c.Documents {
+		documents[i] = charter.Document(d)
+	}
+	if state, err = charter.Build(anchor, documents...); err != nil {
+		return c, nil, "", fmt.Errorf("check documents: %w", err)
+	}
+	var id trust.KeyID
+	copy(id[:], b.Key)
+	sum := sha256.Sum256(compact.Bytes())
+	if err := state.Verify(anchor.Network, id, format, sum[:], b.Signature); err != nil {
+		return c, nil, "", fmt.Errorf("the bundle is not as its store signed it: %w", err)
+	}
+	key, _ := state.Key(anchor.Network, id)
+	if key.Stolen {
+		return c, nil, "", fmt.Errorf("the key of %s, which signed the bundle, was stolen", key.Node)
+	}
+	return c, state, key.Node, nil
+}

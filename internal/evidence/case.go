@@ -1,0 +1,98 @@
+package evidence
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"entente/internal/answer"
+	"entente/internal/block"
+	"entente/internal/charter"
+	"entente/internal/picture"
+	"entente/internal/record"
+	"entente/internal/timekeeper"
+	"entente/internal/trust"
+)
+
+// A Case is one thing's proven records, and the verdicts that follow from them.
+type Case struct {
+	Thing    string
+	HomeOnly bool   // home-only reports are included
+	Store    string // that signed the bundle, if the case came from one
+	answer.Freshness
+	Verdicts []answer.Verdict // each with all its inputs
+
+	state    *charter.State
+	receipts []block.Receipt
+	records  []record.Record // as proven: a retry may be there twice
+}
+
+// Judge checks a thing's receipts, and judges its facts just as a store does,
+// under the policy that the documents of state give.
+func Judge(state *charter.State, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
+	policy := state.Policy(timekeeper.OrderOf(state))
+	c := &Case{Thing: thing, HomeOnly: homeOnly, state: state, receipts: receipts}
+	c.PolicyVersion = policy.Version
+	claims := picture.New(policy).Partition(record.PartitionOf(thing))
+	for i := range receipts {
+		run, err := receipts[i].Verify(state)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(run, func(r record.Record) bool { return r.Thing != thing || r.HomeOnly && !homeOnly }) {
+			return nil, fmt.Errorf("receipt for %s: its records do not belong in this bundle", receipts[i].Span)
+		}
+		claims.Apply(run, nil)
+		c.records = append(c.records, run...)
+	}
+	c.Verdicts = claims.Thing(policy, thing, "", len(c.records)+1, picture.Span{Limit: math.MaxInt32})
+	return c, nil
+}
+
+// Receipts returns how many receipts the case rests on.
+func (c *Case) Receipts() int { return len(c.receipts) }
+
+// Treaty returns the version of the treaty in force, or 0 before any.
+func (c *Case) Treaty() int {
+	if t := c.state.Treaty(); t != nil {
+		return t.Version
+	}
+	return 0
+}
+
+// Observations returns each observation once, under its narrowest stamp.
+func (c *Case) Observations() []answer.Observation {
+	distinct := record.Distinct(c.records)
+	all := make([]answer.Observation, len(distinct))
+	for i := range distinct {
+		all[i] = answer.ObservationOf(&distinct[i])
+	}
+	return all
+}
+
+// Network returns the network that judged the case.
+func (c *Case) Network() string { return c.state.Home() }
+
+// Anchors returns the first root keys that the case rests on, by network: the
+// exporter's, the treaty members', and those of the records' origins.
+func (c *Case) Anchors() []trust.Anchor {
+	names := append(slices.Clone(c.state.Partners()), c.state.Home())
+	for _, r := range c.receipts {
+		names = append(names, r.Span.Log.Origin)
+	}
+	anchors := slices.DeleteFunc(slices.Clone(c.state.Networks()), func(a trust.Anchor) bool { return !slices.Contains(names, a.Network) })
+	slices.SortFunc(anchors, func(a, b trust.Anchor) int { return strings.Compare(a.String(), b.String()) })
+	return anchors
+}
+
+// Pin says which of the Anchors is not among the trusted keys. All must be,
+// because an exporter could found a partner of any name and sign a treaty with it.
+func (c *Case) Pin(trusted []trust.Anchor) error {
+	for _, a := range c.Anchors() {
+		if !slices.Contains(trusted, a) {
+			return fmt.Errorf("the bundle rests on a root key of %s that is not among those given: %s", a.Network, a)
+		}
+	}
+	return nil
+}

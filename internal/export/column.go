@@ -1,0 +1,127 @@
+// Package export writes facts as flat rows, in CSV and GeoJSON, for spreadsheets
+// and GIS programs. Every row says by itself how far it can be trusted: its
+// status, who reported it, and how current the other networks' data was.
+package export
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+)
+
+// Marker is the column by which an export is recognised. It holds Format.
+const Marker = "entente_export"
+
+// Format is the version of the columns.
+const Format = "1"
+
+// A column has one type in every row, because GIS programs take a field's type
+// from the first rows that they see, and silently force the rest into it.
+type column struct {
+	name string
+	kind kind
+	cell func(*row) string // empty for none
+}
+
+type kind uint8
+
+const (
+	foreign kind = iota // text that somebody else wrote
+	label               // text that this program wrote
+	literal             // a number or boolean, as JSON spells it
+	value               // foreign if the fact's value is text, and otherwise label
+)
+
+// A row is a fact, and the cells that all rows of one answer share.
+type row struct {
+	*answer.Summary
+	imports, policy, stale string
+}
+
+var valueTypes = map[record.Kind]string{record.Text: "text", record.Number: "number", record.Bool: "boolean"}
+
+var columns = []column{
+	{"thing", foreign, func(r *row) string { return r.Thing }},
+	{"kind", foreign, func(r *row) string { return record.KindOf(r.Thing) }},
+	{"attribute", foreign, func(r *row) string { return r.Attribute }},
+	{"value", value, func(r *row) string {
+		if !r.hasValue() {
+			return ""
+		}
+		return r.Value.String()
+	}},
+	{"value_type", label, func(r *row) string { return valueTypes[r.Value.Kind] }},
+	{"number", literal, func(r *row) string {
+		if r.Value.Kind != record.Number {
+			return ""
+		}
+		// Without a point, a first page of whole numbers would make the field an integer.
+		n := r.Value.String()
+		if !strings.ContainsAny(n, ".e") {
+			n += ".0"
+		}
+		return n
+	}},
+	{"status", label, func(r *row) string { return r.Status }},
+	{"rule", label, func(r *row) string { return r.Rule }},
+	{"rank", literal, func(r *row) string { return strconv.Itoa(r.Rank) }},
+	{"case", foreign, func(r *row) string { return r.Case }}, // its digits may spell a number
+	{"network", foreign, func(r *row) string { return r.Network }},
+	{"authority", foreign, func(r *row) string { return r.Authority }},
+	{"source", foreign, func(r *row) string { return r.Source }},
+	{"boot", foreign, func(r *row) string { return r.Boot }},
+	{"seq", label, func(r *row) string { // text, since it may not fit a float
+		if r.Network == "" {
+			return ""
+		}
+		return strconv.FormatUint(r.Seq, 10)
+	}},
+	{"reported_by", label, func(r *row) string { return instant(r.ReportedBy, "") }},
+	{"input_count", literal, func(r *row) string { return strconv.Itoa(r.InputCount) }},
+	{"imports", label, func(r *row) string { return r.imports }},
+	{"policy_version", foreign, func(r *row) string { return r.policy }},
+	{"stale", literal, func(r *row) string { return r.stale }},
+	{Marker, literal, func(*row) string { return Format }},
+}
+
+// Columns returns the names of a CSV file's columns. All but the last two,
+// longitude and latitude, are also a feature's properties.
+func Columns() (names []string) {
+	for _, c := range columns {
+		names = append(names, c.name)
+	}
+	return append(names, "longitude", "latitude")
+}
+
+func (r *row) hasValue() bool { return r.Value.Kind < record.Withdrawn }
+
+func rowOf(f answer.Freshness) row {
+	var points []string
+	for _, network := range slices.Sorted(maps.Keys(f.Imports)) {
+		point := f.Imports[network]
+		points = append(points, network+" as of "+instant(point.AsOf, "never")+" (link "+point.Link+")")
+	}
+	// A semicolon would split the cell in spreadsheets that take it for the separator.
+	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale)}
+}
+
+func instant(t *time.Time, none string) string {
+	if t == nil {
+		return none
+	}
+	return t.UTC().Format(time.RFC3339)
+}
+
+func degrees(d float64) string { return strconv.FormatFloat(d, 'f', -1, 64) }
+
+// A Writer writes one file. Whatever it is given has one Freshness.
+type Writer interface {
+	Write(facts []answer.Summary) error
+	// Close ends the file. It does not close what the file is written to.
+	Close() error
+}

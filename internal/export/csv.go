@@ -1,0 +1,85 @@
+package export
+
+import (
+	"bufio"
+	"encoding/csv"
+	"io"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+)
+
+// CSVType is the media type of what NewCSV writes.
+const CSVType = "text/csv; charset=utf-8"
+
+type csvWriter struct {
+	out   *csv.Writer
+	row   row
+	cells []string
+}
+
+// NewCSV starts a CSV file. It opens with a byte order mark, without which Excel
+// reads UTF-8 as the local code page.
+func NewCSV(w io.Writer, f answer.Freshness) Writer {
+	buffer := bufio.NewWriterSize(w, 64<<10)
+	c := &csvWriter{out: csv.NewWriter(buffer), row: rowOf(f)}
+	// Both fit in the buffer.
+	_, _ = buffer.WriteString("\uFEFF")
+	_ = c.out.Write(Columns())
+	return c
+}
+
+func (c *csvWriter) Write(facts []answer.Summary) error {
+	for i := range facts {
+		c.row.Summary, c.cells = &facts[i], c.cells[:0]
+		for _, column := range columns {
+			cell := column.cell(&c.row)
+			if column.kind == foreign || column.kind == value && facts[i].Value.Kind == record.Text {
+				cell = guard(cell)
+			}
+			c.cells = append(c.cells, cell)
+		}
+		if at := facts[i].Position; at != nil {
+			c.cells = append(c.cells, degrees(at.Lon), degrees(at.Lat))
+		} else {
+			c.cells = append(c.cells, "", "")
+		}
+		if err := c.out.Write(c.cells); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *csvWriter) Close() error {
+	c.out.Flush()
+	return c.out.Error()
+}
+
+// guard puts an apostrophe before text that a spreadsheet would run as a formula,
+// or turn into a number, date or boolean. Text that starts with one gets another,
+// so that Unguard is exact.
+func guard(text string) string {
+	if !utf8.ValidString(text) {
+		text = strings.ToValidUTF8(text, "\uFFFD")
+	}
+	bare := strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) })
+	first, _ := utf8.DecodeRuneInString(bare)
+	if bare != "" && (strings.ContainsRune(`=+-@'"＝＋－＠`, first) || numeric(bare) ||
+		strings.EqualFold(bare, "true") || strings.EqualFold(bare, "false")) {
+		return "'" + text
+	}
+	return text
+}
+
+// numeric reports whether text has a digit, and no letter but that of an exponent.
+func numeric(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) && r != 'e' && r != 'E' }) &&
+		strings.ContainsFunc(text, unicode.IsDigit)
+}
+
+// Unguard returns the text that a cell of an exported CSV file stands for.
+func Unguard(cell string) string { return strings.TrimPrefix(cell, "'") }

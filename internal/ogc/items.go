@@ -1,0 +1,86 @@
+package ogc
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"entente/internal/answer"
+	"entente/internal/export"
+	"entente/internal/query"
+	"entente/internal/rpc"
+)
+
+var world = []float64{-180, -90, 180, 90}
+
+type featureCollection struct {
+	Type           string            `json:"type"`
+	NumberMatched  int64             `json:"numberMatched"`
+	NumberReturned int               `json:"numberReturned"`
+	Links          []link            `json:"links"`
+	Freshness      answer.Freshness  `json:"entente"`
+	Features       []json.RawMessage `json:"features"`
+}
+
+// idOf leaves the attribute out of a thing's id, which must not change when
+// another of its facts comes to need attention.
+func (c collection) idOf(k answer.Key) string {
+	if c.perThing {
+		k.Attribute = ""
+	}
+	return export.FeatureID(k)
+}
+
+func (c call) read(req query.ListRequest) (answer.Page, error) {
+	// The standard has bbox match every feature that has no geometry.
+	if req.Unplaced = !c.collection.perThing; req.BBox == nil && c.collection.perThing {
+		req.BBox = world
+	}
+	return c.collection.list(c.reader, c.Context(), req)
+}
+
+func items(c call) (any, error) {
+	req, err := listRequest(c.URL.Query())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	page, err := c.read(req)
+	if err != nil {
+		return nil, err
+	}
+	out := featureCollection{
+		Type: "FeatureCollection", NumberMatched: page.Total, NumberReturned: len(page.Facts), Freshness: page.Freshness,
+		Links: []link{{origin(c.Request) + c.URL.RequestURI(), "self", export.GeoJSONType}}, Features: []json.RawMessage{},
+	}
+	if q := c.URL.Query(); page.Next != "" {
+		q.Set("cursor", page.Next)
+		out.Links = append(out.Links, link{c.urlOf(c.collection) + "/items?" + q.Encode(), "next", export.GeoJSONType})
+	}
+	features := export.NewFeatures(page.Freshness)
+	for i, f := range page.Facts {
+		out.Features = append(out.Features, features.Append(nil, c.collection.idOf(f.Key), &page.Facts[i], nil))
+	}
+	return out, nil
+}
+
+func item(c call) (any, error) {
+	req, err := listRequest(c.URL.Query())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	id := c.PathValue("featureId")
+	key, ok := export.ParseFeatureID(id)
+	if !ok || key.Thing == "" {
+		return nil, notFound("feature", id)
+	}
+	req.Thing, req.Attribute, req.Limit = key.Thing, key.Attribute, 1
+	page, err := c.read(req)
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Facts) == 0 || c.collection.idOf(page.Facts[0].Key) != id {
+		return nil, notFound("feature", id)
+	}
+	parent := c.urlOf(c.collection)
+	links, err := json.Marshal([]link{{parent + "/items/" + id, "self", export.GeoJSONType}, {parent, "collection", jsonType}})
+	return json.RawMessage(export.NewFeatures(page.Freshness).Append(nil, id, &page.Facts[0], links)), err
+}

@@ -1,0 +1,19 @@
+package store
+
+import "entente/internal/picture"
+
+// Merging reports whether large blocks are moving through this store, so that
+// work which can wait should.
+func (s *Store) Merging() bool { return s.activity.merging() }
+
+// Totals sums up the verdicts of this store's own partitions as they were last
+// judged. It asks no other store and judges nothing.
+func (s *Store) Totals() (sum picture.Totals) {
+	l := s.layout()
+	for _, p := range allPartitions() {
+		if l.holds(s.name, p) {
+			sum = sum.Plus(s.picture.Partition(p).LastTotals())
+		}
+	}
+	return sum
+}

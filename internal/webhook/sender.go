@@ -1,0 +1,118 @@
+package webhook
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"entente/client"
+	"entente/internal/host"
+)
+
+const (
+	// mergePatience is the longest that a look at the queue waits for a merge to
+	// end. Looking judges facts that the next block would change again.
+	mergePatience = 20 * time.Second
+	maxBackoff    = 5 * time.Minute
+	// giveWay is how long a store fails to deliver before the next one tries too.
+	giveWay = time.Minute
+)
+
+// A sender delivers one hook's messages, whenever it is this store's turn.
+type sender struct {
+	service *Service
+	hook    hook
+	stop    context.CancelFunc
+
+	account account
+	pending *message
+
+	mu       sync.Mutex
+	sent     uint64
+	failures int
+	since    time.Time // of the first of them
+	trouble  string
+}
+
+func (s *sender) status() client.WebhookSender {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := client.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: s.trouble}
+	if s.failures > 0 {
+		status.FailingSeconds = int(time.Since(s.since)/time.Second) + 1
+	}
+	return status
+}
+
+// outcome notes how a step went, and returns the wait before the next if it failed.
+func (s *sender) outcome(err error) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sent = s.account.sent; err == nil {
+		s.failures, s.trouble = 0, ""
+		return 0
+	}
+	if s.failures == 0 {
+		s.since = time.Now()
+	}
+	s.failures, s.trouble = s.failures+1, err.Error()
+	backoff := min(time.Second<<min(s.failures-1, 10), maxBackoff)
+	return backoff/2 + rand.N(backoff/2)
+}
+
+func (s *sender) run(ctx context.Context) {
+	for wait := time.Duration(0); host.Sleep(ctx, wait); {
+		if s.service.coveredEarlier(ctx, s.hook.id()) {
+			s.pending, wait = nil, lookEvery+s.outcome(nil)
+			continue
+		}
+		var err error
+		if wait, err = s.step(ctx); err != nil && ctx.Err() == nil {
+			s.service.store.Log.Warn("webhook failed", "hook", s.hook.Name, "error", err)
+		}
+		wait = max(wait, s.outcome(err))
+	}
+}
+
+// step delivers and records one message, if there is news, and returns how long to wait.
+func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
+	store := s.service.store
+	for waited := time.Duration(0); s.pending == nil && waited < mergePatience && store.Merging() && host.Sleep(ctx, time.Second); {
+		waited += time.Second
+	}
+	// Another store may have sent meanwhile: this one may have been paused, or on standby.
+	if err := s.account.catchUp(ctx, store); err != nil {
+		return 0, err
+	}
+	if s.pending == nil || s.pending.number != s.account.sent+1 {
+		start := time.Now()
+		if s.pending, err = s.look(ctx); s.pending == nil {
+			// A long queue is looked at less often, so that this stays a small share of a core.
+			return min(max(lookEvery, 20*time.Since(start)), mergePatience), err
+		}
+	}
+	if !s.pending.delivered {
+		if retryAfter, err := post(ctx, s.service.outside, s.hook, s.pending); err != nil {
+			return min(retryAfter, maxBackoff), err
+		}
+		s.pending.delivered = true
+	}
+	if err := s.account.note(ctx, s.service, s.pending.changes); err != nil {
+		return 0, err
+	}
+	s.pending = nil
+	return time.Duration(s.hook.EverySeconds) * time.Second, nil
+}
+
+// look returns the next message, or nil if there is no news.
+func (s *sender) look(ctx context.Context) (*message, error) {
+	queue, err := s.service.reader.OpenCases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if n := s.account.told.news(queue); len(n.changes) > 0 {
+		return s.service.compose(ctx, s.hook, s.account.sent+1, n)
+	}
+	return nil, nil
+}
