@@ -127,11 +127,25 @@ func (l *Ledger) Drop(p record.Partition) {
 	l.clear(p)
 }
 
+// Still calls look while the picture has been told of exactly what a partition's
+// tally covers. Writes wait for look, so the slow part of its work belongs in
+// prepare, for which only imports wait.
+func (l *Ledger) Still(p record.Partition, prepare, look func()) {
+	part := &l.partitions[p]
+	part.importTurn <- struct{}{}
+	prepare()
+	part.homeTurn <- struct{}{}
+	look()
+	<-part.homeTurn
+	<-part.importTurn
+}
+
+// exclusive takes both turns, in the same order as Still.
 func (l *Ledger) exclusive(p record.Partition) (release func()) {
 	part := &l.partitions[p]
-	part.homeTurn <- struct{}{}
 	part.importTurn <- struct{}{}
-	return func() { <-part.importTurn; <-part.homeTurn }
+	part.homeTurn <- struct{}{}
+	return func() { <-part.homeTurn; <-part.importTurn }
 }
 
 // clear empties a partition and returns the logs that it had.

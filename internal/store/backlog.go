@@ -95,6 +95,15 @@ func (s *Store) take(b *backlog, budget int) (j job) {
 		}
 		return ok
 	})
+	// Whoever claimed what is left may never deliver: a partner can offer another's log and then dawdle.
+	const claimPatience = time.Minute
+	if i := slices.IndexFunc(b.wants, func(w want) bool { return now.Sub(w.after) > claimPatience }); i >= 0 && j == nil {
+		w := b.wants[i]
+		b.wants = slices.Delete(b.wants, i, i+1)
+		for _, w.span = range s.ledger.Lacks(w.span) {
+			j = append(j, w)
+		}
+	}
 	return j
 }
 

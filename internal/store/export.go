@@ -34,8 +34,6 @@ type bulletin struct {
 	// At, unless zero, is a time before which all that the sender's network saved
 	// in these partitions has been sent or offered.
 	At point
-	// Relayed is the same for third networks, for each partition asked about.
-	Relayed map[string][]point
 }
 
 const (
@@ -51,7 +49,6 @@ type export struct {
 	// those that it gets directly are only mentioned now and then, in case it has lost any.
 	prompt, rest []frontier.Frontier
 	restAt       time.Time
-	relayedAt    time.Time
 }
 
 func (e *export) isPrompt(log frontier.Log) bool {
@@ -119,15 +116,6 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 	// The order is the proof: read the clock, then meet a majority, then look.
 	if now, ok := s.Keeper.Floor(); ok && s.barrier(ctx, l, parts) == nil {
 		b.At = point{Era: now.Era, MS: now.Earliest}
-	}
-	if len(e.Relay) > 0 && time.Since(e.relayedAt) > heartbeat/2 {
-		_, b.Relayed = s.standing.report(parts)
-		for origin := range b.Relayed {
-			if !slices.Contains(e.Relay, origin) {
-				delete(b.Relayed, origin)
-			}
-		}
-		e.relayedAt = time.Now()
 	}
 	first, tellRest := e.prompt == nil, time.Since(e.restAt) > restEvery
 	if first {

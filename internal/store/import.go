@@ -105,9 +105,7 @@ func (im *importer) arrange(ctx context.Context) {
 	s := im.store
 	state, l, losses := s.Board.State(), s.layout(), s.standing.lossCounts()
 	theirs := state.Map(im.partner)
-	relay := slices.DeleteFunc(slices.Clone(state.Partners()), func(third string) bool {
-		return third == im.partner || len(s.Routes.Gateways(third)) > 0
-	})
+	relay := s.relayed()
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	plans := map[string]plan{}

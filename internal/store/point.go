@@ -14,6 +14,8 @@ type point struct {
 	_   struct{} `cbor:",toarray"`
 	Era record.Era
 	MS  int64
+	// Carried means that the point came in an archive, and so with no crossing.
+	Carried bool
 }
 
 func (p point) label() *time.Time {

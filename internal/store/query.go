@@ -26,10 +26,6 @@ type Shard struct {
 	ledger    *ledger.Ledger
 }
 
-// Tally returns the number of distinct shareable observations from each
-// network, and the digest of their distinct stamped copies.
-func (s Shard) Tally() (map[string]int64, record.Sum) { return s.ledger.Tally(s.Partition) }
-
 // History returns each observation of a thing once, under its narrowest stamp.
 func (s Shard) History(thing string) ([]record.Record, error) { return s.ledger.History(thing) }
 
@@ -194,7 +190,7 @@ func (s *Store) imports(points map[string]point) map[string]Import {
 	out := map[string]Import{}
 	// The replicas that answered may already know of a partner that this store does not.
 	for _, partner := range slices.AppendSeq(slices.Clip(s.Board.State().Partners()), maps.Keys(points)) {
-		out[partner] = Import{AsOf: points[partner].label(), Link: s.Routes.Link(partner)}
+		out[partner] = Import{AsOf: points[partner].label(), Link: s.Routes.Link(partner), Carried: points[partner].Carried}
 	}
 	return out
 }

@@ -36,7 +36,7 @@ type session struct {
 	stop     context.CancelFunc
 
 	mu    sync.Mutex
-	debts map[string][]debt // by origin, then as plan.parts
+	debts []debt // of the partner's own logs, as plan.parts; for relayed ones see relay.go
 }
 
 // A debt is what stands between a partition and its next import points.
@@ -125,10 +125,7 @@ func (se *session) begin() {
 	se.importer.backlog.drop(func(w want) bool { return w.from == se.from })
 	se.mu.Lock()
 	defer se.mu.Unlock()
-	se.debts = map[string][]debt{}
-	for _, origin := range append([]string{se.importer.partner}, se.plan.relay...) {
-		se.debts[origin] = make([]debt, len(se.plan.parts))
-	}
+	se.debts = make([]debt, len(se.plan.parts))
 }
 
 func (se *session) receive(from rpc.Endpoint, b bulletin) error {
@@ -159,28 +156,20 @@ func (se *session) receive(from rpc.Endpoint, b bulletin) error {
 	lacking := s.ledger.Lacks(spans...)
 	se.mu.Lock()
 	for _, span := range lacking {
-		debts := se.debts[span.Log.Origin]
-		if debts == nil {
-			if s.member(span.Log.Origin) {
-				im.backlog.add(se.from, []frontier.Span{span}, detour)
-			}
-			continue
+		switch origin := span.Log.Origin; {
+		case origin == im.partner:
+			i, _ := slices.BinarySearch(se.plan.parts, span.Log.Partition)
+			se.debts[i].lacking = append(se.debts[i].lacking, span)
+			fallthrough
+		case slices.Contains(se.plan.relay, origin):
+			im.backlog.add(se.from, []frontier.Span{span}, 0)
+		case s.member(origin):
+			im.backlog.add(se.from, []frontier.Span{span}, detour)
 		}
-		i, _ := slices.BinarySearch(se.plan.parts, span.Log.Partition)
-		debts[i].lacking = append(slices.Clip(debts[i].lacking), span)
-		im.backlog.add(se.from, []frontier.Span{span}, 0)
 	}
-	for origin, debts := range se.debts {
-		for i := range debts {
-			at := b.At
-			if origin != im.partner {
-				if at = (point{}); len(b.Relayed[origin]) == len(debts) {
-					at = b.Relayed[origin][i]
-				}
-			}
-			if d := &debts[i]; at != (point{}) {
-				d.newest = goal{at, d.lacking}
-			}
+	for i := range se.debts {
+		if d := &se.debts[i]; b.At != (point{}) {
+			d.newest = goal{b.At, d.lacking}
 		}
 	}
 	se.mu.Unlock()
@@ -202,30 +191,30 @@ func (se *session) advance(parts []record.Partition) {
 	se.mu.Lock()
 	defer se.mu.Unlock()
 	for _, p := range parts {
-		i, ok := slices.BinarySearch(se.plan.parts, p)
-		if !ok {
-			continue
+		if i, ok := slices.BinarySearch(se.plan.parts, p); ok && se.debts != nil {
+			s.settle(&se.debts[i], se.importer.partner, p, se.plan.losses[i], true)
 		}
-		for origin, debts := range se.debts {
-			d := &debts[i]
-			d.lacking = s.ledger.Lacks(d.lacking...)
-			for _, g := range []*goal{&d.oldest, &d.newest} {
-				if g.needs = s.ledger.Lacks(g.needs...); len(g.needs) == 0 {
-					s.advance(origin, p, se.plan.losses[i], g.at, origin == se.importer.partner)
-					*g = goal{}
-				}
-			}
-			if d.oldest.at == (point{}) {
-				d.oldest, d.newest = d.newest, goal{}
-			}
+	}
+}
+
+// settle strikes what is now held from a debt. Its last arguments are those of Store.advance.
+func (s *Store) settle(d *debt, origin string, p record.Partition, losses int, fresh bool) {
+	d.lacking = s.ledger.Lacks(d.lacking...)
+	for _, g := range []*goal{&d.oldest, &d.newest} {
+		if g.needs = s.ledger.Lacks(g.needs...); len(g.needs) == 0 {
+			s.advance(origin, p, losses, g.at, fresh)
+			*g = goal{}
 		}
+	}
+	if d.oldest.at == (point{}) {
+		d.oldest, d.newest = d.newest, goal{}
 	}
 }
 
 func (se *session) owed() (spans []frontier.Span) {
 	se.mu.Lock()
 	defer se.mu.Unlock()
-	for _, d := range se.debts[se.importer.partner] {
+	for _, d := range se.debts {
 		spans = append(spans, d.lacking...)
 	}
 	return spans

@@ -65,10 +65,13 @@ type Store struct {
 	peers     sync.Map // name -> *peer
 	positions positions
 	claims    claims
+	admitting claims // what is between being checked and being held
 	partials  partials
 	judging   judging
 	activity  activity
 	importers sync.Map // partner -> *importer
+
+	inventories inventories
 }
 
 // Provision marks a new store's empty directory as complete. Any other empty
@@ -100,6 +103,7 @@ func Open(c Config) (*Store, error) {
 		s.ledger.Close()
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
 	}
+	s.loadInventories()
 	for _, damage := range found.Damage {
 		s.alarm("disk", "%s; refilling from peers", damage)
 	}
@@ -138,17 +142,23 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callPut.Handle(home, fromStore(s.servePut))
 	callMoved.Handle(home, fromStore(s.serveMoved))
 	callFetch.Handle(home, s.serveHomeFetch)
+	callInventory.Handle(home, fromStore(s.serveInventory))
+	s.listQuery().Register(s, home)
+	s.pageQuery().Register(s, home)
+	s.loadQuery().Register(s, home)
+	s.tallyQuery().Register(s, home)
 
 	callWatch.Handle(partner, s.serveWatch)
 	callFetch.Handle(partner, s.servePartnerFetch)
 	callSeal.Handle(partner, s.serveSeal)
+	callInventory.Handle(partner, s.serveInventory)
 }
 
 // Run does the store's background work until ctx ends, then closes its files.
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.stop)()
 	var wg sync.WaitGroup
-	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runSettleMap, s.runNotes} {
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runSettleMap, s.runNotes, s.runRelayed, s.runKnown} {
 		wg.Go(loop)
 	}
 	wg.Wait()

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"entente/internal/archive"
+	"entente/internal/block"
+	"entente/internal/charter"
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/inventory"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/trust"
+)
+
+// Backup writes an archive of everything that the network had saved before the call.
+func (s *Store) Backup(ctx context.Context, w io.Writer) error {
+	return s.writeArchive(ctx, w, "", inventory.Whole, inventory.Held{})
+}
+
+// Carry writes an archive of the shareable records that a partner's last known
+// inventory lacks, or of all of them.
+func (s *Store) Carry(ctx context.Context, w io.Writer, partner string, all bool) error {
+	if !slices.Contains(s.Board.State().Partners(), partner) {
+		return fmt.Errorf("%w: partner: %s has no treaty in force with %.70q", rpc.ErrRefused, s.home, partner)
+	}
+	theirs := inventory.Held{}
+	if !all {
+		theirs.Add(s.freshInventory(ctx, sharedOf(partner), nil).Spans...)
+	}
+	return s.writeArchive(ctx, w, partner, inventory.Shared, theirs)
+}
+
+func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, scope inventory.Scope, omit inventory.Held) error {
+	if err := s.gatherDocuments(ctx); err != nil {
+		return err
+	}
+	own, listings, err := s.takeInventory(ctx, scope)
+	if err != nil {
+		return err
+	}
+	out := &archiver{Writer: archive.NewWriter(w, archive.Label{Network: s.home, For: partner}), store: s, shared: partner != ""}
+	for _, l := range listings {
+		for _, spans := range inventory.ByPartition(omit.Lacks(l.Spans)) {
+			if err := out.blocks(ctx, l.Store, spans); err != nil {
+				return err
+			}
+		}
+	}
+	if err := out.documents(); err != nil {
+		return err
+	}
+	// Those of third networks go along, so that their import points can too.
+	for _, v := range append(s.partnerInventories(), own) {
+		if v.Subject.Network != partner && v.Verify(out.told) == nil {
+			_ = out.Write(archive.Entry{Inventory: v}) // Close reports it
+		}
+	}
+	return out.Close()
+}
+
+// gatherDocuments meets a majority of the stores, which between them have every published document.
+func (s *Store) gatherDocuments(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stores := s.layout().now.Stores
+	outcomes := make(chan error, len(stores))
+	for _, node := range stores {
+		go func() {
+			if p := s.peer(node.Name); p.self() {
+				outcomes <- nil
+			} else {
+				outcomes <- s.Board.SyncWith(ctx, p.endpoint())
+			}
+		}()
+	}
+	met := 0
+	for range stores {
+		if <-outcomes == nil {
+			if met++; met > len(stores)/2 {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%w: a majority of the stores cannot be reached", rpc.ErrUnavailable)
+}
+
+// An archiver writes one archive.
+type archiver struct {
+	*archive.Writer
+	store  *Store
+	shared bool           // it is to leave the network
+	told   *charter.State // whose documents have been written
+}
+
+// documents writes those that are new since the last call, as a block may be sealed by a new key.
+func (a *archiver) documents() error {
+	state := a.store.Board.State()
+	if state == a.told {
+		return nil
+	}
+	var docs []trust.Document
+	for _, h := range state.Held() {
+		if (h.Shared || !a.shared) && (a.told == nil || !a.told.Has(h.ID)) {
+			docs = append(docs, h.Document)
+		}
+	}
+	for a.told = state; len(docs) > 0; {
+		some := trust.FirstBatch(docs, pageBytes)
+		if err := a.Write(archive.Entry{Documents: some}); err != nil {
+			return err
+		}
+		docs = docs[len(some):]
+	}
+	return nil
+}
+
+// blocks writes spans of one partition, if it can from the store that listed them.
+func (a *archiver) blocks(ctx context.Context, lister string, spans []frontier.Span) error {
+	const patience = 30 * time.Second // for another replica to get what the lister had
+	s := a.store
+	for progressed := time.Now(); len(spans) > 0; {
+		pages, _, err := s.pageQuery().AskAt(ctx, s, func(record.Partition) string { return lister }, partitionsOf(spans[:1]), false, spans)
+		if err == nil {
+			err = a.documents()
+		}
+		got := inventory.Held{}
+		for _, b := range slices.Concat(pages...) {
+			if got.Add(b.Span); err == nil {
+				err = a.Write(archive.Entry{Block: &b})
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if spans = got.Lacks(spans); len(got) > 0 {
+			progressed = time.Now()
+		} else if time.Since(progressed) > patience || !host.Sleep(ctx, time.Second) {
+			return errors.Join(ctx.Err(), fmt.Errorf("%w: no replica in reach has %s", rpc.ErrUnavailable, spans[0]))
+		}
+	}
+	return nil
+}
+
+// pageQuery returns sealed blocks for the first of some spans.
+func (s *Store) pageQuery() Query[[]frontier.Span, []block.Block] {
+	return Query[[]frontier.Span, []block.Block]{"archive", func(_ context.Context, _ []Shard, spans []frontier.Span) (page []block.Block, _ error) {
+		size := 0
+		for _, span := range s.ledger.Split(spans) {
+			blocks, err := s.ledger.Serve(span, true)
+			if err != nil {
+				return nil, err
+			}
+			for _, b := range blocks {
+				if page, size = append(page, b), size+len(b.Body); size >= pageBytes {
+					return page, nil
+				}
+			}
+		}
+		return page, nil
+	}}
+}

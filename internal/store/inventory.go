@@ -1,0 +1,230 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/charter"
+	"entente/internal/frontier"
+	"entente/internal/inventory"
+	"entente/internal/rpc"
+)
+
+// callInventory asks for the newest inventory of a network, and gets nil if there
+// is none newer than the caller's. A store asks its own network's envoy, which
+// signs one or asks the networks beyond. So each link carries it once, however
+// many stores there are, and nothing moves unless someone is asking.
+const callInventory rpc.Method[inventoryRequest, *inventory.Update] = "store/inventory"
+
+type inventoryRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Subject inventory.Subject
+	Have    point
+	Summary frontier.Summary
+	Path    []string // the networks through which the question has come
+}
+
+// inventories is the newest that this store has verified on each subject.
+type inventories struct {
+	mu      sync.Mutex
+	newest  map[inventory.Subject]*inventory.Inventory
+	asking  map[inquiry]bool
+	asked   map[inquiry]time.Time
+	unsaved bool // a partner's of the shared scope
+
+	saving chan struct{} // held while KnownFile is written
+}
+
+// An inquiry is a subject, and the network or home store that is asked about it.
+type inquiry struct {
+	subject        inventory.Subject
+	network, store string
+}
+
+func timeOf(h inventory.Head) point { return point{Era: h.Era, MS: h.MS} }
+
+// knownInventory returns the newest inventory held, which may be empty and unsigned.
+func (s *Store) knownInventory(of inventory.Subject) *inventory.Inventory {
+	s.inventories.mu.Lock()
+	defer s.inventories.mu.Unlock()
+	if v := s.inventories.newest[of]; v != nil {
+		return v
+	}
+	return &inventory.Inventory{Subject: of}
+}
+
+// noteInventory keeps a verified inventory, unless a newer one is held.
+func (s *Store) noteInventory(v *inventory.Inventory) {
+	in := &s.inventories
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	old := in.newest[v.Subject]
+	if old == nil || s.later(v.Subject.Network, timeOf(v.Head), timeOf(old.Head)) {
+		in.newest[v.Subject] = v
+		in.unsaved = in.unsaved || v.Subject.Scope == inventory.Shared && v.Subject.Network != s.home
+	}
+}
+
+// freshInventory is knownInventory, after a short wait for a newer one.
+func (s *Store) freshInventory(ctx context.Context, of inventory.Subject, path []string) *inventory.Inventory {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var answers []<-chan struct{}
+	for _, q := range s.inquiries(of, path) {
+		if done := s.inquire(q, path); done != nil {
+			answers = append(answers, done)
+		}
+	}
+	for _, done := range answers {
+		pause(ctx, patience, done)
+	}
+	return s.knownInventory(of)
+}
+
+// inquiries says whom to ask: the first live store, and from there the origin, or
+// failing a link every other network, since any one of them may be holding back.
+func (s *Store) inquiries(of inventory.Subject, path []string) (all []inquiry) {
+	for _, node := range s.layout().now.Stores {
+		if p := s.peer(node.Name); p.self() {
+			break
+		} else if !p.down() && !p.dead() {
+			return []inquiry{{of, s.home, p.name}}
+		}
+	}
+	if of.Network == s.home || len(s.Routes.Gateways(of.Network)) > 0 {
+		return []inquiry{{subject: of, network: of.Network}}
+	}
+	for _, relay := range s.Board.State().Partners() {
+		if !slices.Contains(path, relay) && len(s.Routes.Gateways(relay)) > 0 {
+			all = append(all, inquiry{subject: of, network: relay})
+		}
+	}
+	return all
+}
+
+// inquire starts an inquiry, or returns nil if the same one is running or was made lately.
+func (s *Store) inquire(q inquiry, path []string) (done <-chan struct{}) {
+	gap := time.Second
+	if q.network != s.home {
+		gap = 2 * heartbeat
+	}
+	in := &s.inventories
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.asking[q] || time.Since(in.asked[q]) < gap {
+		return nil
+	}
+	in.asking[q], in.asked[q] = true, time.Now()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Minute) // a first one may be large, and the link slow
+		defer cancel()
+		if err := s.pursue(ctx, q, path); err != nil {
+			s.Log.Debug("ask for an inventory", "of", q.subject.Network, "network", q.network, "error", err)
+		}
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		delete(in.asking, q)
+	}()
+	return finished
+}
+
+func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
+	if q.network == s.home && q.store == "" {
+		v, _, err := s.takeInventory(ctx, q.subject.Scope)
+		if err == nil {
+			s.noteInventory(v)
+		}
+		return err
+	}
+	known := s.knownInventory(q.subject)
+	for base := known; ; base = (&inventory.Inventory{Subject: q.subject}) {
+		update, err := s.askInventory(ctx, q, inventoryRequest{Subject: q.subject, Have: timeOf(known.Head), Summary: base.Summary(), Path: path})
+		if err != nil || update == nil {
+			return err
+		}
+		v, err := base.Apply(update)
+		if err == nil {
+			err = v.Verify(s.Board.State())
+		}
+		switch {
+		case err == nil:
+			s.noteInventory(v)
+			return nil
+		case errors.Is(err, charter.ErrUnknownKey):
+			return err
+		case len(base.Spans) == 0:
+			if q.network != s.home {
+				s.alarm("partner "+q.network, "%v", err)
+			}
+			return err
+		}
+	}
+}
+
+func (s *Store) askInventory(ctx context.Context, q inquiry, req inventoryRequest) (*inventory.Update, error) {
+	if q.network == s.home {
+		return ask(ctx, s.peer(q.store), (*peer).dead, callInventory, nil, req)
+	}
+	gateways := s.Routes.Gateways(q.network)
+	if len(gateways) == 0 {
+		return nil, rpc.ErrUnavailable
+	}
+	turn := int(s.activity.sealCalls.Add(1))
+	return callInventory.Call(ctx, s.Routes.Endpoint(gateways[turn%len(gateways)], q.network, ""), req)
+}
+
+func (s *Store) serveInventory(ctx context.Context, req inventoryRequest) (*inventory.Update, error) {
+	of, caller := req.Subject, rpc.Caller(ctx).Network
+	if of.Scope > inventory.Shared || !s.member(of.Network) || len(req.Path) > len(s.Board.State().Partners()) {
+		return nil, fmt.Errorf("%w: only the shared logs of a member are listed", rpc.ErrRefused)
+	}
+	if caller != s.home {
+		req.Path = append(req.Path, caller)
+	}
+	if v := s.freshInventory(ctx, of, req.Path); s.later(of.Network, timeOf(v.Head), req.Have) {
+		return v.Beyond(req.Summary), nil
+	}
+	return nil, nil
+}
+
+// A listing is what one store holds of the partitions that it answered for.
+type listing struct {
+	Store string
+	Spans []frontier.Span
+}
+
+func (s *Store) listQuery() Query[inventory.Scope, listing] {
+	return Query[inventory.Scope, listing]{"inventory", func(_ context.Context, shards []Shard, scope inventory.Scope) (listing, error) {
+		out := listing{Store: s.name}
+		for _, shard := range shards {
+			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
+			out.Spans = append(out.Spans, held.Minus(nil)...)
+		}
+		return out, nil
+	}}
+}
+
+// takeInventory signs what this network holds now, and says which stores listed it.
+func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, []listing, error) {
+	// The order is the proof: read the clock, then meet a majority, then look.
+	now, ok := s.Keeper.Floor()
+	if !ok {
+		return nil, nil, fmt.Errorf("%w: %s cannot tell the time", rpc.ErrUnavailable, s.name)
+	}
+	listings, _, err := s.listQuery().Ask(ctx, s, nil, false, scope)
+	if err != nil {
+		return nil, nil, err
+	}
+	var spans []frontier.Span
+	for _, l := range listings {
+		spans = append(spans, l.Spans...)
+	}
+	return inventory.Sign(s.Identity, inventory.Subject{Network: s.home, Scope: scope}, now.Era, now.Earliest, spans), listings, nil
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"entente/internal/inventory"
+	"entente/internal/record"
+)
+
+// relayed returns the other members to which no gateway has a link, if any has one to a third.
+func (s *Store) relayed() []string {
+	partners := s.Board.State().Partners()
+	cut := slices.DeleteFunc(slices.Clone(partners), func(p string) bool { return len(s.Routes.Gateways(p)) > 0 })
+	if len(cut) == len(partners) {
+		return nil
+	}
+	return cut
+}
+
+// A relaying earns import points for a network whose records come through others.
+// The relays' word counts for nothing: a point is the time of an inventory that
+// the origin signed, once all that it lists of the partition is held.
+type relaying struct {
+	seen   *inventory.Inventory
+	losses [record.Partitions]int
+	debts  [record.Partitions]debt
+}
+
+func (s *Store) runRelayed() {
+	const lookEvery = 500 * time.Millisecond
+	origins := map[string]*relaying{}
+	for {
+		changed, wait := s.Board.Changed(), lookEvery
+		if len(s.Board.State().Partners()) < 2 {
+			wait = time.Hour
+		}
+		for _, origin := range s.relayed() {
+			if origins[origin] == nil {
+				origins[origin] = new(relaying)
+			}
+			s.earn(origin, origins[origin])
+		}
+		if !pause(s.ctx, wait, changed) {
+			return
+		}
+	}
+}
+
+func (s *Store) earn(origin string, r *relaying) {
+	l, losses := s.layout(), s.standing.lossCounts()
+	// Only the importer knows that what it holds is on a majority. The others learn from it.
+	led := partitionsWhere(func(p record.Partition) bool { return s.leads(l, p) })
+	if len(led) == 0 {
+		return
+	}
+	of := inventory.Subject{Network: origin, Scope: inventory.Own}
+	for _, q := range s.inquiries(of, nil) {
+		s.inquire(q, nil)
+	}
+	if v := s.knownInventory(of); v != r.seen {
+		r.seen = v
+		for p, spans := range inventory.ByPartition(v.Spans) {
+			if r.losses[p] != losses[p] {
+				r.losses[p], r.debts[p] = losses[p], debt{}
+			}
+			r.debts[p].newest = goal{timeOf(v.Head), spans}
+		}
+	}
+	for _, p := range led {
+		s.settle(&r.debts[p], origin, p, r.losses[p], false)
+	}
+}

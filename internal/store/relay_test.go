@@ -1,0 +1,168 @@
+package store_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"entente/internal/inventory"
+	"entente/internal/memnet"
+	"entente/internal/rpc"
+	"entente/internal/store"
+)
+
+// idleBits returns what the busiest link of a chain carries in a second, both ways together.
+func (w *world) idleBits(chain []*network) int64 {
+	const seconds = 60
+	bytes := func() (each []int64) {
+		for i, b := range chain[1:] {
+			a := chain[i]
+			each = append(each, w.net.Bytes(a.gateway.name, b.gateway.name)+w.net.Bytes(b.gateway.name, a.gateway.name))
+		}
+		return each
+	}
+	before := bytes()
+	time.Sleep(seconds * time.Second)
+	after := bytes()
+	for i := range after {
+		after[i] -= before[i]
+	}
+	return slices.Max(after) * 8 / seconds
+}
+
+func TestImportPointsCrossThreeRelaysCheaply(t *testing.T) {
+	inWorld(t, func(w *world) {
+		want := counts{}
+		for i, name := range []string{"norvale", "tessaly", "aldmoor", "brisca", "ostia"} {
+			if n := w.found(name, 3); i > 0 {
+				w.link(w.networks[i-1], n)
+			}
+			want[name] = 100
+		}
+		w.boot()
+		for _, n := range w.networks {
+			n.populate(100)
+		}
+		first, last := w.networks[0], w.networks[4]
+		start := time.Now()
+		w.await(time.Minute, last.imported(first, first.now()))
+		if got := last.status().Observations[first.name]; got != 100 {
+			w.Errorf("the import point has passed 100 reports, and %d are held", got)
+		}
+		w.Logf("the import point crossed three relays in %s", time.Since(start))
+		w.await(time.Minute, first.holds(want))
+		time.Sleep(time.Minute)
+		bits := w.idleBits(w.networks)
+		if w.Logf("%d bit/s on the busiest idle link", bits); bits >= 10_000 {
+			w.Fail()
+		}
+	})
+}
+
+func TestTwoIdleNetworksAskForNoInventory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.found("norvale", 3), w.found("tessaly", 3)
+		var asked atomic.Int64
+		b.wrap = func(h http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == rpc.Version+string(store.CallInventory) {
+					asked.Add(1)
+				}
+				h.ServeHTTP(w, r)
+			})
+		}
+		w.link(a, b)
+		w.boot()
+		a.populate(100)
+		time.Sleep(70 * time.Second)
+		before := asked.Load()
+		if w.Logf("%d bit/s on the idle link", w.idleBits(w.networks)); before == 0 || asked.Load() != before {
+			w.Errorf("asked %d times after a write, and %d times more when idle", before, asked.Load()-before)
+		}
+	})
+}
+
+func TestARelayCannotAdvanceAnImportPoint(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, victim := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 3)
+		// The relay withholds the origin's records, and tells each of these lies about them.
+		var lie atomic.Pointer[func(*inventory.Inventory) *inventory.Update]
+		calls := http.NewServeMux()
+		store.CallFetch.Handle(calls, func(context.Context, store.FetchRequest, io.Writer) error { return nil })
+		store.CallInventory.Handle(calls, func(ctx context.Context, req store.InventoryRequest) (*inventory.Update, error) {
+			home := rpc.Endpoint{Transport: w.net.Start("", relay.identity().Proof.Peer()), URL: "https://" + relay.stores[0].name + ":1"}
+			update, err := store.CallInventory.Call(ctx, home, store.InventoryRequest{Subject: req.Subject})
+			if err != nil || update == nil || lie.Load() == nil {
+				return update, err
+			}
+			genuine, err := (&inventory.Inventory{Subject: req.Subject}).Apply(update)
+			return (*lie.Load())(genuine), err
+		})
+		relay.intercept(calls)
+		w.link(origin, relay)
+		w.link(relay, victim)
+		w.boot()
+		w.await(time.Minute, victim.imported(origin, origin.now()))
+
+		origin.save(origin.report("crew", 2, thing, "closed"))
+		saved := origin.now()
+		for _, tell := range []func(*inventory.Inventory) *inventory.Update{
+			func(v *inventory.Inventory) *inventory.Update { return v.Beyond(nil) },
+			func(v *inventory.Inventory) *inventory.Update { return &inventory.Update{Head: v.Head} },
+			func(v *inventory.Inventory) *inventory.Update {
+				return inventory.Sign(relay.identity(), v.Subject, v.Head.Era, v.Head.MS, nil).Beyond(nil)
+			},
+			func(v *inventory.Inventory) *inventory.Update {
+				v.Spans = nil
+				v.Head.MS += 1e6
+				return v.Beyond(nil)
+			},
+		} {
+			lie.Store(&tell)
+			time.Sleep(12 * time.Second)
+			if victim.imported(origin, saved)() == nil || victim.holds(counts{})() != nil {
+				w.Fatalf("%v, with %v", victim.status().Imports, victim.status().Observations)
+			}
+		}
+		w.must(victim.alarmed("partner tessaly: inventory of \"norvale\"")())
+	})
+}
+
+func TestOneHonestRelayIsEnough(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, honest, mute, far := w.found("norvale", 3), w.found("tessaly", 1), w.found("aldmoor", 1), w.found("brisca", 3)
+		calls := http.NewServeMux()
+		store.CallInventory.Handle(calls, func(ctx context.Context, _ store.InventoryRequest) (*inventory.Update, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		mute.intercept(calls)
+		for _, relay := range []*network{honest, mute} {
+			w.link(origin, relay)
+			w.link(relay, far)
+		}
+		w.boot()
+		origin.populate(50)
+		w.await(30*time.Second, far.imported(origin, origin.now()))
+
+		// Nor does it depend on the stores that usually ask and sign.
+		origin.stores[0].stop()
+		far.stores[0].stop()
+		origin.stores, far.stores = origin.stores[1:], far.stores[1:]
+		time.Sleep(3 * time.Second)
+		origin.populate(50)
+		w.await(30*time.Second, far.imported(origin, origin.now()))
+		w.must(far.holds(counts{origin.name: 100})())
+
+		w.cut(origin, honest, memnet.Reset)
+		time.Sleep(time.Second)
+		cut := origin.now()
+		if time.Sleep(20 * time.Second); far.imported(origin, cut)() == nil {
+			w.Error("the import point moves with no word from the origin")
+		}
+	})
+}

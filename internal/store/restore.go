@@ -1,0 +1,239 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/answer"
+	"entente/internal/archive"
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/inventory"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/trust"
+)
+
+// Load adds an archive to the network: its own backup, or with carried what a
+// partner exported for it. It only ever adds, and loading again is harmless.
+// Every block goes through admit, as if it had come over a link.
+func (s *Store) Load(ctx context.Context, r io.Reader, carried bool) (answer.Loaded, error) {
+	in, err := archive.NewReader(r)
+	if err != nil {
+		return answer.Loaded{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	switch l := in.Label; {
+	case carried && l.For != s.home:
+		return answer.Loaded{}, fmt.Errorf("%w: the archive is %s, not one carried to %q", rpc.ErrRefused, l, s.home)
+	case !carried && l != archive.Label{Network: s.home}:
+		return answer.Loaded{}, fmt.Errorf("%w: the archive is %s, not a backup of %q", rpc.ErrRefused, l, s.home)
+	}
+	u := &unloader{store: s, maker: in.Label.Network, carried: carried}
+	for {
+		e, err := in.Next()
+		switch {
+		case errors.Is(err, archive.ErrDamaged):
+			u.refuse(err)
+			continue
+		case errors.Is(err, io.EOF):
+			err = u.flush(ctx)
+			return u.result, err
+		case err != nil:
+			return u.result, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		case e.Block != nil:
+			err = u.block(ctx, e.Block)
+		case e.Inventory != nil:
+			err = u.inventory(ctx, e.Inventory)
+		default:
+			err = u.documents(ctx, e.Documents)
+		}
+		if err != nil {
+			return u.result, err
+		}
+	}
+}
+
+// An unloader loads one archive.
+type unloader struct {
+	store   *Store
+	maker   string
+	carried bool
+
+	waiting [record.Partitions][]block.Block
+	size    int
+	result  answer.Loaded
+}
+
+func (u *unloader) refuse(why error) { u.result.Add(answer.Loaded{Refused: []string{why.Error()}}) }
+
+// documents leaves out, as an exchange with a partner does, those that do not count here.
+func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
+	state := u.store.Board.State()
+	add := state.Add
+	if u.carried {
+		add = state.AddShared
+	}
+	next, refused := add(docs...)
+	if refused != nil {
+		u.store.Log.Warn("left out some documents of an archive", "error", refused)
+	}
+	docs = nil
+	for _, h := range next.Since(state) {
+		docs = append(docs, h.Document)
+	}
+	u.result.Documents += len(docs)
+	return u.store.Board.Publish(ctx, docs...)
+}
+
+func (u *unloader) block(ctx context.Context, b *block.Block) error {
+	s, log := u.store, b.Span.Log
+	// A backup may have the records of a network that has since left the treaty.
+	allowed := inventory.Whole.Has(s.home, log)
+	if u.carried {
+		allowed = isShared(log) && s.member(log.Origin)
+	}
+	if !allowed || !b.Span.Valid() {
+		u.refuse(fmt.Errorf("%.120q is of no log that this archive may bring", b.Span))
+		return nil
+	}
+	const overhead = 256
+	u.waiting[log.Partition] = append(u.waiting[log.Partition], *b)
+	if u.size += len(b.Body) + len(b.Positions) + overhead; u.size < 2*pageBytes {
+		return nil
+	}
+	return u.flush(ctx)
+}
+
+// importerOf is the store to which a partition's blocks go first, so that it is
+// also the one that finds the inventory after them all held.
+func (s *Store) importerOf(p record.Partition) string { return cmp.Or(s.layout().now.Replicas(p)...) }
+
+func (u *unloader) flush(ctx context.Context) error {
+	const atOnce = 8
+	s := u.store
+	var mu sync.Mutex
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(atOnce)
+	for p, blocks := range u.waiting {
+		if len(blocks) == 0 {
+			continue
+		}
+		g.Go(func() error {
+			results, _, err := s.loadQuery().AskAt(ctx, s, s.importerOf, []record.Partition{record.Partition(p)}, false, blocks)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, r := range results {
+				u.result.Add(r)
+			}
+			return err
+		})
+	}
+	u.waiting, u.size = [record.Partitions][]block.Block{}, 0
+	return g.Wait()
+}
+
+// loadQuery admits blocks of one partition.
+func (s *Store) loadQuery() Query[[]block.Block, answer.Loaded] {
+	return Query[[]block.Block, answer.Loaded]{"load", func(_ context.Context, _ []Shard, blocks []block.Block) (out answer.Loaded, _ error) {
+		spans := make([]frontier.Span, len(blocks))
+		for i, b := range blocks {
+			spans[i] = b.Span
+		}
+		lacking := frontier.Count(s.ledger.Lacks(spans...))
+		admit := func(blocks ...block.Block) error {
+			blocks = slices.DeleteFunc(slices.Clone(blocks), func(b block.Block) bool { return len(s.ledger.Lacks(b.Span)) == 0 })
+			for i, b := range blocks {
+				if b.Seal != nil {
+					blocks[i].Seal = new(*b.Seal) // Verify writes to it, and a query may run twice at once
+				}
+			}
+			return s.admit("", rpc.Endpoint{}, blocks, func() {})
+		}
+		if err := admit(blocks...); errors.Is(err, errBadBlock) {
+			// One bad block must not keep out those after it.
+			for _, b := range blocks {
+				if err := admit(b); errors.Is(err, errBadBlock) {
+					out.Add(answer.Loaded{Refused: []string{err.Error()}})
+				} else if err != nil {
+					return out, err
+				}
+			}
+		} else if err != nil {
+			return out, err
+		}
+		out.Added = int64(lacking - frontier.Count(s.ledger.Lacks(spans...)))
+		out.Held = int64(frontier.Count(spans) - lacking)
+		return out, nil
+	}}
+}
+
+func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error {
+	s, of := u.store, v.Subject
+	if err := u.flush(ctx); err != nil {
+		return err
+	}
+	if err := v.Verify(s.Board.State()); err != nil {
+		u.refuse(err)
+		return nil
+	}
+	// A replica that took over from the importer may be a moment behind.
+	const patience = 3 * time.Second
+	for start := time.Now(); ; {
+		shortfalls, _, err := s.tallyQuery().AskAt(ctx, s, s.importerOf, nil, false, tallyRequest{*v, u.carried})
+		if err != nil || of.Network != u.maker {
+			return err
+		}
+		u.result.Lacking = 0
+		for _, n := range shortfalls {
+			u.result.Lacking += int64(n)
+		}
+		if u.result.Lacking == 0 || time.Since(start) > patience || !host.Sleep(ctx, time.Second) {
+			break
+		}
+	}
+	if u.carried {
+		u.result.Order = s.describeOrder(of.Network, timeOf(v.Head))
+	}
+	return nil
+}
+
+type tallyRequest struct {
+	Inventory inventory.Inventory // verified
+	Carried   bool
+}
+
+// tallyQuery returns how many records of an inventory are lacking. Where none of
+// another network's own are, the inventory's time becomes the import point.
+func (s *Store) tallyQuery() Query[tallyRequest, int] {
+	return Query[tallyRequest, int]{"tally", func(_ context.Context, shards []Shard, req tallyRequest) (lacking int, _ error) {
+		v := &req.Inventory
+		origin, at := v.Subject.Network, timeOf(v.Head)
+		at.Carried = req.Carried
+		losses, groups := s.standing.lossCounts(), inventory.ByPartition(v.Spans)
+		for _, shard := range shards {
+			p := shard.Partition
+			spans := s.ledger.Lacks(groups[p]...)
+			if origin != s.home {
+				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 {
+					s.advance(origin, p, losses[p], at, false)
+				}
+			}
+			lacking += frontier.Count(spans)
+		}
+		if origin != s.home && v.Subject.Scope == inventory.Shared {
+			s.noteInventory(v)
+			s.saveInventories()
+			s.spreadNews()
+		}
+		return lacking, nil
+	}}
+}
