@@ -123,7 +123,7 @@ func (c *Client) Node(ctx context.Context, into any) error {
 // Observations yields each observation once, until yield fails. A stream that
 // breaks off is an error, never a short list.
 func (c *Client) Observations(ctx context.Context, yield func(*Saved) error, options ...ReadOption) error {
-	return c.export(ctx, query(options), func(r *bufio.Reader) func() error {
+	return c.export(ctx, "/v1/observations", query(options), func(r *bufio.Reader) func() error {
 		lines := json.NewDecoder(r)
 		return func() error {
 			var o Saved
@@ -138,7 +138,11 @@ func (c *Client) Observations(ctx context.Context, yield func(*Saved) error, opt
 // Records is Observations for checkers and bulk readers: it yields one partition's
 // observations in the stores' own form, some thousands from one origin at a time.
 func (c *Client) Records(ctx context.Context, partition int, yield func([]Record) error, options ...ReadOption) error {
-	return c.export(ctx, query(options, Partition(partition), Param("format", "rows")), func(r *bufio.Reader) func() error {
+	return c.frames(ctx, "/v1/observations", query(options, Partition(partition), Param("format", "rows")), yield)
+}
+
+func (c *Client) frames(ctx context.Context, path string, q url.Values, yield func([]Record) error) error {
+	return c.export(ctx, path, q, func(r *bufio.Reader) func() error {
 		return func() error {
 			records, err := intake.ReadFrame(r)
 			if err != nil {
@@ -150,8 +154,8 @@ func (c *Client) Records(ctx context.Context, partition int, yield func([]Record
 }
 
 // export runs a step over the stream of observations until it returns io.EOF.
-func (c *Client) export(ctx context.Context, q url.Values, open func(*bufio.Reader) (step func() error)) error {
-	r, err := c.call(ctx, &request{method: http.MethodGet, path: "/v1/observations", query: q, streamed: true})
+func (c *Client) export(ctx context.Context, path string, q url.Values, open func(*bufio.Reader) (step func() error)) error {
+	r, err := c.call(ctx, &request{method: http.MethodGet, path: path, query: q, streamed: true})
 	if err != nil {
 		return err
 	}

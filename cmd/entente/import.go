@@ -1,0 +1,170 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"entente/client"
+	"entente/internal/importer"
+	"entente/internal/importer/mapping"
+	"entente/internal/terminal"
+)
+
+func init() {
+	register("import", groupUse, "Report what a CSV, XLSX, JSON or GeoJSON file changes.", &importCmd{})
+}
+
+type importCmd struct {
+	File        string `arg:"" help:"The file. Its kind is told from its content."`
+	Mapping     string `help:"What its columns mean. Entente's own exports need none." short:"m" placeholder:"FILE"`
+	AsOf        string `help:"When the file was true, if it does not say: a time in the mapping's zone, or now." placeholder:"TIME"`
+	DryRun      bool   `help:"Show what would be reported, and send nothing. With no network, the feed is taken to be new." short:"n"`
+	SkipBadRows bool   `help:"Report the good rows of a file that has wrong ones. No thing is then taken to have gone."`
+	remote
+	Level string `help:"With --dir and no token: report as a source of this level. The default is the highest."`
+	JSON  bool   `help:"Print lines of JSON. The last is the summary." name:"json"`
+}
+
+func (*importCmd) Help() string {
+	return `Only what differs from this source's last word on the feed is sent, so loading a file again adds nothing. If any row is wrong, nothing is sent. docs/import.md describes mappings, and examples/mappings has some to start from.
+
+Examples:
+
+  entente import --mapping shelters.toml --as-of now --dry-run shelters.xlsx
+  entente import --dir demo --mapping examples/mappings/wzdx.toml work-zones.geojson`
+}
+
+func (c *importCmd) Run(ctx context.Context) error {
+	out := bufio.NewWriter(os.Stdout)
+	err := c.run(ctx, out)
+	if failure := out.Flush(); err == nil {
+		err = failure
+	}
+	return terminal.Error(err)
+}
+
+func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
+	options := importer.Options{AsOf: c.AsOf}
+	if c.Mapping != "" {
+		if options.Mapping, err = mapping.Load(c.Mapping); err != nil {
+			return err
+		}
+	}
+	var source *client.Client
+	if !c.DryRun || c.Dir != "" || len(c.URL) > 0 {
+		if source, err = c.connect(); err != nil {
+			return err
+		}
+		if source, err = c.source(ctx, source, c.Level); err != nil {
+			return err
+		}
+	}
+	file, err := importer.Open(ctx, c.File, options)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := c.printProblems(out, file); err != nil {
+		return err
+	}
+	var summary importer.Summary
+	if c.DryRun {
+		summary, err = file.Preview(ctx, source, func(r *importer.Report) error { return c.printReport(out, r) })
+	} else if summary, err = file.Send(ctx, source); err != nil {
+		err = fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
+	}
+	if err != nil {
+		return err
+	}
+	return c.printSummary(out, file, summary)
+}
+
+// printProblems lists the wrong rows, and fails if they are to stop the import.
+func (c *importCmd) printProblems(out io.Writer, f *importer.File) error {
+	for i, p := range slices.Concat(f.Unplaced.First, f.Problems.First) {
+		if i < len(f.Unplaced.First) {
+			p.Error += "; its location is left out"
+		}
+		if !c.JSON {
+			fmt.Fprintln(os.Stderr, terminal.Text(fmt.Sprintf("%s row %d: %s", f.Name, p.Row, p.Error)))
+		} else if err := terminal.JSON(out, p); err != nil {
+			return err
+		}
+	}
+	switch wrong := f.Problems.Count(); {
+	case wrong == f.Rows:
+		return fmt.Errorf("%s: every row is wrong (%d), so nothing was reported", f.Name, wrong)
+	case wrong > 0 && !c.SkipBadRows:
+		return fmt.Errorf("%s: nothing was reported, because of wrong rows (%d of %d): mend them, or give --skip-bad-rows", f.Name, wrong, f.Rows)
+	}
+	return nil
+}
+
+func (c *importCmd) printReport(out io.Writer, r *importer.Report) error {
+	if c.JSON {
+		return terminal.JSON(out, r)
+	}
+	value := r.Value.String()
+	if r.Withdrawn {
+		value = "(withdrawn)"
+	} else if r.Value == client.Text(value) {
+		value = fmt.Sprintf("%q", value)
+	}
+	line := fmt.Sprintf("%-7s  %s  %s = %s", r.Outcome, r.Thing, r.Attribute, value)
+	if !r.ObservedAt.IsZero() {
+		line += "  as of " + r.ObservedAt.UTC().Format(time.RFC3339)
+	}
+	if len(r.Location) > 0 {
+		line += fmt.Sprintf("  at %.80s", r.Location)
+	}
+	if r.Row > 0 {
+		line += fmt.Sprintf("  (row %d)", r.Row)
+	}
+	_, err := fmt.Fprintln(out, terminal.Text(line))
+	return err
+}
+
+func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Summary) error {
+	if c.JSON {
+		return terminal.JSON(out, struct {
+			File     string `json:"file"`
+			DryRun   bool   `json:"dry_run"`
+			Repeats  bool   `json:"repeats"`
+			Rows     int    `json:"rows"`
+			Skipped  int    `json:"skipped_rows"`
+			Unlisted int    `json:"unlisted_rows"`
+			Unplaced int    `json:"unplaced_rows"`
+			Reports  int    `json:"reports"`
+			importer.Summary
+		}{f.Name, c.DryRun, f.Own, f.Rows, f.Problems.Count(), f.Unlisted, f.Unplaced.Count(), s.Reports(), s})
+	}
+	verb := "reported"
+	if c.DryRun {
+		verb = "would report"
+	}
+	fmt.Fprintf(out, "%s: rows %d, %s %d (new %d, changed %d, gone %d), unchanged %d\n",
+		terminal.Text(f.Name), f.Rows, verb, s.Reports(), s.New, s.Changed, s.Gone, s.Unchanged)
+	if f.Own {
+		fmt.Fprintln(out, "This is Entente's own export, so its rows are repeats: they add no weight, and stay in this network.")
+	}
+	for _, note := range []struct {
+		count int
+		text  string
+	}{
+		{f.Problems.Count(), "Wrong rows skipped"},
+		{f.Unplaced.Count(), "Wrong locations left out"},
+		{s.Older, "Values left out because the feed has newer ones"},
+		{s.Redated, "Changes dated by this import, because their stated times do not prove them later"},
+		{f.Unlisted, "Rows that keep their own ids, because the crosswalk lacks them"},
+	} {
+		if note.count > 0 {
+			fmt.Fprintf(out, "%s: %d\n", note.text, note.count)
+		}
+	}
+	return nil
+}

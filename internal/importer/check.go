@@ -1,0 +1,121 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// maxProblems is how many wrong rows are described. The rest are only counted.
+const maxProblems = 100
+
+// A Problem is what is wrong with a row.
+type Problem struct {
+	Row   int    `json:"row"`
+	Error string `json:"error"`
+}
+
+// Problems are the wrong rows of a file.
+type Problems struct {
+	First []Problem // by row
+
+	mu    sync.Mutex
+	wrong []uint64 // a bit for each row
+	count int
+}
+
+// Count returns how many rows are wrong.
+func (p *Problems) Count() int { return p.count }
+
+func (p *Problems) has(row int) bool {
+	return row/64 < len(p.wrong) && p.wrong[row/64]>>(row%64)&1 != 0
+}
+
+func (p *Problems) add(row int, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.has(row) {
+		return
+	}
+	p.wrong = append(p.wrong, make([]uint64, max(0, row/64+1-len(p.wrong)))...)
+	p.wrong[row/64] |= 1 << (row % 64)
+	p.count++
+	if at, _ := slices.BinarySearchFunc(p.First, row, func(p Problem, row int) int { return p.Row - row }); at < maxProblems {
+		p.First = slices.Insert(p.First, at, Problem{row, err.Error()})
+		p.First = p.First[:min(len(p.First), maxProblems)]
+	}
+}
+
+// workers is how many shares are in memory at once.
+const workers = 6
+
+// eachShare passes each share's statements to work, on up to n goroutines.
+func (f *File) eachShare(ctx context.Context, n int, work func(context.Context, share, []*statement) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(n)
+	for _, sh := range f.spool.shares() {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			statements, err := f.spool.load(sh)
+			if err != nil {
+				return err
+			}
+			return work(ctx, sh, statements)
+		})
+	}
+	return group.Wait()
+}
+
+// runs yields the stretches of sorted statements that belong together.
+func runs(statements []*statement, together func(a, b *statement) bool) iter.Seq[[]*statement] {
+	return func(yield func([]*statement) bool) {
+		for rest := statements; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && together(rest[0], rest[n]) {
+				n++
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+func sameFact(a, b *statement) bool { return a.Thing == b.Thing && a.Attribute == b.Attribute }
+
+func sameMoment(a, b *statement) bool { return sameFact(a, b) && a.ObservedAt.Equal(b.ObservedAt) }
+
+// check finds what a store would refuse, and rows that contradict each other.
+// Letting the last of those win would make the result depend on how the file is sorted.
+func (f *File) check(ctx context.Context) error {
+	return f.eachShare(ctx, workers, func(_ context.Context, _ share, statements []*statement) error {
+		for run := range runs(statements, sameMoment) {
+			first := run[0]
+			rival := slices.IndexFunc(run, func(s *statement) bool {
+				return s.Value != first.Value || s.Withdrawn != first.Withdrawn || s.Note != first.Note || !bytes.Equal(s.Location, first.Location)
+			})
+			for i, s := range run {
+				if err := s.Check(); err != nil {
+					f.Problems.add(int(s.Seq), err)
+				} else if rival >= 0 && !f.Own {
+					other := first
+					if i < rival {
+						other = run[rival]
+					}
+					f.Problems.add(int(s.Seq), fmt.Errorf(
+						"row %d is also %.80q, at the same time, with another %s, place or note: if they are two things, add a column to id",
+						other.Seq, s.Thing, s.Attribute))
+				}
+			}
+		}
+		return nil
+	})
+}

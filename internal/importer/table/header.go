@@ -1,0 +1,84 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// headRows is how far down a header is looked for, below titles and notes.
+const headRows = 50
+
+// A header says where a grid holds a shape's columns.
+type header struct {
+	shape  int
+	names  []string // as the file has them
+	places []int    // for each column of the shape; -1 if absent
+}
+
+// A search looks for the header among a grid's first rows, and remembers the
+// nearest miss, so that it can say what is wrong.
+type search struct {
+	shapes  []Shape
+	nearest []string
+	missing []string
+}
+
+// try returns the header that a row is, or nil if it is none.
+func (s *search) try(row []string) (*header, error) {
+	folded := make([]string, len(row))
+	for i := range row {
+		folded[i] = Fold(row[i])
+	}
+	var missing []string
+	for n, shape := range s.shapes {
+		h := &header{shape: n, names: slices.Clone(row)}
+		var twice error
+		missing = nil
+		for _, column := range shape {
+			prefix, open := strings.CutSuffix(Fold(column.Name), "*")
+			fits := func(name string) bool { return name == prefix || open && strings.HasPrefix(name, prefix) }
+			place := slices.IndexFunc(folded, fits)
+			if place < 0 && !column.Optional {
+				missing = append(missing, column.Name)
+			} else if slices.ContainsFunc(folded[place+1:], fits) {
+				twice = fmt.Errorf("the header has more than one column %q: rename the others", column.Name)
+			}
+			h.places = append(h.places, place)
+		}
+		if len(missing) == 0 {
+			return h, twice
+		}
+	}
+	if s.missing == nil || len(missing) < len(s.missing) || len(missing) == len(s.missing) && len(row) > len(s.nearest) {
+		s.nearest, s.missing = slices.Clone(row), missing
+	}
+	return nil, nil
+}
+
+func (s *search) failure() error {
+	names := strings.Join(s.nearest, ", ")
+	switch {
+	case strings.TrimSpace(names) == "":
+		return errors.New("the file has no header and no rows")
+	case garbled(names) || strings.Contains(names, "\x00"):
+		return fmt.Errorf("the header has bytes that are not text: %s", encodingAdvice)
+	}
+	return fmt.Errorf("%w: no header in the first %d rows has %q; the nearest has %.300q", ErrColumns, headRows, s.missing, names)
+}
+
+// skips reports whether a row is empty, or is the header again, as where two
+// files were joined.
+func (h *header) skips(row []string) bool {
+	return width(row) == 0 || slices.Equal(row, h.names)
+}
+
+// width is the length of a row without the blank cells at its end.
+func width(row []string) int {
+	n := len(row)
+	for n > 0 && Clean(row[n-1]) == "" {
+		n--
+	}
+	return n
+}

@@ -1,0 +1,221 @@
+package table
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+)
+
+// A document is one pass over a JSON file. Only one row is in memory at a time.
+type document struct {
+	Options
+	in     *jsontext.Decoder
+	shapes []Shape
+	yield  func(*Row) error
+
+	row    Row
+	seen   []bool // whether any row has had each column
+	listed bool   // whether the list of rows was found
+	lists  []string
+	field  Cell
+}
+
+func readJSON(text io.Reader, o Options, shapes []Shape, yield func(*Row) error) (Cell, error) {
+	d := &document{Options: o, in: jsontext.NewDecoder(text), shapes: shapes, yield: yield, row: Row{JSON: true}}
+	err := d.read()
+	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return Cell{}, fmt.Errorf("not valid JSON at byte %d, after %d rows: %w", bad.ByteOffset, d.row.Number, bad.Err)
+	} else if err != nil {
+		return Cell{}, err
+	}
+	for i, seen := range d.seen {
+		if column := shapes[d.row.Shape][i]; !seen && !column.Optional {
+			if !d.listed && len(d.lists) > 0 {
+				return Cell{}, fmt.Errorf("%w: the file has no list %q: under [file], set rows to one of %q", ErrColumns, d.listPath(), d.lists)
+			}
+			return Cell{}, fmt.Errorf("%w: no row has the field %q", ErrColumns, column.Name)
+		}
+	}
+	return d.field, nil
+}
+
+func (d *document) listPath() string { return cmp.Or(d.Rows, "features") }
+
+// read takes any number of values: lists of rows, objects that hold such a list,
+// and objects that are rows, as in NDJSON.
+func (d *document) read() (err error) {
+	for err == nil {
+		switch d.in.PeekKind() {
+		case '[':
+			err = d.list()
+		case '{':
+			var rest []byte
+			if rest, err = d.object(""); err == nil && d.Field != "" && d.field.Text == "" {
+				d.field = Column{}.cell(lookUp(gjson.ParseBytes(rest), d.Field))
+			}
+			if err == nil && !d.listed {
+				err = d.emit(rest)
+			}
+		default:
+			if _, err = d.in.ReadToken(); err == nil {
+				err = errors.New("the JSON is neither a list nor an object")
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// object reads the rows inside an object, and returns the object without them.
+func (d *document) object(path string) (rest []byte, err error) {
+	if _, err := d.in.ReadToken(); err != nil {
+		return nil, err
+	}
+	rest = []byte{'{'}
+	for d.in.PeekKind() != '}' {
+		name, err := d.in.ReadToken()
+		if err != nil {
+			return nil, err
+		}
+		key := name.String()
+		within, inside := cutName(d.listPath(), path+key)
+		var value []byte
+		switch kind := d.in.PeekKind(); {
+		case kind == '[' && inside && within == "":
+			value, err = []byte("null"), d.list()
+		case kind == '{' && inside:
+			value, err = d.object(path + key + ".")
+		default:
+			if value, err = d.in.ReadValue(); kind == '[' && d.row.Number == 0 {
+				d.lists = append(d.lists, path+key)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(rest) > 1 {
+			rest = append(rest, ',')
+		}
+		rest = append(append(gjson.AppendJSONString(rest, key), ':'), value...)
+	}
+	_, err = d.in.ReadToken()
+	return append(rest, '}'), err
+}
+
+func (d *document) list() error {
+	d.listed = true
+	_, err := d.in.ReadToken()
+	for err == nil && d.in.PeekKind() != ']' {
+		var value []byte
+		if value, err = d.in.ReadValue(); err == nil {
+			err = d.emit(value)
+		}
+	}
+	if err == nil {
+		_, err = d.in.ReadToken()
+	}
+	return err
+}
+
+func (d *document) emit(value []byte) error {
+	object, row := gjson.ParseBytes(value), &d.row
+	if row.Number++; d.seen == nil {
+		for row.Shape < len(d.shapes)-1 && slices.ContainsFunc(d.shapes[row.Shape], func(c Column) bool {
+			return !c.Optional && !property(object, c.Name).Exists()
+		}) {
+			row.Shape++
+		}
+		row.Cells, d.seen = make([]Cell, len(d.shapes[row.Shape])), make([]bool, len(d.shapes[row.Shape]))
+	}
+	if row.Err = nil; !object.IsObject() {
+		row.Err = errors.New("it is not a JSON object")
+	}
+	shape := d.shapes[row.Shape]
+	for i, column := range shape {
+		v := property(object, column.Name)
+		row.Cells[i], d.seen[i] = column.cell(v), d.seen[i] || v.Exists()
+	}
+	row.checkText(shape)
+	return d.yield(row)
+}
+
+// property looks among a GeoJSON feature's properties, and then in the row itself.
+func property(row gjson.Result, path string) gjson.Result {
+	if v := lookUp(row.Get("properties"), path); v.Exists() {
+		return v
+	}
+	return lookUp(row, path)
+}
+
+// lookUp follows a path of names and list positions. A name may itself have dots
+// in it. A name that meets a list is looked up in each item.
+func lookUp(v gjson.Result, path string) (found gjson.Result) {
+	if path == "" {
+		return v
+	}
+	if v.IsObject() {
+		v.ForEach(func(key, value gjson.Result) bool {
+			if rest, ok := cutName(path, key.Str); ok {
+				// Of two names that differ only in case, the exact one is meant.
+				if next := lookUp(value, rest); next.Exists() && (!found.Exists() || strings.HasPrefix(path, key.Str)) {
+					found = next
+				}
+			}
+			return !found.Exists() || key.Str != path
+		})
+	} else if v.IsArray() {
+		first, rest, _ := strings.Cut(path, ".")
+		if _, err := strconv.Atoi(first); err == nil {
+			return lookUp(v.Get(first), rest)
+		}
+		var items []string
+		for _, item := range v.Array() {
+			if next := lookUp(item, path); next.Exists() {
+				items = append(items, next.Raw)
+			}
+		}
+		if len(items) > 0 {
+			found = gjson.Parse("[" + strings.Join(items, ",") + "]")
+		}
+	}
+	return found
+}
+
+// cutName returns what follows a name at the start of a path.
+func cutName(path, name string) (rest string, ok bool) {
+	name = strings.TrimSpace(name)
+	if len(name) > len(path) || !strings.EqualFold(path[:len(name)], name) {
+		return "", false
+	}
+	if rest = path[len(name):]; rest == "" {
+		return "", true
+	}
+	return strings.CutPrefix(rest, ".")
+}
+
+// cell gives a list as its items with commas between, and an object as JSON.
+func (c Column) cell(v gjson.Result) Cell {
+	switch {
+	case v.Type == gjson.Number:
+		return Cell{Text: v.Raw, Number: v.Raw}
+	case v.IsObject():
+		return Cell{Text: v.Raw}
+	case v.IsArray():
+		var items []string
+		for _, item := range v.Array() {
+			items = append(items, c.cell(item).Text)
+		}
+		return Cell{Text: strings.Join(items, ", ")}
+	default:
+		return Cell{Text: c.text(v.String()), Truth: v.IsBool()}
+	}
+}

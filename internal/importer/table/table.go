@@ -1,0 +1,129 @@
+// Package table reads the wanted columns of a CSV, XLSX, JSON or GeoJSON file,
+// a row at a time. It knows nothing of what the cells mean.
+package table
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+)
+
+// ErrColumns means that a file has none of the shapes wanted.
+var ErrColumns = errors.New("columns not found")
+
+// Options say where in a file the rows are.
+type Options struct {
+	Encoding encoding.Encoding // of CSV and JSON with no byte order mark; nil is UTF-8
+	Sheet    string            // of a workbook; "" is the only one that has the columns
+	Rows     string            // the path of a JSON file's list; "" is the top, or "features"
+	Field    string            // the path of one value outside a JSON file's list, to return
+}
+
+// A Column is a header, or a path in a JSON row. Letter case and spacing do not
+// matter. In a header, a final * stands for any ending.
+type Column struct {
+	Name     string
+	Optional bool
+	Verbatim bool // a program wrote it, so its spaces and accents are meant
+}
+
+func (c Column) text(s string) string {
+	if c.Verbatim {
+		return s
+	}
+	return Clean(s)
+}
+
+// A Shape is the columns that one kind of file has.
+type Shape []Column
+
+// A Cell is one value. The zero Cell is blank.
+type Cell struct {
+	Text   string    // as a person sees it, trimmed
+	Number string    // if the file itself types it as a number, that number as JSON spells it
+	Date   time.Time // if a workbook shows it as a date, that reading of a clock, labelled UTC
+	Truth  bool      // it is JSON's true or false
+}
+
+// A Row is valid until the function that it was passed to returns.
+type Row struct {
+	Number int    // the line of a CSV file, the row of a sheet, or the place in a JSON list, from 1
+	Shape  int    // which shape the file has
+	JSON   bool   // whether the file is JSON
+	Cells  []Cell // one for each column of that shape
+	Err    error  // why the cells cannot be trusted
+}
+
+// Read yields each row that is not empty, under the first of the shapes that the
+// file has, until yield fails. If it has none, the error is about the last.
+// Read returns the cell that Options.Field names.
+func Read(path string, o Options, shapes []Shape, yield func(*Row) error) (Cell, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return Cell{}, err
+	}
+	defer f.Close()
+	raw := bufio.NewReader(f)
+	start, err := raw.Peek(4)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return Cell{}, err
+	}
+	extension := strings.ToLower(filepath.Ext(path))
+	switch {
+	case len(start) == 0:
+		return Cell{}, errors.New("the file is empty")
+	case string(start) == "\xd0\xcf\x11\xe0":
+		return Cell{}, errors.New("this is an old or password-protected workbook: save it as .xlsx with no password, or as CSV")
+	case string(start) == "PK\x03\x04":
+		return Cell{}, readWorkbook(raw, o, shapes, yield)
+	}
+	if o.Encoding == nil {
+		o.Encoding = unicode.UTF8
+	}
+	text := bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(o.Encoding.NewDecoder())), headBytes)
+	head, _ := text.Peek(headBytes) // a failure comes again when the rows are read
+	head = bytes.TrimSpace(head)
+	looksLikeJSON := len(head) > 0 && (head[0] == '{' || head[0] == '[')
+	if strings.Contains(extension, "json") || looksLikeJSON && !slices.Contains([]string{".csv", ".tsv"}, extension) {
+		return readJSON(text, o, shapes, yield)
+	}
+	return Cell{}, readCSV(text, shapes, yield)
+}
+
+// Clean returns text in one Unicode form, with plain spaces and none around it.
+func Clean(s string) string {
+	if strings.ContainsFunc(s, func(r rune) bool { return r >= 0x80 }) {
+		s = oddSpaces.Replace(norm.NFC.String(s))
+	}
+	return strings.TrimSpace(strings.TrimRight(s, "\x00"))
+}
+
+var oddSpaces = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u200b", "", "\ufeff", "")
+
+// Fold returns the form in which names and words are compared.
+func Fold(s string) string { return strings.ToLower(strings.Join(strings.Fields(Clean(s)), " ")) }
+
+const encodingAdvice = `save the file as UTF-8, or name its encoding under [file], such as encoding = "windows-1252"`
+
+// garbled reports whether the decoder met bytes that are not text in its encoding.
+func garbled(s string) bool { return strings.Contains(s, "\ufffd") }
+
+func (r *Row) checkText(shape Shape) {
+	for i, c := range r.Cells {
+		if r.Err == nil && !shape[i].Verbatim && garbled(c.Text) {
+			r.Err = fmt.Errorf("%s: %.40q has bytes that are not text: %s", shape[i].Name, c.Text, encodingAdvice)
+		}
+	}
+}
