@@ -46,12 +46,12 @@ func (n *network) enrol(steady bool) *device {
 
 // observe puts reports in the outbox, and in the history.
 func (d *device) observe(observations ...client.Observation) {
-	h := d.network.w.history
+	h, began := d.network.w.history, d.network.w.now()
 	if err := d.Observe(observations...); err != nil {
 		h.broke("story", "observe: %v", err)
 	}
 	for _, o := range observations {
-		h.made(d, o)
+		h.made(d, o, began)
 	}
 }
 

@@ -24,7 +24,8 @@ type report struct {
 	key
 	client.Observation
 	authority, level string
-	made, saved      time.Duration
+	made             span
+	saved            time.Duration
 	id               client.ID
 }
 
@@ -101,12 +102,12 @@ func (h *history) noteBrokenClock() {
 	h.brokenClock = true
 }
 
-func (h *history) made(d *device, o client.Observation) {
+func (h *history) made(d *device, o client.Observation, began time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	r := &report{
 		key: key{d.network.name, d.claims.Name, d.boot, o.Seq}, Observation: o,
-		authority: d.claims.Authority, level: d.claims.Level, made: h.w.now(), saved: never,
+		authority: d.claims.Authority, level: d.claims.Level, made: span{began, h.w.now()}, saved: never,
 	}
 	h.reports, h.byKey[r.key] = append(h.reports, r), r
 }

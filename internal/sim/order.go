@@ -34,7 +34,6 @@ func (h *history) checkOrder(records []record.Record) {
 	if h.brokenClock {
 		h.pull = 500*time.Millisecond + time.Duration(h.w.advanced.Load())/1e6*2*timeline.DriftPPM
 	}
-	// A reading's bounds hold at its two ends, so it is an instant known only roughly. A report's instant is exact.
 	events := map[timeline.EraKey][]reading{}
 	for _, r := range h.readings {
 		events[r.era] = append(events[r.era], r)
@@ -44,7 +43,7 @@ func (h *history) checkOrder(records []record.Record) {
 		if made != nil {
 			era := timeline.EraKey{Network: r.Teller.Network, Era: r.Stamp.Era}
 			events[era] = append(events[era], reading{era,
-				int64(r.Stamp.Earliest) * timeline.TickMS, int64(r.Stamp.Latest) * timeline.TickMS, made.made, made.made})
+				int64(r.Stamp.Earliest) * timeline.TickMS, int64(r.Stamp.Latest) * timeline.TickMS, made.made.from, made.made.to})
 		}
 	}
 	h.checkEras(events, nil, true)
@@ -97,7 +96,7 @@ func (h *history) checkImportPoints() {
 	}
 }
 
-// A span is the true times between which an era was in use.
+// A span is a stretch of true time.
 type span struct{ from, to time.Duration }
 
 // followEras notes when each era is in use, for as long as the world lasts.

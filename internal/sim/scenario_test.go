@@ -331,3 +331,22 @@ func TestRestartedGatewayRemembersAPause(t *testing.T) {
 		pause(false)
 	})
 }
+
+// One clock runs wild while another store restarts again and again, each time setting its clock by the others.
+func TestRestartsBesideABrokenClockKeepOrder(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		defer w.load()()
+		w.sleep(3 * time.Second)
+		w.history.noteBrokenClock()
+		defer a.trouble(a.stores...)()
+		a.stores[0].clock.drift(-100_000)
+		for range 12 {
+			a.stores[1].stop(false)
+			w.sleep(time.Second)
+			a.stores[1].start()
+			w.sleep(500 * time.Millisecond)
+		}
+		a.stores[0].clock.drift(0)
+		w.sleep(3 * time.Second)
+	})
+}

@@ -95,8 +95,9 @@ func (i interval) reading(era record.Era) timeline.Reading {
 type track struct {
 	era era
 
-	hasClock bool
-	offset   time.Duration // this member's clock, less its monotonic counter
+	hasClock  bool
+	offset    time.Duration // this member's clock, less its monotonic counter
+	checkedAt time.Duration // the counter when the clock was last set, or compared with more than a bare majority
 
 	anchored   bool
 	anchor     interval // held the era's time when the counter read anchoredAt

@@ -241,6 +241,6 @@ func (k *Keeper) serveJoin(_ context.Context, req joinRequest) (struct{}, error)
 		start = own
 	}
 	t := k.trackOf(req.Era)
-	t.offset, t.hasClock = start-mono, true
+	t.offset, t.hasClock, t.checkedAt = start-mono, true, mono
 	return struct{}{}, nil
 }

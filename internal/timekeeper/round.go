@@ -122,6 +122,8 @@ type readAnswer struct {
 	_     struct{}  `cbor:",toarray"`
 	Time  *interval // nil if the store has none for that era
 	Later *era      // the store's own era, if later than the one asked for
+	// Unchecked is how long a member's clock has run since it was last compared with more than a bare majority.
+	Unchecked time.Duration
 }
 
 func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, _ error) {
@@ -136,7 +138,7 @@ func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, 
 	case req.Tracked && t.anchored:
 		a.Time = new(t.tracked(mono))
 	case !req.Tracked && t.hasClock:
-		a.Time = &interval{mono + t.offset, mono + t.offset}
+		a.Time, a.Unchecked = &interval{mono + t.offset, mono + t.offset}, mono-t.checkedAt
 	}
 	if a.Time != nil && req.Floor != nil && a.Time.Hi+margin < *req.Floor ||
 		req.Tracked && (a.Time == nil || a.Time.width() > tight) {
@@ -154,8 +156,9 @@ func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, 
 // A sample is one store's reading, taken at some instant of a round.
 type sample struct {
 	interval
-	store string
-	got   time.Duration
+	store     string
+	got       time.Duration
+	unchecked time.Duration
 }
 
 // A round is the readings of one era that a group of stores gave to one request.
@@ -226,6 +229,12 @@ func (r *round) discord(mono time.Duration) time.Duration {
 	}).width()
 }
 
+// suspect reports whether the closest majority disagrees by more than healthy drift explains.
+func (r *round) suspect(mono time.Duration) bool {
+	unchecked := slices.MinFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.unchecked, b.unchecked) }).unchecked
+	return r.discord(mono) > min(margin+interval{}.after(unchecked).width()/2, maxDiscord)
+}
+
 // A style says how a round is held.
 type style struct {
 	tracked  bool          // of witnesses, not members
@@ -251,7 +260,7 @@ func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s sty
 		case a.resp.Time == nil:
 			r.lacking++
 		default:
-			r.samples = append(r.samples, sample{*a.resp.Time, a.store, a.got})
+			r.samples = append(r.samples, sample{*a.resp.Time, a.store, a.got, a.resp.Unchecked})
 		}
 		k.hearOf(a.resp.Later)
 		// Witnesses have the committee to fall back on, so they get only patience.

@@ -137,7 +137,7 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 	k.steer(t, r, mono)
 	_, isCapped := k.Order().Cap(k.key(e.ID))
 	switch {
-	case r.discord(mono) > maxDiscord && r.lacking > 0:
+	case r.lacking > 0 && r.suspect(mono):
 		return stranded
 	case r.discord(mono) > maxDiscord:
 		return split
@@ -168,14 +168,17 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration) {
 	case t.hasClock:
 		clock := mono + t.offset
 		step := min(max(clock, now.Lo), now.Hi) - clock
-		t.offset += step
+		if t.offset += step; len(r.samples) > majority(r.size) {
+			t.checkedAt = mono
+		}
 		if step.Abs() > farOff {
 			k.corrected = time.Now()
 			k.c.Log.Warn("corrected this store's clock", "by", step)
 		}
-	case now.width() <= 2*maxDiscord:
-		// A restarted member takes its place again, between the others.
-		t.offset, t.hasClock = now.Lo+now.width()/2-mono, true
+	case now.width() <= 2*maxDiscord && !r.suspect(mono):
+		// A restarted member takes its place again, between the others. It is then
+		// the median, so half the error of a broken clock would stay in the era for good.
+		t.offset, t.hasClock, t.checkedAt = now.Lo+now.width()/2-mono, true, mono
 	}
 
 	k.rank = -1

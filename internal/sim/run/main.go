@@ -1,6 +1,5 @@
 // Command run runs a range of the simulation's seeds, each in its own process,
-// on a Go runtime that is patched so that a seed replays exactly. Odd seeds run
-// with miniature thresholds.
+// on a Go runtime that is patched so that a seed replays exactly.
 //
 //	go run ./internal/sim/run -seeds 1-10000
 //	go run ./internal/sim/run -seeds 4711 -log debug
@@ -35,6 +34,9 @@ var (
 	mutate = flag.String("mutate", "", fmt.Sprint("break the product, and succeed only if some seed notices: ", slices.Sorted(maps.Keys(mutations))))
 )
 
+// variants are the builds that seeds take in turn.
+var variants = [][]patch{nil, miniature, stalls, slices.Concat(miniature, stalls)}
+
 func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -60,12 +62,10 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	binaries := [2]string{filepath.Join(dir, "even"), filepath.Join(dir, "odd")}
-	for parity, sizes := range [2][]patch{nil, miniature} {
-		if first < last || first%2 == parity {
-			if err := build(ctx, binaries[parity], slices.Concat(exactRuntime, sizes, mutation)); err != nil {
-				return err
-			}
+	binaryFor := func(seed int) string { return filepath.Join(dir, strconv.Itoa(seed%len(variants))) }
+	for seed := first; seed <= last && seed < first+len(variants); seed++ {
+		if err := build(ctx, binaryFor(seed), slices.Concat(exactRuntime, variants[seed%len(variants)], mutation)); err != nil {
+			return err
 		}
 	}
 
@@ -73,7 +73,7 @@ func run(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(*jobs)
 	for seed := first; seed <= last && ctx.Err() == nil; seed++ {
-		group.Go(func() error { return total.runSeed(ctx, binaries[seed%2], seed, first == last) })
+		group.Go(func() error { return total.runSeed(ctx, binaryFor(seed), seed, first == last) })
 	}
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return err

@@ -51,13 +51,13 @@ func simToss() bool {
 // forcePreemptNS is the time slice`},
 }
 
-// build compiles the simulation's tests with the patches.
-func build(ctx context.Context, binary string, patches []patch) error {
+// writeOverlay writes the patched files under names that start with prefix, and returns the file that lists them.
+func writeOverlay(ctx context.Context, prefix string, patches []patch) (string, error) {
 	overlay := struct{ Replace map[string]string }{map[string]string{}}
 	for i, p := range patches {
 		dir, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", path.Dir(p.file)).Output()
 		if err != nil {
-			return fmt.Errorf("find %s: %w", p.file, err)
+			return "", fmt.Errorf("find %s: %w", p.file, err)
 		}
 		source := filepath.Join(strings.TrimSpace(string(dir)), path.Base(p.file))
 		current, patched := overlay.Replace[source]
@@ -66,21 +66,27 @@ func build(ctx context.Context, binary string, patches []patch) error {
 		}
 		text, err := os.ReadFile(current)
 		if err != nil {
-			return err
+			return "", err
 		}
 		if n := strings.Count(string(text), p.old); n != 1 {
-			return fmt.Errorf("patch %s: %q occurs %d times, not once", source, p.old, n)
+			return "", fmt.Errorf("patch %s: %q occurs %d times, not once", source, p.old, n)
 		}
-		overlay.Replace[source] = fmt.Sprintf("%s.%d.go", binary, i)
+		overlay.Replace[source] = fmt.Sprintf("%s.%d.go", prefix, i)
 		if err := os.WriteFile(overlay.Replace[source], []byte(strings.Replace(string(text), p.old, p.new, 1)), 0o600); err != nil {
-			return err
+			return "", err
 		}
 	}
 	text, _ := json.Marshal(overlay) // only strings
-	if err := os.WriteFile(binary+".json", text, 0o600); err != nil {
+	return prefix + ".json", os.WriteFile(prefix+".json", text, 0o600)
+}
+
+// build compiles the simulation's tests with the patches.
+func build(ctx context.Context, binary string, patches []patch) error {
+	overlay, err := writeOverlay(ctx, binary, patches)
+	if err != nil {
 		return err
 	}
-	out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", binary+".json", "-o", binary, "entente/internal/sim").CombinedOutput()
+	out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, "entente/internal/sim").CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("build the simulation: %w\n%s", err, out)
 	}
