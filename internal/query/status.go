@@ -13,7 +13,7 @@ import (
 // A StatusRequest asks for the network's counts and digests.
 type StatusRequest struct{ Stale bool }
 
-// Status returns the counts and digests. The picture digest reflects at least the
+// Status returns the counts and digests. The picture digest reflects exactly the
 // observations that are counted, so Status first judges any facts that the
 // background work has not reached. Otherwise it only adds up 256 totals.
 func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, error) {
@@ -50,8 +50,7 @@ var statusQuery = newSurvey("status",
 		sum := tally{Observations: map[string]int64{}}
 		for shard := range shards {
 			var t tally
-			t.Observations, t.Holdings = shard.Tally()
-			shard.Picture.Read(func(v picture.View) { t.Picture = v.Totals() })
+			t.Observations, t.Holdings, t.Picture = shard.Totals()
 			sum.add(t)
 		}
 		return sum, nil

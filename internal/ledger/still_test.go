@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"entente/internal/record"
+)
+
+// slowPicture takes a second over each thing, and counts what it has been told.
+type slowPicture struct {
+	Picture
+	told *int64
+}
+
+func (p slowPicture) Apply(n record.Partition, run []record.Record, doubts []int) []int {
+	*p.told += int64(len(run))
+	time.Sleep(time.Second)
+	return p.Picture.Apply(n, run, doubts)
+}
+
+func TestStillSeesNoRecordHalfAdded(t *testing.T) {
+	for _, home := range []string{"a", "b"} { // a write, and an import
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, home, 1)
+			var told int64
+			f.Picture = slowPicture{f.Picture, &told}
+			added := make(chan error, 1)
+			go func() { added <- f.Append(newWorld(1).batch(1)) }()
+			time.Sleep(time.Second / 2)
+			f.Still(0, func() {}, func() {
+				if counts, _ := f.Tally(0); told != 1 || counts["a"] != 1 {
+					t.Errorf("at %s, the picture has %d records and the tally %d; want 1 in each", home, told, counts["a"])
+				}
+			})
+			f.must(<-added)
+		})
+	}
+}
