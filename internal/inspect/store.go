@@ -1,0 +1,85 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/block"
+	"entente/internal/board"
+	"entente/internal/charter"
+	"entente/internal/host"
+	"entente/internal/ledger"
+	"entente/internal/picture"
+	"entente/internal/record"
+	"entente/internal/store"
+	"entente/internal/trust"
+)
+
+// Store checks the directory of a store that is not running. It loads it as the
+// store would, so it takes as much memory.
+func Store(disk host.Disk) (*Report, error) {
+	file, err := host.ReadFile(disk, board.FileName)
+	if err != nil {
+		return nil, fmt.Errorf("not the data directory of a store that has run: %w", err)
+	}
+	// Only a network's own documents have its addresses.
+	keys, refused, err := keysOf(trust.Split(file), func(s *charter.State) bool { return s.LatestMap() != nil })
+	if err != nil {
+		return nil, err
+	}
+	in := &inspection{Report: Report{Kind: "a store's directory", Observations: map[string]int64{}}}
+	if refused != nil {
+		in.Notes = append(in.Notes, "some documents are damaged or void, and a start sheds them: "+refused.Error())
+	}
+	if _, err := store.ReadKnown(disk, keys); err != nil {
+		in.Notes = append(in.Notes, err.Error())
+	}
+	l, found, err := ledger.Open(ledger.Config{
+		Home: keys.Home(), Disk: disk, Picture: store.LedgerPicture(picture.New(keys.Policy(nil))),
+		Busy: func() func() { return func() {} },
+		Lost: func(p record.Partition, err error) { in.problem(fmt.Errorf("partition %d: %w", p, err)) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	for _, damage := range found.Damage {
+		in.problem(errors.New(damage))
+	}
+	if old, err := store.OldPartitions(found.Notes); err != nil {
+		in.problem(fmt.Errorf("%s: %w", ledger.StateFile, err))
+	} else if old > 0 {
+		in.problem(fmt.Errorf("the store had not finished refilling %d partitions", old))
+	}
+
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	var sum record.Sum
+	for p := range record.Partitions {
+		p := record.Partition(p)
+		counts, digest := l.Tally(p)
+		for origin, n := range counts {
+			in.Observations[origin] += n
+		}
+		if sum = sum.Plus(digest); len(l.Frontier(p)) > 0 {
+			in.Partitions++
+		}
+		g.Go(func() error {
+			l.EachBlock(p, func(b *block.Block, err error) {
+				if err != nil {
+					in.problem(err)
+				} else {
+					in.checkBlock(b, keys)
+				}
+			})
+			return nil
+		})
+	}
+	_ = g.Wait() // problems are in the report
+	in.Unsealed, _ = l.Tail()
+	in.HoldingsDigest = sum.String()
+	return in.finish(keys), nil
+}
