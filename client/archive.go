@@ -1,0 +1,124 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/answer"
+	"entente/internal/archive"
+)
+
+// Loaded is what came of Restore or CarryIn.
+type Loaded = answer.Loaded
+
+// Backup writes an archive of all that the network had saved before the call.
+// Like the other calls on archives, it needs an operator's token.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	return c.download(ctx, w, "/v1/backup", nil)
+}
+
+// CarryOut writes an archive of what a partner was last known to lack, or with
+// all of everything shareable.
+func (c *Client) CarryOut(ctx context.Context, w io.Writer, partner string, all bool) error {
+	return c.download(ctx, w, "/v1/carry", url.Values{"partner": {partner}, "all": {strconv.FormatBool(all)}})
+}
+
+// Restore adds a backup to what the network holds. After an error, Loaded says
+// how far it got, and calling again is harmless.
+func (c *Client) Restore(ctx context.Context, r io.Reader) (Loaded, error) {
+	return c.load(ctx, r, "/v1/restore")
+}
+
+// CarryIn is Restore for an archive that a partner's CarryOut wrote.
+func (c *Client) CarryIn(ctx context.Context, r io.Reader) (Loaded, error) {
+	return c.load(ctx, r, "/v1/carry")
+}
+
+// load sends an archive as many small ones, each of which any store can take.
+func (c *Client) load(ctx context.Context, r io.Reader, path string) (Loaded, error) {
+	const partBytes = 2 << 20
+	in, err := archive.NewReader(r)
+	if err != nil {
+		return Loaded{}, err
+	}
+	u := &upload{client: c, path: path, label: in.Label}
+	u.calls.SetLimit(4)
+	var blocks []archive.Entry
+	for start := in.Offset(); err == nil && !u.failed(); {
+		var e archive.Entry
+		switch e, err = in.Next(); {
+		case errors.Is(err, archive.ErrDamaged):
+			u.note(&Loaded{Refused: []string{err.Error()}}, nil)
+			err = nil
+		case e.Block != nil:
+			if blocks = append(blocks, e); in.Offset()-start >= partBytes {
+				u.send(ctx, blocks...)
+				blocks, start = nil, in.Offset()
+			}
+		default:
+			// Documents and inventories keep their place among the blocks.
+			u.send(ctx, blocks...)
+			blocks, start = nil, in.Offset()
+			if u.calls.Wait() == nil && err == nil {
+				u.send(ctx, e)
+				_ = u.calls.Wait() // failed reports it
+			}
+		}
+	}
+	if failure := u.calls.Wait(); failure != nil || errors.Is(err, io.EOF) {
+		err = failure
+	}
+	return u.loaded, err
+}
+
+type upload struct {
+	client *Client
+	path   string
+	label  archive.Label
+	calls  errgroup.Group
+
+	mu     sync.Mutex
+	loaded Loaded
+	broken bool
+}
+
+func (u *upload) send(ctx context.Context, entries ...archive.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	u.calls.Go(func() error {
+		var part bytes.Buffer
+		w := archive.NewWriter(&part, u.label)
+		for _, e := range entries {
+			_ = w.Write(e) // a buffer cannot fail
+		}
+		_ = w.Close()
+		loaded, err := callJSON[Loaded](ctx, u.client, &request{method: http.MethodPost, path: u.path, contentType: archive.MediaType, body: part.Bytes()})
+		u.note(loaded, err)
+		return err
+	})
+}
+
+func (u *upload) note(loaded *Loaded, err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err != nil {
+		u.broken = true
+	} else {
+		u.loaded.Add(*loaded)
+	}
+}
+
+func (u *upload) failed() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.broken
+}
