@@ -63,6 +63,9 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 		if asOf := f.Imports[network].AsOf; asOf != nil {
 			point = "complete up to " + asOf.UTC().Format(timeLayout)
 		}
+		if f.Imports[network].Carried {
+			point += " (carried by hand, so order across networks rests on older crossings)"
+		}
 		t.Row("import from "+network, point+", link "+f.Imports[network].Link)
 	}
 	if f.Stale {

@@ -29,7 +29,7 @@ type Reader struct {
 func NewReader(r io.Reader) (*Reader, error) {
 	a := &Reader{r: bufio.NewReader(r), offset: int64(len(FirstLine))}
 	line, err := a.r.ReadSlice('\n')
-	if err != nil && err != io.EOF && !errors.Is(err, bufio.ErrBufferFull) {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
 		return nil, fmt.Errorf("read archive: %w", err)
 	}
 	if format, marked := strings.CutPrefix(string(line), Mark); !marked {

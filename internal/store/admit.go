@@ -139,6 +139,11 @@ func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block) (
 // of block.Head, the seals of an origin that signed two histories of one log.
 const ForkStatement = "fork"
 
+func (s *Store) forked(log frontier.Log) bool {
+	_, forked := s.activity.forks.Load(log)
+	return forked
+}
+
 func (s *Store) reportFork(heads ...block.Head) {
 	const mostReports = 64
 	log := heads[0].Span.Log

@@ -249,8 +249,11 @@ func (im *importer) do(session *session, gateway string, j job) {
 	for _, w := range j {
 		for _, w.span = range s.ledger.Lacks(w.span) {
 			if w.after = time.Now(); blame {
-				w.refusals++
-				w.after = w.after.Add(250 * time.Millisecond << min(w.refusals, 10))
+				const mostDoublings = 10
+				if w.refusals++; bad && s.forked(w.span.Log) {
+					w.refusals = mostDoublings // a signature does not get better
+				}
+				w.after = w.after.Add(250 * time.Millisecond << min(w.refusals, mostDoublings))
 			} else if unlucky {
 				w.after = w.after.Add(time.Second)
 			}

@@ -126,7 +126,7 @@ func TestTwoHistoriesOfOneLog(t *testing.T) {
 					}
 				}
 				time.Sleep(2 * time.Minute)
-				if n := m.fetched(second.Span.Log); n > 10 {
+				if n := m.fetched(second.Span.Log); n > 4 {
 					w.Errorf("the second history was fetched %d times", n)
 				}
 				victim.halt()
@@ -165,15 +165,18 @@ func TestAFloodOfWeakSourcesOutvotesNobody(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const crowd = 2 * ledger.SmallBlock
 		victim, m := w.withMock()
-		victim.save(victim.report("chief", 4, thing, "open"))
-		flood := slices.Repeat([]record.Record{m.report("sensor", 0, thing, "restricted")}, crowd)
-		for i := range flood {
-			flood[i].Teller = record.Intern(m.name, fmt.Sprint("sensor-", i), "b1", "sensors", flood[i].Teller.Level)
-		}
-		m.offer(nil, m.seal(1, 0, flood...))
-		m.stillWorks(victim, "road/2", crowd)
-		if fact := victim.fact(thing); fact.Value.Text != "open" || fact.InputCount != crowd+1 {
-			w.Errorf("%d inputs give %s, %s", fact.InputCount, fact.Value.Text, fact.Status)
+		for i, c := range []struct{ thing, chief, crowd string }{{"bridge/1", "closed", "open"}, {"bridge/2", "open", "closed"}} {
+			victim.save(victim.report("chief", 4, c.thing, c.chief))
+			flood := slices.Repeat([]record.Record{m.report("sensor", 0, c.thing, c.crowd)}, crowd)
+			for i := range flood {
+				flood[i].Teller = record.Intern(m.name, fmt.Sprint("sensor-", i), "b1", "sensors", flood[i].Teller.Level)
+			}
+			m.offer(nil, m.seal(1, 0, flood...))
+			m.stillWorks(victim, "road/2", int64((i+1)*crowd+i))
+			// It can call a fact into question, and neither settle it nor sound an all-clear.
+			if fact := victim.fact(c.thing); fact.Value.Text != "closed" || fact.Status != "contested" || fact.InputCount != crowd+1 {
+				w.Errorf("%+v: %d inputs give %s, %s", c, fact.InputCount, fact.Value.Text, fact.Status)
+			}
 		}
 	})
 }

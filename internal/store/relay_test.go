@@ -17,7 +17,7 @@ import (
 
 // idleBits returns what the busiest link of a chain carries in a second, both ways together.
 func (w *world) idleBits(chain []*network) int64 {
-	const seconds = 60
+	const seconds = 40
 	bytes := func() (each []int64) {
 		for i, b := range chain[1:] {
 			a := chain[i]
@@ -38,7 +38,7 @@ func TestImportPointsCrossThreeRelaysCheaply(t *testing.T) {
 	inWorld(t, func(w *world) {
 		want := counts{}
 		for i, name := range []string{"norvale", "tessaly", "aldmoor", "brisca", "ostia"} {
-			if n := w.found(name, 3); i > 0 {
+			if n := w.found(name, []int{1, 3, 3, 1, 1}[i]); i > 0 {
 				w.link(w.networks[i-1], n)
 			}
 			want[name] = 100
@@ -55,7 +55,7 @@ func TestImportPointsCrossThreeRelaysCheaply(t *testing.T) {
 		}
 		w.Logf("the import point crossed three relays in %s", time.Since(start))
 		w.await(time.Minute, first.holds(want))
-		time.Sleep(time.Minute)
+		time.Sleep(45 * time.Second) // for each to learn what the others hold
 		bits := w.idleBits(w.networks)
 		if w.Logf("%d bit/s on the busiest idle link", bits); bits >= 10_000 {
 			w.Fail()

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"entente/internal/archive"
+	"entente/internal/host"
+	"entente/internal/inspect"
+	"entente/internal/node"
+	"entente/internal/terminal"
+	"entente/internal/trust"
+)
+
+// inspect checks a store's directory or an archive. It returns nil for any other file.
+func (c *verifyCmd) inspect(info os.FileInfo) (*inspect.Report, error) {
+	if info.IsDir() {
+		lock, err := node.LockData(c.Path)
+		if err != nil {
+			return nil, fmt.Errorf("%w; stop the store first", err)
+		}
+		defer lock.Close()
+		return inspect.Store(host.Dir(c.Path))
+	}
+	f, err := os.Open(c.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	start := make([]byte, len(archive.Mark))
+	if n, _ := f.ReadAt(start, 0); string(start[:n]) != archive.Mark {
+		return nil, nil
+	}
+	return inspect.Archive(f)
+}
+
+func (c *verifyCmd) printReport(r *inspect.Report) error {
+	var pinned []string
+	for _, text := range c.Root {
+		anchor, err := trust.ParseKey(text)
+		if err != nil {
+			return fmt.Errorf("--root: %w", err)
+		}
+		pinned = append(pinned, anchor.String())
+	}
+	for _, root := range r.Roots {
+		if pinned != nil && !slices.Contains(pinned, root) {
+			r.Problems = append(r.Problems, "it rests on a root key that was not given: "+root)
+		}
+	}
+	var err error
+	if c.JSON {
+		err = terminal.JSON(os.Stdout, r)
+	} else {
+		err = tabulateReport(r)
+	}
+	if n := len(r.Problems) + r.More; err == nil && n > 0 {
+		err = fmt.Errorf("%s is not in order; problems: %d", c.Path, n)
+	}
+	return err
+}
+
+func tabulateReport(r *inspect.Report) error {
+	t := terminal.NewTable(os.Stdout)
+	t.Row("this is", r.Kind)
+	t.Row("network", r.Network)
+	for _, root := range r.Roots {
+		t.Row("root key", root)
+	}
+	t.Row("documents", r.Documents)
+	t.Row("sealed records", fmt.Sprintf("%d, in %d blocks", r.Sealed, r.Blocks))
+	if r.HoldingsDigest != "" {
+		t.Row("records not yet sealed", r.Unsealed)
+		t.Row("partitions with records", r.Partitions)
+		for _, origin := range slices.Sorted(maps.Keys(r.Observations)) {
+			t.Row("observations from "+origin, r.Observations[origin])
+		}
+		t.Row("holdings digest", r.HoldingsDigest)
+	}
+	t.Row()
+	for _, note := range r.Notes {
+		t.Row("note", note)
+	}
+	for _, problem := range r.Problems {
+		t.Row("PROBLEM", problem)
+	}
+	if len(r.Problems) == 0 {
+		t.Row("VERIFIED against the root keys above.")
+	}
+	return t.Flush()
+}
