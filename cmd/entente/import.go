@@ -96,13 +96,16 @@ func (c *importCmd) printProblems(out io.Writer, f *importer.File) error {
 			return err
 		}
 	}
-	switch wrong := f.Problems.Count(); {
-	case wrong == f.Rows:
-		return fmt.Errorf("%s: every row is wrong (%d), so nothing was reported", f.Name, wrong)
-	case wrong > 0 && !c.SkipBadRows:
-		return fmt.Errorf("%s: nothing was reported, because of wrong rows (%d of %d): mend them, or give --skip-bad-rows", f.Name, wrong, f.Rows)
+	wrong := f.Problems.Count()
+	if wrong == 0 || wrong < f.Rows && c.SkipBadRows {
+		return nil
 	}
-	return nil
+	advice := ""
+	if wrong < f.Rows {
+		advice = "; --skip-bad-rows would report the rest"
+	}
+	first := f.Problems.First[0]
+	return fmt.Errorf("%s row %d: %s (wrong rows: %d of %d, so nothing was reported%s)", f.Name, first.Row, first.Error, wrong, f.Rows, advice)
 }
 
 func (c *importCmd) printReport(out io.Writer, r *importer.Report) error {

@@ -37,11 +37,15 @@ type told struct {
 	value  record.Value
 	at     time.Time // of what it reported
 	latest time.Time // the end of its stamp
+
+	// overtaken means that another source has since told the issuer's saying
+	// something else. The times are then those of that telling.
+	overtaken bool
 }
 
 // toldOf reads a record of a network whose timeline is ahead of this machine's clock by so much.
 func toldOf(r *record.Record, ahead time.Duration) told {
-	t := told{seq: r.Seq, value: r.Value, at: intake.Instant(r.ObservedAt)}
+	t := told{seq: r.Seq, value: r.Value, at: intake.Instant(r.ObservedAt), overtaken: r.Extra != nil}
 	earliest, latest := r.Stamp.Labels()
 	if t.at.IsZero() && earliest != nil {
 		t.at = earliest.Add(-ahead)
@@ -96,8 +100,12 @@ type comparison struct {
 	teller string // the network and source
 }
 
-// outdates reports whether a report is newer than anything that the file can say.
-func (c *comparison) outdates(last told) bool { return !c.current && c.asOf.Before(last.at) }
+// outdates reports whether the last report is newer than a word as of at, which is
+// zero for now. At one time, a source may correct itself but not another: two
+// copies of a file would otherwise correct each other for ever.
+func (t told) outdates(at time.Time) bool {
+	return !at.IsZero() && (at.Before(t.at) || t.overtaken && at.Equal(t.at))
+}
 
 // row compares a statement with the last report on its fact.
 func (c *comparison) row(s *statement, last told) Report {
@@ -110,12 +118,12 @@ func (c *comparison) row(s *statement, last told) Report {
 	if !ownTime || last.gone() {
 		r.ObservedAt = c.asOf
 	}
-	switch same := value == last.value && uint64(uint32(last.seq)) == fingerprint(s); {
-	case s.Withdrawn && (last.seq == 0 || value == last.value):
+	switch same := !last.overtaken && value == last.value && uint64(uint32(last.seq)) == fingerprint(s); {
+	case s.Withdrawn && (last.seq == 0 || value == last.value && !last.overtaken):
 		return Report{}
 	case last.seq == 0:
 		r.Outcome = New
-	case !r.ObservedAt.IsZero() && r.ObservedAt.Before(last.at) && !same:
+	case !same && last.outdates(r.ObservedAt):
 		return Report{Outcome: Older}
 	// A row's own later time is a new sighting. A new file's is not, or every poll would report all its rows.
 	case same && (!ownTime || c.Own || !s.ObservedAt.After(last.at)):
@@ -128,7 +136,7 @@ func (c *comparison) row(s *statement, last told) Report {
 // missing decides about a fact that the feed has reported, and on which the file has no row.
 func (c *comparison) missing(thing, attribute string, last told) Report {
 	value := c.mapping.Gone(attribute)
-	if last.gone() || value == last.value || c.outdates(last) {
+	if !last.overtaken && (last.gone() || value == last.value) || last.outdates(c.asOf) {
 		return Report{}
 	}
 	r := Report{Outcome: Gone, Observation: intake.Observation{

@@ -42,7 +42,6 @@ type File struct {
 	mapping *mapping.Mapping
 	spool   *spool
 	asOf    time.Time // zero if it is unknown, or now
-	current bool      // it is as of now
 	said    bool      // some row has a value
 	untimed int       // the first row with no time of its own
 }
@@ -147,7 +146,6 @@ func (f *File) date(asOf string, field table.Cell, now time.Time) (err error) {
 	}
 	switch {
 	case asOf == Now:
-		f.current = true
 	case field.Text != "":
 		if f.asOf, err = m.When(field, now); err != nil {
 			return fmt.Errorf("%s: %w", from, err)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,18 +130,23 @@ func rows(n, full int) string {
 
 func TestImportsIntoTwoNetworks(t *testing.T) {
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
+	var desks sync.WaitGroup
+	token(t, l, "norvale", "clerk")
 	for _, issuer := range []string{"self", outside} {
 		name := map[string]string{"self": "own", outside: "outside"}[issuer]
 		for what, test := range map[string]func(*desk){
 			"again": testAgain, "back-and-forth": testBackAndForth, "vanishing": testVanishing,
 		} {
-			t.Run(name+"-"+what, func(t *testing.T) { test(newDesk(t, l, "norvale", name+"-"+what, issuer)) })
+			desks.Go(func() {
+				t.Run(name+"-"+what, func(t *testing.T) { test(newDesk(t, l, "norvale", name+"-"+what, issuer)) })
+			})
 		}
 	}
+	desks.Wait()
 	t.Run("row-times", func(t *testing.T) { testRowTimes(t, l) })
-	t.Run("crashes", func(t *testing.T) { testCrashes(t, l) })
 	t.Run("both-sides", func(t *testing.T) { testBothSides(t, l) })
 	t.Run("exports", func(t *testing.T) { testExports(t, l) })
+	t.Run("crashes", func(t *testing.T) { testCrashes(t, l) })
 }
 
 func testAgain(d *desk) {
@@ -262,6 +268,18 @@ func testBothSides(t *testing.T, l labtest.Lab) {
 			t.Errorf("support went from %d to %d, with %d inputs", alone, f.Support, len(f.Inputs))
 		}
 	}
+
+	// Each side's own last word is no guide when the other has heard the feed since.
+	there.load("full.csv", rows(2, 2), ago(1), 1)
+	l.Settle()
+	here.expect("001", "status", "settled full")
+	here.load("2.csv", rows(2, 1), ago(2), 0)
+	here.load("same time.csv", rows(2, 1), ago(1), 0)
+	here.load("3.csv", rows(2, 1), ago(0), 1)
+	here.load("3.csv", rows(2, 1), ago(0), 0)
+	l.Settle()
+	there.load("full.csv", rows(2, 2), ago(1), 0)
+	there.expect("001", "status", "settled open")
 }
 
 func testExports(t *testing.T, l labtest.Lab) {

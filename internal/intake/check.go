@@ -123,10 +123,14 @@ func (o *Observation) extra() (_ *record.Extra, err error) {
 	if err = checkText("bulletin", o.Bulletin, MaxThing); err != nil {
 		return nil, err
 	}
-	if e.Location, err = compactJSON("location", o.Location, MaxLocation, checkLocation); err != nil {
+	if plainPoint(o.Location) {
+		e.Location = string(o.Location)
+	} else if e.Location, err = compactJSON("location", o.Location, MaxLocation, checkLocation); err != nil {
 		return nil, err
 	}
-	if e.Cites, err = compactJSON("cites", o.Cites, MaxText, checkCites); err != nil {
+	if plainCites(o.Cites) {
+		e.Cites = string(o.Cites)
+	} else if e.Cites, err = compactJSON("cites", o.Cites, MaxText, checkCites); err != nil {
 		return nil, err
 	}
 	if o.Repeats != nil {

@@ -103,6 +103,9 @@ func (b *bench) record(key answer.Key, i int) (record.Record, record.ID) {
 	e := &b.extras[d.extra-1]
 	if e.lineage != (extra{}).lineage {
 		r.Extra = new(e.lineage.Value())
+		r.Extra.Cites = e.cites
+	} else if e.cites != "" {
+		r.Extra = &record.Extra{Cites: e.cites}
 	}
 	return r, r.IDWith(e.digest)
 }

@@ -2,6 +2,7 @@ package picture
 
 import (
 	"math"
+	"strings"
 	"unique"
 
 	"entente/internal/record"
@@ -48,10 +49,11 @@ type wide struct {
 type extra struct {
 	digest  record.ExtraDigest
 	reading int64
-	// lineage has no note or location, and is the zero handle if nothing is left.
+	// lineage has no note, location or cites, and is the zero handle if nothing is left.
 	// One bulletin is retold in every partition, so the process holds it once.
 	lineage unique.Handle[record.Extra]
 	point   point
+	cites   string // seldom shared, as each imported row has its own, and a handle costs 250 bytes
 }
 
 // tables hold the parts of a partition's claims that are shared or rare.
@@ -92,8 +94,8 @@ func (t *tables) pack(r *record.Record, c *claim) {
 }
 
 func extraOf(r *record.Record) extra {
-	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location)}
-	lineage := record.Extra{Cites: r.Extra.Cites, Bulletin: r.Extra.Bulletin, Repeats: r.Extra.Repeats, Ruling: r.Extra.Ruling}
+	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location), cites: strings.Clone(r.Extra.Cites)}
+	lineage := record.Extra{Bulletin: r.Extra.Bulletin, Repeats: r.Extra.Repeats, Ruling: r.Extra.Ruling}
 	if lineage != (record.Extra{}) {
 		e.lineage = unique.Make(lineage) // clones the strings
 	}

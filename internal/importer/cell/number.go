@@ -3,10 +3,12 @@
 package cell
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/width"
 
@@ -27,12 +29,14 @@ func Number(s, decimal string) (record.Value, error) {
 	}
 	for mark, spelling := range spellings {
 		// Unless it reads two ways, a number that fits both spellings has no mark at all.
-		if m := spelling.FindStringSubmatch(plain); m != nil && m[2]+m[3] != "" && (decimal == "" || decimal == mark) {
-			whole := strings.TrimLeft(strings.Map(digitsOnly, m[2]), "0")
-			if whole == "" {
-				whole = "0"
-			}
-			return record.ParseNumber(strings.TrimPrefix(m[1], "+") + whole + "." + m[3] + "0" + m[4])
+		m := spelling.FindStringSubmatch(plain)
+		if m == nil || decimal != "" && decimal != mark {
+			continue
+		}
+		sign, whole, fraction, exponent := strings.TrimPrefix(m[1], "+"), strings.Map(digitsOnly, m[2]), m[3], m[4]
+		// Nobody groups thousands before an exponent, so 1.234e3 reads one way.
+		if whole+fraction != "" && (exponent == "" || whole == m[2]) {
+			return record.ParseNumber(sign + cmp.Or(strings.TrimLeft(whole, "0"), "0") + "." + fraction + "0" + exponent)
 		}
 	}
 	if decimal != "" {
@@ -73,7 +77,12 @@ func spelling(group, mark string) *regexp.Regexp {
 }
 
 // plainDigits returns s with ASCII for full-width digits and the typographic minus.
-func plainDigits(s string) string { return strings.ReplaceAll(width.Fold.String(s), "−", "-") }
+func plainDigits(s string) string {
+	if utf8.RuneCountInString(s) == len(s) {
+		return s
+	}
+	return strings.ReplaceAll(width.Fold.String(s), "−", "-")
+}
 
 func digitsOnly(r rune) rune {
 	if r < '0' || r > '9' {

@@ -25,7 +25,13 @@ type Calendar struct {
 
 // Time reads a date, and a time of day if there is one. A date alone is its noon.
 func (c Calendar) Time(s string) (t time.Time, dateOnly bool, err error) {
-	if t, err := time.Parse(time.RFC3339, s); err == nil {
+	// The usual spellings come first, since the general way is five times as slow.
+	if n := len(s); (n == len("2006-01-02 15:04") || n == len(time.DateTime)) && s[4] == '-' {
+		if wall, err := time.Parse(time.DateTime[:n], s); err == nil {
+			t, err := c.Local(wall)
+			return t, false, err
+		}
+	} else if t, err := time.Parse(time.RFC3339, s); err == nil {
 		return t.UTC(), false, nil
 	}
 	if n, err := strconv.ParseFloat(s, 64); err == nil {

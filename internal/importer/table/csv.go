@@ -69,11 +69,10 @@ func findHeader(head []byte, shapes []Shape) (h *header, separator rune, end int
 	s := search{shapes: shapes}
 	for _, separator := range ",;\t|" {
 		records := newReader(bytes.NewReader(head), separator)
-		records.LazyQuotes = true // a title may have any quotes
 		for range headRows {
 			record, err := records.Read()
 			if err != nil {
-				break
+				continue // a title may have any quotes
 			}
 			if h, err := s.try(record); h != nil {
 				return h, separator, int(records.InputOffset()), err
