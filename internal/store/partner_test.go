@@ -18,7 +18,6 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/ledger"
-	"entente/internal/memnet"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
@@ -265,11 +264,13 @@ func TestADawdlingPartnerHoldsUpNoThirdNetwork(t *testing.T) {
 		if m.fetched(log) == 0 {
 			w.Fatal("the offer was not taken up")
 		}
-		w.cut(victim, third, memnet.Reset)
-		third.save(third.report("crew", 2, "road/1", "closed"))
-		time.Sleep(time.Second)
-		w.cut(victim, third, memnet.Whole)
-		w.await(2*time.Minute, victim.holds(counts{third.name: 2}))
+		// So many at once are offered and fetched, not sent with the news.
+		burst := slices.Repeat([]record.Record{third.report("crew", 2, "road/1", "closed")}, ledger.SmallBlock)
+		for i := range burst {
+			burst[i].Seq += uint64(i)
+		}
+		third.save(burst...)
+		w.await(2*time.Minute, victim.holds(counts{third.name: 1 + ledger.SmallBlock}))
 	})
 }
 
