@@ -19,12 +19,20 @@ type Span struct{ Offset, Limit int }
 // page of its inputs, or false if nothing was ever reported on it. It never
 // waits for Settle.
 func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
-	verdicts := p.explain(policy, key.Thing, inputs, func(thing uint32) []uint32 {
-		if id, ok := p.findFact(thing, key.Attribute); ok {
-			return []uint32{id}
-		}
-		return nil
-	})
+	judge := func() []answer.Verdict {
+		return p.explain(policy, key.Thing, inputs, func(thing uint32) []uint32 {
+			if id, ok := p.findFact(thing, key.Attribute); ok {
+				return []uint32{id}
+			}
+			return nil
+		})
+	}
+	var verdicts []answer.Verdict
+	if p.isLarge(key) {
+		verdicts = p.picture.sittings.share(question{p, policy, key, inputs}, judge)
+	} else {
+		verdicts = judge()
+	}
 	if len(verdicts) == 0 {
 		return answer.Verdict{}, false
 	}

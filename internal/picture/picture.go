@@ -25,11 +25,12 @@ type Picture struct {
 	changes     [record.Partitions]atomic.Uint64 // outlive Drop, so that a Mark is never reused
 	authorities authorities
 	benches     sync.Pool
+	sittings    *sittings
 }
 
 // New returns an empty picture.
 func New(policy *verdict.Policy) *Picture {
-	p := &Picture{life: rand.Uint64() | 1}
+	p := &Picture{life: rand.Uint64() | 1, sittings: newSittings()}
 	p.policy.Store(policy)
 	return p
 }
