@@ -110,7 +110,7 @@ func (l *Ledger) addBlock(b *block.Block, at shelf.Place) error {
 	if len(l.Lacks(b.Span)) == 0 {
 		return nil
 	}
-	c := counter{ledger: l, log: b.Span.Log}
+	c := counter{ledger: l, log: b.Span.Log, large: b.Span.Len() >= SmallBlock}
 	s := newSurvey()
 	if err := b.Each(func(run []record.Record) bool { s.add(run); return c.add(run) }); err != nil {
 		return fmt.Errorf("unpack a block that was accepted: %w", err)

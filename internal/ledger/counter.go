@@ -1,8 +1,9 @@
 package ledger
 
 import (
-	"math"
+	"slices"
 
+	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/record"
 )
@@ -14,6 +15,11 @@ import (
 type counter struct {
 	ledger *Ledger
 	log    frontier.Log
+
+	// held bounds the numbers in each piece and tail of the origin, by session. A
+	// block loads it at its first doubt, to dismiss most doubts without keeping them.
+	held  map[uint32][]seqRange
+	large bool
 
 	count   int64
 	sum     record.Sum
@@ -32,6 +38,11 @@ func (c *counter) add(run []record.Record) bool {
 		return true
 	}
 	doubts := c.indexes
+	if c.large {
+		doubts = slices.DeleteFunc(doubts, func(i int) bool {
+			return (i == 0 || numberOf(&run[i-1]) != numberOf(&run[i])) && !c.mayBeHeld(&run[i])
+		})
+	}
 	for i := range run {
 		r := &run[i]
 		if len(doubts) > 0 && doubts[0] == i {
@@ -44,6 +55,31 @@ func (c *counter) add(run []record.Record) bool {
 		}
 	}
 	return true
+}
+
+func (c *counter) mayBeHeld(r *record.Record) bool {
+	if c.held == nil {
+		c.held = map[uint32][]seqRange{}
+		pieces, tail := c.contents()
+		fresh := newSurvey()
+		defer fresh.end()
+		for _, s := range tail {
+			fresh.add(s.Records)
+		}
+		for _, p := range append(pieces, &piece{sessions: fresh.ranges}) {
+			for _, known := range p.sessions {
+				c.held[known.session] = append(c.held[known.session], known)
+			}
+		}
+	}
+	own := seqRangeOf(r)
+	return slices.ContainsFunc(c.held[own.session], own.overlaps)
+}
+
+func (c *counter) contents() ([]*piece, []block.Set) {
+	return c.ledger.contents(c.log.Partition, func(log frontier.Log) bool {
+		return log.Origin == c.log.Origin && log.Lane.Shared()
+	})
 }
 
 type number struct {
@@ -85,8 +121,7 @@ func (c *counter) settleDoubts() {
 	c.eachCandidate(doubted, func(run []record.Record) bool {
 		for i := range run {
 			r := &run[i]
-			seq := uint32(min(r.Seq, math.MaxUint32))
-			if !doubted.overlaps(seqRange{r.Teller.Session, seq, seq}) {
+			if !doubted.overlaps(seqRangeOf(r)) {
 				continue
 			}
 			if numbers == nil {
@@ -127,9 +162,7 @@ func (c *counter) eachCandidate(doubted *survey, yield func([]record.Record) boo
 	l := c.ledger
 	defer l.readers.enter()()
 	yield(c.twins)
-	pieces, tail := l.contents(c.log.Partition, func(log frontier.Log) bool {
-		return log.Origin == c.log.Origin && log.Lane.Shared()
-	})
+	pieces, tail := c.contents()
 	// Doubts come in canonical order, so their things are sorted.
 	var things []string
 	for i := range c.doubts {

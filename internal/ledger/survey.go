@@ -12,6 +12,13 @@ import (
 // bits all look alike, which only makes a piece worth reading more often.
 type seqRange struct{ session, low, high uint32 }
 
+func seqRangeOf(r *record.Record) seqRange {
+	seq := uint32(min(r.Seq, math.MaxUint32))
+	return seqRange{r.Teller.Session, seq, seq}
+}
+
+func (r seqRange) overlaps(s seqRange) bool { return r.low <= s.high && s.low <= r.high }
+
 // A survey finds each session's seqRange in some records.
 type survey struct {
 	slot   []int32 // by session: one more than its index in ranges, or 0
@@ -27,7 +34,8 @@ func (s *survey) add(run []record.Record) {
 	for i := range run {
 		r := &run[i]
 		s.plain += column.Size(r)
-		session, seq := r.Teller.Session, uint32(min(r.Seq, math.MaxUint32))
+		own := seqRangeOf(r)
+		session, seq := own.session, own.low
 		if int(session) >= len(s.slot) {
 			s.slot = append(s.slot, make([]int32, int(session)+1-len(s.slot))...)
 		}
@@ -35,7 +43,7 @@ func (s *survey) add(run []record.Record) {
 			known := &s.ranges[at-1]
 			known.low, known.high = min(known.low, seq), max(known.high, seq)
 		} else {
-			s.ranges = append(s.ranges, seqRange{session, seq, seq})
+			s.ranges = append(s.ranges, own)
 			s.slot[session] = int32(len(s.ranges))
 		}
 	}
@@ -55,8 +63,7 @@ func (s *survey) overlaps(r seqRange) bool {
 	if int(r.session) >= len(s.slot) || s.slot[r.session] == 0 {
 		return false
 	}
-	known := s.ranges[s.slot[r.session]-1]
-	return known.low <= r.high && r.low <= known.high
+	return s.ranges[s.slot[r.session]-1].overlaps(r)
 }
 
 // describe records the survey in a piece, and ends it.

@@ -13,7 +13,7 @@ import (
 // 15% of room. A small heap gets more, up to a fixed amount, or a busy store
 // would collect without a break.
 func gcPercent(live uint64) int {
-	const least, most = 4 << 20, 512 << 20
+	const least, most = 4 << 20, 448 << 20
 	live = max(live, least)
 	return int(max(15, 100*min(8*live, most)/live))
 }
@@ -23,9 +23,16 @@ func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || ctx.Err() != nil {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(gcPercent(live[0].Value.Uint64()))
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	live, stacks := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	debug.SetGCPercent(gcPercent(live))
+	// The limit leaves room for all of that. It is there because the runtime gives
+	// the gaps in its heap back to the system only when it nears one.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		const overhead = 192 << 20
+		debug.SetMemoryLimit(int64(live + max(live/4, 448<<20) + stacks + overhead))
+	}
 	// The next collection finds this garbage. It holds a pointer so that it is allocated alone.
 	runtime.AddCleanup(new(*byte), paceCollector, ctx)
 }

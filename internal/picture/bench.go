@@ -58,13 +58,14 @@ func (b *bench) full() bool { return len(b.claims) >= 1024 }
 // copy adds a fact to the bench. The caller holds the partition's lock.
 func (b *bench) copy(p *Partition, id uint32) {
 	f := p.facts.at(id)
-	d := docket{id: id, key: p.key(f), from: len(b.claims), to: len(b.claims) + len(f.claims), located: f.marks&isLocated != 0}
+	held := p.claimsOf(f)
+	d := docket{id: id, key: p.key(f), from: len(b.claims), to: len(b.claims) + len(held), located: f.marks&isLocated != 0}
 	b.cases = append(b.cases, d)
-	b.claims = slices.Grow(b.claims, len(f.claims))[:d.to]
-	b.details = slices.Grow(b.details, len(f.claims))[:d.to]
+	b.claims = slices.Grow(b.claims, len(held))[:d.to]
+	b.details = slices.Grow(b.details, len(held))[:d.to]
 	claims, details := b.claims[d.from:], b.details[d.from:]
-	for i := range f.claims {
-		c := &f.claims[i]
+	for i := range held {
+		c := &held[i]
 		s := &p.shapes[c.shape]
 		p.unpack(c, &claims[i])
 		details[i] = detail{reading: c.reading, value: uint64(claims[i].Value.Mant), homeOnly: s.marks&isHomeOnly != 0}

@@ -15,9 +15,8 @@ type editor struct {
 	*Partition
 	id      uint32
 	claims  []claim
-	crowd   *index // of claims by slot key; nil while the fact is small
+	crowd   *crowd // nil while the fact is small
 	changed bool
-	inArena int // how many claims the fact had there when it was opened
 
 	// Scratch, kept from one fact to the next.
 	small  [crowdSize]claim
@@ -29,12 +28,13 @@ type editor struct {
 
 func (e *editor) open(p *Partition, id uint32) {
 	f := p.facts.at(id)
-	e.Partition, e.id, e.changed, e.inArena = p, id, false, 0
+	e.Partition, e.id, e.changed = p, id, false
 	if f.marks&isCrowded != 0 {
-		e.claims, e.crowd = f.claims, p.crowds[id]
+		e.crowd = p.crowds[f.plot.at]
+		e.claims = e.crowd.claims
 		return
 	}
-	e.claims, e.crowd, e.inArena = append(e.small[:0], f.claims...), nil, len(f.claims)
+	e.claims, e.crowd = append(e.small[:0], p.arena.claims(f.plot)...), nil
 	for i := range e.claims {
 		e.keys[i] = e.slotKey(&e.claims[i])
 	}
@@ -44,15 +44,10 @@ func (e *editor) close() {
 	if !e.changed {
 		return
 	}
-	f := e.facts.at(e.id)
-	e.arena.live -= e.inArena
 	if e.crowd != nil {
-		f.claims = e.claims
+		e.crowd.claims = e.claims
 	} else {
-		if cap(f.claims) < len(e.claims) {
-			f.claims = e.arena.room(len(e.claims))
-		}
-		f.claims, e.arena.live = append(f.claims[:0], e.claims...), e.arena.live+len(e.claims)
+		e.arena.put(&e.facts.at(e.id).plot, e.claims)
 	}
 	e.soil(e.id)
 	e.compact(1)
@@ -160,9 +155,11 @@ func (e *editor) add(c *claim, key uint32) {
 	}
 	e.claims = append(e.claims, *c)
 	if e.crowd == nil {
-		e.crowd = new(index)
-		e.crowds[e.id] = e.crowd
-		e.facts.at(e.id).marks |= isCrowded
+		f := e.facts.at(e.id)
+		e.arena.put(&f.plot, nil)
+		f.plot.at, f.marks = uint32(len(e.crowds)), f.marks|isCrowded
+		e.crowd = new(crowd)
+		e.crowds = append(e.crowds, e.crowd)
 	}
 	for e.crowd.count <= n {
 		e.crowd.insert(uint32(e.crowd.count), e.hashOf)

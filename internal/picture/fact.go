@@ -21,7 +21,7 @@ type thing struct {
 
 // A fact is the claims on one attribute of a thing, and the last verdict on them.
 type fact struct {
-	claims    []claim // in no order
+	plot      plot // of its claims; with isCrowded, plot.at is the number of its crowd
 	thing     uint32
 	attribute uint32 // a word
 	next      uint32 // the thing's next fact

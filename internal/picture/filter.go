@@ -89,5 +89,5 @@ func (s *sieve) hasValue(f *fact) bool {
 }
 
 func (s *sieve) hasAuthority(f *fact) bool {
-	return slices.ContainsFunc(f.claims, func(c claim) bool { return record.TellerAt(c.teller).Authority == s.Authority })
+	return slices.ContainsFunc(s.p.claimsOf(f), func(c claim) bool { return record.TellerAt(c.teller).Authority == s.Authority })
 }

@@ -50,8 +50,8 @@ func (p *Picture) Partition(n record.Partition) *Partition {
 		}
 		p.partitions[n].CompareAndSwap(nil, &Partition{
 			picture: p, changes: &p.changes[n], policy: p.Policy(),
-			tables: tables{lexicon: lexicon{ids: map[string]uint32{}}},
-			crowds: map[uint32]*index{}, localHashes: map[uint32]uint64{},
+			tables:      tables{lexicon: lexicon{ids: map[string]uint32{}}},
+			localHashes: map[uint32]uint64{},
 		})
 	}
 }
@@ -79,7 +79,7 @@ type Partition struct {
 	thingIndex index
 	facts      slab[fact]
 	factIndex  index
-	crowds     map[uint32]*index // by fact
+	crowds     []*crowd
 	arena      arena
 	edit       editor
 	dirty      []uint32

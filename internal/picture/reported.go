@@ -21,8 +21,9 @@ func (p *Partition) Reported(teller *record.Teller) []record.Record {
 	for id := range p.facts.used {
 		f := p.facts.at(id)
 		var last *claim
-		for i := range f.claims {
-			if c := &f.claims[i]; c.teller == teller.Index && (last == nil || p.numbers(c).seq > p.numbers(last).seq) {
+		claims := p.claimsOf(f)
+		for i := range claims {
+			if c := &claims[i]; c.teller == teller.Index && (last == nil || p.numbers(c).seq > p.numbers(last).seq) {
 				last = c
 			}
 		}

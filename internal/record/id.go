@@ -78,15 +78,15 @@ func (s Sum) String() string { return fmt.Sprintf("%016x%016x", s.Hi, s.Lo) }
 // Sum returns the Sum of the set that holds just this stamped observation.
 func (r *Record) Sum() Sum {
 	var buf [192]byte
-	b := buf[:0]
-	for _, n := range [...]uint64{
-		r.Teller.Hash, r.Seq, uint64(r.Value.Mant), uint64(r.ObservedAt), uint64(r.Stamp.Era),
-		uint64(uint32(r.Stamp.Earliest))<<32 | uint64(uint32(r.Stamp.Latest)),
-		uint64(uint16(r.Value.Exp))<<24 | uint64(r.Value.Kind)<<16 | uint64(r.Confidence)<<8 | uint64(bit(r.HomeOnly, 1)),
-	} {
-		b = binary.LittleEndian.AppendUint64(b, n)
-	}
-	b = appendText(appendText(appendText(b, r.Thing), r.Attribute), r.Value.Text)
+	le := binary.LittleEndian
+	le.PutUint64(buf[0:], r.Teller.Hash)
+	le.PutUint64(buf[8:], r.Seq)
+	le.PutUint64(buf[16:], uint64(r.Value.Mant))
+	le.PutUint64(buf[24:], uint64(r.ObservedAt))
+	le.PutUint64(buf[32:], uint64(r.Stamp.Era))
+	le.PutUint64(buf[40:], uint64(uint32(r.Stamp.Earliest))<<32|uint64(uint32(r.Stamp.Latest)))
+	le.PutUint64(buf[48:], uint64(uint16(r.Value.Exp))<<24|uint64(r.Value.Kind)<<16|uint64(r.Confidence)<<8|uint64(bit(r.HomeOnly, 1)))
+	b := appendText(appendText(appendText(buf[:56], r.Thing), r.Attribute), r.Value.Text)
 	if r.Extra != nil {
 		b = r.Extra.appendTo(b)
 	}

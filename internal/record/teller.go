@@ -2,7 +2,7 @@ package record
 
 import (
 	"cmp"
-	"math/rand/v2"
+	"hash/maphash"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,11 +47,11 @@ var tellers struct {
 type tellerTable []atomic.Pointer[Teller]
 
 // tellerSeed keeps a partner from choosing names that collide in the table.
-var tellerSeed = rand.Uint64()
+var tellerSeed = maphash.MakeSeed()
 
 // find returns a teller, or nil and the slot where it belongs.
 func (table tellerTable) find(network, row string) (*Teller, *atomic.Pointer[Teller]) {
-	for i := xxh3.HashStringSeed(row, tellerSeed); ; i++ {
+	for i := maphash.String(tellerSeed, row); ; i++ {
 		slot := &table[i&uint64(len(table)-1)]
 		if t := slot.Load(); t == nil || t.row == row && t.Network == network {
 			return t, slot

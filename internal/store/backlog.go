@@ -9,6 +9,7 @@ import (
 	"entente/internal/column"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
+	"entente/internal/record"
 )
 
 // largestJob is the number of records past which no further span joins a fetch.
@@ -23,7 +24,8 @@ type want struct {
 }
 
 // A backlog is wants in the order in which to fetch them: urgent before bulk,
-// and large before small, so that the links finish together.
+// large partitions before small, so that the links finish together, and each
+// partition all at once, so that its facts are judged once.
 type backlog struct {
 	mu     sync.Mutex
 	wants  []want
@@ -75,8 +77,14 @@ func (s *Store) take(b *backlog, budget int) (j job) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.sorted {
+		var sizes [frontier.Private + 1][record.Partitions]int
+		size := func(w want) *int { return &sizes[w.span.Log.Lane][w.span.Log.Partition] }
+		for _, w := range b.wants {
+			*size(w) += w.span.Len()
+		}
 		slices.SortStableFunc(b.wants, func(x, y want) int {
-			return cmp.Or(cmp.Compare(x.span.Log.Lane, y.span.Log.Lane), cmp.Compare(y.span.Len(), x.span.Len()))
+			return cmp.Or(cmp.Compare(x.span.Log.Lane, y.span.Log.Lane), cmp.Compare(*size(y), *size(x)),
+				cmp.Compare(x.span.Log.Partition, y.span.Log.Partition), cmp.Compare(x.span.Len(), y.span.Len()))
 		})
 		b.sorted = true
 	}

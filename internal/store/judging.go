@@ -95,10 +95,10 @@ func (s *Store) sweepVerdicts() {
 	for rest := time.Second; pause(s.ctx, rest, nil); {
 		start := time.Now()
 		for _, p := range allPartitions() {
-			if s.ctx.Err() == nil && s.judging.arrivals[p].Load() == 0 {
+			if s.ctx.Err() == nil && !s.activity.merging() {
 				s.picture.Partition(p).Settle()
 			}
 		}
-		rest = min(max(time.Second, 5*time.Since(start)), 10*time.Second)
+		rest = min(max(time.Second, 10*time.Since(start)), 20*time.Second)
 	}
 }
