@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"entente/internal/block"
 	"entente/internal/frontier"
@@ -69,21 +70,41 @@ func (l *Ledger) Put(blocks ...block.Block) error {
 	if appendErr != nil {
 		return errors.Join(err, appendErr)
 	}
+	// A partition that is busy with a large block must not hold up the others.
+	errs := make([]error, len(whole))
+	var waiting sync.WaitGroup
 	for i, b := range whole {
-		err = errors.Join(err, l.addBlockInTurn(b, places[i]))
+		turn := l.turn(b.Span.Log)
+		add := func() {
+			errs[i] = l.addBlock(b, places[i])
+			<-turn
+		}
+		if b.Span.Len() >= SmallBlock {
+			done := l.readyForLarge(b.Span.Log.Partition)
+			turn <- struct{}{}
+			add()
+			done()
+			continue
+		}
+		select {
+		case turn <- struct{}{}:
+			add()
+		default:
+			waiting.Go(func() { turn <- struct{}{}; add() })
+		}
 	}
+	waiting.Wait()
 	l.changed.Raise()
-	return err
+	return errors.Join(err, errors.Join(errs...))
 }
 
-func (l *Ledger) addBlockInTurn(b *block.Block, at shelf.Place) error {
-	if b.Span.Len() >= SmallBlock {
-		defer l.Busy()()
-	}
-	turn := l.turn(b.Span.Log)
-	turn <- struct{}{}
-	defer func() { <-turn }()
-	return l.addBlock(b, at)
+// readyForLarge waits for a core, but only once no other large block of the
+// partition is ahead. So no core idles, and a small block waits for one large at most.
+func (l *Ledger) readyForLarge(p record.Partition) (done func()) {
+	queue := l.partitions[p].largeTurn
+	queue <- struct{}{}
+	release := l.Busy()
+	return func() { release(); <-queue }
 }
 
 // appendLoose treats small or partly held home blocks as fresh records, so that

@@ -36,6 +36,7 @@ func Open(c Config) (*Ledger, Found, error) {
 	for p := range l.partitions {
 		part := &l.partitions[p]
 		part.homeTurn, part.importTurn = make(chan struct{}, 1), make(chan struct{}, 1)
+		part.largeTurn = make(chan struct{}, 1)
 		part.counts = map[string]int64{}
 	}
 	found := make([]holdings, record.Partitions)

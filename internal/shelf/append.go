@@ -3,15 +3,18 @@ package shelf
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
 	segmentSize = 32 << 20 // a segment ends at the first commit past this
-	commitSize  = 16 << 20 // a commit takes no further request past this
+	commitSize  = 2 << 20 // a commit takes no further large request past this
+	smallRequest = 256 << 10
 )
 
 type request struct {
 	payloads [][]byte
+	size int // framed
 	places   []Place
 	err      error
 	done     chan struct{}
@@ -21,6 +24,9 @@ type request struct {
 // After an error they may or may not be there at the next Open.
 func (s *Shelf) Append(payloads ...[]byte) ([]Place, error) {
 	r := &request{payloads: payloads, done: make(chan struct{})}
+	for _, p := range payloads {
+		r.size += headerSize + len(p)
+	}
 	s.mu.Lock()
 	s.queue = append(s.queue, r)
 	s.mu.Unlock()
@@ -39,17 +45,19 @@ func (s *Shelf) Append(payloads ...[]byte) ([]Place, error) {
 	}
 }
 
-// commit writes and syncs the front of the queue. The caller holds the turn.
+// commit writes and syncs the front of the queue, and every small request, so
+// that new reports do not wait behind a backlog. The caller holds the turn.
 func (s *Shelf) commit() {
+	var group []*request
+	size := 0
 	s.mu.Lock()
-	n, size := 0, 0
-	for ; n < len(s.queue) && size < commitSize; n++ {
-		for _, p := range s.queue[n].payloads {
-			size += headerSize + len(p)
+	s.queue = slices.DeleteFunc(s.queue, func(r *request) bool {
+		take := size < commitSize || r.size < smallRequest && size < segmentSize
+		if take {
+			group, size = append(group, r), size+r.size
 		}
-	}
-	group := s.queue[:n:n]
-	s.queue = append([]*request(nil), s.queue[n:]...)
+		return take
+	})
 	s.mu.Unlock()
 
 	err := s.write(group, size)

@@ -21,6 +21,14 @@ type want struct {
 	from     string
 	after    time.Time // not to be asked for before
 	refusals int
+	news bool // written since the watch began, so it goes ahead of the backlog
+}
+
+func (w want) rank() int {
+	if w.news {
+		return 2 * int(w.span.Log.Lane)
+	}
+	return 2*int(w.span.Log.Lane) + 1
 }
 
 // A backlog is wants in the order in which to fetch them: urgent before bulk,
@@ -83,7 +91,7 @@ func (s *Store) take(b *backlog, budget int) (j job) {
 			*size(w) += w.span.Len()
 		}
 		slices.SortStableFunc(b.wants, func(x, y want) int {
-			return cmp.Or(cmp.Compare(x.span.Log.Lane, y.span.Log.Lane), cmp.Compare(*size(y), *size(x)),
+			return cmp.Or(cmp.Compare(x.rank(), y.rank()), cmp.Compare(*size(y), *size(x)),
 				cmp.Compare(x.span.Log.Partition, y.span.Log.Partition), cmp.Compare(x.span.Len(), y.span.Len()))
 		})
 		b.sorted = true
@@ -94,7 +102,7 @@ func (s *Store) take(b *backlog, budget int) (j job) {
 			return false
 		}
 		// A span that has failed goes alone, so that it holds up no other.
-		if j != nil && (w.from != j[0].from || w.span.Log.Lane != j[0].span.Log.Lane || w.refusals+j[0].refusals > 0) {
+		if j != nil && (w.from != j[0].from || w.rank() != j[0].rank() || w.refusals+j[0].refusals > 0) {
 			return false
 		}
 		spans, ok := s.claims.claim(w.span, s.ledger)

@@ -172,7 +172,7 @@ func FuzzPartnerAnswers(f *testing.F) {
 		if b := (bulletin{}); wire.Unmarshal(message, &b) == nil {
 			se := &session{importer: &importer{store: t.Store, partner: "tessaly"}, plan: plan{parts: allPartitions(), losses: make([]int, record.Partitions)}}
 			se.begin()
-			_ = se.receive(from, b)
+			_ = se.receive(from, b, true)
 			t.take(&se.importer.backlog, largestJob)
 			t.claims = claims{}
 		}

@@ -98,17 +98,21 @@ func (se *session) watch(from rpc.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	defer in.Close()
+	inbox, failure := readBulletins(ctx, in)
 	pointAt := time.Now()
 	for first := true; ; first = false {
-		var b bulletin
-		if err := rpc.Receive(in, &b); err != nil {
-			return errors.Join(err, context.Cause(ctx))
+		b, ok := <-inbox
+		if !ok {
+			return errors.Join(*failure, context.Cause(ctx))
+		}
+		// Storing has a fixed cost, so a busy store that took them one by one would fall ever further behind.
+		for range len(inbox) {
+			b.absorb(<-inbox)
 		}
 		if first {
 			se.begin()
 		}
-		if err := se.receive(from, b); err != nil {
+		if err := se.receive(from, b, !first); err != nil {
 			s.alarm("partner "+se.importer.partner, "%v", err)
 			return err
 		}
@@ -120,6 +124,36 @@ func (se *session) watch(from rpc.Endpoint) error {
 	}
 }
 
+// readBulletins reads a little ahead. The error is set before the channel closes.
+func readBulletins(ctx context.Context, in *zstd.Decoder) (<-chan bulletin, *error) {
+	const ahead = 8
+	inbox, failure := make(chan bulletin, ahead), new(error)
+	go func() {
+		defer close(inbox)
+		defer in.Close()
+		for {
+			var b bulletin
+			if *failure = rpc.Receive(in, &b); *failure != nil {
+				return
+			}
+			select {
+			case inbox <- b:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return inbox, failure
+}
+
+// absorb adds the bulletin that came next.
+func (b *bulletin) absorb(next bulletin) {
+	b.Blocks, b.Offers = append(b.Blocks, next.Blocks...), append(b.Offers, next.Offers...)
+	if next.At != (point{}) {
+		b.At = next.At
+	}
+}
+
 // begin forgets the offers of an earlier watch, which the new one repeats.
 func (se *session) begin() {
 	se.importer.backlog.drop(func(w want) bool { return w.from == se.from })
@@ -128,7 +162,7 @@ func (se *session) begin() {
 	se.debts = make([]debt, len(se.plan.parts))
 }
 
-func (se *session) receive(from rpc.Endpoint, b bulletin) error {
+func (se *session) receive(from rpc.Endpoint, b bulletin, news bool) error {
 	const (
 		mostWants = 1 << 20
 		// A network's own records and those that it gets directly are taken from
@@ -162,7 +196,7 @@ func (se *session) receive(from rpc.Endpoint, b bulletin) error {
 			se.debts[i].lacking = append(se.debts[i].lacking, span)
 			fallthrough
 		case slices.Contains(se.plan.relay, origin):
-			im.backlog.add(se.from, []frontier.Span{span}, 0)
+			im.backlog.put(want{span: span, from: se.from, after: time.Now(), news: news})
 		case s.member(origin):
 			im.backlog.add(se.from, []frontier.Span{span}, detour)
 		}
