@@ -67,7 +67,7 @@ type partition struct {
 	// Records are counted by one caller at a time for home's logs, and one for
 	// the others', so that a large import never holds up a write.
 	homeTurn, importTurn chan struct{}
-	largeTurn chan struct{} // see readyForLarge
+	largeTurn            chan struct{} // see readyForLarge
 
 	mu       sync.Mutex
 	logs     []*log            // in the order of frontier.CompareLogs

@@ -36,7 +36,7 @@ func (p *Partition) Reported(teller *record.Teller) []record.Record {
 			ObservedAt: p.extra(last).reading, Confidence: s.confidence, HomeOnly: s.marks&isHomeOnly != 0,
 			Stamp: record.Stamp{Era: s.era, Earliest: last.earliest, Latest: last.latest},
 		})
-		if s.lineage == verdict.Bulletin && len(f.claims) > 1 {
+		if s.lineage == verdict.Bulletin && len(p.claimsOf(f)) > 1 {
 			reported = p.appendNotice(reported, f, last)
 		}
 	}
@@ -47,8 +47,8 @@ func (p *Partition) appendNotice(reported []record.Record, f *fact, own *claim) 
 	name := p.bulletin(own)
 	issuer := name[:strings.LastIndexAny(name, ":/")+1]
 	newest := own
-	for i := range f.claims {
-		c := &f.claims[i]
+	for i := range p.claimsOf(f) {
+		c := &p.claimsOf(f)[i]
 		if c.teller != own.teller && p.shapes[c.shape].lineage == verdict.Bulletin && strings.HasPrefix(p.bulletin(c), issuer) &&
 			cmp.Or(cmp.Compare(p.toldAt(c), p.toldAt(newest)), cmp.Compare(p.endMS(c), p.endMS(newest))) >= 0 {
 			newest = c

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	segmentSize = 32 << 20 // a segment ends at the first commit past this
-	commitSize  = 2 << 20 // a commit takes no further large request past this
+	segmentSize  = 32 << 20 // a segment ends at the first commit past this
+	commitSize   = 2 << 20  // a commit takes no further large request past this
 	smallRequest = 256 << 10
 )
 
 type request struct {
 	payloads [][]byte
-	size int // framed
+	size     int // framed
 	places   []Place
 	err      error
 	done     chan struct{}
