@@ -77,7 +77,7 @@ type caseQuery struct {
 }
 
 // renderCase judges a thing from its receipts, so that verdicts and records agree
-// whatever is written meanwhile. The busiest thing takes a gigabyte, so cases take turns.
+// whatever is written meanwhile. A busy thing takes much memory, so cases take turns.
 func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
 	if err := intake.CheckThing(in.Thing); err != nil {
 		return err

@@ -6,15 +6,15 @@
 package evidence
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"entente/internal/answer"
 	"entente/internal/block"
@@ -30,13 +30,13 @@ const format = "entente evidence 1"
 // MaxSize bounds a bundle, in bytes.
 const MaxSize = 512 << 20
 
-// A bundle is one JSON object. The signature is over the SHA-256 of Contents with
-// no white space between tokens, so that a bundle survives being indented.
+// A bundle is one JSON object. The signature is over the SHA-256 of Contents in
+// canonical form (RFC 8785), so that a bundle survives any tool that rewrites JSON.
 type bundle struct {
-	Format    string          `json:"format"`
-	Contents  json.RawMessage `json:"contents"`
-	Key       []byte          `json:"key"` // a trust.KeyID
-	Signature []byte          `json:"signature"`
+	Format    string         `json:"format"`
+	Contents  jsontext.Value `json:"contents"`
+	Key       []byte         `json:"key"` // a trust.KeyID
+	Signature []byte         `json:"signature"`
 }
 
 // Contents is what the exporting store signs.
@@ -103,13 +103,23 @@ func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 
 // Sign returns a bundle of these contents.
 func (c *Contents) Sign(by block.Signer) ([]byte, error) {
-	text, err := json.Marshal(c)
+	text, err := json.Marshal(c, json.Deterministic(true))
 	if err != nil {
 		return nil, err
 	}
-	sum, key := sha256.Sum256(text), by.KeyID()
-	out, err := json.MarshalIndent(bundle{format, text, key[:], by.Sign(format, sum[:])}, "", " ")
+	sum, err := digest(text)
+	if err != nil {
+		return nil, err
+	}
+	key := by.KeyID()
+	out, err := json.Marshal(bundle{format, text, key[:], by.Sign(format, sum[:])}, jsontext.WithIndent(" "))
 	return append(out, '\n'), err
+}
+
+func digest(contents jsontext.Value) ([sha256.Size]byte, error) {
+	canonical := contents.Clone()
+	err := canonical.Canonicalize()
+	return sha256.Sum256(canonical), err
 }
 
 func treatyText(state *charter.State) string {
@@ -138,7 +148,7 @@ func Verify(text []byte) (*Case, error) {
 		return nil, err
 	case c.PolicyVersion != contents.PolicyVersion || treatyText(state) != contents.Treaty:
 		return nil, errors.New("the documents do not give the treaty, revocations and crossings that the bundle was judged under")
-	case !reflect.DeepEqual(findings(c.Verdicts), contents.Verdicts):
+	case !slices.Equal(findings(c.Verdicts), contents.Verdicts):
 		return nil, errors.New("the records do not give the verdicts that the bundle states")
 	}
 	c.Store, c.Freshness = signer, contents.Freshness
@@ -148,14 +158,14 @@ func Verify(text []byte) (*Case, error) {
 // open checks the exporting store's signature, and returns that store's name.
 func open(text []byte) (c Contents, state *charter.State, store string, err error) {
 	var b bundle
-	var compact bytes.Buffer
 	if err := json.Unmarshal(text, &b); err != nil {
 		return c, nil, "", fmt.Errorf("not an evidence bundle: %w", err)
 	}
 	if b.Format != format {
 		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads %q", b.Format, format)
 	}
-	if err := cmp.Or(json.Compact(&compact, b.Contents), json.Unmarshal(b.Contents, &c)); err != nil {
+	sum, err := digest(b.Contents)
+	if err := cmp.Or(err, json.Unmarshal(b.Contents, &c)); err != nil {
 		return c, nil, "", fmt.Errorf("read contents: %w", err)
 	}
 	anchor, err := trust.ParseKey(c.Exporter)
@@ -171,7 +181,6 @@ func open(text []byte) (c Contents, state *charter.State, store string, err erro
 	}
 	var id trust.KeyID
 	copy(id[:], b.Key)
-	sum := sha256.Sum256(compact.Bytes())
 	if err := state.Verify(anchor.Network, id, format, sum[:], b.Signature); err != nil {
 		return c, nil, "", fmt.Errorf("the bundle is not as its store signed it: %w", err)
 	}

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"entente/client"
 	"entente/internal/block"
 	"entente/internal/evidence"
@@ -26,7 +28,7 @@ var keep = flag.String("keep", "", "write the bundle of TestEvidence to this fil
 
 const thing = "bridge/橋 <1>"
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -133,7 +135,7 @@ func tamper(t *testing.T, text []byte, exporter block.Signer) {
 		var contents evidence.Contents
 		must(t, json.Unmarshal(original, &contents))
 		change(&contents)
-		envelope["contents"], _ = json.Marshal(contents)
+		envelope["contents"], _ = jsonv2.Marshal(contents)
 		plain, _ := json.Marshal(envelope)
 		again, err := contents.Sign(exporter)
 		must(t, err)

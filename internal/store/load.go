@@ -1,10 +1,21 @@
 package store
 
-import "entente/internal/picture"
+import (
+	"entente/internal/ledger"
+	"entente/internal/picture"
+	"entente/internal/route"
+)
 
-// Merging reports whether large blocks are moving through this store, so that
-// work which can wait should.
-func (s *Store) Merging() bool { return s.activity.merging() }
+// Merging reports whether large blocks are moving through this store, or much
+// is waiting to, so that work which can wait should.
+func (s *Store) Merging() bool {
+	for partner, records := range s.Stats().Backlog {
+		if records >= ledger.SmallBlock && s.Routes.Link(partner) == route.Up {
+			return true
+		}
+	}
+	return s.activity.merging()
+}
 
 // Totals sums up the verdicts of this store's own partitions as they were last
 // judged. It asks no other store and judges nothing.

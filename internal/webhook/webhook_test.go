@@ -130,12 +130,18 @@ func TestEscalationsReachPeople(t *testing.T) {
 	ours.await(t, 3+roads)
 	l.Do("start", sender)
 	report(crew, "closed", "bridge/1")
+	ours.await(t, 2+roads)
+	l.Do("pause", sender)
+	report(crew, "closed", "bridge/2")
+	ours.await(t, 1+roads)
+	l.Do("resume", sender)
+	report(crew, "closed", "bridge/3")
 	raised, closed := 0, []string(nil)
-	for _, m := range ours.await(t, 2+roads)[len(merged):] {
+	for _, m := range ours.await(t, roads)[len(merged):] {
 		raised, closed = raised+m.Raised, append(closed, m.ClosedCases...)
 	}
-	if raised != 2 || !slices.Equal(closed, []string{first.Case}) {
-		t.Errorf("through the sender's death and return, %d were raised and %q closed", raised, closed)
+	if raised != 2 || !slices.Contains(closed, first.Case) || len(slices.Compact(closed)) != 3 {
+		t.Errorf("through the sender's death, return and pause, %d were raised and %q closed", raised, closed)
 	}
 
 	for field, bad := range map[string]client.Webhook{
