@@ -55,7 +55,19 @@ func replaceDir(dst, src string) error {
 	if err := os.RemoveAll(dst); err != nil {
 		return err
 	}
-	return os.CopyFS(dst, os.DirFS(src))
+	if err := os.CopyFS(dst, os.DirFS(src)); err != nil {
+		return err
+	}
+	// Otherwise the kernel writes the copy out in the middle of what is timed next.
+	names, err := host.Dir(dst).List()
+	for _, name := range names {
+		f, failed := host.Dir(dst).Open(name)
+		if failed == nil {
+			failed = errors.Join(f.Sync(), f.Close())
+		}
+		err = errors.Join(err, failed)
+	}
+	return err
 }
 
 // damage harms up to three files, each in one of three ways.
