@@ -68,7 +68,7 @@ func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, e
 				return err
 			}
 			s.activity.bulk(span.Len())
-			blocks, err := s.ledger.Serve(span, export)
+			blocks, err := s.cutOut(ctx, span, export)
 			if err != nil {
 				return err
 			}

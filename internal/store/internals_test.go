@@ -14,4 +14,5 @@ const (
 	CallWatch     = callWatch
 	CallFetch     = callFetch
 	CallInventory = callInventory
+	MostStreams   = mostStreams
 )

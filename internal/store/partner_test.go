@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/record"
+	"entente/internal/route"
 	"entente/internal/rpc"
 	"entente/internal/store"
 	"entente/internal/wire"
@@ -325,5 +328,57 @@ func TestMalformedBulletins(t *testing.T) {
 		m.change(func() { m.raw = nil })
 		m.stillWorks(victim, thing, 0)
 		w.await(time.Minute, victim.imported(m.network, m.now()))
+	})
+}
+
+// forwarded is a home gateway's transport for one partner's calls.
+type forwarded struct {
+	http.RoundTripper
+	partner string
+}
+
+func (f forwarded) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set(route.CallerHeader, f.partner)
+	return f.RoundTripper.RoundTrip(r)
+}
+
+func TestAPartnerCannotOpenStreamsWithoutEnd(t *testing.T) {
+	inWorld(t, func(w *world) {
+		victim := w.found("norvale", 1)
+		w.boot()
+		gateway := w.net.Start("another gateway", victim.operator.Nodes[victim.gateway.name].Identity.Proof.Peer())
+		ctx, hangUp := context.WithCancel(w.Context())
+		defer hangUp()
+		watch := func(ctx context.Context, partner string) error {
+			to := rpc.Endpoint{Transport: forwarded{gateway, partner}, URL: "https://" + victim.stores[0].name + ":1"}
+			_, err := store.CallWatch.Open(ctx, to, store.WatchRequest{})
+			return err
+		}
+		for range store.MostStreams {
+			w.must(watch(ctx, "tessaly"))
+		}
+		if err := watch(ctx, "tessaly"); !errors.Is(err, rpc.ErrOverloaded) {
+			w.Errorf("one more gave %v", err)
+		}
+		w.must(watch(ctx, "aldmoor"))
+		hangUp()
+		w.await(time.Second, func() error { return watch(w.Context(), "tessaly") })
+	})
+}
+
+func TestAGatewayMayNotDoAStoresWork(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		gateway := w.net.Start("another gateway", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
+		to := rpc.Endpoint{Transport: gateway, URL: "https://" + n.stores[0].name + ":1"}
+		for _, name := range []string{
+			"store/write", "store/append", "store/put", "store/compare", "store/fetch", "store/inventory",
+			"query/inventory", "query/archive", "query/load", "query/tally", "time/join",
+		} {
+			if _, err := rpc.Method[any, any](name).Call(w.Context(), to, nil); !errors.Is(err, rpc.ErrForbidden) {
+				w.Errorf("%s gave %v", name, err)
+			}
+		}
 	})
 }

@@ -166,3 +166,16 @@ func TestOneHonestRelayIsEnough(t *testing.T) {
 		}
 	})
 }
+
+func TestAStolenKeySignsNoInventory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		v := inventory.Sign(n.identity(), inventory.Subject{Network: n.name}, 1, 1, nil)
+		w.must(v.Verify(n.operator.State))
+		w.must(n.operator.Rekey(n.stores[0].name))
+		_, err := n.operator.Retire(n.stores[0].name, true)
+		if w.must(err); v.Verify(n.operator.State) == nil {
+			w.Error("it still verifies")
+		}
+	})
+}

@@ -70,6 +70,7 @@ type Store struct {
 	judging   judging
 	activity  activity
 	importers sync.Map // partner -> *importer
+	rations   sync.Map // partner -> *ration
 
 	inventories inventories
 }
@@ -148,8 +149,8 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	s.loadQuery().Register(s, home)
 	s.tallyQuery().Register(s, home)
 
-	callWatch.Handle(partner, s.serveWatch)
-	callFetch.Handle(partner, s.servePartnerFetch)
+	callWatch.Handle(partner, rationed(s, s.serveWatch))
+	callFetch.Handle(partner, rationed(s, s.servePartnerFetch))
 	callSeal.Handle(partner, s.serveSeal)
 	callInventory.Handle(partner, s.serveInventory)
 }

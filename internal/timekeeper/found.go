@@ -11,6 +11,7 @@ import (
 
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/trust"
 )
 
 const (
@@ -67,7 +68,7 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 	if f.troubled.IsZero() {
 		f.troubled = time.Now()
 	}
-	if time.Since(f.troubled) < troubles[h].grace+time.Duration(turn)*foundingTurn ||
+	if time.Since(f.troubled) < troubles[h].grace*k.crowd()+time.Duration(turn)*foundingTurn ||
 		h == split && time.Since(f.founded) < f.rest || h == cutOff && time.Since(f.founded) < min(f.rest, time.Minute) {
 		return false
 	}
@@ -223,7 +224,10 @@ type joinRequest struct {
 
 // serveJoin starts this member's clock for a new era. The store enters that era
 // only when it hears that the founder has.
-func (k *Keeper) serveJoin(_ context.Context, req joinRequest) (struct{}, error) {
+func (k *Keeper) serveJoin(ctx context.Context, req joinRequest) (struct{}, error) {
+	if rpc.Caller(ctx).Role == trust.RoleGateway {
+		return struct{}{}, fmt.Errorf("%w: a gateway founds no era", rpc.ErrForbidden)
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
