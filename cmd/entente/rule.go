@@ -17,7 +17,7 @@ type ruleCmd struct {
 	Attribute string  `arg:"" help:"Such as status."`
 	Value     *string `arg:"" optional:"" help:"A number, true, false, or else text."`
 
-	Reason   string `required:"" help:"Why. Every network sees it."`
+	Reason   string `required:"" help:"Why. It crosses to other networks with the ruling."`
 	Text     bool   `help:"The value is text, even if it looks like a number."`
 	Withdraw bool   `help:"Take back your ruling. Give no value."`
 	Level    string `help:"With --dir and no token: rule as a source of this level. The default is the highest."`

@@ -21,6 +21,7 @@ type whyCmd struct {
 	Thing     string `arg:"" help:"Such as bridge/1207."`
 	Attribute string `arg:"" optional:"" help:"Only this attribute."`
 	Inputs    int    `help:"The most inputs to show for a fact. Those that count come first." default:"20"`
+	Treaty    string `help:"Judge under the earlier or draft treaty with this digest, which 'entente treaty status' lists." placeholder:"DIGEST"`
 	readFlags
 }
 
@@ -55,7 +56,7 @@ func (c *whyCmd) run(ctx context.Context) error {
 
 // read returns the one fact asked for, or every page of the thing's facts.
 func (c *whyCmd) read(ctx context.Context, reader *client.Client) (*client.Thing, error) {
-	options := c.options(client.Limit(c.Inputs))
+	options := c.options(client.Limit(c.Inputs), client.Under(c.Treaty))
 	if c.Attribute != "" {
 		fact, err := reader.Fact(ctx, c.Thing, c.Attribute, options...)
 		if err != nil {

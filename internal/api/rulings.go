@@ -43,6 +43,8 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	if o.Ruling, err = dossier.ruling(d); err != nil {
 		return out, err
 	}
+	// A ruling on reports that never leave home would give them away.
+	o.HomeOnly = !dossier.shared || d.Withdrawn && dossier.last.HomeOnly
 	// A client that is unsure of an answer sends its request again.
 	if last := dossier.last; last != nil {
 		var again record.Record
@@ -100,6 +102,7 @@ type dossier struct {
 	last *answer.Input // the author's newest ruling or withdrawal of one
 	// The other inputs. A ruling must name those that are pressing in order to hold.
 	pressing, rest []record.ID
+	shared         bool // some input is not home-only
 }
 
 func (s *Server) dossier(ctx context.Context, d *client.Decision, author string) (*dossier, error) {
@@ -110,6 +113,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author string)
 			return nil, err
 		}
 		for _, in := range fact.Inputs {
+			out.shared = out.shared || !in.HomeOnly
 			switch {
 			case in.Ruling != nil && in.Boot == rulingBoot && in.Source == author && in.Network == s.Identity.Network:
 				if out.last == nil || in.Seq > out.last.Seq {

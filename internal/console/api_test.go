@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"entente/client"
+	"entente/internal/answer"
 	"entente/internal/api"
 	"entente/internal/console"
 	"entente/internal/lab/labtest"
@@ -79,7 +80,16 @@ func TestRulings(t *testing.T) {
 	// A source that may not read can still rule.
 	rule(l.Operator("tessaly").As(enrol(t, l, "tessaly", "engineer", "source", 0)), decision("shelter/1", "open"), `Settled as "open" by a ruling`)
 
-	var history api.History
+	secret := status("bridge/2", "closed")
+	secret.HomeOnly = true
+	report(t, l, "norvale", "police", 1, secret)
+	rule(chief, decision("bridge/2", "closed"), "by a ruling")
+	l.Settle()
+	if fact, err := l.Operator("tessaly").Fact(t.Context(), "bridge/2", "status"); !client.NotFound(err) {
+		t.Errorf("a ruling on a home-only report crossed: %+v, %v", fact, err)
+	}
+
+	var history answer.History
 	_, body := fetch(t, "GET", l.Networks["norvale"].URLs[0]+"/v1/history?thing=bridge/1&attribute=status&limit=2&notes_of="+first.String(), l.Networks["norvale"].OperatorToken)
 	if err := json.Unmarshal(body, &history); err != nil {
 		t.Fatal(err)

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"entente/client"
+	"entente/internal/api"
 	"entente/internal/lab/labtest"
 )
 
@@ -139,4 +141,16 @@ func BenchmarkPages(b *testing.B) {
 			b.ReportMetric(1e3*took[(len(took)*99+99)/100-1].Seconds(), "p99-ms")
 		})
 	}
+	b.Run("preview", func(b *testing.B) {
+		var terms api.Terms
+		_, body := fetch(b, "GET", l.Networks["norvale"].URLs[0]+"/v1/treaty", l.Networks["norvale"].OperatorToken)
+		if err := json.Unmarshal(body, &terms); err != nil {
+			b.Fatal(err)
+		}
+		for operator := l.Operator("norvale"); b.Loop(); {
+			if _, err := operator.Preview(b.Context(), []byte(strings.Replace(terms.Text, "margin = 1.75", "margin = 1.2", 1))); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 }

@@ -101,7 +101,7 @@ func TestPages(t *testing.T) {
 	step("treaty preview", func() {
 		b.fill("[name=token]", l.Networks["norvale"].OperatorToken+"\r")
 		b.click("nav a", "Treaty")
-		b.see(".page", "Treaty, version 1", "Only tessaly, at class professional or higher")
+		b.see(".page", "Treaty, version 1", "only tessaly, at class professional or higher")
 		edit := func(old, replacement string) {
 			b.run(`((e) => { e.value = e.value.replace(%s, %s); e.dispatchEvent(new Event("input")) })(document.querySelector("textarea"))`, old, replacement)
 			b.click("button", "Preview")

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/maptile"
 
 	"entente/internal/answer"
@@ -109,23 +108,54 @@ func (g *grid) part() tilePart {
 	return g.tilePart
 }
 
-// cellAt returns the cell of a tile that holds a point, if any does.
-func cellAt(tile maptile.Tile, p answer.Point) (int, bool) {
-	zoom := tile.Z + cellZoom
-	at := maptile.At(orb.Point{p.Lon, p.Lat}, zoom)
-	at.X = min(at.X, 1<<zoom-1) // 180° east is the last column's edge
-	return int(at.Y%TileCells*TileCells + at.X%TileCells), at.X>>cellZoom == tile.X && at.Y>>cellZoom == tile.Y
+// A ruler has the edges of a tile's cells, because projecting each of two million
+// points would cost more than finding them.
+type ruler struct {
+	lons, lats [TileCells + 1]float64 // from the west, and negated from the north
+}
+
+func rulerOf(tile maptile.Tile) (r ruler) {
+	for i := range r.lons {
+		corner := maptile.New(tile.X<<cellZoom+uint32(i), tile.Y<<cellZoom+uint32(i), tile.Z+cellZoom).Bound()
+		r.lons[i], r.lats[i] = corner.Left(), -corner.Top()
+	}
+	if r.lons[TileCells] == 180 {
+		r.lons[TileCells] = math.Nextafter(180, 181) // 180° east is in the last column
+	}
+	return r
+}
+
+// cellAt returns the cell that holds a point, if any does.
+func (r *ruler) cellAt(p answer.Point) (int, bool) {
+	x, y := between(&r.lons, p.Lon), between(&r.lats, -p.Lat)
+	return y*TileCells + x, x >= 0 && y >= 0
+}
+
+// between returns the i for which edges[i] <= v < edges[i+1], or -1.
+func between(edges *[TileCells + 1]float64, v float64) int {
+	if v < edges[0] || v >= edges[TileCells] {
+		return -1
+	}
+	// The edges are nearly even, so this is seldom off.
+	i := min(int(TileCells*(v-edges[0])/(edges[TileCells]-edges[0])), TileCells-1)
+	for v < edges[i] {
+		i--
+	}
+	for v >= edges[i+1] {
+		i++
+	}
+	return i
 }
 
 var tileQuery = newSurvey("tile",
 	func(ask tileAsk, shards iter.Seq[store.Shard]) (tilePart, error) {
-		g, bound := new(grid), ask.Tile.Bound(0.01) // a margin for rounding; cellAt decides
+		g, edges, bound := new(grid), rulerOf(ask.Tile), ask.Tile.Bound(0.01) // a margin for rounding; cellAt decides
 		ask.Filter.Box = &picture.Box{West: bound.Left(), South: bound.Bottom(), East: bound.Right(), North: bound.Top()}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for row := range v.Things(ask.Filter) {
 					p, _ := row.Position()
-					at, inside := cellAt(ask.Tile, p)
+					at, inside := edges.cellAt(p)
 					if !inside {
 						continue
 					}

@@ -25,8 +25,9 @@ const notices = ["The console includes the following software.\n"];
 for (const [dir, entry] of Object.entries(JSON.parse(readFileSync("package-lock.json", "utf8")).packages)) {
   if (!dir || entry.dev || dir.includes("@types/")) continue;
   const { name, author } = JSON.parse(readFileSync(`${dir}/package.json`, "utf8"));
-  const file = readdirSync(dir).sort().find((name) => /^licen[cs]e/i.test(name));
-  const text = file ? readFileSync(`${dir}/${file}`, "utf8").trim() : `By ${author?.name ?? author ?? "its contributors"}. Its package has no licence file.`;
+  const read = (pattern) => readdirSync(dir).sort().filter((file) => pattern.test(file)).map((file) => readFileSync(`${dir}/${file}`, "utf8"))[0];
+  const text = (read(/^licen[cs]e/i) ?? read(/^readme/i)?.match(/Copyright \(c\)[^]*/i)?.[0])?.trim()
+    ?? `Copyright ${author?.name ?? author ?? "its contributors"}. Its package has no licence file; the standard text of its licence applies.`;
   notices.push(`${"=".repeat(78)}\n${name} ${entry.version} (${entry.license ?? "see below"})\n\n${text.replaceAll("\r", "")}\n`);
 }
 writeFileSync(`${out}/licences.txt`, notices.join("\n"));

@@ -4,17 +4,18 @@ import { clock, count, moment, plural, span, zone } from "./format";
 import { refresh, useAction, useLive } from "./live";
 import { Icon, Problem } from "./marks";
 import { own } from "./meaning";
-import { ageOn, isBehind, useSituation } from "./situation";
+import { ageOn, isAlone, isBehind, useSituation } from "./situation";
 import type { Partner } from "./types";
 
 /** Says on every page how far the picture can be trusted to be current. */
 export function Banner() {
-  const { me, links, overview, features } = useSituation();
+  const situation = useSituation();
+  const { me, links, features } = situation;
   const partners = Object.entries(links.data?.partners ?? {});
   const stores = useLive<{ urls: string[] }>("/v1/stores", {}, 300_000).data?.urls ?? [];
   const others = stores.filter((url) => URL.canParse(url) && /^https?:/.test(url) && new URL(url).origin !== location.origin).slice(0, 3);
   const silent = links.error?.status === 0;
-  const alone = overview.data?.stale || overview.error?.status === 503;
+  const alone = isAlone(situation);
   return (
     <section class="banner" aria-label="Links to other networks">
       <div class="partners">
@@ -41,14 +42,15 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const situation = useSituation();
   const age = ageOn(situation, name, p.as_of);
   const behind = isBehind(p);
+  const doubtful = isAlone(situation);
   const peak = useRef(0);
   const merging = p.link === "up" && p.backlog > 0 && (behind || peak.current > 0 || p.backlog > smallBacklog) && p.backlog >= Math.min(peak.current, smallBacklog);
   peak.current = merging ? Math.max(peak.current, p.backlog) : 0;
   const arrived = useArrivals(behind || merging, p.link === "up", own(situation.overview.data?.observations, name));
   const state = p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging ? "Merging" : behind ? "Link up, catching up" : "Link up";
   return (
-    <div class={`partner ${behind ? "hatched" : ""}`} data-partner={name}>
-      {behind ? <Icon name="stale" /> : <span class="pulse" />}
+    <div class={`partner ${behind || merging || doubtful ? "hatched" : ""}`} data-partner={name}>
+      {behind || merging || doubtful ? <Icon name="stale" /> : <span class="pulse" />}
       <b>{name}</b>
       <b role="status">{state}</b>
       {p.as_of ? (
@@ -59,7 +61,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
       {merging && (
         <span class="merge">
           <progress aria-label={`Merge with ${name}`} max={peak.current} value={peak.current - p.backlog} />
-          {count(p.backlog)} to fetch{p.urgent_backlog > 0 ? `, ${count(p.urgent_backlog)} of them urgent` : ", none urgent"}
+          This store has {count(p.backlog)} to fetch{p.urgent_backlog > 0 ? `, ${count(p.urgent_backlog)} of them urgent` : ", none urgent"}
         </span>
       )}
       {arrived !== undefined && <span class="merged">Merged: {plural(arrived, "report")} arrived since the link returned.</span>}

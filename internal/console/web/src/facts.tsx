@@ -29,7 +29,7 @@ export function FactTable({ live, cursor, noun, empty, extra = [], pointed, chil
         {page?.facts.length === 0 && <p class="empty">{empty}</p>}
         {!!page?.facts.length && (
           <table class="rows">
-            <thead><tr><th>Thing</th><th>Attribute</th><th>Verdict</th>{extra.map((c) => <th key={c.title}>{c.title}</th>)}<th>Who says so</th><th class="number">Age</th></tr></thead>
+            <thead><tr><th>Thing</th><th>Attribute</th><th>Verdict</th>{extra.map((c) => <th key={c.title}>{c.title}</th>)}<th class="who">Who says so</th><th class="number">Age</th></tr></thead>
             <tbody onMouseLeave={() => pointed?.()}>
               {page.facts.map((f) => <Row key={whyHref(f)} fact={f} extra={extra} pointed={pointed} />)}
             </tbody>
@@ -60,7 +60,7 @@ function Row({ fact: f, extra, pointed }: { fact: Summary; extra: Column[]; poin
       <td class="quiet"><bdi>{f.attribute}</bdi></td>
       <td><Shown of={f} outcome={f} /></td>
       {extra.map((c) => <td key={c.title}>{c.cell(f)}</td>)}
-      <td title={f.source && `${f.source}, for ${f.authority}, in ${network}`}>
+      <td class="who" title={f.source && `${f.source}, for ${f.authority}, in ${network}`}>
         {f.authority && <><bdi>{f.authority}</bdi>{!f.authority.toLowerCase().includes(network) && <span class="quiet"> {network}</span>}</>}
       </td>
       <td class="number" title={f.reported_by && `Reported by ${moment(f.reported_by)} on the timeline of ${network}`}>

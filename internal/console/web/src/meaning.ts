@@ -45,7 +45,7 @@ export function markOf(terms: Terms | undefined, key: Key, { status, value }: Pi
 }
 
 export function describeMandate(terms: Terms, m: Mandate) {
-  const who = m.by.length === 1 ? `Only ${m.by[0]}` : m.together ? `${listed(m.by)} together` : listed(m.by, "disjunction");
+  const who = m.by.length === 1 ? `only ${m.by[0]}` : m.together ? `${listed(m.by)} together` : listed(m.by, "disjunction");
   return `${who}, at class ${terms.classes[m.class]?.name} or higher`;
 }
 

@@ -1,9 +1,10 @@
 import { useState } from "preact/hooks";
+import { download } from "./api";
 import { FactTable, pageSize } from "./facts";
 import { filterOf, Filters, setFilter } from "./filters";
-import { useLive } from "./live";
+import { useAction, useLive } from "./live";
 import { MapPanel } from "./map/panel";
-import { Icon } from "./marks";
+import { Icon, Problem } from "./marks";
 import { adjust, type Route } from "./route";
 import { useSituation } from "./situation";
 import type { Page, Summary, Terms } from "./types";
@@ -25,6 +26,8 @@ export function Picture({ params }: { params: Route["params"] }) {
   const inView = params.area === "map";
   const query = { ...filter, cursor: params.cursor, limit: pageSize, stale: true };
   const live = useLive<Page>("/v1/facts", { ...query, bbox: inView ? view : undefined }, 3000, JSON.stringify(query));
+  const saving = useAction();
+  const save = () => saving.run(() => download("facts.csv", "/v1/export", { ...filter, bbox: inView ? view : undefined }));
   const narrowed = inView || Object.keys(filter).length > 0;
   return (
     <div class="picture">
@@ -45,6 +48,8 @@ export function Picture({ params }: { params: Route["params"] }) {
         <label class="check">
           <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : "map", cursor: undefined })} /> Only what the map shows
         </label>
+        <button class="plain" title="Save all these facts for a spreadsheet" disabled={saving.busy} onClick={save}>CSV</button>
+        <Problem error={saving.error} />
       </FactTable>
     </div>
   );

@@ -20,8 +20,14 @@ export function useLiveSituation(me: Member): Situation {
   return { me, links, overview, terms, features };
 }
 
+/** Reports whether the store lacks a majority of its network. */
+export const isAlone = ({ overview }: Situation) => overview.data?.stale === true || overview.error?.status === 503;
+
 /** Returns how long ago a network's timeline read some time. This computer's clock plays no part. */
-export function ageOn({ me, links }: Situation, network: string, at: string | null | undefined) {
+export function ageOn(situation: Situation, network: string, at: string | null | undefined) {
+  const { me, links } = situation;
+  // A store on its own cannot confirm the time, so its ages would stand still.
+  if (links.error || isAlone(situation)) return undefined;
   const now = network === me.network ? links.data?.now : own(links.data?.partners, network)?.now;
   return now && at ? Math.max(0, Date.parse(now) - Date.parse(at)) : undefined;
 }

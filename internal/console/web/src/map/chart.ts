@@ -156,7 +156,7 @@ export class Chart {
     if (signal.aborted) return;
     if (!area) return this.listener.notice("Nothing here has a position.");
     this.placed = true;
-    this.map.fitBounds([unproject(area.left, area.bottom), unproject(area.right, area.top)], { padding: 36, maxZoom: 14, animate: false });
+    this.map.fitBounds([unproject(area.left, area.bottom), unproject(area.right, area.top)], { padding: { top: 36, bottom: 36, left: 48, right: 60 }, maxZoom: 14, animate: false });
   }
 
   private async readView(signal: AbortSignal) {

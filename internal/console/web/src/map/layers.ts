@@ -51,7 +51,7 @@ export function features({ things, cells }: Contents, terms: Terms | undefined, 
       return f.position ? [pointFeature(f.position, { index, image, order: stacking.indexOf(mark), name: f.thing.slice(0, 40) })] : [];
     }),
     ...cells.map((c, index) => pointFeature(c.position, {
-      index, total: roughly(sizes[index] ?? 0), radius: 13 + 7 * Math.sqrt((sizes[index] ?? 0) / largest), ...(c.contested ? { contested: roughly(c.contested) } : {}),
+      index, total: roughly(sizes[index] ?? 0), radius: 12 + 11 * Math.sqrt((sizes[index] ?? 0) / largest), ...(c.contested ? { contested: roughly(c.contested) } : {}),
     })),
   ]);
 }
@@ -64,14 +64,14 @@ export function layers(): LayerSpecification[] {
     { id: "pointed", type: "circle", source: "pointed", paint: { "circle-radius": 15, "circle-color": colour("wash"), "circle-stroke-width": 2.5, "circle-stroke-color": colour("accent") } },
     {
       id: "cells", type: "circle", source: "picture", filter: ["has", "total"],
-      paint: { "circle-radius": ["get", "radius"], "circle-color": colour("surface"), "circle-stroke-width": 1, "circle-stroke-color": colour("other") },
+      paint: { "circle-radius": ["get", "radius"], "circle-color": colour("group") },
     },
     { id: "totals", type: "symbol", source: "picture", filter: ["has", "total"], layout: { ...always, "text-field": ["get", "total"], "text-size": 11 }, paint: { "text-color": colour("ink") } },
     {
-      id: "disputes", type: "symbol", source: "picture", filter: ["has", "contested"], paint: { ...halo, "text-color": colour("contested") },
+      id: "disputes", type: "symbol", source: "picture", filter: ["has", "contested"], paint: { "text-color": colour("contested") },
       layout: {
-        ...always, "text-field": ["get", "contested"], "text-size": 10.5, "text-anchor": "left", "text-offset": [-0.2, 1.5],
-        "icon-image": "contested", "icon-size": 0.7, "icon-offset": [-14, 22], "icon-allow-overlap": true,
+        ...always, "text-field": ["get", "contested"], "text-size": 10.5, "text-anchor": "left", "text-offset": [-0.1, 1.4],
+        "icon-image": "contested", "icon-size": 0.7, "icon-offset": [-13, 21], "icon-allow-overlap": true,
       },
     },
     {

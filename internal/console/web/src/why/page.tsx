@@ -67,7 +67,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
             <Icon name={markOf(situation.terms, fact, fact)} />
             <div>
               <p class="sentence" role="status">{fact.sentence}</p>
-              {fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
+              {fact.status === "contested" && fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
               <Gaps imports={fact.imports} />
             </div>
             {!treaty && <Decide fact={fact} />}
@@ -125,7 +125,7 @@ function Share({ thing }: { thing: string }) {
     <div class="actions">
       <Problem error={action.error} />
       <button onClick={copy} aria-live="polite">{copied ? "Copied" : "Copy link"}</button>
-      {save("Evidence", "Save a bundle that 'entente verify' checks with no server", "/v1/evidence", ".evidence")}
+      {save("Evidence", "Save a bundle that 'entente verify' checks with no server", "/v1/evidence", ".evidence.json")}
       {save("Lineage", "Save the lineage as W3C PROV-JSON", "/v1/prov", ".prov.json")}
       {save("All reports", "Save every report on this thing, one JSON object a line", "/v1/observations", ".ndjson")}
     </div>

@@ -32,7 +32,7 @@ export function Decide({ fact }: { fact: Verdict }) {
   return terms ? (
     <div class="decide">
       {may && <button class={fact.status === "contested" ? "primary" : ""} data-key="r" onClick={open}>Rule on this…</button>}
-      <p class="quiet small">{mandate ? `${describeMandate(terms, mandate)}, may rule.` : "The treaty lets nobody rule on this."}</p>
+      <p class="quiet small">{mandate ? `Who may rule: ${describeMandate(terms, mandate)}.` : "The treaty lets nobody rule on this."}</p>
       <Problem error={action.error} />
       {seen && <Ruling seen={seen} now={fact} levels={levels} closed={() => setSeen(undefined)} />}
     </div>
@@ -45,7 +45,7 @@ function choices(inputs: Input[], named: Value[]) {
   for (const i of [...inputs].sort((a, b) => b.weight - a.weight)) {
     if (i.value === undefined || !["supports", "opposes", "ruling", "pending", "reopened", "repeat", "unmapped"].includes(i.role)) continue;
     if (!all.has(json(i.value))) all.set(json(i.value), { value: i.value, backers: [] });
-    all.get(json(i.value))?.backers.push(i);
+    if (i.weight > 0 || i.ruling) all.get(json(i.value))?.backers.push(i);
   }
   const numeric = [...all.values()].some((c) => c.value instanceof Decimal);
   for (const value of numeric ? [] : named) if (!all.has(json(value))) all.set(json(value), { value, backers: [] });
@@ -103,7 +103,7 @@ function Ruling({ seen, now, levels, closed }: { seen: Verdict; now: Verdict; le
           {choices(seen.inputs, [...(scale?.hazards ?? []), ...(scale?.clear ?? [])]).map(([key, { value, backers }]) => (
             <label key={key} class="choice">
               {radio(key)} <Said value={value} />
-              <span class="quiet small">{backers.length ? `${plural(backers.length, "input")} from ${listed([...new Set(backers.map((b) => b.network))])}` : "nobody says so"}</span>
+              <span class="quiet small">{backers.length ? `${plural(backers.length, "input")} from ${listed([...new Set(backers.map((b) => b.network))])}` : "no report that counts"}</span>
             </label>
           ))}
           <label class="choice">
@@ -112,7 +112,7 @@ function Ruling({ seen, now, levels, closed }: { seen: Verdict; now: Verdict; le
           </label>
           {ruledBefore && <label class="choice">{radio("withdraw")} Take back my ruling</label>}
         </fieldset>
-        <label class="field">Reason, which every network will see
+        <label class="field">Reason, which {seen.inputs.every((i) => i.home_only) ? `stays in ${me.network}, as these reports do` : "every network will see"}
           <textarea name="reason" rows={3} required value={reason} onInput={(e) => setReason(e.currentTarget.value)} />
         </label>
         {me.role === "operator" && (

@@ -17,10 +17,10 @@ export function windowOf(reports: Report[], ahead: (network: string) => number):
 
 const percent = ({ from, to }: Window, at: number) => (100 * (at - from)) / (to - from);
 
-const steps = [5, 15, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21_600, 43_200, 86_400].map((s) => 1000 * s);
+const steps = [2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 43_200, 86_400].map((s) => 1000 * s);
 
 function ticks(w: Window) {
-  const rough = (w.to - w.from) / 4;
+  const rough = (w.to - w.from) / 5;
   const step = steps.find((s) => s >= rough) ?? 86_400_000 * Math.ceil(rough / 86_400_000);
   const local = -60_000 * new Date(w.from).getTimezoneOffset();
   const label = step < 60_000 ? clock : step < 21_600_000 ? minute : step < 86_400_000 ? (at: number) => `${day(at)} ${minute(at)}` : day;
