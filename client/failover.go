@@ -167,11 +167,13 @@ func (c cancelOnClose) Close() error {
 func (c *Client) watch(ctx context.Context, tried []*store, size int) (<-chan struct{}, func() bool) {
 	s, start := tried[len(tried)-1], time.Now()
 	_, latency := s.pace()
-	patience := min(max(2*latency, minPatience), maxPatience)
+	// A process hears from each store of a large network seldom, so silence says less.
+	crowd := time.Duration(max(1, len(*c.stores.Load())/10))
+	patience := min(max(2*latency, minPatience*crowd*crowd), maxPatience*crowd)
 	stuck := stuckAfter + 4*latency + time.Duration(size)*time.Microsecond
 	signal := make(chan struct{})
 	timer := time.AfterFunc(patience, func() {
-		for other := c.pick(tried); other != nil; patience = min(2*patience, maxPatience) {
+		for other := c.pick(tried); other != nil; patience = min(2*patience, maxPatience*crowd) {
 			answered, _ := s.pace()
 			quiet := min(time.Since(answered), time.Since(start))
 			if quiet >= stuck || quiet >= patience && c.silent(ctx, s, other, min(2*latency, maxGrace), stuck-quiet) {

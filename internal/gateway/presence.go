@@ -56,7 +56,8 @@ func (p *presence) extend(store string) *visit {
 		v.ctx, v.end = context.WithCancelCause(context.Background())
 		p.visits[store] = v
 	}
-	wait := route.Patience
+	// Among many stores some are always too busy to be punctual.
+	wait := route.Patience * time.Duration(max(1, len(p.addresses)/32))
 	if p.closed {
 		wait = 0
 	}

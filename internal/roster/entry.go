@@ -19,10 +19,22 @@ type entry struct {
 	Value string
 }
 
+// names are private things, by partition.
+type names map[record.Partition][]string
+
+// Share keeps each store from being sent the names of all the others.
+func (all names) Share(parts []record.Partition) names {
+	share := make(names, len(parts))
+	for _, p := range parts {
+		share[p] = all[p]
+	}
+	return share
+}
+
 // lookUp returns every entry of the things named.
-var lookUp = store.Query[map[record.Partition][]string, []entry]{
+var lookUp = store.Query[names, []entry]{
 	Name: "roster/look-up",
-	Run: func(_ context.Context, shards []store.Shard, things map[record.Partition][]string) (found []entry, _ error) {
+	Run: func(_ context.Context, shards []store.Shard, things names) (found []entry, _ error) {
 		for _, shard := range shards {
 			for _, thing := range things[shard.Partition] {
 				history, err := shard.History(thing)
@@ -44,7 +56,7 @@ func (r *Roster) read(ctx context.Context, entries []entry) (map[key][]string, e
 	if len(entries) == 0 {
 		return held, nil
 	}
-	things := map[record.Partition][]string{}
+	things := names{}
 	for _, e := range entries {
 		p := record.PartitionOf(e.Thing)
 		things[p] = append(things[p], e.Thing)

@@ -151,7 +151,12 @@ func (t *Table) follow(ctx context.Context, name, address string) {
 	// No gateway has these links, so the first answer comes at once.
 	known := Links{"": Down}
 	for {
-		call, cancel := context.WithTimeout(ctx, Patience)
+		// Giving up on a gateway breaks every call through it. With many gateways,
+		// a dead one costs less than a busy store that keeps dropping live ones.
+		t.mu.Lock()
+		patience := Patience * time.Duration(max(1, len(t.addresses)/4))
+		t.mu.Unlock()
+		call, cancel := context.WithTimeout(ctx, patience)
 		links, err := Watch.Call(call, to, known)
 		cancel()
 		if err != nil {

@@ -70,6 +70,12 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 
 // meet catches up with one replica's home logs.
 func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition) error {
+	select {
+	case p.meets <- struct{}{}:
+		defer func() { <-p.meets }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	reply, err := call(ctx, p, callCompare, compareRequest{Holding: s.holding(parts, s.isHome)})
 	if err != nil {
 		return err

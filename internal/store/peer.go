@@ -20,6 +20,12 @@ const (
 	lookEvery   = 8 * time.Millisecond    // while a call is outstanding
 )
 
+// slack is added to the time between looks at a peer. A store may be waiting for
+// all of its peers at once, so at a fixed pace a large network would do little but ping.
+func (s *Store) slack() time.Duration {
+	return time.Duration(max(0, len(s.layout().now.Stores)/4-1)) * lookEvery
+}
+
 const callPing rpc.Method[struct{}, struct{}] = "store/ping"
 
 // A peer is what this store believes about one store of its network, which may
@@ -32,8 +38,9 @@ type peer struct {
 	name  string
 
 	writes  outbox
-	appends atomic.Int32 // calls in flight
-	poked   host.Signal  // asks for a round of repair
+	meets   chan struct{} // barrier calls in flight; more would each cost a handshake
+	appends atomic.Int32  // calls in flight
+	poked   host.Signal   // asks for a round of repair
 
 	mu      sync.Mutex
 	heard   time.Time
@@ -49,7 +56,7 @@ type peer struct {
 func (s *Store) peer(name string) *peer {
 	p, ok := s.peers.Load(name)
 	if !ok {
-		p, _ = s.peers.LoadOrStore(name, &peer{store: s, name: name})
+		p, _ = s.peers.LoadOrStore(name, &peer{store: s, name: name, meets: make(chan struct{}, max(4, 192/max(3, len(s.layout().now.Stores))))})
 	}
 	return p.(*peer)
 }
@@ -77,10 +84,11 @@ func (p *peer) note(err error) {
 // probe pings a peer that has not been heard just now.
 func (p *peer) probe() {
 	const gapWhenFailed = 100 * time.Millisecond
+	slack := p.store.slack()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	if p.self() || now.Sub(p.heard) < lookEvery || p.failed && now.Sub(p.pinged) < gapWhenFailed {
+	if p.self() || now.Sub(p.heard) < lookEvery+slack || p.failed && now.Sub(p.pinged) < gapWhenFailed+slack {
 		return
 	}
 	if p.silent.IsZero() {
@@ -91,14 +99,14 @@ func (p *peer) probe() {
 	}
 	p.pinging, p.pinged = true, now
 	go func() {
-		ctx, cancel := context.WithTimeout(p.store.ctx, time.Second)
+		ctx, cancel := context.WithTimeout(p.store.ctx, time.Second+16*slack)
 		defer cancel()
 		_, err := callPing.Call(ctx, p.endpoint(), struct{}{})
 		p.note(err)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.pinging = false; err == nil {
-			p.slowest, p.slowAt = max(p.pingTime(), min(time.Since(now), 400*time.Millisecond)), time.Now()
+			p.slowest, p.slowAt = max(p.pingTime(), min(time.Since(now), 400*time.Millisecond+4*slack)), time.Now()
 		}
 	}()
 }
@@ -112,6 +120,7 @@ func (p *peer) pingTime() time.Duration {
 
 // silentFor reports whether the peer has been silent for d more than its pings explain.
 func (p *peer) silentFor(d time.Duration) bool {
+	d += 4 * p.store.slack()
 	p.mu.Lock()
 	silent := !p.silent.IsZero() && time.Since(p.silent) > d+2*p.pingTime()
 	p.mu.Unlock()
@@ -143,7 +152,8 @@ func (p *peer) dead() bool { return p.silentFor(deadAfter) }
 // await waits for an outcome from the peer, until giveUp says not to.
 func await[T any](ctx context.Context, p *peer, giveUp func(*peer) bool, outcome <-chan T) (T, error) {
 	var none T
-	look := time.NewTicker(lookEvery)
+	slack := p.store.slack()
+	look := time.NewTicker(lookEvery + slack)
 	defer look.Stop()
 	for looks := 0; ; looks++ {
 		select {
@@ -157,7 +167,7 @@ func await[T any](ctx context.Context, p *peer, giveUp func(*peer) bool, outcome
 			return none, fmt.Errorf("%w: %s does not answer", rpc.ErrUnavailable, p.name)
 		}
 		if looks == 16 {
-			look.Reset(10 * lookEvery)
+			look.Reset(10*lookEvery + slack)
 		}
 	}
 }

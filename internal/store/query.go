@@ -51,6 +51,11 @@ type Query[Req, Resp any] struct {
 	Run  func(ctx context.Context, shards []Shard, req Req) (Resp, error)
 }
 
+// A divisible request is not sent whole to each store, but only its Share for that store's partitions.
+type divisible[Req any] interface {
+	Share(parts []record.Partition) Req
+}
+
 type queryRequest[Req any] struct {
 	Partitions []record.Partition
 	Stale      bool
@@ -163,7 +168,11 @@ func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(reco
 	var mu sync.Mutex
 	sc := scatter{store: s, prefer: prefer, patience: 2 * time.Second,
 		try: func(ctx context.Context, to *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
-			reply, err := ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, stale, req})
+			share := req
+			if whole, ok := any(req).(divisible[Req]); ok {
+				share = whole.Share(some)
+			}
+			reply, err := ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, stale, share})
 			if err != nil {
 				return some, err
 			}

@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	savePatience   = 3 * time.Second
-	writeBytes     = 8 << 20   // of column.Size; no record joins a write past this
-	outboxBytes    = 256 << 20 // waiting for one writer
-	writesInFlight = 3         // to one writer; the rest wait, and go together
+	savePatience = 3 * time.Second
+	writeBytes   = 8 << 20   // of column.Size; no record joins a write past this
+	outboxBytes  = 256 << 20 // waiting for one writer
 )
 
 // Save returns once stamped records are synced on a majority of their replicas.
@@ -82,6 +81,18 @@ func (s *Store) save(ctx context.Context, records []record.Record, parts []recor
 	}.run(ctx, partitionsWhere(func(p record.Partition) bool { return present[p] }))
 }
 
+// writesInFlight is how many calls go to a writer at once. The rest wait, and go
+// together. A batch spreads thinly over a large network, so there it is one.
+func (p *peer) writesInFlight() int {
+	if !p.self() && len(p.store.layout().now.Stores) > fewStores {
+		return 1
+	}
+	return 3
+}
+
+// fewStores is the size of network up to which writes arrive in few, large calls.
+const fewStores = 12
+
 // An outbox gathers the records that wait for one writer into few calls.
 type outbox struct {
 	mu      sync.Mutex
@@ -110,7 +121,7 @@ func (o *outbox) send(to *peer, e *errand) error {
 		return fmt.Errorf("%w: too many writes are waiting for %s", rpc.ErrOverloaded, to.name)
 	}
 	o.queue, o.size = append(o.queue, e), o.size+e.size
-	if o.senders < writesInFlight {
+	if o.senders < to.writesInFlight() {
 		o.senders++
 		go o.drain(to)
 	}

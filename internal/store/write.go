@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"entente/internal/column"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
 	"entente/internal/record"
@@ -45,11 +46,32 @@ func (s *Store) serveWrite(_ context.Context, req writeRequest) (writeReply, err
 	if err != nil {
 		return writeReply{}, err
 	}
-	failed, err := s.write(records, req.Partitions)
+	failed, err := s.writeTogether(records, req.Partitions)
 	if err != nil {
 		return writeReply{failed, err.Error(), errors.Is(err, rpc.ErrOverloaded)}, nil //nolint:nilerr // the reply carries it
 	}
 	return writeReply{}, nil
+}
+
+// writeTogether is write. In a large network it joins what many stores have sent,
+// or each of their small calls would cost a sync and a call to every replica.
+func (s *Store) writeTogether(records []record.Record, parts []record.Partition) ([]record.Partition, error) {
+	if len(s.layout().now.Stores) <= fewStores {
+		return s.write(records, parts)
+	}
+	e := &errand{records: records, parts: parts, done: make(chan writeOutcome, 1)}
+	for i := range records {
+		e.size += column.Size(&records[i])
+	}
+	self := s.peer(s.name)
+	if err := self.writes.send(self, e); err != nil {
+		return parts, err
+	}
+	outcome, mine := <-e.done, setOf(parts)
+	if outcome.err == nil {
+		return nil, nil
+	}
+	return partitionsWhere(func(p record.Partition) bool { return mine[p] && outcome.failed[p] }), outcome.err
 }
 
 // write appends records to this store's logs, on a majority of their replicas.

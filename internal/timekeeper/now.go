@@ -22,6 +22,15 @@ const (
 	shunWitnesses = 250 * time.Millisecond
 )
 
+// crowd stretches the pace and the patience of a large network, in which all
+// stores share one committee. It is 1 below 32 stores, and 10 at 100.
+func (k *Keeper) crowd() time.Duration {
+	if n := len(k.homeMap().Stores); n >= 32 {
+		return time.Duration(n / 10)
+	}
+	return 1
+}
+
 var errNoTime = fmt.Errorf("%w: no majority of stores confirms the time", rpc.ErrUnavailable)
 
 // A batch is the callers of Now that one round will answer.
@@ -89,7 +98,7 @@ func (k *Keeper) confirmBatches(ctx context.Context) {
 		start := time.Now()
 		b.reading, b.ok = c.confirm(ctx)
 		close(b.done)
-		if rest := roundGap - time.Since(start); rest > 0 {
+		if rest := roundGap*k.crowd() - time.Since(start); rest > 0 {
 			host.Sleep(ctx, rest)
 		}
 	}
@@ -108,9 +117,9 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	if !ok {
 		return timeline.Reading{}, false
 	}
-	r := c.byWitnesses(ctx, e)
+	r, enough := c.byWitnesses(ctx, e), tight*k.crowd()
 	// A second try gets past time that jumped in mid-round.
-	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > tight); try++ {
+	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > enough); try++ {
 		r = k.read(ctx, e.ID, e.Members, style{patience: straggle})
 	}
 	if !r.ok() || r.agreed().width() > tight || k.c.Clock.Mono()-r.sent > time.Second {
@@ -138,8 +147,8 @@ func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
 	if m != c.of {
 		c.of, c.witnesses = m, witnesses(m, c.k.c.Identity.Node)
 	}
-	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, patience: 4 * straggle})
-	if r.ok() && r.agreed().width() <= tight {
+	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, patience: 4 * straggle * c.k.crowd()})
+	if r.ok() && r.agreed().width() <= tight*c.k.crowd() {
 		return r
 	}
 	c.shunned = time.Now().Add(shunWitnesses)

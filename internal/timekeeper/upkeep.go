@@ -80,7 +80,7 @@ func (k *Keeper) upkeep(ctx context.Context) {
 		} else {
 			period, retry = retry, min(retry+retry/8, memberPeriod/2)
 		}
-		if !host.Sleep(ctx, pollGap) || period > pollGap && !await(ctx, period-pollGap, k.wantTend, nil) {
+		if gap := pollGap * k.crowd(); !host.Sleep(ctx, gap) || period > gap && !await(ctx, period-gap, k.wantTend, nil) {
 			return
 		}
 	}
