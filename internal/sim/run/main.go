@@ -75,12 +75,11 @@ func run(ctx context.Context) error {
 	for seed := first; seed <= last && ctx.Err() == nil; seed++ {
 		group.Go(func() error { return total.runSeed(ctx, binaryFor(seed), seed, first == last) })
 	}
-	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
-		return err
-	}
-	n := last - first + 1
-	fmt.Printf("%d seeds, %d failed, %.2f CPU seconds each; %v\n", n, total.failed, total.cpu.Seconds()/float64(n), total.counts)
+	err = errors.Join(group.Wait(), ctx.Err())
+	fmt.Printf("%d seeds, %d failed, %.2f CPU seconds each; %v\n", total.ran, total.failed, total.cpu.Seconds()/float64(max(total.ran, 1)), total.counts)
 	switch {
+	case err != nil:
+		return err
 	case *mutate != "" && total.broke == 0:
 		return fmt.Errorf("no check noticed the mutation %s", *mutate)
 	case *mutate == "" && total.failed > 0:
@@ -91,6 +90,7 @@ func run(ctx context.Context) error {
 
 type totals struct {
 	mu            sync.Mutex
+	ran           int
 	failed, broke int // seeds that failed at all, and those that failed a check
 	cpu           time.Duration
 	counts        map[string]int
@@ -108,7 +108,7 @@ func (t *totals) runSeed(ctx context.Context, binary string, seed int, show bool
 	// A second thread or a collection would let real time decide which goroutine runs next.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB")
 	out, err := cmd.CombinedOutput()
-	if cmd.ProcessState == nil {
+	if cmd.ProcessState == nil || ctx.Err() != nil {
 		return err
 	}
 	t.mu.Lock()
@@ -121,7 +121,7 @@ func (t *totals) runSeed(ctx context.Context, binary string, seed int, show bool
 	if show {
 		fmt.Printf("%s", out)
 	}
-	if !cmd.ProcessState.Success() && ctx.Err() == nil {
+	if t.ran++; !cmd.ProcessState.Success() {
 		t.failed++
 		why := breach.Find(out)
 		if why != nil {

@@ -1,0 +1,39 @@
+# Making the simulation replay, and making it bite
+
+## The problem
+
+A failure must print the seed that replays it. `testing/synctest` gives simulated time, but Go still chooses at random among ready
+`select` cases, simultaneous timers and map orders, and real time decides when a goroutine is preempted.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Write the servers as single-threaded state machines | Not tried. It would have shaped every package, for the sake of the tests. |
+| Seed only the story | What plain `go test` does. The faults repeat, but the interleaving does not. |
+| Patch the runtime through `-overlay`; one thread, no collector, a process for each seed | Chosen. Repeated runs of a seed gave identical debug logs. |
+
+The cost is a dozen or so text patches that a new Go release may break, loudly, and about a fifth of the CPU time in page faults, since
+no memory is reused. A profile of seven seeds was flat: nothing in the harness was worth tuning.
+
+## The first run passed, which proved nothing
+
+So the same overlay removes safeguards from the product; see the table in [docs/simulation.md](../docs/simulation.md). The missing sync was
+noticed by only 3 seeds of 24. Faults at random times seldom fall in a window of milliseconds, so some now wait for a sync to begin or for
+"saved" to be heard. With that and the changes below, 14 of 40 notice it.
+
+Two blind spots were closed by the overlay too. Stories of a thousand reports never reached large blocks, joins or collection, so half
+the seeds shrink those thresholds. And nothing could happen between two locks, so half the seeds stall goroutines there. Neither has found a bug yet.
+
+## What it found
+
+- [An answer without a new member's import point](bugs/joiner-without-import-point.md), by two routes.
+- [Restarts beside a broken clock](bugs/restart-beside-a-broken-clock.md), which misordered reports across networks.
+
+## Where the checker was wrong
+
+- An import point is a label, and does not name its era. The first checker guessed the era from the clock readings nearby, and after a
+  jump of hours it blamed the wrong one. It now follows when each era is in use.
+- It demanded that every provable gap be true to 1%, even with a broken clock. The design cannot give that: a broken clock that lies between
+  two healthy ones is the median until they next compare. That check was loosened, for seeds with a broken clock only. The check on order was not,
+  and it is the one that later caught the real bug hiding behind those same failures.
