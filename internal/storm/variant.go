@@ -2,6 +2,7 @@ package storm
 
 import (
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -103,6 +104,17 @@ func (w Workload) Each(yield func(*Observation) bool) {
 		}
 		return yield(o)
 	})
+}
+
+// Share yields the observations of every count-th source from the first.
+func (w Workload) Share(first, count int) iter.Seq[*Observation] {
+	return func(yield func(*Observation) bool) {
+		if w.Variant != Notes && w.Variant != Loud {
+			w.eachOf(first, count, yield)
+			return
+		}
+		w.Each(func(o *Observation) bool { return o.Source%count != first || yield(o) })
+	}
 }
 
 // longNote mixes the storm's own words with numbers and with 20,000 made-up

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 
 	"entente/internal/record"
@@ -19,6 +20,23 @@ func TestReferenceIsUnchanged(t *testing.T) {
 	}
 	if got, want := fmt.Sprintf("%x", h.Sum(nil)[:8]), "83b7ec355b565050"; got != want {
 		t.Errorf("digest %s, want %s", got, want)
+	}
+}
+
+func TestAShareIsPartOfTheWhole(t *testing.T) {
+	for _, v := range Variants {
+		var want, got []Observation
+		for o := range small.With(v).Each {
+			if o.Source%7 == 3 {
+				want = append(want, *o)
+			}
+		}
+		for o := range small.With(v).Share(3, 7) {
+			got = append(got, *o)
+		}
+		if len(want) == 0 || !slices.Equal(got, want) {
+			t.Errorf("%s: a share of %d observations differs from its %d in the whole", v, len(got), len(want))
+		}
 	}
 }
 

@@ -106,10 +106,7 @@ func (s *Swarm) generate(ctx context.Context) {
 		steps, made = steps[1:], next
 		return ctx.Err() == nil
 	}
-	for o := range s.network.Storm.Each {
-		if o.Source%s.share.Count != s.share.Index {
-			continue
-		}
+	for o := range s.network.Storm.Share(s.share.Index, s.share.Count) {
 		for len(steps) > 1 && o.TrueMS >= steps[0].ToMS {
 			if !finishStep() {
 				return
