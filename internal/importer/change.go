@@ -118,7 +118,11 @@ func (c *comparison) row(s *statement, last told) Report {
 	if !ownTime || last.gone() {
 		r.ObservedAt = c.asOf
 	}
-	switch same := !last.overtaken && value == last.value && uint64(uint32(last.seq)) == fingerprint(s); {
+	// Exports of one report differ in its location, since a fact has only a point.
+	// They are all other people's words, which nothing corrects at the same time.
+	same := !last.overtaken && value == last.value && (c.Own || uint64(uint32(last.seq)) == fingerprint(s))
+	last.overtaken = last.overtaken || c.Own && value != last.value
+	switch {
 	case s.Withdrawn && (last.seq == 0 || value == last.value && !last.overtaken):
 		return Report{}
 	case last.seq == 0:

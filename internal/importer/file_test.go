@@ -160,8 +160,12 @@ func TestWorkbooksKeepWhatCellsShowAndHold(t *testing.T) {
 		if must(book.SaveAs(path)); !strings.Contains(said(t, path, o), want) {
 			t.Errorf("got %s\nwant %s", said(t, path, o), want)
 		}
+		book, err = excelize.OpenFile(path) // one that has been saved puts new values in the wrong cells
+		must(err)
 	}
 	expect(cleanResult)
+	must(book.SetSheetRow("Sites", "B7", &[]any{"Annex", 4}), book.MergeCell("Sites", "D6", "D7"))
+	expect("shelter/Annex free_beds=4 2026-07-31T13:05:00Z")
 	must(book.SetCellValue("Sites", "C6", time.Date(2026, 1, 2, 0, 0, 0, 0, time.UTC)))
 	expect("is a date, not a number")
 	must(book.SetSheetRow("Sheet1", "A2", &[]any{"ID", "Free beds", "Updated", "Lat", "Lon"}))

@@ -288,7 +288,7 @@ func testExports(t *testing.T, l labtest.Lab) {
 	if _, err := d.source.Report(t.Context(), &client.Batch{Header: client.Header{Boot: "007"}, Observations: []client.Observation{
 		{Seq: 1<<60 + 1, Thing: "echo/" + odd, Attribute: "status", Value: client.Text("007")},
 		{Seq: 2, Thing: "echo/b", Attribute: "people", Value: client.Number(1234, -3), HomeOnly: true},
-		{Seq: 3, Thing: "echo/b", Attribute: "lit", Value: client.Bool(true)},
+		{Seq: 3, Thing: "echo/b", Attribute: "lit", Value: client.Bool(true), Location: []byte(`{"type":"LineString","coordinates":[[1,1],[2,2]]}`)},
 	}}); err != nil {
 		t.Fatal(err)
 	}

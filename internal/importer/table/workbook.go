@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,8 +12,8 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
-// maxUnzipped bounds a workbook, which the library holds in memory.
-const maxUnzipped = 256 << 20
+// maxUnzipped bounds a workbook, which the library holds in some 25 times as much memory.
+const maxUnzipped = 64 << 20
 
 // A sheet is the part of a workbook that has the wanted columns.
 type sheet struct {
@@ -120,11 +119,16 @@ func (s *sheet) cell(column Column, row, place int, shown []string) (c Cell, err
 	if err != nil {
 		return c, err
 	}
+	if c.Text == "" { // it may be in a merged range, whose value only its first cell shows
+		if c.Text, err = s.book.GetCellValue(s.name, at); err != nil {
+			return c, err
+		}
+		c.Text = column.text(c.Text)
+	}
 	kind, err := s.book.GetCellType(s.name, at)
 	if err != nil || kind != excelize.CellTypeUnset && kind != excelize.CellTypeNumber && kind != excelize.CellTypeDate {
 		return c, err
 	}
-	// The value of a merged range is held by its first cell, and is that of them all.
 	raw, err := s.book.GetCellValue(s.name, at, excelize.Options{RawCellValue: true})
 	if err != nil {
 		return c, err
@@ -137,7 +141,7 @@ func (s *sheet) cell(column Column, row, place int, shown []string) (c Cell, err
 		return c, err
 	}
 	held, err := strconv.ParseFloat(raw, 64)
-	if c.Text = cmp.Or(c.Text, Clean(raw)); err != nil || kind == excelize.CellTypeDate {
+	if err != nil || kind == excelize.CellTypeDate {
 		return Cell{Text: Clean(raw)}, nil //nolint:nilerr // it is text, or a date spelt as text
 	}
 	const spreadsheetDigits = 15
@@ -150,8 +154,8 @@ func (s *sheet) cell(column Column, row, place int, shown []string) (c Cell, err
 	return c, nil
 }
 
-// showsDate reports whether a cell's number format has a date in it. The numbers
-// of the built-in ones are from ECMA-376 part 1, section 18.8.30.
+// showsDate reports whether a cell's number format has a date in it. The built-in
+// formats are known by the numbers that excelize.NewStyle lists.
 func (s *sheet) showsDate(at string) bool {
 	id, _ := s.book.GetCellStyle(s.name, at) // a failure gives the plain style
 	style, err := s.book.GetStyle(id)
