@@ -23,6 +23,9 @@ The store's tiles already reduce any view to at most 2,000 things or 1,024 cells
 reads them as JSON into one GeoJSON source, which it can replace every few seconds and mark as stale without asking again.
 Mapbox vector tiles were not tried.
 
+At 2 million things, the tile that holds them all took twice as long as the table's scan (medians of 123 and 61 ms), since it
+projected every point. Comparing points with the cells' edges made it no dearer than the table (62 and 73 ms).
+
 ## What screenshots showed that tests had not
 
 - Roads and lines of one segment stood at their end vertex, so the sample's things hid each other at junctions. They now

@@ -154,7 +154,7 @@ func TestOnlyALabHasFaults(t *testing.T) {
 	s := &api.Server{Mux: http.NewServeMux()}
 	console.Mount(s, console.Config{})
 	w := httptest.NewRecorder()
-	s.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), "POST", "/console/cut", nil))
+	s.Mux.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), "POST", "/console/cut", nil))
 	if w.Code != http.StatusNotFound {
 		t.Errorf("a store outside a lab answers a cut with %d, want 404", w.Code)
 	}
