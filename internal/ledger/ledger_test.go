@@ -157,6 +157,25 @@ func (w *world) check(f *fixture) {
 		}
 		return true
 	}))
+	var paged []record.ID
+	var last *record.Record
+	for more, limit := true, len(scanned)/4+1; more; {
+		from := last
+		passed := func(r *record.Record) bool {
+			return from != nil && (record.Compare(r, from) <= 0 || r.Thing == from.Thing && r.Attribute == from.Attribute && numberOf(r) == numberOf(from))
+		}
+		var err error
+		more, err = f.Window(0, "", passed, limit, func(run []record.Record) bool {
+			for i := range run {
+				paged, last = append(paged, run[i].ID()), &run[i]
+			}
+			return true
+		})
+		f.must(err)
+	}
+	if !slices.Equal(paged, scanned) {
+		f.t.Fatalf("%s has %d observations in windows, and %d in one scan", f.home, len(paged), len(scanned))
+	}
 	for _, thing := range things {
 		history, err := f.History(thing)
 		f.must(err)

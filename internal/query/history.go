@@ -64,16 +64,16 @@ func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin fun
 		}
 		return nil
 	}, func(ctx context.Context, p record.Partition, emit func([]packedRun) error) error {
-		for ask := (historyAsk{Thing: req.Thing, Single: req.Thing != ""}); ; {
+		for ask := (historyAsk{Thing: req.Thing}); ; {
 			pages, _, err := historyQuery.Ask(ctx, r.store, []record.Partition{p}, began.Stale, ask)
 			if err != nil {
 				return err
 			}
 			page := pages[0]
-			if err := emit(page.Runs); err != nil || page.Next == nil {
+			if err := emit(page.Runs); err != nil || !page.More {
 				return err
 			}
-			ask = *page.Next
+			ask.After = &page.Last
 		}
 	})
 }
@@ -82,35 +82,37 @@ func twins(a, b *record.Record) bool {
 	return a.Seq == b.Seq && a.Teller.Session == b.Teller.Session && a.Attribute == b.Attribute
 }
 
-// A page of history ends at the end of a thing once it is full. It ends inside a
-// thing only when that alone would make too large a message.
+// A page of history ends at whichever of these it reaches first.
 const (
-	fullPage    = 16 << 20
-	largestPage = 64 << 20
+	pageRecords = 600_000
+	pageBytes   = 64 << 20
 	longestRun  = 4096
 )
 
-// A historyAsk asks for the rest of Thing if Single or Within is set, and
-// otherwise for the things after it.
+// A historyAsk asks for the history of Thing, or of all things if that is empty.
 type historyAsk struct {
-	Thing  string
-	Single bool
-	Within *bookmark
+	Thing string
+	After *bookmark
 }
 
-// A bookmark is a place in a thing's history that new records do not move.
+// A bookmark is a place in history that new records do not move.
 type bookmark struct {
-	Attribute, Network, Source, Boot string
-	Seq                              uint64
+	Thing, Attribute, Network, Source, Boot string
+	Seq                                     uint64
 }
 
 func bookmarkOf(r *record.Record) bookmark {
-	return bookmark{r.Attribute, r.Teller.Network, r.Teller.Source, r.Teller.Boot, r.Seq}
+	return bookmark{r.Thing, r.Attribute, r.Teller.Network, r.Teller.Source, r.Teller.Boot, r.Seq}
 }
 
-func (b bookmark) compare(c bookmark) int {
+// passed reports whether a record is at or before the bookmark, which may be nil.
+func (b *bookmark) passed(r *record.Record) bool {
+	if b == nil || r.Thing != b.Thing {
+		return b != nil && r.Thing < b.Thing
+	}
+	c := bookmarkOf(r)
 	return cmp.Or(cmp.Compare(b.Attribute, c.Attribute), cmp.Compare(b.Network, c.Network),
-		cmp.Compare(b.Source, c.Source), cmp.Compare(b.Boot, c.Boot), cmp.Compare(b.Seq, c.Seq))
+		cmp.Compare(b.Source, c.Source), cmp.Compare(b.Boot, c.Boot), cmp.Compare(b.Seq, c.Seq)) >= 0
 }
 
 type packedRun struct {
@@ -122,55 +124,41 @@ type packedRun struct {
 
 type historyPage struct {
 	Runs []packedRun
-	Next *historyAsk // nil on the last page
+	Last bookmark
+	More bool
 
 	size int
 	buf  []byte
 }
 
-// add packs a thing's sorted records from a bookmark on. If they do not all fit in
-// most bytes, it returns the bookmark of the first that is left.
-func (h *historyPage) add(records []record.Record, from *bookmark, most int) *bookmark {
-	if len(records) == 0 || strings.HasPrefix(records[0].Thing, store.PrivatePrefix) {
-		return nil
-	}
-	if from != nil {
-		at, _ := slices.BinarySearchFunc(records, *from, func(r record.Record, b bookmark) int { return bookmarkOf(&r).compare(b) })
-		records = records[at:]
-	}
+// add packs a thing's sorted records, and reports whether all fitted in most bytes.
+func (h *historyPage) add(records []record.Record, most int) bool {
 	for len(records) > 0 {
 		if h.size >= most {
-			return new(bookmarkOf(&records[0]))
+			return false
 		}
 		network, n := records[0].Teller.Network, 1
 		h.buf = record.AppendRow(h.buf[:0], nil, &records[0])
 		for ; n < len(records) && records[n].Teller.Network == network; n++ {
-			if (n >= longestRun || len(h.buf) >= fullPage) && !twins(&records[n-1], &records[n]) {
+			if (n >= longestRun || len(h.buf) >= pageBytes/4) && !twins(&records[n-1], &records[n]) {
 				break
 			}
 			h.buf = record.AppendRow(h.buf, &records[n-1], &records[n])
 		}
 		h.Runs = append(h.Runs, packedRun{Network: network, Count: n, Rows: slices.Clone(h.buf)})
-		h.size, records = h.size+len(h.buf), records[n:]
+		h.Last, h.size, records = bookmarkOf(&records[n-1]), h.size+len(h.buf), records[n:]
 	}
-	return nil
+	return true
 }
 
 var historyQuery = store.Query[historyAsk, historyPage]{
 	Name: "history",
 	Run: func(ctx context.Context, shards []store.Shard, ask historyAsk) (page historyPage, err error) {
-		if ask.Single || ask.Within != nil {
-			records, err := shards[0].History(ask.Thing)
-			if ask.Within = page.add(records, ask.Within, largestPage); ask.Within != nil || !ask.Single {
-				page.Next = &ask
-			}
-			return page, err
+		if strings.HasPrefix(ask.Thing, store.PrivatePrefix) {
+			return page, nil
 		}
-		err = shards[0].Scan(ask.Thing, func(run []record.Record) bool {
-			if rest := page.add(run, nil, largestPage); page.size >= fullPage {
-				page.Next = &historyAsk{Thing: strings.Clone(run[0].Thing), Within: rest}
-			}
-			return page.Next == nil && ctx.Err() == nil
+		page.More, err = shards[0].Window(ask.Thing, ask.After.passed, pageRecords, func(run []record.Record) bool {
+			return page.add(run, pageBytes) && ctx.Err() == nil
 		})
 		return page, cmp.Or(err, ctx.Err())
 	},

@@ -2,6 +2,7 @@ package query
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"entente/internal/record"
@@ -23,7 +24,7 @@ func TestAThingTooLargeForOnePageResumesAtItsBookmark(t *testing.T) {
 	var from *bookmark
 	for pages := 1; ; pages++ {
 		var page historyPage
-		from = page.add(records, from, 1)
+		done := page.add(slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return from.passed(&r) }), 1)
 		for _, packed := range page.Runs {
 			run, err := record.ReadRows(packed.Network, packed.Rows, packed.Count)
 			if err != nil || len(got) > 0 && twins(&got[len(got)-1], &run[0]) {
@@ -31,7 +32,7 @@ func TestAThingTooLargeForOnePageResumesAtItsBookmark(t *testing.T) {
 			}
 			got = append(got, run...)
 		}
-		if from == nil {
+		if from = &page.Last; done {
 			if pages < 8 || !reflect.DeepEqual(got, records) {
 				t.Errorf("%d pages have %d of %d records", pages, len(got), len(records))
 			}

@@ -34,6 +34,12 @@ func (s Shard) Scan(after string, yield func(run []record.Record) bool) error {
 	return s.ledger.Scan(s.Partition, after, yield)
 }
 
+// Window yields about limit records of History, of one thing or of all, after those
+// that passed accepts. It reports whether any may be left.
+func (s Shard) Window(thing string, passed func(*record.Record) bool, limit int, yield func(run []record.Record) bool) (bool, error) {
+	return s.ledger.Window(s.Partition, thing, passed, limit, yield)
+}
+
 // Receipts returns signed proofs of all of a thing's records.
 func (s Shard) Receipts(thing string) ([]block.Receipt, error) { return s.ledger.Receipts(thing) }
 

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+
+	"entente/internal/record"
+)
+
+// Window yields the next few records of a partition's history: about limit of
+// them, a thing at a time, in order, each observation once. It starts after those
+// that passed accepts, and covers only thing unless that is empty. It reports
+// whether any may be left. One thing can have more records than memory holds,
+// so only one block is unpacked at a time.
+func (l *Ledger) Window(p record.Partition, thing string, passed func(*record.Record) bool, limit int,
+	yield func(run []record.Record) bool,
+) (more bool, err error) {
+	w := window{passed: passed, limit: limit, stride: max(1, limit/2048)}
+	if err := l.fill(&w, p, thing); err != nil {
+		return false, err
+	}
+	var all []record.Record
+	for len(w.kept) > 0 {
+		first := w.kept[0][0].Thing
+		for _, rest := range w.kept {
+			first = min(first, rest[0].Thing)
+		}
+		all = all[:0]
+		for i, rest := range w.kept {
+			n := 0
+			for n < len(rest) && rest[n].Thing == first {
+				n++
+			}
+			all, w.kept[i] = append(all, rest[:n]...), rest[n:]
+		}
+		w.dropEmpty()
+		if !yield(record.Distinct(all)) {
+			return true, nil
+		}
+	}
+	return w.last != nil, nil
+}
+
+func (l *Ledger) fill(w *window, p record.Partition, thing string) error {
+	defer l.readers.enter()()
+	pieces, tail := l.contents(p, lanesOf(thing))
+	for _, piece := range pieces {
+		b, err := l.read(piece)
+		if err != nil {
+			return err
+		}
+		if thing == "" {
+			err = b.Each(w.take)
+		} else {
+			err = b.Select([]string{thing}, w.take)
+		}
+		if err != nil {
+			return err
+		}
+		w.keep()
+	}
+	for _, s := range tail {
+		if thing == "" {
+			w.take(s.Records)
+		} else {
+			w.take(about(s, thing))
+		}
+	}
+	// A tail has thousands of tiny sets, so they make one source.
+	slices.SortFunc(w.taken, func(a, b record.Record) int { return record.Compare(&a, &b) })
+	w.keep()
+	return nil
+}
+
+// A window gathers the least records of several sorted sources. Every stride-th
+// is a sample, and the samples say where the limit falls.
+type window struct {
+	passed        func(*record.Record) bool
+	limit, stride int
+
+	taken   []record.Record // of the present source
+	kept    [][]record.Record
+	count   int
+	samples []record.Record
+	last    *record.Record // nothing past it is wanted; nil until the limit is reached
+}
+
+// take adds what is wanted of some sorted records, and reports whether later ones may be.
+func (w *window) take(run []record.Record) bool {
+	from, to := sort.Search(len(run), func(i int) bool { return !w.passed(&run[i]) }), w.wanted(run)
+	w.taken = append(w.taken, run[min(from, to):to]...)
+	return to == len(run)
+}
+
+// wanted counts the sorted records up to last, with every copy and twin of it.
+func (w *window) wanted(run []record.Record) int {
+	if w.last == nil {
+		return len(run)
+	}
+	return sort.Search(len(run), func(i int) bool {
+		r := &run[i]
+		return record.Compare(r, w.last) > 0 && (r.Thing != w.last.Thing || r.Attribute != w.last.Attribute || numberOf(r) != numberOf(w.last))
+	})
+}
+
+// keep ends a source, and lets go of what now lies past the limit.
+func (w *window) keep() {
+	for i := w.stride - 1 - w.count%w.stride; i < len(w.taken); i += w.stride {
+		w.samples = append(w.samples, w.taken[i])
+	}
+	w.kept, w.count, w.taken = append(w.kept, slices.Clone(w.taken)), w.count+len(w.taken), w.taken[:0]
+	if most := w.limit / w.stride; len(w.samples) > most {
+		slices.SortFunc(w.samples, func(a, b record.Record) int { return record.Compare(&a, &b) })
+		w.samples, w.last = w.samples[:most], new(w.samples[most-1])
+		for i, records := range w.kept {
+			if w.kept[i] = records[:w.wanted(records)]; len(w.kept[i]) < cap(records)/2 {
+				w.kept[i] = slices.Clone(w.kept[i])
+			}
+		}
+	}
+	w.dropEmpty()
+}
+
+func (w *window) dropEmpty() {
+	w.kept = slices.DeleteFunc(w.kept, func(records []record.Record) bool { return len(records) == 0 })
+}
