@@ -21,7 +21,7 @@ type want struct {
 	from     string
 	after    time.Time // not to be asked for before
 	refusals int
-	news     bool // written since the watch began, so it goes ahead of the backlog
+	news     bool // small, or written since the watch began, so it goes ahead of the backlog
 }
 
 func (w want) rank() int {

@@ -12,6 +12,7 @@ import (
 
 	"entente/internal/frontier"
 	"entente/internal/host"
+	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -196,7 +197,7 @@ func (se *session) receive(from rpc.Endpoint, b bulletin, news bool) error {
 			se.debts[i].lacking = append(se.debts[i].lacking, span)
 			fallthrough
 		case slices.Contains(se.plan.relay, origin):
-			im.backlog.put(want{span: span, from: se.from, after: time.Now(), news: news})
+			im.backlog.put(want{span: span, from: se.from, after: time.Now(), news: news || span.Len() < ledger.SmallBlock})
 		case s.member(origin):
 			im.backlog.add(se.from, []frontier.Span{span}, detour)
 		}
