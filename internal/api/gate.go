@@ -36,6 +36,7 @@ var errFull = problem(http.StatusTooManyRequests, "this store is full; nothing i
 type gate struct {
 	mu             sync.Mutex
 	window, inside int
+	stretch        int       // of minWindow and slowSave
 	narrowed       time.Time // when the window last shrank
 	queue          fifo.List // of *pass
 
@@ -50,7 +51,15 @@ type pass struct {
 	called   chan struct{}
 }
 
-func newGate() *gate { return &gate{window: firstWindow} }
+func newGate() *gate { return &gate{window: firstWindow, stretch: 1} }
+
+// fit suits the gate to a network of so many stores. The window is shared out
+// between them all, and calls that carry only a few observations cost more than they move.
+func (g *gate) fit(stores int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stretch = max(1, stores/20)
+}
 
 // enter waits for room for a source's batch. Unless it fails, call leave.
 func (g *gate) enter(ctx context.Context, source string, rows int) (*pass, error) {
@@ -96,9 +105,9 @@ func (g *gate) leave(p *pass) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	switch slow := now.Sub(p.admitted) > slowSave+time.Duration(p.rows)*perRow; {
+	switch slow := now.Sub(p.admitted) > slowSave*time.Duration(g.stretch)+time.Duration(p.rows)*perRow; {
 	case slow && !p.admitted.Before(g.narrowed):
-		g.window, g.narrowed = max(g.window*2/3, minWindow), now
+		g.window, g.narrowed = max(g.window*2/3, minWindow*g.stretch), now
 	case !slow && g.queue.Len() > 0:
 		g.window = min(g.window+p.rows/4, maxWindow)
 	}

@@ -82,6 +82,9 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return malformed(err)
 	}
+	if m := s.Board.State().Map(s.Identity.Network); m != nil {
+		s.gate.fit(len(m.Stores))
+	}
 	pass, err := s.gate.enter(r.Context(), source.Name, batch.Count)
 	if err != nil {
 		return err

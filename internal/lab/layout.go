@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 
@@ -90,7 +91,13 @@ const loopback = "127.0.0.1"
 // reservePorts finds n free ports in a row, below those that the kernel hands
 // out. Other labs keep away from them until release is called, even while a node is down.
 func reservePorts(n int) (first int, release func(), err error) {
-	const lowest, highest, block = 10_000, 32_000, 100
+	const lowest, block = 10_000, 100
+	highest, handedOut := 32_000, 0
+	// Only Linux says where its range begins, and some machines begin it early.
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &handedOut); err == nil && handedOut > lowest+20*block {
+		highest = min(highest, handedOut)
+	}
 	// The port just below a row is its lock.
 	for range 200 {
 		first = lowest + block*rand.IntN(max(1, (highest-lowest-n)/block-1))

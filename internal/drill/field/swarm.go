@@ -180,7 +180,7 @@ func (s *Swarm) upload(ctx context.Context, d *device, told check.Tally) error {
 func (s *Swarm) each(ctx context.Context, devices []*device, do func(*device, check.Tally) error) error {
 	var workers errgroup.Group
 	var taken atomic.Int64
-	for range min(len(devices), 32*runtime.GOMAXPROCS(0), 512) {
+	for range min(len(devices), 32*runtime.GOMAXPROCS(0), 512, max(4, 6144/s.share.Count)) {
 		workers.Go(func() error {
 			told := check.Tally{}
 			defer s.tell(told)
