@@ -16,6 +16,8 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/inspect"
 	"entente/internal/memnet"
+	"entente/internal/record"
+	"entente/internal/timeline"
 	"entente/internal/treaty"
 	"entente/internal/trust"
 )
@@ -103,7 +105,10 @@ func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {
 		w.await(time.Minute, a.holds(counts{a.name: 600, b.name: 100}))
 		w.cut(a, b, memnet.Reset)
 		a.stores[4].stop()
-		a.populate(50)
+		a.populate(49)
+		last := a.report("crew", 2, "bridge/last", "closed")
+		a.save(last)
+		time.Sleep(time.Second)
 		file, before := a.backup(), a.status()
 		if report, err := inspect.Archive(bytes.NewReader(file)); err != nil || len(report.Problems) > 0 || report.Sealed < 751 {
 			w.Fatalf("the backup is %+v, %v", report, err)
@@ -127,6 +132,14 @@ func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {
 		}
 		if again := a.restore(file); again.Added != 0 || again.Documents != 0 {
 			w.Errorf("a second restore gave %+v", again)
+		}
+
+		time.Sleep(time.Second)
+		next, tick := a.report("crew", 2, "bridge/last", "open").Stamp, record.Tick.Milliseconds()
+		floor, related := a.stores[0].Keeper.Order().Floor(
+			timeline.EraKey{Network: a.name, Era: next.Era}, int64(next.Earliest)*tick, timeline.EraKey{Network: a.name, Era: last.Stamp.Era})
+		if next.Era == last.Stamp.Era || !related || floor <= int64(last.Stamp.Latest)*tick {
+			w.Errorf("a report after the restore, %+v, is not provably later than one before the backup, %+v", next, last.Stamp)
 		}
 
 		// What was restored is passed on, and survives a restart.

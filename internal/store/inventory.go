@@ -214,9 +214,9 @@ func (s *Store) listQuery() Query[inventory.Scope, listing] {
 // takeInventory signs what this network holds now, and says which stores listed it.
 func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, []listing, error) {
 	// The order is the proof: read the clock, then meet a majority, then look.
-	now, ok := s.Keeper.Floor()
-	if !ok {
-		return nil, nil, fmt.Errorf("%w: %s cannot tell the time", rpc.ErrUnavailable, s.name)
+	now, err := s.Keeper.Now(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	listings, _, err := s.listQuery().Ask(ctx, s, nil, false, scope)
 	if err != nil {

@@ -185,6 +185,11 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 		u.refuse(err)
 		return nil
 	}
+	if of.Network == s.home {
+		if err := s.Keeper.Follow(ctx, v.Head.Era, v.Head.MS); err != nil {
+			return err
+		}
+	}
 	// A replica that took over from the importer may be a moment behind.
 	const patience = 3 * time.Second
 	for start := time.Now(); ; {
