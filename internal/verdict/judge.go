@@ -222,11 +222,12 @@ func confidence(c *Claim) int {
 // sized returns a slice of length n, with whatever s held before.
 func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
-// open drops from a list, in place, the claims that have been given a role.
+// open drops from a list, in place, the claims that have been given a role. The
+// list as a whole still holds each claim once.
 func (j *Judge) open(list []int32) []int32 {
 	kept := 0
-	for _, i := range list {
-		list[kept] = i // so that the test below needs no branch
+	for at, i := range list {
+		list[at], list[kept] = list[kept], i // so that the test below needs no branch
 		if j.inputs[i].Role == undecided {
 			kept++
 		}

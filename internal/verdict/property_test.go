@@ -162,6 +162,37 @@ func TestTellerNumbersChangeNothing(t *testing.T) {
 	})
 }
 
+// Crossings that contradict each other can make each of two claims provably the
+// later. Both then count, once each, whether they are of one source or of two.
+func TestClaimsThatAreEachTheLaterBothCount(t *testing.T) {
+	circles := 0
+	eachWorld(t, func(w *world, _ []record.Record) error {
+		const at, window = 1800_000, 600_000
+		for era := record.Era(2); int(era) <= w.eras; era++ {
+			a, b := timeline.EraKey{Network: "norvale", Era: 1}, timeline.EraKey{Network: "norvale", Era: era}
+			there, related := w.policy.Order.Floor(a, at, b)
+			back, _ := w.policy.Order.Floor(b, at, a)
+			if !related || min(there, back) <= at {
+				continue
+			}
+			circles++
+			for _, second := range []string{"ann", "bo"} {
+				v := sharedJudge.Decide(w.policy, w.thing, "status", []verdict.Claim{
+					{Teller: record.Intern("norvale", "ann", "1", "test", "officer"), Stamp: record.Stamp{Era: 1, Earliest: at / 250, Latest: at / 250}},
+					{Teller: record.Intern("norvale", second, "2", "test", "officer"), Stamp: record.Stamp{Era: era, Earliest: at / 250, Latest: at / 250}},
+				}, nil)
+				if x, y := v.Inputs[0], v.Inputs[1]; (second == "ann" || min(there, back) > at+window) && (!x.Role.Counted() || !y.Role.Counted()) {
+					return fmt.Errorf("ann is %v and %s is %v", x.Role, second, y.Role)
+				}
+			}
+		}
+		return nil
+	})
+	if circles == 0 {
+		t.Error("no world had such crossings")
+	}
+}
+
 func supersedes(y, x *record.Record) bool {
 	return verdict.Supersedes(new(verdict.ClaimOf(y)), new(verdict.ClaimOf(x)))
 }
