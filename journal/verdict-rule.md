@@ -80,7 +80,16 @@ z (3, at 10 to 20), each replaces another in a circle, and what survives depends
 transitive, but a late retry then drops a restarted device's report, and brings an old report back into the inputs. The
 rule taken is a higher number, in the same era, that *starts* no earlier. It is transitive, a retry does not disturb it, and
 no true stamp of the higher number can be provably before what it dropped. The price is one kept claim for each era in which
-a source spoke. A device that renumbers and sends no time token stays indistinguishable from late delivery.
+a source spoke.
+
+**A device that renumbers and sends no time token** was at first pruned like a late delivery, unflagged. Only its own clock
+tells the two apart, and a clock set back 40 minutes looks the same, so the reading may call a person but must not pick
+the value. Pruning now also needs a reading that is no earlier, which keeps the order transitive. "Or is provably later"
+would prune more, but is not transitive. Keeping those claims was not enough: a claim kept only for its reading could
+outlive a provable restart in step 3 and win, so that readings would have reached values. Such a claim is therefore replaced
+before time is asked, and `TestDeviceClocksChangeNoValueOrWeight` holds that. The flag compares with every higher number and
+not only the winner, or a retry stamped in a new era would bring a pruned report back to escalate the fact. The price is
+one kept claim for each step back of a clock, and a false alarm, until the clock catches up, from a device without tokens.
 
 **The cap is a multiple of the heaviest report**, not of the class's weight, so it ages with the reports. Otherwise a
 thousand stale reports would fill it. It is below the margin, so a hundred of one network's top level cannot outvote one of

@@ -119,7 +119,8 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author string)
 				if out.last == nil || in.Seq > out.last.Seq {
 					out.last = &in
 				}
-			case in.Ruling != nil, in.Role == verdict.RoleSupports.String(), in.Role == verdict.RoleOpposes.String():
+			case in.Ruling != nil, in.Role == verdict.RoleSupports.String(), in.Role == verdict.RoleOpposes.String(),
+				slices.Contains(in.Flags, verdict.ReadsLater.Names()[0]):
 				out.pressing = append(out.pressing, in.ID)
 			default:
 				out.rest = append(out.rest, in.ID)

@@ -58,7 +58,8 @@ func chain(run []record.Record, at int) int {
 		}
 		x.Lineage, _ = verdict.LineageOf(a)
 		y.Lineage, _ = verdict.LineageOf(b)
-		x.Seq, x.Stamp, y.Seq, y.Stamp = a.Seq, a.Stamp, b.Seq, b.Stamp
+		x.Seq, x.Stamp, x.Reading = a.Seq, a.Stamp, a.ObservedAt
+		y.Seq, y.Stamp, y.Reading = b.Seq, b.Stamp, b.ObservedAt
 		if y.Lineage != verdict.FirstHand || !verdict.Supersedes(&y, &x) {
 			break
 		}

@@ -157,6 +157,26 @@ func TestARestartedCountIsHeard(t *testing.T) {
 	}
 }
 
+// With no time token only the device's clock can tell of a restart, or of a new report under an old number.
+func TestARestartedCountWithoutATokenIsEscalated(t *testing.T) {
+	untimed := func(seq uint64, reading int64, value string) record.Record {
+		r := report(tellerOf(0, 1, 3), seq, 0, value)
+		r.Stamp.Earliest, r.ObservedAt = record.NoEarliest, reading
+		return r
+	}
+	records := []record.Record{untimed(1, 10, "open"), untimed(900, 20, "open"), untimed(1, 30, "closed")}
+	for seed := range uint64(20) {
+		p := filled(policyWith(t, "1", inStep()))
+		for _, run := range scrambled(rand.New(rand.NewPCG(seed, 0)), records) {
+			p.Apply(run, nil)
+		}
+		v := look(p).Verdicts[bridge]
+		if v.Value.Text != "open" || v.Rank == 0 || len(v.Inputs) != 2 || v.Inputs[1].Weight != 0 || !slices.Contains(v.Inputs[1].Flags, "reads-later") {
+			t.Fatalf("seed %d: got %+v", seed, v)
+		}
+	}
+}
+
 func TestTheDigestCoversEveryPartOfAnInput(t *testing.T) {
 	policy := policyWith(t, "1", inStep())
 	digests := map[record.Sum]string{}

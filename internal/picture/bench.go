@@ -31,7 +31,6 @@ type docket struct {
 
 // A detail is what a verdict.Claim leaves out of a claim.
 type detail struct {
-	reading  int64
 	value    uint64 // the mantissa, or the hash of the text
 	hash     uint64 // of the stamped observation, once weighed
 	extra    int32  // one more than an index of the bench's extras, or zero
@@ -68,13 +67,13 @@ func (b *bench) copy(p *Partition, id uint32) {
 		c := &held[i]
 		s := &p.shapes[c.shape]
 		p.unpack(c, &claims[i])
-		details[i] = detail{reading: c.reading, value: uint64(claims[i].Value.Mant), homeOnly: s.marks&isHomeOnly != 0}
+		details[i] = detail{value: uint64(claims[i].Value.Mant), homeOnly: s.marks&isHomeOnly != 0}
 		if hasText(s.kind) {
 			details[i].value = p.words.at(uint32(p.numbers(c).mant)).hash
 		}
 		if s.marks&hasExtra != 0 {
 			b.extras = append(b.extras, p.extra(c))
-			details[i].extra, details[i].reading = int32(len(b.extras)), b.extras[len(b.extras)-1].reading
+			details[i].extra = int32(len(b.extras))
 		}
 	}
 }
@@ -96,7 +95,7 @@ func (b *bench) record(key answer.Key, i int) (record.Record, record.ID) {
 	c, d := &b.claims[i], &b.details[i]
 	r := record.Record{
 		Thing: key.Thing, Attribute: key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
-		ObservedAt: d.reading, Stamp: c.Stamp, Confidence: c.Confidence, HomeOnly: d.homeOnly,
+		ObservedAt: c.Reading, Stamp: c.Stamp, Confidence: c.Confidence, HomeOnly: d.homeOnly,
 	}
 	if d.extra == 0 {
 		return r, r.IDWith(record.ExtraDigest{})

@@ -136,7 +136,10 @@ func (t *tables) unpack(c *claim, out *verdict.Claim) {
 	s, n := &t.shapes[c.shape], t.numbers(c)
 	out.Teller, out.Seq, out.Confidence, out.Lineage = record.TellerAt(c.teller), n.seq, s.confidence, s.lineage
 	out.Stamp = record.Stamp{Era: s.era, Earliest: c.earliest, Latest: c.latest}
-	out.Value, out.Ref = t.value(s.kind, n.mant, s.exp), ""
+	out.Value, out.Reading, out.Ref = t.value(s.kind, n.mant, s.exp), c.reading, ""
+	if s.marks&hasExtra != 0 {
+		out.Reading = t.extras.at(uint32(c.reading)).reading
+	}
 	switch s.lineage {
 	case verdict.Bulletin:
 		out.Ref = t.bulletin(c)

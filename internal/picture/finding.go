@@ -44,7 +44,7 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 		sum += detail.hash
 		f.inputs++
 		f.authorities |= b.authorityBit(c.Teller)
-		if lead < 0 || billing[in.Role] <= billing[f.Inputs[lead].Role] && b.compareInputs(&f, d, i, lead) < 0 {
+		if lead < 0 || billingOf(in) <= billingOf(&f.Inputs[lead]) && b.compareInputs(&f, d, i, lead) < 0 {
 			lead = i
 		}
 		if d.located && detail.extra != 0 && in.Weight > 0 {
@@ -77,11 +77,18 @@ var billing = func() (rank [256]uint8) {
 	return rank
 }()
 
+func billingOf(in *verdict.Input) uint8 {
+	if in.Flags&verdict.ReadsLater != 0 {
+		return billing[verdict.RoleWithdrawal]
+	}
+	return billing[in.Role]
+}
+
 // compareInputs gives the order in which a weighed fact's inputs are listed. It
 // is the same on every node, and promises nothing about time.
 func (b *bench) compareInputs(f *finding, d docket, i, j int) int {
 	x, y := &f.Inputs[i], &f.Inputs[j]
-	if c := cmp.Compare(billing[x.Role], billing[y.Role]); c != 0 {
+	if c := cmp.Compare(billingOf(x), billingOf(y)); c != 0 {
 		return c
 	}
 	if c := cmp.Compare(y.Weight, x.Weight); c != 0 {
@@ -101,7 +108,7 @@ func (b *bench) hashInput(c *verdict.Claim, d *detail, in *verdict.Input) uint64
 	le.PutUint64(buf[0:], c.Teller.Hash)
 	le.PutUint64(buf[8:], c.Seq)
 	le.PutUint64(buf[16:], d.value)
-	le.PutUint64(buf[24:], uint64(d.reading))
+	le.PutUint64(buf[24:], uint64(c.Reading))
 	le.PutUint64(buf[32:], uint64(c.Stamp.Era))
 	le.PutUint64(buf[40:], uint64(uint32(c.Stamp.Earliest))<<32|uint64(uint32(c.Stamp.Latest)))
 	le.PutUint64(buf[48:], uint64(uint16(c.Value.Exp))<<40|uint64(c.Value.Kind)<<32|uint64(c.Confidence)<<24|

@@ -33,6 +33,5 @@ func (t *tables) sameSlot(a, b *claim) bool {
 
 // sameExtra reports whether two claims agree in what a verdict.Claim leaves out.
 func (t *tables) sameExtra(a, b *claim) bool {
-	ae, be := t.extra(a), t.extra(b)
-	return ae.reading == be.reading && ae.digest == be.digest
+	return t.extra(a).digest == t.extra(b).digest
 }

@@ -29,6 +29,7 @@ type Claim struct {
 	Seq        uint64
 	Value      record.Value
 	Stamp      record.Stamp
+	Reading    int64 // the device's own clock, or record.NoReading; it reaches no value or status
 	Confidence uint8 // 1 to 100, or 0 when not given
 	Lineage    Lineage
 	Ref        string // Extra.Bulletin for a Bulletin, Extra.Ruling for a Ruling, else ""
@@ -37,7 +38,7 @@ type Claim struct {
 // ClaimOf returns the claim that a record makes. It shares the record's strings.
 func ClaimOf(r *record.Record) Claim {
 	lineage, ref := LineageOf(r)
-	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.Confidence, lineage, ref}
+	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence, lineage, ref}
 }
 
 // LineageOf returns the Lineage and Ref of a record's claim.
@@ -68,7 +69,8 @@ func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 //
 // A higher sequence number is not enough: x may come from a device that has
 // restarted its numbering. It cannot be provably later than y, though, unless
-// it starts later.
+// it starts later. A device that sends no time token gives no start, and then
+// only its own clock can hint at the restart.
 func Supersedes(y, x *Claim) bool {
 	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || y.Stamp.Era != x.Stamp.Era {
 		return false
@@ -77,5 +79,5 @@ func Supersedes(y, x *Claim) bool {
 		return y.Teller == x.Teller && y.Ref == x.Ref && y.Value == x.Value &&
 			y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 	}
-	return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
+	return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest && y.Reading >= x.Reading
 }

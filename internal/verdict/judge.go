@@ -30,12 +30,15 @@ type Judge struct {
 	rulings  []int32   // standing rulings
 	repeats  []int32   // standing repeats
 	unmapped []int32   // inputs with that role
+	doubted  []doubted // inputs flagged ReadsLater
 	shared   [][]int32 // for each source or issuer with several standing claims, those
 
 	spare     []int32
 	seen      []uint64 // a hash table of sources
 	eras      eras
-	later     horizon                    // for whichever set is in hand
+	later     horizon // for whichever set is in hand
+	told      horizon // the inputs of the source in hand
+	higher    staircase
 	credible  [treaty.MaxClasses]horizon // the credible claims of a class or higher
 	copies    []identified
 	issued    []issued
@@ -49,10 +52,12 @@ type note struct {
 	earliest, latest int64 // milliseconds, or noEarliest and noLatest
 	witness          uint32
 	era              int32 // an index into eras
+	toNarrowest      int32 // added to the claim's index, gives that of its narrowest copy
 	network          uint8 // the bloc's: standing.member, or 0 for a bulletin
 	barred           Role  // see standing.barred
 	credible         bool
 	crowded          bool
+	outnumbered      bool // only its reading keeps it from being superseded
 }
 
 // Decide returns the verdict on a fact. Claims may come in any order, and any
@@ -98,7 +103,7 @@ func (j *Judge) read() {
 	claims := j.claims
 	j.inputs, j.notes = sized(j.inputs, len(claims)), sized(j.notes, len(claims))
 	j.crowd, j.tellings, j.counted, j.shared = j.crowd[:0], j.tellings[:0], j.counted[:0], j.shared[:0]
-	j.rulings, j.repeats, j.unmapped = j.rulings[:0], j.repeats[:0], j.unmapped[:0]
+	j.rulings, j.repeats, j.unmapped, j.doubted = j.rulings[:0], j.repeats[:0], j.unmapped[:0], j.doubted[:0]
 
 	shift := 28
 	for 1<<(32-shift) < 8*len(claims) {
@@ -116,7 +121,8 @@ func (j *Judge) read() {
 		c, n := &claims[i], &notes[i]
 		s := j.policy.standing(c.Teller)
 		inputs[i] = Input{Class: s.class()}
-		n.era, n.network, n.barred, n.crowded = j.eras.index(c, s.member()), s.member(), s.barred(), false
+		n.era, n.network, n.barred, n.crowded, n.outnumbered = j.eras.index(c, s.member()), s.member(), s.barred(), false, false
+		n.toNarrowest = 0
 		n.earliest, n.latest = j.eras.all[n.era].bounds(c.Stamp)
 		n.credible = min(int(s.class())-j.terms.CredibleClass, confidence(c)-j.terms.CredibleConfidence) >= 0
 
@@ -195,6 +201,9 @@ func (j *Judge) labelAndRank(v *Verdict) {
 			escalated = escalated || v.Status != Settled || !agrees(j.rule, &v.Value, ruled)
 			hazard, pending = hazard || isHazard(j.rule, ruled), true
 		}
+	}
+	for _, i := range j.unheard(v) {
+		escalated, hazard = true, hazard || isHazard(j.rule, &j.claims[i].Value)
 	}
 	if !escalated {
 		return

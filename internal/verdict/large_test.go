@@ -34,6 +34,9 @@ var shapes = []struct {
 	{"restarts", func(i int, c *verdict.Claim) {
 		c.Teller, c.Seq, c.Stamp = largeTeller(0, 0), uint64(1e9-i), record.Stamp{Era: record.Era(i % 1000), Earliest: int32(i), Latest: int32(i)}
 	}, verdict.Unopposed},
+	{"backward", func(i int, c *verdict.Claim) {
+		c.Teller, c.Seq, c.Reading, c.Stamp.Earliest = largeTeller(0, 0), uint64(i), int64(-i), int32(i-1e6)
+	}, verdict.Unopposed},
 	{"bulletins", func(i int, c *verdict.Claim) { c.Lineage, c.Ref = verdict.Bulletin, fmt.Sprint(i%1000, ":", i%3000) }, verdict.Unopposed},
 	{"rulings", func(i int, c *verdict.Claim) {
 		if i%2 == 0 {

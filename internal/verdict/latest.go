@@ -24,11 +24,15 @@ func (j *Judge) takeLatest() {
 		if stream, rest = j.cut(rest, sameStream); len(stream) == 1 {
 			continue
 		}
-		lineage, left := j.claims[stream[0]].Lineage, stream[:0]
+		lineage, left, sure := j.claims[stream[0]].Lineage, stream[:0], len(j.doubted)
 		ordered := lineage != Bulletin && lineage != Unreadable
+		j.told.reset()
 		for more := stream; len(more) > 0; {
 			if session, more = j.cut(more, sameSession); len(session) > 1 {
 				session = j.foldCopies(j.dropSuperseded(session))
+			}
+			if ordered {
+				j.doubt(session)
 			}
 			if ordered && len(session) > 1 {
 				session = j.latestOfSession(session)
@@ -37,6 +41,7 @@ func (j *Judge) takeLatest() {
 		}
 		if ordered {
 			j.share(j.replaceEarlier(left))
+			j.flagDoubted(sure)
 		}
 	}
 }
@@ -61,18 +66,18 @@ func (j *Judge) dropSuperseded(session []int32) []int32 {
 	if j.claims[session[0]].Lineage == Bulletin {
 		return j.dropLaterTellings(session)
 	}
-	higher := &j.later // in raw ticks, unlike every other horizon: step 1 reads no policy
-	higher.reset()
+	j.higher = j.higher[:0]
 	var run []int32
 	for rest := session; len(rest) > 0; {
 		run, rest = j.cut(rest, sameSeq)
 		for _, i := range run {
-			if m := higher.mark(j.notes[i].era); m.held && m.newest >= int64(j.claims[i].Stamp.Earliest) {
+			reading, found := j.higher.newestReading(&j.claims[i])
+			if j.notes[i].outnumbered = found; found && reading >= j.claims[i].Reading {
 				j.inputs[i].Role = RoleSuperseded
 			}
 		}
 		for _, i := range run {
-			higher.add(j.notes[i].era, int64(j.claims[i].Stamp.Earliest))
+			j.higher.add(&j.claims[i])
 		}
 	}
 	return j.open(session)
@@ -97,11 +102,20 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 			return record.CompareCopies(a.Stamp, a.Teller, b.Stamp, b.Teller)
 		})
 		twins := j.copies[0].id != j.copies[len(run)-1].id
+		var kept, narrowest int32
 		for k, c := range j.copies {
-			if k > 0 && c.id == j.copies[k-1].id {
+			switch {
+			case k == 0 || c.id != j.copies[k-1].id:
+				kept, narrowest = c.claim, c.claim
+			case j.notes[kept].outnumbered && !j.notes[c.claim].outnumbered:
+				// Had its reading been earlier, the other would have been superseded.
+				j.inputs[kept].Role, j.inputs[kept].Flags = RoleCopy, 0
+				kept, j.notes[c.claim].toNarrowest = c.claim, narrowest-c.claim
+			default:
 				j.inputs[c.claim].Role = RoleCopy
-			} else if twins {
-				j.inputs[c.claim].Flags |= Twin
+			}
+			if twins {
+				j.inputs[kept].Flags |= Twin
 			}
 		}
 	}
@@ -117,7 +131,12 @@ type identified struct {
 // first, a device that restarted its numbering would never be heard again.
 func (j *Judge) latestOfSession(session []int32) []int32 {
 	highest := j.claims[session[0]].Seq
-	latest, older := j.cut(j.replaceEarlier(session), sameSeq)
+	for _, i := range session {
+		if j.notes[i].outnumbered {
+			j.inputs[i].Role = RoleReplaced
+		}
+	}
+	latest, older := j.cut(j.replaceEarlier(j.open(session)), sameSeq)
 	j.giveRole(older, RoleReplaced)
 	for _, i := range latest {
 		if j.claims[i].Seq < highest {

@@ -36,7 +36,7 @@ func TestAgreesWithTheDrillsModel(t *testing.T) {
 			}
 			o := check.Observation{Network: r.Teller.Network, Authority: r.Teller.Authority, Level: r.Teller.Level,
 				Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq,
-				Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, Confidence: r.Confidence}
+				Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: r.Confidence}
 			if r.Extra != nil {
 				o.Extra = *r.Extra
 			}
@@ -47,8 +47,8 @@ func TestAgreesWithTheDrillsModel(t *testing.T) {
 		}
 		got := decide(&sharedJudge, verdict.NewPolicy(w.policy.Treaty, nil, w.policy.Order, ""), kept)
 		want := (&check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}).Decide(held)
-		if got.Rule.String() != want.Rule || got.Value != want.Value {
-			return fmt.Errorf("%v by %v; the model says %v by %s", got.Value, got.Rule, want.Value, want.Rule)
+		if got.Rule.String() != want.Rule || got.Value != want.Value || got.Rank > 0 != want.Escalated {
+			return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, escalated %t", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Escalated)
 		}
 		return nil
 	})

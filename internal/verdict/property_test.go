@@ -77,6 +77,7 @@ func (w *world) record(earlier []record.Record) record.Record {
 	r := record.Record{Thing: w.thing, Attribute: "status", Seq: w.Uint64N(4), Stamp: w.stamp(), Confidence: pick[uint8](w, 0, 0, 1, 70),
 		Teller: record.Intern(network, fmt.Sprint("s", source), pick(w, "a", "a", "b"), "test", level),
 		Value:  record.TextValue(pick(w, "open", "open", "open", "closed", "odd", "odder"))}
+	r.ObservedAt = pick(w, record.NoReading, int64(r.Seq), int64(r.Seq), w.Int64N(6))
 	if w.IntN(3) == 0 {
 		r.Value = pick(w, record.NumberValue(95+w.Int64N(15), 0), record.NumberValue(100, 0), record.BoolValue(true), record.Value{Kind: record.Withdrawn})
 	}
@@ -172,7 +173,8 @@ func TestClaimsThatAreEachTheLaterBothCount(t *testing.T) {
 			a, b := timeline.EraKey{Network: "norvale", Era: 1}, timeline.EraKey{Network: "norvale", Era: era}
 			there, related := w.policy.Order.Floor(a, at, b)
 			back, _ := w.policy.Order.Floor(b, at, a)
-			if !related || min(there, back) <= at {
+			_, aCapped := w.policy.Order.Cap(a)
+			if _, bCapped := w.policy.Order.Cap(b); !related || aCapped || bCapped || min(there, back) <= at {
 				continue
 			}
 			circles++
@@ -212,6 +214,29 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 		}
 		return w.sameOutcome(records, w.policy, held)
 	})
+}
+
+func TestDeviceClocksChangeNoValueOrWeight(t *testing.T) {
+	escalations := 0
+	eachWorld(t, func(w *world, records []record.Record) error {
+		want, claims := decide(&sharedJudge, w.policy, records), make([]verdict.Claim, len(records))
+		for i := range records {
+			claims[i] = verdict.ClaimOf(&records[i])
+			claims[i].Reading = record.NoReading
+		}
+		got := sharedJudge.Decide(w.policy, w.thing, "status", claims, func(i int) record.ID { return records[i].ID() })
+		sameWeight := func(a, b verdict.Input) bool { return a.Weight == b.Weight }
+		if got.Rule != want.Rule || got.Value != want.Value || got.Rank > want.Rank || !slices.EqualFunc(got.Inputs, want.Inputs, sameWeight) {
+			return fmt.Errorf("without readings %+v, with them %+v", got, want)
+		}
+		if got.Rank == 0 && want.Rank > 0 {
+			escalations++
+		}
+		return nil
+	})
+	if escalations == 0 {
+		t.Error("no reading escalated a fact")
+	}
 }
 
 func TestRepeatsChangeNothing(t *testing.T) {

@@ -28,7 +28,7 @@ var update = flag.Bool("update", false, "rewrite the expected output of the scri
 //	cap NETWORK TIME
 //	decide                      print the verdict; the indented lines are the expected output
 //
-// The keys are seq, boot, era, confidence, copies (from that many sources), cites, repeats, bulletin, weighed and unknown.
+// The keys are seq, boot, era, reads (the device's clock), confidence, copies (from that many sources), cites, repeats, bulletin, weighed and unknown.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -103,6 +103,10 @@ func (s *script) report(name string, words []string) {
 	}
 	r := record.Record{Thing: s.thing, Attribute: s.attribute, Stamp: parseStamp(words[3]), Seq: uint64(must(strconv.Atoi(keys["seq"])))}
 	r.Stamp.Era, r.Confidence = record.Era(must(strconv.Atoi(keys["era"]))), uint8(must(strconv.Atoi(keys["confidence"])))
+	r.ObservedAt = record.NoReading
+	if reads, ok := keys["reads"]; ok {
+		r.ObservedAt = must(time.ParseDuration(reads)).Microseconds()
+	}
 	if r.Value.UnmarshalJSON([]byte(words[2])) != nil {
 		r.Value = record.TextValue(words[2])
 	}

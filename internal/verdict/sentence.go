@@ -40,7 +40,7 @@ func (v Verdict) Sentence() string {
 		sentence = fmt.Sprintf("Settled as %s by a ruling", value)
 	}
 	if v.Rank > 0 {
-		sentence += "; it is escalated for an unmapped level or a ruling that awaits agreement"
+		sentence += "; it is escalated for an unmapped level, a ruling that awaits agreement, or a device that may have restarted its numbering"
 	}
 	return sentence + "."
 }

@@ -35,6 +35,9 @@ type claim struct {
 	confidence int64
 	role       string
 	weight     int64
+
+	outnumbered bool // only its reading keeps it from being superseded
+	readsLater  bool
 }
 
 func (c *claim) lineage() string {
@@ -156,7 +159,9 @@ func (m *Model) inputs(held []Held) []*claim {
 				if k.lineage == "bulletin" {
 					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 				}
-				return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
+				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
+				x.outnumbered = x.outnumbered || outnumbers
+				return outnumbers && y.ObservedAt >= x.ObservedAt
 			})
 		}))
 	}
@@ -173,11 +178,20 @@ func (m *Model) replaceOlder(claims []*claim) {
 func (m *Model) latestOfSources(claims []*claim) {
 	for _, told := range groupBy(claims, func(c *claim) [3]string { return [3]string{c.Network, c.Source, c.lineage()} }) {
 		for _, session := range groupBy(told, func(c *claim) string { return c.Boot }) {
-			m.replaceOlder(session)
+			give("replaced", where(session, func(c *claim) bool { return c.outnumbered }))
+			m.replaceOlder(left(session))
 			highest := slices.MaxFunc(left(session), func(a, b *claim) int { return cmp.Compare(a.Seq, b.Seq) })
 			give("replaced", where(session, func(c *claim) bool { return c.Seq != highest.Seq }))
 		}
 		m.replaceOlder(left(told))
+		lead := m.leadOf(told)
+		for _, x := range told {
+			newest := int64(record.NoReading)
+			for _, y := range where(told, func(y *claim) bool { return y.Boot == x.Boot && y.Seq > x.Seq }) {
+				newest = max(newest, y.ObservedAt)
+			}
+			x.readsLater = x.role == "replaced" && newest != record.NoReading && x.ObservedAt > newest && lead(x) == 0
+		}
 	}
 	give("withdrawal", where(left(claims), withdrawn))
 	give("repeat", where(left(claims), func(c *claim) bool { return c.lineage() == "repeat" }))
@@ -227,14 +241,17 @@ func (m *Model) credible(c *claim) bool {
 	return c.class >= m.Treaty.CredibleClass && c.confidence >= int64(m.Treaty.CredibleConfidence)
 }
 
-// weigh is steps 5 and 6. It returns the counted claims.
-func (m *Model) weigh(standing []*claim, rule *treaty.Rule) []*claim {
+// overtakenBy returns the test of step 5.
+func (m *Model) overtakenBy(standing []*claim, rule *treaty.Rule) func(*claim) bool {
 	leads := make([]func(*claim) int64, len(m.Treaty.Classes))
 	for class := range leads {
 		leads[class] = m.leadOf(where(standing, func(c *claim) bool { return m.credible(c) && c.class >= class }))
 	}
-	giveUnlessAll("set-aside", standing, func(c *claim) bool { return leads[c.class](c) > rule.Window.Milliseconds() })
-	counted := left(standing)
+	return func(c *claim) bool { return leads[c.class](c) > rule.Window.Milliseconds() }
+}
+
+// weigh is step 6.
+func (m *Model) weigh(counted []*claim, rule *treaty.Rule) {
 	lead := m.leadOf(counted)
 	for _, shares := range groupBy(counted, func(c *claim) [2]string { return c.witness }) {
 		for _, c := range shares {
@@ -242,5 +259,4 @@ func (m *Model) weigh(standing []*claim, rule *treaty.Rule) []*claim {
 			c.weight = (fresh >> (lead(c) / rule.HalfLife.Milliseconds())) / int64(len(shares))
 		}
 	}
-	return counted
 }

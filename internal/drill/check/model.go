@@ -16,6 +16,7 @@ import (
 type Verdict struct {
 	Status, Rule string
 	Value        record.Value
+	Escalated    bool
 	inputs       []*claim
 }
 
@@ -25,7 +26,10 @@ func (m *Model) Decide(held []Held) Verdict {
 	inputs := m.inputs(held)
 	m.latestOfSources(where(inputs, func(c *claim) bool { return c.lineage() != "bulletin" }))
 	m.bulletinsOnce(where(inputs, func(c *claim) bool { return c.lineage() == "bulletin" }))
-	counted := m.weigh(left(inputs), rule.Rule)
+	overtaken := m.overtakenBy(left(inputs), rule.Rule)
+	giveUnlessAll("set-aside", left(inputs), overtaken)
+	counted := left(inputs)
+	m.weigh(counted, rule.Rule)
 
 	v := Verdict{Status: "unknown", Rule: "no-evidence", Value: record.Value{Kind: record.Withdrawn}, inputs: inputs}
 	repeats := where(inputs, func(c *claim) bool { return c.role == "repeat" })
@@ -40,6 +44,10 @@ func (m *Model) Decide(held []Held) Verdict {
 		give("supports", supporting)
 		give("opposes", opposing)
 	}
+	_, unheard := rule.sides(where(inputs, func(c *claim) bool {
+		return c.readsLater && c.lineage() == "first-hand" && !unmapped(c) && !overtaken(c)
+	}), v.Value)
+	v.Escalated = v.Status == "contested" || len(unheard) > 0 || slices.ContainsFunc(inputs, func(c *claim) bool { return c.role == "unmapped" })
 	return v
 }
 
@@ -187,16 +195,19 @@ func (v Verdict) differs(got *answer.Verdict, manyEras bool) string {
 		return fmt.Sprintf("is %s %v by %s with %d inputs; the model says %s %v by %s with %d",
 			got.Status, got.Value, got.Rule, got.InputCount, v.Status, v.Value, v.Rule, len(v.inputs))
 	}
+	if v.Escalated != (got.Rank > 0) && !manyEras {
+		return fmt.Sprintf("has rank %d; the model says that escalated is %t", got.Rank, v.Escalated)
+	}
 	line := func(fields ...any) string { return fmt.Sprintln(fields...) }
 	lines := map[string]int{}
 	for _, c := range v.inputs {
-		lines[line(c.Network, c.Authority, c.Level, c.Source, c.Boot, c.Seq, c.role, c.weight)]++
+		lines[line(c.Network, c.Authority, c.Level, c.Source, c.Boot, c.Seq, c.role, c.weight, c.readsLater)]++
 	}
 	for _, in := range got.Inputs {
 		if manyEras && (in.Role == "replaced" || in.Role == "retelling") {
 			continue
 		}
-		l := line(in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq, in.Role, in.Weight)
+		l := line(in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq, in.Role, in.Weight, slices.Contains(in.Flags, "reads-later"))
 		if lines[l]--; lines[l] < 0 {
 			return "has an input that the model lacks: " + strings.TrimSpace(l)
 		}
