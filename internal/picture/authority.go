@@ -42,12 +42,16 @@ func (a *authorities) bit(name string) (bit uint64, shared bool) {
 }
 
 // authorityBit returns the bit of a teller's authority, without a lock after the first time.
-func (b *bench) authorityBit(t *record.Teller) uint64 {
-	if n := int(t.Index) + 1; len(b.bits) < n {
+func (b *bench) authorityBit(teller uint32) uint64 {
+	if int(teller) >= len(b.bits) || b.bits[teller] == 0 {
+		b.learnAuthority(teller)
+	}
+	return 1 << (b.bits[teller] % 64)
+}
+
+func (b *bench) learnAuthority(teller uint32) {
+	if n := int(teller) + 1; len(b.bits) < n {
 		b.bits = slices.Grow(b.bits, n-len(b.bits))[:n]
 	}
-	if b.bits[t.Index] == 0 {
-		b.bits[t.Index] = uint8(b.picture.authorities.number(t.Authority)%64) + 1
-	}
-	return 1 << (b.bits[t.Index] - 1)
+	b.bits[teller] = 64 + uint8(b.picture.authorities.number(record.TellerAt(teller).Authority)%64)
 }

@@ -33,6 +33,8 @@ type docket struct {
 type detail struct {
 	value    uint64 // the mantissa, or the hash of the text
 	hash     uint64 // of the stamped observation, once weighed
+	billing  uint32 // once weighed; see billingOf
+	teller   uint32 // its Index, once weighed
 	extra    int32  // one more than an index of the bench's extras, or zero
 	homeOnly bool
 }

@@ -106,16 +106,17 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 	if end < v.InputCount {
 		v.NextOffset = end
 	}
-	page := least.New(end, func(i, j int) int { return b.compareInputs(f, d, i, j) })
-	for i, in := range f.Inputs {
-		if in.Role.IsInput() {
-			page.Add(i)
+	// Backward, since claims tend to be held oldest first and are listed newest first.
+	page := least.New(end, listing.compare)
+	for i := d.to - 1; i >= d.from; i-- {
+		if bound := page.Bound(); f.Inputs[i-d.from].Role.IsInput() && (bound == nil || b.details[i].billing <= bound.billing) {
+			page.Add(b.listing(i))
 		}
 	}
 	v.Inputs = make([]answer.Input, end-span.Offset)
-	for n, i := range page.Sorted()[span.Offset:] {
-		r, id := b.record(d.key, d.from+i)
-		in := f.Inputs[i]
+	for n, listed := range page.Sorted()[span.Offset:] {
+		r, id := b.record(d.key, listed.claim)
+		in := f.Inputs[listed.claim-d.from]
 		v.Inputs[n] = answer.Input{
 			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value),
 			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(),

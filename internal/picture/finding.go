@@ -3,10 +3,13 @@ package picture
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -30,30 +33,37 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 	if d.from == d.to {
 		return f
 	}
-	f.Verdict = b.decide(policy, d)
 	claims, details := b.claims[d.from:d.to], b.details[d.from:d.to]
-	lead, sum := -1, uint64(0)
+	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
+	for i := range claims {
+		details[i].hash, details[i].teller = claims[i].Teller.Hash, claims[i].Teller.Index
+	}
+	f.Verdict = b.decide(policy, d)
+	f.spansEras = b.judge.Eras() > 1
+	sum, first := uint64(0), uint64(math.MaxUint64)
 	for i := range claims {
 		c, detail, in := &claims[i], &details[i], &f.Inputs[i]
-		f.spansEras = f.spansEras || c.Stamp.Era != claims[0].Stamp.Era || c.Teller.Network != claims[0].Teller.Network
 		f.homeOnly = f.homeOnly || detail.homeOnly
-		if !in.Role.IsInput() {
+		if detail.billing = math.MaxUint32; !in.Role.IsInput() {
 			continue
 		}
-		detail.hash = b.hashInput(c, detail, in)
-		sum += detail.hash
+		detail.hash, detail.billing = b.hashInput(c, detail, in), billingOf(in)
+		sum, first = sum+detail.hash, min(first, uint64(detail.billing)<<32|uint64(i))
 		f.inputs++
-		f.authorities |= b.authorityBit(c.Teller)
-		if lead < 0 || billingOf(in) <= billingOf(&f.Inputs[lead]) && b.compareInputs(&f, d, i, lead) < 0 {
-			lead = i
-		}
+		f.authorities |= b.authorityBit(detail.teller)
 		if d.located && detail.extra != 0 && in.Weight > 0 {
 			if at := b.extras[detail.extra-1].point; at != (point{}) {
 				f.spot = better(f.spot, spot{in.Weight, labelMS(c.Stamp), at})
 			}
 		}
 	}
-	if lead >= 0 && f.Status != verdict.Unknown {
+	lead := int(uint32(first))
+	for i := lead + 1; i < len(claims); i++ {
+		if details[i].billing == details[lead].billing && b.listing(d.from+i).compare(b.listing(d.from+lead)) < 0 {
+			lead = i
+		}
+	}
+	if f.Status != verdict.Unknown {
 		f.lead, f.reportedBy = claims[lead].Teller.Index, uint32((labelMS(claims[lead].Stamp)+999)/1000)
 		f.leadSeq = claims[lead].Seq
 	}
@@ -77,35 +87,51 @@ var billing = func() (rank [256]uint8) {
 	return rank
 }()
 
-func billingOf(in *verdict.Input) uint8 {
+// heaviest is the most that an input can weigh.
+const heaviest = 1000 * treaty.MaxWeight
+
+// billingOf ranks an input by its role, and then from the heaviest down.
+func billingOf(in *verdict.Input) uint32 {
+	role := in.Role
 	if in.Flags&verdict.ReadsLater != 0 {
-		return billing[verdict.RoleWithdrawal]
+		role = verdict.RoleWithdrawal
 	}
-	return billing[in.Role]
+	return uint32(billing[role])*(heaviest+1) + (heaviest - uint32(in.Weight))
 }
 
-// compareInputs gives the order in which a weighed fact's inputs are listed. It
-// is the same on every node, and promises nothing about time.
-func (b *bench) compareInputs(f *finding, d docket, i, j int) int {
-	x, y := &f.Inputs[i], &f.Inputs[j]
-	if c := cmp.Compare(billingOf(x), billingOf(y)); c != 0 {
-		return c
-	}
-	if c := cmp.Compare(y.Weight, x.Weight); c != 0 {
-		return c
-	}
-	xs, ys := b.claims[d.from+i].Stamp, b.claims[d.from+j].Stamp
-	if xs.Era != ys.Era {
-		return cmp.Compare(ys.Era, xs.Era)
-	}
-	return cmp.Or(cmp.Compare(ys.Latest, xs.Latest), cmp.Compare(b.details[d.from+i].hash, b.details[d.from+j].hash))
+// A listing is what places a weighed input in its fact's list. The order is the
+// same on every node, and promises nothing about time.
+type listing struct {
+	billing uint32
+	latest  int32
+	era     record.Era
+	hash    uint64
+	claim   int // on the bench
 }
 
-// hashInput covers a stamped observation and the part that it played.
+func (b *bench) listing(i int) listing {
+	stamp, d := &b.claims[i].Stamp, &b.details[i]
+	return listing{d.billing, stamp.Latest, stamp.Era, d.hash, i}
+}
+
+func (x listing) compare(y listing) int {
+	switch {
+	case x.billing != y.billing:
+		return cmp.Compare(x.billing, y.billing)
+	case x.era != y.era:
+		return cmp.Compare(y.era, x.era)
+	case x.latest != y.latest:
+		return cmp.Compare(y.latest, x.latest)
+	default:
+		return cmp.Compare(x.hash, y.hash)
+	}
+}
+
+// hashInput covers a stamped observation and the part that it played, given the hash of its teller in d.
 func (b *bench) hashInput(c *verdict.Claim, d *detail, in *verdict.Input) uint64 {
 	var buf [80]byte
 	le := binary.LittleEndian
-	le.PutUint64(buf[0:], c.Teller.Hash)
+	le.PutUint64(buf[0:], d.hash)
 	le.PutUint64(buf[8:], c.Seq)
 	le.PutUint64(buf[16:], d.value)
 	le.PutUint64(buf[24:], uint64(c.Reading))

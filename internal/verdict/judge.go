@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"math/bits"
 	"slices"
 
 	"entente/internal/record"
@@ -12,16 +13,18 @@ import (
 // not safe for concurrent use, and keeps room for the largest fact it has seen.
 type Judge struct {
 	// The fact being decided.
-	policy *Policy
-	terms  *treaty.Treaty
-	rule   *treaty.Rule
-	kind   string
-	claims []Claim
-	idOf   func(i int) record.ID
+	policy   *Policy
+	terms    *treaty.Treaty
+	rule     *treaty.Rule
+	kind     string
+	claims   []Claim
+	idOf     func(i int) record.ID
+	windowMS int64
 
 	// One for each claim.
 	inputs []Input
 	notes  []note
+	voices []voice
 
 	// Lists of claims, by index.
 	crowd    []int32   // those whose source has more than one
@@ -34,12 +37,12 @@ type Judge struct {
 	shared   [][]int32 // for each source or issuer with several standing claims, those
 
 	spare     []int32
-	seen      []uint64 // a hash table of sources
+	seen      []int32 // a hash table of sources: one more than the index of the first claim
 	eras      eras
 	later     horizon // for whichever set is in hand
 	told      horizon // the inputs of the source in hand
 	higher    staircase
-	credible  [treaty.MaxClasses]horizon // the credible claims of a class or higher
+	floors    []int64 // see rowCounted
 	copies    []identified
 	issued    []issued
 	ballots   []ballot
@@ -50,14 +53,20 @@ type Judge struct {
 // A note is what has been worked out about a claim.
 type note struct {
 	earliest, latest int64 // milliseconds, or noEarliest and noLatest
-	witness          uint32
-	era              int32 // an index into eras
+	era              int32 // a place: see eras
 	toNarrowest      int32 // added to the claim's index, gives that of its narrowest copy
 	network          uint8 // the bloc's: standing.member, or 0 for a bulletin
 	barred           Role  // see standing.barred
+	confidence       uint8 // 1 to 100
 	credible         bool
 	crowded          bool
 	outnumbered      bool // only its reading keeps it from being superseded
+}
+
+// A voice is what is needed of a claim's teller.
+type voice struct {
+	witness  uint32
+	standing standing
 }
 
 // Decide returns the verdict on a fact. Claims may come in any order, and any
@@ -70,6 +79,7 @@ func (j *Judge) Decide(p *Policy, thing, attribute string, claims []Claim, idOf 
 	}
 	j.kind, j.claims, j.idOf = record.KindOf(thing), claims, idOf
 	j.rule = j.terms.Rule(j.kind, attribute)
+	j.windowMS = j.rule.Window.Milliseconds()
 
 	j.read()
 	if len(j.crowd) > 0 {
@@ -97,46 +107,64 @@ func (j *Judge) Decide(p *Policy, thing, attribute string, claims []Claim, idOf 
 	return v
 }
 
-// read notes each claim's standing and time, and finds the sources that have
-// more than one. Most have one, and need no sorting.
+// Eras returns the number of eras in which the claims of the last fact lay.
+func (j *Judge) Eras() int { return len(j.eras.here) }
+
+// read notes each claim's standing and time.
 func (j *Judge) read() {
 	claims := j.claims
 	j.inputs, j.notes = sized(j.inputs, len(claims)), sized(j.notes, len(claims))
 	j.crowd, j.tellings, j.counted, j.shared = j.crowd[:0], j.tellings[:0], j.counted[:0], j.shared[:0]
 	j.rulings, j.repeats, j.unmapped, j.doubted = j.rulings[:0], j.repeats[:0], j.unmapped[:0], j.doubted[:0]
 
-	shift := 28
-	for 1<<(32-shift) < 8*len(claims) {
-		shift--
-	}
-	j.seen = sized(j.seen, 1<<(32-shift))
-	clear(j.seen)
-	seen, inputs, notes := j.seen, j.inputs, j.notes
+	j.eras.nextFact()
+	j.voices = sized(j.voices, len(claims))
+	voices, inputs, notes := j.voices, j.inputs[:len(claims)], j.notes[:len(claims)]
 
 	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
+	known := j.policy.known()
 	for i := range claims {
-		notes[i].witness = claims[i].Teller.Witness
+		t := claims[i].Teller
+		voices[i] = voice{t.Witness, known.standing(t)}
 	}
+	leastClass, leastConfidence := j.terms.CredibleClass, j.terms.CredibleConfidence
 	for i := range claims {
-		c, n := &claims[i], &notes[i]
-		s := j.policy.standing(c.Teller)
-		inputs[i] = Input{Class: s.class()}
-		n.era, n.network, n.barred, n.crowded, n.outnumbered = j.eras.index(c, s.member()), s.member(), s.barred(), false, false
-		n.toNarrowest = 0
-		n.earliest, n.latest = j.eras.all[n.era].bounds(c.Stamp)
-		n.credible = min(int(s.class())-j.terms.CredibleClass, confidence(c)-j.terms.CredibleConfidence) >= 0
+		c, s, n := &claims[i], voices[i].standing, &notes[i]
+		if s == 0 {
+			s = j.policy.standing(c.Teller)
+		}
+		era := j.eras.placed(c, s.member())
+		if era == nil {
+			era = j.eras.place(c, s.member())
+		}
+		inputs[i], *n = Input{Class: s.class()}, note{}
+		n.earliest, n.latest = era.bounds(c.Stamp)
+		confidence := c.Confidence + 100*uint8(count(c.Confidence == 0))
+		n.era, n.network, n.barred, n.confidence = era.place, s.member(), s.barred(), confidence
+		n.credible = min(int(s.class())-leastClass, int(confidence)-leastConfidence) >= 0
+	}
+	j.findCrowd()
+}
 
-		witness := n.witness
-		at := int(witness * 0x9e3779b1 >> shift)
-		for seen[at] != 0 && uint32(seen[at]>>32) != witness {
+// findCrowd lists the claims whose source has more than one. Most have one, and need no sorting.
+func (j *Judge) findCrowd() {
+	// A sparse table spares a small fact wrong guesses at branches, and a dense one spares a large fact cache misses.
+	voices := j.voices
+	size := bits.Len(uint(max(2*len(voices), min(16*len(voices), 4096))))
+	j.seen = sized(j.seen, 1<<size)
+	seen := j.seen
+	clear(seen)
+	for i, v := range voices {
+		at := int(uint64(v.witness*0x9e3779b1) << size >> 32)
+		for seen[at] != 0 && voices[seen[at]-1].witness != v.witness {
 			at = (at + 1) & (len(seen) - 1)
 		}
 		if seen[at] == 0 {
-			seen[at] = uint64(witness)<<32 | uint64(i+1)
+			seen[at] = int32(i + 1)
 			continue
 		}
-		if first := int32(seen[at]) - 1; !notes[first].crowded {
-			notes[first].crowded = true
+		if first := seen[at] - 1; !j.notes[first].crowded {
+			j.notes[first].crowded = true
 			j.crowd = append(j.crowd, first)
 		}
 		j.crowd = append(j.crowd, int32(i))
@@ -219,13 +247,6 @@ func when(condition bool, n uint16) uint16 {
 		return n
 	}
 	return 0
-}
-
-func confidence(c *Claim) int {
-	if c.Confidence == 0 || c.Lineage == Bulletin {
-		return 100
-	}
-	return int(c.Confidence)
 }
 
 // sized returns a slice of length n, with whatever s held before.

@@ -26,7 +26,7 @@ type Policy struct {
 
 	// standings remembers each teller's standing, by its Index. An entry that is
 	// lost when two goroutines grow the table at once is worked out again.
-	standings atomic.Pointer[[]atomic.Uint32]
+	standings atomic.Pointer[standings]
 }
 
 // NewPolicy returns a policy. With no treaty, no level is mapped.
@@ -38,7 +38,7 @@ func NewPolicy(t *treaty.Treaty, revoked []Source, order *timeline.Order, versio
 	for _, s := range revoked {
 		p.revoked[s] = true
 	}
-	p.standings.Store(new([]atomic.Uint32))
+	p.standings.Store(new(standings))
 	return p
 }
 
@@ -55,13 +55,10 @@ func (p *Policy) ClassName(class int8) string {
 	return p.terms.Classes[class].Name
 }
 
-// A standing is what the policy makes of a teller. It is never zero.
+// A standing is what the policy makes of a teller. It is zero only if not yet worked out.
 type standing uint32
 
-const (
-	isKnown standing = 1 << (16 + iota)
-	isRevoked
-)
+const isKnown standing = 1 << 24
 
 func (s standing) class() int8 { return int8(uint8(s)) }
 
@@ -69,37 +66,39 @@ func (s standing) class() int8 { return int8(uint8(s)) }
 func (s standing) member() uint8 { return uint8(s >> 8) }
 
 // barred returns the role of a teller whose claims cannot count, or undecided.
-func (s standing) barred() Role {
-	switch {
-	case s&isRevoked != 0:
-		return RoleRevoked
-	case s.class() == NoClass:
-		return RoleUnmapped
-	default:
-		return undecided
+func (s standing) barred() Role { return Role(s >> 16) }
+
+// standings are those worked out so far, by the teller's Index.
+type standings []atomic.Uint32
+
+func (p *Policy) known() standings { return *p.standings.Load() }
+
+func (table standings) standing(t *record.Teller) standing {
+	if int(t.Index) < len(table) {
+		return standing(table[t.Index].Load())
 	}
+	return 0
 }
 
 func (p *Policy) standing(t *record.Teller) standing {
-	table := *p.standings.Load()
-	if int(t.Index) < len(table) {
-		if s := table[t.Index].Load(); s != 0 {
-			return standing(s)
-		}
-	} else {
-		grown := make([]atomic.Uint32, 2*t.Index+1024)
-		p.standings.Store(&grown)
-		table = grown
+	table := p.known()
+	if s := table.standing(t); s != 0 {
+		return s
+	}
+	if int(t.Index) >= len(table) {
+		table = make(standings, 2*t.Index+1024)
+		p.standings.Store(new(table))
 	}
 	class, mapped := p.terms.Member(t.Network).Class(t.Level)
+	barred := undecided
 	if !mapped {
-		class = NoClass
+		class, barred = NoClass, RoleUnmapped
+	}
+	if p.revoked[Source{t.Network, t.Source}] {
+		barred = RoleRevoked
 	}
 	member := 1 + slices.IndexFunc(p.terms.Members, func(m treaty.Member) bool { return m.Name == t.Network })
-	s := isKnown | standing(member)<<8 | standing(uint8(class))
-	if p.revoked[Source{t.Network, t.Source}] {
-		s |= isRevoked
-	}
+	s := isKnown | standing(barred)<<16 | standing(member)<<8 | standing(uint8(class))
 	table[t.Index].Store(uint32(s))
 	return s
 }

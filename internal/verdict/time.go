@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -16,38 +17,71 @@ const (
 	noLatest   = math.MaxInt64
 )
 
-// eras numbers the eras that a Judge has met under one policy.
+// eras numbers the eras that a Judge has met under one policy, and gives those
+// of the fact in hand a place each, from 0.
 type eras struct {
 	order  *timeline.Order
 	all    []era
 	byKey  map[timeline.EraKey]int32
+	here   []int32   // by place, an index into all
 	recent [64]int32 // an index into all, by the low bits of the era; perhaps a wrong one
 	pairs  [256]pair // the relations last asked for
 }
 
 type pair struct {
-	from, to int32 // equal in an empty entry
-	relation *timeline.Relation
+	from, to  int32 // indexes into all; equal in an empty entry
+	relation  *timeline.Relation
+	ms, floor int64 // the last question, and its answer
 }
 
 type era struct {
 	timeline.EraKey
-	member uint8 // see standing.member
 	capMS  int64
+	place  int32 // or nowhere
+	member uint8 // see standing.member
 }
+
+const nowhere = -1
 
 func (e *eras) reset(order *timeline.Order) {
-	*e = eras{order: order, byKey: map[timeline.EraKey]int32{}}
+	// The first entry is no era: it is what an unused hint leads to.
+	*e = eras{order: order, all: make([]era, 1), byKey: map[timeline.EraKey]int32{}}
 }
 
-func (e *eras) index(c *Claim, member uint8) int32 {
-	hint := &e.recent[(uint64(c.Stamp.Era)+7*uint64(member))%uint64(len(e.recent))]
-	if int(*hint) < len(e.all) {
-		if known := &e.all[*hint]; known.Era == c.Stamp.Era && known.member == member && member != 0 {
-			return *hint
-		}
+// nextFact takes back every place.
+func (e *eras) nextFact() {
+	for _, i := range e.here {
+		e.all[i].place = nowhere
 	}
-	key := timeline.EraKey{Network: c.Teller.Network, Era: c.Stamp.Era}
+	e.here = e.here[:0]
+}
+
+func (e *eras) hint(c *Claim, member uint8) *int32 {
+	return &e.recent[(uint64(c.Stamp.Era)+7*uint64(member))%uint64(len(e.recent))]
+}
+
+// placed returns a claim's era if it is at hand and has a place, or else nil.
+func (e *eras) placed(c *Claim, member uint8) *era {
+	if known := &e.all[*e.hint(c, member)]; known.Era == c.Stamp.Era && known.member == member && member != 0 && known.place != nowhere {
+		return known
+	}
+	return nil
+}
+
+// place returns a claim's era, with a place. It is valid until the next call.
+func (e *eras) place(c *Claim, member uint8) *era {
+	hint := e.hint(c, member)
+	if known := &e.all[*hint]; known.Era != c.Stamp.Era || known.member != member || member == 0 {
+		*hint = e.index(timeline.EraKey{Network: c.Teller.Network, Era: c.Stamp.Era}, member)
+	}
+	known := &e.all[*hint]
+	if known.place == nowhere {
+		known.place, e.here = int32(len(e.here)), append(e.here, *hint)
+	}
+	return known
+}
+
+func (e *eras) index(key timeline.EraKey, member uint8) int32 {
 	i, ok := e.byKey[key]
 	if !ok {
 		capMS, capped := e.order.Cap(key)
@@ -55,40 +89,44 @@ func (e *eras) index(c *Claim, member uint8) int32 {
 			capMS = noLatest
 		}
 		i = int32(len(e.all))
-		e.all, e.byKey[key] = append(e.all, era{key, member, capMS}), i
+		e.all, e.byKey[key] = append(e.all, era{key, capMS, nowhere, member}), i
 	}
-	*hint = i
 	return i
 }
 
+func (e *eras) at(place int32) *era { return &e.all[e.here[place]] }
+
+const tickMS = int64(record.Tick / time.Millisecond)
+
 // bounds returns a stamp of this era in milliseconds.
 func (e *era) bounds(s record.Stamp) (earliest, latest int64) {
-	earliest, latest = noEarliest, noLatest
-	if s.Earliest > s.Latest {
-		return earliest, latest
+	earliest, latest = min(int64(s.Earliest)*tickMS, e.capMS), min(int64(s.Latest)*tickMS, e.capMS)
+	if s.Earliest == record.NoEarliest || s.Earliest > s.Latest {
+		earliest = noEarliest
 	}
-	if s.Earliest != record.NoEarliest {
-		earliest = min(int64(s.Earliest)*record.Tick.Milliseconds(), e.capMS)
-	}
-	if s.Latest != record.NoLatest {
-		latest = min(int64(s.Latest)*record.Tick.Milliseconds(), e.capMS)
+	if s.Latest == record.NoLatest || s.Earliest > s.Latest {
+		latest = noLatest
 	}
 	return earliest, latest
 }
 
-// floor returns the least that one era can have read when another read ms.
+// floor returns the least that one era can have read when another read ms. Both are places.
 func (e *eras) floor(from int32, ms int64, to int32) int64 {
 	if from == to || ms == noEarliest {
 		return ms
 	}
+	from, to = e.here[from], e.here[to]
 	p := &e.pairs[uint8(from<<4+to)]
 	if p.from != from || p.to != to {
-		*p = pair{from, to, e.order.Relation(e.all[from].EraKey, e.all[to].EraKey)}
+		*p = pair{from, to, e.order.Relation(e.all[from].EraKey, e.all[to].EraKey), noEarliest, noEarliest}
 	}
-	if least, ok := p.relation.Floor(ms); ok {
-		return least
+	if p.ms != ms {
+		least, ok := p.relation.Floor(ms)
+		if p.ms, p.floor = ms, least; !ok {
+			p.floor = noEarliest
+		}
 	}
-	return noEarliest
+	return p.floor
 }
 
 // past returns by how much floor is after a claim's latest bound, or 0.
@@ -104,7 +142,7 @@ const anchorsPerNetwork = 4
 // member provably later than x?". Floor is monotonic, so it needs only the
 // greatest earliest bound in each era. Add every member before asking.
 type horizon struct {
-	marks   []mark  // by era
+	marks   []mark  // by place
 	anchors []int32 // the eras that have members; cut down to the anchors when first asked
 	touched []int32 // the eras whose marks are not zero
 	trimmed bool
@@ -142,12 +180,6 @@ func (h *horizon) add(era int32, earliest int64) {
 	h.anchors, h.touched = append(h.anchors, era), append(h.touched, era)
 }
 
-func (h *horizon) addAll(other *horizon) {
-	for _, era := range other.anchors {
-		h.add(era, other.marks[era].newest)
-	}
-}
-
 // lead returns by how many milliseconds the set is provably later than x, or 0.
 func (h *horizon) lead(e *eras, x *note) int64 {
 	if int(x.era) < len(h.marks) && h.marks[x.era].asked {
@@ -176,11 +208,11 @@ func (h *horizon) ask(e *eras, era int32) int64 {
 
 func (h *horizon) trim(e *eras) {
 	slices.SortFunc(h.anchors, func(a, b int32) int {
-		return cmp.Or(strings.Compare(e.all[a].Network, e.all[b].Network), cmp.Compare(e.all[b].Era, e.all[a].Era))
+		return cmp.Or(strings.Compare(e.at(a).Network, e.at(b).Network), cmp.Compare(e.at(b).Era, e.at(a).Era))
 	})
 	kept := h.anchors[:0]
 	for _, era := range h.anchors {
-		if n := len(kept) - anchorsPerNetwork; n < 0 || e.all[kept[n]].Network != e.all[era].Network {
+		if n := len(kept) - anchorsPerNetwork; n < 0 || e.at(kept[n]).Network != e.at(era).Network {
 			kept = append(kept, era)
 		}
 	}
@@ -194,4 +226,31 @@ func (j *Judge) horizonOf(list []int32) *horizon {
 		j.later.add(j.notes[i].era, j.notes[i].earliest)
 	}
 	return &j.later
+}
+
+// toFloors takes a set's greatest earliest bound in each era of the fact, and
+// leaves in its stead the least that the era can have read when the set was
+// complete. It is a horizon for a set that nearly every claim will ask about.
+func (j *Judge) toFloors(row []int64) {
+	if len(row) > anchorsPerNetwork {
+		j.later.reset()
+		for era, ms := range row {
+			j.later.add(int32(era), ms)
+		}
+		for era := range row {
+			row[era] = j.later.ask(&j.eras, int32(era))
+		}
+		return
+	}
+	var newest [anchorsPerNetwork]int64
+	for era, ms := range row {
+		newest[era] = ms
+	}
+	for from, ms := range newest[:len(row)] {
+		for to := range row {
+			if to != from {
+				row[to] = max(row[to], j.eras.floor(int32(from), ms, int32(to)))
+			}
+		}
+	}
 }

@@ -6,55 +6,83 @@ import "entente/internal/treaty"
 // times its class's weight, which leaves room for ten halvings.
 const pointsPerPercent = 10
 
-// setAside is step 5. It leaves the horizons of credible claims for step 9.
+// The rows of Judge.floors, each of which has an entry for every era of the fact.
+const (
+	rowCounted  = iota // the counted claims; scratch until step 6
+	rowCredible        // the credible claims of the least credible class or higher; then a row for each higher class
+)
+
+func (j *Judge) row(n int) []int64 { return j.floors[n*len(j.eras.here):][:len(j.eras.here)] }
+
+// rowOver returns the row of the claims that may set aside one of a class.
+func (j *Judge) rowOver(class int8) int {
+	return rowCredible + max(int(class)-j.terms.CredibleClass, 0)
+}
+
+// setAside is step 5. It leaves the floors of credible claims for steps 9 and 10.
 func (j *Judge) setAside() {
+	eras, top := len(j.eras.here), j.rowOver(int8(len(j.terms.Classes)-1))
+	j.floors = sized(j.floors, (top+1)*eras)
+	floors, notes, inputs := j.floors, j.notes, j.inputs
+	for at := range floors {
+		floors[at] = noEarliest
+	}
 	// Whether a claim is credible, or is set aside, is as good as random, so the
 	// loops over claims are written to compile without branches.
-	credible, n := sized(j.spare, len(j.counted)), 0
 	for _, i := range j.counted {
-		credible[n] = i
-		if j.notes[i].credible {
-			n++
-		}
+		n := &notes[i]
+		newest := &floors[j.rowOver(inputs[i].Class)*count(n.credible)*eras+int(n.era)]
+		*newest = max(*newest, n.earliest)
 	}
-	j.spare = credible
-	least, top := j.terms.CredibleClass, len(j.terms.Classes)-1
-	for class := least; class <= top; class++ {
-		j.credible[class].reset()
+	for at := top*eras - 1; at >= rowCredible*eras; at-- {
+		floors[at] = max(floors[at], floors[at+eras])
 	}
-	if n == 0 {
-		return
+	for row := rowCredible; row <= top && eras > 1; row++ {
+		j.toFloors(j.row(row))
 	}
-	for _, i := range credible[:n] {
-		j.credible[j.inputs[i].Class].add(j.notes[i].era, j.notes[i].earliest)
-	}
-	for class := top; class > least; class-- {
-		j.credible[class-1].addAll(&j.credible[class])
-	}
+	counted, kept := sized(j.spare, len(j.counted)), 0
 	for _, i := range j.counted {
-		role := undecided
-		if j.overtaken(i) {
-			role = RoleSetAside
-		}
-		j.inputs[i].Role = role
+		aside := count(j.overtaken(i))
+		inputs[i].Role, counted[kept] = Role(aside)*RoleSetAside, i
+		kept += 1 - aside
 	}
-	j.counted = j.openOrAll(j.counted)
+	if j.spare = counted; kept == 0 {
+		j.giveRole(j.counted, undecided) // see openOrAll
+	} else {
+		j.counted, j.spare = counted[:kept], j.counted
+	}
+}
+
+// count is 1 for true, and compiles without a branch.
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 // overtaken reports whether a credible claim of the same class or higher is
 // provably later than this one by more than the window.
 func (j *Judge) overtaken(i int32) bool {
-	later := &j.credible[max(int(j.inputs[i].Class), j.terms.CredibleClass)]
-	return later.lead(&j.eras, &j.notes[i]) > j.rule.Window.Milliseconds()
+	n := &j.notes[i]
+	return past(j.floors[j.rowOver(j.inputs[i].Class)*len(j.eras.here)+int(n.era)], n) > j.windowMS
 }
 
 // weigh is step 6.
 func (j *Judge) weigh() {
-	newest, halfLife := j.horizonOf(j.counted), j.rule.HalfLife.Milliseconds()
+	floors, halfLife := j.row(rowCounted), uint64(j.rule.HalfLife.Milliseconds())
+	for era := range floors {
+		floors[era] = noEarliest
+	}
 	for _, i := range j.counted {
-		in := &j.inputs[i]
-		in.Weight = j.terms.Classes[in.Class].Weight * int64(confidence(&j.claims[i])) * pointsPerPercent
-		in.Weight >>= uint64(newest.lead(&j.eras, &j.notes[i])) / uint64(halfLife)
+		n := &j.notes[i]
+		floors[n.era] = max(floors[n.era], n.earliest)
+	}
+	j.toFloors(floors)
+	for _, i := range j.counted {
+		in, n := &j.inputs[i], &j.notes[i]
+		fresh := j.terms.Classes[in.Class].Weight * int64(n.confidence) * pointsPerPercent
+		in.Weight = fresh >> (uint64(past(floors[n.era], n)) / halfLife)
 	}
 	for _, list := range j.shared {
 		var shares int64
