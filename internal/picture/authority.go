@@ -1,8 +1,8 @@
 package picture
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"entente/internal/record"
 )
@@ -13,6 +13,8 @@ import (
 type authorities struct {
 	mu      sync.Mutex
 	numbers map[string]int
+
+	byTeller atomic.Pointer[tellerBits]
 }
 
 func (a *authorities) number(name string) int {
@@ -41,17 +43,31 @@ func (a *authorities) bit(name string) (bit uint64, shared bool) {
 	return 1 << (n % 64), n%64+64 < len(a.numbers)
 }
 
-// authorityBit returns the bit of a teller's authority, without a lock after the first time.
-func (b *bench) authorityBit(teller uint32) uint64 {
-	if int(teller) >= len(b.bits) || b.bits[teller] == 0 {
-		b.learnAuthority(teller)
+// tellerBits holds, by a teller's Index, 64 plus the place of its authority's
+// bit, or zero if that has not been looked up.
+type tellerBits []atomic.Uint32
+
+func (bits tellerBits) of(t *record.Teller) uint8 {
+	if int(t.Index) < len(bits) {
+		return uint8(bits[t.Index].Load())
 	}
-	return 1 << (b.bits[teller] % 64)
+	return 0
 }
 
-func (b *bench) learnAuthority(teller uint32) {
-	if n := int(teller) + 1; len(b.bits) < n {
-		b.bits = slices.Grow(b.bits, n-len(b.bits))[:n]
+func (a *authorities) known() tellerBits {
+	if bits := a.byTeller.Load(); bits != nil {
+		return *bits
 	}
-	b.bits[teller] = 64 + uint8(b.picture.authorities.number(record.TellerAt(teller).Authority)%64)
+	return nil
+}
+
+// learn fills in a teller's entry. One that is lost when the table grows is looked up again.
+func (a *authorities) learn(t *record.Teller) uint8 {
+	bits, entry := a.known(), 64+a.number(t.Authority)%64
+	if int(t.Index) >= len(bits) {
+		bits = make(tellerBits, 2*t.Index+1024)
+		a.byTeller.Store(new(bits))
+	}
+	bits[t.Index].Store(uint32(entry))
+	return uint8(entry)
 }

@@ -12,7 +12,7 @@ import (
 type bench struct {
 	picture *Picture
 	judge   verdict.Judge
-	bits    []uint8 // see authorityBit
+	met     int // see meetTellers
 	buf     []byte
 
 	cases   []docket
@@ -31,12 +31,13 @@ type docket struct {
 
 // A detail is what a verdict.Claim leaves out of a claim.
 type detail struct {
-	value    uint64 // the mantissa, or the hash of the text
-	hash     uint64 // of the stamped observation, once weighed
-	billing  uint32 // once weighed; see billingOf
-	teller   uint32 // its Index, once weighed
-	extra    int32  // one more than an index of the bench's extras, or zero
-	homeOnly bool
+	value     uint64 // the mantissa, or the hash of the text
+	teller    uint64 // its Hash, once met
+	hash      uint64 // of the stamped observation, once weighed
+	billing   uint32 // once weighed; see billingOf
+	extra     int32  // one more than an index of the bench's extras, or zero
+	authority uint8  // see tellerBits; once met
+	homeOnly  bool
 }
 
 func (p *Picture) takeBench() *bench {
@@ -51,6 +52,7 @@ func (b *bench) giveBack() { b.picture.benches.Put(b) }
 
 func (b *bench) clear() {
 	b.cases, b.claims, b.details, b.extras = b.cases[:0], b.claims[:0], b.details[:0], b.extras[:0]
+	b.met = 0
 }
 
 // full reports whether the bench has as much as one hold of the lock should copy.
@@ -64,20 +66,32 @@ func (b *bench) copy(p *Partition, id uint32) {
 	b.cases = append(b.cases, d)
 	b.claims = slices.Grow(b.claims, len(held))[:d.to]
 	b.details = slices.Grow(b.details, len(held))[:d.to]
-	claims, details := b.claims[d.from:], b.details[d.from:]
+	claims, details := b.claims[d.from:][:len(held)], b.details[d.from:][:len(held)]
 	for i := range held {
-		c := &held[i]
-		s := &p.shapes[c.shape]
-		p.unpack(c, &claims[i])
-		details[i] = detail{value: uint64(claims[i].Value.Mant), homeOnly: s.marks&isHomeOnly != 0}
-		if hasText(s.kind) {
-			details[i].value = p.words.at(uint32(p.numbers(c).mant)).hash
-		}
+		s, value := p.unpack(&held[i], &claims[i])
+		detail := &details[i]
+		detail.value, detail.extra, detail.homeOnly = value, 0, s.marks&isHomeOnly != 0
 		if s.marks&hasExtra != 0 {
-			b.extras = append(b.extras, p.extra(c))
-			details[i].extra = int32(len(b.extras))
+			b.extras = append(b.extras, p.extra(&held[i]))
+			detail.extra = int32(len(b.extras))
 		}
 	}
+}
+
+// meetTellers notes what weighing needs of the tellers of the claims added since
+// the last call. Tellers are seldom in the cache, and in a loop this short and
+// this long the misses overlap.
+func (b *bench) meetTellers() {
+	claims, details := b.claims[b.met:], b.details[b.met:]
+	known := b.picture.authorities.known()
+	for i := range claims {
+		t, d := claims[i].Teller, &details[i]
+		if d.teller, d.authority = t.Hash, known.of(t); d.authority == 0 {
+			d.authority = b.picture.authorities.learn(t)
+			known = b.picture.authorities.known()
+		}
+	}
+	b.met = len(b.claims)
 }
 
 // shareable returns a copy of a fact without its home-only claims.

@@ -131,20 +131,36 @@ func (t *tables) extra(c *claim) extra {
 	return extra{reading: c.reading}
 }
 
-// unpack writes what a verdict reads of c.
-func (t *tables) unpack(c *claim, out *verdict.Claim) {
-	s, n := &t.shapes[c.shape], t.numbers(c)
-	out.Teller, out.Seq, out.Confidence, out.Lineage = record.TellerAt(c.teller), n.seq, s.confidence, s.lineage
-	out.Stamp = record.Stamp{Era: s.era, Earliest: c.earliest, Latest: c.latest}
-	out.Value, out.Reading, out.Ref = t.value(s.kind, n.mant, s.exp), c.reading, ""
-	if s.marks&hasExtra != 0 {
-		out.Reading = t.extras.at(uint32(c.reading)).reading
+// unpack writes what a verdict reads of c. It returns c's shape, and the
+// mantissa of its value or the hash of its text.
+func (t *tables) unpack(c *claim, out *verdict.Claim) (s *shape, value uint64) {
+	s = &t.shapes[c.shape]
+	n, text := wide{uint64(c.seq), int64(c.mant)}, ""
+	if s.marks&isWide != 0 {
+		n = *t.wides.at(c.seq)
 	}
-	switch s.lineage {
+	if value = uint64(n.mant); hasText(s.kind) {
+		w := t.words.at(uint32(n.mant))
+		text, value, n.mant = w.text, w.hash, 0
+	}
+	out.Seq, out.Reading, out.Confidence, out.Lineage = n.seq, c.reading, s.confidence, s.lineage
+	out.Stamp.Era, out.Stamp.Earliest, out.Stamp.Latest = s.era, c.earliest, c.latest
+	out.Value.Kind, out.Value.Mant, out.Value.Exp = s.kind, n.mant, s.exp
+	teller := record.TellerAt(c.teller)
+	out.Teller, out.Value.Text, out.Ref = teller, text, ""
+	if s.marks&hasExtra != 0 {
+		t.unpackExtra(c, out)
+	}
+	return s, value
+}
+
+func (t *tables) unpackExtra(c *claim, out *verdict.Claim) {
+	e := t.extras.at(uint32(c.reading))
+	switch out.Reading = e.reading; out.Lineage {
 	case verdict.Bulletin:
 		out.Ref = t.bulletin(c)
 	case verdict.Ruling:
-		out.Ref = t.extra(c).lineage.Value().Ruling
+		out.Ref = e.lineage.Value().Ruling
 	}
 }
 

@@ -33,28 +33,30 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 	if d.from == d.to {
 		return f
 	}
-	claims, details := b.claims[d.from:d.to], b.details[d.from:d.to]
-	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
-	for i := range claims {
-		details[i].hash, details[i].teller = claims[i].Teller.Hash, claims[i].Teller.Index
-	}
+	b.meetTellers()
 	f.Verdict = b.decide(policy, d)
 	f.spansEras = b.judge.Eras() > 1
+	claims := b.claims[d.from:d.to]
+	inputs, details := f.Inputs[:len(claims)], b.details[d.from:][:len(claims)]
 	sum, first := uint64(0), uint64(math.MaxUint64)
 	for i := range claims {
-		c, detail, in := &claims[i], &details[i], &f.Inputs[i]
-		f.homeOnly = f.homeOnly || detail.homeOnly
-		if detail.billing = math.MaxUint32; !in.Role.IsInput() {
+		detail, in := &details[i], &inputs[i]
+		if detail.homeOnly {
+			f.homeOnly = true
+		}
+		if !in.Role.IsInput() {
+			detail.billing = math.MaxUint32
 			continue
 		}
-		detail.hash, detail.billing = b.hashInput(c, detail, in), billingOf(in)
+		detail.hash = b.hashInput(&claims[i], detail, in)
+		detail.billing = billingOf(in)
 		sum, first = sum+detail.hash, min(first, uint64(detail.billing)<<32|uint64(i))
 		f.inputs++
-		f.authorities |= b.authorityBit(detail.teller)
-		if d.located && detail.extra != 0 && in.Weight > 0 {
-			if at := b.extras[detail.extra-1].point; at != (point{}) {
-				f.spot = better(f.spot, spot{in.Weight, labelMS(c.Stamp), at})
-			}
+		f.authorities |= 1 << (detail.authority % 64)
+	}
+	for i := 0; d.located && i < len(claims); i++ {
+		if extra := details[i].extra; extra != 0 && inputs[i].Weight > 0 && b.extras[extra-1].point != (point{}) {
+			f.spot = better(f.spot, spot{inputs[i].Weight, labelMS(claims[i].Stamp), b.extras[extra-1].point})
 		}
 	}
 	lead := int(uint32(first))
@@ -127,11 +129,11 @@ func (x listing) compare(y listing) int {
 	}
 }
 
-// hashInput covers a stamped observation and the part that it played, given the hash of its teller in d.
+// hashInput covers a stamped observation and the part that it played.
 func (b *bench) hashInput(c *verdict.Claim, d *detail, in *verdict.Input) uint64 {
 	var buf [80]byte
 	le := binary.LittleEndian
-	le.PutUint64(buf[0:], d.hash)
+	le.PutUint64(buf[0:], d.teller)
 	le.PutUint64(buf[8:], c.Seq)
 	le.PutUint64(buf[16:], d.value)
 	le.PutUint64(buf[24:], uint64(c.Reading))

@@ -58,7 +58,8 @@ func (j *Judge) countBulletins() {
 		i := j.earliestTelling(run)
 		issuer := j.terms.IssuerOf(j.claims[i].Ref)
 		j.inputs[i].Class = int8(issuer.Class)
-		j.notes[i].network, j.notes[i].confidence, j.notes[i].credible = 0, 100, issuer.Class >= j.terms.CredibleClass
+		j.notes[i].network, j.notes[i].confidence = 0, 100
+		j.notes[i].classify(issuer.Class, j.terms)
 		j.issued = append(j.issued, issued{issuer.Prefix, i})
 	}
 

@@ -34,6 +34,7 @@ func (j *Judge) count(v *Verdict) {
 	}
 	if alike {
 		v.Rule, v.Value, v.Support = Unopposed, *first, j.scale.of(ballots)
+		j.leading = candidate{to: len(ballots)}
 		return
 	}
 
@@ -42,6 +43,7 @@ func (j *Judge) count(v *Verdict) {
 	}
 	j.sortBallots()
 	leader := j.leader()
+	j.leading = leader
 	v.Support, v.Opposition = leader.support, j.scale.of(ballots[:leader.from], ballots[leader.to:])
 	switch {
 	case leader.to-leader.from == len(ballots):

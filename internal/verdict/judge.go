@@ -13,13 +13,12 @@ import (
 // not safe for concurrent use, and keeps room for the largest fact it has seen.
 type Judge struct {
 	// The fact being decided.
-	policy   *Policy
-	terms    *treaty.Treaty
-	rule     *treaty.Rule
-	kind     string
-	claims   []Claim
-	idOf     func(i int) record.ID
-	windowMS int64
+	policy *Policy
+	terms  *treaty.Treaty
+	rule   *treaty.Rule
+	kind   string
+	claims []Claim
+	idOf   func(i int) record.ID
 
 	// One for each claim.
 	inputs []Input
@@ -45,6 +44,7 @@ type Judge struct {
 	floors    []int64 // see rowCounted
 	copies    []identified
 	issued    []issued
+	leading   candidate
 	ballots   []ballot
 	scale     scale
 	strengths []int64
@@ -58,6 +58,7 @@ type note struct {
 	network          uint8 // the bloc's: standing.member, or 0 for a bulletin
 	barred           Role  // see standing.barred
 	confidence       uint8 // 1 to 100
+	rowIn, rowOver   uint8 // of Judge.floors: where it counts, and what may set it aside
 	credible         bool
 	crowded          bool
 	outnumbered      bool // only its reading keeps it from being superseded
@@ -79,7 +80,6 @@ func (j *Judge) Decide(p *Policy, thing, attribute string, claims []Claim, idOf 
 	}
 	j.kind, j.claims, j.idOf = record.KindOf(thing), claims, idOf
 	j.rule = j.terms.Rule(j.kind, attribute)
-	j.windowMS = j.rule.Window.Milliseconds()
 
 	j.read()
 	if len(j.crowd) > 0 {
@@ -114,7 +114,7 @@ func (j *Judge) Eras() int { return len(j.eras.here) }
 func (j *Judge) read() {
 	claims := j.claims
 	j.inputs, j.notes = sized(j.inputs, len(claims)), sized(j.notes, len(claims))
-	j.crowd, j.tellings, j.counted, j.shared = j.crowd[:0], j.tellings[:0], j.counted[:0], j.shared[:0]
+	j.crowd, j.tellings, j.shared = j.crowd[:0], j.tellings[:0], j.shared[:0]
 	j.rulings, j.repeats, j.unmapped, j.doubted = j.rulings[:0], j.repeats[:0], j.unmapped[:0], j.doubted[:0]
 
 	j.eras.nextFact()
@@ -127,7 +127,7 @@ func (j *Judge) read() {
 		t := claims[i].Teller
 		voices[i] = voice{t.Witness, known.standing(t)}
 	}
-	leastClass, leastConfidence := j.terms.CredibleClass, j.terms.CredibleConfidence
+	terms := j.terms
 	for i := range claims {
 		c, s, n := &claims[i], voices[i].standing, &notes[i]
 		if s == 0 {
@@ -141,7 +141,7 @@ func (j *Judge) read() {
 		n.earliest, n.latest = era.bounds(c.Stamp)
 		confidence := c.Confidence + 100*uint8(count(c.Confidence == 0))
 		n.era, n.network, n.barred, n.confidence = era.place, s.member(), s.barred(), confidence
-		n.credible = min(int(s.class())-leastClass, int(confidence)-leastConfidence) >= 0
+		n.classify(int(s.class()), terms)
 	}
 	j.findCrowd()
 }
@@ -175,8 +175,14 @@ func (j *Judge) findCrowd() {
 // (the end of step 3, and 4.1). It reports whether the fact has any claim that
 // is neither a repeat nor unreadable.
 func (j *Judge) sift() (firstHandOrBetter bool) {
-	for at := range j.claims {
-		i, c, in, barred := int32(at), &j.claims[at], &j.inputs[at], j.notes[at].barred
+	claims := j.claims
+	inputs, notes, counted, n := j.inputs[:len(claims)], j.notes[:len(claims)], sized(j.counted, len(claims)), 0
+	for at := range claims {
+		i, c, in, barred := int32(at), &claims[at], &inputs[at], notes[at].barred
+		if in.Role|barred == undecided && c.Lineage == FirstHand && c.Value.Kind != record.Withdrawn {
+			counted[n], n = i, n+1
+			continue
+		}
 		firstHandOrBetter = firstHandOrBetter || c.Lineage != Repeat && c.Lineage != Unreadable
 		switch {
 		case in.Role != undecided:
@@ -190,15 +196,14 @@ func (j *Judge) sift() (firstHandOrBetter bool) {
 			in.Role, j.repeats = RoleRepeat, append(j.repeats, i)
 		case barred == RoleUnmapped:
 			in.Role, j.unmapped = RoleUnmapped, append(j.unmapped, i)
-		case c.Lineage == FirstHand:
-			j.counted = append(j.counted, i)
 		case c.Lineage == Bulletin:
 			j.tellings = append(j.tellings, i)
 		default:
 			j.rulings = append(j.rulings, i)
 		}
 	}
-	return firstHandOrBetter
+	j.counted = counted[:n]
+	return firstHandOrBetter || n > 0
 }
 
 // What each circumstance adds to the rank of an escalated fact.
@@ -213,10 +218,15 @@ const (
 // labelAndRank is step 10.
 func (j *Judge) labelAndRank(v *Verdict) {
 	best := int8(NoClass)
-	for _, i := range j.counted {
+	showsLeader := v.Rule == Unopposed || v.Rule == Margin
+	for k := range j.counted {
+		i := j.ballots[k].claim
+		supports := j.leading.from <= k && k < j.leading.to
+		if !showsLeader {
+			supports = agrees(j.rule, &j.claims[i].Value, &v.Value)
+		}
 		in := &j.inputs[i]
-		in.Role = RoleOpposes
-		if v.Rule == Unopposed || agrees(j.rule, &j.claims[i].Value, &v.Value) {
+		if in.Role = RoleOpposes; supports {
 			in.Role, best = RoleSupports, max(best, in.Class)
 		}
 	}

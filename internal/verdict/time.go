@@ -101,10 +101,13 @@ const tickMS = int64(record.Tick / time.Millisecond)
 // bounds returns a stamp of this era in milliseconds.
 func (e *era) bounds(s record.Stamp) (earliest, latest int64) {
 	earliest, latest = min(int64(s.Earliest)*tickMS, e.capMS), min(int64(s.Latest)*tickMS, e.capMS)
-	if s.Earliest == record.NoEarliest || s.Earliest > s.Latest {
+	if s.Earliest > s.Latest {
+		return noEarliest, noLatest
+	}
+	if s.Earliest == record.NoEarliest {
 		earliest = noEarliest
 	}
-	if s.Latest == record.NoLatest || s.Earliest > s.Latest {
+	if s.Latest == record.NoLatest {
 		latest = noLatest
 	}
 	return earliest, latest

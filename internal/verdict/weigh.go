@@ -14,14 +14,16 @@ const (
 
 func (j *Judge) row(n int) []int64 { return j.floors[n*len(j.eras.here):][:len(j.eras.here)] }
 
-// rowOver returns the row of the claims that may set aside one of a class.
-func (j *Judge) rowOver(class int8) int {
-	return rowCredible + max(int(class)-j.terms.CredibleClass, 0)
+// classify notes what follows from a claim's class, once its confidence is noted.
+func (n *note) classify(class int, terms *treaty.Treaty) {
+	n.credible = min(class-terms.CredibleClass, int(n.confidence)-terms.CredibleConfidence) >= 0
+	n.rowOver = uint8(rowCredible + max(class-terms.CredibleClass, 0))
+	n.rowIn = n.rowOver * uint8(count(n.credible))
 }
 
 // setAside is step 5. It leaves the floors of credible claims for steps 9 and 10.
 func (j *Judge) setAside() {
-	eras, top := len(j.eras.here), j.rowOver(int8(len(j.terms.Classes)-1))
+	eras, top := len(j.eras.here), rowCredible+max(len(j.terms.Classes)-1-j.terms.CredibleClass, 0)
 	j.floors = sized(j.floors, (top+1)*eras)
 	floors, notes, inputs := j.floors, j.notes, j.inputs
 	for at := range floors {
@@ -31,7 +33,7 @@ func (j *Judge) setAside() {
 	// loops over claims are written to compile without branches.
 	for _, i := range j.counted {
 		n := &notes[i]
-		newest := &floors[j.rowOver(inputs[i].Class)*count(n.credible)*eras+int(n.era)]
+		newest := &floors[int(n.rowIn)*eras+int(n.era)]
 		*newest = max(*newest, n.earliest)
 	}
 	for at := top*eras - 1; at >= rowCredible*eras; at-- {
@@ -40,9 +42,9 @@ func (j *Judge) setAside() {
 	for row := rowCredible; row <= top && eras > 1; row++ {
 		j.toFloors(j.row(row))
 	}
-	counted, kept := sized(j.spare, len(j.counted)), 0
+	counted, kept, window := sized(j.spare, len(j.counted)), 0, j.rule.Window.Milliseconds()
 	for _, i := range j.counted {
-		aside := count(j.overtaken(i))
+		aside := count(notes[i].behind(floors, eras) > window)
 		inputs[i].Role, counted[kept] = Role(aside)*RoleSetAside, i
 		kept += 1 - aside
 	}
@@ -64,8 +66,11 @@ func count(b bool) int {
 // overtaken reports whether a credible claim of the same class or higher is
 // provably later than this one by more than the window.
 func (j *Judge) overtaken(i int32) bool {
-	n := &j.notes[i]
-	return past(j.floors[j.rowOver(j.inputs[i].Class)*len(j.eras.here)+int(n.era)], n) > j.windowMS
+	return j.notes[i].behind(j.floors, len(j.eras.here)) > j.rule.Window.Milliseconds()
+}
+
+func (n *note) behind(floors []int64, eras int) int64 {
+	return past(floors[int(n.rowOver)*eras+int(n.era)], n)
 }
 
 // weigh is step 6.
@@ -102,24 +107,26 @@ func (j *Judge) weigh() {
 type scale struct {
 	cap      int64 // in hundredths
 	strength int64
-	blocs    [(treaty.MaxMembers + 1) * treaty.MaxClasses]bloc
-	used     []uint16
+	blocs    [maxBlocs]bloc
+	used     [maxBlocs + 1]uint16 // the first n are the blocs that have weight
+	n        int
 }
+
+const maxBlocs = (treaty.MaxMembers + 1) * treaty.MaxClasses
 
 type bloc struct{ sum, heaviest, strength int64 }
 
 func (s *scale) reset() {
-	for _, b := range s.used {
+	for _, b := range s.used[:s.n] {
 		s.blocs[b] = bloc{}
 	}
-	s.strength, s.used = 0, s.used[:0]
+	s.strength, s.n = 0, 0
 }
 
 func (s *scale) add(ballot *ballot) {
 	b := &s.blocs[ballot.bloc]
-	if b.sum == 0 {
-		s.used = append(s.used, ballot.bloc)
-	}
+	s.used[s.n] = ballot.bloc
+	s.n += count(b.sum == 0) & count(ballot.weight > 0)
 	b.sum, b.heaviest = b.sum+ballot.weight, max(b.heaviest, ballot.weight)
 	strength := min(b.sum, b.heaviest*s.cap/100)
 	s.strength, b.strength = s.strength+strength-b.strength, strength
@@ -127,6 +134,9 @@ func (s *scale) add(ballot *ballot) {
 
 // of returns the strength of some lists of ballots together.
 func (s *scale) of(lists ...[]ballot) int64 {
+	if len(lists) == 1 && len(lists[0]) == 1 {
+		return lists[0][0].weight // a cap is at least 1
+	}
 	s.reset()
 	for _, list := range lists {
 		for i := range list {
