@@ -246,9 +246,7 @@ func (j *Judge) toFloors(row []int64) {
 		return
 	}
 	var newest [anchorsPerNetwork]int64
-	for era, ms := range row {
-		newest[era] = ms
-	}
+	copy(newest[:], row)
 	for from, ms := range newest[:len(row)] {
 		for to := range row {
 			if to != from {
