@@ -116,3 +116,34 @@ loops written without branches, it took 110 ns, and 87 to 101 ns in most later r
 is now flat: reading tellers and stamps 23%, setting aside 23%, counting 22%. A fact has only 11 claims, so much of the cost
 is for the fact and not the claim. At 90 ns, 240 million claims are 22 core-seconds. Moving the slow part of the time lookup
 into its own function gained nothing measurable.
+
+### A second pass
+
+In a full merge, judging was a fifth of all processor time, and a read of the busiest fact took 10 ms. The machine was so
+loaded that one binary's runs differed twofold, so old and new were linked into one program and run in turn on the same
+partitions. That program also checked that digests and answers were equal, and a second one that verdicts were, on 40,000
+random facts. Cachegrind counted instructions and wrongly guessed branches.
+
+| | Before | After | Measure |
+| --- | --- | --- | --- |
+| Settling the storm: copy, decide, hash, store | 205 ns a claim | 165 ns | best of 25; the median ratio was 0.79 to 0.80 in three runs |
+| Reading 100 of 30,000 inputs, held oldest first | 11.8 ms | 3.4 ms | median of 101 |
+| The same, held in random order | 14.6 ms | 4.6 ms | |
+| Reading 1,000 of them, in random order | 17.7 ms | 7.4 ms | |
+
+What helped:
+
+- Together, to 0.88 of the time, and all the gain in reading: a fact's eras are numbered from 0, so steps 5 and 6 use one
+  flat table; what is needed of tellers is fetched in short loops, where the cache misses overlap; and a page of inputs is
+  chosen on 32-byte keys, from the newest claim back.
+- Together, to 0.80: a claim is unpacked once and field by field; plain first-hand claims skip the tests of step 3; the
+  leader's ballots say who supports it; and a claim's row in the table is worked out beforehand. The last was a surprise.
+  The loop had been written to need no branch, but Go emits one for a `max` that feeds an address, and it was the most
+  often misguessed branch in the rule.
+
+What did not: fetching the tellers of a whole batch at once, with one shared table of authority bits, left the ratio at
+0.87. It stays because a bench that the collector has dropped no longer looks each teller up again under a lock.
+Profile-guided compilation of the benchmark took the ratio from 0.87 to 0.80 in one run, and is not used. The first guess,
+that cache misses were the cost, was right only for the large fact. A small one costs over a thousand instructions a claim,
+spread so evenly that no function has an eighth of them. Remembering a busy fact's answer was not tried, since the facts
+that are read most are also written most.
