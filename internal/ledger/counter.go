@@ -171,7 +171,13 @@ func (c *counter) eachCandidate(doubted *survey, yield func([]record.Record) boo
 		}
 	}
 	for _, s := range tail {
-		yield(s.Records)
+		if len(s.Records) < 8*len(things) {
+			yield(s.Records)
+			continue
+		}
+		for _, thing := range things {
+			yield(about(s, thing))
+		}
 	}
 	for _, p := range pieces {
 		if !doubted.meets(p) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"entente/internal/column"
+	"entente/internal/host"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -81,13 +82,19 @@ func (s *Store) save(ctx context.Context, records []record.Record, parts []recor
 	}.run(ctx, partitionsWhere(func(p record.Partition) bool { return present[p] }))
 }
 
-// writesInFlight is how many calls go to a writer at once. The rest wait, and go
-// together. A batch spreads thinly over a large network, so there it is one.
-func (p *peer) writesInFlight() int {
-	if !p.self() && len(p.store.layout().now.Stores) > fewStores {
-		return 1
+// pace says how many calls go to a writer at once; the rest wait, and go together.
+// A batch spreads thinly over a large network, so there a call that was part of a
+// rush is also followed by a rest. Otherwise the calls would only grow once they
+// had used up every store's processor, and the busiest store would set the rate.
+func (p *peer) pace() (inFlight int, rush int, rest time.Duration) {
+	switch s := p.store; {
+	case len(s.layout().now.Stores) <= fewStores:
+		return 3, 0, 0
+	case p.self():
+		return 2, 32, s.slack()
+	default:
+		return 1, 4, 2 * s.slack()
 	}
-	return 3
 }
 
 // fewStores is the size of network up to which writes arrive in few, large calls.
@@ -121,7 +128,7 @@ func (o *outbox) send(to *peer, e *errand) error {
 		return fmt.Errorf("%w: too many writes are waiting for %s", rpc.ErrOverloaded, to.name)
 	}
 	o.queue, o.size = append(o.queue, e), o.size+e.size
-	if o.senders < to.writesInFlight() {
+	if inFlight, _, _ := to.pace(); o.senders < inFlight {
 		o.senders++
 		go o.drain(to)
 	}
@@ -141,6 +148,7 @@ func (o *outbox) drain(to *peer) {
 				records, parts = append(records, e.records...), append(parts, e.parts...)
 			}
 		}
+		start := time.Now()
 		left, err := to.write(records, parts)
 		outcome := writeOutcome{err: err}
 		if err != nil {
@@ -148,6 +156,9 @@ func (o *outbox) drain(to *peer) {
 		}
 		for _, e := range errands {
 			e.done <- outcome
+		}
+		if _, rush, rest := to.pace(); rest > 0 && n >= rush {
+			host.Sleep(to.store.ctx, rest-time.Since(start))
 		}
 	}
 }
