@@ -23,12 +23,13 @@ noticed by only 3 seeds of 24. Faults at random times seldom fall in a window of
 "saved" to be heard. With that and the changes below, 14 of 40 notice it.
 
 Two blind spots were closed by the overlay too. Stories of a thousand reports never reached large blocks, joins or collection, so half
-the seeds shrink those thresholds. And nothing could happen between two locks, so half the seeds stall goroutines there. Neither has found a bug yet.
+the seeds shrink those thresholds. And nothing could happen between two locks, so half the seeds stall goroutines there. No bug so far is known to need either.
 
 ## What it found
 
 - [An answer without a new member's import point](bugs/joiner-without-import-point.md), by two routes.
 - [Restarts beside a broken clock](bugs/restart-beside-a-broken-clock.md), which misordered reports across networks.
+- [A member that joined an era late](bugs/late-join-beside-a-broken-clock.md), which did the same.
 
 ## Where the checker was wrong
 

@@ -350,3 +350,23 @@ func TestRestartsBesideABrokenClockKeepOrder(t *testing.T) {
 		w.sleep(3 * time.Second)
 	})
 }
+
+// A paused store hears of a new era seconds late, just as another's clock has frozen.
+func TestLateMemberBesideABrokenClockKeepsOrder(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		defer w.load()()
+		w.history.noteBrokenClock()
+		defer a.trouble(a.stores...)()
+		late, frozen := a.stores[2], a.stores[1]
+		late.pause(1)
+		frozen.stop(false) // with no majority of clocks left, a new era starts
+		frozen.start()
+		w.sleep(8 * time.Second)
+		frozen.clock.freeze()
+		w.sleep(900 * time.Millisecond)
+		late.pause(-1)
+		w.sleep(time.Second)
+		frozen.clock.thaw()
+		w.sleep(4 * time.Second)
+	})
+}

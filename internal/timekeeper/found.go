@@ -102,13 +102,14 @@ func appendNew(names []string, name string) []string {
 const surveyCall rpc.Method[struct{}, surveyAnswer] = "time/survey"
 
 type surveyAnswer struct {
-	Era    *era
-	Floor  *time.Duration // of Era
-	WallMS int64          // since 1970
+	Era     *era
+	Floor   *time.Duration // of Era
+	WallMS  int64          // since 1970
+	Counter time.Duration
 }
 
 func (k *Keeper) serveSurvey(context.Context, struct{}) (a surveyAnswer, _ error) {
-	a.WallMS = k.c.Clock.Wall().UnixMilli()
+	a.WallMS, a.Counter = k.c.Clock.Wall().UnixMilli(), k.c.Clock.Mono()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if t := k.current; t != nil {
@@ -180,7 +181,10 @@ func (k *Keeper) found(ctx context.Context, members []string, live []reply[surve
 	stop := make(chan struct{})
 	defer close(stop)
 	joined := 0
-	req := joinRequest{Era: era{ID: e.ID, Members: members}, Start: start}
+	req := joinRequest{Era: era{ID: e.ID, Members: members}, Start: start, Counters: map[string]time.Duration{}}
+	for _, r := range live {
+		req.Counters[r.store] = r.resp.Counter + mono - r.got
+	}
 	gather(ctx, ask(ctx, k, stop, members, joinCall, k.serveJoin, req), tight, func(r reply[struct{}]) (enough, done bool) {
 		if r.err == nil {
 			joined++
@@ -220,6 +224,8 @@ const joinCall rpc.Method[joinRequest, struct{}] = "time/join"
 type joinRequest struct {
 	Era   era
 	Start time.Duration
+	// Counters is what each surveyed store's counter read when the era read Start, or a little less.
+	Counters map[string]time.Duration
 }
 
 // serveJoin starts this member's clock for a new era. The store enters that era
@@ -238,8 +244,13 @@ func (k *Keeper) serveJoin(ctx context.Context, req joinRequest) (struct{}, erro
 	case time.Since(k.promised) < promiseLife:
 		return struct{}{}, fmt.Errorf("%w: another era is being founded", rpc.ErrOutdated)
 	}
-	k.promised = time.Now()
 	mono, start := k.c.Clock.Mono(), req.Start
+	// A request that was held up would start a clock that is behind, and with one
+	// broken clock more that is a majority. Such a member is treated as restarted.
+	if due, surveyed := req.Counters[k.c.Identity.Node]; !surveyed || (mono-due).Abs() > 2*maxDiscord {
+		return struct{}{}, fmt.Errorf("%w: the request to join came late", rpc.ErrOutdated)
+	}
+	k.promised = time.Now()
 	// The same wall clock makes up for the time that the request took.
 	if own := k.c.Clock.Wall().Sub(req.Era.ID.Label(0)); own > start && own < start+sameWall {
 		start = own

@@ -20,7 +20,7 @@ var mutations = map[string][]patch{
 var miniature = []patch{
 	{"entente/internal/ledger/serve.go", "const SmallBlock = ", "const SmallBlock = 6 //"},
 	{"entente/internal/ledger/collect.go", "const worthwhile = ", "const worthwhile = 1 << 10 //"},
-	{"entente/internal/shelf/append.go", "segmentSize = ", "segmentSize = 8 << 10 //"},
+	{"entente/internal/shelf/append.go", "= 32 << 20", "= 8 << 10"},
 	{"entente/internal/store/backlog.go", "const largestJob = ", "const largestJob = 48 + 0*column.MaxRecords //"},
 	{"entente/internal/store/upkeep.go", "flushEvery = ", "flushEvery = 2 * time.Second //"},
 	{"entente/internal/store/upkeep.go", "scrubEvery = ", "scrubEvery = time.Millisecond //"},
