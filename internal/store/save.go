@@ -86,19 +86,19 @@ func (s *Store) save(ctx context.Context, records []record.Record, parts []recor
 // A batch spreads thinly over a large network, so there a call that was part of a
 // rush is also followed by a rest. Otherwise the calls would only grow once they
 // had used up every store's processor, and the busiest store would set the rate.
-func (p *peer) pace() (inFlight int, rush int, rest time.Duration) {
-	switch s := p.store; {
-	case len(s.layout().now.Stores) <= fewStores:
+func (p *peer) pace() (inFlight, rush int, rest time.Duration) {
+	switch stores := len(p.store.layout().now.Stores); {
+	case stores <= fewStores:
 		return 3, 0, 0
 	case p.self():
-		return 2, 32, s.slack()
+		return 2, 32, time.Duration(stores) * 2 * time.Millisecond
 	default:
-		return 1, 4, 2 * s.slack()
+		return 1, 4, time.Duration(stores) * 4 * time.Millisecond
 	}
 }
 
 // fewStores is the size of network up to which writes arrive in few, large calls.
-const fewStores = 12
+const fewStores = 5
 
 // An outbox gathers the records that wait for one writer into few calls.
 type outbox struct {
