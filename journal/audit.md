@@ -1,0 +1,56 @@
+# An audit from outside
+
+**The problem.** The simulation and the drill were written beside the product, and share its client and its assumptions.
+`test/audit` was written by a model that had written none of the product. It had read the requirements and `docs/`, and neither checker.
+
+## Choices
+
+- **True time is exact.** The audit's clock cannot be read while `fault advance` runs, so no moment is in doubt by hours.
+- **Labels are tied to true time by polling** `/v1/time` at every store five times a second. The era comes from the token's documented bytes.
+- **A fault is held until service has been seen under it.** With faults of a few seconds and a bound of a minute, a system that
+  merely waited for each to end would pass.
+- **The devices rest for 2 s in 12**, or two stores would seldom be seen with equal holdings.
+- **A rollback is never combined with the loss of the peers that remember more.** Nothing could notice it. A wipe is: the
+  `strand` fault leaves the newest writes on one dead store, and the other two must not answer.
+
+## What it found
+
+| Finding | How | Outcome |
+| --- | --- | --- |
+| Equal holdings and policy showed two picture digests | Seeds 2 and 3, once each | [Fixed](bugs/status-of-two-instants.md) |
+| A resumed lab looked ready before it was | The contract's tests | [Fixed](bugs/stale-cluster-file.md) |
+| A stamp or import point does not say which era its label is of | Writing the checks | Open. After a new era, a client cannot compare `as_of` with an earlier one. The audit allows any era that fits. |
+| No test holds the speed of new reports in a merge, the use of a long link, or the bytes sent again after a gateway dies | Listing each fault's tests | Open. The drill measures the first two. |
+
+Seeds 1, 4 and 5 passed before the fix. After it, on a busy 32-core AMD EPYC, 90 s each:
+
+| Seed | Networks | Stores in each | Observations | Reads | Broken promises |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 3 | 3 | 18,873 | 15,755 | 0 |
+| 3 | 2 | 3 | 12,141 | 9,830 | 0 |
+| 7 | 2 | 5 | 11,837 | 13,102 | 0 |
+| 8 | 3 | 3 | 19,144 | 16,458 | 0 |
+| 9 | 2 | 3 | 12,214 | 10,011 | 0 |
+| 10 | 3 | 3 | 18,430 | 15,347 | 0 |
+| 11 | 2 | 7 | 13,344 | 20,772 | 0 |
+
+Each had about a hundred faults. The race showed in two runs of five, so clean runs alone say little about its fix. A test that
+forces the interleaving holds it. The first try at such a test, with readers racing a writer, passed without the fix and was thrown away.
+
+## The checks can fail
+
+`TestDoctoredRecordsFail` alters a sound record in 48 ways, at least one for each check. The audit was also run for 25 s against
+four builds that each lacked one safeguard, made with the simulation's patches:
+
+| Build | Check that failed | Times |
+| --- | --- | --- |
+| `no-dedup` | It counts once | 1,218 |
+| `no-catch-up` | A read reflects all saved at home | 254 |
+| `early-import` | Import points claim only what is held | 46 |
+| `no-drift` | Intervals hold the true time | 6 |
+
+## What it does not reach
+
+Unsynced writes, since a kill leaves the page cache. Full disks, cuts inside a network, map changes, governance, rulings and
+dishonest partners. At under 20,000 observations, the code for large blocks and long backlogs. `-cluster` has run only against
+a lab on loopback, and never over TLS.
