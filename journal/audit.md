@@ -37,9 +37,13 @@ Seeds 1, 4 and 5 passed before the fix. After it, on a busy 32-core AMD EPYC, 90
 Each had about a hundred faults. The race showed in two runs of five, so clean runs alone say little about its fix. A test that
 forces the interleaving holds it. The first try at such a test, with readers racing a writer, passed without the fix and was thrown away.
 
+One check has been changed. Seed 12, on a later build, found five settled facts in the queue, which the audit then forbade. The
+verdict rule had just gained a cause for that: a replaced report that its device's own clock calls the later, as happens when the audit's
+devices jump to 1970. The check now allows a settled fact in the queue only if its inputs show that cause, and all five did.
+
 ## The checks can fail
 
-`TestDoctoredRecordsFail` alters a sound record in 48 ways, at least one for each check. The audit was also run for 25 s against
+`TestDoctoredRecordsFail` alters a sound record in 49 ways, at least one for each check. The audit was also run for 25 s against
 four builds that each lacked one safeguard, made with the simulation's patches:
 
 | Build | Check that failed | Times |

@@ -162,6 +162,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{converges, "crashed", func(s *story) { s.Troubles = []string{"a store crashed"} }},
 		{escalated, "two of the highest", func(s *story) { s.verdictB.Answer.Status = "settled" }},
 		{escalated, "over the hazard", func(s *story) { s.verdictB.Answer.Value = "open" }},
+		{escalated, "1 times", func(s *story) { s.verdictA.Answer.Status = "settled" }},
 		{escalated, "0 times", func(s *story) { s.queue.Answer.Facts = nil }},
 		{trueStamps, "is stamped", func(s *story) { s.early.Answer.Rows[0].Earliest = label("a", 2.1) }},
 		{trueStamps, "is stamped", func(s *story) { s.early.Answer.Rows[0].Latest = label("a", 1.4) }},
