@@ -85,10 +85,11 @@ func (p *peer) note(err error) {
 func (p *peer) probe() {
 	const gapWhenFailed = 100 * time.Millisecond
 	slack := p.store.slack()
+	_, _, rest := p.pace() // a peer is not quiet for want of being called
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	if p.self() || now.Sub(p.heard) < lookEvery+slack || p.failed && now.Sub(p.pinged) < gapWhenFailed+slack {
+	if p.self() || now.Sub(p.heard) < lookEvery+2*slack+rest || p.failed && now.Sub(p.pinged) < gapWhenFailed+slack {
 		return
 	}
 	if p.silent.IsZero() {

@@ -91,9 +91,9 @@ func (p *peer) pace() (inFlight, rush int, rest time.Duration) {
 	case stores <= fewStores:
 		return 3, 0, 0
 	case p.self():
-		return 2, 32, time.Duration(stores) * 2 * time.Millisecond
+		return 2, 128, time.Duration(stores) * 3 * time.Millisecond
 	default:
-		return 1, 4, time.Duration(stores) * 4 * time.Millisecond
+		return 1, 4, time.Duration(stores) * 7 * time.Millisecond
 	}
 }
 
