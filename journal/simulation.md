@@ -27,7 +27,7 @@ the seeds shrink those thresholds. And nothing could happen between two locks, s
 
 ## What it found
 
-- [An answer without a new member's import point](bugs/joiner-without-import-point.md), by two routes.
+- [An answer without a new member's import point](bugs/joiner-without-import-point.md), by three routes.
 - [Restarts beside a broken clock](bugs/restart-beside-a-broken-clock.md), which misordered reports across networks.
 - [A member that joined an era late](bugs/late-join-beside-a-broken-clock.md), which did the same.
 
@@ -38,3 +38,14 @@ the seeds shrink those thresholds. And nothing could happen between two locks, s
 - It demanded that every provable gap be true to 1%, even with a broken clock. The design cannot give that: a broken clock that lies between
   two healthy ones is the median until they next compare. That check was loosened, for seeds with a broken clock only. The check on order was not,
   and it is the one that later caught the real bug hiding behind those same failures.
+
+## Runs
+
+| Seeds | Code | Failed |
+| --- | --- | --- |
+| 1–800, 1001–1300, 2001–4000 | Early, before stalls | 16: the first two bugs above, and the checker's two mistakes |
+| 1–3700 | With those mended | 2: the late join |
+| 10001–10900 | With that mended | 1: the third route to a missing import point |
+| 20001–20300 | With that mended | 0 |
+
+None lost or doubled a saved report, gave two verdicts for equal inputs, or failed to converge.

@@ -151,7 +151,7 @@ func TestOnlyAGatewayCallsForAPartner(t *testing.T) {
 }
 
 func TestCollectorRoom(t *testing.T) {
-	for live, want := range map[uint64]int{0: 800, 16 << 20: 800, 192 << 20: 100, 2 << 30: 15, 64 << 30: 15} {
+	for live, want := range map[uint64]int{0: 800, 16 << 20: 800, 448 << 20: 100, 3 << 30: 15, 64 << 30: 15} {
 		if got := gcPercent(live); got != want {
 			t.Errorf("%d MiB live: got %d%%, want %d%%", live>>20, got, want)
 		}

@@ -168,7 +168,7 @@ const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 // servePut takes blocks that a home store has verified, and does not verify them again.
 func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
-	if req.Map > s.layout().version() || s.treatyBehind(req.Blocks) {
+	if req.Map > s.layout().version() {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
 	spans := make([]frontier.Span, len(req.Blocks))

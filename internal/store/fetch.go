@@ -158,20 +158,11 @@ func (s *Store) readBlock(in io.Reader, asked []frontier.Span, resume map[uint64
 
 // keep stores blocks that are known to be good.
 func (s *Store) keep(blocks []block.Block) error {
-	if s.treatyBehind(blocks) {
-		return fmt.Errorf("%w: %s does not yet know the treaty under which these blocks were imported", rpc.ErrOutdated, s.name)
-	}
 	for _, b := range blocks {
 		s.activity.bulk(b.Span.Len())
 		defer s.judging.arriving(b.Span)()
 	}
 	return s.ledger.Put(blocks...)
-}
-
-// treatyBehind reports whether a block may be of a network that this store's answers would not name.
-func (s *Store) treatyBehind(blocks []block.Block) bool {
-	treaty := s.Board.State().Treaty()
-	return slices.ContainsFunc(blocks, func(b block.Block) bool { return b.Treaty > 0 && (treaty == nil || b.Treaty > treaty.Version) })
 }
 
 // partials are the beginnings of bodies whose streams broke. With them even a

@@ -110,6 +110,14 @@ func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Re
 			reply.Policy = s.Policy().Version
 			reply.Response, err = q.Run(ctx, shards, req.Request)
 		}
+		// A store whose documents are behind may hold a network that it cannot yet name.
+		for _, p := range parts {
+			for _, e := range s.ledger.Frontier(p) {
+				if _, named := reply.Imports[e.Log.Origin]; !named && !s.isHome(e.Log) {
+					reply.Imports[e.Log.Origin] = point{}
+				}
+			}
+		}
 		if now := s.standing.lossCounts(); slices.ContainsFunc(parts, func(p record.Partition) bool { return now[p] != losses[p] }) {
 			err = errNotReady(s.name)
 		}
@@ -158,6 +166,11 @@ func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(recor
 		oldest := replies[0].Imports
 		for _, r := range replies {
 			responses = append(responses, r.Response)
+			for origin := range r.Imports {
+				if _, named := oldest[origin]; !named {
+					oldest[origin] = point{}
+				}
+			}
 			for origin, at := range oldest {
 				if s.later(origin, at, r.Imports[origin]) {
 					oldest[origin] = r.Imports[origin]

@@ -9,6 +9,6 @@ then labelled their answer from its own, older list of partners.
 
 **Fix.** The label covers every partner that either the asking store or the answering replicas know.
 
-**A second way in**, about once in a thousand seeds: a store that was cut off while the treaty was published got the new member's
-blocks by repair, seconds before gossip brought it the treaty. A store now keeps no block that was imported under a treaty version
-that it does not know.
+**Two more ways in**, each about once in a thousand seeds. A store that was cut off while the treaty was published got the new
+member's blocks by repair, seconds before gossip brought it the treaty. Refusing such blocks closed that one, but not the next: a store
+that restarted without its file of documents. So that refusal was taken out again, and an answer now names every origin that its partitions hold.
