@@ -24,6 +24,7 @@ type Shard struct {
 	Partition record.Partition
 	Picture   *picture.Partition
 	ledger    *ledger.Ledger
+	census    *census
 }
 
 // History returns each observation of a thing once, under its narrowest stamp.
@@ -91,7 +92,7 @@ func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Re
 		var shards []Shard
 		for _, p := range req.Partitions {
 			if s.ready(l, p) {
-				parts, shards = append(parts, p), append(shards, Shard{s.name, p, s.picture.Partition(p), s.ledger})
+				parts, shards = append(parts, p), append(shards, Shard{s.name, p, s.picture.Partition(p), s.ledger, &s.censuses[p]})
 			} else {
 				reply.Unready = append(reply.Unready, p)
 			}

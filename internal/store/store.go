@@ -69,6 +69,7 @@ type Store struct {
 	partials  partials
 	judging   judging
 	activity  activity
+	censuses  [record.Partitions]census
 	importers sync.Map // partner -> *importer
 	rations   sync.Map // partner -> *ration
 
@@ -89,6 +90,9 @@ func Open(c Config) (*Store, error) {
 		life:  frontier.NewLife(time.Now(), rand.Uint32()),
 		cores: make(chan struct{}, bulkCores()),
 		room:  semaphore.NewWeighted(importRoom),
+	}
+	for p := range s.censuses {
+		s.censuses[p].turn = make(chan struct{}, 1)
 	}
 	s.picture = picture.New(c.Board.State().Policy(c.Keeper.Order()))
 	var found ledger.Found

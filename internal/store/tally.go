@@ -1,17 +1,41 @@
 package store
 
 import (
+	"maps"
+	"sync/atomic"
+	"weak"
+
 	"entente/internal/picture"
 	"entente/internal/record"
 )
 
+// A census lets those who wait for a partition's totals share one count. Each
+// count judges the busiest facts again, and a whole network may ask at once.
+type census struct {
+	turn  chan struct{} // guards what follows begun
+	begun atomic.Uint64 // counts so far
+
+	of       weak.Pointer[picture.Partition] // which may since have been dropped
+	counts   map[string]int64
+	sum      record.Sum
+	verdicts picture.Totals
+}
+
 // Totals returns the number of distinct shareable observations from each network,
 // the digest of their distinct stamped copies, and the totals of the verdicts on
-// exactly those observations.
+// exactly those observations, all as of an instant after the call.
 func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts picture.Totals) {
-	s.ledger.Still(s.Partition, s.Picture.Settle, func() {
-		counts, sum = s.ledger.Tally(s.Partition)
-		s.Picture.Read(func(v picture.View) { verdicts = v.Totals() })
-	})
-	return counts, sum, verdicts
+	c := s.census
+	before := c.begun.Load()
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	if c.begun.Load() == before || c.of.Value() != s.Picture {
+		c.begun.Add(1)
+		s.ledger.Still(s.Partition, s.Picture.Settle, func() {
+			c.of = weak.Make(s.Picture)
+			c.counts, c.sum = s.ledger.Tally(s.Partition)
+			s.Picture.Read(func(v picture.View) { c.verdicts = v.Totals() })
+		})
+	}
+	return maps.Clone(c.counts), c.sum, c.verdicts
 }
