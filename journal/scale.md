@@ -1,0 +1,67 @@
+# Scaling out on real machines
+
+The question was what breaks between three stores on one machine and a hundred a side on their own. The machines were
+one-core virtual ones unless said, with tunnels that make each packet dear. [Sizing](../docs/sizing.md) has today's figures.
+
+## Runs
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Power cuts, partitions, a replaced machine | `23f6828` | Passed at the first try. |
+| `storm`, a gateway killed | `23f6828` | 171 s. Stores were out of processor: median write 18 s, 11,686 turned away. |
+| `satellite` | `23f6828` | 420 s. The backlog was in after 300 s, and then overloaded stores lagged behind the new writes. |
+| Both again, once claims had moved into arenas | `0028974` and edits | 112 s and 301 s. New reports: 63 s and 281 s at the 99th percentile. |
+| `satellite`, with small spans first | `ca8ef5c` | 320 s; new reports 104 s. Stopped before its check, to free the machines. |
+| The full storm on three one-core stores | `23f6828`, `33c65d7` | Ingest ran at 46,000 a second a side falling to 19,000, and then at 30,000. Both abandoned. |
+| The same, pinned to one core for the merge only | `ca8ef5c` | 142 s. |
+| 100 stores, 960,000 field nodes, 345 machines | `0028974` and edits | Collapsed. Enrolment had not finished after five minutes. |
+| The same, with paced pings and time rounds | `33c65d7` and edits | Enrolled and connected in 144 s. Ingest was about 340,000 a second a side, judged by one store's disk. Abandoned. |
+| 100 stores, 96,000 field nodes, a wider window | `ca8ef5c` | Under 260,000 a second a side. Abandoned. |
+| The same, with rests between calls, 2 × 30 million | `67140a6` | 330,000 a second a side. Merged in 58 s, of which 28 came after the import. Passed. |
+| 12 stores, before and after the rests | `ca8ef5c`, `67140a6` | 14,000 and then 28,000 a second a side, against 39,000 for three stores. |
+| Five networks on one machine | `33c65d7` and edits | Did not start: the lab took ports that this kernel also hands out. |
+| 1,000 machines | | They could not be had. |
+
+## Bottlenecks
+
+| What | How it showed | What was done |
+| --- | --- | --- |
+| Every read of a busy fact judged all its claims | A fifth of a store in the merge. Claims and readers both grow with the network. | Readers share a judgement, within a third of the cores. |
+| Pings every 8 ms, and work handed on after 12 ms | Handing on closes a connection, so handshakes took 43% of a store, which made more peers late. One store opened or accepted 57,000 connections in six minutes. | The pace stretches with the number of stores. Barrier calls to one peer are bounded. |
+| Time rounds fell back on the committee whenever witnesses were slow | In the same collapse, one store entered an era 34 times. | From 32 stores, rounds, polls and patience stretch. |
+| Enrolment sent every name to every store | Read in the code. | A request can be divided by partition. |
+| A batch is split over every writer | Calls held a dozen records, and the kernel and tunnels took two thirds of each core. | A writer joins what it is sent, and senders rest between calls in a rush. |
+| An export held a whole thing in memory | On paper: the busiest thing has 16 million records at ten times the storm. | History is paged through a window of 600,000 records. |
+| Every status judged the busiest facts again | Suspected of the 28 s above, when 200 stores are asked at once. | Those who wait share one count. |
+| Each swarm draws the whole storm | A minute before its first upload. | It skips most work for other swarms' sources: 750 ns a draw became 440. |
+
+The first four fixes went in together, so which mattered most is not known.
+
+## Wrong guesses
+
+- That calls would batch themselves under load. They do, but only once every core is full, and by then the busiest
+  store has no time left for records. A wider window alone changed nothing.
+- That pacing was needed only past twelve stores. Twelve were already three times slower than three.
+- That new reports were late on `satellite` only because those made while the link came up joined the backlog. Fetching
+  small spans first helped, but the median is still 10 s. The cause is not established. The likeliest is that the live
+  stream is one TCP connection among seven on a lossy link, and waits for each bulletin to be stored before the next.
+
+## Still short
+
+Four times the nodes merged only 1.5 times as fast. The run was small (17 s at three stores), and the larger network spent
+92 core-seconds where the smaller spent 55. The busiest partition does not
+divide either. A run on the full storm would be fairer, and was not made.
+
+## At ten times the ceiling, on paper
+
+That is 12 billion observations, 10 million field nodes and 1,000 stores a side.
+
+| What breaks | Why | What it would take |
+| --- | --- | --- |
+| 256 partitions | They give work to at most 768 stores, and 47 million records each. | More partitions, which changes the format of logs. |
+| The busiest thing | About 1% of everything: 160 million records and millions of claims on three stores, judged whole. | Splitting a thing by source, and judging incrementally. |
+| The table of tellers | About 400 bytes for each source, on every store that has met it: 4 GB. | Tables for each partition, without pointers. |
+| Write fan-out | Rests grow with the number of stores, to 7 s. | Clients that route by partition, or a tier that gathers. |
+| The time committee | Every store polls the same few. | A tree of trackers. |
+| Status | It asks every store, so asking every store for it is quadratic. | Asking a few, and comparing the rest by their own figures. |
+| Gateways | Each store watches every gateway, and twelve `fibre` links need 5 minutes for 48 GB. | More links, with each store using a few. |
