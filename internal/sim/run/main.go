@@ -30,6 +30,7 @@ var (
 	seeds  = flag.String("seeds", "1-100", "N, or FIRST-LAST")
 	test   = flag.String("run", "TestSeeds", "the test that each seed runs")
 	jobs   = flag.Int("jobs", runtime.NumCPU(), "seeds to run at once")
+	early  = flag.Bool("first", false, "start no more seeds once one has failed a check")
 	level  = flag.String("log", "", "print the nodes' logs from this level up: debug, info or warn")
 	mutate = flag.String("mutate", "", fmt.Sprint("break the product, and succeed only if some seed notices: ", slices.Sorted(maps.Keys(mutations))))
 )
@@ -72,7 +73,7 @@ func run(ctx context.Context) error {
 	total := totals{counts: map[string]int{}}
 	var group errgroup.Group
 	group.SetLimit(*jobs)
-	for seed := first; seed <= last && ctx.Err() == nil; seed++ {
+	for seed := first; seed <= last && ctx.Err() == nil && !total.enough(); seed++ {
 		group.Go(func() error { return total.runSeed(ctx, binaryFor(seed), seed, first == last) })
 	}
 	err = errors.Join(group.Wait(), ctx.Err())
@@ -94,6 +95,12 @@ type totals struct {
 	failed, broke int // seeds that failed at all, and those that failed a check
 	cpu           time.Duration
 	counts        map[string]int
+}
+
+func (t *totals) enough() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return *early && t.broke > 0
 }
 
 var (

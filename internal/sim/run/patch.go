@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -15,6 +16,11 @@ import (
 type patch struct {
 	file     string // a package's import path, then the file's name
 	old, new string
+}
+
+// pattern matches old, whatever spaces gofmt has added or removed where it has one.
+func (p patch) pattern() *regexp.Regexp {
+	return regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(p.old), " ", " *"))
 }
 
 // exactRuntime takes chance and real time out of a Go program that runs on one
@@ -68,11 +74,12 @@ func writeOverlay(ctx context.Context, prefix string, patches []patch) (string, 
 		if err != nil {
 			return "", err
 		}
-		if n := strings.Count(string(text), p.old); n != 1 {
+		old := p.pattern()
+		if n := len(old.FindAll(text, -1)); n != 1 {
 			return "", fmt.Errorf("patch %s: %q occurs %d times, not once", source, p.old, n)
 		}
 		overlay.Replace[source] = fmt.Sprintf("%s.%d.go", prefix, i)
-		if err := os.WriteFile(overlay.Replace[source], []byte(strings.Replace(string(text), p.old, p.new, 1)), 0o600); err != nil {
+		if err := os.WriteFile(overlay.Replace[source], old.ReplaceAllLiteral(text, []byte(p.new)), 0o600); err != nil {
 			return "", err
 		}
 	}

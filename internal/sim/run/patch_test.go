@@ -15,3 +15,12 @@ func TestPatchesFitTheProduct(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatchSurvivesGofmt(t *testing.T) {
+	old := patch{old: "size = (1 + n)"}.pattern()
+	for text, want := range map[string]bool{"size = (1 + n)": true, "size   = (1+n)": true, "size = (2 + n)": false} {
+		if old.MatchString(text) != want {
+			t.Errorf("matching %q is not %t", text, want)
+		}
+	}
+}
