@@ -37,9 +37,10 @@ Seeds 1, 4 and 5 passed before the fix. After it, on a busy 32-core AMD EPYC, 90
 Each had about a hundred faults. The race showed in two runs of five, so clean runs alone say little about its fix. A test that
 forces the interleaving holds it. The first try at such a test, with readers racing a writer, passed without the fix and was thrown away.
 
-One check has been changed. Seed 12, on a later build, found five settled facts in the queue, which the audit then forbade. The
+Seed 12, on a later build, found five settled facts in the queue, which the audit forbids. The
 verdict rule had just gained a cause for that: a replaced report that its device's own clock calls the later, as happens when the audit's
-devices jump to 1970. The check now allows a settled fact in the queue only if its inputs show that cause, and all five did.
+devices jump to 1970. All five showed that cause, and the check was first changed to allow it. But the audit had assumed what any
+outside program would, so the product changed instead: `/v1/contested` lists other escalated facts only on request, and the check is strict again.
 
 ## The checks can fail
 

@@ -168,6 +168,7 @@ func (s site) refusals(t *testing.T) {
 		{"GET /v1/observations?thing=%00source/refusals", s.token, "", 400, "thing: "},
 		{"GET /v1/observations?partition=256", s.token, "", 400, "partition: "},
 		{"GET /v1/contested?limit=many", s.token, "", 422, "limit: "},
+		{"GET /v1/contested?status=settled", s.token, "", 400, "escalated=true"},
 		{"GET /v1/contested?cursor=nonsense", s.token, "", 400, "cursor"},
 	} {
 		if status, text := s.call(t, c.request, c.token, c.body); status != c.status || !strings.Contains(text, c.text) {

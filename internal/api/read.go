@@ -17,7 +17,7 @@ func (s *Server) routeReads() {
 	route(s, "GET /v1/thing", Readers, "Read the verdicts on a thing", s.thing)
 	route(s, "GET /v1/facts", Readers, "List facts", list(s.reader.Facts))
 	route(s, "GET /v1/things", Readers, "List things, each by its fact most in need of attention", list(s.reader.Things))
-	route(s, "GET /v1/contested", Readers, "List escalated facts, most urgent first", list(s.reader.Contested))
+	route(s, "GET /v1/contested", Readers, "List contested facts, most urgent first", s.contested)
 	route(s, "GET /v1/changes", Readers, "Follow changes to facts", s.changes)
 	route(s, "GET /v1/tile", Readers, "Read one square of the map", s.tile)
 	route(s, "GET /v1/status", Readers, "Read counts, digests and import points", s.status)
@@ -124,14 +124,15 @@ type PageParams struct {
 	StaleParam
 }
 
-type listQuery struct {
+// ListParams ask for one page of a list of facts.
+type ListParams struct {
 	FilterParams
 	PartitionParam
 	PageParams
 }
 
-func list(read func(context.Context, query.ListRequest) (answer.Page, error)) func(context.Context, *listQuery) (answer.Page, error) {
-	return func(ctx context.Context, in *listQuery) (answer.Page, error) {
+func list(read func(context.Context, query.ListRequest) (answer.Page, error)) func(context.Context, *ListParams) (answer.Page, error) {
+	return func(ctx context.Context, in *ListParams) (answer.Page, error) {
 		parts, err := in.partitions()
 		if err != nil {
 			return answer.Page{}, err
@@ -140,6 +141,18 @@ func list(read func(context.Context, query.ListRequest) (answer.Page, error)) fu
 			Filter: query.Filter(in.FilterParams), Partitions: parts, Cursor: in.Cursor, Limit: in.Limit, Stale: in.Stale,
 		})
 	}
+}
+
+type contestedQuery struct {
+	Escalated bool `query:"escalated" doc:"Also list, after them, the facts that are not contested but need a person's attention."`
+	ListParams
+}
+
+func (s *Server) contested(ctx context.Context, in *contestedQuery) (answer.Page, error) {
+	if in.Escalated {
+		return list(s.reader.Escalated)(ctx, &in.ListParams)
+	}
+	return list(s.reader.Contested)(ctx, &in.ListParams)
 }
 
 type changesQuery struct {

@@ -113,7 +113,7 @@ func BenchmarkPages(b *testing.B) {
 		{"authority", fixed("/v1/facts?limit=100&authority=District+7")},
 		{"in-view", fixed("/v1/facts?limit=100&bbox=9,60,11,61")},
 		{"search", func() string { return fmt.Sprint("/v1/facts?limit=100&text=", rand.IntN(10_000)) }},
-		{"queue", fixed("/v1/contested?limit=100")},
+		{"queue", fixed("/v1/contested?escalated=true&limit=100")},
 		{"tile-0", tile(0)},
 		{"tile-5", tile(5)},
 		{"tile-8", tile(8)},

@@ -3,13 +3,17 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
+	"slices"
 
 	"entente/internal/answer"
 	"entente/internal/least"
 	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/rpc"
 	"entente/internal/store"
+	"entente/internal/verdict"
 )
 
 // A ListRequest asks for a page of facts or things.
@@ -22,9 +26,6 @@ type ListRequest struct {
 	Limit      int                // DefaultLimit if zero
 	Stale      bool
 }
-
-// A ContestedRequest asks for a page of the contested queue.
-type ContestedRequest = ListRequest
 
 // Facts lists facts in byte order of thing and attribute. A cursor holds the last
 // name listed, so a fact that passes the filter throughout is on exactly one
@@ -39,12 +40,22 @@ func (r *Reader) Things(ctx context.Context, req ListRequest) (answer.Page, erro
 	return r.list(ctx, listOfThings, req)
 }
 
-// Contested lists the escalated facts, most urgent first and then by name. Every
+// Escalated lists the escalated facts, most urgent first and then by name. Every
 // contested fact comes before those that are escalated only for an input that
 // could not be weighed. A fact whose rank changes between pages may be passed
 // over or listed twice; the change feed misses nothing.
-func (r *Reader) Contested(ctx context.Context, req ContestedRequest) (answer.Page, error) {
+func (r *Reader) Escalated(ctx context.Context, req ListRequest) (answer.Page, error) {
 	return r.list(ctx, listOfEscalated, req)
+}
+
+// Contested is Escalated with only the facts that are contested.
+func (r *Reader) Contested(ctx context.Context, req ListRequest) (answer.Page, error) {
+	contested := verdict.Contested.String()
+	if slices.ContainsFunc(req.Statuses, func(s string) bool { return s != contested }) {
+		return answer.Page{}, fmt.Errorf("%w: status: this list has only contested facts, unless escalated=true", rpc.ErrRefused)
+	}
+	req.Statuses = []string{contested}
+	return r.Escalated(ctx, req)
 }
 
 type listKind uint8

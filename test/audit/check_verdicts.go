@@ -169,8 +169,7 @@ func (c *checker) hasHomeOnly(read *Read) bool {
 	return slices.ContainsFunc(c.byThing[read.Thing], func(r *Report) bool { return r.HomeOnly && r.Attribute == read.Attribute })
 }
 
-// checkQueues: at rest, each store's queue has its network's contested facts, once.
-// It has another only for the cause that step 10 of docs/verdict.md gives.
+// checkQueues: at rest, each store's queue has its network's contested facts, once, and no other.
 func (c *checker) checkQueues() {
 	for _, list := range c.Reads {
 		if list.Kind != queue {
@@ -183,34 +182,11 @@ func (c *checker) checkQueues() {
 		for _, read := range c.Reads {
 			if read.Final && read.Kind == fact && read.Network == list.Network {
 				got, want := listed[Fact{read.Thing, read.Attribute}], 0
-				if read.Answer.Status == "contested" || got > 0 && mayBeUnheard(read.Answer) {
+				if read.Answer.Status == "contested" {
 					want = 1
 				}
 				c.expect(escalated, got == want, "%v is %v, and is in the queue of %s %d times", read, read.Answer.Status, list.Store, got)
 			}
 		}
 	}
-}
-
-// mayBeUnheard reports whether a replaced first-hand input disagrees with the
-// verdict, and is later by its device's clock than all that replaced it.
-func mayBeUnheard(a Answer) bool {
-	reading := func(row Row) time.Time {
-		t, _ := time.Parse(time.RFC3339, row.ObservedAt) // a missing reading is the lowest
-		return t
-	}
-	return slices.ContainsFunc(a.Rows, func(x Row) bool {
-		if x.Role != "replaced" || !x.firstHand() || x.Value == a.Value {
-			return false
-		}
-		outnumbered := false
-		for _, y := range a.Rows {
-			if y.Teller == x.Teller && y.firstHand() && y.Seq > x.Seq {
-				if outnumbered = true; !reading(x).After(reading(y)) {
-					return false
-				}
-			}
-		}
-		return outnumbered
-	})
 }

@@ -12,7 +12,7 @@ import type { Page, Summary } from "./types";
 export function Queue({ params }: { params: Route["params"] }) {
   const { terms } = useSituation();
   const filter = filterOf(params);
-  const live = useLive<Page>("/v1/contested", { ...filter, cursor: params.cursor, limit: pageSize, stale: true });
+  const live = useLive<Page>("/v1/contested", { ...filter, escalated: true, cursor: params.cursor, limit: pageSize, stale: true });
   const danger = (f: Summary) => (
     <span class="tags">
       {isHazard(scaleOf(terms, f), f.value) && <Tag name="hazard" />}
@@ -35,7 +35,7 @@ export function Queue({ params }: { params: Route["params"] }) {
         empty={Object.keys(filter).length ? "No escalated fact passes these filters." : "Nothing needs a decision."}
         extra={[
           { title: "Danger", cell: danger },
-          { title: "Why", cell: (f) => own(reasons, f.rule) ?? "An unmapped level or a pending ruling" },
+          { title: "Why", cell: (f) => own(reasons, f.rule) ?? "An unmapped level, a pending ruling or a report out of sequence" },
           { title: "Who may rule", cell: decider },
         ]}
       />

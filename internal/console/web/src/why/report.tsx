@@ -27,6 +27,7 @@ function reference(to: unknown): string {
 const flags: Record<string, string> = {
   twin: "Another report has the same source, boot and number: the device may be cloned",
   renumbered: "The device started its numbering again",
+  "reads-later": "A higher number replaced it, but the device's own clock says that it is the later report",
   unreadable: "In a later format than this store reads",
 };
 
