@@ -24,12 +24,12 @@ func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {
 	}
 
 	l.Do("cut")
-	expect(`entente report bridge/1 status closed; entente carry export tessaly drive; entente verify drive`, `carried from "norvale" to "tessaly"`, "VERIFIED")
+	expect(`entente report bridge/1 status closed; entente carry export tessaly drive; entente verify drive`, `carried from "norvale" to "tessaly"`, "INTACT")
 	expect(`entente carry import drive --network tessaly; entente why bridge/1 --network tessaly`, "records added 1", "unordered", "closed (SETTLED", "carried by hand")
 	expect(`entente backup monday; entente verify monday --json; stat -c %a monday`, `"problems":[]`, "600")
 	expect(`head -c -20 monday > short; ! entente verify short`, "cut short")
 	expect(`! entente restore drive`, "not a backup")
-	expect(`! entente carry export ostia drive; entente verify drive`, "no treaty in force", "VERIFIED")
+	expect(`! entente carry export ostia drive; entente verify drive`, "no treaty in force", "INTACT")
 	expect(`! entente verify $DATA`, "stop the store first")
 	expect(`mkdir empty; ! entente verify empty`, "not the data directory")
 
@@ -38,7 +38,7 @@ func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {
 		t.Fatal(err)
 	}
 	l.Do("kill", "norvale-store-1")
-	expect(`entente verify $DATA`, "observations from norvale 1", digest.HoldingsDigest, "VERIFIED")
+	expect(`entente verify $DATA`, "observations from norvale 1", digest.HoldingsDigest, "INTACT")
 	expect(`truncate -s 9 $DATA/state; ! entente verify $DATA; rm $DATA/*`, "state is damaged")
 	l.Do("start", "norvale-store-1")
 	expect(`until entente status; do sleep 0.2; done; entente restore monday; entente status`, "records added", digest.HoldingsDigest)

@@ -124,7 +124,8 @@ type evidenceCmd struct {
 func (*evidenceCmd) Help() string {
 	return `Examples:
 
-  entente evidence --dir demo bridge/1207 -o bridge.json && entente verify bridge.json
+  entente evidence --dir demo bridge/1207 -o bridge.json
+  entente verify bridge.json --root "$NORVALE_ROOT" --root "$TESSALY_ROOT"
   entente evidence --dir demo bridge/1207 --prov -o bridge.prov.json`
 }
 

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTakingDataOutFromATerminal(t *testing.T) {
+	const roots = `--root "$(cat "$NORVALE"/root.pub)" --root "$(cat "$TESSALY"/root.pub)"`
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer receiver.Close()
@@ -27,10 +28,11 @@ func TestTakingDataOutFromATerminal(t *testing.T) {
 		{`entente webhook list`, receiver.URL},
 		{`entente webhook remove desk && ! entente webhook remove desk`, "there is no webhook"},
 		{`entente evidence bridge/1 --prov`, "wasDerivedFrom"},
-		{`entente evidence bridge/1 -o bundle && entente verify bundle`, "closed (CONTESTED"},
-		{`entente verify bundle --json --root "$(cat "$NORVALE"/root.pub)" --root "$(cat "$TESSALY"/root.pub)"`, `"pinned":true`},
+		{`entente evidence bridge/1 -o bundle && ! entente verify bundle`, "--root"},
+		{`entente verify bundle ` + roots, "closed (CONTESTED"},
+		{`entente verify bundle --json ` + roots, `"status":"contested"`},
 		{`! entente verify bundle --root "$(cat "$NORVALE"/root.pub)"`, "root key of tessaly"},
-		{`sed 's/"contested"/"settled"/' bundle > forged && ! entente verify forged`, "not as its store signed it"},
+		{`sed 's/"contested"/"settled"/' bundle > forged && ! entente verify forged ` + roots, "not as its store signed it"},
 	} {
 		if out := person.must(step[0]); !strings.Contains(out, step[1]) {
 			t.Errorf("%s\nprinted %q, want %q", step[0], out, step[1])

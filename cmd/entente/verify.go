@@ -16,9 +16,11 @@ func init() {
 
 type verifyCmd struct {
 	Path   string   `arg:"" type:"path" help:"A file from 'entente evidence', 'backup' or 'carry export', or a stopped store's data directory."`
-	Root   []string `help:"A network's root key, as the treaty spells it. Give one for each network, to refuse a bundle that rests on any other." placeholder:"KEY"`
+	Root   []string `help:"A network's root key, as the treaty spells it. Give one for each network. A bundle does not verify without them." placeholder:"KEY"`
 	Inputs int      `help:"The most inputs to show for a fact." default:"20"`
 	JSON   bool     `help:"Print JSON, with every input and original." name:"json"`
+
+	pinned []trust.Anchor // Root, parsed
 }
 
 func (*verifyCmd) Help() string {
@@ -28,11 +30,17 @@ Examples:
 
   entente verify monday.entente
   entente verify norvale/nodes/store-1/data
-  entente verify bridge.json
   entente verify bridge.json --root "$NORVALE_ROOT" --root "$TESSALY_ROOT"`
 }
 
 func (c *verifyCmd) Run() error {
+	for _, text := range c.Root {
+		anchor, err := trust.ParseKey(text)
+		if err != nil {
+			return fmt.Errorf("--root: %w", err)
+		}
+		c.pinned = append(c.pinned, anchor)
+	}
 	info, err := os.Stat(c.Path)
 	if err != nil {
 		return err
@@ -49,21 +57,16 @@ func (c *verifyCmd) Run() error {
 }
 
 func (c *verifyCmd) verifyBundle() error {
-	var pinned []trust.Anchor
-	for _, text := range c.Root {
-		anchor, err := trust.ParseKey(text)
-		if err != nil {
-			return fmt.Errorf("--root: %w", err)
-		}
-		pinned = append(pinned, anchor)
+	if c.pinned == nil {
+		return fmt.Errorf("verify %s: anyone can make a bundle that agrees with itself, so give each network's root key with --root; 'entente treaty check' prints them", c.Path)
 	}
 	text, err := os.ReadFile(c.Path)
 	if err != nil {
 		return err
 	}
 	proven, err := evidence.Verify(text)
-	if err == nil && pinned != nil {
-		err = proven.Pin(pinned)
+	if err == nil {
+		err = proven.Pin(c.pinned)
 	}
 	if err != nil {
 		return fmt.Errorf("verify %s: %w", c.Path, err)
@@ -83,12 +86,11 @@ func (c *verifyCmd) printCase(proven *evidence.Case) error {
 			Network  string   `json:"network"`
 			Store    string   `json:"store"`
 			Anchors  []string `json:"anchors"`
-			Pinned   bool     `json:"pinned"`
 			HomeOnly bool     `json:"home_only"`
 			answer.Freshness
 			Facts        []answer.Verdict     `json:"facts"`
 			Observations []answer.Observation `json:"observations"`
-		}{proven.Thing, proven.Network(), proven.Store, anchors, c.Root != nil, proven.HomeOnly, proven.Freshness, proven.Verdicts, observations})
+		}{proven.Thing, proven.Network(), proven.Store, anchors, proven.HomeOnly, proven.Freshness, proven.Verdicts, observations})
 	}
 	t := terminal.NewTable(os.Stdout)
 	for _, v := range proven.Verdicts {
@@ -104,10 +106,6 @@ func (c *verifyCmd) printCase(proven *evidence.Case) error {
 		t.Row("root key", a)
 	}
 	t.Row()
-	if c.Root != nil {
-		t.Row("VERIFIED against the root keys given.")
-	} else {
-		t.Row("VERIFIED against the bundle's own root keys. Compare them with keys that you trust, or give those with --root.")
-	}
+	t.Row("VERIFIED against the root keys given.")
 	return t.Flush()
 }

@@ -37,16 +37,8 @@ func (c *verifyCmd) inspect(info os.FileInfo) (*inspect.Report, error) {
 }
 
 func (c *verifyCmd) printReport(r *inspect.Report) error {
-	var pinned []string
-	for _, text := range c.Root {
-		anchor, err := trust.ParseKey(text)
-		if err != nil {
-			return fmt.Errorf("--root: %w", err)
-		}
-		pinned = append(pinned, anchor.String())
-	}
 	for _, root := range r.Roots {
-		if pinned != nil && !slices.Contains(pinned, root) {
+		if c.pinned != nil && !slices.ContainsFunc(c.pinned, func(a trust.Anchor) bool { return a.String() == root }) {
 			r.Problems = append(r.Problems, "it rests on a root key that was not given: "+root)
 		}
 	}
@@ -54,7 +46,7 @@ func (c *verifyCmd) printReport(r *inspect.Report) error {
 	if c.JSON {
 		err = terminal.JSON(os.Stdout, r)
 	} else {
-		err = tabulateReport(r)
+		err = c.tabulateReport(r)
 	}
 	if n := len(r.Problems) + r.More; err == nil && n > 0 {
 		err = fmt.Errorf("%s is not in order; problems: %d", c.Path, n)
@@ -62,7 +54,7 @@ func (c *verifyCmd) printReport(r *inspect.Report) error {
 	return err
 }
 
-func tabulateReport(r *inspect.Report) error {
+func (c *verifyCmd) tabulateReport(r *inspect.Report) error {
 	t := terminal.NewTable(os.Stdout)
 	t.Row("this is", r.Kind)
 	t.Row("network", r.Network)
@@ -86,8 +78,12 @@ func tabulateReport(r *inspect.Report) error {
 	for _, problem := range r.Problems {
 		t.Row("PROBLEM", problem)
 	}
-	if len(r.Problems) == 0 {
-		t.Row("VERIFIED against the root keys above.")
+	switch {
+	case len(r.Problems) > 0:
+	case c.pinned == nil:
+		t.Row("INTACT. To prove whose it is too, give each network's root key with --root.")
+	default:
+		t.Row("VERIFIED against the root keys given.")
 	}
 	return t.Flush()
 }
