@@ -3,7 +3,6 @@ package column
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"entente/internal/record"
 )
@@ -30,11 +29,9 @@ type decoder struct {
 	extras   []record.Extra  // allocated ahead
 }
 
-var decoders = sync.Pool{New: func() any { return &decoder{reader: reader{unpacker: newUnpacker()}} }}
-
 func decodeColumns(network string, body []byte, n int, only selection, yield func([]record.Record) bool) error {
-	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
+	d := decoders.take()
+	defer decoders.giveBack(d)
 	d.network, d.plain, d.budget, d.err = network, 0, MaxPlain, nil
 
 	section, body := d.section(body)

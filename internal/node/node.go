@@ -34,6 +34,7 @@ type Config struct {
 
 	// For a store.
 	Clock   host.Clock
+	Cores   int // a store's share of the machine; 0 for all of it
 	Disk    host.Disk
 	Console console.Config
 	DataDir string            // where Disk is, if on a file system

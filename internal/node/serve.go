@@ -27,6 +27,7 @@ const drainTime = 5 * time.Second
 
 // Hooks let a test put faults into a real node. The zero value has none.
 type Hooks struct {
+	Cores    int // a store's share of the machine, if it has neighbours
 	Clock    host.Clock
 	WrapDisk func(host.Disk) host.Disk
 	// Dial opens the connections to other nodes of the same network.
@@ -48,7 +49,7 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 	}
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds,
-		Transport: homeTransport(gate, hooks), Clock: hooks.Clock, Dial: gateway.DialTCP,
+		Transport: homeTransport(gate, hooks), Clock: hooks.Clock, Cores: hooks.Cores, Dial: gateway.DialTCP,
 		Console: console.Config{Basemap: filepath.Join(folder, console.BasemapFile), SetLinks: hooks.SetLinks},
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
 	}

@@ -36,7 +36,7 @@ func openStore(c Config) (_ *Node, err error) {
 	}
 	if n.Store, err = store.Open(store.Config{
 		Identity: c.Identity, Disk: c.Disk,
-		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log,
+		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Cores: c.Cores,
 	}); err != nil {
 		return nil, err
 	}

@@ -51,12 +51,18 @@ func (s *Store) quorum(l layout, spans []frontier.Span, selfLast bool,
 	var needs [record.Partitions]int
 	shares := map[string][]int{}
 	var names []string
+	var old partitionSet
+	if selfLast {
+		old = setOf(s.standing.uncounted(partitionsOf(spans)))
+	}
 	for i, span := range spans {
 		replicas := l.now.Replicas(span.Log.Partition)
 		needs[span.Log.Partition] = majority(replicas)
 		for _, name := range replicas {
 			if selfLast && name == s.name {
-				needs[span.Log.Partition]--
+				if !old[span.Log.Partition] {
+					needs[span.Log.Partition]--
+				}
 				continue
 			}
 			if shares[name] == nil {

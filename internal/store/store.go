@@ -8,6 +8,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -45,6 +46,7 @@ type Config struct {
 	Keeper    *timekeeper.Keeper
 	Routes    *route.Table
 	Log       *slog.Logger
+	Cores     int // this store's share of the machine; 0 for all of it
 }
 
 // A Store is safe for concurrent use.
@@ -88,7 +90,7 @@ func Open(c Config) (*Store, error) {
 	s := &Store{
 		Config: c, home: c.Identity.Network, name: c.Identity.Node,
 		life:  frontier.NewLife(time.Now(), rand.Uint32()),
-		cores: make(chan struct{}, bulkCores()),
+		cores: make(chan struct{}, c.bulkCores()),
 		room:  semaphore.NewWeighted(importRoom),
 	}
 	for p := range s.censuses {
@@ -99,7 +101,7 @@ func Open(c Config) (*Store, error) {
 	var err error
 	s.ledger, found, err = ledger.Open(ledger.Config{
 		Home: s.home, Life: s.life, Disk: c.Disk, Signer: c.Identity, Picture: ledgerPicture{s.picture},
-		Workers: packCores(), Busy: s.busy, Lost: s.lose,
+		Workers: c.packCores(), Busy: s.busy, Lost: s.lose,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
@@ -119,11 +121,11 @@ func Open(c Config) (*Store, error) {
 	return s, nil
 }
 
-// bulkCores leaves a share of the machine to writes and reads.
-func bulkCores() int { return max(1, runtime.GOMAXPROCS(0)*3/4) }
+// bulkCores leaves a share of the store's cores to writes and reads.
+func (c Config) bulkCores() int { return (3*cmp.Or(c.Cores, runtime.GOMAXPROCS(0)) + 1) / 4 }
 
 // packCores is lower still, as joining blocks takes some 100 MB a core.
-func packCores() int { return min(bulkCores(), 6) }
+func (c Config) packCores() int { return min(c.bulkCores(), 6) }
 
 func (s *Store) busy() (done func()) {
 	s.cores <- struct{}{}

@@ -112,7 +112,7 @@ func (u *upkeep) join(thrift ledger.Thrift) (bool, error) {
 	s := u.store
 	spans := s.ledger.Joins(thrift, noJoins)
 	var g errgroup.Group
-	g.SetLimit(packCores())
+	g.SetLimit(s.packCores())
 	for i, span := range spans {
 		// A share is done whatever happens, or a long rush would leave nothing but small blocks.
 		if _, size := s.ledger.Tail(); s.ctx.Err() != nil || s.activity.merging() || size > flushTail && i > len(spans)/4 {

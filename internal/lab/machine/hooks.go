@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync/atomic"
@@ -61,7 +62,12 @@ func Serve(ctx context.Context, dir Dir, which string, setLinks func(ctx context
 			}
 		}
 	}()
+	// A node keeps its bulk work within its share of the machine, but may borrow
+	// idle cores, so that a request need not wait for one of its own.
+	share := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(max(share, min(runtime.NumCPU(), 9*share/4)))
 	return node.Serve(ctx, dir.Folder(network, name), node.Hooks{
+		Cores:    share,
 		Clock:    clocks.Clock(int(slot)),
 		WrapDisk: func(d host.Disk) host.Disk { return fillableDisk{d, &h} },
 		Dial:     h.dial,

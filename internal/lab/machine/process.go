@@ -123,15 +123,15 @@ func (p *process) spawn() (child *Child, err error) {
 	return p.child, err
 }
 
-// cores is a node's share of the machine, and half as much again. Processes that
-// each take every core for theirs spend much of it spinning and collecting garbage.
+// cores is a node's share of the machine. Processes that each
+// take every core for theirs spend much of it spinning and collecting garbage.
 func (p *process) cores() int {
 	all := runtime.GOMAXPROCS(0)
 	if !p.store {
-		return min(max(all/8, 2), 4)
+		return min(max(all/16, 1), 2)
 	}
 	stores := int(p.machine.stores.Load())
-	return max((3*all+2*stores-1)/(2*stores), 2)
+	return (all + stores - 1) / stores
 }
 
 func (p *process) pause() error {
