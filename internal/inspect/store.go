@@ -10,6 +10,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/board"
 	"entente/internal/charter"
+	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/picture"
@@ -39,7 +40,7 @@ func Store(disk host.Disk) (*Report, error) {
 	}
 	l, found, err := ledger.Open(ledger.Config{
 		Home: keys.Home(), Disk: disk, Picture: store.LedgerPicture(picture.New(keys.Policy(nil))),
-		Busy: func() func() { return func() {} },
+		Busy: func(frontier.Lane) func() { return func() {} },
 		Lost: func(p record.Partition, err error) { in.problem(fmt.Errorf("partition %d: %w", p, err)) },
 	})
 	if err != nil {

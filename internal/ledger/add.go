@@ -80,7 +80,7 @@ func (l *Ledger) Put(blocks ...block.Block) error {
 			<-turn
 		}
 		if b.Span.Len() >= SmallBlock {
-			done := l.readyForLarge(b.Span.Log.Partition)
+			done := l.readyForLarge(b.Span.Log)
 			turn <- struct{}{}
 			add()
 			done()
@@ -100,10 +100,13 @@ func (l *Ledger) Put(blocks ...block.Block) error {
 
 // readyForLarge waits for a core, but only once no other large block of the
 // partition is ahead. So no core idles, and a small block waits for one large at most.
-func (l *Ledger) readyForLarge(p record.Partition) (done func()) {
-	queue := l.partitions[p].largeTurn
+func (l *Ledger) readyForLarge(log frontier.Log) (done func()) {
+	if log.Lane == frontier.Urgent {
+		return l.Busy(log.Lane) // it must not wait for a bulk block that is waiting for a core
+	}
+	queue := l.partitions[log.Partition].largeTurn
 	queue <- struct{}{}
-	release := l.Busy()
+	release := l.Busy(log.Lane)
 	return func() { release(); <-queue }
 }
 

@@ -36,7 +36,7 @@ type Config struct {
 	Workers int // how many cores Flush may use
 
 	// Busy waits for a core on which to unpack a large block.
-	Busy func() (done func())
+	Busy func(frontier.Lane) (done func())
 
 	// Lost is called when part of a partition turns out to be unreadable, and
 	// again when that part has been struck from the frontier.

@@ -61,7 +61,7 @@ func (f *fixture) reopen() {
 	f.Ledger, f.found, err = Open(Config{
 		Home: f.home, Life: frontier.Life(f.lives), Disk: f.disk.Mount(), Signer: signer{}, Workers: 2,
 		Picture: testPicture{picture.New(verdict.NewPolicy(nil, nil, nil, "test"))},
-		Busy:    func() func() { return func() {} },
+		Busy:    func(frontier.Lane) func() { return func() {} },
 		Lost:    func(record.Partition, error) { f.lost++ },
 	})
 	f.must(err)

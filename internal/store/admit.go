@@ -119,7 +119,7 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block) error {
 }
 
 func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block) (map[record.Era]int32, error) {
-	done := s.busyWith(b.Span.Len())
+	done := s.busyWith(b.Span)
 	newest, err := b.Verify(s.Board.State())
 	done()
 	if errors.Is(err, charter.ErrUnknownKey) && from.Transport != nil {

@@ -245,7 +245,7 @@ func (s *Store) copyFrom(ctx context.Context, from *peer, spans []frontier.Span)
 	var b backlog
 	b.add(from.name, spans, 0)
 	var wg sync.WaitGroup
-	for range min(cap(s.cores)+1, 8) {
+	for range min(s.bulkCores()+1, 8) {
 		wg.Go(func() {
 			for job := s.take(&b, largestJob); job != nil; job = s.take(&b, largestJob) {
 				_, err := attend(ctx, from, (*peer).dead, func(ctx context.Context) (struct{}, error) {

@@ -88,6 +88,9 @@ func (s *Store) save(ctx context.Context, records []record.Record, parts []recor
 // had used up every store's processor, and the busiest store would set the rate.
 func (p *peer) pace() (inFlight, rush int, rest time.Duration) {
 	switch stores := len(p.store.layout().now.Stores); {
+	case stores <= fewStores && p.store.activity.merging():
+		// One sync for each write would take a third of the processor from the merge.
+		return 1, 2, 8 * time.Millisecond
 	case stores <= fewStores:
 		return 3, 0, 0
 	case p.self():

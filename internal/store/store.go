@@ -8,13 +8,11 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -60,7 +58,7 @@ type Store struct {
 
 	ctx   context.Context // ends when the store stops
 	stop  context.CancelFunc
-	cores chan struct{}       // one token for each core that bulk work may use
+	cores corePool
 	room  *semaphore.Weighted // bytes of imports that are fetched but not yet stored
 
 	standing  standing
@@ -90,7 +88,7 @@ func Open(c Config) (*Store, error) {
 	s := &Store{
 		Config: c, home: c.Identity.Network, name: c.Identity.Node,
 		life:  frontier.NewLife(time.Now(), rand.Uint32()),
-		cores: make(chan struct{}, c.bulkCores()),
+		cores: corePool{free: c.bulkCores()},
 		room:  semaphore.NewWeighted(importRoom),
 	}
 	for p := range s.censuses {
@@ -101,7 +99,7 @@ func Open(c Config) (*Store, error) {
 	var err error
 	s.ledger, found, err = ledger.Open(ledger.Config{
 		Home: s.home, Life: s.life, Disk: c.Disk, Signer: c.Identity, Picture: ledgerPicture{s.picture},
-		Workers: c.packCores(), Busy: s.busy, Lost: s.lose,
+		Workers: c.packCores(), Busy: s.cores.take, Lost: s.lose,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
@@ -119,25 +117,6 @@ func Open(c Config) (*Store, error) {
 	s.saveNotes()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
-}
-
-// bulkCores leaves a share of the store's cores to writes and reads.
-func (c Config) bulkCores() int { return (3*cmp.Or(c.Cores, runtime.GOMAXPROCS(0)) + 1) / 4 }
-
-// packCores is lower still, as joining blocks takes some 100 MB a core.
-func (c Config) packCores() int { return min(c.bulkCores(), 6) }
-
-func (s *Store) busy() (done func()) {
-	s.cores <- struct{}{}
-	return func() { <-s.cores }
-}
-
-// busyWith is busy for work on this many records. Small work does not queue behind large.
-func (s *Store) busyWith(records int) (done func()) {
-	if records < ledger.SmallBlock {
-		return func() {}
-	}
-	return s.busy()
 }
 
 // Register adds the calls that home nodes and other networks may make.

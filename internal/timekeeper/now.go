@@ -15,7 +15,7 @@ const (
 	// nowTimeout is how long Now waits for a majority.
 	nowTimeout = 2 * time.Second
 	// roundGap spaces a busy store's rounds, so that each serves many callers.
-	roundGap = 2 * time.Millisecond
+	roundGap = 4 * time.Millisecond
 	// straggle is how long a round whose first majority disagrees waits for the rest.
 	straggle = 25 * time.Millisecond
 	// shunWitnesses is how long a store asks the committee after its witnesses failed it.
