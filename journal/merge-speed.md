@@ -1,0 +1,53 @@
+# Following the bottleneck of the merge
+
+The first commit that did the whole job is tagged `baseline`: `97d915876025c450cf544d0fe5fbdc25af0bd92b`.
+
+All runs here are the full storm on one 32-thread virtual machine, with six stores, six gateways and the load generator
+sharing it, and 5,000 writes and 1,000 reads a second on each side unless stated. The machine was shared with other
+work, and **its speed varied by a factor of 1.6 between runs**: verifying the same 120 million records took 40
+core-seconds in one run and 67 in another. So the profile shares below are better evidence than the times.
+`docs/performance.md` has the alternating runs on a machine of their own.
+
+| Step | What the profile showed | Change | After |
+| --- | --- | --- | --- |
+| 1 | At a tenth of the storm, 62 s. A quarter of store time went on JSON for 1,000 inputs a read. | 100 inputs a page. | |
+| 2 | A third of a merge went on settling doubts. Under load, stores had taken each other for dead and hedged, so each partition had three interleaved logs, and each block made the others be decoded whole. | Suspect a peer only beyond its *slowest* recent ping, not its mean. Decode only the pages that hold doubted things. | Full storm, `fibre`: 69.7 s |
+| 3 | The collector: 31% of all time, nearly all cache misses on four million small claims arrays. | Claims in a few large arrays for each partition. Huge pages. | `open` with 50 writes a second: 12.2 s. `fibre` under full load: 26.9 s |
+| 4 | 3.8 GiB resident for 2.2 GiB live. | No pointers in a fact. A soft memory limit just above the live heap. | 2.9 to 3.1 GiB at the end, 3.3 to 3.6 at the peak |
+| 5 | New reports took 12 to 26 s to cross at the 99th percentile. The receiver stored bulletins one at a time, each behind bulk commits and busy partitions, and so fell ever further behind. | Read ahead and store all waiting bulletins at once. Small commits pass large ones. A busy partition holds up no other. | 1.3 to 2.4 s |
+| 6 | Urgent things finished *last*. A job of eight small blocks went to the back of the queue for a core 24 times. | The urgent lane gets the next free core. | 2.9 s, from 28 to 36 |
+| 7 | Writes waited 0.3 to 1.4 s at the 99th percentile. | Bulk work stays within the store's share of the machine, with spare threads for requests. | 0.12 to 0.22 s |
+
+## What was tried for latency, and dropped
+
+One snapshot, `fibre`, one run each, on a quiet machine. Threads are each store's `GOMAXPROCS`; bulk is how many may merge.
+
+| Threads | Bulk | Scheduling of bulk threads | Merge | Writes, median and 99% |
+| --- | --- | --- | --- | --- |
+| 8 | 6 | normal | 37.9 s (its host was contended) | 258 ms, 803 ms |
+| 8 | 6 | `SCHED_IDLE` | 53.5 s (likewise) | 65 ms, 348 ms |
+| 8 | 6 | `SCHED_BATCH`, long slices | 22.9 s | 95 ms, 324 ms |
+| 14 | 6 | `SCHED_BATCH` | 26.7 s | 42 ms, 266 ms |
+| 14 | 7 | `SCHED_IDLE` | 37.5 s | 12 ms, 176 ms |
+| **12** | **4** | **normal** | **23.6 s** | **29 ms, 122 ms** |
+
+Demoting the bulk threads helps the median and does little for the tail, probably because a starved thread can be holding
+a partition's lock or keeping the collector waiting. It also slows the merge, for a reason that was a surprise: **quick
+writes cost more**. When a write takes 12 ms there is nothing to batch it with, so each pays for its own calls and three
+syncs, and the stores' total rose from 550 to about 1,000 core-seconds. Pacing writes during a merge was then tried, at one
+call in 8 ms to each writer. It is kept, but its gain (950 to 918 core-seconds) is within the noise.
+
+## Wrong guesses
+
+- That the disk would be the limit, at 2.7 GB of blocks over one device. It never was; the processor was.
+- That the merge's own work would dominate. With little other traffic it is 310 to 520 core-seconds. The 12,000 calls a
+  second that go on beside it add 8 to 18 cores for as long as it lasts, so every second saved is saved twice.
+- That slow early progress was a stall. It is the depth of the pipeline: a block counts as imported only after three queues.
+
+## What is left
+
+The profile is now flat. Of a merge without other traffic, decoding is about 35% (the importing replica decodes twice, to
+verify and to apply), judging 20%, claims 12%, the collector and page faults 15%, hashing and counting 10%. Meeting 12 s
+under load needs about half the work, or stores that do not share one machine. The next things to try are a cheaper path
+for single writes (one long-lived stream between stores in place of a call each), verifying and applying from one
+decode, and profile-guided compilation, which gave 8% on judging in one trial.
