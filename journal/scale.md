@@ -20,7 +20,7 @@ one-core virtual ones unless said, with tunnels that make each packet dear. [Siz
 | The same, with rests between calls, 2 × 30 million | `67140a6` | 330,000 a second a side. Merged in 58 s, of which 28 came after the import. Passed. |
 | 12 stores, before and after the rests | `ca8ef5c`, `67140a6` | 14,000 and then 28,000 a second a side, against 39,000 for three stores. |
 | Five networks on one machine | `33c65d7` and edits | Did not start: the lab took ports that this kernel also hands out. |
-| 1,000 machines | | They could not be had. |
+| 1,000 machines, and then 355 | | Neither could be had. The ceiling run was not made. |
 
 ## Bottlenecks
 
