@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/csv"
 	"io"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -68,7 +69,7 @@ func guard(text string) string {
 	}
 	bare := strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) })
 	first, _ := utf8.DecodeRuneInString(bare)
-	if bare != "" && (strings.ContainsRune(`=+-@'"＝＋－＠`, first) || numeric(bare) ||
+	if bare != "" && (strings.ContainsRune(`=+-@'"＝＋－＠`, first) || numeric(bare) || datelike(bare) ||
 		strings.EqualFold(bare, "true") || strings.EqualFold(bare, "false")) {
 		return "'" + text
 	}
@@ -79,6 +80,16 @@ func guard(text string) string {
 func numeric(text string) bool {
 	return !strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) && r != 'e' && r != 'E' }) &&
 		strings.ContainsFunc(text, unicode.IsDigit)
+}
+
+// spelledDate matches digits and marks around English months' names, AM or PM.
+var spelledDate = regexp.MustCompile(`(?i)^[^\pL]*(?:(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|` +
+	`aug(?:ust)?|sep(?:t(?:ember)?)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|[ap]m)[^\pL]*)+$`)
+
+// datelike reports whether text is such as "Mar 3", "SEPT2" or "4 pm".
+func datelike(text string) bool {
+	const longest = len("September 30, 2027 12:00:00.000 PM")
+	return len(text) <= longest && strings.ContainsAny(text, "0123456789") && spelledDate.MatchString(text)
 }
 
 // Unguard returns the text that a cell of an exported CSV file stands for.

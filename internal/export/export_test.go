@@ -50,7 +50,7 @@ func rowOfCSV(t *testing.T, f answer.Summary) map[string]string {
 
 func TestTextStaysTextInASpreadsheet(t *testing.T) {
 	for guarded, texts := range map[bool][]string{
-		true:  {"=1+1", "+a", "-a", "@SUM(A1)", "\t=a", " \r=a", "＝a", "'quoted", "007", "1e5", "1-2", "3/4", "12:30", "5%", "$5", "TRUE", "false "},
+		true:  {"=1+1", "+a", "-a", "@SUM(A1)", "\t=a", " \r=a", "＝a", "'quoted", "007", "1e5", "1-2", "3/4", "12:30", "Mar 3", "SEPT2", "3-dec-27", "4 pm", "5%", "$5", "TRUE", "false "},
 		false: {"closed", "bridge/1207", "橋, \"北\"\n", "a=b", "e", ""},
 	} {
 		for _, text := range texts {
