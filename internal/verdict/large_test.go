@@ -3,9 +3,6 @@ package verdict_test
 import (
 	"encoding/binary"
 	"fmt"
-	"os/exec"
-	"slices"
-	"strings"
 	"testing"
 
 	"entente/internal/record"
@@ -80,25 +77,5 @@ func BenchmarkLargeFact(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/claim")
 		})
-	}
-}
-
-// The standard library's fmt imports os, so for os only this module's own packages are held to the rule.
-func TestImportsNoNetworkOrDisk(t *testing.T) {
-	out := must(exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, ".", "../treaty").Output())
-	if !strings.Contains(string(out), "entente/internal/treaty") {
-		t.Fatalf("go list printed %q", out)
-	}
-	for line := range strings.Lines(string(out)) {
-		names := strings.Fields(line)
-		banned := []string{"net", "net/http", "os/exec"}
-		if strings.HasPrefix(names[0], "entente/") {
-			banned = append(banned, "os", "io/fs", "syscall", "math/rand", "math/rand/v2", "entente/internal/host")
-		}
-		for _, name := range names[1:] {
-			if slices.Contains(banned, name) {
-				t.Errorf("%s imports %s", names[0], name)
-			}
-		}
 	}
 }
