@@ -13,7 +13,7 @@ func TestOnlyContestedFactsAreListedAsContested(t *testing.T) {
 	l.Reporter("norvale", "crew", "Roads").Say(client.Observation{Thing: "road/1", Value: open}, client.Observation{Thing: "road/2", Value: open})
 	l.Reporter("norvale", "patrol", "Police").Say(client.Observation{Thing: "road/2", Value: client.Text("closed")})
 	// A level that the treaty does not map escalates a fact, and leaves it settled.
-	token, err := operator.Enrol(ctx, client.Enrolment{Name: "guest", Authority: "Guild", Level: "wizard", AllowUnmapped: true})
+	token, err := operator.Enrol(ctx, client.Enrolment{Name: "guest", Authority: "Guild", Level: "wizard", Unmapped: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -51,7 +51,7 @@ func main() {
 	policy := verdict.NewPolicy(terms, nil, nil, "1")
 	blocks, records := pack(*share), float64(120_000_000 / *share)
 	dir := must(os.MkdirTemp("", "claims"))
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 
 	feed := func(apply func(record.Partition, []record.Record)) {
 		for _, b := range blocks {
