@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -58,7 +57,6 @@ func (s *Server) routeExport() {
 
 func (s *Server) export(ctx context.Context, w http.ResponseWriter, format string, req query.ObservationsRequest) {
 	out := &stream{w: w}
-	buffer := bufio.NewWriterSize(out, 64<<10)
 	begin := func(f answer.Freshness) {
 		text, _ := json.Marshal(f) // plain data always encodes
 		w.Header().Set(freshnessHeader, string(text))
@@ -68,12 +66,10 @@ func (s *Server) export(ctx context.Context, w http.ResponseWriter, format strin
 		err = out.frames(func(yield func([]record.Record) error) error { return s.reader.Records(ctx, req, begin, yield) })
 	} else {
 		w.Header().Set("Content-Type", linesType)
-		lines := json.NewEncoder(buffer)
-		lines.SetEscapeHTML(false)
-		err = s.reader.Observations(ctx, req, begin, func(o *answer.Observation) error { return lines.Encode(o) })
-	}
-	if err == nil {
-		err = buffer.Flush()
+		lines := lineWriter{w: out}
+		if err = s.reader.Records(ctx, req, begin, lines.add); err == nil {
+			err = lines.flush(0)
+		}
 	}
 	s.endStream(out, err)
 }

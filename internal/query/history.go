@@ -19,23 +19,20 @@ type ObservationsRequest struct {
 	Stale      bool
 }
 
-// Observations streams each observation once, with its narrowest stamp, as Records
-// orders them. Different reports on a fact under one source, boot and seq are
-// flagged as twins. The observation passed to yield is reused.
-func (r *Reader) Observations(ctx context.Context, req ObservationsRequest, begin func(answer.Freshness), yield func(*answer.Observation) error) error {
+// EachObservation yields a run from Records as readers see it, with twins flagged.
+// It reuses the observation, and stops at yield's first error.
+func EachObservation(run []record.Record, yield func(*answer.Observation) error) error {
 	var o answer.Observation
-	return r.Records(ctx, req, begin, func(run []record.Record) error {
-		for i := range run {
-			o = answer.ObservationOf(&run[i])
-			if i > 0 && twins(&run[i-1], &run[i]) || i+1 < len(run) && twins(&run[i], &run[i+1]) {
-				o.Flags = append(o.Flags, answer.FlagTwin)
-			}
-			if err := yield(&o); err != nil {
-				return err
-			}
+	for i := range run {
+		o = answer.ObservationOf(&run[i])
+		if i > 0 && twins(&run[i-1], &run[i]) || i+1 < len(run) && twins(&run[i], &run[i+1]) {
+			o.Flags = append(o.Flags, answer.FlagTwin)
 		}
-		return nil
-	})
+		if err := yield(&o); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Records streams each observation once, in bounded memory: by partition, and then

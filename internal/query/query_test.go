@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -138,7 +139,7 @@ func TestHistoryHasEachObservationOnceAndFlagsTwins(t *testing.T) {
 		n.save(busy...)
 		for thing, want := range map[string]int{"": 5042, first.Thing: 5002, "road/none": 0, busy[3].Thing: 0} {
 			seen, twins, began := map[record.ID]bool{}, 0, false
-			n.check(n.reader(4).Observations(n.Context(), query.ObservationsRequest{Thing: thing},
+			n.check(observations(n.Context(), n.reader(4), query.ObservationsRequest{Thing: thing},
 				func(f answer.Freshness) { began = f.PolicyVersion != "" },
 				func(o *answer.Observation) error {
 					if seen[o.ID] || o.Latest.Sub(*o.Earliest) != 4*record.Tick {
@@ -318,4 +319,8 @@ func TestBadRequestsAreRefusedByField(t *testing.T) {
 			}
 		}
 	})
+}
+
+func observations(ctx context.Context, r *query.Reader, req query.ObservationsRequest, begin func(answer.Freshness), yield func(*answer.Observation) error) error {
+	return r.Records(ctx, req, begin, func(run []record.Record) error { return query.EachObservation(run, yield) })
 }

@@ -38,6 +38,7 @@ type batch struct {
 	done    chan struct{}
 	reading timeline.Reading
 	ok      bool
+	callers int
 }
 
 // Now returns a reading that a majority confirmed after the call: Latest is at or
@@ -66,6 +67,7 @@ func (k *Keeper) joinBatch() *batch {
 		k.next = &batch{done: make(chan struct{})}
 		k.wantNow.send()
 	}
+	k.next.callers++
 	return k.next
 }
 
@@ -98,7 +100,7 @@ func (k *Keeper) confirmBatches(ctx context.Context) {
 		start := time.Now()
 		b.reading, b.ok = c.confirm(ctx)
 		close(b.done)
-		if rest := roundGap*k.crowd() - time.Since(start); rest > 0 {
+		if rest := roundGap*k.crowd() - time.Since(start); rest > 0 && (b.callers > 1 || k.crowd() > 1) {
 			host.Sleep(ctx, rest)
 		}
 	}

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"runtime"
+
+	"entente/internal/answer"
+	"entente/internal/query"
+	"entente/internal/record"
+)
+
+// A lineWriter writes runs of records as NDJSON, in order. Encoding is most of
+// what an export costs, so it is done a chunk at a time on several cores.
+type lineWriter struct {
+	w       io.Writer
+	runs    [][]record.Record
+	records int
+	pending []chan encodedLines // oldest first
+}
+
+type encodedLines struct {
+	text []byte
+	err  error
+}
+
+// add takes a run, which must not change afterwards.
+func (l *lineWriter) add(run []record.Record) error {
+	const chunk = 2048
+	if l.runs, l.records = append(l.runs, run), l.records+len(run); l.records < chunk {
+		return nil
+	}
+	return l.flush(min(runtime.GOMAXPROCS(0)/2, 8))
+}
+
+// flush starts on what has been added, and writes until so many chunks are left.
+func (l *lineWriter) flush(left int) error {
+	if len(l.runs) > 0 {
+		done := make(chan encodedLines, 1)
+		go func(runs [][]record.Record, records int) { done <- encodeLines(runs, records) }(l.runs, l.records)
+		l.runs, l.records, l.pending = nil, 0, append(l.pending, done)
+	}
+	for ; len(l.pending) > left; l.pending = l.pending[1:] {
+		lines := <-l.pending[0]
+		if lines.err != nil {
+			return lines.err
+		}
+		if _, err := l.w.Write(lines.text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeLines(runs [][]record.Record, records int) encodedLines {
+	const usualLine = 400
+	text := bytes.NewBuffer(make([]byte, 0, usualLine*records))
+	lines := json.NewEncoder(text)
+	lines.SetEscapeHTML(false)
+	for _, run := range runs {
+		if err := query.EachObservation(run, func(o *answer.Observation) error { return lines.Encode(o) }); err != nil {
+			return encodedLines{err: err}
+		}
+	}
+	return encodedLines{text: text.Bytes()}
+}
