@@ -83,7 +83,6 @@ func fillDisk(e episode) {
 
 // freeze suspends a machine: it does nothing, and its clocks stand still.
 func freeze(e episode) {
-	e.history.noteBrokenClock()
 	e.store.clock.freeze()
 	defer e.store.clock.thaw()
 	if e.random.IntN(3) == 0 {
@@ -94,7 +93,6 @@ func freeze(e episode) {
 }
 
 func drift(e episode) {
-	e.history.noteBrokenClock()
 	e.store.clock.drift(oneOf[int64](e.random, -500_000, -20_000, 20_000, 500_000))
 	e.wait()
 	e.store.clock.drift(e.store.ppm)

@@ -48,18 +48,16 @@ type reading struct {
 type history struct {
 	w *world
 
-	mu          sync.Mutex
-	reports     []*report
-	byKey       map[key]*report
-	verdicts    map[string]string // by policy version and inputs
-	sightings   []sighting
-	readings    []reading
-	orders      map[[32]byte]*timeline.Order
-	eras        map[timeline.EraKey]span
-	brokenClock bool          // some store's clock has frozen, or run far off
-	pull        time.Duration // by how much that may have stretched a gap
-	breaches    int
-	tally       tally
+	mu        sync.Mutex
+	reports   []*report
+	byKey     map[key]*report
+	verdicts  map[string]string // by policy version and inputs
+	sightings []sighting
+	readings  []reading
+	orders    map[[32]byte]*timeline.Order
+	eras      map[timeline.EraKey]span
+	breaches  int
+	tally     tally
 }
 
 // A tally says how much a run put to the test.
@@ -94,12 +92,6 @@ func (h *history) count(f func(*tally)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	f(&h.tally)
-}
-
-func (h *history) noteBrokenClock() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.brokenClock = true
 }
 
 func (h *history) made(d *device, o client.Observation, began time.Duration) {

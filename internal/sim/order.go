@@ -24,16 +24,10 @@ func (n *network) readTime(m *machine) {
 }
 
 // checkOrder checks P7: under every order that a store has used, nothing is
-// provably later than something that truly came after it.
+// provably later by more than it truly was, give or take a healthy clock's drift.
 func (h *history) checkOrder(records []record.Record) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	// Order must always be right. The size of a gap is only as good as the era's
-	// rate, and one broken clock can pull the era as far as the others disagree.
-	h.pull = 0
-	if h.brokenClock {
-		h.pull = 500*time.Millisecond + time.Duration(h.w.advanced.Load())/1e6*2*timeline.DriftPPM
-	}
 	events := map[timeline.EraKey][]reading{}
 	for _, r := range h.readings {
 		events[r.era] = append(events[r.era], r)
@@ -69,7 +63,7 @@ func (h *history) checkEras(events map[timeline.EraKey][]reading, order *timelin
 						continue
 					}
 					gap, truly := time.Duration(floor-x.latest)*time.Millisecond, y.told-x.asked
-					if h.tally.OrderedPairs++; truly < 0 || truly < gap-gap/100-h.pull {
+					if h.tally.OrderedPairs++; truly < gap-gap/(1e6/timeline.DriftPPM) {
 						h.breach("P7", "%+v is provably %s later than %+v, but truly %s", y, gap, x, y.told-x.asked)
 						return
 					}

@@ -9,6 +9,7 @@ import (
 	"entente/client"
 	"entente/internal/memnet"
 	"entente/internal/route"
+	"entente/internal/timeline"
 )
 
 // scenario tells a story between two small networks, a and b, with one device
@@ -337,7 +338,6 @@ func TestRestartsBesideABrokenClockKeepOrder(t *testing.T) {
 	scenario(t, func(w *world, a, _ *network) {
 		defer w.load()()
 		w.sleep(3 * time.Second)
-		w.history.noteBrokenClock()
 		defer a.trouble(a.stores...)()
 		a.stores[0].clock.drift(-100_000)
 		for range 12 {
@@ -355,7 +355,6 @@ func TestRestartsBesideABrokenClockKeepOrder(t *testing.T) {
 func TestLateMemberBesideABrokenClockKeepsOrder(t *testing.T) {
 	scenario(t, func(w *world, a, _ *network) {
 		defer w.load()()
-		w.history.noteBrokenClock()
 		defer a.trouble(a.stores...)()
 		late, frozen := a.stores[2], a.stores[1]
 		late.pause(1)
@@ -368,5 +367,27 @@ func TestLateMemberBesideABrokenClockKeepsOrder(t *testing.T) {
 		w.sleep(time.Second)
 		frozen.clock.thaw()
 		w.sleep(4 * time.Second)
+	})
+}
+
+// After a jump the healthy clocks are seconds apart, and the one between them runs wild.
+func TestJumpsBesideABrokenClockKeepGapsTrue(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		a.stores[0].clock.drift(1 - timeline.DriftPPM)
+		a.stores[1].clock.drift(timeline.DriftPPM - 1)
+		wild := a.stores[2].clock
+		for range 6 {
+			wild.drift(0)
+			w.sleep(between(w.random, 0, 4*time.Second))
+			w.advance(between(w.random, time.Minute, oneOf(w.random, 10*time.Minute, 12*time.Hour)))
+			wild.drift(oneOf[int64](w.random, -500_000, 20_000, 500_000, 500_000))
+			for range 30 {
+				w.sleep(between(w.random, 0, 200*time.Millisecond))
+				for _, n := range w.networks {
+					n.readTime(oneOf(w.random, n.stores...))
+				}
+			}
+		}
+		wild.drift(0)
 	})
 }
