@@ -22,6 +22,7 @@ import (
 type Path struct {
 	Delay, Jitter  time.Duration // each message takes Delay and up to Jitter more
 	BytesPerSecond int64         // shared by all that use the path; 0 is no cap
+	Fair           bool          // connections take turns at the cap, as TCP's do, in place of one queue
 	Loss           float64       // the chance that a call's request, or its answer, is lost with an error
 }
 
@@ -52,6 +53,7 @@ type path struct {
 	cut       Cut
 	resets    int
 	busyUntil time.Time
+	turns     []*pipe // those with bytes waiting for a fair path
 	bytes     int64
 	random    *rand.Rand // its own, so that traffic elsewhere does not change its draws
 }
@@ -96,7 +98,7 @@ func (n *Net) Cut(from, to string, cut Cut) {
 	})
 }
 
-// Bytes returns how much has been sent on a path.
+// Bytes returns how much has been sent on a path. On a fair one, bytes count only once their turn has come.
 func (n *Net) Bytes(from, to string) int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()

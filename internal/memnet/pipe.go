@@ -22,6 +22,7 @@ type pipe struct {
 	resets    int
 	stirred   host.Signal
 
+	waiting  []parcel // for their turns on a fair path
 	queue    []parcel
 	ended    bool // the last parcel is queued
 	closed   bool // by the reader
@@ -63,8 +64,12 @@ func (p *pipe) send(b []byte, end error) error {
 		return syscall.EPIPE
 	}
 	defer p.stirred.Raise()
+	if p.out.Fair || len(p.waiting) > 0 {
+		p.line(b, end)
+		return nil
+	}
 	out, now := p.out, time.Now()
-	delay := out.Delay + time.Duration(out.random.Int64N(int64(out.Jitter)+1))
+	delay := out.delay()
 	out.bytes += int64(len(b))
 	size := max(len(b), 1)
 	if out.BytesPerSecond > 0 {
