@@ -69,7 +69,7 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 	hop{
 		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address},
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
-		ask:    l.partner.inward, answer: l.partner.outward,
+		ask:    l.partner.inward, answer: l.partner.outward, turns: &l.turns,
 	}.forward(w, r, open, alive)
 }
 
@@ -94,6 +94,7 @@ type hop struct {
 	to          rpc.Endpoint
 	header      http.Header
 	ask, answer *rate.Limiter
+	turns       *precedence // nil unless the answer goes over a link
 }
 
 // forward makes the call r, and breaks it off if any of lives ends.
@@ -114,7 +115,7 @@ func (h hop) forward(w http.ResponseWriter, r *http.Request, lives ...context.Co
 		w.Header().Set("Content-Length", strconv.FormatInt(resp.ContentLength, 10))
 	}
 	w.WriteHeader(resp.StatusCode)
-	if h.relay(ctx, w, resp.Body) != nil {
+	if h.relay(ctx, r.PathValue("method"), w, resp.Body) != nil {
 		panic(http.ErrAbortHandler) // so that the caller cannot take the part for the whole
 	}
 }
@@ -155,7 +156,7 @@ func (h hop) send(ctx context.Context, r *http.Request) (*http.Response, error) 
 var chunks = sync.Pool{New: func() any { return new([chunk]byte) }}
 
 // relay copies an answer as it comes.
-func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (err error) {
+func (h hop) relay(ctx context.Context, method string, w http.ResponseWriter, body io.Reader) (err error) {
 	out := http.NewResponseController(w)
 	// A caller that has stopped reading must not hold a call that has ended.
 	expired := make(chan struct{})
@@ -173,18 +174,17 @@ func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (
 	defer chunks.Put(buf)
 	for size, last := leastPiece, time.Now(); ; size, last = nextPiece(size, time.Since(last)), time.Now() {
 		n, readErr := body.Read(buf[:size])
-		if n > 0 {
+		ended := errors.Is(readErr, io.EOF)
+		err := h.turns.send(ctx, method, func() error {
 			if err := pace(ctx, h.answer, n); err != nil {
 				return err
 			}
-			if _, err := w.Write(buf[:n]); err != nil {
+			if _, err := w.Write(buf[:n]); err != nil || ended {
 				return err
 			}
-		}
-		if errors.Is(readErr, io.EOF) {
-			return nil
-		}
-		if err := errors.Join(readErr, out.Flush()); err != nil {
+			return errors.Join(readErr, out.Flush())
+		})
+		if err != nil || ended {
 			return err
 		}
 	}

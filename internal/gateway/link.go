@@ -29,6 +29,7 @@ type link struct {
 	end       context.CancelCauseFunc
 	transport *http.Transport
 	pool      pool
+	turns     precedence
 	received  atomic.Int64
 	ordered   atomic.Int64  // connections being dialled
 	wanted    atomic.Int64  // connections to ask the dialler for

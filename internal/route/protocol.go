@@ -34,6 +34,12 @@ const (
 // network and its store follow, then the call's own path.
 const Prefix = "/to/"
 
+// The calls that a gateway ranks: on a link, answers to BacklogCall give way to answers to LiveCall.
+const (
+	LiveCall    = "store/watch"
+	BacklogCall = "store/fetch"
+)
+
 // AnyStore stands in a path for whichever of the partner's stores is alive.
 const AnyStore = "*"
 

@@ -13,6 +13,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/record"
+	"entente/internal/route"
 	"entente/internal/rpc"
 )
 
@@ -20,7 +21,7 @@ import (
 // bulletins. The first offers what the watcher may lack, and each later one
 // brings what is new. Large spans are only offered, and come through callFetch,
 // so that new reports never queue behind a backlog.
-const callWatch rpc.Stream[watchRequest] = "store/watch"
+const callWatch rpc.Stream[watchRequest] = route.LiveCall
 
 type watchRequest struct {
 	Holding holding

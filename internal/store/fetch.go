@@ -16,12 +16,13 @@ import (
 	"entente/internal/block"
 	"entente/internal/column"
 	"entente/internal/frontier"
+	"entente/internal/route"
 	"entente/internal/rpc"
 )
 
 // callFetch streams the blocks that cover some spans, at home and between
 // networks alike. Each is a fetchHeader, then its body from Offset on.
-const callFetch rpc.Stream[fetchRequest] = "store/fetch"
+const callFetch rpc.Stream[fetchRequest] = route.BacklogCall
 
 // pageBytes is the size past which no more blocks or documents are gathered to be handled together.
 const pageBytes = 4 << 20
