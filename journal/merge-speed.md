@@ -37,6 +37,13 @@ writes cost more**. When a write takes 12 ms there is nothing to batch it with, 
 syncs, and the stores' total rose from 550 to about 1,000 core-seconds. Pacing writes during a merge was then tried, at one
 call in 8 ms to each writer. It is kept, but its gain (950 to 918 core-seconds) is within the noise.
 
+## The other things that users wait for
+
+Timed on a fifth of the storm. The worst by far was the full NDJSON export, at 118 s for 24 million observations, all of
+it JSON encoding on one core. Encoding chunks on eight cores brought that to 29 s, and the busiest thing's history from
+5.1 s to 2.3 s. A lone write took 4.5 ms because it sat out the rest between time rounds that is meant to gather a crowd;
+without that rest it takes 2.6 ms.
+
 ## Wrong guesses
 
 - That the disk would be the limit, at 2.7 GB of blocks over one device. It never was; the processor was.
