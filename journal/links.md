@@ -12,8 +12,9 @@ that the link redials for ever, and round trips that limit speed. Often only one
 prove and forward. There is no cursor in a gateway to lose, and no second copy of the exchange.
 
 **One TCP stream for each call, HTTP/1.1 on it.** Multiplexing calls over one connection (HTTP/2) puts a new report behind the
-backlog in one send queue, and makes one lost packet stall every call. With a stream each, the kernel shares the link. Neither
-HTTP/2 nor QUIC was built for this choice; it rests on that reasoning and on the figures below.
+backlog in one send queue, and makes one lost packet stall every call. With a stream each, the kernel shares the link. HTTP/2 was not
+built. QUIC was measured later, under real packet loss, and lost; [that contest](link-transport.md) also showed that the kernel's equal
+shares are not enough for new reports.
 
 The price is a handshake for each stream, about 2.3 kB. A pool of 28 opens together with the link:
 
@@ -32,8 +33,8 @@ on a slow one. So there is no short timeout: a new dial starts every second besi
 **Bytes, not heartbeats, prove life.** They are counted below TLS, on every connection of the link. In
 `TestBacklogDoesNotLookLikeDeath` heartbeats wait more than two minutes behind a backlog and the link stays up. One case remains:
 the end that only *sends* the backlog receives nothing but heartbeats, and the other end's TCP stops sending those when its
-acknowledgements are stuck in the same queue. For that case a distant kernel's acknowledgements count too. That rule has not been
-run under real packet loss, and nor has BBR: the machine's kernel had no netem.
+acknowledgements are stuck in the same queue. For that case a distant kernel's acknowledgements count too. Links stayed up through all
+the contest's lossy runs, but those had backlogs in both directions, so this rule itself has not been put to the test there.
 
 **One long poll between each store and each gateway.** It tells the store of a link change at once, and its rhythm tells each
 end that the other is alive, so calls across a link need no timeouts of their own. No fixed timeout would suit both fibre and 50 kbit/s.

@@ -35,9 +35,10 @@ the seeds shrink those thresholds. And nothing could happen between two locks, s
 
 - An import point is a label, and does not name its era. The first checker guessed the era from the clock readings nearby, and after a
   jump of hours it blamed the wrong one. It now follows when each era is in use.
-- It demanded that every provable gap be true to 1%, even with a broken clock. The design cannot give that: a broken clock that lies between
-  two healthy ones is the median until they next compare. That check was loosened, for seeds with a broken clock only. The check on order was not,
-  and it is the one that later caught the real bug hiding behind those same failures.
+- It demanded that every provable gap be true to 1%, even with a broken clock. That was taken for more than the design can give, and the check was
+  loosened for such seeds by 0.5 s and drift. This was a mistake: the failures were two real bugs, the [restarts](bugs/restart-beside-a-broken-clock.md)
+  and [a faulty median](bugs/faulty-clock-as-median.md). A later review removed the allowance, and cut the 1% to the 200 ppm that a healthy clock may drift.
+  `TestJumpsBesideABrokenClockKeepGapsTrue` passes 24 seeds of 24 under that check, and fails seeds 1 to 7 with the median's fix taken out.
 
 ## Runs
 

@@ -128,7 +128,7 @@ func TestKilledGatewayCostsOnlyWhatWasInFlight(t *testing.T) {
 func TestProgressOnlyRisesOnASlowFlappingLink(t *testing.T) {
 	transferOver(t, trickle, func(x *transfer) {
 		x.pile(2000, 1000)
-		ups := func() int64 { return int64(x.b.gateways[0].running().Gateway.Stats().Partners[0].LinkUps) }
+		ups := func() int64 { return x.b.gateways[0].running().Gateway.Stats().Partners[0].LinkUps }
 		rounds := 0
 		for held := int64(0); held < x.saved; rounds++ {
 			before, upsBefore := held, ups()
