@@ -20,7 +20,7 @@ one-core virtual ones unless said, with tunnels that make each packet dear. [Siz
 | The same, with rests between calls, 2 × 30 million | `67140a6` | 330,000 a second a side. Merged in 58 s, of which 28 came after the import. Passed. |
 | 12 stores, before and after the rests | `ca8ef5c`, `67140a6` | 14,000 and then 28,000 a second a side, against 39,000 for three stores. |
 | Five networks on one machine | `33c65d7` and edits | Did not start: the lab took ports that this kernel also hands out. |
-| 1,000 machines, and then 355 | | Neither could be had. The ceiling run was not made. |
+| 1,000 machines, then 355, then 32 | | None could be had. The ceiling run was not made. |
 
 ## Bottlenecks
 
@@ -35,7 +35,9 @@ one-core virtual ones unless said, with tunnels that make each packet dear. [Siz
 | Every status judged the busiest facts again | Suspected of the 28 s above, when 200 stores are asked at once. | Those who wait share one count. |
 | Each swarm draws the whole storm | A minute before its first upload. | It skips most work for other swarms' sources: 750 ns a draw became 440. |
 
-The first four fixes went in together, so which mattered most is not known.
+The first four fixes went in together, so which mattered most is not known. Two changes came after the last run and
+are unmeasured: the shared status count, and longer rests with fewer pings (`c719b4e`). The window has been run only on
+partitions of up to about 2.5 million records.
 
 ## Wrong guesses
 
