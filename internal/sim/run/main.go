@@ -64,10 +64,15 @@ func run(ctx context.Context) error {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	binaryFor := func(seed int) string { return filepath.Join(dir, strconv.Itoa(seed%len(variants))) }
+	var builds errgroup.Group
+	builds.SetLimit(*jobs)
 	for seed := first; seed <= last && seed < first+len(variants); seed++ {
-		if err := build(ctx, binaryFor(seed), slices.Concat(exactRuntime, variants[seed%len(variants)], mutation)); err != nil {
-			return err
-		}
+		builds.Go(func() error {
+			return build(ctx, binaryFor(seed), slices.Concat(exactRuntime, variants[seed%len(variants)], mutation))
+		})
+	}
+	if err := builds.Wait(); err != nil {
+		return err
 	}
 
 	total := totals{counts: map[string]int{}}
