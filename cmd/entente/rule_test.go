@@ -19,7 +19,7 @@ func TestPreviewingAndRulingFromATerminal(t *testing.T) {
 		{`entente treaty preview 2.toml`, "1 of 1 facts would change: 1 in value, 1 newly contested"},
 		{`entente why bridge/1`, "open (SETTLED"},
 		{`entente treaty sign "$FOLDER" 2.toml && entente why bridge/1`, "restricted (CONTESTED"},
-		{`entente why bridge/1 --treaty "$(entente treaty check 1.toml | awk '$1 == "digest" {print $2}')"`, "open (SETTLED"},
+		{`entente why bridge/1 --treaty "$(entente treaty check 1.toml | sed -n 's/^digest  *//p')"`, "open (SETTLED"},
 		{`! entente rule bridge/1 status open --reason seen --level volunteer`, `needs class "professional"`},
 		{`token=$(entente source enrol berg --role officer --authority Roads --level officer)
 			entente rule bridge/1 status open --reason seen --token "$token" && entente why bridge/1 --token "$token"`, "rule: ruled"},
