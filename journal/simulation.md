@@ -30,6 +30,7 @@ the seeds shrink those thresholds. And nothing could happen between two locks, s
 - [An answer without a new member's import point](bugs/joiner-without-import-point.md), by three routes.
 - [Restarts beside a broken clock](bugs/restart-beside-a-broken-clock.md), which misordered reports across networks.
 - [A member that joined an era late](bugs/late-join-beside-a-broken-clock.md), which did the same.
+- [A gateway that outlived every store that it knew](bugs/gateway-outlived-its-stores.md), and never linked again.
 
 ## Where the checker was wrong
 

@@ -192,6 +192,7 @@ func (b *Board) Run(ctx context.Context) {
 		wg.Go(func() { b.follow(ctx) })
 	} else {
 		wg.Go(func() { b.gossip(ctx) })
+		wg.Go(func() { b.visitGateways(ctx) })
 		wg.Go(func() { b.tellHome(ctx) })
 	}
 	if b.c.Routes != nil {

@@ -196,6 +196,22 @@ func (b *Board) gossip(ctx context.Context) {
 	}
 }
 
+// visitGateways reaches a gateway that cannot ask for itself, because it has
+// restarted from a folder that names only stores that have since been replaced.
+func (b *Board) visitGateways(ctx context.Context) {
+	for host.Sleep(ctx, jitter(gossipEvery)) {
+		m := b.State().Map(b.State().Home())
+		// Each gateway gets about one visit a round, however many stores there are.
+		if m == nil || rand.IntN(max(1, len(m.Stores))) >= len(m.Gateways) {
+			continue
+		}
+		gateway := m.Gateways[rand.IntN(len(m.Gateways))]
+		if err := b.exchange(ctx, b.endpoint(gateway.Address), "", nil, false); err != nil {
+			b.c.Log.Debug("gossip failed", "gateway", gateway.Name, "error", err)
+		}
+	}
+}
+
 // catchUp asks a few stores at once, again and again until one has answered.
 func (b *Board) catchUp(ctx context.Context) {
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {

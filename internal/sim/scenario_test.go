@@ -391,3 +391,16 @@ func TestJumpsBesideABrokenClockKeepGapsTrue(t *testing.T) {
 		wild.drift(0)
 	})
 }
+
+// A gateway's folder names only the stores that there were when it was made.
+func TestGatewayRestartsAfterEveryStoreWasReplaced(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		for _, m := range a.allStores() {
+			a.reshape(reshaping{add: 1, drain: m})
+			w.faults.Wait()
+			w.sleep(recovery)
+		}
+		a.suffer("kill gateway", time.Second)
+		a.devices[0].report(5)
+	})
+}
