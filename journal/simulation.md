@@ -49,5 +49,7 @@ the seeds shrink those thresholds. And nothing could happen between two locks, s
 | 1–3700 | With those mended | 2: the late join |
 | 10001–10900 | With that mended | 1: the third route to a missing import point |
 | 20001–20300 | With that mended | 0 |
+| 30001–30160 | With gaps held to 200 ppm | 1: the gateway that knew no store |
+| 30041–30140 | With that mended | 0 |
 
-None lost or doubled a saved report, gave two verdicts for equal inputs, or failed to converge.
+None lost or doubled a saved report, or gave two verdicts for equal inputs. Only the one with that gateway failed to converge.
