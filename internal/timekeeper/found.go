@@ -37,6 +37,7 @@ type founder struct {
 	k        *Keeper
 	troubled time.Time // since when enough stores have been alive and the era unwell
 	founded  time.Time
+	retry    time.Time     // before which a founder that has failed does not try again
 	rest     time.Duration // grows while eras keep failing for no visible cause
 }
 
@@ -68,7 +69,7 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 	if f.troubled.IsZero() {
 		f.troubled = time.Now()
 	}
-	if time.Since(f.troubled) < troubles[h].grace*k.crowd()+time.Duration(turn)*foundingTurn ||
+	if time.Now().Before(f.retry) || time.Since(f.troubled) < troubles[h].grace*k.crowd()+time.Duration(turn)*foundingTurn ||
 		h == split && time.Since(f.founded) < f.rest || h == cutOff && time.Since(f.founded) < min(f.rest, time.Minute) {
 		return false
 	}
@@ -81,6 +82,8 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 		members = appendNew(members, store)
 	}
 	if err := k.found(ctx, members[:size], live); err != nil {
+		// Founders that all tried again at once could split the members' promises for ever.
+		f.retry = time.Now().Add(time.Duration(turn)*foundingTurn + rand.N(promiseLife))
 		k.c.Log.Debug("found era", "error", err)
 		return false
 	}
