@@ -105,10 +105,16 @@ func (s *Session) Fetch(ctx context.Context, urls []string) error {
 }
 
 // call tries each root's token, oldest first. Publishing a rotation voids the
-// token that it was sent with, so a repeat of that very call needs the next.
+// token that it was sent with, so a repeat of that very call needs the next. That
+// may reach a store which the rotation has not, so the tokens go round again.
 func (s *Session) call(try func(*client.Client) error) error {
+	const rounds = 10
+	tokens := append(s.formerTokens(), commandToken(s.Root))
+	if len(tokens) > 1 {
+		tokens = slices.Repeat(tokens, rounds)
+	}
 	var err error
-	for _, token := range append(s.formerTokens(), commandToken(s.Root)) {
+	for _, token := range tokens {
 		var api *client.Client
 		if api, err = client.New(client.Config{URLs: s.urls, Token: token, CA: s.CA.Public, Timeout: callTimeout}); err != nil {
 			return err

@@ -1,0 +1,31 @@
+package found
+
+import (
+	"net/http"
+	"testing"
+
+	"entente/client"
+	"entente/internal/trust"
+)
+
+func TestATokenIsTriedAgainWhileARotationSpreads(t *testing.T) {
+	n, err := New("norvale", 3, Spec{Name: "store-1", Role: trust.RoleStore, Address: "127.0.0.1:7401", URL: "http://127.0.0.1:7400"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &Session{Network: n, dir: t.TempDir(), urls: n.URLs()}
+	if err := writeFiles(s.dir, file{formerTokensFile, []byte(commandToken(n.Root))}); err != nil {
+		t.Fatal(err)
+	}
+	// The old token meets a store that has the rotation, and the new one a store that lacks it.
+	calls := 0
+	err = s.call(func(*client.Client) error {
+		if calls++; calls <= 2 {
+			return &client.Error{Status: http.StatusUnauthorized}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
