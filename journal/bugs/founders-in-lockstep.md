@@ -10,3 +10,4 @@ again every 70 ms. A member that joins one new era refuses others for 300 ms, so
 founders, and expired in the same rhythm. The log had some 29,000 failed attempts in ten minutes.
 
 **Fix.** After a failure a founder waits its turn again, and a random part of 300 ms more.
+`TestFailedFoundersLeaveEachOtherRoom` holds that, and the failing seed passes with this change alone.
