@@ -46,13 +46,17 @@ func (s *Server) routeWrites() {
 	})
 }
 
-func (s *Server) time(ctx context.Context, _ *struct{}) (client.Time, error) {
+func (s *Server) time(ctx context.Context, in *struct{}) (client.Time, error) {
 	now, err := s.Keeper.Now(ctx)
 	if err != nil {
 		return client.Time{}, err
 	}
+	token := s.Keeper.Token()
+	if floor, ok := s.Keeper.Floor(); ok && floor.Era != now.Era {
+		return s.time(ctx, in) // the store has just changed era, and the token must be of the time shown
+	}
 	label := func(ms int64) time.Time { return now.Era.Label(time.Duration(ms) * time.Millisecond) }
-	return client.Time{Token: s.Keeper.Token(), Earliest: label(now.Earliest), Latest: label(now.Latest)}, nil
+	return client.Time{Token: token, Earliest: label(now.Earliest), Latest: label(now.Latest)}, nil
 }
 
 func (s *Server) write(w http.ResponseWriter, r *http.Request) error {

@@ -49,3 +49,26 @@ func TestFailedFoundersLeaveEachOtherRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreOnAnOlderDiskDoesNotReadTheEraThatWasLeft(t *testing.T) {
+	simulate(t, 2, []int{3}, func(w *world) {
+		stores := w.sites[0].stores
+		first := stores[0].now()
+		time.Sleep(5 * time.Second)
+		image := stores[0].disk.Copy()
+		stores[0].kill()
+		k := stores[1].keeper
+		e, _ := k.currentEra()
+		ctx := w.t.Context()
+		if err := k.found(ctx, e.Members, k.survey(ctx, e.Members, len(e.Members))); err != nil {
+			w.t.Fatal(err)
+		}
+		time.Sleep(3 * time.Second)
+		second := stores[2].now()
+		stores[0].disk.Restore(image)
+		stores[0].start()
+		if got := stores[0].now(); second.Era == first.Era || got.Era != second.Era {
+			w.t.Errorf("read era %x after the network went from %x to %x", got.Era, first.Era, second.Era)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/host"
 	"entente/internal/placement"
+	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/timeline"
 )
@@ -110,7 +111,8 @@ type confirmer struct {
 	k         *Keeper
 	of        *placement.Map
 	witnesses []string
-	shunned   time.Time // until
+	shunned   time.Time  // until
+	awaited   record.Era // the last later era that a round was held up for
 }
 
 func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
@@ -124,6 +126,9 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > enough); try++ {
 		r = k.read(ctx, e.ID, e.Members, style{patience: straggle})
 	}
+	if c.follows(ctx, e.ID, r.later) {
+		return c.confirm(ctx)
+	}
 	if !r.ok() || r.agreed().width() > tight || k.c.Clock.Mono()-r.sent > time.Second {
 		k.wantTend.send()
 	}
@@ -136,6 +141,27 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	k.mu.Unlock()
 	k.wantSave.send()
 	return reading, true
+}
+
+// follows gives this store a moment to enter a later era that a round has heard
+// of, and reports whether it has left the one that it read. An era that the others
+// have left can still be read for a while, but nobody steers its clocks. Each later
+// era is waited for only once, as it may be one that this store cannot read.
+func (c *confirmer) follows(ctx context.Context, read, later record.Era) bool {
+	if later == 0 || later == c.awaited {
+		return false
+	}
+	c.awaited = later
+	const look, looks = 10 * time.Millisecond, 40
+	for range looks {
+		if e, _ := c.k.currentEra(); e.ID != read {
+			return true
+		}
+		if !host.Sleep(ctx, look) {
+			break
+		}
+	}
+	return false
 }
 
 // byWitnesses confirms with this store's fellow replicas, where the network is

@@ -166,7 +166,8 @@ type round struct {
 	sent    time.Duration // this store's counter before the request
 	size    int           // of the group
 	samples []sample
-	lacking int // stores that answered that they have no reading
+	lacking int        // stores that answered that they have no reading
+	later   record.Era // the latest era past this one that a store said it was in, or 0
 }
 
 func (r *round) ok() bool { return len(r.samples) >= majority(r.size) }
@@ -262,7 +263,9 @@ func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s sty
 		default:
 			r.samples = append(r.samples, sample{*a.resp.Time, a.store, a.got, a.resp.Unchecked})
 		}
-		k.hearOf(a.resp.Later)
+		if k.hearOf(a.resp.Later); a.resp.Later != nil {
+			r.later = max(r.later, a.resp.Later.ID)
+		}
 		// Witnesses have the committee to fall back on, so they get only patience.
 		return r.ok() || s.tracked, r.lost() || !s.thorough && r.ok() && r.agreed().width() <= tight
 	})
