@@ -59,3 +59,28 @@ four builds that each lacked one safeguard, made with the simulation's patches:
 Unsynced writes, since a kill leaves the page cache. Full disks, cuts inside a network, map changes, governance, rulings and
 dishonest partners. At under 20,000 observations, the code for large blocks and long backlogs. `-cluster` has run only against
 a lab on loopback, and never over TLS.
+
+## A last check, on new seeds
+
+Run by a model that had written neither the product nor the audit, three seeds and a drill at a time, on a busy 32-core AMD EPYC.
+Odd seeds have two networks and even ones three. Each had 103 to 139 faults. No check was changed, and no seed was run twice.
+
+| Commit | Seeds | Observations | Reads | Result |
+| --- | --- | --- | --- | --- |
+| `75de001` | 101 | 11,381 | 9,302 | **Failed** 5 checks of intervals |
+| `75de001` | 102 to 105 | 61,600 | 52,382 | Passed |
+| `75de001` | 106 | 20,058 | 16,205 | **Failed** 16 checks of intervals and 37 of import points |
+| `75de001` | `drill --faults` 201, 202 | 47,357 writes recorded | 30,567 | Passed |
+| `b64190e` | 107 to 112 | 90,964 | 75,937 | Passed |
+| `b64190e` | `drill --faults` 203, 204 | 45,794 writes recorded | 30,198 | Passed |
+
+Both failures came from [one bug](bugs/reading-of-an-era-already-left.md): a store that had just started on a rolled-back disk read an era
+that the others had left. In 101 it stamped five reports there; the stamps hold the true time on that era, extrapolated from its last
+reading. In 106 it gave that era's labels with the next era's token. No check of loss, counts or order failed. `b64190e` still had the
+bug, so its clean seeds only show how seldom it strikes. The fix, `48555ea`, came later and was not part of these runs. It waits up to
+0.4 s for the later era, once, so a store that takes longer to enter it can still read the old one.
+
+Tried once by hand on `973d1b2`, with a few records, and as documented: a pause; carrying, with home-only reports left out; revocation;
+opposing rulings in a cut; a treaty signed by one side; a root rotated in a cut; a restore onto three empty disks; a damaged backup and an
+altered evidence bundle; the field agent offline; a file imported twice; a webhook's retry. Not checked here: unsynced writes, dishonest
+partners, stolen keys, the public API over TLS, the console, `/ogc`, MQTT, metrics, upgrades, and the ten minutes at full size.
