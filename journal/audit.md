@@ -84,3 +84,7 @@ Tried once by hand on `973d1b2`, with a few records, and as documented: a pause;
 opposing rulings in a cut; a treaty signed by one side; a root rotated in a cut; a restore onto three empty disks; a damaged backup and an
 altered evidence bundle; the field agent offline; a file imported twice; a webhook's retry. Not checked here: unsynced writes, dishonest
 partners, stolen keys, the public API over TLS, the console, `/ogc`, MQTT, metrics, upgrades, and the ten minutes at full size.
+
+On `48555ea`, the author of the fix ran the unchanged audit with the two seeds that had failed, and with 107 and 108: 62,134 observations and
+50,368 reads, and every check passed, as did `drill --faults` 203. Processes interleave differently in each run, so the better evidence for
+the fix is `TestAStoreOnAnOlderDiskDoesNotReadTheEraThatWasLeft`, which fails without it.
