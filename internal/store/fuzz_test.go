@@ -72,8 +72,9 @@ func newTarget(f *testing.F) *target {
 	must(err)
 	t.Register(http.NewServeMux(), t.partnerCalls)
 	var wg sync.WaitGroup
-	wg.Go(func() { c.Keeper.Run(f.Context()) })
-	wg.Go(func() { _ = t.Run(f.Context()) })
+	ctx := f.Context() // which may not be asked for once fuzzing has begun
+	wg.Go(func() { c.Keeper.Run(ctx) })
+	wg.Go(func() { _ = t.Run(ctx) })
 	f.Cleanup(wg.Wait)
 
 	report := func(network, value string) record.Record {
