@@ -65,15 +65,18 @@ func candidates(m *placement.Map) []string {
 	return slices.Concat(layers...)
 }
 
-// witnesses returns the replicas of the partition in which the store stands
-// highest, so that confirming is spread over all stores as writing is.
-func witnesses(m *placement.Map, store string) (best []string) {
-	for _, replicas := range m.Partitions[:] {
-		if i := slices.Index(replicas, store); i >= 0 && (best == nil || i < slices.Index(best, store)) {
-			best = replicas
-		}
-	}
-	return best
+// witnessCount gives a majority of three. Three that agree include a healthy clock
+// when two are faulty, which is as many as the largest committee bears.
+const witnessCount = 4
+
+// witnesses returns the store and the candidates before it, in a ring. They are in
+// different zones, and every store is asked by as many others as it asks. Those
+// next in line to found an era have members among theirs, so they miss them at once.
+func witnesses(m *placement.Map, store string) []string {
+	ring := candidates(m)
+	slices.Reverse(ring)
+	i := max(slices.Index(ring, store), 0)
+	return slices.Concat(ring[i:], ring[:i])[:min(witnessCount, len(ring))]
 }
 
 // An interval holds an era's time at some instant.
@@ -105,6 +108,7 @@ type track struct {
 
 	hasFloor bool
 	floor    time.Duration // the greatest time that a majority has confirmed
+	heard    bool          // a majority has confirmed a time since this store started
 
 	idle time.Time // when it was last current, or tried
 }

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"entente/internal/memnet"
 	"entente/internal/rpc"
+	"entente/internal/trust"
 )
 
 // A member keeps a promise for promiseLife. Founders that fail must leave longer
@@ -57,12 +59,7 @@ func TestAStoreOnAnOlderDiskDoesNotReadTheEraThatWasLeft(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		image := stores[0].disk.Copy()
 		stores[0].kill()
-		k := stores[1].keeper
-		e, _ := k.currentEra()
-		ctx := w.t.Context()
-		if err := k.found(ctx, e.Members, k.survey(ctx, e.Members, len(e.Members))); err != nil {
-			w.t.Fatal(err)
-		}
+		stores[1].foundEra()
 		time.Sleep(3 * time.Second)
 		second := stores[2].now()
 		stores[0].disk.Restore(image)
@@ -71,4 +68,58 @@ func TestAStoreOnAnOlderDiskDoesNotReadTheEraThatWasLeft(t *testing.T) {
 			w.t.Errorf("read era %x after the network went from %x to %x", got.Era, first.Era, second.Era)
 		}
 	})
+}
+
+// However long the store needs to enter the later era, it gets no time from the earlier one.
+func TestASlowStoreOnAnOlderDiskTellsNoTimeOfTheEraThatWasLeft(t *testing.T) {
+	simulate(t, 2, []int{3}, func(w *world) {
+		stores, ctx := w.sites[0].stores, w.t.Context()
+		first := stores[0].now()
+		time.Sleep(5 * time.Second)
+		c := stores[0].keeper.c
+		stores[0].kill()
+		stores[1].foundEra()
+		time.Sleep(3 * time.Second)
+
+		// Only the loop that confirms runs, as if upkeep were starved.
+		link := w.net.Start(stores[0].node, rpc.Peer{Network: c.Identity.Network, Node: c.Identity.Node, Role: trust.RoleStore})
+		defer link.Kill()
+		c.Disk, c.Transport = stores[0].disk.Mount(), link
+		slow := must(New(c))
+		if got := slow.Stats().Era; got != first.Era {
+			w.t.Fatalf("the disk names era %x, not %x", got, first.Era)
+		}
+		go slow.confirmBatches(ctx)
+		if r, err := slow.Now(ctx); err == nil {
+			w.t.Errorf("read %+v in the era that was left", r)
+		}
+		if slow.Token() != "" {
+			w.t.Error("issued a token of the era that was left")
+		}
+	})
+}
+
+// Each of two stores that cannot reach each other wants the third in an era that it can read.
+func TestStoresThatShareOnlyAThirdDoNotChurnEras(t *testing.T) {
+	simulate(t, 2, []int{3}, func(w *world) {
+		stores := w.sites[0].stores
+		stores[0].now()
+		w.net.Cut(stores[0].node, stores[2].node, memnet.Silent)
+		w.net.Cut(stores[2].node, stores[0].node, memnet.Silent)
+		stores[2].kill()
+		stores[2].start()
+		stop := load(200*time.Millisecond, stores[1])
+		time.Sleep(10 * time.Minute)
+		if _, failed := stop(); failed > 0 || len(w.sites[0].eras()) > 40 {
+			w.t.Errorf("%d reads failed, in %d eras", failed, len(w.sites[0].eras()))
+		}
+	})
+}
+
+func (s *store) foundEra() {
+	e, _ := s.keeper.currentEra()
+	ctx := s.w.t.Context()
+	if err := s.keeper.found(ctx, e.Members, s.keeper.survey(ctx, e.Members, len(e.Members))); err != nil {
+		s.w.t.Fatal(err)
+	}
 }

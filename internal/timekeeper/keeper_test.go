@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -318,6 +319,27 @@ func TestHundredStores(t *testing.T) {
 			w.t.Errorf("the old era's reading is %d in the new one, %t, which reads %d", floor, ok, o.Earliest)
 		}
 		site.wantEras(2)
+	})
+}
+
+// Two machines on one host are frozen and thawed together, and agree with each other.
+func TestTwoStoresFrozenTogetherConfirmNoStaleTime(t *testing.T) {
+	simulate(t, 14, []int{8}, func(w *world) {
+		stores := w.sites[0].stores
+		for i, a := range stores {
+			for _, b := range stores[:i] {
+				time.Sleep(2 * trackerPeriod)
+				mendA, mendB := minorityFaults["freeze"](a), minorityFaults["freeze"](b)
+				w.advance(time.Minute)
+				mendA()
+				mendB()
+				var readers sync.WaitGroup
+				for _, s := range stores {
+					readers.Go(func() { w.wantLabelled(s.now()) })
+				}
+				readers.Wait()
+			}
+		}
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"entente/internal/host"
 	"entente/internal/placement"
-	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/timeline"
 )
@@ -74,12 +73,13 @@ func (k *Keeper) joinBatch() *batch {
 
 // Floor returns the greatest time that a majority has confirmed to this store,
 // as Earliest, with no round trip. Latest is unbounded. It is never carried
-// forward by this store's own clock, which might be running fast.
+// forward by this store's own clock, which might be running fast. It reports false
+// until a round has succeeded, as the disk may name an era that has ended.
 func (k *Keeper) Floor() (timeline.Reading, bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t := k.current
-	if t == nil || !t.hasFloor {
+	if t == nil || !t.heard {
 		return timeline.Reading{}, false
 	}
 	if t.anchored && t.tracked(k.c.Clock.Mono()).Lo > t.floor+time.Second {
@@ -111,8 +111,7 @@ type confirmer struct {
 	k         *Keeper
 	of        *placement.Map
 	witnesses []string
-	shunned   time.Time  // until
-	awaited   record.Era // the last later era that a round was held up for
+	shunned   time.Time // until
 }
 
 func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
@@ -125,9 +124,6 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	// A second try gets past time that jumped in mid-round.
 	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > enough); try++ {
 		r = k.read(ctx, e.ID, e.Members, style{patience: straggle})
-	}
-	if c.follows(ctx, e.ID, r.later) {
-		return c.confirm(ctx)
 	}
 	if !r.ok() || r.agreed().width() > tight || k.c.Clock.Mono()-r.sent > time.Second {
 		k.wantTend.send()
@@ -143,28 +139,7 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	return reading, true
 }
 
-// follows gives this store a moment to enter a later era that a round has heard
-// of, and reports whether it has left the one that it read. An era that the others
-// have left can still be read for a while, but nobody steers its clocks. Each later
-// era is waited for only once, as it may be one that this store cannot read.
-func (c *confirmer) follows(ctx context.Context, read, later record.Era) bool {
-	if later == 0 || later == c.awaited {
-		return false
-	}
-	c.awaited = later
-	const look, looks = 10 * time.Millisecond, 40
-	for range looks {
-		if e, _ := c.k.currentEra(); e.ID != read {
-			return true
-		}
-		if !host.Sleep(ctx, look) {
-			break
-		}
-	}
-	return false
-}
-
-// byWitnesses confirms with this store's fellow replicas, where the network is
+// byWitnesses confirms with a few other stores, where the network is
 // so large that the committee should not hear of every write. It returns nil if
 // they give no tight answer.
 func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {

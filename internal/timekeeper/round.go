@@ -166,14 +166,17 @@ type round struct {
 	sent    time.Duration // this store's counter before the request
 	size    int           // of the group
 	samples []sample
-	lacking int        // stores that answered that they have no reading
-	later   record.Era // the latest era past this one that a store said it was in, or 0
+	lacking int // stores that answered that they have no reading
+	left    int // stores that have one, but have entered a later era
 }
 
 func (r *round) ok() bool { return len(r.samples) >= majority(r.size) }
 
 // lost reports whether so many stores lack the era that no majority can have it.
 func (r *round) lost() bool { return r.size-r.lacking < majority(r.size) }
+
+// hopeless reports whether too few stores remain for a majority.
+func (r *round) hopeless() bool { return r.size-r.lacking-r.left < majority(r.size) }
 
 // across returns the greatest Lo that a majority reached, and the least Hi that
 // a majority did not pass, of the samples as adjust gives them.
@@ -239,11 +242,13 @@ func (r *round) suspect(mono time.Duration) bool {
 // A style says how a round is held.
 type style struct {
 	tracked  bool          // of witnesses, not members
+	ended    bool          // of an era that is being left, to relate it to the next
 	thorough bool          // wait for every store even when a majority agrees
 	patience time.Duration // for the rest, once a majority has answered
 }
 
-// read asks a group of stores for their readings of an era.
+// read asks a group of stores for their readings of an era. A store that has entered
+// a later one does not count, so an era that a majority has left gives no stamp.
 func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s style) *round {
 	req := readRequest{Era: id, Tracked: s.tracked}
 	k.mu.Lock()
@@ -260,19 +265,20 @@ func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s sty
 		case a.err != nil:
 		case a.resp.Time == nil:
 			r.lacking++
+		case a.resp.Later != nil && !s.ended:
+			r.left++
 		default:
 			r.samples = append(r.samples, sample{*a.resp.Time, a.store, a.got, a.resp.Unchecked})
 		}
-		if k.hearOf(a.resp.Later); a.resp.Later != nil {
-			r.later = max(r.later, a.resp.Later.ID)
-		}
+		k.hearOf(a.resp.Later)
 		// Witnesses have the committee to fall back on, so they get only patience.
-		return r.ok() || s.tracked, r.lost() || !s.thorough && r.ok() && r.agreed().width() <= tight
+		return r.ok() || s.tracked, r.hopeless() || !s.thorough && r.ok() && r.agreed().width() <= tight
 	})
 	if r.ok() {
 		k.mu.Lock()
 		if t := k.tracks[id]; t != nil {
 			t.raiseFloor(r.agreed().Lo)
+			t.heard = true
 		}
 		k.mu.Unlock()
 	}

@@ -56,11 +56,11 @@ func (k *Keeper) crossAtHome(ctx context.Context, e, old era) {
 	if !k.Order().Wants(c) {
 		return
 	}
-	// With the old committee gone, the stores that tracked it still bound it.
-	for _, s := range []style{{patience: tight}, {patience: tight, tracked: true}} {
+	// With the old committee gone, the new one, which tracked it, still bounds it.
+	for _, s := range []style{{patience: tight, ended: true}, {patience: tight, ended: true, tracked: true}} {
 		group := old.Members
 		if s.tracked {
-			group = witnesses(k.homeMap(), k.c.Identity.Node)
+			group = e.Members
 		}
 		before := k.read(ctx, e.ID, e.Members, style{patience: tight})
 		then := k.read(ctx, old.ID, group, s)

@@ -15,7 +15,7 @@ func soleKeeper() *Keeper {
 	network := must(found.New(s.name, 3, s.addStore(0, 0)))
 	s.state = network.State
 	k := &Keeper{c: Config{Identity: network.Nodes[s.stores[0].node].Identity, Board: s}}
-	k.current = &track{era: era{ID: 1}, hasFloor: true, floor: time.Hour + margin}
+	k.current = &track{era: era{ID: 1}, hasFloor: true, heard: true, floor: time.Hour + margin}
 	return k
 }
 

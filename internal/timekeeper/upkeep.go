@@ -44,7 +44,7 @@ var troubles = [...]struct {
 	capped:   {"the era was caught post-dating", 0},
 	split:    {"the members that answer disagree", time.Second},
 	stranded: {"a member restarted, and the others disagree", 200 * time.Millisecond},
-	cutOff:   {"no majority of members answers", time.Second},
+	cutOff:   {"no majority of members answers in this era", time.Second},
 	weakened: {"some members restarted and the rest do not answer", 200 * time.Millisecond},
 	lost:     {"no majority of members has a clock", 0},
 }
