@@ -167,6 +167,9 @@ func (s site) refusals(t *testing.T) {
 		{"GET /v1/fact?thing=nothing&attribute=a", s.token, "", 404, `"imports":{"tessaly"`},
 		{"GET /v1/observations?thing=%00source/refusals", s.token, "", 400, "thing: "},
 		{"GET /v1/observations?partition=256", s.token, "", 400, "partition: "},
+		{"GET /v1/observations?thing=100%", s.token, "", 400, "thing: is not escaped"},
+		{"GET /v1/facts?status=settled&status=contested", s.token, "", 400, "status: is given twice"},
+		{"GET /v1/facts?text=100%25;&&", s.token, "", 200, `"facts":[]`},
 		{"GET /v1/contested?limit=many", s.token, "", 422, "limit: "},
 		{"GET /v1/contested?status=settled", s.token, "", 400, "escalated=true"},
 		{"GET /v1/contested?cursor=nonsense", s.token, "", 400, "cursor"},
@@ -180,6 +183,11 @@ func (s site) refusals(t *testing.T) {
 	fmt.Fprintf(conn, "POST /v1/observations HTTP/1.1\r\nHost: s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", source, 1<<40)
 	if line, _ := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(line, " 413 ") {
 		t.Errorf("a terabyte: %q", line)
+	}
+	conn = s.dial(t)
+	fmt.Fprintf(conn, "GET /v1/export HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", reader)
+	if line, _ := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(line, " 505 ") {
+		t.Errorf("a stream whose end could not be told from a break: %q", line)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"entente/internal/answer"
 	"entente/internal/archive"
@@ -26,12 +25,12 @@ func (u *upload) Resolve(ctx huma.Context) []error {
 }
 
 func (s *Server) routeArchives() {
-	download(s, "GET /v1/backup", "Stream a backup of the whole network", func(ctx context.Context, w io.Writer, _ *struct{}) error {
-		return s.Store.Backup(ctx, w)
-	})
-	download(s, "GET /v1/carry", "Stream what a partner was last known to lack", func(ctx context.Context, w io.Writer, in *carryQuery) error {
-		return s.Store.Carry(ctx, w, in.Partner, in.All)
-	})
+	routeStream(s, "GET /v1/backup", Operators, "Stream a backup of the whole network",
+		func(ctx context.Context, out *stream, _ *struct{}) error { return s.Store.Backup(ctx, out) }, archive.MediaType)
+	routeStream(s, "GET /v1/carry", Operators, "Stream what a partner was last known to lack",
+		func(ctx context.Context, out *stream, in *carryQuery) error {
+			return s.Store.Carry(ctx, out, in.Partner, in.All)
+		}, archive.MediaType)
 	s.routeUpload("POST /v1/restore", "Add a backup to what the network holds", false)
 	s.routeUpload("POST /v1/carry", "Import what a partner has exported for this network", true)
 }
@@ -46,22 +45,5 @@ func (s *Server) routeUpload(pattern, summary string, carried bool) {
 			return nil, s.problemOf(err)
 		}
 		return &body[answer.Loaded]{loaded}, nil
-	})
-}
-
-func download[In any](s *Server, pattern, summary string, write func(context.Context, io.Writer, *In) error) {
-	op := operation(pattern, Operators, summary)
-	op.Middlewares = s.guard(Operators)
-	op.Responses = map[string]*huma.Response{"200": {
-		Description: "An archive. A stream that fails is cut off, never ended cleanly.",
-		Content:     map[string]*huma.MediaType{archive.MediaType: binaryMedia()},
-	}}
-	huma.Register(s.api, op, func(_ context.Context, in *In) (*huma.StreamResponse, error) {
-		return &huma.StreamResponse{Body: func(ctx huma.Context) {
-			r, w := humago.Unwrap(ctx)
-			w.Header().Set("Content-Type", archive.MediaType)
-			out := &stream{w: w}
-			s.endStream(out, write(r.Context(), out, in))
-		}}, nil
 	})
 }

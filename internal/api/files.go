@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
-
 	"entente/internal/answer"
 	"entente/internal/evidence"
 	"entente/internal/export"
@@ -24,28 +21,9 @@ const (
 )
 
 func (s *Server) routeFiles() {
-	routeFile(s, "GET /v1/export", "Stream every fact as CSV or GeoJSON", s.exportFacts, export.CSVType, export.GeoJSONType)
-	routeFile(s, "GET /v1/evidence", "Get a thing's signed evidence bundle", s.evidence, jsonType)
-	routeFile(s, "GET /v1/prov", "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType)
-}
-
-// routeFile serves readers a file of one of some media types.
-func routeFile[In any](s *Server, pattern, summary string, write func(context.Context, *stream, *In) error, types ...string) {
-	op := operation(pattern, Readers, summary)
-	op.Middlewares = s.guard(Readers)
-	file := &huma.Response{Description: "A file that fails on the way is cut off, never ended cleanly.", Content: map[string]*huma.MediaType{}}
-	for _, t := range types {
-		file.Content[t] = binaryMedia()
-	}
-	op.Responses = map[string]*huma.Response{"200": file}
-	huma.Register(s.api, op, func(_ context.Context, in *In) (*huma.StreamResponse, error) {
-		return &huma.StreamResponse{Body: func(ctx huma.Context) {
-			r, w := humago.Unwrap(ctx)
-			w.Header().Set("Content-Type", types[0])
-			out := &stream{w: w}
-			s.endStream(out, write(r.Context(), out, in))
-		}}, nil
-	})
+	routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", s.exportFacts, export.CSVType, export.GeoJSONType)
+	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", s.evidence, jsonType)
+	routeStream(s, "GET /v1/prov", Readers, "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType)
 }
 
 type factsFileQuery struct {

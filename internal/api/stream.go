@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"entente/internal/intake"
+	"entente/internal/record"
+)
+
+// readerStall is how long a reader may take no bytes, while its pages sit in memory.
+const readerStall = 5 * time.Minute
+
+// HTTP/1.0 ends an answer by hanging up, so half of one would pass for the whole.
+var errNoChunks = problem(http.StatusHTTPVersionNotSupported, "request: a stream needs HTTP/1.1; behind nginx, set proxy_http_version 1.1")
+
+// routeStream serves a route whose answer is sent as it is made. It has the first
+// of the media types, unless write sets another. The result is its description.
+func routeStream[In any](s *Server, pattern string, access Access, summary string, write func(context.Context, *stream, *In) error, types ...string) *huma.Response {
+	described := &huma.Response{Description: "A stream that fails is cut off, never ended cleanly.", Content: map[string]*huma.MediaType{}}
+	for _, t := range types {
+		described.Content[t] = binaryMedia()
+	}
+	op := operation(pattern, access, summary)
+	op.Middlewares, op.Responses = s.guard(access), map[string]*huma.Response{"200": described}
+	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
+		return &huma.StreamResponse{Body: func(call huma.Context) {
+			r, w := humago.Unwrap(call)
+			if !r.ProtoAtLeast(1, 1) {
+				s.WriteError(w, errNoChunks)
+				return
+			}
+			w.Header().Set("Content-Type", types[0])
+			out := &stream{w: w}
+			if err := write(ctx, out, in); err != nil && out.started {
+				// The status has gone out, so only a broken stream can say that this is not all.
+				panic(http.ErrAbortHandler)
+			} else if err != nil {
+				s.WriteError(w, err)
+			}
+		}}, nil
+	})
+	return described
+}
+
+// A stream is the body of such an answer.
+type stream struct {
+	w       http.ResponseWriter
+	started bool
+}
+
+func (s *stream) Write(p []byte) (int, error) {
+	s.started = true
+	control := http.NewResponseController(s.w)
+	_ = control.SetWriteDeadline(time.Now().Add(readerStall)) // a simulated connection has none
+	return s.w.Write(p)
+}
+
+// frames writes all that read yields, as frames of rows.
+func (s *stream) frames(read func(yield func([]record.Record) error) error) error {
+	s.w.Header().Set("Content-Type", intake.RowsType)
+	frames := intake.FrameWriter{W: s}
+	err := read(func(run []record.Record) (err error) {
+		for i := 0; i < len(run) && err == nil; i++ {
+			err = frames.Write(&run[i])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return frames.Flush()
+}
