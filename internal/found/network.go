@@ -146,10 +146,10 @@ func (n *Network) InUse(name string) bool {
 // RotateRoot replaces the root key. Nodes go on as they are; tokens that the old
 // root minted stop working once the rotation is published.
 func (n *Network) RotateRoot() error {
-	if len(n.State.Rotations()) >= trust.MaxRotations {
-		return fmt.Errorf("a root can be rotated %d times at most", trust.MaxRotations)
-	}
 	root, rotation := n.State.Rotate(n.Root)
+	if err := root.Check(); err != nil {
+		return err
+	}
 	n.Root = root
 	return n.Add(rotation)
 }

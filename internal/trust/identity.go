@@ -11,6 +11,10 @@ import (
 // MaxRotations bounds how often one network's root may be rotated.
 const MaxRotations = 200
 
+// maxChain bounds the bytes of all those rotations. They travel in each later
+// node's certificate, and crypto/tls refuses one over 256 KiB.
+const maxChain = 250 << 10
+
 // A Proof is a Credential and the unbroken chain that leads to it from an
 // Anchor. Whether that anchor is trusted, and whether the key has been retired
 // since, is for a charter to say.

@@ -81,6 +81,17 @@ func (r *Root) Rotate(keeps []DocumentID) (*Root, Document) {
 	return &Root{newKeyholder(r.anchor, key), append(slices.Clip(r.rotations), doc)}, doc
 }
 
+// Check says why nodes that this root certifies could never connect.
+func (r *Root) Check() error {
+	if len(r.rotations) > MaxRotations {
+		return fmt.Errorf("a root can be rotated %d times at most", MaxRotations)
+	}
+	if len(Join(r.rotations)) > maxChain {
+		return fmt.Errorf("rotations name all that earlier roots signed, and would be over %d KiB", maxChain>>10)
+	}
+	return nil
+}
+
 // Certify makes a key for a node. Publish the last of its Proof's documents.
 func (r *Root) Certify(node, role string) (*Identity, error) {
 	key := NewKey()

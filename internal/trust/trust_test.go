@@ -159,6 +159,20 @@ func TestGate(t *testing.T) {
 	}
 }
 
+func TestTheLongestChainAllowedPassesAHandshake(t *testing.T) {
+	root := must(NewRoot("norvale"))
+	for next := root; next.Check() == nil; next, _ = root.Rotate(make([]DocumentID, 100)) {
+		root = next
+	}
+	if n := len(root.rotations); n < 2 || n == MaxRotations {
+		t.Fatalf("%d rotations do not try the bound on bytes", n)
+	}
+	gate := must(NewGate(must(root.Certify("store-1", RoleStore)), func(*Proof) error { return nil }))
+	if _, err := shake(gate.Config(""), gate.Config("")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAPICertificateHoldsOnAResetClock(t *testing.T) {
 	ca := must(NewCA("norvale"))
 	pool := x509.NewCertPool()
