@@ -22,6 +22,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"entente/internal/host"
 )
 
 // Config says which network to call, and as whom.
@@ -65,6 +67,12 @@ func New(c Config) (*Client, error) {
 	f.prober = f.connect()
 	if err := f.learn(c.URLs); err != nil {
 		return nil, err
+	}
+	// No store serves plain HTTP to another machine, but the token would be sent before that showed.
+	for _, s := range *f.stores.Load() {
+		if c.Transport == nil && s.url.Scheme == "http" && !host.IsLoopback(s.url.Hostname()) {
+			return nil, fmt.Errorf("%s would carry the token in the clear: use https", s.url)
+		}
 	}
 	return f.client(c.Token, f.prober), nil
 }

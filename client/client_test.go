@@ -247,3 +247,14 @@ func TestABrokenExportIsAnError(t *testing.T) {
 		t.Errorf("saw %d observations, and then %v", seen, err)
 	}
 }
+
+func TestNoTokenLeavesTheMachineInTheClear(t *testing.T) {
+	for url, allowed := range map[string]bool{
+		"http://store-1.example:7400": false, "http://192.0.2.1:7400": false,
+		"https://store-1.example:7400": true, "http://localhost:7400": true, "http://[::1]:7400": true,
+	} {
+		if _, err := New(Config{URLs: []string{url}, Token: "secret"}); (err == nil) != allowed {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"entente/client"
+	"entente/internal/host"
 	"entente/internal/terminal"
 )
 
@@ -77,7 +78,10 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := draft.Sync(); err != nil {
 		return err
 	}
-	return os.Rename(draft.Name(), path)
+	if err := os.Rename(draft.Name(), path); err != nil {
+		return err
+	}
+	return host.Dir(filepath.Dir(path)).Sync() // the drive may be pulled as soon as the command ends
 }
 
 type exportCmd struct {

@@ -11,7 +11,7 @@ import (
 )
 
 type fieldCodesCmd struct {
-	File *os.File `arg:"" help:"CSV with the columns name, authority and level, or - for standard input."`
+	File *os.File `arg:"" help:"CSV or XLSX with the columns name, authority and level, or - for standard input."`
 	remote
 	JSON bool `help:"Print the codes as JSON." name:"json"`
 }

@@ -32,15 +32,20 @@ func register(name, group, help string, cmd any) {
 	commands = append(commands, command{name, group, help, cmd})
 }
 
+// untilInterrupted is called only for a command that takes a context. Catching
+// signals for any other would leave no way to stop it.
+func untilInterrupted() context.Context {
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM) //nolint:govet // it lasts as long as the process
+	return ctx
+}
+
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	options := []kong.Option{
 		kong.Name("entente"),
 		kong.Description("Independent networks run apart, then merge what each observed into one picture."),
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.BindSingletonProvider(untilInterrupted),
 	}
 	order := []string{groupTry, groupUse, groupGovern, groupOperate}
 	slices.SortFunc(commands, func(a, b command) int {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"entente/internal/found"
 	"entente/internal/host"
@@ -36,7 +35,7 @@ func (c *provisionCmd) Run() error {
 		return fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
 	}
 	dir := setup.DataDir(c.Folder)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := host.Dir(dir).Make(); err != nil {
 		return err
 	}
 	lock, err := node.LockData(dir)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"entente/client"
@@ -48,6 +49,12 @@ func (r *remote) config() (client.Config, error) {
 	}
 	config := n.Access()
 	config.Token = strings.TrimSpace(cmp.Or(r.Token, config.Token))
+	// A shell that is set up for a real network must not take what was typed for a lab.
+	for _, url := range r.URL {
+		if r.Dir != "" && !slices.Contains(n.URLs, strings.TrimRight(url, "/")) {
+			return config, fmt.Errorf("%s is not a store of that network in %s: give either --url (or ENTENTE_URL) or --dir", url, r.Dir)
+		}
+	}
 	if len(r.URL) > 0 {
 		config.URLs = r.URL
 	}

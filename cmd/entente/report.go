@@ -19,7 +19,7 @@ func init() { register("report", groupUse, "Report one observation.", &reportCmd
 type observationArgs struct {
 	Thing     string  `arg:"" help:"Such as bridge/1207."`
 	Attribute string  `arg:"" help:"Such as status."`
-	Value     *string `arg:"" optional:"" help:"A number, true, false, or else text."`
+	Value     *string `arg:"" optional:"" help:"A number, true, false, or else text. Put -- before a negative number."`
 
 	Text       bool      `help:"The value is text, even if it looks like a number."`
 	Withdraw   bool      `help:"Take back this source's claim. Give no value."`
@@ -79,6 +79,7 @@ func (*reportCmd) Help() string {
 Examples:
 
   entente report --dir demo bridge/1207 status closed --note "deck under water"
+  entente report --dir demo -- gauge/7 temperature_c -4.5
   ENTENTE_URL=https://store-1:7400 ENTENTE_TOKEN=... entente report shelter/9 free_beds 40`
 }
 

@@ -28,6 +28,8 @@ func TestReportingAndReadingFromATerminal(t *testing.T) {
 	expect(`entente report --network tessaly bridge/1 status closed && entente report bridge/1 sign $'\e[2J'`, "saved ")
 	expect(`entente report --text shelter/1 code 12 && entente why shelter/1 --json`, `"value":"12"`)
 	expect(`! entente report bridge/1 status open --confidence 0`, "confidence: ")
+	expect(`! ENTENTE_URL=https://127.0.0.1:1 entente report --dir "$ENTENTE_DIR" bridge/1 status open`, "is not a store of")
+	expect(`mkfifo endless; timeout -k 20 1 entente treaty check endless || echo "status $?"`, "status 124")
 	expect(`! entente why $'\e[2J'`, "nothing has been reported")
 
 	expect(`printf 'name,authority,level\ncrew-7,Roads,%s\n' "$LEVEL" | entente field codes - > codes

@@ -54,7 +54,7 @@ func (f *folder) locked(do func(path string) error) error {
 
 // create makes the database unless there is one. It appears whole or not at all.
 func (f *folder) create() error {
-	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+	if err := host.Dir(f.dir).Make(); err != nil {
 		return err
 	}
 	return f.locked(func(path string) error {
@@ -82,7 +82,7 @@ func (f *folder) create() error {
 		if err := os.Rename(path+".new", path); err != nil {
 			return err
 		}
-		return errors.Join(host.Dir(f.dir).Sync(), host.Dir(filepath.Dir(filepath.Clean(f.dir))).Sync())
+		return host.Dir(f.dir).Sync()
 	})
 }
 

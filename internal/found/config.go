@@ -9,6 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"entente/internal/host"
 	"entente/internal/trust"
 )
 
@@ -104,6 +105,6 @@ func checkAddress(key, address string) error {
 }
 
 func isLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
+	name, _, _ := net.SplitHostPort(address)
+	return host.IsLoopback(name)
 }

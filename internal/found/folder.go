@@ -134,7 +134,7 @@ type file struct {
 
 // writeFiles replaces, in order, those files that differ. Only their owner can read them.
 func writeFiles(dir string, files ...file) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := host.Dir(dir).Make(); err != nil {
 		return err
 	}
 	for _, f := range files {

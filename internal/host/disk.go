@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -67,6 +68,22 @@ func WriteFile(d Disk, name string, b []byte) error {
 
 // A Dir is a directory of the machine's own file system, as a Disk.
 type Dir string
+
+// Make creates the directory and any missing parents, for their owner alone. Syncing
+// a file does not save the name of a new directory above it, so each parent is synced.
+func (d Dir) Make() error {
+	if _, err := os.Stat(string(d)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := Dir(filepath.Dir(filepath.Clean(string(d))))
+	if err := parent.Make(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	return parent.Sync()
+}
 
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"entente/internal/found"
+	"entente/internal/host"
 	"entente/internal/lab/machine"
 	"entente/internal/treaty"
 )
@@ -73,7 +74,7 @@ func (l *Lab) spec(n *Node) found.Spec {
 
 func onLoopback(address string) bool {
 	name, _, _ := net.SplitHostPort(address)
-	return net.ParseIP(name).IsLoopback()
+	return host.IsLoopback(name)
 }
 
 // AnyInterface returns where to listen for an address off loopback: a machine's name need not be the address of its own interface.

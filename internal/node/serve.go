@@ -59,7 +59,7 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 	if setup.Role == trust.RoleStore {
 		// A directory that has gone is a wiped disk, which the store refills.
 		dir := setup.DataDir(folder)
-		if err := os.MkdirAll(dir, 0o700); err != nil {
+		if err := host.Dir(dir).Make(); err != nil {
 			return fmt.Errorf("data directory: %w", err)
 		}
 		lock, err := LockData(dir)

@@ -14,12 +14,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
 
 	"entente/client"
+	"entente/internal/host"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
@@ -52,7 +52,7 @@ func (h hook) check() error {
 	}
 	u, err := url.Parse(h.URL)
 	if err != nil || len(h.URL) > 2048 || u.Hostname() == "" ||
-		u.Scheme != "https" && (u.Scheme != "http" || u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()) {
+		u.Scheme != "https" && (u.Scheme != "http" || !host.IsLoopback(u.Hostname())) {
 		return errors.New("url: want https://HOST/PATH, or http to a loopback address, in at most 2,048 bytes")
 	}
 	encoded, prefixed := strings.CutPrefix(h.Secret, client.SecretPrefix)
