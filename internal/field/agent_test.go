@@ -229,8 +229,9 @@ func TestReadEnrolments(t *testing.T) {
 	}
 	const header = "name,authority,level\n"
 	for text, want := range map[string]string{
-		"": "no column", "name;authority;level\n": "commas", header: "no sources", header + "a,b\n": "line 2",
-		header + "a,b,c\na,b,c\n": "line 3", header + "caf\xe9,b,c\n": "UTF-8",
+		"": "empty", "name,level\n": "authority", header: "no sources", header + "a,b\n": "row 2",
+		"name;authority;level\na;b;c\na;b;c\n": "row 3", header + "caf\xe9,b,c\n": "UTF-8",
+		"\ufeff" + header + "caf\xe9,b,c\n": "UTF-8",
 	} {
 		if _, err := ReadEnrolments(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)

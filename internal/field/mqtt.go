@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,9 @@ type arrival struct {
 // Listen accepts one observation in JSON from each message, and acknowledges the
 // message only once it is on the disk. It ends with ctx, or if the broker refuses a topic.
 func (a *Agent) Listen(ctx context.Context, b Broker) error {
+	if err := checkTopics(b.Topics); err != nil {
+		return err
+	}
 	// Two listeners would keep taking the session from each other.
 	only := flock.New(filepath.Join(a.outbox.dir, "mqtt.lock"))
 	if locked, err := only.TryLock(); err != nil {
@@ -84,7 +88,9 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 	return nil
 }
 
-func (l *listener) markerTopic() string { return "entente/field/" + l.id }
+const markerPrefix = "entente/field/"
+
+func (l *listener) markerTopic() string { return markerPrefix + l.id }
 
 func (l *listener) config(ctx context.Context, fail func(error)) autopaho.ClientConfig {
 	var complained atomic.Bool
@@ -134,6 +140,10 @@ func (l *listener) subscribe(ctx context.Context, c *autopaho.ConnectionManager,
 			return err
 		}
 	}
+	former, err := l.noteTopics(l.Topics)
+	if err != nil {
+		return err
+	}
 	request := new(paho.Subscribe)
 	for _, topic := range append([]string{l.markerTopic()}, l.Topics...) {
 		// A retained message would come again at every connection, as if it were news.
@@ -142,7 +152,6 @@ func (l *listener) subscribe(ctx context.Context, c *autopaho.ConnectionManager,
 	}
 	var granted *paho.Suback
 	for granted == nil {
-		var err error
 		if granted, err = c.Subscribe(ctx, request); granted == nil {
 			l.log.Warn("cannot subscribe; trying again", "err", err)
 			if !host.Sleep(ctx, time.Second) || l.backlog.Load() != marker {
@@ -153,6 +162,14 @@ func (l *listener) subscribe(ctx context.Context, c *autopaho.ConnectionManager,
 	for i, topic := range l.Topics {
 		if i+1 >= len(granted.Reasons) || granted.Reasons[i+1] != 1 {
 			return fmt.Errorf("the broker will not deliver %q with acknowledgement (QoS 1); check the topic and its access rules", topic)
+		}
+	}
+	// A subscription lasts as long as the session, so one that is no longer named must be ended.
+	if len(former) > 0 {
+		if _, err := c.Unsubscribe(ctx, &paho.Unsubscribe{Topics: former}); err != nil {
+			l.log.Warn("still subscribed to earlier topics, until the next connection", "topics", former, "err", err)
+		} else if err := l.keepTopics(l.Topics); err != nil {
+			return err
 		}
 	}
 	l.log.Info("listening to the broker", "topics", l.Topics)
@@ -176,7 +193,7 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 	var messages []Message
 	for _, a := range group {
 		p := a.Packet
-		if p.Topic == l.markerTopic() {
+		if strings.HasPrefix(p.Topic, markerPrefix) { // a filter such as # brings other agents' too
 			continue
 		}
 		m := Message{late: a.late}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -56,7 +57,7 @@ func startBroker(t *testing.T) (address string, publish func(lines string, flags
 		return err == nil && conn.Close() == nil
 	})
 	return address, func(lines string, flags ...string) {
-		pub := exec.Command(publisher, append(flags, "-h", host, "-p", port, "-t", "reports/gauge", "-q", "1", "-l")...)
+		pub := exec.Command(publisher, append([]string{"-h", host, "-p", port, "-t", "reports/gauge", "-q", "1", "-l"}, flags...)...)
 		pub.Stdin = strings.NewReader(lines)
 		if out, err := pub.CombinedOutput(); err != nil {
 			t.Fatalf("mosquitto_pub: %v: %s", err, out)
@@ -68,29 +69,57 @@ func reading(thing string, n int) string {
 	return fmt.Sprintf(`{"thing":%q,"attribute":"depth","value":%d}`+"\n", thing, n)
 }
 
+// listen runs an agent, and keeps publishing until a report on the thing comes through as news.
+func (s *pretendStore) listen(t *testing.T, dir, address, filter, thing string, publish func()) {
+	a := mustOpen(t, dir)
+	must(t, a.Refresh(t.Context()))
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { a.Run(ctx) })
+	running.Go(func() {
+		if err := a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: address}, Topics: []string{filter}}); err != nil {
+			t.Error(err)
+		}
+	})
+	eventually(t, "a message with a time token", func() bool {
+		publish()
+		all := s.all()
+		return len(all) > 0 && all[len(all)-1].Thing == thing && all[len(all)-1].TimeToken != ""
+	})
+}
+
+func TestATopicThatIsNoLongerNamedIsLeft(t *testing.T) {
+	address, publish := startBroker(t)
+	store := newStore(t)
+	dir := store.enrol(t)
+	store.listen(t, dir, address, "drills/#", "drill", func() { publish(reading("drill", 0), "-t", "drills/gauge") })
+	store.listen(t, dir, address, "reports/#", "first", func() { publish(reading("first", 0)) })
+	publish(reading("unwanted", 0), "-t", "drills/gauge")
+	store.listen(t, dir, address, "reports/#", "last", func() { publish(reading("last", 0)) })
+	if slices.ContainsFunc(store.all(), func(s saved) bool { return s.Thing == "unwanted" }) {
+		t.Error("a message on the earlier topic was reported")
+	}
+}
+
+func TestOverlappingTopicsAreRefused(t *testing.T) {
+	for filters, overlapping := range map[string]bool{
+		"a/# a/b": true, "a/# a": true, "+/b a/+": true, "a c a": true, "# x/y": true,
+		"a/# b/#": false, "a/+ a": false, "a/+ a/b/c": false, "a/b a/c": false,
+	} {
+		if err := checkTopics(strings.Fields(filters)); (err != nil) != overlapping {
+			t.Errorf("%s: %v", filters, err)
+		}
+	}
+}
+
 func TestMosquitto(t *testing.T) {
 	address, publish := startBroker(t)
 	store := newStore(t)
 	dir := store.enrol(t)
-	// listen runs an agent until a message that is published now comes through as news.
 	listen := func(thing string) {
-		a := mustOpen(t, dir)
-		must(t, a.Refresh(t.Context()))
-		ctx, stop := context.WithCancel(t.Context())
-		var running sync.WaitGroup
-		defer running.Wait()
-		defer stop()
-		running.Go(func() { a.Run(ctx) })
-		running.Go(func() {
-			if err := a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: address}, Topics: []string{"reports/#"}}); err != nil {
-				t.Error(err)
-			}
-		})
-		eventually(t, "a message with a time token", func() bool {
-			publish("not JSON\n" + reading(thing, 0))
-			all := store.all()
-			return len(all) > 0 && all[len(all)-1].Thing == thing && all[len(all)-1].TimeToken != ""
-		})
+		store.listen(t, dir, address, "reports/#", thing, func() { publish("not JSON\n" + reading(thing, 0)) })
 	}
 	publish(reading("retained", 0), "-r")
 	listen("first")

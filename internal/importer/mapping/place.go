@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -67,13 +68,32 @@ func (m *Mapping) locate(cells []table.Cell) ([]byte, error) {
 		}
 	}
 	if box := at(cells, p.box); box.Text != "" {
-		var b [4]float64
-		if json.Unmarshal([]byte("["+box.Text+"]"), &b) != nil || b[0] > b[2] || b[1] > b[3] {
-			return nil, m.inColumn(p.box, fmt.Errorf("%.60q is not west, south, east, north", box.Text))
+		location, err := centre(box.Text)
+		if err != nil {
+			return nil, m.inColumn(p.box, err)
 		}
-		return point((b[0]+b[2])/2, (b[1]+b[3])/2), nil
+		return location, nil
 	}
 	return nil, nil
+}
+
+// centre returns the middle of a box as RFC 7946, section 5, spells it: heights may
+// follow each latitude, and west is above east across the antimeridian.
+func centre(box string) ([]byte, error) {
+	var b []float64
+	err := json.Unmarshal([]byte("["+box+"]"), &b)
+	if len(b) == 6 {
+		b = []float64{b[0], b[1], b[3], b[4]}
+	}
+	// A box round most of the globe is one with its sides swapped.
+	if err != nil || len(b) != 4 || b[1] > b[3] || b[0] > b[2] && b[0]-b[2] < 180 {
+		return nil, fmt.Errorf("%.60q is not west, south, east, north", box)
+	}
+	lon := (b[0] + b[2]) / 2
+	if b[0] > b[2] {
+		lon -= math.Copysign(180, lon)
+	}
+	return point(lon, (b[1]+b[3])/2), nil
 }
 
 func at(cells []table.Cell, column int) table.Cell {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -75,12 +76,17 @@ func Read(path string, o Options, shapes []Shape, yield func(*Row) error) (Cell,
 		return Cell{}, err
 	}
 	defer f.Close()
-	raw := bufio.NewReader(f)
+	return ReadFrom(f, path, o, shapes, yield)
+}
+
+// ReadFrom is Read for a file that is already open. Only the extension of its name counts.
+func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*Row) error) (Cell, error) {
+	raw := bufio.NewReader(r)
 	start, err := raw.Peek(4)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return Cell{}, err
 	}
-	extension := strings.ToLower(filepath.Ext(path))
+	extension := strings.ToLower(filepath.Ext(name))
 	switch {
 	case len(start) == 0:
 		return Cell{}, errors.New("the file is empty")
@@ -118,7 +124,8 @@ func Fold(s string) string { return strings.ToLower(strings.Join(strings.Fields(
 const encodingAdvice = `save the file as UTF-8, or name its encoding under [file], such as encoding = "windows-1252"`
 
 // garbled reports whether the decoder met bytes that are not text in its encoding.
-func garbled(s string) bool { return strings.Contains(s, "\ufffd") }
+// After UTF-8's byte order mark it passes them on as they are, which ContainsRune finds too.
+func garbled(s string) bool { return strings.ContainsRune(s, utf8.RuneError) }
 
 func (r *Row) checkText(shape Shape) {
 	for i, c := range r.Cells {
