@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -20,6 +22,9 @@ type api struct {
 	network
 	name string
 	http *http.Client
+
+	mu    sync.Mutex
+	codes []Code
 }
 
 func newAPI(name string, n network) (*api, error) {
@@ -44,15 +49,27 @@ type reply struct {
 	body   []byte
 }
 
-func (r reply) decode(v any) error {
+func (r reply) failure() error {
 	if r.code/100 != 2 {
 		return fmt.Errorf("status %d: %s", r.code, bytes.TrimSpace(r.body))
+	}
+	return nil
+}
+
+// decode reads the body into v, unless that is nil.
+func (r reply) decode(v any) error {
+	if err := r.failure(); err != nil || v == nil {
+		return err
 	}
 	return json.Unmarshal(r.body, v)
 }
 
-// call makes a GET, or a POST if there is a body.
+// call makes a GET, or a POST of JSON if there is a body.
 func (a *api) call(ctx context.Context, limit time.Duration, address, token, body string) (reply, error) {
+	return a.send(ctx, limit, address, token, "application/json", body)
+}
+
+func (a *api) send(ctx context.Context, limit time.Duration, address, token, contentType, body string) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	method := http.MethodGet
@@ -63,7 +80,7 @@ func (a *api) call(ctx context.Context, limit time.Duration, address, token, bod
 	if err != nil {
 		return reply{}, err
 	}
-	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Content-Type", contentType)
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -73,7 +90,20 @@ func (a *api) call(ctx context.Context, limit time.Duration, address, token, bod
 	}
 	defer resp.Body.Close()
 	b, err := io.ReadAll(resp.Body)
+	a.count(req.URL.Path, resp.StatusCode, b)
 	return reply{resp.StatusCode, resp.Header, b}, err
+}
+
+func (a *api) count(path string, status int, body []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := slices.IndexFunc(a.codes, func(c Code) bool { return c.Path == path && c.Status == status })
+	if i < 0 {
+		i, a.codes = len(a.codes), append(a.codes, Code{Path: path, Status: status})
+	}
+	if a.codes[i].Times++; status/100 != 2 {
+		a.codes[i].Example = string(body)
+	}
 }
 
 func (a *api) json(ctx context.Context, limit time.Duration, address, token, body string, answer any) error {
@@ -84,27 +114,35 @@ func (a *api) json(ctx context.Context, limit time.Duration, address, token, bod
 	return r.decode(answer)
 }
 
-// enrol returns a source's token, from whichever store first gives one.
-func (a *api) enrol(ctx context.Context, limit time.Duration, t Teller) (string, error) {
-	body := text(map[string]string{"name": t.Source, "authority": t.Authority, "level": t.Level})
-	var answer struct{ Token string }
+// administer posts as the operator to each store in turn, until one answers.
+func (a *api) administer(ctx context.Context, limit time.Duration, path string, body, answer any) error {
 	var err error
 	tries := 0
 	await(ctx, limit, func() bool {
 		tries++
-		err = a.json(ctx, readLimit, a.URLs[tries%len(a.URLs)]+"/v1/sources", a.Operator, body, &answer)
+		err = a.json(ctx, readLimit, a.URLs[tries%len(a.URLs)]+path, a.Operator, text(body), answer)
 		return err == nil
 	})
-	if err != nil {
+	return err
+}
+
+// enrol returns a source's token.
+func (a *api) enrol(ctx context.Context, limit time.Duration, t Teller) (string, error) {
+	body := map[string]string{"name": t.Source, "authority": t.Authority, "level": t.Level}
+	var answer struct{ Token string }
+	if err := a.administer(ctx, limit, "/v1/sources", body, &answer); err != nil {
 		return "", fmt.Errorf("enrol %s in %s: %w", t.Source, a.name, err)
 	}
 	return answer.Token, nil
 }
 
-// read makes a default read, following a list to its last page. A history
-// keeps only the rows of sources whose names have the tag.
-func (a *api) read(ctx context.Context, limit time.Duration, r *Read, tag string) error {
+// read makes a read, following a list to its last page. Among others' data, a
+// history keeps only the rows of sources whose names have the tag.
+func (a *api) read(ctx context.Context, limit time.Duration, r *Read, tag string, alone bool) error {
 	query := url.Values{}
+	if r.MayBeStale {
+		query.Set("stale", "true")
+	}
 	if r.Thing != "" {
 		query.Set("thing", r.Thing)
 	}
@@ -120,7 +158,7 @@ func (a *api) read(ctx context.Context, limit time.Duration, r *Read, tag string
 		case err != nil:
 			return err
 		case r.Kind == history && got.code == http.StatusOK:
-			return decodeHistory(got, &r.Answer, tag)
+			return r.decodeHistory(got, tag, alone)
 		case r.Kind == fact && got.code == http.StatusNotFound:
 			return json.Unmarshal(got.body, &r.Answer)
 		}
@@ -143,7 +181,8 @@ func (a *api) read(ctx context.Context, limit time.Duration, r *Read, tag string
 	}
 }
 
-func decodeHistory(got reply, answer *Answer, tag string) error {
+func (r *Read) decodeHistory(got reply, tag string, alone bool) error {
+	answer := &r.Answer
 	if err := json.Unmarshal([]byte(got.header.Get("Entente-Freshness")), answer); err != nil {
 		return fmt.Errorf("read Entente-Freshness: %w", err)
 	}
@@ -152,7 +191,10 @@ func decodeHistory(got reply, answer *Answer, tag string) error {
 		if err := json.Unmarshal(line, &row); err != nil {
 			return err
 		}
-		if strings.Contains(row.Source, tag) {
+		switch ours := strings.Contains(row.Source, tag); {
+		case ours && row.bulk() && r.Thing == "":
+			answer.tally(tag, row)
+		case ours || alone:
 			answer.Rows = append(answer.Rows, row)
 		}
 	}

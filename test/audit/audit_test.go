@@ -45,7 +45,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestOneSeed(t *testing.T) {
-	o := options{binary: binary(t), seed: 1, stores: 3, length: 15 * time.Second, patience: time.Minute}
+	o := options{binary: binary(t), seed: 1, stores: 3, bulk: 1000, length: 15 * time.Second, patience: time.Minute}
 	must(t, auditSeeds(t.Context(), o, 1, t.Output()))
 }
 
@@ -56,7 +56,7 @@ func TestRunningNetworks(t *testing.T) {
 	l, err := startLab(t.Context(), binary(t), dir, "--empty", "--gateways", "1")
 	must(t, err)
 	defer l.stop()
-	o := options{cluster: filepath.Join(dir, "cluster.json"), length: 3 * time.Second, patience: time.Minute}
+	o := options{cluster: filepath.Join(dir, "cluster.json"), bulk: 1000, length: 3 * time.Second, patience: time.Minute}
 	for _, action := range [][]string{{"skew", "tessaly", "40m"}, {"kill", "norvale-store-2"}} {
 		must(t, l.fault(action...))
 		r, err := observe(t.Context(), o)

@@ -25,10 +25,14 @@ const (
 	escalated  promise = "P6 conflicts are contested and queued"
 	trueStamps promise = "P7 intervals hold the true time"
 	trueOrder  promise = "P7 only what is later counts as later"
+
+	followed    promise = "a follower ends equal to a fresh list"
+	revoked     promise = "a revocation holds everywhere"
+	failsOpenly promise = "calls fail only as documented"
 )
 
 var promises = []promise{neverLost, freshReads, arrives, unchanged, staysHome, once, noEchoes,
-	sameAnswer, goesOn, honestAsOf, converges, escalated, trueStamps, trueOrder}
+	sameAnswer, goesOn, honestAsOf, converges, escalated, trueStamps, trueOrder, followed, revoked, failsOpenly}
 
 // Findings are how often each promise was put to the test, and where it broke.
 type findings struct {
@@ -62,10 +66,17 @@ func (f *findings) print(out io.Writer) error {
 	return err
 }
 
+// A send is a report, or an upload of several.
+type send struct {
+	*Report
+	count int
+}
+
 // A checker is a record with its indexes.
 type checker struct {
 	*Record
 	findings
+	sends     []send
 	byName    map[Name]*Report
 	byThing   map[string][]*Report
 	timelines map[string]*timeline
@@ -80,7 +91,15 @@ func judge(r *Record) *findings {
 		byThing:   map[string][]*Report{},
 		timelines: map[string]*timeline{},
 	}
+	reports := slices.Clone(r.Reports)
 	for _, report := range r.Reports {
+		c.sends = append(c.sends, send{report, 1})
+	}
+	for _, u := range r.Uploads {
+		c.sends = append(c.sends, send{u.whole(), u.Count})
+		reports = append(reports, u.sample(r.Tag)...)
+	}
+	for _, report := range reports {
 		c.byName[report.name(report.Seq)] = report
 		c.byThing[report.Thing] = append(c.byThing[report.Thing], report)
 	}
@@ -95,5 +114,8 @@ func judge(r *Record) *findings {
 	c.checkQueues()
 	c.checkTime()
 	c.checkProgress()
+	c.checkCopies()
+	c.checkRevocation()
+	c.checkCodes()
 	return &c.findings
 }

@@ -8,7 +8,7 @@ import (
 // checkIDs: a report has one id wherever it is sent, and no other has the same.
 func (c *checker) checkIDs() {
 	owners := map[string]*Report{}
-	for _, report := range c.Reports {
+	for _, report := range c.sends {
 		first := ""
 		for _, try := range report.Tries {
 			if try.ID == "" {
@@ -17,7 +17,7 @@ func (c *checker) checkIDs() {
 			if first == "" {
 				first = try.ID
 				c.expect(once, owners[first] == nil, "%v shares the id %s with another report", report.name(report.Seq), first)
-				owners[first] = report
+				owners[first] = report.Report
 			}
 			c.expect(once, try.ID == first, "%v was saved as %s and as %s", report.name(report.Seq), first, try.ID)
 		}
@@ -32,6 +32,9 @@ type duty struct {
 
 func (c *checker) duties(read *Read) map[string]duty {
 	duties := map[string]duty{read.Network: {freshReads, read.Start.Real}}
+	if read.Answer.Stale {
+		delete(duties, read.Network)
+	}
 	if read.Final {
 		duties[read.Network] = duty{neverLost, math.MaxInt64}
 	}
@@ -69,21 +72,24 @@ func (c *checker) checkHoldings() {
 		case history, fact:
 			c.checkRows(read)
 			c.checkComplete(read, duties)
+			if read.Thing == "" {
+				c.checkTallies(read, duties)
+			}
 		}
 	}
 }
 
 func (c *checker) checkCounts(read *Read, duties map[string]duty) {
 	least, most := map[string]int{}, map[string]int{}
-	for _, report := range c.Reports {
+	for _, report := range c.sends {
 		if report.HomeOnly {
 			continue
 		}
-		if owed(read, duties[report.Network], report) {
-			least[report.Network]++
+		if owed(read, duties[report.Network], report.Report) {
+			least[report.Network] += report.count
 		}
-		if sentBy(report, read.End) {
-			most[report.Network]++
+		if sentBy(report.Report, read.End) {
+			most[report.Network] += report.count
 		}
 	}
 	for _, origin := range c.Networks {
@@ -123,7 +129,7 @@ func (c *checker) checkRows(read *Read) {
 		same := row.Teller == report.Teller && text(got) == text(want) && (read.Thing == "" || read.Thing == want.Thing)
 		c.expect(unchanged, same, "%v has %+v %+v, which was sent as %+v %+v", read, row.Teller, got, report.Teller, want)
 		for _, try := range report.Tries {
-			if try.ID != "" {
+			if try.ID != "" && !row.bulk() {
 				c.expect(unchanged, try.ID == row.ID, "%v gives %v the id %s, not %s", read, name, row.ID, try.ID)
 				break
 			}

@@ -7,7 +7,7 @@ import "slices"
 func (c *checker) checkProgress() {
 	for _, network := range c.Networks {
 		var writes, reads []Span
-		for _, report := range c.Reports {
+		for _, report := range c.sends {
 			if report.Network != network || len(report.Tries) == 0 {
 				continue
 			}

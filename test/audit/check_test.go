@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,8 +13,8 @@ import (
 
 // A story is a small record that keeps every promise, with names for its parts.
 // In its first seconds the highest sources of networks a and b contradict each
-// other, b repeats a's report, and a makes a home-only one. The clocks of b are
-// 40 minutes ahead.
+// other, b repeats a's report, and a makes a home-only one. Then a uploads in
+// bulk, and b revokes its desk. The clocks of b are 40 minutes ahead.
 type story struct {
 	Record
 	closed, open, repeat, secret              *Report
@@ -79,23 +80,36 @@ func newStory() *story {
 	retold := s.closed.name(s.closed.Seq)
 	s.repeat = s.report("b", "desk", 4, Content{Thing: "bridge/1", Value: "closed", Repeats: &retold})
 	s.secret = s.report("a", "desk", 5, Content{Thing: "depot", Value: "full", HomeOnly: true})
+	depot := Teller{"a", bulkPrefix + "depot", "boot", "roads", "low"}
+	s.Uploads = []*Upload{{Teller: depot, First: 1, Count: 3, Made: at(11), Tries: []Try{{Span: during(11.1, 11.2), ID: "ids"}}}}
+	s.Revoked = Revocation{s.repeat.Teller, map[string]bool{"store": true}}
+	s.Copies = []Copy{{"a", map[string]string{"bridge/1": "closed"}, map[string]string{"bridge/1": "closed"}}}
+	s.Codes = []Code{{Path: "/v1/fact", Status: 404}, {Path: "/v1/observations", Status: 503}}
 	s.Faults = []Fault{{Span: during(1, 10), Kind: "cut", Held: true}}
 
 	s.early = s.read(history, "a", "bridge/1", 7, Answer{Rows: []Row{row(s.closed)}})
 	s.earlyStatus = s.read(status, "a", "", 7, Answer{Counts: map[string]int{"a": 1}, Holdings: "of a", Picture: "of a"})
 	s.read(status, "b", "", 7, Answer{Counts: map[string]int{"b": 2}, Holdings: "of b", Picture: "of b"})
 	verdict := func() Answer {
-		return Answer{Status: "contested", Value: "closed", Rows: []Row{input(s.closed, "supports", 8000), input(s.open, "opposes", 8000), input(s.repeat, "repeat", 0)}}
+		return Answer{Status: "contested", Value: "closed", Rows: []Row{input(s.closed, "supports", 8000), input(s.open, "opposes", 8000), input(s.repeat, "revoked", 0)}}
 	}
 	merged := func() Answer {
-		return Answer{Counts: map[string]int{"a": 1, "b": 2}, Holdings: "all", Picture: "all"}
+		return Answer{Counts: map[string]int{"a": 4, "b": 2}, Holdings: "all", Picture: "all"}
 	}
 	s.verdictA, s.verdictB = s.read(fact, "a", "bridge/1", 20, verdict()), s.read(fact, "b", "bridge/1", 20, verdict())
 	s.statusA, s.statusB = s.read(status, "a", "", 20, merged()), s.read(status, "b", "", 20, merged())
 	s.exportA = s.read(history, "a", "", 20, Answer{Rows: []Row{row(s.closed), row(s.open), row(s.repeat), row(s.secret)}})
 	s.exportB = s.read(history, "b", "", 20, Answer{Rows: []Row{row(s.closed), row(s.open), row(s.repeat)}})
+	for seq := 1; seq <= 3; seq++ {
+		s.exportA.Answer.tally("", s.bulkRow(seq))
+		s.exportB.Answer.tally("", s.bulkRow(seq))
+	}
 	s.queue = s.read(queue, "a", "", 20, Answer{Facts: []Fact{{"bridge/1", "status"}}})
 	return s
+}
+
+func (s *story) bulkRow(seq int) Row {
+	return Row{Teller: s.Uploads[0].Teller, Content: bulkContent("", s.Uploads[0].Teller, seq)}
 }
 
 func (r *Read) add(row Row) { r.Answer.Rows = append(r.Answer.Rows, row) }
@@ -104,7 +118,24 @@ func (r *Read) drop(i int)  { r.Answer.Rows = slices.Delete(r.Answer.Rows, i, i+
 func TestSoundRecordPasses(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "record.json")
 	must(t, writeJSON(path, newStory().Record))
-	must(t, judgeFile(path, t.Output()))
+	must(t, judgeFile(path, "", t.Output()))
+}
+
+func TestOthersFaultsAreJudgedToo(t *testing.T) {
+	for diary, want := range map[string]string{
+		"1001 1010 cut link\n1012 1015 power a\n": "",
+		"1012 1015 pause store-1\n":               errBroken.Error(),
+		"1012 1030 power a\n":                     "not within the load",
+		"1012 power a\n":                          "not FROM UNTIL",
+	} {
+		s, dir := newStory(), t.TempDir()
+		s.Began = time.Unix(1000, 0)
+		record, faults := filepath.Join(dir, "record.json"), filepath.Join(dir, "faults")
+		must(t, errors.Join(writeJSON(record, s.Record), os.WriteFile(faults, []byte(diary), 0o600)))
+		if err := judgeFile(record, faults, io.Discard); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: want %q, got %v", diary, want, err)
+		}
+	}
 }
 
 func TestEmptyRecordFails(t *testing.T) {
@@ -167,6 +198,23 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{trueStamps, "is stamped", func(s *story) { s.early.Answer.Rows[0].Earliest = label("a", 2.1) }},
 		{trueStamps, "is stamped", func(s *story) { s.early.Answer.Rows[0].Latest = label("a", 1.4) }},
 		{trueStamps, "told the time", func(s *story) { s.Readings[20].Earliest, s.Readings[20].Latest = *label("a", 1), *label("a", 2) }},
+		{neverLost, "lacks some", func(s *story) { s.exportA.Answer.Tallies[s.Uploads[0].key()].Times[2] = 0 }},
+		{neverLost, "counts 3 of a", func(s *story) { s.statusA.Answer.Counts["a"] = 3 }},
+		{arrives, "lacks some", func(s *story) { s.exportB.Answer.Tallies = nil }},
+		{once, "twice some", func(s *story) { s.exportB.Answer.tally("", s.bulkRow(2)) }},
+		{once, "and as", func(s *story) { s.Uploads[0].Tries = append(s.Uploads[0].Tries, Try{ID: "others"}) }},
+		{unchanged, "never sent", func(s *story) { s.exportB.Answer.tally("", s.bulkRow(4)) }},
+		{unchanged, "never sent", func(s *story) { s.exportB.Answer.tally("", Row{Teller: s.Uploads[0].Teller, Content: Content{Seq: 2}}) }},
+		{freshReads, "lacks {a bulk", func(s *story) { s.read(fact, "a", bulkThing("", 2), 12, Answer{}) }},
+		{freshReads, "lacks", func(s *story) { s.early.MayBeStale = true; s.early.drop(0) }},
+		{goesOn, "late or never", func(s *story) { s.Uploads[0].Tries[0].ID = "" }},
+		{followed, "a fresh list has", func(s *story) { s.Copies[0].Kept["bridge/1"] = "open" }},
+		{followed, "2 facts of 1", func(s *story) { s.Copies[0].Kept["bridge/2"] = "open" }},
+		{revoked, "still takes", func(s *story) { s.Revoked.Refuses["store"] = false }},
+		{revoked, "the role repeat", func(s *story) { s.verdictA.Answer.Rows[2].Role = "repeat" }},
+		{revoked, "the role revoked", func(s *story) { s.Revoked.Network = "a" }},
+		{failsOpenly, "gave 500", func(s *story) { s.Codes[1].Status = 500 }},
+		{failsOpenly, "stale unasked", func(s *story) { s.early.Answer.Stale = true }},
 		{trueOrder, "aside", func(s *story) { s.verdictB.Answer.Rows[0].Role = "set-aside" }},
 		{trueOrder, "at 4000", func(s *story) { s.verdictB.Answer.Rows[0].Weight /= 2 }},
 	} {

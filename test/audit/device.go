@@ -104,9 +104,14 @@ func (d *device) work(ctx, writing context.Context) {
 		case 2:
 			store++
 		}
-		if into := d.run.clock.now().Real % round; into > round-lull {
-			sleep(writing, round-into)
-		}
+		d.run.rest(writing)
+	}
+}
+
+// rest sleeps through the lull, if it has come.
+func (r *run) rest(ctx context.Context) {
+	if into := r.clock.now().Real % round; into > round-lull {
+		sleep(ctx, round-into)
 	}
 }
 

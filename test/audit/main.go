@@ -27,7 +27,8 @@ type options struct {
 	binary, cluster, dir string
 	seed                 uint64
 	networks, stores     int
-	port                 int
+	port, bulk           int
+	alone                bool
 	length, patience     time.Duration
 }
 
@@ -35,7 +36,9 @@ func main() {
 	var o options
 	flag.StringVar(&o.binary, "entente", "", "the binary to audit (default: build ./cmd/entente)")
 	flag.StringVar(&o.cluster, "cluster", "", "audit the running networks of this cluster.json, and inject no faults")
-	flag.StringVar(&o.dir, "dir", "", "where to keep each seed's files, which stay if it fails (default: a temporary folder)")
+	flag.BoolVar(&o.alone, "alone", false, "with -cluster: nobody else has written, and every store is back by the end")
+	flag.IntVar(&o.bulk, "bulk", 1000, "observations a second that each network is also sent, in large batches")
+	flag.StringVar(&o.dir, "dir", "", "where to keep each seed's files, which stay if it fails or has -cluster (default: a temporary folder)")
 	flag.Uint64Var(&o.seed, "seed", 1, "the first seed")
 	flag.IntVar(&o.networks, "networks", 0, "2 or 3 (default: 2 on odd seeds, 3 on even ones)")
 	flag.IntVar(&o.stores, "stores", 3, "stores in each network")
@@ -44,12 +47,13 @@ func main() {
 	flag.DurationVar(&o.patience, "patience", time.Minute, "the longest that service may stop; recovery and convergence get three times this")
 	seeds := flag.Int("seeds", 1, "how many seeds to run, one after another")
 	recheck := flag.String("check", "", "only judge this record.json of an earlier run")
+	diary := flag.String("faults", "", "with -check: a file of the faults that were injected into a -cluster run")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var err error
 	if *recheck != "" {
-		err = judgeFile(*recheck, os.Stdout)
+		err = judgeFile(*recheck, *diary, os.Stdout)
 	} else {
 		err = auditSeeds(ctx, o, *seeds, os.Stdout)
 	}
@@ -60,18 +64,24 @@ func main() {
 	}
 }
 
-func judgeFile(path string, out io.Writer) error {
+func judgeFile(path, diary string, out io.Writer) error {
 	var r Record
 	if err := readJSON(path, &r); err != nil {
 		return err
 	}
+	if diary != "" {
+		if err := r.addDiary(diary); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintln(out, r.summary())
 	return judge(&r).print(out)
 }
 
 // auditSeeds runs every seed, even after one fails.
 func auditSeeds(ctx context.Context, o options, seeds int, out io.Writer) error {
-	if o.networks != 0 && o.networks != 2 && o.networks != 3 || o.stores < 3 || seeds < 1 {
-		return errors.New("-networks must be 2 or 3, -stores at least 3, and -seeds at least 1")
+	if o.networks != 0 && o.networks != 2 && o.networks != 3 || o.stores < 3 || seeds < 1 || o.bulk < 0 {
+		return errors.New("-networks must be 2 or 3, -stores at least 3, -seeds at least 1, and -bulk at least 0")
 	}
 	root, err := os.MkdirTemp(o.dir, "entente-audit-")
 	if err != nil {
@@ -87,6 +97,8 @@ func auditSeeds(ctx context.Context, o options, seeds int, out io.Writer) error 
 		o.dir = filepath.Join(root, fmt.Sprint("seed-", o.seed))
 		if err := auditSeed(ctx, o, out); err != nil {
 			failures = append(failures, fmt.Errorf("seed %d, kept in %s: %w", o.seed, o.dir, err))
+		} else if o.cluster != "" {
+			fmt.Fprintln(out, "the record is in", o.dir)
 		} else if err := os.RemoveAll(o.dir); err != nil {
 			return err
 		}
@@ -95,7 +107,7 @@ func auditSeeds(ctx context.Context, o options, seeds int, out io.Writer) error 
 		}
 		o.seed++
 	}
-	if len(failures) > 0 {
+	if len(failures) > 0 || o.cluster != "" {
 		return errors.Join(failures...)
 	}
 	return os.RemoveAll(root)
@@ -110,8 +122,8 @@ func auditSeed(ctx context.Context, o options, out io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(out, "seed %d: %s\n", o.seed, r.summary())
-	if err := judge(r).print(out); err != nil {
-		return errors.Join(err, writeJSON(filepath.Join(o.dir, "record.json"), r))
+	if err = judge(r).print(out); err != nil || o.cluster != "" {
+		err = errors.Join(err, writeJSON(filepath.Join(o.dir, "record.json"), r))
 	}
-	return nil
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -23,13 +24,9 @@ func (r *run) anyRecent(rng *rand.Rand) *Report {
 
 // ask makes a read, and notes when.
 func (r *run) ask(ctx context.Context, a *api, limit time.Duration, read Read) (*Read, error) {
-	tag := r.record.Tag
-	if r.record.Alone {
-		tag = ""
-	}
 	read.Network = a.name
 	read.Start = r.clock.now()
-	if err := a.read(ctx, limit, &read, tag); err != nil {
+	if err := a.read(ctx, limit, &read, r.record.Tag, r.record.Alone); err != nil {
 		return nil, fmt.Errorf("read %s at %s: %w", read.Kind, read.Store, err)
 	}
 	read.End = r.clock.now()
@@ -75,6 +72,18 @@ func (r *run) keepReading(ctx context.Context, rng *rand.Rand, a *api, store str
 	}
 }
 
+// keepBrowsing reads bulk things at one store, and makes reads that allow a stale answer.
+func (r *run) keepBrowsing(ctx context.Context, rng *rand.Rand, a *api, store string) {
+	for sleep(ctx, time.Duration(rng.IntN(1000))*time.Millisecond) {
+		read := Read{Kind: pick(rng, []string{fact, fact, history}), Store: store, MayBeStale: rng.IntN(2) == 0}
+		read.Thing, read.Attribute = bulkThing(r.record.Tag, rng.IntN(sampled)), "status"
+		if report := r.anyRecent(rng); report != nil && rng.IntN(2) == 0 {
+			read.Thing, read.Attribute = report.Thing, report.Attribute
+		}
+		r.note(ctx, a, readLimit, read)
+	}
+}
+
 // keepAskingTime ties a network's timeline to true time.
 func (r *run) keepAskingTime(ctx context.Context, a *api, store string) {
 	for again := true; again; again = sleep(ctx, 200*time.Millisecond) {
@@ -110,6 +119,9 @@ func (r *run) readAtRest(ctx context.Context) {
 		if reads, err = r.readEverything(ctx, before); err != nil {
 			return false
 		}
+		if err = r.finishClients(ctx, before); err != nil {
+			return false
+		}
 		if after, err = r.agreement(ctx); err == nil && state(after[0]) != state(before[0]) {
 			err = fmt.Errorf("the state keeps changing, from %s to %s", state(before[0]), state(after[0]))
 		}
@@ -122,6 +134,22 @@ func (r *run) readAtRest(ctx context.Context) {
 	}
 	r.locked(func() { r.record.Reads = append(r.record.Reads, reads...) })
 	sleep(ctx, time.Second) // for readings of the time after the last import point
+}
+
+// finishClients records how the followers and the revoked source ended.
+func (r *run) finishClients(ctx context.Context, statuses []*Read) error {
+	var copies []Copy
+	for _, f := range r.followers {
+		i := slices.IndexFunc(statuses, func(s *Read) bool { return s.Network == f.api.name })
+		c, err := f.finish(ctx, statuses[i].Store)
+		if err != nil {
+			return fmt.Errorf("follow %s: %w", f.api.name, err)
+		}
+		copies = append(copies, c)
+	}
+	revocation, err := r.doomed.probe(ctx, statuses)
+	r.locked(func() { r.record.Copies, r.record.Revoked = copies, revocation })
+	return err
 }
 
 func state(status *Read) string {
@@ -153,11 +181,15 @@ func (r *run) agreement(ctx context.Context) ([]*Read, error) {
 
 // readEverything reads the queue and the export of each store that gave a
 // status, and each fact in each network. Networks that hold others' data too
-// are read thing by thing.
+// are read thing by thing, which leaves out most bulk things.
 func (r *run) readEverything(ctx context.Context, statuses []*Read) ([]*Read, error) {
 	facts, things := map[Fact]bool{}, map[string]bool{}
 	for _, report := range r.record.Reports {
 		facts[Fact{report.Thing, report.Attribute}], things[report.Thing] = true, true
+	}
+	for seq := range sampled {
+		thing := bulkThing(r.record.Tag, seq)
+		facts[Fact{thing, "status"}], things[thing] = true, true
 	}
 	var wg sync.WaitGroup
 	var reads []*Read

@@ -16,9 +16,14 @@ type Record struct {
 	Tag      string        // in the name of every source and thing of this run
 	Alone    bool          // nobody else has written to these networks
 	Patience time.Duration // the longest that service may stop
+	Began    time.Time     // the wall clock at moment zero
 	Load     Span
 	Reports  []*Report
+	Uploads  []*Upload
 	Reads    []*Read
+	Copies   []Copy
+	Revoked  Revocation
+	Codes    []Code
 	Readings []Reading
 	Faults   []Fault
 	Troubles []string // nodes that crashed or never came back, and networks that never agreed
@@ -71,7 +76,16 @@ type Report struct {
 	Tries []Try
 }
 
-// A Try is one store's answer about one report.
+// An Upload is a bulk source's batch of Count reports, numbered from First. The
+// id in a try is a digest of all its ids.
+type Upload struct {
+	Teller
+	First, Count int
+	Made         Moment
+	Tries        []Try
+}
+
+// A Try is one store's answer about one report or upload.
 type Try struct {
 	Span
 	Store   string
@@ -112,12 +126,13 @@ const (
 	queue   = "contested"
 )
 
-// A Read is a default read that was answered. A fact's 404 is an answer with no inputs.
+// A Read is a read that was answered. A fact's 404 is an answer with no inputs.
 type Read struct {
 	Span
 	Kind, Network, Store string
 	Thing, Attribute     string // a history with no thing is the whole export
 	Final                bool   // made after the networks had come to rest
+	MayBeStale           bool
 	Answer               Answer
 }
 
@@ -137,6 +152,26 @@ type Answer struct {
 	Picture  string            `json:"picture_digest,omitempty"`
 	Facts    []Fact            `json:"facts,omitempty"`
 	Next     string            `json:"next,omitempty"`
+	Stale    bool              `json:"stale,omitempty"`
+	Tallies  map[string]*Tally `json:"tallies,omitempty"` // an export's bulk rows, by teller
+}
+
+// A Copy is the facts that a follower of the change feed ended with, and a fresh list of them.
+type Copy struct {
+	Network     string
+	Kept, Fresh map[string]string
+}
+
+// A Revocation is a revoked source, and whether each of its stores refused its token at rest.
+type Revocation struct {
+	Teller
+	Refuses map[string]bool
+}
+
+// A Code is an HTTP status that a path gave.
+type Code struct {
+	Path, Example string
+	Status, Times int
 }
 
 // An Import is another network's last import point.
@@ -178,8 +213,12 @@ func (r *Record) summary() string {
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		faults = append(faults, fmt.Sprint(kinds[kind], " ", kind))
 	}
-	return fmt.Sprintf("%d networks, %d observations, %d reads, %d faults (%s)",
-		len(r.Networks), len(r.Reports), len(r.Reads), len(r.Faults), strings.Join(faults, ", "))
+	bulk := 0
+	for _, u := range r.Uploads {
+		bulk += u.Count
+	}
+	return fmt.Sprintf("%d networks, %d observations and %d in bulk, %d reads, %d faults (%s)",
+		len(r.Networks), len(r.Reports), bulk, len(r.Reads), len(r.Faults), strings.Join(faults, ", "))
 }
 
 // text is v as JSON, by which contents are compared and shown.

@@ -21,6 +21,9 @@ type run struct {
 	apis    []*api // in the order of record.Networks
 	streams uint64
 
+	followers []*follower
+	doomed    *device // the source that is revoked
+
 	mu     sync.Mutex
 	record Record
 	recent []*Report                // the last few saved, which readers ask about
@@ -48,7 +51,7 @@ func (r *run) trouble(what string) {
 // returns the record.
 func observe(ctx context.Context, o options) (*Record, error) {
 	r := &run{options: o, wrote: map[string]time.Duration{}, polled: map[string]time.Duration{}}
-	r.record = Record{Tag: "audit" + strconv.FormatInt(time.Now().UnixMilli(), 36), Alone: o.cluster == "", Patience: o.patience}
+	r.record = Record{Tag: "audit" + strconv.FormatInt(time.Now().UnixMilli(), 36), Alone: o.cluster == "" || o.alone, Patience: o.patience}
 	var c cluster
 	var l *lab
 	var err error
@@ -77,8 +80,12 @@ func observe(ctx context.Context, o options) (*Record, error) {
 		return nil, errors.New("cluster.json has no networks")
 	}
 	r.clock.zero = time.Now()
+	r.record.Began = r.clock.zero
 	if err := r.exercise(ctx, l); err != nil {
 		return nil, err
+	}
+	for _, a := range r.apis {
+		r.record.Codes = append(r.record.Codes, a.codes...)
 	}
 	if l != nil {
 		crashes, err := l.crashes()
@@ -105,16 +112,24 @@ func (r *run) exercise(ctx context.Context, l *lab) error {
 	if err != nil {
 		return err
 	}
+	bulk, err := r.enrolHauliers(ctx)
+	if err != nil {
+		return err
+	}
 	var readers, writers sync.WaitGroup
 	reading, stopReading := context.WithCancel(ctx)
 	defer readers.Wait()
 	defer stopReading()
 	for _, a := range r.apis {
 		for _, store := range a.URLs {
-			rng := r.random()
+			rng, browsing := r.random(), r.random()
 			readers.Go(func() { r.keepReading(reading, rng, a, store) })
+			readers.Go(func() { r.keepBrowsing(reading, browsing, a, store) })
 			readers.Go(func() { r.keepAskingTime(reading, a, store) })
 		}
+	}
+	if r.doomed, err = r.enrolNamesakes(ctx); err != nil {
+		return err
 	}
 	writing, stopWriting := context.WithCancel(ctx)
 	defer stopWriting()
@@ -122,6 +137,15 @@ func (r *run) exercise(ctx context.Context, l *lab) error {
 	for _, d := range devices {
 		writers.Go(func() { d.work(ctx, writing) })
 	}
+	for _, h := range bulk {
+		writers.Go(func() { h.work(ctx, writing) })
+	}
+	for _, a := range r.apis {
+		f := &follower{run: r, api: a, rng: r.random(), kept: map[string]string{}}
+		r.followers = append(r.followers, f)
+		writers.Go(func() { f.work(writing) })
+	}
+	writers.Go(func() { r.revoke(ctx, r.doomed) })
 	if l == nil {
 		sleep(ctx, r.length)
 	} else {
