@@ -20,7 +20,8 @@ type DeviceConfig struct {
 	// Boot names the first boot. An Outbox that already has one keeps its own.
 	Boot   string
 	Outbox Outbox
-	// MaxBatch is the most observations sent at once. The default is 2,000.
+	// MaxBatch is the most observations sent at once. The default is 32,000. Batches
+	// start at 2,000 or fewer, and grow only while full ones are saved in good time.
 	MaxBatch int
 }
 
@@ -33,7 +34,7 @@ type Device struct {
 	maxBatch int
 
 	flushing sync.Mutex
-	halvings int // of maxBatch, while the link is too thin for it
+	size     int // of the next batch, at most
 }
 
 // NewDevice returns a device that reports as c's source.
@@ -45,7 +46,8 @@ func NewDevice(c *Client, config DeviceConfig) (*Device, error) {
 	if config.Outbox == nil {
 		config.Outbox = new(memoryOutbox)
 	}
-	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, maxBatch: min(cmp.Or(config.MaxBatch, 2000), MaxBatch)}
+	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, maxBatch: min(cmp.Or(config.MaxBatch, 32_000), MaxBatch)}
+	d.size = max(1, min(d.maxBatch, 2000))
 	return d, d.outbox.Update(func(s *State) []Entry {
 		if s.Boot == "" {
 			s.Boot, s.Steady = cmp.Or(config.Boot, NewBoot()), config.Steady
@@ -108,7 +110,7 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 	d.flushing.Lock()
 	defer d.flushing.Unlock()
 	for {
-		entries, err := d.outbox.Oldest(max(d.maxBatch>>d.halvings, 1))
+		entries, err := d.outbox.Oldest(d.size)
 		if err != nil || len(entries) == 0 {
 			return err
 		}
@@ -118,10 +120,11 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 		}
 		start := time.Now()
 		receipt, err := d.client.Report(ctx, batch)
-		if errors.Is(err, errTimeout) && d.maxBatch>>d.halvings > 1 {
-			d.halvings++
-		} else if err == nil && d.halvings > 0 && time.Since(start) < d.client.timeout/4 {
-			d.halvings--
+		// A batch waits for its slowest partition, so in a large network its size sets the device's rate.
+		if errors.Is(err, errTimeout) {
+			d.size = max(1, d.size/2)
+		} else if err == nil && len(batch.Observations) == d.size && time.Since(start) < d.client.timeout/4 {
+			d.size = max(1, min(2*d.size, d.maxBatch))
 		}
 		if err != nil {
 			return err

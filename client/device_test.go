@@ -80,3 +80,25 @@ func TestTheOutboxKeepsExactlyWhatIsUnsettled(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchesGrowOnlyWhileTheyAreSavedInGoodTime(t *testing.T) {
+	for delay, want := range map[time.Duration][]int{
+		2 * time.Second:  {2000, 4000, 5000, 1000},
+		10 * time.Second: {2000, 2000, 2000, 2000, 2000, 2000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n, c := newNetwork(t)
+			n.delay = delay
+			c.stores.Store(new((*c.stores.Load())[:1])) // a slow call is not tried elsewhere
+			d, err := NewDevice(c, DeviceConfig{MaxBatch: 5000})
+			must(t, err, d.Observe(slices.Repeat([]Observation{sample("t")}, 12_000)...), d.Flush(t.Context(), nil))
+			var got []int
+			for _, b := range n.batches {
+				got = append(got, len(b.Observations))
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("with calls of %v, batches of %v; want %v", delay, got, want)
+			}
+		})
+	}
+}

@@ -58,7 +58,7 @@ func newGate() *gate { return &gate{window: firstWindow, stretch: 1} }
 func (g *gate) fit(stores int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.stretch = max(1, stores/20)
+	g.stretch = 1 + stores/12
 }
 
 // enter waits for room for a source's batch. Unless it fails, call leave.

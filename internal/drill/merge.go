@@ -33,6 +33,10 @@ func (d *drill) merges(ctx context.Context) error {
 		if err := m.run(ctx, profile); err != nil {
 			return err
 		}
+		if len(d.Hosts) > 0 {
+			// A large check is long, and its machines may not last it.
+			d.report.printMerge(m.Merge, func(label, format string, args ...any) { d.say(label+": "+format, args...) })
+		}
 		if err := d.audit(ctx, m.Merge); err != nil {
 			return err
 		}
@@ -194,6 +198,7 @@ func (m *merge) await(ctx context.Context) error {
 		return fmt.Errorf("wait for the merge: %w", err)
 	}
 	m.ImportSeconds = time.Since(m.linkUp).Seconds()
+	m.say("imported in %.2f s", m.ImportSeconds)
 	_, err := m.lab.Await(ctx, slices.DeleteFunc(stores, m.isDown), func(stores []lab.Node, all []*client.Status) error {
 		for i, status := range all {
 			if !m.reached(stores[i].Network, status.Imports) {

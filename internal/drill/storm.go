@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"entente/internal/drill/check"
@@ -17,7 +18,7 @@ import (
 
 // storm lives through the storm, step by step, and leaves the links cut.
 func (d *drill) storm(ctx context.Context) error {
-	var total, saved, beforeCut int64
+	var total, beforeCut int64
 	for _, n := range d.world.Networks {
 		total += int64(n.Storm.Observations)
 	}
@@ -25,10 +26,17 @@ func (d *drill) storm(ctx context.Context) error {
 		return err
 	}
 	start := time.Now()
-	shown := start
+	during, end := context.WithCancel(ctx)
+	var showing sync.WaitGroup
+	defer showing.Wait()
+	defer end()
+	showing.Go(func() { d.showStorm(during, total) })
 	for i, b := range d.schedule() {
 		if b.cut {
-			beforeCut = saved
+			var err error
+			if beforeCut, err = d.saved(ctx); err != nil {
+				return err
+			}
 		}
 		if err := d.beforeStep(ctx, b); err != nil {
 			return err
@@ -40,16 +48,13 @@ func (d *drill) storm(ctx context.Context) error {
 		if err := d.advance(ctx, time.Duration(step.ToMS-step.FromMS)*time.Millisecond); err != nil {
 			return err
 		}
-		if err := tell(ctx, d.swarms, part.Live, part.Turn{Advanced: d.clock.Advanced(), Step: *step}, func(n int64) { saved += n }); err != nil {
+		if err := tell(ctx, d.swarms, part.Live, part.Turn{Advanced: d.clock.Advanced(), Step: *step}, nil); err != nil {
 			return err
-		}
-		if time.Since(shown) > 5*time.Second || saved == total {
-			shown = time.Now()
-			d.say("storm: %4.1f of 36 hours, %s of %s observations saved, %s a second", float64(step.ToMS)/3600e3,
-				count(saved), count(total), count(int64(float64(saved)/time.Since(start).Seconds())))
 		}
 	}
 	d.report.Storm = Storm{Observations: total, DuringCut: total - beforeCut, IngestSeconds: time.Since(start).Seconds()}
+	end()
+	d.say("storm: all %s observations saved, %s a second", count(total), count(int64(float64(total)/d.report.Storm.IngestSeconds)))
 	if err := errors.Join(d.profile(ctx, ""), d.collect(ctx)); err != nil {
 		return err
 	}
@@ -60,6 +65,20 @@ func (d *drill) storm(ctx context.Context) error {
 		return err
 	}
 	return d.snapshot(ctx)
+}
+
+func (d *drill) saved(ctx context.Context) (sum int64, err error) {
+	err = tell(ctx, d.swarms, part.Saved, part.Nothing{}, func(n int64) { sum += n })
+	return sum, err
+}
+
+func (d *drill) showStorm(during context.Context, total int64) {
+	for before, since := int64(0), time.Now(); host.Sleep(during, 5*time.Second+time.Duration(len(d.swarms))*10*time.Millisecond); {
+		if saved, err := d.saved(during); err == nil { // a swarm that is in trouble fails its step
+			d.say("storm: %s of %s observations saved, %s a second", count(saved), count(total), count(int64(float64(saved-before)/time.Since(since).Seconds())))
+			before, since = saved, time.Now()
+		}
+	}
 }
 
 func (d *drill) beforeStep(ctx context.Context, b beat) error {

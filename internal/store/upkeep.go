@@ -25,6 +25,16 @@ func (s *Store) checkTail(limit int64) error {
 	return nil
 }
 
+// brake delays a write by more the further packing has fallen behind. Senders then
+// slow to this store's pace, and none has to be turned away and send again.
+func (s *Store) brake() {
+	const from, most = 3 * flushTail / 2, 3 * time.Second
+	if _, size := s.ledger.Tail(); size > from && size <= writerTailLimit {
+		share := float64(size-from) / (writerTailLimit - from)
+		pause(s.ctx, time.Duration(share*share*float64(most)), nil)
+	}
+}
+
 var (
 	// With time to spare, a log is kept close to its best packing, so that it is
 	// ready whenever the link returns. In a rush each record is repacked few times.
@@ -66,7 +76,7 @@ func (u *upkeep) step() (worked bool, err error) {
 		quiet      = 2 * time.Second
 		flushEvery = time.Minute
 		scrubEvery = 15 * time.Second // one partition, so all in about an hour
-		rushRate   = 30_000           // records a second
+		rushRate   = 2_000            // records a second; leisure at that rate takes a few percent of a core
 	)
 	s, now := u.store, time.Now()
 	if appended := s.activity.appended.Load(); appended != u.appended {

@@ -76,6 +76,7 @@ func (s *Store) writeTogether(records []record.Record, parts []record.Partition)
 
 // write appends records to this store's logs, on a majority of their replicas.
 func (s *Store) write(records []record.Record, parts []record.Partition) (failed []record.Partition, why error) {
+	s.brake()
 	l := s.layout()
 	present := setOf(parts)
 	if err := s.checkTail(writerTailLimit); err != nil {

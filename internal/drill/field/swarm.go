@@ -37,6 +37,8 @@ type Swarm struct {
 	ahead chan [][]storm.Observation // each step's observations, by device
 	next  [][]storm.Observation
 
+	saved atomic.Int64 // of the storm
+
 	mu   sync.Mutex
 	told check.Tally
 }
@@ -65,6 +67,7 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 	for i := share.Index; i < n.Storm.Sources; i += share.Count {
 		enrolments = append(enrolments, Enrolment(n.Name, n.Storm.SourceName(i), n.Storm.Level(i)))
 	}
+	go s.generate(ctx, len(enrolments))
 	sources, err := Enrol(ctx, s.operator, n.Name, enrolments)
 	if err != nil {
 		return err
@@ -84,15 +87,15 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 		}
 		s.devices = append(s.devices, d)
 	}
-	go s.generate(ctx)
+	err = s.each(ctx, s.devices, func(d *device, _ check.Tally) error { return s.sync(ctx, d) })
 	s.next = <-s.ahead
-	return s.each(ctx, s.devices, func(d *device, _ check.Tally) error { return s.sync(ctx, d) })
+	return err
 }
 
 // generate keeps a few steps ahead of the uploads.
-func (s *Swarm) generate(ctx context.Context) {
+func (s *Swarm) generate(ctx context.Context, devices int) {
 	defer close(s.ahead)
-	steps, made := s.world.Steps, make([][]storm.Observation, len(s.devices))
+	steps, made := s.world.Steps, make([][]storm.Observation, devices)
 	finishStep := func() bool {
 		// A device is about as busy in one step as in the last.
 		next := make([][]storm.Observation, len(made))
@@ -120,18 +123,17 @@ func (s *Swarm) generate(ctx context.Context) {
 }
 
 // Step lives through the next step, whose time has just passed. Each device
-// observes, and uploads if it has coverage. It returns how many observations were saved.
-func (s *Swarm) Step(ctx context.Context, step Step) (int64, error) {
+// observes, and uploads if it has coverage.
+func (s *Swarm) Step(ctx context.Context, step Step) error {
 	made, w := s.next, &s.network.Storm
 	var more bool
 	if s.next, more = <-s.ahead; made == nil {
-		return 0, fmt.Errorf("the storm has only %d steps", len(s.world.Steps))
+		return fmt.Errorf("the storm has only %d steps", len(s.world.Steps))
 	}
 	load := func(d *device) int { return d.waiting + len(made[d.index/s.share.Count]) }
 	// The busiest go first, so that the step does not end waiting for them alone.
 	busiest := slices.SortedFunc(slices.Values(s.devices), func(a, b *device) int { return cmp.Compare(load(b), load(a)) })
-	var saved atomic.Int64
-	err := s.each(ctx, busiest, func(d *device, told check.Tally) error {
+	return s.each(ctx, busiest, func(d *device, told check.Tally) error {
 		i := d.index / s.share.Count
 		for j := range made[i] {
 			o := &made[i][j]
@@ -140,20 +142,21 @@ func (s *Swarm) Step(ctx context.Context, step Step) (int64, error) {
 				return err
 			}
 		}
-		d.atMS = -1
+		d.atMS, made[i] = -1, nil
 		switch {
 		case more && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS):
 			d.source.Close()
 		case d.waiting > 0:
-			saved.Add(int64(d.waiting))
 			return s.upload(ctx, d, told)
 		case more && len(s.next[i]) > 0 && s.clock.NowMS()-d.tokenMS > staleToken.Milliseconds():
 			return s.sync(ctx, d)
 		}
 		return nil
 	})
-	return saved.Load(), err
 }
+
+// Saved returns how many of the storm's observations have been saved. It may be called during a Step.
+func (s *Swarm) Saved() int64 { return s.saved.Load() }
 
 func (s *Swarm) sync(ctx context.Context, d *device) error {
 	d.tokenMS = s.clock.NowMS()
@@ -168,6 +171,7 @@ func (s *Swarm) upload(ctx context.Context, d *device, told check.Tally) error {
 			if r.Saved() {
 				o := d.source.Told(e.Boot, &e.Observation)
 				told.Add(&o)
+				s.saved.Add(1)
 			} else {
 				refused = fmt.Errorf("report on %s was refused: %s", e.Thing, r.Error)
 			}

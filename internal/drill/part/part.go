@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"entente/internal/drill/check"
@@ -19,6 +20,7 @@ import (
 type part struct {
 	life    context.Context
 	started time.Time
+	living  atomic.Pointer[field.Swarm] // swarm, once its storm has begun; for calls that do not wait their turn
 
 	mu      sync.Mutex // the conductor makes one swarm call at a time; this holds it to that
 	clock   field.Clock
@@ -80,9 +82,16 @@ func (p *part) register(mux *http.ServeMux) {
 		}
 		return Nothing{}, err
 	})
-	onSwarm(p, mux, Live, func(ctx context.Context, t Turn) (int64, error) {
+	onSwarm(p, mux, Live, func(ctx context.Context, t Turn) (Nothing, error) {
 		p.clock.SetAdvanced(t.Advanced)
-		return p.swarm.Step(ctx, t.Step)
+		p.living.Store(p.swarm)
+		return Nothing{}, p.swarm.Step(ctx, t.Step)
+	})
+	Saved.Handle(mux, func(context.Context, Nothing) (int64, error) {
+		if swarm := p.living.Load(); swarm != nil {
+			return swarm.Saved(), nil
+		}
+		return 0, nil
 	})
 	onSwarm(p, mux, StartTraffic, func(_ context.Context, r field.Rates) (_ Nothing, err error) {
 		p.traffic, err = p.swarm.StartTraffic(p.life, r)
