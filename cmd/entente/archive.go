@@ -41,7 +41,7 @@ func saveArchive(r *remote, path string, write func(*client.Client, io.Writer) e
 		return err
 	}
 	if err := writeWhole(path, func(w io.Writer) error { return write(api, w) }); err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	info, err := os.Stat(path)
 	if err == nil {
@@ -82,7 +82,7 @@ func (c *loadFlags) load(ctx context.Context, load func(*client.Client, context.
 	loaded, err := load(api, ctx, f)
 	switch {
 	case err != nil && loaded.Added == 0:
-		return terminal.Error(fmt.Errorf("load %s: %w", c.File, err))
+		return fmt.Errorf("load %s: %w", c.File, err)
 	case err != nil:
 		err = fmt.Errorf("load %s: %w; what was added stays, and loading again is harmless", c.File, err)
 	case len(loaded.Refused) > 0:
@@ -90,7 +90,7 @@ func (c *loadFlags) load(ctx context.Context, load func(*client.Client, context.
 	case loaded.Lacking > 0:
 		err = fmt.Errorf("%d records that the maker of %s holds are in neither it nor this network; have it exported with --all", loaded.Lacking, c.File)
 	}
-	return terminal.Error(errors.Join(err, c.print(loaded)))
+	return errors.Join(err, c.print(loaded))
 }
 
 func (c *loadFlags) print(loaded client.Loaded) error {

@@ -34,9 +34,9 @@ func (f *fileFlags) fetch(options []client.ReadOption, copyTo func(*client.Clien
 		options = append(options, client.Stale())
 	}
 	if f.Out == "" || f.Out == "-" {
-		return terminal.Error(copyTo(reader, safeStdout(), options))
+		return copyTo(reader, safeStdout(), options)
 	}
-	return terminal.Error(writeWhole(f.Out, func(w io.Writer) error { return copyTo(reader, w, options) }))
+	return writeWhole(f.Out, func(w io.Writer) error { return copyTo(reader, w, options) })
 }
 
 // safeStdout passes bytes through to a pipe or file, and escapes them for a terminal.

@@ -48,10 +48,10 @@ type agentFolder struct {
 func (f *agentFolder) with(do func(*field.Agent) error) error {
 	agent, err := field.Open(f.State, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	if err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	defer agent.Close()
-	return terminal.Error(do(agent))
+	return do(agent)
 }
 
 // brief bounds a call that the command can do without.
@@ -87,7 +87,7 @@ func (c *fieldEnrolCmd) Run(ctx context.Context) error {
 	}
 	source, err := field.Enrol(ctx, c.State, config, c.Code)
 	if err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	fmt.Println("enrolled as", terminal.Text(source))
 	return c.with(func(agent *field.Agent) error {
@@ -106,7 +106,7 @@ type fieldReportCmd struct {
 func (c *fieldReportCmd) Run(ctx context.Context) error {
 	o, err := c.observation()
 	if err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	return c.with(func(agent *field.Agent) error {
 		if c.Wait > 0 {

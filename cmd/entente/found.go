@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"entente/internal/found"
-	"entente/internal/terminal"
 	"entente/internal/trust"
 )
 
@@ -47,9 +46,7 @@ Examples:
   entente found /media/key/network nodes.toml --name norvale --replicas 5`
 }
 
-func (c *foundCmd) Run() error { return terminal.Error(c.run()) }
-
-func (c *foundCmd) run() error {
+func (c *foundCmd) Run() error {
 	if entries, err := os.ReadDir(c.Folder); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and may hold a root key; name a new folder", c.Folder)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -119,7 +116,7 @@ Examples:
 func (c *syncCmd) Run(ctx context.Context) error {
 	s, err := found.Begin(ctx, c.Folder)
 	if err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	defer s.Close()
 	if err = s.Fetch(ctx, c.URL); err == nil {
@@ -128,7 +125,7 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	if err == nil {
 		fmt.Printf("The folder and the running network hold the same %d documents.\n", len(s.State.Held()))
 	}
-	return terminal.Error(err)
+	return err
 }
 
 type publishCmd struct {
@@ -147,7 +144,7 @@ Examples:
 func (c *publishCmd) Run(ctx context.Context) error {
 	docs, err := readDocuments(c.Files...)
 	if err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	api, err := c.connect()
 	if err == nil {
@@ -156,7 +153,7 @@ func (c *publishCmd) Run(ctx context.Context) error {
 	if err == nil {
 		fmt.Printf("Published %d documents.\n", len(docs))
 	}
-	return terminal.Error(err)
+	return err
 }
 
 type rotateCmd struct{ governed }

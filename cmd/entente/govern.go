@@ -6,7 +6,6 @@ import (
 	"os"
 
 	"entente/internal/found"
-	"entente/internal/terminal"
 	"entente/internal/trust"
 )
 
@@ -41,15 +40,15 @@ func (g *governed) change(ctx context.Context, act func(*found.Network) (string,
 func (g *governed) read(ctx context.Context, look func(*found.Session) error) error {
 	s, err := found.Begin(ctx, g.Folder)
 	if err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	defer s.Close()
 	if !g.Offline {
 		if err := s.Fetch(ctx, g.URL); err != nil {
-			return terminal.Error(fmt.Errorf("%w; nothing was changed; if no node runs yet, add --offline", err))
+			return fmt.Errorf("%w; nothing was changed; if no node runs yet, add --offline", err)
 		}
 	}
-	return terminal.Error(look(s))
+	return look(s)
 }
 
 // readDocuments reads files of documents, and checks that each is whole.

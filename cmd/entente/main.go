@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 
+	"entente/internal/terminal"
+
 	"github.com/alecthomas/kong"
 )
 
@@ -58,5 +60,5 @@ func main() {
 		options = append(options, kong.DynamicCommand(c.name, c.help, c.group, c.cmd))
 	}
 	parsed := kong.Parse(&struct{}{}, options...)
-	parsed.FatalIfErrorf(parsed.Run())
+	parsed.FatalIfErrorf(terminal.Error(parsed.Run()))
 }

@@ -91,7 +91,7 @@ func (c *nodeAddCmd) Run(ctx context.Context) error { return c.addAndDrain(ctx) 
 func (c *nodeAddCmd) addAndDrain(ctx context.Context, drain ...string) error {
 	specs, err := readSpecs(c.Nodes)
 	if err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	return c.remap(ctx, c.DryRun, func(*found.Network) (found.Change, error) { return found.Change{Add: specs, Drain: drain}, nil })
 }

@@ -83,9 +83,7 @@ Examples:
   ENTENTE_URL=https://store-1:7400 ENTENTE_TOKEN=... entente report shelter/9 free_beds 40`
 }
 
-func (c *reportCmd) Run(ctx context.Context) error { return terminal.Error(c.run(ctx)) }
-
-func (c *reportCmd) run(ctx context.Context) error {
+func (c *reportCmd) Run(ctx context.Context) error {
 	o, err := c.observation()
 	if err != nil {
 		return err

@@ -34,9 +34,7 @@ Examples:
   entente rule --dir demo bridge/1207 status --withdraw --reason "wrong bridge"`
 }
 
-func (c *ruleCmd) Run(ctx context.Context) error { return terminal.Error(c.run(ctx)) }
-
-func (c *ruleCmd) run(ctx context.Context) error {
+func (c *ruleCmd) Run(ctx context.Context) error {
 	if c.Withdraw != (c.Value == nil) {
 		return errors.New("give either a value or --withdraw")
 	}

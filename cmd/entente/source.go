@@ -35,7 +35,7 @@ func (r *remote) operate(call func(*client.Client) error) error {
 	if err == nil {
 		err = call(api)
 	}
-	return terminal.Error(err)
+	return err
 }
 
 type sourceEnrolCmd struct {

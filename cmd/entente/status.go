@@ -25,9 +25,7 @@ Examples:
   ENTENTE_URL=https://store-1:7400 ENTENTE_TOKEN=... entente status --json`
 }
 
-func (c *statusCmd) Run(ctx context.Context) error { return terminal.Error(c.run(ctx)) }
-
-func (c *statusCmd) run(ctx context.Context) error {
+func (c *statusCmd) Run(ctx context.Context) error {
 	reader, err := c.connect()
 	if err != nil {
 		return err

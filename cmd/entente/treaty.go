@@ -86,7 +86,7 @@ func (c *treatyCheckCmd) Run() error {
 	}
 	parsed, err := charter.ParseTreaty(text)
 	if err != nil {
-		return terminal.Error(fmt.Errorf("%s: %w", c.File, err))
+		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	t := terminal.NewTable(os.Stdout)
 	t.Row("version", parsed.Version)

@@ -27,9 +27,7 @@ Examples:
   ENTENTE_URL=https://store-1:7400 ENTENTE_TOKEN=... entente treaty preview version-2.toml --json`
 }
 
-func (c *treatyPreviewCmd) Run(ctx context.Context) error { return terminal.Error(c.run(ctx)) }
-
-func (c *treatyPreviewCmd) run(ctx context.Context) error {
+func (c *treatyPreviewCmd) Run(ctx context.Context) error {
 	text, err := os.ReadFile(c.File)
 	if err != nil {
 		return err

@@ -46,14 +46,14 @@ func (c *verifyCmd) Run() error {
 		return err
 	}
 	if report, err := c.inspect(info); err != nil {
-		return terminal.Error(fmt.Errorf("verify %s: %w", c.Path, err))
+		return fmt.Errorf("verify %s: %w", c.Path, err)
 	} else if report != nil {
-		return terminal.Error(c.printReport(report))
+		return c.printReport(report)
 	}
 	if info.Size() > evidence.MaxSize {
 		return fmt.Errorf("%s is over %d MiB, which no bundle is", c.Path, evidence.MaxSize>>20)
 	}
-	return terminal.Error(c.verifyBundle())
+	return c.verifyBundle()
 }
 
 func (c *verifyCmd) verifyBundle() error {

@@ -46,7 +46,7 @@ func (c *webhookAddCmd) Run(ctx context.Context) error {
 	}
 	hook := client.Webhook{Name: c.Name, URL: c.Receiver, Secret: cmp.Or(c.Secret, client.NewSecret()), EverySeconds: int(c.Every / time.Second)}
 	if err := operator.SetWebhook(ctx, hook); err != nil {
-		return terminal.Error(err)
+		return err
 	}
 	fmt.Println(hook.Secret)
 	return nil
@@ -85,7 +85,7 @@ func webhooksOf(ctx context.Context, r *remote) (*client.Client, *client.Webhook
 		return nil, nil, err
 	}
 	all, err := operator.Webhooks(ctx)
-	return operator, all, terminal.Error(err)
+	return operator, all, err
 }
 
 type webhookRemoveCmd struct {
@@ -101,5 +101,5 @@ func (c *webhookRemoveCmd) Run(ctx context.Context) error {
 	if !slices.ContainsFunc(all.Webhooks, func(h client.WebhookState) bool { return h.Name == c.Name }) {
 		return fmt.Errorf("there is no webhook %q; 'entente webhook list' shows those there are", c.Name)
 	}
-	return terminal.Error(operator.RemoveWebhook(ctx, c.Name))
+	return operator.RemoveWebhook(ctx, c.Name)
 }

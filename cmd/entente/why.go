@@ -32,9 +32,7 @@ func (*whyCmd) Help() string {
   entente why --dir demo --network tessaly bridge/1207 status --json`
 }
 
-func (c *whyCmd) Run(ctx context.Context) error { return terminal.Error(c.run(ctx)) }
-
-func (c *whyCmd) run(ctx context.Context) error {
+func (c *whyCmd) Run(ctx context.Context) error {
 	reader, err := c.connect()
 	if err != nil {
 		return err

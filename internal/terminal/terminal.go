@@ -79,5 +79,13 @@ func Error(err error) error {
 
 type safeError struct{ error }
 
-func (e safeError) Error() string { return Text(e.error.Error()) }
+// Error keeps the lines of joined errors apart.
+func (e safeError) Error() string {
+	lines := strings.Split(e.error.Error(), "\n")
+	for i := range lines {
+		lines[i] = Text(lines[i])
+	}
+	return strings.Join(lines, "\n")
+}
+
 func (e safeError) Unwrap() error { return e.error }
