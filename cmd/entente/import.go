@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,6 +26,7 @@ type importCmd struct {
 	AsOf        string `help:"When the file was true, if it does not say: a time in the mapping's zone, or now." placeholder:"TIME"`
 	DryRun      bool   `help:"Show what would be reported, and send nothing. With no network, the feed is taken to be new." short:"n"`
 	SkipBadRows bool   `help:"Report the good rows of a file that has wrong ones. No thing is then taken to have gone."`
+	Whole       bool   `help:"The snapshot is known to be complete, so what it lacks has gone. Needed only for CSV and NDJSON, which mark no end."`
 	remote
 	Level string `help:"With --dir and no token: report as a source of this level. The default is the highest."`
 	JSON  bool   `help:"Print lines of JSON. The last is the summary." name:"json"`
@@ -49,7 +51,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 }
 
 func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
-	options := importer.Options{AsOf: c.AsOf}
+	options := importer.Options{AsOf: c.AsOf, Whole: c.Whole}
 	if c.Mapping != "" {
 		if options.Mapping, err = mapping.Load(c.Mapping); err != nil {
 			return err
@@ -75,10 +77,15 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 	var summary importer.Summary
 	if c.DryRun {
 		summary, err = file.Preview(ctx, source, func(r *importer.Report) error { return c.printReport(out, r) })
-	} else if summary, err = file.Send(ctx, source); err != nil {
-		err = fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
+	} else {
+		summary, err = file.Send(ctx, source)
 	}
-	if err != nil {
+	switch {
+	case errors.Is(err, importer.ErrCutShort):
+		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, --whole takes what it lacks to have gone", file.Name, err)
+	case err != nil && !c.DryRun:
+		return fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
+	case err != nil:
 		return err
 	}
 	return c.printSummary(out, file, summary)

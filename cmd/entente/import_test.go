@@ -25,6 +25,8 @@ func TestImportingFromATerminal(t *testing.T) {
 		{`entente import -m "$M" --skip-bad-rows bad.csv`, "reported 3"},
 		{`entente import -m "$M" "$F" --json`, `"reports":2`},
 		{`entente import -m "$M" "$F"`, "reported 0"},
+		{`sed s/unchanged/gone/ "$M" | grep -v ^crosswalk > gone.toml; head -2 "$F" > cut.csv; ! entente import -m gone.toml --as-of now cut.csv`, "--whole takes"},
+		{`entente import -m gone.toml --as-of now --whole -n cut.csv`, "gone 5"},
 		{`entente why shelter/14 free_beds --json`, `"cites":["own-shelters.csv#row=3","id=012"]`},
 	} {
 		if out := person.must(step[0]); !strings.Contains(out, step[1]) {

@@ -28,6 +28,7 @@ const Now = "now"
 type Options struct {
 	Mapping *mapping.Mapping // nil if the file can only be one of Entente's own exports
 	AsOf    string           // when the file was true: a time, Now, or "" if it says so itself
+	Whole   bool             // the caller knows that no row is missing from it
 }
 
 // A File has been read and checked, and nothing of it has been sent. Close it.
@@ -42,6 +43,7 @@ type File struct {
 	mapping *mapping.Mapping
 	spool   *spool
 	asOf    time.Time // zero if it is unknown, or now
+	whole   bool      // it is known to end where its list does
 	said    bool      // some row has a value
 	untimed int       // the first row with no time of its own
 }
@@ -76,7 +78,7 @@ func (f *File) read(ctx context.Context, path string, o Options) error {
 	}
 	var reading mapping.Reading
 	now := time.Now()
-	field, err := table.Read(path, where, shapes, func(row *table.Row) error {
+	about, err := table.Read(path, where, shapes, func(row *table.Row) error {
 		f.Rows, f.Own = f.Rows+1, row.Shape == 0
 		err := row.Err
 		if err == nil && f.Own {
@@ -103,7 +105,8 @@ func (f *File) read(ctx context.Context, path string, o Options) error {
 		f.mapping = mapping.Own
 		return nil
 	}
-	return f.date(o.AsOf, field, now)
+	f.whole = o.Whole || about.Whole
+	return f.date(o.AsOf, about.Field, now)
 }
 
 func (f *File) keep(row int, r *mapping.Reading) error {

@@ -135,7 +135,7 @@ func TestImportsIntoTwoNetworks(t *testing.T) {
 	for _, issuer := range []string{"self", outside} {
 		name := map[string]string{"self": "own", outside: "outside"}[issuer]
 		for what, test := range map[string]func(*desk){
-			"again": testAgain, "back-and-forth": testBackAndForth, "vanishing": testVanishing,
+			"again": testAgain, "back-and-forth": testBackAndForth, "vanishing": testVanishing, "cut-short": testCutShort,
 		} {
 			desks.Go(func() {
 				t.Run(name+"-"+what, func(t *testing.T) { test(newDesk(t, l, "norvale", name+"-"+what, issuer)) })
@@ -172,7 +172,31 @@ func testBackAndForth(d *desk) {
 	}
 }
 
+func testCutShort(d *desk) {
+	const a, b = `{"id":"a","status":"open","people":120}`, `{"id":"b","status":"open"}`
+	d.load("whole.csv", "id,status,people\na,open,120\nb,open,\n", ago(5), 3)
+	d.options.AsOf = ago(4)
+	for name, text := range map[string]string{
+		"between rows.csv": "id,status,people\na,open,120\n",
+		"in a number.csv":  "id,status,people\na,open,12",
+		"lines.ndjson":     a + "\n",
+		"arcgis.json":      `{"features":[` + a + `],"exceededTransferLimit":true}`,
+		"arcgis.geojson":   `{"properties":{"exceededTransferLimit":true},"features":[` + a + `]}`,
+		"open511.json":     `{"features":[` + a + `],"pagination":{"offset":0,"next_url":"/events?offset=1"}}`,
+		"ogc.geojson":      `{"features":[` + a + `],"links":[{"rel":"self","href":"/1"},{"rel":"next","href":"/2"}]}`,
+	} {
+		if _, err := open(d, write(d, name, text), d.options).Send(d.Context(), d.source); !errors.Is(err, importer.ErrCutShort) || d.held() != 3 {
+			d.Fatalf("%s: error %v, and %d reports are held", name, err, d.held())
+		}
+	}
+	d.load("all.ndjson", a+"\n"+b+"\n", ago(4), 0)
+	d.load("last page.json", `{"features":[`+a+`],"exceededTransferLimit":false,"pagination":{"next_url":null}}`, ago(3), 1)
+	d.expect("b", "status", "settled closed")
+	d.load("shorter.csv", "id,status,people\na,open,7\n", ago(2), 1)
+}
+
 func testVanishing(d *desk) {
+	d.options.Whole = true
 	const both, one = "id,status,people\na,open,5\nb,open,7\n", "id,status,people\na,open,\n"
 	d.load("1.csv", both, ago(5), 4)
 	d.load("2.csv", one, ago(4), 3)

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -57,10 +58,20 @@ func (s *Summary) count(r *Report) bool {
 	return s.Reports() > before
 }
 
+// ErrCutShort means that a snapshot lacks things that its feed has reported, and
+// that nothing shows it to be whole.
+var ErrCutShort = errors.New("it may have been cut short")
+
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
 // if there are any it takes no thing to have gone. After an error some of the
-// file may have been saved, and sending it again adds only the rest.
+// file may have been saved, and sending it again adds only the rest. After
+// ErrCutShort none has been: the cut may have gone through the last row's value.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
+	if f.mapping.Snapshot && !f.whole {
+		if _, err := f.compare(ctx, source, workers, func(*Report) error { return nil }); err != nil {
+			return Summary{}, err
+		}
+	}
 	return f.compare(ctx, source, workers, nil)
 }
 
@@ -149,7 +160,11 @@ func (p *pass) run(ctx context.Context, statements []*statement) error {
 		for _, key := range slices.SortedFunc(maps.Keys(p.last), func(a, b answer.Key) int {
 			return cmp.Or(strings.Compare(a.Thing, b.Thing), strings.Compare(a.Attribute, b.Attribute))
 		}) {
-			if err := p.report(ctx, new(p.missing(key.Thing, key.Attribute, p.last[key]))); err != nil {
+			r := p.missing(key.Thing, key.Attribute, p.last[key])
+			if r.Outcome == Gone && !p.whole {
+				return fmt.Errorf("%w: it has no %s for %.80q", ErrCutShort, key.Attribute, key.Thing)
+			}
+			if err := p.report(ctx, &r); err != nil {
 				return err
 			}
 		}

@@ -25,25 +25,26 @@ type document struct {
 	listed bool   // whether the list of rows was found
 	lists  []string
 	field  Cell
+	paged  bool // whether the file says that the list goes on in another
 }
 
-func readJSON(text io.Reader, o Options, shapes []Shape, yield func(*Row) error) (Cell, error) {
+func readJSON(text io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
 	d := &document{Options: o, in: jsontext.NewDecoder(text), shapes: shapes, yield: yield, row: Row{JSON: true}}
 	err := d.read()
 	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return Cell{}, fmt.Errorf("not valid JSON at byte %d, after %d rows: %w", bad.ByteOffset, d.row.Number, bad.Err)
+		return About{}, fmt.Errorf("not valid JSON at byte %d, after %d rows: %w", bad.ByteOffset, d.row.Number, bad.Err)
 	} else if err != nil {
-		return Cell{}, err
+		return About{}, err
 	}
 	for i, seen := range d.seen {
 		if column := shapes[d.row.Shape][i]; !seen && !column.Optional {
 			if !d.listed && len(d.lists) > 0 {
-				return Cell{}, fmt.Errorf("%w: the file has no list %q: under [file], set rows to one of %q", ErrColumns, d.listPath(), d.lists)
+				return About{}, fmt.Errorf("%w: the file has no list %q: under [file], set rows to one of %q", ErrColumns, d.listPath(), d.lists)
 			}
-			return Cell{}, fmt.Errorf("%w: no row has the field %q", ErrColumns, column.Name)
+			return About{}, fmt.Errorf("%w: no row has the field %q", ErrColumns, column.Name)
 		}
 	}
-	return d.field, nil
+	return About{Field: d.field, Whole: d.listed && !d.paged}, nil
 }
 
 func (d *document) listPath() string { return cmp.Or(d.Rows, "features") }
@@ -62,6 +63,8 @@ func (d *document) read() (err error) {
 			}
 			if err == nil && !d.listed {
 				err = d.emit(rest)
+			} else if err == nil {
+				d.paged = d.paged || namesNextPage(rest)
 			}
 		default:
 			if _, err = d.in.ReadToken(); err == nil {
@@ -73,6 +76,13 @@ func (d *document) read() (err error) {
 		return nil
 	}
 	return err
+}
+
+// namesNextPage knows how ArcGIS, Open511 and OGC API Features say that there are more rows.
+func namesNextPage(object []byte) bool {
+	return slices.ContainsFunc(gjson.GetManyBytes(object,
+		"exceededTransferLimit", "properties.exceededTransferLimit", "pagination.next_url", `links.#(rel=="next").href`,
+	), func(v gjson.Result) bool { return v.Type == gjson.True || v.Str != "" })
 }
 
 // object reads the rows inside an object, and returns the object without them.

@@ -67,33 +67,38 @@ type Row struct {
 	Err    error  // why the cells cannot be trusted
 }
 
+// About is what a file says besides its rows.
+type About struct {
+	Field Cell // the one that Options.Field names
+	Whole bool // its format marks the end of its rows, and it names no next page
+}
+
 // Read yields each row that is not empty, under the first of the shapes that the
 // file has, until yield fails. If it has none, the error is about the last.
-// Read returns the cell that Options.Field names.
-func Read(path string, o Options, shapes []Shape, yield func(*Row) error) (Cell, error) {
+func Read(path string, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return Cell{}, err
+		return About{}, err
 	}
 	defer f.Close()
 	return ReadFrom(f, path, o, shapes, yield)
 }
 
 // ReadFrom is Read for a file that is already open. Only the extension of its name counts.
-func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*Row) error) (Cell, error) {
+func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
 	raw := bufio.NewReader(r)
 	start, err := raw.Peek(4)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return Cell{}, err
+		return About{}, err
 	}
 	extension := strings.ToLower(filepath.Ext(name))
 	switch {
 	case len(start) == 0:
-		return Cell{}, errors.New("the file is empty")
+		return About{}, errors.New("the file is empty")
 	case string(start) == "\xd0\xcf\x11\xe0":
-		return Cell{}, errors.New("this is an old or password-protected workbook: save it as .xlsx with no password, or as CSV")
+		return About{}, errors.New("this is an old or password-protected workbook: save it as .xlsx with no password, or as CSV")
 	case string(start) == "PK\x03\x04":
-		return Cell{}, readWorkbook(raw, o, shapes, yield)
+		return About{Whole: true}, readWorkbook(raw, o, shapes, yield)
 	}
 	if o.Encoding == nil {
 		o.Encoding = unicode.UTF8
@@ -105,7 +110,7 @@ func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*R
 	if strings.Contains(extension, "json") || looksLikeJSON && !slices.Contains([]string{".csv", ".tsv"}, extension) {
 		return readJSON(text, o, shapes, yield)
 	}
-	return Cell{}, readCSV(text, shapes, yield)
+	return About{}, readCSV(text, shapes, yield)
 }
 
 // Clean returns text in one Unicode form, with plain spaces and none around it.
