@@ -91,6 +91,8 @@ before time is asked, and `TestDeviceClocksChangeNoValueOrWeight` holds that. Th
 not only the winner, or a retry stamped in a new era would bring a pruned report back to escalate the fact. The price is
 one kept claim for each step back of a clock, and a false alarm, until the clock catches up, from a device without tokens.
 
+**One whose clock is reset too** leaves only the order of arrival; see [the bug](bugs/renumbered-with-a-reset-clock.md).
+
 **The cap is a multiple of the heaviest report**, not of the class's weight, so it ages with the reports. Otherwise a
 thousand stale reports would fill it. It is below the margin, so a hundred of one network's top level cannot outvote one of
 the partner's.

@@ -120,7 +120,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author string)
 					out.last = &in
 				}
 			case in.Ruling != nil, in.Role == verdict.RoleSupports.String(), in.Role == verdict.RoleOpposes.String(),
-				slices.Contains(in.Flags, verdict.ReadsLater.Names()[0]):
+				slices.Contains(in.Flags, verdict.ReadsLater.Names()[0]), slices.Contains(in.Flags, verdict.ArrivedLater.Names()[0]):
 				out.pressing = append(out.pressing, in.ID)
 			default:
 				out.rest = append(out.rest, in.ID)

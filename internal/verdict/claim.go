@@ -70,7 +70,7 @@ func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 // A higher sequence number is not enough: x may come from a device that has
 // restarted its numbering. It cannot be provably later than y, though, unless
 // it starts later. A device that sends no time token gives no start, and then
-// only its own clock can hint at the restart.
+// only its own clock, or the order of arrival, can hint at the restart.
 func Supersedes(y, x *Claim) bool {
 	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || y.Stamp.Era != x.Stamp.Era {
 		return false
@@ -79,5 +79,13 @@ func Supersedes(y, x *Claim) bool {
 		return y.Teller == x.Teller && y.Ref == x.Ref && y.Value == x.Value &&
 			y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 	}
-	return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest && y.Reading >= x.Reading
+	return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest && y.Reading >= x.Reading && y.start() >= x.start()
+}
+
+// start returns the claim's earliest or, if it has none, its latest: it may be as new as its arrival.
+func (c *Claim) start() int32 {
+	if c.Stamp.Earliest == record.NoEarliest {
+		return c.Stamp.Latest
+	}
+	return c.Stamp.Earliest
 }

@@ -32,7 +32,7 @@ type Judge struct {
 	rulings  []int32   // standing rulings
 	repeats  []int32   // standing repeats
 	unmapped []int32   // inputs with that role
-	doubted  []doubted // inputs flagged ReadsLater
+	doubted  []doubted // inputs flagged ReadsLater or ArrivedLater
 	shared   [][]int32 // for each source or issuer with several standing claims, those
 
 	spare     []int32
@@ -41,7 +41,8 @@ type Judge struct {
 	later     horizon // for whichever set is in hand
 	told      horizon // the inputs of the source in hand
 	higher    staircase
-	floors    []int64 // see rowCounted
+	started   staircase // the same, by start
+	floors    []int64   // see rowCounted
 	copies    []identified
 	issued    []issued
 	leading   candidate

@@ -66,18 +66,26 @@ func (j *Judge) dropSuperseded(session []int32) []int32 {
 	if j.claims[session[0]].Lineage == Bulletin {
 		return j.dropLaterTellings(session)
 	}
-	j.higher = j.higher[:0]
+	j.higher, j.started = j.higher[:0], j.started[:0]
+	anyUnbounded := slices.ContainsFunc(session, func(i int32) bool { return j.claims[i].Stamp.Earliest == record.NoEarliest })
 	var run []int32
 	for rest := session; len(rest) > 0; {
 		run, rest = j.cut(rest, sameSeq)
 		for _, i := range run {
-			reading, found := j.higher.newestReading(&j.claims[i])
-			if j.notes[i].outnumbered = found; found && reading >= j.claims[i].Reading {
+			c := &j.claims[i]
+			reading, found := j.higher.newestReading(c.Stamp.Era, c.Stamp.Earliest)
+			if j.notes[i].outnumbered = found; c.Stamp.Earliest == record.NoEarliest {
+				reading, found = j.started.newestReading(c.Stamp.Era, c.start())
+			}
+			if found && reading >= c.Reading {
 				j.inputs[i].Role = RoleSuperseded
 			}
 		}
 		for _, i := range run {
-			j.higher.add(&j.claims[i])
+			c := &j.claims[i]
+			if j.higher.add(stair{c.Stamp.Era, c.Stamp.Earliest, c.Reading}); anyUnbounded {
+				j.started.add(stair{c.Stamp.Era, c.start(), c.Reading})
+			}
 		}
 	}
 	return j.open(session)
@@ -108,7 +116,7 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 			case k == 0 || c.id != j.copies[k-1].id:
 				kept, narrowest = c.claim, c.claim
 			case j.notes[kept].outnumbered && !j.notes[c.claim].outnumbered:
-				// Had its reading been earlier, the other would have been superseded.
+				// Had its reading and arrival been earlier, the other would have been superseded.
 				j.inputs[kept].Role, j.inputs[kept].Flags = RoleCopy, 0
 				kept, j.notes[c.claim].toNarrowest = c.claim, narrowest-c.claim
 			default:

@@ -7,8 +7,8 @@ import (
 	"entente/internal/record"
 )
 
-// A device's own clock proves nothing, so it never changes a value or a status.
-// It can only keep a replaced report in sight, and call a person to look.
+// A device's own clock and the order of arrival prove nothing, so they never change
+// a value or a status. They can only keep a replaced report in sight, and call a person to look.
 
 // A staircase stands for a set of claims in step 1. For each era it holds those
 // that no other matches in both earliest and reading, from the highest earliest
@@ -21,55 +21,72 @@ type stair struct {
 	reading  int64
 }
 
-// below returns the place of the first stair that is past c's era, or starts before c.
-func (s staircase) below(c *Claim) int {
-	at, _ := slices.BinarySearchFunc(s, c.Stamp, func(s stair, c record.Stamp) int {
-		return cmp.Or(cmp.Compare(s.era, c.Era), cmp.Compare(c.Earliest, s.earliest), -1)
+// below returns the place of the first stair that is past the era, or starts before earliest.
+func (s staircase) below(era record.Era, earliest int32) int {
+	at, _ := slices.BinarySearchFunc(s, stair{era: era, earliest: earliest}, func(s, c stair) int {
+		return cmp.Or(cmp.Compare(s.era, c.era), cmp.Compare(c.earliest, s.earliest), -1)
 	})
 	return at
 }
 
-// newestReading returns the greatest reading among the members that are of c's
+// newestReading returns the greatest reading among the members that are of the
 // era and start no earlier, if there are any.
-func (s staircase) newestReading(c *Claim) (reading int64, found bool) {
-	if at := s.below(c) - 1; at >= 0 && s[at].era == c.Stamp.Era {
+func (s staircase) newestReading(era record.Era, earliest int32) (reading int64, found bool) {
+	if at := s.below(era, earliest) - 1; at >= 0 && s[at].era == era {
 		return s[at].reading, true
 	}
 	return 0, false
 }
 
-func (s *staircase) add(c *Claim) {
-	reading, found := s.newestReading(c)
-	if found && reading >= c.Reading {
+func (s *staircase) add(c stair) {
+	reading, found := s.newestReading(c.era, c.earliest)
+	if found && reading >= c.reading {
 		return
 	}
-	from := s.below(c)
+	from := s.below(c.era, c.earliest)
 	to := from
-	if found && (*s)[from-1].earliest == c.Stamp.Earliest {
+	if found && (*s)[from-1].earliest == c.earliest {
 		from--
 	}
-	for to < len(*s) && (*s)[to].era == c.Stamp.Era && (*s)[to].reading <= c.Reading {
+	for to < len(*s) && (*s)[to].era == c.era && (*s)[to].reading <= c.reading {
 		to++
 	}
-	*s = slices.Replace(*s, from, to, stair{c.Stamp.Era, c.Stamp.Earliest, c.Reading})
+	*s = slices.Replace(*s, from, to, c)
 }
 
 // A doubted claim is timed by its narrowest copy, so that a retry cannot undo a proof.
-type doubted struct{ claim, narrowest int32 }
+type doubted struct {
+	claim, narrowest int32
+	flag             Flags
+}
+
+func byArrival(a, b record.Stamp) int {
+	return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Latest, b.Latest))
+}
 
 // doubt lists those of a session's inputs, sorted by sequence number, that read
-// later than every higher number. It adds them all to j.told.
+// later than every higher number, or have no earliest and arrived after every
+// higher number. It adds them all to j.told.
 func (j *Judge) doubt(session []int32) {
 	var run []int32
-	for newest, rest := int64(record.NoReading), session; len(rest) > 0; {
+	newest, last := int64(record.NoReading), j.claims[session[0]+j.notes[session[0]].toNarrowest].Stamp
+	for rest := session; len(rest) > 0; {
+		highest := len(rest) == len(session)
 		run, rest = j.cut(rest, sameSeq)
-		higher := newest
+		higher, lastHigher := newest, last
 		for _, i := range run {
 			j.told.add(j.notes[i].era, j.notes[i].earliest)
-			if reading := j.claims[i].Reading; reading > higher {
-				if newest = max(newest, reading); higher != record.NoReading {
-					j.doubted = append(j.doubted, doubted{i, i + j.notes[i].toNarrowest})
-				}
+			narrowest := i + j.notes[i].toNarrowest
+			reading, stamp := j.claims[i].Reading, j.claims[narrowest].Stamp
+			switch {
+			case highest:
+			case reading > higher && higher != record.NoReading:
+				j.doubted = append(j.doubted, doubted{i, narrowest, ReadsLater})
+			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
+				j.doubted = append(j.doubted, doubted{i, narrowest, ArrivedLater})
+			}
+			if newest = max(newest, reading); byArrival(stamp, last) > 0 {
+				last = stamp
 			}
 		}
 	}
@@ -80,7 +97,7 @@ func (j *Judge) flagDoubted(from int) {
 	kept := j.doubted[:from]
 	for _, d := range j.doubted[from:] {
 		if in := &j.inputs[d.claim]; in.Role == RoleReplaced && j.told.lead(&j.eras, &j.notes[d.narrowest]) == 0 {
-			in.Flags, kept = in.Flags|ReadsLater, append(kept, d)
+			in.Flags, kept = in.Flags|d.flag, append(kept, d)
 		}
 	}
 	j.doubted = kept

@@ -87,15 +87,16 @@ type Flags uint8
 
 // The flags.
 const (
-	Twin       Flags = 1 << iota // a different report has the same source, boot and sequence number
-	Renumbered                   // it outlived a higher sequence number of its boot, by being provably later
-	ReadsLater                   // a higher sequence number replaced it, though the device's clock says that it is the later
+	Twin         Flags = 1 << iota // a different report has the same source, boot and sequence number
+	Renumbered                     // it outlived a higher sequence number of its boot, by being provably later
+	ReadsLater                     // a higher sequence number replaced it, though the device's clock says that it is the later
+	ArrivedLater                   // a higher sequence number replaced it, though it came last and nothing shows it to be older
 )
 
 // Names returns the flags as the API spells them.
 func (f Flags) Names() []string {
 	var names []string
-	for i, name := range [...]string{"twin", "renumbered", "reads-later"} {
+	for i, name := range [...]string{"twin", "renumbered", "reads-later", "arrived-later"} {
 		if f&(1<<i) != 0 {
 			names = append(names, name)
 		}

@@ -36,8 +36,8 @@ type claim struct {
 	role       string
 	weight     int64
 
-	outnumbered bool // only its reading keeps it from being superseded
-	readsLater  bool
+	outnumbered bool // only its reading or its arrival keeps it from being superseded
+	doubted     bool // flagged reads-later or arrived-later
 }
 
 func (c *claim) lineage() string {
@@ -51,6 +51,8 @@ func (c *claim) lineage() string {
 }
 
 func (c *claim) era() Era { return Era{c.Network, c.Stamp.Era} }
+
+func (c *claim) bounded() bool { return c.Stamp.Earliest != record.NoEarliest }
 
 func groupBy[K comparable](claims []*claim, key func(*claim) K) map[K][]*claim {
 	groups := map[K][]*claim{}
@@ -161,7 +163,8 @@ func (m *Model) inputs(held []Held) []*claim {
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
 				x.outnumbered = x.outnumbered || outnumbers
-				return outnumbers && y.ObservedAt >= x.ObservedAt
+				arrivedAfter := x.Stamp.Latest > y.Stamp.Earliest && (y.bounded() || x.Stamp.Latest > y.Stamp.Latest)
+				return outnumbers && y.ObservedAt >= x.ObservedAt && (x.bounded() || !arrivedAfter)
 			})
 		}))
 	}
@@ -186,11 +189,14 @@ func (m *Model) latestOfSources(claims []*claim) {
 		m.replaceOlder(left(told))
 		lead := m.leadOf(told)
 		for _, x := range told {
-			newest := int64(record.NoReading)
-			for _, y := range where(told, func(y *claim) bool { return y.Boot == x.Boot && y.Seq > x.Seq }) {
+			newest, cameLast := int64(record.NoReading), !x.bounded()
+			higher := where(told, func(y *claim) bool { return y.Boot == x.Boot && y.Seq > x.Seq })
+			for _, y := range higher {
 				newest = max(newest, y.ObservedAt)
+				cameLast = cameLast && (x.Stamp.Era > y.Stamp.Era || x.Stamp.Era == y.Stamp.Era && x.Stamp.Latest > y.Stamp.Latest)
 			}
-			x.readsLater = x.role == "replaced" && newest != record.NoReading && x.ObservedAt > newest && lead(x) == 0
+			readsLater := newest != record.NoReading && x.ObservedAt > newest
+			x.doubted = x.role == "replaced" && (readsLater || cameLast && len(higher) > 0) && lead(x) == 0
 		}
 	}
 	give("withdrawal", where(left(claims), withdrawn))

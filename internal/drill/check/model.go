@@ -45,7 +45,7 @@ func (m *Model) Decide(held []Held) Verdict {
 		give("opposes", opposing)
 	}
 	_, unheard := rule.sides(where(inputs, func(c *claim) bool {
-		return c.readsLater && c.lineage() == "first-hand" && !unmapped(c) && !overtaken(c)
+		return c.doubted && c.lineage() == "first-hand" && !unmapped(c) && !overtaken(c)
 	}), v.Value)
 	v.Escalated = v.Status == "contested" || len(unheard) > 0 || slices.ContainsFunc(inputs, func(c *claim) bool { return c.role == "unmapped" })
 	return v
@@ -190,24 +190,25 @@ func (r rule) leader(counted []*claim) (leader record.Value) {
 
 // differs says how a network's answer, with its first page of inputs, departs
 // from the model's verdict, or returns "".
-func (v Verdict) differs(got *answer.Verdict, manyEras bool) string {
-	if got.Status != v.Status || got.Rule != v.Rule || got.Value != v.Value || got.InputCount != len(v.inputs) && !manyEras {
+func (v Verdict) differs(got *answer.Verdict, copiesHidden bool) string {
+	if got.Status != v.Status || got.Rule != v.Rule || got.Value != v.Value || got.InputCount != len(v.inputs) && !copiesHidden {
 		return fmt.Sprintf("is %s %v by %s with %d inputs; the model says %s %v by %s with %d",
 			got.Status, got.Value, got.Rule, got.InputCount, v.Status, v.Value, v.Rule, len(v.inputs))
 	}
-	if v.Escalated != (got.Rank > 0) && !manyEras {
+	if v.Escalated != (got.Rank > 0) && !copiesHidden {
 		return fmt.Sprintf("has rank %d; the model says that escalated is %t", got.Rank, v.Escalated)
 	}
 	line := func(fields ...any) string { return fmt.Sprintln(fields...) }
 	lines := map[string]int{}
 	for _, c := range v.inputs {
-		lines[line(c.Network, c.Authority, c.Level, c.Source, c.Boot, c.Seq, c.role, c.weight, c.readsLater)]++
+		lines[line(c.Network, c.Authority, c.Level, c.Source, c.Boot, c.Seq, c.role, c.weight, c.doubted)]++
 	}
 	for _, in := range got.Inputs {
-		if manyEras && (in.Role == "replaced" || in.Role == "retelling") {
+		if copiesHidden && (in.Role == "replaced" || in.Role == "retelling") {
 			continue
 		}
-		l := line(in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq, in.Role, in.Weight, slices.Contains(in.Flags, "reads-later"))
+		l := line(in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq, in.Role, in.Weight,
+			slices.Contains(in.Flags, "reads-later") || slices.Contains(in.Flags, "arrived-later"))
 		if lines[l]--; lines[l] < 0 {
 			return "has an input that the model lacks: " + strings.TrimSpace(l)
 		}

@@ -28,6 +28,7 @@ const flags: Record<string, string> = {
   twin: "Another report has the same source, boot and number: the device may be cloned",
   renumbered: "The device started its numbering again",
   "reads-later": "A higher number replaced it, but the device's own clock says that it is the later report",
+  "arrived-later": "A higher number replaced it, but it came last and has no time token: the device may have started its numbering again",
   unreadable: "In a later format than this store reads",
 };
 
