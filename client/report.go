@@ -53,6 +53,7 @@ type Time struct {
 	Token    string    `json:"token" doc:"Send it as time_token with observations made after it arrived."`
 	Earliest time.Time `json:"earliest"`
 	Latest   time.Time `json:"latest"`
+	Era      string    `json:"era" doc:"The era of earliest and latest. Compare times only within one era of one network."`
 }
 
 // Time returns the network's time, and a token that proves it has passed.

@@ -12,6 +12,7 @@ import (
 // An Import is the last import point of another network.
 type Import struct {
 	AsOf *time.Time `json:"as_of" doc:"Everything that network saved before this time, on its own timeline, is reflected. Null before the first import."`
+	Era  string     `json:"era,omitempty" doc:"The era of as_of. Compare times only within one era of one network."`
 	Link string     `json:"link" doc:"up, down or paused."`
 
 	Carried bool `json:"carried,omitempty" doc:"as_of came on a drive, with no crossing. Order between the two networks' reports is only as good as the crossings from before."`
@@ -49,8 +50,9 @@ type Summary struct {
 	Source     string       `json:"source,omitempty" doc:"The source of the leading input."`
 	Boot       string       `json:"boot,omitempty" doc:"The boot of the leading input."`
 	Seq        uint64       `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
-	ReportedBy *time.Time   `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline."`
+	ReportedBy *time.Time   `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline. It is for display; the input itself names the era."`
 	InputCount int          `json:"input_count"`
+	HomeOnly   bool         `json:"home_only,omitempty" doc:"An input is home-only, so this verdict may reveal it, and other networks may have another."`
 	Position   *Point       `json:"position,omitempty" doc:"Where the thing is, if any report has said."`
 }
 
@@ -93,6 +95,7 @@ type Provenance struct {
 	ObservedAt *time.Time      `json:"observed_at,omitempty" doc:"What the device's own clock read. It decides nothing."`
 	Earliest   *time.Time      `json:"earliest" doc:"On the origin network's timeline. Null when unbounded."`
 	Latest     *time.Time      `json:"latest" doc:"On the origin network's timeline. Null when unbounded."`
+	Era        string          `json:"era" doc:"The era of earliest and latest. Compare times only within one era of one network."`
 	Confidence uint8           `json:"confidence,omitempty"`
 	Withdrawn  bool            `json:"withdrawn,omitempty"`
 	HomeOnly   bool            `json:"home_only,omitempty"`

@@ -265,8 +265,15 @@ func (s site) clocks(t *testing.T) {
 		if (o.Earliest != nil) != bounded || o.Earliest != nil && o.Earliest.After(after.Latest) || o.Latest.Before(before.Earliest) {
 			t.Errorf("report %d, made between %v and %v, is stamped %v to %v", o.Seq, before.Earliest, after.Latest, o.Earliest, o.Latest)
 		}
+		if o.Era == "" || o.Era != before.Era {
+			t.Errorf("report %d is of era %q, and the time before it of %q", o.Seq, o.Era, before.Era)
+		}
 		return nil
 	}, client.About("clock")))
+	labtest.Await(t, "an import point of the partner's era", func() bool {
+		status, err := s.operator.Status(ctx)
+		return err == nil && status.Imports["tessaly"].Era == foreign.Era && foreign.Era != before.Era
+	})
 }
 
 // winners runs attempts at once, and counts those that succeed. The rest must be told of a conflict.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"entente/internal/answer"
@@ -19,29 +20,31 @@ func (s *Server) routeLinks() {
 type Links struct {
 	Store    string             `json:"store"`
 	Now      *time.Time         `json:"now" doc:"This network's timeline has reached at least this. Null while the store has no time."`
+	Era      string             `json:"era,omitempty" doc:"The era of now."`
 	Partners map[string]Partner `json:"partners"`
 }
 
 // A Partner is another network, as one store sees it.
 type Partner struct {
 	answer.Import
-	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove. Subtract as_of from it for the age of its data. Null before any crossing."`
+	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove, in the era of as_of. Subtract as_of from it for the age of its data. Null before any crossing, or any import."`
 	Backlog       int64      `json:"backlog" doc:"Records that it has offered this store, and that are still to fetch."`
 	UrgentBacklog int64      `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
 }
 
 // Links returns this store's Links.
 func (s *Server) Links() Links {
-	stats, eras, order := s.Store.Stats(), newestEras(s.Keeper.Evidence()), s.Keeper.Order()
+	stats, order := s.Store.Stats(), s.Keeper.Order()
 	label := func(era record.Era, ms int64) *time.Time { return new(era.Label(time.Duration(ms) * time.Millisecond)) }
 	out := Links{Store: s.Identity.Node, Partners: map[string]Partner{}}
 	now, timed := s.Keeper.Floor()
 	if timed {
-		out.Now = label(now.Era, now.Earliest)
+		out.Now, out.Era = label(now.Era, now.Earliest), now.Era.Name()
 	}
 	for network, point := range stats.Imports {
 		p := Partner{Import: point, Backlog: stats.Backlog[network], UrgentBacklog: stats.UrgentBacklog[network]}
-		if theirs, met := eras[network]; timed && met {
+		if era, err := strconv.ParseUint(point.Era, 10, 64); timed && err == nil {
+			theirs := timeline.EraKey{Network: network, Era: record.Era(era)}
 			if ms, ok := order.Floor(timeline.EraKey{Network: s.Identity.Network, Era: now.Era}, now.Earliest, theirs); ok {
 				p.Now = label(theirs.Era, ms)
 			}
@@ -49,16 +52,4 @@ func (s *Server) Links() Links {
 		out.Partners[network] = p
 	}
 	return out
-}
-
-func newestEras(e timeline.Evidence) map[string]timeline.EraKey {
-	eras := map[string]timeline.EraKey{}
-	for _, c := range e.Crossings {
-		for _, era := range [...]timeline.EraKey{c.A, c.B} {
-			if held, ok := eras[era.Network]; !ok || era.Era > held.Era {
-				eras[era.Network] = era
-			}
-		}
-	}
-	return eras
 }

@@ -56,7 +56,7 @@ func (s *Server) time(ctx context.Context, in *struct{}) (client.Time, error) {
 		return s.time(ctx, in) // the store has just changed era, and the token must be of the time shown
 	}
 	label := func(ms int64) time.Time { return now.Era.Label(time.Duration(ms) * time.Millisecond) }
-	return client.Time{Token: token, Earliest: label(now.Earliest), Latest: label(now.Latest)}, nil
+	return client.Time{Token: token, Earliest: label(now.Earliest), Latest: label(now.Latest), Era: now.Era.Name()}, nil
 }
 
 func (s *Server) write(w http.ResponseWriter, r *http.Request) error {

@@ -83,6 +83,7 @@ var columns = []column{
 	}},
 	{"reported_by", label, func(r *row) string { return instant(r.ReportedBy, "") }},
 	{"input_count", literal, func(r *row) string { return strconv.Itoa(r.InputCount) }},
+	{"home_only", literal, func(r *row) string { return strconv.FormatBool(r.HomeOnly) }},
 	{"imports", label, func(r *row) string { return r.imports }},
 	{"policy_version", foreign, func(r *row) string { return r.policy }},
 	{"stale", literal, func(r *row) string { return r.stale }},

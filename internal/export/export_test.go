@@ -68,11 +68,12 @@ func TestTextStaysTextInASpreadsheet(t *testing.T) {
 
 func TestARowStandsAlone(t *testing.T) {
 	f := fact("gauge/1", record.NumberValue(-3, 0))
-	f.Position = &answer.Point{Lon: -77.04, Lat: 38.91}
+	f.Position, f.HomeOnly = &answer.Point{Lon: -77.04, Lat: 38.91}, true
 	cells := rowOfCSV(t, f)
 	for name, want := range map[string]string{
 		"kind": "gauge", "value": "-3", "value_type": "number", "number": "-3.0", "status": "settled", "authority": "County Roads",
 		"seq": "18446744073709551615", "imports": wantImports, "stale": "false", Marker: Format, "longitude": "-77.04", "latitude": "38.91",
+		"home_only": "true",
 	} {
 		if cells[name] != want {
 			t.Errorf("%s is %q, want %q", name, cells[name], want)

@@ -149,6 +149,19 @@ func TestHomeOnlyReportsCountAtHomeButNotInTheDigest(t *testing.T) {
 	}
 }
 
+func TestAVerdictSaysWhenItHasAHomeOnlyInput(t *testing.T) {
+	crew := tellerOf(0, 1, 4)
+	secret := report(crew, 2, 60, "closed")
+	secret.HomeOnly = true
+	p := filled(policyWith(t, "1", inStep()))
+	for _, r := range []record.Record{report(crew, 1, 0, "open"), secret, report(crew, 3, 120, "open")} {
+		p.Apply([]record.Record{r}, nil)
+		if seen := look(p); seen.Stored[bridge].HomeOnly != r.HomeOnly || seen.Verdicts[bridge].HomeOnly != r.HomeOnly {
+			t.Errorf("after report %d the list has %+v, and the fact is %+v", r.Seq, seen.Stored[bridge], seen.Verdicts[bridge])
+		}
+	}
+}
+
 func TestARestartedCountIsHeard(t *testing.T) {
 	crew := tellerOf(0, 1, 3)
 	v := look(filled(policyWith(t, "1", inStep()), report(crew, 900, 0, "open"), report(crew, 1, 60, "closed"))).Verdicts[bridge]

@@ -99,6 +99,7 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
+	v.HomeOnly = f.reveals
 	if span.Offset >= v.InputCount {
 		return v
 	}

@@ -49,6 +49,7 @@ const (
 	spansEras                    // its verdict depends on crossings
 	countsAsDisputed             // it is among Totals.Contested
 	showsHazard                  // its value is one
+	revealsHome                  // one of its inputs is home-only
 )
 
 func (p *Partition) findThing(name string) (uint32, bool) {

@@ -25,6 +25,7 @@ type finding struct {
 	spot        spot
 	spansEras   bool
 	homeOnly    bool // some claim is
+	reveals     bool // some input is home-only
 }
 
 // weigh judges a fact. The finding's Inputs are valid until the bench judges again.
@@ -52,6 +53,7 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 		detail.billing = billingOf(in)
 		sum, first = sum+detail.hash, min(first, uint64(detail.billing)<<32|uint64(i))
 		f.inputs++
+		f.reveals = f.reveals || detail.homeOnly
 		f.authorities |= 1 << (detail.authority % 64)
 	}
 	for i := 0; d.located && i < len(claims); i++ {
@@ -95,7 +97,7 @@ const heaviest = 1000 * treaty.MaxWeight
 // billingOf ranks an input by its role, and then from the heaviest down.
 func billingOf(in *verdict.Input) uint32 {
 	role := in.Role
-	if in.Flags&verdict.ReadsLater != 0 {
+	if in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0 {
 		role = verdict.RoleWithdrawal
 	}
 	return uint32(billing[role])*(heaviest+1) + (heaviest - uint32(in.Weight))

@@ -120,7 +120,10 @@ func (p *Partition) storeVerdict(id uint32, r *result) {
 
 	p.totals = p.totals.minus(f.totals())
 	f.hash = r.sharedHash
-	f.marks &^= spansEras | countsAsDisputed | showsHazard
+	f.marks &^= spansEras | countsAsDisputed | showsHazard | revealsHome
+	if r.reveals {
+		f.marks |= revealsHome
+	}
 	if r.Hazard {
 		f.marks |= showsHazard
 	}

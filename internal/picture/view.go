@@ -60,7 +60,7 @@ func (r Row) Position() (answer.Point, bool) {
 func (r Row) Summary() answer.Summary {
 	f := r.f
 	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.inputs, f.lead, f.reportedBy, f.leadSeq)
-	s.Position = r.p.position(f.thing).answer()
+	s.Position, s.HomeOnly = r.p.position(f.thing).answer(), f.marks&revealsHome != 0
 	return s
 }
 

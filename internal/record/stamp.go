@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"math"
+	"strconv"
 	"time"
 )
 
@@ -26,6 +27,9 @@ func NewEra(wall time.Time, random uint32) Era {
 func (e Era) Label(sinceZero time.Duration) time.Time {
 	return time.UnixMilli(int64(e>>eraRandomBits) * Tick.Milliseconds()).Add(sinceZero).UTC()
 }
+
+// Name returns the era's number as text, since a JSON number cannot hold it exactly.
+func (e Era) Name() string { return strconv.FormatUint(uint64(e), 10) }
 
 // The bounds of a stamp that has none on that side.
 const (

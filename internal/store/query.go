@@ -219,7 +219,12 @@ func (s *Store) imports(points map[string]point) map[string]Import {
 	out := map[string]Import{}
 	// The replicas that answered may already know of a partner that this store does not.
 	for _, partner := range slices.AppendSeq(slices.Clip(s.Board.State().Partners()), maps.Keys(points)) {
-		out[partner] = Import{AsOf: points[partner].label(), Link: s.Routes.Link(partner), Carried: points[partner].Carried}
+		at := points[partner]
+		shown := Import{AsOf: at.label(), Link: s.Routes.Link(partner), Carried: at.Carried}
+		if shown.AsOf != nil {
+			shown.Era = at.Era.Name()
+		}
+		out[partner] = shown
 	}
 	return out
 }
