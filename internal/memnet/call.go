@@ -80,7 +80,9 @@ func (h *Host) serve(port string, in *pipe, w *answer, r *http.Request) {
 			panic(cause)
 		}
 	}()
-	handler.ServeHTTP(w, r.WithContext(ctx))
+	r = r.WithContext(ctx)
+	r.Proto, r.ProtoMajor, r.ProtoMinor = "HTTP/1.1", 1, 1 // a client's request need not say
+	handler.ServeHTTP(w, r)
 	if w.FlushError() == nil {
 		end = io.EOF
 	}
