@@ -9,7 +9,7 @@ column says which. *Run* means that it was also tried.
 | Subject | The code assumed | In fact | Now | Read in |
 | --- | --- | --- | --- | --- |
 | huma | A query parameter arrives, or the request fails | A value with a bad escape, as in `thing=100%`, reads as empty, which lifts the filter. Of `status=a&status=b` only the first is read | Both are a 400 (`TestAPI`) | `queryparam.Get` |
-| HTTP/1.0 | Aborting a handler shows the reader a broken stream | Only chunked framing can. Under 1.0, long nginx's default toward an upstream, half an export looks whole | Streams answer 505 (`TestAPI`) | Copies of nginx's manual; no proxy was run |
+| HTTP/1.0 | Aborting a handler shows the reader a broken stream | Only chunked framing can. Under 1.0, long nginx's default toward an upstream, half an export looks whole | Streams answer 505 (`TestAPI`). That at first broke the simulation, whose requests named no version | Copies of nginx's manual; no proxy was run |
 | `crypto/tls` | A certificate can carry 200 rotations | A certificate message is limited to 256 KiB, and a rotation lists all that the old root signed. After some 9,000 such documents, every node certified later would have failed each handshake | `rotate` refuses first (`TestTheLongestChainAllowedPassesAHandshake`) | `common.go`; run |
 | MQTT 5 | The agent hears the topics on its command line | Subscriptions belong to the session, so a topic from an earlier run kept producing reports | Those are unsubscribed (`TestATopicThatIsNoLongerNamedIsLeft`) | Section 4.1; run on Mosquitto 2.0.11 |
 | MQTT 5 | A message comes once | It may come once for each filter that it matches | Overlapping filters are refused (`TestOverlappingTopicsAreRefused`) | A vendor's account of two brokers |
