@@ -8,6 +8,7 @@ import (
 
 	"entente/internal/column"
 	"entente/internal/frontier"
+	"entente/internal/gist"
 	"entente/internal/record"
 )
 
@@ -26,6 +27,9 @@ type Block struct {
 
 	// Treaty is the version under which this network imported the block, or 0.
 	Treaty int
+
+	// Gist is what Verify made of the records, if it has run. It is not encoded.
+	Gist *gist.Gist `cbor:"-"`
 }
 
 const positionSize = 3

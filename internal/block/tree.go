@@ -2,6 +2,7 @@ package block
 
 import (
 	"crypto/sha256"
+	"hash"
 	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -13,13 +14,18 @@ import (
 type tree struct {
 	leaves []tlog.Hash
 	rows   []byte
+	hash   hash.Hash
 }
 
 // add makes one thing's records the next leaf.
 func (t *tree) add(run []record.Record) {
 	// A few at a time, so that the busiest thing needs no buffer of its own size.
 	const atOnce = 256
-	h := sha256.New()
+	if t.hash == nil {
+		t.hash = sha256.New()
+	}
+	h := t.hash
+	h.Reset()
 	t.rows = append(t.rows[:0], rfc6962LeafPrefix)
 	var prev *record.Record
 	for i := range run {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"entente/internal/column"
+	"entente/internal/gist"
 	"entente/internal/record"
 )
 
@@ -13,22 +14,29 @@ import (
 const PrivatePrefix = "\x00"
 
 // Verify checks a sealed block in full: that its records belong in its log, and
-// are the ones that its origin signed. It fills in the seal's digest, and returns
-// the greatest lower bound that any stamp claims in each era.
+// are the ones that its origin signed. It fills in the seal's digest and the gist,
+// and returns the greatest lower bound that any stamp claims in each era.
 func (b *Block) Verify(keys Verifier) (newest map[record.Era]int32, err error) {
+	return b.VerifyBeside(keys, nil)
+}
+
+// VerifyBeside is Verify, for a gist that will be counted beside some rivals.
+func (b *Block) VerifyBeside(keys Verifier, rivals gist.Rivals) (newest map[record.Era]int32, err error) {
 	if b.Seal == nil || !b.Span.Valid() || b.Span.Len() > column.MaxRecords {
 		return nil, fmt.Errorf("verify %s: no seal, or no possible span", b.Span)
 	}
 	var t tree
 	var fault error
+	w := gist.NewWriter(rivals)
 	newest = map[record.Era]int32{}
 	err = b.Each(func(run []record.Record) bool {
 		t.add(run)
+		w.Add(run)
 		noteNewest(newest, run)
 		fault = b.check(run)
 		return fault == nil
 	})
-	if err = errors.Join(err, fault); err == nil {
+	if b.Gist, err = w.Close(), errors.Join(err, fault); err == nil {
 		b.Seal.Digest = t.digest()
 		err = b.Seal.Verify(b.Span, keys)
 	}

@@ -38,17 +38,13 @@ var ErrMalformed = errors.New("malformed block body")
 // Size is what a record counts toward MaxPlain: the bytes of all its strings,
 // shared or not, and 96 for the rest. No row of it is longer.
 func Size(r *record.Record) int {
-	n := fixedSize + len(r.Thing) + len(r.Attribute) + len(r.Value.Text) + tellerSize(r.Teller)
+	n := fixedSize + len(r.Thing) + len(r.Attribute) + len(r.Value.Text) + r.Teller.Size
 	if r.Extra != nil {
 		for _, field := range r.Extra.Fields() {
 			n += len(*field)
 		}
 	}
 	return n
-}
-
-func tellerSize(t *record.Teller) int {
-	return len(t.Source) + len(t.Boot) + len(t.Authority) + len(t.Level)
 }
 
 // Fit returns how many records from the front of a slice fit in one body.

@@ -22,6 +22,8 @@ type decoder struct {
 	facts      []fact
 	cells      []cell
 
+	interned []*record.Teller // each of the head's tellers, or none
+	names    []byte
 	cast     []int32
 	contexts []stream
 	memory   memory
@@ -39,6 +41,9 @@ func decodeColumns(network string, body []byte, n int, only selection, yield fun
 	d.readHead(&d.reader, n)
 	if d.close(); d.err != nil {
 		return fmt.Errorf("%w: head: %w", ErrMalformed, d.err)
+	}
+	if d.interned = d.interned[:0]; only == nil {
+		d.internAll()
 	}
 	for i, more := 0, true; i < len(d.pages) && more; i++ {
 		if section, body = d.section(body); i == len(d.pages)-1 && len(body) > 0 {

@@ -32,7 +32,7 @@ type packer struct {
 	huffman huff0.Scratch
 	fse     fse.Scratch
 	zstd    *zstd.Encoder
-	frame   []byte
+	frame   bytes.Buffer
 }
 
 var packers = sync.Pool{New: func() any {
@@ -63,8 +63,8 @@ func (p *packer) pack(dst, data []byte, text bool) []byte {
 			}
 		}
 		if text {
-			if p.frame = p.zstd.EncodeAll(data, p.frame[:0]); len(p.frame)+1 < len(best) {
-				method, best = packZstd, p.frame
+			if frame := p.compress(data); len(frame)+1 < len(best) {
+				method, best = packZstd, frame
 			}
 		}
 	}
@@ -75,21 +75,32 @@ func (p *packer) pack(dst, data []byte, text bool) []byte {
 	return append(dst, best...)
 }
 
+// compress uses the encoder as a stream. EncodeAll would make it a channel, which
+// could not then pass through the pool from one simulation to the next.
+func (p *packer) compress(data []byte) []byte {
+	p.frame.Reset()
+	p.zstd.ResetContentSize(&p.frame, int64(len(data)))
+	_, err := p.zstd.Write(data)
+	if err = errors.Join(err, p.zstd.Close()); err != nil {
+		panic(err) // a buffer takes all that it is given
+	}
+	return p.frame.Bytes()
+}
+
 // An unpacker undoes a packer. It is not safe for concurrent use.
 type unpacker struct {
 	huffman huff0.Scratch
 	fse     fse.Scratch
-	zstd    *zstd.Decoder
 }
 
-func newUnpacker() *unpacker {
-	z, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+var zstdDecoder = func() *zstd.Decoder {
+	z, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true),
 		zstd.WithDecoderMaxMemory(MaxPlain))
 	if err != nil {
 		panic(err) // the options are constants
 	}
-	return &unpacker{zstd: z}
-}
+	return z
+}()
 
 // unpack fills dst, which is not empty, and writes nothing beyond it.
 func (u *unpacker) unpack(dst, packed []byte, method int) error {
@@ -115,7 +126,7 @@ func (u *unpacker) unpack(dst, packed []byte, method int) error {
 		u.fse.Out, u.fse.DecompressLimit = dst[:0:len(dst)], len(dst)+1
 		out, err = fse.Decompress(packed, &u.fse)
 	case packZstd:
-		out, err = u.zstd.DecodeAll(packed, dst[:0:len(dst)])
+		out, err = zstdDecoder.DecodeAll(packed, dst[:0:len(dst)])
 	}
 	if err != nil || len(out) != len(dst) {
 		return errors.Join(errStream, err)

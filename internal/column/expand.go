@@ -76,14 +76,31 @@ func (d *decoder) expand(f *fact, cells []cell, records []record.Record) {
 	}
 }
 
+// internAll finds the head's tellers, which is quicker together than when each is first needed.
+func (d *decoder) internAll() {
+	d.names = d.names[:0]
+	for i := range d.tellers {
+		t := &d.tellers[i]
+		d.names = record.AppendTellerNames(d.names, t.source, t.boot, t.authority, t.level)
+	}
+	var err error
+	d.interned, err = record.ReadTellers(d.interned, d.network, d.names)
+	d.fail(err)
+}
+
 // findTeller sets a session's teller to that of its next record.
 func (d *decoder) findTeller(s *session) {
-	t := &d.tellers[s.standing]
+	i := int(s.standing)
 	if s.standings > 1 {
-		t = &d.tellers[int(s.standing)+d.count(pageStanding, int(s.standings)-1)]
+		i += d.count(pageStanding, int(s.standings)-1)
 	}
-	s.teller = record.Intern(d.network, t.source, t.boot, t.authority, t.level)
-	s.size = int32(len(t.source) + len(t.boot) + len(t.authority) + len(t.level))
+	if i < len(d.interned) {
+		s.teller = d.interned[i]
+	} else {
+		t := &d.tellers[i]
+		s.teller = record.Intern(d.network, t.source, t.boot, t.authority, t.level)
+	}
+	s.size = int32(s.teller.Size)
 }
 
 func (d *decoder) rareParts(r *record.Record, flags byte) {

@@ -27,7 +27,7 @@ func (p *decoderPool) take() *decoder {
 	if d, ok := p.idle.Get().(*decoder); ok {
 		return d
 	}
-	return &decoder{reader: reader{unpacker: newUnpacker()}}
+	return new(decoder)
 }
 
 func (p *decoderPool) giveBack(d *decoder) {

@@ -19,8 +19,8 @@ var (
 // remembers in err, it returns harmless values.
 //
 // The quick methods do not check for the end of the section, so that they
-// inline. The buffers have room for a page to overrun by a quick read of each
-// column for each record, and overrun tells afterwards whether it did.
+// inline. The tokens have room for a page to overrun by a quick read for each
+// record, raw reads stop at the end, and overrun tells afterwards whether either happened.
 type reader struct {
 	tokens  []byte      // every stream, end to end
 	at, end [128]uint32 // of each stream in tokens
@@ -31,12 +31,12 @@ type reader struct {
 
 	texts    [pageStreams]string // streams of text bytes, copied on first use
 	joined   strings.Builder     // texts put together from two pieces
-	unpacker *unpacker
+	unpacker unpacker
 	budget   int // how many more bytes the body's streams may unpack to
 }
 
-// rawSlack is more raw bytes than one record's quick reads can take.
-const rawSlack = 128
+// rawSlack is the bytes that one quick read looks at.
+const rawSlack = 9
 
 func (r *reader) fail(err error) {
 	if r.err == nil {
@@ -90,7 +90,7 @@ func (r *reader) open(section []byte, n stream, records int) {
 			r.fail(r.unpacker.unpack(r.tokens[r.at[s]:r.end[s]], packed[s], methods[s]))
 		}
 	}
-	r.raw = resize(r.raw, len(section)+(records+1)*rawSlack)
+	r.raw = resize(r.raw, len(section)+rawSlack)
 	r.bit, r.rawBits = 0, 8*uint(copy(r.raw, section))
 }
 
@@ -142,9 +142,9 @@ func (r *reader) quickByte(s stream) byte {
 
 // quickBits reads n bits, for n up to 64.
 func (r *reader) quickBits(n uint8) uint64 {
-	at := r.bit
+	at := min(r.bit, r.rawBits)
 	r.bit += uint(n)
-	b := (*[9]byte)(r.raw[at/8:])
+	b := (*[rawSlack]byte)(r.raw[at/8:])
 	return (binary.LittleEndian.Uint64(b[:])>>(at%8) | uint64(b[8])<<1<<(^(at%8)%64)) & lowBits[n]
 }
 

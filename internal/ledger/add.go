@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/frontier"
+	"entente/internal/gist"
 	"entente/internal/record"
 	"entente/internal/shelf"
 	"entente/internal/wire"
@@ -39,9 +40,9 @@ func (l *Ledger) Append(batches ...Batch) error {
 func (l *Ledger) addSet(set block.Set) {
 	for _, lacking := range l.Lacks(set.Span) {
 		fresh := set.Cut(lacking.Range)
-		c := counter{ledger: l, log: lacking.Log}
-		fresh.Each(c.add)
-		c.commit(lacking, func(into *log) { into.tail = append(into.tail, fresh) })
+		c := l.newCounter(lacking.Log)
+		fresh.Each(func(run []record.Record) bool { c.show(c.Reduce(run)); return true })
+		_ = c.commit(lacking, selectorOf(fresh), func(into *log) { into.tail = append(into.tail, fresh) }) // a set needs no unpacking
 		l.weighTail([]block.Set{fresh}, +1)
 	}
 }
@@ -134,13 +135,22 @@ func (l *Ledger) addBlock(b *block.Block, at shelf.Place) error {
 	if len(l.Lacks(b.Span)) == 0 {
 		return nil
 	}
-	c := counter{ledger: l, log: b.Span.Log, large: b.Span.Len() >= SmallBlock}
-	s := newSurvey()
-	if err := b.Each(func(run []record.Record) bool { s.add(run); return c.add(run) }); err != nil {
-		return fmt.Errorf("unpack a block that was accepted: %w", err)
+	c, s := l.newCounter(b.Span.Log), newSurvey()
+	show := func(run gist.Run) { s.add(run.Ends, run.Firsts); c.show(run) }
+	var err error
+	if b.Gist.Usable() {
+		c.Tally, err = b.Gist.Tally, b.Gist.Each(b.Span.Log.Origin, show)
+	} else {
+		c.Rivals = l.Rivals(b.Span, nil)
+		err = b.Each(func(run []record.Record) bool { show(c.Reduce(run)); return true })
 	}
 	p := newPiece(b, at)
-	s.describe(p)
-	c.commit(b.Span, func(into *log) { l.shelve(into, p) })
+	p.plain = c.Plain
+	if s.describe(p); err == nil {
+		err = c.commit(b.Span, b.Select, func(into *log) { l.shelve(into, p) })
+	}
+	if err != nil {
+		return fmt.Errorf("unpack a block that was accepted: %w", err)
+	}
 	return nil
 }

@@ -20,9 +20,9 @@ import (
 	"entente/internal/shelf"
 )
 
-// A Picture is told of every report. See picture.Partition.Apply.
+// A Picture is told of every report. See picture.Partition.ApplyEnds.
 type Picture interface {
-	Apply(p record.Partition, run []record.Record, doubts []int) []int
+	ApplyEnds(p record.Partition, ends []record.Record, firsts []uint64, doubts []int) []int
 	Drop(p record.Partition)
 }
 

@@ -21,8 +21,8 @@ import (
 
 type testPicture struct{ *picture.Picture }
 
-func (p testPicture) Apply(n record.Partition, run []record.Record, doubts []int) []int {
-	return p.Partition(n).Apply(run, doubts)
+func (p testPicture) ApplyEnds(n record.Partition, run []record.Record, firsts []uint64, doubts []int) []int {
+	return p.Partition(n).ApplyEnds(run, firsts, doubts)
 }
 
 // signer signs with nothing: these tests are about what is held, not who said so.
@@ -30,6 +30,8 @@ type signer struct{}
 
 func (signer) KeyID() trust.KeyID         { return trust.KeyID{} }
 func (signer) Sign(string, []byte) []byte { return []byte("signed") }
+
+func (signer) Verify(string, trust.KeyID, string, []byte, []byte) error { return nil }
 
 type fixture struct {
 	*Ledger
@@ -85,6 +87,13 @@ func (f *fixture) pull(r *rand.Rand, from *fixture) {
 		for _, span := range f.Lacks(halves.Spans(offered.Log)...) {
 			blocks, err := from.Serve(span, from.home != f.home)
 			f.must(err)
+			for i := range blocks {
+				// The rivals may be those of another replica, which holds other things.
+				if b := &blocks[i]; b.Seal != nil && r.IntN(3) > 0 {
+					_, err := b.VerifyBeside(signer{}, []*fixture{f, from}[r.IntN(2)].Rivals(b.Span, blocks[:i]))
+					f.must(err)
+				}
+			}
 			f.must(f.Put(blocks...))
 		}
 	}

@@ -28,6 +28,7 @@ type piece struct {
 	place    atomic.Pointer[shelf.Place] // Collect moves it
 	cuttable bool                        // the block has positions
 	plain    int                         // the sum of column.Size
+	kinds    kinds
 	sessions []seqRange
 }
 

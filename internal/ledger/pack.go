@@ -52,9 +52,9 @@ type packed struct {
 }
 
 func newPacked(s block.Set, b *block.Block) packed {
-	p := &piece{span: s.Span, cuttable: s.Positions != nil}
+	p := &piece{span: s.Span, cuttable: s.Positions != nil, plain: plainSize(s.Records)}
 	survey := newSurvey()
-	survey.add(s.Records)
+	s.Each(func(run []record.Record) bool { survey.add(run, nil); return true })
 	survey.describe(p)
 	return packed{b, p}
 }

@@ -14,10 +14,10 @@ type slowPicture struct {
 	told *int64
 }
 
-func (p slowPicture) Apply(n record.Partition, run []record.Record, doubts []int) []int {
+func (p slowPicture) ApplyEnds(n record.Partition, run []record.Record, firsts []uint64, doubts []int) []int {
 	*p.told += int64(len(run))
 	time.Sleep(time.Second)
-	return p.Picture.Apply(n, run, doubts)
+	return p.Picture.ApplyEnds(n, run, firsts, doubts)
 }
 
 func TestStillSeesNoRecordHalfAdded(t *testing.T) {

@@ -99,7 +99,7 @@ func (w *window) wanted(run []record.Record) int {
 	}
 	return sort.Search(len(run), func(i int) bool {
 		r := &run[i]
-		return record.Compare(r, w.last) > 0 && (r.Thing != w.last.Thing || r.Attribute != w.last.Attribute || numberOf(r) != numberOf(w.last))
+		return record.Compare(r, w.last) > 0 && (r.Thing != w.last.Thing || !record.SameNumber(r, w.last))
 	})
 }
 

@@ -129,7 +129,7 @@ func TestRecordsInTheirSourcesOrderAreNeverInDoubtAndLeakNothing(t *testing.T) {
 		}
 		p.Settle()
 	}
-	if claims := len(p.claimsOf(p.facts.at(0))); claims != 3 || p.words.used > 5 || p.extras.used > 4 || p.wides.used > 4 {
+	if claims := p.countClaims(p.facts.at(0)); claims != 3 || p.words.used > 5 || p.extras.used > 4 || p.wides.used > 4 {
 		t.Errorf("holding %d claims, %d words, %d extras and %d wides", claims, p.words.used, p.extras.used, p.wides.used)
 	}
 }

@@ -1,5 +1,10 @@
 package picture
 
+import (
+	"iter"
+	"math"
+)
+
 // An arena holds the claims of a partition's small facts in a few large arrays,
 // so that a fact needs no pointer. With a slice each, millions of facts cost the
 // garbage collector a cache miss apiece, which was a third of a busy store's time.
@@ -9,14 +14,18 @@ type arena struct {
 	live   int       // claims in use
 }
 
-// A plot is one fact's part of an arena.
+// A plot is some of one fact's claims. A fact has two: one for the network that
+// its partition met first, and one for the rest. So a merge moves no claim that was there.
 type plot struct {
-	at         uint32
+	at         uint32 // in its array, or the number of its crowd
 	array      uint16
 	used, room uint8
 }
 
-// A crowd is the claims of a fact that has too many for a plot, indexed by slot key.
+// crowded is the room of a plot whose claims are in a crowd.
+const crowded = math.MaxUint8
+
+// A crowd is the claims of a plot that has too many for the arena, indexed by slot key.
 type crowd struct {
 	index
 	claims []claim
@@ -25,12 +34,29 @@ type crowd struct {
 // minArray is the least that an array holds, in claims.
 const minArray = 256
 
-// claimsOf returns a fact's claims, in no order.
-func (p *Partition) claimsOf(f *fact) []claim {
-	if f.marks&isCrowded != 0 {
-		return p.crowds[f.plot.at].claims
+func (p *Partition) claimsIn(plot plot) []claim {
+	if plot.room == crowded {
+		return p.crowds[plot.at].claims
 	}
-	return p.arena.claims(f.plot)
+	return p.arena.claims(plot)
+}
+
+// claimsOf yields a fact's claims, in no order.
+func (p *Partition) claimsOf(f *fact) iter.Seq[*claim] {
+	return func(yield func(*claim) bool) {
+		for _, plot := range f.plots {
+			claims := p.claimsIn(plot)
+			for i := range claims {
+				if !yield(&claims[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *Partition) countClaims(f *fact) int {
+	return len(p.claimsIn(f.plots[0])) + len(p.claimsIn(f.plots[1]))
 }
 
 func (a *arena) claims(p plot) []claim {
@@ -65,10 +91,12 @@ func (p *Partition) compact(parts int) {
 	}
 	p.arena = arena{arrays: [][]claim{make([]claim, 0, old.live)}}
 	for id := range p.facts.used {
-		if f := p.facts.at(id); f.marks&isCrowded == 0 {
-			claims := old.claims(f.plot)
-			f.plot = plot{}
-			p.arena.put(&f.plot, claims)
+		plots := &p.facts.at(id).plots
+		for i, was := range plots {
+			if was.room != crowded {
+				plots[i] = plot{}
+				p.arena.put(&plots[i], old.claims(was))
+			}
 		}
 	}
 }

@@ -61,12 +61,19 @@ func (b *bench) full() bool { return len(b.claims) >= 1024 }
 // copy adds a fact to the bench. The caller holds the partition's lock.
 func (b *bench) copy(p *Partition, id uint32) {
 	f := p.facts.at(id)
-	held := p.claimsOf(f)
-	d := docket{id: id, key: p.key(f), from: len(b.claims), to: len(b.claims) + len(held), located: f.marks&isLocated != 0}
+	d := docket{id: id, key: p.key(f), from: len(b.claims), located: f.marks&isLocated != 0}
+	for _, plot := range f.plots {
+		b.unpack(p, p.claimsIn(plot))
+	}
+	d.to = len(b.claims)
 	b.cases = append(b.cases, d)
-	b.claims = slices.Grow(b.claims, len(held))[:d.to]
-	b.details = slices.Grow(b.details, len(held))[:d.to]
-	claims, details := b.claims[d.from:][:len(held)], b.details[d.from:][:len(held)]
+}
+
+func (b *bench) unpack(p *Partition, held []claim) {
+	from := len(b.claims)
+	b.claims = slices.Grow(b.claims, len(held))[:from+len(held)]
+	b.details = slices.Grow(b.details, len(held))[:from+len(held)]
+	claims, details := b.claims[from:][:len(held)], b.details[from:][:len(held)]
 	for i := range held {
 		s, value := p.unpack(&held[i], &claims[i])
 		detail := &details[i]

@@ -88,7 +88,7 @@ func settleAll(pic *Picture) (claims, facts int) {
 		p := pic.Partition(record.Partition(n))
 		p.Settle()
 		for id := range p.facts.used {
-			claims, facts = claims+len(p.claimsOf(p.facts.at(id))), facts+1
+			claims, facts = claims+p.countClaims(p.facts.at(id)), facts+1
 		}
 	}
 	return claims, facts

@@ -6,16 +6,17 @@ import (
 	"entente/internal/verdict"
 )
 
-// crowdSize is the most claims that a fact has before they get an index.
+// crowdSize is the most claims that a plot has before they get an index.
 const crowdSize = 96
 
-// An editor changes the claims of one fact. A small fact is edited in a copy
+// An editor changes the claims of one plot. A small plot is edited in a copy
 // and then stored at its exact size. A crowded one is edited in place.
 type editor struct {
 	*Partition
-	id      uint32
+	id      uint32 // of the fact
+	plot    *plot
 	claims  []claim
-	crowd   *crowd // nil while the fact is small
+	crowd   *crowd // nil while the plot is small
 	changed bool
 
 	// Scratch, kept from one fact to the next.
@@ -26,15 +27,14 @@ type editor struct {
 	rivals []verdict.Claim
 }
 
-func (e *editor) open(p *Partition, id uint32) {
-	f := p.facts.at(id)
-	e.Partition, e.id, e.changed = p, id, false
-	if f.marks&isCrowded != 0 {
-		e.crowd = p.crowds[f.plot.at]
+func (e *editor) open(p *Partition, id uint32, side int) {
+	e.Partition, e.id, e.plot, e.changed = p, id, &p.facts.at(id).plots[side], false
+	if e.plot.room == crowded {
+		e.crowd = p.crowds[e.plot.at]
 		e.claims = e.crowd.claims
 		return
 	}
-	e.claims, e.crowd = append(e.small[:0], p.arena.claims(f.plot)...), nil
+	e.claims, e.crowd = append(e.small[:0], p.arena.claims(*e.plot)...), nil
 	for i := range e.claims {
 		e.keys[i] = e.slotKey(&e.claims[i])
 	}
@@ -47,7 +47,7 @@ func (e *editor) close() {
 	if e.crowd != nil {
 		e.crowd.claims = e.claims
 	} else {
-		e.arena.put(&e.facts.at(e.id).plot, e.claims)
+		e.arena.put(e.plot, e.claims)
 	}
 	e.soil(e.id)
 	e.compact(1)
@@ -155,9 +155,8 @@ func (e *editor) add(c *claim, key uint32) {
 	}
 	e.claims = append(e.claims, *c)
 	if e.crowd == nil {
-		f := e.facts.at(e.id)
-		e.arena.put(&f.plot, nil)
-		f.plot.at, f.marks = uint32(len(e.crowds)), f.marks|isCrowded
+		e.arena.put(e.plot, nil)
+		*e.plot = plot{at: uint32(len(e.crowds)), room: crowded}
 		e.crowd = new(crowd)
 		e.crowds = append(e.crowds, e.crowd)
 	}

@@ -21,7 +21,7 @@ type thing struct {
 
 // A fact is the claims on one attribute of a thing, and the last verdict on them.
 type fact struct {
-	plot      plot // of its claims; with isCrowded, plot.at is the number of its crowd
+	plots     [2]plot
 	thing     uint32
 	attribute uint32 // a word
 	next      uint32 // the thing's next fact
@@ -44,7 +44,6 @@ type fact struct {
 // The marks of a fact.
 const (
 	isDirty          = 1 << iota // it is on the partition's dirty list
-	isCrowded                    // it has an index
 	isLocated                    // a record on it has had a location
 	spansEras                    // its verdict depends on crossings
 	countsAsDisputed             // it is among Totals.Contested

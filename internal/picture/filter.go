@@ -89,5 +89,10 @@ func (s *sieve) hasValue(f *fact) bool {
 }
 
 func (s *sieve) hasAuthority(f *fact) bool {
-	return slices.ContainsFunc(s.p.claimsOf(f), func(c claim) bool { return record.TellerAt(c.teller).Authority == s.Authority })
+	for c := range s.p.claimsOf(f) {
+		if record.TellerAt(c.teller).Authority == s.Authority {
+			return true
+		}
+	}
+	return false
 }

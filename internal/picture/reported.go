@@ -21,9 +21,8 @@ func (p *Partition) Reported(teller *record.Teller) []record.Record {
 	for id := range p.facts.used {
 		f := p.facts.at(id)
 		var last *claim
-		claims := p.claimsOf(f)
-		for i := range claims {
-			if c := &claims[i]; c.teller == teller.Index && (last == nil || p.numbers(c).seq > p.numbers(last).seq) {
+		for c := range p.claimsOf(f) {
+			if c.teller == teller.Index && (last == nil || p.numbers(c).seq > p.numbers(last).seq) {
 				last = c
 			}
 		}
@@ -36,7 +35,7 @@ func (p *Partition) Reported(teller *record.Teller) []record.Record {
 			ObservedAt: p.extra(last).reading, Confidence: s.confidence, HomeOnly: s.marks&isHomeOnly != 0,
 			Stamp: record.Stamp{Era: s.era, Earliest: last.earliest, Latest: last.latest},
 		})
-		if s.lineage == verdict.Bulletin && len(p.claimsOf(f)) > 1 {
+		if s.lineage == verdict.Bulletin && p.countClaims(f) > 1 {
 			reported = p.appendNotice(reported, f, last)
 		}
 	}
@@ -47,8 +46,7 @@ func (p *Partition) appendNotice(reported []record.Record, f *fact, own *claim) 
 	name := p.bulletin(own)
 	issuer := name[:strings.LastIndexAny(name, ":/")+1]
 	newest := own
-	for i := range p.claimsOf(f) {
-		c := &p.claimsOf(f)[i]
+	for c := range p.claimsOf(f) {
 		if c.teller != own.teller && p.shapes[c.shape].lineage == verdict.Bulletin && strings.HasPrefix(p.bulletin(c), issuer) &&
 			cmp.Or(cmp.Compare(p.toldAt(c), p.toldAt(newest)), cmp.Compare(p.endMS(c), p.endMS(newest))) >= 0 {
 			newest = c

@@ -83,5 +83,5 @@ func (p *Partition) isLarge(key answer.Key) bool {
 		return false
 	}
 	id, ok := p.findFact(thing, key.Attribute)
-	return ok && len(p.claimsOf(p.facts.at(id))) >= manyClaims
+	return ok && p.countClaims(p.facts.at(id)) >= manyClaims
 }

@@ -12,7 +12,7 @@ func Distinct(records []Record) []Record {
 	out := make([]Record, 0, len(records))
 	for len(order) > 0 {
 		n := 1
-		for n < len(order) && sameNumber(order[n], order[0]) {
+		for n < len(order) && SameNumber(order[n], order[0]) {
 			n++
 		}
 		if n == 1 {
@@ -38,6 +38,7 @@ func appendNarrowest(out []Record, copies []*Record) []Record {
 	return out
 }
 
-func sameNumber(a, b *Record) bool {
-	return a.Teller.Session == b.Teller.Session && a.Seq == b.Seq && a.Attribute == b.Attribute
+// SameNumber reports whether two records of one thing could be copies of one observation.
+func SameNumber(a, b *Record) bool {
+	return a.Seq == b.Seq && a.Teller.Session == b.Teller.Session && a.Attribute == b.Attribute
 }

@@ -1,9 +1,11 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
+	"unsafe"
 )
 
 // The first byte of a row says which parts follow. A part that is left out is
@@ -84,19 +86,43 @@ func ReadRows(network string, rows []byte, n int) ([]Record, error) {
 	if n < 0 || n > len(rows)/shortestRow {
 		return nil, ErrBadRow
 	}
-	r := reader{rest: string(rows)}
+	r := NewRowReader(network, bytes.Clone(rows))
 	records := make([]Record, n)
-	prev := &Record{}
 	for i := range records {
-		r.row(network, prev, &records[i])
-		if prev = &records[i]; r.bad || prev.Teller == nil {
+		if i > 0 {
+			records[i] = records[i-1]
+		}
+		if !r.Next(&records[i]) {
 			return nil, ErrBadRow
 		}
 	}
-	if r.rest != "" {
+	if r.More() {
 		return nil, ErrBadRow
 	}
 	return records, nil
+}
+
+// A RowReader reads one network's rows, and any numbers between them.
+type RowReader struct {
+	reader
+	network string
+}
+
+// NewRowReader returns a reader whose records' strings are parts of rows, which must never change.
+func NewRowReader(network string, rows []byte) *RowReader {
+	return &RowReader{reader{rest: unsafe.String(unsafe.SliceData(rows), len(rows))}, network}
+}
+
+// More reports whether any bytes are left.
+func (r *RowReader) More() bool { return r.rest != "" }
+
+// Number reads a number that binary.AppendUvarint wrote.
+func (r *RowReader) Number() uint64 { return r.uvarint() }
+
+// Next turns the record before into the next, and reports whether all is well so far.
+func (r *RowReader) Next(record *Record) bool {
+	r.row(r.network, record)
+	return !r.bad && record.Teller != nil
 }
 
 // A reader takes fields off the front of a string, and remembers any failure.
@@ -105,10 +131,9 @@ type reader struct {
 	bad  bool
 }
 
-func (r *reader) row(network string, prev, out *Record) {
+func (r *reader) row(network string, out *Record) {
 	flags := r.byte()
-	*out = Record{Thing: prev.Thing, Attribute: prev.Attribute, Teller: prev.Teller, HomeOnly: flags&isHomeOnly != 0}
-	out.Stamp.Era = prev.Stamp.Era
+	out.Confidence, out.Extra, out.HomeOnly = 0, nil, flags&isHomeOnly != 0
 	if flags&hasThing != 0 {
 		out.Thing = r.text()
 	}
@@ -116,14 +141,11 @@ func (r *reader) row(network string, prev, out *Record) {
 		out.Attribute = r.text()
 	}
 	if flags&hasTeller != 0 {
-		start := r.rest
-		for range 4 {
-			r.text()
-		}
+		row := r.teller()
 		if r.bad {
 			return
 		}
-		out.Teller = internRow(network, start[:len(start)-len(r.rest)])
+		out.Teller = internRow(network, row)
 	}
 	if flags&hasEra != 0 {
 		out.Stamp.Era = 0
@@ -132,8 +154,8 @@ func (r *reader) row(network string, prev, out *Record) {
 		}
 	}
 	out.Seq, out.Value = r.uvarint(), r.value()
-	out.ObservedAt = prev.ObservedAt + r.varint()
-	out.Stamp.Latest = prev.Stamp.Latest + int32(r.varint())
+	out.ObservedAt += r.varint()
+	out.Stamp.Latest += int32(r.varint())
 	out.Stamp.Earliest = out.Stamp.Latest - int32(r.varint())
 	if flags&hasConfidence != 0 {
 		out.Confidence = r.byte()
@@ -142,6 +164,15 @@ func (r *reader) row(network string, prev, out *Record) {
 		out.Extra = r.extra()
 	}
 	r.bad = r.bad || flags >= isHomeOnly<<1
+}
+
+// teller returns the spelling of a teller's four names.
+func (r *reader) teller() string {
+	start := r.rest
+	for range 4 {
+		r.text()
+	}
+	return start[:len(start)-len(r.rest)]
 }
 
 func (r *reader) value() Value {
@@ -184,11 +215,10 @@ func (r *reader) byte() byte {
 // uvarint refuses padded spellings, so that a teller has only one row.
 func (r *reader) uvarint() uint64 {
 	var n uint64
-	for shift := 0; shift < 64; shift += 7 {
-		b := r.byte()
-		n |= uint64(b&0x7f) << shift
-		if b < 0x80 {
-			r.bad = r.bad || b == 0 && shift > 0
+	for i := range min(len(r.rest), binary.MaxVarintLen64) {
+		b := r.rest[i]
+		if n |= uint64(b&0x7f) << (7 * i & 63); b < 0x80 {
+			r.rest, r.bad = r.rest[i+1:], r.bad || b == 0 && i > 0
 			return n
 		}
 	}

@@ -15,7 +15,9 @@ import (
 // A Teller is one boot of one source, with the standing that its network gave
 // it. Tellers come only from Intern, so equal tellers are the same pointer.
 type Teller struct {
-	Network, Source, Boot, Authority, Level string
+	// What a merge reads of every teller comes first, to share a cache line.
+	row     string // source, boot, authority and level as a row spells them
+	Network string
 
 	// These numbers are dense, and mean something only inside this process.
 	// They may be compared for equality; their order must reach no answer.
@@ -25,8 +27,10 @@ type Teller struct {
 
 	// Hash covers all five names, and is the same in every process.
 	Hash uint64
+	// Size is the bytes in the four names below.
+	Size int
 
-	row string // source, boot, authority and level as a row spells them
+	Source, Boot, Authority, Level string
 }
 
 // tellers is shared by the whole process, so that tens of millions of claims
@@ -52,17 +56,21 @@ var tellerSeed = maphash.MakeSeed()
 // find returns a teller, or nil and the slot where it belongs.
 func (table tellerTable) find(network, row string) (*Teller, *atomic.Pointer[Teller]) {
 	for i := maphash.String(tellerSeed, row); ; i++ {
-		slot := &table[i&uint64(len(table)-1)]
+		slot := table.slot(i)
 		if t := slot.Load(); t == nil || t.row == row && t.Network == network {
 			return t, slot
 		}
 	}
 }
 
+func (table tellerTable) slot(hash uint64) *atomic.Pointer[Teller] {
+	return &table[hash&uint64(len(table)-1)]
+}
+
 // Intern returns the one Teller with these names.
 func Intern(network, source, boot, authority, level string) *Teller {
 	var buf [128]byte
-	row := appendText(appendText(appendText(appendText(buf[:0], source), boot), authority), level)
+	row := AppendTellerNames(buf[:0], source, boot, authority, level)
 	return internRow(network, unsafe.String(&row[0], len(row)))
 }
 
@@ -94,6 +102,7 @@ func internRow(network, row string) *Teller {
 	t.Source, t.Boot = r.text(), r.text()
 	session := t.row[:len(t.row)-len(r.rest)]
 	t.Authority, t.Level = r.text(), r.text()
+	t.Size = len(t.Source) + len(t.Boot) + len(t.Authority) + len(t.Level)
 	t.Session = number(&tellers.sessions, [2]string{t.Network, session}, t.Index)
 	t.Witness = number(&tellers.witnesses, [2]string{t.Network, t.Source}, uint32(len(tellers.witnesses)))
 

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path"
-	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"strings"
@@ -32,8 +31,6 @@ func TestMain(m *testing.M) {
 // TestSeeds tells the story of each seed.
 func TestSeeds(t *testing.T) { eachSeed(t, "1-4", anyStory) }
 
-var told int // stories so far
-
 // eachSeed tells a story with the seeds of the flag, or else the usual ones.
 func eachSeed(t *testing.T, usual string, story func(*world)) {
 	var first, last uint64
@@ -43,12 +40,6 @@ func eachSeed(t *testing.T, usual string, story func(*world)) {
 	for seed := first; seed <= max(first, last); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
-			if told++; told > 1 {
-				// Two collections empty every sync.Pool. Pooled compressors hold
-				// channels, which may not pass from one bubble to the next.
-				runtime.GC()
-				runtime.GC()
-			}
 			defer func() {
 				if t.Failed() {
 					t.Logf("replay: go run ./internal/sim/run -run %s -seeds %d -log info", path.Dir(t.Name()), seed)

@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/frontier"
+	"entente/internal/gist"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/wire"
@@ -20,23 +21,14 @@ var errBadBlock = errors.New("block refused")
 
 // admitApart checks blocks from another network, and stores the good ones on a
 // majority of replicas, this one last. So whatever an importer holds is saved,
-// and its frontier is the only cursor. done is called once the slowest replica
-// has finished with the blocks, which may be after it returns. Blocks from an
+// and its frontier is the only cursor. The slowest replica may still be busy with
+// the blocks when it returns, and is among users until then. Blocks from an
 // archive have no partner, and no endpoint to ask for an unknown key.
-func (s *Store) admitApart(partner string, from rpc.Endpoint, blocks []block.Block, done func()) (err error) {
-	var users atomic.Int32
-	users.Add(1)
-	release := func() {
-		if users.Add(-1) == 0 {
-			done()
-		}
-	}
-	defer release()
-
+func (s *Store) admitApart(partner string, from rpc.Endpoint, blocks []block.Block, users *sync.WaitGroup) (err error) {
 	var good []block.Block
 	var spans []frontier.Span
 	for _, b := range blocks {
-		if why := s.vet(from, &b); why != nil {
+		if why := s.vet(from, &b, good); why != nil {
 			if err = errors.Join(err, why); errors.Is(why, errBadBlock) {
 				if partner != "" {
 					s.alarm("partner "+partner, "%v", why)
@@ -57,10 +49,10 @@ func (s *Store) admitApart(partner string, from rpc.Endpoint, blocks []block.Blo
 		}
 	}
 	short, why := s.quorum(l, spans, true, func(ctx context.Context, to *peer, share []int) (receipt, error) {
-		defer release()
+		defer users.Done()
 		req := putRequest{Map: l.version()}
 		for _, i := range share {
-			req.Blocks = append(req.Blocks, good[i])
+			req.add(good[i])
 		}
 		if to.dead() {
 			return receipt{}, errNoMajority
@@ -82,14 +74,14 @@ func (s *Store) admitApart(partner string, from rpc.Endpoint, blocks []block.Blo
 
 // vet checks that a block is what its origin signed, agrees with what is held,
 // and is not post-dated.
-func (s *Store) vet(from rpc.Endpoint, b *block.Block) error {
+func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
 	b.Positions = nil
 	if from.Transport != nil && !s.member(b.Span.Log.Origin) {
 		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
 	}
-	newest, err := s.verify(ctx, from, b)
+	newest, err := s.verify(ctx, from, b, earlier)
 	if err != nil {
 		return err
 	}
@@ -118,9 +110,9 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block) error {
 	return nil
 }
 
-func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block) (map[record.Era]int32, error) {
+func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block, earlier []block.Block) (map[record.Era]int32, error) {
 	done := s.busyWith(b.Span)
-	newest, err := b.Verify(s.Board.State())
+	newest, err := b.VerifyBeside(s.Board.State(), s.ledger.Rivals(b.Span, earlier))
 	done()
 	if errors.Is(err, charter.ErrUnknownKey) && from.Transport != nil {
 		// The key may have been certified during the cut.
@@ -162,6 +154,16 @@ func (s *Store) reportFork(heads ...block.Head) {
 type putRequest struct {
 	Map    int
 	Blocks []block.Block
+	Gists  []*gist.Gist // of each block, or nil
+}
+
+func (req *putRequest) add(b block.Block) {
+	// Where few claims are superseded, sending a gist costs more than unpacking the block.
+	const mostTimesBody = 3
+	if b.Gist.Size() > mostTimesBody*len(b.Body) {
+		b.Gist = nil
+	}
+	req.Blocks, req.Gists = append(req.Blocks, b), append(req.Gists, b.Gist)
 }
 
 const callPut rpc.Method[putRequest, receipt] = "store/put"
@@ -173,7 +175,9 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	}
 	spans := make([]frontier.Span, len(req.Blocks))
 	for i, b := range req.Blocks {
-		spans[i] = b.Span
+		if spans[i] = b.Span; i < len(req.Gists) {
+			req.Blocks[i].Gist = req.Gists[i]
+		}
 	}
 	return s.accept(req.Map, spans, func() error { return s.keep(req.Blocks) })
 }

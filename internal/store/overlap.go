@@ -2,7 +2,7 @@ package store
 
 import (
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"entente/internal/block"
@@ -13,16 +13,11 @@ import (
 
 // admit is admitApart for any blocks. A block is checked only against what is
 // held, so of two that overlap, one waits until the other is. Otherwise two
-// histories of one log could both get in, unnoticed.
+// histories of one log could both get in, unnoticed. done is called once the
+// slowest replica has finished with the blocks, which may be after it returns.
 func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) (err error) {
-	var users atomic.Int32
-	users.Add(1)
-	release := func() {
-		if users.Add(-1) == 0 {
-			done()
-		}
-	}
-	defer release()
+	var users sync.WaitGroup
+	defer func() { go func() { users.Wait(); done() }() }()
 	for len(blocks) > 0 && !errors.Is(err, errBadBlock) {
 		var now, later []block.Block
 		var claimed []frontier.Span
@@ -34,8 +29,7 @@ func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, d
 			}
 		}
 		if blocks = later; len(now) > 0 {
-			users.Add(1)
-			err = errors.Join(err, s.admitApart(partner, from, now, release))
+			err = errors.Join(err, s.admitApart(partner, from, now, &users))
 			s.admitting.release(claimed)
 		} else if !host.Sleep(s.ctx, 10*time.Millisecond) {
 			return errors.Join(err, s.ctx.Err())

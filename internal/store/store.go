@@ -167,6 +167,6 @@ func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 
 type ledgerPicture struct{ *picture.Picture }
 
-func (p ledgerPicture) Apply(n record.Partition, run []record.Record, doubts []int) []int {
-	return p.Partition(n).Apply(run, doubts)
+func (p ledgerPicture) ApplyEnds(n record.Partition, ends []record.Record, firsts []uint64, doubts []int) []int {
+	return p.Partition(n).ApplyEnds(ends, firsts, doubts)
 }

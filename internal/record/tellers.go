@@ -1,0 +1,64 @@
+package record
+
+import "hash/maphash"
+
+// AppendTellerNames appends a teller's names as a row spells them.
+func AppendTellerNames(dst []byte, source, boot, authority, level string) []byte {
+	return appendText(appendText(appendText(appendText(dst, source), boot), authority), level)
+}
+
+// SpellTellers returns the names of tellers, one after another, as rows spell them.
+func SpellTellers(tellers []*Teller) []byte {
+	size := 0
+	for _, t := range tellers {
+		size += len(t.row)
+	}
+	names := make([]byte, 0, size)
+	for _, t := range tellers {
+		names = append(names, t.row...)
+	}
+	return names
+}
+
+// ReadTellers is Intern for each teller that names spells, and appends them to dst.
+func ReadTellers(dst []*Teller, network string, names []byte) ([]*Teller, error) {
+	var batch [64]string
+	for r := NewRowReader(network, names); r.More(); {
+		rows := batch[:0]
+		for r.More() && len(rows) < len(batch) {
+			if rows = append(rows, r.teller()); r.bad {
+				return dst, ErrBadRow
+			}
+		}
+		dst = appendInterned(dst, network, rows)
+	}
+	return dst, nil
+}
+
+// appendInterned takes up to 64 rows. Finding a teller misses the cache three
+// times in a row. Taking each step for all of them lets the misses overlap.
+func appendInterned(dst []*Teller, network string, rows []string) []*Teller {
+	var guesses [64]*Teller
+	if table := tellers.byHash.Load(); table != nil {
+		var hashes [len(guesses)]uint64
+		for i, row := range rows {
+			hashes[i] = maphash.String(tellerSeed, row)
+		}
+		for i := range rows {
+			guesses[i] = table.slot(hashes[i]).Load()
+		}
+	}
+	for i, row := range rows {
+		if t := guesses[i]; t != nil && t.row[len(t.row)-1] != row[len(row)-1] {
+			guesses[i] = nil
+		}
+	}
+	for i, row := range rows {
+		t := guesses[i]
+		if t == nil || t.row != row || t.Network != network {
+			t = internRow(network, row)
+		}
+		dst = append(dst, t)
+	}
+	return dst
+}
