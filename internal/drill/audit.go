@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"entente/client"
@@ -52,6 +53,11 @@ func (d *drill) audit(ctx context.Context, m *Merge) error {
 			broke("P3", fmt.Sprintf("status counts %d observations of %s, whose clients saved %d", status.Observations[network], network, told))
 		}
 	}
+	if status != nil && !d.Faults && !d.KillStore && d.History == 0 && d.Soak == 0 && len(d.Resize) == 0 {
+		if err := d.countFetched(ctx, &m.Check); err != nil {
+			return err
+		}
+	}
 	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]field.Order, len(d.lab.Order))
 	if err := each(d.lab.Order, func(i int, _ string) (err error) {
 		findings[i], orders[i], err = d.examine(ctx, i)
@@ -77,6 +83,20 @@ func (d *drill) audit(ctx context.Context, m *Merge) error {
 	m.Check.take(&findings[0].Figures)
 	m.Check.Seconds = time.Since(start).Seconds()
 	return nil
+}
+
+// countFetched sets what the stores have fetched against what their networks lacked.
+func (d *drill) countFetched(ctx context.Context, c *Check) error {
+	var fetched atomic.Int64
+	err := within(ctx, func(ctx context.Context) error {
+		return d.follow(ctx, d.lab.Select("", lab.Store), func(_ int, s *storeState) bool {
+			fetched.Add(s.Store.Imported)
+			return true
+		})
+	})
+	c.Fetched = fetched.Load()
+	c.Redundant = c.Fetched - c.Observations*int64(len(d.lab.Order)-1)
+	return err
 }
 
 // examine has a network's swarms export all that it holds, each a share.

@@ -79,6 +79,9 @@ func (r *Report) printMerge(m *Merge, line lineFunc) {
 
 func (c *Check) print(line lineFunc) {
 	line("compared", "%s observations in each network, %s facts", count(c.Observations), count(c.Facts))
+	if c.Fetched > 0 {
+		line("crossed a link", "%s records, of which %s were redundant (%.2f%%)", count(c.Fetched), count(c.Redundant), 100*share(c.Redundant, c.Fetched))
+	}
 	line("recomputed", "%s verdicts with the reference model", count(c.Modelled))
 	line("tested", "%s claims of order against true time, over %d eras", count(c.OrderClaims), c.Eras)
 	line("intervals, covered", "%v", c.Covered)

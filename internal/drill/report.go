@@ -109,6 +109,11 @@ type Check struct {
 	OrderClaims   int64   `json:"order_claims"`
 	Eras          int     `json:"eras"`
 
+	// Records that stores took from other networks, and how many of those their
+	// network had taken already. Both are left out if a store may have restarted.
+	Fetched   int64 `json:"fetched,omitempty"`
+	Redundant int64 `json:"redundant,omitempty"`
+
 	Covered   Widths `json:"widths_in_coverage"`
 	Uncovered Widths `json:"widths_out_of_coverage"`
 	Unbounded int64  `json:"unbounded_intervals"`

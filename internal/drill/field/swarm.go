@@ -184,7 +184,9 @@ func (s *Swarm) upload(ctx context.Context, d *device, told check.Tally) error {
 func (s *Swarm) each(ctx context.Context, devices []*device, do func(*device, check.Tally) error) error {
 	var workers errgroup.Group
 	var taken atomic.Int64
-	for range min(len(devices), 32*runtime.GOMAXPROCS(0), 512, max(4, 6144/s.share.Count)) {
+	const perStore, perCore = 64, 32
+	share := perStore * len(s.network.Access.URLs) / s.share.Count
+	for range min(len(devices), 512, max(4, share, perCore*runtime.GOMAXPROCS(0)/s.share.Count)) {
 		workers.Go(func() error {
 			told := check.Tally{}
 			defer s.tell(told)
