@@ -55,7 +55,7 @@ type device struct {
 // NewSwarm returns a swarm that has no field nodes yet.
 func NewSwarm(w *World, share Share, clock *Clock) (s *Swarm, err error) {
 	n := &w.Networks[share.Network]
-	s = &Swarm{world: w, network: n, share: share, clock: clock, told: check.Tally{}, ahead: make(chan [][]storm.Observation, 2)}
+	s = &Swarm{world: w, network: n, share: share, clock: clock, told: check.Tally{}, ahead: make(chan [][]storm.Observation)}
 	s.operator, err = client.New(n.Access)
 	return s, err
 }
@@ -92,7 +92,7 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 	return err
 }
 
-// generate keeps a few steps ahead of the uploads.
+// generate keeps two steps ahead of the uploads.
 func (s *Swarm) generate(ctx context.Context, devices int) {
 	defer close(s.ahead)
 	steps, made := s.world.Steps, make([][]storm.Observation, devices)

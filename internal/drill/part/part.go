@@ -85,6 +85,7 @@ func (p *part) register(mux *http.ServeMux) {
 	onSwarm(p, mux, Live, func(ctx context.Context, t Turn) (Nothing, error) {
 		p.clock.SetAdvanced(t.Advanced)
 		p.living.Store(p.swarm)
+		defer debug.SetGCPercent(debug.SetGCPercent(100)) // it holds three steps of the storm meanwhile
 		return Nothing{}, p.swarm.Step(ctx, t.Step)
 	})
 	Saved.Handle(mux, func(context.Context, Nothing) (int64, error) {
