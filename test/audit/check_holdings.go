@@ -2,6 +2,7 @@ package main
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -45,8 +46,9 @@ func (c *checker) duties(read *Read) map[string]duty {
 		point, shown := read.Answer.Imports[other]
 		c.expect(honestAsOf, shown, "%v shows no import point for %s", read, other)
 		if point.AsOf != nil {
-			when, placed := c.timelines[other].notBefore(*point.AsOf, read.End)
+			when, placed := c.timelines[other].notBefore(point.Era, *point.AsOf, read.End)
 			c.expect(honestAsOf, placed, "%v shows %s as of %v, which its clock had not read", read, other, point.AsOf)
+			c.expect(honestAsOf, point.Era != "", "%v names no era for %s", read, other)
 			duties[other] = duty{honestAsOf, when}
 		}
 		if read.Final {
@@ -109,6 +111,10 @@ func sentBy(report *Report, when Moment) bool {
 }
 
 func (c *checker) checkRows(read *Read) {
+	if read.Kind == fact {
+		rests := slices.ContainsFunc(read.Answer.Rows, func(row Row) bool { return row.HomeOnly })
+		c.expect(staysHome, read.Answer.HomeOnly == rests, "%v is marked home-only: %v", read, read.Answer.HomeOnly)
+	}
 	seen := map[Name]bool{}
 	for _, row := range read.Answer.Rows {
 		name := row.name(row.Seq)

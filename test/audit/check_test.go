@@ -47,7 +47,7 @@ func (s *story) report(network, source string, made float64, c Content) *Report 
 
 func row(r *Report) Row {
 	made := r.Made.True.Seconds()
-	return Row{Teller: r.Teller, Content: r.Content, ID: r.Tries[0].ID, Earliest: label(r.Network, made-1), Latest: label(r.Network, made+0.25)}
+	return Row{Teller: r.Teller, Content: r.Content, ID: r.Tries[0].ID, Era: "era", Earliest: label(r.Network, made-1), Latest: label(r.Network, made+0.25)}
 }
 
 func input(r *Report, role string, weight int64) Row {
@@ -62,7 +62,7 @@ func (s *story) read(kind, network, thing string, when float64, a Answer) *Read 
 	if when == 20 {
 		asOf = 19
 	}
-	a.Policy, a.Imports = "policy", map[string]Import{other: {AsOf: label(other, asOf)}}
+	a.Policy, a.Imports = "policy", map[string]Import{other: {AsOf: label(other, asOf), Era: "era"}}
 	r := &Read{Span: during(when, when+0.1), Kind: kind, Network: network, Thing: thing, Attribute: "status", Final: when == 20, Answer: a}
 	s.Reads = append(s.Reads, r)
 	return r
@@ -110,6 +110,12 @@ func newStory() *story {
 
 func (s *story) bulkRow(seq int) Row {
 	return Row{Teller: s.Uploads[0].Teller, Content: bulkContent("", s.Uploads[0].Teller, seq)}
+}
+
+// eraBehind gives a network another era, whose labels are 40 minutes behind.
+func (s *story) eraBehind(network string) string {
+	s.Readings = append(s.Readings, Reading{during(1, 1.01), network, "", "behind", *label(network, -2400), *label(network, -2399)})
+	return "behind"
 }
 
 func (r *Read) add(row Row) { r.Answer.Rows = append(r.Answer.Rows, row) }
@@ -215,6 +221,11 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{revoked, "the role revoked", func(s *story) { s.Revoked.Network = "a" }},
 		{failsOpenly, "gave 500", func(s *story) { s.Codes[1].Status = 500 }},
 		{failsOpenly, "stale unasked", func(s *story) { s.early.Answer.Stale = true }},
+		{trueStamps, "its own era", func(s *story) { s.early.Answer.Rows[0].Era = s.eraBehind("a") }},
+		{trueStamps, "in no era", func(s *story) { s.early.Answer.Rows[0].Era = "" }},
+		{honestAsOf, "had not read", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5), Era: s.eraBehind("b")} }},
+		{honestAsOf, "names no era", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5)} }},
+		{staysHome, "is marked", func(s *story) { s.verdictA.Answer.HomeOnly = true }},
 		{trueOrder, "aside", func(s *story) { s.verdictB.Answer.Rows[0].Role = "set-aside" }},
 		{trueOrder, "at 4000", func(s *story) { s.verdictB.Answer.Rows[0].Weight /= 2 }},
 	} {

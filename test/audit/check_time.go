@@ -23,7 +23,7 @@ func (c *checker) checkTime() {
 	for _, read := range c.Reads {
 		for _, row := range read.Answer.Rows {
 			report := c.byName[row.name(row.Seq)]
-			key := fmt.Sprint(row.ID, row.Earliest, row.Latest)
+			key := fmt.Sprint(row.ID, row.Era, row.Earliest, row.Latest)
 			if report != nil && !seen[key] {
 				seen[key] = true
 				c.checkStamp(report, row)
@@ -34,6 +34,15 @@ func (c *checker) checkTime() {
 
 func (c *checker) checkStamp(report *Report, row Row) {
 	t := c.timelines[report.Network]
+	fits := func(least, most time.Time) bool {
+		return (row.Earliest == nil || !row.Earliest.After(most)) && (row.Latest == nil || !row.Latest.Before(least))
+	}
+	c.expect(trueStamps, row.Era != "", "%v is stamped in no era", report.name(report.Seq))
+	if era := t.named(row.Era); era != nil {
+		least, most := bounds(era, report.Made)
+		c.expect(trueStamps, fits(least, most), "%v, made at %v, is stamped %v to %v, but its own era %s then read %v to %v",
+			report.name(report.Seq), report.Made.Real, row.Earliest, row.Latest, row.Era, least, most)
+	}
 	holds := false
 	var tried [][2]time.Time
 	for _, era := range t.eras {
@@ -42,7 +51,7 @@ func (c *checker) checkStamp(report *Report, row Row) {
 		}
 		least, most := bounds(era, report.Made)
 		tried = append(tried, [2]time.Time{least, most})
-		holds = holds || (row.Earliest == nil || !row.Earliest.After(most)) && (row.Latest == nil || !row.Latest.Before(least))
+		holds = holds || fits(least, most)
 	}
 	c.expect(trueStamps, holds, "%v, made at %v, is stamped %v to %v, but the eras then read %v",
 		report.name(report.Seq), report.Made.Real, row.Earliest, row.Latest, tried)

@@ -148,7 +148,7 @@ func (c *checker) checkAgreement() {
 		case fact:
 			var inputs []string
 			for _, row := range a.Rows {
-				inputs = append(inputs, text([]any{row.ID, row.Earliest, row.Latest}))
+				inputs = append(inputs, text([]any{row.ID, row.Era, row.Earliest, row.Latest}))
 			}
 			slices.Sort(inputs)
 			compare(read, []any{inputs, a.Policy}, []any{a.Status, a.Value, a.Rows})
@@ -158,7 +158,7 @@ func (c *checker) checkAgreement() {
 		case history:
 			for _, row := range a.Rows {
 				if read.Final {
-					compare(read, row.name(row.Seq), []any{row.Earliest, row.Latest})
+					compare(read, row.name(row.Seq), []any{row.Era, row.Earliest, row.Latest})
 				}
 			}
 		}

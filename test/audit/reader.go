@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -88,20 +87,14 @@ func (r *run) keepBrowsing(ctx context.Context, rng *rand.Rand, a *api, store st
 func (r *run) keepAskingTime(ctx context.Context, a *api, store string) {
 	for again := true; again; again = sleep(ctx, 200*time.Millisecond) {
 		var answer struct {
-			Token            string
+			Era              string
 			Earliest, Latest time.Time
 		}
 		start := r.clock.now()
 		if a.json(ctx, readLimit, store+"/v1/time", a.Operator, "", &answer) != nil {
 			continue
 		}
-		end := r.clock.now()
-		token, err := base64.RawURLEncoding.DecodeString(answer.Token)
-		if err != nil || len(token) < 9 || token[0] != 1 {
-			r.trouble(fmt.Sprintf("%s gave the time token %q, which is not in the documented form", store, answer.Token))
-			return
-		}
-		reading := Reading{Span{start, end}, a.name, store, fmt.Sprintf("%x", token[1:9]), answer.Earliest, answer.Latest}
+		reading := Reading{Span{start, r.clock.now()}, a.name, store, answer.Era, answer.Earliest, answer.Latest}
 		r.locked(func() { r.record.Readings = append(r.record.Readings, reading) })
 	}
 }

@@ -111,6 +111,7 @@ type Row struct {
 	ID       string     `json:"id"`
 	Earliest *time.Time `json:"earliest"`
 	Latest   *time.Time `json:"latest"`
+	Era      string     `json:"era,omitempty"`
 	Class    string     `json:"class,omitempty"`
 	Weight   int64      `json:"weight,omitempty"`
 	Role     string     `json:"role,omitempty"`
@@ -152,6 +153,7 @@ type Answer struct {
 	Picture  string            `json:"picture_digest,omitempty"`
 	Facts    []Fact            `json:"facts,omitempty"`
 	Next     string            `json:"next,omitempty"`
+	HomeOnly bool              `json:"home_only,omitempty"`
 	Stale    bool              `json:"stale,omitempty"`
 	Tallies  map[string]*Tally `json:"tallies,omitempty"` // an export's bulk rows, by teller
 }
@@ -177,6 +179,7 @@ type Code struct {
 // An Import is another network's last import point.
 type Import struct {
 	AsOf *time.Time `json:"as_of"`
+	Era  string     `json:"era,omitempty"`
 	Link string     `json:"link"`
 }
 
@@ -190,7 +193,7 @@ type Fact struct {
 type Reading struct {
 	Span
 	Network, Store   string
-	Era              string // from the token
+	Era              string
 	Earliest, Latest time.Time
 }
 

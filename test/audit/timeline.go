@@ -14,22 +14,23 @@ const shift = 250 * time.Millisecond
 func drift(d time.Duration) time.Duration { return d.Abs() / 5000 }
 
 // A timeline relates one network's labels to true time, through its answers to
-// GET /v1/time. Answers do not say which era a label is of, and eras' labels may
-// overlap, so a label gets the benefit of every era that it could be of.
+// GET /v1/time. A label must fit some era that was in use then, and also the era
+// that it names, unless that one was too brief to be read.
 type timeline struct {
-	eras [][]Reading // each in order of start
-	all  []Reading
+	eras  [][]Reading // each in order of start
+	all   []Reading
+	index map[string]int // of eras, by name
 }
 
 func newTimeline(network string, readings []Reading) *timeline {
-	t := &timeline{}
+	t := &timeline{index: map[string]int{}}
 	for _, r := range readings {
 		if r.Network == network {
 			t.all = append(t.all, r)
 		}
 	}
 	slices.SortFunc(t.all, func(a, b Reading) int { return cmp.Compare(a.Start.Real, b.Start.Real) })
-	index := map[string]int{}
+	index := t.index
 	for _, r := range t.all {
 		if _, seen := index[r.Era]; !seen {
 			index[r.Era] = len(t.eras)
@@ -38,6 +39,24 @@ func newTimeline(network string, readings []Reading) *timeline {
 		t.eras[index[r.Era]] = append(t.eras[index[r.Era]], r)
 	}
 	return t
+}
+
+// named returns an era's readings, if it has any.
+func (t *timeline) named(era string) []Reading {
+	if i, seen := t.index[era]; seen {
+		return t.eras[i]
+	}
+	return nil
+}
+
+// lastBefore returns when the last of an era's readings that were before label began.
+func lastBefore(era []Reading, label time.Time, otherwise time.Duration) time.Duration {
+	for _, r := range slices.Backward(era) {
+		if r.Latest.Before(label) {
+			return r.Start.Real
+		}
+	}
+	return otherwise
 }
 
 // bounds returns the least and the most that an era can have read at a moment,
@@ -85,7 +104,7 @@ func (t *timeline) life(era []Reading) Span {
 
 // notBefore returns a real time no later than when the network's clock read
 // label. It reports false if the clock cannot have read that by the moment given.
-func (t *timeline) notBefore(label time.Time, by Moment) (when time.Duration, placed bool) {
+func (t *timeline) notBefore(name string, label time.Time, by Moment) (when time.Duration, placed bool) {
 	for _, era := range t.eras {
 		life := t.life(era)
 		end := life.End
@@ -97,16 +116,13 @@ func (t *timeline) notBefore(label time.Time, by Moment) (when time.Duration, pl
 		if by.Real < life.Start.Real || label.Before(from) || label.After(to) {
 			continue
 		}
-		at := life.Start.Real
-		for _, r := range slices.Backward(era) {
-			if r.Latest.Before(label) {
-				at = r.Start.Real
-				break
-			}
-		}
-		if !placed || at < when {
+		if at := lastBefore(era, label, life.Start.Real); !placed || at < when {
 			when, placed = at, true
 		}
+	}
+	if era := t.named(name); era != nil {
+		_, most := bounds(era, by)
+		when, placed = max(when, lastBefore(era, label, when)), placed && !label.After(most)
 	}
 	return when, placed
 }
