@@ -66,7 +66,7 @@ func TestCuttingAndJoiningKeepEveryPosition(t *testing.T) {
 	var cuts []Set
 	for _, r := range []frontier.Range{{From: 0, To: 11}, {From: 11, To: 250}, {From: 250, To: 260}, {From: 260, To: 999}} {
 		cut := whole.Cut(r)
-		if at := cut.Span.Range; !reflect.DeepEqual(cut.Unsort(), records[at.From-10:at.To-10]) || !whole.Includes(cut) || cut.Includes(whole) {
+		if at := cut.Span.Range; !reflect.DeepEqual(cut.Unsort(), records[at.From-10:at.To-10]) || !whole.Agrees(cut) || !cut.Agrees(whole) {
 			t.Fatalf("the cut %s has the wrong records", cut.Span)
 		}
 		cuts = append(cuts, cut)

@@ -121,18 +121,23 @@ func mergeOrder(sets []Set, first int) []member {
 	return append(append(order, a...), b...)
 }
 
-// Includes reports whether every record of part is in s, as often as in part.
-func (s Set) Includes(part Set) bool {
-	rest := s.Records
-	for i := range part.Records {
-		at, ok := slices.BinarySearchFunc(rest, &part.Records[i],
-			func(r record.Record, want *record.Record) int { return record.Compare(&r, want) })
-		if !ok {
-			return false
+// Agrees reports whether two sets of one log can be of one history: they have as
+// many records in common as positions. A set does not say which record is where.
+func (s Set) Agrees(other Set) bool {
+	common := 0
+	for a, b := s.Records, other.Records; len(a) > 0 && len(b) > 0; {
+		order := record.Compare(&a[0], &b[0])
+		if order <= 0 {
+			a = a[1:]
 		}
-		rest = rest[at+1:]
+		if order >= 0 {
+			b = b[1:]
+		}
+		if order == 0 {
+			common++
+		}
 	}
-	return true
+	return common >= s.Span.Range.Within(other.Span.Range).Len()
 }
 
 // Pack returns the set as a block with no seal.

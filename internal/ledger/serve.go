@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -180,32 +181,31 @@ func (l *Ledger) Seal(s frontier.Span) (*block.Seal, error) {
 	return block.Join(sets).Sign(l.Signer), nil
 }
 
-// Contradiction returns a held block that cannot be of the same history as b,
-// because one's span contains the other's but its records do not. It returns
-// nil if there is none.
+// Contradiction returns a held block that cannot be of the same history as the
+// verified block b, because their spans overlap by more than their records do. It
+// returns nil if there is none.
 func (l *Ledger) Contradiction(b *block.Block) (*block.Block, error) {
 	defer l.readers.enter()()
 	var offered block.Set
 	for _, p := range l.parts(b.Span) {
-		if p.piece == nil || !b.Span.Range.Contains(p.Range) && !p.Contains(b.Span.Range) {
+		if p.piece == nil {
 			continue
 		}
 		held, err := l.read(p.piece)
 		if err != nil {
 			return nil, err
 		}
-		inner, err := held.Open()
+		if held.Span == b.Span && bytes.Equal(held.Body, b.Body) {
+			continue
+		}
+		set, err := held.Open()
 		if err == nil && offered.Records == nil {
 			offered, err = b.Open()
 		}
 		if err != nil {
 			return nil, err
 		}
-		outer := offered
-		if p.Contains(b.Span.Range) {
-			inner, outer = outer, inner
-		}
-		if !outer.Includes(inner) {
+		if !offered.Agrees(set) {
 			return held, nil
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"entente/internal/gist"
 	"entente/internal/record"
 	"entente/internal/rpc"
-	"entente/internal/wire"
 )
 
 // errBadBlock means that the sender is at fault, so asking again soon is no use.
@@ -85,15 +84,13 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block) er
 	if err != nil {
 		return err
 	}
-	if lacking := s.ledger.Lacks(b.Span); len(lacking) != 1 || lacking[0] != b.Span {
-		held, err := s.ledger.Contradiction(b)
-		if err != nil {
+	if from.Transport != nil {
+		if err := s.replaceStolenSeal(ctx, b); err != nil {
 			return err
 		}
-		if held != nil {
-			s.reportFork(held.Head(), b.Head())
-			return fmt.Errorf("%w: %s contradicts %s", errBadBlock, b.Span, held.Span)
-		}
+	}
+	if err := s.checkHistory(b); err != nil {
+		return err
 	}
 	if s.isHome(b.Span.Log) {
 		b.Treaty = 0
@@ -127,30 +124,6 @@ func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block, e
 	return newest, nil
 }
 
-// ForkStatement is the kind of the charter statement that keeps, as a CBOR list
-// of block.Head, the seals of an origin that signed two histories of one log.
-const ForkStatement = "fork"
-
-func (s *Store) forked(log frontier.Log) bool {
-	_, forked := s.activity.forks.Load(log)
-	return forked
-}
-
-func (s *Store) reportFork(heads ...block.Head) {
-	const mostReports = 64
-	log := heads[0].Span.Log
-	s.alarm("fork "+log.Origin, "%s has signed two histories of log %s; the first is kept", log.Origin, log)
-	if _, seen := s.activity.forks.LoadOrStore(log, true); seen || s.activity.forkReports.Add(1) > mostReports {
-		return
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-	defer cancel()
-	if err := s.Board.Publish(ctx, charter.NewStatement(s.Identity, ForkStatement, wire.MustMarshal(heads), true)); err != nil {
-		s.activity.forks.Delete(log)
-		s.Log.Warn("keep the evidence of a fork", "log", log, "error", err)
-	}
-}
-
 type putRequest struct {
 	Map    int
 	Blocks []block.Block
@@ -177,6 +150,12 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	for i, b := range req.Blocks {
 		if spans[i] = b.Span; i < len(req.Gists) {
 			req.Blocks[i].Gist = req.Gists[i]
+		}
+	}
+	// The importer may lack a history that a majority holds.
+	for i := range req.Blocks {
+		if err := s.checkHistory(&req.Blocks[i]); err != nil {
+			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
 	}
 	return s.accept(req.Map, spans, func() error { return s.keep(req.Blocks) })

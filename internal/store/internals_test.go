@@ -7,6 +7,7 @@ type (
 	WatchRequest     = watchRequest
 	FetchRequest     = fetchRequest
 	FetchHeader      = fetchHeader
+	PutRequest       = putRequest
 	InventoryRequest = inventoryRequest
 )
 
@@ -14,5 +15,6 @@ const (
 	CallWatch     = callWatch
 	CallFetch     = callFetch
 	CallInventory = callInventory
+	CallPut       = callPut
 	MostStreams   = mostStreams
 )

@@ -80,7 +80,7 @@ func (s *Store) askSeals(ctx context.Context, req sealRequest, except string) []
 				continue
 			}
 			for n, i := range indexes {
-				if got[n].Verify(req.Spans[i], state) == nil {
+				if got[n].Verify(req.Spans[i], state) == nil && !s.byStolenKey(req.Spans[i], got[n]) {
 					seals[i] = got[n]
 				}
 			}

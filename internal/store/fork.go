@@ -1,0 +1,45 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"entente/internal/block"
+	"entente/internal/charter"
+	"entente/internal/frontier"
+	"entente/internal/wire"
+)
+
+// checkHistory refuses a verified block that contradicts what is held of its log.
+func (s *Store) checkHistory(b *block.Block) error {
+	held, err := s.ledger.Contradiction(b)
+	if err != nil || held == nil {
+		return err
+	}
+	s.reportFork(held.Head(), b.Head())
+	return fmt.Errorf("%w: %s contradicts %s", errBadBlock, b.Span, held.Span)
+}
+
+// ForkStatement is the kind of the charter statement that keeps, as a CBOR list
+// of block.Head, the seals of an origin that signed two histories of one log.
+const ForkStatement = "fork"
+
+func (s *Store) forked(log frontier.Log) bool {
+	_, forked := s.activity.forks.Load(log)
+	return forked
+}
+
+func (s *Store) reportFork(heads ...block.Head) {
+	const mostReports = 64
+	log := heads[0].Span.Log
+	s.alarm("fork "+log.Origin, "%s has signed two histories of log %s; the first is kept", log.Origin, log)
+	if _, seen := s.activity.forks.LoadOrStore(log, true); seen || s.activity.forkReports.Add(1) > mostReports {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	if err := s.Board.Publish(ctx, charter.NewStatement(s.Identity, ForkStatement, wire.MustMarshal(heads), true)); err != nil {
+		s.activity.forks.Delete(log)
+		s.Log.Warn("keep the evidence of a fork", "log", log, "error", err)
+	}
+}

@@ -1,0 +1,64 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"entente/internal/ledger"
+	"entente/internal/memnet"
+	"entente/internal/record"
+)
+
+// loseKey gives the network's first store a new key, and retires its old one as stolen.
+func (n *network) loseKey() {
+	n.halt()
+	n.must(n.operator.Rekey(n.stores[0].name))
+	_, err := n.operator.Retire(n.stores[0].name, true)
+	n.must(err)
+	n.start()
+}
+
+func TestAStolenKeySealsNothingNew(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, victim, m := w.found("aldmoor", 1), w.found("norvale", 3), w.mock("tessaly")
+		w.link(origin, victim)
+		w.link(victim, m.network)
+		w.link(origin, m.network)
+		w.boot()
+		forged := origin.seal(1, 0, origin.report("chief", 4, thing, "open"))
+		origin.loseKey()
+		w.await(time.Minute, victim.imported(origin, origin.now()))
+
+		m.offer(nil, forged)
+		for _, n := range []*network{victim, origin} {
+			w.await(time.Minute, n.alarmed("stolen key"))
+			w.must(n.holds(counts{})())
+		}
+	})
+}
+
+func TestWhatAStolenKeyHonestlySealedStillCrosses(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const count = 2 * ledger.SmallBlock
+		origin, relay, far := w.found("aldmoor", 1), w.found("tessaly", 1), w.found("norvale", 1)
+		w.link(origin, relay)
+		w.link(relay, far)
+		w.cut(relay, far, memnet.Silent)
+		w.boot()
+		records := slices.Repeat([]record.Record{origin.report("crew", 2, thing, "open")}, count)
+		for i := range records {
+			records[i].Seq = uint64(i)
+		}
+		origin.save(records...)
+		w.await(time.Minute, relay.holds(counts{origin.name: count}))
+		origin.loseKey()
+		w.await(time.Minute, relay.imported(origin, origin.now()))
+
+		w.cut(relay, far, memnet.Whole)
+		w.await(5*time.Minute, far.holds(counts{origin.name: count}))
+		if far.alarmed("stolen key")() == nil {
+			w.Error("an honest block was refused")
+		}
+	})
+}
