@@ -23,6 +23,8 @@ import (
 	"strings"
 	"time"
 
+	fast "github.com/segmentio/encoding/json"
+
 	"entente/internal/host"
 )
 
@@ -205,7 +207,7 @@ func callJSON[Out any](ctx context.Context, c *Client, r *request) (*Out, error)
 		return nil, err
 	}
 	out := new(Out)
-	if err := json.Unmarshal(answer.body, out); err != nil {
+	if err := fast.Unmarshal(answer.body, out); err != nil {
 		return nil, fmt.Errorf("read answer to %s: %w", r.path, err)
 	}
 	return out, nil

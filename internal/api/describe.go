@@ -12,7 +12,9 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	fast "github.com/segmentio/encoding/json"
 
+	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
 )
@@ -58,7 +60,18 @@ func describe(mux *http.ServeMux) huma.API {
 
 // writeJSON fails only if v cannot be encoded. A client that has gone, as one that
 // took another store's answer has, is no fault of the store's.
-func writeJSON(w io.Writer, v any) error { return huma.DefaultJSONFormat.Marshal(forgiving{w}, v) }
+func writeJSON(w io.Writer, v any) error {
+	switch v.(type) {
+	case answer.Fact, answer.Thing:
+		// These are most of what a store writes. This encoder is quicker, but knows no omitzero
+		// and leaves the spaces in raw JSON.
+		e := fast.NewEncoder(forgiving{w})
+		e.SetEscapeHTML(false)
+		return e.Encode(v)
+	default:
+		return huma.DefaultJSONFormat.Marshal(forgiving{w}, v)
+	}
+}
 
 type forgiving struct{ io.Writer }
 

@@ -19,6 +19,7 @@ import (
 	"entente/internal/found"
 	"entente/internal/gateway"
 	"entente/internal/host"
+	"entente/internal/trunk"
 	"entente/internal/trust"
 )
 
@@ -47,9 +48,11 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
+	transport, hangUp := nodeTransport(setup.Role, gate, hooks)
+	defer hangUp()
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds,
-		Transport: homeTransport(gate, hooks), Clock: hooks.Clock, Cores: hooks.Cores, Dial: gateway.DialTCP,
+		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Dial: gateway.DialTCP,
 		Console: console.Config{Basemap: filepath.Join(folder, console.BasemapFile), SetLinks: hooks.SetLinks},
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
 	}
@@ -116,7 +119,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate
 			return nil
 		})
 	}
-	start(tls.NewListener(home, gate.Config("")), &http.Server{Handler: gate.Handler(n.Home), ReadHeaderTimeout: homeHandshake})
+	start(tls.NewListener(home, gate.Config("")), &http.Server{Handler: trunk.Handler(life, gate, n.Home, log), ReadHeaderTimeout: homeHandshake})
 	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {
 		log.Warn("no profiles", "error", err) // the folder may well be read-only
 	} else {

@@ -2,12 +2,16 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"log"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
+	"entente/internal/store"
+	"entente/internal/timekeeper"
+	"entente/internal/trunk"
 	"entente/internal/trust"
 )
 
@@ -29,6 +33,16 @@ func homeTransport(gate *trust.Gate, hooks Hooks) *http.Transport {
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     2 * time.Minute,
 	}
+}
+
+// nodeTransport is homeTransport, with trunks for a store's brief calls.
+func nodeTransport(role string, gate *trust.Gate, hooks Hooks) (_ http.RoundTripper, hangUp func()) {
+	home := homeTransport(gate, hooks)
+	if role != trust.RoleStore {
+		return home, home.CloseIdleConnections
+	}
+	ctx, hangUp := context.WithCancel(context.Background())
+	return trunk.NewTransport(ctx, home, append(store.BriefCalls(), timekeeper.BriefCall)...), hangUp
 }
 
 // serverLog passes on net/http's complaints, such as a handler's panic. It

@@ -145,12 +145,22 @@ func (v Value) decimal() string {
 func (v Value) MarshalJSON() ([]byte, error) {
 	switch v.Kind {
 	case Text:
+		if isPlain(v.Text) {
+			return append(append(append(make([]byte, 0, len(v.Text)+2), '"'), v.Text...), '"'), nil
+		}
 		return json.Marshal(v.Text)
 	case Number, Bool:
 		return []byte(v.String()), nil
 	default:
 		return []byte("null"), nil
 	}
+}
+
+// isPlain reports whether JSON spells s as it is.
+func isPlain(s string) bool {
+	return !strings.ContainsFunc(s, func(r rune) bool {
+		return r < ' ' || r > '~' || r == '"' || r == '\\' || r == '<' || r == '>' || r == '&'
+	})
 }
 
 // UnmarshalJSON reads a string, number or boolean, and null as Withdrawn.
@@ -160,6 +170,8 @@ func (v *Value) UnmarshalJSON(b []byte) (err error) {
 		*v = Value{Kind: Withdrawn}
 	case s == "true" || s == "false":
 		*v = BoolValue(s == "true")
+	case len(s) >= 2 && s[0] == '"' && s[len(s)-1] == '"' && isPlain(s[1:len(s)-1]):
+		*v = TextValue(s[1 : len(s)-1])
 	case strings.HasPrefix(s, `"`):
 		*v = Value{Kind: Text}
 		err = json.Unmarshal(b, &v.Text)

@@ -56,7 +56,8 @@ type remoteError struct {
 func (e remoteError) Error() string { return e.text }
 func (e remoteError) Unwrap() error { return e.kind }
 
-func readError(resp *http.Response) error {
+// ReadError returns the error that WriteError sent.
+func ReadError(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048)) // the status alone is enough
 	e := remoteError{text: strings.TrimSpace(string(text))}
 	for _, s := range statuses {

@@ -96,7 +96,7 @@ func post(ctx context.Context, to Endpoint, name string, req any) (*http.Respons
 	}
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
-		return nil, fmt.Errorf("%s: %w", name, readError(resp))
+		return nil, fmt.Errorf("%s: %w", name, ReadError(resp))
 	}
 	return resp, nil
 }

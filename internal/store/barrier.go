@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"entente/internal/frontier"
 	"entente/internal/record"
 )
 
@@ -53,10 +54,15 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 			if others = others[1:]; len(others) == 0 || others[0].suspect() {
 				giveUp = (*peer).stalled
 			}
-			go func() {
+			meet := func() {
 				_, err := attend(ctx, p, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts) })
 				outcomes <- err
-			}()
+			}
+			if need == 1 {
+				meet()
+			} else {
+				go meet()
+			}
 		}
 		if pending < need {
 			return errNoMajority
@@ -70,13 +76,7 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 
 // meet catches up with one replica's home logs.
 func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition) error {
-	select {
-	case p.meets <- struct{}{}:
-		defer func() { <-p.meets }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	reply, err := call(ctx, p, callCompare, compareRequest{Holding: s.holding(parts, s.isHome)})
+	reply, err := p.compareHome(ctx, parts)
 	if err != nil {
 		return err
 	}
@@ -84,10 +84,11 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 		s.catchUpMap(ctx, p.name)
 		return errOtherMap(p.name, reply.Map, l.version())
 	}
-	if len(reply.Uncounted) > 0 {
+	mine := setOf(parts)
+	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
 		return errNotReady(p.name)
 	}
-	lacking := s.ledger.Lacks(reply.Offers...)
+	lacking := slices.DeleteFunc(s.ledger.Lacks(reply.Offers...), func(span frontier.Span) bool { return !mine[span.Log.Partition] })
 	if len(lacking) == 0 {
 		return nil
 	}

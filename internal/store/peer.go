@@ -17,7 +17,8 @@ import (
 const (
 	callTimeout = 8 * time.Second         // of a small call between home stores
 	deadAfter   = 1500 * time.Millisecond // of silence, before a peer's duties are taken over
-	lookEvery   = 8 * time.Millisecond    // while a call is outstanding
+	firstLook   = 16 * time.Millisecond   // after a call begins; longer than one of a crowd takes
+	lookEvery   = 8 * time.Millisecond    // from then on
 )
 
 // slack is added to the time between looks at a peer. A store may be waiting for
@@ -28,6 +29,12 @@ func (s *Store) slack() time.Duration {
 
 const callPing rpc.Method[struct{}, struct{}] = "store/ping"
 
+// BriefCalls returns the methods that single writes and reads wait for, which
+// are brief as package trunk defines it.
+func BriefCalls() []string {
+	return []string{string(callPing), string(callWrite), string(callAppend), string(callCompare)}
+}
+
 // A peer is what this store believes about one store of its network, which may
 // be itself. The beliefs steer work away from trouble; no answer rests on them.
 //
@@ -37,10 +44,10 @@ type peer struct {
 	store *Store
 	name  string
 
-	writes  outbox
-	meets   chan struct{} // barrier calls in flight; more would each cost a handshake
-	appends atomic.Int32  // calls in flight
-	poked   host.Signal   // asks for a round of repair
+	writes   outbox
+	meetings meetings
+	appends  atomic.Int32 // calls in flight
+	poked    host.Signal  // asks for a round of repair
 
 	mu      sync.Mutex
 	heard   time.Time
@@ -56,7 +63,8 @@ type peer struct {
 func (s *Store) peer(name string) *peer {
 	p, ok := s.peers.Load(name)
 	if !ok {
-		p, _ = s.peers.LoadOrStore(name, &peer{store: s, name: name, meets: make(chan struct{}, max(4, 192/max(3, len(s.layout().now.Stores))))})
+		calls := make(chan struct{}, max(4, 192/max(3, len(s.layout().now.Stores))))
+		p, _ = s.peers.LoadOrStore(name, &peer{store: s, name: name, meetings: meetings{calls: calls}})
 	}
 	return p.(*peer)
 }
@@ -89,7 +97,7 @@ func (p *peer) probe() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	if p.self() || now.Sub(p.heard) < lookEvery+2*slack+rest || p.failed && now.Sub(p.pinged) < gapWhenFailed+slack {
+	if p.self() || now.Sub(p.heard) < firstLook+2*slack+rest || p.failed && now.Sub(p.pinged) < gapWhenFailed+slack {
 		return
 	}
 	if p.silent.IsZero() {
@@ -150,47 +158,60 @@ func (p *peer) stalled() bool { return p.silentFor(500 * time.Millisecond) }
 
 func (p *peer) dead() bool { return p.silentFor(deadAfter) }
 
+// watch returns a context that also ends when giveUp says that the peer is not
+// worth waiting for. A wait that is over before the first look costs only a timer.
+func (p *peer) watch(ctx context.Context, giveUp func(*peer) bool) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	slack := p.store.slack()
+	first := time.AfterFunc(firstLook+slack, func() {
+		for looks, gap := 0, lookEvery; ; looks++ {
+			if p.probe(); giveUp(p) {
+				cancel(gaveUp(p.name))
+			}
+			if looks == 16 {
+				gap *= 10
+			}
+			if !host.Sleep(ctx, gap+slack) {
+				return
+			}
+		}
+	})
+	return ctx, func() { first.Stop(); cancel(nil) }
+}
+
+// gaveUp is a cancellation, so that a call which it ends is no news about the peer.
+type gaveUp string
+
+func (g gaveUp) Error() string { return string(g) + " does not answer" }
+func (g gaveUp) Unwrap() error { return context.Canceled }
+
 // await waits for an outcome from the peer, until giveUp says not to.
 func await[T any](ctx context.Context, p *peer, giveUp func(*peer) bool, outcome <-chan T) (T, error) {
-	var none T
-	slack := p.store.slack()
-	look := time.NewTicker(lookEvery + slack)
-	defer look.Stop()
-	for looks := 0; ; looks++ {
+	return attend(ctx, p, giveUp, func(ctx context.Context) (v T, _ error) {
 		select {
-		case v := <-outcome:
-			return v, nil
+		case v = <-outcome:
 		case <-ctx.Done():
-			return none, fmt.Errorf("%w: %w", rpc.ErrUnavailable, ctx.Err())
-		case <-look.C:
+			if len(outcome) == 0 {
+				return v, ctx.Err()
+			}
+			v = <-outcome
 		}
-		if p.probe(); giveUp(p) && len(outcome) == 0 {
-			return none, fmt.Errorf("%w: %s does not answer", rpc.ErrUnavailable, p.name)
-		}
-		if looks == 16 {
-			look.Reset(10*lookEvery + slack)
-		}
-	}
+		return v, nil
+	})
 }
 
 // attend runs a conversation with a peer, and breaks it off when giveUp says so.
 func attend[T any](ctx context.Context, p *peer, giveUp func(*peer) bool, talk func(context.Context) (T, error)) (T, error) {
-	type result struct {
-		v   T
-		err error
+	if !p.self() {
+		var stop func()
+		ctx, stop = p.watch(ctx, giveUp)
+		defer stop()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcome := make(chan result, 1)
-	go func() {
-		v, err := talk(ctx)
-		outcome <- result{v, err}
-	}()
-	r, err := await(ctx, p, giveUp, outcome)
-	if err != nil {
-		return r.v, err
+	v, err := talk(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w: %w", rpc.ErrUnavailable, context.Cause(ctx))
 	}
-	return r.v, r.err
+	return v, err
 }
 
 // ask calls a method of a peer, or serve if the peer is this store.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"entente/internal/frontier"
+	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -79,6 +80,7 @@ func (s *Store) quorum(l layout, spans []frontier.Span, selfLast bool,
 	outcomes := make(chan outcome, len(names))
 	for _, name := range names {
 		go func() {
+			host.GrowStack()
 			r, err := send(s.ctx, s.peer(name), shares[name])
 			if err == nil && name != s.name {
 				s.standing.remember(name, r.Mark)

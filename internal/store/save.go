@@ -17,6 +17,9 @@ const (
 	savePatience = 3 * time.Second
 	writeBytes   = 8 << 20   // of column.Size; no record joins a write past this
 	outboxBytes  = 256 << 20 // waiting for one writer
+	// hurriedSave is the most records that go to another writer when theirs is only
+	// slow. That interleaves logs and doubles records, which a merge then pays for.
+	hurriedSave = 64
 )
 
 // Save returns once stamped records are synced on a majority of their replicas.
@@ -50,7 +53,7 @@ func (s *Store) Save(ctx context.Context, records []record.Record) (errs []error
 
 func (s *Store) save(ctx context.Context, records []record.Record, parts []record.Partition) ([]record.Partition, error) {
 	present := setOf(parts)
-	return scatter{store: s, patience: savePatience,
+	return scatter{store: s, patience: savePatience, loyal: len(records) > hurriedSave,
 		try: func(ctx context.Context, writer *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
 			e := &errand{done: make(chan writeOutcome, 1)}
 			wanted := setOf(some)
@@ -88,9 +91,6 @@ func (s *Store) save(ctx context.Context, records []record.Record, parts []recor
 // had used up every store's processor, and the busiest store would set the rate.
 func (p *peer) pace() (inFlight, rush int, rest time.Duration) {
 	switch stores := len(p.store.layout().now.Stores); {
-	case stores <= fewStores && p.store.activity.merging():
-		// One sync for each write would take a third of the processor from the merge.
-		return 1, 2, 8 * time.Millisecond
 	case stores <= fewStores:
 		return 3, 0, 0
 	case p.self():
@@ -103,18 +103,43 @@ func (p *peer) pace() (inFlight, rush int, rest time.Duration) {
 // fewStores is the size of network up to which writes arrive in few, large calls.
 const fewStores = 5
 
+// linger is how long a call in a small network waits for more of a crowd. Without
+// it, the quicker writes are, the more each pays for calls and syncs of its own.
+func (p *peer) linger() time.Duration {
+	switch {
+	case len(p.store.layout().now.Stores) > fewStores:
+		return 0
+	case p.self():
+		return 4 * time.Millisecond
+	default:
+		return time.Millisecond // the writes that one round of time has stamped come together
+	}
+}
+
+const (
+	crowdSize = 3 // errands under way at once
+	crowdLife = 250 * time.Millisecond
+	fullCall  = 256 // records; a call this large gains little by waiting for more
+)
+
 // An outbox gathers the records that wait for one writer into few calls.
 type outbox struct {
 	mu      sync.Mutex
 	queue   []*errand
 	size    int
+	records int
 	senders int
+
+	underWay  int       // errands, in the queue or in calls
+	crowded   time.Time // when they last were a crowd
+	lingering bool      // a sender is about to take the queue
 }
 
 type errand struct {
 	records   []record.Record
 	parts     []record.Partition // of each record
 	size      int
+	queued    time.Time
 	done      chan writeOutcome
 	abandoned atomic.Bool
 }
@@ -130,8 +155,12 @@ func (o *outbox) send(to *peer, e *errand) error {
 	if o.size > outboxBytes {
 		return fmt.Errorf("%w: too many writes are waiting for %s", rpc.ErrOverloaded, to.name)
 	}
-	o.queue, o.size = append(o.queue, e), o.size+e.size
-	if inFlight, _, _ := to.pace(); o.senders < inFlight {
+	e.queued = time.Now()
+	o.queue, o.size, o.records = append(o.queue, e), o.size+e.size, o.records+len(e.records)
+	if o.underWay++; o.underWay >= crowdSize {
+		o.crowded = time.Now()
+	}
+	if inFlight, _, _ := to.pace(); o.senders < inFlight && (!o.lingering || o.records >= fullCall) {
 		o.senders++
 		go o.drain(to)
 	}
@@ -139,10 +168,11 @@ func (o *outbox) send(to *peer, e *errand) error {
 }
 
 func (o *outbox) drain(to *peer) {
-	for {
+	host.GrowStack()
+	for done := 0; o.gather(to, done); {
 		errands, n := o.take()
-		if errands == nil {
-			return
+		if done = len(errands); done == 0 {
+			continue
 		}
 		records, parts := errands[0].records, errands[0].parts
 		if len(errands) > 1 {
@@ -166,19 +196,43 @@ func (o *outbox) drain(to *peer) {
 	}
 }
 
-// take returns the next call's errands, or nil to end a sender.
+// gather strikes off the errands that a sender has done, and waits until its next
+// call is due. It returns false to end the sender.
+func (o *outbox) gather(to *peer, done int) bool {
+	o.mu.Lock()
+	o.underWay -= done
+	full := o.records >= fullCall
+	if len(o.queue) == 0 || o.lingering && !full {
+		o.senders--
+		o.mu.Unlock()
+		return false
+	}
+	wait := to.linger() - time.Since(o.queue[0].queued)
+	if full || wait <= 0 || time.Since(o.crowded) > crowdLife {
+		o.mu.Unlock()
+		return true
+	}
+	o.lingering = true
+	o.mu.Unlock()
+	time.Sleep(wait)
+	o.mu.Lock()
+	o.lingering = false
+	o.mu.Unlock()
+	return true
+}
+
+// take returns the next call's errands.
 func (o *outbox) take() (errands []*errand, records int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for size := 0; len(o.queue) > 0 && size < writeBytes; {
 		e := o.queue[0]
 		o.queue[0], o.queue, o.size = nil, o.queue[1:], o.size-e.size
-		if !e.abandoned.Load() {
+		if o.records -= len(e.records); e.abandoned.Load() {
+			o.underWay--
+		} else {
 			errands, records, size = append(errands, e), records+len(e.records), size+e.size
 		}
-	}
-	if errands == nil {
-		o.senders--
 	}
 	return errands, records
 }

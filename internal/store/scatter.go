@@ -19,6 +19,7 @@ type scatter struct {
 	store    *Store
 	prefer   func(record.Partition) string // a holder to try first; may be nil
 	patience time.Duration                 // how long to keep starting over
+	loyal    bool                          // pass over only a holder that has failed, and not one that is slow
 
 	// try returns the partitions that the peer did not do, and why.
 	try func(ctx context.Context, to *peer, giveUp func(*peer) bool, parts []record.Partition) ([]record.Partition, error)
@@ -69,7 +70,7 @@ func (sc scatter) pass(ctx context.Context, l layout, parts []record.Partition, 
 	}
 	var mu sync.Mutex
 	do := func(name string) {
-		giveUp := (*peer).suspect
+		giveUp := sc.avoids
 		if groups[name].last {
 			giveUp = (*peer).stalled
 		}
@@ -98,6 +99,13 @@ func (sc scatter) pass(ctx context.Context, l layout, parts []record.Partition, 
 	return left, err
 }
 
+func (sc scatter) avoids(p *peer) bool {
+	if sc.loyal {
+		return p.down() || p.stalled()
+	}
+	return p.suspect()
+}
+
 // choose returns the first untried holder in good health, or else any that is
 // not known to be useless.
 func (sc scatter) choose(l layout, p record.Partition, tried []string, suspects map[string]bool) (best string, last bool) {
@@ -112,7 +120,7 @@ func (sc scatter) choose(l layout, p record.Partition, tried []string, suspects 
 		}
 		suspect, known := suspects[name]
 		if !known {
-			suspect = sc.store.peer(name).suspect()
+			suspect = sc.avoids(sc.store.peer(name))
 			suspects[name] = suspect
 		}
 		if !suspect {

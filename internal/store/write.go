@@ -53,10 +53,10 @@ func (s *Store) serveWrite(_ context.Context, req writeRequest) (writeReply, err
 	return writeReply{}, nil
 }
 
-// writeTogether is write. In a large network it joins what many stores have sent,
-// or each of their small calls would cost a sync and a call to every replica.
+// writeTogether is write. It joins what other stores have sent, or
+// each of their small calls would cost a sync and a call to every replica.
 func (s *Store) writeTogether(records []record.Record, parts []record.Partition) ([]record.Partition, error) {
-	if len(s.layout().now.Stores) <= fewStores {
+	if len(s.layout().now.Stores) <= fewStores && len(records) >= fullCall {
 		return s.write(records, parts)
 	}
 	e := &errand{records: records, parts: parts, done: make(chan writeOutcome, 1)}

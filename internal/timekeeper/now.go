@@ -14,8 +14,10 @@ import (
 const (
 	// nowTimeout is how long Now waits for a majority.
 	nowTimeout = 2 * time.Second
-	// roundGap spaces a busy store's rounds, so that each serves many callers.
-	roundGap = 4 * time.Millisecond
+	// roundGap spaces a busy store's rounds, so that each serves many callers. The
+	// larger the crowd, the more a wait saves, so twice as much follows a large one.
+	roundGap   = 4 * time.Millisecond
+	largeCrowd = 5
 	// straggle is how long a round whose first majority disagrees waits for the rest.
 	straggle = 25 * time.Millisecond
 	// shunWitnesses is how long a store asks the committee after its witnesses failed it.
@@ -101,7 +103,11 @@ func (k *Keeper) confirmBatches(ctx context.Context) {
 		start := time.Now()
 		b.reading, b.ok = c.confirm(ctx)
 		close(b.done)
-		if rest := roundGap*k.crowd() - time.Since(start); rest > 0 && (b.callers > 1 || k.crowd() > 1) {
+		gap := roundGap * k.crowd()
+		if b.callers >= largeCrowd {
+			gap = max(gap, 2*roundGap)
+		}
+		if rest := gap - time.Since(start); rest > 0 && (b.callers > 1 || k.crowd() > 1) {
 			host.Sleep(ctx, rest)
 		}
 	}

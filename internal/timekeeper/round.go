@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"entente/internal/host"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -42,6 +43,7 @@ func ask[Req, Resp any](ctx context.Context, k *Keeper, stop <-chan struct{}, st
 			continue
 		}
 		go func() {
+			host.GrowStack()
 			gate := k.gate(store)
 			select {
 			case gate <- struct{}{}:
@@ -141,7 +143,7 @@ func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, 
 		a.Time, a.Unchecked = &interval{mono + t.offset, mono + t.offset}, mono-t.checkedAt
 	}
 	if a.Time != nil && req.Floor != nil && a.Time.Hi+margin < *req.Floor ||
-		req.Tracked && (a.Time == nil || a.Time.width() > tight) {
+		req.Tracked && a.Later == nil && (a.Time == nil || a.Time.width() > tight) {
 		k.wantTend.send()
 	}
 	// After a jump or a cut the clocks may be apart, and all must close in at once.

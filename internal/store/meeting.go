@@ -1,0 +1,91 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/record"
+)
+
+// meetingGap spaces the barrier's calls to one peer during a merge, so that each
+// serves several reads and leaves the processor to the merge.
+const meetingGap = 8 * time.Millisecond
+
+// meetings gathers the barriers that wait for one peer into few calls.
+type meetings struct {
+	calls chan struct{} // in flight; more would each cost a handshake
+
+	mu    sync.Mutex
+	next  *meeting
+	began time.Time // the last one
+}
+
+// A meeting is one comparison of home logs, which begins after all who share it have asked.
+type meeting struct {
+	parts partitionSet
+	done  chan struct{}
+	reply compareReply
+	err   error
+}
+
+// compareHome returns a comparison with the peer that began after this call, and
+// that covers at least the partitions. Others may be reading the same reply.
+func (p *peer) compareHome(ctx context.Context, parts []record.Partition) (*compareReply, error) {
+	for {
+		m, first := p.meetings.join(parts)
+		if first {
+			p.hold(ctx, m)
+			return &m.reply, m.err
+		}
+		select {
+		case <-m.done:
+			// Whoever held it may have given up for a reason of its own.
+			if !errors.Is(m.err, errLeft) {
+				return &m.reply, m.err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+var errLeft = errors.New("the comparison was broken off")
+
+func (all *meetings) join(parts []record.Partition) (_ *meeting, first bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if first = all.next == nil; first {
+		all.next = &meeting{done: make(chan struct{})}
+	}
+	for _, p := range parts {
+		all.next.parts[p] = true
+	}
+	return all.next, first
+}
+
+// hold waits for the meeting's turn, closes it to newcomers, and makes its call.
+func (p *peer) hold(ctx context.Context, m *meeting) {
+	s, all := p.store, &p.meetings
+	defer close(m.done)
+	all.mu.Lock()
+	rest := meetingGap - time.Since(all.began)
+	all.mu.Unlock()
+	if rest > 0 && s.activity.merging() {
+		host.Sleep(ctx, rest)
+	}
+	select {
+	case all.calls <- struct{}{}:
+		defer func() { <-all.calls }()
+	case <-ctx.Done():
+	}
+	all.mu.Lock()
+	all.next, all.began = nil, time.Now()
+	all.mu.Unlock()
+	parts := partitionsWhere(func(p record.Partition) bool { return m.parts[p] })
+	if m.reply, m.err = call(ctx, p, callCompare, compareRequest{Holding: s.holding(parts, s.isHome)}); m.err != nil && ctx.Err() != nil {
+		m.err = errLeft
+	}
+}

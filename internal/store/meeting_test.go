@@ -1,0 +1,51 @@
+package store_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"entente/internal/ledger"
+	"entente/internal/memnet"
+	"entente/internal/query"
+	"entente/internal/record"
+)
+
+// Reads that share a comparison must each get one that began after their own write was saved.
+func TestReadsDuringAMergeSeeWritesThatTheirStoreMissed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		w.cut(a, b, memnet.Reset)
+		large := make([]record.Record, 2*ledger.SmallBlock)
+		large[0] = b.report("gauge", 2, "road/busy", "open")
+		for i := range large {
+			large[i] = large[0]
+			large[i].Seq += uint64(i)
+		}
+		b.save(large...)
+		w.cut(a, b, memnet.Whole)
+		w.await(time.Minute, a.holds(counts{b.name: int64(len(large))}))
+
+		writer, reader := a.stores[0], a.stores[2]
+		if !reader.Store.Merging() {
+			w.Fatal("the import does not count as a merge")
+		}
+		w.net.Cut(writer.name, reader.name, memnet.Reset)
+		report := a.report("crew", 2, "", "open")
+		var all sync.WaitGroup
+		for i := range 400 {
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * 300 * time.Microsecond)
+				r := report
+				r.Thing, r.Seq = fmt.Sprint("road/", i), r.Seq+uint64(i)
+				if errs := writer.Store.Save(w.Context(), []record.Record{r}); errs != nil {
+					w.Error(errs)
+				} else if _, err := query.New(reader.Store).Fact(w.Context(), query.FactRequest{Thing: r.Thing, Attribute: r.Attribute}); err != nil {
+					w.Errorf("read %s: %v", r.Thing, err)
+				}
+			})
+		}
+		all.Wait()
+	})
+}

@@ -1,0 +1,91 @@
+package trunk
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	netrpc "net/rpc"
+	"net/url"
+	"runtime/debug"
+
+	"entente/internal/host"
+	"entente/internal/rpc"
+	"entente/internal/trust"
+)
+
+// Handler serves next, both directly and over the trunks that stores open, which
+// end with ctx. Every call passes the gate, however old its trunk is.
+func Handler(ctx context.Context, gate *trust.Gate, next http.Handler, log *slog.Logger) http.Handler {
+	guarded := gate.Handler(next)
+	return gate.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != path {
+			next.ServeHTTP(w, r)
+		} else if err := serve(ctx, w, &end{r, guarded, log}); err != nil {
+			rpc.WriteError(w, err)
+		}
+	}))
+}
+
+func serve(ctx context.Context, w http.ResponseWriter, e *end) error {
+	if rpc.Caller(e.opening.Context()).Role != trust.RoleStore {
+		return fmt.Errorf("%w: only a store may open a trunk", rpc.ErrForbidden)
+	}
+	server := netrpc.NewServer()
+	if err := server.RegisterName(service, e); err != nil {
+		return err
+	}
+	// The answer follows the hijack. Were it sent first, net/http could read a byte of the first call.
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_, _ = io.WriteString(conn, switching) // if this fails, so does the first read
+	server.ServeConn(conn)
+	return nil
+}
+
+const (
+	switching       = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
+	service, method = "T", "T.Post"
+)
+
+// An end is the serving end of one trunk.
+type end struct {
+	opening *http.Request
+	handler http.Handler
+	log     *slog.Logger
+}
+
+// Post serves one call. As under net/http, a panic fails only that call.
+func (e *end) Post(req Request, a *Answer) (err error) {
+	host.GrowStack()
+	defer func() {
+		if cause := recover(); cause != nil {
+			e.log.Error("panic in a call", "path", req.Path, "cause", cause, "stack", string(debug.Stack()))
+			*a = Answer{http.StatusInternalServerError, []byte("the call panicked")}
+		}
+	}()
+	r := *e.opening
+	r.Method, r.URL, r.RequestURI, r.Header = http.MethodPost, &url.URL{Path: req.Path}, req.Path, nil
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(req.Body)), int64(len(req.Body))
+	a.Status = http.StatusOK
+	e.handler.ServeHTTP(&recorder{a, http.Header{}}, &r)
+	return nil
+}
+
+type recorder struct {
+	answer *Answer
+	header http.Header
+}
+
+func (r *recorder) Header() http.Header    { return r.header }
+func (r *recorder) WriteHeader(status int) { r.answer.Status = status }
+
+func (r *recorder) Write(b []byte) (int, error) {
+	r.answer.Body = append(r.answer.Body, b...)
+	return len(b), nil
+}
