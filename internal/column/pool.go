@@ -32,6 +32,10 @@ func (p *decoderPool) take() *decoder {
 
 func (p *decoderPool) giveBack(d *decoder) {
 	const mostSpare = 4
+	// Records are full of pointers, which every collection would follow.
+	if cap(d.run) > pageRecords {
+		d.run = nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.inUse, p.spare = p.inUse-1, append(p.spare, d)

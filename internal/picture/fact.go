@@ -3,7 +3,6 @@ package picture
 import (
 	"iter"
 	"math"
-	"strings"
 
 	"entente/internal/answer"
 	"entente/internal/record"
@@ -14,9 +13,9 @@ import (
 const none = math.MaxUint32
 
 type thing struct {
-	name  string
+	name  name
 	first uint32 // its newest fact
-	hash  uint32 // of name, kept in what would be padding
+	hash  uint32 // of name
 }
 
 // A fact is the claims on one attribute of a thing, and the last verdict on them.
@@ -54,7 +53,7 @@ const (
 func (p *Partition) findThing(name string) (uint32, bool) {
 	hash := hashText(name)
 	for id := range p.thingIndex.candidates(hash) {
-		if t := p.things.at(id); t.hash == hash && t.name == name {
+		if t := p.things.at(id); t.hash == hash && p.names.text(t.name) == name {
 			return id, true
 		}
 	}
@@ -66,16 +65,12 @@ func (p *Partition) thingID(name string) uint32 {
 	if id, ok := p.findThing(name); ok {
 		return id
 	}
-	const chunk = 2048
-	if p.names.Cap()-p.names.Len() < len(name) {
-		p.names = strings.Builder{}
-		p.names.Grow(max(chunk, len(name)))
-	}
-	p.names.WriteString(name)
-	id := p.things.add(thing{name: p.names.String()[p.names.Len()-len(name):], first: none, hash: hashText(name)})
+	id := p.things.add(thing{name: p.names.add(name), first: none, hash: hashText(name)})
 	p.thingIndex.insert(id, func(id uint32) uint32 { return p.things.at(id).hash })
 	return id
 }
+
+func (p *Partition) nameOf(thing uint32) string { return p.names.text(p.things.at(thing).name) }
 
 func hashFact(thing, attribute uint32) uint32 {
 	return hashNumber(uint64(thing)<<32 | uint64(attribute))
@@ -136,7 +131,7 @@ func (p *Partition) factsOf(thing uint32) iter.Seq2[uint32, *fact] {
 }
 
 func (p *Partition) key(f *fact) answer.Key {
-	return answer.Key{Thing: p.things.at(f.thing).name, Attribute: p.text(f.attribute)}
+	return answer.Key{Thing: p.nameOf(f.thing), Attribute: p.text(f.attribute)}
 }
 
 // soil marks a fact's verdict as out of date.

@@ -67,9 +67,9 @@ func (s *sieve) thing(id uint32) bool {
 			return false
 		}
 	}
-	return (s.Thing == "" || s.p.things.at(id).name == s.Thing) &&
-		(s.Kind == "" || record.KindOf(s.p.things.at(id).name) == s.Kind) &&
-		(s.Text == "" || strings.Contains(strings.ToLower(s.p.things.at(id).name), s.Text))
+	return (s.Thing == "" || s.p.nameOf(id) == s.Thing) &&
+		(s.Kind == "" || record.KindOf(s.p.nameOf(id)) == s.Kind) &&
+		(s.Text == "" || strings.Contains(strings.ToLower(s.p.nameOf(id)), s.Text))
 }
 
 func (s *sieve) fact(f *fact) bool {

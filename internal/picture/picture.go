@@ -9,7 +9,6 @@ package picture
 
 import (
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -74,7 +73,7 @@ type Partition struct {
 	mu sync.Mutex
 	tables
 	networks   []string
-	names      strings.Builder // the chunk that new things' names go into
+	names      names
 	things     slab[thing]
 	thingIndex index
 	facts      slab[fact]

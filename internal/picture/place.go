@@ -78,7 +78,7 @@ func (p *Partition) locate(things []uint32) {
 		if best.point == place.shown {
 			continue
 		}
-		name := p.things.at(thing).name
+		name := p.nameOf(thing)
 		p.localSum += best.point.hash(name) - place.shown.hash(name)
 		place.shown = best.point
 		for id, f := range p.factsOf(thing) {
