@@ -33,7 +33,7 @@ func (p *decoderPool) take() *decoder {
 func (p *decoderPool) giveBack(d *decoder) {
 	const mostSpare = 4
 	// Records are full of pointers, which every collection would follow.
-	if cap(d.run) > pageRecords {
+	if cap(d.run) > MaxRecords/4 {
 		d.run = nil
 	}
 	p.mu.Lock()
