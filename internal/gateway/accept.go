@@ -10,6 +10,7 @@ import (
 
 	"entente/internal/host"
 	"entente/internal/rpc"
+	"entente/internal/socket"
 )
 
 // maxHandshakes bounds the connections whose callers are not yet proven. Past
@@ -47,7 +48,7 @@ func (g *Gateway) accept(ctx context.Context) {
 // greet proves the caller on a new connection before proving ends, then runs
 // its link or adds it to one. It reports whether the connection is still in use.
 func (g *Gateway) greet(ctx, proving context.Context, w *wire) bool {
-	tune(w.Conn)
+	socket.Tune(w.Conn)
 	stop := context.AfterFunc(proving, func() { _ = w.SetDeadline(time.Now()) })
 	defer stop()
 	secure := tls.Server(w, g.tlsConfig())

@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"time"
+
+	"entente/internal/socket"
 )
 
 const (
@@ -20,28 +24,35 @@ const (
 
 // listen reads the partner's signals. It calls admitted when the partner has let this gateway in.
 func (l *link) listen(control io.Reader, admitted func()) error {
-	var buf [256]byte
+	in := bufio.NewReaderSize(control, 256)
 	for {
-		n, err := control.Read(buf[:])
-		for _, b := range buf[:n] {
-			switch s := signal(b); s {
-			case signalReady, signalPaused:
-				admitted()
-				l.hear(s)
-			case signalWant:
-				if l.dialler() {
-					l.supply(useListenerCalls)
-				}
-			case signalNotInTreaty:
-				return Trouble{NotInTreaty, "the treaty in force at the partner does not name this network"}
-			case signalWrongKey:
-				return Trouble{WrongKey, "the partner does not accept this gateway's key under the root key that its treaty pins"}
-			default:
-				return Trouble{Lost, fmt.Sprintf("the partner sent the unknown signal %q", b)}
-			}
+		b, err := in.ReadByte()
+		var e echo
+		if s := signal(b); err == nil && (s == signalSounding || s == signalEcho) {
+			err = binary.Read(in, binary.BigEndian, &e)
 		}
 		if err != nil {
 			return Trouble{Lost, "the connection closed: " + err.Error()}
+		}
+		switch s := signal(b); s {
+		case signalReady, signalPaused:
+			admitted()
+			l.hear(s)
+		case signalWant:
+			if l.dialler() {
+				l.supply(useListenerCalls)
+			}
+		case signalSounding:
+			l.answer.Store(&echo{e.Sent, time.Since(l.began), l.received.Load()})
+			l.wake()
+		case signalEcho:
+			l.pacer.hear(e, time.Since(l.began))
+		case signalNotInTreaty:
+			return Trouble{NotInTreaty, "the treaty in force at the partner does not name this network"}
+		case signalWrongKey:
+			return Trouble{WrongKey, "the partner does not accept this gateway's key under the root key that its treaty pins"}
+		default:
+			return Trouble{Lost, fmt.Sprintf("the partner sent the unknown signal %q", b)}
 		}
 	}
 }
@@ -92,10 +103,21 @@ func (l *link) talk(control io.Writer) error {
 			out, said = append(out, byte(ours)), ours
 			next.Reset(period)
 		}
+		if said != 0 && l.sound.Swap(false) {
+			out = echo{Sent: time.Since(l.began)}.appendAs(out, signalSounding)
+		}
+		if e := l.answer.Swap(nil); e != nil {
+			out = e.appendAs(out, signalEcho)
+		}
 		if _, err := control.Write(out); err != nil {
 			return Trouble{Lost, "the connection closed: " + err.Error()}
 		}
 	}
+}
+
+func (e echo) appendAs(out []byte, s signal) []byte {
+	out, _ = binary.Append(append(out, byte(s)), binary.BigEndian, e) // its size is fixed
+	return out
 }
 
 // guard holds the link to the terms as they change, and returns when it is barred or silent.
@@ -135,7 +157,7 @@ func (l *link) guard() error {
 // heartbeats, and this is the only sign of life left.
 func (l *link) acknowledged() (progress bool) {
 	for _, w := range l.attached() {
-		acked, roundTrip := tcpProgress(w.Conn)
+		acked, roundTrip := socket.Progress(w.Conn)
 		// Quick acknowledgements come from a proxy on the way, and prove nothing.
 		progress = progress || acked != w.acked && roundTrip > 250*time.Millisecond
 		w.acked = acked

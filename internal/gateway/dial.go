@@ -11,6 +11,7 @@ import (
 
 	"entente/internal/host"
 	"entente/internal/rpc"
+	"entente/internal/socket"
 )
 
 // The waits between dials. None grows, so no outage outlives its cause.
@@ -107,7 +108,7 @@ func (g *Gateway) dial(ctx context.Context, target Target, l *link) (d dialled) 
 	if err != nil {
 		return dialled{err: err}
 	}
-	tune(raw)
+	socket.Tune(raw)
 	d.wire = &wire{Conn: raw}
 	config := g.tlsConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {

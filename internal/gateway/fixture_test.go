@@ -25,6 +25,8 @@ const (
 	who rpc.Method[[]byte, string] = "test/who"
 	// pour sends that many bytes, then stays open.
 	pour rpc.Stream[int] = "test/pour"
+	// backlog is pour, under the name that gateways pace.
+	backlog rpc.Stream[int] = route.BacklogCall
 )
 
 // A side is a network of one store and one gateway.
@@ -127,13 +129,15 @@ func testStore() http.Handler {
 	type claimed struct{}
 	mux := http.NewServeMux()
 	who.Handle(mux, func(ctx context.Context, _ []byte) (string, error) { return ctx.Value(claimed{}).(string), nil })
-	pour.Handle(mux, func(ctx context.Context, n int, w io.Writer) error {
+	send := func(ctx context.Context, n int, w io.Writer) error {
 		if _, err := w.Write(bytes.Repeat([]byte{'x'}, n)); err != nil {
 			return err
 		}
 		<-ctx.Done()
 		return ctx.Err()
-	})
+	}
+	pour.Handle(mux, send)
+	backlog.Handle(mux, send)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), claimed{}, r.Header.Get(route.CallerHeader))))
 	})

@@ -42,7 +42,7 @@ func (g *Gateway) callOut(w http.ResponseWriter, r *http.Request) {
 		// The link has one far end, so its host name can be as short as any.
 		to:     rpc.Endpoint{Transport: l.transport, URL: "http://l/" + url.PathEscape(r.PathValue("store"))},
 		header: http.Header{},
-		ask:    l.partner.outward, answer: l.partner.inward,
+		ask:    l.partner.outward, answer: l.partner.inward, turn: atOnce,
 	}.forward(w, r, open)
 }
 
@@ -69,7 +69,7 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 	hop{
 		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address},
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
-		ask:    l.partner.inward, answer: l.partner.outward, turns: &l.turns,
+		ask:    l.partner.inward, answer: l.partner.outward, turn: l.takeTurn,
 	}.forward(w, r, open, alive)
 }
 
@@ -94,8 +94,10 @@ type hop struct {
 	to          rpc.Endpoint
 	header      http.Header
 	ask, answer *rate.Limiter
-	turns       *precedence // nil unless the answer goes over a link
+	turn        func(ctx context.Context, method string, n int, write func() error) error
 }
+
+func atOnce(_ context.Context, _ string, _ int, write func() error) error { return write() }
 
 // forward makes the call r, and breaks it off if any of lives ends.
 func (h hop) forward(w http.ResponseWriter, r *http.Request, lives ...context.Context) {
@@ -175,7 +177,7 @@ func (h hop) relay(ctx context.Context, method string, w http.ResponseWriter, bo
 	for size, last := leastPiece, time.Now(); ; size, last = nextPiece(size, time.Since(last)), time.Now() {
 		n, readErr := body.Read(buf[:size])
 		ended := errors.Is(readErr, io.EOF)
-		err := h.turns.send(ctx, method, func() error {
+		err := h.turn(ctx, method, n, func() error {
 			if err := pace(ctx, h.answer, n); err != nil {
 				return err
 			}

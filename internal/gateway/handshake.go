@@ -40,7 +40,7 @@ func readHello(r io.Reader) (h hello, err error) {
 	return h, err
 }
 
-// A signal is one byte on the control connection.
+// A signal is the first byte of a message on the control connection, and most often all of it.
 type signal byte
 
 const (
@@ -49,6 +49,10 @@ const (
 	signalPaused signal = 'p'
 	// The listener asks the dialler for one more connection to call on.
 	signalWant signal = 'w'
+	// Either end sounds the link, and the other answers. Each is followed by an echo;
+	// a sounding fills in only Sent.
+	signalSounding signal = 's'
+	signalEcho     signal = 'e'
 	// The listener says why it refuses the link, and closes it.
 	signalNotInTreaty signal = 't'
 	signalWrongKey    signal = 'k'

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"entente/internal/host"
+	"entente/internal/route"
 	"entente/internal/rpc"
 )
 
@@ -29,7 +31,11 @@ type link struct {
 	end       context.CancelCauseFunc
 	transport *http.Transport
 	pool      pool
+	began     time.Time
 	turns     precedence
+	pacer     *pacer
+	sound     atomic.Bool          // a sounding is to be sent
+	answer    atomic.Pointer[echo] // to be sent
 	received  atomic.Int64
 	ordered   atomic.Int64  // connections being dialled
 	wanted    atomic.Int64  // connections to ask the dialler for
@@ -51,8 +57,9 @@ func (g *Gateway) newLink(ctx context.Context, peer rpc.Peer, certificate *x509.
 	defer g.mu.Unlock()
 	l := &link{
 		g: g, partner: g.partners[peer.Network], peer: peer, certificate: certificate, target: target,
-		speak: make(chan struct{}, 1),
+		speak: make(chan struct{}, 1), began: time.Now(), pacer: newPacer(),
 	}
+	l.sound.Store(true) // for the round trip
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.pool.stock = g.Pool
 	l.transport = &http.Transport{
@@ -212,6 +219,23 @@ func (l *link) awaitOpen(ctx context.Context) (context.Context, error) {
 			return nil, l.errShut()
 		}
 	}
+}
+
+// takeTurn makes one write of n bytes of the answer to a partner's call.
+func (l *link) takeTurn(ctx context.Context, method string, n int, write func() error) error {
+	if method != route.BacklogCall {
+		l.pacer.charge(n)
+		return l.turns.send(ctx, method, write)
+	}
+	wait, sound := l.pacer.book(n)
+	if sound {
+		l.sound.Store(true)
+		l.wake()
+	}
+	if wait > 0 && !host.Sleep(ctx, min(wait, longestWait)) {
+		return context.Cause(ctx)
+	}
+	return l.turns.send(ctx, method, write)
 }
 
 // pick returns one of the open links to a partner, taking them in turn.

@@ -29,11 +29,10 @@ type precedence struct {
 
 // send makes one write of the answer to a call, in its turn.
 func (p *precedence) send(ctx context.Context, method string, write func() error) error {
-	switch {
-	case p == nil:
-	case method == route.LiveCall:
+	switch method {
+	case route.LiveCall:
 		defer p.note()()
-	case method == route.BacklogCall:
+	case route.BacklogCall:
 		for start := time.Now(); p.behind() && time.Since(start) < longestWait; {
 			if !host.Sleep(ctx, held) {
 				return context.Cause(ctx)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"entente/internal/host"
+	"entente/internal/socket"
 )
 
 // A Side is one end of a link, and names the direction that leads away from it.
@@ -105,6 +106,11 @@ func (l *Link) carry(from Side, near net.Conn, target string) {
 		return
 	}
 	defer far.Close()
+	if !far.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
+		// On a real network the relay sends in its gateway's place, so it must not hold megabytes either.
+		socket.Tune(far)
+		_ = near.(*net.TCPConn).SetReadBuffer(64 << 10) // fails only if closed
+	}
 	defer context.AfterFunc(ctx, func() { near.Close(); far.Close() })()
 	var both sync.WaitGroup
 	both.Go(func() { out.relay(ctx, hangUp, far, near) })

@@ -80,7 +80,9 @@ func (j job) spans() []frontier.Span {
 }
 
 // take removes and claims about budget records, or returns nil if none can be asked for now.
-func (s *Store) take(b *backlog, budget int) (j job) {
+func (s *Store) take(b *backlog, budget int) job { return s.takeSome(b, budget, false) }
+
+func (s *Store) takeSome(b *backlog, budget int, onlyNews bool) (j job) {
 	const mostSpans = 512
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -98,7 +100,7 @@ func (s *Store) take(b *backlog, budget int) (j job) {
 	}
 	now := time.Now()
 	b.wants = slices.DeleteFunc(b.wants, func(w want) bool {
-		if budget <= 0 || len(j) >= mostSpans || w.after.After(now) {
+		if budget <= 0 || len(j) >= mostSpans || w.after.After(now) || onlyNews && !w.news {
 			return false
 		}
 		// A span that has failed goes alone, so that it holds up no other.
@@ -113,7 +115,7 @@ func (s *Store) take(b *backlog, budget int) (j job) {
 	})
 	// Whoever claimed what is left may never deliver: a partner can offer another's log and then dawdle.
 	const claimPatience = time.Minute
-	if i := slices.IndexFunc(b.wants, func(w want) bool { return now.Sub(w.after) > claimPatience }); i >= 0 && j == nil {
+	if i := slices.IndexFunc(b.wants, func(w want) bool { return now.Sub(w.after) > claimPatience }); i >= 0 && j == nil && !onlyNews {
 		w := b.wants[i]
 		b.wants = slices.Delete(b.wants, i, i+1)
 		for _, w.span = range s.ledger.Lacks(w.span) {

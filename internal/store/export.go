@@ -31,14 +31,23 @@ type watchRequest struct {
 type bulletin struct {
 	_      struct{} `cbor:",toarray"`
 	Blocks []block.Block
+	Bundle *block.Bundle // more blocks
 	Offers []frontier.Span
 	// At, unless zero, is a time before which all that the sender's network saved
 	// in these partitions has been sent or offered.
 	At point
 }
 
+func (b *bulletin) seals() int {
+	if b.Bundle == nil {
+		return len(b.Blocks)
+	}
+	return len(b.Blocks) + len(b.Bundle.Blocks)
+}
+
 const (
 	heartbeat   = 2500 * time.Millisecond
+	longestGap  = 750 * time.Millisecond
 	watchWindow = 1 << 20
 )
 
@@ -50,6 +59,7 @@ type export struct {
 	// those that it gets directly are only mentioned now and then, in case it has lost any.
 	prompt, rest []frontier.Frontier
 	restAt       time.Time
+	recent       []frontier.Span // left out of the first bulletin, to be enclosed in the second
 }
 
 func (e *export) isPrompt(log frontier.Log) bool {
@@ -80,7 +90,7 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 			return err
 		}
 		// Each block costs a signature, so a busy stream waits to make them larger.
-		gap := min(50*time.Millisecond+time.Duration(len(b.Blocks))*5*time.Millisecond, time.Second)
+		gap := min(50*time.Millisecond+time.Duration(b.seals())*5*time.Millisecond, longestGap)
 		limit := heartbeat
 		if n == 0 || b.At == (point{}) {
 			limit = 200 * time.Millisecond
@@ -122,7 +132,8 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 	if first {
 		e.prompt, e.rest = make([]frontier.Frontier, len(parts)), make([]frontier.Frontier, len(parts))
 	}
-	var fresh []frontier.Span
+	fresh := e.recent
+	e.recent = nil
 	for i, p := range parts {
 		shared := s.frontier(p, isShared)
 		prompt := shared.Only(e.isPrompt)
@@ -139,6 +150,11 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 			e.rest[i], e.restAt = rest, time.Now()
 		}
 	}
+	if first {
+		if b.Offers, e.recent = s.splitRecent(b.Offers); len(e.recent) > 0 {
+			b.At = point{}
+		}
+	}
 	if err := e.enclose(&b, fresh); err != nil {
 		return b, err
 	}
@@ -150,7 +166,7 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 }
 
 // enclose puts small home spans into a bulletin, urgent first, and offers the rest.
-func (e *export) enclose(b *bulletin, fresh []frontier.Span) error {
+func (e *export) enclose(b *bulletin, fresh []frontier.Span) (err error) {
 	room := 2 << 20
 	slices.SortStableFunc(fresh, func(x, y frontier.Span) int { return int(x.Log.Lane) - int(y.Log.Lane) })
 	for _, span := range fresh {
@@ -166,5 +182,6 @@ func (e *export) enclose(b *bulletin, fresh []frontier.Span) error {
 			b.Blocks, room = append(b.Blocks, forLink(block)), room-len(block.Body)
 		}
 	}
-	return nil
+	b.Bundle, b.Blocks, err = block.Tie(b.Blocks)
+	return err
 }

@@ -11,13 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"entente/internal/block"
 	"entente/internal/column"
 	"entente/internal/frontier"
 	"entente/internal/route"
 	"entente/internal/rpc"
+	"entente/internal/wire"
 )
 
 // callFetch streams the blocks that cover some spans, at home and between
@@ -37,6 +36,7 @@ type fetchHeader struct {
 	Block        block.Block // without its body
 	Size, Offset int
 	Hash         uint64
+	Bundled      bool // the body is a block.Bundle, and Block has only the first of its spans
 }
 
 func (s *Store) serveHomeFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
@@ -62,7 +62,7 @@ func checkExportable(spans []frontier.Span) error {
 }
 
 func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, export bool) error {
-	out := bufio.NewWriterSize(w, 32<<10)
+	out := &fetchWriter{Writer: bufio.NewWriterSize(w, 32<<10), resume: req.Resume, small: map[string][]block.Block{}}
 	for _, asked := range req.Spans {
 		for _, span := range s.ledger.Split([]frontier.Span{asked}) {
 			if err := ctx.Err(); err != nil {
@@ -75,22 +75,17 @@ func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, e
 			}
 			for _, b := range blocks {
 				if export {
-					b = forLink(b)
+					err = out.export(forLink(b))
+				} else {
+					err = out.send(b, false)
 				}
-				body := b.Body
-				b.Body = nil
-				h := fetchHeader{Block: b, Size: len(body), Hash: xxh3.Hash(body)}
-				h.Offset = min(max(req.Resume[h.Hash], 0), h.Size)
-				if err := rpc.Send(out, h); err != nil {
-					return err
-				}
-				if _, err := out.Write(body[h.Offset:]); err != nil {
+				if err != nil {
 					return err
 				}
 			}
 		}
 	}
-	return out.Flush()
+	return out.finish()
 }
 
 // forLink leaves out of a block's seal what the receiver will compute anyway.
@@ -118,8 +113,8 @@ func (s *Store) fetch(ctx context.Context, from rpc.Endpoint, spans []frontier.S
 	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
 	var blocks []block.Block
 	for records, size := 0, 0; ; {
-		b, err := s.readBlock(in, spans, resume)
-		if err == nil {
+		more, err := s.readBlocks(in, spans, resume)
+		for _, b := range more {
 			blocks, records, size = append(blocks, b), records+b.Span.Len(), size+len(b.Body)+len(b.Positions)
 		}
 		if len(blocks) > 0 && (err != nil || records >= largestJob/2 || size >= pageBytes) {
@@ -136,25 +131,39 @@ func (s *Store) fetch(ctx context.Context, from rpc.Endpoint, spans []frontier.S
 	}
 }
 
-func (s *Store) readBlock(in io.Reader, asked []frontier.Span, resume map[uint64][]byte) (block.Block, error) {
+// readBlocks reads one block, or one bundle.
+func (s *Store) readBlocks(in io.Reader, asked []frontier.Span, resume map[uint64][]byte) ([]block.Block, error) {
 	var h fetchHeader
 	if err := rpc.Receive(in, &h); err != nil {
-		return block.Block{}, err
+		return nil, err
+	}
+	unwanted := func(b block.Block) bool {
+		return !slices.ContainsFunc(asked, func(s frontier.Span) bool { return s.Log == b.Span.Log && s.Range.Within(b.Span.Range).Len() > 0 })
 	}
 	b, start := h.Block, resume[h.Hash]
-	wanted := slices.ContainsFunc(asked, func(s frontier.Span) bool { return s.Log == b.Span.Log && s.Range.Within(b.Span.Range).Len() > 0 })
-	if !wanted || h.Offset != len(start) || h.Offset > h.Size || h.Size > 2*column.MaxPlain {
-		return b, fmt.Errorf("%w: block %s was not asked for, or has an impossible size", rpc.ErrRefused, b.Span)
+	if unwanted(b) || h.Offset != len(start) || h.Offset > h.Size || h.Size > 2*column.MaxPlain {
+		return nil, fmt.Errorf("%w: block %s was not asked for, or has an impossible size", rpc.ErrRefused, b.Span)
 	}
 	const trustedSize = 4 << 20
 	body := bytes.NewBuffer(append(make([]byte, 0, min(h.Size, trustedSize)+bytes.MinRead), start...))
 	_, err := body.ReadFrom(io.LimitReader(in, int64(h.Size-h.Offset)))
 	if b.Body = body.Bytes(); len(b.Body) < h.Size {
 		s.partials.set(b.Span, h.Hash, b.Body)
-		return b, fmt.Errorf("block %s: %w", b.Span, errors.Join(io.ErrUnexpectedEOF, err))
+		return nil, fmt.Errorf("block %s: %w", b.Span, errors.Join(io.ErrUnexpectedEOF, err))
 	}
 	s.partials.set(b.Span, h.Hash, nil)
-	return b, nil
+	if !h.Bundled {
+		return []block.Block{b}, nil
+	}
+	var bundle block.Bundle
+	if wire.Unmarshal(b.Body, &bundle) != nil || slices.ContainsFunc(bundle.Blocks, unwanted) {
+		return nil, fmt.Errorf("%w: the bundle of %s has blocks that were not asked for", rpc.ErrRefused, b.Span)
+	}
+	blocks, err := bundle.Untie()
+	if err != nil {
+		return nil, fmt.Errorf("%w: the bundle of %s: %w", rpc.ErrRefused, b.Span, err)
+	}
+	return blocks, nil
 }
 
 // keep stores blocks that are known to be good.

@@ -166,6 +166,8 @@ func FuzzPartnerAnswers(f *testing.F) {
 	_ = rpc.Send(&fetched, header)
 	f.Add(append(fetched.Bytes(), t.genuine.Body...))
 	f.Add(wire.MustMarshal(bulletin{Blocks: []block.Block{t.genuine}, Offers: []frontier.Span{t.own}, At: point{Era: 1, MS: 1}}))
+	bundle, _, _ := block.Tie([]block.Block{t.genuine, t.genuine})
+	f.Add(wire.MustMarshal(bulletin{Bundle: bundle}))
 	f.Add(wire.MustMarshal(archive.Entry{Block: &t.genuine}))
 	f.Add(wire.MustMarshal(archive.Entry{Inventory: inventory.Sign(t.Identity, sharedOf("tessaly"), 1, 1, []frontier.Span{t.own})}))
 	from := rpc.Endpoint{Transport: noNetwork{}, URL: "https://gateway"}
@@ -173,12 +175,14 @@ func FuzzPartnerAnswers(f *testing.F) {
 		if b := (bulletin{}); wire.Unmarshal(message, &b) == nil {
 			se := &session{importer: &importer{store: t.Store, partner: "tessaly"}, plan: plan{parts: allPartitions(), losses: make([]int, record.Partitions)}}
 			se.begin()
+			tied, _ := b.Bundle.Untie()
+			b.Blocks = append(b.Blocks, tied...)
 			_ = se.receive(from, b, true)
 			t.take(&se.importer.backlog, largestJob)
 			t.claims = claims{}
 		}
-		if b, err := t.readBlock(bytes.NewReader(message), []frontier.Span{t.genuine.Span}, nil); err == nil {
-			_ = t.admit("tessaly", from, []block.Block{b}, func() {})
+		if blocks, err := t.readBlocks(bytes.NewReader(message), []frontier.Span{t.genuine.Span}, nil); err == nil {
+			_ = t.admit("tessaly", from, blocks, func() {})
 		}
 		if e := (archive.Entry{}); wire.Unmarshal(message, &e) == nil {
 			var file bytes.Buffer

@@ -171,9 +171,9 @@ func (im *importer) dispatch(ctx context.Context) {
 	}
 }
 
-// streamsPerLink is enough to hide round trips and ride out loss, yet leaves
-// new reports a fair share of the link.
-const streamsPerLink = 6
+// streamsPerLink is enough to hide round trips and ride out loss. Each one more
+// adds to what TCP sends in a burst after a stall, which new reports queue behind.
+const streamsPerLink = 4
 
 func (im *importer) startJob() bool {
 	s := im.store
@@ -189,10 +189,11 @@ func (im *importer) startJob() bool {
 	for _, n := range im.load {
 		inFlight += n
 	}
-	if inFlight >= slots {
+	// News has one slot more, so that it does not wait for a large fetch to end.
+	if inFlight > slots {
 		return false
 	}
-	j := s.take(&im.backlog, min(max(records/(2*slots), largestJob/8), largestJob))
+	j := s.takeSome(&im.backlog, min(max(records/(2*slots), largestJob/8), largestJob), inFlight == slots)
 	if j == nil {
 		return false
 	}

@@ -137,6 +137,11 @@ func readBulletins(ctx context.Context, in *zstd.Decoder) (<-chan bulletin, *err
 			if *failure = rpc.Receive(in, &b); *failure != nil {
 				return
 			}
+			tied, err := b.Bundle.Untie()
+			if *failure = err; err != nil {
+				return
+			}
+			b.Blocks, b.Bundle = append(b.Blocks, tied...), nil
 			select {
 			case inbox <- b:
 			case <-ctx.Done():

@@ -67,6 +67,7 @@ type Store struct {
 	claims    claims
 	admitting claims // what is between being checked and being held
 	partials  partials
+	earlier   earlier
 	judging   judging
 	activity  activity
 	censuses  [record.Partitions]census
@@ -144,7 +145,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.stop)()
 	var wg sync.WaitGroup
-	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runSettleMap, s.runNotes, s.runRelayed, s.runKnown} {
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runSettleMap, s.runNotes, s.runRelayed, s.runKnown, s.runRecent} {
 		wg.Go(loop)
 	}
 	wg.Wait()

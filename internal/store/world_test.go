@@ -32,6 +32,7 @@ import (
 type world struct {
 	*testing.T
 	net      *memnet.Net
+	between  memnet.Path // the gateways
 	networks []*network
 	running  sync.WaitGroup
 }
@@ -58,7 +59,14 @@ type machine struct {
 func inWorld(t *testing.T, story func(w *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, net: memnet.New(1, func(string, string) memnet.Path { return memnet.Path{Delay: 500 * time.Microsecond} })}
+		near := memnet.Path{Delay: 500 * time.Microsecond}
+		w := &world{T: t, between: near}
+		w.net = memnet.New(1, func(from, to string) memnet.Path {
+			if strings.HasSuffix(from, "-gateway") && strings.HasSuffix(to, "-gateway") {
+				return w.between
+			}
+			return near
+		})
 		defer func() {
 			for _, n := range w.networks {
 				n.clients.Kill()

@@ -1,4 +1,4 @@
-package gateway
+package socket
 
 import (
 	"net"
@@ -11,17 +11,17 @@ import (
 // time. They delay whatever is written next, and are wasted if the link drops.
 const unsentLimit = 64 << 10
 
-// tune asks for BBR, which does not take a radio link's losses for congestion,
+// Tune asks for BBR, which does not take a radio link's losses for congestion,
 // and for a short send queue. A kernel that lacks either keeps its default.
-func tune(c net.Conn) {
+func Tune(c net.Conn) {
 	control(c, func(fd int) {
 		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 	})
 }
 
-// tcpProgress returns the bytes that the far kernel has acknowledged, and the round trip.
-func tcpProgress(c net.Conn) (acked uint64, roundTrip time.Duration) {
+// Progress returns the bytes that the far kernel has acknowledged, and the round trip.
+func Progress(c net.Conn) (acked uint64, roundTrip time.Duration) {
 	control(c, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			acked, roundTrip = info.Bytes_acked, time.Duration(info.Rtt)*time.Microsecond

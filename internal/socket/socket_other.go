@@ -1,0 +1,14 @@
+//go:build !linux
+
+package socket
+
+import (
+	"net"
+	"time"
+)
+
+// Tune does nothing here.
+func Tune(net.Conn) {}
+
+// Progress knows nothing here.
+func Progress(net.Conn) (acked uint64, roundTrip time.Duration) { return 0, 0 }

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"bufio"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/block"
+	"entente/internal/rpc"
+	"entente/internal/wire"
+)
+
+const (
+	// A block of fewer records than tinyBlock crosses a link in a bundle. A larger
+	// one gains too little to be worth unpacking and packing at both ends.
+	tinyBlock = 512
+	// A bundle is sent once it has bundleRecords, so that a link that drops loses little.
+	bundleRecords = 8192
+)
+
+// A fetchWriter writes the answer to a fetch.
+type fetchWriter struct {
+	*bufio.Writer
+	resume map[uint64]int
+	small  map[string][]block.Block // by origin, waiting for a bundle
+}
+
+// export sends a block to a partner, now or with others.
+func (w *fetchWriter) export(b block.Block) error {
+	if b.Span.Len() >= tinyBlock {
+		return w.send(b, false)
+	}
+	origin, records := b.Span.Log.Origin, 0
+	w.small[origin] = append(w.small[origin], b)
+	for _, waiting := range w.small[origin] {
+		records += waiting.Span.Len()
+	}
+	if records < bundleRecords {
+		return nil
+	}
+	return w.sendSmall(origin)
+}
+
+func (w *fetchWriter) sendSmall(origin string) error {
+	bundle, loose, err := block.Tie(w.small[origin])
+	if delete(w.small, origin); bundle != nil {
+		err = w.send(block.Block{Span: bundle.Blocks[0].Span, Body: wire.MustMarshal(bundle)}, true)
+	}
+	for i := 0; i < len(loose) && err == nil; i++ {
+		err = w.send(loose[i], false)
+	}
+	return err
+}
+
+func (w *fetchWriter) send(b block.Block, bundled bool) error {
+	body := b.Body
+	b.Body = nil
+	h := fetchHeader{Block: b, Size: len(body), Hash: xxh3.Hash(body), Bundled: bundled}
+	h.Offset = min(max(w.resume[h.Hash], 0), h.Size)
+	if err := rpc.Send(w, h); err != nil {
+		return err
+	}
+	_, err := w.Write(body[h.Offset:])
+	return err
+}
+
+func (w *fetchWriter) finish() error {
+	for _, origin := range slices.Sorted(maps.Keys(w.small)) {
+		if err := w.sendSmall(origin); err != nil {
+			return err
+		}
+	}
+	return w.Flush()
+}
