@@ -93,7 +93,7 @@ func (p *peer) note(err error) {
 func (p *peer) probe() {
 	const gapWhenFailed = 100 * time.Millisecond
 	slack := p.store.slack()
-	_, _, rest := p.pace() // a peer is not quiet for want of being called
+	rest := p.pace().beat // a peer is not quiet for want of being called
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()

@@ -85,24 +85,6 @@ func (s *Store) save(ctx context.Context, records []record.Record, parts []recor
 	}.run(ctx, partitionsWhere(func(p record.Partition) bool { return present[p] }))
 }
 
-// pace says how many calls go to a writer at once; the rest wait, and go together.
-// A batch spreads thinly over a large network, so there a call that was part of a
-// rush is also followed by a rest. Otherwise the calls would only grow once they
-// had used up every store's processor, and the busiest store would set the rate.
-func (p *peer) pace() (inFlight, rush int, rest time.Duration) {
-	switch stores := len(p.store.layout().now.Stores); {
-	case stores <= fewStores:
-		return 3, 0, 0
-	case p.self():
-		return 2, 128, time.Duration(stores) * 3 * time.Millisecond
-	default:
-		return 1, 4, time.Duration(stores) * 7 * time.Millisecond
-	}
-}
-
-// fewStores is the size of network up to which writes arrive in few, large calls.
-const fewStores = 5
-
 // linger is how long a call in a small network waits for more of a crowd. Without
 // it, the quicker writes are, the more each pays for calls and syncs of its own.
 func (p *peer) linger() time.Duration {
@@ -129,6 +111,7 @@ type outbox struct {
 	size    int
 	records int
 	senders int
+	beat    beat
 
 	underWay  int       // errands, in the queue or in calls
 	crowded   time.Time // when they last were a crowd
@@ -160,7 +143,7 @@ func (o *outbox) send(to *peer, e *errand) error {
 	if o.underWay++; o.underWay >= crowdSize {
 		o.crowded = time.Now()
 	}
-	if inFlight, _, _ := to.pace(); o.senders < inFlight && (!o.lingering || o.records >= fullCall) {
+	if o.senders < to.pace().inFlight && (!o.lingering || o.records >= fullCall) {
 		o.senders++
 		go o.drain(to)
 	}
@@ -170,7 +153,8 @@ func (o *outbox) send(to *peer, e *errand) error {
 func (o *outbox) drain(to *peer) {
 	host.GrowStack()
 	for done := 0; o.gather(to, done); {
-		errands, n := o.take()
+		o.rest(to)
+		errands, n := o.take(to.pace())
 		if done = len(errands); done == 0 {
 			continue
 		}
@@ -181,7 +165,6 @@ func (o *outbox) drain(to *peer) {
 				records, parts = append(records, e.records...), append(parts, e.parts...)
 			}
 		}
-		start := time.Now()
 		left, err := to.write(records, parts)
 		outcome := writeOutcome{err: err}
 		if err != nil {
@@ -189,9 +172,6 @@ func (o *outbox) drain(to *peer) {
 		}
 		for _, e := range errands {
 			e.done <- outcome
-		}
-		if _, rush, rest := to.pace(); rest > 0 && n >= rush {
-			host.Sleep(to.store.ctx, rest-time.Since(start))
 		}
 	}
 }
@@ -221,8 +201,20 @@ func (o *outbox) gather(to *peer, done int) bool {
 	return true
 }
 
+// rest waits for the next beat of a rush, unless a whole call is waiting.
+func (o *outbox) rest(to *peer) {
+	for {
+		o.mu.Lock()
+		wait, full := o.beat.wait(to.pace()), o.size >= writeBytes
+		o.mu.Unlock()
+		if wait <= 0 || full || !host.Sleep(to.store.ctx, wait) {
+			return
+		}
+	}
+}
+
 // take returns the next call's errands.
-func (o *outbox) take() (errands []*errand, records int) {
+func (o *outbox) take(p pace) (errands []*errand, records int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for size := 0; len(o.queue) > 0 && size < writeBytes; {
@@ -234,6 +226,7 @@ func (o *outbox) take() (errands []*errand, records int) {
 			errands, records, size = append(errands, e), records+len(e.records), size+e.size
 		}
 	}
+	o.beat.add(p, records)
 	return errands, records
 }
 

@@ -56,14 +56,14 @@ func (s *Store) serveWrite(_ context.Context, req writeRequest) (writeReply, err
 // writeTogether is write. It joins what other stores have sent, or
 // each of their small calls would cost a sync and a call to every replica.
 func (s *Store) writeTogether(records []record.Record, parts []record.Partition) ([]record.Partition, error) {
-	if len(s.layout().now.Stores) <= fewStores && len(records) >= fullCall {
+	self := s.peer(s.name)
+	if self.pace().beat == 0 && len(records) >= fullCall {
 		return s.write(records, parts)
 	}
 	e := &errand{records: records, parts: parts, done: make(chan writeOutcome, 1)}
 	for i := range records {
 		e.size += column.Size(&records[i])
 	}
-	self := s.peer(s.name)
 	if err := self.writes.send(self, e); err != nil {
 		return parts, err
 	}
