@@ -73,7 +73,7 @@ func (r *Report) printMerge(m *Merge, line lineFunc) {
 	line("processor", "stores %.1f core-seconds, gateways %.1f", m.StoreCPUSeconds, m.GatewayCPUSeconds)
 	line("memory", "largest store %d MiB (peak %d), gateway %d", m.StoreMemory>>20, m.StorePeakMemory>>20, m.GatewayPeakMemory>>20)
 	// A store of a larger network holds only its share of the three copies.
-	held := r.Observations * int64(min(3, r.Stores)) / int64(r.Stores)
+	held := r.Storm.Observations * int64(min(3, r.Stores)) / int64(r.Stores)
 	line("disk", "largest store %d MiB, or %.1f bytes an observation", m.StoreDisk>>20, share(m.StoreDisk, held))
 }
 
