@@ -78,7 +78,7 @@ func (m Method[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context
 	})
 }
 
-func post(ctx context.Context, to Endpoint, name string, req any) (*http.Response, error) {
+func post[Req any](ctx context.Context, to Endpoint, name string, req Req) (*http.Response, error) {
 	b, err := wire.Marshal(req)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
@@ -86,6 +86,10 @@ func post(ctx context.Context, to Endpoint, name string, req any) (*http.Respons
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL+Version+name, bytes.NewReader(b))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if l, ok := any(&req).(laden); ok {
+		r.ContentLength, r.GetBody = l.cargo().after(b)
+		r.Body, _ = r.GetBody()
 	}
 	// Neither header is sent. The second lets net/http resend a call that met a
 	// kept-alive connection which had died.
@@ -117,7 +121,11 @@ func handle[Req any](mux *http.ServeMux, name string, serve func(context.Context
 // readMessage decodes all of r. A declared size is only a hint, so that a
 // caller must really send the bytes that it makes this node hold.
 func readMessage(r io.Reader, size int64, into any) error {
-	const trustedSize = 4 << 20
+	trustedSize := int64(4 << 20)
+	l, hasCargo := into.(laden)
+	if hasCargo {
+		trustedSize *= 4
+	}
 	if size > MaxMessage {
 		return errTooLarge
 	}
@@ -128,5 +136,10 @@ func readMessage(r io.Reader, size int64, into any) error {
 	if buf.Len() > MaxMessage {
 		return errTooLarge
 	}
-	return wire.Unmarshal(buf.Bytes(), into)
+	if !hasCargo {
+		return wire.Unmarshal(buf.Bytes(), into)
+	}
+	rest, err := wire.UnmarshalFirst(buf.Bytes(), into)
+	l.cargo().Load(rest)
+	return err
 }

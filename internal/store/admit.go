@@ -10,7 +10,6 @@ import (
 	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/frontier"
-	"entente/internal/gist"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -122,41 +121,4 @@ func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block, e
 		return nil, fmt.Errorf("%w: %w", errBadBlock, err)
 	}
 	return newest, nil
-}
-
-type putRequest struct {
-	Map    int
-	Blocks []block.Block
-	Gists  []*gist.Gist // of each block, or nil
-}
-
-func (req *putRequest) add(b block.Block) {
-	// Where few claims are superseded, sending a gist costs more than unpacking the block.
-	const mostTimesBody = 3
-	if b.Gist.Size() > mostTimesBody*len(b.Body) {
-		b.Gist = nil
-	}
-	req.Blocks, req.Gists = append(req.Blocks, b), append(req.Gists, b.Gist)
-}
-
-const callPut rpc.Method[putRequest, receipt] = "store/put"
-
-// servePut takes blocks that a home store has verified, and does not verify them again.
-func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
-	if req.Map > s.layout().version() {
-		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
-	}
-	spans := make([]frontier.Span, len(req.Blocks))
-	for i, b := range req.Blocks {
-		if spans[i] = b.Span; i < len(req.Gists) {
-			req.Blocks[i].Gist = req.Gists[i]
-		}
-	}
-	// The importer may lack a history that a majority holds.
-	for i := range req.Blocks {
-		if err := s.checkHistory(&req.Blocks[i]); err != nil {
-			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
-		}
-	}
-	return s.accept(req.Map, spans, func() error { return s.keep(req.Blocks) })
 }

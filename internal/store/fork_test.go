@@ -38,7 +38,7 @@ func TestAReplicaRefusesASecondHistoryFromItsImporter(t *testing.T) {
 		to := rpc.Endpoint{Transport: w.net.Start("", victim.identity().Proof.Peer()), URL: "https://" + victim.stores[1].name + ":1"}
 		put := func(b block.Block) error {
 			version := victim.stores[0].Board.State().Map(victim.name).Version
-			_, err := store.CallPut.Call(w.Context(), to, store.PutRequest{Map: version, Blocks: []block.Block{b}})
+			_, err := store.CallPut.Call(w.Context(), to, store.NewPut(version, b))
 			return err
 		}
 		w.must(put(first))

@@ -1,5 +1,7 @@
 package store
 
+import "entente/internal/block"
+
 // The wire messages, for tests that play a partner. Those run whole nodes, and so are outside the package.
 type (
 	Bulletin         = bulletin
@@ -7,7 +9,6 @@ type (
 	WatchRequest     = watchRequest
 	FetchRequest     = fetchRequest
 	FetchHeader      = fetchHeader
-	PutRequest       = putRequest
 	InventoryRequest = inventoryRequest
 )
 
@@ -18,3 +19,9 @@ const (
 	CallPut       = callPut
 	MostStreams   = mostStreams
 )
+
+func NewPut(version int, b block.Block) putRequest { //nolint:revive // only tests see it
+	req := putRequest{Map: version}
+	req.add(b)
+	return req
+}

@@ -33,3 +33,6 @@ func MustMarshal(v any) []byte { return must(Marshal(v)) }
 
 // Unmarshal decodes b into v, within fixed bounds on depth and count.
 func Unmarshal(b []byte, v any) error { return decoder.Unmarshal(b, v) }
+
+// UnmarshalFirst is Unmarshal for the first item of b. It returns what follows.
+func UnmarshalFirst(b []byte, v any) (rest []byte, err error) { return decoder.UnmarshalFirst(b, v) }

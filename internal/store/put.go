@@ -1,0 +1,73 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/gist"
+	"entente/internal/rpc"
+)
+
+// callPut gives a replica blocks that a home store has verified. It does not verify them again.
+const callPut rpc.Method[putRequest, receipt] = "store/put"
+
+type putRequest struct {
+	rpc.Cargo `cbor:"-"` // each parcel's body, then its runs
+	Map       int
+	Parcels   []parcel
+}
+
+// A parcel is a block and its gist, without the bulk of either.
+type parcel struct {
+	_          struct{} `cbor:",toarray"`
+	Block      block.Block
+	Gist       gist.Gist // zero for none
+	Body, Runs int       // their sizes
+}
+
+func (req *putRequest) add(b block.Block) {
+	// Where few claims are superseded, sending a gist costs more than unpacking the block.
+	const mostTimesBody = 3
+	p := parcel{Block: b}
+	if b.Gist != nil && b.Gist.Size() <= mostTimesBody*len(b.Body) {
+		p.Gist = *b.Gist
+	}
+	req.Load(b.Body)
+	req.Load(p.Gist.Runs)
+	p.Body, p.Runs, p.Block.Body, p.Gist.Runs = len(b.Body), len(p.Gist.Runs), nil, nil
+	req.Parcels = append(req.Parcels, p)
+}
+
+func (req *putRequest) blocks() (blocks []block.Block, err error) {
+	for _, p := range req.Parcels {
+		body, hasBody := req.Unload(p.Body)
+		runs, hasRuns := req.Unload(p.Runs)
+		if !hasBody || !hasRuns {
+			return nil, fmt.Errorf("%w: %s is cut short", rpc.ErrRefused, p.Block.Span)
+		}
+		p.Block.Body, p.Gist.Runs, p.Block.Gist = body, runs, &p.Gist
+		blocks = append(blocks, p.Block)
+	}
+	return blocks, nil
+}
+
+func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
+	blocks, err := req.blocks()
+	if err != nil {
+		return receipt{}, err
+	}
+	if req.Map > s.layout().version() {
+		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
+	}
+	spans := make([]frontier.Span, len(blocks))
+	for i := range blocks {
+		// The importer may lack a history that a majority holds.
+		if err := s.checkHistory(&blocks[i]); err != nil {
+			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		}
+		spans[i] = blocks[i].Span
+	}
+	return s.accept(req.Map, spans, func() error { return s.keep(blocks) })
+}
