@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Cargo, embedded in a request, is bytes that follow its CBOR as they are.
+// Cargo is bytes that follow, as they are, the CBOR of a request that embeds it.
 // Inside the CBOR, megabytes would be copied three more times.
 type Cargo struct{ parts [][]byte }
 
