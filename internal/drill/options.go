@@ -75,8 +75,8 @@ func (o *Options) complete() error {
 		return errors.New("--sources, --history, --sample or --burst is out of range")
 	case (o.Again || o.Profile) && o.Dir == "":
 		return errors.New("--again and --profile need --dir")
-	case len(o.Hosts) > 0 && (o.Again || o.Faults):
-		return errors.New("--again and --faults run on one machine; across machines, give --link a list, or use --soak")
+	case len(o.Hosts) > 0 && o.Faults:
+		return errors.New("--faults runs on one machine; across machines, use --soak")
 	case o.Faults && (o.Again || len(o.Link) > 1 || o.History > 0 || o.KillStore || o.PauseStore || o.KillGateway || o.PauseEvery > 0):
 		return errors.New("--faults runs one storm and one merge, and chooses its own faults")
 	case (o.Faults || o.KillStore || o.PauseStore) && o.Stores < 3:
