@@ -56,7 +56,7 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 	var mu sync.Mutex
 	found := check.NewFindings()
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(max(2, runtime.GOMAXPROCS(0)/2))
+	workers.SetLimit(max(3, runtime.GOMAXPROCS(0)/2))
 	for p := a.Index; p < record.Partitions; p += a.Count {
 		workers.Go(func() error {
 			reader := operator.As(network.Access.Token) // each favours another store
