@@ -358,6 +358,10 @@ func TestHalvesOfALargeNetworkRejoin(t *testing.T) {
 		divide(memnet.Silent)
 		time.Sleep(2 * time.Minute)
 		a, b := stores[0].now(), stores[11].now()
+		// The first committee is whichever stores were up first, so either half may have kept the era.
+		if a.Era > b.Era {
+			a, b = b, a
+		}
 		divide(memnet.Whole)
 		time.Sleep(30 * time.Second)
 		for _, s := range stores {
