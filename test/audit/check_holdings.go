@@ -66,11 +66,12 @@ func owed(read *Read, d duty, report *Report) bool {
 
 // checkHoldings: each answer has all that it must, and nothing that it may not.
 func (c *checker) checkHoldings() {
+	censuses := c.censuses()
 	for _, read := range c.Reads {
 		duties := c.duties(read)
 		switch read.Kind {
 		case status:
-			c.checkCounts(read, duties)
+			c.checkCounts(read, duties, censuses)
 		case history, fact:
 			c.checkRows(read)
 			c.checkComplete(read, duties)
@@ -81,27 +82,40 @@ func (c *checker) checkHoldings() {
 	}
 }
 
-func (c *checker) checkCounts(read *Read, duties map[string]duty) {
-	least, most := map[string]int{}, map[string]int{}
-	for _, report := range c.sends {
-		if report.HomeOnly {
+// A census is when each of a network's shareable observations was first sent, and first saved, in order.
+type census struct{ sent, saved []time.Duration }
+
+func (c *checker) censuses() map[string]census {
+	all := map[string]census{}
+	for _, s := range c.sends {
+		if s.HomeOnly || len(s.Tries) == 0 {
 			continue
 		}
-		if owed(read, duties[report.Network], report.Report) {
-			least[report.Network] += report.count
+		n := all[s.Network]
+		n.sent = append(n.sent, slices.Repeat([]time.Duration{s.Tries[0].Start.Real}, s.count)...)
+		if at, saved := s.saved(); saved {
+			n.saved = append(n.saved, slices.Repeat([]time.Duration{at.Real}, s.count)...)
 		}
-		if sentBy(report.Report, read.End) {
-			most[report.Network] += report.count
-		}
+		all[s.Network] = n
 	}
+	for _, n := range all {
+		slices.Sort(n.sent)
+		slices.Sort(n.saved)
+	}
+	return all
+}
+
+func (c *checker) checkCounts(read *Read, duties map[string]duty, censuses map[string]census) {
 	for _, origin := range c.Networks {
+		least, _ := slices.BinarySearch(censuses[origin].saved, duties[origin].before)
+		most, _ := slices.BinarySearch(censuses[origin].sent, read.End.Real+1)
 		n := read.Answer.Counts[origin]
 		if d, bound := duties[origin]; bound {
-			c.expect(d.promise, n >= least[origin], "%v counts %d of %s (as of %v), but %d were saved before %v",
-				read, n, origin, read.Answer.Imports[origin].AsOf, least[origin], d.before)
+			c.expect(d.promise, n >= least, "%v counts %d of %s (as of %v), but %d were saved before %v",
+				read, n, origin, read.Answer.Imports[origin].AsOf, least, d.before)
 		}
 		if c.Alone {
-			c.expect(once, n <= most[origin], "%v counts %d of %s, but only %d shareable ones were sent", read, n, origin, most[origin])
+			c.expect(once, n <= most, "%v counts %d of %s, but only %d shareable ones were sent", read, n, origin, most)
 		}
 	}
 }
