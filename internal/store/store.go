@@ -85,7 +85,7 @@ func Provision(d host.Disk) error {
 
 // Open loads the store's directory.
 func Open(c Config) (*Store, error) {
-	const importRoom = 96 << 20
+	const importRoom = 32 << 20
 	s := &Store{
 		Config: c, home: c.Identity.Network, name: c.Identity.Node,
 		life:  frontier.NewLife(time.Now(), rand.Uint32()),
