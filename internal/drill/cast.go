@@ -29,8 +29,10 @@ import (
 const SwarmFlag = "--as-swarm"
 
 const (
-	defaultPort   = "7390"
-	swarmCapacity = 8000 // field nodes in a process: each needs a socket, and two while it fails over
+	defaultPort = "7390"
+	// Each field node needs a socket, and two while it fails over.
+	swarmSize     = 8000   // on the conductor's machine, where more swarms can be started
+	swarmCapacity = 17_000 // on a machine of its own, with 20,000 open files
 )
 
 // A cast is the processes that a conductor directs.
@@ -51,7 +53,7 @@ func gather(ctx context.Context, o *Options, dir string) (*cast, error) {
 	c, secret, perNetwork := new(cast), o.Secret, (o.Sources+swarmCapacity-1)/swarmCapacity
 	nodes := 0 // machines of each network that host a node
 	if len(o.Hosts) == 0 {
-		secret = rand.Text()
+		secret, perNetwork = rand.Text(), (o.Sources+swarmSize-1)/swarmSize
 	} else if nodes = o.Stores + o.Gateways; (len(o.Hosts)-1)/len(o.Networks)-nodes < perNetwork {
 		return nil, fmt.Errorf("--hosts needs at least %d machines: a conductor, and for each network %d nodes and %d swarms",
 			1+len(o.Networks)*(nodes+perNetwork), nodes, perNetwork)

@@ -14,7 +14,6 @@ import (
 
 	"entente/client"
 	"entente/internal/drill/check"
-	"entente/internal/storm"
 )
 
 // staleToken is the age at which a device that is about to observe fetches a
@@ -34,8 +33,8 @@ type Swarm struct {
 	operator *client.Client
 	devices  []*device
 
-	ahead chan [][]storm.Observation // each step's observations, by device
-	next  [][]storm.Observation
+	ahead chan *drafts // of each step
+	next  *drafts
 
 	saved atomic.Int64 // of the storm
 
@@ -55,7 +54,7 @@ type device struct {
 // NewSwarm returns a swarm that has no field nodes yet.
 func NewSwarm(w *World, share Share, clock *Clock) (s *Swarm, err error) {
 	n := &w.Networks[share.Network]
-	s = &Swarm{world: w, network: n, share: share, clock: clock, told: check.Tally{}, ahead: make(chan [][]storm.Observation)}
+	s = &Swarm{world: w, network: n, share: share, clock: clock, told: check.Tally{}, ahead: make(chan *drafts)}
 	s.operator, err = client.New(n.Access)
 	return s, err
 }
@@ -95,18 +94,13 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 // generate keeps two steps ahead of the uploads.
 func (s *Swarm) generate(ctx context.Context, devices int) {
 	defer close(s.ahead)
-	steps, made := s.world.Steps, make([][]storm.Observation, devices)
+	steps, made := s.world.Steps, newDrafts(devices)
 	finishStep := func() bool {
-		// A device is about as busy in one step as in the last.
-		next := make([][]storm.Observation, len(made))
-		for i := range next {
-			next[i] = make([]storm.Observation, 0, len(made[i])*5/4)
-		}
 		select {
 		case s.ahead <- made:
 		case <-ctx.Done():
 		}
-		steps, made = steps[1:], next
+		steps, made = steps[1:], newDrafts(devices)
 		return ctx.Err() == nil
 	}
 	for o := range s.network.Storm.Share(s.share.Index, s.share.Count) {
@@ -115,7 +109,7 @@ func (s *Swarm) generate(ctx context.Context, devices int) {
 				return
 			}
 		}
-		made[o.Source/s.share.Count] = append(made[o.Source/s.share.Count], *o)
+		made.add(o.Source/s.share.Count, o)
 	}
 	for len(steps) > 0 && finishStep() {
 		continue
@@ -130,25 +124,25 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 	if s.next, more = <-s.ahead; made == nil {
 		return fmt.Errorf("the storm has only %d steps", len(s.world.Steps))
 	}
-	load := func(d *device) int { return d.waiting + len(made[d.index/s.share.Count]) }
+	load := func(d *device) int { return d.waiting + len(made.byDevice[d.index/s.share.Count]) }
 	// The busiest go first, so that the step does not end waiting for them alone.
 	busiest := slices.SortedFunc(slices.Values(s.devices), func(a, b *device) int { return cmp.Compare(load(b), load(a)) })
 	return s.each(ctx, busiest, func(d *device, told check.Tally) error {
 		i := d.index / s.share.Count
-		for j := range made[i] {
-			o := &made[i][j]
+		for _, draft := range made.byDevice[i] {
+			o := made.whole(d.index, draft)
 			d.atMS, d.waiting = o.TrueMS+step.ShiftMS, d.waiting+1
-			if err := d.Observe(Report(w, o)); err != nil {
+			if err := d.Observe(Report(w, &o)); err != nil {
 				return err
 			}
 		}
-		d.atMS, made[i] = -1, nil
+		d.atMS, made.byDevice[i] = -1, nil
 		switch {
 		case more && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS):
 			d.source.Close()
 		case d.waiting > 0:
 			return s.upload(ctx, d, told)
-		case more && len(s.next[i]) > 0 && s.clock.NowMS()-d.tokenMS > staleToken.Milliseconds():
+		case more && len(s.next.byDevice[i]) > 0 && s.clock.NowMS()-d.tokenMS > staleToken.Milliseconds():
 			return s.sync(ctx, d)
 		}
 		return nil

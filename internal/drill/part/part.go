@@ -36,8 +36,10 @@ func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, dir m
 		return err
 	}
 	defer host.Close()
-	// A swarm makes much garbage and keeps little, and it shares its cores with the nodes.
+	// A swarm makes much garbage and usually keeps little, and it shares its cores with the
+	// nodes. The largest must fit a machine of 4 GiB.
 	debug.SetGCPercent(300)
+	debug.SetMemoryLimit(3 << 30)
 	ctx, dismiss := context.WithCancel(ctx)
 	defer dismiss()
 	p, mux := &part{life: ctx, started: time.Now()}, http.NewServeMux()
@@ -85,7 +87,6 @@ func (p *part) register(mux *http.ServeMux) {
 	onSwarm(p, mux, Live, func(ctx context.Context, t Turn) (Nothing, error) {
 		p.clock.SetAdvanced(t.Advanced)
 		p.living.Store(p.swarm)
-		defer debug.SetGCPercent(debug.SetGCPercent(100)) // it holds three steps of the storm meanwhile
 		return Nothing{}, p.swarm.Step(ctx, t.Step)
 	})
 	Saved.Handle(mux, func(context.Context, Nothing) (int64, error) {
