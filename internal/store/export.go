@@ -94,6 +94,10 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 		limit := heartbeat
 		if n == 0 || b.At == (point{}) {
 			limit = 200 * time.Millisecond
+		} else if stores := len(s.layout().now.Stores); stores > fewStores {
+			// A large network has so many watches that each report would get a
+			// bulletin, and so a barrier and three syncs, of its own.
+			gap = max(gap, min(time.Duration(stores)*60*time.Millisecond, 2*longestGap))
 		}
 		if !e.waitForNews(ctx, gap, limit) {
 			return ctx.Err()
