@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"entente/client"
 	"entente/internal/drill/check"
@@ -127,7 +128,15 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 	load := func(d *device) int { return d.waiting + len(made.byDevice[d.index/s.share.Count]) }
 	// The busiest go first, so that the step does not end waiting for them alone.
 	busiest := slices.SortedFunc(slices.Values(s.devices), func(a, b *device) int { return cmp.Compare(load(b), load(a)) })
+	// Small uploads need to be many, to keep the stores busy, but as many large ones would only be turned away.
+	const perStore, largest = 24_000, 2000
+	room := semaphore.NewWeighted(int64(max(2*largest, perStore*len(s.network.Access.URLs)/s.share.Count)))
 	return s.each(ctx, busiest, func(d *device, told check.Tally) error {
+		weight := int64(min(load(d), largest))
+		if err := room.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer room.Release(weight)
 		i := d.index / s.share.Count
 		for _, draft := range made.byDevice[i] {
 			o := made.whole(d.index, draft)
@@ -178,7 +187,7 @@ func (s *Swarm) upload(ctx context.Context, d *device, told check.Tally) error {
 func (s *Swarm) each(ctx context.Context, devices []*device, do func(*device, check.Tally) error) error {
 	var workers errgroup.Group
 	var taken atomic.Int64
-	const perStore, perCore = 64, 32
+	const perStore, perCore = 192, 32
 	share := perStore * len(s.network.Access.URLs) / s.share.Count
 	for range min(len(devices), 512, max(4, share, perCore*runtime.GOMAXPROCS(0)/s.share.Count)) {
 		workers.Go(func() error {
