@@ -111,6 +111,14 @@ func readCluster(dir, name string) (*Cluster, error) {
 	if c.Format != clusterFormat {
 		return nil, fmt.Errorf("%s has format %d, and this program reads %d", path, c.Format, clusterFormat)
 	}
+	for name, n := range c.Networks {
+		if n.CA != "" {
+			if n.pem, err = os.ReadFile(n.CA); err != nil {
+				return nil, err
+			}
+			c.Networks[name] = n
+		}
+	}
 	return c, nil
 }
 
