@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"entente/internal/record"
+	"entente/internal/spare"
 )
 
 // A decoder reads one body at a time. It turns a page into cells, in the
@@ -31,9 +32,19 @@ type decoder struct {
 	extras   []record.Extra  // allocated ahead
 }
 
+var decoders spare.List[decoder]
+
+func (d *decoder) giveBack() {
+	// Records are full of pointers, which every collection would follow.
+	if cap(d.run) > MaxRecords/4 {
+		d.run = nil
+	}
+	decoders.GiveBack(d)
+}
+
 func decodeColumns(network string, body []byte, n int, only selection, yield func([]record.Record) bool) error {
-	d := decoders.take()
-	defer decoders.giveBack(d)
+	d := decoders.Take()
+	defer d.giveBack()
 	d.network, d.plain, d.budget, d.err = network, 0, MaxPlain, nil
 
 	section, body := d.section(body)

@@ -1,8 +1,6 @@
 package column
 
 import (
-	"slices"
-
 	"entente/internal/record"
 )
 
@@ -18,7 +16,10 @@ func (d *decoder) yieldThings(only selection, yield func([]record.Record) bool) 
 			d.skip(cells)
 			continue
 		}
-		d.run = slices.Grow(d.run, len(cells))[:len(d.run)+len(cells)]
+		if len(d.run) == 0 {
+			d.run = resize(d.run, len(cells)+moreOfThing(d.facts[i:]))[:0]
+		}
+		d.run = d.run[:len(d.run)+len(cells)]
 		d.expand(f, cells, d.run[len(d.run)-len(cells):])
 		if i+1 == len(d.facts) {
 			d.close()
@@ -31,6 +32,15 @@ func (d *decoder) yieldThings(only selection, yield func([]record.Record) bool) 
 		d.run = d.run[:0]
 	}
 	return true
+}
+
+// moreOfThing returns how many records follow the first fact on the same thing.
+func moreOfThing(facts []fact) int {
+	last := 0
+	for last+1 < len(facts) && facts[last+1].thing == facts[0].thing {
+		last++
+	}
+	return facts[last].end - facts[0].end
 }
 
 // skip reads past the rare parts of some records.

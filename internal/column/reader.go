@@ -3,7 +3,6 @@ package column
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 	"strings"
 )
 
@@ -95,7 +94,12 @@ func (r *reader) open(section []byte, n stream, records int) {
 }
 
 // resize returns a slice of length n, whose contents mean nothing.
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+func resize[T any](s []T, n int) []T {
+	if n > cap(s) {
+		return make([]T, n, n+n/8)
+	}
+	return s[:n]
+}
 
 func (r *reader) stream(b []byte) (length, method int, packed, rest []byte) {
 	header, b := r.uvarint(b)

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"sync"
 
 	"entente/internal/record"
+	"entente/internal/spare"
 )
 
 // A Gist is the tally of a block and the Runs of its things. It passes only
@@ -41,11 +41,11 @@ type Writer struct {
 	numbers []uint32 // by a teller's Index: one more than its number, or 0
 }
 
-var writers = sync.Pool{New: func() any { return new(Writer) }}
+var writers spare.List[Writer]
 
 // NewWriter returns an empty Writer.
 func NewWriter(rivals Rivals) *Writer {
-	w := writers.Get().(*Writer)
+	w := writers.Take()
 	w.reducer.Rivals = rivals
 	return w
 }
@@ -80,8 +80,8 @@ func (w *Writer) Close() *Gist {
 	for _, t := range w.tellers {
 		w.numbers[t.Index] = 0
 	}
-	w.reducer.Tally, w.runs, w.last, w.tellers = Tally{}, w.runs[:0], record.Record{}, w.tellers[:0]
-	writers.Put(w)
+	w.reducer.Tally, w.reducer.Rivals, w.runs, w.last, w.tellers = Tally{}, nil, w.runs[:0], record.Record{}, w.tellers[:0]
+	writers.GiveBack(w)
 	return g
 }
 
