@@ -15,10 +15,11 @@ type bench struct {
 	met     int // see meetTellers
 	buf     []byte
 
-	cases   []docket
-	claims  []verdict.Claim
-	details []detail
-	extras  []extra
+	cases    []docket
+	claims   []verdict.Claim
+	details  []detail
+	extras   []extra
+	lineages []lineage // of each extra
 }
 
 // A docket is the copy of one fact.
@@ -52,7 +53,7 @@ func (b *bench) giveBack() { b.picture.benches.Put(b) }
 
 func (b *bench) clear() {
 	b.cases, b.claims, b.details, b.extras = b.cases[:0], b.claims[:0], b.details[:0], b.extras[:0]
-	b.met = 0
+	b.lineages, b.met = b.lineages[:0], 0
 }
 
 // full reports whether the bench has as much as one hold of the lock should copy.
@@ -79,7 +80,8 @@ func (b *bench) unpack(p *Partition, held []claim) {
 		detail := &details[i]
 		detail.value, detail.extra, detail.homeOnly = value, 0, s.marks&isHomeOnly != 0
 		if s.marks&hasExtra != 0 {
-			b.extras = append(b.extras, p.extra(&held[i]))
+			e := p.extra(&held[i])
+			b.extras, b.lineages = append(b.extras, e), append(b.lineages, p.lineage(&e))
 			detail.extra = int32(len(b.extras))
 		}
 	}
@@ -123,14 +125,13 @@ func (b *bench) record(key answer.Key, i int) (record.Record, record.ID) {
 	if d.extra == 0 {
 		return r, r.IDWith(record.ExtraDigest{})
 	}
-	e := &b.extras[d.extra-1]
-	if e.lineage != (extra{}).lineage {
-		r.Extra = new(e.lineage.Value())
-		r.Extra.Cites = e.cites
-	} else if e.cites != "" {
-		r.Extra = &record.Extra{Cites: e.cites}
+	if l := b.lineages[d.extra-1]; l.retold != nil {
+		r.Extra = new(*l.retold)
+		r.Extra.Cites = l.cites
+	} else if l.cites != "" {
+		r.Extra = &record.Extra{Cites: l.cites}
 	}
-	return r, r.IDWith(e.digest)
+	return r, r.IDWith(b.extras[d.extra-1].digest)
 }
 
 func (b *bench) decide(policy *verdict.Policy, d docket) verdict.Verdict {

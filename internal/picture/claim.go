@@ -2,8 +2,6 @@ package picture
 
 import (
 	"math"
-	"strings"
-	"unique"
 
 	"entente/internal/record"
 	"entente/internal/verdict"
@@ -49,11 +47,8 @@ type wide struct {
 type extra struct {
 	digest  record.ExtraDigest
 	reading int64
-	// lineage has no note, location or cites, and is the zero handle if nothing is left.
-	// One bulletin is retold in every partition, so the process holds it once.
-	lineage unique.Handle[record.Extra]
 	point   point
-	cites   string // seldom shared, as each imported row has its own, and a handle costs 250 bytes
+	lineage uint32 // one more than its place among the lineages, or zero
 }
 
 // tables hold the parts of a partition's claims that are shared or rare.
@@ -63,6 +58,7 @@ type tables struct {
 	shapeIndex index
 	wides      slab[wide]
 	extras     slab[extra]
+	lineages   slab[lineage]
 }
 
 func hasText(k record.Kind) bool { return k == record.Text || k > record.Withdrawn }
@@ -88,18 +84,24 @@ func (t *tables) pack(r *record.Record, c *claim) {
 	}
 	if r.Extra != nil {
 		marks |= hasExtra
-		c.reading = int64(t.extras.add(extraOf(r)))
+		c.reading = int64(t.addExtra(r))
 	}
 	c.shape = t.shapeID(r.Stamp.Era, r.Value.Exp, r.Value.Kind, r.Confidence, lineage, marks)
 }
 
-func extraOf(r *record.Record) extra {
-	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location), cites: strings.Clone(r.Extra.Cites)}
-	lineage := record.Extra{Bulletin: r.Extra.Bulletin, Repeats: r.Extra.Repeats, Ruling: r.Extra.Ruling}
-	if lineage != (record.Extra{}) {
-		e.lineage = unique.Make(lineage) // clones the strings
+func (t *tables) addExtra(r *record.Record) uint32 {
+	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location)}
+	if l := lineageOf(r.Extra); l != (lineage{}) {
+		e.lineage = t.lineages.add(l) + 1
 	}
-	return e
+	return t.extras.add(e)
+}
+
+func (t *tables) lineage(e *extra) lineage {
+	if e.lineage == 0 {
+		return lineage{}
+	}
+	return *t.lineages.at(e.lineage - 1)
 }
 
 // discard gives back what pack took.
@@ -112,6 +114,9 @@ func (t *tables) discard(c *claim) {
 		t.wides.remove(c.seq)
 	}
 	if s.marks&hasExtra != 0 {
+		if l := t.extras.at(uint32(c.reading)).lineage; l != 0 {
+			t.lineages.remove(l - 1)
+		}
 		t.extras.remove(uint32(c.reading))
 	}
 }
@@ -160,7 +165,7 @@ func (t *tables) unpackExtra(c *claim, out *verdict.Claim) {
 	case verdict.Bulletin:
 		out.Ref = t.bulletin(c)
 	case verdict.Ruling:
-		out.Ref = e.lineage.Value().Ruling
+		out.Ref = t.lineage(e).retold.Ruling
 	}
 }
 
@@ -172,7 +177,7 @@ func (t *tables) value(kind record.Kind, mant int64, exp int16) record.Value {
 }
 
 func (t *tables) bulletin(c *claim) string {
-	return t.extras.at(uint32(c.reading)).lineage.Value().Bulletin
+	return t.lineage(t.extras.at(uint32(c.reading))).retold.Bulletin
 }
 
 // shapeID finds or adds a shape. It takes the parts in registers, and compares

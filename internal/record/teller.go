@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"unique"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -41,6 +40,7 @@ var tellers struct {
 
 	mu        sync.Mutex
 	all       []*Teller
+	networks  map[string]string
 	sessions  map[[2]string]uint32
 	witnesses map[[2]string]uint32
 }
@@ -96,7 +96,7 @@ func internRow(network, row string) *Teller {
 	if t != nil {
 		return t
 	}
-	t = &Teller{Network: unique.Make(network).Value(), row: strings.Clone(row), Index: uint32(len(tellers.all))}
+	t = &Teller{Network: shareNetwork(network), row: strings.Clone(row), Index: uint32(len(tellers.all))}
 	t.Hash = xxh3.HashStringSeed(t.row, xxh3.HashString(t.Network))
 	r := reader{rest: t.row}
 	t.Source, t.Boot = r.text(), r.text()
@@ -111,6 +111,18 @@ func internRow(network, row string) *Teller {
 	tellers.byIndex.Store(&all)
 	slot.Store(t)
 	return t
+}
+
+// shareNetwork returns the one copy of a network's name. The caller holds the lock.
+func shareNetwork(name string) string {
+	shared, ok := tellers.networks[name]
+	if !ok {
+		if shared = strings.Clone(name); tellers.networks == nil {
+			tellers.networks = map[string]string{}
+		}
+		tellers.networks[shared] = shared
+	}
+	return shared
 }
 
 // number returns the number of a key, which is fresh if the key is new.

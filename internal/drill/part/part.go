@@ -22,10 +22,11 @@ type part struct {
 	started time.Time
 	living  atomic.Pointer[field.Swarm] // swarm, once its storm has begun; for calls that do not wait their turn
 
-	mu      sync.Mutex // the conductor makes one swarm call at a time; this holds it to that
-	clock   field.Clock
-	swarm   *field.Swarm
-	traffic *field.Traffic
+	mu       sync.Mutex // the conductor makes one swarm call at a time; this holds it to that
+	clock    field.Clock
+	swarm    *field.Swarm
+	traffic  *field.Traffic
+	unsettle func() // ends what settle began for the traffic
 }
 
 // Serve takes a conductor's calls until ctx ends or the conductor dismisses it.
@@ -96,7 +97,9 @@ func (p *part) register(mux *http.ServeMux) {
 		return 0, nil
 	})
 	onSwarm(p, mux, StartTraffic, func(_ context.Context, r field.Rates) (_ Nothing, err error) {
-		p.traffic, err = p.swarm.StartTraffic(p.life, r)
+		if p.traffic, err = p.swarm.StartTraffic(p.life, r); err == nil {
+			p.unsettle = settle(r)
+		}
 		return Nothing{}, err
 	})
 	onSwarm(p, mux, ResetTraffic, func(context.Context, Nothing) (Nothing, error) {
@@ -110,6 +113,7 @@ func (p *part) register(mux *http.ServeMux) {
 			return field.Service{}, errors.New("no traffic is running")
 		}
 		defer func() { p.traffic = nil }()
+		defer p.unsettle()
 		return p.traffic.Stop()
 	})
 	onSwarm(p, mux, Burst, func(ctx context.Context, n int) (time.Duration, error) { return p.swarm.Burst(ctx, n) })
