@@ -46,6 +46,7 @@ func Spawn(log string, cores int, args ...string) (*Child, error) {
 	go func() {
 		// The kernel's parent-death signal follows the thread that forked.
 		runtime.LockOSThread()
+		shortenSlices()
 		err := cmd.Start()
 		if started <- err; err == nil {
 			c.err = cmd.Wait()

@@ -21,6 +21,17 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+// shortenSlices gives this thread, and the process that it starts, short turns on
+// a busy core. With a dozen nodes on one machine a thread is often waiting for its
+// turn, and while it waits it holds up its node's locks and collections. The share
+// of the processor is unchanged. Linux heeds this from 6.12 on.
+func shortenSlices() {
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		attr.Runtime = uint64(500 * time.Microsecond)
+		_ = unix.SchedSetAttr(0, attr, 0) // the node runs as well without
+	}
+}
+
 // awaitPause returns once every thread of a child has stopped, or it has exited.
 func awaitPause(pid int) {
 	var info unix.Siginfo

@@ -14,6 +14,8 @@ func self() (string, error) { return os.Executable() }
 // up on if the parent dies while the child is paused.
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+func shortenSlices() {}
+
 func awaitPause(int) { time.Sleep(50 * time.Millisecond) }
 
 // usageOf reports nothing: memory and processor time are measured only on Linux.
