@@ -118,6 +118,17 @@ func (s *story) eraBehind(network string) string {
 	return "behind"
 }
 
+// rivalEra has b change era at 6 s, and the early reads show a point in a rival of the new one.
+func (s *story) rivalEra() {
+	for i, r := range s.Readings {
+		if r.Network == "b" && r.Start.Real >= at(6).Real {
+			s.Readings[i].Era = "next"
+		}
+	}
+	s.early.Answer.Imports["b"] = Import{AsOf: label("b", 2400), Era: "rival"}
+	s.earlyStatus.Answer.Imports["b"] = Import{AsOf: label("b", 2403), Era: "rival"}
+}
+
 func (r *Read) add(row Row) { r.Answer.Rows = append(r.Answer.Rows, row) }
 func (r *Read) drop(i int)  { r.Answer.Rows = slices.Delete(r.Answer.Rows, i, i+1) }
 
@@ -226,6 +237,9 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{honestAsOf, "had not read", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5), Era: s.eraBehind("b")} }},
 		{honestAsOf, "names no era", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5)} }},
 		{staysHome, "is marked", func(s *story) { s.verdictA.Answer.HomeOnly = true }},
+		{honestAsOf, "had not read", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 2400), Era: "rival"} }},
+		{honestAsOf, "lacks {b crew", (*story).rivalEra},
+		{honestAsOf, "had not read", (*story).rivalEra},
 		{trueOrder, "aside", func(s *story) { s.verdictB.Answer.Rows[0].Role = "set-aside" }},
 		{trueOrder, "at 4000", func(s *story) { s.verdictB.Answer.Rows[0].Weight /= 2 }},
 	} {

@@ -10,6 +10,9 @@ import (
 // shift is how far docs/time.md allows an era to move when a member restarts.
 const shift = 250 * time.Millisecond
 
+// handover is how long two eras may both be in use.
+const handover = 2 * time.Second
+
 // drift is the most that a healthy clock gains or loses in d.
 func drift(d time.Duration) time.Duration { return d.Abs() / 5000 }
 
@@ -17,13 +20,14 @@ func drift(d time.Duration) time.Duration { return d.Abs() / 5000 }
 // GET /v1/time. A label must fit some era that was in use then, and also the era
 // that it names, unless that one was too brief to be read.
 type timeline struct {
-	eras  [][]Reading // each in order of start
-	all   []Reading
-	index map[string]int // of eras, by name
+	eras     [][]Reading // each in order of start
+	all      []Reading
+	index    map[string]int     // of eras, by name
+	glimpses map[string]glimpse // of eras that were never read, by name
 }
 
 func newTimeline(network string, readings []Reading) *timeline {
-	t := &timeline{index: map[string]int{}}
+	t := &timeline{index: map[string]int{}, glimpses: map[string]glimpse{}}
 	for _, r := range readings {
 		if r.Network == network {
 			t.all = append(t.all, r)
@@ -87,7 +91,6 @@ func bounds(era []Reading, at Moment) (least, most time.Time) {
 // life returns a span that holds the whole of an era's use: from the last
 // reading that ended well before its first, to the first well after its last.
 func (t *timeline) life(era []Reading) Span {
-	const handover = 2 * time.Second
 	first, last := era[0], era[len(era)-1]
 	life := Span{Moment{-time.Hour, -time.Hour}, Moment{last.End.Real + time.Hour, last.End.True + time.Hour}}
 	for i := sort.Search(len(t.all), func(i int) bool { return t.all[i].Start.Real >= first.Start.Real }) - 1; i >= 0; i-- {
@@ -123,6 +126,32 @@ func (t *timeline) notBefore(name string, label time.Time, by Moment) (when time
 	if era := t.named(name); era != nil {
 		_, most := bounds(era, by)
 		when, placed = max(when, lastBefore(era, label, when)), placed && !label.After(most)
+	} else if !placed {
+		return t.rival(name, label, by)
 	}
 	return when, placed
+}
+
+// A glimpse is the first import point that named an era, and when it was shown.
+type glimpse struct {
+	label time.Time
+	shown Moment
+}
+
+// rival places a label of an era that lost to another founded with it, before
+// anybody read it. Its labels may be anything, but span no more than a handover,
+// and stand for the last change of era before it was first shown. Labels must come
+// in the order in which they were shown.
+func (t *timeline) rival(name string, label time.Time, by Moment) (when time.Duration, placed bool) {
+	first, seen := t.glimpses[name]
+	if !seen {
+		first = glimpse{label, by}
+		t.glimpses[name] = first
+	}
+	for _, era := range t.eras[min(1, len(t.eras)):] {
+		if start := t.life(era).Start.Real; start <= first.shown.Real {
+			when, placed = max(when, start), true
+		}
+	}
+	return when, placed && label.Sub(first.label).Abs() <= handover
 }
