@@ -19,7 +19,13 @@ type bench struct {
 	claims   []verdict.Claim
 	details  []detail
 	extras   []extra
-	lineages []lineage // of each extra
+	lineages []retelling // of each extra
+}
+
+// A retelling is the texts of an extra, which outlast the partition's lock.
+type retelling struct {
+	lineage
+	bulletin string
 }
 
 // A docket is the copy of one fact.
@@ -81,7 +87,7 @@ func (b *bench) unpack(p *Partition, held []claim) {
 		detail.value, detail.extra, detail.homeOnly = value, 0, s.marks&isHomeOnly != 0
 		if s.marks&hasExtra != 0 {
 			e := p.extra(&held[i])
-			b.extras, b.lineages = append(b.extras, e), append(b.lineages, p.lineage(&e))
+			b.extras, b.lineages = append(b.extras, e), append(b.lineages, retelling{p.lineage(&e), e.bulletin.name()})
 			detail.extra = int32(len(b.extras))
 		}
 	}
@@ -125,11 +131,8 @@ func (b *bench) record(key answer.Key, i int) (record.Record, record.ID) {
 	if d.extra == 0 {
 		return r, r.IDWith(record.ExtraDigest{})
 	}
-	if l := b.lineages[d.extra-1]; l.retold != nil {
-		r.Extra = new(*l.retold)
-		r.Extra.Cites = l.cites
-	} else if l.cites != "" {
-		r.Extra = &record.Extra{Cites: l.cites}
+	if l := b.lineages[d.extra-1]; l != (retelling{}) {
+		r.Extra = &record.Extra{Bulletin: l.bulletin, Repeats: l.repeats, Ruling: l.ruling, Cites: l.cites}
 	}
 	return r, r.IDWith(b.extras[d.extra-1].digest)
 }

@@ -45,10 +45,11 @@ type wide struct {
 
 // An extra is what a claim keeps of a record.Extra.
 type extra struct {
-	digest  record.ExtraDigest
-	reading int64
-	point   point
-	lineage uint32 // one more than its place among the lineages, or zero
+	digest   record.ExtraDigest
+	reading  int64
+	point    point
+	bulletin bulletinID
+	lineage  uint32 // one more than its place among the lineages, or zero
 }
 
 // tables hold the parts of a partition's claims that are shared or rare.
@@ -90,7 +91,7 @@ func (t *tables) pack(r *record.Record, c *claim) {
 }
 
 func (t *tables) addExtra(r *record.Record) uint32 {
-	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location)}
+	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location), bulletin: holdBulletin(r.Extra.Bulletin)}
 	if l := lineageOf(r.Extra); l != (lineage{}) {
 		e.lineage = t.lineages.add(l) + 1
 	}
@@ -114,8 +115,9 @@ func (t *tables) discard(c *claim) {
 		t.wides.remove(c.seq)
 	}
 	if s.marks&hasExtra != 0 {
-		if l := t.extras.at(uint32(c.reading)).lineage; l != 0 {
-			t.lineages.remove(l - 1)
+		e := t.extras.at(uint32(c.reading))
+		if e.bulletin.release(); e.lineage != 0 {
+			t.lineages.remove(e.lineage - 1)
 		}
 		t.extras.remove(uint32(c.reading))
 	}
@@ -165,7 +167,7 @@ func (t *tables) unpackExtra(c *claim, out *verdict.Claim) {
 	case verdict.Bulletin:
 		out.Ref = t.bulletin(c)
 	case verdict.Ruling:
-		out.Ref = t.lineage(e).retold.Ruling
+		out.Ref = t.lineage(e).ruling
 	}
 }
 
@@ -177,7 +179,7 @@ func (t *tables) value(kind record.Kind, mant int64, exp int16) record.Value {
 }
 
 func (t *tables) bulletin(c *claim) string {
-	return t.lineage(t.extras.at(uint32(c.reading))).retold.Bulletin
+	return t.extras.at(uint32(c.reading)).bulletin.name()
 }
 
 // shapeID finds or adds a shape. It takes the parts in registers, and compares

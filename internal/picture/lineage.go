@@ -7,44 +7,50 @@ import (
 	"entente/internal/record"
 )
 
-// A lineage is the texts of a claim's extra. Few have any, so they are held apart,
-// and the collector need not read the rest.
-type lineage struct {
-	retold *record.Extra // only its Bulletin, Repeats and Ruling; nil if it has none; never changed
-	cites  string        // seldom shared, as each imported row has its own
-}
+// A lineage is the rarer texts of a claim's extra. They are held apart, so that
+// the collector need not read the rest.
+type lineage struct{ repeats, ruling, cites string }
 
 func lineageOf(e *record.Extra) lineage {
-	l := lineage{cites: strings.Clone(e.Cites)}
-	switch {
-	case e.Repeats != "" || e.Ruling != "":
-		l.retold = &record.Extra{Bulletin: strings.Clone(e.Bulletin), Repeats: strings.Clone(e.Repeats), Ruling: strings.Clone(e.Ruling)}
-	case e.Bulletin != "":
-		l.retold = shareBulletin(e.Bulletin)
+	return lineage{strings.Clone(e.Repeats), strings.Clone(e.Ruling), strings.Clone(e.Cites)}
+}
+
+// A bulletinID stands for the name of a bulletin, or is zero for none. One bulletin is
+// retold in every partition, so the process holds its name once. Those of a
+// dropped partition stay, as its tellers do.
+//
+// Package unique is not used because it waits while a collection is ending, here
+// under a partition's lock, and because a million handles double each collection.
+type bulletinID uint32
+
+var bulletins = struct {
+	sync.RWMutex
+	lexicon
+}{lexicon: lexicon{ids: map[string]uint32{}}}
+
+// holdBulletin returns an id that is valid until it is released.
+func holdBulletin(name string) bulletinID {
+	if name == "" {
+		return 0
 	}
-	return l
-}
-
-// bulletins are the recent ones. One is retold in every partition, and is held about
-// once. Package unique would do that, but it waits while a collection is ending, and
-// the caller holds a partition's lock.
-var bulletins struct {
-	sync.Mutex
-	named map[string]*record.Extra
-	size  int
-}
-
-func shareBulletin(name string) *record.Extra {
-	const overhead, most = 160, 8 << 20
 	bulletins.Lock()
 	defer bulletins.Unlock()
-	e := bulletins.named[name]
-	if e == nil {
-		if bulletins.size += overhead + len(name); bulletins.named == nil || bulletins.size > most {
-			bulletins.named, bulletins.size = map[string]*record.Extra{}, 0
-		}
-		e = &record.Extra{Bulletin: strings.Clone(name)}
-		bulletins.named[e.Bulletin] = e
+	return bulletinID(bulletins.hold(name) + 1)
+}
+
+func (id bulletinID) release() {
+	if id != 0 {
+		bulletins.Lock()
+		defer bulletins.Unlock()
+		bulletins.release(uint32(id - 1))
 	}
-	return e
+}
+
+func (id bulletinID) name() string {
+	if id == 0 {
+		return ""
+	}
+	bulletins.RLock()
+	defer bulletins.RUnlock()
+	return bulletins.text(uint32(id - 1))
 }
