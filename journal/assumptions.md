@@ -33,6 +33,7 @@ And `ENTENTE_URL` silently beat `--dir`, so the README's reports, typed in an op
 | Signed notes | Text is UTF-8 without control characters, which JSON bodies satisfy. Extra signatures are allowed, so `Document.Open` must refuse them, and does | `note.Open` |
 | `net/http` | An empty `Idempotency-Key` lets a POST be resent. A handler's write deadline does not outlive its request | `request.go`, `server.go` |
 | JSON | Canonical form rounds integers above 2⁵³. A bundle has none: its records are in base64. The console keeps a value's digits as text | `jsontext.Value.Canonicalize` |
+| segmentio/encoding | It writes facts, and reads answers, as `encoding/json` does | Run: 20,000 random values of each of 11 answers, broken UTF-8 included |
 | TOML | The library reads version 1.1 | Its README |
 | XLSX | A merged range repeats its value. The row iterator ends silently at broken XML, but the lookup of each cell then fails, so such a sheet is refused. Built-in date formats have the numbers that we list | excelize's `cell.go`, `rows.go`, `styles.go`; run |
 | OGC API Features | `bbox` and `datetime` match features that have no such geometry. A large `limit` is lowered. An unknown parameter is a 400 | The standard's requirement files |

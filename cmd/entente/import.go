@@ -47,7 +47,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 	if failure := out.Flush(); err == nil {
 		err = failure
 	}
-	return terminal.Error(err)
+	return err
 }
 
 func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
