@@ -1,5 +1,7 @@
 package store
 
+import "entente/internal/record"
+
 import "entente/internal/block"
 
 // The wire messages, for tests that play a partner. Those run whole nodes, and so are outside the package.
@@ -24,4 +26,9 @@ func NewPut(version int, b block.Block) putRequest { //nolint:revive // only tes
 	req := putRequest{Map: version}
 	req.add(b)
 	return req
+}
+
+// Advance moves an import point, as earning it would.
+func (s *Store) Advance(origin string, p record.Partition, to Point, fresh bool) {
+	s.advance(origin, p, s.standing.lossCounts()[p], to, fresh)
 }

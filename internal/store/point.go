@@ -25,7 +25,9 @@ func (p point) label() *time.Time {
 	return new(p.Era.Label(time.Duration(p.MS) * time.Millisecond))
 }
 
-// later reports whether a is after b. Labels decide only between eras that no crossing relates.
+// later reports whether a is after b. Where no crossing proves either, the eras'
+// numbers decide: a founder numbers an era above all that its stores remember,
+// whatever the wall clocks say. Labels would follow a clock that was set back.
 func (s *Store) later(origin string, a, b point) bool {
 	switch {
 	case a == point{} || b == point{}:
@@ -38,7 +40,7 @@ func (s *Store) later(origin string, a, b point) bool {
 		floor, ok := order.Floor(timeline.EraKey{Network: origin, Era: x.Era}, x.MS, timeline.EraKey{Network: origin, Era: y.Era})
 		return ok && floor >= y.MS
 	}
-	return proven(a, b) || !proven(b, a) && a.label().After(*b.label())
+	return proven(a, b) || !proven(b, a) && a.Era > b.Era
 }
 
 // advance moves a partition's import point, unless its holdings have been put in
