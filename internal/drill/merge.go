@@ -194,10 +194,15 @@ func (m *merge) await(ctx context.Context) error {
 	}()
 	// A store's own figures cost it nothing, whereas a status is work for the whole network.
 	stores := m.lab.Select("", lab.Store)
-	if err := each(stores, func(_ int, store lab.Node) error { return m.followStore(ctx, store) }); err != nil {
+	took := make([]float64, len(stores))
+	if err := each(stores, func(i int, store lab.Node) error {
+		defer func() { took[i] = time.Since(m.linkUp).Seconds() }()
+		return m.followStore(ctx, store)
+	}); err != nil {
 		return fmt.Errorf("wait for the merge: %w", err)
 	}
-	m.ImportSeconds = time.Since(m.linkUp).Seconds()
+	slices.Sort(took)
+	m.MedianSeconds, m.ImportSeconds = took[(len(took)-1)/2], took[len(took)-1]
 	m.say("imported in %.2f s", m.ImportSeconds)
 	_, err := m.lab.Await(ctx, slices.DeleteFunc(stores, m.isDown), func(stores []lab.Node, all []*client.Status) error {
 		for i, status := range all {

@@ -55,7 +55,8 @@ func (r *Report) Print(w io.Writer) {
 type lineFunc = func(label, format string, args ...any)
 
 func (r *Report) printMerge(m *Merge, line lineFunc) {
-	line("merge time", "%.2f s (imported by %.2f s, urgent things by %.2f s)", m.Seconds, m.ImportSeconds, m.UrgentSeconds)
+	line("merge time", "%.2f s (imported by %.2f s, half the stores by %.2f s, urgent things by %.2f s)",
+		m.Seconds, m.ImportSeconds, m.MedianSeconds, m.UrgentSeconds)
 	line("link bytes", "%s, or %.2f for each observation of the cut", count(m.LinkBytes), share(m.LinkBytes, r.Storm.DuringCut))
 	if m.WireSeconds > 0 {
 		line("bytes over capacity", "%.2f s; the merge took %.2f times that", m.WireSeconds, m.Seconds/m.WireSeconds)

@@ -63,6 +63,7 @@ type Merge struct {
 	Trouble       []string `json:"trouble,omitempty"`
 	Seconds       float64  `json:"seconds"`
 	ImportSeconds float64  `json:"import_seconds"`
+	MedianSeconds float64  `json:"median_import_seconds"`
 	UrgentSeconds float64  `json:"urgent_seconds"`
 	LinkBytes     int64    `json:"link_bytes"`
 	WireSeconds   float64  `json:"wire_seconds,omitempty"`
