@@ -65,3 +65,48 @@ which would bring a 320 s merge to the edge of its 380 s, and it works only on L
 | The backlog waits while any live message is unsent | 76–81% | 4.4–5.0 s, but up to 19 s with bursts |
 
 Dealing the trickle over several streams costs no share, and is the next thing to try. It needs several watches on each store.
+
+## Keeping the queue short
+
+Giving way to a full socket was not enough, for three reasons.
+
+- **The queue.** BBR streams together keep a round trip or more of packets queued in each direction. A stream that sends in bursts
+  sizes its window by the bare round trip, and so falls behind once the real one is twice that.
+- **The drill's relay.** Across machines, the dialling gateway writes to a relay on its own machine, whose buffers held megabytes. That
+  gateway saw neither a full socket nor an acknowledgement, so both rules above were blind in one direction. The proxies
+  that are common on satellite links do the same. This was read in the code. The relay now keeps its buffers small.
+- **The first seconds.** A watch begins three to five seconds after a satellite link returns. Reports made meanwhile were the tail of a large
+  span, and waited for it. They are about 1% of a 300 s merge, which is the 99th percentile by itself. A watch now encloses the last six seconds.
+
+So gateways measure the queue themselves, with soundings on the control connection, and pace the backlog (`internal/gateway/pacer.go`).
+The trickle below is 27 kB/s in bursts 750 ms apart, which is a third of 5,000 reports a second in bundles. Cells are share, then p99, over
+three runs of 150 s, on twelve cores with a load average of 70 to 150.
+
+| Pacing | Backlog streams | Queue of 2.4 s | 0.6 s | 0.15 s |
+| --- | --- | --- | --- | --- |
+| None | 6 | 70–76%, 2.9–5.9 s | | |
+| Aim at 250 ms | 6 | 84–86%, 3.1–4.3 s | | |
+| Aim at 100 ms, probing upward by a tenth a second | 6 | 84–86%, 2.2–2.9 s | 81–83%, 4.6–9.1 s | 76–84%, 4.7–7.4 s |
+| The same, on the least of three soundings | 6 | 84–85%, 2.5–3.5 s | 81–84%, 4.0–8.6 s | 57–83%, 5.3–22 s |
+| Probing gently at first | 6 | | 84%, 3.1–3.7 s | |
+| | 3 | 81–82%, 1.8–2.4 s | 81–82%, 2.0 s | |
+| **This one** | **4** | **84–85%, 2.1–2.7 s** | **84–85%, 2.1–2.5 s** | **81–83%, 3.0–3.4 s** |
+| On the lesser of two soundings | 4 | 84–85%, 2.2–2.6 s | 82–84%, 2.4–7.3 s | |
+| Aim at 50 ms, averaging over 6 s | 3 | 72–77%, 1.7–1.9 s | 68–71%, 1.9–2.7 s | |
+
+The queue swings far above its aim. The likely reason is that a stalled stream banks what it was given and then sends it at once, which would be why fewer
+streams help. A smaller `TCP_NOTSENT_LOWAT` changed nothing. Taking the least of several soundings would ignore jitter, but reacts later; without it,
+200 ms of jitter costs 13% of a modelled link (`TestPacerFillsALinkButNotItsQueue`). Dealing the trickle over three streams gave 1.8 s, and was not needed.
+
+## Bundles
+
+Every log's new records are a block with its own seal, and a block of under 64 records is plain rows. In 42,939 reports from a drill at 5,000 a second, a block
+held ten. A short cut after a long history has the same shape, and its fetches were not compressed at all.
+
+| | Blocks apart | **One columnar body for many blocks** |
+| --- | --- | --- |
+| Bytes for a new report, of which 7.4 are spans and seals | 25.6 | 16.0 |
+| A 12-minute cut after a month: 26,545 observations, no other traffic | 2.30 MB | 0.80 MB |
+
+Of the 0.80 MB, blocks are 0.46, summaries and requests 0.10, offers and new reports 0.03, and most of the rest is 87 TLS handshakes. Seals cover records and not their packing, so the
+receiver splits a bundle and checks each block as before. One seal for a whole bulletin would save most of the 7.4 bytes, but a block could then not be relayed or shown as evidence alone.
