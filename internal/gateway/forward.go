@@ -66,10 +66,12 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 	}
 	defer l.partner.requests.Release(held)
 	l.partner.callsIn.Add(1)
+	turn, leave := l.turnsFor(r.PathValue("method"))
+	defer leave()
 	hop{
 		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address},
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
-		ask:    l.partner.inward, answer: l.partner.outward, turn: l.takeTurn,
+		ask:    l.partner.inward, answer: l.partner.outward, turn: turn,
 	}.forward(w, r, open, alive)
 }
 
@@ -94,10 +96,8 @@ type hop struct {
 	to          rpc.Endpoint
 	header      http.Header
 	ask, answer *rate.Limiter
-	turn        func(ctx context.Context, method string, n int, write func() error) error
+	turn        turn
 }
-
-func atOnce(_ context.Context, _ string, _ int, write func() error) error { return write() }
 
 // forward makes the call r, and breaks it off if any of lives ends.
 func (h hop) forward(w http.ResponseWriter, r *http.Request, lives ...context.Context) {
@@ -117,7 +117,7 @@ func (h hop) forward(w http.ResponseWriter, r *http.Request, lives ...context.Co
 		w.Header().Set("Content-Length", strconv.FormatInt(resp.ContentLength, 10))
 	}
 	w.WriteHeader(resp.StatusCode)
-	if h.relay(ctx, r.PathValue("method"), w, resp.Body) != nil {
+	if h.relay(ctx, w, resp.Body) != nil {
 		panic(http.ErrAbortHandler) // so that the caller cannot take the part for the whole
 	}
 }
@@ -158,7 +158,7 @@ func (h hop) send(ctx context.Context, r *http.Request) (*http.Response, error) 
 var chunks = sync.Pool{New: func() any { return new([chunk]byte) }}
 
 // relay copies an answer as it comes.
-func (h hop) relay(ctx context.Context, method string, w http.ResponseWriter, body io.Reader) (err error) {
+func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (err error) {
 	out := http.NewResponseController(w)
 	// A caller that has stopped reading must not hold a call that has ended.
 	expired := make(chan struct{})
@@ -177,7 +177,7 @@ func (h hop) relay(ctx context.Context, method string, w http.ResponseWriter, bo
 	for size, last := leastPiece, time.Now(); ; size, last = nextPiece(size, time.Since(last)), time.Now() {
 		n, readErr := body.Read(buf[:size])
 		ended := errors.Is(readErr, io.EOF)
-		err := h.turn(ctx, method, n, func() error {
+		err := h.turn(ctx, n, func() error {
 			if err := pace(ctx, h.answer, n); err != nil {
 				return err
 			}

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/internal/host"
-	"entente/internal/route"
 	"entente/internal/rpc"
 )
 
@@ -34,6 +32,7 @@ type link struct {
 	began     time.Time
 	turns     precedence
 	pacer     *pacer
+	line      line
 	sound     atomic.Bool          // a sounding is to be sent
 	answer    atomic.Pointer[echo] // to be sent
 	received  atomic.Int64
@@ -219,23 +218,6 @@ func (l *link) awaitOpen(ctx context.Context) (context.Context, error) {
 			return nil, l.errShut()
 		}
 	}
-}
-
-// takeTurn makes one write of n bytes of the answer to a partner's call.
-func (l *link) takeTurn(ctx context.Context, method string, n int, write func() error) error {
-	if method != route.BacklogCall {
-		l.pacer.charge(n)
-		return l.turns.send(ctx, method, write)
-	}
-	wait, sound := l.pacer.book(n)
-	if sound {
-		l.sound.Store(true)
-		l.wake()
-	}
-	if wait > 0 && !host.Sleep(ctx, min(wait, longestWait)) {
-		return context.Cause(ctx)
-	}
-	return l.turns.send(ctx, method, write)
 }
 
 // pick returns one of the open links to a partner, taking them in turn.

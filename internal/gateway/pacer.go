@@ -10,7 +10,7 @@ import (
 
 const (
 	// aimedQueue is how long a backlog may keep a link's queue: enough that it seldom runs dry.
-	aimedQueue = 100 * time.Millisecond
+	aimedQueue = 70 * time.Millisecond
 	// longQueue starts the pacing of a backlog that had none.
 	longQueue = 400 * time.Millisecond
 	// settling is the time over which rates are averaged, and a longer queue is drained.
@@ -53,7 +53,8 @@ type spell struct {
 	last          echo
 	empty         time.Duration // Heard less Sent, with no queue
 	queue         time.Duration // at the last echo
-	swollen       time.Duration // for how long it has been over aimedQueue
+	swollen       time.Duration // for how long it has been over its aim
+	jitter        time.Duration // the usual change from one sounding to the next
 	carried, peak float64       // bytes a second
 	boost         float64       // how far above carried to try; it grows while there is no queue
 }
@@ -78,6 +79,13 @@ func (p *pacer) book(n int) (wait time.Duration, sound bool) {
 	return p.limit.ReserveN(now, n).DelayFrom(now), sound
 }
 
+// tight reports whether the link is a long one, and its backlog is being paced.
+func (p *pacer) tight() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.roundTrip > farAway && p.boost < unpaced
+}
+
 // charge takes bytes that do not wait out of the backlog's share, up to a second's worth.
 func (p *pacer) charge(n int) {
 	if p.limit.Tokens() > -float64(p.limit.Limit()) {
@@ -99,7 +107,10 @@ func (p *pacer) hear(e echo, now time.Duration) {
 }
 
 func (s *spell) learn(e echo) {
-	const drift = 2000 // the two clocks part by less than one part in this many
+	const (
+		drift      = 2000                   // the two clocks part by less than one part in this many
+		mostJitter = 150 * time.Millisecond // more is likely a lost packet
+	)
 	before, passed, lag := s.last, e.Heard-s.last.Heard, e.Heard-e.Sent
 	if s.last = e; before == (echo{}) || passed < 0 || e.Received < before.Received {
 		s.empty = lag
@@ -109,15 +120,17 @@ func (s *spell) learn(e echo) {
 		weight := 1 - math.Exp(-passed.Seconds()/settling.Seconds())
 		s.carried += weight * (float64(e.Received-before.Received)/passed.Seconds() - s.carried)
 		s.peak = max(s.peak, s.carried)
+		change := min((lag - (before.Heard - before.Sent)).Abs(), mostJitter)
+		s.jitter += time.Duration(float64(change-s.jitter) * min(passed, soundingGap).Seconds() / (2 * settling).Seconds())
 	}
 	// The last queue is taken to have held until now. So soundings that come in a
 	// bunch, behind a lost packet or a busy processor, count for nothing.
-	if s.queue < aimedQueue/2 || s.boost >= unpaced && s.queue < longQueue {
+	if s.queue < s.aim()/2 || s.boost >= unpaced && s.queue < longQueue {
 		s.boost = min(s.boost+(0.02+s.boost/4)*min(passed, 2*soundingGap).Seconds(), 2*unpaced)
 	} else {
 		s.boost *= math.Exp(-passed.Seconds() / soundingGap.Seconds())
 	}
-	if s.swollen += passed; s.queue <= aimedQueue {
+	if s.swollen += passed; s.queue <= s.aim() {
 		s.swollen = 0
 	}
 	// A queue that will not drain is someone else's, or is a longer route.
@@ -127,6 +140,9 @@ func (s *spell) learn(e echo) {
 	s.queue = lag - s.empty
 }
 
+// aim allows for jitter, which looks like a queue but does not drain.
+func (s *spell) aim() time.Duration { return max(aimedQueue, 2*s.jitter) }
+
 // apply sets the rate. It stays above half of the best, so that traffic which
 // gives way to nothing cannot starve the backlog.
 func (p *pacer) apply() {
@@ -134,7 +150,7 @@ func (p *pacer) apply() {
 		p.limit.SetLimit(rate.Inf)
 		return
 	}
-	gain := 1 + p.boost + (aimedQueue-p.queue).Seconds()/settling.Seconds()
+	gain := 1 + p.boost + (p.aim()-p.queue).Seconds()/settling.Seconds()
 	limit := max(p.carried*gain, p.peak/2, soundingBytes/2)
 	p.limit.SetLimit(rate.Limit(limit))
 	p.limit.SetBurst(max(chunk, int(min(limit/20, 1<<24))))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -73,9 +74,7 @@ func TestPacerFillsALinkButNotItsQueue(t *testing.T) {
 				}
 				return c.then
 			})
-			// Jitter looks like a queue, and so costs some of the link.
-			least := 0.9 - c.then.jitter.Seconds()/2
-			if t.Logf("%s: %.0f%% of the link, a queue of up to %s", name, 100*share, queue); share < least || queue > 500*ms {
+			if t.Logf("%s: %.0f%% of the link, a queue of up to %s", name, 100*share, queue); share < 0.9 || queue > 500*ms {
 				t.Errorf("%s: the link is underused, or its queue is long", name)
 			}
 		})
@@ -108,5 +107,33 @@ func TestCallsPassABacklogOnALinkWithOneQueue(t *testing.T) {
 		}
 		stop()
 		fetches.Wait()
+	})
+}
+
+func TestOldestAnswersOfABacklogGoFirstOnALongLink(t *testing.T) {
+	const size = 4 << 20
+	withPair(t, memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 625_000}, nil, func(p pair) {
+		p.becomes(10*time.Second, "up")
+		fetch := func(size int) time.Duration {
+			start := time.Now()
+			stream := must(backlog.Open(p.Context(), p.a.across(), size))
+			defer stream.Close()
+			if _, err := io.CopyN(io.Discard, stream, int64(size)); err != nil {
+				p.Error(err)
+			}
+			return time.Since(start)
+		}
+		var took [3 * abreast]time.Duration
+		var fetches sync.WaitGroup
+		for i := range took {
+			fetches.Go(func() { took[i] = fetch(size) })
+		}
+		time.Sleep(10 * time.Second)
+		if short := fetch(headStart / 2); short > 3*time.Second {
+			p.Errorf("a short answer took %s", short)
+		}
+		if fetches.Wait(); slices.Min(took[:]) > slices.Max(took[:])/2 {
+			p.Errorf("the answers shared the link, and took %s", took)
+		}
 	})
 }

@@ -47,7 +47,7 @@ func (b *bulletin) seals() int {
 
 const (
 	heartbeat   = 2500 * time.Millisecond
-	longestGap  = 750 * time.Millisecond
+	longestGap  = 500 * time.Millisecond
 	watchWindow = 1 << 20
 )
 

@@ -171,9 +171,9 @@ func (im *importer) dispatch(ctx context.Context) {
 	}
 }
 
-// streamsPerLink is enough to hide round trips and ride out loss. Each one more
-// adds to what TCP sends in a burst after a stall, which new reports queue behind.
-const streamsPerLink = 4
+// streamsPerLink is enough to hide round trips and ride out loss, yet leaves
+// new reports a fair share of the link.
+const streamsPerLink = 6
 
 func (im *importer) startJob() bool {
 	s := im.store

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/host"
+	"entente/internal/route"
+)
+
+const (
+	// abreast is how many answers send a backlog at once, on a long link that they fill.
+	// Each stream that stalls sends a burst afterwards, so more would overflow its queue.
+	abreast = 2
+	// headStart is how much of an answer goes before it has to wait, so that a short one never does.
+	headStart = 64 << 10
+)
+
+// A turn makes one write of n bytes of an answer, when it is due.
+type turn func(ctx context.Context, n int, write func() error) error
+
+func atOnce(_ context.Context, _ int, write func() error) error { return write() }
+
+// turnsFor returns how the answer to a partner's call is to be written. Call leave after it.
+func (l *link) turnsFor(method string) (_ turn, leave func()) {
+	if method != route.BacklogCall {
+		return func(ctx context.Context, n int, write func() error) error {
+			l.pacer.charge(n)
+			return l.turns.send(ctx, method, write)
+		}, func() {}
+	}
+	sent := l.line.join()
+	return func(ctx context.Context, n int, write func() error) error {
+		*sent += n
+		for start := time.Now(); *sent > headStart && l.line.place(sent) >= abreast && l.pacer.tight() && time.Since(start) < longestWait; {
+			if !host.Sleep(ctx, held) {
+				return context.Cause(ctx)
+			}
+		}
+		wait, sound := l.pacer.book(n)
+		if wait = min(wait, longestWait); sound {
+			// It goes just ahead of the piece, so that it measures only what earlier ones have left.
+			ahead := min(wait, 5*time.Millisecond)
+			if wait > ahead && !host.Sleep(ctx, wait-ahead) {
+				return context.Cause(ctx)
+			}
+			wait = ahead
+			l.sound.Store(true)
+			l.wake()
+		}
+		if wait > 0 && !host.Sleep(ctx, wait) {
+			return context.Cause(ctx)
+		}
+		return l.turns.send(ctx, method, write)
+	}, func() { l.line.leave(sent) }
+}
+
+// A line is a link's answers of backlog, oldest first. Each is known by its count of bytes sent.
+type line struct {
+	mu      sync.Mutex
+	answers []*int
+}
+
+func (q *line) join() *int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.answers = append(q.answers, new(int))
+	return q.answers[len(q.answers)-1]
+}
+
+func (q *line) place(answer *int) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.Index(q.answers, answer)
+}
+
+func (q *line) leave(answer *int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.answers = slices.DeleteFunc(q.answers, func(other *int) bool { return other == answer })
+}
