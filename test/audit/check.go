@@ -38,6 +38,7 @@ var promises = []promise{neverLost, freshReads, arrives, unchanged, staysHome, o
 type findings struct {
 	tested map[promise]int
 	broken map[promise][]string
+	rivals int // eras that were never read, whose import points were placed by a change of era
 }
 
 // expect tests a promise once.
@@ -63,6 +64,9 @@ func (f *findings) print(out io.Writer) error {
 			err = fmt.Errorf("nothing tested %q", p)
 		}
 	}
+	if f.rivals > 0 {
+		fmt.Fprintf(out, "  import points named %d eras that were too brief to be read\n", f.rivals)
+	}
 	return err
 }
 
@@ -86,7 +90,7 @@ type checker struct {
 func judge(r *Record) *findings {
 	c := &checker{
 		Record:    r,
-		findings:  findings{map[promise]int{}, map[promise][]string{}},
+		findings:  findings{tested: map[promise]int{}, broken: map[promise][]string{}},
 		byName:    map[Name]*Report{},
 		byThing:   map[string][]*Report{},
 		timelines: map[string]*timeline{},
@@ -117,5 +121,8 @@ func judge(r *Record) *findings {
 	c.checkCopies()
 	c.checkRevocation()
 	c.checkCodes()
+	for _, t := range c.timelines {
+		c.rivals += len(t.glimpses)
+	}
 	return &c.findings
 }
