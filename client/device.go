@@ -44,7 +44,7 @@ func NewDevice(c *Client, config DeviceConfig) (*Device, error) {
 		config.Clock, config.Steady = func() time.Time { return start.Round(0).Add(time.Since(start)) }, true
 	}
 	if config.Outbox == nil {
-		config.Outbox = new(memoryOutbox)
+		config.Outbox = new(MemoryOutbox)
 	}
 	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, maxBatch: min(cmp.Or(config.MaxBatch, 32_000), MaxBatch)}
 	d.size = max(1, min(d.maxBatch, 2000))

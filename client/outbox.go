@@ -62,14 +62,15 @@ type Outbox interface {
 	Settle(results []Result) error
 }
 
-// memoryOutbox is an Outbox that lasts as long as its process.
-type memoryOutbox struct {
+// A MemoryOutbox is an Outbox that lasts as long as its process. Its zero value is empty.
+type MemoryOutbox struct {
 	mu      sync.Mutex
 	state   State
 	entries []Entry
 }
 
-func (m *memoryOutbox) Update(change func(*State) []Entry) error {
+// Update implements Outbox.
+func (m *MemoryOutbox) Update(change func(*State) []Entry) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if added := change(&m.state); m.entries == nil {
@@ -80,13 +81,15 @@ func (m *memoryOutbox) Update(change func(*State) []Entry) error {
 	return nil
 }
 
-func (m *memoryOutbox) Oldest(limit int) ([]Entry, error) {
+// Oldest implements Outbox.
+func (m *MemoryOutbox) Oldest(limit int) ([]Entry, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Clip(m.entries[:min(limit, len(m.entries))]), nil
 }
 
-func (m *memoryOutbox) Settle(results []Result) error {
+// Settle implements Outbox.
+func (m *MemoryOutbox) Settle(results []Result) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	front := len(results)

@@ -21,6 +21,8 @@ import (
 // new token. After five more minutes its intervals are still under 30 seconds.
 const staleToken = 7 * time.Minute
 
+const longOutbox = 32_000
+
 // A Share names one swarm: the Index-th of the Count in a network. It owns every
 // Count-th source, so that the busiest sources are spread over the swarms.
 type Share struct{ Network, Index, Count int }
@@ -45,6 +47,7 @@ type Swarm struct {
 
 type device struct {
 	*client.Device
+	outbox  client.MemoryOutbox
 	source  Source
 	index   int   // in the storm
 	atMS    int64 // the true time of the observation being made, or -1 for now
@@ -75,7 +78,7 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 	epochMS := w.Epoch.UnixMilli()
 	for i, source := range sources {
 		d := &device{source: source, index: share.Index + i*share.Count, atMS: -1}
-		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: Boot, Steady: true, Clock: func() time.Time {
+		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: Boot, Steady: true, Outbox: &d.outbox, Clock: func() time.Time {
 			at := d.atMS
 			if at < 0 {
 				at = clock.NowMS()
@@ -129,7 +132,7 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 	// The busiest go first, so that the step does not end waiting for them alone.
 	busiest := slices.SortedFunc(slices.Values(s.devices), func(a, b *device) int { return cmp.Compare(load(b), load(a)) })
 	// Small uploads need to be many, to keep the stores busy, but as many large ones would only be turned away.
-	const perStore, largest = 24_000, 2000
+	const perStore, largest = 24_000, 4000
 	room := semaphore.NewWeighted(int64(max(2*largest, perStore*len(s.network.Access.URLs)/s.share.Count)))
 	return s.each(ctx, busiest, func(d *device, told check.Tally) error {
 		weight := int64(min(load(d), largest))
@@ -138,7 +141,19 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 		}
 		defer room.Release(weight)
 		i := d.index / s.share.Count
+		offline := more && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS)
+		var token client.TimeToken
+		_ = d.outbox.Update(func(s *client.State) []client.Entry { token = s.Token; return nil }) // it cannot fail
 		for _, draft := range made.byDevice[i] {
+			// The busiest outbox would not fit in memory, so its start is sent before
+			// its end is written down, under the token that the device held throughout.
+			if d.waiting >= longOutbox && !offline {
+				d.atMS = -1
+				if err := s.upload(ctx, d, told); err != nil {
+					return err
+				}
+				_ = d.outbox.Update(func(s *client.State) []client.Entry { s.Token = token; return nil })
+			}
 			o := made.whole(d.index, draft)
 			d.atMS, d.waiting = o.TrueMS+step.ShiftMS, d.waiting+1
 			if err := d.Observe(Report(w, &o)); err != nil {
@@ -147,7 +162,7 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 		}
 		d.atMS, made.byDevice[i] = -1, nil
 		switch {
-		case more && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS):
+		case offline:
 			d.source.Close()
 		case d.waiting > 0:
 			return s.upload(ctx, d, told)
