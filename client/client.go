@@ -82,9 +82,11 @@ func New(c Config) (*Client, error) {
 func newTransport(secure *tls.Config) *http.Transport {
 	// A process may run thousands of these, so their buffers fit just a small batch.
 	const buffer = 2048
+	// Go's default of 15 seconds has a store answer hundreds of probes a second for its idle devices.
+	probes := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute}
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: 10 * time.Second, KeepAliveConfig: probes}).DialContext,
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: 20 * time.Second,
 		MaxIdleConnsPerHost: 256,

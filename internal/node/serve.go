@@ -101,7 +101,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate
 		return fmt.Errorf("listen: %w", err)
 	}
 	defer home.Close()
-	public, err := listenForClients(setup)
+	public, err := listenForClients(ctx, setup)
 	if err != nil {
 		return fmt.Errorf("api: %w", err)
 	}
@@ -148,15 +148,18 @@ func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate
 }
 
 // listenForClients returns nil for a node with no public API.
-func listenForClients(setup *found.Node) (net.Listener, error) {
+func listenForClients(ctx context.Context, setup *found.Node) (net.Listener, error) {
 	config, err := setup.APITLS()
 	if err != nil || setup.API == "" {
 		return nil, err
 	}
-	if config != nil {
-		return tls.Listen("tcp", setup.API, config)
+	// Thousands of devices sit idle on a store, so it probes them far less often than Go would.
+	probes := net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute}
+	listener, err := (&net.ListenConfig{KeepAliveConfig: probes}).Listen(ctx, "tcp", setup.API)
+	if err != nil || config == nil {
+		return listener, err
 	}
-	return net.Listen("tcp", setup.API)
+	return tls.NewListener(listener, config), nil
 }
 
 // Connect returns a transport with a node's identity, for a command that calls
