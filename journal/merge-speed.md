@@ -56,5 +56,5 @@ without that rest it takes 2.6 ms.
 The profile is now flat. Of a merge without other traffic, decoding is about 35% (the importing replica decodes twice, to
 verify and to apply), judging 20%, claims 12%, the collector and page faults 15%, hashing and counting 10%. Meeting 12 s
 under load needs about half the work, or stores that do not share one machine. The next things to try are a cheaper path
-for single writes (one long-lived stream between stores in place of a call each), verifying and applying from one
+for single writes ([since tried](single-calls.md)), verifying and applying from one
 decode, and profile-guided compilation, which gave 8% on judging in one trial.
