@@ -17,6 +17,10 @@ core-seconds in one run and 67 in another. So the profile shares below are bette
 | 5 | New reports took 12 to 26 s to cross at the 99th percentile. The receiver stored bulletins one at a time, each behind bulk commits and busy partitions, and so fell ever further behind. | Read ahead and store all waiting bulletins at once. Small commits pass large ones. A busy partition holds up no other. | 1.3 to 2.4 s |
 | 6 | Urgent things finished *last*. A job of eight small blocks went to the back of the queue for a core 24 times. | The urgent lane gets the next free core. | 2.9 s, from 28 to 36 |
 | 7 | Writes waited 0.3 to 1.4 s at the 99th percentile. | Bulk work stays within the store's share of the machine, with spare threads for requests. | 0.12 to 0.22 s |
+| 8 | Unpacking, four times for each block, was 35%, and counting at every replica 10%. | [Gists](gists.md). | With 50 writes a second: `open` 9.5 to 12.9 s, `fibre` 11.4 to 13.6 s |
+| 9 | Single calls, and what a collection does to them. | [Shared calls](single-calls.md). A third as many fetched blocks in memory. | Full load: `open` 10.3 to 12.8 s, `fibre` 12.5 to 13.5 s, 2.8 GiB at the peak |
+
+Steps 8 and 9 were timed on a machine of their own, with the drill's check left out.
 
 ## What was tried for latency, and dropped
 
@@ -50,11 +54,18 @@ without that rest it takes 2.6 ms.
 - That the merge's own work would dominate. With little other traffic it is 310 to 520 core-seconds. The 12,000 calls a
   second that go on beside it add 8 to 18 cores for as long as it lasts, so every second saved is saved twice.
 - That slow early progress was a stall. It is the depth of the pipeline: a block counts as imported only after three queues.
+- That blocks of one partition, arriving apart, had its facts judged twice. A count showed 41 million claims judged for 40 million held.
+
+## Tried late, and left out
+
+| What | Result |
+| --- | --- |
+| Profile-guided compilation | Three alternating runs each. `fibre`: 13.2, 12.1, 11.9 s against 13.5, 12.5, 12.8. `open`: 11.4, 11.6, 11.8 against 12.8, 11.7, 10.3. Perhaps 4%, but within the spread, and it makes every first build recompile the standard library. |
+| A copy of its bulletin's name in each claim, in place of a shared handle | About 2% of the merge, for 44 MB a store. The names are now held by number. |
 
 ## What is left
 
-The profile is now flat. Of a merge without other traffic, decoding is about 35% (the importing replica decodes twice, to
-verify and to apply), judging 20%, claims 12%, the collector and page faults 15%, hashing and counting 10%. Meeting 12 s
-under load needs about half the work, or stores that do not share one machine. The next things to try are a cheaper path
-for single writes ([since tried](single-calls.md)), verifying and applying from one
-decode, and profile-guided compilation, which gave 8% on judging in one trial.
+Under full load the six stores spend about 290 core-seconds: judging 75, verifying 64, applying gists 56, the public API 22,
+and the collector and page faults 30. On `fibre` the wire is now the limit. On `open` the processors are all busy, and single
+calls wait for them. Most of the slow calls fall in the first two seconds, when each heap's spare room is first touched. Touching it
+beforehand, or letting the import start gently, has not been tried.
