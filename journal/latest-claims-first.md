@@ -4,8 +4,10 @@ A verdict depends only on each source's latest claim on a fact, which is about a
 would make the whole picture right long before the history has crossed. The bar for keeping it: the picture at least
 twice as soon on `satellite`, for at most 15% more bytes, with the import point still truthful.
 
-It was built end to end, timed, and **not kept**. On a quiet link it clears the bar, by 2.05 times for 7.2% more bytes, but
-only if urgent things wait 131 s for their history, against a target of 45 s. With the standard traffic it was not seen to clear it.
+It was built end to end and timed. **It clears that bar narrowly, and is not in the product.** The picture came 2.05 times as
+soon on a quiet link, for 7.2% more bytes, and 2.08 times as soon in one of two runs with the standard traffic. But it does so
+only if urgent things wait 131 s for their history, against a target of 45 s. It also triples the stores' work in a quiet
+merge, and [was not made sound](#what-was-still-unsound) against a partner that lies.
 
 ## What was built
 
@@ -62,15 +64,18 @@ busy 32-core machine. The two quiet runs ran at the same time, from copies of on
 The links were full until the last seconds before the picture, so there is little left to tune. The run with latest claims passed
 the drill's whole check, and the picture's check on 36,334 inputs. The other was stopped before the whole check.
 
-Two more runs with latest claims were stopped early, and so were not checked:
+The other runs followed one another on the same cores. All were stopped before the drill's whole check.
 
-| Writes a second, each side | Picture complete |
-| --- | --- |
-| 50 | 121.0 s |
-| 5,000, the standard traffic | Not by 150 s, when the cores had to be given up |
+| Writes a second, each side | Variant | Picture complete | Merge |
+| --- | --- | --- | --- |
+| 50 | Latest first | 121.0 s | stopped at the picture |
+| 5,000, the standard traffic | Whole blocks | 273.7 s | 273.7 s |
+| 5,000 | Latest first | **Not by 150 s**, when the cores had to be given up | |
+| 5,000 | Latest first | 131.9 s, 2.08 times as soon | stopped after 386 s, with 113 of 120 million imported |
 
-In the second the links were nearly full for 130 s and then partly idle. Whether the 14 cores or a fault of the prototype held
-the picture back was not found. Whole blocks were not timed under that traffic; by the bytes they would take about 270 s.
+With that traffic the 14 cores were nearly 90% busy even with whole blocks, and 98% while the history was joined, so the last
+row's merge was waiting for processors. In the row before it the links were nearly full for 130 s and then partly idle; whether
+the cores or a fault of the prototype held the picture back was not found.
 
 ## On starved cores
 
@@ -104,6 +109,7 @@ These are from reading the prototype. It has no tests of its own, and never ran 
 
 ## What would change the decision
 
-A workload whose sources repeat themselves far more than the storm's, or a codec that packs latest claims as well as
+Counting urgent things as complete once their picture is, and a way to take a partner's false claims out again. For a margin
+worth that, a workload whose sources repeat themselves far more than the storm's, or a codec that packs latest claims as well as
 history: they are a third of the records, but 46% of the bytes. The urgent lane already brings bridges and shelters, with
 their history, in the first ninth of the time.
