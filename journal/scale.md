@@ -22,6 +22,18 @@ one-core virtual ones unless said, with tunnels that make each packet dear. [Siz
 | Five networks on one machine | `33c65d7` and edits | Did not start: the lab took ports that this kernel also hands out. |
 | 1,000 machines, then 355, then 32 | | None could be had. The ceiling run was not made. |
 
+These ran on one-core machines of 4 GiB, on code between `014e58c` and `ddd99a8`. Their logs and exact commits were lost,
+and the figures are from notes made at the time.
+
+| Run | Result |
+| --- | --- |
+| The full storm, three stores a side, uncapped | 110.9 s. Passed; 0.17% of records were redundant, and the largest store peaked at 3,147 MiB. |
+| The same on `storm` links | 145.8 s. |
+| The full storm, 12 stores and 12 gateways a side, uncapped | 35.7, 41.0 and 43.4 s: 3.1, 2.7 and 2.6 times as fast. The slowest machines decided. No check was completed. |
+| Ingest, a side | 42,000 a second with 3 stores, 114,000 to 119,000 with 12, and 510,000 with 40. |
+| 40 stores and 3 gateways a side, scale 1.7, 97 machines | 44.7 s, unchecked. |
+| 74 stores and 12 gateways a side, scale 10, a million field nodes, 233 machines | Enrolment took 380 s, and 100 million observations were saved in the next 45. Then a swarm was killed for memory: the busiest device's outbox. The outcome of a second try was lost. |
+
 ## Bottlenecks
 
 | What | How it showed | What was done |
