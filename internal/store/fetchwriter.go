@@ -16,7 +16,10 @@ const (
 	// A block of fewer records than tinyBlock crosses a link in a bundle. A larger
 	// one gains too little to be worth unpacking and packing at both ends.
 	tinyBlock = 512
-	// A bundle is sent once it has bundleRecords, so that a link that drops loses little.
+	// A bundle is of no use until it is whole, and the next fetch may tie another.
+	// So it is sent once its blocks have firstBundle bytes more than the answer has
+	// sent, or bundleRecords. A link that drops then keeps a part of what it carried.
+	firstBundle   = 16 << 10
 	bundleRecords = 8192
 )
 
@@ -25,6 +28,7 @@ type fetchWriter struct {
 	*bufio.Writer
 	resume map[uint64]int
 	small  map[string][]block.Block // by origin, waiting for a bundle
+	sent   int                      // bytes of bodies
 }
 
 // export sends a block to a partner, now or with others.
@@ -32,12 +36,12 @@ func (w *fetchWriter) export(b block.Block) error {
 	if b.Span.Len() >= tinyBlock {
 		return w.send(b, false)
 	}
-	origin, records := b.Span.Log.Origin, 0
+	origin, records, size := b.Span.Log.Origin, 0, 0
 	w.small[origin] = append(w.small[origin], b)
 	for _, waiting := range w.small[origin] {
-		records += waiting.Span.Len()
+		records, size = records+waiting.Span.Len(), size+len(waiting.Body)
 	}
-	if records < bundleRecords {
+	if records < bundleRecords && size < firstBundle+w.sent {
 		return nil
 	}
 	return w.sendSmall(origin)
@@ -62,7 +66,8 @@ func (w *fetchWriter) send(b block.Block, bundled bool) error {
 	if err := rpc.Send(w, h); err != nil {
 		return err
 	}
-	_, err := w.Write(body[h.Offset:])
+	n, err := w.Write(body[h.Offset:])
+	w.sent += n
 	return err
 }
 
