@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"entente/internal/lab/ports"
 )
 
 func program(t *testing.T, name string) string {
@@ -43,9 +45,10 @@ func eventually(t *testing.T, what string, done func() bool) {
 // startBroker starts a real Mosquitto on loopback, and returns a function that runs mosquitto_pub.
 func startBroker(t *testing.T) (address string, publish func(lines string, flags ...string)) {
 	server, publisher := program(t, "mosquitto"), program(t, "mosquitto_pub")
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err, free.Close())
-	address = free.Addr().String()
+	free, release, err := ports.Reserve(1)
+	must(t, err)
+	t.Cleanup(release)
+	address = ports.Address(free)
 	host, port, _ := net.SplitHostPort(address)
 	config := filepath.Join(t.TempDir(), "mosquitto.conf")
 	must(t, os.WriteFile(config, fmt.Appendf(nil, "listener %s %s\nallow_anonymous true\nmax_queued_messages 0\n", port, host), 0o600))

@@ -21,6 +21,7 @@ import (
 	"entente/internal/faultclock"
 	"entente/internal/host"
 	"entente/internal/lab/machine"
+	"entente/internal/lab/ports"
 	"entente/internal/linksim"
 )
 
@@ -90,12 +91,12 @@ func Open(ctx context.Context, c Config) (_ *Lab, err error) {
 func (l *Lab) create(ctx context.Context, c Config) (err error) {
 	if c.Sites == nil && c.Port == 0 {
 		var release func()
-		if l.sites[0].Port, release, err = reservePorts(c.ports()); err != nil {
+		if l.sites[0].Port, release, err = ports.Reserve(c.ports()); err != nil {
 			return err
 		}
 		l.closers = append(l.closers, release)
 	} else if c.Sites == nil {
-		if err := portsFree(c.Port, c.ports()); err != nil {
+		if err := ports.Free(c.Port, c.ports()); err != nil {
 			return err
 		}
 	}

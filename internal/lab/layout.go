@@ -3,9 +3,7 @@ package lab
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 
@@ -87,39 +85,3 @@ func (l Layout) place(sites []Site) *Cluster {
 }
 
 const loopback = "127.0.0.1"
-
-// reservePorts finds n free ports in a row, below those that the kernel hands
-// out. Other labs keep away from them until release is called, even while a node is down.
-func reservePorts(n int) (first int, release func(), err error) {
-	const lowest, block = 10_000, 100
-	highest, handedOut := 32_000, 0
-	// Only Linux says where its range begins, and some machines begin it early.
-	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
-	if _, err := fmt.Sscan(string(text), &handedOut); err == nil && handedOut > lowest+20*block {
-		highest = min(highest, handedOut)
-	}
-	// The port just below a row is its lock.
-	for range 200 {
-		first = lowest + block*rand.IntN(max(1, (highest-lowest-n)/block-1))
-		lock, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(first-1)))
-		if err != nil {
-			continue
-		}
-		if portsFree(first, n) == nil {
-			return first, func() { lock.Close() }, nil
-		}
-		lock.Close()
-	}
-	return 0, nil, fmt.Errorf("found no %d free ports in a row", n)
-}
-
-func portsFree(first, n int) error {
-	for port := first; port < first+n; port++ {
-		l, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
-		if err != nil {
-			return fmt.Errorf("the lab needs ports %d to %d: %w", first, first+n-1, err)
-		}
-		l.Close()
-	}
-	return nil
-}

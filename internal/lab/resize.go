@@ -13,12 +13,13 @@ import (
 	"entente/internal/found"
 	"entente/internal/host"
 	"entente/internal/lab/machine"
+	"entente/internal/lab/ports"
 )
 
 // AddStores starts more stores on this machine, and publishes one map that has
 // them. They are guests: tasks reach them, but the Cluster does not list them.
 func (l *Lab) AddStores(ctx context.Context, network string, count int) ([]Node, error) {
-	port, release, err := reservePorts(2 * count)
+	port, release, err := ports.Reserve(2 * count)
 	if err != nil {
 		return nil, err
 	}

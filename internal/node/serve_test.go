@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"entente/internal/found"
 	"entente/internal/gateway"
 	"entente/internal/host"
+	"entente/internal/lab/ports"
 	"entente/internal/route"
 	"entente/internal/rpc"
 	"entente/internal/store"
@@ -31,17 +31,20 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func freeAddresses(n int) (addresses []string) {
-	for range n {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))
-		defer l.Close()
-		addresses = append(addresses, l.Addr().String())
+func freeAddresses(t *testing.T, n int) (addresses []string) {
+	first, release, err := ports.Reserve(n)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	for i := range n {
+		addresses = append(addresses, ports.Address(first+i))
 	}
 	return addresses
 }
 
 func TestAReportCrossesRealSockets(t *testing.T) {
-	at := freeAddresses(7)
+	at := freeAddresses(t, 7)
 	a := must(found.New("a", 3,
 		found.Spec{Name: "a-store", Role: trust.RoleStore, Address: at[0], URL: "https://" + at[1]},
 		found.Spec{Name: "a-gateway", Role: trust.RoleGateway, Address: at[2], Link: at[3]}))
