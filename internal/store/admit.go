@@ -9,7 +9,6 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/charter"
-	"entente/internal/frontier"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -17,61 +16,38 @@ import (
 // errBadBlock means that the sender is at fault, so asking again soon is no use.
 var errBadBlock = errors.New("block refused")
 
-// admitApart checks blocks from another network, and stores the good ones on a
-// majority of replicas, this one last. So whatever an importer holds is saved,
-// and its frontier is the only cursor. The slowest replica may still be busy with
-// the blocks when it returns, and is among users until then. Blocks from an
-// archive have no partner, and no endpoint to ask for an unknown key.
-func (s *Store) admitApart(partner string, from rpc.Endpoint, blocks []block.Block, users *sync.WaitGroup) (err error) {
-	var good []block.Block
-	var spans []frontier.Span
-	for _, b := range blocks {
-		if why := s.vet(from, &b, good); why != nil {
-			if err = errors.Join(err, why); errors.Is(why, errBadBlock) {
-				if partner != "" {
-					s.alarm("partner "+partner, "%v", why)
-				}
-				break
-			}
-			continue
-		}
-		good, spans = append(good, b), append(spans, b.Span)
-	}
-	if len(good) == 0 {
-		return err
-	}
-	l := s.layout()
-	for _, name := range replicasOf(l, partitionsOf(spans)) {
-		if name != s.name {
-			users.Add(1)
-		}
-	}
-	short, why := s.quorum(l, spans, true, func(ctx context.Context, to *peer, share []int) (receipt, error) {
-		defer users.Done()
-		req := putRequest{Map: l.version()}
-		for _, i := range share {
-			req.add(good[i])
-		}
-		if to.dead() {
-			return receipt{}, errNoMajority
-		}
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-		defer cancel()
-		return ask(ctx, to, (*peer).dead, callPut, nil, req)
-	})
-	if len(short) > 0 {
-		return errors.Join(err, why)
-	}
-	if why := s.keep(good); why != nil {
-		s.alarm("write", "cannot write to disk: %v", why)
-		return errors.Join(err, why)
-	}
-	s.activity.imported.Add(int64(frontier.Count(spans)))
-	return err
+// admit checks blocks from another network, and stores the good ones on a
+// majority of replicas. done is called once the slowest replica has finished with
+// them, which may be after it returns. Blocks from an archive have no partner, and
+// no endpoint to ask for an unknown key.
+func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) error {
+	var users sync.WaitGroup
+	defer func() { go func() { users.Wait(); done() }() }()
+	// Vetting may wait for the sender, so it is over before any span is claimed.
+	good, err := s.sift(partner, blocks, func(b *block.Block, earlier []block.Block) error { return s.vet(from, b, earlier) })
+	return errors.Join(err, s.apart(good, func(blocks []block.Block) error {
+		good, err := s.sift(partner, blocks, func(b *block.Block, _ []block.Block) error { return s.checkHistory(b) })
+		return errors.Join(err, s.put(good, &users))
+	}))
 }
 
-// vet checks that a block is what its origin signed, agrees with what is held,
-// and is not post-dated.
+// sift returns the blocks that pass a check, up to the first that is the sender's fault.
+func (s *Store) sift(partner string, blocks []block.Block, check func(b *block.Block, earlier []block.Block) error) (good []block.Block, err error) {
+	for _, b := range blocks {
+		why := check(&b, good)
+		if why == nil {
+			good = append(good, b)
+		} else if err = errors.Join(err, why); errors.Is(why, errBadBlock) {
+			if partner != "" {
+				s.alarm("partner "+partner, "%v", why)
+			}
+			break
+		}
+	}
+	return good, err
+}
+
+// vet checks that a block is what its origin signed, and is not post-dated.
 func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
@@ -87,9 +63,6 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block) er
 		if err := s.replaceStolenSeal(ctx, b); err != nil {
 			return err
 		}
-	}
-	if err := s.checkHistory(b); err != nil {
-		return err
 	}
 	if s.isHome(b.Span.Log) {
 		b.Treaty = 0

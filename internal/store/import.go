@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/host"
@@ -28,7 +30,10 @@ func (s *Store) runImports() {
 			if running[partner] == nil {
 				ctx, stop := context.WithCancel(s.ctx)
 				running[partner] = stop
-				im := &importer{store: s, partner: partner, sessions: map[string]*session{}, shunned: map[string]time.Time{}, load: map[string]int{}}
+				im := &importer{
+					store: s, partner: partner, room: semaphore.NewWeighted(importRoom),
+					sessions: map[string]*session{}, shunned: map[string]time.Time{}, load: map[string]int{},
+				}
 				s.importers.Store(partner, im)
 				wg.Go(func() { im.run(ctx) })
 			}
@@ -46,6 +51,10 @@ func (s *Store) runImports() {
 	}
 }
 
+// importRoom bounds the bytes that are fetched but not yet stored. Each partner
+// has its own, since a partner can keep its blocks waiting.
+const importRoom = 32 << 20
+
 // An importer pulls from one other network the partitions for which this store
 // is the first live replica. Nothing rests on its being the only one to do so.
 type importer struct {
@@ -54,6 +63,7 @@ type importer struct {
 	backlog backlog
 	wake    host.Signal
 	tasks   sync.WaitGroup
+	room    *semaphore.Weighted // see importRoom
 
 	mu       sync.Mutex
 	sessions map[string]*session  // by the partner's store
@@ -217,16 +227,16 @@ func (im *importer) do(session *session, gateway string, j job) {
 	var storing sync.WaitGroup
 	var refused sync.Map
 	err := s.fetch(session.ctx, from, j.spans(), func(blocks []block.Block) error {
-		const overhead, most = 256 << 10, 32 << 20
+		const overhead = 256 << 10
 		size := int64(overhead)
 		for _, b := range blocks {
-			size = min(size+int64(len(b.Body)), most)
+			size = min(size+int64(len(b.Body)), importRoom)
 		}
-		if err := s.room.Acquire(s.ctx, size); err != nil {
+		if err := im.room.Acquire(s.ctx, size); err != nil {
 			return err
 		}
 		storing.Go(func() {
-			if err := s.admit(im.partner, from, blocks, func() { s.room.Release(size) }); err != nil {
+			if err := s.admit(im.partner, from, blocks, func() { im.room.Release(size) }); err != nil {
 				refused.Store(errors.Is(err, errBadBlock), true)
 			}
 		})

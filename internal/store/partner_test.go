@@ -24,6 +24,7 @@ import (
 	"entente/internal/route"
 	"entente/internal/rpc"
 	"entente/internal/store"
+	"entente/internal/trust"
 	"entente/internal/wire"
 )
 
@@ -240,19 +241,42 @@ func TestOffersThatAreNeverServed(t *testing.T) {
 	})
 }
 
+// A bystander is an honest network that is linked to the same victim as a mock.
+type bystander struct {
+	*network
+	victim *network
+	log    frontier.Log // has one report, which the victim holds
+}
+
+func (w *world) withBystander() (bystander, *mock) {
+	victim, m, third := w.found("norvale", 1), w.mock("tessaly"), w.found("aldmoor", 1)
+	w.link(victim, m.network)
+	w.link(victim, third)
+	w.boot()
+	third.save(third.report("crew", 2, "road/1", "open"))
+	w.await(time.Minute, victim.holds(counts{third.name: 1}))
+	w.await(time.Minute, victim.imported(m.network, time.Time{}))
+	var backup bytes.Buffer
+	w.must(third.api().Backup(w.Context(), &backup))
+	return bystander{third, victim, blocksOf(w, backup.Bytes())[0].Span.Log}, m
+}
+
+// getsThrough saves so many reports at once that they are offered and fetched, not sent with the news.
+func (b bystander) getsThrough(within time.Duration) {
+	b.Helper()
+	burst := slices.Repeat([]record.Record{b.report("crew", 2, "road/1", "closed")}, ledger.SmallBlock)
+	for i := range burst {
+		burst[i].Seq += uint64(i)
+	}
+	b.save(burst...)
+	b.await(within, b.victim.holds(counts{b.name: 1 + ledger.SmallBlock}))
+}
+
 func TestADawdlingPartnerHoldsUpNoThirdNetwork(t *testing.T) {
 	inWorld(t, func(w *world) {
-		victim, m, third := w.found("norvale", 1), w.mock("tessaly"), w.found("aldmoor", 1)
-		w.link(victim, m.network)
-		w.link(victim, third)
-		w.boot()
-		third.save(third.report("crew", 2, "road/1", "open"))
-		w.await(time.Minute, victim.holds(counts{third.name: 1}))
-
+		third, m := w.withBystander()
+		log := third.log
 		// The mock offers all the future of the third's log, and sends a byte now and then.
-		var backup bytes.Buffer
-		w.must(third.api().Backup(w.Context(), &backup))
-		log := blocksOf(w, backup.Bytes())[0].Span.Log
 		m.change(func() {
 			m.serve = func(ctx context.Context, span frontier.Span, w io.Writer) error {
 				err := rpc.Send(w, store.FetchHeader{Block: block.Block{Span: span}, Size: 1 << 20})
@@ -267,14 +291,40 @@ func TestADawdlingPartnerHoldsUpNoThirdNetwork(t *testing.T) {
 		if m.fetched(log) == 0 {
 			w.Fatal("the offer was not taken up")
 		}
-		// So many at once are offered and fetched, not sent with the news.
-		burst := slices.Repeat([]record.Record{third.report("crew", 2, "road/1", "closed")}, ledger.SmallBlock)
-		for i := range burst {
-			burst[i].Seq += uint64(i)
-		}
-		third.save(burst...)
-		w.await(2*time.Minute, victim.holds(counts{third.name: 1 + ledger.SmallBlock}))
+		third.getsThrough(2 * time.Minute)
 	})
+}
+
+// A block with an unknown key makes its importer ask the sender for documents, and wait.
+func TestAPartnerThatIsSlowToShowAKeyHoldsUpNoThirdNetwork(t *testing.T) {
+	for name, send := range map[string]func(m *mock, third bystander){
+		"in the third's log": func(m *mock, third bystander) {
+			var blocks []block.Block
+			for at := range uint64(20) {
+				blocks = append(blocks, m.seal(third.log.Life, 1+at, third.report("crew", 2, "road/1", "open")))
+			}
+			m.push(blocks...)
+		},
+		"in many megabytes of its own": func(m *mock, _ bystander) {
+			for life := range frontier.Life(40) {
+				r := m.report("crew", 2, "road/1", "open")
+				r.Extra = &record.Extra{Note: strings.Repeat("x", 4<<20)}
+				b := m.seal(1+life, 0, r)
+				b.Seal.Key = trust.KeyID{}
+				m.offer(nil, b)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				third, m := w.withBystander()
+				m.calls.HandleFunc(rpc.Version+"docs", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+				send(m, third)
+				time.Sleep(20 * time.Second)
+				third.getsThrough(20 * time.Second)
+			})
+		})
+	}
 }
 
 func TestAnEndlessAnswerIsNotGatheredInMemory(t *testing.T) {

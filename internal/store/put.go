@@ -3,12 +3,59 @@ package store
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/gist"
 	"entente/internal/rpc"
 )
+
+// put stores good blocks on a majority of replicas, this one last. So whatever an
+// importer holds is saved, and its frontier is the only cursor. The slowest replica
+// may still be busy with the blocks when it returns, and is among users until then.
+func (s *Store) put(blocks []block.Block, users *sync.WaitGroup) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	l, spans := s.layout(), spansOf(blocks)
+	for _, name := range replicasOf(l, partitionsOf(spans)) {
+		if name != s.name {
+			users.Add(1)
+		}
+	}
+	short, why := s.quorum(l, spans, true, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+		defer users.Done()
+		if to.dead() {
+			return receipt{}, errNoMajority
+		}
+		req := putRequest{Map: l.version()}
+		for _, i := range share {
+			req.add(blocks[i])
+		}
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+		defer cancel()
+		return ask(ctx, to, (*peer).dead, callPut, nil, req)
+	})
+	if len(short) > 0 {
+		return why
+	}
+	if err := s.keep(blocks); err != nil {
+		s.alarm("write", "cannot write to disk: %v", err)
+		return err
+	}
+	s.activity.imported.Add(int64(frontier.Count(spans)))
+	return nil
+}
+
+func spansOf(blocks []block.Block) []frontier.Span {
+	spans := make([]frontier.Span, len(blocks))
+	for i := range blocks {
+		spans[i] = blocks[i].Span
+	}
+	return spans
+}
 
 // callPut gives a replica blocks that a home store has verified. It does not verify them again.
 const callPut rpc.Method[putRequest, receipt] = "store/put"
@@ -61,13 +108,11 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	if req.Map > s.layout().version() {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
-	spans := make([]frontier.Span, len(blocks))
 	for i := range blocks {
 		// The importer may lack a history that a majority holds.
 		if err := s.checkHistory(&blocks[i]); err != nil {
 			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
-		spans[i] = blocks[i].Span
 	}
-	return s.accept(req.Map, spans, func() error { return s.keep(blocks) })
+	return s.accept(req.Map, spansOf(blocks), func() error { return s.keep(blocks) })
 }

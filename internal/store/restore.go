@@ -144,10 +144,7 @@ func (u *unloader) flush(ctx context.Context) error {
 // loadQuery admits blocks of one partition.
 func (s *Store) loadQuery() Query[[]block.Block, answer.Loaded] {
 	return Query[[]block.Block, answer.Loaded]{"load", func(_ context.Context, _ []Shard, blocks []block.Block) (out answer.Loaded, _ error) {
-		spans := make([]frontier.Span, len(blocks))
-		for i, b := range blocks {
-			spans[i] = b.Span
-		}
+		spans := spansOf(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))
 		admit := func(blocks ...block.Block) error {
 			blocks = slices.DeleteFunc(slices.Clone(blocks), func(b block.Block) bool { return len(s.ledger.Lacks(b.Span)) == 0 })

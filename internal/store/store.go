@@ -16,8 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"entente/internal/block"
 	"entente/internal/board"
 	"entente/internal/frontier"
@@ -59,7 +57,6 @@ type Store struct {
 	ctx   context.Context // ends when the store stops
 	stop  context.CancelFunc
 	cores corePool
-	room  *semaphore.Weighted // bytes of imports that are fetched but not yet stored
 
 	standing  standing
 	peers     sync.Map // name -> *peer
@@ -85,12 +82,10 @@ func Provision(d host.Disk) error {
 
 // Open loads the store's directory.
 func Open(c Config) (*Store, error) {
-	const importRoom = 32 << 20
 	s := &Store{
 		Config: c, home: c.Identity.Network, name: c.Identity.Node,
 		life:  frontier.NewLife(time.Now(), rand.Uint32()),
 		cores: corePool{free: c.bulkCores()},
-		room:  semaphore.NewWeighted(importRoom),
 	}
 	for p := range s.censuses {
 		s.censuses[p].turn = make(chan struct{}, 1)
