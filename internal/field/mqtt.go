@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -91,6 +92,12 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 const markerPrefix = "entente/field/"
 
 func (l *listener) markerTopic() string { return markerPrefix + l.id }
+
+// isMarker knows other agents' markers too, which a filter such as # brings. A
+// sensor may publish beside them, and only its messages are JSON objects.
+func isMarker(p *paho.Publish) bool {
+	return strings.HasPrefix(p.Topic, markerPrefix) && !slices.Contains(p.Payload, '{')
+}
 
 func (l *listener) config(ctx context.Context, fail func(error)) autopaho.ClientConfig {
 	var complained atomic.Bool
@@ -193,7 +200,7 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 	var messages []Message
 	for _, a := range group {
 		p := a.Packet
-		if strings.HasPrefix(p.Topic, markerPrefix) { // a filter such as # brings other agents' too
+		if isMarker(p) {
 			continue
 		}
 		m := Message{late: a.late}

@@ -106,6 +106,12 @@ func TestATopicThatIsNoLongerNamedIsLeft(t *testing.T) {
 	}
 }
 
+func TestAReportOnATopicBesideTheMarkersIsKept(t *testing.T) {
+	address, publish := startBroker(t)
+	store := newStore(t)
+	store.listen(t, store.enrol(t), address, "entente/#", "gauge", func() { publish(reading("gauge", 0), "-t", "entente/field/gauge") })
+}
+
 func TestOverlappingTopicsAreRefused(t *testing.T) {
 	for filters, overlapping := range map[string]bool{
 		"a/# a/b": true, "a/# a": true, "+/b a/+": true, "a c a": true, "# x/y": true,
