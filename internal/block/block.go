@@ -42,11 +42,6 @@ func (b *Block) Each(yield func(run []record.Record) bool) error {
 	return nil
 }
 
-// Find returns the block's records about one thing.
-func (b *Block) Find(thing string) ([]record.Record, error) {
-	return column.Find(b.Span.Log.Origin, b.Body, b.Span.Len(), thing)
-}
-
 // Select is Each for some things, given in order.
 func (b *Block) Select(things []string, yield func(run []record.Record) bool) error {
 	return column.Select(b.Span.Log.Origin, b.Body, b.Span.Len(), things, yield)

@@ -81,7 +81,7 @@ func BenchmarkDecode(b *testing.B) {
 
 func BenchmarkFind(b *testing.B) {
 	eachShape(b, func(records []record.Record, body []byte) error {
-		_, err := Find(network, body, len(records), records[len(records)/2].Thing)
+		_, err := find(network, body, len(records), records[len(records)/2].Thing)
 		return err
 	})
 }

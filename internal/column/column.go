@@ -91,15 +91,6 @@ func Decode(network string, body []byte, n int, yield func(run []record.Record) 
 	return decode(network, body, n, nil, yield)
 }
 
-// Find returns one thing's records.
-func Find(network string, body []byte, n int, thing string) (found []record.Record, err error) {
-	err = Select(network, body, n, []string{thing}, func(run []record.Record) bool {
-		found = slices.Clone(run)
-		return false
-	})
-	return found, err
-}
-
 // Select is Decode for some things, given in order. It unpacks only the pages that hold them.
 func Select(network string, body []byte, n int, things []string, yield func(run []record.Record) bool) error {
 	if len(things) == 0 {

@@ -233,7 +233,7 @@ func TestFindReturnsOneThing(t *testing.T) {
 			}
 		}
 		for _, thing := range things {
-			got, err := Find(network, body, len(records), thing)
+			got, err := find(network, body, len(records), thing)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -294,4 +294,13 @@ func TestEncodeRefusesDisorder(t *testing.T) {
 	records := awkward(1, 100)
 	slices.Reverse(records)
 	Encode(records)
+}
+
+// find returns one thing's records.
+func find(network string, body []byte, n int, thing string) (found []record.Record, err error) {
+	err = Select(network, body, n, []string{thing}, func(run []record.Record) bool {
+		found = slices.Clone(run)
+		return false
+	})
+	return found, err
 }

@@ -26,7 +26,7 @@ func checkAnyBytes(t *testing.T, body []byte, n int) {
 	if len(records) > 0 {
 		thing = records[len(records)/2].Thing
 	}
-	found, findErr := Find(network, body, n, thing)
+	found, findErr := find(network, body, n, thing)
 	if err != nil {
 		if !errors.Is(err, ErrMalformed) {
 			t.Fatalf("error %v is not ErrMalformed", err)

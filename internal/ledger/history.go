@@ -13,24 +13,41 @@ import (
 
 // History returns each observation of a thing once, under its narrowest stamp.
 func (l *Ledger) History(thing string) ([]record.Record, error) {
+	all, err := l.Histories([]string{thing})
+	return all[thing], err
+}
+
+// Histories is History for things of one partition, all private or none, given in
+// order and once each. It reads each block once, however many they are.
+func (l *Ledger) Histories(things []string) (map[string][]record.Record, error) {
+	if len(things) == 0 {
+		return nil, nil
+	}
 	defer l.readers.enter()()
-	pieces, tail := l.contents(record.PartitionOf(thing), lanesOf(thing))
-	var all [][]record.Record
+	pieces, tail := l.contents(record.PartitionOf(things[0]), lanesOf(things[0]))
+	all := make(map[string][]record.Record, len(things))
+	take := func(run []record.Record) bool {
+		if i, wanted := slices.BinarySearch(things, run[0].Thing); wanted {
+			all[things[i]] = append(all[things[i]], run...)
+		}
+		return true
+	}
 	for _, p := range pieces {
 		b, err := l.read(p)
+		if err == nil {
+			err = b.Select(things, take)
+		}
 		if err != nil {
 			return nil, err
 		}
-		found, err := b.Find(thing)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, found)
 	}
 	for _, s := range tail {
-		all = append(all, about(s, thing))
+		_ = selectorOf(s)(things, take) // a set needs no unpacking
 	}
-	return record.Distinct(slices.Concat(all...)), nil
+	for thing, records := range all {
+		all[thing] = record.Distinct(records)
+	}
+	return all, nil
 }
 
 // lanesOf accepts the logs in which a thing can be.

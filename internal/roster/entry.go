@@ -36,11 +36,11 @@ var lookUp = store.Query[names, []entry]{
 	Name: "roster/look-up",
 	Run: func(_ context.Context, shards []store.Shard, things names) (found []entry, _ error) {
 		for _, shard := range shards {
-			for _, thing := range things[shard.Partition] {
-				history, err := shard.History(thing)
-				if err != nil {
-					return nil, err
-				}
+			histories, err := shard.Histories(slices.Compact(slices.Sorted(slices.Values(things[shard.Partition]))))
+			if err != nil {
+				return nil, err
+			}
+			for thing, history := range histories {
 				for _, r := range history {
 					found = append(found, entry{key{thing, strings.Clone(r.Attribute)}, strings.Clone(r.Value.Text)})
 				}

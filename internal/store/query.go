@@ -30,6 +30,11 @@ type Shard struct {
 // History returns each observation of a thing once, under its narrowest stamp.
 func (s Shard) History(thing string) ([]record.Record, error) { return s.ledger.History(thing) }
 
+// Histories is History for many things, all private or none, given in order and once each.
+func (s Shard) Histories(things []string) (map[string][]record.Record, error) {
+	return s.ledger.Histories(things)
+}
+
 // Scan yields the History of each thing whose name sorts after after, in order.
 func (s Shard) Scan(after string, yield func(run []record.Record) bool) error {
 	return s.ledger.Scan(s.Partition, after, yield)
