@@ -115,20 +115,30 @@ func (d *drill) examine(ctx context.Context, network int) (*check.Findings, fiel
 		return nil, field.Order{}, err
 	}
 	var mu sync.Mutex
-	found := check.NewFindings()
+	found, finished := check.NewFindings(), 0
 	err = each(d.swarms, func(_ int, s swarm) error {
 		if s.Network != network || s.Index >= record.Partitions {
 			return nil
 		}
-		share, err := part.Audit.Call(ctx, s.Endpoint, field.Assignment{
-			Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample,
-		})
-		if err != nil {
+		// A checker needs nothing that its swarm held, so one that has been restarted will do.
+		var share *check.Findings
+		if err := field.Persist(ctx, func() (err error) {
+			share, err = part.Audit.Call(ctx, s.Endpoint, field.Assignment{
+				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample,
+			})
+			if err != nil && ctx.Err() == nil {
+				d.say("checker %s: %v", s.Address, err)
+			}
+			return err
+		}); err != nil {
 			return fmt.Errorf("checker %s: %w", s.Address, err)
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		found.Merge(share)
+		if finished++; len(d.Hosts) > 0 {
+			d.say("check: %d of %d shares of %s", finished, min(s.Count, record.Partitions), d.lab.Order[network])
+		}
 		return nil
 	})
 	return found, field.Order{Of: timeline.NewOrder(*evidence)}, err

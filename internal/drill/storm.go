@@ -61,7 +61,7 @@ func (d *drill) storm(ctx context.Context) error {
 	if d.chaos != nil {
 		return nil // the faults go on, so nothing comes to rest
 	}
-	if err := d.awaitPacking(ctx); err != nil || len(d.Link) == 1 && (d.Dir == "" || len(d.Hosts) > 0) {
+	if err := d.awaitPacking(ctx); err != nil || len(d.Link) == 1 && d.Dir == "" {
 		return err
 	}
 	return d.snapshot(ctx)
