@@ -19,8 +19,8 @@
 | --- | --- | --- |
 | Equal holdings and policy showed two picture digests | Seeds 2 and 3, once each | [Fixed](bugs/status-of-two-instants.md) |
 | A resumed lab looked ready before it was | The contract's tests | [Fixed](bugs/stale-cluster-file.md) |
-| A stamp or import point does not say which era its label is of | Writing the checks | Open. After a new era, a client cannot compare `as_of` with an earlier one. The audit allows any era that fits. |
-| No test holds the speed of new reports in a merge, the use of a long link, or the bytes sent again after a gateway dies | Listing each fault's tests | Open. The drill measures the first two. |
+| A stamp or import point does not say which era its label is of | Writing the checks | Fixed. Each names its era, and since `cfc490b` the audit holds it to that one. |
+| No test holds the speed of new reports in a merge, the use of a long link, or the bytes sent again after a gateway dies | Listing each fault's tests | Tests added; [the guarantees](../docs/guarantees.md#faults-and-their-tests) name them. |
 
 Seeds 1, 4 and 5 passed before the fix. After it, on a busy 32-core AMD EPYC, 90 s each:
 
@@ -44,7 +44,7 @@ outside program would, so the product changed instead: `/v1/contested` lists oth
 
 ## The checks can fail
 
-`TestDoctoredRecordsFail` alters a sound record in 49 ways, at least one for each check. The audit was also run for 25 s against
+`TestDoctoredRecordsFail` alters a sound record in at least one way for each check. The audit was also run for 25 s against
 four builds that each lacked one safeguard, made with the simulation's patches:
 
 | Build | Check that failed | Times |
@@ -56,11 +56,11 @@ four builds that each lacked one safeguard, made with the simulation's patches:
 
 ## What it does not reach
 
-Unsynced writes, since a kill leaves the page cache. Full disks, cuts inside a network, map changes, governance, rulings and
-dishonest partners. At under 20,000 observations, the code for large blocks and long backlogs. `-cluster` has run only against
-a lab on loopback, and never over TLS.
+On one machine: unsynced writes, since a kill leaves the page cache, and cuts inside a network. The rounds on real machines have both.
+Nowhere: full disks, map changes, governance other than a revocation, rulings and dishonest partners. A run has some hundreds of
+thousands of observations, so it says nothing of the ten minutes at full size.
 
-## A last check, on new seeds
+## A second check, on new seeds
 
 Run by a model that had written neither the product nor the audit, three seeds and a drill at a time, on a busy 32-core AMD EPYC.
 Odd seeds have two networks and even ones three. Each had 103 to 139 faults. No check was changed, and no seed was run twice.
@@ -88,3 +88,19 @@ partners, stolen keys, the public API over TLS, the console, `/ogc`, MQTT, metri
 On `48555ea`, the author of the fix ran the unchanged audit with the two seeds that had failed, and with 107 and 108: 62,134 observations and
 50,368 reads, and every check passed, as did `drill --faults` 203. Processes interleave differently in each run, so the better evidence for
 the fix is `TestAStoreOnAnOlderDiskDoesNotReadTheEraThatWasLeft`, which fails without it.
+
+## A third check, whose records were lost
+
+The machine that held these records was reset, so this section rests on a short note.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `5d3b9cd` | Real machines, `entente serve` over TLS, 22 faults with power cuts among them | Passed |
+| `5d3b9cd` | A second such round | **Failed** 49 checks, by the check's own fault |
+| | The same with a build that never syncs, as a control | Failed, as it must |
+| | Seeds 301 to 310 and 312 to 315 | Passed |
+| `a9773a8` | Seed 311 | **Failed**: [a bug](bugs/import-points-ordered-by-label.md), fixed in `0e3e443` |
+| Between `5383335` and `45e5b42` | Unknown | **Two failures** |
+
+The 49 were import points of an era that had lost to a rival before anybody read it. `4025b85` replaced that check, and a
+model that had not written the replacement reviewed it. Of the last two failures nothing is known: not the check, the seed, or whether they were on real machines.
