@@ -8,7 +8,7 @@ column says which. *Run* means that it was also tried.
 
 | Subject | The code assumed | In fact | Now | Read in |
 | --- | --- | --- | --- | --- |
-| huma | A query parameter arrives, or the request fails | A value with a bad escape, as in `thing=100%`, reads as empty, which lifts the filter. Of `status=a&status=b` only the first is read | Both are a 400 (`TestAPI`) | `queryparam.Get` |
+| huma | A query parameter arrives, or the request fails | A value with a bad escape, as in `thing=100%`, reads as empty, which lifts the filter. Of `status=a&status=b` only the first is read. One of another name is ignored, so `/v1/facts?thing=x` listed every fact, and `/v1/export?home_only=false` left nothing out | All are a 400 (`TestAPI`) | `queryparam.Get` |
 | HTTP/1.0 | Aborting a handler shows the reader a broken stream | Only chunked framing can. Under 1.0, long nginx's default toward an upstream, half an export looks whole | Streams answer 505 (`TestAPI`). That at first broke the simulation, whose requests named no version | Copies of nginx's manual; no proxy was run |
 | `crypto/tls` | A certificate can carry 200 rotations | A certificate message is limited to 256 KiB, and a rotation lists all that the old root signed. After some 9,000 such documents, every node certified later would have failed each handshake | `rotate` refuses first (`TestTheLongestChainAllowedPassesAHandshake`) | `common.go`; run |
 | MQTT 5 | The agent hears the topics on its command line | Subscriptions belong to the session, so a topic from an earlier run kept producing reports | Those are unsubscribed (`TestATopicThatIsNoLongerNamedIsLeft`) | Section 4.1; run on Mosquitto 2.0.11 |
@@ -50,7 +50,6 @@ Entente speaks neither CAP nor server-sent events. bbolt, kong, gjson, xxh3, flo
 
 - PROV-JSON's own examples type a qualified name as `xsd:QName`. We write `prov:QUALIFIED_NAME`, because both Debian's and the newest
   Python `prov` resolve that, and the other only since July 2026.
-- An unknown query parameter is ignored outside `/ogc`, as is usual in HTTP.
 - Excel's formats 34 and 35 are dates in Japanese and Korean, and times in Chinese. Such a cell is refused as a time.
 - A location is checked with a parser that minds letter case, and placed with one that does not. A foreign member named
   `Coordinates` can therefore move its own report's point.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/url"
 	"path"
 	"reflect"
 	"strings"
@@ -137,29 +136,12 @@ func (s *Server) guard(access Access) huma.Middlewares {
 			}
 			ctx = huma.WithValue(ctx, claimsKey{}, claims)
 		}
-		if err := checkQuery(r.URL.RawQuery); err != nil {
+		if err := checkQuery(ctx.Operation(), r.URL.RawQuery); err != nil {
 			s.WriteError(w, err)
 			return
 		}
 		next(ctx)
 	}}
-}
-
-// checkQuery refuses what huma would misread in silence: it takes a badly escaped
-// value for none, which lifts a filter, and reads only the first of several.
-func checkQuery(raw string) error {
-	seen := map[string]bool{}
-	for pair := range strings.SplitSeq(raw, "&") {
-		name, value, _ := strings.Cut(pair, "=")
-		if _, err := url.QueryUnescape(value); err != nil {
-			return problem(http.StatusBadRequest, "%.40s: is not escaped for a URL; write %% as %%25", name)
-		}
-		if name != "" && seen[name] {
-			return problem(http.StatusBadRequest, "%.40s: is given twice; a list takes commas", name)
-		}
-		seen[name] = true
-	}
-	return nil
 }
 
 // media describes a body of type T.

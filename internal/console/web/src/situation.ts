@@ -14,8 +14,8 @@ export const useSituation = () => useContext(SituationContext);
 export function useLiveSituation(me: Member): Situation {
   const links = useLive<Links>("/v1/links", {}, 1000, undefined, 5000);
   const overview = useLive<Overview>("/v1/status", { stale: true }, 2000);
-  // The policy's version is in the address only so that a new treaty is read at once.
-  const terms = useLive<Terms>("/v1/treaty", { policy: overview.data?.policy_version }, Infinity, "in force").data;
+  // The policy's version is in the address only so that a new treaty is read at once. It is not sent.
+  const terms = useLive<Terms>(`/v1/treaty#${overview.data?.policy_version}`, {}, Infinity, "in force").data;
   const features = useLive<Features>("/console/features", {}, Infinity).data;
   return { me, links, overview, terms, features };
 }
