@@ -11,7 +11,7 @@ import (
 
 // An Import is the last import point of another network.
 type Import struct {
-	AsOf *time.Time `json:"as_of" doc:"Everything that network saved before this time, on its own timeline, is reflected. Null before the first import."`
+	AsOf *time.Time `json:"as_of" doc:"Everything that network saved before this time, on its own timeline, is reflected. Null if no such time is known, as before the first import."`
 	Era  string     `json:"era,omitempty" doc:"The era of as_of. Compare times only within one era of one network."`
 	Link string     `json:"link" doc:"up, down or paused."`
 

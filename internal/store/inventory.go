@@ -62,6 +62,7 @@ func (s *Store) noteInventory(v *inventory.Inventory) {
 	in := &s.inventories
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	s.successionOf(v.Subject.Network).hear(timeOf(v.Head), false)
 	old := in.newest[v.Subject]
 	if old == nil || s.later(v.Subject.Network, timeOf(v.Head), timeOf(old.Head)) {
 		in.newest[v.Subject] = v

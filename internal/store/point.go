@@ -25,22 +25,48 @@ func (p point) label() *time.Time {
 	return new(p.Era.Label(time.Duration(p.MS) * time.Millisecond))
 }
 
-// later reports whether a is after b. Where no crossing proves either, the eras'
-// numbers decide: a founder numbers an era above all that its stores remember,
-// whatever the wall clocks say. Labels would follow a clock that was set back.
-func (s *Store) later(origin string, a, b point) bool {
+// within returns the least that another era of the origin can have read at p.
+func (s *Store) within(origin string, p point, era record.Era) (ms int64, related bool) {
+	return s.Keeper.Order().Floor(timeline.EraKey{Network: origin, Era: p.Era}, p.MS, timeline.EraKey{Network: origin, Era: era})
+}
+
+// covers reports whether a is provably no earlier than b, and so says all that b does.
+func (s *Store) covers(origin string, a, b point) bool {
 	switch {
 	case a == point{} || b == point{}:
-		return a != point{}
+		return b == point{}
 	case a.Era == b.Era:
-		return a.MS > b.MS
+		return a.MS >= b.MS
 	}
-	order := s.Keeper.Order()
-	proven := func(x, y point) bool {
-		floor, ok := order.Floor(timeline.EraKey{Network: origin, Era: x.Era}, x.MS, timeline.EraKey{Network: origin, Era: y.Era})
-		return ok && floor >= y.MS
+	ms, related := s.within(origin, a, b.Era)
+	return related && ms >= b.MS
+}
+
+// later reports whether a should replace b. Both are true, so this may guess.
+func (s *Store) later(origin string, a, b point) bool {
+	return !s.covers(origin, b, a) && (s.covers(origin, a, b) || s.successionOf(origin).follows(a.Era, b.Era))
+}
+
+// shared returns a point that both a and b cover. Between eras that no crossing
+// relates, that is the zero point.
+func (s *Store) shared(origin string, a, b point) point {
+	if s.covers(origin, b, a) {
+		return a
 	}
-	return proven(a, b) || !proven(b, a) && a.Era > b.Era
+	if s.covers(origin, a, b) {
+		return b
+	}
+	if a.Era > b.Era {
+		a, b = b, a
+	}
+	for _, pair := range [][2]point{{a, b}, {b, a}} {
+		kept, other := pair[0], pair[1]
+		if ms, related := s.within(origin, other, kept.Era); related {
+			kept.MS = min(kept.MS, ms)
+			return kept
+		}
+	}
+	return point{}
 }
 
 // advance moves a partition's import point, unless its holdings have been put in
@@ -53,6 +79,7 @@ func (s *Store) advance(origin string, p record.Partition, losses int, to point,
 	if st.losses[p] != losses || to == (point{}) {
 		return
 	}
+	s.successionOf(origin).hear(to, fresh)
 	if st.Imports[origin] == nil {
 		st.Imports[origin] = new([record.Partitions]point)
 	}
@@ -61,7 +88,7 @@ func (s *Store) advance(origin string, p record.Partition, losses int, to point,
 	}
 }
 
-// importPoints returns each partner's oldest import point over some partitions.
+// importPoints returns, for each partner, a point that all of some partitions have reached.
 func (s *Store) importPoints(parts []record.Partition) map[string]point {
 	points := map[string]point{}
 	partners := s.Board.State().Partners()
@@ -69,11 +96,10 @@ func (s *Store) importPoints(parts []record.Partition) map[string]point {
 	defer s.standing.mu.Unlock()
 	for _, origin := range partners {
 		var oldest point
-		if all := s.standing.Imports[origin]; all != nil {
-			for i, p := range parts {
-				if i == 0 || s.later(origin, oldest, all[p]) {
-					oldest = all[p]
-				}
+		if all := s.standing.Imports[origin]; all != nil && len(parts) > 0 {
+			oldest = all[parts[0]]
+			for _, p := range parts[1:] {
+				oldest = s.shared(origin, oldest, all[p])
 			}
 		}
 		points[origin] = oldest

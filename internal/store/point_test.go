@@ -8,28 +8,41 @@ import (
 	"entente/internal/store"
 )
 
-// A partner's wall clocks were set back in a power cut, and no crossing relates its two eras yet.
-func TestImportPointsOfUnrelatedErasGoByNumberAndNotByLabel(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n, partner := w.found("norvale", 1), w.found("tessaly", 1)
-		w.boot()
-		before := store.Point{Era: record.NewEra(time.Now(), 0), MS: time.Hour.Milliseconds()}
-		after := store.Point{Era: record.NewEra(time.Now().Add(time.Minute), 0), MS: 1}
-		shown := func(want store.Point, when string) {
-			if got := n.status().Imports[partner.name]; got.Era != want.Era.Name() {
-				w.Errorf("%s, the point is of era %s, want %d", when, got.Era, want.Era)
-			}
-		}
-		advance := func(partitions int, to store.Point, fresh bool) {
-			for p := range partitions {
-				n.stores[0].Store.Advance(partner.name, record.Partition(p), to, fresh)
-			}
-		}
-		advance(record.Partitions, before, true)
-		advance(1, after, true)
-		shown(before, "with one partition in the new era")
-		advance(record.Partitions, after, true)
-		advance(record.Partitions, before, false)
-		shown(after, "when a replica that is behind has been heard")
-	})
+// No crossing relates a partner's two eras. The later has the lower number if the
+// partner's clocks were set back, and the stores that founded it knew nothing of the first.
+func TestImportPointsOfUnrelatedEras(t *testing.T) {
+	for name, gap := range map[string]time.Duration{"numbered in order": time.Minute, "numbered backward": -time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n, partner := w.found("norvale", 1), w.found("tessaly", 1)
+				w.boot()
+				before := store.Point{Era: record.NewEra(time.Now(), 0), MS: time.Hour.Milliseconds()}
+				after := store.Point{Era: record.NewEra(time.Now().Add(gap), 0), MS: 1}
+				shown := func(want, when string) {
+					if got := n.status().Imports[partner.name]; got.Era != want || (got.AsOf == nil) != (want == "") {
+						w.Errorf("%s, the point is %v of era %q, want era %q", when, got.AsOf, got.Era, want)
+					}
+				}
+				advance := func(partitions int, to store.Point, fresh bool) {
+					for p := range partitions {
+						n.stores[0].Store.Advance(partner.name, record.Partition(p), to, fresh)
+					}
+				}
+				advance(record.Partitions, before, true)
+				shown(before.Era.Name(), "at first")
+				advance(1, after, true)
+				shown("", "with one partition in the new era")
+				advance(record.Partitions, after, false)
+				shown(after.Era.Name(), "when the other importers have been heard")
+				advance(record.Partitions, before, false)
+				shown(after.Era.Name(), "when a replica that is behind has been heard")
+
+				relayed := store.Point{Era: record.NewEra(time.Now().Add(2*gap), 0)}
+				for relayed.MS = 1; relayed.MS <= 2; relayed.MS++ {
+					advance(record.Partitions, relayed, false)
+				}
+				shown(relayed.Era.Name(), "when a third era has been seen to advance")
+			})
+		})
+	}
 }

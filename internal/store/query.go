@@ -178,9 +178,7 @@ func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(recor
 				}
 			}
 			for origin, at := range oldest {
-				if s.later(origin, at, r.Imports[origin]) {
-					oldest[origin] = r.Imports[origin]
-				}
+				oldest[origin] = s.shared(origin, at, r.Imports[origin])
 			}
 		}
 		return responses, Freshness{Imports: s.imports(oldest), PolicyVersion: replies[0].Policy, Stale: wasStale}, nil

@@ -72,6 +72,7 @@ type Store struct {
 	rations   sync.Map // partner -> *ration
 
 	inventories inventories
+	successions sync.Map // origin -> *succession
 }
 
 // Provision marks a new store's empty directory as complete. Any other empty
