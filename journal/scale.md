@@ -34,6 +34,17 @@ and the figures are from notes made at the time.
 | 40 stores and 3 gateways a side, scale 1.7, 97 machines | 44.7 s, unchecked. |
 | 74 stores and 12 gateways a side, scale 10, a million field nodes, 233 machines | Enrolment took 380 s, and 100 million observations were saved in the next 45. Then a swarm was killed for memory: the busiest device's outbox. The outcome of a second try was lost. |
 
+These ran on eight cores of one machine.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| 4, 6, 12 and 4 stores under load | `6126865` | Passed; no read or write failed. |
+| Five networks | `6126865` | 8.2 s. Passed; 40 of 36 million records were redundant. |
+| `--faults --seed 7` | `b8bc38b` | Passed, with four map changes among its faults. |
+| The ceiling's busiest partition and two others, on three one-thread stores a side | `b8bc38b`, with a filter in the storm | 29 million observations from a million sources merged in 19.7 s, in 2,088 MiB. Passed; the check took 171 s. |
+| The ceiling's busiest swarm of each side, alone | `b8bc38b`, edited likewise | 16,667 TLS connections and 22 million observations stayed within the swarm's 2,700 MiB. |
+| 3 and 12 one-thread stores a side, scale 0.3, unchecked | `b8bc38b` | 44 and 64 core-seconds. The rise was even over all functions, so it is likely that of 48 processes on eight cores. |
+
 ## Bottlenecks
 
 | What | How it showed | What was done |
@@ -42,6 +53,8 @@ and the figures are from notes made at the time.
 | Pings every 8 ms, and work handed on after 12 ms | Handing on closes a connection, so handshakes took 43% of a store, which made more peers late. One store opened or accepted 57,000 connections in six minutes. | The pace stretches with the number of stores. Barrier calls to one peer are bounded. |
 | Time rounds fell back on the committee whenever witnesses were slow | In the same collapse, one store entered an era 34 times. | From 32 stores, rounds, polls and patience stretch. |
 | Enrolment sent every name to every store | Read in the code. | A request can be divided by partition. |
+| Enrolment unpacked every private block again for each name | Read in the code, after it took 380 s for a million. | A partition's names are looked up in one pass. |
+| The busiest device's outbox | 2.4 million reports in one step killed its swarm for memory. | The swarm sends the start of an outbox before it writes the end. |
 | A batch is split over every writer | Calls held a dozen records, and the kernel and tunnels took two thirds of each core. | A writer joins what it is sent, and senders rest between calls in a rush. |
 | An export held a whole thing in memory | On paper: the busiest thing has 16 million records at ten times the storm. | History is paged through a window of 600,000 records. |
 | Every status judged the busiest facts again | Suspected of the 28 s above, when 200 stores are asked at once. | Those who wait share one count. |
