@@ -7,6 +7,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -140,6 +141,9 @@ func (t *totals) runSeed(ctx context.Context, binary string, seed int, show bool
 			t.broke++
 		} else {
 			why = crash.Find(out)
+		}
+		if !show && bytes.Contains(out, []byte("\npanic: ")) {
+			fmt.Printf("%s", out) // its stacks, as it may not recur
 		}
 		fmt.Printf("seed %d: %s\n", seed, why)
 	}
