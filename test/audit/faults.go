@@ -42,7 +42,7 @@ func (r *run) harm(ctx context.Context, l *lab) {
 		start(storeFaults(a)...)
 	}
 	start((*lane).killGateways, (*lane).killGateways, (*lane).pauseGateway)
-	start((*lane).cutAll, (*lane).cutPair, (*lane).flap)
+	start((*lane).cutAll, (*lane).cutPair, (*lane).silence, (*lane).flap)
 	start((*lane).skew, (*lane).skew, (*lane).advance)
 	wg.Wait()
 	last := &lane{run: r, lab: l, ctx: ctx, rng: r.random()}
@@ -142,6 +142,16 @@ func (n *lane) cutPair() {
 	n.do("heal", a, b)
 }
 
+// silence cuts a link one way, and neither side is told.
+func (n *lane) silence() {
+	order, names := n.rng.Perm(len(n.run.apis)), n.run.record.Networks
+	a, b := names[order[0]], names[order[1]]
+	n.do("silence", a, b)
+	n.hold("silence", a+" "+b)
+	n.linger()
+	n.do("heal", a, b)
+}
+
 func (n *lane) flap() {
 	start := n.run.clock.now()
 	for range 4 {
@@ -153,10 +163,12 @@ func (n *lane) flap() {
 	n.note(Fault{Kind: "flap"}, start)
 }
 
+var skews = []string{"40m", "-40m", "-17m", "0s"}
+
 // skew steps the wall clocks of a node or a network, and leaves them so.
 func (n *lane) skew() {
 	who := pick(n.rng, []string{n.network(), pick(n.rng, n.lab.Nodes).Name})
-	by := pick(n.rng, []string{"40m", "-40m", "-17m", "0s"})
+	by := pick(n.rng, skews)
 	n.do("skew", who, by)
 	n.note(Fault{Kind: "skew", Target: who, Detail: by}, n.run.clock.now())
 	n.linger()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 )
 
@@ -19,6 +20,7 @@ func storeFaults(a *api) []func(*lane) {
 	for _, fault := range []func(*lane, *api, []node){
 		(*lane).kill, (*lane).pause, (*lane).freeze, (*lane).race, (*lane).wander,
 		(*lane).wipe, (*lane).rollBack, (*lane).damage, (*lane).damage, (*lane).blackOut, (*lane).strand,
+		(*lane).flicker, (*lane).forget,
 	} {
 		faults = append(faults, func(n *lane) {
 			stores := n.lab.nodes(a.name, "store")
@@ -152,4 +154,57 @@ func (n *lane) strand(a *api, stores []node) {
 	n.do("start", keeper.Name)
 	n.recover(a)
 	n.note(Fault{Kind: "strand", Target: a.name, Detail: keeper.Name, Outage: true}, start)
+}
+
+// flicker kills every store of a network several times over, before it has
+// recovered. Each time the wall clocks are set anew, and the stores start together or one by one.
+func (n *lane) flicker(a *api, stores []node) {
+	start := n.run.clock.now()
+	for range 2 + n.rng.IntN(3) {
+		for _, store := range stores {
+			n.do("kill", store.Name)
+		}
+		n.do("skew", a.name, pick(n.rng, skews))
+		stagger := pick(n.rng, []int{1, 1000})
+		errs := make([]error, len(stores))
+		var wg sync.WaitGroup
+		for i, store := range stores {
+			wait := time.Duration(n.rng.IntN(stagger)) * time.Millisecond
+			wg.Go(func() {
+				sleep(n.ctx, wait)
+				errs[i] = n.lab.fault("start", store.Name)
+			})
+		}
+		wg.Wait()
+		n.fail(errors.Join(errs...))
+		sleep(n.ctx, time.Duration(n.rng.IntN(2000))*time.Millisecond)
+	}
+	n.note(Fault{Kind: "flicker", Target: a.name, Outage: true}, start)
+}
+
+// forget is a strand in which the newest era, too, is known only to the dead
+// store. The wall clocks are set back before the others return.
+func (n *lane) forget(a *api, stores []node) {
+	behind, wiped, keeper := stores[0], stores[1], stores[2]
+	start := n.run.clock.now()
+	for _, store := range stores {
+		n.do("kill", store.Name)
+	}
+	n.do("skew", a.name, "40m")
+	for _, store := range stores[1:] {
+		n.do("start", store.Name)
+	}
+	n.note(Fault{Kind: "black-out", Target: a.name, Outage: true}, start)
+	n.hold("kill", behind.Name)
+	start = n.run.clock.now()
+	n.do("kill", keeper.Name)
+	n.do("kill", wiped.Name)
+	n.fail(empty(wiped.Dir))
+	n.do("skew", a.name, "-40m")
+	n.do("start", behind.Name)
+	n.do("start", wiped.Name)
+	n.linger()
+	n.do("start", keeper.Name)
+	n.recover(a)
+	n.note(Fault{Kind: "forget", Target: a.name, Detail: keeper.Name, Outage: true}, start)
 }

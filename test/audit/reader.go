@@ -150,8 +150,26 @@ func state(status *Read) string {
 	return text([]any{a.Counts, a.Holdings, a.Picture, a.Policy})
 }
 
-// agreement returns every store's status, if they are all the same. Networks
-// that others harm need only a majority to answer.
+// upToDate fails unless each import point of a status is later than the end of
+// the load. A point that never moved would claim nothing, and so never be wrong.
+func (r *run) upToDate(status *Read) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for origin, point := range status.Answer.Imports {
+		if !slices.Contains(r.record.Networks, origin) {
+			continue
+		}
+		if point.AsOf == nil || !slices.ContainsFunc(r.record.Readings, func(t Reading) bool {
+			return t.Start.Real > r.record.Load.End.Real && t.Network == origin && t.Era == point.Era && t.Latest.Before(*point.AsOf)
+		}) {
+			return fmt.Errorf("%v still shows %s as of %v in era %s", status, origin, point.AsOf, point.Era)
+		}
+	}
+	return nil
+}
+
+// agreement returns every store's status, if they are all the same and up to
+// date. Networks that others harm need only a majority to answer.
 func (r *run) agreement(ctx context.Context) ([]*Read, error) {
 	var all []*Read
 	for _, a := range r.apis {
@@ -163,6 +181,9 @@ func (r *run) agreement(ctx context.Context) ([]*Read, error) {
 					return nil, err
 				}
 				continue
+			}
+			if err := r.upToDate(got); err != nil {
+				return nil, err
 			}
 			if all = append(all, got); state(got) != state(all[0]) {
 				return nil, fmt.Errorf("%v has %s, but %v has %s", got, state(got), all[0], state(all[0]))
