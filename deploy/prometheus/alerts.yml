@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nine tenths full, or will be full within 6 hours."
 
+      - alert: EntenteDiskFailing
+        expr: max_over_time(entente_disk_failing[2m]) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} refuses writes, or has hung. GET /v1/node has the cause."
+
       - alert: EntenteGatewayDown
         expr: max by (network, gateway) (entente_gateway_up) == 0
         for: 5m

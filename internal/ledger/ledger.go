@@ -119,6 +119,9 @@ func (l *Ledger) Tally(p record.Partition) (map[string]int64, record.Sum) {
 	return maps.Clone(part.counts), part.sum
 }
 
+// Failing reports whether the disk has hung, or has just refused a write.
+func (l *Ledger) Failing() bool { return l.wal.Failing() || l.packs.Failing() }
+
 // Changed returns a channel that is closed when more is next held.
 func (l *Ledger) Changed() <-chan struct{} { return l.changed.Wait() }
 

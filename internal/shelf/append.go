@@ -28,6 +28,10 @@ func (s *Shelf) Append(payloads ...[]byte) ([]Place, error) {
 		r.size += headerSize + len(p)
 	}
 	s.mu.Lock()
+	if s.health.hung() {
+		s.mu.Unlock()
+		return nil, errHung // or requests would pile up without end
+	}
 	s.queue = append(s.queue, r)
 	s.mu.Unlock()
 	for {
@@ -58,9 +62,13 @@ func (s *Shelf) commit() {
 		}
 		return take
 	})
+	s.health.begin()
 	s.mu.Unlock()
 
 	err := s.write(group, size)
+	s.mu.Lock()
+	s.health.end(err)
+	s.mu.Unlock()
 	for _, r := range group {
 		r.err = err
 		close(r.done)

@@ -39,6 +39,7 @@ type Shelf struct {
 	last     uint32
 	end      uint64
 	queue    []*request
+	health   health
 }
 
 type segment struct {

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -97,6 +98,27 @@ func TestWritesGoOnAfterAFullDisk(t *testing.T) {
 	if _, found, damage := open(t, disk.Mount(), s.Manifest(nil)); !found["after"] || len(damage) > 0 {
 		t.Fatalf("found %v with damage %v", found, damage)
 	}
+}
+
+func TestAHungDiskRefusesWritesUntilItIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := memdisk.New(1, time.Millisecond)
+		s, _, _ := open(t, disk.Mount(), Manifest{})
+		disk.Pause(true)
+		first := make(chan error)
+		go func() { _, err := s.Append([]byte("first")); first <- err }()
+		if time.Sleep(hungAfter / 2); s.Failing() {
+			t.Error("a slow disk is taken to be failing")
+		}
+		time.Sleep(hungAfter)
+		if _, err := s.Append([]byte("second")); !errors.Is(err, errHung) || !s.Failing() {
+			t.Errorf("a write to a hung disk gave %v, and Failing is %v", err, s.Failing())
+		}
+		disk.Pause(false)
+		if err := <-first; err != nil || s.Failing() {
+			t.Errorf("the held write gave %v, and Failing is %v", err, s.Failing())
+		}
+	})
 }
 
 func FuzzScan(f *testing.F) {

@@ -62,6 +62,7 @@ type compareReply struct {
 	Mark    ledger.Mark
 	Memory  []ledger.Mark
 	Unready []record.Partition
+	Failing bool `cbor:",omitempty"` // the callee's disk takes no writes
 	Copied  []int
 	Imports map[string][]point
 }
@@ -84,6 +85,7 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 	if req.Repair {
 		caller := rpc.Caller(ctx).Node
 		reply.Mark, reply.Memory, reply.Unready = s.ledger.Mark(), s.standing.memoryOf(caller), s.unready(l)
+		reply.Failing = s.ledger.Failing()
 		reply.Copied, reply.Imports = s.standing.report(parts)
 		if req.Poke {
 			s.peer(caller).poked.Raise()

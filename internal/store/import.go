@@ -56,7 +56,7 @@ func (s *Store) runImports() {
 const importRoom = 32 << 20
 
 // An importer pulls from one other network the partitions for which this store
-// is the first live replica. Nothing rests on its being the only one to do so.
+// is the first replica that is live and can write. Nothing rests on its being the only one to do so.
 type importer struct {
 	store   *Store
 	partner string
@@ -98,12 +98,12 @@ func (s *Store) leads(l layout, p record.Partition) bool {
 	for _, name := range l.holders(p) {
 		peer := s.peer(name)
 		if peer.self() {
-			return s.ready(l, p)
+			return s.ready(l, p) && !s.ledger.Failing()
 		}
 		peer.mu.Lock()
 		unready := peer.unready[p]
 		peer.mu.Unlock()
-		if !unready && !peer.dead() {
+		if !unready && !peer.storesNothing() {
 			return false
 		}
 	}

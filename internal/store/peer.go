@@ -58,6 +58,7 @@ type peer struct {
 	slowest time.Duration // of the pings until slowAt
 	slowAt  time.Time
 	unready partitionSet // as it last said
+	failing bool         // its disk, as it last said
 }
 
 func (s *Store) peer(name string) *peer {
@@ -157,6 +158,14 @@ func (p *peer) suspect() bool { return p.down() || p.silentFor(12*time.Milliseco
 func (p *peer) stalled() bool { return p.silentFor(500 * time.Millisecond) }
 
 func (p *peer) dead() bool { return p.silentFor(deadAfter) }
+
+// storesNothing reports whether the peer is dead, or its disk takes no writes.
+func (p *peer) storesNothing() bool {
+	p.mu.Lock()
+	failing := p.failing
+	p.mu.Unlock()
+	return failing || p.dead()
+}
 
 // watch returns a context that also ends when giveUp says that the peer is not
 // worth waiting for. A wait that is over before the first look costs only a timer.

@@ -27,7 +27,7 @@ func (s *Store) put(blocks []block.Block, users *sync.WaitGroup) error {
 	}
 	short, why := s.quorum(l, spans, true, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		if to.dead() {
+		if to.storesNothing() {
 			return receipt{}, errNoMajority
 		}
 		req := putRequest{Map: l.version()}
@@ -36,7 +36,7 @@ func (s *Store) put(blocks []block.Block, users *sync.WaitGroup) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 		defer cancel()
-		return ask(ctx, to, (*peer).dead, callPut, nil, req)
+		return ask(ctx, to, (*peer).storesNothing, callPut, nil, req)
 	})
 	if len(short) > 0 {
 		return why

@@ -209,7 +209,7 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	}
 	r.reach(&r.checked)
 	r.peer.mu.Lock()
-	r.peer.unready = setOf(reply.Unready)
+	r.peer.unready, r.peer.failing = setOf(reply.Unready), reply.Failing
 	r.peer.mu.Unlock()
 	now.reply, now.lacking = reply, s.ledger.Lacks(reply.Offers...)
 	return now, nil

@@ -70,6 +70,7 @@ type Stats struct {
 	Unpacked      int64                    `json:"unpacked" doc:"Records that packing has yet to deal with."`
 	PackCPU       time.Duration            `json:"pack_ns" doc:"Time spent packing, summed over workers, waits for the disk included."`
 	DiskBytes     int64                    `json:"disk_bytes"`
+	DiskFailing   bool                     `json:"disk_failing" doc:"The disk has hung, or has just refused a write."`
 	Backlog       map[string]int64         `json:"backlog" doc:"Records that each partner has offered this store and that it does not yet hold."`
 	UrgentBacklog map[string]int64         `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
 	Imports       map[string]answer.Import `json:"imports" doc:"The oldest import point over this store's partitions."`
@@ -88,7 +89,7 @@ func (s *Store) Stats() Stats {
 		Partitions: len(held), NotReady: len(s.unready(l)),
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(),
 		Unpacked: tail + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
-		PackCPU:  time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes(),
+		PackCPU:  time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes(), DiskFailing: s.ledger.Failing(),
 		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},
 		Imports: s.imports(s.importPoints(held)), PolicyVersion: s.Policy().Version,
 	}
