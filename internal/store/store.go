@@ -2,9 +2,10 @@
 // majority, answers reads after a majority barrier, repairs itself from its
 // peers, and imports from other networks by that same exchange.
 //
-// There is no leader. A write goes forward through save.go, write.go and the
-// ledger; it leaves through export.go and arrives through import.go; a read goes
-// through query.go and barrier.go. standing.go says when a store may be believed.
+// There is no leader. A write goes forward through save.go, outbox.go, write.go and
+// the ledger. It leaves through export.go, and arrives through session.go, import.go,
+// admit.go and put.go. A read goes through query.go and barrier.go. standing.go says
+// when a store may be believed.
 package store
 
 import (

@@ -17,6 +17,19 @@ import (
 	"entente/internal/rpc"
 )
 
+type writeRequest struct {
+	Partitions []record.Partition // of each row
+	Rows       []byte
+}
+
+type writeReply struct {
+	Failed     []record.Partition
+	Why        string
+	Overloaded bool
+}
+
+const callWrite rpc.Method[writeRequest, writeReply] = "store/write"
+
 // write has the peer append records to its own logs. It returns the partitions
 // whose records may not have been saved, and why.
 func (p *peer) write(records []record.Record, parts []record.Partition) ([]record.Partition, error) {
@@ -67,11 +80,7 @@ func (s *Store) writeTogether(records []record.Record, parts []record.Partition)
 	if err := self.writes.send(self, e); err != nil {
 		return parts, err
 	}
-	outcome, mine := <-e.done, setOf(parts)
-	if outcome.err == nil {
-		return nil, nil
-	}
-	return partitionsWhere(func(p record.Partition) bool { return mine[p] && outcome.failed[p] }), outcome.err
+	return (<-e.done).among(parts)
 }
 
 // write appends records to this store's logs, on a majority of their replicas.
