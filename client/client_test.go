@@ -157,6 +157,24 @@ func TestAFailedStoreIsPassedOverOnceAndUsedAgainLater(t *testing.T) {
 	}
 }
 
+// After a power cut, one machine stays dark and the others take a moment to start.
+func TestASilentStoreDoesNotHideThoseThatRecover(t *testing.T) {
+	for _, dark := range []string{"a", "b", "c"} {
+		synctest.Test(t, func(t *testing.T) {
+			n, c := newNetwork(t)
+			set := func(others condition) {
+				n.set(others, "a", "b", "c")
+				n.set(paused, dark)
+			}
+			set(minority)
+			time.AfterFunc(time.Second/2, func() { set(well) })
+			if took, err := timedReport(c); err != nil || took > 3*time.Second {
+				t.Errorf("with %s dark: took %v: %v", dark, took, err)
+			}
+		})
+	}
+}
+
 func TestSlownessIsNotSilence(t *testing.T) {
 	for _, delay := range []time.Duration{0, 600 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {

@@ -65,16 +65,18 @@ func overloaded(err error) bool {
 
 type outcome struct {
 	reply
+	store  *store
 	err    error
 	cancel context.CancelFunc
 }
 
 // race is one round. It asks the favourite store, then the next whenever one
-// fails or falls silent, and takes the first answer.
+// fails or falls silent, and takes the first answer. While it waits for a store
+// that may never answer, it asks again any that failed and has recovered.
 func (c *Client) race(parent context.Context, r *request, deadline time.Time) (reply, error) {
 	round, end := context.WithDeadlineCause(parent, deadline, errTimeout)
 	defer end()
-	outcomes := make(chan outcome)
+	outcomes, recovered := make(chan outcome), make(chan *store)
 	var (
 		tried             []*store
 		running, answered int
@@ -100,6 +102,9 @@ func (c *Client) race(parent context.Context, r *request, deadline time.Time) (r
 			return reply{}, context.Cause(round)
 		case <-silence:
 			next()
+		case s := <-recovered:
+			running++
+			go c.attempt(parent, round, s, r, outcomes)
 		case o := <-outcomes:
 			running--
 			// Every write ends at the same replicas, so another store is no less full.
@@ -112,6 +117,7 @@ func (c *Client) race(parent context.Context, r *request, deadline time.Time) (r
 			} else if failure == nil {
 				failure = o.err
 			}
+			go c.awaitRecovery(round, o.store, o.err, recovered)
 			if answered < maxAnswered {
 				next()
 			}
@@ -120,10 +126,25 @@ func (c *Client) race(parent context.Context, r *request, deadline time.Time) (r
 	return reply{}, failure
 }
 
+// awaitRecovery sends a store that has failed, once it passes a probe.
+func (c *Client) awaitRecovery(ctx context.Context, s *store, failure error, recovered chan<- *store) {
+	const firstLook = 4 // doublings of firstPause: most rounds end sooner
+	for looks := firstLook; host.Sleep(ctx, Backoff(looks, failure)); looks++ {
+		p := c.probe(s)
+		if <-p.done; p.ready {
+			select {
+			case recovered <- s:
+			case <-ctx.Done():
+			}
+			return
+		}
+	}
+}
+
 // attempt calls one store. A stream that wins the round outlives it.
 func (c *Client) attempt(parent, round context.Context, s *store, r *request, outcomes chan<- outcome) {
 	ctx, start := round, time.Now()
-	var o outcome
+	o := outcome{store: s}
 	var detach func() bool
 	if r.streamed {
 		ctx, o.cancel = context.WithCancel(parent)
