@@ -36,13 +36,14 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(answe
 	begin(began)
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
 		for ask := (listAsk{Filter: filter, Limit: 2 * MaxLimit}); ; {
-			part, fresh, err := listQuery.ask(ctx, r, []record.Partition{p}, began.Stale, ask)
+			pages, fresh, err := listQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
 			if err != nil {
 				return err
 			}
 			if fresh.PolicyVersion != began.PolicyVersion {
 				return fmt.Errorf("%w: the policy changed during the export; start it again", rpc.ErrOutdated)
 			}
+			part := listQuery.join(ask, pages)
 			ask.After = ask.cut(&part.Facts)
 			if err := emit(part.Facts); err != nil || ask.After == nil {
 				return err

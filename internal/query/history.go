@@ -62,7 +62,7 @@ func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin fun
 		return nil
 	}, func(ctx context.Context, p record.Partition, emit func([]packedRun) error) error {
 		for ask := (historyAsk{Thing: req.Thing}); ; {
-			pages, _, err := historyQuery.Ask(ctx, r.store, []record.Partition{p}, began.Stale, ask)
+			pages, _, err := historyQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strconv"
 	"time"
 
 	"entente/internal/record"
@@ -23,6 +24,15 @@ func (p point) label() *time.Time {
 		return nil
 	}
 	return new(p.Era.Label(time.Duration(p.MS) * time.Millisecond))
+}
+
+// pointOf undoes the labelling of a point for a reader.
+func pointOf(shown Import) (point, error) {
+	if shown.AsOf == nil {
+		return point{}, nil
+	}
+	era, err := strconv.ParseUint(shown.Era, 10, 64)
+	return point{Era: record.Era(era), MS: shown.AsOf.Sub(record.Era(era).Label(0)).Milliseconds()}, err
 }
 
 // within returns the least that another era of the origin can have read at p.

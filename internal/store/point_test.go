@@ -1,10 +1,15 @@
 package store_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"entente/internal/answer"
+	"entente/internal/query"
 	"entente/internal/record"
+	"entente/internal/rpc"
 	"entente/internal/store"
 )
 
@@ -42,6 +47,47 @@ func TestImportPointsOfUnrelatedEras(t *testing.T) {
 					advance(record.Partitions, relayed, false)
 				}
 				shown(relayed.Era.Name(), "when a third era has been seen to advance")
+			})
+		})
+	}
+}
+
+// A stream gives its import points first, and its pages may then come from any replica.
+func TestEveryPageOfAStreamBearsOutItsImportPoint(t *testing.T) {
+	type stream = func(r *query.Reader, ctx context.Context, begin func(answer.Freshness), rows *int) error
+	for name, read := range map[string]stream{
+		"observations": func(r *query.Reader, ctx context.Context, begin func(answer.Freshness), rows *int) error {
+			return r.Records(ctx, query.ObservationsRequest{}, begin, func(run []record.Record) error { *rows += len(run); return nil })
+		},
+		"facts": func(r *query.Reader, ctx context.Context, begin func(answer.Freshness), rows *int) error {
+			return r.Export(ctx, query.ExportRequest{}, begin, func(page []answer.Summary) error { *rows += len(page); return nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n, partner := w.found("norvale", 3), w.found("tessaly", 1)
+				w.boot()
+				n.populate(10)
+				promised := store.Point{Era: record.NewEra(time.Now(), 1), MS: 5000}
+				other := store.Point{Era: record.NewEra(time.Now(), 0), MS: 5000}
+				put := func(at store.Point, stores []*machine) {
+					for _, m := range stores {
+						for p := range record.Partitions {
+							m.Store.Advance(partner.name, record.Partition(p), at, true)
+						}
+					}
+				}
+				for _, behind := range []int{0, len(n.stores)} {
+					put(promised, n.stores)
+					rows := 0
+					err := read(query.New(n.stores[0].Store), w.Context(), func(answer.Freshness) { put(other, n.stores[:behind]) }, &rows)
+					switch {
+					case behind == 0 && (err != nil || rows != 10):
+						w.Errorf("with every store at the point: %d rows, %v", rows, err)
+					case behind == len(n.stores) && (!errors.Is(err, rpc.ErrUnavailable) || rows > 0):
+						w.Errorf("with no store at the point: %d rows, %v", rows, err)
+					}
+				}
 			})
 		})
 	}

@@ -71,6 +71,7 @@ type divisible[Req any] interface {
 type queryRequest[Req any] struct {
 	Partitions []record.Partition
 	Stale      bool
+	Least      map[string]point `cbor:",omitempty"` // import points that the answer must bear out
 	Request    Req
 }
 
@@ -112,6 +113,11 @@ func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Re
 		}
 		// The import points are read first, so that the answer reflects at least them.
 		reply.Imports = s.importPoints(parts)
+		for origin, least := range req.Least {
+			if !s.covers(origin, reply.Imports[origin], least) {
+				return reply, errNotReady(s.name)
+			}
+		}
 		for reply.Policy != s.Policy().Version && err == nil {
 			reply.Policy = s.Policy().Version
 			reply.Response, err = q.Run(ctx, shards, req.Request)
@@ -138,12 +144,29 @@ func (q Query[Req, Resp]) Ask(ctx context.Context, s *Store, parts []record.Part
 	return q.AskAt(ctx, s, nil, parts, stale, req)
 }
 
+// Continue is Ask for a further part of an answer that has given its Freshness
+// already. Only a replica that has reached those import points may answer.
+func (q Query[Req, Resp]) Continue(ctx context.Context, s *Store, began Freshness, parts []record.Partition, req Req) ([]Resp, Freshness, error) {
+	least := map[string]point{}
+	for origin, shown := range began.Imports {
+		var err error
+		if least[origin], err = pointOf(shown); err != nil {
+			return nil, Freshness{}, err
+		}
+	}
+	return q.ask(ctx, s, nil, queryRequest[Req]{parts, began.Stale, least, req})
+}
+
 // AskAt is Ask, trying first the store that prefer names for each partition, if any.
 func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(record.Partition) string,
 	parts []record.Partition, stale bool, req Req,
 ) ([]Resp, Freshness, error) {
-	if parts == nil {
-		parts = allPartitions()
+	return q.ask(ctx, s, prefer, queryRequest[Req]{Partitions: parts, Stale: stale, Request: req})
+}
+
+func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.Partition) string, req queryRequest[Req]) ([]Resp, Freshness, error) {
+	if req.Partitions == nil {
+		req.Partitions = allPartitions()
 	}
 	first := func(p record.Partition) string {
 		if prefer != nil {
@@ -154,7 +177,7 @@ func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(recor
 		return s.name
 	}
 	for tries := 0; ; tries++ {
-		replies, wasStale, err := q.gather(ctx, s, first, parts, stale, req)
+		replies, wasStale, err := q.gather(ctx, s, first, req)
 		if err != nil {
 			return nil, Freshness{}, err
 		}
@@ -186,16 +209,17 @@ func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(recor
 }
 
 func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(record.Partition) string,
-	parts []record.Partition, allowStale bool, req Req,
+	req queryRequest[Req],
 ) (replies []queryReply[Resp], stale bool, err error) {
+	parts, allowStale := req.Partitions, req.Stale
 	var mu sync.Mutex
 	sc := scatter{store: s, prefer: prefer, patience: 2 * time.Second,
 		try: func(ctx context.Context, to *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
-			share := req
-			if whole, ok := any(req).(divisible[Req]); ok {
+			share := req.Request
+			if whole, ok := any(share).(divisible[Req]); ok {
 				share = whole.Share(some)
 			}
-			reply, err := ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, stale, share})
+			reply, err := ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, stale, req.Least, share})
 			if err != nil {
 				return some, err
 			}
