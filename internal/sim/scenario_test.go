@@ -67,6 +67,28 @@ func (d *device) say(observations ...client.Observation) {
 
 func TestWipedStoreRefillsAndWritesAgain(t *testing.T) { underLoad(t, "wipe") }
 
+// The moment that it says so, a refilled store counts toward a majority, even after a power cut.
+func TestRefilledStoreIsNotDoubtedAgain(t *testing.T) {
+	scenario(t, func(w *world, a, _ *network) {
+		refilled, absent := a.stores[2], a.stores[1]
+		w.sleep(2 * time.Second)
+		refilled.stop(false)
+		refilled.disk.Restore(nil)
+		refilled.start()
+		for w.sleep(time.Millisecond) && a.ready() != nil {
+			continue
+		}
+		for _, m := range a.stores {
+			m.stop(true)
+		}
+		a.stores[0].start()
+		refilled.start()
+		a.devices[0].observe(status(w.things[0], "open"))
+		w.must(w.await(20*time.Second, a.devices[0].flush))
+		absent.start()
+	})
+}
+
 func TestRestoredStoreKeepsBothTails(t *testing.T) { underLoad(t, "roll back") }
 
 func TestPowerCutToEveryStoreLosesNothing(t *testing.T) {

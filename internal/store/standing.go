@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/record"
@@ -25,6 +26,9 @@ type notes struct {
 	Peers map[string][]ledger.Mark
 	// Imports holds each partition's import point for each other network.
 	Imports map[string]*[record.Partitions]point
+	// Disowned is the latest lives of which this disk was found to know too little.
+	// It has been made old for each, and a peer that says so again is no news.
+	Disowned []frontier.Life
 }
 
 // standing is what decides whether this store may be believed about a partition.
@@ -32,6 +36,8 @@ type standing struct {
 	mu sync.Mutex
 	notes
 	dirty bool
+	// mends counts the partitions that have become whole, and savedMends those of which a restart would know.
+	mends, savedMends int
 
 	checked  bool // every peer in reach has said what it remembers of this store
 	caughtUp bool // and has been caught up with
@@ -72,6 +78,10 @@ func (st *standing) load(found ledger.Found) error {
 func (st *standing) doubt(parts []record.Partition) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
+	st.makeOld(parts)
+}
+
+func (st *standing) makeOld(parts []record.Partition) {
 	for _, p := range parts {
 		st.Old[p] = true
 		st.forget(p)
@@ -127,8 +137,15 @@ func errNotReady(name string) error {
 	return fmt.Errorf("%w: %s is still catching up", rpc.ErrUnavailable, name)
 }
 
-// Ready reports whether this store answers for all of its partitions.
-func (s *Store) Ready() bool { return s.layout().version() > 0 && len(s.unready(s.layout())) == 0 }
+// Ready reports whether this store answers for all of its partitions, and would not have to refill after a restart.
+func (s *Store) Ready() bool {
+	if s.layout().version() == 0 || len(s.unready(s.layout())) > 0 {
+		return false
+	}
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	return s.standing.savedMends == s.standing.mends
+}
 
 func (s *Store) unready(l layout) []record.Partition {
 	return partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) && !s.ready(l, p) })
@@ -158,6 +175,7 @@ func (s *Store) hear(l layout, p record.Partition, losses int, name string, w wi
 	}
 	if st.whole(l, p) {
 		st.heard[p] = nil
+		st.mends++
 		st.changed.Raise()
 	}
 }
@@ -257,30 +275,44 @@ func (st *standing) confronted(name string, shown []ledger.Mark, present ledger.
 // confront makes this store old if its disk lacks what a peer remembers of it.
 func (s *Store) confront(peer string, marks []ledger.Mark) {
 	for _, m := range marks {
-		if s.ledger.Reached(m) {
-			continue
-		}
-		if _, seen := s.activity.disowned.LoadOrStore(m.Life, true); !seen {
-			s.standing.doubt(allPartitions())
+		if !s.ledger.Reached(m) && s.standing.disown(m.Life) {
 			s.alarm("disk", "the disk lacks writes that %s saw acknowledged; refilling from peers", peer)
 			s.saveNotes()
 		}
 	}
 }
 
+// disown makes every partition old, unless that has been done for this life.
+func (st *standing) disown(life frontier.Life) (news bool) {
+	const livesKept = 64
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if slices.Contains(st.Disowned, life) {
+		return false
+	}
+	st.Disowned = append(st.Disowned[max(0, len(st.Disowned)-livesKept):], life)
+	st.makeOld(allPartitions())
+	return true
+}
+
 func (s *Store) saveNotes() {
 	st := &s.standing
+	var mends int
 	err := s.ledger.Save(func() []byte {
 		st.mu.Lock()
 		defer st.mu.Unlock()
-		st.dirty = false
+		st.dirty, mends = false, st.mends
 		return wire.MustMarshal(&st.notes)
 	})
 	if err != nil {
-		st.mu.Lock()
-		st.dirty = true
-		st.mu.Unlock()
 		s.alarm("write", "cannot write to disk: %v", err)
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if err != nil {
+		st.dirty = true
+	} else {
+		st.savedMends = max(st.savedMends, mends)
 	}
 }
 

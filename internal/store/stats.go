@@ -23,9 +23,8 @@ type activity struct {
 	sealCalls          atomic.Int64
 	forkReports        atomic.Int64
 
-	forks    sync.Map // frontier.Log -> true
-	disowned sync.Map // frontier.Life -> true: lives of this store that its disk knows too little of
-	alarms   sync.Map // subject -> Alarm
+	forks  sync.Map // frontier.Log -> true
+	alarms sync.Map // subject -> Alarm
 }
 
 func (a *activity) bulk(records int) {
