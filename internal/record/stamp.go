@@ -54,11 +54,19 @@ func (s Stamp) Labels() (earliest, latest *time.Time) {
 	return earliest, latest
 }
 
+// width is the same for all stamps with no earliest: the ticks of two eras cannot be compared.
+func (s Stamp) width() int64 {
+	if s.Earliest == NoEarliest {
+		return math.MaxInt64
+	}
+	return int64(s.Latest) - int64(s.Earliest)
+}
+
 // CompareCopies orders two stamped copies of one observation, such as a retry
 // leaves. Both are true; the first in this order, the narrowest, stands for all.
 func CompareCopies(a Stamp, aTeller *Teller, b Stamp, bTeller *Teller) int {
 	return cmp.Or(
-		cmp.Compare(int64(a.Latest)-int64(a.Earliest), int64(b.Latest)-int64(b.Earliest)),
+		cmp.Compare(a.width(), b.width()),
 		cmp.Compare(a.Era, b.Era),
 		cmp.Compare(a.Latest, b.Latest),
 		CompareTellers(aTeller, bTeller))
