@@ -66,12 +66,13 @@ func owed(read *Read, d duty, report *Report) bool {
 
 // checkHoldings: each answer has all that it must, and nothing that it may not.
 func (c *checker) checkHoldings() {
-	censuses := c.censuses()
+	censuses, newest := c.censuses(), map[[2]string]time.Duration{}
 	for _, read := range c.Reads {
 		duties := c.duties(read)
 		switch read.Kind {
 		case status:
 			c.checkCounts(read, duties, censuses)
+			c.checkLag(read, duties, newest)
 		case history, fact:
 			c.checkRows(read)
 			c.checkComplete(read, duties)

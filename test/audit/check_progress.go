@@ -1,6 +1,10 @@
 package main
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // checkProgress: service goes on under each fault that leaves a majority, no
 // write waits past the patience, and the networks come to rest.
@@ -47,13 +51,40 @@ func (c *checker) checkProgress() {
 	}
 }
 
+// linkFaults are the kinds of fault under which nothing need cross.
+var linkFaults = []string{"cut", "silence", "flap", "kill-gateways", "pause-gateway"}
+
+// checkLag: while links are healthy and networks have their majorities, a network's
+// newest import point is never older than the patience. Newest is by network and origin.
+func (c *checker) checkLag(read *Read, duties map[string]duty, newest map[[2]string]time.Duration) {
+	for _, origin := range c.Networks {
+		if origin == read.Network || read.Final {
+			continue
+		}
+		pair := [2]string{read.Network, origin}
+		newest[pair] = max(newest[pair], duties[origin].before, c.Load.Start.Real)
+		lag := c.unexcused(newest[pair], read.Start.Real, func(f Fault) bool { return f.Outage || slices.Contains(linkFaults, f.Kind) })
+		c.expect(arrives, lag <= c.Patience, "%v: the import point of %s has stood at %v for %v of healthy links", read, origin, newest[pair], lag)
+	}
+}
+
 // inTime reports whether a wait, less the network's outages, was within the patience.
 func (c *checker) inTime(network string, wait Span) bool {
-	length := wait.End.Real - wait.Start.Real
+	return c.unexcused(wait.Start.Real, wait.End.Real, func(f Fault) bool { return f.Outage && f.Target == network }) <= c.Patience
+}
+
+// unexcused returns how much of a stretch lay under no fault that excuses it.
+func (c *checker) unexcused(from, to time.Duration, excuses func(Fault) bool) time.Duration {
+	var spans []Span
 	for _, f := range c.Faults {
-		if f.Outage && f.Target == network && f.overlaps(wait) {
-			length -= min(f.End.Real, wait.End.Real) - max(f.Start.Real, wait.Start.Real)
+		if f.End.Real > from && f.Start.Real < to && excuses(f) {
+			spans = append(spans, f.Span)
 		}
 	}
-	return length <= c.Patience
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start.Real, b.Start.Real) })
+	var length time.Duration
+	for _, s := range spans {
+		length, from = length+max(0, s.Start.Real-from), max(from, s.End.Real)
+	}
+	return length + max(0, to-from)
 }

@@ -155,6 +155,13 @@ func TestOthersFaultsAreJudgedToo(t *testing.T) {
 	}
 }
 
+func TestOverlappingFaultsExcuseTheirTimeOnce(t *testing.T) {
+	c := checker{Record: &Record{Faults: []Fault{{Span: during(4, 7)}, {Span: during(0, 2)}, {Span: during(5, 6)}, {Span: during(9, 12)}}}}
+	if got := c.unexcused(time.Second, 10*time.Second, func(Fault) bool { return true }); got != 4*time.Second {
+		t.Errorf("%v is unexcused, not 4s", got)
+	}
+}
+
 func TestEmptyRecordFails(t *testing.T) {
 	if judge(&Record{}).print(io.Discard) == nil {
 		t.Error("a record that tests nothing passed")
@@ -174,6 +181,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{freshReads, "counts 0 of a", func(s *story) { s.earlyStatus.Answer.Counts["a"] = 0 }},
 		{freshReads, "fact", func(s *story) { s.read(fact, "a", "bridge/1", 8, Answer{}) }},
 		{arrives, "lacks", func(s *story) { s.exportB.drop(0) }},
+		{arrives, "has stood at", func(s *story) { s.Patience, s.Faults[0].Kind = 5*time.Second, "pause" }},
 		{unchanged, "which was sent as", func(s *story) { s.exportB.Answer.Rows[0].Authority = "grid" }},
 		{unchanged, "which was sent as", func(s *story) { s.exportB.Answer.Rows[0].Level = "low" }},
 		{unchanged, "which was sent as", func(s *story) { s.exportB.Answer.Rows[0].Thing += " " }},
