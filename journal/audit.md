@@ -104,3 +104,36 @@ The machine that held these records was reset, so this section rests on a short 
 
 The 49 were import points of an era that had lost to a rival before anybody read it. `4025b85` replaced that check, and a
 model that had not written the replacement reviewed it. Of the last two failures nothing is known: not the check, the seed, or whether they were on real machines.
+
+## The hunt for those two
+
+Again by a model that had written neither the product nor the audit. Seeds 301 to 343 at `45e5b42`, with the audit unchanged, all
+passed, as did `drill --faults` 401 and 402. Real machines, three new faults and a reading of the last fix then found four bugs.
+All four were in `45e5b42`, and no check had to be loosened.
+
+| Bug | Found by | Fixed in |
+| --- | --- | --- |
+| [An import point claimed 40,284 reports that were not held](bugs/import-points-ordered-by-label.md), after a network forgot an era | A scripted outage, at the first try | `5ba3a22` |
+| [A history lacked reports that its header claimed](bugs/stream-outran-its-import-point.md), at a store that had just returned | Both rounds on real machines before the fix, seed 350, and one round in namespaces | `26fd9cf` |
+| [Two sound stores of three took no write for a minute](bugs/refilled-store-doubted-again.md) | Seed 349 | `b8d7225` |
+| [A retry reordered a fact's inputs](bugs/retry-in-a-younger-era.md) | Seed 352 | `dd0d298` |
+
+**Which were the lost two cannot be established.** The second bug is the likeliest: it failed two real rounds out of two, and needs only a
+restart. All three seeds that failed had the new faults, which make more eras and outages. A fifth bug, rarer than these runs could show, is not ruled out.
+
+The audit gained:
+
+- **`flicker`**, two to four outages of a whole network in a row, with its clocks set anew; **`forget`**, an era known only to a dead
+  store; and **`silence`**, a one-way cut. So a seed from `d3d9dcf` on draws other faults than it did before. Ten `forget`s in one run
+  missed the first bug, which shows best with a backlog on a slow link.
+- **Import points must move.** One that stood still claimed nothing, and so passed. Now each must pass the end of the load, and never
+  lag a minute of healthy links. The first bug failed the former. Only a doctored record has failed the latter.
+
+The real rounds had three networks of 3, 4 and 3 stores and four gateways, each on a one-core virtual machine, as `docs/deployment.md` sets them up.
+
+| Commit | Faults | Observations | Reads | Result |
+| --- | --- | --- | --- | --- |
+| `45e5b42` | 28: power cuts of one machine, a network or all; cuts inside networks, one way and both; pauses; clock steps | 736,455 | 54,725 | **Failed** 11 checks of import points |
+| `5ba3a22` | None could be injected, so it was stopped unjudged | | | |
+| `5ba3a22` | 27: the same without pauses, and with clock steps of up to 40 minutes in each outage | 783,596 | 56,271 | **Failed** 1 check of import points |
+| `b8d7225` | 14: power cuts, three lost disks, a full disk and a crawling one for 85 s or more, a pause, long cuts | 723,803 | 48,465 | Passed |
