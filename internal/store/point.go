@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"strconv"
 	"time"
 
@@ -19,11 +20,13 @@ type point struct {
 	Carried bool
 }
 
+// label never says more than the point, though a partner may give one that no Duration holds.
 func (p point) label() *time.Time {
-	if p == (point{}) {
+	const mostMS = int64(math.MaxInt64 / time.Millisecond)
+	if p == (point{}) || p.MS < -mostMS {
 		return nil
 	}
-	return new(p.Era.Label(time.Duration(p.MS) * time.Millisecond))
+	return new(p.Era.Label(time.Duration(min(p.MS, mostMS)) * time.Millisecond))
 }
 
 // pointOf undoes the labelling of a point for a reader.

@@ -3,6 +3,8 @@ package store_test
 import (
 	"context"
 	"errors"
+	"io"
+	"math"
 	"testing"
 	"time"
 
@@ -91,4 +93,20 @@ func TestEveryPageOfAStreamBearsOutItsImportPoint(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoImportPointOfAPartnerStopsAStream(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, partner := w.found("norvale", 1), w.found("tessaly", 1)
+		w.boot()
+		n.populate(10)
+		for i, ms := range []int64{math.MinInt64, -1e13, -15, 1e13, 2e13, math.MaxInt64} {
+			for p := range record.Partitions {
+				n.stores[0].Store.Advance(partner.name, record.Partition(p), store.Point{Era: record.Era(1 + i), MS: ms}, true)
+			}
+			if err := n.api().Export(w.Context(), io.Discard, "csv"); err != nil {
+				w.Errorf("with a point at %d ms: %v", ms, err)
+			}
+		}
+	})
 }

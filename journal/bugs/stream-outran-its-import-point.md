@@ -9,3 +9,6 @@ replica that was up to date, became ready, and answered the page itself.
 
 **Fix.** Each page carries the points that were promised, and a replica that has not reached them declines. Pinning the stream to its first
 replicas was rejected, on paper: a long export would then end with any of them.
+
+**The fix had a fault,** found by reading. The promised point is read back from its label, and a partner could give one so far in the past that its
+label wrapped into the future. Every replica then declined, and no export worked. A label now never says more than its point.
