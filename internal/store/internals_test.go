@@ -32,3 +32,11 @@ func NewPut(version int, b block.Block) putRequest { //nolint:revive // only tes
 func (s *Store) Advance(origin string, p record.Partition, to Point, fresh bool) {
 	s.advance(origin, p, s.standing.lossCounts()[p], to, fresh)
 }
+
+// RefillAndPack ends a partition's refill, and has packing save the notes before their own loop does.
+func (s *Store) RefillAndPack(p record.Partition) error {
+	s.standing.doubt([]record.Partition{p})
+	s.saveNotes()
+	s.hear(s.layout(), p, s.standing.lossCounts()[p], "", witness{})
+	return s.ledger.Flush()
+}

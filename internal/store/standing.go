@@ -320,7 +320,8 @@ func (s *Store) saveNotes() {
 func (s *Store) runNotes() {
 	for pause(s.ctx, time.Second, s.standing.changed.Wait()) && host.Sleep(s.ctx, 20*time.Millisecond) {
 		s.standing.mu.Lock()
-		dirty := s.standing.dirty
+		// Packing saves the notes too, but does not count the mends that it saves.
+		dirty := s.standing.dirty || s.standing.savedMends != s.standing.mends
 		s.standing.mu.Unlock()
 		if dirty {
 			s.saveNotes()

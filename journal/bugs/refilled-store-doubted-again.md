@@ -12,3 +12,6 @@ The end of a refill was also saved some milliseconds after `/readyz` announced i
 The test for this still failed on three seeds of ten, for another reason. The client's first two stores were starting and said so, the third was
 dark, and a round ended only when every store had answered. So the call waited out its whole timeout beside a working majority. A round now
 probes the stores that failed, and asks any that has recovered. Ending the round instead would abandon a slow upload that was getting through.
+
+**The fix had a fault,** found by reading. If packing saved the notes just after a refill, nothing recorded that, and `/readyz` failed until
+the notes next changed. They are now saved again until the refill is known to be among them.
