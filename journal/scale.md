@@ -43,6 +43,7 @@ These ran on eight cores of one machine.
 | `--faults --seed 7` | `b8bc38b` | Passed, with four map changes among its faults. |
 | The ceiling's busiest partition and two others, on three one-thread stores a side | `b8bc38b`, with a filter in the storm | 29 million observations from a million sources merged in 19.7 s, in 2,088 MiB. Passed; the check took 171 s. |
 | The ceiling's busiest swarm of each side, alone | `b8bc38b`, edited likewise | 16,667 TLS connections and 22 million observations stayed within the swarm's 2,700 MiB. |
+| Scales 0.1 and 1 on three one-thread stores a side | `b8d7225` | 3.1 and 21.6 s, peaking at 1,009 and 2,560 MiB. Both passed. |
 | 3 and 12 one-thread stores a side, scale 0.3, unchecked | `b8bc38b` | 44 and 64 core-seconds. The rise was even over all functions, so it is likely that of 48 processes on eight cores. |
 
 ## Bottlenecks
