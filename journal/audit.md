@@ -135,5 +135,5 @@ The real rounds had three networks of 3, 4 and 3 stores and four gateways, each 
 | --- | --- | --- | --- | --- |
 | `45e5b42` | 28: power cuts of one machine, a network or all; cuts inside networks, one way and both; pauses; clock steps | 736,455 | 54,725 | **Failed** 11 checks of import points |
 | `5ba3a22` | None could be injected, so it was stopped unjudged | | | |
-| `5ba3a22` | 27: the same without pauses, and with clock steps of up to 40 minutes in each outage | 783,596 | 56,271 | **Failed** 1 check of import points |
+| `5ba3a22` | 26: the same without pauses, and with clock steps of up to 40 minutes in each outage | 783,596 | 56,271 | **Failed** 1 check of import points |
 | `b8d7225` | 14: power cuts, three lost disks, a full disk and a crawling one for 85 s or more, a pause, long cuts | 723,803 | 48,465 | Passed |
