@@ -1,15 +1,19 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"entente/internal/record"
 	"entente/internal/store"
 )
 
 const (
-	toldAttribute = "told 1"
+	// A message is recorded twice under its number: before it is sent, and once it is delivered.
+	meantAttribute = "meant 1"
+	toldAttribute  = "told 1"
 	// pageLength is how many messages one private thing records, so that checking
 	// for another store's messages reads few, however many there have been.
 	pageLength = 32
@@ -42,34 +46,35 @@ var pageQuery = store.Query[pageAsk, pagePart]{
 	Run: func(_ context.Context, shards []store.Shard, ask pageAsk) (pagePart, error) {
 		records, err := shards[0].History(ask.Thing)
 		part := pagePart{Sent: ask.From}
+		slices.SortStableFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Seq, b.Seq) }) // meant stays before told
 		for _, r := range records {
-			if r.Attribute == toldAttribute && r.Seq >= ask.From {
-				part.Changes, part.Sent = append(part.Changes, r.Value.Text...), r.Seq+1
+			if r.Seq >= ask.From {
+				if part.Changes = append(part.Changes, r.Value.Text...); r.Attribute == toldAttribute {
+					part.Sent = r.Seq + 1
+				}
 			}
 		}
 		return part, err
 	},
 }
 
-// catchUp reads what has been delivered since, by any store.
+// catchUp reads what any store has delivered since, or may have.
 func (a *account) catchUp(ctx context.Context, s *store.Store) error {
 	for {
 		part, err := askAbout(ctx, s, pageQuery, a.page(), pageAsk{a.page(), a.sent})
-		if err != nil || part.Sent == a.sent {
+		if a.told.apply(part.Changes); err != nil || part.Sent == a.sent {
 			return err
 		}
-		a.told.apply(part.Changes)
 		a.sent = part.Sent
 	}
 }
 
-// note records a delivered message. If only some chunks are saved, the cases of
+// note records the next message as meant or as told, and catches up. So of two stores
+// that do so at once, one sees the other. If only some chunks are saved, the cases of
 // the others are news again.
-func (a *account) note(ctx context.Context, s *Service, packed []byte) error {
-	if err := s.save(ctx, a.page(), toldAttribute, a.sent, slices.Collect(slices.Chunk(packed, chunkSize))...); err != nil {
+func (a *account) note(ctx context.Context, s *Service, attribute string, packed []byte) error {
+	if err := s.save(ctx, a.page(), attribute, a.sent, slices.Collect(slices.Chunk(packed, chunkSize))...); err != nil {
 		return err
 	}
-	a.told.apply(packed)
-	a.sent++
-	return nil
+	return a.catchUp(ctx, s.store)
 }

@@ -98,21 +98,29 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 		}
 		s.pending.delivered = true
 	}
-	if err := s.account.note(ctx, s.service, s.pending.changes); err != nil {
+	if err := s.account.note(ctx, s.service, toldAttribute, s.pending.changes); err != nil {
 		return 0, err
 	}
 	s.pending = nil
 	return time.Duration(s.hook.EverySeconds) * time.Second, nil
 }
 
-// look returns the next message, or nil if there is no news.
+// look returns the next message, which it has recorded as meant, or nil if there is no news.
 func (s *sender) look(ctx context.Context) (*message, error) {
 	queue, err := s.service.reader.OpenCases(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if n := s.account.told.news(queue); len(n.changes) > 0 {
-		return s.service.compose(ctx, s.hook, s.account.sent+1, n)
+	n := s.account.told.news(queue)
+	if len(n.changes) == 0 {
+		return nil, nil
 	}
-	return nil, nil
+	m, err := s.service.compose(ctx, s.hook, s.account.sent+1, n)
+	if err == nil {
+		err = s.account.note(ctx, s.service, meantAttribute, pack(s.account.told.doubts(n.changes)))
+	}
+	if err != nil || m.number != s.account.sent+1 {
+		return nil, err
+	}
+	return m, nil
 }

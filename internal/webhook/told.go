@@ -20,7 +20,12 @@ const (
 // and whether a message named it or only counted it. Zero is a closed case.
 type standing uint8
 
-const named standing = 0x80
+const (
+	named standing = 0x80
+	// doubted is in place of a tier: a message about the case may or may not have
+	// arrived. Whether it is open or closed is then news.
+	doubted standing = 0x40
+)
 
 // tierOf leaves out the part of a rank that only orders cases of like danger.
 func tierOf(rank int) standing { return standing(rank/1000 + 1) }
@@ -51,7 +56,7 @@ func (t told) news(queue []query.OpenCase) news {
 		if was != 0 {
 			still++
 		}
-		if tier := tierOf(c.Rank); tier > was&^named {
+		if tier := tierOf(c.Rank); tier > was&^(named|doubted) {
 			n.changes, n.raised = append(n.changes, change{c.ID, tier | was&named}), n.raised+1
 			urgent.Add(c)
 		}
@@ -102,10 +107,21 @@ func pack(changes []change) []byte {
 	return b
 }
 
+// doubts returns the changes to apply before a message with these changes is sent.
+func (t told) doubts(changes []change) []change {
+	doubts := make([]change, len(changes))
+	for i, c := range changes {
+		doubts[i] = change{c.id, doubted | (c.to|t[c.id])&named}
+	}
+	return doubts
+}
+
 func (t told) apply(packed []byte) {
 	for ; len(packed) >= changeSize; packed = packed[changeSize:] {
 		if id, to := answer.CaseID(binary.BigEndian.Uint64(packed)), standing(packed[changeSize-1]); to == 0 {
 			delete(t, id)
+		} else if to&doubted != 0 {
+			t[id] = to | t[id]&named
 		} else {
 			t[id] = to
 		}

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"entente/internal/answer"
@@ -58,6 +59,29 @@ func TestEveryNamedCaseIsClosedByName(t *testing.T) {
 	}
 	if len(tickets) != 0 || len(known) != 0 || closed != len(queue) {
 		t.Errorf("%d tickets and %d cases are left, and %d were closed", len(tickets), len(known), closed)
+	}
+}
+
+// The sender dies after it has posted, or just before, and the next knows only what it meant to say.
+func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
+	for _, open := range [][]query.OpenCase{queueOf(1), queueOf(3 * maxCases)} {
+		for _, c := range []struct{ before, meant []query.OpenCase }{{nil, open}, {open, nil}} {
+			known := told{}
+			known.tell(c.before)
+			meant := known.news(c.meant)
+			known.apply(pack(known.doubts(meant.changes)))
+			if again := known.news(c.meant); !slices.Equal(again.changes, meant.changes) {
+				t.Errorf("with no change since, %d changes became %d others", len(meant.changes), len(again.changes))
+			}
+			back := known.tell(c.before)
+			if back.raised != meant.closed || back.closed != meant.raised || len(back.closedIDs) != len(meant.describe) {
+				t.Errorf("after %d were raised and %d closed and all changed back, %d are raised and %d closed, %d by name",
+					meant.raised, meant.closed, back.raised, back.closed, len(back.closedIDs))
+			}
+			if n := known.news(c.before); len(n.changes) > 0 {
+				t.Errorf("%d cases stay in doubt", len(n.changes))
+			}
+		}
 	}
 }
 
