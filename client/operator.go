@@ -129,9 +129,9 @@ func (c *Client) Publish(ctx context.Context, documents ...[]byte) error {
 	return err
 }
 
-// Documents returns the documents that a store holds.
-func (c *Client) Documents(ctx context.Context) ([][]byte, error) {
-	d, err := get[Documents](ctx, c, "/v1/documents", nil)
+// Documents returns every document that was published before the call, or with Stale those that one store holds.
+func (c *Client) Documents(ctx context.Context, options ...ReadOption) ([][]byte, error) {
+	d, err := get[Documents](ctx, c, "/v1/documents", query(options))
 	if err != nil {
 		return nil, err
 	}

@@ -119,7 +119,7 @@ func (c *syncCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
-	if err = s.Fetch(ctx, c.URL); err == nil {
+	if err = s.Fetch(ctx, c.URL, false); err == nil {
 		err = s.Commit(ctx)
 	}
 	if err == nil {
@@ -167,6 +167,7 @@ Examples:
 }
 
 func (c *rotateCmd) Run(ctx context.Context) error {
+	c.voids = true
 	return c.change(ctx, func(n *found.Network) (string, error) {
 		return fmt.Sprintf("Rotated the root of %s. Back up %s again; its %s is new.", n.Name(), c.Folder, found.TokenFile), n.RotateRoot()
 	})

@@ -15,6 +15,8 @@ type governed struct {
 	Folder  string   `arg:"" help:"The network's folder, made by 'entente found'."`
 	Offline bool     `help:"Call no store: the nodes have not started, or this machine cannot reach them."`
 	URL     []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
+
+	voids bool // the command voids each of a key's documents that it has not seen
 }
 
 // change brings the folder up to date, runs act, then saves and publishes the
@@ -44,7 +46,10 @@ func (g *governed) read(ctx context.Context, look func(*found.Session) error) er
 	}
 	defer s.Close()
 	if !g.Offline {
-		if err := s.Fetch(ctx, g.URL); err != nil {
+		if err := s.Fetch(ctx, g.URL, g.voids); err != nil {
+			if g.voids {
+				return fmt.Errorf("%w; nothing was changed; --offline would void what the key has signed that this folder lacks, revocations included", err)
+			}
 			return fmt.Errorf("%w; nothing was changed; if no node runs yet, add --offline", err)
 		}
 	}

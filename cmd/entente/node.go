@@ -200,6 +200,7 @@ Examples:
 }
 
 func (c *nodeRetireCmd) Run(ctx context.Context) error {
+	c.voids = c.Stolen
 	return c.change(ctx, func(n *found.Network) (string, error) {
 		keys, err := n.Retire(c.Name, c.Stolen)
 		return fmt.Sprintf("Keys of %s retired: %d.", c.Name, keys), err

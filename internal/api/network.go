@@ -84,7 +84,12 @@ func (s *Server) node(context.Context, *struct{}) (Node, error) {
 	}, nil
 }
 
-func (s *Server) documents(context.Context, *struct{}) (out client.Documents, _ error) {
+func (s *Server) documents(ctx context.Context, in *StaleParam) (out client.Documents, _ error) {
+	if !in.Stale {
+		if err := s.Store.GatherDocuments(ctx); err != nil {
+			return out, err
+		}
+	}
 	for _, d := range s.Board.State().Documents() {
 		out.Documents = append(out.Documents, d)
 	}

@@ -25,6 +25,8 @@ const (
 // one network's documents, so a network that forges a clash hides only its own.
 type tag = uint64
 
+func tagOf(h charter.Held) tag { return binary.BigEndian.Uint64(h.ID[:]) }
+
 // A message is one turn of an exchange. Both ends answer it by the same rule,
 // until one has nothing to say.
 type message struct {
@@ -72,6 +74,7 @@ type view struct {
 type snapshot struct {
 	state        *charter.State
 	home, shared func() *view
+	governance   func() uint64
 	drained      bool
 }
 
@@ -83,6 +86,14 @@ func newSnapshot(state *charter.State, node string) *snapshot {
 		state:   state,
 		home:    sync.OnceValue(func() *view { return newView(state, false) }),
 		shared:  sync.OnceValue(func() *view { return newView(state, true) }),
+		governance: sync.OnceValue(func() (sum uint64) {
+			for _, h := range state.Held() {
+				if h.Governs() {
+					sum += tagOf(h)
+				}
+			}
+			return sum
+		}),
 	}
 }
 
@@ -112,7 +123,7 @@ func newView(state *charter.State, sharedOnly bool) *view {
 	}
 	for place, h := range v.held {
 		if h.Shared || !sharedOnly {
-			s, t := byAnchor[h.Anchor], binary.BigEndian.Uint64(h.ID[:])
+			s, t := byAnchor[h.Anchor], tagOf(h)
 			s.sum, s.tags, s.places = s.sum+t, append(s.tags, t), append(s.places, place)
 			s.sums[byte(t)] += t
 		}

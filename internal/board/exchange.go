@@ -58,9 +58,15 @@ func (b *Board) receive(ctx context.Context, docs []charter.Document, partner st
 	return len(in.added) > 0, nil
 }
 
-// exchange brings this node and a peer to the same documents. It opens with
-// news that the peer is thought to lack, which often ends it in one round trip.
-func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, partner string, news []charter.Document, detail bool) error {
+// A manner is how an exchange is held.
+type manner struct {
+	news     []charter.Document // that the peer is thought to lack; opening with it often saves a round trip
+	detail   bool               // a difference is likely
+	onlyTake bool               // give the peer nothing, and so never wait for its disk
+}
+
+// exchange brings this node and a peer to the same documents.
+func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, partner string, how manner) error {
 	timeout := callTimeout
 	if partner == "" {
 		timeout = homeTimeout
@@ -68,7 +74,7 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, partner string, n
 	var sent []charter.Document
 	for range maxPasses {
 		v := b.now.Load().view(partner)
-		m := message{Offers: v.opening(detail), Documents: trust.FirstBatch(news, v.batch)}
+		m := message{Offers: v.opening(how.detail), Documents: trust.FirstBatch(how.news, v.batch)}
 		unfinished, progress := false, false
 		for turn := 0; turn < maxTurns && !m.empty(); turn++ {
 			call, cancel := context.WithTimeout(ctx, timeout)
@@ -86,15 +92,25 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, partner string, n
 				return err
 			}
 			unfinished, progress = unfinished || m.More || reply.More, progress || learned
-			m = b.now.Load().view(partner).answer(reply)
+			if m = b.now.Load().view(partner).answer(reply); how.onlyTake {
+				m.Documents, m.More = nil, false
+			}
 		}
 		// A new treaty may name networks that the opening did not ask about.
 		if len(b.now.Load().view(partner).shelves) == len(v.shelves) && (!unfinished || !progress) {
 			break
 		}
-		news, detail = nil, true
+		how.news, how.detail = nil, true
 	}
 	return nil
+}
+
+// Governance is a digest of the documents held that govern, which leaves out statements.
+func (b *Board) Governance() uint64 { return b.now.Load().governance() }
+
+// TakeFrom fetches the documents that a home store has and this node lacks.
+func (b *Board) TakeFrom(ctx context.Context, store rpc.Endpoint) error {
+	return b.exchange(ctx, store, "", manner{detail: true, onlyTake: true})
 }
 
 // A flight is the exchanges with one peer, which run one at a time.
@@ -139,7 +155,7 @@ func (b *Board) SyncWith(ctx context.Context, to rpc.Endpoint) error {
 	f.started++
 	number := f.started
 	b.mu.Unlock()
-	err := b.exchange(ctx, to, partnerAt(to), nil, true)
+	err := b.exchange(ctx, to, partnerAt(to), manner{detail: true})
 	if ctx.Err() == nil {
 		f.finished, f.err = number, err
 	}

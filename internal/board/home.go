@@ -189,7 +189,7 @@ func (b *Board) gossip(ctx context.Context) {
 	b.catchUp(ctx)
 	for host.Sleep(ctx, jitter(gossipEvery)) {
 		if stores := b.otherStores(); len(stores) > 0 {
-			if err := b.exchange(ctx, b.endpoint(stores[0]), "", nil, false); err != nil {
+			if err := b.exchange(ctx, b.endpoint(stores[0]), "", manner{}); err != nil {
 				b.c.Log.Debug("gossip failed", "store", stores[0], "error", err)
 			}
 		}
@@ -206,7 +206,7 @@ func (b *Board) visitGateways(ctx context.Context) {
 			continue
 		}
 		gateway := m.Gateways[rand.IntN(len(m.Gateways))]
-		if err := b.exchange(ctx, b.endpoint(gateway.Address), "", nil, false); err != nil {
+		if err := b.exchange(ctx, b.endpoint(gateway.Address), "", manner{}); err != nil {
 			b.c.Log.Debug("gossip failed", "gateway", gateway.Name, "error", err)
 		}
 	}

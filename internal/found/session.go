@@ -75,14 +75,19 @@ func (s *Session) formerTokens() []string {
 }
 
 // Fetch takes in the documents of the running network, from these stores or
-// else from those in the map.
-func (s *Session) Fetch(ctx context.Context, urls []string) error {
+// else from those in the map. One store is enough, so that a map can be mended without
+// a majority, unless all are wanted.
+func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
+	var options []client.ReadOption
+	if !all {
+		options = append(options, client.Stale())
+	}
 	if s.urls = urls; len(urls) == 0 {
 		s.urls = s.URLs()
 	}
 	var docs [][]byte
 	err := s.call(func(api *client.Client) (err error) {
-		docs, err = api.Documents(ctx)
+		docs, err = api.Documents(ctx, options...)
 		return err
 	})
 	if err != nil {

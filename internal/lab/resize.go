@@ -73,7 +73,7 @@ func (l *Lab) changeMap(ctx context.Context, network string, change found.Change
 func (l *Lab) AwaitMap(ctx context.Context, network string) error {
 	return l.govern(ctx, network, func(n *found.Network, operator *client.Client) error {
 		return keepTrying(ctx, func() error {
-			documents, err := operator.Documents(ctx)
+			documents, err := operator.Documents(ctx, client.Stale())
 			for _, d := range documents {
 				_ = n.Add(charter.Document(d)) // one that needs a later one is added in the next round
 			}

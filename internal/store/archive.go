@@ -38,7 +38,7 @@ func (s *Store) Carry(ctx context.Context, w io.Writer, partner string, all bool
 }
 
 func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, scope inventory.Scope, omit inventory.Held) error {
-	if err := s.gatherDocuments(ctx); err != nil {
+	if err := s.GatherDocuments(ctx); err != nil {
 		return err
 	}
 	own, listings, err := s.takeInventory(ctx, scope)
@@ -63,32 +63,6 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 		}
 	}
 	return out.Close()
-}
-
-// gatherDocuments meets a majority of the stores, which between them have every published document.
-func (s *Store) gatherDocuments(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	stores := s.layout().now.Stores
-	outcomes := make(chan error, len(stores))
-	for _, node := range stores {
-		go func() {
-			if p := s.peer(node.Name); p.self() {
-				outcomes <- nil
-			} else {
-				outcomes <- s.Board.SyncWith(ctx, p.endpoint())
-			}
-		}()
-	}
-	met := 0
-	for range stores {
-		if <-outcomes == nil {
-			if met++; met > len(stores)/2 {
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("%w: a majority of the stores cannot be reached", rpc.ErrUnavailable)
 }
 
 // An archiver writes one archive.

@@ -80,6 +80,9 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if err != nil {
 		return err
 	}
+	if err := s.learnFrom(ctx, p, reply.Governance); err != nil {
+		return err
+	}
 	if reply.Map != l.version() {
 		s.catchUpMap(ctx, p.name)
 		return errOtherMap(p.name, reply.Map, l.version())

@@ -57,6 +57,9 @@ type compareReply struct {
 	Map       int
 	Offers    []frontier.Span // includes all that the callee has and the caller lacks
 	Uncounted []record.Partition
+	// Governance is the board's digest. Doubted is given only when no partition is asked about.
+	Governance uint64
+	Doubted    bool `cbor:",omitempty"`
 
 	// The rest is for repair. Slices run parallel to the partitions asked about.
 	Mark    ledger.Mark
@@ -81,6 +84,7 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 	// Every claim about this store is read before the frontier that must bear it out.
 	l := s.layout()
 	reply := compareReply{Map: l.version(), Uncounted: s.standing.uncounted(parts)}
+	reply.Doubted, reply.Governance = len(parts) == 0 && s.doubted(l), s.Board.Governance()
 	losses := s.standing.lossCounts()
 	if req.Repair {
 		caller := rpc.Caller(ctx).Node

@@ -1,8 +1,9 @@
 package store
 
-import "entente/internal/record"
-
-import "entente/internal/block"
+import (
+	"entente/internal/block"
+	"entente/internal/record"
+)
 
 // The wire messages, for tests that play a partner. Those run whole nodes, and so are outside the package.
 type (

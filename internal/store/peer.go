@@ -46,8 +46,10 @@ type peer struct {
 
 	writes   outbox
 	meetings meetings
-	appends  atomic.Int32 // calls in flight
-	poked    host.Signal  // asks for a round of repair
+	appends  atomic.Int32  // calls in flight
+	poked    host.Signal   // asks for a round of repair
+	teaching chan struct{} // held while its documents are taken
+	taught   atomic.Uint64 // its digest of governance when they last were
 
 	mu      sync.Mutex
 	heard   time.Time
@@ -65,7 +67,7 @@ func (s *Store) peer(name string) *peer {
 	p, ok := s.peers.Load(name)
 	if !ok {
 		calls := make(chan struct{}, max(4, 192/max(3, len(s.layout().now.Stores))))
-		p, _ = s.peers.LoadOrStore(name, &peer{store: s, name: name, meetings: meetings{calls: calls}})
+		p, _ = s.peers.LoadOrStore(name, &peer{store: s, name: name, meetings: meetings{calls: calls}, teaching: make(chan struct{}, 1)})
 	}
 	return p.(*peer)
 }

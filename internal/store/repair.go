@@ -203,6 +203,9 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	}
 	s.confront(name, reply.Memory)
 	s.standing.confronted(name, memory, reply.Mark)
+	if err := s.learnFrom(ctx, r.peer, reply.Governance); err != nil {
+		return nil, err
+	}
 	if reply.Map != l.version() {
 		s.catchUpMap(ctx, name)
 		return nil, errOtherMap(name, reply.Map, l.version())

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"entente/internal/placement"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// learnFrom takes a peer's documents, unless its digest of governance shows that
+// there is nothing new. A store that was away then obeys a revocation or a treaty
+// before it answers, and not only once gossip has reached it.
+func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error {
+	known := func() bool { return governance == s.Board.Governance() || governance == p.taught.Load() }
+	if p.self() || known() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	select {
+	case p.teaching <- struct{}{}:
+		defer func() { <-p.teaching }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if known() {
+		return nil
+	}
+	if err := cmp.Or(s.Board.TakeFrom(ctx, p.endpoint()), ctx.Err()); err != nil {
+		return fmt.Errorf("take documents from %s: %w", p.name, err)
+	}
+	p.taught.Store(governance)
+	return nil
+}
+
+// GatherDocuments returns once this store has every document that was published
+// before the call. Each is on a majority of the stores of a map in use. One that may
+// have lost its disk is no witness, unless every store answers.
+func (s *Store) GatherDocuments(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		l := s.layout()
+		for _, m := range []*placement.Map{l.now, l.before} {
+			if m != nil && !s.meetMost(ctx, m.Stores) {
+				return fmt.Errorf("%w: a majority of the stores of map %d cannot be reached, or is still catching up", rpc.ErrUnavailable, m.Version)
+			}
+		}
+		if s.layout().version() == l.version() {
+			return nil
+		}
+	}
+}
+
+func (s *Store) meetMost(ctx context.Context, stores []placement.Node) bool {
+	type outcome struct{ met, sound bool }
+	outcomes := make(chan outcome, len(stores))
+	for _, node := range stores {
+		go func() {
+			p := s.peer(node.Name)
+			reply, err := ask(ctx, p, (*peer).dead, callCompare, s.serveCompare, compareRequest{})
+			if err == nil {
+				err = s.learnFrom(ctx, p, reply.Governance)
+			}
+			outcomes <- outcome{err == nil, err == nil && !reply.Doubted}
+		}()
+	}
+	all, sound := true, 0
+	for range stores {
+		o := <-outcomes
+		if all = all && o.met; o.sound {
+			if sound++; sound > len(stores)/2 {
+				return true
+			}
+		}
+	}
+	return all
+}
+
+// doubted reports whether this store may lack something that it acknowledged.
+func (s *Store) doubted(l layout) bool {
+	return slices.ContainsFunc(s.standing.uncounted(allPartitions()), func(p record.Partition) bool { return l.holds(s.name, p) })
+}

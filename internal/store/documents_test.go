@@ -1,0 +1,60 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/memnet"
+	"entente/internal/treaty"
+)
+
+// revokeWithout revokes a source while the last store is cut off, which it stays.
+func (n *network) revokeWithout() (away *client.Client, setCut func(memnet.Cut)) {
+	last := n.stores[len(n.stores)-1]
+	setCut = func(cut memnet.Cut) {
+		for _, m := range append(n.stores[:2:2], n.gateway) {
+			n.net.Cut(m.name, last.name, cut)
+			n.net.Cut(last.name, m.name, cut)
+		}
+	}
+	_, err := n.api().Enrol(n.Context(), client.Enrolment{Name: "crew", Authority: "crew", Level: treaty.ExampleLevel(n.name, 2)})
+	n.must(err)
+	n.save(n.report("crew", 2, "bridge/1", "open"))
+	setCut(memnet.Reset)
+	n.must(n.client(n.operator.OperatorToken(), n.stores[0]).Revoke(n.Context(), "crew"))
+	return n.client(n.operator.OperatorToken(), last), setCut
+}
+
+func TestAStoreThatWasAwayObeysARevocationAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		away, setCut := n.revokeWithout()
+		setCut(memnet.Whole)
+		fact, err := away.Fact(w.Context(), "bridge/1", "status")
+		if w.must(err); fact.Status != "unknown" {
+			w.Errorf("the fact is %s on the word of a revoked source", fact.Status)
+		}
+	})
+}
+
+func TestTheListOfDocumentsHasEveryOneThatWasPublished(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		time.Sleep(10 * time.Second)
+		away, setCut := n.revokeWithout()
+		own, err := away.Documents(w.Context(), client.Stale())
+		w.must(err)
+		if _, err := away.Documents(w.Context()); err == nil {
+			w.Error("a store that is cut off listed the documents")
+		}
+		n.stores[0].stop()
+		setCut(memnet.Whole)
+		all, err := away.Documents(w.Context())
+		if w.must(err); len(all) <= len(own) {
+			w.Errorf("%d documents after the revocation, and %d before", len(all), len(own))
+		}
+	})
+}
