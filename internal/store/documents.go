@@ -38,6 +38,15 @@ func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error
 	return nil
 }
 
+// unlessPaused fails if the link to a partner is paused. Its gateway enforces
+// that too, but may hear of it later than the records made since.
+func (s *Store) unlessPaused(partner string) error {
+	if s.Board.State().Paused(partner) {
+		return fmt.Errorf("%w: %s has paused its link to %s", rpc.ErrUnavailable, s.home, partner)
+	}
+	return nil
+}
+
 // GatherDocuments returns once this store has every document that was published
 // before the call. Each is on a majority of the stores of a map in use. One that may
 // have lost its disk is no witness, unless every store answers.

@@ -1,11 +1,16 @@
 package store_test
 
 import (
+	"errors"
+	"io"
 	"testing"
 	"time"
 
 	"entente/client"
+	"entente/internal/frontier"
 	"entente/internal/memnet"
+	"entente/internal/rpc"
+	"entente/internal/store"
 	"entente/internal/treaty"
 )
 
@@ -55,6 +60,36 @@ func TestTheListOfDocumentsHasEveryOneThatWasPublished(t *testing.T) {
 		all, err := away.Documents(w.Context())
 		if w.must(err); len(all) <= len(own) {
 			w.Errorf("%d documents after the revocation, and %d before", len(all), len(own))
+		}
+	})
+}
+
+func TestAStoreGivesAPausedPartnerNothingThoughItsGatewayHasNotHeard(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, partner := w.found("norvale", 1), w.found("tessaly", 1)
+		w.boot()
+		n.populate(10)
+		gateway := w.net.Start("a gateway that is behind", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
+		to := rpc.Endpoint{Transport: forwarded{gateway, partner.name}, URL: "https://" + n.stores[0].name + ":1"}
+		log := frontier.Log{Origin: n.name, Lane: frontier.Bulk}
+		calls := map[string]func() (io.ReadCloser, error){
+			"watch": func() (io.ReadCloser, error) { return store.CallWatch.Open(w.Context(), to, store.WatchRequest{}) },
+			"fetch": func() (io.ReadCloser, error) {
+				return store.CallFetch.Open(w.Context(), to, store.FetchRequest{Spans: []frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}})
+			},
+		}
+		for _, paused := range []bool{false, true} {
+			board := n.stores[0].Board
+			w.must(board.Publish(w.Context(), board.State().NewPause(n.operator.Root, partner.name, paused)))
+			for name, open := range calls {
+				stream, err := open()
+				if err == nil {
+					stream.Close()
+				}
+				if errors.Is(err, rpc.ErrUnavailable) != paused {
+					w.Errorf("paused is %t, and a %s gave %v", paused, name, err)
+				}
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -80,7 +81,7 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	e := &export{store: s, watchRequest: req}
 	for n := 0; ; n++ {
 		b, err := e.next(ctx)
-		if err != nil {
+		if err = cmp.Or(err, s.unlessPaused(rpc.Caller(ctx).Network)); err != nil {
 			return err
 		}
 		if err := rpc.Send(out, b); err != nil {

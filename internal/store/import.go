@@ -119,7 +119,7 @@ func (im *importer) arrange(ctx context.Context) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	plans := map[string]plan{}
-	if theirs != nil && len(s.Routes.Gateways(im.partner)) > 0 {
+	if theirs != nil && len(s.Routes.Gateways(im.partner)) > 0 && !state.Paused(im.partner) {
 		rank := im.ranking(l, theirs)
 		for _, p := range partitionsWhere(func(p record.Partition) bool { return s.leads(l, p) }) {
 			if len(theirs.Replicas(p)) > 0 {

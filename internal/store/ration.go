@@ -45,6 +45,9 @@ func rationed[Req any](s *Store, serve func(context.Context, Req, io.Writer) err
 // inside a large block takes some 100 MB to repack.
 func (s *Store) cutOut(ctx context.Context, span frontier.Span, export bool) ([]block.Block, error) {
 	if export {
+		if err := s.unlessPaused(rpc.Caller(ctx).Network); err != nil {
+			return nil, err
+		}
 		packers := s.rationOf(ctx).packers
 		select {
 		case packers <- struct{}{}:
