@@ -39,9 +39,15 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 // A store that has left the map hears no more documents, so it cannot judge a token.
 var errDrained = problem(http.StatusServiceUnavailable, "this store is no longer part of its network")
 
+// Nor can one that may have missed a revocation while it was down.
+var errStarting = problem(http.StatusServiceUnavailable, "this store is starting, and has yet to meet the others")
+
 func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error) {
 	if s.Board.Drained() {
 		return trust.Claims{}, errDrained
+	}
+	if !s.Store.Informed() {
+		return trust.Claims{}, errStarting
 	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {

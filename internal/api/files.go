@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -70,8 +71,11 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 			return nil, missing(err, fresh)
 		}
 		c, err := evidence.Judge(s.Board.State(), in.Thing, in.HomeOnly, receipts)
+		if err == nil && c.PolicyVersion != fresh.PolicyVersion {
+			err = errors.New("the stores do not yet agree on the policy")
+		}
 		if err != nil {
-			// The replica that answered may know of keys that this store has yet to.
+			// The replica that answered may have documents that this store has yet to.
 			return nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 		}
 		c.Imports, c.Stale = fresh.Imports, fresh.Stale

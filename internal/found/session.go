@@ -129,7 +129,7 @@ func (s *Session) call(try func(*client.Client) error) error {
 			return err
 		}
 	}
-	return fmt.Errorf("the stores do not know this root key; the folder may be older than a rotation: %w", err)
+	return fmt.Errorf("the stores do not know this root key; either the folder is older than a rotation, or they have lost their disks and need nodes/NAME/documents from it: %w", err)
 }
 
 // Commit saves the folder. After Fetch, it then publishes what the running network lacks.

@@ -230,6 +230,28 @@ func TestMapChangesUnderLoad(t *testing.T) {
 	})
 }
 
+// A lost disk puts every partition in doubt, including those that only a later map brings.
+func TestStoresThatOnceLostADiskTakeOnPartitionsBesideADeadOne(t *testing.T) {
+	eachSeed(t, "1", func(w *world) {
+		w.build(pair, shape{6, 3, 1})
+		a := w.networks[0]
+		a.enrol(true).report(200)
+		for _, m := range a.stores {
+			m.stop(false)
+			m.disk.Restore(nil)
+			m.start()
+			w.must(w.await(time.Minute, a.ready))
+		}
+		w.sleep(3 * time.Second)
+		dead := a.stores[5]
+		dead.stop(false)
+		a.reshape(reshaping{drain: a.stores[0]})
+		w.faults.Wait()
+		dead.start()
+		w.converge()
+	})
+}
+
 func TestNetworkThatLostEveryDiskRefillsFromItsPartner(t *testing.T) {
 	scenario(t, func(w *world, a, _ *network) {
 		a.devices[0].report(200)

@@ -234,6 +234,7 @@ func (s *Store) tallyQuery() Query[tallyRequest, int] {
 		if origin != s.home && v.Subject.Scope == inventory.Shared {
 			s.noteInventory(v)
 			s.saveInventories()
+			s.saveNotes()
 			s.spreadNews()
 		}
 		return lacking, nil

@@ -121,6 +121,13 @@ func (st *standing) uncounted(parts []record.Partition) (out []record.Partition)
 	return out
 }
 
+// Informed reports whether this store has taken the documents of the peers in reach since it started.
+func (s *Store) Informed() bool {
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	return s.standing.checked
+}
+
 // ready reports whether this store may write and answer for a partition.
 func (s *Store) ready(l layout, p record.Partition) bool {
 	st := &s.standing
@@ -326,30 +333,5 @@ func (s *Store) runNotes() {
 		if dirty {
 			s.saveNotes()
 		}
-	}
-}
-
-// dropStrays forgets the partitions that a settled map has taken from this store.
-func (s *Store) dropStrays() {
-	l := s.layout()
-	if l.version() == 0 {
-		return
-	}
-	strays := partitionsWhere(func(p record.Partition) bool { return !l.holds(s.name, p) && len(s.ledger.Frontier(p)) > 0 })
-	if len(strays) == 0 {
-		return
-	}
-	// Should the next map bring a partition back meanwhile, being old keeps it honest.
-	s.standing.doubt(strays)
-	s.saveNotes()
-	for _, p := range strays {
-		s.ledger.Drop(p)
-	}
-	now := s.layout()
-	s.standing.mu.Lock()
-	defer s.standing.mu.Unlock()
-	for _, p := range strays {
-		s.standing.Old[p] = now.version() != l.version()
-		s.standing.forget(p)
 	}
 }

@@ -142,7 +142,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.stop)()
 	var wg sync.WaitGroup
-	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runSettleMap, s.runNotes, s.runRelayed, s.runKnown, s.runRecent} {
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runSettleMap, s.runNotes, s.runAbsolution, s.runRelayed, s.runKnown, s.runRecent} {
 		wg.Go(loop)
 	}
 	wg.Wait()
