@@ -41,3 +41,25 @@ end that the other is alive, so calls across a link need no timeouts of their ow
 
 **A gateway asks a store before it links.** It holds documents only in memory and starts from those in its folder, which know
 of no later pause. Without this, restarting a gateway would open a paused link for a moment.
+
+## On real machines
+
+The full storm under 5,000 writes and 1,000 reads a second a side, with real loss at an MTU of 1,500. [Sizing](../docs/sizing.md#real-links)
+has the command. The first three had a 6-core machine for each store. The others had four such machines for six stores and
+the swarms, since no more could be had, and share one storm. Processors differ between machines by up to a factor of two.
+
+| Links | Commit | Imported, merged | Urgent things | New reports: median, 99%, slowest | Writes, 99% | Check |
+| --- | --- | --- | --- | --- | --- | --- |
+| `storm`, a gateway killed | `0028974` and edits | 112 s | 10 s | 1.0, 63 s | 231 ms | held |
+| `satellite` | `0028974` and edits | 301 s | 41 s | 15, 281 s | 252 ms | held |
+| `satellite` | `ca8ef5c` | 320 s | 32 s | 9.7, 104 s | 487 ms | not run |
+| `satellite`, three links in one pipe of 15 Mbit/s | `abf0227` | 297, 313 s | 44 s | 1.5, 4.7, 6.7 s | 1,147 ms | held |
+| `storm`, a gateway killed at 45 s | `52799d2` | 112, 124 s | 12 s | 1.0, 2.9, 3.8 s | 1,491 ms | held |
+| `satellite` | `52799d2` | 353, 369 s | 60 s | 1.3, 10.0, 17.2 s | 909 ms | held |
+
+One more run, at `4a6f401`, put both networks and a fifth of the storm on one 6-core machine, with the same traffic. Its load
+average was 55. It imported everything in 304 s, had given no full status four minutes later, and was stopped there, unchecked.
+
+The pacer and bundles ended the starvation of new reports. The last run shows their cost. One gateway's sockets were sampled every
+two seconds: round trips seldom passed 670 ms, yet up to a fifth of the bytes were sent again. So this link's queue holds about 50 ms, a third of the shallowest
+that [had been tried](link-transport.md), and less than the 70 ms that the pacer aimed for. Two streams cannot fill such a link, and one piece of 32 KiB fills its queue.
