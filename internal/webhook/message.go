@@ -31,7 +31,7 @@ type message struct {
 	number    uint64
 	id        string // the same from any store that has the same news
 	body      []byte
-	changes   []byte // packed
+	changes   []change
 	delivered bool
 }
 
@@ -47,8 +47,8 @@ func (s *Service) compose(ctx context.Context, h hook, number uint64, n news) (*
 		}
 	}
 	network := s.store.Identity.Network
-	m := &message{number: number, changes: pack(n.changes)}
-	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%s", network, h.id(), number, m.changes)))
+	m := &message{number: number, changes: n.changes}
+	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%s", network, h.id(), number, pack(m.changes))))
 	m.body, err = json.Marshal(answer.Escalation{
 		Type: answer.EscalationType, Network: network, Hook: h.Name, Number: number,
 		Text: fmt.Sprintf("Entente, %s: %d raised, %d closed, %d awaiting a decision.", network, n.raised, n.closed, n.open),

@@ -64,7 +64,9 @@ func (s *sender) outcome(err error) time.Duration {
 func (s *sender) run(ctx context.Context) {
 	for wait := time.Duration(0); host.Sleep(ctx, wait); {
 		if s.service.coveredEarlier(ctx, s.hook.id()) {
-			s.pending, wait = nil, lookEvery+s.outcome(nil)
+			if wait = lookEvery + s.outcome(nil); s.pending != nil && s.catchUp(ctx) == nil {
+				s.pending = nil
+			}
 			continue
 		}
 		var err error
@@ -82,10 +84,10 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 		waited += time.Second
 	}
 	// Another store may have sent meanwhile: this one may have been paused, or on standby.
-	if err := s.account.catchUp(ctx, store); err != nil {
+	if err := s.catchUp(ctx); err != nil {
 		return 0, err
 	}
-	if s.pending == nil || s.pending.number != s.account.sent+1 {
+	if s.pending == nil {
 		start := time.Now()
 		if s.pending, err = s.look(ctx); s.pending == nil {
 			// A long queue is looked at less often, so that this stays a small share of a core.
@@ -97,12 +99,34 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 			return min(retryAfter, maxBackoff), err
 		}
 		s.pending.delivered = true
+		if err := s.catchUp(ctx); err != nil || s.pending == nil {
+			return 0, err
+		}
 	}
-	if err := s.account.note(ctx, s.service, toldAttribute, s.pending.changes); err != nil {
+	if err := s.account.note(ctx, s.service, toldAttribute, pack(s.pending.changes)); err != nil {
 		return 0, err
 	}
 	s.pending = nil
 	return time.Duration(s.hook.EverySeconds) * time.Second, nil
+}
+
+// catchUp reads the account, and drops the pending message if another has taken its
+// number. It may have arrived after that one, so it leaves in doubt what it contradicts.
+func (s *sender) catchUp(ctx context.Context) error {
+	a := &s.account
+	if err := a.catchUp(ctx, s.service.store); err != nil || s.pending == nil || s.pending.number > a.sent {
+		return err
+	}
+	for noted := uint64(0); noted != a.sent; {
+		noted = a.sent
+		if doubts := a.told.doubts(a.told.contradicted(s.pending.changes)); len(doubts) > 0 {
+			if err := a.note(ctx, s.service, meantAttribute, pack(doubts)); err != nil {
+				return err
+			}
+		}
+	}
+	s.pending = nil
+	return nil
 }
 
 // look returns the next message, which it has recorded as meant, or nil if there is no news.

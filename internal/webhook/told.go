@@ -116,6 +116,11 @@ func (t told) doubts(changes []change) []change {
 	return doubts
 }
 
+// contradicted returns the changes that open a case which is closed, or the reverse.
+func (t told) contradicted(changes []change) []change {
+	return slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return (c.to == 0) == (t[c.id] == 0) })
+}
+
 func (t told) apply(packed []byte) {
 	for ; len(packed) >= changeSize; packed = packed[changeSize:] {
 		if id, to := answer.CaseID(binary.BigEndian.Uint64(packed)), standing(packed[changeSize-1]); to == 0 {

@@ -85,6 +85,17 @@ func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
 	}
 }
 
+func TestAMessageThatMayHaveComeLateIsCorrected(t *testing.T) {
+	known, queue := told{}, queueOf(2)
+	known.tell(queue)
+	late := known.news(nil)
+	known.tell(queue[:1])
+	known.apply(pack(known.doubts(known.contradicted(late.changes))))
+	if n := known.tell(queue[:1]); n.raised != 1 || !n.describe[queue[0].ID] || n.closed != 0 {
+		t.Errorf("after both cases were closed late, and one is open: %+v", n)
+	}
+}
+
 func BenchmarkNoNews(b *testing.B) {
 	known, queue := told{}, queueOf(250_000)
 	known.tell(queue)
