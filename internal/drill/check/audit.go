@@ -159,9 +159,7 @@ func (a *Audit) Finish(ctx context.Context) (*Findings, error) {
 			return nil, err
 		}
 		found.Modelled++
-		// An export shows one copy of a retry. Where a stamp has no earliest, another may be a replaced input.
-		copiesHidden := a.Model.ManyEras || slices.ContainsFunc(f.held, func(h Held) bool { return h.Stamp.Earliest == record.NoEarliest })
-		if how := a.Model.Decide(f.held).differs(got, copiesHidden); how != "" && len(found.Problems) < maxProblems {
+		if how := a.Model.Decide(f.held).differs(got); how != "" && len(found.Problems) < maxProblems {
 			found.Problems = append(found.Problems, fmt.Sprintf("%s %s %s", f.Thing, f.Attribute, how))
 		}
 		if f.sample == Scored && f.Attribute == "status" && len(f.readings) > 0 {

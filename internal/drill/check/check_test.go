@@ -134,6 +134,41 @@ func TestTheCheckerFails(t *testing.T) {
 	}
 }
 
+// Crew a's first report has no earliest, so a hidden copy of it may be an input. Nothing else may differ.
+func TestHiddenCopiesExcuseOnlyWhatTheyCanCause(t *testing.T) {
+	input := func(h Held, role string) answer.Input {
+		return answer.Input{Role: role, Provenance: answer.Provenance{Network: h.Network, Authority: h.Authority, Level: h.Level, Source: h.Source, Boot: h.Boot, Seq: h.Seq}}
+	}
+	for _, first := range []string{"open", "closed"} {
+		all := []Held{held("norvale", "a", 2, "road/1", first, 10), held("norvale", "a", 2, "road/1", "closed", 20),
+			held("norvale", "b", 2, "road/1", "closed", 10), held("norvale", "b", 2, "road/1", "closed", 20)}
+		all[0].Stamp.Earliest = record.NoEarliest
+		add := func(inputs ...answer.Input) func(*answer.Verdict) {
+			return func(v *answer.Verdict) {
+				v.Inputs, v.InputCount = append(v.Inputs, inputs...), v.InputCount+len(inputs)
+			}
+		}
+		copied := input(all[0], "replaced")
+		for name, c := range map[string]struct {
+			spoil func(*answer.Verdict)
+			sound bool
+		}{
+			"the copy":                {add(copied), true},
+			"the copy twice":          {add(copied, copied), false},
+			"the copy counted":        {add(input(all[0], "opposes")), false},
+			"a bounded claim's copy":  {add(input(all[2], "replaced")), false},
+			"the copy for an input":   {func(v *answer.Verdict) { v.Inputs[0] = copied }, false},
+			"a lower count":           {func(v *answer.Verdict) { v.InputCount-- }, false},
+			"a higher count":          {func(v *answer.Verdict) { v.InputCount += 2 }, false},
+			"escalated, for the copy": {func(v *answer.Verdict) { add(copied)(v); v.Rank = 1 }, first == "open"},
+		} {
+			if problems := judge(t, world{}, all, c.spoil); strings.Contains(problems, "model") == c.sound {
+				t.Errorf("first %s, %s: the checker said %q", first, name, problems)
+			}
+		}
+	}
+}
+
 func TestModel(t *testing.T) {
 	m := model(t, world{})
 	for _, c := range []struct {

@@ -23,7 +23,7 @@ type Model struct {
 	Treaty *treaty.Treaty
 	Order  Order
 	// ManyEras says that a retry may have been stamped in two eras of one network.
-	// An export shows one copy, so it cannot tell replaced claims from superseded ones.
+	// An export shows one copy, so it cannot tell replaced claims from superseded ones. See unsure.
 	ManyEras bool
 }
 
@@ -127,8 +127,8 @@ func (m *Model) leadOf(set []*claim) func(x *claim) int64 {
 	}
 }
 
-// inputs is step 1.
-func (m *Model) inputs(held []Held) []*claim {
+// claims is step 1. Those that it leaves without a role are the inputs.
+func (m *Model) claims(held []Held) []*claim {
 	var all []*claim
 	for i := range held {
 		c := &claim{Held: &held[i], class: -1, confidence: int64(cmp.Or(held[i].Confidence, 100))}
@@ -168,7 +168,7 @@ func (m *Model) inputs(held []Held) []*claim {
 			})
 		}))
 	}
-	return left(all)
+	return all
 }
 
 // replaceOlder is step 3.1, and step 3.3.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/treaty"
 )
@@ -18,12 +17,17 @@ type Verdict struct {
 	Value        record.Value
 	Escalated    bool
 	inputs       []*claim
+
+	// What the copies of retries, which an export hides, could make of it.
+	unsure                    []*claim
+	mustEscalate, mayEscalate bool
 }
 
 // Decide returns the verdict on one fact, given all its observations.
 func (m *Model) Decide(held []Held) Verdict {
 	rule := m.ruleFor(held[0].Thing, held[0].Attribute)
-	inputs := m.inputs(held)
+	all := m.claims(held)
+	inputs := left(all)
 	m.latestOfSources(where(inputs, func(c *claim) bool { return c.lineage() != "bulletin" }))
 	m.bulletinsOnce(where(inputs, func(c *claim) bool { return c.lineage() == "bulletin" }))
 	overtaken := m.overtakenBy(left(inputs), rule.Rule)
@@ -44,10 +48,15 @@ func (m *Model) Decide(held []Held) Verdict {
 		give("supports", supporting)
 		give("opposes", opposing)
 	}
-	_, unheard := rule.sides(where(inputs, func(c *claim) bool {
-		return c.doubted && c.lineage() == "first-hand" && !unmapped(c) && !overtaken(c)
-	}), v.Value)
-	v.Escalated = v.Status == "contested" || len(unheard) > 0 || slices.ContainsFunc(inputs, func(c *claim) bool { return c.role == "unmapped" })
+	unheard := func(c *claim) bool {
+		_, others := rule.sides([]*claim{c}, v.Value)
+		return len(others) > 0 && c.lineage() == "first-hand" && !unmapped(c)
+	}
+	escalates := func(c *claim) bool { return c.role == "unmapped" || c.doubted && unheard(c) && !overtaken(c) }
+	v.Escalated = v.Status == "contested" || slices.ContainsFunc(inputs, escalates)
+	v.unsure = where(all, m.unsure)
+	v.mustEscalate = v.Status == "contested" || slices.ContainsFunc(inputs, func(c *claim) bool { return escalates(c) && !m.unsure(c) })
+	v.mayEscalate = v.Escalated || slices.ContainsFunc(v.unsure, unheard)
 	return v
 }
 
@@ -186,32 +195,4 @@ func (r rule) leader(counted []*claim) (leader record.Value) {
 		}
 	}
 	return leader
-}
-
-// differs says how a network's answer, with its first page of inputs, departs
-// from the model's verdict, or returns "".
-func (v Verdict) differs(got *answer.Verdict, copiesHidden bool) string {
-	if got.Status != v.Status || got.Rule != v.Rule || got.Value != v.Value || got.InputCount != len(v.inputs) && !copiesHidden {
-		return fmt.Sprintf("is %s %v by %s with %d inputs; the model says %s %v by %s with %d",
-			got.Status, got.Value, got.Rule, got.InputCount, v.Status, v.Value, v.Rule, len(v.inputs))
-	}
-	if v.Escalated != (got.Rank > 0) && !copiesHidden {
-		return fmt.Sprintf("has rank %d; the model says that escalated is %t", got.Rank, v.Escalated)
-	}
-	line := func(fields ...any) string { return fmt.Sprintln(fields...) }
-	lines := map[string]int{}
-	for _, c := range v.inputs {
-		lines[line(c.Network, c.Authority, c.Level, c.Source, c.Boot, c.Seq, c.role, c.weight, c.doubted)]++
-	}
-	for _, in := range got.Inputs {
-		if copiesHidden && (in.Role == "replaced" || in.Role == "retelling") {
-			continue
-		}
-		l := line(in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq, in.Role, in.Weight,
-			slices.Contains(in.Flags, "reads-later") || slices.Contains(in.Flags, "arrived-later"))
-		if lines[l]--; lines[l] < 0 {
-			return "has an input that the model lacks: " + strings.TrimSpace(l)
-		}
-	}
-	return ""
 }
