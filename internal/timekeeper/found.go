@@ -250,13 +250,15 @@ func (k *Keeper) serveJoin(ctx context.Context, req joinRequest) (struct{}, erro
 	mono, start := k.c.Clock.Mono(), req.Start
 	// A request that was held up would start a clock that is behind, and with one
 	// broken clock more that is a majority. Such a member is treated as restarted.
-	if due, surveyed := req.Counters[k.c.Identity.Node]; !surveyed || (mono-due).Abs() > 2*maxDiscord {
+	due, surveyed := req.Counters[k.c.Identity.Node]
+	if !surveyed || (mono-due).Abs() > 2*maxDiscord {
 		return struct{}{}, fmt.Errorf("%w: the request to join came late", rpc.ErrOutdated)
 	}
 	k.promised = time.Now()
-	// The same wall clock makes up for the time that the request took.
+	// The same wall clock makes up for the time that the request took. One that is only
+	// close must add no more than that, or a faulty clock could pull the era by the rest.
 	if own := k.c.Clock.Wall().Sub(req.Era.ID.Label(0)); own > start && own < start+sameWall {
-		start = own
+		start = min(own, start+max(mono-due, 0))
 	}
 	t := k.trackOf(req.Era)
 	t.offset, t.hasClock, t.checkedAt = start-mono, true, mono

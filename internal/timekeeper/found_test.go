@@ -3,6 +3,7 @@ package timekeeper
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -112,6 +113,28 @@ func TestStoresThatShareOnlyAThirdDoNotChurnEras(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		if _, failed := stop(); failed > 0 || len(w.sites[0].eras()) > 40 {
 			w.t.Errorf("%d reads failed, in %d eras", failed, len(w.sites[0].eras()))
+		}
+	})
+}
+
+// A faulty clock can pull an era as far as the healthy ones are apart.
+func TestAWallClockThatIsOnlyCloseStartsNoClockAhead(t *testing.T) {
+	simulate(t, 2, []int{3}, func(w *world) {
+		stores := w.sites[0].stores
+		stores[0].now()
+		time.Sleep(5 * time.Second)
+		for i, s := range stores {
+			ahead := stores[0].Wall().Sub(s.Wall()) + time.Duration(i)*sameWall/3
+			w.locked(func() { s.skew += ahead })
+		}
+		stores[0].foundEra()
+		e, _ := stores[0].keeper.currentEra()
+		var clocks []time.Duration
+		for _, s := range stores {
+			clocks = append(clocks, must(s.keeper.serveRead(w.t.Context(), readRequest{Era: e.ID})).Time.Lo)
+		}
+		if slices.Max(clocks)-slices.Min(clocks) > margin {
+			w.t.Errorf("the era began with clocks at %v", clocks)
 		}
 	})
 }

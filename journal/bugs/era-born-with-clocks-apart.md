@@ -1,0 +1,11 @@
+# An era began with its healthy clocks 75 ms apart
+
+**What.** A gap across two eras was called 10.240 s, and was 10.237 s. No order was wrong.
+
+**Found by** the simulation, seed 53 at `7c3aef7`.
+
+**Cause.** A joining member whose wall clock was up to 200 ms ahead of the founder's took the difference for the request's time on the way, and started its
+clock that far ahead. A third member ran 50% fast, passed between the two as the median, and pulled the era on by the whole 75 ms.
+
+**Fix.** The wall clock may add no more than the member's own counter says can have passed. A request or a survey that is really slow can still start clocks apart,
+by up to 500 ms; the limit in `docs/time.md` covers that.
