@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"entente/internal/trust"
 )
@@ -55,10 +57,14 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	}
 	token = strings.TrimSpace(token)
 	claims, err := s.Board.CheckToken(token)
-	if errors.Is(err, trust.ErrBadToken) && !s.Store.Ready() {
-		// The key that signed it may be among the documents that have yet to arrive.
-		return claims, problem(http.StatusServiceUnavailable, "this store is catching up, and does not know the token")
-	} else if err != nil {
+	if errors.Is(err, trust.ErrTokenKey) {
+		// The key may be among the documents that have yet to arrive, and no client fails over from a 401.
+		if !s.Store.Ready() || s.gatherDocuments() != nil {
+			return claims, problem(http.StatusServiceUnavailable, "this store does not know the token, but is catching up or has no majority")
+		}
+		claims, err = s.Board.CheckToken(token)
+	}
+	if err != nil {
 		return claims, problem(http.StatusUnauthorized, "Authorization: %v", err)
 	}
 	if c, ok := r.Context().Value(connectionKey{}).(*connection); ok {
@@ -68,6 +74,16 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access, " or "), claims.Role)
 	}
 	return claims, nil
+}
+
+// gatherDocuments is Store.GatherDocuments, shared and paced, since anyone can cause it.
+func (s *Server) gatherDocuments() error {
+	_, err, _ := s.gathering.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		return nil, cmp.Or(s.gatherings.Wait(ctx), s.Store.GatherDocuments(ctx))
+	})
+	return err
 }
 
 // connections is the token that was last used on each open connection.

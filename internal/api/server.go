@@ -10,6 +10,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"entente/internal/board"
@@ -45,6 +46,8 @@ type Server struct {
 	gate        *gate
 	bodies      *semaphore.Weighted // bytes of large requests that are held in memory
 	redemptions *rate.Limiter
+	gathering   singleflight.Group
+	gatherings  *rate.Limiter
 	cases       *semaphore.Weighted // evidence that is being put together
 	meters      meters
 }
@@ -54,7 +57,7 @@ func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c,
 		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
-		gate: newGate(), bodies: semaphore.NewWeighted(bodyBudget),
+		gate: newGate(), gatherings: rate.NewLimiter(4, 1), bodies: semaphore.NewWeighted(bodyBudget),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}

@@ -64,6 +64,22 @@ func TestTheListOfDocumentsHasEveryOneThatWasPublished(t *testing.T) {
 	})
 }
 
+func TestAStoreThatIsCutOffDoesNotCallANewKeysTokenBad(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, stranger := w.found("norvale", 3), w.found("tessaly", 1)
+		w.boot()
+		_, setCut := n.revokeWithout()
+		unknown := n.client(stranger.operator.OperatorToken(), n.stores[2])
+		if _, err := unknown.Status(w.Context()); err == nil || client.Refused(err) {
+			w.Errorf("while it was cut off: %v", err)
+		}
+		setCut(memnet.Whole)
+		if _, err := unknown.Status(w.Context()); !client.Refused(err) {
+			w.Errorf("with a majority: %v", err)
+		}
+	})
+}
+
 func TestAStoreGivesAPausedPartnerNothingThoughItsGatewayHasNotHeard(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n, partner := w.found("norvale", 1), w.found("tessaly", 1)

@@ -35,6 +35,9 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 // ErrBadToken means that a token is malformed, or was not signed by this network.
 var ErrBadToken = errors.New("token is not valid for this network")
 
+// ErrTokenKey is the ErrBadToken of a token whose key is not among those that may sign one.
+var ErrTokenKey = fmt.Errorf("%w", ErrBadToken)
+
 // Claims are what a bearer token says of its holder.
 type Claims struct {
 	Role string
@@ -107,7 +110,7 @@ func (t *TokenChecker) Check(token string, keys TokenKeys) (Claims, error) {
 	}
 	key, ok := keys.TokenKey(KeyID(raw))
 	if !ok {
-		return Claims{}, ErrBadToken
+		return Claims{}, ErrTokenKey
 	}
 	sum := sha256.Sum256(raw)
 	id := [16]byte(sum[:])
