@@ -98,6 +98,37 @@ The queue swings far above its aim. The likely reason is that a stalled stream b
 streams help. A smaller `TCP_NOTSENT_LOWAT` changed nothing. Taking the least of several soundings would ignore jitter, but reacts later; without it,
 200 ms of jitter costs 13% of a modelled link (`TestPacerFillsALinkButNotItsQueue`). Dealing the trickle over three streams gave 1.8 s, and was not needed.
 
+## A queue of 50 ms
+
+[Real machines](links.md#on-real-machines) had a shallower queue than any above, and gateways by then let only two fetches send at once. The rig
+reproduces the low share, but seldom a 99th percentile of 10 s. The runs below last 100 to 150 s, with up to 54 at once on four cores of a busy machine.
+
+    cd journal/experiments && sudo go run ./transport -links satellite -queue 0.085 -gap 500ms -live 27000 -contenders gateway:6:1
+
+| Change | Runs | Share | Trickle: median | p99 |
+| --- | --- | --- | --- | --- |
+| One fetch at once | 3 | 47–58% | 0.4 s | 2.7–3.5 s |
+| Two, as it was | 28 | 49–74% | 0.4–0.8 s | 2.1–7.6 s |
+| Three | 4 | 74–79% | 0.6–1.0 s | 2.7–9.9 s |
+| **Four** | 15 | **77–83%** | 1.0–1.2 s | 2.6–5.5 s |
+| Four, in pieces of 8 KiB | 15 | 76–83% | 1.0–1.5 s | 2.8–10.7 s |
+| That, aiming at 25 ms | 3 | 67–82% | 1.1–1.3 s | 4.4–10.9 s |
+| That, held by hand to 540 kB/s | 7 | 80–82% | 0.4–0.6 s | 2.0–2.9 s |
+| That, with a ceiling that it learns | 14 | 78–83% | 0.5–1.1 s | 2.0–4.9 s |
+| The ceiling, lifted after 10 s with no probe above it | 12 | 79–84% | 0.8–1.2 s | 2.4–5.6 s |
+| The ceiling, lifted after 20 or 30 s | 20 | 69–83% | 0.5–1.1 s | 2.2–13.9 s |
+| The ceiling, probing on through what looks like jitter | 32 | 78–84% | 0.6–1.3 s | 2.3–6.0 s |
+
+Each "that" is four fetches in small pieces. With a queue of 600 ms, four fetches gave 84–86% and 1.9–2.3 s, and two gave 80–82% and 1.6–1.7 s.
+
+Four was chosen, for its share: urgent things wait for that, and missed their goal by a third. It doubles the median delay of a new report, and does not cure the tail.
+The fixed rate shows what would: never overflowing. The pacer follows the bytes that arrive, which come in a burst after each stall, so it keeps asking for more than the link has.
+The ceiling was 95% of the best rate that had lasted five seconds, plus the pacer's boost. But jitter of 80 ms keeps the boost at zero, and held a modelled
+link to 45% for good. Every way out of that also let the shallow queue overflow again, so none was kept. What is missing is a measure of loss from gateway to gateway.
+
+`TestBacklogFillsALinkOfLongRoundTrips` gets 70–76% on the simulation's odd seeds, and 72–73% with pacing taken out. Those builds shrink a fetch to 48 records, so round trips
+are the limit there. The test is written for the product's own sizes, where it gets 87%.
+
 ## Bundles
 
 Every log's new records are a block with its own seal, and a block of under 64 records is plain rows. In 42,939 reports from a drill at 5,000 a second, a block

@@ -61,5 +61,6 @@ One more run, at `4a6f401`, put both networks and a fifth of the storm on one 6-
 average was 55. It imported everything in 304 s, had given no full status four minutes later, and was stopped there, unchecked.
 
 The pacer and bundles ended the starvation of new reports. The last run shows their cost. One gateway's sockets were sampled every
-two seconds: round trips seldom passed 670 ms, yet up to a fifth of the bytes were sent again. So this link's queue holds about 50 ms, a third of the shallowest
-that [had been tried](link-transport.md), and less than the 70 ms that the pacer aimed for. Two streams cannot fill such a link, and one piece of 32 KiB fills its queue.
+two seconds: round trips seldom passed 670 ms, yet 8% of the bytes were sent again. So this link's queue holds about 50 ms, a third of the shallowest
+that [had been tried](link-transport.md), and less than the 70 ms that the pacer aimed for. Two streams cannot fill such a link: it was about 70% used.
+Four now send at once, which [the rig](link-transport.md#a-queue-of-50-ms) puts at 80%. That has not been run on real machines.

@@ -59,13 +59,15 @@ func TestPacerFillsALinkButNotItsQueue(t *testing.T) {
 	const ms = time.Millisecond
 	satellite := bottleneck{rate: 625e3, delay: 300 * ms}
 	for name, c := range map[string]struct{ first, then bottleneck }{
-		"a satellite":      {satellite, satellite},
-		"a fast satellite": {bottleneck{12e6, 300 * ms, 0}, bottleneck{12e6, 300 * ms, 0}},
-		"a near link":      {bottleneck{2e6, 45 * ms, 0}, bottleneck{2e6, 45 * ms, 0}},
-		"jitter":           {bottleneck{625e3, 300 * ms, 200 * ms}, bottleneck{625e3, 300 * ms, 200 * ms}},
-		"the rate falls":   {satellite, bottleneck{400e3, 300 * ms, 0}},
-		"the rate rises":   {satellite, bottleneck{5e6, 300 * ms, 0}},
-		"a longer route":   {satellite, bottleneck{625e3, 700 * ms, 0}},
+		"a satellite":       {satellite, satellite},
+		"a fast satellite":  {bottleneck{12e6, 300 * ms, 0}, bottleneck{12e6, 300 * ms, 0}},
+		"a near link":       {bottleneck{2e6, 45 * ms, 0}, bottleneck{2e6, 45 * ms, 0}},
+		"jitter":            {bottleneck{625e3, 300 * ms, 200 * ms}, bottleneck{625e3, 300 * ms, 200 * ms}},
+		"slight jitter":     {bottleneck{625e3, 300 * ms, 45 * ms}, bottleneck{625e3, 300 * ms, 45 * ms}},
+		"jitter, more room": {bottleneck{400e3, 300 * ms, 80 * ms}, bottleneck{625e3, 300 * ms, 80 * ms}},
+		"the rate falls":    {satellite, bottleneck{400e3, 300 * ms, 0}},
+		"the rate rises":    {satellite, bottleneck{5e6, 300 * ms, 0}},
+		"a longer route":    {satellite, bottleneck{625e3, 700 * ms, 0}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			share, queue := saturate(func(passed time.Duration) bottleneck {

@@ -13,7 +13,8 @@ import (
 const (
 	// abreast is how many answers send a backlog at once, on a long link that they fill.
 	// Each stream that stalls sends a burst afterwards, so more would overflow its queue.
-	abreast = 2
+	// Fewer leave it idle while they recover, if that queue is short.
+	abreast = 4
 	// headStart is how much of an answer goes before it has to wait, so that a short one never does.
 	headStart = 64 << 10
 )
