@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -249,20 +250,28 @@ func TestOnlyThePinnedAuthorityIsTrusted(t *testing.T) {
 	}
 }
 
-func TestABrokenExportIsAnError(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(w, `{"thing":"t"}`)
-		w.(http.Flusher).Flush()
-		panic(http.ErrAbortHandler)
-	}))
-	defer server.Close()
-	c, err := New(Config{URLs: []string{server.URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	seen := 0
-	if err := c.Observations(t.Context(), func(*Saved) error { seen++; return nil }); err == nil || seen != 1 {
-		t.Errorf("saw %d observations, and then %v", seen, err)
+func TestABrokenExportIsAnErrorUnlessItCanStartAgain(t *testing.T) {
+	const always, long = 100, 10_000
+	for _, want := range []struct {
+		rows, breaks, seen int
+		fails              bool
+	}{{long, 1, long, true}, {1, always, 0, true}, {1, 1, 1, false}} {
+		var calls atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, strings.Repeat(`{"thing":"t"}`+"\n", want.rows))
+			if w.(http.Flusher).Flush(); int(calls.Add(1)) <= want.breaks {
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		defer server.Close()
+		c, err := New(Config{URLs: []string{server.URL}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		seen := 0
+		if err := c.Observations(t.Context(), func(*Saved) error { seen++; return nil }); (err != nil) != want.fails || seen != want.seen {
+			t.Errorf("%+v: saw %d observations, and then %v", want, seen, err)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -158,16 +159,25 @@ func (c *Client) frames(ctx context.Context, path string, q url.Values, yield fu
 
 // export runs a step over the stream of observations until it returns io.EOF.
 func (c *Client) export(ctx context.Context, path string, q url.Values, open func(*bufio.Reader) (step func() error)) error {
-	r, err := c.call(ctx, &request{method: http.MethodGet, path: path, query: q, streamed: true})
-	if err != nil {
-		return err
+	// Nothing is yielded until this much has come, so a short stream fails over like any call.
+	const head = 64 << 10
+	for try := 1; ; try++ {
+		r, err := c.call(ctx, &request{method: http.MethodGet, path: path, query: q, streamed: true})
+		if err != nil {
+			return err
+		}
+		first, err := io.ReadAll(io.LimitReader(r.stream, head))
+		if err != nil && try < maxRounds {
+			r.stream.Close()
+			continue
+		}
+		defer r.stream.Close()
+		for step := open(bufio.NewReaderSize(io.MultiReader(bytes.NewReader(first), r.stream), head)); err == nil; {
+			err = step()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return fmt.Errorf("read observations: %w", err)
 	}
-	defer r.stream.Close()
-	for step := open(bufio.NewReaderSize(r.stream, 64<<10)); err == nil; {
-		err = step()
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return fmt.Errorf("read observations: %w", err)
 }
