@@ -139,6 +139,45 @@ func TestAWallClockThatIsOnlyCloseStartsNoClockAhead(t *testing.T) {
 	})
 }
 
+// Slow answers hide how far apart the others are, and the middle of them may be past a broken clock.
+func TestARestartedMemberTakesNoClockFromASlowRound(t *testing.T) {
+	const ms = time.Millisecond
+	simulate(t, 2, []int{3}, func(w *world) {
+		s := w.sites[0].stores[0]
+		for _, c := range []struct {
+			apart, took time.Duration
+			placed      bool
+		}{{80 * ms, 90 * ms, false}, {80 * ms, 2 * ms, false}, {2 * ms, 2 * ms, true}} {
+			restarted := &track{era: era{Members: []string{s.node, "healthy", "fast"}}}
+			s.keeper.steer(restarted, &round{size: 3, lacking: 1, samples: []sample{
+				{interval: interval{0, 0}, store: "healthy", got: c.took},
+				{interval: interval{c.apart, c.apart}, store: "fast", got: c.took},
+			}}, c.took)
+			if restarted.hasClock != c.placed {
+				w.t.Errorf("with the others %s apart in a round of %s, it has a clock: %t", c.apart, c.took, restarted.hasClock)
+			}
+		}
+	})
+}
+
+func TestARestartedMemberThatIsFarFromTheRestGetsAClockInTheEnd(t *testing.T) {
+	simulate(t, 2, []int{3}, func(w *world) {
+		stores := w.sites[0].stores
+		stores[0].now()
+		w.homeDelay.Store(int64(35 * time.Millisecond))
+		stores[2].kill()
+		stores[2].start()
+		time.Sleep(time.Minute)
+		before := stores[2].now()
+		stores[0].kill()
+		time.Sleep(time.Minute)
+		if after := stores[2].now(); after.Era != before.Era {
+			w.t.Error("the era did not outlive one more member")
+		}
+		w.sites[0].wantEras(2)
+	})
+}
+
 func (s *store) foundEra() {
 	e, _ := s.keeper.currentEra()
 	ctx := s.w.t.Context()

@@ -236,9 +236,11 @@ func (r *round) discord(mono time.Duration) time.Duration {
 }
 
 // suspect reports whether the closest majority disagrees by more than healthy drift explains.
-func (r *round) suspect(mono time.Duration) bool {
+func (r *round) suspect(mono time.Duration) bool { return r.discord(mono) > r.healthyDiscord() }
+
+func (r *round) healthyDiscord() time.Duration {
 	unchecked := slices.MinFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.unchecked, b.unchecked) }).unchecked
-	return r.discord(mono) > min(margin+interval{}.after(unchecked).width()/2, maxDiscord)
+	return min(margin+interval{}.after(unchecked).width()/2, maxDiscord)
 }
 
 // A style says how a round is held.

@@ -28,6 +28,7 @@ const (
 	healthy health = iota
 	unsuited
 	capped
+	unplaced
 	split
 	stranded
 	cutOff
@@ -42,6 +43,7 @@ var troubles = [...]struct {
 }{
 	unsuited: {"the map has changed", 0},
 	capped:   {"the era was caught post-dating", 0},
+	unplaced: {"a member restarted, and the others answer too slowly to set its clock by", 10 * time.Second},
 	split:    {"the members that answer disagree", time.Second},
 	stranded: {"a member restarted, and the others disagree", 200 * time.Millisecond},
 	cutOff:   {"no majority of members answers in this era", time.Second},
@@ -134,7 +136,7 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 		return cutOff
 	}
 	mono := k.c.Clock.Mono()
-	k.steer(t, r, mono)
+	placed := k.steer(t, r, mono)
 	_, isCapped := k.Order().Cap(k.key(e.ID))
 	switch {
 	case r.lacking > 0 && r.suspect(mono):
@@ -145,13 +147,16 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 		return capped
 	case !e.suits(k.homeMap()):
 		return unsuited
+	case !placed:
+		return unplaced
 	}
 	return healthy
 }
 
 // steer moves this store's clock only as far as the nearest time that the median
 // can have. A clock that moves toward the median, and not past it, leaves it unchanged.
-func (k *Keeper) steer(t *track, r *round, mono time.Duration) {
+// It reports false if this store is a member and still has no clock.
+func (k *Keeper) steer(t *track, r *round, mono time.Duration) (placed bool) {
 	now := r.at(mono)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -175,9 +180,10 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration) {
 			k.corrected = time.Now()
 			k.c.Log.Warn("corrected this store's clock", "by", step)
 		}
-	case now.width() <= 2*maxDiscord && !r.suspect(mono):
+	case now.width() <= r.healthyDiscord()+margin && !r.suspect(mono):
 		// A restarted member takes its place again, between the others. It is then
 		// the median, so half the error of a broken clock would stay in the era for good.
+		// A slow round could hide that error.
 		t.offset, t.hasClock, t.checkedAt = now.Lo+now.width()/2-mono, true, mono
 	}
 
@@ -190,4 +196,5 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration) {
 			}
 		}
 	}
+	return me < 0 || t.hasClock
 }

@@ -9,3 +9,10 @@ clock that far ahead. A third member ran 50% fast, passed between the two as the
 
 **Fix.** The wall clock may add no more than the member's own counter says can have passed. A request or a survey that is really slow can still start clocks apart,
 by up to 500 ms; the limit in `docs/time.md` covers that.
+
+## The same, by a restart
+
+Seed 30050 at `16cd3aa` overstated a gap by 19 ms within one era. It did not replay, so the cause is inferred from a near replay and the code. A test holds the choice of a clock; two tries at
+staging the whole story passed without the fix.
+One member ran 2% fast while another was down. That one returned, and took the middle of a round that was too slow to show the disagreement. It now needs a
+quick round, and founds a new era if it gets none in 10 s.
