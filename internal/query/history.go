@@ -154,7 +154,7 @@ var historyQuery = store.Query[historyAsk, historyPage]{
 		if strings.HasPrefix(ask.Thing, store.PrivatePrefix) {
 			return page, nil
 		}
-		page.More, err = shards[0].Window(ask.Thing, ask.After.passed, pageRecords, func(run []record.Record) bool {
+		page.More, err = shards[0].Window(ctx, ask.Thing, ask.After.passed, pageRecords, func(run []record.Record) bool {
 			return page.add(run, pageBytes) && ctx.Err() == nil
 		})
 		return page, cmp.Or(err, ctx.Err())

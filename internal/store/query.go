@@ -25,6 +25,7 @@ type Shard struct {
 	Picture   *picture.Partition
 	ledger    *ledger.Ledger
 	census    *census
+	windows   chan struct{}
 }
 
 // History returns each observation of a thing once, under its narrowest stamp.
@@ -41,8 +42,19 @@ func (s Shard) Scan(after string, yield func(run []record.Record) bool) error {
 }
 
 // Window yields about limit records of History, of one thing or of all, after those
-// that passed accepts. It reports whether any may be left.
-func (s Shard) Window(thing string, passed func(*record.Record) bool, limit int, yield func(run []record.Record) bool) (bool, error) {
+// that passed accepts. It reports whether any may be left. A window on all things
+// takes hundreds of megabytes, so it waits for one of the store's few turns.
+func (s Shard) Window(ctx context.Context, thing string, passed func(*record.Record) bool, limit int,
+	yield func(run []record.Record) bool,
+) (bool, error) {
+	if thing == "" {
+		select {
+		case s.windows <- struct{}{}:
+			defer func() { <-s.windows }()
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
 	return s.ledger.Window(s.Partition, thing, passed, limit, yield)
 }
 
@@ -98,7 +110,7 @@ func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Re
 		var shards []Shard
 		for _, p := range req.Partitions {
 			if s.ready(l, p) {
-				parts, shards = append(parts, p), append(shards, Shard{s.name, p, s.picture.Partition(p), s.ledger, &s.censuses[p]})
+				parts, shards = append(parts, p), append(shards, Shard{s.name, p, s.picture.Partition(p), s.ledger, &s.censuses[p], s.windows})
 			} else {
 				reply.Unready = append(reply.Unready, p)
 			}

@@ -69,8 +69,9 @@ type Store struct {
 	judging   judging
 	activity  activity
 	censuses  [record.Partitions]census
-	importers sync.Map // partner -> *importer
-	rations   sync.Map // partner -> *ration
+	windows   chan struct{} // one for each Shard.Window under way
+	importers sync.Map      // partner -> *importer
+	rations   sync.Map      // partner -> *ration
 
 	inventories inventories
 	successions sync.Map // origin -> *succession
@@ -89,6 +90,7 @@ func Open(c Config) (*Store, error) {
 		life:  frontier.NewLife(time.Now(), rand.Uint32()),
 		cores: corePool{free: c.bulkCores()},
 	}
+	s.windows = make(chan struct{}, (s.packCores()+1)/2)
 	for p := range s.censuses {
 		s.censuses[p].turn = make(chan struct{}, 1)
 	}
