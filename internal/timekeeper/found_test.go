@@ -139,24 +139,23 @@ func TestAWallClockThatIsOnlyCloseStartsNoClockAhead(t *testing.T) {
 	})
 }
 
-// Slow answers hide how far apart the others are, and the middle of them may be past a broken clock.
+// Slow answers hide how far apart the others are, and the middle of them may be past the broken clock.
 func TestARestartedMemberTakesNoClockFromASlowRound(t *testing.T) {
-	const ms = time.Millisecond
 	simulate(t, 2, []int{3}, func(w *world) {
-		s := w.sites[0].stores[0]
-		for _, c := range []struct {
-			apart, took time.Duration
-			placed      bool
-		}{{80 * ms, 90 * ms, false}, {80 * ms, 2 * ms, false}, {2 * ms, 2 * ms, true}} {
-			restarted := &track{era: era{Members: []string{s.node, "healthy", "fast"}}}
-			s.keeper.steer(restarted, &round{size: 3, lacking: 1, samples: []sample{
-				{interval: interval{0, 0}, store: "healthy", got: c.took},
-				{interval: interval{c.apart, c.apart}, store: "fast", got: c.took},
-			}}, c.took)
-			if restarted.hasClock != c.placed {
-				w.t.Errorf("with the others %s apart in a round of %s, it has a clock: %t", c.apart, c.took, restarted.hasClock)
-			}
-		}
+		stores := w.sites[0].stores
+		stores[0].now()
+		time.Sleep(5 * time.Second)
+		stores[0].now()
+		stores[2].kill()
+		stores[1].setRate(1.02)
+		time.Sleep(4 * time.Second)
+		stores[1].setRate(1)
+		stores[2].setDelay(45 * time.Millisecond)
+		stores[2].start()
+		time.Sleep(3 * time.Second)
+		stores[2].setDelay(time.Millisecond)
+		time.Sleep(10 * time.Second)
+		w.each(func(s *store) { s.now() }) // simulate checks them against true time
 	})
 }
 
@@ -164,7 +163,7 @@ func TestARestartedMemberThatIsFarFromTheRestGetsAClockInTheEnd(t *testing.T) {
 	simulate(t, 2, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		stores[0].now()
-		w.homeDelay.Store(int64(35 * time.Millisecond))
+		stores[2].setDelay(35 * time.Millisecond)
 		stores[2].kill()
 		stores[2].start()
 		time.Sleep(time.Minute)
@@ -176,6 +175,13 @@ func TestARestartedMemberThatIsFarFromTheRestGetsAClockInTheEnd(t *testing.T) {
 		}
 		w.sites[0].wantEras(2)
 	})
+}
+
+func (s *store) setDelay(d time.Duration) {
+	for _, other := range s.stores {
+		s.w.net.Set(s.node, other.node, memnet.Path{Delay: d})
+		s.w.net.Set(other.node, s.node, memnet.Path{Delay: d})
+	}
 }
 
 func (s *store) foundEra() {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,8 +25,6 @@ import (
 
 // A world is networks of keepers in a bubble. It knows the true time.
 type world struct {
-	homeDelay atomic.Int64
-
 	t     *testing.T
 	net   *memnet.Net
 	zero  time.Time
@@ -72,7 +69,7 @@ func simulate(t *testing.T, seed uint64, sizes []int, test func(*world)) {
 			if from[0] != to[0] {
 				return memnet.Path{Delay: 25 * time.Millisecond}
 			}
-			return memnet.Path{Delay: 200*time.Microsecond + time.Duration(w.homeDelay.Load()), Jitter: time.Millisecond}
+			return memnet.Path{Delay: 200 * time.Microsecond, Jitter: time.Millisecond}
 		})
 		var networks []*found.Network
 		for i, size := range sizes {

@@ -12,7 +12,7 @@ by up to 500 ms; the limit in `docs/time.md` covers that.
 
 ## The same, by a restart
 
-Seed 30050 at `16cd3aa` overstated a gap by 19 ms within one era. It did not replay, so the cause is inferred from a near replay and the code. A test holds the choice of a clock; two tries at
-staging the whole story passed without the fix.
+Seed 30050 at `16cd3aa` overstated a gap by 19 ms within one era. It did not replay, so the cause is inferred from a near replay and the code.
+`TestARestartedMemberTakesNoClockFromASlowRound` stages it, and fails without the fix.
 One member ran 2% fast while another was down. That one returned, and took the middle of a round that was too slow to show the disagreement. It now needs a
 quick round, and founds a new era if it gets none in 10 s.
