@@ -22,6 +22,35 @@ core-seconds in one run and 67 in another. So the profile shares below are bette
 
 Steps 8 and 9 were timed on a machine of their own, with the drill's check left out.
 
+## Checked runs before the last
+
+`docs/performance.md` has the last round. These came before it, on an idle 32-core EPYC, with the standard traffic.
+Every one passed the drill's check. Figures after a semicolon are of the merge that followed the storm directly; the
+others started from its snapshot.
+
+| Full storm | `afdecb2`, seed 317 | `6126865`, seed 6151 |
+| --- | --- | --- |
+| `open`, seconds | 16.4, 17.9, 21.0 | 14.0, 14.6, 13.1 |
+| `fibre`, seconds | 17.8, 20.3; 22.1 | 15.3, 16.7, 14.8; 19.2 |
+| `fibre` with a store killed, and paused | 19.3, and 18.3 | 14.5, 14.8, and 13.8, 13.9 |
+| Writes at 99% on `open`, ms | 129, 116, 164 | 69, 80, 60 |
+| The same on `fibre` | 91, 94; 111 | 47, 67, 45; 101 |
+| The same with a store killed, and paused | 172, and 110 | 43, 49, and 51, 47 |
+| Reads at 99%, ms | 67 to 95 | 35 to 58; 75 |
+| Slowest call, ms | 626 | 440 |
+| Stores' core-seconds | 424 to 567 | 298 to 386; 453 |
+| Peak memory, GiB | 3.21 to 3.40 | 2.72 to 2.89 |
+| Restart, seconds | 5.4 | 10.7, 11.6, 11.7 |
+| New treaty, seconds | 2.4 | 2.0, 2.7, 2.8 |
+| Packing, core-seconds | 3,293 | 3,076 |
+| Batched writes, millions a second | 1.62 | 1.31, 1.37, 1.38 |
+
+A tenth of the storm at `6126865` took 1.66, 1.70, 1.75; 1.96 s on `open`, and 2.00, 2.14, 2.28 s on `fibre`. In turn with
+it, `baseline` took 17.9, 16.9, 20.0; 20.3 s, and 14.7, 14.9, 19.3 s. At `8c5f500`, directly after its storm, a tenth took 2.53 s on `open`.
+
+The merge that follows a storm directly is slower than those from its snapshot, whose stores have just restarted. The
+cause has not been found. Nor have the checked runs matched step 9's unchecked ones.
+
 ## What was tried for latency, and dropped
 
 One snapshot, `fibre`, one run each, on a quiet machine. Threads are each store's `GOMAXPROCS`; bulk is how many may merge.
