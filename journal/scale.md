@@ -46,6 +46,17 @@ These ran on eight cores of one machine.
 | Scales 0.1 and 1 on three one-thread stores a side | `b8d7225` | 3.1 and 21.6 s, peaking at 1,009 and 2,560 MiB. Both passed. |
 | 3 and 12 one-thread stores a side, scale 0.3, unchecked | `b8bc38b` | 44 and 64 core-seconds. The rise was even over all functions, so it is likely that of 48 processes on eight cores. |
 
+These ran side by side on 359 one-core machines, which were about twice as fast as those before.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| The ceiling, under 5,000 writes a second | `84eb539` | 364 s, of which 60 passed between the last fetch and the last import point, and 24 in the status. The check then killed [at least two stores](bugs/exports-end-a-small-store.md). |
+| The same from its snapshot, under 100 | `327ff3e` and the fix | 102 s. Its check is not known yet. |
+| The full storm on three stores | `84eb539`; the last `327ff3e` and the fix | 62.7 s; from the snapshot, 86.7 s on `storm` and 81.8 s uncapped. Passed. |
+| A tenth of it | `84eb539` | 10.0 s. Passed. |
+| The full storm on twelve | `84eb539` | 18.8 s; from the snapshot, 22.1 and 21.1 s. Passed. |
+| Five networks | `84eb539` | 52.9 s. Passed. |
+
 ## Bottlenecks
 
 | What | How it showed | What was done |
@@ -54,16 +65,15 @@ These ran on eight cores of one machine.
 | Pings every 8 ms, and work handed on after 12 ms | Handing on closes a connection, so handshakes took 43% of a store, which made more peers late. One store opened or accepted 57,000 connections in six minutes. | The pace stretches with the number of stores. Barrier calls to one peer are bounded. |
 | Time rounds fell back on the committee whenever witnesses were slow | In the same collapse, one store entered an era 34 times. | From 32 stores, rounds, polls and patience stretch. |
 | Enrolment sent every name to every store | Read in the code. | A request can be divided by partition. |
-| Enrolment unpacked every private block again for each name | Read in the code, after it took 380 s for a million. | A partition's names are looked up in one pass. |
+| Enrolment unpacked every private block again for each name | Read in the code, after it took 380 s for a million. | A partition's names are looked up in one pass: 142 s, on faster machines. Drawing the storm is likely most of that. |
 | The busiest device's outbox | 2.4 million reports in one step killed its swarm for memory. | The swarm sends the start of an outbox before it writes the end. |
 | A batch is split over every writer | Calls held a dozen records, and the kernel and tunnels took two thirds of each core. | A writer joins what it is sent, and senders rest between calls in a rush. |
 | An export held a whole thing in memory | On paper: the busiest thing has 16 million records at ten times the storm. | History is paged through a window of 600,000 records. |
 | Every status judged the busiest facts again | Suspected of the 28 s above, when 200 stores are asked at once. | Those who wait share one count. |
 | Each swarm draws the whole storm | A minute before its first upload. | It skips most work for other swarms' sources: 750 ns a draw became 440. |
+| Exports at once | Stores killed for memory. | A store opens few windows at a time. |
 
-The first four fixes went in together, so which mattered most is not known. Two changes came after the last run and
-are unmeasured: the shared status count, and longer rests with fewer pings (`c719b4e`). The window has been run only on
-partitions of up to about 2.5 million records.
+The fixes to reads, pings, time rounds and the sending of names went in together, so which mattered most is not known.
 
 ## Wrong guesses
 
@@ -73,12 +83,27 @@ partitions of up to about 2.5 million records.
 - That new reports were late on `satellite` only because those made while the link came up joined the backlog. Fetching
   small spans first helped, but the median is still 10 s. The cause is not established. The likeliest is that the live
   stream is one TCP connection among seven on a lossy link, and waits for each bulletin to be stored before the next.
+- That a rehearsal of the busiest partition alone would find the ceiling's limits. It merged in 20 s and its check passed, but
+  it had one export at a time, and none of the traffic between a hundred stores.
+- That twelve stores could be only 1.5 times as fast as three. That storm was too small to hide the fixed costs.
 
 ## Still short
 
-Four times the nodes merged only 1.5 times as fast. The run was small (17 s at three stores), and the larger network spent
-92 core-seconds where the smaller spent 55. The busiest partition does not
-divide either. A run on the full storm would be fairer, and was not made.
+Under 5,000 writes and 1,000 reads a second, the ceiling took 364 s against a goal of 120. The stores spent 28,800
+core-seconds, against 9,900 under light traffic, and one machine that seemed to have finished importing was still about 60% busy.
+Four stores were profiled, three of them among the busiest. Each got 35 to 46% of its core.
+
+| Of their time | What | What might help; none was tried |
+| --- | --- | --- |
+| 26% | Verifying and storing blocks, which is the merge itself | |
+| 15% | Judging, over half of it in the background sweep, whose rest is capped at 20 s | Judging busy facts incrementally |
+| 14% or more | Collecting garbage, probably through a million tellers' pointers | Tellers without pointers |
+| 10% | Reads of busy facts, which have hundreds of thousands of claims; likely the 437 that timed out | The same as for judging |
+| The rest | Mostly single writes, each in calls of its own between a hundred stores | Clients that route by partition |
+
+The drill also gives the placement no weights, so a store with the busiest partition holds as many others as any.
+
+An export unpacks a partition's blocks again for each window, so its time grows with the square of the partition.
 
 ## At ten times the ceiling, on paper
 
@@ -92,4 +117,5 @@ That is 12 billion observations, 10 million field nodes and 1,000 stores a side.
 | Write fan-out | Rests grow with the number of stores, to 7 s. | Clients that route by partition, or a tier that gathers. |
 | The time committee | Every store polls the same few. | A tree of trackers. |
 | Status | It asks every store, so asking every store for it is quadratic. | Asking a few, and comparing the rest by their own figures. |
+| Exports | The busiest partition would be unpacked 350 times over. | A cursor that keeps its place in each block. |
 | Gateways | Each store watches every gateway, and twelve `fibre` links need 5 minutes for 48 GB. | More links, with each store using a few. |
