@@ -51,7 +51,8 @@ These ran side by side on 359 one-core machines, which were about twice as fast 
 | Run | Commit | Result |
 | --- | --- | --- |
 | The ceiling, under 5,000 writes a second | `84eb539` | 364 s, of which 60 passed between the last fetch and the last import point, and 24 in the status. The check then killed [at least two stores](bugs/exports-end-a-small-store.md). |
-| The same from its snapshot, under 100 | `327ff3e` and the fix | 102 s. Its check is not known yet. |
+| The same from its snapshot, under 100 | `327ff3e` and the fix | 102 s. Passed, in a check of 651 s. Of the records that crossed, 2.7% were redundant: probably writes that were handed on in the rush, and so are in two logs. The fix as run was one limit for the process, which `2401b68` makes one for the store. |
+| 1,000 machines | | Not tried. Time ran out, and the budget would have covered only part of the storm. |
 | The full storm on three stores | `84eb539`; the last `327ff3e` and the fix | 62.7 s; from the snapshot, 86.7 s on `storm` and 81.8 s uncapped. Passed. |
 | A tenth of it | `84eb539` | 10.0 s. Passed. |
 | The full storm on twelve | `84eb539` | 18.8 s; from the snapshot, 22.1 and 21.1 s. Passed. |
