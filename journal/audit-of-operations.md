@@ -37,6 +37,29 @@ What remains:
 Two checks were themselves wrong, and were replaced. One wanted every store to show carried records at once, where only the import point is
 promised. The other expected home-only reports in the counts of the status.
 
+## Rounds after the fixes
+
+| Commit | Runs | Failed: carried point lost with a disk | Failed: revoked token served on return |
+| --- | --- | --- | --- |
+| `16cd3aa` | 61 | 0 | 0 |
+| `327ff3e` | 63 | 2 | 2 |
+| `a90abdb` | 63 | 2 | 2 |
+| `081b2f0`, the final code | 63 | 1 | 1 |
+
+Nothing else failed. Those two checks were left as strict as they were. In each failure of the second kind, the store refused the token within 0.6 s of its return.
+
+The last round had 1,079 kills, 109 wipes, 71 cuts and 54 pauses, and found each of 97,935 saved reports once. It also checked:
+
+| What | How many |
+| --- | --- |
+| Changes of map, key, root or treaty, each with a fault | 34, and 26 set cases of a store lost around a move |
+| Governance commands, killed at a random moment | 60, of which 9 had finished |
+| Whole paged lists, of the API and `/ogc`; exports; catch-ups of the feed | 292; 77; 491 |
+| Facts ruled on; bundles verified; races for one code | 273; 173; 194 |
+| Archives verified; carried and loaded; restored onto empty disks | 44; 14; 18 |
+| Reports through a field agent that was killed 76 times | 4,716, each once and in order |
+| Snapshots imported, each after a run that was killed at a random moment | 58, with one report for each changed cell |
+
 ## Not checked
 
 - Power cuts: processes were killed, so nothing here shows that a write was synced. Nor full or damaged disks, wrong clocks, or slow links.
