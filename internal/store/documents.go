@@ -55,6 +55,9 @@ func (s *Store) GatherDocuments(ctx context.Context) error {
 	defer cancel()
 	for {
 		l := s.layout()
+		if l.version() == 0 {
+			return errNotReady(s.name)
+		}
 		for _, m := range []*placement.Map{l.now, l.before} {
 			if m != nil && !s.meetMost(ctx, m.Stores) {
 				return fmt.Errorf("%w: a majority of the stores of map %d cannot be reached, or is still catching up", rpc.ErrUnavailable, m.Version)
@@ -73,8 +76,9 @@ func (s *Store) meetMost(ctx context.Context, stores []placement.Node) bool {
 		go func() {
 			p := s.peer(node.Name)
 			reply, err := ask(ctx, p, (*peer).dead, callCompare, s.serveCompare, compareRequest{})
-			if err == nil {
-				err = s.learnFrom(ctx, p, reply.Governance)
+			if err == nil && !p.self() {
+				// The digest of governance leaves out statements, so it is no shortcut here.
+				err = cmp.Or(s.Board.TakeFrom(ctx, p.endpoint()), ctx.Err())
 			}
 			outcomes <- outcome{err == nil, err == nil && !reply.Doubted}
 		}()

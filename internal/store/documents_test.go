@@ -17,12 +17,7 @@ import (
 // revokeWithout revokes a source while the last store is cut off, which it stays.
 func (n *network) revokeWithout() (away *client.Client, setCut func(memnet.Cut)) {
 	last := n.stores[len(n.stores)-1]
-	setCut = func(cut memnet.Cut) {
-		for _, m := range append(n.stores[:2:2], n.gateway) {
-			n.net.Cut(m.name, last.name, cut)
-			n.net.Cut(last.name, m.name, cut)
-		}
-	}
+	setCut = func(cut memnet.Cut) { n.isolate(last, cut) }
 	_, err := n.api().Enrol(n.Context(), client.Enrolment{Name: "crew", Authority: "crew", Level: treaty.ExampleLevel(n.name, 2)})
 	n.must(err)
 	n.save(n.report("crew", 2, "bridge/1", "open"))

@@ -143,36 +143,7 @@ func (w *world) pair(storesOfFirst int) (a, b *network) {
 
 func (n *network) start() {
 	for _, m := range append(slices.Clip(n.stores), n.gateway) {
-		identity := n.operator.Nodes[m.name].Identity
-		h := n.net.Start(m.name, identity.Proof.Peer())
-		c := node.Config{
-			Identity: identity, Documents: n.operator.State.Documents(), Transport: h, Log: slog.New(slog.DiscardHandler),
-			Clock: host.SystemClock(), Dial: h.Dial, Targets: m.targets, Pool: 3,
-		}
-		if m == n.gateway {
-			c.Listener = h.Listen()
-		} else {
-			c.Disk = m.disk.Mount()
-		}
-		running, err := node.New(c)
-		n.must(err)
-		home := running.Home
-		if m != n.gateway {
-			if h.Serve("2", running.API); n.wrap != nil {
-				home = n.wrap(home)
-			}
-		}
-		h.Serve("1", home)
-		ctx, cancel := context.WithCancel(n.Context())
-		ended := make(chan error, 1)
-		n.running.Go(func() { ended <- running.Run(ctx) })
-		m.Node, m.stop = running, sync.OnceFunc(func() {
-			h.Kill()
-			cancel()
-			if err := <-ended; err != nil && !errors.Is(err, context.Canceled) {
-				n.Errorf("%s ended with %v", m.name, err)
-			}
-		})
+		n.launch(m, n.operator.State.Documents())
 	}
 	n.await(time.Minute, func() error {
 		for _, m := range n.stores {
@@ -181,6 +152,39 @@ func (n *network) start() {
 			}
 		}
 		return nil
+	})
+}
+
+func (n *network) launch(m *machine, documents []trust.Document) {
+	identity := n.operator.Nodes[m.name].Identity
+	h := n.net.Start(m.name, identity.Proof.Peer())
+	c := node.Config{
+		Identity: identity, Documents: documents, Transport: h, Log: slog.New(slog.DiscardHandler),
+		Clock: host.SystemClock(), Dial: h.Dial, Targets: m.targets, Pool: 3,
+	}
+	if m == n.gateway {
+		c.Listener = h.Listen()
+	} else {
+		c.Disk = m.disk.Mount()
+	}
+	running, err := node.New(c)
+	n.must(err)
+	home := running.Home
+	if m != n.gateway {
+		if h.Serve("2", running.API); n.wrap != nil {
+			home = n.wrap(home)
+		}
+	}
+	h.Serve("1", home)
+	ctx, cancel := context.WithCancel(n.Context())
+	ended := make(chan error, 1)
+	n.running.Go(func() { ended <- running.Run(ctx) })
+	m.Node, m.stop = running, sync.OnceFunc(func() {
+		h.Kill()
+		cancel()
+		if err := <-ended; err != nil && !errors.Is(err, context.Canceled) {
+			n.Errorf("%s ended with %v", m.name, err)
+		}
 	})
 }
 

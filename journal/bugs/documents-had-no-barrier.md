@@ -13,6 +13,8 @@
 takes, or a peer with a hung disk would hold up every read. `GET /v1/documents` meets a majority of each map in use, and the two commands that void
 documents insist on it. The others do not, so that a map can still be mended without one. A store now enforces a pause itself.
 
+The first version of this gathered only when the digests differed, and so could miss a crossing, which the digest leaves out. Review found that.
+
 A cut-off store also answered 401 to the token of a key that had been added meanwhile, and no client fails over from that. It now says so only after meeting a majority.
 
 A token is still judged before the barrier. A store that is cut off must accept it for stale reads anyway, and repair now ends that within a second of its return.

@@ -9,6 +9,9 @@ brought it another, it counted toward no majority there, and waited for both oth
 
 **Fix.** Once it has refilled its own and met a majority for the documents, a store clears the rest.
 
+That fix had a fault of its own, found in review. A wiped store that had also lost its map held no partition and met "a majority" of no stores, so it cleared
+all 256, and a read missed a saved report. It now needs a map first.
+
 The same check found three smaller faults, also fixed:
 
 - A store that had just started judged tokens before it had met the others, and so served a revoked one.
