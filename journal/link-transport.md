@@ -119,7 +119,7 @@ reproduces the low share, but seldom a 99th percentile of 10 s. The runs below l
 | The ceiling, lifted after 20 or 30 s | 20 | 69–83% | 0.5–1.1 s | 2.2–13.9 s |
 | The ceiling, probing on through what looks like jitter | 32 | 78–84% | 0.6–1.3 s | 2.3–6.0 s |
 
-Each "that" is four fetches in small pieces. With a queue of 600 ms, four fetches gave 84–86% and 1.9–2.3 s, and two gave 80–82% and 1.6–1.7 s.
+Each "that" is four fetches in small pieces. Some thirty other mixes of these settings, of three or four runs each, are left out; none did clearly better than the fixed rate. With a queue of 600 ms, four fetches gave 84–86% and 1.9–2.3 s, and two gave 80–82% and 1.6–1.7 s.
 
 Four was chosen, for its share: urgent things wait for that, and missed their goal by a third. It doubles the median delay of a new report, and does not cure the tail.
 The fixed rate shows what would: never overflowing. The pacer follows the bytes that arrive, which come in a burst after each stall, so it keeps asking for more than the link has.

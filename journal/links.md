@@ -64,3 +64,22 @@ The pacer and bundles ended the starvation of new reports. The last run shows th
 two seconds: round trips seldom passed 670 ms, yet 8% of the bytes were sent again. So this link's queue holds about 50 ms, a third of the shallowest
 that [had been tried](link-transport.md), and less than the 70 ms that the pacer aimed for. Two streams cannot fill such a link: it was about 70% used.
 Four now send at once, which [the rig](link-transport.md#a-queue-of-50-ms) puts at 80%. That has not been run on real machines.
+
+## Smaller cases, run by run
+
+[Performance](../docs/performance.md) has the commands. These had four cores of a busy machine and simulated links, and all passed their check.
+In the second round the packet rig ran on the same cores at a higher priority, and `loud` missed its goal of 1.25 times the wire's time.
+
+| | `45e5b42`, seed 7101 | `52799d2`, seed 7103 | `e7e8522`, seed 7104 |
+| --- | --- | --- | --- |
+| `uuid`: bytes an observation, times the wire's time | 8.41, 1.09 | 8.38, 1.08 | 8.42, 1.09 |
+| `floats` | 10.22, 1.06 | 10.21, 1.14 | 10.23, 1.07 |
+| `notes` | 45.09, 1.02 | 46.06, 1.03 | 45.08, 1.02 |
+| `lopsided` | 7.44, 1.07 | 7.63, 1.22 | 7.46, 1.09 |
+| `loud` | 7.96, 1.08 | 8.09, 1.56 | 7.94, 1.08 |
+| A month of history, then a 12-minute cut | 0.66 MB | 0.63 MB | 0.65 MB |
+| An idle link | 4.19 kbit/s | 4.14 kbit/s | 4.21 kbit/s |
+| One satellite link | 94.7 MB, 81 s | 98.8 MB, 85 s | 95.0 MB, 81 s |
+| The same, dropped every 20 s | 98.2 MB, 106 s | 98.5 MB, 106 s | 97.3 MB, 100 s |
+
+The month of history also took 0.66 MB at `abf0227`, with seed 7102.
