@@ -44,11 +44,22 @@ promised. The other expected home-only reports in the counts of the status.
 | `16cd3aa` | 61 | 0 | 0 |
 | `327ff3e` | 63 | 2 | 2 |
 | `a90abdb` | 63 | 2 | 2 |
-| `081b2f0`, the final code | 63 | 1 | 1 |
+| `081b2f0` | 63 | 1 | 1 |
 
 Nothing else failed. Those two checks were left as strict as they were. In each failure of the second kind, the store refused the token within 0.6 s of its return.
 
-The last round had 1,079 kills, 109 wipes, 71 cuts and 54 pauses, and found each of 97,935 saved reports once. It also checked:
+The author of the fixes then ran the same scripts, unchanged, on the final code (`75623a5`), with a new seed and a busier machine. Five of 63 runs failed, and no saved report was lost or doubled.
+
+| Runs | Failure | Cause |
+| --- | --- | --- |
+| 1 | A carried point was lost | As above |
+| 2 | A revoked token's write was saved, twice in each run | As above. A write passes no read barrier, and such a report weighs nothing. |
+| 1 | Seven of the partner's reports came in during a pause; none went out | By reading: they reached a site that was cut off and had not heard of the pause, and were stored when it returned. |
+| 1 | A removed webhook came back, once in 20 tries | The request that set it had got no answer, and sat in a paused store. The store woke and acted before it noticed that the caller had gone. |
+
+None is fixed; the manual states each as a limit. The last needs each change to name the state that it replaces.
+
+The round at `081b2f0` had 1,079 kills, 109 wipes, 71 cuts and 54 pauses, and found each of 97,935 saved reports once. It also checked:
 
 | What | How many |
 | --- | --- |
