@@ -83,20 +83,27 @@ func (r *run) keepBrowsing(ctx context.Context, rng *rand.Rand, a *api, store st
 	}
 }
 
-// keepAskingTime ties a network's timeline to true time.
+// keepAskingTime ties a network's timeline to true time. It does not wait for a
+// call, since one that a power cut swallows would leave the next eras unread.
 func (r *run) keepAskingTime(ctx context.Context, a *api, store string) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for again := true; again; again = sleep(ctx, 200*time.Millisecond) {
-		var answer struct {
-			Era              string
-			Earliest, Latest time.Time
-		}
-		start := r.clock.now()
-		if a.json(ctx, readLimit, store+"/v1/time", a.Operator, "", &answer) != nil {
-			continue
-		}
-		reading := Reading{Span{start, r.clock.now()}, a.name, store, answer.Era, answer.Earliest, answer.Latest}
-		r.locked(func() { r.record.Readings = append(r.record.Readings, reading) })
+		calls.Go(func() { r.askTime(ctx, a, store) })
 	}
+}
+
+func (r *run) askTime(ctx context.Context, a *api, store string) {
+	var answer struct {
+		Era              string
+		Earliest, Latest time.Time
+	}
+	start := r.clock.now()
+	if a.json(ctx, readLimit, store+"/v1/time", a.Operator, "", &answer) != nil {
+		return
+	}
+	reading := Reading{Span{start, r.clock.now()}, a.name, store, answer.Era, answer.Earliest, answer.Latest}
+	r.locked(func() { r.record.Readings = append(r.record.Readings, reading) })
 }
 
 // readAtRest waits until all stores report one state, and reads everything. It
