@@ -57,7 +57,7 @@ four builds that each lacked one safeguard, made with the simulation's patches:
 ## What it does not reach
 
 On one machine: unsynced writes, since a kill leaves the page cache, and cuts inside a network. The rounds on real machines have both.
-Nowhere: full disks, map changes, governance other than a revocation, rulings and dishonest partners. A run has some hundreds of
+Full and slow disks are only in those rounds. Nowhere: map changes, governance other than a revocation, rulings and dishonest partners. A run has some hundreds of
 thousands of observations, so it says nothing of the ten minutes at full size.
 
 ## A second check, on new seeds
@@ -137,3 +137,30 @@ The real rounds had three networks of 3, 4 and 3 stores and four gateways, each 
 | `5ba3a22` | None could be injected, so it was stopped unjudged | | | |
 | `5ba3a22` | 26: the same without pauses, and with clock steps of up to 40 minutes in each outage | 783,596 | 56,271 | **Failed** 1 check of import points |
 | `b8d7225` | 14: power cuts, three lost disks, a full disk and a crawling one for 85 s or more, a pause, long cuts | 723,803 | 48,465 | Passed |
+
+On one busy 32-core AMD EPYC, with 3 to 7 stores in a network. A round in namespaces is three served networks over TLS for 180 s, with kills,
+wipes, pauses and cuts inside networks. The scripts for those and for real machines are not in the repository.
+
+| Commits | Seeds | Rounds in namespaces | `drill --faults` | Result |
+| --- | --- | --- | --- | --- |
+| `45e5b42` | 43 | 2 | 2 | Passed |
+| `5ba3a22` | 28 | 4 | | **Failed**: the three seeds and one round above |
+| `b8d7225` to `081b2f0` | 147, with those three again | 20 | 7 | Passed |
+
+## The last round, at `75623a5`
+
+| Run | Faults | Observations | Reads | Result |
+| --- | --- | --- | --- | --- |
+| Seeds 801 to 817 and 821 to 823 | 2,032 | 3,731,681 | 304,824 | Passed |
+| Two rounds in namespaces | 78 | 756,286 | 62,511 | Passed |
+| `drill --faults` 414 to 416 | | | | Passed |
+| Real machines: power cuts, three lost disks, a full and a crawling one, cuts, a relay, a pause, clock steps | 19 | 729,311 | 50,069 | Passed |
+| Real machines: a machine replaced, then power cuts in quick succession, cuts and pauses | 18 | 532,915 | 40,809 | **Failed** 143 checks of stamps and 113 of import points |
+| The same without the replacement, after the change below | 17 | 286,037 | 24,929 | Passed |
+
+These had 3, 5 and 3 stores and five gateways, on one-core virtual machines. One more such round, at `081b2f0` with 30 faults, passed.
+
+**The failure was the audit's.** A power cut swallowed the call for the time at all three stores of one network. Each poller waited out its 15 s,
+so three eras that the stores' logs show were never read, and labels on them could not be placed. Every failure was of that kind. Judged apart, the 184
+stamps of those eras fit one clock for each, and the 22 statuses with a point in them held all that they claimed by those clocks. That is weaker
+than a reading. The poller no longer waits for a call. The checks are unchanged, and the last row and seeds 821 to 823 used the new poller.
