@@ -164,3 +164,6 @@ These had 3, 5 and 3 stores and five gateways, on one-core virtual machines. One
 so three eras that the stores' logs show were never read, and labels on them could not be placed. Every failure was of that kind. Judged apart, the 184
 stamps of those eras fit one clock for each, and the 22 statuses with a point in them held all that they claimed by those clocks. That is weaker
 than a reading. The poller no longer waits for a call. The checks are unchanged, and the last row and seeds 821 to 823 used the new poller.
+
+The change to the poller (`07f69d7`) was read by a model that had not written it. The record bears it out: no reading of that network from 168.4 to 184.0 s, and three eras
+that answers name and no reading does. The change only adds readings. The same flaw is another candidate for the two failures whose records were lost.
