@@ -133,21 +133,16 @@ func (n *lane) cutAll() {
 	n.linger()
 }
 
-func (n *lane) cutPair() {
-	order, names := n.rng.Perm(len(n.run.apis)), n.run.record.Networks
-	a, b := names[order[0]], names[order[1]]
-	n.do("cut", a, b)
-	n.hold("cut", a+" "+b)
-	n.linger()
-	n.do("heal", a, b)
-}
+func (n *lane) cutPair() { n.breakPair("cut") }
 
 // silence cuts a link one way, and neither side is told.
-func (n *lane) silence() {
+func (n *lane) silence() { n.breakPair("silence") }
+
+func (n *lane) breakPair(action string) {
 	order, names := n.rng.Perm(len(n.run.apis)), n.run.record.Networks
 	a, b := names[order[0]], names[order[1]]
-	n.do("silence", a, b)
-	n.hold("silence", a+" "+b)
+	n.do(action, a, b)
+	n.hold(action, a+" "+b)
 	n.linger()
 	n.do("heal", a, b)
 }

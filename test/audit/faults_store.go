@@ -141,19 +141,25 @@ func (n *lane) blackOut(a *api, stores []node) {
 // them is wiped, and the third was down when they were made. Those two are a
 // majority, and must not answer without them.
 func (n *lane) strand(a *api, stores []node) {
+	n.do("kill", stores[0].Name)
+	n.leaveOnLast("strand", a, stores, func() {})
+}
+
+// leaveOnLast is the rest of a strand, once the first store is dead. It calls dark while all three are.
+func (n *lane) leaveOnLast(kind string, a *api, stores []node, dark func()) {
 	behind, wiped, keeper := stores[0], stores[1], stores[2]
-	n.do("kill", behind.Name)
 	n.hold("kill", behind.Name)
 	start := n.run.clock.now()
 	n.do("kill", keeper.Name)
 	n.do("kill", wiped.Name)
 	n.fail(empty(wiped.Dir))
+	dark()
 	n.do("start", behind.Name)
 	n.do("start", wiped.Name)
 	n.linger()
 	n.do("start", keeper.Name)
 	n.recover(a)
-	n.note(Fault{Kind: "strand", Target: a.name, Detail: keeper.Name, Outage: true}, start)
+	n.note(Fault{Kind: kind, Target: a.name, Detail: keeper.Name, Outage: true}, start)
 }
 
 // flicker kills every store of a network several times over, before it has
@@ -185,7 +191,6 @@ func (n *lane) flicker(a *api, stores []node) {
 // forget is a strand in which the newest era, too, is known only to the dead
 // store. The wall clocks are set back before the others return.
 func (n *lane) forget(a *api, stores []node) {
-	behind, wiped, keeper := stores[0], stores[1], stores[2]
 	start := n.run.clock.now()
 	for _, store := range stores {
 		n.do("kill", store.Name)
@@ -195,16 +200,5 @@ func (n *lane) forget(a *api, stores []node) {
 		n.do("start", store.Name)
 	}
 	n.note(Fault{Kind: "black-out", Target: a.name, Outage: true}, start)
-	n.hold("kill", behind.Name)
-	start = n.run.clock.now()
-	n.do("kill", keeper.Name)
-	n.do("kill", wiped.Name)
-	n.fail(empty(wiped.Dir))
-	n.do("skew", a.name, "-40m")
-	n.do("start", behind.Name)
-	n.do("start", wiped.Name)
-	n.linger()
-	n.do("start", keeper.Name)
-	n.recover(a)
-	n.note(Fault{Kind: "forget", Target: a.name, Detail: keeper.Name, Outage: true}, start)
+	n.leaveOnLast("forget", a, stores, func() { n.do("skew", a.name, "-40m") })
 }
