@@ -1,8 +1,9 @@
-// Package compat holds a store's files as each release wrote them. Every later
-// version must open them and give the same picture, so a folder in testdata is
-// never changed. A release that changes a format adds one:
+// Package compat holds files as each release wrote them: in testdata a store's, and
+// in corpus all that two networks and their users keep. Every later version must
+// open them whole, so neither is ever changed. Each release adds its own:
 //
 //	go test ./test/compat -add VERSION
+//	test/compat/freeze ENTENTE test/compat/corpus/VERSION
 package compat
 
 import (
