@@ -2,16 +2,18 @@ package main
 
 import (
 	"context"
+	"io"
 	"maps"
 	"os"
 	"slices"
 
+	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/terminal"
 )
 
 func init() {
-	register("status", groupUse, "Show what a network holds, and how fresh its partners' data is.", &statusCmd{})
+	register("status", groupUse, "Show what a network holds, how fresh its partners' data is, and its alarms.", &statusCmd{})
 }
 
 type statusCmd struct{ readFlags }
@@ -30,13 +32,22 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := reader.Status(ctx, c.options()...)
+	alarms, err := reader.Alarms(ctx)
 	if err != nil {
 		return err
 	}
-	if c.JSON {
-		return terminal.JSON(os.Stdout, status)
+	status, err := reader.Status(ctx, c.options()...)
+	if err != nil {
+		printAlarms(os.Stderr, alarms) // they may say why
+		return err
 	}
+	if c.JSON {
+		return terminal.JSON(os.Stdout, struct {
+			*client.Status
+			*client.Alarms
+		}{status, alarms})
+	}
+	defer printAlarms(os.Stdout, alarms)
 	stores, err := reader.Stores(ctx)
 	if err != nil {
 		return err
@@ -52,6 +63,14 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	t.Row("picture digest", status.PictureDigest)
 	printFreshness(t, status.Freshness)
 	return t.Flush()
+}
+
+func printAlarms(w io.Writer, alarms *client.Alarms) {
+	t := terminal.NewTable(w)
+	for _, a := range alarms.Alarms {
+		t.Row("ALARM", a.Node, a.Kind, a.Message)
+	}
+	_ = t.Flush() // there is nowhere else to say it
 }
 
 func printFreshness(t terminal.Table, f answer.Freshness) {

@@ -5,6 +5,13 @@ groups:
       - record: network:entente_contested_facts:estimate
         expr: 256 * sum by (network) (entente_contested_facts) / sum by (network) (entente_partitions)
 
+      # One alert for each alarm of a node. Its severity is the alarm's own.
+      - alert: EntenteAlarm
+        expr: max by (network, kind, subject, severity) (entente_alarm_raised) == 1
+        for: 1m
+        annotations:
+          summary: "{{ $labels.network }}: {{ $labels.kind }} ({{ $labels.subject }}). `entente status` says where, and what to do."
+
       - alert: EntenteImportLag
         expr: max by (network, partner) (entente_import_lag_seconds) > 600
         for: 2m

@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 
 	"entente/client"
 	"entente/internal/charter"
+	"entente/internal/platform/alarm"
 	"entente/internal/store"
 	"entente/internal/timekeeper"
 	"entente/internal/timeline"
@@ -17,6 +19,7 @@ import (
 func (s *Server) routeNetwork() {
 	route(s, "GET /v1/stores", Members, "List the stores' URLs", s.stores)
 	route(s, "GET /v1/node", Operators, "Read this store's own figures", s.node)
+	route(s, "GET /v1/alarms", Readers, "List the alarms of every node, with or without a majority", s.alarms)
 	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
 	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)
 	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",
@@ -52,6 +55,16 @@ func (s *Server) stores(context.Context, *struct{}) (client.Stores, error) {
 		}
 	}
 	return out, nil
+}
+
+func (s *Server) alarms(ctx context.Context, _ *struct{}) (client.Alarms, error) {
+	nodes := map[string]string{}
+	if m := s.Board.State().Map(s.Identity.Network); m != nil {
+		for _, node := range slices.Concat(m.Stores, m.Gateways) {
+			nodes[node.Name] = node.Address
+		}
+	}
+	return client.Alarms{Alarms: alarm.Gather(ctx, s.Store.Transport, nodes)}, nil
 }
 
 // A Node is one store's account of itself.

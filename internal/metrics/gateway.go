@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/api"
 	"entente/internal/gateway"
+	"entente/internal/platform/alarm"
 	"entente/internal/route"
 	"entente/internal/rpc"
 )
@@ -30,6 +31,7 @@ func (out sink) gateways(s *api.Server) {
 			out := out.with("gateway", g.Name)
 			if out.put("gateway_up", "1 if the gateway answered this store.", truth(err == nil)); err == nil {
 				out.gateway(stats)
+				out.alarms(alarm.Gather(ctx, s.Store.Transport, map[string]string{g.Name: g.Address}))
 			}
 		})
 	}

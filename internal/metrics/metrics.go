@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"entente/internal/api"
+	"entente/internal/platform/alarm"
 )
 
 // Mount adds /metrics and /metrics/gateways to a store's API, for readers. Dir is
@@ -72,4 +73,12 @@ func truth(b bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func (s sink) alarms(list []alarm.Alarm) {
+	for _, a := range list {
+		s := s.with("kind", a.Kind).with("subject", a.Subject).with("severity", string(a.Severity))
+		s.put("alarm_raised", "1 for each alarm that stands. entente status has its message.", 1)
+		s.put("alarm_timestamp_seconds", "When an alarm that stands was last raised.", float64(a.At.Unix()))
+	}
 }

@@ -24,9 +24,7 @@ func (out sink) store(s *api.Server, dir string) {
 	out.put("time_width_seconds", "Width of the last reading of the network's time that a majority confirmed.", clock.Width.Seconds())
 	out.put("time_alarms", "Signs that some clock is broken.", float64(len(clock.Alarms)))
 	out.put("treaty_alarms", "Members that have signed two rival treaties.", float64(len(s.Board.State().Alarms())))
-	for _, a := range stats.Alarms {
-		out.with("subject", a.Subject).put("alarm_timestamp_seconds", "When the store last had trouble with a subject.", float64(a.At.Unix()))
-	}
+	out.alarms(stats.Alarms)
 
 	out.put("data_bytes", "Size of the store's files.", float64(stats.DiskBytes))
 	out.put("disk_failing", "1 while the disk has hung, or has just refused a write.", truth(stats.DiskFailing))

@@ -20,16 +20,15 @@ import (
 	"entente/internal/trust"
 )
 
-func openGateway(c Config) (_ *Node, err error) {
-	n := &Node{}
+func (n *Node) openGateway(c Config) (err error) {
 	if n.Board, err = board.Open(board.Config{
 		Identity: c.Identity, Documents: c.Documents, Transport: c.Transport, Seeds: c.Seeds, Log: c.Log,
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	gate, err := trust.NewGate(c.Identity, n.Board.AdmitPartner)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	n.Gateway = gateway.New(gateway.Config{
 		Certificate: gate.Config("").Certificates[0],
@@ -44,6 +43,7 @@ func openGateway(c Config) (_ *Node, err error) {
 		Transport: c.Transport, Log: c.Log,
 	})
 	home := http.NewServeMux()
+	n.Alarms.Register(home)
 	n.Board.Register(home, nil)
 	n.Gateway.Register(home)
 	n.Home = home
@@ -60,7 +60,7 @@ func openGateway(c Config) (_ *Node, err error) {
 		enforce()
 		n.Gateway.Run(ctx)
 	})
-	return n, nil
+	return nil
 }
 
 // catchUp returns once a home store has brought the board up to date. A gateway

@@ -19,6 +19,7 @@ import (
 	"entente/internal/gateway"
 	"entente/internal/host"
 	"entente/internal/placement"
+	"entente/internal/platform/alarm"
 	"entente/internal/store"
 	"entente/internal/timekeeper"
 	"entente/internal/trust"
@@ -50,8 +51,9 @@ type Config struct {
 // A Node is a store or a gateway. The parts of the other role are nil.
 type Node struct {
 	// Home serves the nodes of its own network. Whoever has proven the caller sets rpc.Caller.
-	Home  http.Handler
-	Board *board.Board
+	Home   http.Handler
+	Board  *board.Board
+	Alarms *alarm.Set
 
 	Store  *store.Store
 	Keeper *timekeeper.Keeper
@@ -64,12 +66,13 @@ type Node struct {
 
 // New opens a node, which does nothing of its own accord until Run.
 func New(c Config) (*Node, error) {
-	open := openStore
+	open := (*Node).openStore
 	if c.Identity.Role == trust.RoleGateway {
-		open = openGateway
+		open = (*Node).openGateway
 	}
-	n, err := open(c)
-	if err != nil {
+	n := &Node{Alarms: alarm.New(c.Identity.Node, c.Log)}
+	n.run(n.Alarms.Run)
+	if err := open(n, c); err != nil {
 		return nil, fmt.Errorf("open %s %s: %w", c.Identity.Role, c.Identity.Node, err)
 	}
 	return n, nil

@@ -20,25 +20,25 @@ import (
 	"entente/internal/webhook"
 )
 
-func openStore(c Config) (_ *Node, err error) {
-	n, routes := &Node{}, route.New(c.Transport, c.Log)
+func (n *Node) openStore(c Config) (err error) {
+	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = board.Open(board.Config{
 		Identity: c.Identity, Documents: c.Documents, Disk: c.Disk,
 		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log,
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	if n.Keeper, err = timekeeper.New(timekeeper.Config{
 		Identity: c.Identity, Clock: c.Clock, Disk: c.Disk,
 		Transport: c.Transport, Board: n.Board, Routes: routes, Log: c.Log,
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	if n.Store, err = store.Open(store.Config{
 		Identity: c.Identity, Disk: c.Disk,
-		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Cores: c.Cores,
+		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores,
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	hooks := webhook.New(n.Store, c.Outside)
 	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Webhooks: hooks, Log: c.Log})
@@ -47,6 +47,7 @@ func openStore(c Config) (_ *Node, err error) {
 	metrics.Mount(n.API, c.DataDir)
 
 	home, partner := http.NewServeMux(), http.NewServeMux()
+	n.Alarms.Register(home)
 	n.Board.Register(home, partner)
 	n.Keeper.Register(home, partner)
 	n.Store.Register(home, partner)
@@ -60,7 +61,7 @@ func openStore(c Config) (_ *Node, err error) {
 	})
 	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run)
 	n.tasks = append(n.tasks, n.Store.Run)
-	return n, nil
+	return nil
 }
 
 // divide gives the calls that a gateway makes for a partner to the partner mux,

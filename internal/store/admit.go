@@ -39,7 +39,7 @@ func (s *Store) sift(partner string, blocks []block.Block, check func(b *block.B
 			good = append(good, b)
 		} else if err = errors.Join(err, why); errors.Is(why, errBadBlock) {
 			if partner != "" {
-				s.alarm("partner "+partner, "%v", why)
+				s.notePartnerFault(partner, why)
 			}
 			break
 		}

@@ -32,7 +32,7 @@ func (s *Store) forked(log frontier.Log) bool {
 func (s *Store) reportFork(heads ...block.Head) {
 	const mostReports = 64
 	log := heads[0].Span.Log
-	s.alarm("fork "+log.Origin, "%s has signed two histories of log %s; the first is kept", log.Origin, log)
+	s.Alarms.Note(alarmFork, "fork "+log.Origin, "%s has signed two histories of log %s; the first is kept. Tell its operator: a key may be stolen.", log.Origin, log)
 	if _, seen := s.activity.forks.LoadOrStore(log, true); seen || s.activity.forkReports.Add(1) > mostReports {
 		return
 	}

@@ -162,7 +162,7 @@ func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
 			return err
 		case len(base.Spans) == 0:
 			if q.network != s.home {
-				s.alarm("partner "+q.network, "%v", err)
+				s.notePartnerFault(q.network, err)
 			}
 			return err
 		}

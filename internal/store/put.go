@@ -42,7 +42,7 @@ func (s *Store) put(blocks []block.Block, users *sync.WaitGroup) error {
 		return why
 	}
 	if err := s.keep(blocks); err != nil {
-		s.alarm("write", "cannot write to disk: %v", err)
+		s.noteRefusal(err)
 		return err
 	}
 	s.activity.imported.Add(int64(frontier.Count(spans)))

@@ -114,7 +114,7 @@ func (se *session) watch(from rpc.Endpoint) error {
 			se.begin()
 		}
 		if err := se.receive(from, b, !first); err != nil {
-			s.alarm("partner "+se.importer.partner, "%v", err)
+			s.notePartnerFault(se.importer.partner, err)
 			return err
 		}
 		if b.At != (point{}) {

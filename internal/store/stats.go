@@ -1,9 +1,6 @@
 package store
 
 import (
-	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +8,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
+	"entente/internal/platform/alarm"
 	"entente/internal/record"
 )
 
@@ -23,8 +21,7 @@ type activity struct {
 	sealCalls          atomic.Int64
 	forkReports        atomic.Int64
 
-	forks  sync.Map // frontier.Log -> true
-	alarms sync.Map // subject -> Alarm
+	forks sync.Map // frontier.Log -> true
 }
 
 func (a *activity) bulk(records int) {
@@ -39,22 +36,6 @@ func (a *activity) merging() bool { return time.Since(time.Unix(0, a.bulkAt.Load
 func (a *activity) packing() (done func()) {
 	start := time.Now()
 	return func() { a.packTime.Add(int64(time.Since(start))) }
-}
-
-// An Alarm is the latest trouble with one subject, such as the disk or a partner.
-type Alarm struct {
-	Subject string    `json:"subject"`
-	Message string    `json:"message"`
-	At      time.Time `json:"at"`
-}
-
-func (s *Store) alarm(subject, format string, args ...any) {
-	a := Alarm{subject, fmt.Sprintf(format, args...), time.Now().UTC()}
-	if last, ok := s.activity.alarms.Load(subject); ok && a.At.Sub(last.(Alarm).At) < time.Second {
-		return
-	}
-	s.activity.alarms.Store(subject, a)
-	s.Log.Error("alarm", "subject", subject, "message", a.Message)
 }
 
 // Stats describes one store, without asking any other.
@@ -75,7 +56,7 @@ type Stats struct {
 	Imports       map[string]answer.Import `json:"imports" doc:"The oldest import point over this store's partitions."`
 	PolicyVersion string                   `json:"policy_version"`
 	PeersDown     []string                 `json:"peers_down"`
-	Alarms        []Alarm                  `json:"alarms"`
+	Alarms        []alarm.Alarm            `json:"alarms"`
 }
 
 // Stats returns the store's present Stats.
@@ -90,7 +71,7 @@ func (s *Store) Stats() Stats {
 		Unpacked: tail + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
 		PackCPU:  time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes(), DiskFailing: s.ledger.Failing(),
 		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},
-		Imports: s.imports(s.importPoints(held)), PolicyVersion: s.Policy().Version,
+		Imports: s.imports(s.importPoints(held)), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
 	}
 	s.importers.Range(func(partner, im any) bool {
 		var all, urgent int64
@@ -107,7 +88,5 @@ func (s *Store) Stats() Stats {
 			st.PeersDown = append(st.PeersDown, name)
 		}
 	}
-	s.activity.alarms.Range(func(_, a any) bool { st.Alarms = append(st.Alarms, a.(Alarm)); return true })
-	slices.SortFunc(st.Alarms, func(a, b Alarm) int { return strings.Compare(a.Subject, b.Subject) })
 	return st
 }

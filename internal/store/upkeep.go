@@ -61,7 +61,7 @@ func (s *Store) runUpkeep() {
 		worked, err := u.step()
 		switch {
 		case err != nil:
-			s.alarm("write", "cannot pack: %v", err)
+			s.noteRefusal(err)
 			wait = 2 * time.Second
 		case worked:
 			wait = 0
