@@ -1,0 +1,23 @@
+package export
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/record"
+)
+
+// CheckColumn is the column that holds a row's Check.
+const CheckColumn = "row_check"
+
+// Check returns a checksum of what a row says, by which an import tells that somebody
+// has edited it. It is no signature. Its first letter names its format, and keeps a
+// spreadsheet from taking it for a number.
+func Check(thing, attribute string, v record.Value) string {
+	text := ""
+	if v.Kind < record.Withdrawn {
+		text = v.String()
+	}
+	return fmt.Sprintf("k%08x", uint32(xxh3.HashStringSeed(text, xxh3.HashStringSeed(attribute, xxh3.HashString(thing)))))
+}
