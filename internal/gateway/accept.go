@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -51,7 +53,14 @@ func (g *Gateway) greet(ctx, proving context.Context, w *wire) bool {
 	socket.Tune(w.Conn)
 	stop := context.AfterFunc(proving, func() { _ = w.SetDeadline(time.Now()) })
 	defer stop()
-	secure := tls.Server(w, g.tlsConfig())
+	config := g.tlsConfig()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if theirs := hello.SupportedProtos; len(theirs) == 1 && theirs[0] != protocol && strings.HasPrefix(theirs[0], "entente/") {
+			g.note(Target{}, wrongVersion(fmt.Sprintf("%.16q", theirs[0])))
+		}
+		return nil, nil //nolint:nilnil // this keeps the config, which refuses such a caller
+	}
+	secure := tls.Server(w, config)
 	h, err := readHello(secure)
 	if err != nil {
 		if op := new(net.OpError); errors.As(err, &op) && op.Op == "remote error" {

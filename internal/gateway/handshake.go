@@ -12,7 +12,7 @@ import (
 )
 
 // protocol is the link's name and version, as TLS negotiates it.
-const protocol = "entente/1"
+const protocol = "entente/2"
 
 // handshakeTimeout allows for a whole pool's handshakes sharing 50 kbit/s.
 const handshakeTimeout = 20 * time.Second

@@ -59,17 +59,25 @@ type Kind string
 
 // The kinds of Trouble.
 const (
-	NoRoute     Kind = "no route"      // packets do not get there, or not back
-	Refused     Kind = "refused"       // the machine answers, but no gateway does
-	WrongKey    Kind = "wrong key"     // one end does not accept the other's key
-	NotInTreaty Kind = "not in treaty" // one end's treaty does not name the other
-	Paused      Kind = "paused"        // an operator has paused the link
-	Lost        Kind = "lost"          // a link ended, and the next is not up yet
-	Waiting     Kind = "waiting"       // nothing has been tried or heard yet
+	NoRoute      Kind = "no route"      // packets do not get there, or not back
+	Refused      Kind = "refused"       // the machine answers, but no gateway does
+	WrongKey     Kind = "wrong key"     // one end does not accept the other's key
+	NotInTreaty  Kind = "not in treaty" // one end's treaty does not name the other
+	WrongVersion Kind = "wrong version" // the two ends speak different link protocols
+	Paused       Kind = "paused"        // an operator has paused the link
+	Lost         Kind = "lost"          // a link ended, and the next is not up yet
+	Waiting      Kind = "waiting"       // nothing has been tried or heard yet
 )
 
 // refusal reports whether the gateways reached each other and one said no.
-func (k Kind) refusal() bool { return k == WrongKey || k == NotInTreaty }
+func (k Kind) refusal() bool { return k == WrongKey || k == NotInTreaty || k == WrongVersion }
+
+// noApplicationProtocol is how TLS refuses every protocol that a dialler names (RFC 7301).
+const noApplicationProtocol = tls.AlertError(120)
+
+func wrongVersion(other string) Trouble {
+	return Trouble{WrongVersion, "this gateway speaks " + protocol + " and the other end " + other + "; the link counts as cut until both networks run the same release"}
+}
 
 func troubleOf(err error) Trouble {
 	var (
@@ -86,6 +94,8 @@ func troubleOf(err error) Trouble {
 		return Trouble{Refused, "nothing listens at this address"}
 	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET), errors.Is(err, syscall.EPIPE):
 		return Trouble{Refused, "the connection is closed as soon as it opens"}
+	case errors.As(err, &op) && op.Op == "remote error" && op.Err.Error() == noApplicationProtocol.Error():
+		return wrongVersion("refuses it")
 	case errors.As(err, &notTLS), errors.As(err, &op) && op.Op == "remote error":
 		return Trouble{Refused, "what listens at this address does not speak " + protocol + ": " + err.Error()}
 	case op != nil && op.Err != nil:

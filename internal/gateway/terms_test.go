@@ -113,19 +113,19 @@ func TestPartnerCannotChooseItsNameOrPathOrSize(t *testing.T) {
 			return resp.StatusCode, string(must(io.ReadAll(resp.Body)))
 		}
 		const emptyBytes, textA = "\x40", "\x61a" // in CBOR
-		if status, got := post("/*/1/test/who", emptyBytes); status != http.StatusOK || got[1:] != textA[1:] {
+		if status, got := post("/*/2/test/who", emptyBytes); status != http.StatusOK || got[1:] != textA[1:] {
 			p.Errorf("the store saw the caller %q (status %d)", got, status)
 		}
 		for _, path := range []string{
-			"/1/watch", "/1/links", "/to/a/a-store/1/test/who", "/b-gateway/1/links", "/b-store:1/1/test/who",
-			"/b-store/1/%2e%2e/1/test/who", "/b-store/1/test/who%3fx", "/b-store/debug/pprof/",
+			"/2/watch", "/2/links", "/to/a/a-store/2/test/who", "/b-gateway/2/links", "/b-store:1/2/test/who",
+			"/b-store/2/%2e%2e/2/test/who", "/b-store/2/test/who%3fx", "/b-store/debug/pprof/",
 		} {
 			if status, got := post(path, emptyBytes); status == http.StatusOK {
 				p.Errorf("%s was answered with %q", path, got)
 			}
 		}
 		before := p.net.Bytes("b-gateway", "b-store")
-		if status, _ := post("/b-store/1/test/who", strings.Repeat("x", MaxRequest+1)); status == http.StatusOK ||
+		if status, _ := post("/b-store/2/test/who", strings.Repeat("x", MaxRequest+1)); status == http.StatusOK ||
 			p.net.Bytes("b-gateway", "b-store") > before+100 {
 			p.Error("a request over the limit reached the store")
 		}

@@ -58,6 +58,9 @@ func (e remoteError) Unwrap() error { return e.kind }
 
 // ReadError returns the error that WriteError sent.
 func ReadError(resp *http.Response) error {
+	if resp.StatusCode == http.StatusNotFound {
+		return ErrVersion
+	}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048)) // the status alone is enough
 	e := remoteError{text: strings.TrimSpace(string(text))}
 	for _, s := range statuses {

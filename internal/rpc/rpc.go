@@ -12,9 +12,6 @@ import (
 	"entente/internal/wire"
 )
 
-// Version starts the path of every call. A node answers 404 to one it lacks.
-const Version = "/1/"
-
 // MaxMessage bounds a request, an answer, and each message of a stream.
 const MaxMessage = 128 << 20
 

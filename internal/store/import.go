@@ -64,6 +64,7 @@ type importer struct {
 	wake    host.Signal
 	tasks   sync.WaitGroup
 	room    *semaphore.Weighted // see importRoom
+	peers   sync.Map            // name -> hearsay
 
 	mu       sync.Mutex
 	sessions map[string]*session  // by the partner's store
@@ -96,15 +97,8 @@ func (im *importer) run(ctx context.Context) {
 // leads reports whether this store is the one to import a partition.
 func (s *Store) leads(l layout, p record.Partition) bool {
 	for _, name := range l.holders(p) {
-		peer := s.peer(name)
-		if peer.self() {
-			return s.ready(l, p) && !s.ledger.Failing()
-		}
-		peer.mu.Lock()
-		unready := peer.unready[p]
-		peer.mu.Unlock()
-		if !unready && !peer.storesNothing() {
-			return false
+		if keeps := s.keeps(l, name, p); keeps || name == s.name {
+			return keeps && name == s.name
 		}
 	}
 	return false
