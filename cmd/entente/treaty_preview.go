@@ -9,6 +9,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/charter"
 	"entente/internal/terminal"
+	"entente/internal/verdict"
 )
 
 type treatyPreviewCmd struct {
@@ -47,8 +48,8 @@ func (c *treatyPreviewCmd) Run(ctx context.Context) error {
 		return terminal.JSON(os.Stdout, p)
 	}
 	t := terminal.NewTable(os.Stdout)
-	t.Row(fmt.Sprintf("%d of %d facts would change: %d in value, %d newly contested, %d newly settled.",
-		p.Changed, p.Examined, p.ValueChanged, p.NewlyContested, p.NewlySettled))
+	t.Row(fmt.Sprintf("%d of %d facts would change: %d in value, %d newly contested, %d newly settled, %d in whether they are a hazard.",
+		p.Changed, p.Examined, p.ValueChanged, p.NewlyContested, p.NewlySettled, p.HazardChanged))
 	if len(p.Facts) > 0 {
 		t.Row()
 		t.Row("THING", "ATTRIBUTE", "NOW", "UNDER THE DRAFT")
@@ -68,5 +69,14 @@ func outcomeText(o answer.Outcome) string {
 	if answer.ValueOf(o.Value) == nil {
 		return o.Status
 	}
-	return fmt.Sprintf("%.40s (%s)", o.Value, o.Status)
+	state := o.Status
+	if o.Hazard {
+		state += ", a hazard"
+	} else if o.Clear {
+		state += ", all clear"
+	}
+	if o.Queued && o.Status != verdict.Contested.String() {
+		state += ", queued"
+	}
+	return fmt.Sprintf("%.40s (%s)", o.Value, state)
 }

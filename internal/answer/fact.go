@@ -42,6 +42,8 @@ type Summary struct {
 	Key
 	Status     string       `json:"status" doc:"settled, contested, hearsay or unknown."`
 	Value      record.Value `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
+	Hazard     bool         `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
+	Clear      bool         `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
 	Rule       string       `json:"rule" doc:"The rule that decided."`
 	Rank       int          `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
 	Case       string       `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
@@ -115,6 +117,7 @@ type Ruling struct {
 type Input struct {
 	Provenance
 	Value  *record.Value `json:"value,omitempty"`
+	Hazard bool          `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
 	Class  string        `json:"class" doc:"The treaty's class for the level. Empty when it has none."`
 	Weight int64         `json:"weight"`
 	Role   string        `json:"role"`

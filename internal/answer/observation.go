@@ -17,6 +17,8 @@ const (
 type Observation struct {
 	Key
 	Value *record.Value `json:"value,omitempty"`
+	// Hazard is not part of the report, so only a fact's history has it.
+	Hazard bool `json:"hazard,omitempty" doc:"In a fact's history: the treaty in force counts the value as a danger."`
 	Provenance
 	Note     string          `json:"note,omitempty"`
 	Location json.RawMessage `json:"location,omitempty"`

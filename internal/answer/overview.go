@@ -57,10 +57,18 @@ type Tile struct {
 type Outcome struct {
 	Status string       `json:"status"`
 	Value  record.Value `json:"value"`
+	Hazard bool         `json:"hazard,omitempty"`
+	Clear  bool         `json:"clear,omitempty"`
 	Rule   string       `json:"rule"`
+	Queued bool         `json:"queued,omitempty" doc:"The fact is escalated."`
 }
 
-// A Difference is a fact whose status or value a draft treaty would change.
+// Outcome returns the part of a summary that a treaty decides.
+func (s *Summary) Outcome() Outcome {
+	return Outcome{Status: s.Status, Value: s.Value, Hazard: s.Hazard, Clear: s.Clear, Rule: s.Rule, Queued: s.Rank > 0}
+}
+
+// A Difference is a fact whose status, value, danger or place in the queue a draft treaty would change.
 type Difference struct {
 	Key
 	Now   Outcome `json:"now"`
@@ -70,8 +78,9 @@ type Difference struct {
 // A Preview says what a draft treaty would change.
 type Preview struct {
 	Examined       int64        `json:"examined" doc:"How many facts were judged under both treaties."`
-	Changed        int64        `json:"changed" doc:"How many would change in status or value."`
+	Changed        int64        `json:"changed" doc:"How many would change in status, value or danger, or would enter or leave the queue."`
 	ValueChanged   int64        `json:"value_changed"`
+	HazardChanged  int64        `json:"hazard_changed" doc:"How many would become a hazard, or cease to be one."`
 	NewlyContested int64        `json:"newly_contested"`
 	NewlySettled   int64        `json:"newly_settled"`
 	Facts          []Difference `json:"facts"`

@@ -99,7 +99,8 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
-	v.HomeOnly = f.reveals
+	scale := policy.Scale(d.key.Thing, d.key.Attribute)
+	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, isClear(scale, f.Rule, f.Value, f.Rank)
 	if span.Offset >= v.InputCount {
 		return v
 	}
@@ -119,7 +120,7 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 		r, id := b.record(d.key, listed.claim)
 		in := f.Inputs[listed.claim-d.from]
 		v.Inputs[n] = answer.Input{
-			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value),
+			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Hazard(r.Value),
 			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(),
 		}
 		v.Inputs[n].Flags = in.Flags.Names()
@@ -142,9 +143,21 @@ func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16,
 	return s
 }
 
+func isClear(scale verdict.Scale, rule verdict.Rule, value record.Value, rank uint16) bool {
+	return rule.Status() == verdict.Settled && rank == 0 && scale.AllClear(value)
+}
+
+func (b *bench) outcome(policy *verdict.Policy, d docket) answer.Outcome {
+	v := b.decide(policy, d)
+	return answer.Outcome{
+		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
+		Hazard: v.Hazard, Clear: isClear(policy.Scale(d.key.Thing, d.key.Attribute), v.Rule, v.Value, v.Rank),
+	}
+}
+
 // Compare judges every fact under two policies, and calls differs for each whose
-// status or value is not the same under both. It returns how many it judged.
-func (p *Partition) Compare(now, draft *verdict.Policy, differs func(key answer.Key, now, draft *verdict.Verdict)) int {
+// outcomes differ in more than the rule that decided. It returns how many it judged.
+func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Difference)) int {
 	b := p.picture.takeBench()
 	defer b.giveBack()
 	for next := uint32(0); ; {
@@ -158,10 +171,10 @@ func (p *Partition) Compare(now, draft *verdict.Policy, differs func(key answer.
 			return int(next)
 		}
 		for _, d := range b.cases {
-			x, y := b.decide(now, d), b.decide(draft, d)
-			if x.Status != y.Status || x.Value != y.Value {
-				x.Inputs, y.Inputs = nil, nil
-				differs(d.key, new(x), new(y))
+			x, y := b.outcome(now, d), b.outcome(draft, d)
+			alike := y
+			if alike.Rule = x.Rule; alike != x {
+				differs(answer.Difference{Key: d.key, Now: x, Draft: y})
 			}
 		}
 	}

@@ -61,6 +61,7 @@ func (r Row) Summary() answer.Summary {
 	f := r.f
 	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.inputs, f.lead, f.reportedBy, f.leadSeq)
 	s.Position, s.HomeOnly = r.p.position(f.thing).answer(), f.marks&revealsHome != 0
+	s.Hazard, s.Clear = f.marks&showsHazard != 0, isClear(r.p.policy.Scale(s.Thing, s.Attribute), f.rule, s.Value, f.rank)
 	return s
 }
 

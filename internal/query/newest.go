@@ -56,8 +56,11 @@ var newestQuery = store.Query[NewestRequest, answer.History]{
 				}
 			}
 		}
+		scale := shards[0].Picture.Policy().Scale(req.Thing, req.Attribute)
 		for _, r := range page.Sorted() {
-			h.Observations = append(h.Observations, answer.ObservationOf(r.Record))
+			o := answer.ObservationOf(r.Record)
+			o.Hazard = scale.Hazard(r.Value)
+			h.Observations = append(h.Observations, o)
 		}
 		return h, err
 	},

@@ -21,7 +21,7 @@ type PreviewRequest struct {
 }
 
 // Preview judges every fact under both the treaty in force and a draft, and
-// returns counts and a page, in order of name, of those whose status or value
+// returns counts and a page, in order of name, of those whose outcome
 // would differ. It changes nothing. Each page judges everything again, which takes
 // seconds at millions of facts, so offer it only to operators.
 func (r *Reader) Preview(ctx context.Context, req PreviewRequest) (preview answer.Preview, err error) {
@@ -54,10 +54,6 @@ func (ask previewAsk) newPage() *least.Set[answer.Difference] {
 	return least.New(ask.Limit+1, func(a, b answer.Difference) int { return compareKeys(a.Key, b.Key) })
 }
 
-func outcome(v *verdict.Verdict) answer.Outcome {
-	return answer.Outcome{Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String()}
-}
-
 func count(n *int64, when bool) {
 	if when {
 		*n++
@@ -75,13 +71,15 @@ var previewQuery = newSurvey("preview",
 					return sum, err
 				}
 			}
-			judged := shard.Picture.Compare(now, draft, func(key answer.Key, was, would *verdict.Verdict) {
+			judged := shard.Picture.Compare(now, draft, func(d answer.Difference) {
+				was, would := d.Now, d.Draft
 				sum.Changed++
 				count(&sum.ValueChanged, was.Value != would.Value)
-				count(&sum.NewlyContested, was.Status != would.Status && would.Status == verdict.Contested)
-				count(&sum.NewlySettled, was.Status != would.Status && would.Status == verdict.Settled)
-				if ask.After == nil || listOfFacts.position(0, key).compare(*ask.After) > 0 {
-					page.Add(answer.Difference{Key: key, Now: outcome(was), Draft: outcome(would)})
+				count(&sum.HazardChanged, was.Hazard != would.Hazard)
+				count(&sum.NewlyContested, was.Status != would.Status && would.Status == verdict.Contested.String())
+				count(&sum.NewlySettled, was.Status != would.Status && would.Status == verdict.Settled.String())
+				if ask.After == nil || listOfFacts.position(0, d.Key).compare(*ask.After) > 0 {
+					page.Add(d)
 				}
 			})
 			sum.Examined += int64(judged)
@@ -95,6 +93,7 @@ var previewQuery = newSurvey("preview",
 			sum.Examined += part.Examined
 			sum.Changed += part.Changed
 			sum.ValueChanged += part.ValueChanged
+			sum.HazardChanged += part.HazardChanged
 			sum.NewlyContested += part.NewlyContested
 			sum.NewlySettled += part.NewlySettled
 			for _, d := range part.Facts {
