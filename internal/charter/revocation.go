@@ -85,15 +85,21 @@ func (s *State) TokenRevoked(c trust.Claims) bool {
 }
 
 // PolicyVersion digests all that a verdict depends on besides observations: the
-// treaty, the revocations and the crossings. Nothing in it says whose State it is.
+// rule, the treaty, the revocations and the crossings. Nothing in it says whose State it is.
 func (s *State) PolicyVersion(order *timeline.Order) string {
 	crossings := order.Digest()
-	sum := sha256.Sum256(wire.MustMarshal([]any{"entente policy 1", s.TreatyDigest(), s.digest[:], crossings[:]}))
+	sum := sha256.Sum256(wire.MustMarshal([]any{"entente policy 1", verdict.RuleVersion, s.TreatyDigest(), s.digest[:], crossings[:]}))
 	return hex.EncodeToString(sum[:16])
 }
 
 // Policy returns the policy for verdicts. Compare PolicyVersion first, to keep
 // the old one when nothing has changed.
 func (s *State) Policy(order *timeline.Order) *verdict.Policy {
-	return verdict.NewPolicy(s.Treaty(), s.Revoked(), order, s.PolicyVersion(order))
+	b := verdict.Basis{Treaty: s.Treaty(), Revoked: s.Revoked(), Order: order, Version: s.PolicyVersion(order)}
+	for _, d := range s.drafts {
+		if d.Status == Superseded {
+			b.Earlier = append(b.Earlier, d.Treaty)
+		}
+	}
+	return verdict.NewPolicy(b)
 }

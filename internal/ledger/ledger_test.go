@@ -62,7 +62,7 @@ func (f *fixture) reopen() {
 	var err error
 	f.Ledger, f.found, err = Open(Config{
 		Home: f.home, Life: frontier.Life(f.lives), Disk: f.disk.Mount(), Signer: signer{}, Workers: 2,
-		Picture: testPicture{picture.New(verdict.NewPolicy(nil, nil, nil, "test"))},
+		Picture: testPicture{picture.New(verdict.NewPolicy(verdict.Basis{Version: "test"}))},
 		Busy:    func(frontier.Lane) func() { return func() {} },
 		Lost:    func(record.Partition, error) { f.lost++ },
 	})

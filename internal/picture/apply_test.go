@@ -221,7 +221,7 @@ func TestConcurrentWritesReadsAndPoliciesEndInTheSamePicture(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	records := tangle(rng, 1500, 25)
 	last := policyWith(t, "last", inStep())
-	p := filled(verdict.NewPolicy(nil, nil, nil, "first"))
+	p := filled(verdict.NewPolicy(verdict.Basis{Version: "first"}))
 	var group sync.WaitGroup
 	for range 3 {
 		mine := scrambled(rng, records)

@@ -43,7 +43,7 @@ func policyWith(tb testing.TB, version string, e timeline.Evidence, revoked ...v
 	if err != nil {
 		tb.Fatal(err)
 	}
-	return verdict.NewPolicy(terms, revoked, timeline.NewOrder(e), version)
+	return verdict.NewPolicy(verdict.Basis{Treaty: terms, Revoked: revoked, Order: timeline.NewOrder(e), Version: version})
 }
 
 func tellerOf(network, source, grade int) *record.Teller {

@@ -17,7 +17,7 @@ func policies(t *testing.T) []*verdict.Policy {
 	capped := inStep()
 	capped.Caps = []timeline.Cap{{Era: eraKey(0, 0), At: 60_000}}
 	return []*verdict.Policy{
-		verdict.NewPolicy(nil, nil, nil, "no treaty"),
+		verdict.NewPolicy(verdict.Basis{Version: "no treaty"}),
 		policyWith(t, "apart", timeline.Evidence{}),
 		policyWith(t, "crossed", inStep()),
 		policyWith(t, "capped", capped),

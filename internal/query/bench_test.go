@@ -23,7 +23,7 @@ func region(b *testing.B) (shards []store.Shard) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	pic, rng := picture.New(verdict.NewPolicy(terms, nil, nil, "1")), rand.New(rand.NewPCG(1, 1))
+	pic, rng := picture.New(verdict.NewPolicy(verdict.Basis{Treaty: terms, Version: "1"})), rand.New(rand.NewPCG(1, 1))
 	var tellers [16]*record.Teller
 	for i := range tellers {
 		tellers[i] = record.Intern("norvale", fmt.Sprint("crew-", i), "b1", fmt.Sprint("authority-", i), treaty.ExampleLevel("norvale", 2))

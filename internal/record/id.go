@@ -92,27 +92,3 @@ func (r *Record) Sum() Sum {
 	}
 	return SumOf(b)
 }
-
-const rulingVersion = 1
-
-// NewRuling returns the Extra.Ruling of a ruling that weighed these inputs.
-func NewRuling(weighed []ID) string {
-	b := []byte{rulingVersion}
-	for _, id := range weighed {
-		b = append(b, id[:]...)
-	}
-	return string(b)
-}
-
-// Weighed returns the inputs that an Extra.Ruling names, or false if it is unreadable.
-func Weighed(ruling string) ([]ID, bool) {
-	const size = len(ID{})
-	if len(ruling)%size != 1 || ruling[0] != rulingVersion {
-		return nil, false
-	}
-	ids := make([]ID, len(ruling)/size)
-	for i := range ids {
-		copy(ids[i][:], ruling[1+i*size:])
-	}
-	return ids, true
-}

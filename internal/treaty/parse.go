@@ -35,7 +35,7 @@ func readTreaty(top settings.Setting) *Treaty {
 	if format := top.Get("format"); format.Whole(settings.Unlimited) != Format {
 		format.Fail("is %d, but this program reads only format %d: upgrade it", format.Value, Format)
 	}
-	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence",
+	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence", "grain",
 		"default", "attribute", "issuer", "ruling", "member")
 	t := &Treaty{Version: top.Get("version").Whole(settings.Unlimited), Rules: map[string][]Rule{}}
 	t.readParent(top.Get("parent"))
@@ -43,6 +43,7 @@ func readTreaty(top settings.Setting) *Treaty {
 	t.readClasses(top.Get("classes"))
 	t.CredibleClass = t.readClass(top.Get("credible_class"))
 	t.CredibleConfidence = top.Get("credible_confidence").Whole(100)
+	t.readGrain(top.Get("grain"))
 	t.readRules(top)
 	t.readIssuers(top.Get("issuer"))
 	t.readMembers(top.Get("member"))
@@ -61,6 +62,15 @@ func (t *Treaty) readParent(s settings.Setting) {
 		s.Want("the digest of the version before: 64 hexadecimal digits in quotes")
 	}
 	t.Parent = parent
+}
+
+func (t *Treaty) readGrain(s settings.Setting) {
+	if t.Grain = DefaultGrain; !s.Present() {
+		return
+	}
+	if t.Grain = s.Duration(record.Tick); t.Grain%record.Tick != 0 || t.Grain > time.Hour {
+		s.Want("a whole number of quarter seconds, up to an hour")
+	}
 }
 
 func readKinds(s settings.Setting, least int, seen map[string]bool) []string {
@@ -154,7 +164,7 @@ func (t *Treaty) readMandates(s settings.Setting) {
 	}
 }
 
-var ruleKeys = []string{"window", "half_life", "margin", "cap", "dissent",
+var ruleKeys = []string{"window", "half_life", "margin", "cap", "dissent", "any_class_answers",
 	"hazards", "clear", "tolerance", "tolerance_percent", "cautious", "hazard_at"}
 
 func (t *Treaty) readRules(top settings.Setting) {
@@ -200,6 +210,13 @@ func readRule(table settings.Setting, base *Rule) Rule {
 	if s := table.Get("hazard_at"); s.Present() {
 		r.HazardAt = new(s.Number())
 	}
+	if s := table.Get("any_class_answers"); s.Present() {
+		r.AnyClassAnswers = s.Flag()
+	}
+	states := func(key string) bool { return base != nil && table.Get(key).Present() }
+	r.Numeric = r.HazardAt != nil || states("tolerance") || states("tolerance_percent") || states("cautious")
+	r.Worded = !r.Numeric && states("clear") && len(r.Clear) > 0
+	r.prepare()
 	for _, v := range r.Clear {
 		if slices.Contains(r.Hazards, v) {
 			table.Fail("has %.40q in both hazards and clear (a list that it leaves out comes from [default])", v)

@@ -5,6 +5,7 @@ package treaty
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -27,6 +28,9 @@ const (
 	MaxValues  = 64 // in one list of hazards or of clear values
 )
 
+// DefaultGrain is the grain of a treaty that states none.
+const DefaultGrain = 64 * time.Second
+
 // A Treaty is one version of the merge rules. It never changes once parsed.
 type Treaty struct {
 	Version int
@@ -38,6 +42,8 @@ type Treaty struct {
 	// A report is credible if its class and confidence are at least these.
 	CredibleClass      int
 	CredibleConfidence int
+
+	Grain time.Duration // stamps are rounded outward to it before reports are weighed
 
 	UrgentKinds []string
 	Default     Rule
@@ -78,6 +84,8 @@ type Rule struct {
 	Cap      Hundredths // one network's class weighs at most this many times its heaviest report
 	Dissent  Hundredths // lower classes contest at this many times the leader's weight, both uncapped
 
+	AnyClassAnswers bool // a credible report of any class can end a hazard's hold
+
 	Hazards []record.Value // most dangerous first
 	Clear   []record.Value // most cautious first
 
@@ -85,6 +93,12 @@ type Rule struct {
 	TolerancePercent Hundredths    // and so do numbers this many percent apart
 	LowIsCautious    bool          // as for a load limit; otherwise high is, as for a depth
 	HazardAt         *record.Value // numbers at least this cautious are hazards
+	Numeric          bool          // text that spells a number is read as that number
+	Worded           bool          // its all-clears are words, so a number is unlisted
+
+	words         map[string]Reading // Hazards and Clear, by their folded spelling
+	listsNumerals bool               // some of those spell numbers
+	hazardFrom    magnitude          // of HazardAt
 }
 
 // An Issuer is an outside body whose bulletins' names start with Prefix.
@@ -177,20 +191,20 @@ func (t *Treaty) MayRule(kind, network, level string) bool {
 	return mandate != nil && mapped && class >= mandate.Class && slices.Contains(mandate.By, network)
 }
 
-// IssuerOf returns the listed issuer with the longest prefix of a bulletin's
-// name. Any other bulletin has the lowest class, and its issuer is its name up
-// to the last colon or slash.
-func (t *Treaty) IssuerOf(bulletin string) Issuer {
-	var found Issuer
+// IssuerOf returns the outside body behind a bulletin, and whether the treaty
+// lists it. The body is the longest listed prefix of the name, with the next
+// part if a colon or slash ends that. An unlisted body has the lowest class, and
+// is the name up to its last colon or slash, or else the whole name.
+func (t *Treaty) IssuerOf(bulletin string) (body Issuer, listed bool) {
 	for _, issuer := range t.Issuers {
-		if len(issuer.Prefix) > len(found.Prefix) && strings.HasPrefix(bulletin, issuer.Prefix) {
-			found = issuer
+		if len(issuer.Prefix) > len(body.Prefix) && strings.HasPrefix(bulletin, issuer.Prefix) {
+			body = issuer
 		}
 	}
-	if found.Prefix == "" {
-		found.Prefix = bulletin[:strings.LastIndexAny(bulletin, ":/")+1]
+	if n := len(body.Prefix); n > 0 {
+		return Issuer{bulletin[:n+1+strings.IndexAny(bulletin[n:], ":/")], body.Class}, true
 	}
-	return found
+	return Issuer{Prefix: cmp.Or(bulletin[:1+strings.LastIndexAny(bulletin, ":/")], bulletin)}, false
 }
 
 // Digest returns what members sign and the next version names as its parent:

@@ -46,6 +46,7 @@ func TestExampleMapsEveryGradeOfEveryNetwork(t *testing.T) {
 
 func TestLookups(t *testing.T) {
 	tr := parse(t, example+"[[issuer]]\nprefix = 'urn:bulletin:met:'\nclass = 'trained'\n[[attribute]]\nname = 'status'\nwindow = '1s'\n")
+	issuerOf := func(bulletin string) treaty.Issuer { body, _ := tr.IssuerOf(bulletin); return body }
 	for _, c := range []struct{ got, want any }{
 		{tr.Urgent("bridge"), true},
 		{tr.Urgent("road"), false},
@@ -55,9 +56,12 @@ func TestLookups(t *testing.T) {
 		{tr.Rule("road", "colour") == &tr.Default, true},
 		{tr.Rule("bridge", "load_limit_t").Tolerance, record.NumberValue(5, -1)},
 		{tr.Default.Margin, treaty.Hundredths(175)},
-		{tr.IssuerOf("urn:bulletin:met:4"), treaty.Issuer{Prefix: "urn:bulletin:met:", Class: 2}},
-		{tr.IssuerOf("urn:bulletin:4"), treaty.Issuer{Prefix: "urn:bulletin:", Class: 1}},
-		{tr.IssuerOf("https://a.example/b/4"), treaty.Issuer{Prefix: "https://a.example/b/"}},
+		{issuerOf("urn:bulletin:met:4"), treaty.Issuer{Prefix: "urn:bulletin:met:", Class: 2}},
+		{issuerOf("urn:bulletin:4"), treaty.Issuer{Prefix: "urn:bulletin:", Class: 1}},
+		{issuerOf("https://a.example/b/4"), treaty.Issuer{Prefix: "https://a.example/b/"}},
+		{issuerOf("urn:bulletin:county:2027/4"), treaty.Issuer{Prefix: "urn:bulletin:county:", Class: 1}},
+		{issuerOf("county 4"), treaty.Issuer{Prefix: "county 4"}},
+		{tr.Grain, 64 * time.Second},
 		{tr.MayRule("road", "norvale", "officer"), true},
 		{tr.MayRule("road", "norvale", "responder"), false},
 		{tr.MayRule("road", "tessaly", "chief-engineer"), false},

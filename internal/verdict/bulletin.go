@@ -56,7 +56,7 @@ func (j *Judge) countBulletins() {
 	for rest := j.tellings; len(rest) > 0; {
 		run, rest = j.cut(rest, sameMessage)
 		i := j.earliestTelling(run)
-		issuer := j.terms.IssuerOf(j.claims[i].Ref)
+		issuer, _ := j.terms.IssuerOf(j.claims[i].Ref)
 		j.inputs[i].Class = int8(issuer.Class)
 		j.notes[i].network, j.notes[i].confidence = 0, 100
 		j.notes[i].classify(issuer.Class, j.terms)

@@ -57,7 +57,7 @@ func largeFact(n int, change func(int, *verdict.Claim)) []verdict.Claim {
 }
 
 func TestLargeFacts(t *testing.T) {
-	p := verdict.NewPolicy(exampleTreaty(t), nil, stormOrder(), "")
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	for _, shape := range shapes {
 		if v := new(verdict.Judge).Decide(p, "bridge/1", "status", largeFact(50_000, shape.change), largeID); v.Rule != shape.want {
 			t.Errorf("%s: decided by %v, want %v", shape.name, v.Rule, shape.want)
@@ -69,7 +69,7 @@ func BenchmarkLargeFact(b *testing.B) {
 	const n = 500_000
 	for _, shape := range shapes {
 		b.Run(shape.name, func(b *testing.B) {
-			p, claims := verdict.NewPolicy(exampleTreaty(b), nil, stormOrder(), ""), largeFact(n, shape.change)
+			p, claims := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(b), Order: stormOrder()}), largeFact(n, shape.change)
 			var judge verdict.Judge
 			judge.Decide(p, "bridge/1", "status", claims, largeID)
 			for b.Loop() {

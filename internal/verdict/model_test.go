@@ -45,7 +45,7 @@ func TestAgreesWithTheDrillsModel(t *testing.T) {
 		if len(kept) == 0 {
 			return nil
 		}
-		got := decide(&sharedJudge, verdict.NewPolicy(w.policy.Treaty, nil, w.policy.Order, ""), kept)
+		got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Order: w.policy.Order}), kept)
 		want := (&check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}).Decide(held)
 		if got.Rule.String() != want.Rule || got.Value != want.Value || got.Rank > 0 != want.Escalated {
 			return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, escalated %t", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Escalated)

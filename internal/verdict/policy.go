@@ -14,12 +14,28 @@ import (
 // A Source is one enrolled source of one network.
 type Source struct{ Network, Name string }
 
-// A Policy is everything besides claims that a verdict depends on. It is
-// immutable, and safe for concurrent use.
+// RuleVersion numbers the rule of docs/verdict.md. It is part of every policy's
+// version. Release 0.1.0 had rule 1.
+const RuleVersion = 2
+
+// A Basis is everything besides claims that a verdict depends on.
+type Basis struct {
+	Treaty *treaty.Treaty // in force; with none, no level is mapped
+	// Earlier are the treaties that were in force before it, oldest first. They
+	// give former members their last classes.
+	Earlier []*treaty.Treaty
+	// Revoked are the sources whose past counts for nothing. A retired source is not among them.
+	Revoked []Source
+	// Overdrawn are the networks that have signed more than the others will hold.
+	// Which of their sources are revoked is then unknown, and is not read.
+	Overdrawn []string
+	Order     *timeline.Order
+	Version   string // stands for all of the above, and for RuleVersion
+}
+
+// A Policy is a Basis made ready for judging. It is immutable, and safe for concurrent use.
 type Policy struct {
-	Treaty  *treaty.Treaty // nil before any
-	Order   *timeline.Order
-	Version string
+	Basis
 
 	terms   *treaty.Treaty // Treaty, or one with no members
 	revoked map[Source]bool
@@ -29,14 +45,16 @@ type Policy struct {
 	standings atomic.Pointer[standings]
 }
 
-// NewPolicy returns a policy. With no treaty, no level is mapped.
-func NewPolicy(t *treaty.Treaty, revoked []Source, order *timeline.Order, version string) *Policy {
-	p := &Policy{Treaty: t, Order: order, Version: version, terms: t, revoked: map[Source]bool{}}
-	if t == nil {
-		p.terms = &treaty.Treaty{}
+// NewPolicy returns a policy. It keeps the basis's lists, which must not change.
+func NewPolicy(b Basis) *Policy {
+	p := &Policy{Basis: b, terms: b.Treaty, revoked: map[Source]bool{}}
+	if b.Treaty == nil {
+		p.terms = &treaty.Treaty{Grain: treaty.DefaultGrain}
 	}
-	for _, s := range revoked {
-		p.revoked[s] = true
+	for _, s := range b.Revoked {
+		if !slices.Contains(b.Overdrawn, s.Network) {
+			p.revoked[s] = true
+		}
 	}
 	p.standings.Store(new(standings))
 	return p
@@ -44,7 +62,13 @@ func NewPolicy(t *treaty.Treaty, revoked []Source, order *timeline.Order, versio
 
 // SameButTime reports whether two policies differ at most in their crossings.
 func (p *Policy) SameButTime(q *Policy) bool {
-	return reflect.DeepEqual(p.Treaty, q.Treaty) && maps.Equal(p.revoked, q.revoked)
+	return reflect.DeepEqual(p.Treaty, q.Treaty) && reflect.DeepEqual(p.Earlier, q.Earlier) &&
+		maps.Equal(p.revoked, q.revoked) && slices.Equal(p.Overdrawn, q.Overdrawn)
+}
+
+// Rule returns the rule for a fact, with which to read its values.
+func (p *Policy) Rule(thing, attribute string) *treaty.Rule {
+	return p.terms.Rule(record.KindOf(thing), attribute)
 }
 
 // ClassName returns the name of an Input's class, or "" for NoClass.
@@ -103,7 +127,13 @@ func (p *Policy) standing(t *record.Teller) standing {
 	return s
 }
 
-// WithTreaty returns the policy as it would be under another treaty.
+// WithTreaty returns the policy as it would be with another treaty in force,
+// after those of lower versions.
 func (p *Policy) WithTreaty(t *treaty.Treaty, version string) *Policy {
-	return NewPolicy(t, slices.Collect(maps.Keys(p.revoked)), p.Order, version)
+	b := p.Basis
+	b.Treaty, b.Version = t, version
+	b.Earlier = slices.DeleteFunc(append(slices.Clone(p.Earlier), p.Treaty), func(e *treaty.Treaty) bool {
+		return e == nil || e.Version >= t.Version
+	})
+	return NewPolicy(b)
 }

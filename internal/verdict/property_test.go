@@ -45,7 +45,7 @@ func eachWorld(t *testing.T, property func(w *world, records []record.Record) er
 		if w.IntN(8) == 0 {
 			e.Caps = append(e.Caps, timeline.Cap{Era: era(), At: 600_000})
 		}
-		w.policy = verdict.NewPolicy(terms, []verdict.Source{{Network: "tessaly", Name: "s0"}}, timeline.NewOrder(e), "")
+		w.policy = verdict.NewPolicy(verdict.Basis{Treaty: terms, Revoked: []verdict.Source{{Network: "tessaly", Name: "s0"}}, Order: timeline.NewOrder(e)})
 		var records []record.Record
 		for range 1 + w.IntN(pick(w, 4, 12, 60)) {
 			records = append(records, w.record(records))
@@ -279,7 +279,7 @@ func TestEveryVerdictIsWellFormed(t *testing.T) {
 // bulletins muster, they cannot settle a fact against one top-level report of
 // the same time, not even by giving each a slightly different number.
 func TestAFloodOfWeakSourcesCannotWin(t *testing.T) {
-	p := verdict.NewPolicy(exampleTreaty(t), nil, stormOrder(), "")
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	for seed := range uint64(300) {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 0))}
 		r := record.Record{Thing: "road/1", Attribute: "x", Stamp: record.Stamp{Era: 1, Earliest: 0, Latest: 40},
@@ -304,7 +304,7 @@ func TestAFloodOfWeakSourcesCannotWin(t *testing.T) {
 // Two equal reports settle on the higher if they agree, and are otherwise
 // contested and show the higher. Rationals say which.
 func TestNumbersAreExact(t *testing.T) {
-	p := verdict.NewPolicy(exampleTreaty(t), nil, nil, "")
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)})
 	w := &world{Rand: rand.New(rand.NewPCG(1, 0))}
 	number := func() record.Value {
 		size := pick[int64](w, 2, 12, 110, 1e9, 1e18)
@@ -335,7 +335,7 @@ func TestNumbersAreExact(t *testing.T) {
 
 func TestWithoutATreatyNothingCounts(t *testing.T) {
 	eachWorld(t, func(_ *world, records []record.Record) error {
-		if v := decide(&sharedJudge, verdict.NewPolicy(nil, nil, nil, ""), records); v.Status != verdict.Unknown && v.Status != verdict.Hearsay {
+		if v := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{}), records); v.Status != verdict.Unknown && v.Status != verdict.Hearsay {
 			return fmt.Errorf("verdict %+v", v)
 		}
 		return nil
@@ -344,11 +344,11 @@ func TestWithoutATreatyNothingCounts(t *testing.T) {
 
 func TestSameButTime(t *testing.T) {
 	a, b := verdict.Source{Network: "n", Name: "a"}, verdict.Source{Network: "n", Name: "b"}
-	p := verdict.NewPolicy(exampleTreaty(t), []verdict.Source{a, b}, nil, "1")
-	if !p.SameButTime(verdict.NewPolicy(exampleTreaty(t), []verdict.Source{b, a}, stormOrder(), "2")) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Revoked: []verdict.Source{a, b}, Version: "1"})
+	if !p.SameButTime(verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Revoked: []verdict.Source{b, a}, Order: stormOrder(), Version: "2"})) {
 		t.Error("crossings alone made policies differ")
 	}
-	if p.SameButTime(verdict.NewPolicy(p.Treaty, []verdict.Source{a}, nil, "1")) || p.SameButTime(p.WithTreaty(exampleTreaty(t, "10m", "9m"), "1")) {
+	if p.SameButTime(verdict.NewPolicy(verdict.Basis{Treaty: p.Treaty, Revoked: []verdict.Source{a}, Version: "1"})) || p.SameButTime(p.WithTreaty(exampleTreaty(t, "10m", "9m"), "1")) {
 		t.Error("another treaty or revocation went unnoticed")
 	}
 }

@@ -143,7 +143,7 @@ func parseStamp(word string) record.Stamp {
 }
 
 func (s *script) decide() string {
-	p := verdict.NewPolicy(exampleTreaty(s.t), s.revoked, timeline.NewOrder(s.evidence), "")
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(s.t), Revoked: s.revoked, Order: timeline.NewOrder(s.evidence)})
 	v := decide(new(verdict.Judge), p, s.records)
 	lines := []string{fmt.Sprintf("%v, %v, rank %d. %s", v.Status, v.Rule, v.Rank, v.Sentence())}
 	for i, in := range v.Inputs {

@@ -142,7 +142,7 @@ func TestStormAccuracy(t *testing.T) {
 	scores := make([][]score, *stormSeeds)
 	var policies []*verdict.Policy
 	for _, v := range tried {
-		policies = append(policies, verdict.NewPolicy(exampleTreaty(t, v[1:]...), nil, stormOrder(), ""))
+		policies = append(policies, verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t, v[1:]...), Order: stormOrder()}))
 	}
 	var wg sync.WaitGroup
 	for seed := range scores {
@@ -181,7 +181,7 @@ func BenchmarkStorm(b *testing.B) {
 			chosen := slices.DeleteFunc(slices.Clone(facts), func(f *stormFact) bool {
 				return name != "all" && strings.HasPrefix(f.attribute, "status") != (name == "status")
 			})
-			p := verdict.NewPolicy(exampleTreaty(b), nil, stormOrder(), "")
+			p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(b), Order: stormOrder()})
 			var judge verdict.Judge
 			claims := 0
 			b.ReportAllocs()
@@ -197,7 +197,7 @@ func BenchmarkStorm(b *testing.B) {
 }
 
 func TestDecideAllocatesNothing(t *testing.T) {
-	facts, p := stormFacts(1, 0.0002, true), verdict.NewPolicy(exampleTreaty(t), nil, stormOrder(), "")
+	facts, p := stormFacts(1, 0.0002, true), verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	var judge verdict.Judge
 	if n := testing.AllocsPerRun(3, func() {
 		for _, f := range facts {

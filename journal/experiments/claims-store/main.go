@@ -60,7 +60,7 @@ func main() {
 	claims := onPebble(blocks, records, probes)
 
 	before := heap()
-	policy := verdict.NewPolicy(nil, nil, nil, "1")
+	policy := verdict.NewPolicy(verdict.Basis{Version: "1"})
 	pic := picture.New(policy)
 	apply := cpu(records, func() {
 		for _, b := range blocks {

@@ -48,7 +48,7 @@ func main() {
 	only := flag.String("only", "", "run only this candidate")
 	flag.Parse()
 	terms := must(treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "a"}, {Name: "tessaly", RootKey: "b"}})))
-	policy := verdict.NewPolicy(terms, nil, nil, "1")
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: terms, Version: "1"})
 	blocks, records := pack(*share), float64(120_000_000 / *share)
 	dir := must(os.MkdirTemp("", "claims"))
 	defer func() { _ = os.RemoveAll(dir) }()

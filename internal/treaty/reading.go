@@ -1,0 +1,172 @@
+package treaty
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
+	"entente/internal/record"
+)
+
+// A Sense is what a value means under a rule.
+type Sense uint8
+
+// The senses.
+const (
+	NoValue  Sense = iota // null, or a kind of value from a later format
+	Hazard                // listed as one, or a number at or past hazard_at
+	Unlisted              // the rule cannot read it, so it is never taken for an all-clear
+	Clear                 // listed as clear, or any other number
+)
+
+// Warns reports whether a value of this sense stands against an all-clear.
+func (s Sense) Warns() bool { return s == Hazard || s == Unlisted }
+
+// A Reading is a value as a rule reads it. Readings of one value are ==.
+type Reading struct {
+	Value record.Value // in the treaty's own spelling, if it has one
+	Sense Sense
+
+	tier uint8
+	magnitude
+}
+
+// The tiers of caution, from the most cautious.
+const (
+	tierHazard = iota
+	tierHazardousNumber
+	tierUnlistedNumber
+	tierUnlistedText
+	tierUnlistedBool
+	tierNumber
+	tierClear
+	tierNone
+)
+
+// IsNumber reports whether the reading is on the rule's scale of numbers.
+func (x *Reading) IsNumber() bool { return x.tier == tierHazardousNumber || x.tier == tierNumber }
+
+// Compare orders readings from the most cautious. It is 0 only for equal ones.
+func (x *Reading) Compare(y *Reading) int {
+	if x.tier != y.tier {
+		return int(x.tier) - int(y.tier)
+	}
+	if x.tier == tierUnlistedText {
+		return strings.Compare(x.Value.Text, y.Value.Text)
+	}
+	return x.compare(y.magnitude)
+}
+
+// Sense returns what a value means, however it is spelt.
+func (r *Rule) Sense(v record.Value) Sense { return r.Read(v).Sense }
+
+// Read returns what the rule makes of a value.
+func (r *Rule) Read(v record.Value) Reading {
+	switch {
+	case v.Kind >= record.Withdrawn:
+		return Reading{Value: record.Value{Kind: record.Withdrawn}, tier: tierNone}
+	case v.Kind == record.Number && !r.listsNumerals:
+		return r.readNumber(v)
+	}
+	if i := slices.Index(r.Clear, v); i >= 0 {
+		return listed(v, Clear, i)
+	}
+	if i := slices.Index(r.Hazards, v); i >= 0 {
+		return listed(v, Hazard, i)
+	}
+	word := Fold(v.String())
+	if known, ok := r.words[word]; ok {
+		return known
+	}
+	switch v.Kind {
+	case record.Number:
+		return r.readNumber(v)
+	case record.Bool:
+		return Reading{v, Unlisted, tierUnlistedBool, magnitude{minor: -v.Mant}}
+	}
+	if r.Numeric {
+		if n, ok := numberIn(word); ok {
+			return r.readNumber(n)
+		}
+	}
+	return Reading{Value: v, Sense: Unlisted, tier: tierUnlistedText}
+}
+
+func listed(v record.Value, sense Sense, place int) Reading {
+	if sense == Hazard {
+		return Reading{v, sense, tierHazard, magnitude{major: int16(place)}}
+	}
+	return Reading{v, sense, tierClear, magnitude{major: int16(place)}}
+}
+
+func (r *Rule) readNumber(v record.Value) Reading {
+	m := r.magnitudeOf(v)
+	switch {
+	case r.HazardAt != nil && m.compare(r.hazardFrom) <= 0:
+		return Reading{v, Hazard, tierHazardousNumber, m}
+	case r.Worded:
+		return Reading{v, Unlisted, tierUnlistedNumber, m}
+	}
+	return Reading{v, Clear, tierNumber, m}
+}
+
+// prepare works out what Read needs. Where two listed values fold alike, other
+// spellings are read as the more cautious.
+func (r *Rule) prepare() {
+	r.words, r.listsNumerals = map[string]Reading{}, false
+	add := func(values []record.Value, sense Sense) {
+		for i, v := range slices.Backward(values) {
+			word := Fold(v.String())
+			_, isNumeral := numberIn(word)
+			r.words[word], r.listsNumerals = listed(v, sense, i), r.listsNumerals || isNumeral
+		}
+	}
+	add(r.Clear, Clear)
+	add(r.Hazards, Hazard)
+	if r.HazardAt != nil {
+		r.hazardFrom = r.magnitudeOf(*r.HazardAt)
+	}
+}
+
+// Fold returns the spelling that a text shares with all that differ from it only
+// in capitals, Unicode form, invisible characters, or the spaces, hyphens and
+// underscores between its words.
+func Fold(text string) string {
+	if !strings.ContainsFunc(text, func(c rune) bool { return c < 'a' || c > 'z' }) {
+		return text
+	}
+	folded := []rune(norm.NFKC.String(cases.Fold().String(norm.NFKC.String(strings.Map(visible, text)))))
+	for i := 1; i < len(folded)-1; i++ {
+		if c := folded[i]; (c == '_' || unicode.Is(unicode.Pd, c)) && unicode.IsLetter(folded[i-1]) && unicode.IsLetter(folded[i+1]) {
+			folded[i] = ' '
+		}
+	}
+	return strings.Join(strings.Fields(string(folded)), " ")
+}
+
+func visible(c rune) rune {
+	if !unicode.IsSpace(c) && unicode.In(c, unicode.Cc, unicode.Cf, unicode.Variation_Selector) {
+		return -1
+	}
+	return c
+}
+
+var numeral = regexp.MustCompile(`^(?:\+|([-−]))?0*([0-9]*)(?:\.([0-9]*))?(e[-+]?[0-9]+)?$`)
+
+// numberIn reads a folded text that is one decimal number, such as "+080.50".
+func numberIn(word string) (record.Value, bool) {
+	parts := numeral.FindStringSubmatch(word)
+	if parts == nil || !strings.ContainsAny(strings.TrimSuffix(word, parts[4]), "0123456789") {
+		return record.Value{}, false
+	}
+	n, err := record.ParseNumber(cmp.Or(parts[2], "0") + "." + parts[3] + "0" + parts[4])
+	if parts[1] != "" {
+		n.Mant = -n.Mant
+	}
+	return n, err == nil
+}
