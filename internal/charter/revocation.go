@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"entente/internal/timeline"
@@ -87,8 +88,14 @@ func (s *State) TokenRevoked(c trust.Claims) bool {
 // PolicyVersion digests all that a verdict depends on besides observations: the
 // rule, the treaty, the revocations and the crossings. Nothing in it says whose State it is.
 func (s *State) PolicyVersion(order *timeline.Order) string {
+	return s.PolicyVersionOf(verdict.RuleVersion, order)
+}
+
+// PolicyVersionOf is PolicyVersion for any version of the rule, such as the one
+// that an old evidence bundle was judged under.
+func (s *State) PolicyVersionOf(rule int, order *timeline.Order) string {
 	crossings := order.Digest()
-	sum := sha256.Sum256(wire.MustMarshal([]any{"entente policy 1", verdict.RuleVersion, s.TreatyDigest(), s.digest[:], crossings[:]}))
+	sum := sha256.Sum256(wire.MustMarshal([]any{"entente policy " + strconv.Itoa(rule), s.TreatyDigest(), s.digest[:], crossings[:]}))
 	return hex.EncodeToString(sum[:16])
 }
 

@@ -16,7 +16,7 @@ type Source struct{ Network, Name string }
 
 // RuleVersion numbers the rule of docs/verdict.md. It is part of every policy's
 // version. Release 0.1.0 had rule 1.
-const RuleVersion = 2
+const RuleVersion = 1
 
 // A Basis is everything besides claims that a verdict depends on.
 type Basis struct {
