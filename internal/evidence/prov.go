@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/url"
 	"strings"
@@ -64,11 +63,11 @@ func (d Document) derive(entity, from, how string) {
 func (c *Case) Prov() Document {
 	d := Document{"prefix": {"entente": "urn:entente:"}}
 	observations := c.Observations()
-	known := map[reference][]string{}
+	known := map[record.Reference][]string{}
 	for i := range observations {
 		o := &observations[i]
 		id := observationName(o.ID)
-		for _, ref := range []reference{{ID: o.ID.String()}, {Network: o.Network, Source: o.Source, Boot: o.Boot, Seq: o.Seq}} {
+		for _, ref := range []record.Reference{byID(o.ID), {Network: o.Network, Source: o.Source, Boot: o.Boot, Seq: o.Seq}} {
 			known[ref] = append(known[ref], id)
 		}
 		d.add("entity", id, describe(o))
@@ -136,44 +135,24 @@ func (d Document) source(p *answer.Provenance) string {
 	return source
 }
 
-// A reference names an observation by its id, or else by who said it.
-type reference struct {
-	ID                    string `json:"-"`
-	Network, Source, Boot string
-	Seq                   uint64
-}
-
-// references reads a repeats or cites: one reference or a list. Anything else,
-// which only another network's store can have let in, gives none.
-func references(raw json.RawMessage) (refs []reference) {
-	var list []json.RawMessage
-	if json.Unmarshal(raw, &list) != nil {
-		list = []json.RawMessage{raw}
-	}
-	for _, item := range list {
-		if ref := (reference{}); json.Unmarshal(item, &ref.ID) == nil || json.Unmarshal(item, &ref) == nil {
-			refs = append(refs, ref)
-		}
-	}
-	return refs
-}
+func byID(id record.ID) record.Reference { return record.Reference{Text: id.String(), ID: id} }
 
 // resolve returns the entities that a reference names, adding one if it leads outside the case.
-func (d Document) resolve(ref reference, known map[reference][]string) []string {
+func (d Document) resolve(ref record.Reference, known map[record.Reference][]string) []string {
 	if ids := known[ref]; ids != nil {
 		return ids
 	}
-	id, label := name("citation", ref.ID), ref.ID
-	if ref.ID == "" {
+	id, label := name("citation", ref.Text), ref.Text
+	if ref.Text == "" {
 		id, label = name("report", ref.Network, ref.Source, ref.Boot, fmt.Sprint(ref.Seq)), ref.Source
 	}
 	d.add("entity", id, attributes{"prov:label": label})
 	return []string{id}
 }
 
-func (d Document) lineage(p *answer.Provenance, known map[reference][]string) {
+func (d Document) lineage(p *answer.Provenance, known map[record.Reference][]string) {
 	id := observationName(p.ID)
-	for _, ref := range references(p.Repeats) {
+	for _, ref := range record.References(p.Repeats) {
 		for _, original := range d.resolve(ref, known) {
 			d.derive(id, original, "prov:Quotation")
 		}
@@ -183,10 +162,10 @@ func (d Document) lineage(p *answer.Provenance, known map[reference][]string) {
 		d.add("entity", bulletin, attributes{"prov:type": qualified("entente:Bulletin"), "prov:label": p.Bulletin})
 		d.derive(id, bulletin, "prov:PrimarySource")
 	}
-	influences := references(p.Cites)
+	influences := record.References(p.Cites)
 	if p.Ruling != nil {
 		for _, weighed := range p.Ruling.Weighed {
-			influences = append(influences, reference{ID: weighed.String()})
+			influences = append(influences, byID(weighed))
 		}
 	}
 	for _, ref := range influences {

@@ -23,13 +23,7 @@ type entry struct {
 type names map[record.Partition][]string
 
 // Share keeps each store from being sent the names of all the others.
-func (all names) Share(parts []record.Partition) names {
-	share := make(names, len(parts))
-	for _, p := range parts {
-		share[p] = all[p]
-	}
-	return share
-}
+func (all names) Share(parts []record.Partition) names { return store.ShareOf(all, parts) }
 
 // lookUp returns every entry of the things named.
 var lookUp = store.Query[names, []entry]{

@@ -1,0 +1,157 @@
+// Package homeonly decides which observations would give a home-only report away,
+// and so must stay at home with it: those that repeat, cite, withdraw or rule on one.
+package homeonly
+
+import (
+	"encoding/json"
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// Refers reports whether a shareable record speaks of others. No other can give one away.
+func Refers(r *record.Record) bool {
+	e := r.Extra
+	return !r.HomeOnly && (r.Value.Kind == record.Withdrawn || e != nil && (e.Repeats != "" || e.Cites != "" || e.Ruling != ""))
+}
+
+// MayReveal reports whether a record that Refers could give away a report of one
+// of some sources. It spares most records a look at their thing's history.
+func MayReveal(r *record.Record, sources map[string]bool) bool {
+	if len(sources) == 0 {
+		return false
+	}
+	return sources[r.Teller.Source] || r.Extra != nil && (r.Extra.Ruling != "" || r.Extra.Bulletin != "") ||
+		slices.ContainsFunc(referencesOf(r), func(ref record.Reference) bool {
+			return ref.ID != record.ID{} || ref.Network == r.Teller.Network && sources[ref.Source]
+		})
+}
+
+func referencesOf(r *record.Record) []record.Reference {
+	if r.Extra == nil {
+		return nil
+	}
+	return append(record.References(json.RawMessage(r.Extra.Repeats)), record.References(json.RawMessage(r.Extra.Cites))...)
+}
+
+// A presence says in which lanes something occurs.
+type presence struct{ home, shared bool }
+
+func note[K comparable](in map[K]presence, key K, r *record.Record) {
+	p := in[key]
+	in[key] = presence{p.home || r.HomeOnly, p.shared || !r.HomeOnly}
+}
+
+func (p presence) onlyHome() bool { return p.home && !p.shared }
+
+// A speaker is one source, or with no name every teller of a bulletin, on one attribute or on all.
+type speaker struct{ network, source, attribute string }
+
+// A Thing is the records of one thing. The zero value has none.
+type Thing struct {
+	ids     map[record.ID]presence
+	reports map[record.Reference]presence
+	sources map[speaker]presence // on any attribute
+	claims  map[speaker]presence // withdrawals aside
+	values  map[string]*Values   // by attribute
+}
+
+// Add takes in a record, of any network.
+func (t *Thing) Add(r *record.Record) {
+	if t.ids == nil {
+		*t = Thing{map[record.ID]presence{}, map[record.Reference]presence{}, map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}}
+	}
+	by := r.Teller
+	note(t.ids, r.ID(), r)
+	note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
+	note(t.sources, speaker{network: by.Network, source: by.Source}, r)
+	if r.Value.Kind != record.Withdrawn {
+		note(t.claims, claimant(r), r)
+	}
+	if t.values[r.Attribute] == nil {
+		t.values[r.Attribute] = new(Values)
+	}
+	t.values[r.Attribute].Add(r.Value, r.HomeOnly)
+}
+
+// claimant returns whose claim a record makes or withdraws. Any teller can withdraw a bulletin.
+func claimant(r *record.Record) speaker {
+	if r.Extra != nil && r.Extra.Bulletin != "" {
+		return speaker{attribute: r.Attribute}
+	}
+	return speaker{r.Teller.Network, r.Teller.Source, r.Attribute}
+}
+
+// Admit adds a batch's records, marking as home-only those that would give a
+// home-only one away. It returns their indexes.
+func (t *Thing) Admit(batch []record.Record, policy *verdict.Policy) (kept []int) {
+	for i := range batch {
+		if !Refers(&batch[i]) {
+			t.Add(&batch[i])
+		}
+	}
+	for i := range batch {
+		if r := &batch[i]; Refers(r) {
+			if r.HomeOnly = t.keeps(r, policy.Scale(r.Thing, r.Attribute)); r.HomeOnly {
+				kept = append(kept, i)
+			}
+			t.Add(r)
+		}
+	}
+	return kept
+}
+
+// keeps reports whether a record must be saved as home-only. One that is already
+// held stays as it was saved, since being home-only is part of its id.
+func (t *Thing) keeps(r *record.Record, scale verdict.Scale) bool {
+	kept := *r
+	kept.HomeOnly = true
+	switch {
+	case t.ids[r.ID()].shared:
+		return false
+	case t.ids[kept.ID()].home, slices.ContainsFunc(referencesOf(r), t.isHome):
+		return true
+	case r.Value.Kind == record.Withdrawn && t.claims[claimant(r)].onlyHome():
+		return true
+	case r.Extra == nil || r.Extra.Ruling == "":
+		return false
+	}
+	weighed, _ := record.Weighed(r.Extra.Ruling)
+	return slices.ContainsFunc(weighed, func(id record.ID) bool { return t.ids[id].home }) ||
+		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].Private(r.Value, scale)
+}
+
+// isHome reports whether a reference names a home-only report. One that has yet to
+// arrive is taken to be like all that its source has said of the thing.
+func (t *Thing) isHome(ref record.Reference) bool {
+	if ref.ID != (record.ID{}) {
+		return t.ids[ref.ID].home
+	}
+	if p, held := t.reports[ref]; held {
+		return p.home
+	}
+	return t.sources[speaker{network: ref.Network, source: ref.Source}].onlyHome()
+}
+
+// Values are those reported on one fact. The zero value, and nil, have none.
+type Values struct{ home, shared []record.Value }
+
+// Add takes in the value of a report.
+func (v *Values) Add(value record.Value, homeOnly bool) {
+	if homeOnly {
+		v.home = append(v.home, value)
+	} else {
+		v.shared = append(v.shared, value)
+	}
+}
+
+// Private reports whether a ruling for a value may have it from home-only reports
+// alone. A value that the treaty does not list may be one of theirs, reworded.
+func (v *Values) Private(value record.Value, scale verdict.Scale) bool {
+	if v == nil || len(v.home) == 0 || slices.Contains(v.shared, value) {
+		return false
+	}
+	return len(v.shared) == 0 || !scale.Listed(value) ||
+		slices.ContainsFunc(v.home, func(said record.Value) bool { return scale.Agrees(said, value) })
+}
