@@ -11,5 +11,13 @@ import (
 // One with an Extra is no report, but a notice that the bulletin before it has been
 // overtaken; see docs/api.md.
 func (c *Client) Reported(ctx context.Context, boot string, first, last int, yield func([]Record) error) error {
-	return c.frames(ctx, "/v1/reported", url.Values{"boot": {boot}, "first": {strconv.Itoa(first)}, "last": {strconv.Itoa(last)}}, yield)
+	return c.Recall(ctx, boot, "", first, last, yield)
+}
+
+// Recall is Reported for the feed of an issuer, which may be "self". Its notices give
+// the issuer's newest bulletin, whoever told it, and say if another witness has
+// since said otherwise.
+func (c *Client) Recall(ctx context.Context, boot, issuer string, first, last int, yield func([]Record) error) error {
+	query := url.Values{"boot": {boot}, "issuer": {issuer}, "first": {strconv.Itoa(first)}, "last": {strconv.Itoa(last)}}
+	return c.frames(ctx, "/v1/reported", query, yield)
 }

@@ -5,17 +5,20 @@ import (
 	"net/http"
 
 	"entente/internal/intake"
+	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/trust"
 )
 
 type reportedQuery struct {
-	Boot  string `query:"boot" required:"true"`
-	First int    `query:"first" default:"0" minimum:"0" maximum:"255" doc:"The first partition."`
-	Last  int    `query:"last" default:"255" minimum:"0" maximum:"255" doc:"The last partition."`
+	Boot   string `query:"boot" required:"true"`
+	Issuer string `query:"issuer" maxLength:"256" doc:"The start of the feed's bulletins, or self. It adds the notices that an import needs."`
+	First  int    `query:"first" default:"0" minimum:"0" maximum:"255" doc:"The first partition."`
+	Last   int    `query:"last" default:"255" minimum:"0" maximum:"255" doc:"The last partition."`
 }
 
-// A source may not read the picture, but it may be reminded of its own words.
+// A source may not read the picture, but it may be reminded of its own words,
+// and of those of an outside body for which it speaks.
 func (s *Server) routeReported() {
 	routeStream(s, "GET /v1/reported", Sources, "Stream the caller's own last report on each fact", s.reported, intake.RowsType)
 }
@@ -33,5 +36,10 @@ func (s *Server) reported(ctx context.Context, out *stream, in *reportedQuery) e
 	}
 	source := ctx.Value(claimsKey{}).(trust.Claims)
 	teller := record.Intern(s.Identity.Network, source.Name, in.Boot, source.Authority, source.Level)
-	return out.frames(func(yield func([]record.Record) error) error { return s.reader.Reported(ctx, teller, parts, yield) })
+	now, err := s.Keeper.Now(ctx)
+	if err != nil {
+		return err
+	}
+	recall := picture.Recall{Teller: teller, Issuer: in.Issuer, Era: now.Era}
+	return out.frames(func(yield func([]record.Record) error) error { return s.reader.Reported(ctx, recall, parts, yield) })
 }

@@ -4,72 +4,233 @@ import (
 	"cmp"
 	"strings"
 
+	"entente/internal/answer"
 	"entente/internal/record"
+	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
 
-// Reported returns a teller's highest-numbered claim on each fact, in no order,
-// as records without their Extra. No verdict is needed, so none is settled.
-//
-// If the claim is a bulletin, and another teller has told its issuer's saying
-// something else since, a notice follows it: a withdrawal with the times of that
-// telling, whose Extra holds only the issuer.
-func (p *Partition) Reported(teller *record.Teller) []record.Record {
+// A Recall asks what a feed has said.
+type Recall struct {
+	Teller *record.Teller // its boot names the feed
+	Issuer string         // the start of the feed's bulletins, answer.SelfIssuer, or "" if not known
+	Era    record.Era     // of the teller's network, onto which other networks' stamps are put
+}
+
+// Reported returns, for each fact on which the feed has spoken, the teller's
+// highest-numbered claim as a record without its Extra, and then the notices that
+// docs/api.md lists. No verdict is needed, so none is settled.
+func (p *Partition) Reported(ask Recall) []record.Record {
+	r := recall{Recall: ask, policy: p.Policy()}
+	r.class, _ = r.policy.Counts(ask.Teller)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var reported []record.Record
 	for id := range p.facts.used {
-		f := p.facts.at(id)
-		var last *claim
+		f, spoken := p.facts.at(id), false
 		for c := range p.claimsOf(f) {
-			if c.teller == teller.Index && (last == nil || p.numbers(c).seq > p.numbers(last).seq) {
-				last = c
-			}
+			spoken = spoken || record.TellerAt(c.teller).Boot == ask.Teller.Boot
 		}
-		if last == nil {
+		if !spoken {
 			continue
 		}
-		key, s, n := p.key(f), &p.shapes[last.shape], p.numbers(last)
-		reported = append(reported, record.Record{
-			Thing: key.Thing, Attribute: key.Attribute, Teller: teller, Seq: n.seq, Value: p.value(s.kind, n.mant, s.exp),
-			ObservedAt: p.extra(last).reading, Confidence: s.confidence, HomeOnly: s.marks&isHomeOnly != 0,
-			Stamp: record.Stamp{Era: s.era, Earliest: last.earliest, Latest: last.latest},
-		})
-		if s.lineage == verdict.Bulletin && p.countClaims(f) > 1 {
-			reported = p.appendNotice(reported, f, last)
+		r.words = r.words[:0]
+		for c := range p.claimsOf(f) {
+			r.words = append(r.words, recalled{})
+			w := &r.words[len(r.words)-1]
+			s, _ := p.unpack(c, &w.Claim)
+			w.homeOnly = s.marks&isHomeOnly != 0
+		}
+		r.fact(p.key(f))
+	}
+	return r.rows
+}
+
+type recalled struct {
+	verdict.Claim
+	homeOnly bool
+}
+
+type recall struct {
+	Recall
+	policy *verdict.Policy
+	class  int8       // the teller's
+	words  []recalled // the claims on one fact
+	rows   []record.Record
+}
+
+func (r *recall) fact(key answer.Key) {
+	var own *recalled
+	for i := range r.words {
+		if w := &r.words[i]; w.Teller == r.Teller && (own == nil || w.Seq > own.Seq) {
+			own = w
 		}
 	}
-	return reported
-}
-
-func (p *Partition) appendNotice(reported []record.Record, f *fact, own *claim) []record.Record {
-	name := p.bulletin(own)
-	issuer := name[:strings.LastIndexAny(name, ":/")+1]
-	newest := own
-	for c := range p.claimsOf(f) {
-		if c.teller != own.teller && p.shapes[c.shape].lineage == verdict.Bulletin && strings.HasPrefix(p.bulletin(c), issuer) &&
-			cmp.Or(cmp.Compare(p.toldAt(c), p.toldAt(newest)), cmp.Compare(p.endMS(c), p.endMS(newest))) >= 0 {
-			newest = c
+	if own != nil {
+		r.add(key, own, own.homeOnly, nil)
+		if len(r.words) == 1 {
+			return
 		}
 	}
-	notice, s := reported[len(reported)-1], &p.shapes[newest.shape]
-	if issuer == "" || p.value(s.kind, p.numbers(newest).mant, s.exp) == notice.Value {
-		return reported
+	if r.Issuer == "" {
+		r.overtaken(key, own)
+		return
 	}
-	notice.Value, notice.Extra = record.Value{Kind: record.Withdrawn}, &record.Extra{Bulletin: issuer}
-	notice.ObservedAt, notice.Stamp = p.toldAt(newest), record.Stamp{Era: s.era, Earliest: newest.earliest, Latest: newest.latest}
-	return append(reported, notice)
+	last := own
+	if newest, by := r.newest(r.Issuer); newest != nil {
+		r.add(key, newest, r.keptHome(), &record.Extra{Note: by, Bulletin: newest.Ref})
+		last = newest
+	} else if own != nil {
+		r.rows[len(r.rows)-1].HomeOnly = r.keptHome()
+	}
+	if last == nil {
+		return
+	}
+	if contradicted, onlyAtHome := r.contradicted(last); contradicted {
+		notice := *last
+		notice.Value = record.Value{Kind: record.Withdrawn}
+		r.add(key, &notice, onlyAtHome, &record.Extra{Note: answer.Contradicted})
+	}
 }
 
-// toldAt returns a claim's own reading, or else its stamp's label, in Unix
-// microseconds. That proves no order, but only prompts a teller to speak again.
-func (p *Partition) toldAt(c *claim) int64 {
-	if reading := p.extra(c).reading; reading != record.NoReading {
-		return reading
+// overtaken adds the one notice that a caller gets if it names no issuer.
+func (r *recall) overtaken(key answer.Key, own *recalled) {
+	if own == nil || own.Lineage != verdict.Bulletin {
+		return
 	}
-	return 1000 * p.endMS(c)
+	issuer := own.Ref[:strings.LastIndexAny(own.Ref, ":/")+1]
+	if newest, _ := r.newest(issuer); issuer != "" && newest != nil && newest.Value != own.Value {
+		notice := *newest
+		notice.Seq, notice.Value = own.Seq, record.Value{Kind: record.Withdrawn}
+		r.add(key, &notice, own.homeOnly, &record.Extra{Bulletin: issuer})
+	}
 }
 
-func (p *Partition) endMS(c *claim) int64 {
-	return labelMS(record.Stamp{Era: p.shapes[c.shape].era, Latest: c.latest})
+// add writes a claim under the caller's name, so that it learns nobody else's.
+func (r *recall) add(key answer.Key, w *recalled, homeOnly bool, notice *record.Extra) {
+	r.rows = append(r.rows, record.Record{
+		Thing: key.Thing, Attribute: key.Attribute, Teller: r.Teller, Seq: w.Seq, Value: w.Value,
+		ObservedAt: w.Reading, Confidence: w.Confidence, HomeOnly: homeOnly, Stamp: r.stampAtHome(w), Extra: notice,
+	})
+}
+
+// newest returns the issuer's newest bulletin and who told it, if the feed has told any.
+func (r *recall) newest(issuer string) (newest *recalled, by string) {
+	var lesser *recalled
+	inFeed := false
+	for i := 0; i < len(r.words) && issuer != answer.SelfIssuer; i++ {
+		w := &r.words[i]
+		class, counts := r.policy.Counts(w.Teller)
+		// A source may not read the picture: only its colleagues' home-only tellings are its business.
+		if w.Lineage != verdict.Bulletin || !strings.HasPrefix(w.Ref, issuer) ||
+			w.Teller != r.Teller && (!counts || w.homeOnly && w.Teller.Authority != r.Teller.Authority) {
+			continue
+		}
+		sameFeed := w.Teller.Boot == r.Teller.Boot
+		inFeed = inFeed || sameFeed
+		if class >= r.class && r.newer(w, newest) {
+			newest = w
+		} else if class < r.class && sameFeed && r.newer(w, lesser) {
+			lesser = w
+		}
+	}
+	switch {
+	case !inFeed:
+		return nil, ""
+	case newest == nil:
+		return lesser, answer.ToldByLesser
+	case newest.Teller == r.Teller:
+		return newest, answer.ToldByCaller
+	case newest.Teller.Boot == r.Teller.Boot:
+		return newest, answer.ToldByPeer
+	}
+	return newest, answer.ToldAside
+}
+
+// newer orders two of an issuer's bulletins. Where nothing proves an order it goes
+// by labels, which only decides whether a teller is prompted to speak again.
+func (r *recall) newer(y, x *recalled) bool {
+	if x == nil {
+		return true
+	}
+	if y.Ref != x.Ref {
+		if follows := r.follows(y, x); follows || r.follows(x, y) {
+			return follows
+		}
+		if c := cmp.Compare(labelMS(r.stampAtHome(y)), labelMS(r.stampAtHome(x))); c != 0 {
+			return c > 0
+		}
+	}
+	if (y.Teller == r.Teller) != (x.Teller == r.Teller) {
+		return y.Teller == r.Teller
+	}
+	return cmp.Or(record.CompareTellers(y.Teller, x.Teller), cmp.Compare(y.Seq, x.Seq)) > 0
+}
+
+// follows reports whether y is provably later than x or, failing any proof, a later edition.
+func (r *recall) follows(y, x *recalled) bool {
+	if later := r.later(y, x); later || r.later(x, y) {
+		return later
+	}
+	if y.Lineage != verdict.Bulletin || x.Lineage != verdict.Bulletin {
+		return false
+	}
+	edition, ok := record.EditionOf(y.Ref)
+	old, alsoOK := record.EditionOf(x.Ref)
+	return ok && alsoOK && edition.Revises(old)
+}
+
+func (r *recall) later(y, x *recalled) bool {
+	floor, ok := r.floor(y, y.Stamp.Earliest, timeline.EraKey{Network: x.Teller.Network, Era: x.Stamp.Era})
+	return ok && floor > int64(x.Stamp.Latest)*timeline.TickMS
+}
+
+func (r *recall) floor(w *recalled, tick int32, to timeline.EraKey) (ms int64, ok bool) {
+	if tick == record.NoEarliest {
+		return 0, false
+	}
+	return r.policy.Order.Floor(timeline.EraKey{Network: w.Teller.Network, Era: w.Stamp.Era}, int64(tick)*timeline.TickMS, to)
+}
+
+// stampAtHome gives another network's bounds as the least that the caller's
+// timeline can have read at each, so that no foreign wall clock is believed.
+func (r *recall) stampAtHome(w *recalled) record.Stamp {
+	if w.Teller.Network == r.Teller.Network {
+		return w.Stamp
+	}
+	atHome := func(tick int32) int32 {
+		if ms, ok := r.floor(w, tick, timeline.EraKey{Network: r.Teller.Network, Era: r.Era}); ok {
+			return timeline.TickAtOrBefore(ms)
+		}
+		return record.NoEarliest
+	}
+	return record.Stamp{Era: r.Era, Earliest: atHome(w.Stamp.Earliest), Latest: max(atHome(w.Stamp.Latest), record.NoEarliest+1)}
+}
+
+// keptHome reports whether nothing that the feed has said on the fact may leave the network.
+func (r *recall) keptHome() bool {
+	for i := range r.words {
+		if w := &r.words[i]; w.Teller.Boot == r.Teller.Boot && !w.homeOnly {
+			return false
+		}
+	}
+	return true
+}
+
+// contradicted reports whether any witness has said something other than the feed's
+// last word, and not before it. A ruling is no witness: an answer would only reopen it.
+func (r *recall) contradicted(last *recalled) (contradicted, onlyAtHome bool) {
+	for i := range r.words {
+		w := &r.words[i]
+		bulletin := w.Lineage == verdict.Bulletin
+		if !bulletin && (w.Lineage != verdict.FirstHand || w.Teller.Session == r.Teller.Session) ||
+			w.Value == last.Value || w.Value.Kind == record.Withdrawn && !(bulletin && strings.HasPrefix(w.Ref, r.Issuer)) {
+			continue
+		}
+		if _, counts := r.policy.Counts(w.Teller); counts && !r.follows(last, w) {
+			if contradicted = true; !w.homeOnly {
+				return true, false
+			}
+		}
+	}
+	return contradicted, contradicted
 }

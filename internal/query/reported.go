@@ -3,15 +3,16 @@ package query
 import (
 	"context"
 
+	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/store"
 )
 
-// Reported streams a teller's highest-numbered report on each fact of some
-// partitions, without its Extra. It reads the picture, not the logs, so its cost
-// does not grow with history.
-func (r *Reader) Reported(ctx context.Context, teller *record.Teller, parts []record.Partition, yield func([]record.Record) error) error {
-	ask := reportedAsk{teller.Network, teller.Source, teller.Boot, teller.Authority, teller.Level}
+// Reported streams what a feed last said on each fact of some partitions. It reads
+// the picture, not the logs.
+func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func([]record.Record) error) error {
+	teller := recall.Teller
+	ask := reportedAsk{teller.Network, teller.Source, teller.Boot, teller.Authority, teller.Level, recall.Issuer, recall.Era}
 	return ahead(ctx, eachPartition(parts), func(page packedRun) error {
 		records, err := record.ReadRows(page.Network, page.Rows, page.Count)
 		if err != nil {
@@ -27,12 +28,16 @@ func (r *Reader) Reported(ctx context.Context, teller *record.Teller, parts []re
 	})
 }
 
-type reportedAsk struct{ Network, Source, Boot, Authority, Level string }
+type reportedAsk struct {
+	Network, Source, Boot, Authority, Level, Issuer string
+	Era                                             record.Era
+}
 
 var reportedQuery = store.Query[reportedAsk, packedRun]{
 	Name: "reported",
 	Run: func(_ context.Context, shards []store.Shard, ask reportedAsk) (packedRun, error) {
-		records := shards[0].Picture.Reported(record.Intern(ask.Network, ask.Source, ask.Boot, ask.Authority, ask.Level))
+		teller := record.Intern(ask.Network, ask.Source, ask.Boot, ask.Authority, ask.Level)
+		records := shards[0].Picture.Reported(picture.Recall{Teller: teller, Issuer: ask.Issuer, Era: ask.Era})
 		return packedRun{Network: ask.Network, Count: len(records), Rows: record.AppendRows(nil, records)}, nil
 	},
 }
