@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -51,14 +50,14 @@ func (c *Client) load(ctx context.Context, r io.Reader, path string) (Loaded, er
 	}
 	u := &upload{client: c, path: path, label: in.Label}
 	u.calls.SetLimit(4)
-	var blocks []archive.Entry
+	var blocks []archive.Frame
 	for start := in.Offset(); err == nil && !u.failed(); {
-		var e archive.Entry
-		switch e, err = in.Next(); {
+		var e archive.Frame
+		switch e, err = in.NextFrame(); {
 		case errors.Is(err, archive.ErrDamaged):
 			u.note(&Loaded{Refused: []string{err.Error()}}, nil)
 			err = nil
-		case e.Block != nil:
+		case e.IsBlock():
 			if blocks = append(blocks, e); in.Offset()-start >= partBytes {
 				u.send(ctx, blocks...)
 				blocks, start = nil, in.Offset()
@@ -90,18 +89,15 @@ type upload struct {
 	broken bool
 }
 
-func (u *upload) send(ctx context.Context, entries ...archive.Entry) {
+func (u *upload) send(ctx context.Context, entries ...archive.Frame) {
 	if len(entries) == 0 {
 		return
 	}
 	u.calls.Go(func() error {
-		var part bytes.Buffer
-		w := archive.NewWriter(&part, u.label)
-		for _, e := range entries {
-			_ = w.Write(e) // a buffer cannot fail
+		loaded, err := callJSON[Loaded](ctx, u.client, &request{method: http.MethodPost, path: u.path, contentType: archive.MediaType, body: archive.Part(u.label, entries)})
+		if refusal, ok := errors.AsType[*Error](err); ok && refusal.loaded != nil {
+			loaded, err = refusal.loaded, nil // the rest of the archive is still worth loading
 		}
-		_ = w.Close()
-		loaded, err := callJSON[Loaded](ctx, u.client, &request{method: http.MethodPost, path: u.path, contentType: archive.MediaType, body: part.Bytes()})
 		u.note(loaded, err)
 		return err
 	})

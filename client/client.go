@@ -116,6 +116,8 @@ type Error struct {
 	Status     int           // the HTTP status
 	Detail     string        // the cause, in the store's words
 	RetryAfter time.Duration // how long the store asked to be left alone
+
+	loaded *Loaded // of an archive that was loaded in part
 }
 
 func (e *Error) Error() string {
@@ -132,12 +134,15 @@ func Refused(err error) bool {
 
 func readError(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10)) // the status alone is enough
-	var problem struct{ Detail string }
+	var problem struct {
+		Detail string
+		*Loaded
+	}
 	if json.Unmarshal(text, &problem) != nil {
 		problem.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(text))
 	}
 	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // none is no wait
-	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second}
+	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second, problem.Loaded}
 }
 
 // A request is a call, ready to go to any store.

@@ -8,41 +8,18 @@ import (
 	"os"
 
 	"entente/client"
+	"entente/internal/archive"
+	"entente/internal/found"
 	"entente/internal/terminal"
+	"entente/internal/trust"
 )
 
 func init() {
-	register("backup", groupOperate, "Copy all of a running network's data to a file.", &backupCmd{})
 	register("restore", groupOperate, "Add a backup to a running network.", &restoreCmd{})
 	register("carry", groupOperate, "Take data to a partner on a drive, when there is no link.", &carryCmd{})
 }
 
-type backupCmd struct {
-	File string `arg:"" type:"path" help:"The file to write. It is replaced only once the backup is whole."`
-	remote
-}
-
-func (*backupCmd) Help() string {
-	return `The file has everything saved before the command began: home-only reports, enrolments and documents too.
-It has no private key, and is not encrypted.
-
-Examples:
-
-  entente backup monday.entente && entente verify monday.entente`
-}
-
-func (c *backupCmd) Run(ctx context.Context) error {
-	return saveArchive(&c.remote, c.File, func(api *client.Client, w io.Writer) error { return api.Backup(ctx, w) })
-}
-
-func saveArchive(r *remote, path string, write func(*client.Client, io.Writer) error) error {
-	api, err := r.connect()
-	if err != nil {
-		return err
-	}
-	if err := writeWhole(path, func(w io.Writer) error { return write(api, w) }); err != nil {
-		return err
-	}
+func announceFile(path string) error {
 	info, err := os.Stat(path)
 	if err == nil {
 		fmt.Printf("wrote %s, %d bytes\n", terminal.Text(path), info.Size())
@@ -50,9 +27,28 @@ func saveArchive(r *remote, path string, write func(*client.Client, io.Writer) e
 	return err
 }
 
+// keysFlag is the flag of every command that may have to decrypt an archive.
+type keysFlag struct {
+	Keys string `type:"path" placeholder:"FOLDER" help:"The network's folder, whose keys can decrypt any archive that was made for it."`
+}
+
+// keyring returns the folder's private keys, and the public ones of the network as it is now.
+func (k *keysFlag) keyring() (trust.Keyring, []trust.PublicKey, error) {
+	if k.Keys == "" {
+		return nil, nil, nil
+	}
+	n, err := found.Load(k.Keys)
+	if err != nil {
+		return nil, nil, err
+	}
+	ring, err := n.Keyring(k.Keys)
+	return ring, n.State.Recipients(n.Name()), err
+}
+
 type loadFlags struct {
 	File string `arg:"" type:"path" help:"The file to read."`
 	JSON bool   `help:"Print the result as JSON." name:"json"`
+	keysFlag
 	remote
 }
 
@@ -61,10 +57,12 @@ type restoreCmd struct{ loadFlags }
 func (*restoreCmd) Help() string {
 	return `It only adds: nothing written since the backup is lost, and running it again is harmless.
 After losing every disk, start the stores on empty directories first.
+If every store has had a new key since the backup, give the network's folder with --keys.
 
 Examples:
 
-  entente restore monday.entente`
+  entente restore monday.entente
+  entente restore last-year.entente --keys norvale`
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error { return c.load(ctx, (*client.Client).Restore) }
@@ -79,16 +77,22 @@ func (c *loadFlags) load(ctx context.Context, load func(*client.Client, context.
 	if err != nil {
 		return err
 	}
-	loaded, err := load(api, ctx, f)
+	var file io.Reader = f
+	ring, stores, err := c.keyring()
+	if ring != nil {
+		file, err = archive.Readdress(f, ring, stores)
+	}
+	if err != nil {
+		return fmt.Errorf("load %s: %w", c.File, err)
+	}
+	loaded, err := load(api, ctx, file)
 	switch {
 	case err != nil && loaded.Added == 0:
 		return fmt.Errorf("load %s: %w", c.File, err)
 	case err != nil:
 		err = fmt.Errorf("load %s: %w; what was added stays, and loading again is harmless", c.File, err)
-	case len(loaded.Refused) > 0:
-		err = fmt.Errorf("part of %s was refused, and the rest is loaded", c.File)
-	case loaded.Lacking > 0:
-		err = fmt.Errorf("%d records that the maker of %s holds are in neither it nor this network; have it exported with --all", loaded.Lacking, c.File)
+	case loaded.Shortfall() != nil:
+		err = fmt.Errorf("load %s: %w", c.File, loaded.Shortfall())
 	}
 	return errors.Join(err, c.print(loaded))
 }
@@ -116,7 +120,7 @@ type carryCmd struct {
 }
 
 func (*carryCmd) Help() string {
-	return `Each file also says what its maker holds, so the one that is carried back is smaller.
+	return `Only the partner can decrypt a file. Each also says what its maker holds, so the one that is carried back is smaller.
 
 Examples:
 
@@ -132,7 +136,14 @@ type carryExportCmd struct {
 }
 
 func (c *carryExportCmd) Run(ctx context.Context) error {
-	return saveArchive(&c.remote, c.File, func(api *client.Client, w io.Writer) error { return api.CarryOut(ctx, w, c.Partner, c.All) })
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	if err := writeWhole(c.File, func(w io.Writer) error { return api.CarryOut(ctx, w, c.Partner, c.All) }); err != nil {
+		return err
+	}
+	return announceFile(c.File)
 }
 
 type carryImportCmd struct{ loadFlags }

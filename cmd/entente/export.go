@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"entente/client"
-	"entente/internal/host"
 	"entente/internal/terminal"
 )
 
@@ -59,29 +58,6 @@ func (e *escaper) Write(p []byte) (int, error) {
 		}
 	}
 	return len(p), nil
-}
-
-// writeWhole replaces a file only once write has succeeded.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file", path)
-	}
-	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	defer func() { _ = os.Remove(draft.Name()) }() // gone once renamed
-	defer draft.Close()
-	if err := write(draft); err != nil {
-		return err
-	}
-	if err := draft.Sync(); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), path); err != nil {
-		return err
-	}
-	return host.Dir(filepath.Dir(path)).Sync() // the drive may be pulled as soon as the command ends
 }
 
 type exportCmd struct {

@@ -18,7 +18,8 @@ type verifyCmd struct {
 	Path   string   `arg:"" type:"path" help:"A file from 'entente evidence', 'backup' or 'carry export', or a stopped store's data directory."`
 	Root   []string `help:"A network's root key, as the treaty spells it. Give one for each network. A bundle does not verify without them." placeholder:"KEY"`
 	Inputs int      `help:"The most inputs to show for a fact." default:"20"`
-	JSON   bool     `help:"Print JSON, with every input and original." name:"json"`
+	keysFlag
+	JSON bool `help:"Print JSON, with every input and original." name:"json"`
 
 	pinned []trust.Anchor // Root, parsed
 }
@@ -29,6 +30,7 @@ func (*verifyCmd) Help() string {
 Examples:
 
   entente verify monday.entente
+  entente verify monday.entente --keys norvale
   entente verify norvale/nodes/store-1/data
   entente verify bridge.json --root "$NORVALE_ROOT" --root "$TESSALY_ROOT"`
 }

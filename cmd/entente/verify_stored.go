@@ -33,7 +33,11 @@ func (c *verifyCmd) inspect(info os.FileInfo) (*inspect.Report, error) {
 	if n, _ := f.ReadAt(start, 0); string(start[:n]) != archive.Mark {
 		return nil, nil
 	}
-	return inspect.Archive(f)
+	ring, _, err := c.keyring()
+	if err != nil {
+		return nil, err
+	}
+	return inspect.Archive(f, ring)
 }
 
 func (c *verifyCmd) printReport(r *inspect.Report) error {
@@ -61,8 +65,12 @@ func (c *verifyCmd) tabulateReport(r *inspect.Report) error {
 	for _, root := range r.Roots {
 		t.Row("root key", root)
 	}
-	t.Row("documents", r.Documents)
-	t.Row("sealed records", fmt.Sprintf("%d, in %d blocks", r.Sealed, r.Blocks))
+	if r.Encrypted {
+		t.Row("encrypted blocks", fmt.Sprintf("%d; to check the seal of each too, give the network's folder with --keys", r.Blocks))
+	} else {
+		t.Row("documents", r.Documents)
+		t.Row("sealed records", fmt.Sprintf("%d, in %d blocks", r.Sealed, r.Blocks))
+	}
 	if r.HoldingsDigest != "" {
 		t.Row("records not yet sealed", r.Unsealed)
 		t.Row("partitions with records", r.Partitions)

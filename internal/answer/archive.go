@@ -1,5 +1,7 @@
 package answer
 
+import "fmt"
+
 // Loaded is what came of restoring a backup, or of importing a carried archive.
 type Loaded struct {
 	Added     int64    `json:"added" doc:"Records that the network lacked, and now has on a majority of replicas."`
@@ -8,6 +10,17 @@ type Loaded struct {
 	Lacking   int64    `json:"lacking" doc:"Records that the archive's maker signed for, and that the network still lacks."`
 	Refused   []string `json:"refused,omitempty" doc:"Why blocks or inventories were left out. The rest is loaded all the same."`
 	Order     string   `json:"order,omitempty" doc:"For a carried archive, how well the two networks' reports can be put in order."`
+}
+
+// Shortfall says why the network does not now hold all that the archive's maker did.
+func (l *Loaded) Shortfall() error {
+	switch {
+	case len(l.Refused) > 0:
+		return fmt.Errorf("part of it was refused, and the rest is loaded: %s", l.Refused[0])
+	case l.Lacking > 0:
+		return fmt.Errorf("%d records that its maker holds are in neither it nor this network; have it exported with --all", l.Lacking)
+	}
+	return nil
 }
 
 // Add counts in what came of another part of the archive.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"io"
+	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -43,6 +44,11 @@ func (s *Server) routeUpload(pattern, summary string, carried bool) {
 		loaded, err := s.Store.Load(ctx, in.body, carried)
 		if err != nil {
 			return nil, s.problemOf(err)
+		}
+		if shortfall := loaded.Shortfall(); shortfall != nil {
+			p := problem(http.StatusUnprocessableEntity, "archive: %v", shortfall)
+			p.Loaded = &loaded
+			return nil, p
 		}
 		return &body[answer.Loaded]{loaded}, nil
 	})

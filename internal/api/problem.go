@@ -23,6 +23,8 @@ type Problem struct {
 	Detail string `json:"detail" doc:"The cause. For bad input it starts with the field's name."`
 	// A fact that is missing here may be on its way, so that answer has import points too.
 	*answer.Freshness
+	// An archive that could be loaded only in part says what came of the rest.
+	*answer.Loaded
 }
 
 func problem(status int, format string, args ...any) *Problem {

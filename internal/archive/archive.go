@@ -1,29 +1,32 @@
 // Package archive is the file in which a network's data travels without a link:
 // a backup, or what a partner lacks. docs/formats/archive.md has the bytes.
 //
-// Everything in an archive that matters is signed, and is checked by whoever
-// loads it. The checksums here only tell a damaged drive from a forgery.
+// Each entry is encrypted by itself, so damage costs only the entries that it
+// touches, and a file can be sent in parts by a client that cannot read it.
+// Everything in an entry that matters is signed, and is checked by whoever loads it.
 package archive
 
 import (
-	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"io"
 
 	"entente/internal/block"
 	"entente/internal/inventory"
 	"entente/internal/trust"
-	"entente/internal/wire"
 )
 
 const (
 	// Mark starts an archive of any format.
 	Mark = "entente archive "
-	// FirstLine starts one of the format that this release reads and writes.
-	FirstLine = Mark + "1\n"
+	// FirstLine starts one of the format that this release writes.
+	FirstLine = Mark + "2\n"
+	// firstLineOf1 starts one of format 1, which is format 2 with no key and no signature.
+	firstLineOf1 = Mark + "1\n"
 	// MediaType is an archive's type in the API.
 	MediaType = "application/vnd.entente.archive"
+
+	// purpose keeps the signature over a whole file from being taken for another.
+	purpose = "archive 2"
 
 	maxEntry   = 128 << 20
 	headerSize = 8
@@ -31,10 +34,12 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A Label says what an archive is. It is not signed.
+// A Label says what an archive is. Anyone can read it.
 type Label struct {
-	Network string // that made it
-	For     string `cbor:",omitempty"` // the partner that it is carried to; empty in a backup
+	Network string  // that made it
+	For     string  `cbor:",omitempty"` // the partner that it is carried to; empty in a backup
+	Extent  *Extent `cbor:",omitempty"` // of a backup
+	Key     []byte  `cbor:",omitempty"` // of the entries, encrypted to those who may read them
 }
 
 func (l Label) String() string {
@@ -52,49 +57,34 @@ type Entry struct {
 	Inventory *inventory.Inventory `cbor:",omitempty"`
 }
 
-// A frame is an Entry, or else the first or last thing in a file.
+// A frame is an Entry, plain or encrypted, or else the first or last thing in a file.
 type frame struct {
 	Entry
-	Label *Label `cbor:",omitempty"`
-	End   *int   `cbor:",omitempty"` // the number of entries
+	Encrypted *encrypted `cbor:",omitempty"`
+	Label     *Label     `cbor:",omitempty"`
+	End       *int       `cbor:",omitempty"` // the number of entries
+	Signature *signature `cbor:",omitempty"` // beside End
 }
 
-// A Writer writes an archive. After an error it writes nothing more.
-type Writer struct {
-	w       io.Writer
-	entries int
-	err     error
+type encrypted struct {
+	_       struct{} `cbor:",toarray"`
+	IsBlock bool
+	Entry   []byte
 }
 
-// NewWriter starts an archive.
-func NewWriter(w io.Writer, label Label) *Writer {
-	a := &Writer{w: w}
-	_, a.err = io.WriteString(w, FirstLine)
-	a.put(frame{Label: &label})
-	return a
+// A signature lets a file be checked by someone who cannot read it.
+type signature struct {
+	_     struct{}         `cbor:",toarray"`
+	Proof []trust.Document // of the store that wrote the file
+	Bytes []byte
 }
 
-// Write adds an entry.
-func (a *Writer) Write(e Entry) error {
-	a.entries++
-	a.put(frame{Entry: e})
-	return a.err
+// A Frame is an entry as the file has it.
+type Frame struct {
+	frame
+	payload []byte
+	offset  int64
 }
 
-// Close marks the archive as whole.
-func (a *Writer) Close() error {
-	a.put(frame{End: &a.entries})
-	return a.err
-}
-
-func (a *Writer) put(f frame) {
-	if a.err != nil {
-		return
-	}
-	payload := wire.MustMarshal(f)
-	header := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
-	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(payload, castagnoli))
-	if _, a.err = a.w.Write(header); a.err == nil {
-		_, a.err = a.w.Write(payload)
-	}
-}
+// IsBlock reports whether the entry is a block. Blocks that follow one another may be loaded in any order.
+func (f Frame) IsBlock() bool { return f.Block != nil || f.Encrypted != nil && f.Encrypted.IsBlock }

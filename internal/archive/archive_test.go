@@ -9,12 +9,19 @@ import (
 	"testing"
 
 	"entente/internal/block"
+	"entente/internal/frontier"
 	"entente/internal/trust"
+)
+
+var (
+	norvale, _ = trust.NewRoot("norvale")
+	tessaly, _ = trust.NewRoot("tessaly")
+	maker, _   = norvale.Certify("store-1", trust.RoleStore)
 )
 
 func example() []byte {
 	var file bytes.Buffer
-	w := NewWriter(&file, Label{Network: "norvale", For: "tessaly"})
+	w, _ := NewWriter(&file, Label{Network: "norvale", For: "tessaly"}, maker, []trust.PublicKey{tessaly.PublicKey()})
 	_ = w.Write(Entry{Documents: []trust.Document{[]byte("one")}})
 	_ = w.Write(Entry{Block: &block.Block{Body: []byte("two")}})
 	_ = w.Close()
@@ -24,6 +31,9 @@ func example() []byte {
 // read returns the entries that can be read, and all that is wrong.
 func read(file []byte) (entries []Entry, wrong error) {
 	r, err := NewReader(bytes.NewReader(file))
+	if err == nil {
+		err = r.Unlock(tessaly.Keyring().Decrypt)
+	}
 	for err == nil {
 		var e Entry
 		if e, err = r.Next(); err == nil {
@@ -43,7 +53,7 @@ func TestFormatOneStaysReadable(t *testing.T) {
 	file, _ := hex.DecodeString(golden)
 	entries, err := read(append([]byte("entente archive 1\n"), file...))
 	if err != nil || len(entries) != 2 || string(entries[0].Documents[0]) != "one" || string(entries[1].Block.Body) != "two" {
-		t.Errorf("read %+v, %v; it is now written as %x", entries, err, example()[len(FirstLine):])
+		t.Errorf("read %+v, %v", entries, err)
 	}
 }
 
@@ -67,9 +77,64 @@ func TestEveryFlipAndCutIsNoticed(t *testing.T) {
 }
 
 func TestDamageCostsOneEntry(t *testing.T) {
-	entries, err := read(bytes.Replace(example(), []byte("one"), []byte("eno"), 1))
+	file := example()
+	r, _ := NewReader(bytes.NewReader(file))
+	file[r.Offset()+headerSize+30] ^= 1
+	entries, err := read(file)
 	if !errors.Is(err, ErrDamaged) || len(entries) != 1 || entries[0].Block == nil {
 		t.Errorf("read %+v, %v", entries, err)
+	}
+}
+
+func TestOnlyARecipientReadsIt(t *testing.T) {
+	file := example()
+	r, _ := NewReader(bytes.NewReader(file))
+	if _, err := r.Next(); err == nil || bytes.Contains(file, []byte("Documents")) {
+		t.Error("it can be read with no key")
+	}
+	if err := r.Unlock(slices.Concat(norvale.Keyring(), maker.Keyring()).Decrypt); !errors.Is(err, trust.ErrNotRecipient) {
+		t.Errorf("its maker's keys gave %v", err)
+	}
+}
+
+func TestItsSignatureSurvivesReaddressingAndNothingElse(t *testing.T) {
+	signer := func(file io.Reader) (*trust.Proof, error) {
+		r, err := NewReader(file)
+		for err == nil {
+			_, err = r.NextFrame()
+		}
+		if !errors.Is(err, io.EOF) {
+			t.Fatal(err)
+		}
+		return r.Maker()
+	}
+	file := example()
+	readdressed, err := Readdress(bytes.NewReader(file), tessaly.Keyring(), []trust.PublicKey{norvale.PublicKey()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if proof, err := signer(readdressed); err != nil || proof.Key != maker.PublicKey() {
+		t.Errorf("readdressed, it is by %+v, %v", proof, err)
+	}
+
+	r, _ := NewReader(bytes.NewReader(file))
+	var relabelled bytes.Buffer
+	_ = writeHead(&relabelled, Label{Network: "norvale", Key: r.Label.Key})
+	if _, err := signer(io.MultiReader(&relabelled, bytes.NewReader(file[r.Offset():]))); err == nil {
+		t.Error("it passes under another label")
+	}
+}
+
+func TestMoreRecordsDoNotMakeUpForLostOnes(t *testing.T) {
+	span := func(life frontier.Life, n uint64) frontier.Span {
+		return frontier.Span{Log: frontier.Log{Life: life}, Range: frontier.Range{To: n}}
+	}
+	before, grown, emptied := ExtentOf([]frontier.Span{span(1, 100)}, 9), ExtentOf([]frontier.Span{span(1, 101), span(2, 5)}, 9), ExtentOf([]frontier.Span{span(1, 60), span(2, 500)}, 8)
+	if records, documents := before.Beyond(grown); records != 0 || documents != 0 {
+		t.Errorf("a backup that grew lacks %d records and %d documents", records, documents)
+	}
+	if records, documents := before.Beyond(emptied); records != 40 || documents != 1 {
+		t.Errorf("after a loss it lacks %d records and %d documents", records, documents)
 	}
 }
 

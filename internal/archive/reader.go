@@ -3,9 +3,11 @@ package archive
 import (
 	"bufio"
 	"bytes"
+	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 	"hash/crc32"
 	"io"
 	"strings"
@@ -16,6 +18,9 @@ import (
 // ErrDamaged means that one entry is spoiled. The next may still be read.
 var ErrDamaged = errors.New("damaged")
 
+// ErrNotArchive means that a file is something else.
+var ErrNotArchive = errors.New("not an archive: want a file that 'entente backup' or 'entente carry export' wrote")
+
 // A Reader reads an archive.
 type Reader struct {
 	Label Label
@@ -23,6 +28,9 @@ type Reader struct {
 	r                *bufio.Reader
 	offset           int64
 	entries, damaged int
+	cipher           cipher.AEAD
+	signed           hash.Hash
+	signature        *signature
 }
 
 // NewReader reads the start of an archive.
@@ -33,9 +41,9 @@ func NewReader(r io.Reader) (*Reader, error) {
 		return nil, fmt.Errorf("read archive: %w", err)
 	}
 	if format, marked := strings.CutPrefix(string(line), Mark); !marked {
-		return nil, errors.New("not an archive: want a file that 'entente backup' or 'entente carry export' wrote")
-	} else if string(line) != FirstLine {
-		return nil, fmt.Errorf("the archive is in format %.20q, and this release reads format 1", strings.TrimSpace(format))
+		return nil, ErrNotArchive
+	} else if string(line) != FirstLine && string(line) != firstLineOf1 {
+		return nil, fmt.Errorf("the archive is in format %.20q, and this release reads formats 1 and 2", strings.TrimSpace(format))
 	}
 	f, err := a.frame()
 	if err != nil {
@@ -44,7 +52,7 @@ func NewReader(r io.Reader) (*Reader, error) {
 	if f.Label == nil {
 		return nil, errors.New("the archive has no label")
 	}
-	a.Label = *f.Label
+	a.Label, a.signed = *f.Label, f.Label.startHash()
 	return a, nil
 }
 
@@ -52,44 +60,67 @@ func NewReader(r io.Reader) (*Reader, error) {
 func (a *Reader) Offset() int64 { return a.offset }
 
 // Next returns the next entry, or io.EOF once the archive has ended as it should.
-func (a *Reader) Next() (Entry, error) {
+func (a *Reader) Next() (e Entry, err error) {
+	f, err := a.NextFrame()
+	switch {
+	case err != nil:
+		return e, err
+	case a.Label.Key == nil:
+		return f.Entry, nil
+	case a.cipher == nil:
+		return e, errors.New("the archive is encrypted")
+	case f.Encrypted != nil:
+		if plain, err := a.cipher.Open(nil, nil, f.Encrypted.Entry, nil); err == nil && wire.Unmarshal(plain, &e) == nil {
+			return e, nil
+		}
+	}
+	return Entry{}, damagedAt(f.offset)
+}
+
+func damagedAt(offset int64) error {
+	return fmt.Errorf("the archive's entry at byte %d is %w", offset, ErrDamaged)
+}
+
+// NextFrame is Next for a reader that has no key.
+func (a *Reader) NextFrame() (Frame, error) {
 	// A spoiled length makes nonsense of all that follows.
 	const mostDamaged = 100
 	f, err := a.frame()
 	if errors.Is(err, ErrDamaged) {
 		if a.damaged++; a.damaged > mostDamaged {
-			return Entry{}, fmt.Errorf("the archive has over %d damaged entries before byte %d", mostDamaged, a.offset)
+			return Frame{}, fmt.Errorf("the archive has over %d damaged entries before byte %d", mostDamaged, a.offset)
 		}
 	}
 	if err != nil || f.End == nil {
 		a.entries++
-		return f.Entry, err
+		a.signed.Write(f.payload)
+		return f, err
 	}
 	if *f.End != a.entries {
-		return Entry{}, fmt.Errorf("the archive was written with %d entries, and has %d", *f.End, a.entries)
+		return Frame{}, fmt.Errorf("the archive was written with %d entries, and has %d", *f.End, a.entries)
 	}
 	if _, err := a.r.Peek(1); err == nil {
-		return Entry{}, fmt.Errorf("the archive ends at byte %d, and the file goes on", a.offset)
+		return Frame{}, fmt.Errorf("the archive ends at byte %d, and the file goes on", a.offset)
 	}
-	return Entry{}, io.EOF
+	a.signature = f.Signature
+	return Frame{}, io.EOF
 }
 
-func (a *Reader) frame() (f frame, err error) {
-	start := a.offset
+func (a *Reader) frame() (f Frame, err error) {
+	f.offset = a.offset
 	header, err := a.read(headerSize)
 	if err != nil {
 		return f, err
 	}
 	size := binary.BigEndian.Uint32(header)
 	if size > maxEntry {
-		return f, fmt.Errorf("the archive cannot be read past byte %d: an entry claims over %d MiB", start, maxEntry>>20)
+		return f, fmt.Errorf("the archive cannot be read past byte %d: an entry claims over %d MiB", f.offset, maxEntry>>20)
 	}
-	payload, err := a.read(int64(size))
-	if err != nil {
+	if f.payload, err = a.read(int64(size)); err != nil {
 		return f, err
 	}
-	if crc32.Checksum(payload, castagnoli) != binary.BigEndian.Uint32(header[4:]) || wire.Unmarshal(payload, &f) != nil {
-		return frame{}, fmt.Errorf("the archive's entry at byte %d is %w", start, ErrDamaged)
+	if crc32.Checksum(f.payload, castagnoli) != binary.BigEndian.Uint32(header[4:]) || wire.Unmarshal(f.payload, &f.frame) != nil {
+		return Frame{}, damagedAt(f.offset)
 	}
 	return f, nil
 }

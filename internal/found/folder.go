@@ -27,7 +27,8 @@ const (
 )
 
 // rootKeyFile differs for each root, so that a crash during a rotation leaves
-// the key that the documents call for, whichever that is.
+// the key that the documents call for, whichever that is. Former roots sign nothing,
+// and stay to decrypt the archives of their time.
 func rootKeyFile(rotations int) string { return fmt.Sprintf("root-%d.key", rotations+1) }
 
 // PublicFile returns the name of the file that holds the Public documents.
@@ -38,9 +39,8 @@ func NodeFolder(dir, name string) string { return filepath.Join(dir, nodesDir, n
 
 // Save writes the network's folder, and in it the folder of each node.
 func (n *Network) Save(dir string) error {
-	rotations := len(n.State.Rotations())
 	err := writeFiles(dir,
-		file{rootKeyFile(rotations), n.Root.PrivatePEM()},
+		file{rootKeyFile(len(n.State.Rotations())), n.Root.PrivatePEM()},
 		file{caKeyFile, n.CA.Private}, file{CAFile, n.CA.Public})
 	// A node's key is safe on disk before the map that needs it.
 	for name, node := range n.Nodes {
@@ -49,17 +49,11 @@ func (n *Network) Save(dir string) error {
 	if err != nil {
 		return err
 	}
-	err = writeFiles(dir,
+	return writeFiles(dir,
 		file{documentsFile, trust.Join(n.State.Documents())},
 		file{n.PublicFile(), trust.Join(n.Public())},
 		file{TokenFile, []byte(n.OperatorToken() + "\n")},
 		file{PublicKeyFile, []byte(n.Root.Anchor().String() + "\n")})
-	for old := 0; old < rotations && err == nil; old++ {
-		if err = os.Remove(filepath.Join(dir, rootKeyFile(old))); errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
-	}
-	return err
 }
 
 // Load reads what Save wrote.

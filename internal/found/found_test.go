@@ -2,11 +2,15 @@ package found
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+
+	"entente/internal/trust"
 )
 
 const someNodes = `
@@ -58,6 +62,10 @@ func TestFolderSurvivesSavingAndRotation(t *testing.T) {
 	if !reflect.DeepEqual(again.State.Documents(), n.State.Documents()) || again.OperatorToken() == oldToken {
 		t.Error("the rotation did not survive")
 	}
+	former := must(trust.Keyring{}.With(oldKey))
+	if !slices.ContainsFunc(must(again.Keyring(dir)), func(key ed25519.PrivateKey) bool { return key.Equal(former[0]) }) {
+		t.Error("the folder can no longer decrypt an archive from before the rotation")
+	}
 	for name, node := range n.Nodes {
 		loaded := must(LoadNode(NodeFolder(dir, name)))
 		if !reflect.DeepEqual(loaded, node) {
@@ -73,7 +81,7 @@ func TestFolderSurvivesSavingAndRotation(t *testing.T) {
 			return err
 		}
 		text, onServer := must(os.ReadFile(path)), strings.Contains(path, nodesDir)
-		if bytes.Contains(text, oldKey) || onServer && (bytes.Contains(text, n.Root.PrivatePEM()) || bytes.Contains(text, n.CA.Private)) {
+		if onServer && (bytes.Contains(text, oldKey) || bytes.Contains(text, n.Root.PrivatePEM()) || bytes.Contains(text, n.CA.Private)) {
 			t.Errorf("%s holds a key that it should not", path)
 		}
 		if must(entry.Info()).Mode().Perm() != 0o600 {

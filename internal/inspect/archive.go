@@ -12,15 +12,49 @@ import (
 	"entente/internal/charter"
 	"entente/internal/frontier"
 	"entente/internal/inventory"
+	"entente/internal/trust"
 )
 
-// Archive checks a backup or a carried archive. A backup must have all that its
-// maker's inventory lists.
-func Archive(r io.Reader) (*Report, error) {
+// Archive checks a backup or a carried archive. With no key to an encrypted one, it checks
+// that the file is as its maker signed it. Otherwise it checks what is in it.
+func Archive(r io.Reader, ring trust.Keyring) (*Report, error) {
 	a, err := archive.NewReader(r)
-	if err != nil {
+	switch {
+	case err != nil:
+		return nil, err
+	case ring == nil && a.Label.Key != nil:
+		return fromOutside(a), nil
+	}
+	if err := a.Unlock(ring.Decrypt); err != nil {
 		return nil, err
 	}
+	return fromInside(a)
+}
+
+func fromOutside(a *archive.Reader) *Report {
+	in := &inspection{Report: Report{Kind: a.Label.String(), Network: a.Label.Network, Problems: []string{}, Encrypted: true}}
+	for {
+		f, err := a.NextFrame()
+		switch {
+		case errors.Is(err, io.EOF):
+			if maker, err := a.Maker(); err != nil {
+				in.problem(err)
+			} else {
+				in.Roots = []string{maker.Anchor.String()}
+			}
+			return &in.Report
+		case err != nil:
+			if in.problem(err); !errors.Is(err, archive.ErrDamaged) {
+				return &in.Report
+			}
+		case f.IsBlock():
+			in.Blocks++
+		}
+	}
+}
+
+// fromInside checks every seal, and that a backup has all that its maker's inventory lists.
+func fromInside(a *archive.Reader) (*Report, error) {
 	first, err := a.Next()
 	if err != nil {
 		return nil, fmt.Errorf("read documents: %w", err)

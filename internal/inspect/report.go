@@ -22,6 +22,8 @@ type Report struct {
 	Documents int      `json:"documents"`
 	Blocks    int      `json:"blocks"`
 	Sealed    int64    `json:"sealed_records"` // in those blocks, retries and private records included
+	// Encrypted says that only the file's checksums and signature were checked, for want of a key.
+	Encrypted bool `json:"encrypted,omitempty"`
 
 	// Only for a directory. Over all 256 partitions, the last two equal the network's status.
 	Unsealed       int64            `json:"unsealed_records,omitempty"` // still in write-ahead files, under checksums alone

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,15 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 	if err != nil {
 		return err
 	}
-	out := &archiver{Writer: archive.NewWriter(w, archive.Label{Network: s.home, For: partner}), store: s, shared: partner != ""}
+	label, state := archive.Label{Network: s.home, For: partner}, s.Board.State()
+	if partner == "" {
+		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h charter.Held) bool { return h.Anchor != state.Anchor() })
+		label.Extent = archive.ExtentOf(own.Spans, len(signed))
+	}
+	out := &archiver{store: s, shared: partner != ""}
+	if out.Writer, err = archive.NewWriter(w, label, s.Identity, state.Recipients(cmp.Or(partner, s.home))); err != nil {
+		return err
+	}
 	for _, l := range listings {
 		for _, spans := range inventory.ByPartition(omit.Lacks(l.Spans)) {
 			if err := out.blocks(ctx, l.Store, spans); err != nil {

@@ -22,9 +22,18 @@ import (
 	"entente/internal/trust"
 )
 
+// keyring has every network's root key.
+func (w *world) keyring() (ring trust.Keyring) {
+	for _, n := range w.networks {
+		ring = append(ring, n.operator.Root.Keyring()...)
+	}
+	return ring
+}
+
 func entriesOf(w *world, file []byte) (label archive.Label, entries []archive.Entry) {
 	r, err := archive.NewReader(bytes.NewReader(file))
 	w.must(err)
+	w.must(r.Unlock(w.keyring().Decrypt))
 	for e, err := r.Next(); !errors.Is(err, io.EOF); e, err = r.Next() {
 		w.must(err)
 		entries = append(entries, e)
@@ -42,11 +51,12 @@ func blocksOf(w *world, file []byte) (blocks []*block.Block) {
 	return blocks
 }
 
-// rewrite returns an archive with other entries, and checksums that fit them.
-func rewrite(w *world, file []byte, change func([]archive.Entry) []archive.Entry) []byte {
+// rewrite returns an archive with other entries, as its maker could have written it.
+func rewrite(w *network, file []byte, change func([]archive.Entry) []archive.Entry) []byte {
 	var out bytes.Buffer
-	label, entries := entriesOf(w, file)
-	a := archive.NewWriter(&out, label)
+	label, entries := entriesOf(w.world, file)
+	a, err := archive.NewWriter(&out, label, w.identity(), w.stores[0].Board.State().Recipients(label.For))
+	w.must(err)
 	for _, e := range change(entries) {
 		w.must(a.Write(e))
 	}
@@ -110,7 +120,7 @@ func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {
 		a.save(last)
 		time.Sleep(time.Second)
 		file, before := a.backup(), a.status()
-		if report, err := inspect.Archive(bytes.NewReader(file)); err != nil || len(report.Problems) > 0 || report.Sealed < 751 {
+		if report, err := inspect.Archive(bytes.NewReader(file), w.keyring()); err != nil || len(report.Problems) > 0 || report.Sealed < 751 {
 			w.Fatalf("the backup is %+v, %v", report, err)
 		}
 
@@ -239,20 +249,24 @@ func TestAnArchiveThatIsNotWholeEarnsNoImportPoint(t *testing.T) {
 		a.save(a.report("crew", 2, "road/1", "closed"), a.report("crew", 2, "road/2", "closed"), a.report("crew", 2, "road/3", "closed"))
 		file := a.carryOut(b, false)
 		flipped := slices.Clone(file)
-		flipped[bytes.Index(file, blocksOf(w, file)[0].Body)+5] ^= 1
+		frames, err := archive.NewReader(bytes.NewReader(file))
+		for f := (archive.Frame{}); !f.IsBlock(); f, err = frames.NextFrame() {
+			w.must(err)
+		}
+		flipped[frames.Offset()-1] ^= 1
 
 		for why, bad := range map[string][]byte{
 			"is damaged": flipped,
-			"signature is not that of": rewrite(w, file, func(all []archive.Entry) []archive.Entry {
+			"signature is not that of": rewrite(a, file, func(all []archive.Entry) []archive.Entry {
 				first := all[slices.IndexFunc(all, isBlock)].Block
 				first.Body = bytes.Replace(first.Body, []byte("closed"), []byte("closer"), 1)
 				return all
 			}),
-			"inventory of": rewrite(w, file, func(all []archive.Entry) []archive.Entry {
+			"inventory of": rewrite(a, file, func(all []archive.Entry) []archive.Entry {
 				all[len(all)-1].Inventory.Spans = nil
 				return slices.Delete(all, slices.IndexFunc(all, isBlock), slices.IndexFunc(all, isBlock)+1)
 			}),
-			"of no log that this archive may bring": rewrite(w, file, func(all []archive.Entry) []archive.Entry {
+			"of no log that this archive may bring": rewrite(a, file, func(all []archive.Entry) []archive.Entry {
 				all[slices.IndexFunc(all, isBlock)].Block.Span.Log.Lane = frontier.Private
 				return all
 			}),
@@ -260,7 +274,7 @@ func TestAnArchiveThatIsNotWholeEarnsNoImportPoint(t *testing.T) {
 			if loaded := b.carryIn(bad); len(loaded.Refused) != 1 || !strings.Contains(loaded.Refused[0], why) {
 				w.Errorf("want a refusal that says %q, got %+v", why, loaded)
 			}
-			if report, err := inspect.Archive(bytes.NewReader(bad)); err != nil || len(report.Problems) == 0 {
+			if report, err := inspect.Archive(bytes.NewReader(bad), w.keyring()); err != nil || len(report.Problems) == 0 {
 				w.Errorf("%s: offline, it is %+v, %v", why, report, err)
 			}
 			if w.await(5*time.Second, b.holds(counts{a.name: 2})); b.imported(a, time.Time{})() == nil {
@@ -305,7 +319,7 @@ func TestArchivesGoOnlyWhereTheyBelong(t *testing.T) {
 			{failure(b.api().CarryIn(ctx, bytes.NewReader(backup))), `not one carried to "tessaly"`},
 			{failure(a.api().CarryIn(ctx, bytes.NewReader(carried))), `not one carried to "norvale"`},
 			{failure(a.api().Restore(ctx, strings.NewReader("thing,status\n"))), "not an archive"},
-			{failure(a.api().Restore(ctx, strings.NewReader(archive.Mark+"2\n"))), "reads format 1"},
+			{failure(a.api().Restore(ctx, strings.NewReader(archive.Mark+"3\n"))), "reads formats 1 and 2"},
 			{a.api().CarryOut(ctx, io.Discard, "ostia", false), "no treaty in force"},
 			{reader.Backup(ctx, io.Discard), "operator"},
 			{reader.CarryOut(ctx, io.Discard, b.name, true), "operator"},

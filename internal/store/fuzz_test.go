@@ -186,7 +186,7 @@ func FuzzPartnerAnswers(f *testing.F) {
 		}
 		if e := (archive.Entry{}); wire.Unmarshal(message, &e) == nil {
 			var file bytes.Buffer
-			w := archive.NewWriter(&file, archive.Label{Network: "tessaly", For: t.home})
+			w, _ := archive.NewWriter(&file, archive.Label{Network: "tessaly", For: t.home}, t.Identity, []trust.PublicKey{t.Identity.PublicKey()})
 			_, _ = w.Write(e), w.Close()
 			if _, err := t.Load(test.Context(), &file, true); err != nil {
 				test.Fatal(err)

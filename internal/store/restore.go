@@ -34,8 +34,11 @@ func (s *Store) Load(ctx context.Context, r io.Reader, carried bool) (answer.Loa
 	switch l := in.Label; {
 	case carried && l.For != s.home:
 		return answer.Loaded{}, fmt.Errorf("%w: the archive is %s, not one carried to %q", rpc.ErrRefused, l, s.home)
-	case !carried && l != archive.Label{Network: s.home}:
+	case !carried && (l.Network != s.home || l.For != ""):
 		return answer.Loaded{}, fmt.Errorf("%w: the archive is %s, not a backup of %q", rpc.ErrRefused, l, s.home)
+	}
+	if err := in.Unlock(func(key []byte) ([]byte, error) { return s.decrypt(ctx, key) }); err != nil {
+		return answer.Loaded{}, err
 	}
 	u := &unloader{store: s, maker: in.Label.Network, carried: carried}
 	for {
@@ -179,7 +182,10 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 		return err
 	}
 	if err := v.Verify(s.Board.State()); err != nil {
-		u.refuse(err)
+		// Another network's only saves time, and its signer may have been retired since.
+		if of.Network == u.maker {
+			u.refuse(err)
+		}
 		return nil
 	}
 	if of.Network == s.home {
