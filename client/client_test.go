@@ -121,7 +121,7 @@ func (n *pretendNetwork) serve(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	n.batches = append(n.batches, b)
-	_, _ = w.Write(receipt.AppendCompact(nil))
+	_, _ = w.Write(receipt.AppendCompact(nil, intake.CompactVersion))
 }
 
 func sample(thing string) Observation {

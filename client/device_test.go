@@ -33,8 +33,8 @@ func TestABatchCarriesATokenHeldBeforeItsObservations(t *testing.T) {
 		for _, b := range n.batches {
 			line := fmt.Sprintf("%s [%s] steady=%v sent=%v:", b.Boot, b.TimeToken, b.Steady, !b.SentAt.IsZero())
 			for _, o := range b.Observations {
-				if line += fmt.Sprint(" ", o.Seq, " ", o.Thing); o.ObservedAt.Before(b.TimeTokenAt) {
-					t.Errorf("%q is older than its token", o.Thing)
+				if line += fmt.Sprint(" ", o.Seq, " ", o.Thing); o.ObservedAt.Before(b.TimeTokenAt) != o.Dated {
+					t.Errorf("%q is older than its token, or else dated by another clock", o.Thing)
 				}
 			}
 			got = append(got, line)
@@ -42,8 +42,7 @@ func TestABatchCarriesATokenHeldBeforeItsObservations(t *testing.T) {
 		want := []string{
 			"b1 [] steady=true sent=false: 1 before any token",
 			"b1 [token 1] steady=true sent=false: 2 first 3 soon after",
-			"b1 [token 3] steady=true sent=false: 4 much later",
-			"b1 [] steady=false sent=false: 5 made elsewhere",
+			"b1 [token 3] steady=true sent=false: 4 much later 5 made elsewhere",
 			"b2 [token 3] steady=true sent=true: 1 rebooted",
 		}
 		if !slices.Equal(got, want) {

@@ -16,7 +16,7 @@ type TimeToken struct {
 type Entry struct {
 	Observation
 	Boot   string
-	Steady bool      // ObservedAt was read from the steady clock of this boot
+	Steady bool      // the clock of this boot never steps
 	Token  TimeToken // held before the observation was made; zero if none was
 }
 
@@ -29,17 +29,15 @@ type State struct {
 }
 
 // Enter numbers an observation that is made as the device's clock reads now.
-// One that already has an ObservedAt was made at some other time, by some other
-// clock, so it goes without the token and is known only to precede its arrival.
+// One that already has an ObservedAt is dated by some other clock.
 func (s *State) Enter(o *Observation, now time.Time) Entry {
 	if o.Seq == 0 {
 		o.Seq = s.Seq + 1
 	}
 	s.Seq = max(s.Seq, o.Seq)
-	if !o.ObservedAt.IsZero() {
-		return Entry{Observation: *o, Boot: s.Boot}
+	if o.Dated = !o.ObservedAt.IsZero(); !o.Dated {
+		o.ObservedAt = now
 	}
-	o.ObservedAt = now
 	return Entry{Observation: *o, Boot: s.Boot, Steady: s.Steady, Token: s.Token}
 }
 

@@ -92,6 +92,7 @@ type Provenance struct {
 	Authority  string          `json:"authority"`
 	Source     string          `json:"source"`
 	Level      string          `json:"level" doc:"The level that the source's own network gave it."`
+	Witness    string          `json:"witness,omitempty" doc:"Who or what, behind the source, saw it: such as one MQTT topic."`
 	Boot       string          `json:"boot"`
 	Seq        uint64          `json:"seq"`
 	ObservedAt *time.Time      `json:"observed_at,omitempty" doc:"What the device's own clock read. It decides nothing."`

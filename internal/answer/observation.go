@@ -49,7 +49,7 @@ func ProvenanceOf(r *record.Record, id record.ID) Provenance {
 	t := r.Teller
 	p := Provenance{
 		ID: id, Network: t.Network, Authority: t.Authority, Source: t.Source, Level: t.Level, Boot: t.Boot, Seq: r.Seq,
-		Era: r.Stamp.Era.Name(), Confidence: r.Confidence, Withdrawn: r.Value.Kind == record.Withdrawn, HomeOnly: r.HomeOnly,
+		Witness: t.WitnessName, Era: r.Stamp.Era.Name(), Confidence: r.Confidence, Withdrawn: r.Value.Kind == record.Withdrawn, HomeOnly: r.HomeOnly,
 	}
 	p.Earliest, p.Latest = r.Stamp.Labels()
 	// RFC 3339 cannot spell other years, and a partner's record may hold any reading.

@@ -210,7 +210,7 @@ func (s site) roundTrip(t *testing.T) {
 		`"value":"a\r\n b "`, `"value":-0.000125`, `"value":123456789012345678`, `"withdrawn":true`,
 		`"value":true,"note":"n"`, `"value":1,"location":{"type":"Point","coordinates":[10.750,59.91]}`,
 		`"value":1,"cites":["x",{"seq":1,"network":"n","source":"s","boot":"b"}]`, `"value":1,"bulletin":"nws:1"`,
-		`"value":1,"repeats":{"network":"n","source":"s","boot":"b","seq":1}`, `"value":1,"confidence":80`,
+		`"value":1,"repeats":{"network":"n","source":"s","boot":"b","seq":1}`, `"value":1,"confidence":80`, `"value":1,"witness":"sensors/7"`,
 		`"value":1,"ruling":{"weighed":["000102030405060708090a0b0c0d0e0f"]}`, `"value":1,"home_only":true`, `"value":{}`,
 	}
 	var rows []string
@@ -223,7 +223,7 @@ func (s site) roundTrip(t *testing.T) {
 		_, text := s.call(t, "POST /v1/observations", token, batch)
 		must(t, json.Unmarshal([]byte(text), receipt))
 	}
-	if !slices.Equal(first.Results, retry.Results) || first.Results[len(rows)-1].Saved() {
+	if !slices.EqualFunc(first.Results, retry.Results, func(a, b client.Result) bool { return a.ID == b.ID && a.Error == b.Error }) || first.Results[len(rows)-1].Saved() {
 		t.Fatalf("results %+v, then %+v", first.Results, retry.Results)
 	}
 	s.Settle()

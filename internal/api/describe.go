@@ -40,6 +40,7 @@ func describe(mux *http.ServeMux) huma.API {
 	})
 	schemas.RegisterTypeAlias(reflect.TypeFor[record.Value](), reflect.TypeFor[valueSchema]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[record.ID](), reflect.TypeFor[string]())
+	schemas.RegisterTypeAlias(reflect.TypeFor[intake.Result](), reflect.TypeFor[intake.ShownResult]())
 	format := huma.Format{Marshal: writeJSON, Unmarshal: intake.Decode}
 	return humago.New(mux, huma.Config{
 		OpenAPI: &huma.OpenAPI{

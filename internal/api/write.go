@@ -16,7 +16,6 @@ import (
 	"entente/internal/intake"
 	"entente/internal/record"
 	"entente/internal/rpc"
-	"entente/internal/timeline"
 	"entente/internal/trust"
 )
 
@@ -74,9 +73,8 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	compact := strings.HasPrefix(r.Header.Get("Content-Type"), intake.CompactType)
 	open := intake.ReadJSON
-	if compact {
+	if strings.HasPrefix(r.Header.Get("Content-Type"), intake.CompactType) {
 		open = intake.ReadCompact
 	}
 	batch, err := open(body)
@@ -100,7 +98,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeReceipt(w, receipt, compact)
+	return writeReceipt(w, receipt, batch.Version)
 }
 
 func malformed(err error) error {
@@ -112,6 +110,10 @@ func malformed(err error) error {
 
 // save checks, stamps and saves a batch that has wholly arrived.
 func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Reader) (*intake.Receipt, error) {
+	stamper, err := s.newStamper(ctx, source, &batch.Header)
+	if err != nil {
+		return nil, err
+	}
 	results := make([]intake.Result, batch.Count)
 	records := make([]record.Record, batch.Count)
 	valid := 0
@@ -122,6 +124,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 			err = o.Record(&records[valid])
 		}
 		if err == nil {
+			results[i].Warnings = stamper.stamp(&records[valid], &o)
 			valid++
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			results[i].Error = err.Error()
@@ -130,38 +133,12 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		}
 	}
 	if records = records[:valid]; valid > 0 {
-		if err := s.stamp(ctx, source, &batch.Header, records); err != nil {
-			return nil, err
-		}
+		s.meters.stamped(records[0].Stamp)
 		if err := s.settle(results, records, s.Store.Save(ctx, records)); err != nil {
 			return nil, err
 		}
 	}
 	return &intake.Receipt{Results: results, TimeToken: s.Keeper.Token()}, nil
-}
-
-// stamp says who told the records, and when they can have been made.
-func (s *Server) stamp(ctx context.Context, source trust.Claims, h *intake.Header, records []record.Record) error {
-	arrival, err := s.Keeper.Now(ctx)
-	if err != nil {
-		return err
-	}
-	var token *timeline.Reading
-	if h.TimeToken != "" {
-		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
-		if reading, err := s.Keeper.ReadToken(h.TimeToken, arrival.Era); err == nil {
-			token = reading
-		}
-	}
-	teller := record.Intern(s.Identity.Network, source.Name, h.Boot, source.Authority, source.Level)
-	device := timeline.DeviceTimes{Steady: h.Steady, TokenAt: h.TimeTokenAt, SentAt: h.SentAt, Accuracy: h.StatedAccuracy()}
-	for i := range records {
-		r := &records[i]
-		device.ObservedAt = intake.Instant(r.ObservedAt)
-		r.Teller, r.Stamp = teller, timeline.Bracket(token, arrival, device)
-	}
-	s.meters.stamped(records[0].Stamp)
-	return nil
 }
 
 // settle fills in the results that are still blank, from what Save said of their
@@ -175,7 +152,7 @@ func (s *Server) settle(results []intake.Result, records []record.Record, failur
 			continue
 		}
 		if failures == nil || failures[next] == nil {
-			results[i].ID = records[next].ID()
+			results[i].ID, results[i].Stamp = records[next].ID(), records[next].Stamp
 			settled++
 		} else {
 			if !errors.Is(failures[next], last) {
@@ -193,11 +170,12 @@ func (s *Server) settle(results []intake.Result, records []record.Record, failur
 	return nil
 }
 
-func writeReceipt(w http.ResponseWriter, receipt *intake.Receipt, compact bool) (err error) {
+func writeReceipt(w http.ResponseWriter, receipt *intake.Receipt, version byte) (err error) {
+	const usualResult = 22
 	var out []byte
-	if compact {
+	if version > 0 {
 		w.Header().Set("Content-Type", intake.CompactType)
-		out = receipt.AppendCompact(make([]byte, 0, 16+len(receipt.TimeToken)+(1+len(record.ID{}))*len(receipt.Results)))
+		out = receipt.AppendCompact(make([]byte, 0, 16+len(receipt.TimeToken)+usualResult*len(receipt.Results)), version)
 	} else {
 		w.Header().Set("Content-Type", jsonType)
 		if out, err = json.Marshal(receipt, jsontext.AllowInvalidUTF8(true)); err != nil {

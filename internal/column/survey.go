@@ -78,7 +78,7 @@ func (v *survey) listTellers() {
 		s := &v.sessions[len(v.sessions)-1]
 		places[met[t]] = place{session: int32(len(v.sessions) - 1), standing: s.standings}
 		s.standings++
-		v.tellers[i] = tellerNames{t.Source, t.Boot, standing{t.Authority, t.Level}}
+		v.tellers[i] = tellerNames{t.Source, t.JoinedBoot, standing{t.Authority, t.Level}}
 	}
 	for i := range v.places {
 		v.places[i] = places[v.places[i].session]

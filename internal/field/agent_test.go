@@ -77,7 +77,7 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			s.ids[id], s.saved = true, append(s.saved, saved{batch.Header, o})
 		}
 	}
-	_, _ = w.Write(receipt.AppendCompact(nil))
+	_, _ = w.Write(receipt.AppendCompact(nil, intake.CompactVersion))
 }
 
 func (s *pretendStore) all() []saved {

@@ -15,7 +15,7 @@ import (
 const (
 	MaxBody     = 32 << 20 // a request
 	MaxRows     = 100_000  // observations in a batch
-	MaxName     = 256      // a source, authority, level, network, boot or attribute
+	MaxName     = 256      // a source, authority, level, network, boot, witness or attribute
 	MaxThing    = 1024     // a thing or a bulletin
 	MaxText     = 64 << 10 // a value, a note or cites
 	MaxLocation = 1 << 20
@@ -30,7 +30,7 @@ type Header struct {
 	TimeToken   string    `json:"time_token,omitzero" doc:"A token that the device held before it made any observation in the batch."`
 	TimeTokenAt time.Time `json:"time_token_at,omitzero" doc:"The device's clock when it received that token."`
 	Steady      bool      `json:"steady,omitzero" doc:"The device's clock never steps within this boot."`
-	Accuracy    float64   `json:"accuracy_seconds,omitzero" doc:"For imports: every observed_at is right to within this many seconds, by the clock that gave time_token_at or sent_at."`
+	Accuracy    float64   `json:"accuracy_seconds,omitzero" doc:"For imports: every observed_at is a date and time that is right to within this many seconds. The stamp holds it if either the sender's clock or the network's is right."`
 }
 
 // A Batch is one request to save observations.
@@ -46,6 +46,9 @@ type Observation struct {
 	Attribute  string          `json:"attribute"`
 	Value      record.Value    `json:"value" required:"false" doc:"A string, number or boolean. Required unless withdrawn."`
 	ObservedAt time.Time       `json:"observed_at,omitzero" doc:"The device's clock when it made the observation."`
+	Dated      bool            `json:"dated,omitzero" doc:"observed_at is a date from some other clock than the sender's. It can only make the report older than it would be without one."`
+	Age        float64         `json:"age_seconds,omitzero" minimum:"0" doc:"The thing was seen this long before the observation was made, to within a tenth: as for a radio message that is typed in late."`
+	Witness    string          `json:"witness,omitzero" doc:"Who or what, behind this source, saw it: such as one sensor. One witness's report never replaces another's."`
 	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100"`
 	Withdrawn  bool            `json:"withdrawn,omitzero" doc:"The source takes back its claim on this fact."`
 	HomeOnly   bool            `json:"home_only,omitzero" doc:"Never leaves this network."`
@@ -70,22 +73,6 @@ type Ruling struct {
 	Weighed []record.ID `json:"weighed"`
 }
 
-// A Receipt is the answer to a batch.
-type Receipt struct {
-	Results   []Result `json:"results" doc:"One for each observation, in order."`
-	TimeToken string   `json:"time_token" doc:"A token for observations made from now on."`
-}
-
-// A Result says what became of one observation.
-type Result struct {
-	ID    record.ID `json:"id,omitzero" doc:"Present when the observation is saved."`
-	Error string    `json:"error,omitzero" doc:"Present when it is not known to be saved."`
-	Retry bool      `json:"retry,omitzero" doc:"Nothing is wrong with the observation: send it again."`
-}
-
-// Saved reports whether a majority of replicas hold the observation.
-func (r *Result) Saved() bool { return r.Error == "" }
-
 // A FieldError is input that will never be accepted as it is.
 type FieldError struct {
 	Field, Problem string
@@ -103,7 +90,8 @@ var ErrTooManyRows = bad("observations", "more than %d in one batch", MaxRows)
 // A Reader yields the observations of an encoded batch, one at a time.
 type Reader struct {
 	Header
-	Count int
+	Count   int
+	Version byte // of the compact encoding, or 0 for JSON
 	// Next fills in the next observation, which has yet to be checked. A
 	// *FieldError spoils only that observation; any other error, the batch.
 	Next func(*Observation) error

@@ -10,16 +10,17 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"entente/internal/record"
+	"entente/internal/timeline"
 )
 
-// maxAccuracy is a year, in seconds. A vaguer time bounds nothing of use.
-const maxAccuracy = 366 * 24 * 60 * 60
+// maxSeconds is a year. A vaguer time, or a greater age, bounds nothing of use.
+const maxSeconds = 366 * 24 * 60 * 60
 
 // Check returns a *FieldError if no batch with this header can be saved. Clock
 // readings and the time token are never a reason.
 func (h *Header) Check() error {
-	if !(0 <= h.Accuracy && h.Accuracy <= maxAccuracy) {
-		return bad("accuracy_seconds", "must be between 0 and %d", maxAccuracy)
+	if !(0 <= h.Accuracy && h.Accuracy <= maxSeconds) {
+		return bad("accuracy_seconds", "must be between 0 and %d", maxSeconds)
 	}
 	return CheckName("boot", h.Boot, MaxName)
 }
@@ -67,6 +68,12 @@ func (o *Observation) Record(r *record.Record) error {
 	}
 	if o.Confidence < 0 || o.Confidence > 100 {
 		return errConfidence
+	}
+	if !(0 <= o.Age && o.Age <= maxSeconds) {
+		return bad("age_seconds", "must be between 0 and %d", maxSeconds)
+	}
+	if err := checkText("witness", o.Witness, MaxName); err != nil {
+		return err
 	}
 	value, err := o.value()
 	if err != nil {
@@ -208,7 +215,15 @@ func checkCites(v jsontext.Value) error {
 	return nil
 }
 
-// StatedAccuracy returns the header's accuracy, rounded up.
-func (h *Header) StatedAccuracy() time.Duration {
-	return time.Duration(math.Ceil(h.Accuracy*1000)) * time.Millisecond
+// Times returns what the sender says of when it made an observation of the batch.
+func (h *Header) Times(o *Observation) timeline.DeviceTimes {
+	return timeline.DeviceTimes{
+		Steady: h.Steady, TokenAt: h.TimeTokenAt, ObservedAt: Instant(Reading(o.ObservedAt)), SentAt: h.SentAt,
+		Accuracy: milliseconds(h.Accuracy), Dated: o.Dated, Age: milliseconds(o.Age),
+	}
+}
+
+// milliseconds rounds up.
+func milliseconds(seconds float64) time.Duration {
+	return time.Duration(math.Ceil(seconds*1000)) * time.Millisecond
 }

@@ -13,8 +13,9 @@ import (
 // CompactType is the media type of the compact encoding, for batches and receipts.
 const CompactType = "application/vnd.entente.batch"
 
-// compactVersion is the first byte of both. docs/api.md spells out the rest.
-const compactVersion = 1
+// CompactVersion is the first byte of both. docs/api.md spells out the rest. Version 2
+// added the flags from hasWitness on, and stamps and warnings in receipts.
+const CompactVersion = 2
 
 // The flags that start an observation.
 const (
@@ -25,19 +26,15 @@ const (
 	hasTexts
 	hasRepeats
 	hasRuling
+	hasWitness
+	isDated
+	hasAge
 	unknownFlag
-)
-
-// The byte that starts a result.
-const (
-	resultSaved = iota
-	resultRefused
-	resultRetry
 )
 
 var errCompact = errors.New("malformed compact encoding")
 
-func flag(set bool, b byte) byte {
+func flag(set bool, b uint64) uint64 {
 	if set {
 		return b
 	}
@@ -51,7 +48,7 @@ func appendText[T ~string | ~[]byte](dst []byte, s T) []byte {
 // AppendCompact appends the batch in the compact encoding. Observations need not
 // be valid: the receiver refuses bad ones singly.
 func (b *Batch) AppendCompact(dst []byte) []byte {
-	dst = append(dst, compactVersion, flag(b.Steady, 1))
+	dst = append(dst, CompactVersion, byte(flag(b.Steady, 1)))
 	dst = appendText(appendText(dst, b.Boot), b.TimeToken)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, Reading(b.SentAt)), Reading(b.TimeTokenAt))
 	dst = binary.AppendUvarint(dst, math.Float64bits(b.Accuracy))
@@ -64,8 +61,9 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 		flags := flag(at != record.NoReading, hasReading) | flag(o.Confidence != 0, hasConfidence) |
 			flag(o.Withdrawn, isWithdrawn) | flag(o.HomeOnly, isHomeOnly) |
 			flag(len(o.Note)+len(o.Location)+len(o.Cites)+len(o.Bulletin) > 0, hasTexts) |
-			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling)
-		dst = binary.AppendVarint(append(dst, flags), int64(o.Seq-seq))
+			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling) |
+			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge)
+		dst = binary.AppendVarint(binary.AppendUvarint(dst, flags), int64(o.Seq-seq))
 		seq = o.Seq
 		dst = append(appendText(appendText(dst, o.Thing), o.Attribute), byte(o.Value.Kind))
 		if o.Value.Kind == record.Text {
@@ -81,7 +79,7 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 	return dst
 }
 
-func (o *Observation) appendRare(dst []byte, flags byte) []byte {
+func (o *Observation) appendRare(dst []byte, flags uint64) []byte {
 	if flags&hasConfidence != 0 {
 		dst = binary.AppendVarint(dst, int64(o.Confidence))
 	}
@@ -97,6 +95,12 @@ func (o *Observation) appendRare(dst []byte, flags byte) []byte {
 			dst = append(dst, id[:]...)
 		}
 	}
+	if flags&hasWitness != 0 {
+		dst = appendText(dst, o.Witness)
+	}
+	if flags&hasAge != 0 {
+		dst = binary.AppendUvarint(dst, math.Float64bits(o.Age))
+	}
 	return dst
 }
 
@@ -104,11 +108,11 @@ func (o *Observation) appendRare(dst []byte, flags byte) []byte {
 // body; the strings that it yields share one copy of it.
 func ReadCompact(body []byte) (*Reader, error) {
 	const shortestRow = 6
-	c, err := openCursor(body)
+	c, err := openCursor(body, CompactVersion)
 	if err != nil {
 		return nil, err
 	}
-	r := new(Reader)
+	r := &Reader{Version: c.version}
 	r.Steady, r.Boot, r.TimeToken = c.byte() == 1, c.text(), c.text()
 	r.SentAt, r.TimeTokenAt = Instant(c.varint()), Instant(c.varint())
 	r.Accuracy = math.Float64frombits(c.uvarint())
@@ -133,10 +137,10 @@ func Instant(reading int64) time.Time {
 }
 
 func (c *cursor) observation(o *Observation) {
-	flags := c.byte()
+	flags := c.uvarint()
 	c.bad = c.bad || flags >= unknownFlag
 	c.seq += uint64(c.varint())
-	*o = Observation{Seq: c.seq, Withdrawn: flags&isWithdrawn != 0, HomeOnly: flags&isHomeOnly != 0}
+	*o = Observation{Seq: c.seq, Withdrawn: flags&isWithdrawn != 0, HomeOnly: flags&isHomeOnly != 0, Dated: flags&isDated != 0}
 	o.Thing, o.Attribute, o.Value.Kind = c.text(), c.text(), record.Kind(c.byte())
 	if o.Value.Kind == record.Text {
 		o.Value.Text = c.text()
@@ -162,55 +166,20 @@ func (c *cursor) observation(o *Observation) {
 			c.id(&o.Ruling.Weighed[i])
 		}
 	}
+	if flags&hasWitness != 0 {
+		o.Witness = c.text()
+	}
+	if flags&hasAge != 0 {
+		o.Age = math.Float64frombits(c.uvarint())
+	}
 }
 
-// AppendCompact appends the receipt in the compact encoding.
-func (r *Receipt) AppendCompact(dst []byte) []byte {
-	dst = binary.AppendUvarint(appendText(append(dst, compactVersion), r.TimeToken), uint64(len(r.Results)))
-	for i := range r.Results {
-		switch result := &r.Results[i]; {
-		case result.Saved():
-			dst = append(append(dst, resultSaved), result.ID[:]...)
-		case result.Retry:
-			dst = appendText(append(dst, resultRetry), result.Error)
-		default:
-			dst = appendText(append(dst, resultRefused), result.Error)
-		}
-	}
-	return dst
-}
-
-// ReadReceipt reads a receipt in the compact encoding.
-func ReadReceipt(body []byte) (*Receipt, error) {
-	const shortestResult = 3
-	c, err := openCursor(body)
-	if err != nil {
-		return nil, err
-	}
-	// Devices keep the token, which must not keep the whole answer alive.
-	r := &Receipt{TimeToken: string(c.bytes())}
-	n := c.count(shortestResult)
-	if n > MaxRows {
-		return nil, errCompact
-	}
-	r.Results = make([]Result, n)
-	for i := range r.Results {
-		if kind := c.byte(); kind == resultSaved {
-			c.id(&r.Results[i].ID)
-		} else {
-			r.Results[i] = Result{Error: c.text(), Retry: kind == resultRetry}
-			c.bad = c.bad || kind > resultRetry || r.Results[i].Saved()
-		}
-	}
-	return r, c.end(true)
-}
-
-func openCursor(body []byte) (*cursor, error) {
+func openCursor(body []byte, newest byte) (*cursor, error) {
 	if len(body) == 0 {
 		return nil, errCompact
 	}
-	if body[0] != compactVersion {
-		return nil, fmt.Errorf("compact encoding %d is not known here, only %d", body[0], compactVersion)
+	if body[0] == 0 || body[0] > newest {
+		return nil, fmt.Errorf("compact encoding %d is not known here, only up to %d", body[0], newest)
 	}
-	return &cursor{rest: string(body[1:])}, nil
+	return &cursor{version: body[0], rest: string(body[1:])}, nil
 }

@@ -8,11 +8,15 @@ import (
 
 // A cursor takes fields off the front of a compact message, and remembers any failure.
 type cursor struct {
-	rest string
-	bad  bool
+	version byte
+	rest    string
+	bad     bool
 
 	seq     uint64 // of the last observation
 	reading int64  // of the last observation that had one
+
+	stamp    record.Stamp // of the last saved result
+	warnings []string     // each that the receipt has spelt out so far
 }
 
 // end returns the failure so far. Bytes left after the last field are one.

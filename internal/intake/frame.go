@@ -12,6 +12,8 @@ import (
 // RowsType is the media type of exported observations in the stores' row format.
 const RowsType = "application/vnd.entente.rows"
 
+const frameVersion = 1
+
 // maxFrame is far above any frame that a FrameWriter makes.
 const (
 	fullFrame = 256 << 10
@@ -64,7 +66,7 @@ func (w *FrameWriter) Flush() (err error) {
 
 func (f *frame) flush(w io.Writer) error {
 	const lengthSize = 4
-	b := append(make([]byte, lengthSize, len(f.rows)+MaxName), compactVersion)
+	b := append(make([]byte, lengthSize, len(f.rows)+MaxName), frameVersion)
 	b = append(binary.AppendUvarint(appendText(b, f.last.Teller.Network), f.count), f.rows...)
 	binary.BigEndian.PutUint32(b, uint32(len(b)-lengthSize))
 	f.rows, f.count = f.rows[:0], 0
@@ -85,7 +87,7 @@ func ReadFrame(r io.Reader) ([]record.Record, error) {
 	if n, err := io.ReadFull(r, body); err != nil {
 		return nil, fmt.Errorf("frame ends after %d of %d bytes: %w", n, size, io.ErrUnexpectedEOF)
 	}
-	c, err := openCursor(body)
+	c, err := openCursor(body, frameVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ func fullBatch() *Batch {
 			{Seq: 1 << 63, Thing: "t", Attribute: "a", Value: record.BoolValue(false), ObservedAt: time.Unix(0, 0).UTC(), Note: "a\x00\r\nb"},
 			{Thing: "t", Attribute: "a", Withdrawn: true, Cites: []byte(`["x",{"network":"n","source":"s","boot":"b","seq":1}]`)},
 			{Thing: "t", Attribute: "a", Location: []byte(`{"type":"Point","coordinates":[10.750,59.91,3]}`), Bulletin: "nws:1", Repeats: &Reference{"n", "s", "b", 9}},
+			{Thing: "t", Attribute: "a", Witness: "sensors/7", Dated: true, ObservedAt: noon, Age: 90.5},
 			{Thing: "t", Attribute: "a", Ruling: &Ruling{[]record.ID{{1}, {2}}}},
 		},
 	}
@@ -68,13 +69,16 @@ func TestBothEncodingsKeepEveryField(t *testing.T) {
 }
 
 // Field agents keep this encoding on their disks, so it changes only with its version.
-func TestCompactVersion1(t *testing.T) {
+func TestCompactVersions(t *testing.T) {
 	b := Batch{Header{Boot: "b"}, []Observation{{Seq: 1, Thing: "t", Attribute: "a", Value: record.TextValue("v"), ObservedAt: time.UnixMicro(2)}}}
-	const want = "0100016200ffffffffffffffffff01ffffffffffffffffff01000101020174016100017604"
+	const want = "0200016200ffffffffffffffffff01ffffffffffffffffff01000101020174016100017604"
 	if got := hex.EncodeToString(b.AppendCompact(nil)); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
-	if _, err := ReadCompact([]byte{2, 0}); err == nil || !strings.Contains(err.Error(), "encoding 2") {
+	if old, err := readAll(ReadCompact, append([]byte{1}, b.AppendCompact(nil)[1:]...)); err != nil || old.Observations[0].Value.Text != "v" {
+		t.Errorf("version 1 reads as %+v: %v", old, err)
+	}
+	if _, err := ReadCompact([]byte{3, 0}); err == nil || !strings.Contains(err.Error(), "encoding 3") {
 		t.Errorf("a later version: %v", err)
 	}
 }
@@ -231,11 +235,31 @@ func fuzzBatch(f *testing.F, open func([]byte) (*Reader, error), seed []byte) {
 func FuzzJSON(f *testing.F)    { fuzzBatch(f, ReadJSON, mustJSON(f, fullBatch())) }
 func FuzzCompact(f *testing.F) { fuzzBatch(f, ReadCompact, fullBatch().AppendCompact(nil)) }
 
+func fullReceipt() *Receipt {
+	return &Receipt{TimeToken: "token", Results: []Result{
+		{ID: record.ID{7}, Stamp: record.Stamp{Era: 1 << 63, Earliest: record.NoEarliest, Latest: 9}, Warnings: []string{"a", "b"}},
+		{Error: "bad"}, {Error: "later", Retry: true},
+		{ID: record.ID{8}, Stamp: record.Stamp{Era: 1 << 63, Earliest: 4, Latest: 8}},
+		{ID: record.ID{9}, Stamp: record.Stamp{Era: 5, Earliest: -4, Latest: record.NoLatest}, Warnings: []string{"c", "b"}},
+	}}
+}
+
+func TestReceiptsKeepStampsAndWarnings(t *testing.T) {
+	want := fullReceipt()
+	if got, err := ReadReceipt(want.AppendCompact(nil, CompactVersion)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("%+v became %+v: %v", want, got, err)
+	}
+	want.Results = want.Results[:1]
+	if got := string(want.AppendCompact(nil, 1)); got != "\x01\x05token\x01\x00"+string(want.Results[0].ID[:]) {
+		t.Fatalf("a sender of version 1 is answered with %q", got)
+	}
+}
+
 func FuzzReceipt(f *testing.F) {
-	f.Add((&Receipt{[]Result{{ID: record.ID{7}}, {Error: "bad"}, {Error: "later", Retry: true}}, "token"}).AppendCompact(nil))
+	f.Add(fullReceipt().AppendCompact(nil, CompactVersion))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if r, err := ReadReceipt(body); err == nil {
-			if again, err := ReadReceipt(r.AppendCompact(nil)); err != nil || !reflect.DeepEqual(r, again) {
+			if again, err := ReadReceipt(r.AppendCompact(nil, CompactVersion)); err != nil || !reflect.DeepEqual(r, again) {
 				t.Fatalf("%+v became %+v: %v", r, again, err)
 			}
 		}

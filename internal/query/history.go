@@ -99,7 +99,7 @@ type bookmark struct {
 }
 
 func bookmarkOf(r *record.Record) bookmark {
-	return bookmark{r.Thing, r.Attribute, r.Teller.Network, r.Teller.Source, r.Teller.Boot, r.Seq}
+	return bookmark{r.Thing, r.Attribute, r.Teller.Network, r.Teller.Source, r.Teller.JoinedBoot, r.Seq}
 }
 
 // passed reports whether a record is at or before the bookmark, which may be nil.

@@ -12,7 +12,7 @@ import (
 // the picture, not the logs.
 func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func([]record.Record) error) error {
 	teller := recall.Teller
-	ask := reportedAsk{teller.Network, teller.Source, teller.Boot, teller.Authority, teller.Level, recall.Issuer, recall.Era}
+	ask := reportedAsk{teller.Network, teller.Source, teller.JoinedBoot, teller.Authority, teller.Level, recall.Issuer, recall.Era}
 	return ahead(ctx, eachPartition(parts), func(page packedRun) error {
 		records, err := record.ReadRows(page.Network, page.Rows, page.Count)
 		if err != nil {

@@ -45,12 +45,12 @@ func (e *Extra) Digest() ExtraDigest {
 func (r *Record) ID() ID { return r.IDWith(r.Extra.Digest()) }
 
 // IDWith returns the ID for a caller that kept only the digest of the Extra. It
-// is the first half of the SHA-256 of "entente id 1\n", network, source, boot,
+// is the first half of the SHA-256 of "entente id 1\n", network, source, joined boot,
 // thing, attribute, seq, value, reading, confidence, home-only and that digest.
 func (r *Record) IDWith(extra ExtraDigest) ID {
 	var buf [256]byte
 	b := append(buf[:0], "entente id 1\n"...)
-	for _, s := range [...]string{r.Teller.Network, r.Teller.Source, r.Teller.Boot, r.Thing, r.Attribute} {
+	for _, s := range [...]string{r.Teller.Network, r.Teller.Source, r.Teller.JoinedBoot, r.Thing, r.Attribute} {
 		b = appendText(b, s)
 	}
 	b = r.Value.appendTo(binary.AppendUvarint(b, r.Seq))

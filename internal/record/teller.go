@@ -11,8 +11,9 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A Teller is one boot of one source, with the standing that its network gave
-// it. Tellers come only from Intern, so equal tellers are the same pointer.
+// A Teller is one boot of one witness, with the standing that its network gave
+// its source. A witness is a source itself, or something that it names and speaks
+// for, such as one MQTT topic. Tellers come only from Intern, so equal tellers are the same pointer.
 type Teller struct {
 	// What a merge reads of every teller comes first, to share a cache line.
 	row     string // source, boot, authority and level as a row spells them
@@ -20,16 +21,32 @@ type Teller struct {
 
 	// These numbers are dense, and mean something only inside this process.
 	// They may be compared for equality; their order must reach no answer.
-	Index   uint32 // the teller itself; see TellerAt
-	Session uint32 // the Index of the first teller of this network, source and boot
-	Witness uint32 // shared by tellers of one network and source
+	Index       uint32 // the teller itself; see TellerAt
+	Session     uint32 // the Index of the first teller of this network, source, boot and witness
+	Witness     uint32 // shared by tellers of one network, source and witness
+	SourceIndex uint32 // shared by tellers of one network and source
 
-	// Hash covers all five names, and is the same in every process.
+	// Hash covers all the names, and is the same in every process.
 	Hash uint64
-	// Size is the bytes in the four names below.
+	// Size is the bytes in the four names of a row.
 	Size int
 
 	Source, Boot, Authority, Level string
+	WitnessName                    string // empty when the source speaks for itself
+	JoinedBoot                     string // what formats store and Intern takes; see JoinBoot
+}
+
+// witnessMark is in no UTF-8 text, and so in no boot that a source can send.
+const witnessMark = "\xff"
+
+// JoinBoot returns what stored formats hold in the place of a boot: the boot alone,
+// or the boot, the byte 0xff and a witness. Whatever keeps two boots apart, such as
+// pruning, then keeps two witnesses apart.
+func JoinBoot(boot, witness string) string {
+	if witness == "" {
+		return boot
+	}
+	return boot + witnessMark + witness
 }
 
 // tellers is shared by the whole process, so that tens of millions of claims
@@ -42,6 +59,7 @@ var tellers struct {
 	all       []*Teller
 	networks  map[string]string
 	sessions  map[[2]string]uint32
+	sources   map[[2]string]uint32
 	witnesses map[[2]string]uint32
 }
 
@@ -67,7 +85,7 @@ func (table tellerTable) slot(hash uint64) *atomic.Pointer[Teller] {
 	return &table[hash&uint64(len(table)-1)]
 }
 
-// Intern returns the one Teller with these names.
+// Intern returns the one Teller with these names. The boot is one from JoinBoot.
 func Intern(network, source, boot, authority, level string) *Teller {
 	var buf [128]byte
 	row := AppendTellerNames(buf[:0], source, boot, authority, level)
@@ -99,12 +117,18 @@ func internRow(network, row string) *Teller {
 	t = &Teller{Network: shareNetwork(network), row: strings.Clone(row), Index: uint32(len(tellers.all))}
 	t.Hash = xxh3.HashStringSeed(t.row, xxh3.HashString(t.Network))
 	r := reader{rest: t.row}
-	t.Source, t.Boot = r.text(), r.text()
+	t.Source, t.JoinedBoot = r.text(), r.text()
+	t.Boot, t.WitnessName, _ = strings.Cut(t.JoinedBoot, witnessMark)
 	session := t.row[:len(t.row)-len(r.rest)]
 	t.Authority, t.Level = r.text(), r.text()
-	t.Size = len(t.Source) + len(t.Boot) + len(t.Authority) + len(t.Level)
+	t.Size = len(t.Source) + len(t.JoinedBoot) + len(t.Authority) + len(t.Level)
 	t.Session = number(&tellers.sessions, [2]string{t.Network, session}, t.Index)
-	t.Witness = number(&tellers.witnesses, [2]string{t.Network, t.Source}, uint32(len(tellers.witnesses)))
+	next := uint32(len(tellers.sources) + len(tellers.witnesses))
+	t.SourceIndex = number(&tellers.sources, [2]string{t.Network, t.Source}, next)
+	if t.Witness = t.SourceIndex; t.WitnessName != "" {
+		next = uint32(len(tellers.sources) + len(tellers.witnesses))
+		t.Witness = number(&tellers.witnesses, [2]string{t.Network, string(appendText(nil, t.Source)) + t.WitnessName}, next)
+	}
 
 	tellers.all = append(tellers.all, t)
 	all := tellers.all
@@ -141,7 +165,7 @@ func number(numbers *map[[2]string]uint32, key [2]string, fresh uint32) uint32 {
 // TellerAt returns the teller whose Index is i.
 func TellerAt(i uint32) *Teller { return (*tellers.byIndex.Load())[i] }
 
-// CompareTellers orders tellers by network, source, boot, authority and level.
+// CompareTellers orders tellers by network, source, joined boot, authority and level.
 func CompareTellers(a, b *Teller) int {
 	if c := strings.Compare(a.Network, b.Network); c != 0 {
 		return c
@@ -149,6 +173,6 @@ func CompareTellers(a, b *Teller) int {
 	if c := strings.Compare(a.Source, b.Source); c != 0 {
 		return c
 	}
-	return cmp.Or(strings.Compare(a.Boot, b.Boot),
+	return cmp.Or(strings.Compare(a.JoinedBoot, b.JoinedBoot),
 		strings.Compare(a.Authority, b.Authority), strings.Compare(a.Level, b.Level))
 }

@@ -13,6 +13,9 @@ const DevicePPM = 20_000
 // apart, the clock was reset or set, whatever the device says of itself.
 const maxSpan = 366 * 24 * time.Hour
 
+// aheadMS is how far in the future a date may lie, and still be taken to mean now.
+const aheadMS = 60_000
+
 // DeviceTimes is what a device says of one report, by its own clock. A zero
 // time is one that it did not give.
 type DeviceTimes struct {
@@ -20,18 +23,22 @@ type DeviceTimes struct {
 	Steady bool
 	// TokenAt is when the device got its token, and SentAt when it sent the report.
 	TokenAt, ObservedAt, SentAt time.Time
-	// Accuracy, if positive, is the sender's word that ObservedAt is right to
-	// within this much, measured from TokenAt or, with no token, from SentAt
-	// (when it must cover the time in transit too). The report may then be older
-	// than the token, as a row of a file is. It takes the place of Steady.
+	// Dated says that ObservedAt is a date from some other clock, for which nobody
+	// vouches. The token was held before the device was handed the report.
+	Dated bool
+	// Accuracy, if positive, is the sender's word that ObservedAt is a date that is
+	// right to within this much. The report may then be older than the token, as a row
+	// of a file is. It takes the place of Steady and Dated.
 	Accuracy time.Duration
+	// Age is how long before ObservedAt the thing was seen, to within a tenth.
+	Age time.Duration
 }
 
 // Bracket returns an interval that holds the true time of a report, in the era
 // of arrival, which was read after the report came. The token is nil, or was
-// held by the device before it made the report. No wall clock is believed: only
-// differences between the device's own readings count, and readings that cannot
-// all be true narrow nothing.
+// held by the device before it made the report. No wall clock is believed alone:
+// differences between the device's own readings count, a date is placed by two
+// clocks, and readings that cannot all be true narrow nothing.
 func Bracket(token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
 	if token != nil && (token.Era != arrival.Era || token.Earliest > arrival.Latest) {
 		token = nil
@@ -40,12 +47,13 @@ func Bracket(token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
 	switch {
 	case device.Accuracy > 0:
 		earliest, latest = device.stated(token, arrival)
-	case device.Steady:
-		earliest, latest = device.steady(token, arrival)
+	case device.Dated && !device.ObservedAt.IsZero():
+		earliest, latest = device.dated(token, arrival)
 	default:
-		earliest, latest = causal(token, arrival)
+		earliest, latest = device.timed(token, arrival)
 	}
-	return record.Stamp{Era: arrival.Era, Earliest: TickAtOrBefore(earliest), Latest: TickAtOrAfter(latest)}
+	age := device.Age.Milliseconds()
+	return record.Stamp{Era: arrival.Era, Earliest: TickAtOrBefore(earliest - age - age/10), Latest: TickAtOrAfter(latest - age + age/10)}
 }
 
 const unbounded = -MaxMS
@@ -57,24 +65,25 @@ func causal(token *Reading, arrival Reading) (earliest, latest int64) {
 	return token.Earliest, arrival.Latest
 }
 
-// steady uses only "at least this long passed", which stays true through a freeze.
-func (d DeviceTimes) steady(token *Reading, arrival Reading) (earliest, latest int64) {
+// timed reads the device's own clock. Of a steady one it uses only "at least this long
+// passed", which stays true through a freeze. Any other can only take the token away.
+func (d DeviceTimes) timed(token *Reading, arrival Reading) (earliest, latest int64) {
 	earliest, latest = causal(token, arrival)
-	before, hasBefore := between(d.TokenAt, d.ObservedAt)
-	after, hasAfter := between(d.ObservedAt, d.SentAt)
-	if hasBefore && before.most < 0 {
-		// The device itself says that the report is older than its token.
+	before, _ := between(d.TokenAt, d.ObservedAt)
+	after, _ := between(d.ObservedAt, d.SentAt)
+	lo, hi := earliest+atLeast(before.least), latest-atLeast(after.least)
+	if before.most < 0 {
+		// The device says that it got the token after the report. Its other readings may still hold.
+		earliest = unbounded
+	} else if token != nil && hi < earliest {
+		// It has held the report for longer than the token has existed, or its clock has stepped.
 		return causal(nil, arrival)
 	}
-	if after.most < 0 || before.wild() || after.wild() {
+	if !d.Steady || after.most < 0 || before.wild() || after.wild() {
 		return earliest, latest
 	}
-	lo, hi := earliest, latest
-	if hasBefore && token != nil {
-		lo += atLeast(before.least)
-	}
-	if hasAfter {
-		hi -= atLeast(after.least)
+	if earliest == unbounded {
+		return unbounded, hi
 	}
 	if lo > hi {
 		return earliest, latest
@@ -84,21 +93,42 @@ func (d DeviceTimes) steady(token *Reading, arrival Reading) (earliest, latest i
 	return max(earliest, min(lo, arrival.Earliest)), hi
 }
 
+// dated starts from the stamp that the report would have had without its date, and
+// lowers it to that date by the device's clock and by the network's.
+func (d DeviceTimes) dated(token *Reading, arrival Reading) (earliest, latest int64) {
+	since, ok := between(d.TokenAt, d.ObservedAt)
+	if token == nil || !ok {
+		return causal(nil, arrival)
+	}
+	label, _ := between(arrival.Era.Label(0), d.ObservedAt)
+	if elapsed := arrival.Latest - token.Earliest; label.least > arrival.Latest+aheadMS && since.least > elapsed+aheadMS {
+		return causal(nil, arrival) // by both clocks it has yet to happen, so it may be of any age
+	}
+	return min(token.Earliest, token.Earliest+since.least-drift(since.least), label.least), arrival.Latest
+}
+
+// stated places a date twice, by the sender's clock and by the network's labels, and
+// covers both places. The stamp is then true if either clock is right.
 func (d DeviceTimes) stated(token *Reading, arrival Reading) (earliest, latest int64) {
 	accuracy := d.Accuracy.Milliseconds() + 1
 	earliest, latest = unbounded, arrival.Latest
-	age, hasAge := between(d.ObservedAt, d.SentAt)
-	if hasAge {
-		latest -= max(0, age.least-accuracy-drift(age.least))
+	if age, ok := between(d.ObservedAt, d.SentAt); ok {
+		latest -= age.least - accuracy - drift(age.least)
 		earliest = arrival.Earliest - age.most - accuracy - drift(age.most)
 	}
 	if since, ok := between(d.TokenAt, d.ObservedAt); ok && token != nil {
 		earliest = token.Earliest + since.least - accuracy - drift(since.least)
 	}
-	if earliest > latest || age.most+accuracy < 0 {
+	if earliest > latest {
 		return causal(nil, arrival)
 	}
-	return min(earliest, arrival.Earliest), latest
+	if label, ok := between(arrival.Era.Label(0), d.ObservedAt); ok {
+		earliest, latest = min(earliest, label.least-accuracy), max(latest, label.most+accuracy)
+	}
+	if earliest > arrival.Latest {
+		return causal(nil, arrival) // by both clocks it has yet to happen
+	}
+	return min(earliest, arrival.Earliest), min(latest, arrival.Latest)
 }
 
 // A span bounds the difference of two readings of a device's clock, in milliseconds.
