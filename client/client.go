@@ -158,6 +158,7 @@ type request struct {
 type reply struct {
 	body   []byte
 	stream io.ReadCloser
+	header http.Header // of a stream
 }
 
 // send makes one attempt at one store.
@@ -180,7 +181,7 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	}
 	ok := resp.StatusCode/100 == 2
 	if ok && r.streamed {
-		return reply{stream: resp.Body}, nil
+		return reply{stream: resp.Body, header: resp.Header}, nil
 	}
 	defer resp.Body.Close()
 	if !ok {

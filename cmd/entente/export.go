@@ -61,20 +61,26 @@ func (e *escaper) Write(p []byte) (int, error) {
 }
 
 type exportCmd struct {
-	Format    string `help:"csv or geojson. The default follows the name of --out, or else is csv." enum:"csv,geojson," default:""`
-	Kind      string `help:"Only things of this kind, such as bridge."`
-	Attribute string `help:"Only this attribute."`
-	Status    string `help:"Only these, with commas between: settled, contested, hearsay, unknown."`
-	Authority string `help:"Only facts with an input from this authority."`
-	BBox      string `help:"Only things in this box, in degrees." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
+	Format    string   `help:"csv or geojson. The default follows the name of --out, or else is csv." enum:"csv,geojson," default:""`
+	Thing     []string `help:"Only these things." sep:"none"`
+	Kind      []string `help:"Only things of these kinds, such as road,bridge." sep:"none"`
+	Attribute []string `help:"Only these attributes." sep:"none"`
+	Value     []string `help:"Only these values, such as closed,flooded." sep:"none"`
+	Status    []string `help:"Only these: settled, contested, hearsay, unknown." sep:"none"`
+	Authority []string `help:"Only facts with an input from these authorities." sep:"none"`
+	BBox      string   `help:"Only things that touch this box, in degrees." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
+	HomeOnly  bool     `help:"Include what rests on home-only reports. The file must then stay in your network."`
 	fileFlags
 }
 
 func (*exportCmd) Help() string {
-	return `Examples:
+	return `Each list takes commas, or its flag again. Without --home-only the file is fit for
+another network, and whatever that leaves out is counted in a warning.
+
+Examples:
 
   entente export --dir demo -o picture.geojson
-  entente export --dir demo --kind bridge --status contested -o bridges.csv`
+  entente export --dir demo --kind road,bridge --value closed,flooded --home-only -o closures.csv`
 }
 
 func (c *exportCmd) Run(ctx context.Context) error {
@@ -84,13 +90,22 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		c.Format = "csv"
 	}
 	var filter []client.ReadOption
-	for name, value := range map[string]string{"kind": c.Kind, "attribute": c.Attribute, "status": c.Status, "authority": c.Authority, "bbox": c.BBox} {
-		if value != "" {
+	for name, list := range map[string][]string{
+		"thing": c.Thing, "kind": c.Kind, "attribute": c.Attribute, "value": c.Value, "status": c.Status, "authority": c.Authority, "bbox": {c.BBox},
+	} {
+		if value := strings.Join(list, ","); value != "" {
 			filter = append(filter, client.Param(name, value))
 		}
 	}
+	if c.HomeOnly {
+		filter = append(filter, client.WithHomeOnly())
+	}
 	return c.fetch(filter, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
-		return reader.Export(ctx, w, c.Format, options...)
+		warnings, err := reader.Export(ctx, w, c.Format, options...)
+		for _, warning := range warnings {
+			fmt.Fprintln(os.Stderr, "warning:", terminal.Text(warning))
+		}
+		return err
 	})
 }
 

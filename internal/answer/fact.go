@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"entente/internal/model/geometry"
 	"entente/internal/record"
 )
 
@@ -40,22 +41,23 @@ type Point struct {
 // A Summary is a fact's verdict without its inputs.
 type Summary struct {
 	Key
-	Status     string       `json:"status" doc:"settled, contested, hearsay or unknown."`
-	Value      record.Value `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
-	Hazard     bool         `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
-	Clear      bool         `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
-	Rule       string       `json:"rule" doc:"The rule that decided."`
-	Rank       int          `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
-	Case       string       `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
-	Network    string       `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
-	Authority  string       `json:"authority,omitempty" doc:"The authority of the leading input."`
-	Source     string       `json:"source,omitempty" doc:"The source of the leading input."`
-	Boot       string       `json:"boot,omitempty" doc:"The boot of the leading input."`
-	Seq        uint64       `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
-	ReportedBy *time.Time   `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline. It is for display; the input itself names the era."`
-	InputCount int          `json:"input_count"`
-	HomeOnly   bool         `json:"home_only,omitempty" doc:"An input is home-only, so this verdict may reveal it, and other networks may have another."`
-	Position   *Point       `json:"position,omitempty" doc:"Where the thing is, if any report has said."`
+	Status     string         `json:"status" doc:"settled, contested, hearsay or unknown."`
+	Value      record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
+	Hazard     bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
+	Clear      bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
+	Rule       string         `json:"rule" doc:"The rule that decided."`
+	Rank       int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
+	Case       string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
+	Network    string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
+	Authority  string         `json:"authority,omitempty" doc:"The authority of the leading input."`
+	Source     string         `json:"source,omitempty" doc:"The source of the leading input."`
+	Boot       string         `json:"boot,omitempty" doc:"The boot of the leading input."`
+	Seq        uint64         `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
+	ReportedBy *time.Time     `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline. It is for display; the input itself names the era."`
+	InputCount int            `json:"input_count"`
+	HomeOnly   bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
+	Position   *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`
+	Geometry   geometry.Shape `json:"geometry,omitempty" doc:"The thing's line, area or parts, as GeoJSON. Lists leave it out."`
 }
 
 // A Verdict is a fact's summary and one page of its inputs. Those that count
@@ -78,10 +80,11 @@ type Fact struct {
 
 // A Thing is the answer about all facts of one thing, in order of attribute.
 type Thing struct {
-	Thing    string    `json:"thing"`
-	Position *Point    `json:"position,omitempty"`
-	Facts    []Verdict `json:"facts"`
-	Next     string    `json:"next,omitempty" doc:"The attribute after which more facts follow. Absent on the last page."`
+	Thing    string         `json:"thing"`
+	Position *Point         `json:"position,omitempty"`
+	Geometry geometry.Shape `json:"geometry,omitempty" doc:"Its line, area or parts, as GeoJSON."`
+	Facts    []Verdict      `json:"facts"`
+	Next     string         `json:"next,omitempty" doc:"The attribute after which more facts follow. Absent on the last page."`
 	Freshness
 }
 

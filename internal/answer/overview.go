@@ -15,9 +15,10 @@ type Status struct {
 
 // A Page is part of a list of facts, such as the contested queue.
 type Page struct {
-	Facts []Summary `json:"facts"`
-	Total int64     `json:"total" doc:"How many facts the whole list has."`
-	Next  string    `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
+	Facts    []Summary `json:"facts"`
+	Total    int64     `json:"total" doc:"How many facts the whole list has."`
+	Warnings []string  `json:"warnings,omitempty" doc:"On the first page, each part of the filter that no fact at all passes."`
+	Next     string    `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
 	Freshness
 }
 
@@ -29,8 +30,7 @@ type Changes struct {
 	Freshness
 }
 
-// Counts are numbers of things, by the status that is most in need of attention
-// among their facts: contested, then unknown, then hearsay, then settled.
+// Counts are numbers of things, by the status of the fact that stands for each.
 type Counts struct {
 	Settled   int64 `json:"settled"`
 	Hearsay   int64 `json:"hearsay"`
@@ -42,6 +42,7 @@ type Counts struct {
 type Cell struct {
 	Position Point `json:"position" doc:"The mean position of the cell's things."`
 	Counts
+	Hazards int64 `json:"hazards" doc:"How many of them show a hazard, whatever its status."`
 }
 
 // A Tile is what one square of the map shows: single things if it has few
@@ -87,3 +88,6 @@ type Preview struct {
 	Next           string       `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
 	Freshness
 }
+
+// WarningHeader carries the warnings of an export, which must not be in the file.
+const WarningHeader = "Entente-Warning"

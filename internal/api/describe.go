@@ -15,6 +15,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/intake"
+	"entente/internal/model/geometry"
 	"entente/internal/record"
 )
 
@@ -41,6 +42,7 @@ func describe(mux *http.ServeMux) huma.API {
 	schemas.RegisterTypeAlias(reflect.TypeFor[record.Value](), reflect.TypeFor[valueSchema]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[record.ID](), reflect.TypeFor[string]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[intake.Result](), reflect.TypeFor[intake.ShownResult]())
+	schemas.RegisterTypeAlias(reflect.TypeFor[geometry.Shape](), reflect.TypeFor[map[string]any]())
 	format := huma.Format{Marshal: writeJSON, Unmarshal: intake.Decode}
 	return humago.New(mux, huma.Config{
 		OpenAPI: &huma.OpenAPI{

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"entente/internal/answer"
+	"entente/internal/model/geometry"
 	"entente/internal/record"
 )
 
@@ -19,6 +20,9 @@ func fill(v reflect.Value, r *rand.Rand) {
 	switch p := v.Addr().Interface().(type) {
 	case *time.Time:
 		*p = time.UnixMicro(r.Int63n(1 << 52)).UTC()
+		return
+	case *geometry.Shape:
+		*p = geometry.PlaceOf([]string{"", `{"type":"LineString","coordinates":[[1,2],[3,4.5]]}`}[r.Intn(2)]).Shape
 		return
 	case *record.Value:
 		*p = []record.Value{record.TextValue("open"), record.TextValue("<\"é\x00\xff\u2028"), record.NumberValue(-15, -1), {Kind: record.Withdrawn}}[r.Intn(4)]

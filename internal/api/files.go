@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"entente/internal/answer"
 	"entente/internal/evidence"
 	"entente/internal/export"
@@ -22,13 +24,17 @@ const (
 )
 
 func (s *Server) routeFiles() {
-	routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", s.exportFacts, export.CSVType, export.GeoJSONType)
+	described := routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", s.exportFacts, export.CSVType, export.GeoJSONType)
+	described.Headers = map[string]*huma.Param{answer.WarningHeader: {
+		Description: "One for each part of the filter that no fact passes, and for what is left out as home-only.", Schema: &huma.Schema{Type: "string"},
+	}}
 	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", s.evidence, jsonType)
 	routeStream(s, "GET /v1/prov", Readers, "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType)
 }
 
 type factsFileQuery struct {
-	Format string `query:"format" enum:"csv,geojson" default:"csv"`
+	Format   string `query:"format" enum:"csv,geojson" default:"csv"`
+	HomeOnly bool   `query:"home_only" doc:"Include what rests on home-only reports, marked. The file must then stay in this network."`
 	FilterParams
 	StaleParam
 }
@@ -40,8 +46,10 @@ func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuer
 		out.w.Header().Set("Content-Type", export.GeoJSONType)
 	}
 	var file export.Writer
-	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), Stale: in.Stale},
-		func(f answer.Freshness) { file = start(out, f) },
+	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Stale: in.Stale},
+		func(f answer.Freshness, warnings []string) {
+			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f)
+		},
 		func(facts []answer.Summary) error { return file.Write(facts) })
 	if err != nil {
 		return err

@@ -47,12 +47,13 @@ func (p PartitionParam) partitions() (parts []record.Partition, err error) {
 // FilterParams choose facts. A fact must pass all that are given.
 type FilterParams struct {
 	Text      string    `query:"text" doc:"Occurs in the thing's name, in any letter case."`
-	Kind      string    `query:"kind" doc:"The part of the thing's name before its first slash."`
-	Attribute string    `query:"attribute"`
-	Value     string    `query:"value" doc:"The verdict's value."`
-	Authority string    `query:"authority" doc:"The authority of any input."`
-	Statuses  []string  `query:"status" doc:"Any of settled, contested, hearsay and unknown."`
-	BBox      []float64 `query:"bbox" doc:"West, south, east and north, in degrees."`
+	Thing     string    `query:"thing" doc:"Any of these things, with commas between."`
+	Kind      string    `query:"kind" doc:"Any of these kinds, with commas between. A kind is the part of a thing's name before its first slash."`
+	Attribute string    `query:"attribute" doc:"Any of these attributes, with commas between."`
+	Value     string    `query:"value" doc:"Any of these values of the verdict, with commas between."`
+	Authority string    `query:"authority" doc:"An input from any of these authorities, with commas between."`
+	Status    string    `query:"status" doc:"Any of settled, contested, hearsay and unknown, with commas between."`
+	BBox      []float64 `query:"bbox" doc:"West, south, east and north, in degrees. It touches the thing's shape."`
 }
 
 // TreatyParam replays a verdict.

@@ -34,7 +34,7 @@ func BenchmarkMillionFacts(b *testing.B) {
 		b.Run(format, func(b *testing.B) {
 			for b.Loop() {
 				var c counter
-				if err := operator.Export(b.Context(), &c, format); err != nil || c.lines < facts {
+				if _, err := operator.Export(b.Context(), &c, format); err != nil || c.lines < facts {
 					b.Fatal(c.lines, err)
 				}
 				b.ReportMetric(float64(c.bytes)/1e6, "MB")

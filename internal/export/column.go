@@ -4,11 +4,14 @@
 package export
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/paulmach/orb/encoding/wkt"
 
 	"entente/internal/answer"
 	"entente/internal/record"
@@ -33,8 +36,11 @@ type kind uint8
 const (
 	foreign kind = iota // text that somebody else wrote
 	label               // text that this program wrote
-	literal             // a number or boolean, as JSON spells it
-	value               // foreign if the fact's value is text, and otherwise label
+	integer
+	decimal
+	boolean
+	place // only in CSV, since a feature has its geometry
+	value // foreign if the fact's value is text, and otherwise label
 )
 
 // A row is a fact, and the cells that all rows of one answer share.
@@ -56,7 +62,7 @@ var columns = []column{
 		return r.Value.String()
 	}},
 	{"value_type", label, func(r *row) string { return valueTypes[r.Value.Kind] }},
-	{"number", literal, func(r *row) string {
+	{"number", decimal, func(r *row) string {
 		if r.Value.Kind != record.Number {
 			return ""
 		}
@@ -69,7 +75,7 @@ var columns = []column{
 	}},
 	{"status", label, func(r *row) string { return r.Status }},
 	{"rule", label, func(r *row) string { return r.Rule }},
-	{"rank", literal, func(r *row) string { return strconv.Itoa(r.Rank) }},
+	{"rank", integer, func(r *row) string { return strconv.Itoa(r.Rank) }},
 	{"case", foreign, func(r *row) string { return r.Case }}, // its digits may spell a number
 	{"network", foreign, func(r *row) string { return r.Network }},
 	{"authority", foreign, func(r *row) string { return r.Authority }},
@@ -82,21 +88,61 @@ var columns = []column{
 		return strconv.FormatUint(r.Seq, 10)
 	}},
 	{"reported_by", label, func(r *row) string { return instant(r.ReportedBy, "") }},
-	{"input_count", literal, func(r *row) string { return strconv.Itoa(r.InputCount) }},
-	{"home_only", literal, func(r *row) string { return strconv.FormatBool(r.HomeOnly) }},
+	{"input_count", integer, func(r *row) string { return strconv.Itoa(r.InputCount) }},
+	{"home_only", boolean, func(r *row) string { return strconv.FormatBool(r.HomeOnly) }},
 	{"imports", label, func(r *row) string { return r.imports }},
 	{"policy_version", foreign, func(r *row) string { return r.policy }},
-	{"stale", literal, func(r *row) string { return r.stale }},
-	{Marker, literal, func(*row) string { return Format }},
+	{"stale", boolean, func(r *row) string { return r.stale }},
+	{Marker, integer, func(*row) string { return Format }},
+	{"longitude", place, func(r *row) string { return r.degrees(0) }},
+	{"latitude", place, func(r *row) string { return r.degrees(1) }},
+	{"hazard", boolean, func(r *row) string { return strconv.FormatBool(r.Hazard) }},
+	{"clear", boolean, func(r *row) string { return strconv.FormatBool(r.Clear) }},
+	{CheckColumn, label, func(r *row) string { return Check(r.Thing, r.Attribute, r.Value) }},
+	{"wkt", place, (*row).wkt},
 }
 
-// Columns returns the names of a CSV file's columns. All but the last two,
-// longitude and latitude, are also a feature's properties.
+// jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.
+var jsonTypes = [...]string{integer: "integer", decimal: "number", boolean: "boolean", value: ""}
+
+// Columns returns the names of a CSV file's columns.
 func Columns() (names []string) {
 	for _, c := range columns {
 		names = append(names, c.name)
 	}
-	return append(names, "longitude", "latitude")
+	return names
+}
+
+// Properties yields the name of each property of a feature, and its type in JSON Schema.
+func Properties(yield func(name, jsonType string) bool) {
+	for _, c := range columns {
+		if c.kind != place && !yield(c.name, cmp.Or(jsonTypes[c.kind], "string")) {
+			return
+		}
+	}
+}
+
+func (r *row) degrees(axis int) string {
+	if r.Position == nil {
+		return ""
+	}
+	return degrees(r.Place().Point[axis])
+}
+
+// maxCell is the most that a spreadsheet takes in one cell. It spills the rest into rows of their own.
+const maxCell = 32767
+
+// wkt returns the thing's shape, or its point if the shape does not fit in a cell.
+func (r *row) wkt() string {
+	if r.Geometry != "" {
+		if text := wkt.MarshalString(r.Geometry.Geometry()); len(text) <= maxCell {
+			return text
+		}
+	}
+	if r.Position == nil {
+		return ""
+	}
+	return "POINT(" + r.degrees(0) + " " + r.degrees(1) + ")"
 }
 
 func (r *row) hasValue() bool { return r.Value.Kind < record.Withdrawn }

@@ -43,11 +43,6 @@ func (c *csvWriter) Write(facts []answer.Summary) error {
 			}
 			c.cells = append(c.cells, cell)
 		}
-		if at := facts[i].Position; at != nil {
-			c.cells = append(c.cells, degrees(at.Lon), degrees(at.Lat))
-		} else {
-			c.cells = append(c.cells, "", "")
-		}
 		if err := c.out.Write(c.cells); err != nil {
 			return err
 		}

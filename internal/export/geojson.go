@@ -40,7 +40,10 @@ func NewFeatures(f answer.Freshness) *Features { return &Features{rowOf(f)} }
 // has no position. Links, if not nil, is the JSON of a member of that name.
 func (f *Features) Append(dst []byte, id string, fact *answer.Summary, links []byte) []byte {
 	dst = appendString(append(dst, `{"type":"Feature","id":`...), id)
-	if at := fact.Position; at != nil {
+	if fact.Geometry != "" {
+		shape, _ := fact.Geometry.MarshalJSON() // its numbers are all finite
+		dst = append(append(dst, `,"geometry":`...), shape...)
+	} else if at := fact.Position; at != nil {
 		dst = append(append(dst, `,"geometry":{"type":"Point","coordinates":[`...), degrees(at.Lon)...)
 		dst = append(append(append(dst, ','), degrees(at.Lat)...), "]}"...)
 	} else {
@@ -52,11 +55,14 @@ func (f *Features) Append(dst []byte, id string, fact *answer.Summary, links []b
 	dst = append(dst, `,"properties":{`...)
 	f.row.Summary = fact
 	for _, c := range columns {
+		if c.kind == place {
+			continue
+		}
 		dst = append(append(append(dst, '"'), c.name...), `":`...)
 		switch cell := c.cell(&f.row); {
 		case cell == "" && (c.kind != value || !f.row.hasValue()):
 			dst = append(dst, "null"...)
-		case c.kind == literal:
+		case jsonTypes[c.kind] != "":
 			dst = append(dst, cell...)
 		default:
 			dst = appendString(dst, cell)

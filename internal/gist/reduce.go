@@ -79,8 +79,8 @@ func (t *Tally) countTwins(records []record.Record) {
 	t.Count += int64(len(ids))
 }
 
-// chain returns the length of the first chain. A report with a
-// location ends its chain, since it may place its thing even when superseded.
+// chain returns the length of the first chain. A withdrawal, or a report with a
+// location, ends its chain, since it bears on where its thing is even when superseded.
 func chain(records []record.Record) (n int) {
 	// Between first-hand claims only these fields count.
 	var x, y verdict.Claim
@@ -88,7 +88,7 @@ func chain(records []record.Record) (n int) {
 	for n = 1; n < len(records); n++ {
 		a, b := &records[n-1], &records[n]
 		if a.Teller != b.Teller || a.Seq >= b.Seq || a.HomeOnly != b.HomeOnly || a.Attribute != b.Attribute ||
-			a.Extra != nil && a.Extra.Location != "" {
+			a.Value.Kind == record.Withdrawn || a.Extra != nil && a.Extra.Location != "" {
 			break
 		}
 		x.Lineage, _ = verdict.LineageOf(a)

@@ -120,7 +120,6 @@ func TestABadRowNamesItsFieldAndSparesTheRest(t *testing.T) {
 		{point(`[1]`), "location: coordinates lack"},
 		{point(strings.Repeat("[", 500) + strings.Repeat("]", 500)), "location: is nested"},
 		{row(`"location":{"type":"Polygon","coordinates":[[[0,0],[1,0],[1,1],[0,1]]]}`), "location: a polygon's ring"},
-		{row(`"location":{"type":"GeometryCollection","geometries":[null]}`), "location: geometries"},
 		{row(`"location":{"type":"Feature"}`), `location: type "Feature"`},
 		{row(`"location":"Oslo"`), "location: must be a GeoJSON"},
 		{`"closed"`, "JSON: must be an object"},

@@ -18,6 +18,7 @@ type featureCollection struct {
 	NumberReturned int               `json:"numberReturned"`
 	Links          []link            `json:"links"`
 	Freshness      answer.Freshness  `json:"entente"`
+	Warnings       []string          `json:"warnings,omitempty"`
 	Features       []json.RawMessage `json:"features"`
 }
 
@@ -35,6 +36,7 @@ func (c call) read(req query.ListRequest) (answer.Page, error) {
 	if req.Unplaced = !c.collection.perThing; req.BBox == nil && c.collection.perThing {
 		req.BBox = world
 	}
+	req.Shapes = true
 	return c.collection.list(c.reader, c.Context(), req)
 }
 
@@ -48,7 +50,7 @@ func items(c call) (any, error) {
 		return nil, err
 	}
 	out := featureCollection{
-		Type: "FeatureCollection", NumberMatched: page.Total, NumberReturned: len(page.Facts), Freshness: page.Freshness,
+		Type: "FeatureCollection", NumberMatched: page.Total, NumberReturned: len(page.Facts), Freshness: page.Freshness, Warnings: page.Warnings,
 		Links: []link{{origin(c.Request) + c.URL.RequestURI(), "self", export.GeoJSONType}}, Features: []json.RawMessage{},
 	}
 	if q := c.URL.Query(); page.Next != "" {
@@ -72,7 +74,7 @@ func item(c call) (any, error) {
 	if !ok || key.Thing == "" {
 		return nil, notFound("feature", id)
 	}
-	req.Thing, req.Attribute, req.Limit = key.Thing, key.Attribute, 1
+	req.Key, req.Limit = key, 1
 	page, err := c.read(req)
 	if err != nil {
 		return nil, err

@@ -169,7 +169,7 @@ func (s site) gdal(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer file.Close()
-		if err := s.Operator("norvale").Export(t.Context(), file, format); err != nil {
+		if _, err := s.Operator("norvale").Export(t.Context(), file, format); err != nil {
 			t.Fatal(err)
 		}
 		ogrinfo([]string{"-al", "-q", file.Name()}, 6, append(fields, "boot (String) = b1", "seq (String) = 5")...)

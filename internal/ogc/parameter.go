@@ -50,16 +50,13 @@ var itemParameters = []parameter{
 	{"bbox", "West, south, east and north in degrees. Features with no geometry always match.",
 		object{"type": "array", "minItems": 4, "maxItems": 6, "items": object{"type": "number"}}, setBox},
 	{"datetime", "Features show the present and have no temporal geometry, so all match.", object{"type": "string"}, checkDatetime},
-	{"status", "Any of settled, contested, hearsay and unknown, with commas between.", object{"type": "string"},
-		func(req *query.ListRequest, text string) error {
-			req.Statuses = strings.Split(text, ",")
-			return nil
-		},
-	},
-	textParameter("thing", "The thing's whole name.", func(r *query.ListRequest) *string { return &r.Thing }),
-	textParameter("kind", "The part of the thing's name before its first slash.", func(r *query.ListRequest) *string { return &r.Kind }),
-	textParameter("attribute", "The fact's attribute.", func(r *query.ListRequest) *string { return &r.Attribute }),
-	textParameter("value", "The verdict's value.", func(r *query.ListRequest) *string { return &r.Value }),
+	textParameter("status", "Any of settled, contested, hearsay and unknown, with commas between.", func(r *query.ListRequest) *string { return &r.Status }),
+	textParameter("thing", "Any of these things, with commas between.", func(r *query.ListRequest) *string { return &r.Thing }),
+	textParameter("kind", "Any of these kinds of thing, with commas between.", func(r *query.ListRequest) *string { return &r.Kind }),
+	textParameter("attribute", "Any of these attributes, with commas between.", func(r *query.ListRequest) *string { return &r.Attribute }),
+	textParameter("value", "Any of these values, with commas between.", func(r *query.ListRequest) *string { return &r.Value }),
+	// Not "authority": GDAL would send a filter on that column here, and get other rows too.
+	textParameter("input_authority", "An input from any of these authorities, with commas between.", func(r *query.ListRequest) *string { return &r.Authority }),
 	textParameter("cursor", "Where the page before ended. Follow the next link.", func(r *query.ListRequest) *string { return &r.Cursor }),
 	staleParameter,
 }

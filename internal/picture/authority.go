@@ -31,16 +31,17 @@ func (a *authorities) number(name string) int {
 	return n
 }
 
-// bit returns an authority's bit, or zero if it never reported, and whether
-// another authority shares that bit.
-func (a *authorities) bit(name string) (bit uint64, shared bool) {
+// bits returns the bits of the authorities that have reported and are wanted, and
+// whether another authority may share one of them.
+func (a *authorities) bits(wanted func(name string) bool) (bits uint64, shared bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	n, ok := a.numbers[name]
-	if !ok {
-		return 0, false
+	for name, n := range a.numbers {
+		if wanted(name) {
+			bits, shared = bits|1<<(n%64), shared || n%64+64 < len(a.numbers)
+		}
 	}
-	return 1 << (n % 64), n%64+64 < len(a.numbers)
+	return bits, shared
 }
 
 // tellerBits holds, by a teller's Index, 64 plus the place of its authority's

@@ -33,7 +33,6 @@ type docket struct {
 	id       uint32
 	key      answer.Key
 	from, to int // its part of the bench's claims and details
-	located  bool
 }
 
 // A detail is what a verdict.Claim leaves out of a claim.
@@ -68,7 +67,7 @@ func (b *bench) full() bool { return len(b.claims) >= 1024 }
 // copy adds a fact to the bench. The caller holds the partition's lock.
 func (b *bench) copy(p *Partition, id uint32) {
 	f := p.facts.at(id)
-	d := docket{id: id, key: p.key(f), from: len(b.claims), located: f.marks&isLocated != 0}
+	d := docket{id: id, key: p.key(f), from: len(b.claims)}
 	for _, plot := range f.plots {
 		b.unpack(p, p.claimsIn(plot))
 	}

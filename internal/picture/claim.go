@@ -47,7 +47,6 @@ type wide struct {
 type extra struct {
 	digest   record.ExtraDigest
 	reading  int64
-	point    point
 	bulletin bulletinID
 	lineage  uint32 // one more than its place among the lineages, or zero
 }
@@ -91,7 +90,7 @@ func (t *tables) pack(r *record.Record, c *claim) {
 }
 
 func (t *tables) addExtra(r *record.Record) uint32 {
-	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, point: pointOf(r.Extra.Location), bulletin: holdBulletin(r.Extra.Bulletin)}
+	e := extra{digest: r.Extra.Digest(), reading: r.ObservedAt, bulletin: holdBulletin(r.Extra.Bulletin)}
 	if l := lineageOf(r.Extra); l != (lineage{}) {
 		e.lineage = t.lineages.add(l) + 1
 	}

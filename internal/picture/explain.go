@@ -2,7 +2,6 @@ package picture
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -60,35 +59,28 @@ func (p *Partition) explain(policy *verdict.Policy, name string, inputs Span, ch
 	b := p.picture.takeBench()
 	defer b.giveBack()
 	var chosen []uint32
-	var best spot
+	var where answer.Summary
 	p.mu.Lock()
 	if thing, ok := p.findThing(name); ok {
 		chosen = choose(thing)
 		for _, id := range chosen {
 			b.copy(p, id)
 		}
-		if place := p.places.peek(thing); place != nil && place.lastSeen != (spot{}) {
-			// The position rests on the weights in the thing's other facts too.
-			best = place.lastSeen
-			for id, f := range p.factsOf(thing) {
-				if f.marks&isLocated != 0 && !slices.Contains(chosen, id) {
-					b.copy(p, id)
-				}
-			}
-		}
+		c := p.choiceUnder(policy, thing)
+		p.situate(&where, c)
+		where.Geometry = p.where(p.sighting(c.shown)).Shape
 	}
 	p.mu.Unlock()
 
 	verdicts := make([]answer.Verdict, len(chosen))
 	for i, d := range b.cases {
 		f := b.weigh(policy, d)
-		best = better(best, f.spot)
-		if i < len(chosen) {
-			verdicts[i] = b.present(policy, d, &f, inputs)
+		v := b.present(policy, d, &f, inputs)
+		v.Position, v.HomeOnly = where.Position, v.HomeOnly || where.HomeOnly
+		if i == 0 {
+			v.Geometry = where.Geometry // it may be long, and is the same for all
 		}
-	}
-	for i := range verdicts {
-		verdicts[i].Position = best.point.answer()
+		verdicts[i] = v
 	}
 	return verdicts
 }

@@ -43,7 +43,6 @@ type fact struct {
 // The marks of a fact.
 const (
 	isDirty          = 1 << iota // it is on the partition's dirty list
-	isLocated                    // a record on it has had a location
 	spansEras                    // its verdict depends on crossings
 	countsAsDisputed             // it is among Totals.Contested
 	showsHazard                  // its value is one

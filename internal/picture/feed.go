@@ -50,7 +50,7 @@ func (v View) Changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 		changed, end = changed[:limit], Mark{Life: end.Life, Count: changed[limit-1].changed}
 	}
 	for _, f := range changed {
-		facts = append(facts, Row{p, f}.Summary())
+		facts = append(facts, Row{p: p, f: f}.Summary())
 	}
 	return facts, end, more
 }

@@ -5,92 +5,128 @@ import (
 	"strings"
 
 	"entente/internal/answer"
+	"entente/internal/model/geometry"
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
 
-// A Filter chooses facts. A fact must pass every field that is set.
+// A Filter chooses facts. A fact must pass every field that is set. Thing, Kind,
+// Attribute, Value and Authority are lists: see Items.
 type Filter struct {
-	Thing     string           // the thing's whole name
+	Key       answer.Key       // exactly this thing and, if it is given, this attribute
+	Thing     string           // the thing's whole name, in its own letter case
 	Text      string           // occurs in the thing's name, in any letter case
 	Kind      string           // the thing's kind; see record.KindOf
 	Attribute string           // the fact's attribute
 	Value     string           // the verdict's value, as a string, number or boolean is written
 	Authority string           // the authority of some input
 	Statuses  []verdict.Status // any of these
-	Box       *Box             // holds the thing's position
-	Unplaced  bool             // a thing with no position passes Box too
+	Box       geometry.Box     // touches the thing's place
+	Whole     bool             // each list is only one word, commas and all
+	Unplaced  bool             // a thing with no place passes Box too
 }
 
-// A Box is an area in degrees, with its edges. If West is east of East, it spans
-// the antimeridian.
-type Box struct{ West, South, East, North float64 }
+// Items returns what a list has between its commas, without the spaces around each.
+// A word passes the list if it is any of these in any letter case, or the whole
+// list, since a name may have a comma of its own.
+func Items(list string) (items []string) {
+	for item := range strings.SplitSeq(list, ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
+}
 
-func (b *Box) holds(p answer.Point) bool {
-	if p.Lat < b.South || p.Lat > b.North {
-		return false
+// anyOf is the words that pass a list, or nil if it is not set.
+type anyOf []string
+
+func (f *Filter) listOf(list string) anyOf {
+	switch {
+	case list == "":
+		return nil
+	case f.Whole:
+		return anyOf{list}
 	}
-	if b.West > b.East {
-		return p.Lon >= b.West || p.Lon <= b.East
-	}
-	return p.Lon >= b.West && p.Lon <= b.East
+	return slices.Compact(append(Items(list), list))
+}
+
+func (words anyOf) has(word string) bool {
+	return slices.ContainsFunc(words, func(w string) bool { return strings.EqualFold(w, word) })
 }
 
 // A sieve is a Filter made ready for one partition.
 type sieve struct {
 	Filter
-	p         *Partition
-	attribute uint32
-	scalar    record.Value // Value, if it spells a number or boolean
-	authority uint64
-	shared    bool // other authorities have the same bit
+	p *Partition
+
+	things, kinds, attributes, values, authorities anyOf
+
+	scalars []record.Value // those of values that spell a number or boolean
+	bits    uint64         // of authorities
+	shared  bool           // other authorities may have the same bits
 }
 
 func (p *Partition) sieve(f Filter) *sieve {
-	s := &sieve{Filter: f, p: p, attribute: none}
+	s := &sieve{
+		Filter: f, p: p, things: f.listOf(f.Thing), kinds: f.listOf(f.Kind), attributes: f.listOf(f.Attribute),
+		values: f.listOf(f.Value), authorities: f.listOf(f.Authority),
+	}
 	s.Text = strings.ToLower(f.Text)
-	if word, ok := p.ids[f.Attribute]; ok {
-		s.attribute = word
+	for _, text := range s.values {
+		if v := ValueOf(text); v.Kind != record.Text {
+			s.scalars = append(s.scalars, v)
+		}
 	}
-	if f.Value == "true" || f.Value == "false" {
-		s.scalar = record.BoolValue(f.Value == "true")
-	} else if number, err := record.ParseNumber(f.Value); err == nil {
-		s.scalar = number
+	if s.authorities != nil {
+		s.bits, s.shared = p.picture.authorities.bits(s.authorities.has)
 	}
-	s.authority, s.shared = p.picture.authorities.bit(f.Authority)
 	return s
 }
 
-func (s *sieve) thing(id uint32) bool {
-	if s.Box != nil {
-		if at := s.p.position(id); at == (point{}) && !s.Unplaced || at != (point{}) && !s.Box.holds(at.degrees()) {
-			return false
-		}
+// ValueOf returns the number or boolean that an item of Filter.Value spells, or else its text.
+func ValueOf(item string) record.Value {
+	if truth := strings.EqualFold(item, "true"); truth || strings.EqualFold(item, "false") {
+		return record.BoolValue(truth)
 	}
-	return (s.Thing == "" || s.p.nameOf(id) == s.Thing) &&
-		(s.Kind == "" || record.KindOf(s.p.nameOf(id)) == s.Kind) &&
-		(s.Text == "" || strings.Contains(strings.ToLower(s.p.nameOf(id)), s.Text))
+	if number, err := record.ParseNumber(item); err == nil {
+		return number
+	}
+	return record.TextValue(item)
+}
+
+func (s *sieve) thing(id uint32) bool {
+	return (s.Key.Thing == "" || s.p.nameOf(id) == s.Key.Thing) &&
+		(s.things == nil || slices.Contains(s.things, s.p.nameOf(id))) &&
+		(s.kinds == nil || s.kinds.has(record.KindOf(s.p.nameOf(id)))) &&
+		(s.Text == "" || strings.Contains(strings.ToLower(s.p.nameOf(id)), s.Text)) &&
+		(s.Box == nil || s.inBox(s.p.placeOf(id)))
+}
+
+func (s *sieve) inBox(place geometry.Place) bool {
+	return s.Unplaced && !place.Known() || s.Box.Touches(place)
 }
 
 func (s *sieve) fact(f *fact) bool {
 	return f.changed != 0 && // else it arrived after the read began
-		(s.Attribute == "" || f.attribute == s.attribute) &&
+		(s.Key.Attribute == "" || s.p.text(f.attribute) == s.Key.Attribute) &&
+		(s.attributes == nil || s.attributes.has(s.p.text(f.attribute))) &&
 		(len(s.Statuses) == 0 || slices.Contains(s.Statuses, f.rule.Status())) &&
-		(s.Value == "" || s.hasValue(f)) &&
-		(s.Authority == "" || f.authorities&s.authority != 0 && (!s.shared || s.hasAuthority(f)))
+		(s.values == nil || s.hasValue(f)) &&
+		(s.authorities == nil || f.authorities&s.bits != 0 && (!s.shared || s.hasAuthority(f)))
 }
 
 func (s *sieve) hasValue(f *fact) bool {
 	v := s.p.value(f.kind, f.mant, f.exp)
 	if v.Kind == record.Text {
-		return v.Text == s.Value
+		return s.values.has(v.Text)
 	}
-	return v == s.scalar
+	return slices.Contains(s.scalars, v)
 }
 
 func (s *sieve) hasAuthority(f *fact) bool {
 	for c := range s.p.claimsOf(f) {
-		if record.TellerAt(c.teller).Authority == s.Authority {
+		if s.authorities.has(record.TellerAt(c.teller).Authority) {
 			return true
 		}
 	}

@@ -22,7 +22,6 @@ type finding struct {
 	reportedBy  uint32
 	leadSeq     uint64
 	authorities uint64
-	spot        spot
 	spansEras   bool
 	homeOnly    bool // some claim is
 	reveals     bool // some input is home-only
@@ -55,11 +54,6 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 		f.inputs++
 		f.reveals = f.reveals || detail.homeOnly
 		f.authorities |= 1 << (detail.authority % 64)
-	}
-	for i := 0; d.located && i < len(claims); i++ {
-		if extra := details[i].extra; extra != 0 && inputs[i].Weight > 0 && b.extras[extra-1].point != (point{}) {
-			f.spot = better(f.spot, spot{inputs[i].Weight, labelMS(claims[i].Stamp), b.extras[extra-1].point})
-		}
 	}
 	lead := int(uint32(first))
 	for i := lead + 1; i < len(claims); i++ {

@@ -88,8 +88,7 @@ type Partition struct {
 	localHashes map[uint32]uint64 // of the facts that have home-only claims
 	escalated   []uint64          // one bit for each fact
 	newest      []uint64          // the last change on each page of facts
-	places      slab[place]       // by thing
-	spots       slab[spot]        // by fact
+	atlas
 }
 
 // Policy returns the policy of the partition's picture.

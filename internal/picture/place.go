@@ -3,102 +3,199 @@ package picture
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"entente/internal/answer"
+	"entente/internal/model/geometry"
 	"entente/internal/record"
+	"entente/internal/verdict"
 )
 
-// A spot is one report's word on where its thing is. The zero spot is nowhere.
-type spot struct {
-	weight int64
-	at     int64 // see labelMS
-	point  point
+// An atlas is where a partition's things are. That follows from their sightings
+// and the policy alone, and from no verdict. journal/places.md gives the reasons.
+type atlas struct {
+	sightings     slab[sighting]
+	sightingIndex index
+	places        slab[place]     // by thing
+	moved         []uint32        // the things whose places are out of date
+	placedUnder   *verdict.Policy // the policy of the others
 }
 
-// better returns the spot with more weight, or else the later label. Labels of
-// different eras prove nothing, but this only chooses where to draw a thing.
-func better(a, b spot) spot {
-	if cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(a.at, b.at),
-		cmp.Compare(a.point.x, b.point.x), cmp.Compare(a.point.y, b.point.y)) > 0 {
-		return a
-	}
-	return b
-}
-
-// labelMS returns the label of a stamp's end in Unix milliseconds, or zero if it has none.
-func labelMS(s record.Stamp) int64 {
-	if s.Latest == record.NoLatest {
-		return 0
-	}
-	return max(0, s.Era.Label(time.Duration(s.Latest)*record.Tick).UnixMilli())
-}
-
-// A place is where a thing is: where its weightiest located input says, or if it
-// has none, where the last report that ever had a location said.
 type place struct {
-	shown    point
-	lastSeen spot // of no weight
+	hash  uint64 // of the choice, as the change feed last told it
+	first link
+	choice
+	moved bool
 }
 
-// sight notes the locations in a run, whether or not their claims are kept.
-func (p *Partition) sight(thing uint32, run []record.Record) {
-	// Backwards, so that most locations are too old to need parsing.
-	for i := len(run) - 1; i >= 0; i-- {
-		r := &run[i]
-		if r.Extra == nil || r.Extra.Location == "" {
-			continue
-		}
-		id, _ := p.findFact(thing, r.Attribute)
-		p.facts.at(id).marks |= isLocated
-		place, seen := p.places.reach(thing), spot{at: labelMS(r.Stamp)}
-		if seen.at < place.lastSeen.at {
-			continue
-		}
-		if seen.point = pointOf(r.Extra.Location); seen.point != (point{}) && better(seen, place.lastSeen) != place.lastSeen {
-			place.lastSeen = seen
-			p.soil(id)
-		}
+// A choice is the sightings that place a thing, with home-only reports and without.
+// They are the same unless the home-only ones change where it is.
+type choice struct{ shown, shared link }
+
+func (p *Partition) unsettle(thing uint32) {
+	if place := p.places.at(thing); !place.moved {
+		place.moved, p.moved = true, append(p.moved, thing)
 	}
 }
 
-// locate works out again where some things are, after their facts were judged.
-func (p *Partition) locate(things []uint32) {
-	slices.Sort(things)
-	for _, thing := range slices.Compact(things) {
-		place := p.places.reach(thing)
-		best := place.lastSeen
-		for id := range p.factsOf(thing) {
-			if s := p.spots.peek(id); s != nil {
-				best = better(best, *s)
+// locate brings every place up to date, under the policy of the stored verdicts.
+// The caller holds both locks.
+func (p *Partition) locate() {
+	if p.placedUnder != p.policy && p.placedUnder != nil && !p.placedUnder.SameButTime(p.policy) {
+		for thing := range p.things.used {
+			if place := p.places.peek(thing); place != nil && place.first != 0 {
+				p.unsettle(thing)
 			}
 		}
-		if best.point == place.shown {
+	}
+	for _, thing := range p.moved {
+		place := p.places.at(thing)
+		place.choice, place.moved = p.choose(p.policy, place), false
+		hash := p.hashChoice(thing, place.choice)
+		if hash == place.hash {
 			continue
 		}
-		name := p.nameOf(thing)
-		p.localSum += best.point.hash(name) - place.shown.hash(name)
-		place.shown = best.point
+		p.localSum, place.hash = p.localSum+hash-place.hash, hash
 		for id, f := range p.factsOf(thing) {
 			if f.changed != 0 {
 				p.touch(id)
 			}
 		}
 	}
+	p.moved, p.placedUnder = nil, p.policy
 }
 
-func (p point) hash(thing string) uint64 {
-	if p == (point{}) {
+func (p *Partition) hashChoice(thing uint32, c choice) uint64 {
+	s, b := p.sighting(c.shown), make([]byte, 0, 24)
+	if c.shown == 0 {
 		return 0
 	}
-	return xxh3.Hash(append(binary.LittleEndian.AppendUint64(nil, uint64(p.x)<<32|uint64(p.y)), thing...))
+	for _, degrees := range s.point {
+		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(degrees))
+	}
+	if s.shape != 0 {
+		b = binary.LittleEndian.AppendUint64(b, p.words.at(s.shape-1).hash)
+	}
+	if c.shown != c.shared {
+		b = append(b, 1)
+	}
+	return xxh3.HashSeed(b, xxh3.HashString(p.nameOf(thing)))
 }
 
-func (p *Partition) position(thing uint32) point {
-	if place := p.places.peek(thing); place != nil {
-		return place.shown
+// choiceUnder returns what places a thing now, under any policy. It needs no settling.
+func (p *Partition) choiceUnder(policy *verdict.Policy, thing uint32) choice {
+	switch place := p.places.peek(thing); {
+	case place == nil:
+		return choice{}
+	case place.moved || policy != p.placedUnder:
+		return p.choose(policy, place)
+	default:
+		return place.choice
 	}
-	return point{}
+}
+
+// chosen returns what placed a thing when its partition was last located.
+func (p *Partition) chosen(thing uint32) choice {
+	if place := p.places.peek(thing); place != nil {
+		return place.choice
+	}
+	return choice{}
+}
+
+// A bid is a sighting that counts.
+type bid struct {
+	*sighting
+	link  link
+	class int
+	voice voice
+}
+
+// A voice is whoever can take back a sighting on a fact: its source in any boot,
+// or the issuer of its bulletin through any teller.
+type voice struct {
+	fact                   uint32
+	lineage                verdict.Lineage
+	network, name, witness string
+}
+
+func (p *Partition) choose(policy *verdict.Policy, place *place) choice {
+	bids := make([]bid, 0, 4)
+	for l, s := range p.sightingsOf(place) {
+		teller, bulletin := record.TellerAt(s.teller), s.bulletin.name()
+		class, counts := policy.Trust(teller, s.lineage, bulletin)
+		if !counts {
+			continue
+		}
+		v := voice{s.fact, s.lineage, teller.Network, teller.Source, teller.WitnessName}
+		if s.lineage == verdict.Bulletin {
+			body, _ := policy.Treaty.IssuerOf(bulletin)
+			v = voice{fact: s.fact, lineage: s.lineage, name: body.Prefix}
+		}
+		bids = append(bids, bid{s, l, class, v})
+	}
+	shown := p.best(policy, bids)
+	open := slices.DeleteFunc(bids, func(b bid) bool { return b.homeOnly })
+	if len(open) == len(bids) {
+		return choice{shown, shown}
+	}
+	shared := p.best(policy, open)
+	// A place is no secret if a partner sees the same one.
+	if p.where(p.sighting(shown)) == p.where(p.sighting(shared)) {
+		shown = shared
+	}
+	return choice{shown, shared}
+}
+
+// nearby is how far outside a shape's bounds a point is still taken to be on it, in
+// degrees: about 100 m, for a poor fix or a crew at the roadblock.
+const nearby = 0.001
+
+// best returns the sighting of the highest class, and of those the latest, that has
+// not been withdrawn. Labels of different eras prove nothing, but this only chooses
+// where to draw a thing.
+//
+// A point on a line or area says where its source stood, and not that the road has
+// shrunk. So it gives way to such a shape, if that is credible or of its own class.
+func (p *Partition) best(policy *verdict.Policy, bids []bid) link {
+	withdrawn := map[voice]int64{}
+	for _, b := range bids {
+		if !p.where(b.sighting).Known() {
+			withdrawn[b.voice] = max(withdrawn[b.voice], b.at)
+		}
+	}
+	first := func(fits func(bid) bool) bid {
+		best := bid{sighting: &nowhere}
+		for _, b := range bids {
+			if until, was := withdrawn[b.voice]; was && b.at <= until || !fits(b) {
+				continue
+			}
+			if best.link == 0 || cmp.Or(cmp.Compare(b.class, best.class), cmp.Compare(b.at, best.at), comparePlaces(p.where(b.sighting), p.where(best.sighting))) > 0 {
+				best = b
+			}
+		}
+		return best
+	}
+	best := first(func(bid) bool { return true })
+	if best.link == 0 || best.shape != 0 {
+		return best.link
+	}
+	around := first(func(b bid) bool {
+		return b.shape != 0 && b.class >= min(best.class, policy.Treaty.CredibleClass) && p.where(b.sighting).Shape.Bound().Pad(nearby).Contains(best.point)
+	})
+	return cmp.Or(around.link, best.link)
+}
+
+// situate gives a summary its thing's position. One that only home-only reports
+// give makes the whole summary home-only.
+func (p *Partition) situate(s *answer.Summary, c choice) {
+	if at := p.sighting(c.shown).point; c.shown != 0 {
+		s.Position, s.HomeOnly = &answer.Point{Lon: at.Lon(), Lat: at.Lat()}, s.HomeOnly || c.shown != c.shared
+	}
+}
+
+func (p *Partition) placeOf(thing uint32) geometry.Place {
+	return p.where(p.sighting(p.chosen(thing).shown))
 }

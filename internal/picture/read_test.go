@@ -125,56 +125,6 @@ func TestPagesOfInputsMakeUpTheWholeList(t *testing.T) {
 	}
 }
 
-func located(r record.Record, geometry string) record.Record {
-	r.Extra = &record.Extra{Location: geometry}
-	return r
-}
-
-func TestAThingIsWhereItsBestReportSays(t *testing.T) {
-	const here, there = `{"type":"Point","coordinates":[10.5,-20.25]}`, `{"type":"Point","coordinates":[1,2]}`
-	inspector, sensor := tellerOf(0, 1, 4), tellerOf(0, 2, 0)
-	one := func(geometry string) []record.Record {
-		return []record.Record{located(report(sensor, 1, 0, "open"), geometry)}
-	}
-	want := &answer.Point{Lon: 10.5, Lat: -20.25}
-	for name, c := range map[string]struct {
-		records []record.Record
-		want    *answer.Point
-	}{
-		"weight over age": {[]record.Record{located(report(inspector, 1, 0, "open"), here), located(report(sensor, 1, 1, "open"), there)}, want},
-		"replaced report": {[]record.Record{located(report(sensor, 1, 0, "open"), there), located(report(sensor, 2, 1, "open"), here), report(sensor, 3, 2, "open")}, want},
-		"height":          {one(`{"type":"Point","coordinates":[10.5,-20.25,7]}`), want},
-		"line":            {one(`{"coordinates":[[0,0],[10.5,-20.25],[9,9]],"type":"LineString"}`), want},
-		"segment":         {one(`{"type":"LineString","coordinates":[[10,-20],[11,-20.5]]}`), want},
-		"area":            {one(`{"type":"MultiPolygon","coordinates":[[[[10,-20],[11,-20],[11,-20.5],[10,-20]]]]}`), want},
-		"collection":      {one(`{"type":"GeometryCollection","geometries":[` + here + `]}`), want},
-		"off the map":     {one(`{"type":"Point","coordinates":[200,0]}`), nil},
-		"empty line":      {one(`{"type":"LineString","coordinates":[]}`), nil},
-		"null":            {one(`null`), nil},
-		"null member":     {one(`{"type":"GeometryCollection","geometries":[null]}`), nil},
-		"not JSON":        {one(`{"type":"Point","coordinates":[NaN,1]}`), nil},
-	} {
-		s := look(filled(policyWith(t, "1", inStep()), c.records...))
-		if got := s.Stored[bridge].Position; !reflect.DeepEqual(got, c.want) || !reflect.DeepEqual(s.Verdicts[bridge].Position, c.want) {
-			t.Errorf("%s: at %v, want %v", name, got, c.want)
-		}
-	}
-}
-
-func TestAHazardStandsForItsThing(t *testing.T) {
-	depth := report(tellerOf(0, 1, 4), 2, 0, "")
-	depth.Attribute, depth.Value = "water_depth_cm", record.NumberValue(45, 0)
-	var shown []string
-	filled(policyWith(t, "1", inStep()), report(tellerOf(0, 1, 4), 1, 0, "open"), depth).Read(func(v View) {
-		for row := range v.Things(Filter{}) {
-			shown = append(shown, row.Key().Attribute)
-		}
-	})
-	if !slices.Equal(shown, []string{depth.Attribute}) {
-		t.Errorf("an open bridge under water is shown by %q", shown)
-	}
-}
-
 func TestFilters(t *testing.T) {
 	var records []record.Record
 	add := func(thing, attribute, authority string, value record.Value, location string) {
@@ -188,6 +138,7 @@ func TestFilters(t *testing.T) {
 	add("bridge/Öster", "status", "army", record.TextValue("closed"), "")
 	add("bridge/Öster", "load", "army", record.NumberValue(15, -1), "")
 	add("road/bridge", "status", "police", record.TextValue("1.5"), "5,10")
+	add("road/bridge", "note", "Roads, North", record.TextValue("wet"), "")
 	for i := range 130 { // more authorities than there are bits
 		add(fmt.Sprint("line/", i), "live", fmt.Sprint("grid-", i), record.BoolValue(i == 7), "")
 	}
@@ -200,13 +151,16 @@ func TestFilters(t *testing.T) {
 		{Filter{Kind: "bridge", Attribute: "status"}, "[bridge/Öster status]"},
 		{Filter{Attribute: "never reported"}, "[]"},
 		{Filter{Value: "1.5"}, "[bridge/Öster load road/bridge status]"},
+		{Filter{Kind: "Road, bridge", Attribute: "status,", Value: "CLOSED,1.5"}, "[bridge/Öster status road/bridge status]"},
+		{Filter{Thing: "line/1,line/2", Authority: "grid-2, Grid-3"}, "[line/2 live]"},
+		{Filter{Authority: "Roads, North"}, "[road/bridge note]"},
 		{Filter{Value: "true"}, "[line/7 live]"},
 		{Filter{Authority: "police"}, "[bridge/Öster status road/bridge status]"},
 		{Filter{Authority: "grid-100"}, "[line/100 live]"},
 		{Filter{Authority: "nobody"}, "[]"},
 		{Filter{Statuses: []verdict.Status{verdict.Contested}}, "[bridge/Öster status]"},
-		{Filter{Box: &Box{0, 0, 5, 10}}, "[road/bridge status]"},
-		{Filter{Box: &Box{170, 0, -170, 20}, Attribute: "load"}, "[bridge/Öster load]"},
+		{Filter{Box: box(t, 0, 0, 5, 10)}, "[road/bridge note road/bridge status]"},
+		{Filter{Box: box(t, 170, 0, -170, 20), Attribute: "load"}, "[bridge/Öster load]"},
 	} {
 		var got []string
 		p.Read(func(v View) {

@@ -22,6 +22,7 @@ func (p *Partition) settle() {
 		p.policy = policy
 	}
 	p.compact(8)
+	p.locate()
 	todo := p.dirty
 	p.dirty = nil
 	p.mu.Unlock()
@@ -92,15 +93,9 @@ func (p *Partition) capsDiffer(a, b *timeline.Order) bool {
 func (p *Partition) store(cases []docket, results []result) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var located []uint32
 	for i, d := range cases {
 		p.storeVerdict(d.id, &results[i])
-		if d.located {
-			*p.spots.reach(d.id) = results[i].spot
-			located = append(located, p.facts.at(d.id).thing)
-		}
 	}
-	p.locate(located)
 }
 
 func (p *Partition) storeVerdict(id uint32, r *result) {

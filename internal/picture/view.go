@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"entente/internal/answer"
+	"entente/internal/model/geometry"
 	"entente/internal/verdict"
 )
 
@@ -22,6 +23,7 @@ func (p *Partition) Read(look func(View)) {
 	p.settle()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.locate() // sightings may have come since
 	look(View{p})
 }
 
@@ -39,6 +41,8 @@ func (v View) Totals() Totals { return v.p.totals }
 type Row struct {
 	p *Partition
 	f *fact
+	// unsafe says that the row stands for a thing, and some fact of it is no all-clear.
+	unsafe bool
 }
 
 // Key returns the fact's name.
@@ -50,18 +54,19 @@ func (r Row) Status() verdict.Status { return r.f.rule.Status() }
 // Rank returns the verdict's rank.
 func (r Row) Rank() int { return int(r.f.rank) }
 
-// Position returns where the fact's thing is, if that is known.
-func (r Row) Position() (answer.Point, bool) {
-	at := r.p.position(r.f.thing)
-	return at.degrees(), at != point{}
-}
+// Hazard reports whether the verdict's value is a danger.
+func (r Row) Hazard() bool { return r.f.marks&showsHazard != 0 }
+
+// Place returns where the fact's thing is. It outlives the view.
+func (r Row) Place() geometry.Place { return r.p.placeOf(r.f.thing) }
 
 // Summary returns the verdict. It outlives the view.
 func (r Row) Summary() answer.Summary {
 	f := r.f
 	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.inputs, f.lead, f.reportedBy, f.leadSeq)
-	s.Position, s.HomeOnly = r.p.position(f.thing).answer(), f.marks&revealsHome != 0
-	s.Hazard, s.Clear = f.marks&showsHazard != 0, isClear(r.p.policy.Scale(s.Thing, s.Attribute), f.rule, s.Value, f.rank)
+	s.HomeOnly = f.marks&revealsHome != 0
+	r.p.situate(&s, r.p.chosen(f.thing))
+	s.Hazard, s.Clear = r.Hazard(), !r.unsafe && isClear(r.p.policy.Scale(s.Thing, s.Attribute), f.rule, s.Value, f.rank)
 	return s
 }
 
@@ -72,7 +77,7 @@ func (v View) Escalated(filter Filter) iter.Seq[Row] {
 		for i, word := range v.p.escalated {
 			for ; word != 0; word &= word - 1 {
 				f := v.p.facts.at(uint32(i*64 + bits.TrailingZeros64(word)))
-				if s.fact(f) && s.thing(f.thing) && !yield(Row{v.p, f}) {
+				if s.fact(f) && s.thing(f.thing) && !yield(Row{p: v.p, f: f}) {
 					return
 				}
 			}
@@ -89,51 +94,10 @@ func (v View) Facts(filter Filter) iter.Seq[Row] {
 				continue
 			}
 			for _, f := range v.p.factsOf(thing) {
-				if s.fact(f) && !yield(Row{v.p, f}) {
+				if s.fact(f) && !yield(Row{p: v.p, f: f}) {
 					return
 				}
 			}
 		}
-	}
-}
-
-// Things yields, for each thing that has facts which pass the filter, the one of
-// them most in need of attention.
-func (v View) Things(filter Filter) iter.Seq[Row] {
-	return func(yield func(Row) bool) {
-		s := v.p.sieve(filter)
-		for thing := range v.p.things.used {
-			if !s.thing(thing) {
-				continue
-			}
-			var first *fact
-			for _, f := range v.p.factsOf(thing) {
-				if s.fact(f) && (first == nil || v.p.moreUrgent(f, first)) {
-					first = f
-				}
-			}
-			if first != nil && !yield(Row{v.p, first}) {
-				return
-			}
-		}
-	}
-}
-
-var urgency = [...]int{verdict.Settled: 0, verdict.Hearsay: 1, verdict.Unknown: 2, verdict.Contested: 3}
-
-// moreUrgent orders a thing's facts by status, rank and danger. Among equals a
-// state, such as "closed", says more at a glance than a gauge does.
-func (p *Partition) moreUrgent(a, b *fact) bool {
-	switch au, bu := urgency[a.rule.Status()], urgency[b.rule.Status()]; {
-	case au != bu:
-		return au > bu
-	case a.rank != b.rank:
-		return a.rank > b.rank
-	case (a.marks^b.marks)&showsHazard != 0:
-		return a.marks&showsHazard != 0
-	case hasText(a.kind) != hasText(b.kind):
-		return hasText(a.kind)
-	default:
-		return p.text(a.attribute) < p.text(b.attribute)
 	}
 }

@@ -4,18 +4,22 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 
 	"entente/internal/answer"
+	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/store"
 )
 
 // An ExportRequest asks for every fact that passes a filter.
 type ExportRequest struct {
 	Filter
 	Partitions []record.Partition // all if empty
+	HomeOnly   bool               // include what rests on home-only reports
 	Stale      bool
 }
 
@@ -23,19 +27,33 @@ type ExportRequest struct {
 // far cheaper than paging through Facts. It calls begin once, before any yield,
 // and stops at yield's first error. If the policy changes on the way it fails
 // with rpc.ErrOutdated, rather than mix two.
-func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(answer.Freshness), yield func([]answer.Summary) error) error {
+//
+// Without HomeOnly the facts are fit for another network. Each is as it would be
+// without home-only reports, and is left out if that is not what readers here see.
+// The warnings say so, and are not for the other network.
+func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f answer.Freshness, warnings []string), yield func([]answer.Summary) error) error {
 	filter, err := req.check()
 	if err != nil {
 		return err
 	}
 	parts := eachPartition(req.Partitions)
-	_, began, err := pingQuery.Ask(ctx, r.store, parts, req.Stale, struct{}{})
+	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, listAsk{Filter: filter, Shareable: !req.HomeOnly})
 	if err != nil {
 		return err
 	}
-	begin(began)
+	warnings, err := r.warnings(ctx, filter, count.Facts > 0, req.Stale)
+	if err != nil {
+		return err
+	}
+	if count.LeftOut > 0 {
+		warnings = append(warnings, fmt.Sprintf("left out for resting on home-only reports: %d of %d facts, %d of them hazards; ask for home-only data to include them", count.LeftOut, count.Facts, count.Hazards))
+	}
+	if count.Moved > 0 {
+		warnings = append(warnings, fmt.Sprintf("given without their home-only places: %d of %d facts", count.Moved, count.Facts))
+	}
+	begin(began, warnings)
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
-		for ask := (listAsk{Filter: filter, Limit: 2 * MaxLimit}); ; {
+		for ask := (listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}); ; {
 			pages, fresh, err := listQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
 			if err != nil {
 				return err
@@ -44,13 +62,45 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(answe
 				return fmt.Errorf("%w: the policy changed during the export; start it again", rpc.ErrOutdated)
 			}
 			part := listQuery.join(ask, pages)
-			ask.After = ask.cut(&part.Facts)
+			ask.After = part.End
 			if err := emit(part.Facts); err != nil || ask.After == nil {
 				return err
 			}
 		}
 	})
 }
+
+// A census counts the facts of an export, and those that home-only reports change.
+type census struct{ Facts, LeftOut, Hazards, Moved int64 }
+
+var leftOutQuery = newSurvey("left-out",
+	func(ask listAsk, shards iter.Seq[store.Shard]) (n census, _ error) {
+		for shard := range shards {
+			shard.Picture.Read(func(v picture.View) {
+				for row := range v.Facts(ask.Filter) {
+					if n.Facts++; !ask.Shareable || row.Shared() {
+						continue
+					}
+					s, kept := row.Shareable(ask.Filter.Box)
+					switch {
+					case !kept && row.Hazard():
+						n.LeftOut, n.Hazards = n.LeftOut+1, n.Hazards+1
+					case !kept:
+						n.LeftOut++
+					case s.Place() != row.Place():
+						n.Moved++
+					}
+				}
+			})
+		}
+		return n, nil
+	},
+	func(_ listAsk, parts []census) (n census) {
+		for _, p := range parts {
+			n = census{n.Facts + p.Facts, n.LeftOut + p.LeftOut, n.Hazards + p.Hazards, n.Moved + p.Moved}
+		}
+		return n
+	})
 
 // ahead yields the pages of each partition in turn, while it fetches a page of
 // the next few.

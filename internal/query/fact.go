@@ -72,7 +72,7 @@ func (r *Reader) Thing(ctx context.Context, req ThingRequest) (answer.Thing, err
 	case err != nil:
 		return thing, err
 	case len(verdicts) > 0:
-		thing.Position = verdicts[0].Position
+		thing.Position, thing.Geometry, verdicts[0].Geometry = verdicts[0].Position, verdicts[0].Geometry, ""
 	case req.After == "":
 		return thing, fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing)
 	}

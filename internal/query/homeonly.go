@@ -79,7 +79,9 @@ func keepHome(shard store.Shard, runs []placedRun) (kept []int, _ error) {
 		}
 		name := run[0].Thing
 		sources := shard.Picture.HomeOnlySources(name)
-		if slices.ContainsFunc(run, func(r record.Record) bool { return r.HomeOnly || homeonly.Refers(&r) && homeonly.MayReveal(&r, sources) }) {
+		if slices.ContainsFunc(run, func(r record.Record) bool {
+			return r.HomeOnly || homeonly.Refers(&r) && homeonly.MayReveal(&r, sources)
+		}) {
 			doubtful[name], places[name] = run, placed.Places
 		}
 	}

@@ -19,7 +19,8 @@ import (
 // A ListRequest asks for a page of facts or things.
 type ListRequest struct {
 	Filter
-	Thing      string             // if given, only this thing
+	Key        answer.Key         // if given, exactly this thing, or this fact
+	Shapes     bool               // give each fact its thing's Geometry; a page may then end before Limit
 	Unplaced   bool               // things without a position pass BBox too
 	Partitions []record.Partition // all if empty
 	Cursor     string             // the Next of the page before, under the same filter
@@ -50,11 +51,14 @@ func (r *Reader) Escalated(ctx context.Context, req ListRequest) (answer.Page, e
 
 // Contested is Escalated with only the facts that are contested.
 func (r *Reader) Contested(ctx context.Context, req ListRequest) (answer.Page, error) {
-	contested := verdict.Contested.String()
-	if slices.ContainsFunc(req.Statuses, func(s string) bool { return s != contested }) {
+	filter, err := req.check()
+	if err != nil {
+		return answer.Page{}, err
+	}
+	if slices.ContainsFunc(filter.Statuses, func(s verdict.Status) bool { return s != verdict.Contested }) {
 		return answer.Page{}, fmt.Errorf("%w: status: this list has only contested facts, unless escalated=true", rpc.ErrRefused)
 	}
-	req.Statuses = []string{contested}
+	req.Status = verdict.Contested.String()
 	return r.Escalated(ctx, req)
 }
 
@@ -92,27 +96,39 @@ func (p position) compare(q position) int {
 }
 
 type listAsk struct {
-	Kind   listKind
-	Filter picture.Filter
-	After  *position
-	Limit  int
+	Kind      listKind
+	Filter    picture.Filter
+	After     *position
+	Limit     int
+	Shapes    bool
+	Shareable bool // see picture.Row.Shareable
 }
 
+// maxShapeBytes bounds the shapes of a page, since each of its facts may have a long one.
+const maxShapeBytes = 8 << 20
+
 type listPart struct {
-	Facts []answer.Summary // the first Limit+1, in order
+	Facts []answer.Summary // the first, in order
+	End   *position        // of Facts, if more follow
 	Total int64
 }
 
 func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page answer.Page, err error) {
-	ask, format := listAsk{Kind: kind}, byte(nameCursor)
+	ask, format := listAsk{Kind: kind, Shapes: req.Shapes}, byte(nameCursor)
 	if kind == listOfEscalated {
 		format = rankCursor
 	}
 	if ask.Filter, err = req.check(); err != nil {
 		return page, err
 	}
-	if ask.Filter.Thing, ask.Filter.Unplaced = req.Thing, req.Unplaced; req.Thing != "" {
-		req.Partitions = []record.Partition{record.PartitionOf(req.Thing)}
+	// An empty part of the network says nothing of a filter.
+	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}
+	if ask.Filter.Key, ask.Filter.Unplaced = req.Key, req.Unplaced; req.Key.Thing != "" {
+		req.Partitions = []record.Partition{record.PartitionOf(req.Key.Thing)}
+	} else if req.Thing != "" && len(req.Partitions) == 0 {
+		for _, thing := range append(picture.Items(req.Thing), req.Thing) {
+			req.Partitions = append(req.Partitions, record.PartitionOf(thing))
+		}
 	}
 	if ask.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
 		return page, err
@@ -122,35 +138,44 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	}
 	part, fresh, err := listQuery.ask(ctx, r, req.Partitions, req.Stale, ask)
 	page = answer.Page{Facts: filled(part.Facts), Total: part.Total, Freshness: fresh}
-	if next := ask.cut(&page.Facts); next != nil {
-		page.Next = encodeCursor(format, next)
+	if part.End != nil {
+		page.Next = encodeCursor(format, part.End)
+	}
+	if err == nil && doubt {
+		page.Warnings, err = r.warnings(ctx, ask.Filter, page.Total > 0, req.Stale)
 	}
 	return page, err
 }
 
-// cut trims facts to a page, and returns the page's end if more follow.
-func (ask listAsk) cut(facts *[]answer.Summary) *position {
-	if len(*facts) <= ask.Limit {
-		return nil
-	}
-	*facts = (*facts)[:ask.Limit]
-	last := &(*facts)[ask.Limit-1]
-	return new(ask.Kind.position(last.Rank, last.Key))
-}
+func (ask listAsk) positionOf(s *answer.Summary) position { return ask.Kind.position(s.Rank, s.Key) }
 
 func (ask listAsk) newPage() *least.Set[*answer.Summary] {
-	return least.New(ask.Limit+1, func(a, b *answer.Summary) int {
-		return ask.Kind.position(a.Rank, a.Key).compare(ask.Kind.position(b.Rank, b.Key))
-	})
+	return least.New(ask.Limit+1, func(a, b *answer.Summary) int { return ask.positionOf(a).compare(ask.positionOf(b)) })
 }
 
-func partOf(page *least.Set[*answer.Summary], total int64) listPart {
+// partOf cuts facts to a page. If end is not nil, facts after it may be missing.
+func (ask listAsk) partOf(page *least.Set[*answer.Summary], end *position, total int64) listPart {
 	sorted := page.Sorted()
-	part := listPart{Facts: make([]answer.Summary, len(sorted)), Total: total}
+	part, size := listPart{Facts: make([]answer.Summary, 0, len(sorted)), End: end, Total: total}, 0
 	for i, s := range sorted {
-		part.Facts[i] = *s
+		if i == ask.Limit || size >= maxShapeBytes || end != nil && ask.positionOf(s).compare(*end) > 0 {
+			part.End = new(ask.positionOf(sorted[i-1]))
+			break
+		}
+		part.Facts, size = append(part.Facts, *s), size+len(s.Geometry)
 	}
 	return part
+}
+
+func (ask listAsk) summary(row picture.Row) (answer.Summary, bool) {
+	if ask.Shareable && !row.Shared() {
+		return row.Shareable(ask.Filter.Box)
+	}
+	s := row.Summary()
+	if ask.Shapes {
+		s.Geometry = row.Place().Shape
+	}
+	return s, true
 }
 
 var listQuery = newSurvey("list",
@@ -168,27 +193,33 @@ var listQuery = newSurvey("list",
 				for row := range rows(v, ask.Filter) {
 					total++
 					at := ask.Kind.position(row.Rank(), row.Key())
-					if bound := page.Bound(); bound != nil && at.compare(ask.Kind.position((*bound).Rank, (*bound).Key)) > 0 {
+					if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
 						continue
 					}
-					if ask.After == nil || at.compare(*ask.After) > 0 {
-						page.Add(new(row.Summary()))
+					if ask.After != nil && at.compare(*ask.After) <= 0 {
+						continue
+					}
+					if s, ok := ask.summary(row); ok {
+						page.Add(&s)
 					}
 				}
 			})
 		}
-		return partOf(page, total), nil
+		return ask.partOf(page, nil, total), nil
 	},
 	func(ask listAsk, parts []listPart) listPart {
 		if len(parts) == 1 {
 			return parts[0]
 		}
 		page, total := ask.newPage(), int64(0)
+		var end *position
 		for _, part := range parts {
-			total += part.Total
+			if total += part.Total; part.End != nil && (end == nil || part.End.compare(*end) < 0) {
+				end = part.End
+			}
 			for i := range part.Facts {
 				page.Add(&part.Facts[i])
 			}
 		}
-		return partOf(page, total)
+		return ask.partOf(page, end, total)
 	})

@@ -138,7 +138,7 @@ func (n *network) populate(things int) {
 	var records []record.Record
 	for i := range things {
 		r := n.report("crew", 2, thingName(i), "open")
-		r.Extra = &record.Extra{Location: fmt.Sprintf(`{"type":"Point","coordinates":[%g,%d]}`, float64(i)/100, i%60)}
+		r.Extra = &record.Extra{Location: fmt.Sprintf(`{"type":"Point","coordinates":[%g,%d]}`, float64(i+1)/100, i%60)}
 		if records = append(records, r); i%3 == 0 {
 			records = append(records, n.report("police", 3, r.Thing, "closed"))
 		}
@@ -150,7 +150,7 @@ func thingName(i int) string { return fmt.Sprintf("%s/%04d", [...]string{"bridge
 
 func (n *network) export(i int) map[answer.Key]answer.Summary {
 	all := map[answer.Key]answer.Summary{}
-	n.check(n.reader(i).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness) {}, func(facts []answer.Summary) error {
+	n.check(n.reader(i).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
 		for _, f := range facts {
 			if _, twice := all[f.Key]; twice {
 				n.Errorf("%v is exported twice", f.Key)

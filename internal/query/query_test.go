@@ -164,7 +164,7 @@ func TestHistoryHasEachObservationOnceAndFlagsTwins(t *testing.T) {
 func TestAnExportThatLosesItsMajorityFails(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.populate(300)
-		err := n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness) {}, func([]answer.Summary) error {
+		err := n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {}, func([]answer.Summary) error {
 			for _, m := range n.stores[1:] {
 				if m.stop != nil {
 					m.stop()
@@ -205,7 +205,7 @@ func TestTilesShowEachThingOnce(t *testing.T) {
 		if len(shown) != things || slices.Max(slices.Collect(maps.Values(shown))) != 1 {
 			n.Errorf("tiles show %d things, or one twice", len(shown))
 		}
-		if few := must(n.reader(1).Tile(n.Context(), query.TileRequest{Filter: query.Filter{Statuses: []string{"contested"}}}))(n); len(few.Things) != things/3 {
+		if few := must(n.reader(1).Tile(n.Context(), query.TileRequest{Filter: query.Filter{Status: "contested"}}))(n); len(few.Things) != things/3 {
 			n.Errorf("%d contested things are shown", len(few.Things))
 		}
 	})
@@ -307,7 +307,7 @@ func TestBadRequestsAreRefusedByField(t *testing.T) {
 			{"cursor", second(r.Facts(ctx, query.ListRequest{Cursor: queue.Next}))},
 			{"cursor", second(r.Changes(ctx, query.ChangesRequest{Cursor: "A4OAgAA"}))},
 			{"cursor", second(r.Contested(ctx, query.ListRequest{Cursor: "?"}))},
-			{"status", second(r.Facts(ctx, query.ListRequest{Filter: query.Filter{Statuses: []string{"open"}}}))},
+			{"status", second(r.Facts(ctx, query.ListRequest{Filter: query.Filter{Status: "open"}}))},
 			{"bbox", second(r.Facts(ctx, query.ListRequest{Filter: query.Filter{BBox: []float64{0, 0, 1}}}))},
 			{"bbox", second(r.Facts(ctx, query.ListRequest{Filter: query.Filter{BBox: []float64{0, math.NaN(), 1, 1}}}))},
 			{"tile", second(r.Tile(ctx, query.TileRequest{Z: 2, X: 4}))},

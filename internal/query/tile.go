@@ -7,9 +7,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/maptile"
 
 	"entente/internal/answer"
+	"entente/internal/model/geometry"
 	"entente/internal/picture"
 	"entente/internal/rpc"
 	"entente/internal/store"
@@ -34,8 +36,9 @@ type TileRequest struct {
 
 // Tile returns the things in a tile that have a fact which passes the filter: each
 // one, in order of name, if there are at most MaxTileThings, and otherwise counts
-// by status in a grid of cells. A thing is in exactly one tile at each zoom, unless
-// it has no position or is nearer a pole than the projection reaches.
+// by status in a grid of cells. A point is in exactly one tile at each zoom, unless
+// it is nearer a pole than the projection reaches. A line or area is in each tile that
+// it enters, with a position on its part there.
 func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error) {
 	if req.Z < 0 || req.Z > MaxZoom || min(req.X, req.Y) < 0 || max(req.X, req.Y) >= 1<<req.Z {
 		return answer.Tile{}, fmt.Errorf("%w: tile: z must be from 0 to %d, and x and y from 0 to below 2^z", rpc.ErrRefused, MaxZoom)
@@ -58,6 +61,7 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 		tile.Cells = append(tile.Cells, answer.Cell{
 			Position: answer.Point{Lon: float64(c.Lon) / things, Lat: float64(c.Lat) / things},
 			Counts:   answer.Counts{Settled: n[verdict.Settled], Hearsay: n[verdict.Hearsay], Unknown: n[verdict.Unknown], Contested: n[verdict.Contested]},
+			Hazards:  c.Hazards,
 		})
 	}
 	return tile, err
@@ -82,6 +86,7 @@ type cell struct {
 	_        struct{} `cbor:",toarray"`
 	At       int
 	ByStatus [4]int64
+	Hazards  int64
 	Lon, Lat int64
 }
 
@@ -94,6 +99,7 @@ type grid struct {
 func (g *grid) add(c cell) {
 	sum := &g.cells[c.At]
 	sum.At, sum.Lon, sum.Lat = c.At, sum.Lon+c.Lon, sum.Lat+c.Lat
+	sum.Hazards += c.Hazards
 	for status, n := range c.ByStatus {
 		sum.ByStatus[status] += n
 		g.Total += n
@@ -125,6 +131,14 @@ func rulerOf(tile maptile.Tile) (r ruler) {
 	return r
 }
 
+// bound returns the tile without its eastern and southern edges, which are its neighbours'.
+func (r *ruler) bound() orb.Bound {
+	return orb.Bound{
+		Min: orb.Point{r.lons[0], math.Nextafter(-r.lats[TileCells], 90)},
+		Max: orb.Point{math.Nextafter(r.lons[TileCells], -180), -r.lats[0]},
+	}
+}
+
 // cellAt returns the cell that holds a point, if any does.
 func (r *ruler) cellAt(p answer.Point) (int, bool) {
 	x, y := between(&r.lons, p.Lon), between(&r.lats, -p.Lat)
@@ -149,20 +163,26 @@ func between(edges *[TileCells + 1]float64, v float64) int {
 
 var tileQuery = newSurvey("tile",
 	func(ask tileAsk, shards iter.Seq[store.Shard]) (tilePart, error) {
-		g, edges, bound := new(grid), rulerOf(ask.Tile), ask.Tile.Bound(0.01) // a margin for rounding; cellAt decides
-		ask.Filter.Box = &picture.Box{West: bound.Left(), South: bound.Bottom(), East: bound.Right(), North: bound.Top()}
+		g, edges := new(grid), rulerOf(ask.Tile)
+		bound := edges.bound()
+		ask.Filter.Box = geometry.Box{bound}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for row := range v.Things(ask.Filter) {
-					p, _ := row.Position()
+					within, _ := row.Place().Within(bound)
+					p := answer.Point{Lon: within.Lon(), Lat: within.Lat()}
 					at, inside := edges.cellAt(p)
 					if !inside {
 						continue
 					}
 					c := cell{At: at, Lon: int64(math.Round(p.Lon * microdegrees)), Lat: int64(math.Round(p.Lat * microdegrees))}
-					c.ByStatus[row.Status()] = 1
+					if c.ByStatus[row.Status()] = 1; row.Hazard() {
+						c.Hazards = 1
+					}
 					if g.add(c); g.Total <= MaxTileThings {
-						g.Things = append(g.Things, row.Summary())
+						s := row.Summary()
+						s.Position = new(p)
+						g.Things = append(g.Things, s)
 					}
 				}
 			})

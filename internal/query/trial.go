@@ -24,7 +24,9 @@ func pack(run []record.Record) packedRun {
 	return packedRun{Network: run[0].Teller.Network, Count: len(run), Rows: record.AppendRows(nil, run)}
 }
 
-func (p packedRun) unpack() ([]record.Record, error) { return record.ReadRows(p.Network, p.Rows, p.Count) }
+func (p packedRun) unpack() ([]record.Record, error) {
+	return record.ReadRows(p.Network, p.Rows, p.Count)
+}
 
 var trialQuery = store.Query[packedRun, answer.Verdict]{
 	Name: "trial",

@@ -62,7 +62,7 @@ func TestEveryPageOfAStreamBearsOutItsImportPoint(t *testing.T) {
 			return r.Records(ctx, query.ObservationsRequest{}, begin, func(run []record.Record) error { *rows += len(run); return nil })
 		},
 		"facts": func(r *query.Reader, ctx context.Context, begin func(answer.Freshness), rows *int) error {
-			return r.Export(ctx, query.ExportRequest{}, begin, func(page []answer.Summary) error { *rows += len(page); return nil })
+			return r.Export(ctx, query.ExportRequest{}, func(f answer.Freshness, _ []string) { begin(f) }, func(page []answer.Summary) error { *rows += len(page); return nil })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,7 +104,7 @@ func TestNoImportPointOfAPartnerStopsAStream(t *testing.T) {
 			for p := range record.Partitions {
 				n.stores[0].Store.Advance(partner.name, record.Partition(p), store.Point{Era: record.Era(1 + i), MS: ms}, true)
 			}
-			if err := n.api().Export(w.Context(), io.Discard, "csv"); err != nil {
+			if _, err := n.api().Export(w.Context(), io.Discard, "csv"); err != nil {
 				w.Errorf("with a point at %d ms: %v", ms, err)
 			}
 		}

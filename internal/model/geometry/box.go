@@ -104,5 +104,9 @@ func meet(a, b orb.Point, rectangle orb.Bound) (orb.Point, bool) {
 			return orb.Point{}, false
 		}
 	}
-	return along(a, b, (from+to)/2), from <= to
+	at := along(a, b, (from+to)/2)
+	for axis := range at { // rounding must not take it outside
+		at[axis] = min(max(at[axis], rectangle.Min[axis]), rectangle.Max[axis])
+	}
+	return at, from <= to
 }
