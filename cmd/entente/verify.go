@@ -8,6 +8,7 @@ import (
 	"entente/internal/evidence"
 	"entente/internal/terminal"
 	"entente/internal/trust"
+	"entente/internal/verdict"
 )
 
 func init() {
@@ -84,30 +85,72 @@ func (c *verifyCmd) printCase(proven *evidence.Case) error {
 	observations := proven.Observations()
 	if c.JSON {
 		return terminal.JSON(os.Stdout, struct {
-			Thing    string   `json:"thing"`
-			Network  string   `json:"network"`
-			Store    string   `json:"store"`
-			Anchors  []string `json:"anchors"`
-			HomeOnly bool     `json:"home_only"`
+			Thing    string             `json:"thing"`
+			Network  string             `json:"network"`
+			Store    string             `json:"store"`
+			Anchors  []string           `json:"anchors"`
+			HomeOnly bool               `json:"home_only"`
+			Omission *evidence.Omission `json:"omission,omitempty"`
+			Recorded *evidence.Recorded `json:"recorded,omitempty"`
 			answer.Freshness
 			Facts        []answer.Verdict     `json:"facts"`
 			Observations []answer.Observation `json:"observations"`
-		}{proven.Thing, proven.Network(), proven.Store, anchors, proven.HomeOnly, proven.Freshness, proven.Verdicts, observations})
+		}{proven.Thing, proven.Network(), proven.Store, anchors, proven.HomeOnly, proven.Omission, proven.Recorded, proven.Freshness, proven.Verdicts, observations})
 	}
 	t := terminal.NewTable(os.Stdout)
 	for _, v := range proven.Verdicts {
 		v.Inputs = v.Inputs[:min(len(v.Inputs), max(c.Inputs, 0))]
 		printVerdict(t, &v)
 	}
+	if proven.Recorded != nil {
+		printRecorded(t, proven)
+	}
 	t.Row("exported by", proven.Store+" of "+proven.Network())
 	t.Row("observations", fmt.Sprintf("%d, in %d receipts", len(observations), proven.Receipts()))
-	t.Row("home-only reports", map[bool]string{true: "included", false: "left out, if there are any"}[proven.HomeOnly])
+	t.Row("home-only reports", homeOnlyText(proven))
 	t.Row("treaty version", proven.Treaty())
 	printFreshness(t, proven.Freshness)
 	for _, a := range anchors {
 		t.Row("root key", a)
 	}
 	t.Row()
+	if proven.Omission != nil {
+		for _, attribute := range proven.Omission.ShownOtherwise {
+			t.Row(fmt.Sprintf("NOT WHAT %s SHOWED: at home, reports that this bundle leaves out gave %q another verdict.", proven.Network(), attribute))
+		}
+	}
 	t.Row("VERIFIED against the root keys given.")
 	return t.Flush()
+}
+
+func homeOnlyText(proven *evidence.Case) string {
+	switch {
+	case proven.HomeOnly:
+		return "included"
+	case proven.Omission == nil:
+		return "left out, if there are any; with them, its network may have shown other verdicts"
+	case proven.Omission.HomeOnly:
+		return "LEFT OUT, and there are some"
+	default:
+		return "there are none"
+	}
+}
+
+// printRecorded sets the verdicts that an older rule gave beside those of today's.
+func printRecorded(t terminal.Table, proven *evidence.Case) {
+	t.Row(fmt.Sprintf("The bundle was made under version %d of the verdict rule. The verdicts above are by today's, version %d.",
+		proven.Recorded.RuleVersion, verdict.RuleVersion))
+	t.Row("", "ATTRIBUTE", "RECORDED", "TODAY")
+	today := map[string]evidence.Finding{}
+	for _, f := range proven.Findings() {
+		today[f.Attribute] = f
+	}
+	for _, then := range proven.Recorded.Verdicts {
+		now, note := today[then.Attribute], "the same"
+		if now.Status != then.Status || now.Value != then.Value {
+			note = "DIFFERS"
+		}
+		t.Row("", then.Attribute, headline(then.Value, then.Status, then.Rule), headline(now.Value, now.Status, now.Rule), note)
+	}
+	t.Row()
 }

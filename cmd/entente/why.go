@@ -72,12 +72,16 @@ func (c *whyCmd) read(ctx context.Context, reader *client.Client) (*client.Thing
 	return thing, err
 }
 
+func headline(value, status, rule string) string {
+	return fmt.Sprintf("%s (%s; rule: %s)", cmp.Or(value, "no value"), strings.ToUpper(status), rule)
+}
+
 func printVerdict(t terminal.Table, v *answer.Verdict) {
-	value := "no value"
+	value := ""
 	if answer.ValueOf(v.Value) != nil {
 		value = v.Value.String()
 	}
-	t.Row(fmt.Sprintf("%s %s: %s (%s; rule: %s)", v.Thing, v.Attribute, value, strings.ToUpper(v.Status), v.Rule))
+	t.Row(fmt.Sprintf("%s %s: %s", v.Thing, v.Attribute, headline(value, v.Status, v.Rule)))
 	t.Row("", "VALUE", "ROLE", "WEIGHT", "NETWORK", "AUTHORITY", "SOURCE", "LEVEL", "CLASS", "MADE (its network's time)")
 	for _, in := range v.Inputs {
 		said := "-"

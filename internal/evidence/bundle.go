@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -21,11 +22,15 @@ import (
 	"entente/internal/charter"
 	"entente/internal/record"
 	"entente/internal/trust"
+	"entente/internal/verdict"
 	"entente/internal/wire"
 )
 
-// format names the layout of a bundle, and is the purpose of its signature.
-const format = "entente evidence 1"
+// A format names the layout of a bundle, and is the purpose of its signature.
+const (
+	format      = "entente evidence 2"
+	firstFormat = "entente evidence 1" // has no rule_version, which is then 1, and no omission
+)
 
 // MaxSize bounds a bundle, in bytes.
 const MaxSize = 512 << 20
@@ -37,6 +42,8 @@ type bundle struct {
 	Contents  jsontext.Value `json:"contents"`
 	Key       []byte         `json:"key"` // a trust.KeyID
 	Signature []byte         `json:"signature"`
+
+	Unsigned map[string]jsontext.Value `json:",unknown"` // any other fields, which are refused
 }
 
 // Contents is what the exporting store signs.
@@ -45,12 +52,14 @@ type Contents struct {
 	Exporter string `json:"exporter"` // the network's anchor
 	// HomeOnly says that home-only reports are included. Without them, the verdicts
 	// are those that a partner reaches.
-	HomeOnly bool `json:"home_only"`
+	HomeOnly bool      `json:"home_only"`
+	Omission *Omission `json:"omission,omitzero"`
 	answer.Freshness
-	Verdicts  []Finding `json:"verdicts"`
-	Treaty    string    `json:"treaty"` // the text in force, with each network's mapping
-	Documents []string  `json:"documents"`
-	Receipts  [][]byte  `json:"receipts"` // each a block.Receipt in CBOR
+	RuleVersion int       `json:"rule_version"` // of the rule that gave the verdicts
+	Verdicts    []Finding `json:"verdicts"`
+	Treaty      string    `json:"treaty"` // the text in force, with each network's mapping
+	Documents   []string  `json:"documents"`
+	Receipts    [][]byte  `json:"receipts"` // each a block.Receipt in CBOR
 }
 
 // A Finding is a verdict without its wording.
@@ -65,9 +74,17 @@ type Finding struct {
 	Inputs string `json:"inputs_sha256"`
 }
 
-// findings spells names as JSON will, so that they compare equal once read back.
-func findings(verdicts []answer.Verdict) (all []Finding) {
-	for _, v := range verdicts {
+// Recorded is the verdicts of a bundle that was made under another version of the
+// rule. Its store signed them, but this program cannot work them out again.
+type Recorded struct {
+	RuleVersion int       `json:"rule_version"`
+	Verdicts    []Finding `json:"verdicts"`
+}
+
+// Findings returns the verdicts as a bundle states them. It spells names as JSON
+// will, so that they compare equal once read back.
+func (c *Case) Findings() (all []Finding) {
+	for _, v := range c.Verdicts {
 		lines := make([]string, len(v.Inputs))
 		for i, in := range v.Inputs {
 			lines[i] = fmt.Sprintln(in.ID, in.Role, in.Weight, in.Class)
@@ -89,10 +106,10 @@ func findings(verdicts []answer.Verdict) (all []Finding) {
 // Bundle returns the case as a bundle, signed by a store of the network that judged it.
 func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 	contents := Contents{
-		Thing: c.Thing, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Freshness: c.Freshness,
-		Verdicts: findings(c.Verdicts), Treaty: treatyText(c.state),
+		Thing: c.Thing, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Freshness: c.Freshness,
+		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(c.state),
 	}
-	for _, d := range c.state.SharedDocuments() {
+	for _, d := range c.state.GoverningDocuments() {
 		contents.Documents = append(contents.Documents, string(d))
 	}
 	for i := range c.receipts {
@@ -112,7 +129,7 @@ func (c *Contents) Sign(by block.Signer) ([]byte, error) {
 		return nil, err
 	}
 	key := by.KeyID()
-	out, err := json.Marshal(bundle{format, text, key[:], by.Sign(format, sum[:])}, jsontext.WithIndent(" "))
+	out, err := json.Marshal(bundle{Format: format, Contents: text, Key: key[:], Signature: by.Sign(format, sum[:])}, jsontext.WithIndent(" "))
 	return append(out, '\n'), err
 }
 
@@ -146,12 +163,14 @@ func Verify(text []byte) (*Case, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case c.PolicyVersion != contents.PolicyVersion || treatyText(state) != contents.Treaty:
+	case state.PolicyVersionOf(contents.RuleVersion, c.policy.Order) != contents.PolicyVersion || treatyText(state) != contents.Treaty:
 		return nil, errors.New("the documents do not give the treaty, revocations and crossings that the bundle was judged under")
-	case !slices.Equal(findings(c.Verdicts), contents.Verdicts):
+	case contents.RuleVersion != verdict.RuleVersion:
+		c.Recorded = &Recorded{contents.RuleVersion, contents.Verdicts}
+	case !slices.Equal(c.Findings(), contents.Verdicts):
 		return nil, errors.New("the records do not give the verdicts that the bundle states")
 	}
-	c.Store, c.Freshness = signer, contents.Freshness
+	c.Store, c.Omission, c.Freshness = signer, contents.Omission, contents.Freshness
 	return c, nil
 }
 
@@ -161,9 +180,16 @@ func open(text []byte) (c Contents, state *charter.State, store string, err erro
 	if err := json.Unmarshal(text, &b); err != nil {
 		return c, nil, "", fmt.Errorf("not an evidence bundle: %w", err)
 	}
-	if b.Format != format {
-		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads %q", b.Format, format)
+	if b.Format != format && b.Format != firstFormat {
+		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads up to %q", b.Format, format)
 	}
+	if len(b.Unsigned) > 0 {
+		return c, nil, "", fmt.Errorf("the field %.40q was added to the bundle, and is not signed", slices.Min(slices.Collect(maps.Keys(b.Unsigned))))
+	}
+	if len(b.Key) != len(trust.KeyID{}) {
+		return c, nil, "", errors.New("the bundle's key is not the name of a key")
+	}
+	c.RuleVersion = 1
 	sum, err := digest(b.Contents)
 	if err := cmp.Or(err, json.Unmarshal(b.Contents, &c)); err != nil {
 		return c, nil, "", fmt.Errorf("read contents: %w", err)
@@ -179,9 +205,8 @@ func open(text []byte) (c Contents, state *charter.State, store string, err erro
 	if state, err = charter.Build(anchor, documents...); err != nil {
 		return c, nil, "", fmt.Errorf("check documents: %w", err)
 	}
-	var id trust.KeyID
-	copy(id[:], b.Key)
-	if err := state.Verify(anchor.Network, id, format, sum[:], b.Signature); err != nil {
+	id := trust.KeyID(b.Key)
+	if err := state.Verify(anchor.Network, id, b.Format, sum[:], b.Signature); err != nil {
 		return c, nil, "", fmt.Errorf("the bundle is not as its store signed it: %w", err)
 	}
 	key, _ := state.Key(anchor.Network, id)

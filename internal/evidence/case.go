@@ -13,16 +13,20 @@ import (
 	"entente/internal/record"
 	"entente/internal/timekeeper"
 	"entente/internal/trust"
+	"entente/internal/verdict"
 )
 
 // A Case is one thing's proven records, and the verdicts that follow from them.
 type Case struct {
 	Thing    string
-	HomeOnly bool   // home-only reports are included
-	Store    string // that signed the bundle, if the case came from one
+	HomeOnly bool      // home-only reports are included
+	Store    string    // that signed the bundle, if the case came from one
+	Omission *Omission // nil if the bundle is too old to say
 	answer.Freshness
 	Verdicts []answer.Verdict // each with all its inputs
+	Recorded *Recorded        // if the bundle states verdicts that are not by today's rule
 
+	policy   *verdict.Policy
 	state    *charter.State
 	receipts []block.Receipt
 	records  []record.Record // as proven: a retry may be there twice
@@ -32,7 +36,7 @@ type Case struct {
 // under the policy that the documents of state give.
 func Judge(state *charter.State, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
 	policy := state.Policy(timekeeper.OrderOf(state))
-	c := &Case{Thing: thing, HomeOnly: homeOnly, state: state, receipts: receipts}
+	c := &Case{Thing: thing, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
 	c.PolicyVersion = policy.Version
 	claims := picture.New(policy).Partition(record.PartitionOf(thing))
 	for i := range receipts {
@@ -48,6 +52,40 @@ func Judge(state *charter.State, thing string, homeOnly bool, receipts []block.R
 	}
 	c.Verdicts = claims.Thing(policy, thing, "", len(c.records)+1, picture.Span{Limit: math.MaxInt32})
 	return c, nil
+}
+
+// An Omission says what a case lacks of all that its network holds on the thing. It
+// gives no home-only value, source or attribute away.
+type Omission struct {
+	HomeOnly bool `json:"home_only"` // there are home-only reports, and they are left out
+	// ShownOtherwise lists the attributes whose verdicts at home, where those
+	// reports count, have another status or value, or only there are queued or not.
+	ShownOtherwise []string `json:"shown_otherwise,omitempty"`
+}
+
+// Shareable returns the case without its home-only reports, noting what that changes.
+func (c *Case) Shareable() (*Case, error) {
+	receipts := slices.DeleteFunc(slices.Clone(c.receipts), func(r block.Receipt) bool { return !r.Span.Log.Lane.Shared() })
+	if len(receipts) == len(c.receipts) {
+		whole := *c
+		whole.HomeOnly = false
+		return &whole, nil
+	}
+	shared, err := Judge(c.state, c.Thing, false, receipts)
+	if err != nil {
+		return nil, err
+	}
+	shared.Freshness, shared.Omission.HomeOnly = c.Freshness, true
+	atHome := map[string]*answer.Verdict{}
+	for i := range c.Verdicts {
+		atHome[c.Verdicts[i].Attribute] = &c.Verdicts[i]
+	}
+	for _, v := range shared.Verdicts {
+		if v.Outcome().Differs(atHome[v.Attribute].Outcome()) {
+			shared.Omission.ShownOtherwise = append(shared.Omission.ShownOtherwise, string([]rune(v.Attribute)))
+		}
+	}
+	return shared, nil
 }
 
 // Receipts returns how many receipts the case rests on.

@@ -48,7 +48,7 @@ func TestAnOldBundleStillVerifies(t *testing.T) {
 			t.Errorf("its first %d bytes verify", cut)
 		}
 	}
-	if _, err := evidence.Verify(bytes.Replace(text, []byte("evidence 1"), []byte("evidence 2"), 1)); err == nil || !strings.Contains(err.Error(), "format") {
+	if _, err := evidence.Verify(bytes.Replace(text, []byte("evidence 1"), []byte("evidence 9"), 1)); err == nil || !strings.Contains(err.Error(), "format") {
 		t.Errorf("a later format gave %v", err)
 	}
 }
