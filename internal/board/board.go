@@ -14,6 +14,7 @@ import (
 
 	"entente/internal/charter"
 	"entente/internal/host"
+	"entente/internal/platform/alarm"
 	"entente/internal/route"
 	"entente/internal/rpc"
 	"entente/internal/trust"
@@ -28,14 +29,18 @@ type Config struct {
 	Routes    *route.Table       // nil on a gateway
 	Seeds     []string           // host:port of stores to ask besides those in the map
 	Log       *slog.Logger
+	Alarms    *alarm.Set
 }
 
 // A Board is one node's copy of the documents. It is safe for concurrent use.
 type Board struct {
-	c       Config
-	now     atomic.Pointer[snapshot]
-	changed host.Signal
-	tokens  trust.TokenChecker
+	c        Config
+	now      atomic.Pointer[snapshot]
+	changed  host.Signal
+	tokens   trust.TokenChecker
+	damage   string // what Open found wrong with the file
+	gather   func(context.Context) error
+	declined declined
 
 	writing chan struct{} // held while documents are added; a channel, as it spans disk calls
 	file    *file
@@ -50,30 +55,61 @@ type Board struct {
 // Open loads a node's documents. Those that were lost or damaged come back from peers.
 func Open(c Config) (*Board, error) {
 	b := &Board{c: c, writing: make(chan struct{}, 1), flights: map[string]*flight{}, news: map[string][]charter.Document{}}
+	b.declined.partners = map[string]*refusals{}
 	var stored []charter.Document
 	if c.Disk != nil {
 		b.file = &file{disk: c.Disk}
-		var err error
-		if stored, err = b.file.read(); err != nil {
-			c.Log.Warn("cannot read documents; fetching them from peers", "error", err)
-		}
+		stored, b.damage = b.file.read()
 	}
 	// What was stored comes first, so that it stands against any rival.
 	state, err := charter.Build(c.Identity.Anchor(), stored...)
-	state, moreErr := state.Add(slices.Concat(c.Documents, c.Identity.Proof.Documents)...)
+	state, moreErr := state.Admit(slices.Concat(c.Documents, c.Identity.Proof.Documents)...)
 	if err = errors.Join(err, moreErr); err != nil {
 		c.Log.Warn("left out some documents", "error", err)
 	}
 	if err := state.AdmitHome(c.Identity.Proof); err != nil {
 		return nil, fmt.Errorf("open board: %w", err)
 	}
+	state = b.reinstate(state, stored)
 	b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	if b.file != nil {
 		if err := b.file.save(state, nil); err != nil {
 			c.Log.Warn("cannot save documents", "error", err)
 		}
+		b.watchState()
 	}
 	return b, nil
+}
+
+// Damage says what was wrong with the file when the board was opened, if anything. Its
+// store may then lack a document that it acknowledged. A restart says so too, until Mended.
+func (b *Board) Damage() string { return b.damage }
+
+// Mended tells the board that it has been refilled from enough peers.
+func (b *Board) Mended() error {
+	b.writing <- struct{}{}
+	defer func() { <-b.writing }()
+	return b.file.mended()
+}
+
+// GatherWith gives the board its store's way to get every document that was
+// published at home. Call it before Register and Run.
+func (b *Board) GatherWith(gather func(context.Context) error) { b.gather = gather }
+
+// reinstate has a store sign again what home had forbidden in documents that state has voided.
+func (b *Board) reinstate(state *charter.State, once []charter.Document) *charter.State {
+	if b.file == nil {
+		return state
+	}
+	docs := state.Reinstate(b.c.Identity, once)
+	next, err := state.Add(docs...)
+	if err != nil {
+		b.c.Log.Warn("cannot sign again what a replaced key had signed", "error", err)
+	} else if len(docs) > 0 {
+		b.c.Log.Info("signed again the revocations and pauses of a replaced key", "documents", len(docs))
+		b.post(next.Since(state), append(slices.Clip(next.Partners()), "")...)
+	}
+	return next
 }
 
 // State returns what follows from the documents held now.
@@ -94,14 +130,17 @@ func (b *Board) AdmitHome(p *trust.Proof) error { return b.State().AdmitHome(p) 
 func (b *Board) AdmitPartner(p *trust.Proof) error { return b.State().AdmitPartner(p) }
 
 // CheckToken returns the claims of a bearer token that is good now, or else
-// trust.ErrBadToken or charter.ErrRevoked. It is cheap enough for every request.
+// trust.ErrBadToken, charter.ErrRevoked or charter.ErrRetired. It is cheap enough for every request.
 func (b *Board) CheckToken(token string) (trust.Claims, error) {
 	state := b.State()
 	claims, err := b.tokens.Check(token, state)
-	if err == nil && state.TokenRevoked(claims) {
-		return trust.Claims{}, charter.ErrRevoked
+	if err == nil {
+		err = state.TokenEnded(claims)
 	}
-	return claims, err
+	if err != nil {
+		return trust.Claims{}, err
+	}
+	return claims, nil
 }
 
 // An intake is the result of adding documents.
@@ -111,9 +150,12 @@ type intake struct {
 	unsaved error // why what is held is not all on disk
 }
 
+// An adder is one of the State's ways to take documents, which says how far their bearer is trusted.
+type adder func(*charter.State, ...charter.Document) (*charter.State, error)
+
 // take adds documents. They count even if the disk is full: a revocation must
 // not wait for room.
-func (b *Board) take(ctx context.Context, docs []charter.Document, fromPartner bool) (in intake) {
+func (b *Board) take(ctx context.Context, docs []charter.Document, add adder) (in intake) {
 	select {
 	case b.writing <- struct{}{}:
 		defer func() { <-b.writing }()
@@ -121,11 +163,8 @@ func (b *Board) take(ctx context.Context, docs []charter.Document, fromPartner b
 		return intake{unsaved: ctx.Err()}
 	}
 	old := b.now.Load()
-	add := old.state.Add
-	if fromPartner {
-		add = old.state.AddShared
-	}
-	state, refused := add(docs...)
+	state, refused := add(old.state, docs...)
+	state = b.reinstate(state, old.state.Voided(state))
 	if in.refused = refused; state != old.state {
 		in.added = state.Since(old.state)
 	}
@@ -146,7 +185,7 @@ func (b *Board) take(ctx context.Context, docs []charter.Document, fromPartner b
 // is invalid the error wraps rpc.ErrRefused, and the valid ones still spread.
 func (b *Board) Publish(ctx context.Context, docs ...charter.Document) error {
 	before := b.State()
-	in := b.take(ctx, docs, false)
+	in := b.take(ctx, docs, (*charter.State).Admit)
 	state := b.State()
 	var held []charter.Document
 	for _, doc := range docs {
@@ -160,7 +199,8 @@ func (b *Board) Publish(ctx context.Context, docs ...charter.Document) error {
 	if err == nil && slices.ContainsFunc(in.added, charter.Held.Governs) {
 		rest.await(ctx, stragglerGrace)
 	}
-	if in.refused != nil {
+	// An operator's folder may hold more of an overdrawn partner's documents than these stores do.
+	if in.refused != nil && !errors.Is(in.refused, charter.ErrOverdraft) {
 		return fmt.Errorf("%w: %w", rpc.ErrRefused, in.refused)
 	}
 	return err
@@ -168,7 +208,7 @@ func (b *Board) Publish(ctx context.Context, docs ...charter.Document) error {
 
 // Register serves the board's calls. A gateway passes no partner mux.
 func (b *Board) Register(home, partner *http.ServeMux) {
-	exchangeCall.Handle(home, func(ctx context.Context, m message) (message, error) { return b.serve(ctx, m, "") })
+	exchangeCall.Handle(home, func(ctx context.Context, m message) (message, error) { return b.serve(ctx, m, homeCaller(ctx)) })
 	pushCall.Handle(home, b.servePush)
 	watchCall.Handle(home, b.serveWatch)
 	if partner != nil {
@@ -177,7 +217,7 @@ func (b *Board) Register(home, partner *http.ServeMux) {
 			if !slices.Contains(b.State().Partners(), caller) {
 				return message{}, fmt.Errorf("%w: %s has no treaty in force with %q", rpc.ErrForbidden, b.State().Home(), caller)
 			}
-			return b.serve(ctx, m, caller)
+			return b.serve(ctx, m, peer{partner: caller})
 		})
 	}
 }

@@ -25,7 +25,7 @@ const (
 // one network's documents, so a network that forges a clash hides only its own.
 type tag = uint64
 
-func tagOf(h charter.Held) tag { return binary.BigEndian.Uint64(h.ID[:]) }
+func tagOf(id trust.DocumentID) tag { return binary.BigEndian.Uint64(id[:]) }
 
 // A message is one turn of an exchange. Both ends answer it by the same rule,
 // until one has nothing to say.
@@ -60,7 +60,7 @@ type shelf struct {
 	sum     uint64
 	sums    [buckets]uint64
 	tags    []tag
-	places  []int // of each tag's document in State.Held
+	places  []int // of each tag's document in State.Held, or nowhere
 }
 
 // A view is the shelves for one kind of peer.
@@ -89,19 +89,12 @@ func newSnapshot(state *charter.State, node string) *snapshot {
 		governance: sync.OnceValue(func() (sum uint64) {
 			for _, h := range state.Held() {
 				if h.Governs() {
-					sum += tagOf(h)
+					sum += tagOf(h.ID)
 				}
 			}
 			return sum
 		}),
 	}
-}
-
-func (s *snapshot) view(partner string) *view {
-	if partner == "" {
-		return s.home()
-	}
-	return s.shared()
 }
 
 func newView(state *charter.State, sharedOnly bool) *view {
@@ -112,8 +105,7 @@ func newView(state *charter.State, sharedOnly bool) *view {
 	byAnchor := map[trust.Anchor]*shelf{}
 	byNumber := map[uint32]*shelf{}
 	for _, anchor := range state.Networks() {
-		sum := sha256.Sum256([]byte(anchor.String()))
-		number := binary.BigEndian.Uint32(sum[:])
+		number := numberOf(anchor)
 		// Networks whose numbers clash share a shelf.
 		if byNumber[number] == nil {
 			byNumber[number] = &shelf{network: number}
@@ -123,12 +115,23 @@ func newView(state *charter.State, sharedOnly bool) *view {
 	}
 	for place, h := range v.held {
 		if h.Shared || !sharedOnly {
-			s, t := byAnchor[h.Anchor], tagOf(h)
-			s.sum, s.tags, s.places = s.sum+t, append(s.tags, t), append(s.places, place)
-			s.sums[byte(t)] += t
+			byAnchor[h.Anchor].add(tagOf(h.ID), place)
 		}
 	}
 	return v
+}
+
+func numberOf(anchor trust.Anchor) uint32 {
+	sum := sha256.Sum256([]byte(anchor.String()))
+	return binary.BigEndian.Uint32(sum[:])
+}
+
+// nowhere is the place of a document that was declined.
+const nowhere = -1
+
+func (s *shelf) add(t tag, place int) {
+	s.sum, s.tags, s.places = s.sum+t, append(s.tags, t), append(s.places, place)
+	s.sums[byte(t)] += t
 }
 
 func (v *view) sum() (total uint64) {
@@ -179,7 +182,9 @@ func (v *view) answer(m message) (reply message) {
 	slices.Sort(send)
 	var docs []charter.Document
 	for _, place := range slices.Compact(send) {
-		docs = append(docs, v.held[place].Document)
+		if place != nowhere {
+			docs = append(docs, v.held[place].Document)
+		}
 	}
 	reply.Documents = trust.FirstBatch(docs, v.batch)
 	reply.More = len(reply.Documents) < len(docs)

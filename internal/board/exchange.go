@@ -27,35 +27,83 @@ const (
 	maxPasses = 4096
 )
 
-// serve answers one turn. partner is empty for a caller at home.
-func (b *Board) serve(ctx context.Context, m message, partner string) (message, error) {
-	if _, err := b.receive(ctx, m.Documents, partner); err != nil {
-		return message{}, err
-	}
-	return b.now.Load().view(partner).answer(m), nil
+// A peer is the other end of an exchange. The zero peer is a home store.
+type peer struct {
+	partner string
+	gateway bool // of home; it faces other networks, so it vouches for nothing
 }
 
-// receive takes documents from a peer, and reports whether any was new. Those
-// from a partner are passed on, since nobody else at home has seen them.
-func (b *Board) receive(ctx context.Context, docs []charter.Document, partner string) (bool, error) {
+func homeCaller(ctx context.Context) peer {
+	return peer{gateway: rpc.Caller(ctx).Role != trust.RoleStore}
+}
+
+func (p peer) adder() adder {
+	switch {
+	case p.partner != "":
+		return (*charter.State).AddShared
+	case p.gateway:
+		return (*charter.State).Admit
+	}
+	return (*charter.State).Add
+}
+
+// view returns what a peer is shown.
+func (b *Board) view(p peer) *view {
+	now := b.now.Load()
+	if p.partner == "" {
+		return now.home()
+	}
+	return b.declined.view(now, p.partner)
+}
+
+// serve answers one turn.
+func (b *Board) serve(ctx context.Context, m message, from peer) (message, error) {
+	if _, err := b.receive(ctx, m.Documents, from); err != nil {
+		return message{}, err
+	}
+	return b.view(from).answer(m), nil
+}
+
+// receive takes documents from a peer, and reports whether it had yet to see any.
+// Those from a partner are passed on, since nobody else at home has seen them.
+func (b *Board) receive(ctx context.Context, docs []charter.Document, from peer) (bool, error) {
 	if len(docs) == 0 {
 		return false, nil
 	}
-	if limit := b.now.Load().view(partner).batch; len(trust.FirstBatch(docs, limit)) < len(docs) {
+	if limit := b.view(from).batch; len(trust.FirstBatch(docs, limit)) < len(docs) {
 		return false, fmt.Errorf("%w: over %d KiB of documents in one message", rpc.ErrRefused, limit>>10)
 	}
-	in := b.take(ctx, docs, partner != "")
+	if from.partner != "" {
+		docs = b.judgeable(ctx, docs)
+	}
+	in := b.take(ctx, docs, from.adder())
 	if in.refused != nil && !errors.Is(in.refused, charter.ErrUnknownKey) {
-		b.c.Log.Warn("refused documents", "partner", partner, "error", in.refused)
+		b.c.Log.Warn("refused documents", "partner", from.partner, "error", in.refused)
 	}
 	if in.unsaved != nil && ctx.Err() == nil {
 		b.c.Log.Warn("cannot save documents", "error", in.unsaved)
 	}
-	if partner != "" {
-		others := slices.DeleteFunc(slices.Clone(b.State().Partners()), func(p string) bool { return p == partner })
-		b.post(in.added, append(others, "")...)
+	if from.partner == "" {
+		return len(in.added) > 0, nil
 	}
-	return len(in.added) > 0, nil
+	if errors.Is(in.refused, charter.ErrRivalRoot) {
+		b.c.Alarms.Note(alarmRivalRotation, "link to "+from.partner, "%s holds a root that this network does not: %v. %s", from.partner, in.refused, rivalAdvice)
+	}
+	others := slices.DeleteFunc(slices.Clone(b.State().Partners()), func(p string) bool { return p == from.partner })
+	b.post(in.added, append(others, "")...)
+	declined := in.refused != nil && b.declined.note(b.State(), from.partner, docs)
+	return len(in.added) > 0 || declined, nil
+}
+
+// judgeable returns those of a partner's documents that this store can judge now.
+// One that has lost its disk, or was cut off, would take a replaced root for the
+// present one, and its peers would take its word.
+func (b *Board) judgeable(ctx context.Context, docs []charter.Document) []charter.Document {
+	state := b.State()
+	if b.gather == nil || !slices.ContainsFunc(docs, state.NeedsHistory) || b.gather(ctx) == nil {
+		return docs
+	}
+	return slices.DeleteFunc(slices.Clone(docs), state.NeedsHistory)
 }
 
 // A manner is how an exchange is held.
@@ -66,14 +114,14 @@ type manner struct {
 }
 
 // exchange brings this node and a peer to the same documents.
-func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, partner string, how manner) error {
+func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how manner) error {
 	timeout := callTimeout
-	if partner == "" {
+	if with.partner == "" {
 		timeout = homeTimeout
 	}
 	var sent []charter.Document
 	for range maxPasses {
-		v := b.now.Load().view(partner)
+		v := b.view(with)
 		m := message{Offers: v.opening(how.detail), Documents: trust.FirstBatch(how.news, v.batch)}
 		unfinished, progress := false, false
 		for turn := 0; turn < maxTurns && !m.empty(); turn++ {
@@ -87,17 +135,17 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, partner string, h
 			if m.More && !slices.EqualFunc(m.Documents, sent, slices.Equal) {
 				sent, progress = m.Documents, true
 			}
-			learned, err := b.receive(ctx, reply.Documents, partner)
+			learned, err := b.receive(ctx, reply.Documents, with)
 			if err != nil {
 				return err
 			}
 			unfinished, progress = unfinished || m.More || reply.More, progress || learned
-			if m = b.now.Load().view(partner).answer(reply); how.onlyTake {
+			if m = b.view(with).answer(reply); how.onlyTake {
 				m.Documents, m.More = nil, false
 			}
 		}
 		// A new treaty may name networks that the opening did not ask about.
-		if len(b.now.Load().view(partner).shelves) == len(v.shelves) && (!unfinished || !progress) {
+		if len(b.view(with).shelves) == len(v.shelves) && (!unfinished || !progress) {
 			break
 		}
 		how.news, how.detail = nil, true
@@ -110,7 +158,7 @@ func (b *Board) Governance() uint64 { return b.now.Load().governance() }
 
 // TakeFrom fetches the documents that a home store has and this node lacks.
 func (b *Board) TakeFrom(ctx context.Context, store rpc.Endpoint) error {
-	return b.exchange(ctx, store, "", manner{detail: true, onlyTake: true})
+	return b.exchange(ctx, store, peer{}, manner{detail: true, onlyTake: true})
 }
 
 // A flight is the exchanges with one peer, which run one at a time.
@@ -155,19 +203,25 @@ func (b *Board) SyncWith(ctx context.Context, to rpc.Endpoint) error {
 	f.started++
 	number := f.started
 	b.mu.Unlock()
-	err := b.exchange(ctx, to, partnerAt(to), manner{detail: true})
+	err := b.exchange(ctx, to, b.peerAt(to), manner{detail: true})
 	if ctx.Err() == nil {
 		f.finished, f.err = number, err
 	}
 	return err
 }
 
-// partnerAt returns the network that an endpoint leads to, or "" for a home node.
-func partnerAt(to rpc.Endpoint) string {
-	_, rest, routed := strings.Cut(to.URL, route.Prefix)
-	if !routed {
-		return ""
+// peerAt returns whom an endpoint leads to.
+func (b *Board) peerAt(to rpc.Endpoint) peer {
+	if _, rest, routed := strings.Cut(to.URL, route.Prefix); routed {
+		partner, _, _ := strings.Cut(rest, "/")
+		return peer{partner: partner}
 	}
-	partner, _, _ := strings.Cut(rest, "/")
-	return partner
+	for _, m := range homeMaps(b.State()) {
+		for _, gateway := range m.Gateways {
+			if b.endpoint(gateway.Address).URL == to.URL {
+				return peer{gateway: true}
+			}
+		}
+	}
+	return peer{}
 }

@@ -161,7 +161,7 @@ func (b *Board) push(ctx context.Context, to rpc.Endpoint, docs []charter.Docume
 }
 
 func (b *Board) servePush(ctx context.Context, docs []charter.Document) (bool, error) {
-	in := b.take(ctx, docs, false)
+	in := b.take(ctx, docs, homeCaller(ctx).adder())
 	if in.unsaved != nil {
 		return false, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, in.unsaved)
 	}
@@ -189,7 +189,7 @@ func (b *Board) gossip(ctx context.Context) {
 	b.catchUp(ctx)
 	for host.Sleep(ctx, jitter(gossipEvery)) {
 		if stores := b.otherStores(); len(stores) > 0 {
-			if err := b.exchange(ctx, b.endpoint(stores[0]), "", manner{}); err != nil {
+			if err := b.exchange(ctx, b.endpoint(stores[0]), peer{}, manner{}); err != nil {
 				b.c.Log.Debug("gossip failed", "store", stores[0], "error", err)
 			}
 		}
@@ -206,7 +206,7 @@ func (b *Board) visitGateways(ctx context.Context) {
 			continue
 		}
 		gateway := m.Gateways[rand.IntN(len(m.Gateways))]
-		if err := b.exchange(ctx, b.endpoint(gateway.Address), "", manner{}); err != nil {
+		if err := b.exchange(ctx, b.endpoint(gateway.Address), peer{gateway: true}, manner{}); err != nil {
 			b.c.Log.Debug("gossip failed", "gateway", gateway.Name, "error", err)
 		}
 	}

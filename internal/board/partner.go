@@ -93,7 +93,7 @@ func (b *Board) meet(ctx context.Context, partner string) {
 			wait = firstRetry
 		} else if news := b.takeNews(partner); due || len(news) > 0 {
 			to := b.c.Routes.Endpoint(gateways[rand.N(len(gateways))], partner, "")
-			if err := b.exchange(ctx, to, partner, manner{news: news, detail: different && len(news) == 0}); err != nil {
+			if err := b.exchange(ctx, to, peer{partner: partner}, manner{news: news, detail: different && len(news) == 0}); err != nil {
 				b.c.Log.Debug("exchange of documents failed", "partner", partner, "error", err)
 				due = true
 				if !b.pause(ctx, wait, rerouted) {

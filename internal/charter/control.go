@@ -1,27 +1,35 @@
 package charter
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
+	"entente/internal/control/account"
+	"entente/internal/control/setting"
 	"entente/internal/trust"
 )
 
-// A control pauses or caps the link to one partner. The highest turn wins, so no
-// clock is needed, and between equal turns the stricter does.
+// A control is one edit of the pause, the cap or the limits that a network sets on a partner.
 type control struct {
-	Partner       string `json:"partner"`
-	Turn          int32  `json:"turn"`
-	Paused        bool   `json:"paused,omitempty"`
-	BitsPerSecond int64  `json:"bits_per_second,omitempty"`
+	setting.Edit
+	Partner       string         `json:"partner"`
+	Paused        bool           `json:"paused,omitempty"`
+	BitsPerSecond int64          `json:"bits_per_second,omitempty"`
+	Limits        account.Amount `json:"limits,omitzero"`
+	// Turn is in place of an Edit in the first format, where only the highest stands.
+	Turn int32 `json:"turn,omitempty"`
 }
 
-type controlKey struct{ kind, partner string }
-
 func (c *control) check() error {
-	if c.Turn < 1 || c.BitsPerSecond < 0 {
-		return errors.New("its turn or rate is out of range")
+	if c.Turn > 0 {
+		// The same for every copy, so that a later edit can name it.
+		c.Edit = setting.Edit{Nonce: fmt.Sprintf("turn %d allows %d", c.Turn, c.allows())}
+	}
+	if c.Nonce == "" || c.BitsPerSecond < 0 {
+		return errors.New("it has no nonce, or its rate is out of range")
 	}
 	return trust.CheckName(c.Partner)
 }
@@ -36,37 +44,91 @@ func (c *control) allows() int64 {
 	return c.BitsPerSecond
 }
 
-func (s *State) deriveControls() {
-	s.controls = map[controlKey]*control{}
-	for _, e := range slices.Concat(s.byKind[kindPause], s.byKind[kindCap]) {
-		c := e.body.(*control)
-		key := controlKey{e.Kind, c.Partner}
-		if old := s.controls[key]; old == nil || c.Turn > old.Turn || c.Turn == old.Turn && c.allows() < old.allows() {
-			s.controls[key] = c
-		}
-	}
+// A controlKey names one setting, by the present kind of its documents.
+type controlKey struct{ kind, network, partner string }
+
+// controlKinds gives the present kind for each kind whose body is a control.
+var controlKinds = map[string]string{
+	kindPause: kindPause, kindFirstPause: kindPause, kindCap: kindCap, kindFirstCap: kindCap, kindLimits: kindLimits,
 }
 
-func (s *State) control(kind, partner string) control {
-	if c := s.controls[controlKey{kind, partner}]; c != nil {
-		return *c
+func (s *State) controlEntries() (all []*entry) {
+	for kind := range controlKinds {
+		all = append(all, s.byKind[kind]...)
 	}
-	return control{}
+	return slices.DeleteFunc(all, func(e *entry) bool { return !s.counts(e) })
+}
+
+// standingControls returns the edits that stand, for each setting.
+func standingControls(entries []*entry) map[controlKey][]*control {
+	edits, turns := map[controlKey][]*control{}, map[controlKey]*control{}
+	for _, e := range entries {
+		c := e.body.(*control)
+		key := controlKey{controlKinds[e.Kind], e.Anchor.Network, c.Partner}
+		if c.Turn == 0 {
+			edits[key] = append(edits[key], c)
+		} else if old := turns[key]; old == nil || cmp.Or(cmp.Compare(c.Turn, old.Turn), cmp.Compare(old.allows(), c.allows())) > 0 {
+			turns[key] = c
+		}
+	}
+	for key, c := range turns {
+		edits[key] = append(edits[key], c)
+	}
+	for key, all := range edits {
+		edits[key] = setting.Standing(all)
+	}
+	return edits
+}
+
+func (s *State) standing(kind, partner string) []*control {
+	return s.controls[controlKey{kind, s.Home(), partner}]
+}
+
+func (s *State) newControl(by trust.Signer, kind string, c control) Document {
+	c.Edit = setting.Replace(s.standing(kind, c.Partner))
+	return by.Document(kind, c)
 }
 
 // NewPause returns the document that pauses, or resumes, the links to a partner.
 func (s *State) NewPause(by trust.Signer, partner string, paused bool) Document {
-	return by.Document(kindPause, control{Partner: partner, Turn: s.control(kindPause, partner).Turn + 1, Paused: paused})
+	return s.newControl(by, kindPause, control{Partner: partner, Paused: paused})
 }
 
 // NewRateCap returns the document that sets RateCap.
 func (s *State) NewRateCap(by trust.Signer, partner string, bitsPerSecond int64) Document {
-	return by.Document(kindCap, control{Partner: partner, Turn: s.control(kindCap, partner).Turn + 1, BitsPerSecond: bitsPerSecond})
+	return s.newControl(by, kindCap, control{Partner: partner, BitsPerSecond: bitsPerSecond})
+}
+
+// NewLimits returns the document that sets Limits.
+func (s *State) NewLimits(by trust.Signer, origin string, limits account.Amount) Document {
+	return s.newControl(by, kindLimits, control{Partner: origin, Limits: limits})
 }
 
 // Paused reports whether home has paused its links to a partner.
-func (s *State) Paused(partner string) bool { return s.control(kindPause, partner).Paused }
+func (s *State) Paused(partner string) bool { return s.Withholds(s.Home(), partner) }
+
+// Withholds reports whether a network has paused a partner, to which no member
+// may then pass on its records.
+func (s *State) Withholds(origin, partner string) bool {
+	return slices.ContainsFunc(s.controls[controlKey{kindPause, origin, partner}], func(c *control) bool { return c.Paused })
+}
 
 // RateCap returns the bits a second that each home gateway may exchange with a
 // partner in each direction, or 0 for no cap.
-func (s *State) RateCap(partner string) int64 { return s.control(kindCap, partner).BitsPerSecond }
+func (s *State) RateCap(partner string) (least int64) {
+	for _, c := range s.standing(kindCap, partner) {
+		if least == 0 || c.allows() < least {
+			least = c.BitsPerSecond
+		}
+	}
+	return least
+}
+
+// Limits returns what home lets an origin's records take of each store. A field
+// that is zero has its default.
+func (s *State) Limits(origin string) (least account.Amount) {
+	for _, c := range s.standing(kindLimits, origin) {
+		least = least.Stricter(c.Limits)
+	}
+	return least
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"entente/internal/trust"
 )
@@ -16,19 +17,24 @@ type Document = trust.Document
 
 // The kinds of document, besides trust.KindRotation and trust.KindCredential.
 const (
-	kindRetirement      = "retirement"
-	kindTreaty          = "treaty"
-	kindSignature       = "treaty-signature"
-	kindRefusal         = "treaty-refusal"
-	kindMap             = "map"
-	kindRoster          = "roster"
-	kindSettled         = "settled"
-	kindRevocation      = "revocation"
-	kindTokenRevocation = "token-revocation"
-	kindPause           = "pause"
-	kindCap             = "cap"
-	kindStatement       = "statement"
-	kindMemo            = "memo"
+	kindRetirement       = "retirement"
+	kindTreaty           = "treaty"
+	kindSignature        = "treaty-signature"
+	kindRefusal          = "treaty-refusal"
+	kindMap              = "map"
+	kindRoster           = "roster"
+	kindSettled          = "settled"
+	kindRevocation       = "revocation"
+	kindHomeRevocation   = "home-revocation"
+	kindTokenRevocation  = "token-revocation"
+	kindSourceRetirement = "source-retirement"
+	kindFirstPause       = "pause"
+	kindFirstCap         = "cap"
+	kindPause            = "pause-2"
+	kindCap              = "cap-2"
+	kindLimits           = "limits"
+	kindStatement        = "statement"
+	kindMemo             = "memo"
 )
 
 // A body is the JSON of one kind of document.
@@ -44,26 +50,41 @@ type kind struct {
 	byRoot, byStore bool // who may sign it
 	homeOnly        bool // it never crosses a link
 	founding        bool // it decides which other documents count
-	budgetMiB       int  // the most of this kind that is held for one network
+	lasting         bool // once it is held, no rotation voids it
+
+	// budgetMiB is the most of this kind that is admitted for one network. What stays home has
+	// none, and rotations have a bound of their own.
+	budgetMiB int
+	overdraws bool // a network that is over the budget is overdrawn
+	vital     bool // home's own are outside the budget
 }
 
 // kinds is ordered so that a document comes after those that it depends on.
 var kinds = []kind{
-	{name: trust.KindRotation, newBody: fresh[rotation], byRoot: true, founding: true, budgetMiB: 4},
-	{name: trust.KindCredential, newBody: fresh[credential], byRoot: true, founding: true, budgetMiB: 4},
-	{name: kindRetirement, newBody: fresh[retirement], byRoot: true, founding: true, budgetMiB: 4},
-	{name: kindTreaty, newBody: fresh[treatyText], byRoot: true, founding: true, budgetMiB: 8},
-	{name: kindSignature, newBody: fresh[vote], byRoot: true, founding: true, budgetMiB: 1},
-	{name: kindRefusal, newBody: fresh[vote], byRoot: true, founding: true, budgetMiB: 1},
-	{name: kindMap, newBody: fresh[layout], byRoot: true, homeOnly: true, budgetMiB: 16},
-	{name: kindRoster, newBody: fresh[layout], byRoot: true, budgetMiB: 8},
-	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4},
-	{name: kindRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, budgetMiB: 32},
-	{name: kindTokenRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true, budgetMiB: 4},
-	{name: kindPause, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true, budgetMiB: 4},
-	{name: kindCap, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true, budgetMiB: 4},
-	{name: kindStatement, newBody: fresh[statement], byStore: true, budgetMiB: 32},
-	{name: kindMemo, newBody: fresh[statement], byStore: true, homeOnly: true, budgetMiB: 32},
+	{name: trust.KindRotation, newBody: fresh[rotation], byRoot: true, founding: true},
+	{name: trust.KindCredential, newBody: fresh[credential], byRoot: true, founding: true, lasting: true, budgetMiB: 4, overdraws: true},
+	{name: kindRetirement, newBody: fresh[retirement], byRoot: true, founding: true, lasting: true, budgetMiB: 4, overdraws: true},
+	{name: kindTreaty, newBody: fresh[treatyText], byRoot: true, founding: true, lasting: true, budgetMiB: 8, vital: true},
+	{name: kindSignature, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
+	{name: kindRefusal, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
+	{name: kindMap, newBody: fresh[layout], byRoot: true, homeOnly: true},
+	{name: kindRoster, newBody: fresh[layout], byRoot: true, budgetMiB: 8, vital: true},
+	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4, vital: true},
+	{name: kindHomeRevocation, newBody: fresh[homeRevocation], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, budgetMiB: 32, overdraws: true},
+	{name: kindTokenRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindSourceRetirement, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindFirstPause, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindFirstCap, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindPause, newBody: fresh[control], byRoot: true, byStore: true, budgetMiB: 4, vital: true},
+	{name: kindCap, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindLimits, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindStatement, newBody: fresh[statement], byStore: true, budgetMiB: 32, overdraws: true},
+	{name: kindMemo, newBody: fresh[statement], byStore: true, homeOnly: true},
+}
+
+func rankOf(name string) int {
+	return slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })
 }
 
 func fresh[T any, P interface {
@@ -80,6 +101,8 @@ var (
 	ErrUnknownKey = errors.New("unknown key")
 	// ErrRevoked means that a token was genuine, but has been revoked.
 	ErrRevoked = errors.New("token has been revoked")
+	// ErrRetired means that a token was genuine, but its source has been retired.
+	ErrRetired = errors.New("token has been retired")
 )
 
 // An entry is a document whose form and signature have been checked.
@@ -88,6 +111,7 @@ type entry struct {
 	signer trust.PublicKey
 	rank   int // its kind's place in kinds
 	body   body
+	way    way // by which it came
 }
 
 // Held describes a document that a State holds.

@@ -60,49 +60,100 @@ type party struct {
 	anchor    trust.Anchor
 	root      trust.PublicKey
 	rootID    trust.KeyID
-	rotations []*entry // oldest first
+	rotations []*entry // the chain that counts, oldest first
+	rivals    []*entry // those that home stores vouched for at the same moment, and that lost
 	nodes     map[trust.KeyID]*Key
+	// sealers holds each key that was ever certified as a store's. No later credential
+	// takes one away, though it give the key another role or have the same KeyID.
+	sealers map[trust.KeyID][]trust.PublicKey
 	// keeps holds, for each former root and stolen key, its documents that still count.
 	keeps map[trust.PublicKey]map[trust.DocumentID]bool
 	roots map[trust.PublicKey]bool // present and former
 }
 
-// A Key is a certified key of a node.
+// A Key is a certified key of a node. One whose credential a rotation left out is
+// Retired and Stolen: it can do nothing new, and what it sealed still verifies.
 type Key struct {
 	trust.Credential
 	Retired, Stolen bool
 }
 
-func newParty(anchor trust.Anchor, entries []*entry) *party {
+// newParty follows the rotations. Of rivals, the lowest counts of those that
+// are vouched for, and another only where there is none.
+func newParty(anchor trust.Anchor, entries []*entry, unvouched func(*entry) bool) *party {
 	p := &party{
-		anchor: anchor, root: anchor.Key, nodes: map[trust.KeyID]*Key{},
+		anchor: anchor, root: anchor.Key, nodes: map[trust.KeyID]*Key{}, sealers: map[trust.KeyID][]trust.PublicKey{},
 		keeps: map[trust.PublicKey]map[trust.DocumentID]bool{}, roots: map[trust.PublicKey]bool{anchor.Key: true},
 	}
-	for len(p.rotations) < trust.MaxRotations {
-		i := slices.IndexFunc(entries, func(e *entry) bool {
-			r, ok := e.body.(*rotation)
-			return ok && e.signer == p.root && !p.roots[r.Key]
-		})
+	var vouched, others []*entry
+	for _, e := range entries {
+		if e.Kind == trust.KindRotation && unvouched(e) {
+			others = append(others, e)
+		} else if e.Kind == trust.KindRotation {
+			vouched = append(vouched, e)
+		}
+	}
+	slices.SortFunc(vouched, compareEntries)
+	slices.SortFunc(others, compareEntries)
+	candidates := slices.Concat(vouched, others)
+	for size := 0; len(p.rotations) < trust.MaxRotations; {
+		i := slices.IndexFunc(candidates, func(e *entry) bool { return e.signer == p.root && !p.roots[e.body.(*rotation).Key] })
 		if i < 0 {
 			break
 		}
-		r := entries[i].body.(*rotation)
-		p.keep(p.root, append(slices.Clip(r.Keeps), entries[i].ID))
-		p.root, p.roots[r.Key], p.rotations = r.Key, true, append(p.rotations, entries[i])
+		e, r := candidates[i], candidates[i].body.(*rotation)
+		if size += len(e.Document); size > maxRotationBytes {
+			break
+		}
+		p.keep(p.root, append(slices.Clip(r.Keeps), e.ID))
+		p.root, p.roots[r.Key], p.rotations = r.Key, true, append(p.rotations, e)
 	}
 	p.rootID = p.root.ID()
+	// A root that lost is a former root, so that a signature which it made still binds.
+	for {
+		i := slices.IndexFunc(vouched, func(e *entry) bool { return p.roots[e.signer] && !p.holds(e) })
+		if i < 0 {
+			return p
+		}
+		p.rivals = append(p.rivals, vouched[i])
+		if key := vouched[i].body.(*rotation).Key; !p.roots[key] {
+			p.roots[key] = true
+			p.keep(key, nil)
+		}
+	}
+}
+
+// maxRotationBytes bounds one network's chain of rotations. An honest one must fit in a certificate.
+const maxRotationBytes = 4 << 20
+
+func (p *party) holds(rotation *entry) bool {
+	same := func(e *entry) bool { return e.ID == rotation.ID }
+	return slices.ContainsFunc(p.rotations, same) || slices.ContainsFunc(p.rivals, same)
+}
+
+// certify takes the credentials and retirements that are held.
+func (p *party) certify(entries []*entry) {
 	for _, e := range entries {
 		c, ok := e.body.(*credential)
-		if !ok || p.judge(e) != nil {
+		if !ok {
 			continue
 		}
+		id, disowned := c.Key.ID(), p.disowns(e)
+		if c.Role == trust.RoleStore && !slices.Contains(p.sealers[id], c.Key) {
+			p.sealers[id] = append(p.sealers[id], c.Key)
+		}
 		// If a root gives one key two names, every node must believe the same one.
-		if k := p.nodes[c.Key.ID()]; k == nil || compareCredentials(c.Credential, k.Credential) < 0 {
-			p.nodes[c.Key.ID()] = &Key{Credential: c.Credential}
+		if k := p.nodes[id]; k == nil || k.Stolen && !disowned || k.Stolen == disowned && compareCredentials(c.Credential, k.Credential) < 0 {
+			p.nodes[id] = &Key{c.Credential, disowned, disowned}
+		}
+	}
+	for _, k := range p.nodes {
+		if k.Stolen && !p.roots[k.Key] {
+			p.keep(k.Key, nil)
 		}
 	}
 	for _, e := range entries {
-		if r, ok := e.body.(*retirement); ok && p.judge(e) == nil && !p.roots[r.Key] {
+		if r, ok := e.body.(*retirement); ok && !p.roots[r.Key] {
 			k := p.nodes[r.Key.ID()]
 			if k == nil {
 				k = &Key{Credential: trust.Credential{Key: r.Key}}
@@ -114,7 +165,6 @@ func newParty(anchor trust.Anchor, entries []*entry) *party {
 			}
 		}
 	}
-	return p
 }
 
 func compareCredentials(a, b trust.Credential) int {
@@ -130,19 +180,27 @@ func (p *party) keep(key trust.PublicKey, ids []trust.DocumentID) {
 	}
 }
 
+// disowns reports whether a document's key has been replaced by something that does not name it.
+func (p *party) disowns(e *entry) bool {
+	keeps, former := p.keeps[e.signer]
+	return former && !keeps[e.ID]
+}
+
 // judge says why the document's signer may not sign it.
 func (p *party) judge(e *entry) error {
-	if keeps, former := p.keeps[e.signer]; former && !keeps[e.ID] {
-		return errors.New("its key has been replaced, and the replacement does not vouch for it")
-	}
 	if p.roots[e.signer] {
-		if !e.rules().byRoot {
+		switch {
+		case e.Kind == trust.KindRotation && !p.holds(e):
+			return fmt.Errorf("%w, so it does not continue the chain of roots", ErrRivalRoot)
+		case !e.rules().byRoot:
 			return errors.New("only a store may sign it")
-		}
-		if e.Kind == trust.KindRotation && !slices.ContainsFunc(p.rotations, func(r *entry) bool { return r.ID == e.ID }) {
-			return errors.New("it does not continue the chain of roots")
+		case p.disowns(e) && !e.rules().lasting && e.Kind != trust.KindRotation:
+			return errDisowned
 		}
 		return nil
+	}
+	if p.disowns(e) {
+		return errDisowned
 	}
 	k := p.nodes[e.signer.ID()]
 	if k == nil || k.Key != e.signer || k.Role == "" {
@@ -152,6 +210,17 @@ func (p *party) judge(e *entry) error {
 		return fmt.Errorf("a %s may not sign it", k.Role)
 	}
 	return nil
+}
+
+// ErrRivalRoot means that a root has signed two rotations. One of the two signers stole it.
+var ErrRivalRoot = errors.New("its root has been rotated already")
+
+// RivalRoots returns, sorted, the networks of which home holds two rotations by one root.
+func (s *State) RivalRoots() []string {
+	return slices.DeleteFunc(slices.Clone(s.others), func(network string) bool {
+		p := s.parties[s.members[network]]
+		return p == nil || len(p.rivals) == 0
+	})
 }
 
 // admit says why a node may not connect. Its proof may run ahead of what is
@@ -224,12 +293,14 @@ func (s *State) Keys() []Key {
 // verify, because what they signed is kept for ever.
 func (s *State) Verify(network string, key trust.KeyID, purpose string, msg, sig []byte) error {
 	k, ok := s.Key(network, key)
-	switch {
-	case !ok:
+	if !ok {
 		return fmt.Errorf("%w %s of %.70q", ErrUnknownKey, key, network)
-	case k.Role != trust.RoleStore:
+	}
+	sealers := s.parties[s.members[network]].sealers[key]
+	switch {
+	case len(sealers) == 0:
 		return fmt.Errorf("%s of %s is not a store", k.Node, network)
-	case !k.Key.Verify(purpose, msg, sig):
+	case !slices.ContainsFunc(sealers, func(key trust.PublicKey) bool { return key.Verify(purpose, msg, sig) }):
 		return fmt.Errorf("signature is not that of %s of %s", k.Node, network)
 	}
 	return nil

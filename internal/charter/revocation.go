@@ -2,15 +2,13 @@ package charter
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
-	"entente/internal/timeline"
 	"entente/internal/trust"
 	"entente/internal/verdict"
 	"entente/internal/wire"
@@ -40,33 +38,96 @@ func NewTokenRevocation(by trust.Signer, names ...string) Document {
 	return by.Document(kindTokenRevocation, revocation{names})
 }
 
+// NewSourceRetirement returns the document that ends the tokens of a name, in
+// every role that can be enrolled. What it has reported keeps its weight.
+func NewSourceRetirement(by trust.Signer, name string) Document {
+	return by.Document(kindSourceRetirement, revocation{[]string{name}})
+}
+
+// A homeRevocation ends the tokens of a name as a retirement does, and never leaves
+// home. The weight goes once a revocation names either the source or this Alias.
+// The alias tells partners nothing, and keeps their policy version the same as home's.
+type homeRevocation struct {
+	Name  string `json:"name"`
+	Alias string `json:"alias"`
+}
+
+func (r *homeRevocation) check() error {
+	if r.Name == "" || r.Alias == "" {
+		return errors.New("it lacks a name or an alias")
+	}
+	return nil
+}
+
+// NewHomeRevocation returns the first step of revoking a name. Disclosure gives the second.
+func NewHomeRevocation(by trust.Signer, name string) Document {
+	return by.Document(kindHomeRevocation, homeRevocation{name, "withheld-" + rand.Text()})
+}
+
+// Undisclosed returns, sorted, the names that are revoked at home and that partners have not been told.
+func (s *State) Undisclosed() []string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Values(s.aliases)), func(name string) bool { return s.named[homeName{kindRevocation, name}] })
+	return slices.Compact(names)
+}
+
+// Disclosure returns the revocation that a name which is revoked at home still
+// needs, if any. Unless byName, that holds only its alias.
+func (s *State) Disclosure(by trust.Signer, name string, byName bool) []Document {
+	if byName && !s.named[homeName{kindRevocation, name}] {
+		return []Document{NewRevocation(by, name)}
+	}
+	for alias, of := range s.aliases {
+		if of == name && !s.SourceRevoked(s.Home(), name) {
+			return []Document{NewRevocation(by, alias)}
+		}
+	}
+	return nil
+}
+
+var revocationKinds = []string{kindRevocation, kindHomeRevocation, kindTokenRevocation, kindSourceRetirement}
+
+// A homeName is a name in one of home's documents of some kind.
+type homeName struct{ kind, name string }
+
 type revocations struct {
 	sources map[verdict.Source]bool
 	sorted  []verdict.Source
-	digest  [sha256.Size]byte // of sorted
-	tokens  map[string]bool
+	digest  [sha256.Size]byte // of those that every member knows
+	named   map[homeName]bool
+	aliases map[string]string // the name for each
 }
 
 func (s *State) deriveRevocations() {
-	r := revocations{sources: map[verdict.Source]bool{}, tokens: map[string]bool{}}
-	for _, e := range slices.Concat(s.byKind[kindRevocation], s.byKind[kindTokenRevocation]) {
+	r := revocations{sources: map[verdict.Source]bool{}, named: map[homeName]bool{}, aliases: map[string]string{}}
+	for _, e := range slices.Concat(s.byKind[kindRevocation], s.byKind[kindTokenRevocation], s.byKind[kindSourceRetirement]) {
 		for _, name := range e.body.(*revocation).Names {
-			if e.Kind == kindTokenRevocation {
-				r.tokens[name] = true
-			} else if s.counts(e) {
+			if e.Anchor == s.home {
+				r.named[homeName{e.Kind, name}] = true
+			}
+			if e.Kind == kindRevocation && s.counts(e) && !s.overdrafts[e.Anchor.Network] {
 				r.sources[verdict.Source{Network: e.Anchor.Network, Name: name}] = true
 			}
 		}
 	}
-	r.sorted = slices.SortedFunc(maps.Keys(r.sources), func(a, b verdict.Source) int {
-		return cmp.Or(strings.Compare(a.Network, b.Network), strings.Compare(a.Name, b.Name))
-	})
+	r.sorted = slices.SortedFunc(maps.Keys(r.sources), compareSources)
 	names := []string{}
 	for _, source := range r.sorted {
 		names = append(names, source.Network, source.Name)
 	}
 	r.digest = sha256.Sum256(wire.MustMarshal(names))
+	for _, e := range s.byKind[kindHomeRevocation] {
+		b := e.body.(*homeRevocation)
+		r.named[homeName{e.Kind, b.Name}], r.aliases[b.Alias] = true, max(r.aliases[b.Alias], b.Name)
+		if source := (verdict.Source{Network: s.Home(), Name: b.Name}); r.named[homeName{kindRevocation, b.Alias}] && !r.sources[source] {
+			r.sources[source], r.sorted = true, append(r.sorted, source)
+		}
+	}
+	slices.SortFunc(r.sorted, compareSources)
 	s.revocations = r
+}
+
+func compareSources(a, b verdict.Source) int {
+	return cmp.Or(strings.Compare(a.Network, b.Network), strings.Compare(a.Name, b.Name))
 }
 
 // Revoked returns every network's revoked sources, sorted.
@@ -79,34 +140,27 @@ func (s *State) SourceRevoked(network, name string) bool {
 
 // TokenRevoked reports whether home has revoked the token with these claims.
 func (s *State) TokenRevoked(c trust.Claims) bool {
+	if c.Role != trust.RoleOperator && s.named[homeName{kindHomeRevocation, c.Name}] {
+		return true
+	}
 	if c.Reports() {
-		return s.SourceRevoked(s.Home(), c.Name)
+		return s.named[homeName{kindRevocation, c.Name}]
 	}
-	return s.tokens[c.Name]
+	return s.named[homeName{kindTokenRevocation, c.Name}]
 }
 
-// PolicyVersion digests all that a verdict depends on besides observations: the
-// rule, the treaty, the revocations and the crossings. Nothing in it says whose State it is.
-func (s *State) PolicyVersion(order *timeline.Order) string {
-	return s.PolicyVersionOf(verdict.RuleVersion, order)
+// TokenRetired reports whether home has retired the name of the token with these claims.
+func (s *State) TokenRetired(c trust.Claims) bool {
+	return c.Role != trust.RoleOperator && s.named[homeName{kindSourceRetirement, c.Name}]
 }
 
-// PolicyVersionOf is PolicyVersion for any version of the rule, such as the one
-// that an old evidence bundle was judged under.
-func (s *State) PolicyVersionOf(rule int, order *timeline.Order) string {
-	crossings := order.Digest()
-	sum := sha256.Sum256(wire.MustMarshal([]any{"entente policy " + strconv.Itoa(rule), s.TreatyDigest(), s.digest[:], crossings[:]}))
-	return hex.EncodeToString(sum[:16])
-}
-
-// Policy returns the policy for verdicts. Compare PolicyVersion first, to keep
-// the old one when nothing has changed.
-func (s *State) Policy(order *timeline.Order) *verdict.Policy {
-	b := verdict.Basis{Treaty: s.Treaty(), Revoked: s.Revoked(), Order: order, Version: s.PolicyVersion(order)}
-	for _, d := range s.drafts {
-		if d.Status == Superseded {
-			b.Earlier = append(b.Earlier, d.Treaty)
-		}
+// TokenEnded says why the token with these claims is no longer good: ErrRevoked or ErrRetired.
+func (s *State) TokenEnded(c trust.Claims) error {
+	switch {
+	case s.TokenRevoked(c):
+		return ErrRevoked
+	case s.TokenRetired(c):
+		return ErrRetired
 	}
-	return verdict.NewPolicy(b)
+	return nil
 }

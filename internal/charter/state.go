@@ -22,14 +22,13 @@ const (
 // A State is a set of documents, and what follows from them for one network.
 // It never changes, and is safe for concurrent use.
 //
-// The order in which documents arrive makes no difference, except to those that
-// no honest signer makes: of two rival rotations or maps, and of documents past
-// a budget, the one already held stays.
+// What follows is a function of the set, whatever the order in which it grew.
+// Which documents join the set is decided at the door; see Admit.
 type State struct {
 	home    trust.Anchor
 	held    map[trust.DocumentID]*entry
 	byKind  map[string][]*entry
-	spent   map[account]int
+	spent   map[budgetKey]int
 	waiting []*entry // oldest first
 	list    func() []Held
 
@@ -38,14 +37,10 @@ type State struct {
 	treaties
 	layouts
 	revocations
-	controls   map[controlKey]*control
+	overdrafts map[string]bool
+	controls   map[controlKey][]*control
 	statements map[string][]Statement
-}
-
-// An account is what one network has had held of one kind.
-type account struct {
-	anchor trust.Anchor
-	rank   int
+	provoked   map[string]int
 }
 
 // Build returns the State of the network with this anchor. It needs nothing but
@@ -55,17 +50,14 @@ func Build(home trust.Anchor, docs ...Document) (*State, error) {
 	return empty.rebuild(nil, &refusals{}).Add(docs...)
 }
 
-// Add returns the State that also holds docs; s itself if none is new. The
-// State is usable even when there is an error, which tells of the documents
-// that were left out. One whose signer is not known yet is kept aside, to count
-// as soon as it can; the error is ErrUnknownKey if nothing worse happened.
-func (s *State) Add(docs ...Document) (*State, error) { return s.add(docs, false) }
+// Add returns the State that also holds docs; s itself if none is new. They
+// must come from home: its root, its stores or their disks. The State is usable
+// even when there is an error, which tells of the documents that were left out.
+// One whose signer is not known yet is kept aside, to count as soon as it can;
+// the error is ErrUnknownKey if nothing worse happened.
+func (s *State) Add(docs ...Document) (*State, error) { return s.add(docs, fromHome) }
 
-// AddShared is Add for documents that came from another network. It leaves out
-// those that never cross a link.
-func (s *State) AddShared(docs ...Document) (*State, error) { return s.add(docs, true) }
-
-func (s *State) add(docs []Document, sharedOnly bool) (*State, error) {
+func (s *State) add(docs []Document, by way) (*State, error) {
 	refused := &refusals{offered: map[trust.DocumentID]bool{}}
 	var entries []*entry
 	for _, doc := range docs {
@@ -75,13 +67,14 @@ func (s *State) add(docs []Document, sharedOnly bool) (*State, error) {
 		}
 		refused.offered[id] = true
 		e, err := open(doc)
-		if err == nil && !e.Shared && (sharedOnly || e.Anchor != s.home) {
+		if err == nil && !e.Shared && (by == overLink || e.Anchor != s.home) {
 			err = e.refuse(errors.New("this kind stays in its own network"))
 		}
 		if err != nil {
 			refused.add(id, err)
 			continue
 		}
+		e.way = by
 		entries = append(entries, e)
 	}
 	if len(entries) == 0 {
@@ -108,7 +101,7 @@ func (s *State) extend(entries []*entry, refused *refusals) *State {
 	}
 	next.waiting = slices.Clip(s.waiting)
 	for _, e := range entries {
-		next.take(e, refused)
+		next.take(e, s, refused)
 	}
 	next.derive(func(kind string) bool { return len(next.byKind[kind]) != len(s.byKind[kind]) })
 	return &next
@@ -119,7 +112,7 @@ func (s *State) extend(entries []*entry, refused *refusals) *State {
 func (s *State) rebuild(entries []*entry, refused *refusals) *State {
 	next := &State{
 		home: s.home, held: map[trust.DocumentID]*entry{}, byKind: map[string][]*entry{},
-		spent: map[account]int{}, parties: map[trust.Anchor]*party{},
+		spent: map[budgetKey]int{}, parties: map[trust.Anchor]*party{},
 	}
 	all := slices.Concat(slices.SortedFunc(maps.Values(s.held), compareEntries), s.waiting, entries)
 	byAnchor := map[trust.Anchor][]*entry{}
@@ -128,15 +121,12 @@ func (s *State) rebuild(entries []*entry, refused *refusals) *State {
 	}
 	for anchors := []trust.Anchor{s.home}; len(anchors) > 0; anchors = next.strangers() {
 		for _, anchor := range anchors {
-			next.parties[anchor] = newParty(anchor, byAnchor[anchor])
-			for _, e := range byAnchor[anchor] {
-				next.take(e, refused)
-			}
+			next.takeParty(anchor, byAnchor[anchor], s, refused)
 		}
 	}
 	for _, e := range all {
 		if next.parties[e.Anchor] == nil {
-			next.take(e, refused)
+			next.take(e, s, refused)
 		}
 	}
 	next.deriveTreaties()
@@ -144,15 +134,45 @@ func (s *State) rebuild(entries []*entry, refused *refusals) *State {
 	return next
 }
 
-// take holds a document, keeps it waiting, or drops it.
-func (s *State) take(e *entry, refused *refusals) {
+// takeParty takes in one network: its roots, then its keys, then what they signed.
+func (s *State) takeParty(anchor trust.Anchor, entries []*entry, before *State, refused *refusals) {
+	p := newParty(anchor, entries, func(e *entry) bool {
+		// No store is taken at its word on a rival of home's own root. A thief of a former root
+		// could pass for a store with one that had lost its documents, and so take the rest.
+		return before.unvouched(e) || anchor == s.home && !before.Has(e.ID)
+	})
+	s.parties[anchor] = p
+	certifies := func(e *entry) bool {
+		return p.roots[e.signer] && (e.Kind == trust.KindCredential || e.Kind == kindRetirement)
+	}
+	var keys []*entry
+	for _, e := range entries {
+		if certifies(e) {
+			if s.take(e, before, refused); s.Has(e.ID) {
+				keys = append(keys, e)
+			}
+		}
+	}
+	p.certify(keys)
+	for _, e := range entries {
+		if !certifies(e) {
+			s.take(e, before, refused)
+		}
+	}
+}
+
+// take holds a document that was offered to before, keeps it waiting, or drops it.
+func (s *State) take(e *entry, before *State, refused *refusals) {
 	if s.held[e.ID] != nil {
 		return
 	}
 	err := s.judge(e)
+	if err == nil && before.unvouched(e) {
+		err = s.door(e, before)
+	}
 	if err == nil {
 		s.held[e.ID], s.byKind[e.Kind] = e, append(s.byKind[e.Kind], e)
-		s.spent[account{e.Anchor, e.rank}] += len(e.Document)
+		s.spent[budgetKey{e.Anchor, e.rank}] += len(e.Document)
 		return
 	}
 	refused.add(e.ID, e.refuse(err))
@@ -166,14 +186,8 @@ func (s *State) judge(e *entry) error {
 	if p == nil {
 		return fmt.Errorf("%w: no treaty that %s has signed names this network with this root key", ErrUnknownKey, s.Home())
 	}
-	// A partner's signature binds it for good. If a rotation could disown it, the
-	// partner could put an earlier treaty back in force by itself.
-	binding := e.Anchor != s.home && p.roots[e.signer] && (e.Kind == kindSignature || e.Kind == kindTreaty)
-	if err := p.judge(e); err != nil && !binding {
+	if err := p.judge(e); err != nil {
 		return err
-	}
-	if budget := e.rules().budgetMiB; s.spent[account{e.Anchor, e.rank}]+len(e.Document) > budget<<20 {
-		return fmt.Errorf("one network's documents of this kind may take %d MiB at most", budget)
 	}
 	return s.rivalMap(e)
 }
@@ -182,13 +196,14 @@ func (s *State) derive(changed func(kind string) bool) {
 	if changed(kindMap) || changed(kindRoster) || changed(kindSettled) {
 		s.deriveLayouts()
 	}
-	if changed(kindRevocation) || changed(kindTokenRevocation) {
+	overdrafts := s.deriveOverdrafts()
+	if overdrafts || slices.ContainsFunc(revocationKinds, changed) {
 		s.deriveRevocations()
 	}
-	if changed(kindPause) || changed(kindCap) {
-		s.deriveControls()
+	if slices.ContainsFunc(slices.Collect(maps.Keys(controlKinds)), changed) {
+		s.controls = standingControls(s.controlEntries())
 	}
-	if changed(kindStatement) || changed(kindMemo) {
+	if overdrafts || changed(kindStatement) || changed(kindMemo) {
 		s.deriveStatements()
 	}
 	s.trimWaiting()
@@ -227,9 +242,11 @@ func (r *refusals) add(id trust.DocumentID, err error) {
 }
 
 func (r *refusals) err() error {
-	// ErrUnknownKey must mean that waiting is all that is wrong.
-	if invalid := slices.DeleteFunc(slices.Clone(r.reasons), func(err error) bool { return errors.Is(err, ErrUnknownKey) }); len(invalid) > 0 {
-		r.reasons = invalid
+	// Each of these must mean that nothing worse is wrong.
+	for _, milder := range []error{ErrUnknownKey, ErrOverdraft} {
+		if worse := slices.DeleteFunc(slices.Clone(r.reasons), func(err error) bool { return errors.Is(err, milder) }); len(worse) > 0 {
+			r.reasons = worse
+		}
 	}
 	if more := len(r.reasons) - maxReasons; more > 0 {
 		return errors.Join(append(r.reasons[:maxReasons], fmt.Errorf("and %d more documents", more))...)
@@ -272,6 +289,15 @@ func (s *State) Since(old *State) []Held {
 		list[i] = e.Held
 	}
 	return list
+}
+
+// Voided returns the documents that s holds and next, which was made from it, does not.
+func (s *State) Voided(next *State) []Document {
+	// Only a rebuilding makes new parties, and nothing else voids.
+	if s.parties[s.home] == next.parties[s.home] {
+		return nil
+	}
+	return s.documents(func(h Held) bool { return !next.Has(h.ID) })
 }
 
 func (s *State) documents(wanted func(Held) bool) []Document {

@@ -131,12 +131,12 @@ func TestAPartnerGovernsOnlyItself(t *testing.T) {
 	a, b := allies()
 	before := a.State
 	for _, doc := range []charter.Document{
-		b.State.NewPause(b.Root, "tessaly", true), charter.NewTokenRevocation(b.Root, "operator"), charter.NewStatement(store(b), "note", nil, false),
+		b.State.NewRateCap(b.Root, "tessaly", 1), charter.NewTokenRevocation(b.Root, "operator"), charter.NewStatement(store(b), "note", nil, false),
 		charter.NewMap(b.Root, b.State.LatestMap())[0],
 	} {
 		refused(t, a.Add(doc), "stays in its own network")
 	}
-	refused(t, a.Adopt(a.State.NewPause(a.Root, "tessaly", true)), "stays in its own network")
+	refused(t, a.Adopt(a.State.NewRateCap(a.Root, "tessaly", 1)), "stays in its own network")
 	refused(t, a.Add(charter.NewRevocation(gateway(b), "crew")), "a gateway may not")
 	refused(t, a.Add(store(a).Document("credential", store(b).Proof.Credential)), "a store may not")
 	impostor := network("norvale")
@@ -146,9 +146,9 @@ func TestAPartnerGovernsOnlyItself(t *testing.T) {
 	if describe(a.State) != describe(before) {
 		t.Error("something got in")
 	}
-	check(a.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), 2)))
+	check(a.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), 2), b.State.NewPause(b.Root, "tessaly", true)))
 	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
-	if a.State.SourceRevoked("norvale", "crew") || !a.State.SourceRevoked("tessaly", "crew") || a.State.PreviousMap() == nil {
+	if a.State.SourceRevoked("norvale", "crew") || !a.State.SourceRevoked("tessaly", "crew") || a.State.PreviousMap() == nil || a.State.Paused("tessaly") {
 		t.Error("the partner's word counted at home")
 	}
 	refused(t, a.State.AdmitHome(gateway(b).Proof), "not under the root key")
@@ -169,9 +169,9 @@ func TestAFloodIsBounded(t *testing.T) {
 	body, size := make([]byte, 700<<10), 0
 	for i := range 40 {
 		body[0] = byte(i)
-		_ = a.Add(charter.NewStatement(store(b), "flood", body, true)) // the last few are refused
+		_ = a.Adopt(charter.NewStatement(store(b), "flood", body, true)) // the last few are refused
 	}
-	refused(t, a.Add(charter.NewStatement(store(b), "more", body, true)), "32 MiB at most")
+	refused(t, a.Adopt(charter.NewStatement(store(b), "more", body, true)), "32 MiB at most")
 	for _, doc := range a.State.Documents() {
 		size += len(doc)
 	}
@@ -213,7 +213,7 @@ func TestTwoRotationsDuringACut(t *testing.T) {
 	refused(t, a.State.AdmitPartner(must(thief.Certify("g9", trust.RoleGateway)).Proof), "has replaced")
 	refused(t, a.Add(charter.NewRevocation(thief, "crew")), "does not vouch")
 	rivalRoot, rival := thief.Rotate(nil)
-	refused(t, a.Add(rival), "does not vouch")
+	refused(t, a.Adopt(rival), "rotated already")
 	refused(t, a.State.AdmitPartner(must(rivalRoot.Certify("g9", trust.RoleGateway)).Proof), "rival")
 	if _, ok := b.State.TokenKey(thief.KeyID()); ok {
 		t.Error("the old root's tokens are good")

@@ -10,8 +10,9 @@ import (
 )
 
 type statement struct {
-	Kind string `json:"kind"`
-	Body []byte `json:"body"`
+	Kind  string `json:"kind"`
+	Body  []byte `json:"body"`
+	About string `json:"about,omitempty"` // the network that made its author publish it
 }
 
 func (*statement) check() error { return nil }
@@ -29,15 +30,24 @@ type Statement struct {
 // The body may be up to 700 KiB.
 func NewStatement(id *trust.Identity, kind string, body []byte, shared bool) Document {
 	if shared {
-		return id.Document(kindStatement, statement{kind, body})
+		return id.Document(kindStatement, statement{Kind: kind, Body: body})
 	}
-	return id.Document(kindMemo, statement{kind, body})
+	return id.Document(kindMemo, statement{Kind: kind, Body: body})
+}
+
+// NewStatementAbout returns a shared statement that counts toward what another network has Provoked.
+func NewStatementAbout(id *trust.Identity, kind string, body []byte, network string) Document {
+	return id.Document(kindStatement, statement{kind, body, network})
 }
 
 func (s *State) deriveStatements() {
-	s.statements = map[string][]Statement{}
+	s.statements, s.provoked = map[string][]Statement{}, map[string]int{}
 	for _, e := range slices.Concat(s.byKind[kindStatement], s.byKind[kindMemo]) {
-		if b := e.body.(*statement); s.counts(e) {
+		b := e.body.(*statement)
+		if e.Anchor == s.home && b.About != "" {
+			s.provoked[b.About] += len(e.Document)
+		}
+		if s.counts(e) && !s.overdrafts[e.Anchor.Network] {
 			node := s.parties[e.Anchor].nodes[e.signer.ID()].Node
 			s.statements[b.Kind] = append(s.statements[b.Kind], Statement{e.Anchor.Network, node, b.Body, e.Shared, e.Document})
 		}
@@ -52,6 +62,6 @@ func (s *State) deriveStatements() {
 	}
 }
 
-// Statements returns those of one kind by the stores of home and of treaty
-// members, in order of network, node and body. The caller must not change them.
+// Statements returns those of one kind by the stores of home and of treaty members
+// that are not overdrawn, in order of network, node and body. The caller must not change them.
 func (s *State) Statements(kind string) []Statement { return s.statements[kind] }

@@ -76,10 +76,12 @@ type Draft struct {
 }
 
 type treaties struct {
-	drafts   []*Draft // by version, then digest
-	inForce  *Draft
-	members  map[string]trust.Anchor // home, and all who are or were members
-	partners []string
+	drafts      []*Draft // by version, then digest
+	inForce     *Draft
+	members     map[string]trust.Anchor // home, and all who are or were members
+	others      []string                // members but home, sorted
+	partners    []string
+	budgetScale int // the highest of the treaty in force and its ancestors
 }
 
 func (s *State) texts() map[string]*treatyText {
@@ -90,19 +92,27 @@ func (s *State) texts() map[string]*treatyText {
 	return texts
 }
 
+// signedLineage returns the digests of the treaties that home has signed, and of their ancestors.
+func (s *State) signedLineage() map[string]bool {
+	texts, digests := s.texts(), map[string]bool{}
+	for _, e := range s.byKind[kindSignature] {
+		for digest := treatyOf(e); e.Anchor == s.home && digest != "" && !digests[digest]; {
+			if digests[digest] = true; texts[digest] != nil {
+				digest = texts[digest].treaty.Parent
+			}
+		}
+	}
+	return digests
+}
+
 // strangers returns the networks not yet taken in that are named by a treaty
 // which home signed, or by its ancestors. Nobody else can make a network known.
 func (s *State) strangers() []trust.Anchor {
-	texts, found := s.texts(), map[trust.Anchor]bool{}
-	for _, e := range s.byKind[kindSignature] {
-		if e.Anchor != s.home {
-			continue
-		}
-		for t := texts[e.body.(*vote).Treaty]; t != nil; t = texts[t.treaty.Parent] {
-			for _, anchor := range t.anchors {
-				if s.parties[anchor] == nil {
-					found[anchor] = true
-				}
+	signed, found := s.signedLineage(), map[trust.Anchor]bool{}
+	for digest, t := range s.texts() {
+		for _, anchor := range t.anchors {
+			if signed[digest] && s.parties[anchor] == nil {
+				found[anchor] = true
 			}
 		}
 	}
@@ -110,7 +120,8 @@ func (s *State) strangers() []trust.Anchor {
 }
 
 // signers returns who must sign t. Those who leave sign too, or a partner could
-// write itself a treaty that needed nobody else.
+// write itself a treaty that needed nobody else. One that keeps no member of its
+// parent is how a network that has left goes on: it binds only those that it names.
 func (t *treatyText) signers(parent *treatyText) ([]trust.Anchor, error) {
 	all := slices.Clone(t.anchors)
 	version := 1
@@ -118,7 +129,10 @@ func (t *treatyText) signers(parent *treatyText) ([]trust.Anchor, error) {
 		if parent == nil {
 			return all, fmt.Errorf("its parent, %s, is not known here", t.treaty.Parent)
 		}
-		all, version = append(all, parent.anchors...), parent.treaty.Version+1
+		version = parent.treaty.Version + 1
+		if slices.ContainsFunc(all, func(a trust.Anchor) bool { return parent.treaty.Member(a.Network) != nil }) {
+			all = append(all, parent.anchors...)
+		}
 	}
 	slices.SortFunc(all, compareAnchors)
 	all = slices.Compact(all)
@@ -200,7 +214,7 @@ func (s *State) deriveLineage() {
 		}
 	}
 	for d := s.inForce; d != nil; d = s.Draft(d.Treaty.Parent) {
-		d.Status = Superseded
+		d.Status, s.budgetScale = Superseded, max(s.budgetScale, d.Treaty.BudgetScale)
 		for _, a := range d.text.anchors {
 			if _, named := s.members[a.Network]; !named {
 				s.members[a.Network] = a
@@ -208,6 +222,7 @@ func (s *State) deriveLineage() {
 		}
 	}
 	s.inForce.Status = InForce
+	s.others = slices.DeleteFunc(slices.Sorted(maps.Keys(s.members)), func(network string) bool { return network == s.Home() })
 	if slices.Contains(s.inForce.text.anchors, s.home) {
 		for _, a := range s.inForce.text.anchors {
 			if a != s.home {
@@ -236,6 +251,10 @@ func (s *State) TreatyDigest() string {
 
 // Partners returns the other members of the treaty in force, sorted.
 func (s *State) Partners() []string { return s.partners }
+
+// Others returns every other network that is or was a member, sorted. The
+// records of each are held, relayed and judged.
+func (s *State) Others() []string { return s.others }
 
 // Drafts returns every known treaty text, by version. The caller must not change them.
 func (s *State) Drafts() []*Draft { return s.drafts }

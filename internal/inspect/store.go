@@ -35,6 +35,9 @@ func Store(disk host.Disk) (*Report, error) {
 	if refused != nil {
 		in.Notes = append(in.Notes, "some documents are damaged or void, and a start sheds them: "+refused.Error())
 	}
+	if damage := board.DamageOn(disk); damage != "" {
+		in.problem(errors.New(damage))
+	}
 	if _, err := store.ReadKnown(disk, keys); err != nil {
 		in.Notes = append(in.Notes, err.Error())
 	}

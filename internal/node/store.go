@@ -24,7 +24,7 @@ func (n *Node) openStore(c Config) (err error) {
 	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = board.Open(board.Config{
 		Identity: c.Identity, Documents: c.Documents, Disk: c.Disk,
-		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log,
+		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log, Alarms: n.Alarms,
 	}); err != nil {
 		return err
 	}
@@ -40,6 +40,7 @@ func (n *Node) openStore(c Config) (err error) {
 	}); err != nil {
 		return err
 	}
+	n.Board.GatherWith(n.Store.GatherDocuments)
 	hooks := webhook.New(n.Store, c.Outside)
 	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Webhooks: hooks, Log: c.Log})
 	console.Mount(n.API, c.Console)

@@ -183,7 +183,7 @@ func (s *Store) askInventory(ctx context.Context, q inquiry, req inventoryReques
 
 func (s *Store) serveInventory(ctx context.Context, req inventoryRequest) (*inventory.Update, error) {
 	of, caller := req.Subject, rpc.Caller(ctx).Network
-	if of.Scope > inventory.Shared || !s.member(of.Network) || len(req.Path) > len(s.Board.State().Partners()) {
+	if of.Scope > inventory.Shared || !s.member(of.Network) || len(req.Path) > len(s.Board.State().Others()) {
 		return nil, fmt.Errorf("%w: only the shared logs of a member are listed", rpc.ErrRefused)
 	}
 	if caller != s.home {

@@ -46,8 +46,10 @@ func (s *Store) Policy() *verdict.Policy {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if state, order := s.Board.State(), s.Keeper.Order(); state != j.state || order != j.order {
+		// A name that was revoked under an alias may be learnt after the alias, which changed the version.
+		revoked := j.state != nil && len(j.state.Revoked()) != len(state.Revoked())
 		j.state, j.order = state, order
-		if state.PolicyVersion(order) != s.picture.Policy().Version {
+		if state.PolicyVersion(order) != s.picture.Policy().Version || revoked {
 			s.picture.SetPolicy(state.Policy(order))
 			for p := range j.due {
 				j.due[p].Store(true)

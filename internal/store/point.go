@@ -101,13 +101,13 @@ func (s *Store) advance(origin string, p record.Partition, losses int, to point,
 	}
 }
 
-// importPoints returns, for each partner, a point that all of some partitions have reached.
+// importPoints returns, for each present or former partner, a point that all of some partitions have reached.
 func (s *Store) importPoints(parts []record.Partition) map[string]point {
 	points := map[string]point{}
-	partners := s.Board.State().Partners()
+	origins := s.Board.State().Others()
 	s.standing.mu.Lock()
 	defer s.standing.mu.Unlock()
-	for _, origin := range partners {
+	for _, origin := range origins {
 		var oldest point
 		if all := s.standing.Imports[origin]; all != nil && len(parts) > 0 {
 			oldest = all[parts[0]]

@@ -81,7 +81,7 @@ func (u *unloader) refuse(why error) { u.result.Add(answer.Loaded{Refused: []str
 // documents leaves out, as an exchange with a partner does, those that do not count here.
 func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 	state := u.store.Board.State()
-	add := state.Add
+	add := state.Admit
 	if u.carried {
 		add = state.AddShared
 	}

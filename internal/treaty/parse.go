@@ -35,7 +35,7 @@ func readTreaty(top settings.Setting) *Treaty {
 	if format := top.Get("format"); format.Whole(settings.Unlimited) != Format {
 		format.Fail("is %d, but this program reads only format %d: upgrade it", format.Value, Format)
 	}
-	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence", "grain",
+	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence", "budget_scale", "grain",
 		"default", "attribute", "issuer", "ruling", "member")
 	t := &Treaty{Version: top.Get("version").Whole(settings.Unlimited), Rules: map[string][]Rule{}}
 	t.readParent(top.Get("parent"))
@@ -44,6 +44,9 @@ func readTreaty(top settings.Setting) *Treaty {
 	t.CredibleClass = t.readClass(top.Get("credible_class"))
 	t.CredibleConfidence = top.Get("credible_confidence").Whole(100)
 	t.readGrain(top.Get("grain"))
+	if scale := top.Get("budget_scale"); scale.Present() {
+		t.BudgetScale = scale.Whole(MaxBudgetScale)
+	}
 	t.readRules(top)
 	t.readIssuers(top.Get("issuer"))
 	t.readMembers(top.Get("member"))

@@ -21,11 +21,12 @@ const Format = 1
 
 // Limits on a treaty. They also keep every sum in a verdict inside 63 bits.
 const (
-	MaxBytes   = 256 << 10
-	MaxMembers = 32
-	MaxClasses = 16
-	MaxWeight  = 10_000
-	MaxValues  = 64 // in one list of hazards or of clear values
+	MaxBytes       = 256 << 10
+	MaxMembers     = 32
+	MaxClasses     = 16
+	MaxBudgetScale = 32
+	MaxWeight      = 10_000
+	MaxValues      = 64 // in one list of hazards or of clear values
 )
 
 // DefaultGrain is the grain of a treaty that states none.
@@ -44,6 +45,9 @@ type Treaty struct {
 	CredibleConfidence int
 
 	Grain time.Duration // stamps are rounded outward to it before reports are weighed
+
+	// BudgetScale multiplies each member's budgets of documents. It is 0 if not stated.
+	BudgetScale int
 
 	UrgentKinds []string
 	Default     Rule

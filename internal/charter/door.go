@@ -1,0 +1,86 @@
+package charter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"entente/internal/trust"
+)
+
+// The door is where a document first enters a network: from a link, a file or an
+// operator. Whatever rests on what came earlier is decided there, once, by one
+// store, which vouches for the document by holding it. The other stores then take
+// its word, so they all end with the same set.
+
+// Admit is Add for documents that no home store has vouched for. It also leaves
+// out a rival of a rotation that is held, whatever a replaced root has signed
+// without its successor's word, and what is past a budget.
+func (s *State) Admit(docs ...Document) (*State, error) { return s.add(docs, atDoor) }
+
+// AddShared is Admit for documents that came from another network. It also leaves
+// out those that never cross a link.
+func (s *State) AddShared(docs ...Document) (*State, error) { return s.add(docs, overLink) }
+
+// A way is how documents came.
+type way int
+
+const (
+	fromHome way = iota
+	atDoor
+	overLink
+)
+
+// NeedsHistory reports whether a State that is behind might admit a document from
+// another network that a current one would refuse to its network's harm: a
+// rotation, or a document that claims to govern home.
+func (s *State) NeedsHistory(doc Document) bool {
+	if s.Has(doc.ID()) {
+		return false
+	}
+	e, err := open(doc)
+	return err == nil && (e.Kind == trust.KindRotation || e.Anchor == s.home && e.Governs())
+}
+
+func (s *State) unvouched(e *entry) bool { return e.way != fromHome && !s.Has(e.ID) }
+
+// door says why a document may not enter. before is the State that it was offered to.
+func (s *State) door(e *entry, before *State) error {
+	// A partner's signature binds it for good. If a rotation could disown it, the
+	// partner could keep a treaty from a member that had yet to hear.
+	binding := e.Anchor != s.home && (e.Kind == kindSignature || e.Kind == kindTreaty)
+	if p := before.parties[e.Anchor]; p != nil && p.disowns(e) && s.parties[e.Anchor].disowns(e) && !binding {
+		return errDisowned
+	}
+	limit, spent := before.budget(e.rules()), s.spent[budgetKey{e.Anchor, e.rank}]
+	// Another network's document that crosses the line is held, as the proof of its overdraft.
+	why := ErrOverdraft
+	if e.Anchor == s.home {
+		spent, why = spent+len(e.Document), ErrBudget
+	}
+	if limit == 0 || spent <= limit || e.Anchor == s.home && e.rules().vital && e.way == atDoor || s.agreed(e) {
+		return nil
+	}
+	return fmt.Errorf("%w: one network's documents of this kind may take %d MiB at most", why, limit>>20)
+}
+
+var errDisowned = errors.New("its key has been replaced, and the replacement does not vouch for it")
+
+// agreed reports whether a document is the first text of a treaty that home has
+// signed or that leads to one, or a network's first signature or refusal of it.
+// Home's own signing bounds these, so they are outside every budget.
+func (s *State) agreed(e *entry) bool {
+	digest := treatyOf(e)
+	repeats := func(o *entry) bool { return treatyOf(o) == digest && (o.Anchor == e.Anchor || e.Kind == kindTreaty) }
+	return digest != "" && s.signedLineage()[digest] && !slices.ContainsFunc(s.byKind[e.Kind], repeats)
+}
+
+func treatyOf(e *entry) (digest string) {
+	switch b := e.body.(type) {
+	case *treatyText:
+		return b.digest
+	case *vote:
+		return b.Treaty
+	}
+	return ""
+}

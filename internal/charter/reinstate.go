@@ -1,0 +1,79 @@
+package charter
+
+import (
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+
+	"entente/internal/control/account"
+	"entente/internal/trust"
+)
+
+// Reinstate signs again what home had forbidden in documents that a store once
+// held and that s has voided: revocations, retirements of sources, pauses, caps
+// and limits. A root that was offline cannot have known of them. Nothing that
+// allows more is signed again, so a thief gains nothing by this but what it had already.
+// A map that was settled stays so, since old copies have been deleted on that word.
+func (s *State) Reinstate(by trust.Signer, once []Document) (docs []Document) {
+	var controls []*entry
+	names := map[string][]string{}
+	for _, doc := range once {
+		if s.Has(doc.ID()) {
+			continue
+		}
+		e, err := open(doc)
+		if err != nil || e.Anchor != s.home {
+			continue
+		}
+		switch b := e.body.(type) {
+		case *control:
+			controls = append(controls, e)
+		case *revocation:
+			for _, name := range b.Names {
+				if !s.named[homeName{e.Kind, name}] {
+					names[e.Kind] = append(names[e.Kind], name)
+				}
+			}
+		case *settled:
+			if !slices.ContainsFunc(s.byKind[e.Kind], func(o *entry) bool { return o.Anchor == s.home && reflect.DeepEqual(o.body, b) }) {
+				docs = append(docs, by.Document(e.Kind, b))
+			}
+		case *homeRevocation:
+			if s.aliases[b.Alias] == "" {
+				docs = append(docs, by.Document(e.Kind, b))
+			}
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(names)) {
+		const mostNames = 500 // of the longest, which fit in one document however they are escaped
+		for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(names[kind]))), mostNames) {
+			docs = append(docs, by.Document(kind, revocation{some}))
+		}
+	}
+	for key, standing := range standingControls(append(controls, s.controlEntries()...)) {
+		for _, c := range standing {
+			held := slices.ContainsFunc(s.controls[key], func(o *control) bool { return o.Nonce == c.Nonce })
+			if !held && (c.allows() < math.MaxInt64 || c.Limits != account.Amount{}) {
+				docs = append(docs, c.again(by, key.kind))
+			}
+		}
+	}
+	return docs
+}
+
+// again keeps the nonce, so that one later edit replaces every store's copy.
+func (c control) again(by trust.Signer, kind string) Document {
+	c.Turn, c.Replaces = 0, nil
+	return by.Document(kind, c)
+}
+
+// SharePauses signs again, for relays to see, each pause that stands only in the first format, which stayed home.
+func (s *State) SharePauses(by trust.Signer) (docs []Document) {
+	for _, partner := range s.partners {
+		if standing := s.standing(kindPause, partner); len(standing) == 1 && standing[0].Turn > 0 && standing[0].Paused {
+			docs = append(docs, standing[0].again(by, kindPause))
+		}
+	}
+	return docs
+}
