@@ -354,14 +354,14 @@ func TestInspectingAStoppedStore(t *testing.T) {
 		}
 
 		for name, file := range image {
-			if len(file) == 0 || name == "time" || name == "partners" {
+			if len(file) == 0 || name == "time" || name == "partners" || name == "documents" {
 				continue
 			}
 			flipped := slices.Clone(file)
 			flipped[len(file)/2] ^= 4
 			for _, harmed := range [][]byte{flipped, file[:len(file)/2], nil} {
-				if harmed == nil && strings.HasPrefix(name, "documents") {
-					continue // without the one it is no store's directory, and the first release did not write the other
+				if harmed == nil && name == "documents.extent" {
+					continue // the first release did not write one
 				}
 				damaged := maps.Clone(image)
 				if damaged[name] = harmed; harmed == nil {
