@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,7 @@ func (c *treatyCheckCmd) Run() error {
 		return err
 	}
 	parsed, err := charter.ParseTreaty(text)
-	if err != nil {
+	if err = cmp.Or(err, treaty.Check(text)); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	t := terminal.NewTable(os.Stdout)

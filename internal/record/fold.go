@@ -34,32 +34,21 @@ func isFolded(s string) bool {
 	return before != ' '
 }
 
-// Unseen reports whether r is a space, or leaves no mark on a page.
-func Unseen(r rune) bool {
-	return unicode.IsSpace(r) || unicode.In(r, unicode.Cc, unicode.Cf, unicode.Variation_Selector)
-}
-
 func dropUnseen(r rune) rune {
-	if Unseen(r) && !unicode.IsSpace(r) {
+	if !unicode.IsSpace(r) && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Variation_Selector) {
 		return -1
 	}
 	return r
 }
 
-// Folded returns the value that a text spells: a number, true or false, or else
-// the text folded. Any other value is returned as it is.
-func (v Value) Folded() Value {
-	if v.Kind != Text {
-		return v
+// Tidy returns a name without the differences that nobody can see: it is in Unicode's
+// composed form, and has no spaces or format characters at its ends. Unlike Fold it
+// never joins two names that look different.
+func Tidy(s string) string {
+	if isFolded(s) {
+		return s
 	}
-	s := Fold(v.Text)
-	if s == "true" || s == "false" {
-		return BoolValue(s == "true")
-	}
-	if number, ok := ReadNumber(s); ok {
-		return number
-	}
-	return TextValue(s)
+	return norm.NFC.String(strings.TrimFunc(s, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }))
 }
 
 // ReadNumber reads a number as people write one. Beyond JSON it allows a plus sign, a

@@ -2,18 +2,24 @@ package record
 
 import "testing"
 
-func TestFoldedValues(t *testing.T) {
-	for text, want := range map[string]Value{
-		"closed": TextValue("closed"), " Closed\t": TextValue("closed"), "ＣＬＯＳＥＤ": TextValue("closed"),
-		"\ufeffclo\u200bsed\u00a0": TextValue("closed"), "washed  out": TextValue("washed out"),
-		"PEN\u0303A": TextValue("pe\u00f1a"), "STRASSE": TextValue("strasse"), "Straße": TextValue("strasse"), "": TextValue(""),
-		"80": NumberValue(80, 0), " ８０ ": NumberValue(80, 0), "+080.": NumberValue(80, 0), "8E1": NumberValue(80, 0),
-		"−.5": NumberValue(-5, -1), "00": NumberValue(0, 0), "TRUE": BoolValue(true),
-		"1,200": TextValue("1,200"), "80 cm": TextValue("80 cm"), ".": TextValue("."), "-": TextValue("-"),
-		"--1": TextValue("--1"), "1.2.": TextValue("1.2."), "e5": TextValue("e5"),
+func TestFold(t *testing.T) {
+	for text, want := range map[string]string{
+		"closed": "closed", " Closed\t": "closed", "ＣＬＯＳＥＤ": "closed", "\ufeffclo\u200bsed\u00a0": "closed",
+		"washed  out": "washed out", "PEN\u0303A": "pe\u00f1a", "STRASSE": "strasse", "Straße": "strasse", "": "",
 	} {
-		if got := TextValue(text).Folded(); got != want {
-			t.Errorf("%q folds to %#v, want %#v", text, got, want)
+		if got := Fold(text); got != want {
+			t.Errorf("%q folds to %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestReadNumber(t *testing.T) {
+	for text, want := range map[string]string{
+		"80": "80", "+080.": "80", "8E1": "80", "−.5": "-0.5", "00": "0",
+		"1,200": "", "80 cm": "", ".": "", "-": "", "--1": "", "1.2.": "", "e5": "", "": "",
+	} {
+		if got, ok := ReadNumber(text); ok != (want != "") || ok && got.String() != want {
+			t.Errorf("%q reads as %v, %v, want %q", text, got, ok, want)
 		}
 	}
 }

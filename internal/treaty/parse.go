@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"entente/internal/record"
@@ -17,29 +16,41 @@ type Error = settings.Error
 
 // Parse reads and checks a treaty. Every error is an *Error.
 func Parse(text []byte) (*Treaty, error) {
-	return settings.Read("treaty", text, MaxBytes, readTreaty)
+	return settings.Read("treaty", text, MaxBytes, func(top settings.Setting) *Treaty {
+		return readTreaty(top, speller{strict: top.Get("format").Value != int64(1)})
+	})
+}
+
+// Check returns the first mistake in a treaty. It holds one of format 1 to today's
+// checks of spelling, which Parse cannot, since such a treaty may be in force.
+func Check(text []byte) error {
+	_, err := settings.Read("treaty", text, MaxBytes, func(top settings.Setting) *Treaty {
+		return readTreaty(top, speller{strict: true})
+	})
+	return err
 }
 
 // Successor returns the text from which to draft the next version: the same
-// treaty, comments and all, with the next number and this one as its parent.
+// treaty, comments and all, in the newest format, with the next number and this one as its parent.
 func Successor(text []byte) ([]byte, error) {
 	t, err := Parse(text)
 	if err != nil {
 		return nil, err
 	}
 	next := settings.Replace(normal(text), "version", strconv.Itoa(t.Version+1))
+	next = settings.Replace(next, "format", strconv.Itoa(Format))
 	return settings.Replace(next, "parent", quote(Digest(text))), nil
 }
 
-func readTreaty(top settings.Setting) *Treaty {
-	if format := top.Get("format"); format.Whole(settings.Unlimited) != Format {
-		format.Fail("is %d, but this program reads only format %d: upgrade it", format.Value, Format)
+func readTreaty(top settings.Setting, words speller) *Treaty {
+	if format := top.Get("format"); format.Whole(settings.Unlimited) > Format {
+		format.Fail("is %d, but this program reads only up to format %d: upgrade it", format.Value, Format)
 	}
 	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence", "budget_scale", "grain",
 		"default", "attribute", "issuer", "ruling", "member")
-	t := &Treaty{Version: top.Get("version").Whole(settings.Unlimited), Rules: map[string][]Rule{}}
+	t := &Treaty{Version: top.Get("version").Whole(settings.Unlimited), Rules: map[string][]Rule{}, kinds: lexicon{}, attributes: lexicon{}}
 	t.readParent(top.Get("parent"))
-	t.UrgentKinds = readKinds(top.Get("urgent"), 0, map[string]bool{})
+	t.UrgentKinds = t.readKinds(top.Get("urgent"), 0, map[string]bool{}, words)
 	t.readClasses(top.Get("classes"))
 	t.CredibleClass = t.readClass(top.Get("credible_class"))
 	t.CredibleConfidence = top.Get("credible_confidence").Whole(100)
@@ -47,10 +58,10 @@ func readTreaty(top settings.Setting) *Treaty {
 	if scale := top.Get("budget_scale"); scale.Present() {
 		t.BudgetScale = scale.Whole(MaxBudgetScale)
 	}
-	t.readRules(top)
-	t.readIssuers(top.Get("issuer"))
+	t.readRules(top, words)
+	t.readIssuers(top.Get("issuer"), words)
 	t.readMembers(top.Get("member"))
-	t.readMandates(top.Get("ruling"))
+	t.readMandates(top.Get("ruling"), words)
 	return t
 }
 
@@ -76,22 +87,19 @@ func (t *Treaty) readGrain(s settings.Setting) {
 	}
 }
 
-func readKinds(s settings.Setting, least int, seen map[string]bool) []string {
+func (t *Treaty) readKinds(s settings.Setting, least int, seen map[string]bool, words speller) []string {
 	var kinds []string
 	for _, entry := range s.List(least, settings.Unlimited) {
-		kind := entry.Unique(seen)
-		if strings.Contains(kind, "/") {
-			entry.Fail("has %.40q, but a kind is only the part of a thing's name before the slash", kind)
-		}
-		kinds = append(kinds, kind)
+		t.kinds.learn(entry, words.kind(entry), words)
+		kinds = append(kinds, entry.Unique(seen))
 	}
 	return kinds
 }
 
 // readScope reads the kinds that a table covers, none of which may be covered twice.
-func readScope(table settings.Setting, seen map[string]bool) []string {
+func (t *Treaty) readScope(table settings.Setting, seen map[string]bool, words speller) []string {
 	if kinds := table.Get("kinds"); kinds.Present() {
-		return readKinds(kinds, 1, seen)
+		return t.readKinds(kinds, 1, seen, words)
 	}
 	if seen[""] {
 		table.Fail("covers the same things as an earlier one: give one of them kinds")
@@ -138,15 +146,15 @@ func (t *Treaty) readMembers(s settings.Setting) {
 	}
 }
 
-func (t *Treaty) readIssuers(s settings.Setting) {
+func (t *Treaty) readIssuers(s settings.Setting, words speller) {
 	seen := map[string]bool{}
 	for _, entry := range s.List(0, settings.Unlimited) {
-		entry.Table("prefix", "class")
+		words.name(entry.Table("prefix", "class").Get("prefix"))
 		t.Issuers = append(t.Issuers, Issuer{entry.Get("prefix").Unique(seen), t.readClass(entry.Get("class"))})
 	}
 }
 
-func (t *Treaty) readMandates(s settings.Setting) {
+func (t *Treaty) readMandates(s settings.Setting, words speller) {
 	var members []string
 	for _, m := range t.Members {
 		members = append(members, m.Name)
@@ -154,7 +162,7 @@ func (t *Treaty) readMandates(s settings.Setting) {
 	covered := map[string]bool{}
 	for _, entry := range s.List(0, settings.Unlimited) {
 		entry.Table("kinds", "by", "together", "class")
-		m := Mandate{readScope(entry, covered), members, entry.Get("together").Flag(), t.readClass(entry.Get("class"))}
+		m := Mandate{t.readScope(entry, covered, words), members, entry.Get("together").Flag(), t.readClass(entry.Get("class"))}
 		if by := entry.Get("by"); by.Present() {
 			m.By = nil
 			seen := map[string]bool{}
@@ -167,27 +175,28 @@ func (t *Treaty) readMandates(s settings.Setting) {
 	}
 }
 
-var ruleKeys = []string{"window", "half_life", "margin", "cap", "dissent", "any_class_answers",
+var ruleKeys = []string{"window", "half_life", "margin", "cap", "dissent", "credible_class", "any_class_answers",
 	"hazards", "clear", "tolerance", "tolerance_percent", "cautious", "hazard_at"}
 
-func (t *Treaty) readRules(top settings.Setting) {
-	t.Default = readRule(top.Get("default").Table(ruleKeys...), nil)
+func (t *Treaty) readRules(top settings.Setting, words speller) {
+	t.Default = t.readRule(top.Get("default").Table(ruleKeys...), nil, words)
 	covered := map[string]map[string]bool{}
 	for _, entry := range top.Get("attribute").List(0, settings.Unlimited) {
-		entry.Table(append([]string{"name", "kinds"}, ruleKeys...)...)
-		name, rule := entry.Get("name").Text(), readRule(entry, &t.Default)
+		entry.Table(slices.Concat([]string{"name", "kinds"}, vocabularyKeys, ruleKeys)...)
+		name, rule := words.attribute(entry.Get("name")), t.readRule(entry, &t.Default, words)
+		t.attributes.learn(entry.Get("name"), name, words)
 		if covered[name] == nil {
 			covered[name] = map[string]bool{}
 		}
-		rule.Kinds = readScope(entry, covered[name])
+		rule.Kinds = t.readScope(entry, covered[name], words)
 		t.Rules[name] = append(t.Rules[name], rule)
 	}
 }
 
 // readRule reads a rule that inherits from base. The default rule has no base,
 // and must state its numbers: nothing that is signed hangs on a built-in value.
-func readRule(table settings.Setting, base *Rule) Rule {
-	var r Rule
+func (t *Treaty) readRule(table settings.Setting, base *Rule, words speller) Rule {
+	r := Rule{CredibleClass: t.CredibleClass}
 	if base != nil {
 		r = *base
 	}
@@ -201,8 +210,8 @@ func readRule(table settings.Setting, base *Rule) Rule {
 	read("margin", func(s settings.Setting) { r.Margin = readHundredths(s, 101) })
 	read("cap", func(s settings.Setting) { r.Cap = readHundredths(s, 100) })
 	read("dissent", func(s settings.Setting) { r.Dissent = readHundredths(s, 1) })
-	read("hazards", func(s settings.Setting) { r.Hazards = readValues(s) })
-	read("clear", func(s settings.Setting) { r.Clear = readValues(s) })
+	read("hazards", func(s settings.Setting) { r.Hazards = readValues(s, words) })
+	read("clear", func(s settings.Setting) { r.Clear = readValues(s, words) })
 	read("tolerance", func(s settings.Setting) {
 		if r.Tolerance = s.Number(); r.Tolerance.Mant < 0 {
 			s.Want("0 or more")
@@ -213,22 +222,27 @@ func readRule(table settings.Setting, base *Rule) Rule {
 	if s := table.Get("hazard_at"); s.Present() {
 		r.HazardAt = new(s.Number())
 	}
+	if s := table.Get("credible_class"); s.Present() {
+		r.CredibleClass = t.readClass(s)
+	}
 	if s := table.Get("any_class_answers"); s.Present() {
 		r.AnyClassAnswers = s.Flag()
 	}
 	states := func(key string) bool { return base != nil && table.Get(key).Present() }
 	r.Numeric = r.HazardAt != nil || states("tolerance") || states("tolerance_percent") || states("cautious")
 	r.Worded = !r.Numeric && states("clear") && len(r.Clear) > 0
+	r.readVocabulary(table, words)
 	r.prepare()
 	for _, v := range r.Clear {
 		if slices.Contains(r.Hazards, v) {
 			table.Fail("has %.40q in both hazards and clear (a list that it leaves out comes from [default])", v)
 		}
 	}
+	words.distinct(table, &r)
 	return r
 }
 
-func readValues(s settings.Setting) []record.Value {
+func readValues(s settings.Setting, words speller) []record.Value {
 	var values []record.Value
 	for _, entry := range s.List(0, MaxValues) {
 		var v record.Value
@@ -236,7 +250,9 @@ func readValues(s settings.Setting) []record.Value {
 		case bool:
 			v = record.BoolValue(given)
 		case string:
-			v = record.TextValue(given)
+			if v = record.TextValue(given); words.strict {
+				words.name(entry)
+			}
 		default:
 			entry.Fail("may hold only text in quotes, true or false: for numbers, use hazard_at")
 		}

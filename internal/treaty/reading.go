@@ -1,14 +1,9 @@
 package treaty
 
 import (
-	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
-
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
 
 	"entente/internal/record"
 )
@@ -21,7 +16,7 @@ const (
 	NoValue  Sense = iota // null, or a kind of value from a later format
 	Hazard                // listed as one, or a number at or past hazard_at
 	Unlisted              // the rule cannot read it, so it is never taken for an all-clear
-	Clear                 // listed as clear, or any other number
+	Clear                 // listed as clear, or any other number that fits the attribute
 )
 
 // Warns reports whether a value of this sense stands against an all-clear.
@@ -90,7 +85,7 @@ func (r *Rule) Read(v record.Value) Reading {
 		return Reading{v, Unlisted, tierUnlistedBool, magnitude{minor: -v.Mant}}
 	}
 	if r.Numeric {
-		if n, ok := numberIn(word); ok {
+		if n, ok := r.numberIn(word); ok {
 			return r.readNumber(n)
 		}
 	}
@@ -109,7 +104,7 @@ func (r *Rule) readNumber(v record.Value) Reading {
 	switch {
 	case r.HazardAt != nil && m.compare(r.hazardFrom) <= 0:
 		return Reading{v, Hazard, tierHazardousNumber, m}
-	case r.Worded:
+	case r.Worded || !r.takesNumber(v):
 		return Reading{v, Unlisted, tierUnlistedNumber, m}
 	}
 	return Reading{v, Clear, tierNumber, m}
@@ -122,11 +117,14 @@ func (r *Rule) prepare() {
 	add := func(values []record.Value, sense Sense) {
 		for i, v := range slices.Backward(values) {
 			word := Fold(v.String())
-			_, isNumeral := numberIn(word)
+			_, isNumeral := record.ReadNumber(word)
 			r.words[word], r.listsNumerals = listed(v, sense, i), r.listsNumerals || isNumeral
 		}
 	}
 	add(r.Clear, Clear)
+	for _, v := range r.Values {
+		r.words[Fold(v.String())] = Reading{Value: v, Sense: Unlisted, tier: tierUnlistedText}
+	}
 	add(r.Hazards, Hazard)
 	if r.HazardAt != nil {
 		r.hazardFrom = r.magnitudeOf(*r.HazardAt)
@@ -140,33 +138,11 @@ func Fold(text string) string {
 	if !strings.ContainsFunc(text, func(c rune) bool { return c < 'a' || c > 'z' }) {
 		return text
 	}
-	folded := []rune(norm.NFKC.String(cases.Fold().String(norm.NFKC.String(strings.Map(visible, text)))))
+	folded := []rune(record.Fold(text))
 	for i := 1; i < len(folded)-1; i++ {
 		if c := folded[i]; (c == '_' || unicode.Is(unicode.Pd, c)) && unicode.IsLetter(folded[i-1]) && unicode.IsLetter(folded[i+1]) {
 			folded[i] = ' '
 		}
 	}
-	return strings.Join(strings.Fields(string(folded)), " ")
-}
-
-func visible(c rune) rune {
-	if !unicode.IsSpace(c) && unicode.In(c, unicode.Cc, unicode.Cf, unicode.Variation_Selector) {
-		return -1
-	}
-	return c
-}
-
-var numeral = regexp.MustCompile(`^(?:\+|([-−]))?0*([0-9]*)(?:\.([0-9]*))?(e[-+]?[0-9]+)?$`)
-
-// numberIn reads a folded text that is one decimal number, such as "+080.50".
-func numberIn(word string) (record.Value, bool) {
-	parts := numeral.FindStringSubmatch(word)
-	if parts == nil || !strings.ContainsAny(strings.TrimSuffix(word, parts[4]), "0123456789") {
-		return record.Value{}, false
-	}
-	n, err := record.ParseNumber(cmp.Or(parts[2], "0") + "." + parts[3] + "0" + parts[4])
-	if parts[1] != "" {
-		n.Mant = -n.Mant
-	}
-	return n, err == nil
+	return string(folded)
 }

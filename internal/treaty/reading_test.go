@@ -11,7 +11,7 @@ func TestSpellingHidesNoHazard(t *testing.T) {
 	tr, err := treaty.Parse(append(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "n"}}), `
 [[attribute]]
 name = "state"
-hazards = ["Washed out ", "fermé", "straße zu", true, "3"]
+hazards = ["Washed out", "fermé", "straße zu", true, "3"]
 clear = ["open", false]
 [[attribute]]
 name = "level"
@@ -27,7 +27,7 @@ hazard_at = 30
 		want      record.Value
 		sense     treaty.Sense
 	}{
-		{"state", []record.Value{text("washed out"), text("WASHED\u00a0 OUT\n"), text("washed_out"), text("Washed-out"), text("\ufeffwashed\u200b out")}, text("Washed out "), treaty.Hazard},
+		{"state", []record.Value{text("washed out"), text("WASHED\u00a0 OUT\n"), text("washed_out"), text("Washed-out"), text("\ufeffwashed\u200b out")}, text("Washed out"), treaty.Hazard},
 		{"state", []record.Value{text("ferme\u0301"), text("ＦＥＲＭÉ")}, text("fermé"), treaty.Hazard},
 		{"state", []record.Value{text("STRASSE ZU")}, text("straße zu"), treaty.Hazard},
 		{"state", []record.Value{text("TRUE")}, record.BoolValue(true), treaty.Hazard},

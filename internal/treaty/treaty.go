@@ -16,8 +16,8 @@ import (
 	"entente/internal/settings"
 )
 
-// Format is the version of the file's layout that this package reads.
-const Format = 1
+// Format is the newest layout of the file. Format 2 added the vocabulary, and the checks of spelling.
+const Format = 2
 
 // Limits on a treaty. They also keep every sum in a verdict inside 63 bits.
 const (
@@ -54,6 +54,8 @@ type Treaty struct {
 	Rules       map[string][]Rule // by attribute
 	Issuers     []Issuer
 	Mandates    []Mandate
+
+	kinds, attributes lexicon
 }
 
 // A Class is a degree of trust that all members share.
@@ -88,6 +90,7 @@ type Rule struct {
 	Cap      Hundredths // one network's class weighs at most this many times its heaviest report
 	Dissent  Hundredths // lower classes contest at this many times the leader's weight, both uncapped
 
+	CredibleClass   int  // the treaty's, unless the attribute states its own
 	AnyClassAnswers bool // a credible report of any class can end a hazard's hold
 
 	Hazards []record.Value // most dangerous first
@@ -99,6 +102,8 @@ type Rule struct {
 	HazardAt         *record.Value // numbers at least this cautious are hazards
 	Numeric          bool          // text that spells a number is read as that number
 	Worded           bool          // its all-clears are words, so a number is unlisted
+
+	Vocabulary
 
 	words         map[string]Reading // Hazards and Clear, by their folded spelling
 	listsNumerals bool               // some of those spell numbers
@@ -159,8 +164,10 @@ func (t *Treaty) Urgent(kind string) bool {
 	return t != nil && slices.Contains(t.UrgentKinds, kind)
 }
 
-// Rule returns the rule for an attribute of a kind of thing.
+// Rule returns the rule for an attribute of a kind of thing, however either is spelt.
 func (t *Treaty) Rule(kind, attribute string) *Rule {
+	kind, _ = t.SpellKind(kind)
+	attribute, _ = t.SpellAttribute(attribute)
 	found, rules := &t.Default, t.Rules[attribute]
 	for i := range rules {
 		if len(rules[i].Kinds) == 0 {

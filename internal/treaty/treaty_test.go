@@ -77,7 +77,7 @@ func TestLookups(t *testing.T) {
 func TestErrorsNameTheLine(t *testing.T) {
 	// In each new text, ^ marks the line that the error must name.
 	for _, c := range []struct{ old, new, problem string }{
-		{"format = 1", "^format = 2\nnovelty = 1", "reads only format 1"},
+		{"format = 2", "^format = 3\nnovelty = 1", "reads only up to format 2"},
 		{"version = 1\n", "^version = 0\n", "version must be a whole number from 1"},
 		{"version = 1\nparent", "version = 2\n^parent", "64 hexadecimal digits"},
 		{`parent = ""`, `^parent = "abc"`, `must be "" in version 1`},
@@ -96,14 +96,27 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{`window = "10m"`, `^window = 10`, `such as "90s"`},
 		{`window = "10m"`, `^window = “10m”`, ""},
 		{`half_life = "1h"`, `^half_life = "0s"`, "at least 1s"},
-		{`hazards = ["down"]`, `^hazards = "down"`, "must be a list"},
-		{`hazards = ["down"]`, `^hazards = [30]`, "use hazard_at"},
+		{`hazards = ["closed"]`, `^hazards = "down"`, "must be a list"},
+		{`hazards = ["closed"]`, `^hazards = [30]`, "use hazard_at"},
+		{`hazards = ["closed"]`, `^hazards = ["closed "]`, "stray space"},
+		{`hazards = ["closed"]`, `^hazards = ["closed\u200b"]`, "does not print"},
+		{`hazards = ["closed"]`, `^hazards = ["closed, flooded"]`, "looks like a list"},
+		{`hazards = ["closed"]`, `^hazards = ["'closed'"]`, "looks like a list"},
+		{`kinds = ["bridge"]`, `^kinds = ["Bridge"]`, "without capitals"},
+		{`kinds = ["bridge"]`, `^kinds = ["bridge; ferry"]`, "looks like a list"},
+		{`prefix = "urn:bulletin:"`, `^prefix = " urn:bulletin:"`, "stray space"},
+		{`name = "load_amps"`, `^name = "Load_amps"`, "start with a capital"},
+		{`name = "load_amps"`, `^name = "water-depth-cm"`, `another spelling of "water_depth_cm"`},
+		{"# The rest are", "^[[attribute]]\nname = \"x\"\nhazards = [\"Open\"]\n#", "are one value"},
+		{"max = 5000", "^max = -1", "below min"},
+		{"hazard_at = 30", "^hazard_at = 9000", "outside min and max"},
+		{"type = \"number\"\nunit", "type = \"text\"\n^unit", "needs type"},
 		{"tolerance = 5", "^tolerance = -5", "0 or more"},
 		{`cautious = "low"`, `^cautious = "down"`, `one of ["high" "low"]`},
 		{`kinds = ["bridge"]`, `^kinds = ["road"]`, `"road" is listed twice`},
 		{"[[attribute]]\nname = \"load_amps\"", "^[[attribute]]", "name is missing"},
 		{"[[attribute]]\nname = \"load_amps\"", "^[[attribute]]\nname = \"water_depth_cm\"", "same things as an earlier one"},
-		{"[[attribute]]\nname = \"load_amps\"", "^[[attribute]]\nname = \"x\"\nhazards = [\"open\"]", "in both hazards and clear"},
+		{"# The rest are", "^[[attribute]]\nname = \"x\"\nhazards = [\"open\"]\n#", "in both hazards and clear"},
 		{`by = ["tessaly"]`, `^by = ["tesaly"]`, `is "tesaly", but must be one of ["norvale" "tessaly"]`},
 		{"together = true", `^together = "yes"`, "true or false"},
 		{`"lineworker", class = "trained"`, `^"lineworker", class = "skilled"`, `is "skilled"`},
@@ -155,7 +168,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 }
 
 func TestDigestIsPinned(t *testing.T) {
-	if got := treaty.Digest([]byte("format = 1\n")); got != "7b308d211d1a0c4f57b6176d449c53eeb2b3b6e49b25f97130a8950eac902e75" || treaty.Format != 1 {
+	if got := treaty.Digest([]byte("format = 1\n")); got != "7b308d211d1a0c4f57b6176d449c53eeb2b3b6e49b25f97130a8950eac902e75" || treaty.Format != 2 {
 		t.Errorf("digest %s: signatures on existing treaties would no longer verify", got)
 	}
 }
