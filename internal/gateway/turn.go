@@ -26,6 +26,9 @@ func atOnce(_ context.Context, _ int, write func() error) error { return write()
 
 // turnsFor returns how the answer to a partner's call is to be written. Call leave after it.
 func (l *link) turnsFor(method string) (_ turn, leave func()) {
+	if method == route.UrgentCall {
+		method = route.BacklogCall
+	}
 	if method != route.BacklogCall {
 		return func(ctx context.Context, n int, write func() error) error {
 			l.pacer.charge(n)

@@ -42,22 +42,24 @@ func (l *Ledger) parts(s frontier.Span) (out []part) {
 	return out
 }
 
-// Split divides spans where large blocks end, so that each can be fetched by
+// Split divides spans where large blocks end, by records or by bytes, so that each can be fetched by
 // itself and be sent as it lies on disk.
 func (l *Ledger) Split(spans []frontier.Span) (out []frontier.Span) {
 	const least = 8 * SmallBlock
 	for _, s := range spans {
-		if s.Len() > least {
-			partition := &l.partitions[s.Log.Partition]
-			partition.mu.Lock()
-			for _, p := range partition.peek(s.Log).pieces {
-				if head := (frontier.Range{From: s.Range.From, To: p.span.Range.To}); head.Len() >= least && head.To < s.Range.To {
-					out = append(out, frontier.Span{Log: s.Log, Range: head})
-					s.Range.From = head.To
-				}
+		partition, plain := &l.partitions[s.Log.Partition], 0
+		partition.mu.Lock()
+		for _, p := range partition.peek(s.Log).pieces {
+			head := frontier.Range{From: s.Range.From, To: p.span.Range.To}
+			if head.To <= head.From || head.To >= s.Range.To {
+				continue
 			}
-			partition.mu.Unlock()
+			if plain += p.plain; head.Len() >= least || plain >= 8*heavyBlock {
+				out = append(out, frontier.Span{Log: s.Log, Range: head})
+				s.Range.From, plain = head.To, 0
+			}
 		}
+		partition.mu.Unlock()
 		out = append(out, s)
 	}
 	return out
@@ -112,7 +114,7 @@ func (p part) sendWhole(want frontier.Range, export, alone bool) bool {
 	case !p.piece.cuttable:
 		return true
 	case want == p.Range:
-		return alone || p.Len() >= SmallBlock
+		return alone || p.Len() >= SmallBlock || p.piece.plain >= heavyBlock
 	default:
 		// Repacking would keep the link waiting, to save under 2% of the block.
 		return export && 50*(p.Len()-want.Len()) < p.Len()

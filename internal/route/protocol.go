@@ -34,9 +34,10 @@ const (
 // network and its store follow, then the call's own path.
 const Prefix = "/to/"
 
-// The calls that a gateway ranks: on a link, answers to BacklogCall give way to answers to LiveCall.
+// The calls that a gateway ranks: on a link, each one's answers give way to those of the one before.
 const (
 	LiveCall    = "store/watch"
+	UrgentCall  = "store/fetch-urgent"
 	BacklogCall = "store/fetch"
 )
 

@@ -9,6 +9,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/charter"
+	"entente/internal/frontier"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -23,8 +24,12 @@ var errBadBlock = errors.New("block refused")
 func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) error {
 	var users sync.WaitGroup
 	defer func() { go func() { users.Wait(); done() }() }()
+	var reseals map[frontier.Span]*block.Seal
+	if from.Transport != nil {
+		reseals = s.askReseals(blocks)
+	}
 	// Vetting may wait for the sender, so it is over before any span is claimed.
-	good, err := s.sift(partner, blocks, func(b *block.Block, earlier []block.Block) error { return s.vet(from, b, earlier) })
+	good, err := s.sift(partner, blocks, func(b *block.Block, earlier []block.Block) error { return s.vet(from, b, earlier, reseals[b.Span]) })
 	return errors.Join(err, s.apart(good, func(blocks []block.Block) error {
 		good, err := s.sift(partner, blocks, func(b *block.Block, _ []block.Block) error { return s.checkHistory(b) })
 		return errors.Join(err, s.put(good, &users))
@@ -41,14 +46,17 @@ func (s *Store) sift(partner string, blocks []block.Block, check func(b *block.B
 			if partner != "" {
 				s.notePartnerFault(partner, why)
 			}
-			break
+			// A relay cannot know which blocks were a thief's, so the honest ones after one still count.
+			if !errors.Is(why, errUnvouched) {
+				break
+			}
 		}
 	}
 	return good, err
 }
 
 // vet checks that a block is what its origin signed, and is not post-dated.
-func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block) error {
+func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block, reseal *block.Seal) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
 	b.Positions = nil
@@ -60,7 +68,7 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block) er
 		return err
 	}
 	if from.Transport != nil {
-		if err := s.replaceStolenSeal(ctx, b); err != nil {
+		if err := s.replaceStolenSeal(b, reseal); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/federation/attest"
 	"entente/internal/frontier"
 	"entente/internal/memnet"
 	"entente/internal/rpc"
@@ -84,7 +85,9 @@ func TestAStoreGivesAPausedPartnerNothingThoughItsGatewayHasNotHeard(t *testing.
 		to := rpc.Endpoint{Transport: forwarded{gateway, partner.name}, URL: "https://" + n.stores[0].name + ":1"}
 		log := frontier.Log{Origin: n.name, Lane: frontier.Bulk}
 		calls := map[string]func() (io.ReadCloser, error){
-			"watch": func() (io.ReadCloser, error) { return store.CallWatch.Open(w.Context(), to, store.WatchRequest{}) },
+			"watch": func() (io.ReadCloser, error) {
+				return store.CallWatch.Open(w.Context(), to, store.WatchRequest{Challenge: attest.NewChallenge().Bytes()})
+			},
 			"fetch": func() (io.ReadCloser, error) {
 				return store.CallFetch.Open(w.Context(), to, store.FetchRequest{Spans: []frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}})
 			},

@@ -3,19 +3,23 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"entente/internal/block"
+	"entente/internal/federation/attest"
 	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/route"
 	"entente/internal/rpc"
+	"entente/internal/wire"
 )
 
 // callWatch is how another network follows some partitions: one zstd stream of
@@ -25,18 +29,28 @@ import (
 const callWatch rpc.Stream[watchRequest] = route.LiveCall
 
 type watchRequest struct {
-	Holding holding
-	Relay   []string // third networks to which the watcher has no link of its own
+	Holding   holding
+	Relay     []string // third networks to which the watcher has no link of its own
+	Room      int64    // bytes of blocks to enclose in one bulletin, up to mostEnclosed
+	Challenge []byte   // see package attest
 }
+
+// attested returns what the answer to a watcher's request is bound to.
+func (req watchRequest) attested(watcher string) []byte { return wire.MustMarshal([]any{watcher, req}) }
 
 type bulletin struct {
 	_      struct{} `cbor:",toarray"`
 	Blocks []block.Block
 	Bundle *block.Bundle // more blocks
 	Offers []frontier.Span
+	Sizes  []uint32 // about what each offer takes on a link, in sizeUnit
+	// Opening means that the offers are of what was held when the watch began.
+	Opening bool
+	GapMS   uint32 // since the last bulletin was sent
 	// At, unless zero, is a time before which all that the sender's network saved
 	// in these partitions has been sent or offered.
-	At point
+	At     point
+	Except []record.Partition // of which At says nothing, since they have no majority
 }
 
 func (b *bulletin) seals() int {
@@ -50,6 +64,10 @@ const (
 	heartbeat   = 2500 * time.Millisecond
 	longestGap  = 500 * time.Millisecond
 	watchWindow = 1 << 20
+	sizeUnit    = 256
+	// Whatever a bulletin holds is ahead of the next urgent report, so it is kept small.
+	mostEnclosed = 64 << 10
+	mostOffers   = 1 << 14
 )
 
 // An export is the sending end of a watch.
@@ -60,7 +78,8 @@ type export struct {
 	// those that it gets directly are only mentioned now and then, in case it has lost any.
 	prompt, rest []frontier.Frontier
 	restAt       time.Time
-	recent       []frontier.Span // left out of the first bulletin, to be enclosed in the second
+	opening      []frontier.Span // the first offers, while they take more than one bulletin
+	recent       []frontier.Span // left out of those, to be enclosed next
 }
 
 func (e *export) isPrompt(log frontier.Log) bool {
@@ -71,6 +90,10 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	if err := req.Holding.check(); err != nil {
 		return err
 	}
+	w, err := attest.Answer(w, s.Identity, req.Challenge, req.attested(rpc.Caller(ctx).Network))
+	if err != nil {
+		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
 	out, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(watchWindow), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
 	if err != nil {
 		return err
@@ -79,16 +102,20 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	e := &export{store: s, watchRequest: req}
-	for n := 0; ; n++ {
+	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
 		if err = cmp.Or(err, s.unlessPaused(rpc.Caller(ctx).Network)); err != nil {
 			return err
 		}
+		b.GapMS, sent = uint32(time.Since(sent).Milliseconds()), time.Now()
 		if err := rpc.Send(out, b); err != nil {
 			return err
 		}
 		if err := out.Flush(); err != nil {
 			return err
+		}
+		if len(e.opening) > 0 {
+			continue
 		}
 		// Each block costs a signature, so a busy stream waits to make them larger.
 		gap := min(50*time.Millisecond+time.Duration(b.seals())*5*time.Millisecond, longestGap)
@@ -129,18 +156,24 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 	if slices.ContainsFunc(parts, func(p record.Partition) bool { return !s.ready(l, p) }) {
 		return b, errNotReady(s.name)
 	}
+	if len(e.opening) > 0 {
+		return e.openingPage(b), nil
+	}
 	// The order is the proof: read the clock, then meet a majority, then look.
-	if now, ok := s.Keeper.Floor(); ok && s.barrier(ctx, l, parts) == nil {
-		b.At = point{Era: now.Era, MS: now.Earliest}
+	if now, ok := s.Keeper.Floor(); ok {
+		if except, ok := s.confirm(ctx, l, parts); ok {
+			b.At, b.Except = point{Era: now.Era, MS: now.Earliest}, except
+		}
 	}
 	first, tellRest := e.prompt == nil, time.Since(e.restAt) > restEvery
 	if first {
 		e.prompt, e.rest = make([]frontier.Frontier, len(parts)), make([]frontier.Frontier, len(parts))
 	}
+	state, watcher := s.Board.State(), rpc.Caller(ctx).Network
 	fresh := e.recent
 	e.recent = nil
 	for i, p := range parts {
-		shared := s.frontier(p, isShared)
+		shared := s.frontier(p, func(log frontier.Log) bool { return isShared(log) && !state.Withholds(log.Origin, watcher) })
 		prompt := shared.Only(e.isPrompt)
 		if first {
 			b.Offers = append(b.Offers, shared.Beyond(e.Holding.Summaries[i])...)
@@ -155,36 +188,74 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 			e.rest[i], e.restAt = rest, time.Now()
 		}
 	}
-	if first {
-		if b.Offers, e.recent = s.splitRecent(b.Offers); len(e.recent) > 0 {
-			b.At = point{}
-		}
-	}
 	if err := e.enclose(&b, fresh); err != nil {
 		return b, err
 	}
 	if s.standing.lossCounts() != losses {
 		return b, errNotReady(s.name)
 	}
-	b.Offers = s.ledger.Split(b.Offers)
-	return b, nil
+	if !first {
+		return e.offer(b, s.ledger.Split(b.Offers)), nil
+	}
+	b.Offers, e.recent = s.splitRecent(b.Offers)
+	e.opening = s.ledger.Split(b.Offers)
+	slices.SortStableFunc(e.opening, byLane)
+	return e.openingPage(b), nil
+}
+
+func byLane(x, y frontier.Span) int { return cmp.Compare(x.Log.Lane, y.Log.Lane) }
+
+// confirm is barrier for as many of the partitions as have a majority. It returns the others.
+func (s *Store) confirm(ctx context.Context, l layout, parts []record.Partition) (except []record.Partition, ok bool) {
+	if s.barrier(ctx, l, parts) == nil {
+		return nil, true
+	}
+	var rest []record.Partition
+	for _, p := range parts {
+		if s.hasMajority(l, p, func(peer *peer) bool { return !s.keeps(l, peer.name, p) }) {
+			rest = append(rest, p)
+		} else {
+			except = append(except, p)
+		}
+	}
+	return except, len(rest) > 0 && len(except) > 0 && s.barrier(ctx, l, rest) == nil
+}
+
+// openingPage gives a bulletin the next of the first offers. It has a point only if nothing is left to tell.
+func (e *export) openingPage(b bulletin) bulletin {
+	n := min(len(e.opening), mostOffers)
+	b, e.opening = e.offer(b, e.opening[:n]), e.opening[n:]
+	if b.Opening = true; len(e.opening)+len(e.recent) > 0 {
+		b.At, b.Except = point{}, nil
+	}
+	return b
+}
+
+func (e *export) offer(b bulletin, spans []frontier.Span) bulletin {
+	b.Offers = spans
+	for _, span := range spans {
+		b.Sizes = append(b.Sizes, uint32(min(e.store.ledger.Weigh(span)/sizeUnit+1, math.MaxUint32)))
+	}
+	return b
 }
 
 // enclose puts small home spans into a bulletin, urgent first, and offers the rest.
 func (e *export) enclose(b *bulletin, fresh []frontier.Span) (err error) {
-	room := 2 << 20
-	slices.SortStableFunc(fresh, func(x, y frontier.Span) int { return int(x.Log.Lane) - int(y.Log.Lane) })
+	room := min(e.Room, mostEnclosed)
+	slices.SortStableFunc(fresh, byLane)
 	for _, span := range fresh {
-		if !e.store.isHome(span.Log) || span.Len() >= ledger.SmallBlock || room <= 0 {
+		size := e.store.ledger.Weigh(span)
+		if !e.store.isHome(span.Log) || span.Len() >= ledger.SmallBlock || size > min(room, heavyBody) {
 			b.Offers = append(b.Offers, span)
 			continue
 		}
+		room -= size
 		blocks, err := e.store.ledger.Serve(span, true)
 		if err != nil {
 			return err
 		}
 		for _, block := range blocks {
-			b.Blocks, room = append(b.Blocks, forLink(block)), room-len(block.Body)
+			b.Blocks = append(b.Blocks, forLink(block))
 		}
 	}
 	b.Bundle, b.Blocks, err = block.Tie(b.Blocks)

@@ -23,6 +23,9 @@ import (
 // networks alike. Each is a fetchHeader, then its body from Offset on.
 const callFetch rpc.Stream[fetchRequest] = route.BacklogCall
 
+// callFetchUrgent is callFetch for the urgent lane, which a gateway sends first.
+const callFetchUrgent rpc.Stream[fetchRequest] = route.UrgentCall
+
 // pageBytes is the size past which no more blocks or documents are gathered to be handled together.
 const pageBytes = 4 << 20
 
@@ -68,13 +71,12 @@ func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, e
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			s.activity.bulk(span.Len())
 			blocks, err := s.cutOut(ctx, span, export)
 			if err != nil {
 				return err
 			}
 			for _, b := range blocks {
-				if export {
+				if s.activity.bulk(b.Span.Len()); export {
 					err = out.export(forLink(b))
 				} else {
 					err = out.send(b, false)
@@ -97,31 +99,40 @@ func forLink(b block.Block) block.Block {
 // fetch asks for spans, and hands over their blocks a few at a time. If the
 // stream breaks, whole blocks are still handed over and the rest can be resumed.
 func (s *Store) fetch(ctx context.Context, from rpc.Endpoint, spans []frontier.Span, deliver func([]block.Block) error) error {
-	const stall = 30 * time.Second
+	return s.fetchBy(ctx, callFetch, from, spans, nil, deliver)
+}
+
+// fetchBy is fetch by a given call. It tells count of the bytes as they come.
+func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from rpc.Endpoint, spans []frontier.Span,
+	count func(bytes int), deliver func([]block.Block) error,
+) error {
+	// On a slow link, blocks wait no longer than gather for others to be stored with.
+	const stall, gather = 30 * time.Second, 2 * time.Second
 	ctx, watchdog := newWatchdog(ctx, stall)
 	defer watchdog.stop()
+	watchdog.count = count
 	resume := s.partials.of(spans)
 	req := fetchRequest{Spans: spans, Resume: map[uint64]int{}}
 	for hash, body := range resume {
 		req.Resume[hash] = len(body)
 	}
-	stream, err := callFetch.Open(ctx, from, req)
+	stream, err := call.Open(ctx, from, req)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
 	var blocks []block.Block
-	for records, size := 0, 0; ; {
+	for records, size, since := 0, 0, time.Now(); ; {
 		more, err := s.readBlocks(in, spans, resume)
 		for _, b := range more {
 			blocks, records, size = append(blocks, b), records+b.Span.Len(), size+len(b.Body)+len(b.Positions)
 		}
-		if len(blocks) > 0 && (err != nil || records >= largestJob/2 || size >= pageBytes) {
+		if len(blocks) > 0 && (err != nil || records >= largestJob/2 || size >= pageBytes || time.Since(since) > gather) {
 			if err := deliver(blocks); err != nil {
 				return err
 			}
-			blocks, records, size = nil, 0, 0
+			blocks, records, size, since = nil, 0, 0, time.Now()
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -138,7 +149,7 @@ func (s *Store) readBlocks(in io.Reader, asked []frontier.Span, resume map[uint6
 		return nil, err
 	}
 	unwanted := func(b block.Block) bool {
-		return !slices.ContainsFunc(asked, func(s frontier.Span) bool { return s.Log == b.Span.Log && s.Range.Within(b.Span.Range).Len() > 0 })
+		return !slices.ContainsFunc(asked, func(s frontier.Span) bool { return overlap(s, b.Span) })
 	}
 	b, start := h.Block, resume[h.Hash]
 	if unwanted(b) || h.Offset != len(start) || h.Offset > h.Size || h.Size > 2*column.MaxPlain {

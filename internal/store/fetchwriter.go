@@ -16,6 +16,8 @@ const (
 	// A block of fewer records than tinyBlock crosses a link in a bundle. A larger
 	// one gains too little to be worth unpacking and packing at both ends.
 	tinyBlock = 512
+	// One of heavyBody bytes goes alone too, and so can be resumed whatever is fetched with it.
+	heavyBody = 16 << 10
 	// A bundle is of no use until it is whole, and the next fetch may tie another.
 	// So it is sent once its blocks have firstBundle bytes more than the answer has
 	// sent, or bundleRecords. A link that drops then keeps a part of what it carried.
@@ -33,7 +35,7 @@ type fetchWriter struct {
 
 // export sends a block to a partner, now or with others.
 func (w *fetchWriter) export(b block.Block) error {
-	if b.Span.Len() >= tinyBlock {
+	if b.Span.Len() >= tinyBlock || len(b.Body) >= heavyBody {
 		return w.send(b, false)
 	}
 	origin, records, size := b.Span.Log.Origin, 0, 0

@@ -14,6 +14,8 @@ import (
 	"entente/internal/archive"
 	"entente/internal/block"
 	"entente/internal/board"
+	"entente/internal/federation/attest"
+	"entente/internal/federation/schedule"
 	"entente/internal/found"
 	"entente/internal/frontier"
 	"entente/internal/host"
@@ -131,7 +133,7 @@ func FuzzPartnerCalls(f *testing.F) {
 	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(callInventory)}
 	for _, span := range []frontier.Span{t.own, t.secret} {
 		for i, req := range []any{
-			watchRequest{t.holding([]record.Partition{span.Log.Partition}, isShared), []string{"ostia"}},
+			watchRequest{t.holding([]record.Partition{span.Log.Partition}, isShared), []string{"ostia"}, mostEnclosed, attest.NewChallenge().Bytes()},
 			fetchRequest{[]frontier.Span{span}, map[uint64]int{1: 1}},
 			sealRequest{[]frontier.Span{span}, 1},
 			inventoryRequest{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}},
@@ -173,12 +175,10 @@ func FuzzPartnerAnswers(f *testing.F) {
 	from := rpc.Endpoint{Transport: noNetwork{}, URL: "https://gateway"}
 	f.Fuzz(func(test *testing.T, message []byte) {
 		if b := (bulletin{}); wire.Unmarshal(message, &b) == nil {
-			se := &session{importer: &importer{store: t.Store, partner: "tessaly"}, plan: plan{parts: allPartitions(), losses: make([]int, record.Partitions)}}
-			se.begin()
-			tied, _ := b.Bundle.Untie()
-			b.Blocks = append(b.Blocks, tied...)
-			_ = se.receive(from, b, true)
-			t.take(&se.importer.backlog, largestJob)
+			se := &session{importer: t.newImporter("tessaly"), plan: plan{parts: allPartitions()}, ctx: test.Context()}
+			d, _ := b.open()
+			_ = se.receive(from, d, true)
+			se.importer.scheduler.Step(time.Now(), schedule.Limits{Links: []string{"gateway"}, Streams: 2, Records: largestJob}, se.importer.claim)
 			t.claims = claims{}
 		}
 		if blocks, err := t.readBlocks(bytes.NewReader(message), []frontier.Span{t.genuine.Span}, nil); err == nil {

@@ -7,10 +7,21 @@ import (
 	"entente/internal/record"
 )
 
+// A fitness ranks a store as an importer from one partner.
+type fitness uint8
+
+const (
+	fit      fitness = iota
+	aside            // it has links, but has lately got nothing across
+	unlinked         // it reaches no gateway that has a link
+)
+
 // An importReport is how one store's imports from one partner are going. Peers
 // exchange them as they repair, so that another can import in its place.
 type importReport struct {
-	Unable bool `cbor:",omitempty"` // nothing of the partner's reaches it
+	_       struct{} `cbor:",toarray"`
+	Fitness fitness
+	Stall   string // where and why its backlog stands still
 }
 
 // A hearsay is a peer's last importReport.
@@ -19,11 +30,31 @@ type hearsay struct {
 	at time.Time
 }
 
+// linkSpread is the most by which the stores' news of a link's coming or going is apart.
+const linkSpread = 3 * time.Second
+
+func (im *importer) report() importReport {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	if !im.linked {
+		return importReport{Fitness: unlinked}
+	}
+	return importReport{Fitness: im.ownFitness(), Stall: im.stall}
+}
+
+func (im *importer) ownFitness() fitness {
+	if im.linkTime < im.aside {
+		return aside
+	}
+	return fit
+}
+
 func (s *Store) importReports() map[string]importReport {
 	reports := map[string]importReport{}
-	for _, partner := range s.Board.State().Partners() {
-		reports[partner] = importReport{Unable: len(s.Routes.Gateways(partner)) == 0}
-	}
+	s.importers.Range(func(partner, im any) bool {
+		reports[partner.(string)] = im.(*importer).report()
+		return true
+	})
 	return reports
 }
 
@@ -33,6 +64,87 @@ func (s *Store) hearImports(peer string, reports map[string]importReport) {
 			im.(*importer).peers.Store(peer, hearsay{report, time.Now()})
 		}
 	}
+}
+
+// heard returns the reports that live peers have made since they must have known of the link's last change. The caller holds im.mu.
+func (im *importer) heard() map[string]importReport {
+	reports := map[string]importReport{}
+	im.peers.Range(func(name, v any) bool {
+		const stale = 30 * time.Second
+		if h := v.(hearsay); h.at.Sub(im.flipped) > linkSpread && time.Since(h.at) < stale && !im.store.peer(name.(string)).dead() {
+			reports[name.(string)] = h.importReport
+		}
+		return true
+	})
+	return reports
+}
+
+// fitness returns that of each store, as this one believes. With no link it is all
+// one, so each store keeps its backlog for the link's return. The caller holds im.mu.
+func (im *importer) fitness() map[string]fitness {
+	if !im.linked {
+		return nil
+	}
+	all := map[string]fitness{im.store.name: im.ownFitness()}
+	for name, report := range im.heard() {
+		all[name] = report.Fitness
+	}
+	return all
+}
+
+// linkedPeer returns a peer that has a link to the partner while this store has none, if there is one.
+func (im *importer) linkedPeer() (peer string) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	for name, report := range im.heard() {
+		if !im.linked && report.Fitness != unlinked && (peer == "" || name < peer) {
+			peer = name
+		}
+	}
+	return peer
+}
+
+// Stalls says where and why the backlog from a partner stands still, at this store and at its peers.
+func (s *Store) Stalls(partner string) (stalls []string) {
+	v, ok := s.importers.Load(partner)
+	if !ok {
+		return nil
+	}
+	im := v.(*importer)
+	stalls = append(stalls, im.report().Stall)
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	for _, report := range im.heard() {
+		stalls = append(stalls, report.Stall)
+	}
+	slices.Sort(stalls)
+	return slices.DeleteFunc(stalls, func(stall string) bool { return stall == "" })
+}
+
+// leaderOf returns the replica that is to import a partition: the first of
+// the fittest among those that keep it. It is empty if none does.
+func (s *Store) leaderOf(l layout, p record.Partition, fitness map[string]fitness) (best string) {
+	if !l.holds(s.name, p) {
+		return ""
+	}
+	for _, name := range l.holders(p) {
+		if (best == "" || fitness[name] < fitness[best]) && s.keeps(l, name, p) {
+			best = name
+		}
+	}
+	return best
+}
+
+// leads reports whether this store imports a partition from any partner that it has a link to.
+func (s *Store) leads(p record.Partition) (led bool) {
+	s.importers.Range(func(_, v any) bool {
+		im := v.(*importer)
+		im.mu.Lock()
+		defer im.mu.Unlock()
+		led = im.linked && im.shares[p].led
+		return !led
+	})
+	return led
 }
 
 // leavesToOthers reports whether this store should pass on reads of a partition. With

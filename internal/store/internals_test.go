@@ -1,8 +1,13 @@
 package store
 
 import (
+	"context"
+	"io"
+
 	"entente/internal/block"
+	"entente/internal/federation/attest"
 	"entente/internal/record"
+	"entente/internal/rpc"
 )
 
 // The wire messages, for tests that play a partner. Those run whole nodes, and so are outside the package.
@@ -22,6 +27,11 @@ const (
 	CallPut       = callPut
 	MostStreams   = mostStreams
 )
+
+// Attest begins a store's answer to a watch.
+func (s *Store) Attest(ctx context.Context, req WatchRequest, w io.Writer) (io.Writer, error) {
+	return attest.Answer(w, s.Identity, req.Challenge, req.attested(rpc.Caller(ctx).Network))
+}
 
 func NewPut(version int, b block.Block) putRequest { //nolint:revive // only tests see it
 	req := putRequest{Map: version}

@@ -37,9 +37,14 @@ type mock struct {
 func (w *world) mock(name string) *mock {
 	m := &mock{network: w.found(name, 1), calls: http.NewServeMux(), fetches: map[frontier.Log]int{}}
 	store.CallWatch.Handle(m.calls, m.watch)
-	store.CallFetch.Handle(m.calls, m.fetch)
+	handleFetches(m.calls, m.fetch)
 	m.intercept(m.calls)
 	return m
+}
+
+func handleFetches(calls *http.ServeMux, serve func(context.Context, store.FetchRequest, io.Writer) error) {
+	store.CallFetch.Handle(calls, serve)
+	rpc.Stream[store.FetchRequest](route.UrgentCall).Handle(calls, serve)
 }
 
 // intercept has calls answer what it can of all that partners ask the network.
@@ -47,7 +52,7 @@ func (n *network) intercept(calls *http.ServeMux) {
 	n.wrap = func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if h, pattern := calls.Handler(r); pattern != "" && r.Header.Get(route.CallerHeader) != "" {
-				h.ServeHTTP(w, r)
+				h.ServeHTTP(w, r.WithContext(rpc.WithCaller(r.Context(), rpc.Peer{Network: r.Header.Get(route.CallerHeader)})))
 			} else {
 				honest.ServeHTTP(w, r)
 			}
@@ -89,6 +94,10 @@ func (m *mock) fetched(log frontier.Log) (n int) {
 }
 
 func (m *mock) watch(ctx context.Context, req store.WatchRequest, w io.Writer) error {
+	w, err := m.stores[0].Store.Attest(ctx, req, w)
+	if err != nil {
+		return err
+	}
 	out, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	unwatched := func(s frontier.Span) bool { return !slices.Contains(req.Holding.Partitions, s.Log.Partition) }
 	for told := 0; err == nil; {

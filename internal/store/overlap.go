@@ -9,6 +9,8 @@ import (
 	"entente/internal/host"
 )
 
+func overlap(a, b frontier.Span) bool { return a.Log == b.Log && a.Range.Within(b.Range).Len() > 0 }
+
 // apart has hold take the blocks, but never two at once that overlap, whoever brings
 // them. A block is checked only against what is held, so two histories of one log
 // could otherwise both get in, unnoticed.

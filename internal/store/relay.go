@@ -8,11 +8,11 @@ import (
 	"entente/internal/record"
 )
 
-// relayed returns the other members to which no gateway has a link, if any has one to a third.
+// relayed returns the other members, present and former, to which no gateway has a link, if any has one to a third.
 func (s *Store) relayed() []string {
-	partners := s.Board.State().Partners()
-	cut := slices.DeleteFunc(slices.Clone(partners), func(p string) bool { return len(s.Routes.Gateways(p)) > 0 })
-	if len(cut) == len(partners) {
+	others := s.Board.State().Others()
+	cut := slices.DeleteFunc(slices.Clone(others), func(p string) bool { return len(s.Routes.Gateways(p)) > 0 })
+	if len(cut) == len(others) {
 		return nil
 	}
 	return cut
@@ -32,7 +32,7 @@ func (s *Store) runRelayed() {
 	origins := map[string]*relaying{}
 	for {
 		changed, wait := s.Board.Changed(), lookEvery
-		if len(s.Board.State().Partners()) < 2 {
+		if len(s.Board.State().Others()) < 2 {
 			wait = time.Hour
 		}
 		for _, origin := range s.relayed() {
@@ -48,9 +48,9 @@ func (s *Store) runRelayed() {
 }
 
 func (s *Store) earn(origin string, r *relaying) {
-	l, losses := s.layout(), s.standing.lossCounts()
+	losses := s.standing.lossCounts()
 	// Only the importer knows that what it holds is on a majority. The others learn from it.
-	led := partitionsWhere(func(p record.Partition) bool { return s.leads(l, p) })
+	led := partitionsWhere(s.leads)
 	if len(led) == 0 {
 		return
 	}

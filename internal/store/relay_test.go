@@ -92,7 +92,7 @@ func TestARelayCannotAdvanceAnImportPoint(t *testing.T) {
 		// The relay withholds the origin's records, and tells each of these lies about them.
 		var lie atomic.Pointer[func(*inventory.Inventory) *inventory.Update]
 		calls := http.NewServeMux()
-		store.CallFetch.Handle(calls, func(context.Context, store.FetchRequest, io.Writer) error { return nil })
+		handleFetches(calls, func(context.Context, store.FetchRequest, io.Writer) error { return nil })
 		store.CallInventory.Handle(calls, func(ctx context.Context, req store.InventoryRequest) (*inventory.Update, error) {
 			home := rpc.Endpoint{Transport: w.net.Start("", relay.identity().Proof.Peer()), URL: "https://" + relay.stores[0].name + ":1"}
 			update, err := store.CallInventory.Call(ctx, home, store.InventoryRequest{Subject: req.Subject})

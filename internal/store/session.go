@@ -5,16 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
-	"entente/internal/frontier"
+	"entente/internal/block"
+	"entente/internal/charter"
+	"entente/internal/federation/attest"
+	"entente/internal/federation/schedule"
 	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/trust"
 )
 
 // A plan is what one session is to follow.
@@ -36,226 +39,301 @@ type session struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 
-	mu    sync.Mutex
-	debts []debt // of the partner's own logs, as plan.parts; for relayed ones see relay.go
+	lags       int  // watches in a row that fell behind
+	overflowed bool // the present watch has offered more than could be queued, so it earns no import point
 }
 
-// A debt is what stands between a partition and its next import points.
-type debt struct {
-	lacking []frontier.Span
-	// The oldest goal is kept until it is met, so that a flood of newer ones cannot starve it.
-	oldest, newest goal
-}
-
-type goal struct {
-	at    point
-	needs []frontier.Span
-}
-
-var errNoPoint = errors.New("it cannot reach a majority of its replicas")
+var (
+	errNoPoint  = errors.New("it cannot reach a majority of its replicas")
+	errLagging  = errors.New("its news comes too slowly")
+	errOverflow = errors.New("there is room for the offers that were left out")
+)
 
 // run keeps the watch open, and gives up on the partner's store if that, and
 // not the link, seems to be at fault.
 func (se *session) run() {
 	im, s := se.importer, se.importer.store
 	turn := s.index(s.layout())
-	for failures := 0; se.ctx.Err() == nil; turn++ {
-		gateways := s.Routes.Gateways(im.partner)
+	for failures := 0; se.ctx.Err() == nil; {
+		changed := s.Routes.Changed()
+		im.mu.Lock()
+		gateways := im.scheduler.Fast(s.Routes.Gateways(im.partner))
+		im.mu.Unlock()
 		if len(gateways) == 0 {
-			pause(se.ctx, time.Second, s.Routes.Changed())
+			failures, se.lags = 0, 0
+			pause(se.ctx, time.Hour, changed)
 			continue
 		}
-		start := time.Now()
-		err := se.watch(s.Routes.Endpoint(gateways[turn%len(gateways)], im.partner, se.from))
-		if se.ctx.Err() != nil {
+		start, gateway := time.Now(), gateways[turn%len(gateways)]
+		err := se.watch(s.Routes.Endpoint(gateway, im.partner, se.from))
+		if turn++; se.ctx.Err() != nil {
 			return
 		}
 		s.Log.Debug("watch", "partner", im.partner, "store", se.from, "error", err)
-		if failures++; errors.Is(err, errStalled) || errors.Is(err, errNoPoint) {
+		if errors.Is(err, attest.ErrAltered) {
+			s.notePartnerFault(im.partner, fmt.Errorf("watching %s through %s: %w", se.from, gateway, err))
+		}
+		switch failures++; {
+		case errors.Is(err, errLagging):
+			failures, se.lags = 0, se.lags+1
+		case errors.Is(err, errNoPoint), errors.Is(err, errStalled) && len(gateways) == 1:
 			failures = 3
-		} else if time.Since(start) > 2*heartbeat {
+		case time.Since(start) > 2*heartbeat && !errors.Is(err, errStalled):
 			failures = 1
 		}
+		se.fail(fmt.Errorf("watching %s through %s: %w", se.from, gateway, err), false)
 		host.Sleep(se.ctx, min(time.Duration(failures*failures)*50*time.Millisecond, 2*time.Second))
-		if failures >= 3 && se.ctx.Err() == nil {
-			im.mu.Lock()
-			im.shunned[se.from] = time.Now()
-			im.mu.Unlock()
+		if failures >= 3 && len(s.Routes.Gateways(im.partner)) > 0 {
+			se.fail(nil, true)
+		}
+	}
+}
+
+// fail notes why the session's partitions get no news, if given, and may shun its store.
+func (se *session) fail(why error, shun bool) {
+	im := se.importer
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	for _, p := range se.plan.parts {
+		if sh := &im.shares[p]; se.ctx.Err() == nil && shun {
+			sh.shun()
+		} else if se.ctx.Err() == nil {
+			sh.untold = why
 		}
 	}
 }
 
 func (se *session) watch(from rpc.Endpoint) error {
-	const stall = 6 * heartbeat
-	s := se.importer.store
+	const stall, mostLags = 6 * heartbeat, 6
+	im, s := se.importer, se.importer.store
 	ctx, watchdog := newWatchdog(se.ctx, stall)
 	defer watchdog.stop()
-	stream, err := callWatch.Open(ctx, from, watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay})
+	// A watch that falls behind is opened again: on another link if there is one, and to enclose less.
+	lags := min(se.lags, mostLags)
+	patience := 3 * heartbeat << lags
+	overdue := time.AfterFunc(patience, func() {
+		if len(s.Routes.Gateways(im.partner)) > 1 {
+			watchdog.cancel(errLagging)
+		}
+	})
+	defer overdue.Stop()
+	challenge := attest.NewChallenge()
+	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, mostEnclosed >> (2 * lags), challenge.Bytes()}
+	stream, err := callWatch.Open(ctx, from, req)
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
 	defer stream.Close()
-	in, err := zstd.NewReader(watchdog.watch(stream), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(watchWindow), zstd.WithDecoderLowmem(true))
+	var signer trust.KeyID
+	attested, err := challenge.Open(watchdog.watch(stream), req.attested(s.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
+		signer = key
+		return s.verifyPartner(ctx, from, im.partner, key, purpose, msg, sig)
+	})
+	if err != nil {
+		return errors.Join(err, context.Cause(ctx))
+	}
+	in, err := zstd.NewReader(attested, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(watchWindow), zstd.WithDecoderLowmem(true))
 	if err != nil {
 		return err
 	}
-	inbox, failure := readBulletins(ctx, in)
-	pointAt := time.Now()
+	inbox, failure := readBulletins(ctx, in, patience, overdue)
 	for first := true; ; first = false {
-		b, ok := <-inbox
+		d, ok := <-inbox
 		if !ok {
 			return errors.Join(*failure, context.Cause(ctx))
 		}
 		// Storing has a fixed cost, so a busy store that took them one by one would fall ever further behind.
 		for range len(inbox) {
-			b.absorb(<-inbox)
+			d.absorb(<-inbox)
 		}
-		if first {
-			se.begin()
+		if key, _ := s.Board.State().Key(im.partner, signer); key.Stolen {
+			return fmt.Errorf("%w: it is signed by a stolen key", attest.ErrAltered)
 		}
-		if err := se.receive(from, b, !first); err != nil {
-			s.notePartnerFault(se.importer.partner, err)
+		if err := se.receive(from, d, first); err != nil {
 			return err
-		}
-		if b.At != (point{}) {
-			pointAt = time.Now()
-		} else if time.Since(pointAt) > 2*heartbeat {
-			return errNoPoint
 		}
 	}
 }
 
-// readBulletins reads a little ahead. The error is set before the channel closes.
-func readBulletins(ctx context.Context, in *zstd.Decoder) (<-chan bulletin, *error) {
+// verifyPartner checks a signature by one of a partner's stores, whose key may have been certified during the cut.
+func (s *Store) verifyPartner(ctx context.Context, from rpc.Endpoint, partner string, key trust.KeyID, purpose string, msg, sig []byte) error {
+	if _, known := s.Board.State().Key(partner, key); !known {
+		if err := s.Board.SyncWith(ctx, from); err != nil {
+			return fmt.Errorf("%w: %w", charter.ErrUnknownKey, err)
+		}
+	}
+	if err := s.Board.State().Verify(partner, key, purpose, msg, sig); err != nil {
+		return fmt.Errorf("%w: %w", attest.ErrAltered, err)
+	}
+	return nil
+}
+
+// A delivery is one bulletin or several, ready to be acted on.
+type delivery struct {
+	blocks []block.Block
+	wants  []schedule.Want // for the blocks too, in case they cannot be stored
+	at     point
+	except []record.Partition
+}
+
+// open unpacks a bulletin.
+func (b *bulletin) open() (delivery, error) {
+	// Up to these sizes a span is news: one that was written since the watch began, and any other.
+	const freshBytes, lightBytes = 256 << 10, 64 << 10
+	tied, err := b.Bundle.Untie()
+	d := delivery{blocks: append(b.Blocks, tied...), at: b.At, except: b.Except}
+	for i, span := range b.Offers {
+		w := schedule.Want{Span: span, Bytes: usualBytes(span)}
+		if i < len(b.Sizes) {
+			w.Bytes = int64(b.Sizes[i]) * sizeUnit
+		}
+		w.News = !b.Opening && w.Bytes <= freshBytes || span.Len() < ledger.SmallBlock && w.Bytes <= lightBytes
+		d.wants = append(d.wants, w)
+	}
+	for _, block := range d.blocks {
+		d.wants = append(d.wants, schedule.Want{Span: block.Span, Bytes: int64(len(block.Body)), News: true})
+	}
+	return d, err
+}
+
+// absorb adds the delivery that came next.
+func (d *delivery) absorb(next delivery) {
+	d.blocks, d.wants = append(d.blocks, next.blocks...), append(d.wants, next.wants...)
+	if next.at != (point{}) {
+		d.at, d.except = next.at, next.except
+	}
+}
+
+// readBulletins reads a little ahead, and runs overdue while it waits for the link.
+// It ends when enclosed blocks have put the stream more than patience behind its
+// sender. The error is set before the channel closes.
+func readBulletins(ctx context.Context, in *zstd.Decoder, patience time.Duration, overdue *time.Timer) (<-chan delivery, *error) {
 	const ahead = 8
-	inbox, failure := make(chan bulletin, ahead), new(error)
+	inbox, failure := make(chan delivery, ahead), new(error)
 	go func() {
 		defer close(inbox)
 		defer in.Close()
-		for {
+		var behind, pointless time.Duration
+		for asked, first := time.Now(), true; ; asked, first = time.Now(), false {
 			var b bulletin
 			if *failure = rpc.Receive(in, &b); *failure != nil {
 				return
 			}
-			tied, err := b.Bundle.Untie()
+			overdue.Stop()
+			gap := time.Duration(b.GapMS) * time.Millisecond
+			if !first {
+				behind = max(0, behind+time.Since(asked)-gap)
+			}
+			if pointless += gap; b.At != (point{}) || b.Opening && len(b.Offers) > 0 {
+				pointless = 0
+			}
+			d, err := b.open()
 			if *failure = err; err != nil {
 				return
 			}
-			b.Blocks, b.Bundle = append(b.Blocks, tied...), nil
 			select {
-			case inbox <- b:
+			case inbox <- d:
 			case <-ctx.Done():
 				return
 			}
+			if pointless > 2*heartbeat {
+				*failure = errNoPoint
+				return
+			} else if behind > patience && len(d.blocks) > 0 {
+				*failure = errLagging
+				return
+			}
+			overdue.Reset(patience)
 		}
 	}()
 	return inbox, failure
 }
 
-// absorb adds the bulletin that came next.
-func (b *bulletin) absorb(next bulletin) {
-	b.Blocks, b.Offers = append(b.Blocks, next.Blocks...), append(b.Offers, next.Offers...)
-	if next.At != (point{}) {
-		b.At = next.At
-	}
-}
+// mostWants bounds an importer's queue. A watch that offers more is opened again when half of it has been fetched.
+const mostWants = 1 << 20
 
-// begin forgets the offers of an earlier watch, which the new one repeats.
-func (se *session) begin() {
-	se.importer.backlog.drop(func(w want) bool { return w.from == se.from })
-	se.mu.Lock()
-	defer se.mu.Unlock()
-	se.debts = make([]debt, len(se.plan.parts))
-}
-
-func (se *session) receive(from rpc.Endpoint, b bulletin, news bool) error {
-	const (
-		mostWants = 1 << 20
-		// A network's own records and those that it gets directly are taken from
-		// a third party only if they stay lacking.
-		detour = 15 * time.Second
-	)
+// receive stores and queues what has come. The first delivery of a watch replaces the offers of the last, which it repeats.
+func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 	im, s := se.importer, se.importer.store
-	spans := b.Offers
-	for _, block := range b.Blocks {
-		spans = append(spans, block.Span)
-	}
 	watched := setOf(se.plan.parts)
-	if wants, _ := im.backlog.size(); wants+len(spans) > mostWants {
-		return fmt.Errorf("%s offers more than %d spans at once", se.from, mostWants)
-	}
-	for _, span := range spans {
-		if !span.Valid() || !isShared(span.Log) || !watched[span.Log.Partition] {
-			return fmt.Errorf("%s offers %.120q, which is not what was asked for", se.from, span)
+	for _, w := range d.wants {
+		if !w.Span.Valid() || !isShared(w.Span.Log) || !watched[w.Span.Log.Partition] {
+			err := fmt.Errorf("%s offers %.120q, which is not what was asked for", se.from, w.Span)
+			s.notePartnerFault(im.partner, err)
+			return err
 		}
 	}
-	if len(b.Blocks) > 0 {
+	if len(d.blocks) > 0 {
 		// Whatever fails here stays lacking, and joins the backlog below.
-		_ = s.admit(im.partner, from, b.Blocks, func() {})
+		_ = s.admit(im.partner, from, d.blocks, func() {})
 	}
-	lacking := s.ledger.Lacks(spans...)
-	se.mu.Lock()
-	for _, span := range lacking {
-		switch origin := span.Log.Origin; {
-		case origin == im.partner:
-			i, _ := slices.BinarySearch(se.plan.parts, span.Log.Partition)
-			se.debts[i].lacking = append(se.debts[i].lacking, span)
-			fallthrough
-		case slices.Contains(se.plan.relay, origin):
-			im.backlog.put(want{span: span, from: se.from, after: time.Now(), news: news || span.Len() < ledger.SmallBlock})
-		case s.member(origin):
-			im.backlog.add(se.from, []frontier.Span{span}, detour)
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	if err := se.ctx.Err(); err != nil {
+		return err
+	}
+	if first {
+		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return watched[w.Span.Log.Partition] })
+		for _, p := range se.plan.parts {
+			im.shares[p].debt = debt{}
 		}
+		se.overflowed = false
 	}
-	for i := range se.debts {
-		if d := &se.debts[i]; b.At != (point{}) {
-			d.newest = goal{b.At, d.lacking}
-		}
-	}
-	se.mu.Unlock()
-	se.advance(se.plan.parts)
-	if len(lacking) > 0 {
+	if se.queue(d.wants) {
 		im.wake.Raise()
+	}
+	except := setOf(d.except)
+	for _, p := range se.plan.parts {
+		switch sh := &im.shares[p]; {
+		case d.at == point{}:
+		case except[p]:
+			sh.untold = fmt.Errorf("watching %s: %w", se.from, errNoPoint)
+		default:
+			if sh.told, sh.untold = im.linkTime, nil; !se.overflowed {
+				sh.debt.newest = goal{d.at, sh.debt.lacking}
+			}
+		}
+	}
+	if d.at != (point{}) || len(d.blocks) > 0 {
+		im.advance(se.plan.parts)
+	}
+	if se.overflowed && im.scheduler.Len() < mostWants/2 {
+		return errOverflow
 	}
 	return nil
 }
 
-// member reports whether a network is this one, or bound with it by the treaty.
+// queue adds what is lacking of some offers to the backlog, and reports whether anything was. The caller holds im.mu.
+func (se *session) queue(offers []schedule.Want) (lacking bool) {
+	// A network's own records and those that it gets directly are taken from
+	// a third party only if they stay lacking.
+	const detour = 15 * time.Second
+	im, s, now := se.importer, se.importer.store, time.Now()
+	for _, offer := range offers {
+		for _, span := range s.ledger.Lacks(offer.Span) {
+			if im.scheduler.Len() >= mostWants {
+				se.overflowed = true
+				return true
+			}
+			w := offer.Part(span)
+			w.From, w.After, lacking = se.from, now, true
+			switch origin := span.Log.Origin; {
+			case origin == im.partner:
+				d := &im.shares[span.Log.Partition].debt
+				d.lacking = append(d.lacking, span)
+			case slices.Contains(se.plan.relay, origin):
+			case s.member(origin):
+				w.After, w.News = now.Add(detour), false
+			default:
+				continue
+			}
+			im.scheduler.Put(w)
+		}
+	}
+	return lacking
+}
+
+// member reports whether a network is this one, or is or was bound with it by a treaty.
 func (s *Store) member(network string) bool {
-	return network == s.home || slices.Contains(s.Board.State().Partners(), network)
-}
-
-// advance moves the import point of each partition whose goal is met.
-func (se *session) advance(parts []record.Partition) {
-	s := se.importer.store
-	se.mu.Lock()
-	defer se.mu.Unlock()
-	for _, p := range parts {
-		if i, ok := slices.BinarySearch(se.plan.parts, p); ok && se.debts != nil {
-			s.settle(&se.debts[i], se.importer.partner, p, se.plan.losses[i], true)
-		}
-	}
-}
-
-// settle strikes what is now held from a debt. Its last arguments are those of Store.advance.
-func (s *Store) settle(d *debt, origin string, p record.Partition, losses int, fresh bool) {
-	d.lacking = s.ledger.Lacks(d.lacking...)
-	for _, g := range []*goal{&d.oldest, &d.newest} {
-		if g.needs = s.ledger.Lacks(g.needs...); len(g.needs) == 0 {
-			s.advance(origin, p, losses, g.at, fresh)
-			*g = goal{}
-		}
-	}
-	if d.oldest.at == (point{}) {
-		d.oldest, d.newest = d.newest, goal{}
-	}
-}
-
-func (se *session) owed() (spans []frontier.Span) {
-	se.mu.Lock()
-	defer se.mu.Unlock()
-	for _, d := range se.debts {
-		spans = append(spans, d.lacking...)
-	}
-	return spans
+	return network == s.home || slices.Contains(s.Board.State().Others(), network)
 }

@@ -7,31 +7,21 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/frontier"
-	"entente/internal/ledger"
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
 )
 
 // activity is what this life of the store has been doing.
 type activity struct {
+	rush
 	appended, imported atomic.Int64 // records
 	packTime           atomic.Int64 // nanoseconds, summed over workers
-	bulkAt             atomic.Int64 // when a large block last came or went, in Unix nanoseconds
 	news               atomic.Int64 // rises when the peers should hear of new import points
 	sealCalls          atomic.Int64
 	forkReports        atomic.Int64
 
 	forks sync.Map // frontier.Log -> true
 }
-
-func (a *activity) bulk(records int) {
-	if records >= ledger.SmallBlock {
-		a.bulkAt.Store(time.Now().UnixNano())
-	}
-}
-
-// merging reports whether large blocks are moving, so that work which can wait should.
-func (a *activity) merging() bool { return time.Since(time.Unix(0, a.bulkAt.Load())) < 5*time.Second }
 
 func (a *activity) packing() (done func()) {
 	start := time.Now()

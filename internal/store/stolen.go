@@ -3,7 +3,13 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"entente/internal/block"
 	"entente/internal/frontier"
@@ -14,19 +20,54 @@ func (s *Store) byStolenKey(span frontier.Span, seal *block.Seal) bool {
 	return key.Stolen
 }
 
-// replaceStolenSeal takes a verified block from a link. A stolen key sealed honest
-// blocks too, and only their origin can tell those from the thief's: it must seal
+// askReseals asks the origins, many spans to a call, for new seals on those of some blocks
+// from a link that a stolen key has sealed. One by one, each would take a round trip.
+func (s *Store) askReseals(blocks []block.Block) map[frontier.Span]*block.Seal {
+	byOrigin := map[string][]frontier.Span{}
+	for _, b := range blocks {
+		if b.Seal != nil && !s.isHome(b.Span.Log) && s.byStolenKey(b.Span, b.Seal) {
+			byOrigin[b.Span.Log.Origin] = append(byOrigin[b.Span.Log.Origin], b.Span)
+		}
+	}
+	if len(byOrigin) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+	defer cancel()
+	const atOnce = 4
+	var mu sync.Mutex
+	var g errgroup.Group
+	g.SetLimit(atOnce)
+	seals := map[frontier.Span]*block.Seal{}
+	for _, spans := range byOrigin {
+		for some := range slices.Chunk(spans, mostSeals) {
+			g.Go(func() error {
+				got := s.askSeals(ctx, sealRequest{some, mostHops}, "")
+				mu.Lock()
+				defer mu.Unlock()
+				for i, seal := range got {
+					seals[some[i]] = seal
+				}
+				return nil
+			})
+		}
+	}
+	_ = g.Wait() // a call that fails leaves its spans with no seal
+	return seals
+}
+
+var errUnvouched = errors.New("is sealed by a stolen key, and its origin has not vouched for it")
+
+// replaceStolenSeal takes a verified block from a link, and its origin's new seal if it gave one. A stolen
+// key sealed honest blocks too, and only their origin can tell those from the thief's: it must seal
 // the same records again. Home is never offered what it holds, so it vouches for none.
-func (s *Store) replaceStolenSeal(ctx context.Context, b *block.Block) error {
+func (s *Store) replaceStolenSeal(b *block.Block, seal *block.Seal) error {
 	if !s.byStolenKey(b.Span, b.Seal) {
 		return nil
 	}
-	if !s.isHome(b.Span.Log) {
-		seal := s.askSeals(ctx, sealRequest{[]frontier.Span{b.Span}, mostHops}, "")[0]
-		if seal != nil && seal.Things == b.Seal.Things && bytes.Equal(seal.Root, b.Seal.Root) {
-			b.Seal = seal
-			return nil
-		}
+	if seal == nil || seal.Things != b.Seal.Things || !bytes.Equal(seal.Root, b.Seal.Root) {
+		return fmt.Errorf("%w: %s %w", errBadBlock, b.Span, errUnvouched)
 	}
-	return fmt.Errorf("%w: %s is sealed by a stolen key, and its origin has not vouched for it", errBadBlock, b.Span)
+	b.Seal = seal
+	return nil
 }

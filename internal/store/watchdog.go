@@ -16,6 +16,7 @@ type watchdog struct {
 	limit  time.Duration
 	cancel context.CancelCauseFunc
 	reader io.Reader
+	count  func(bytes int) // is told of each read, if set
 }
 
 func newWatchdog(ctx context.Context, limit time.Duration) (context.Context, *watchdog) {
@@ -31,7 +32,11 @@ func (w *watchdog) watch(r io.Reader) io.Reader {
 func (w *watchdog) Read(p []byte) (int, error) {
 	w.timer.Reset(w.limit)
 	defer w.timer.Stop()
-	return w.reader.Read(p)
+	n, err := w.reader.Read(p)
+	if w.count != nil {
+		w.count(n)
+	}
+	return n, err
 }
 
 func (w *watchdog) stop() {

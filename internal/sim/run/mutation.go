@@ -9,7 +9,7 @@ var mutations = map[string][]patch{
 	// A store answers without first catching up with a majority.
 	"no-catch-up": {{"entente/internal/store/query.go", "if !req.Stale {", "if false {"}},
 	// An import point moves when records are offered, not when they are held.
-	"early-import": {{"entente/internal/store/session.go", "len(g.needs) == 0 {", "true {"}},
+	"early-import": {{"entente/internal/store/debt.go", "len(g.needs) == 0 {", "true {"}},
 	// A device's clock is trusted not to drift.
 	"no-drift": {{"entente/internal/timeline/bracket.go", "(1e6 + DevicePPM)", "1e6"}},
 }
@@ -24,6 +24,6 @@ var miniature = []patch{
 	{"entente/internal/store/backlog.go", "const largestJob = ", "const largestJob = 48 + 0*column.MaxRecords //"},
 	{"entente/internal/store/upkeep.go", "flushEvery = ", "flushEvery = 2 * time.Second //"},
 	{"entente/internal/store/upkeep.go", "scrubEvery = ", "scrubEvery = time.Millisecond //"},
-	{"entente/internal/store/stats.go", "a.bulkAt.Load())) < ", "a.bulkAt.Load())) < 0*"},
+	{"entente/internal/store/rush.go", "rushFades = ", "rushFades = 0 //"},
 	{"entente/internal/store/reseal.go", "Pieces: 32", "Pieces: 3"},
 }

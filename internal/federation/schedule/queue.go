@@ -1,0 +1,177 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+// A Want is a span that some store has offered and this one lacks.
+type Want struct {
+	Span  frontier.Span
+	From  string    // the store that offered it
+	Bytes int64     // about what it takes on a link
+	News  bool      // light, so it goes ahead of its lane's backlog
+	After time.Time // it is not asked for before this
+
+	Refusals int // fetches that its sender spoilt. After one it goes alone, so that it holds up no other.
+	Mishaps  int // fetches that could not be stored
+	moves    int // fetches that were given up for a faster link
+}
+
+// Part returns the want for a part of w's span.
+func (w Want) Part(span frontier.Span) Want {
+	w.Bytes = int64(float64(w.Bytes) * float64(span.Len()) / float64(w.Span.Len()))
+	w.Span = span
+	return w
+}
+
+// A rank is a place in the order of fetching: each lane's news, then its backlog.
+type rank int
+
+const ranks = 2 * (rank(frontier.Private) + 1)
+
+func (w Want) rank() rank {
+	if w.News {
+		return 2 * rank(w.Span.Log.Lane)
+	}
+	return 2*rank(w.Span.Log.Lane) + 1
+}
+
+// A Job is wants of one rank that one store can serve in one call.
+type Job []Want
+
+// Spans returns what the job asks for.
+func (j Job) Spans() []frontier.Span {
+	spans := make([]frontier.Span, len(j))
+	for i, w := range j {
+		spans[i] = w.Span
+	}
+	return spans
+}
+
+// Size is an amount of work. A link minds its bytes, and a store its records.
+type Size struct{ Records, Bytes int64 }
+
+func (s *Size) add(w Want, sign int64) {
+	const most = 1 << 40 // so that no partner's offers overflow a sum
+	s.Records += sign * min(int64(w.Span.Len()), most)
+	s.Bytes += sign * min(w.Bytes, most)
+}
+
+// A Claim keeps two fetches from asking for the same records. It reserves and returns
+// what is lacking of a span, or returns false if some of that is reserved already.
+// An overdue span has waited so long that it may be worth fetching all the same.
+type Claim func(span frontier.Span, overdue bool) ([]frontier.Span, bool)
+
+// A Queue is wants in the order in which to fetch them. Its zero value is empty.
+type Queue struct {
+	lines [ranks]line
+	size  Size
+}
+
+// A line is the wants of one rank.
+type line struct {
+	wants  []Want
+	sorted bool
+}
+
+// Put adds a want.
+func (q *Queue) Put(w Want) {
+	l := &q.lines[w.rank()]
+	l.wants, l.sorted = append(l.wants, w), false
+	q.size.add(w, 1)
+}
+
+// Drop removes wants.
+func (q *Queue) Drop(unwanted func(Want) bool) {
+	for r := range q.lines {
+		q.lines[r].wants = slices.DeleteFunc(q.lines[r].wants, func(w Want) bool {
+			if !unwanted(w) {
+				return false
+			}
+			q.size.add(w, -1)
+			return true
+		})
+	}
+}
+
+// Len returns the number of wants.
+func (q *Queue) Len() (n int) {
+	for _, l := range q.lines {
+		n += len(l.wants)
+	}
+	return n
+}
+
+// Take removes and claims the most pressing job, up to the want that fills either
+// part of the budget. It returns nil if nothing can be asked for now.
+func (q *Queue) Take(now time.Time, budget Size, claim Claim) Job {
+	for r := range ranks {
+		if j := q.take(now, r, budget, claim, func(string) bool { return true }); j != nil {
+			return j
+		}
+	}
+	return nil
+}
+
+// claimPatience is how long a want yields to whoever has claimed it. That one may
+// never deliver: a partner can offer another's log and then dawdle.
+const claimPatience = time.Minute
+
+func (q *Queue) take(now time.Time, r rank, budget Size, claim Claim, reaches func(from string) bool) (j Job) {
+	const mostSpans = 512
+	l := &q.lines[r]
+	l.sort()
+	var passed []Want
+	var size Size
+	seen := 0
+	for ; seen < len(l.wants) && size.Records < budget.Records && size.Bytes < budget.Bytes && len(j) < mostSpans; seen++ {
+		w := l.wants[seen]
+		if w.After.After(now) || j == nil && !reaches(w.From) || j != nil && (w.From != j[0].From || w.Refusals+j[0].Refusals > 0) {
+			passed = append(passed, w)
+			continue
+		}
+		if j != nil && w.Bytes > budget.Bytes {
+			break // it would keep the others waiting
+		}
+		spans, ok := claim(w.Span, now.Sub(w.After) > claimPatience)
+		if !ok {
+			passed = append(passed, w)
+			continue
+		}
+		q.size.add(w, -1)
+		for _, span := range spans {
+			j = append(j, w.Part(span))
+			size.add(j[len(j)-1], 1)
+		}
+	}
+	// Closing the gap from the front costs what was looked at, however long the line is.
+	l.wants = l.wants[seen-len(passed):]
+	copy(l.wants, passed)
+	return j
+}
+
+// sort keeps each partition together, so that its facts are judged once. In a backlog
+// large partitions go first, so that the links finish together. In news small ones do.
+func (l *line) sort() {
+	if l.sorted || len(l.wants) == 0 {
+		return
+	}
+	var sizes [record.Partitions]Size
+	sign := int64(-1)
+	if l.wants[0].News {
+		sign = 1
+	}
+	for _, w := range l.wants {
+		sizes[w.Span.Log.Partition].add(w, sign)
+	}
+	slices.SortStableFunc(l.wants, func(x, y Want) int {
+		p, q := x.Span.Log.Partition, y.Span.Log.Partition
+		return cmp.Or(cmp.Compare(sizes[p].Bytes, sizes[q].Bytes), cmp.Compare(p, q), cmp.Compare(x.Bytes, y.Bytes))
+	})
+	l.sorted = true
+}

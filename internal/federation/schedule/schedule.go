@@ -1,0 +1,367 @@
+// Package schedule decides what an importing store fetches next, and over which link.
+//
+// A link is worth what it has lately been measured to carry. Fast links share the
+// most pressing work. A slow one gets only what can wait for it, and loses even that
+// once a faster one would otherwise idle. A fetch resumes at the byte, so moving one
+// wastes less than racing it would. The number of streams follows the total rate.
+//
+// The package is pure: time and bytes are inputs, and the caller does the fetching.
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// linkMemory is the time over which the rate of a link or a flight is averaged.
+	linkMemory = 4 * time.Second
+	// staleAfter is how long an unused link keeps its rate. It is then tried afresh.
+	staleAfter = 20 * time.Second
+	// hopedRate, in bytes a second, is that of a link while none has been measured.
+	hopedRate = 128 << 10
+	// slowness is how many times slower than the best a link may be, and still count as fast.
+	slowness = 6
+	// streamRate, in bytes a second, earns one more stream. Thinner streams only overflow a link's queue.
+	streamRate = 4 << 10
+
+	// A job is sized to take jobTime, within leastJob and mostJob bytes.
+	jobTime           = 4 * time.Second
+	leastJob, mostJob = 16 << 10, 4 << 20
+
+	// patience is how long a flight is left alone. It doubles each time that its wants are moved.
+	patience = 3 * time.Second
+
+	// Under trickleRate bytes a second, averaged over trickleMemory, a backlog stands still.
+	trickleRate   = 1 << 10
+	trickleMemory = 40 * time.Second
+)
+
+// A Flight is a job that is being fetched over a link.
+type Flight struct {
+	Job  Job
+	Link string
+
+	size     Size
+	began    time.Time
+	received atomic.Int64
+	measured int64 // of received
+	gauge    gauge
+	recalled bool
+}
+
+// Received counts bytes of the flight's answer. It may be called at any time.
+func (f *Flight) Received(bytes int) { f.received.Add(int64(bytes)) }
+
+// Bytes returns how many have been received.
+func (f *Flight) Bytes() int64 { return f.received.Load() }
+
+func (f *Flight) rank() rank { return f.Job[0].rank() }
+
+// telling reports whether the flight says anything of its link's rate. A short one takes a round trip on any link.
+func (f *Flight) telling(now time.Time) bool {
+	return f.size.Bytes >= leastJob && f.Bytes() > 0 || now.Sub(f.began) > linkMemory/2
+}
+
+// A link is what is known of one way to the partner.
+type link struct {
+	name  string
+	gauge gauge
+	used  time.Time
+	rests map[string]rest // by the partner's store, which may reach only some of its gateways
+}
+
+// A rest keeps work off a path that has just failed.
+type rest struct {
+	until    time.Time
+	failures int // in a row, with no byte between
+}
+
+// Limits are what the caller allows one Step.
+type Limits struct {
+	Links   []string // those that are up, in order of preference
+	Streams int      // at most, on fast links
+	Records int64    // at most in one job, unless a single want has more
+}
+
+// A Scheduler is a Queue and the links that drain it. Its zero value is ready. It is not safe for concurrent use.
+type Scheduler struct {
+	Queue
+	links    []*link
+	flights  []*Flight // oldest first
+	measured time.Time
+	overall  gauge
+}
+
+// Step returns the flights to start, and those to break off. Call it whenever there
+// are new wants or a flight has landed, and a few times a second.
+func (s *Scheduler) Step(now time.Time, limits Limits, claim Claim) (start, recall []*Flight) {
+	s.measure(now)
+	s.relink(now, limits.Links)
+	if len(s.links) == 0 {
+		return nil, nil
+	}
+	fast, slow := s.classes()
+	streams := s.streams(limits.Streams)
+	for r := range ranks {
+		for s.room(fast, streams, r) {
+			f := s.launch(now, s.byLoad(fast), r, limits, claim)
+			if f == nil {
+				break
+			}
+			start = append(start, f)
+		}
+	}
+	if spare := s.spare(slow, fast); len(spare) > 0 && len(s.on(s.links...)) < s.streams(limits.Streams+len(slow)) {
+		if f := s.launch(now, spare, s.lastRank(), limits, claim); f != nil {
+			start = append(start, f)
+		}
+	}
+	return start, append(s.move(now, fast, streams), s.shed(now, fast, streams)...)
+}
+
+// Land ends a flight, whole or not. If its path failed, that path rests. The
+// caller puts back whatever is still lacking of the flight's Job.
+func (s *Scheduler) Land(now time.Time, f *Flight, pathFailed bool) {
+	const firstRest, mostDoublings = 50 * time.Millisecond, 7
+	s.measure(now)
+	s.flights = slices.DeleteFunc(s.flights, func(other *Flight) bool { return other == f })
+	l, from := s.link(f.Link), f.Job[0].From
+	if l == nil || f.recalled {
+		return
+	}
+	if f.Bytes() > 0 || !pathFailed {
+		delete(l.rests, from)
+	}
+	// Flights that fail together are one failure.
+	if last := l.rests[from]; pathFailed && !last.until.After(now) {
+		l.rests[from] = rest{now.Add(firstRest << min(last.failures, mostDoublings)), last.failures + 1}
+	}
+}
+
+// Drop removes wants from the queue, and returns the flights to break off because they have any.
+func (s *Scheduler) Drop(unwanted func(Want) bool) (recall []*Flight) {
+	s.Queue.Drop(unwanted)
+	for _, f := range s.flights {
+		if !f.recalled && slices.ContainsFunc(f.Job, unwanted) {
+			f.recalled, recall = true, append(recall, f)
+		}
+	}
+	return recall
+}
+
+// Fast returns those of some links that are not known to be slow, or else all of them.
+func (s *Scheduler) Fast(links []string) []string {
+	_, slow := s.classes()
+	fast := slices.DeleteFunc(slices.Clone(links), func(name string) bool { return slices.Contains(slow, s.link(name)) })
+	if len(fast) == 0 {
+		return links
+	}
+	return fast
+}
+
+// Trickle returns the rate in bytes a second, if work has long been in flight and hardly moving.
+func (s *Scheduler) Trickle() (rate float64, trickles bool) {
+	return s.overall.rate(), len(s.flights) > 0 && s.overall.seconds >= trickleMemory.Seconds()/2 && s.overall.rate() < trickleRate
+}
+
+func (s *Scheduler) measure(now time.Time) {
+	// A caller that was itself paused has learnt nothing of its links.
+	took := min(now.Sub(s.measured), time.Second)
+	s.measured = now
+	var total int64
+	busy := false
+	for _, l := range s.links {
+		var bytes int64
+		telling := false
+		for _, f := range s.on(l) {
+			fresh := f.Bytes() - f.measured
+			bytes, telling, f.measured = bytes+fresh, telling || f.telling(now), f.measured+fresh
+			f.gauge.add(fresh, took, linkMemory)
+		}
+		if telling {
+			l.gauge.add(bytes, took, linkMemory)
+			l.used, total, busy = now, total+bytes, true
+		}
+	}
+	if busy {
+		s.overall.add(total, took, trickleMemory)
+	} else if len(s.flights) == 0 && s.Len() == 0 {
+		s.overall = gauge{}
+	}
+}
+
+// relink forgets the links that are down, and the rates that are stale.
+func (s *Scheduler) relink(now time.Time, names []string) {
+	links := make([]*link, len(names))
+	for i, name := range names {
+		if links[i] = s.link(name); links[i] == nil {
+			links[i] = &link{name: name, rests: map[string]rest{}}
+		} else if now.Sub(links[i].used) > staleAfter {
+			links[i].gauge = gauge{}
+		}
+	}
+	s.links = links
+}
+
+func (s *Scheduler) link(name string) *link {
+	if i := slices.IndexFunc(s.links, func(l *link) bool { return l.name == name }); i >= 0 {
+		return s.links[i]
+	}
+	return nil
+}
+
+// on returns the flights on some links, oldest first, but for those being broken off.
+func (s *Scheduler) on(links ...*link) (flights []*Flight) {
+	for _, f := range s.flights {
+		if !f.recalled && slices.ContainsFunc(links, func(l *link) bool { return l.name == f.Link }) {
+			flights = append(flights, f)
+		}
+	}
+	return flights
+}
+
+func (l *link) known() bool { return l.gauge.knows(linkMemory) }
+
+// best returns the highest rate that has been measured, or 0.
+func (s *Scheduler) best() (rate float64) {
+	for _, l := range s.links {
+		if l.known() {
+			rate = max(rate, l.gauge.rate())
+		}
+	}
+	return rate
+}
+
+// rate returns a link's bytes a second. An untried one gets the benefit of the doubt.
+func (s *Scheduler) rate(l *link) float64 {
+	if l.known() {
+		return l.gauge.rate()
+	}
+	return max(s.best(), hopedRate)
+}
+
+// classes divides the links. Shares of a busy link are noisy, so those of a like rate are treated alike.
+func (s *Scheduler) classes() (fast, slow []*link) {
+	for _, l := range s.links {
+		if s.rate(l)*slowness >= s.best() {
+			fast = append(fast, l)
+		} else {
+			slow = append(slow, l)
+		}
+	}
+	return fast, slow
+}
+
+// streams returns how many the measured rate earns, with one more to try a link that has none.
+func (s *Scheduler) streams(most int) int {
+	if s.best() == 0 {
+		return most
+	}
+	var total float64
+	untried := 0
+	for _, l := range s.links {
+		if l.known() {
+			total += l.gauge.rate()
+		} else {
+			untried = 1
+		}
+	}
+	return min(most, 1+int(total/streamRate)+untried)
+}
+
+// room reports whether a job of a rank may start. One that outranks every flight never waits for them.
+func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
+	flights := s.on(fast...)
+	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank() <= r }))
+}
+
+func (s *Scheduler) byLoad(links []*link) []*link {
+	return slices.SortedStableFunc(slices.Values(links), func(a, b *link) int { return cmp.Compare(len(s.on(a)), len(s.on(b))) })
+}
+
+// spare returns the idle slow links that are worth a job: those that would finish
+// one before the fast links had emptied the queue, and any to a store that no fast link reaches.
+func (s *Scheduler) spare(slow, fast []*link) []*link {
+	cutOff := !slices.ContainsFunc(fast, func(l *link) bool { return len(l.rests) == 0 })
+	return slices.DeleteFunc(slices.Clone(slow), func(l *link) bool {
+		return len(s.on(l)) > 0 || !cutOff && leastJob/l.gauge.rate() > float64(s.size.Bytes)/s.best()
+	})
+}
+
+// lastRank returns the least pressing rank that has any wants.
+func (s *Scheduler) lastRank() rank {
+	r := ranks - 1
+	for r > 0 && len(s.lines[r].wants) == 0 {
+		r--
+	}
+	return r
+}
+
+// launch starts a job of a rank on the first of some links that can take one.
+func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, claim Claim) *Flight {
+	for _, l := range links {
+		each := s.rate(l) / max(1, float64(limits.Streams)/float64(len(s.links)))
+		budget := Size{
+			// Jobs shrink toward the end, so that the streams finish together.
+			Records: min(max(s.size.Records/int64(2*limits.Streams), limits.Records/8, 1), limits.Records),
+			Bytes:   min(max(int64(each*jobTime.Seconds()), leastJob), mostJob),
+		}
+		if j := s.take(now, r, budget, claim, func(from string) bool { return !l.rests[from].until.After(now) }); j != nil {
+			f := &Flight{Job: j, Link: l.name, began: now}
+			for _, w := range j {
+				f.size.add(w, 1)
+			}
+			s.flights = append(s.flights, f)
+			return f
+		}
+	}
+	return nil
+}
+
+// move recalls the flights that another link would finish far sooner, if that link
+// has a stream free or is carrying work that is less pressing.
+func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Flight) {
+	const mostDoublings = 8
+	free := streams - len(s.on(fast...))
+	for _, f := range s.on(s.links...) {
+		from, left := f.Job[0].From, float64(max(f.size.Bytes-f.Bytes(), leastJob))
+		wait := patience << min(f.Job[0].moves, mostDoublings)
+		// A stream on a fast link is free as soon as this flight leaves it.
+		holds := slices.Contains(fast, s.link(f.Link)) && free >= 0 && s.Len() == 0
+		better := func(l *link) bool {
+			others := s.on(l)
+			return l.name != f.Link && l.rests[from].failures == 0 &&
+				(free > 0 || holds || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
+				left/f.gauge.rate() > wait.Seconds()+slowness*left*float64(len(others)+1)/s.rate(l)
+		}
+		if now.Sub(f.began) < wait || !slices.ContainsFunc(fast, better) {
+			continue
+		}
+		for i := range f.Job {
+			f.Job[i].moves++
+		}
+		l := s.link(f.Link)
+		l.rests[from] = rest{now.Add(patience), l.rests[from].failures}
+		f.recalled, recall = true, append(recall, f)
+	}
+	return recall
+}
+
+// shed recalls the streams beyond what the links have turned out to carry, from the least pressing and least advanced.
+func (s *Scheduler) shed(now time.Time, fast []*link, streams int) []*Flight {
+	flights := s.on(fast...)
+	// A few too many end soon enough by themselves.
+	if len(flights) <= 2*streams || now.Sub(flights[0].began) < patience {
+		return nil
+	}
+	slices.SortStableFunc(flights, func(a, b *Flight) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(b.measured, a.measured))
+	})
+	for _, f := range flights[streams:] {
+		f.recalled = true
+	}
+	return flights[streams:]
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/block"
+	"entente/internal/federation/schedule"
+	"entente/internal/frontier"
+	"entente/internal/rpc"
+)
+
+// streamsPerLink is enough to hide round trips and ride out loss, yet leaves
+// new reports a fair share of the link. The stores of a network divide it.
+const streamsPerLink = 6
+
+// dispatch does what the scheduler says.
+func (im *importer) dispatch(ctx context.Context) {
+	for {
+		wake := im.wake.Wait()
+		im.step(ctx)
+		if !pause(ctx, time.Hour, wake) {
+			return
+		}
+	}
+}
+
+func (im *importer) step(ctx context.Context) {
+	s := im.store
+	gateways, l := s.Routes.Gateways(im.partner), s.layout()
+	streams := max(2, streamsPerLink*len(gateways)/max(1, len(l.now.Stores)))
+	first := s.index(l) * streams % max(1, len(gateways))
+	limits := schedule.Limits{Links: slices.Concat(gateways[first:], gateways[:first]), Streams: streams, Records: largestJob}
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	start, recall := im.scheduler.Step(time.Now(), limits, im.claim)
+	for _, f := range start {
+		ctx, stop := context.WithCancel(ctx)
+		im.flights[f] = stop
+		im.tasks.Go(func() { im.fly(ctx, f) })
+	}
+	im.recall(recall)
+}
+
+// claim is a schedule.Claim. The caller holds im.mu.
+func (im *importer) claim(span frontier.Span, overdue bool) ([]frontier.Span, bool) {
+	s := im.store
+	spans, ok := s.claims.claim(span, s.ledger)
+	if ok || !overdue {
+		return spans, ok
+	}
+	for f := range im.flights {
+		if slices.ContainsFunc(f.Job, func(w schedule.Want) bool { return overlap(w.Span, span) }) {
+			return nil, false
+		}
+	}
+	return s.ledger.Lacks(span), true
+}
+
+func (im *importer) recall(flights []*schedule.Flight) {
+	for _, f := range flights {
+		im.flights[f]()
+	}
+}
+
+// fly fetches a job. Its blocks are checked and stored while the link moves on.
+func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
+	s, spans := im.store, f.Job.Spans()
+	from := s.Routes.Endpoint(f.Link, im.partner, f.Job[0].From)
+	call := callFetch
+	if spans[0].Log.Lane == frontier.Urgent {
+		call = callFetchUrgent
+	}
+	var storing sync.WaitGroup
+	var mu sync.Mutex
+	var unstored error
+	err := s.fetchBy(ctx, call, from, spans, f.Received, func(blocks []block.Block) error {
+		const overhead = 256 << 10
+		size := int64(overhead)
+		for _, b := range blocks {
+			size = min(size+int64(len(b.Body)), importRoom)
+		}
+		if err := im.room.Acquire(s.ctx, size); err != nil {
+			return err
+		}
+		storing.Go(func() {
+			err := s.admit(im.partner, from, blocks, func() { im.room.Release(size) })
+			mu.Lock()
+			defer mu.Unlock()
+			unstored = errors.Join(unstored, err)
+		})
+		return nil
+	})
+	recalled := ctx.Err() != nil
+	if err != nil && !recalled {
+		s.Log.Debug("fetch", "partner", im.partner, "gateway", f.Link, "error", err)
+	}
+	im.mu.Lock()
+	im.scheduler.Land(time.Now(), f, err != nil && !errors.Is(err, rpc.ErrRefused))
+	im.mu.Unlock()
+	im.wake.Raise()
+
+	storing.Wait()
+	s.claims.release(spans)
+	im.mu.Lock()
+	im.putBack(f, err, unstored, recalled)
+	im.flights[f]()
+	delete(im.flights, f)
+	im.advance(partitionsOf(spans))
+	idle := len(im.flights) == 0
+	im.mu.Unlock()
+	if idle {
+		s.spreadNews()
+	}
+	im.wake.Raise()
+}
+
+var errWithheld = errors.New("it did not send all that it offered")
+
+// putBack queues what a flight has left lacking. What the partner spoilt, or this network could
+// not store, waits longer each time; what a broken link lost does not. The caller holds im.mu.
+func (im *importer) putBack(f *schedule.Flight, unfetched, unstored error, recalled bool) {
+	const mostRefusals, mostMishaps = 10, 5 // after which the wait stops doubling
+	s, bad := im.store, errors.Is(unstored, errBadBlock)
+	why := errors.Join(unstored, unfetched)
+	if why == nil {
+		why = errWithheld
+	}
+	for _, whole := range f.Job {
+		for _, span := range s.ledger.Lacks(whole.Span) {
+			w := whole.Part(span)
+			switch w.After = time.Now(); {
+			case bad || errors.Is(why, errWithheld) || errors.Is(unfetched, rpc.ErrRefused):
+				if w.Refusals++; bad && s.forked(span.Log) {
+					w.Refusals = mostRefusals // a signature does not get better
+				}
+				w.After = w.After.Add(250 * time.Millisecond << min(w.Refusals, mostRefusals))
+			case unstored != nil:
+				w.After = w.After.Add(time.Second << min(w.Mishaps, mostMishaps))
+				w.Mishaps++
+			}
+			if !im.wants(w) {
+				continue
+			}
+			im.scheduler.Put(w)
+			// A fetch that was only interrupted resumes where it was.
+			if w.After.After(time.Now()) || !recalled && f.Bytes() == 0 {
+				im.setBack(span, fmt.Errorf("fetching from %s through %s: %w", w.From, f.Link, why))
+			}
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"entente/internal/ledger"
+)
+
+const (
+	// rushFades is how long after a large block has come or gone the store still counts as merging.
+	rushFades = 5 * time.Second
+	// longestRush is the most that other work waits. A merge that takes longer waits for its
+	// link and not for a processor, and a partner could otherwise fetch one block for ever.
+	longestRush = 10 * time.Minute
+	// rushEnds is the calm after which large blocks begin a new rush.
+	rushEnds = time.Minute
+)
+
+// A rush is a spell of large blocks. Its times are compared by the monotonic clock.
+type rush struct {
+	mu          sync.Mutex
+	began, last time.Time
+}
+
+// bulk notes a block that has come or gone.
+func (r *rush) bulk(records int) {
+	if records < ledger.SmallBlock {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if now.Sub(r.last) > rushEnds {
+		r.began = now
+	}
+	r.last = now
+}
+
+// merging reports whether large blocks are moving, so that work which can wait should.
+func (r *rush) merging() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.last) < rushFades && time.Since(r.began) < longestRush
+}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"entente/internal/frontier"
+	"entente/internal/platform/alarm"
+	"entente/internal/rpc"
+)
+
+var (
+	alarmImportStalled     = alarm.Declare("import_stalled", alarm.Page)
+	alarmGatewaysUnreached = alarm.Declare("gateways_unreached", alarm.Ticket)
+	alarmOtherRelease      = alarm.Declare("other_release", alarm.Page)
+)
+
+func (s *Store) noteOtherRelease(caller rpc.Peer) {
+	s.Alarms.Note(alarmOtherRelease, "node "+caller.Node, "%s has refused %s: %v.", s.name, caller.Node, rpc.ErrVersion)
+}
+
+// These are spans of link time: time during which some gateway had a link to the partner.
+const (
+	// shunAfter is how long a partition stands still before another of the partner's stores
+	// is tried for it. The wait doubles with each that does no better.
+	shunAfter = 15 * time.Second
+	// stallAfter is how long it stands still before the operator is told.
+	stallAfter = 30 * time.Second
+	// asideFor is how long a store that gets nothing across leaves its imports to its peers.
+	asideFor = time.Minute
+)
+
+// health is how an importer is getting on.
+type health struct {
+	linked   bool
+	flipped  time.Time // when linked last changed
+	examined time.Time
+	linkTime time.Duration
+	aside    time.Duration // the link time until which peers should import in this store's place
+	whyAside string
+	stall    string // where and why the backlog stands still, or empty
+}
+
+// progress is how one partition is getting on. Its times are link times.
+type progress struct {
+	told   time.Duration // when the partner last gave an import point
+	untold error         // why it has given none since
+
+	stuck   frontier.Span // has failed to come, and is still lacking
+	stuckAt time.Duration
+	why     error // nil if nothing is stuck
+
+	shunned map[string]time.Time // when each of the partner's stores last let the partition down
+	shunAt  time.Duration
+	shuns   int
+}
+
+// choose returns the replica at the partner that has gone longest without fault, and of those the nearest.
+func (pr *progress) choose(replicas []string, distance map[string]int) string {
+	return slices.MinFunc(replicas, func(a, b string) int { return cmp.Or(pr.shunned[a].Compare(pr.shunned[b]), distance[a]-distance[b]) })
+}
+
+func (sh *share) shun() {
+	if sh.shunned == nil {
+		sh.shunned = map[string]time.Time{}
+	}
+	sh.shunned[sh.from] = time.Now()
+}
+
+// setBack notes that a span has failed to come. The caller holds im.mu.
+func (im *importer) setBack(span frontier.Span, why error) {
+	sh := &im.shares[span.Log.Partition]
+	if sh.why == nil {
+		sh.stuck, sh.stuckAt = span, im.linkTime
+	}
+	sh.why = why
+}
+
+var (
+	errUntold     = errors.New("the partner has sent no import point")
+	errUnstorable = errors.New("too few of this network's replicas are up and can write")
+)
+
+// standstill returns for how long a partition has made no progress, and why.
+func (im *importer) standstill(sh *share) (time.Duration, error) {
+	if sh.why != nil && !im.lacksStill(sh) {
+		sh.why = nil
+	}
+	switch {
+	case sh.from == "":
+		return im.linkTime - sh.told, errUnstorable
+	case sh.why != nil && sh.stuckAt < sh.told:
+		return im.linkTime - sh.stuckAt, sh.why
+	}
+	return im.linkTime - sh.told, cmp.Or(sh.untold, errUntold)
+}
+
+// lacksStill reports whether a stuck span is neither held nor on its way.
+func (im *importer) lacksStill(sh *share) bool {
+	for f := range im.flights {
+		if f.Job[0].Refusals+f.Job[0].Mishaps == 0 && f.Bytes() > 0 && slices.ContainsFunc(f.Job.Spans(), func(span frontier.Span) bool { return overlap(span, sh.stuck) }) {
+			return false
+		}
+	}
+	return len(im.store.ledger.Lacks(sh.stuck)) > 0
+}
+
+// examine finds what stands still, and moves it to other stores at either end. The caller holds im.mu.
+func (im *importer) examine() {
+	const mostShuns = 6 // after which the wait stops doubling
+	s, now := im.store, time.Now()
+	if im.linked {
+		// A store that was itself paused has not been trying.
+		im.linkTime += min(now.Sub(im.examined), time.Second)
+	}
+	if linked := len(s.Routes.Gateways(im.partner)) > 0; linked != im.linked || im.flipped.IsZero() {
+		im.linked, im.flipped = linked, now
+	}
+	im.examined = now
+	rate, trickles := im.scheduler.Trickle()
+	var worst error
+	var watched, untold, stalled int
+	for p := range im.shares {
+		sh := &im.shares[p]
+		if !sh.led {
+			continue
+		}
+		still, why := im.standstill(sh)
+		if trickles && len(sh.debt.lacking) > 0 && still < stallAfter {
+			still, why = stallAfter, fmt.Errorf("only %.0f bytes a second come from %s", rate, sh.from)
+		}
+		if still >= stallAfter {
+			stalled, worst = stalled+1, cmp.Or(worst, why)
+		}
+		if sh.from == "" {
+			continue
+		}
+		if watched++; im.linkTime-sh.told >= stallAfter {
+			untold++
+		}
+		wait := shunAfter << min(sh.shuns, mostShuns)
+		if still >= shunAfter && im.linkTime-sh.shunAt >= wait {
+			sh.shun()
+			sh.shunAt, sh.shuns = im.linkTime, sh.shuns+1
+		} else if still < shunAfter && im.linkTime-sh.shunAt >= 2*wait {
+			sh.shuns = 0
+		}
+	}
+	im.stall = ""
+	if stalled > 0 {
+		im.stall = fmt.Sprintf("%s gets no further with %d partitions of %s: %.300q", s.name, stalled, im.partner, worst)
+	}
+	if stalled > 0 && (trickles || untold == watched && watched > 0) {
+		im.aside, im.whyAside = im.linkTime+asideFor, im.stall
+	}
+	if im.stall == "" && im.linkTime < im.aside {
+		im.stall = im.whyAside + "; it has left them to its peers for now"
+	}
+}
+
+// watchImports raises an alarm for as long as a backlog stands still.
+func (s *Store) watchImports() {
+	watch := func(kind alarm.Kind, message func(*importer) string) {
+		s.Alarms.Watch(kind, func() map[string]string {
+			raised := map[string]string{}
+			s.importers.Range(func(partner, im any) bool {
+				if text := message(im.(*importer)); text != "" {
+					raised["partner "+partner.(string)] = text
+				}
+				return true
+			})
+			return raised
+		})
+	}
+	watch(alarmImportStalled, func(im *importer) string {
+		if stall := im.report().Stall; stall != "" {
+			return stall + ". Run `entente link test`, and check the stores that this names."
+		}
+		return ""
+	})
+	watch(alarmGatewaysUnreached, func(im *importer) string {
+		if peer := im.linkedPeer(); peer != "" {
+			return fmt.Sprintf("%s reaches no gateway that has a link to %s, though %s does. Its peers import in its place. Check its route to the gateways.", s.name, im.partner, peer)
+		}
+		return ""
+	})
+}
