@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -20,11 +21,14 @@ type Webhook struct {
 	URL          string `json:"url" doc:"https, or http to a loopback address."`
 	Secret       string `json:"secret" doc:"whsec_ and then 24 to 64 random bytes in base64. It signs messages, and is never shown again."`
 	EverySeconds int    `json:"every_seconds,omitempty" doc:"The least time between messages. The default is 30."`
+	HomeOnly     bool   `json:"home_only,omitempty" doc:"Name cases that rest on home-only reports too. The receiver must then be inside this network."`
+	Nonce        string `json:"nonce,omitempty" doc:"Any fresh text. A call that is repeated with it, however late, takes effect once."`
 }
 
 // A WebhookName names a webhook to remove.
 type WebhookName struct {
-	Name string `json:"name"`
+	Name  string `json:"name"`
+	Nonce string `json:"nonce,omitempty" doc:"As in a webhook."`
 }
 
 // A WebhookState is a webhook without its secret, and how sending is going.
@@ -32,6 +36,7 @@ type WebhookState struct {
 	Name         string          `json:"name"`
 	URL          string          `json:"url"`
 	EverySeconds int             `json:"every_seconds"`
+	HomeOnly     bool            `json:"home_only,omitempty"`
 	Senders      []WebhookSender `json:"senders" doc:"The stores that may send. The first in good health does."`
 }
 
@@ -57,13 +62,14 @@ func NewSecret() string {
 
 // SetWebhook adds a webhook, in place of any with its name.
 func (c *Client) SetWebhook(ctx context.Context, w Webhook) error {
+	w.Nonce = cmp.Or(w.Nonce, rand.Text())
 	_, err := post[WebhookName](ctx, c, "/v1/webhooks", w)
 	return err
 }
 
 // RemoveWebhook ends the webhook with this name, if there is one.
 func (c *Client) RemoveWebhook(ctx context.Context, name string) error {
-	_, err := post[WebhookName](ctx, c, "/v1/webhooks/remove", WebhookName{name})
+	_, err := post[WebhookName](ctx, c, "/v1/webhooks/remove", WebhookName{name, rand.Text()})
 	return err
 }
 

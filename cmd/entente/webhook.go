@@ -27,6 +27,7 @@ type webhookAddCmd struct {
 	Receiver string        `arg:"" help:"The URL to POST to: https, or http to a loopback address."`
 	Every    time.Duration `help:"The least time between messages." default:"30s"`
 	Secret   string        `help:"The secret that signs messages. The default is a fresh one." env:"ENTENTE_WEBHOOK_SECRET"`
+	HomeOnly bool          `help:"Name cases that rest on home-only reports too. The receiver must then be inside your network."`
 	remote
 }
 
@@ -44,7 +45,7 @@ func (c *webhookAddCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hook := client.Webhook{Name: c.Name, URL: c.Receiver, Secret: cmp.Or(c.Secret, client.NewSecret()), EverySeconds: int(c.Every / time.Second)}
+	hook := client.Webhook{Name: c.Name, URL: c.Receiver, Secret: cmp.Or(c.Secret, client.NewSecret()), EverySeconds: int(c.Every / time.Second), HomeOnly: c.HomeOnly}
 	if err := operator.SetWebhook(ctx, hook); err != nil {
 		return err
 	}
@@ -66,7 +67,7 @@ func (c *webhookListCmd) Run(ctx context.Context) error {
 		return terminal.JSON(os.Stdout, all)
 	}
 	t := terminal.NewTable(os.Stdout)
-	t.Row("NAME", "URL", "EVERY", "SENT", "TROUBLE")
+	t.Row("NAME", "URL", "EVERY", "HOME-ONLY", "SENT", "TROUBLE")
 	for _, h := range all.Webhooks {
 		sent, trouble := uint64(0), ""
 		for _, s := range h.Senders {
@@ -74,7 +75,7 @@ func (c *webhookListCmd) Run(ctx context.Context) error {
 				trouble += s.Store + ": " + s.Error + ". "
 			}
 		}
-		t.Row(h.Name, h.URL, time.Duration(h.EverySeconds)*time.Second, sent, cmp.Or(trouble, "none"))
+		t.Row(h.Name, h.URL, time.Duration(h.EverySeconds)*time.Second, map[bool]string{true: "named", false: "counted"}[h.HomeOnly], sent, cmp.Or(trouble, "none"))
 	}
 	return t.Flush()
 }
@@ -98,8 +99,12 @@ func (c *webhookRemoveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Even if it is not listed: an add that seemed to fail may yet take effect.
+	if err := operator.RemoveWebhook(ctx, c.Name); err != nil {
+		return err
+	}
 	if !slices.ContainsFunc(all.Webhooks, func(h client.WebhookState) bool { return h.Name == c.Name }) {
 		return fmt.Errorf("there is no webhook %q; 'entente webhook list' shows those there are", c.Name)
 	}
-	return operator.RemoveWebhook(ctx, c.Name)
+	return nil
 }

@@ -18,6 +18,6 @@ func (s *Server) routeWebhooks() {
 		})
 	route(s, "POST /v1/webhooks/remove", Operators, "Remove a webhook",
 		func(ctx context.Context, in *body[client.WebhookName]) (client.WebhookName, error) {
-			return in.Body, s.Webhooks.Remove(ctx, in.Body.Name)
+			return in.Body, s.Webhooks.Remove(ctx, in.Body)
 		})
 }

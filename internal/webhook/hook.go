@@ -13,18 +13,13 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
-	"slices"
 	"strings"
 
 	"entente/client"
 	"entente/internal/host"
 	"entente/internal/record"
-	"entente/internal/rpc"
 	"entente/internal/store"
-	"entente/internal/trust"
-	"entente/internal/wire"
 )
 
 // Limits on hooks.
@@ -34,22 +29,19 @@ const (
 	maxEvery     = 24 * 60 * 60
 )
 
-const (
-	hooksThing = store.PrivatePrefix + "webhooks"
-	// The attributes of private things carry the version of their values.
-	hookAttribute = "hook 1"
-)
-
 // A hook is a client.Webhook as it is stored. One with no URL has been removed.
 type hook client.Webhook
 
 // id tells hooks apart. A new secret or interval keeps what the receiver was told.
-func (h hook) id() string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(h.Name+"\n"+h.URL))) }
+func (h hook) id() string {
+	text := h.Name + "\n" + h.URL
+	if h.HomeOnly { // it has yet to be told the names that were withheld
+		text += "\nhome-only"
+	}
+	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text)))
+}
 
 func (h hook) check() error {
-	if err := trust.CheckName(h.Name); err != nil {
-		return fmt.Errorf("name: %w", err)
-	}
 	u, err := url.Parse(h.URL)
 	if err != nil || len(h.URL) > 2048 || u.Hostname() == "" ||
 		u.Scheme != "https" && (u.Scheme != "http" || !host.IsLoopback(u.Hostname())) {
@@ -65,35 +57,6 @@ func (h hook) check() error {
 	return nil
 }
 
-// A catalogue is the hooks in force, by name.
-type catalogue struct {
-	Hooks map[string]hook
-	Next  uint64 // the number of the next change
-}
-
-func (c catalogue) sorted() []hook {
-	return slices.SortedFunc(maps.Values(c.Hooks), func(a, b hook) int { return strings.Compare(a.Name, b.Name) })
-}
-
-// hooksQuery replays the changes, which History gives in order of number.
-var hooksQuery = store.Query[struct{}, catalogue]{
-	Name: "webhook/hooks",
-	Run: func(_ context.Context, shards []store.Shard, _ struct{}) (catalogue, error) {
-		changes, err := shards[0].History(hooksThing)
-		c := catalogue{Hooks: map[string]hook{}}
-		for _, r := range changes {
-			var h hook
-			if r.Attribute != hookAttribute || wire.Unmarshal([]byte(r.Value.Text), &h) != nil {
-				return c, fmt.Errorf("a webhook is stored as %.20q, and this program reads %q", r.Attribute, hookAttribute)
-			}
-			if c.Hooks[h.Name], c.Next = h, r.Seq+1; h.URL == "" {
-				delete(c.Hooks, h.Name)
-			}
-		}
-		return c, err
-	},
-}
-
 // askAbout runs a query where a private thing is.
 func askAbout[Req, Resp any](ctx context.Context, s *store.Store, q store.Query[Req, Resp], thing string, req Req) (resp Resp, err error) {
 	parts, _, err := q.Ask(ctx, s, []record.Partition{record.PartitionOf(thing)}, false, req)
@@ -101,10 +64,6 @@ func askAbout[Req, Resp any](ctx context.Context, s *store.Store, q store.Query[
 		return resp, err
 	}
 	return parts[0], nil
-}
-
-func (s *Service) hooks(ctx context.Context) (catalogue, error) {
-	return askAbout(ctx, s.store, hooksQuery, hooksThing, struct{}{})
 }
 
 // save stores values of a private thing's attribute, all under one number.
@@ -117,32 +76,4 @@ func (s *Service) save(ctx context.Context, thing, attribute string, number uint
 		}
 	}
 	return cmp.Or(s.store.Save(ctx, records)...)
-}
-
-// Set adds a hook, in place of any with its name.
-func (s *Service) Set(ctx context.Context, w client.Webhook) error {
-	h := hook(w)
-	h.EverySeconds = cmp.Or(h.EverySeconds, DefaultEvery)
-	if err := h.check(); err != nil {
-		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
-	}
-	return s.change(ctx, h)
-}
-
-// Remove ends the hook with this name, if there is one.
-func (s *Service) Remove(ctx context.Context, name string) error {
-	return s.change(ctx, hook{Name: name})
-}
-
-func (s *Service) change(ctx context.Context, h hook) error {
-	c, err := s.hooks(ctx)
-	if err != nil {
-		return err
-	}
-	if _, held := c.Hooks[h.Name]; !held && h.URL == "" {
-		return nil
-	} else if !held && len(c.Hooks) >= MaxHooks {
-		return fmt.Errorf("%w: name: a network may have %d webhooks; remove one first", rpc.ErrRefused, MaxHooks)
-	}
-	return s.save(ctx, hooksThing, hookAttribute, c.Next, wire.MustMarshal(h))
 }

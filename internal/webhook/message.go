@@ -17,6 +17,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"entente/internal/answer"
+	"entente/internal/query"
 	"entente/internal/record"
 )
 
@@ -31,30 +32,43 @@ type message struct {
 	number    uint64
 	id        string // the same from any store that has the same news
 	body      []byte
+	draft     draft
 	changes   []change
 	delivered bool
 }
 
-func (s *Service) compose(ctx context.Context, h hook, number uint64, n news) (*message, error) {
-	cases, fresh, err := s.reader.Cases(ctx, n.describe)
+// compose returns the account's next message.
+func (s *Service) compose(ctx context.Context, h hook, a *account, n news) (*message, error) {
+	facts, fresh, err := s.reader.Cases(ctx, query.CasesRequest{Open: n.describe, Closed: n.resolve, HomeOnly: h.HomeOnly})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(cases, func(a, b answer.Summary) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.Case, b.Case)) })
-	for i, c := range cases {
-		if len(c.Value.Text) > maxValue && c.Value.Kind == record.Text {
-			cases[i].Value = record.TextValue(fmt.Sprintf("%.*s…", maxValue/4, c.Value.Text))
+	e := answer.Escalation{
+		Type: answer.EscalationType, Network: s.store.Identity.Network, Hook: h.Name, Number: a.sent + 1,
+		Open: n.open, Raised: n.raised, Closed: n.closed, Withheld: n.withheld,
+		Cases: []answer.Summary{}, ClosedCases: n.closedIDs, Resolved: []answer.Resolution{}, Freshness: fresh,
+	}
+	harmless := map[bool]int{false: 1}
+	slices.SortFunc(facts, func(a, b answer.Summary) int {
+		return cmp.Or(b.Rank-a.Rank, harmless[a.Hazard]-harmless[b.Hazard], cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
+	})
+	said := pack(n.changes)
+	for _, f := range facts {
+		if len(f.Value.Text) > maxValue && f.Value.Kind == record.Text {
+			f.Value = record.TextValue(fmt.Sprintf("%.*s…", maxValue/4, f.Value.Text))
+		}
+		id := f.CaseID()
+		if said = fmt.Appendf(said, "%s %s %q", id, f.Status, f.Value); n.describe[id] {
+			e.Cases = append(e.Cases, f)
+		} else {
+			e.Resolved = append(e.Resolved, answer.Resolution{Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, HomeOnly: f.HomeOnly})
 		}
 	}
-	network := s.store.Identity.Network
-	m := &message{number: number, changes: n.changes}
-	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%s", network, h.id(), number, pack(m.changes))))
-	m.body, err = json.Marshal(answer.Escalation{
-		Type: answer.EscalationType, Network: network, Hook: h.Name, Number: number,
-		Text: fmt.Sprintf("Entente, %s: %d raised, %d closed, %d awaiting a decision.", network, n.raised, n.closed, n.open),
-		Open: n.open, Raised: n.raised, Closed: n.closed,
-		Cases: append([]answer.Summary{}, cases...), ClosedCases: n.closedIDs, Freshness: fresh,
-	})
+	e.Text = textOf(&e)
+	digest := sha256.Sum256(said)
+	m := &message{number: e.Number, draft: a.draft([16]byte(digest[:])), changes: n.changes}
+	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%d\n%x", e.Network, h.id(), m.number, m.draft.Round, digest)))
+	m.body, err = json.Marshal(e)
 	return m, err
 }
 
@@ -91,8 +105,20 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode/100 != 2 {
-		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // none is no wait
-		return time.Duration(seconds) * time.Second, fmt.Errorf("the receiver answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+		return waitAskedIn(resp.Header, now), fmt.Errorf("the receiver answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
 	}
 	return 0, nil
+}
+
+// waitAskedIn reads Retry-After (RFC 9110, section 10.2.3). A date is by the
+// receiver's clock, if it shows that.
+func waitAskedIn(header http.Header, now time.Time) time.Duration {
+	if until, err := http.ParseTime(header.Get("Retry-After")); err == nil {
+		if theirs, err := http.ParseTime(header.Get("Date")); err == nil {
+			now = theirs
+		}
+		return max(0, until.Sub(now))
+	}
+	seconds, _ := strconv.ParseUint(header.Get("Retry-After"), 10, 16) // none is no wait
+	return time.Duration(seconds) * time.Second
 }

@@ -8,6 +8,7 @@ import (
 
 	"entente/client"
 	"entente/internal/host"
+	"entente/internal/wire"
 )
 
 const (
@@ -95,6 +96,10 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 		}
 	}
 	if !s.pending.delivered {
+		// This store may have been paused or cut off while the hook was removed.
+		if c, err := s.service.hooks(ctx); err != nil || c.Hooks[s.hook.Name] != s.hook {
+			return lookEvery, err
+		}
 		if retryAfter, err := post(ctx, s.service.outside, s.hook, s.pending); err != nil {
 			return min(retryAfter, maxBackoff), err
 		}
@@ -131,7 +136,7 @@ func (s *sender) catchUp(ctx context.Context) error {
 
 // look returns the next message, which it has recorded as meant, or nil if there is no news.
 func (s *sender) look(ctx context.Context) (*message, error) {
-	queue, err := s.service.reader.OpenCases(ctx)
+	queue, err := s.service.reader.OpenCases(ctx, s.hook.HomeOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +144,10 @@ func (s *sender) look(ctx context.Context) (*message, error) {
 	if len(n.changes) == 0 {
 		return nil, nil
 	}
-	m, err := s.service.compose(ctx, s.hook, s.account.sent+1, n)
+	m, err := s.service.compose(ctx, s.hook, &s.account, n)
+	if err == nil {
+		err = s.service.save(ctx, s.account.page(), draftAttribute, s.account.sent, wire.MustMarshal(m.draft))
+	}
 	if err == nil {
 		err = s.account.note(ctx, s.service, meantAttribute, pack(s.account.told.doubts(n.changes)))
 	}

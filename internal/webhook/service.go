@@ -152,7 +152,7 @@ func (s *Service) List(ctx context.Context) ([]client.WebhookState, error) {
 	hooks := c.sorted()
 	states := make([]client.WebhookState, len(hooks))
 	for i, h := range hooks {
-		states[i] = client.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, Senders: []client.WebhookSender{}}
+		states[i] = client.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []client.WebhookSender{}}
 	}
 	for _, n := range s.candidates() {
 		senders, err := s.ask(ctx, n)

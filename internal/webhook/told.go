@@ -43,12 +43,14 @@ type told map[answer.CaseID]standing
 type news struct {
 	changes              []change // in order of id
 	open, raised, closed int
+	withheld             int // of those raised
 	describe             map[answer.CaseID]bool
 	closedIDs            []string
+	resolve              map[answer.CaseID]bool // the closed cases to describe, and whether each was named
 }
 
 func (t told) news(queue []query.OpenCase) news {
-	n := news{open: len(queue), describe: map[answer.CaseID]bool{}, closedIDs: []string{}}
+	n := news{open: len(queue), describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}}
 	urgent := least.New(maxCases, func(a, b query.OpenCase) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.ID, b.ID)) })
 	still := 0
 	for _, c := range queue {
@@ -58,7 +60,11 @@ func (t told) news(queue []query.OpenCase) news {
 		}
 		if tier := tierOf(c.Rank); tier > was&^(named|doubted) {
 			n.changes, n.raised = append(n.changes, change{c.ID, tier | was&named}), n.raised+1
-			urgent.Add(c)
+			if c.Withheld {
+				n.withheld++
+			} else {
+				urgent.Add(c)
+			}
 		}
 	}
 	for _, c := range urgent.Sorted() {
@@ -83,16 +89,21 @@ func (n *news) close(t told, queue []query.OpenCase) {
 	for _, c := range queue {
 		open[c.ID] = true
 	}
-	listed := least.New(maxClosed, cmp.Compare[answer.CaseID])
+	listed, others := least.New(maxClosed, cmp.Compare[answer.CaseID]), least.New(maxCases, cmp.Compare[answer.CaseID])
 	for id, was := range t {
 		if !open[id] && was&named != 0 {
 			listed.Add(id)
 		} else if !open[id] {
 			n.changes, n.closed = append(n.changes, change{id: id}), n.closed+1
+			others.Add(id)
 		}
+	}
+	for _, id := range others.Sorted() {
+		n.resolve[id] = false
 	}
 	for _, id := range listed.Sorted() {
 		n.changes, n.closed, n.closedIDs = append(n.changes, change{id: id}), n.closed+1, append(n.closedIDs, id.String())
+		n.resolve[id] = true
 	}
 }
 

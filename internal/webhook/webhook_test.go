@@ -22,7 +22,9 @@ type desk struct {
 	client.Webhook
 	mu       sync.Mutex
 	refusals int      // still to make
+	mute     bool     // it takes messages, but its sender never learns that
 	ids      []string // of every attempt
+	bodies   string
 	messages []client.Escalation
 }
 
@@ -44,6 +46,9 @@ func newDesk(t testing.TB, refusals int) *desk {
 			w.WriteHeader(http.StatusBadGateway)
 		} else if !taken[id] {
 			taken[id], d.messages = true, append(d.messages, m)
+		}
+		if d.bodies += string(body); d.mute {
+			w.WriteHeader(http.StatusGatewayTimeout)
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -160,5 +165,81 @@ func TestEscalationsReachPeople(t *testing.T) {
 	must(t, operator.RemoveWebhook(t.Context(), ours.Name))
 	if hooks, err := operator.Webhooks(t.Context()); err != nil || len(hooks.Webhooks) != 0 {
 		t.Errorf("after removal: %v, %v", hooks, err)
+	}
+}
+
+func status(thing, value string, homeOnly bool) client.Observation {
+	return client.Observation{Thing: thing, Value: client.Text(value), HomeOnly: homeOnly}
+}
+
+func TestAMessageSaysWhatHappenedAndKeepsHomeOnlyAtHome(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
+	operator, outside, inside := l.Operator("norvale"), newDesk(t, 0), newDesk(t, 0)
+	inside.Name, inside.HomeOnly = "inside", true
+	crew, patrol := l.Reporter("norvale", "crew", "Roads"), l.Reporter("norvale", "patrol", "Police")
+	agent := l.Reporter("norvale", "secret-agent", "Secret Service")
+	placed := status("bridge/7", "closed", true)
+	placed.Location = []byte(`{"type":"Point","coordinates":[12.3456,60]}`)
+	crew.Say(status("bridge/7", "open", false), status("bridge/secret", "open", false))
+	patrol.Say(status("bridge/7", "closed", false))
+	agent.Say(placed, status("bridge/secret", "closed", true))
+	must(t, operator.SetWebhook(t.Context(), outside.Webhook))
+	must(t, operator.SetWebhook(t.Context(), inside.Webhook))
+
+	if m := outside.await(t, 2)[0]; len(m.Cases) != 1 || m.Withheld != 1 || !strings.Contains(m.Text, "bridge/7 status is closed (contested, a hazard)") {
+		t.Errorf("the first message is %+v", m)
+	}
+	if m := inside.await(t, 2)[0]; len(m.Cases) != 2 || m.Withheld != 0 || !m.Cases[0].HomeOnly {
+		t.Errorf("inside, the first message is %+v", m)
+	}
+	agent.Say(status("bridge/7", "open", true), status("bridge/secret", "open", true))
+	outside.await(t, 1)
+	patrol.Say(status("bridge/7", "open", false))
+	all := outside.await(t, 0)
+	if m := all[len(all)-1]; len(m.Resolved) != 1 || m.Resolved[0].Thing != "bridge/7" || m.Resolved[0].Value != client.Text("open") ||
+		!strings.Contains(m.Text, "Left the queue: bridge/7 status is open (settled)") || strings.Contains(m.Text, "closed") {
+		t.Errorf("the last message is %+v", m)
+	}
+	outside.mu.Lock()
+	defer outside.mu.Unlock()
+	for _, secret := range []string{"ecret", "12.3456", "home_only", inside.await(t, 0)[0].Cases[1].Case} {
+		if strings.Contains(outside.bodies, secret) {
+			t.Errorf("%q went out: %s", secret, outside.bodies)
+		}
+	}
+}
+
+// Each message arrives, and its sender ends before it can record that.
+func TestSendersThatDieInARowLoseNoNotice(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
+	operator, d := l.Operator("norvale"), newDesk(t, 0)
+	d.mute = true
+	crew, patrol := l.Reporter("norvale", "crew", "Roads"), l.Reporter("norvale", "patrol", "Police")
+	crew.Say(status("bridge/7", "open", false))
+	for i, value := range []string{"closed", "open", "closed"} {
+		patrol.Say(status("bridge/7", value, false))
+		hook := d.Webhook
+		hook.EverySeconds += i // a new sender, which knows only the record
+		must(t, operator.SetWebhook(t.Context(), hook))
+		if all := d.await(t, 1-i%2); len(all) != i+1 {
+			t.Fatalf("after %d changes the receiver has taken %d messages", i+1, len(all))
+		}
+	}
+}
+
+func TestACallThatIsRepeatedLateBringsNoWebhookBack(t *testing.T) {
+	t.Parallel()
+	operator, hook := labtest.Start(t, 1, 1, "norvale", "tessaly").Operator("norvale"), newDesk(t, 0).Webhook
+	hook.Nonce = "once"
+	must(t, operator.SetWebhook(t.Context(), hook))
+	must(t, operator.RemoveWebhook(t.Context(), hook.Name))
+	for want, nonce := range []string{"once", ""} {
+		hook.Nonce = nonce
+		must(t, operator.SetWebhook(t.Context(), hook))
+		if hooks, err := operator.Webhooks(t.Context()); err != nil || len(hooks.Webhooks) != want {
+			t.Errorf("with the nonce %q: %v, %v", nonce, hooks, err)
+		}
 	}
 }

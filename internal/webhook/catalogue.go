@@ -1,0 +1,146 @@
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"entente/client"
+	"entente/internal/control/setting"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/store"
+	"entente/internal/trust"
+	"entente/internal/wire"
+)
+
+const (
+	hooksThing = store.PrivatePrefix + "webhooks"
+	// The attributes of private things carry the version of their values.
+	numberedAttribute = "hook 1" // a hook, of which the highest number stands; release 0.1.0 wrote these
+	editAttribute     = "hook 2" // an edit
+
+	maxNonce = 64
+)
+
+// An edit sets or removes the hook of one name.
+type edit struct {
+	Hook hook `json:"hook"`
+	setting.Edit
+}
+
+// strictness orders edits by what they let out, from the least: nothing, then
+// nothing home-only, then messages less often.
+func strictness(a, b edit) int {
+	lets := func(e edit) int {
+		switch {
+		case e.Hook.URL == "":
+			return 0
+		case !e.Hook.HomeOnly:
+			return 1
+		}
+		return 2
+	}
+	return cmp.Or(lets(a)-lets(b), b.Hook.EverySeconds-a.Hook.EverySeconds,
+		cmp.Compare(a.Nonce, b.Nonce), cmp.Compare(a.Hook.URL, b.Hook.URL), cmp.Compare(a.Hook.Secret, b.Hook.Secret))
+}
+
+// A catalogue is the hooks in force, and the edits that they follow from, by name.
+type catalogue struct {
+	Hooks map[string]hook
+	Edits map[string][]edit
+	Next  uint64 // a number that no record has
+}
+
+func (c catalogue) sorted() []hook {
+	return slices.SortedFunc(maps.Values(c.Hooks), func(a, b hook) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// catalogueOf gives the same for the same records, in any order.
+func catalogueOf(records []record.Record) (catalogue, error) {
+	c := catalogue{Hooks: map[string]hook{}, Edits: map[string][]edit{}}
+	highest := map[string]uint64{}
+	for _, r := range slices.SortedFunc(slices.Values(records), func(a, b record.Record) int { return cmp.Compare(b.Seq, a.Seq) }) {
+		var e edit
+		c.Next = max(c.Next, r.Seq+1)
+		switch stored := []byte(r.Value.Text); {
+		case r.Attribute == editAttribute && wire.Unmarshal(stored, &e) == nil:
+		case r.Attribute == numberedAttribute && wire.Unmarshal(stored, &e.Hook) == nil:
+			if r.Seq < highest[e.Hook.Name] {
+				continue
+			}
+			highest[e.Hook.Name], e.Nonce = r.Seq, fmt.Sprintf("%d/%.8x", r.Seq, sha256.Sum256(stored))
+		default:
+			return c, fmt.Errorf("a webhook is stored as %.20q, and this program reads %q", r.Attribute, editAttribute)
+		}
+		c.Edits[e.Hook.Name] = append(c.Edits[e.Hook.Name], e)
+	}
+	for name, edits := range c.Edits {
+		if standing := setting.Standing(edits); len(standing) > 0 {
+			if h := slices.MinFunc(standing, strictness).Hook; h.URL != "" {
+				c.Hooks[name] = h
+			}
+		}
+	}
+	return c, nil
+}
+
+var hooksQuery = store.Query[struct{}, catalogue]{
+	Name: "webhook/hooks",
+	Run: func(_ context.Context, shards []store.Shard, _ struct{}) (catalogue, error) {
+		records, err := shards[0].History(hooksThing)
+		if err != nil {
+			return catalogue{}, err
+		}
+		return catalogueOf(records)
+	},
+}
+
+func (s *Service) hooks(ctx context.Context) (catalogue, error) {
+	return askAbout(ctx, s.store, hooksQuery, hooksThing, struct{}{})
+}
+
+// Set adds a hook, in place of any with its name.
+func (s *Service) Set(ctx context.Context, w client.Webhook) error {
+	h := hook(w)
+	h.EverySeconds, h.Nonce = cmp.Or(h.EverySeconds, DefaultEvery), ""
+	if err := h.check(); err != nil {
+		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	return s.change(ctx, h, w.Nonce)
+}
+
+// Remove ends the hook with this name. It is recorded even if there is none, so
+// that it also ends one that is on its way.
+func (s *Service) Remove(ctx context.Context, w client.WebhookName) error {
+	return s.change(ctx, hook{Name: w.Name}, w.Nonce)
+}
+
+func (s *Service) change(ctx context.Context, h hook, nonce string) error {
+	if err := trust.CheckName(h.Name); err != nil {
+		return fmt.Errorf("%w: name: %w", rpc.ErrRefused, err)
+	}
+	if len(nonce) > maxNonce {
+		return fmt.Errorf("%w: nonce: may have %d bytes", rpc.ErrRefused, maxNonce)
+	}
+	c, err := s.hooks(ctx)
+	if err != nil {
+		return err
+	}
+	edits := c.Edits[h.Name]
+	e := edit{h, setting.Replace(setting.Standing(edits))}
+	if i := slices.IndexFunc(edits, func(e edit) bool { return e.Nonce == nonce }); i >= 0 {
+		if edits[i].Hook != h {
+			return fmt.Errorf("%w: nonce: another change of this webhook had it", rpc.ErrRefused)
+		}
+		e = edits[i] // saved again, since the first attempt may have reached no majority
+	} else if _, held := c.Hooks[h.Name]; !held && h.URL != "" && len(c.Hooks) >= MaxHooks {
+		return fmt.Errorf("%w: name: a network may have %d webhooks; remove one first", rpc.ErrRefused, MaxHooks)
+	}
+	e.Nonce = cmp.Or(nonce, e.Nonce)
+	return s.save(ctx, hooksThing, editAttribute, c.Next, wire.MustMarshal(e))
+}

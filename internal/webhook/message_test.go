@@ -1,0 +1,29 @@
+package webhook
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestWhatASourceWroteIsNotMarkup(t *testing.T) {
+	for text, want := range map[string]string{
+		"橋/1207 water_depth_cm -41.5":     "橋/1207 water_depth_cm -41.5",
+		"<!channel> @all\n[a](b.example)": "··channel· ·all··a··b·example·",
+		strings.Repeat("é", 81):           strings.Repeat("é", 80) + "…",
+	} {
+		if got := inert(text); got != want {
+			t.Errorf("%q became %q", text, got)
+		}
+	}
+}
+
+func TestRetryAfter(t *testing.T) {
+	const date = "Wed, 06 Jan 2027 09:00:00 GMT"
+	for asked, want := range map[string]time.Duration{"90": 90 * time.Second, "Wed, 06 Jan 2027 09:02:00 GMT": 2 * time.Minute, "soon": 0} {
+		if got := waitAskedIn(http.Header{"Retry-After": {asked}, "Date": {date}}, time.Unix(0, 0)); got != want {
+			t.Errorf("%q is a wait of %v", asked, got)
+		}
+	}
+}
