@@ -2,15 +2,16 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"entente/client"
+	"entente/internal/export"
 	"entente/internal/importer"
 	"entente/internal/importer/mapping"
 	"entente/internal/terminal"
@@ -26,14 +27,15 @@ type importCmd struct {
 	AsOf        string `help:"When the file was true, if it does not say: a time in the mapping's zone, or now." placeholder:"TIME"`
 	DryRun      bool   `help:"Show what would be reported, and send nothing. With no network, the feed is taken to be new." short:"n"`
 	SkipBadRows bool   `help:"Report the good rows of a file that has wrong ones. No thing is then taken to have gone."`
-	Whole       bool   `help:"The snapshot is known to be complete, so what it lacks has gone. Needed only for CSV and NDJSON, which mark no end."`
+	Whole       bool   `help:"The snapshot is known to be complete, so what it lacks has gone. Needed for CSV and NDJSON, which mark no end, and for a list that is empty or has lost most of its things."`
+	Replace     bool   `help:"The snapshot is complete, and is the feed's list although they have next to nothing in common."`
 	remote
 	Level string `help:"With --dir and no token: report as a source of this level. The default is the highest."`
 	JSON  bool   `help:"Print lines of JSON. The last is the summary." name:"json"`
 }
 
 func (*importCmd) Help() string {
-	return `Only what differs from this source's last word on the feed is sent, so loading a file again adds nothing. If any row is wrong, nothing is sent. docs/import.md describes mappings, and examples/mappings has some to start from.
+	return `Only what differs from the feed's last word is sent, so loading a file again adds nothing. If any row is wrong, nothing is sent. docs/import.md describes mappings, and examples/mappings has some to start from.
 
 Examples:
 
@@ -51,7 +53,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 }
 
 func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
-	options := importer.Options{AsOf: c.AsOf, Whole: c.Whole}
+	options := importer.Options{AsOf: c.AsOf, Whole: c.Whole, Replace: c.Replace}
 	if c.Mapping != "" {
 		if options.Mapping, err = mapping.Load(c.Mapping); err != nil {
 			return err
@@ -63,6 +65,9 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 			return err
 		}
 		if source, err = c.source(ctx, source, c.Level); err != nil {
+			return err
+		}
+		if options.Clock, err = importer.ReadClock(ctx, source); err != nil {
 			return err
 		}
 	}
@@ -83,25 +88,32 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 	switch {
 	case errors.Is(err, importer.ErrCutShort):
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, --whole takes what it lacks to have gone", file.Name, err)
+	case errors.Is(err, importer.ErrOtherList):
+		return fmt.Errorf("%s: %w, so nothing was reported; give another list a feed of its own, or if this is the same one, give --replace", file.Name, err)
 	case err != nil && !c.DryRun:
 		return fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
 	case err != nil:
 		return err
 	}
-	return c.printSummary(out, file, summary)
+	return cmp.Or(c.printRows(out, file, &file.Warned, "; it was saved"), c.printSummary(out, file, summary, options.Clock.Apart()))
 }
 
-// printProblems lists the wrong rows, and fails if they are to stop the import.
-func (c *importCmd) printProblems(out io.Writer, f *importer.File) error {
-	for i, p := range slices.Concat(f.Unplaced.First, f.Problems.First) {
-		if i < len(f.Unplaced.First) {
-			p.Error += "; its location is left out"
-		}
-		if !c.JSON {
+// printRows lists what is amiss with some rows.
+func (c *importCmd) printRows(out io.Writer, f *importer.File, rows *importer.Problems, outcome string) error {
+	for _, p := range rows.First {
+		if p.Error += outcome; !c.JSON {
 			fmt.Fprintln(os.Stderr, terminal.Text(fmt.Sprintf("%s row %d: %s", f.Name, p.Row, p.Error)))
 		} else if err := terminal.JSON(out, p); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// printProblems lists the wrong rows, and fails if they are to stop the import.
+func (c *importCmd) printProblems(out io.Writer, f *importer.File) error {
+	if err := cmp.Or(c.printRows(out, f, &f.Unplaced, "; its location is left out"), c.printRows(out, f, &f.Strays, ""), c.printRows(out, f, &f.Problems, "")); err != nil {
+		return err
 	}
 	wrong := f.Problems.Count()
 	if wrong == 0 || wrong < f.Rows && c.SkipBadRows {
@@ -139,42 +151,70 @@ func (c *importCmd) printReport(out io.Writer, r *importer.Report) error {
 	return err
 }
 
-func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Summary) error {
+func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Summary, clocksApart time.Duration) error {
+	notes := importNotes(f, s, clocksApart)
 	if c.JSON {
 		return terminal.JSON(out, struct {
-			File     string `json:"file"`
-			DryRun   bool   `json:"dry_run"`
-			Repeats  bool   `json:"repeats"`
-			Rows     int    `json:"rows"`
-			Skipped  int    `json:"skipped_rows"`
-			Unlisted int    `json:"unlisted_rows"`
-			Unplaced int    `json:"unplaced_rows"`
-			Reports  int    `json:"reports"`
+			File     string   `json:"file"`
+			Digest   string   `json:"digest"`
+			DryRun   bool     `json:"dry_run"`
+			Repeats  bool     `json:"repeats"`
+			Rows     int      `json:"rows"`
+			Skipped  int      `json:"skipped_rows"`
+			Unlisted int      `json:"unlisted_rows"`
+			Unplaced int      `json:"unplaced_rows"`
+			Reports  int      `json:"reports"`
+			Notes    []string `json:"notes,omitempty"`
 			importer.Summary
-		}{f.Name, c.DryRun, f.Own, f.Rows, f.Problems.Count(), f.Unlisted, f.Unplaced.Count(), s.Reports(), s})
+		}{f.Name, f.Digest, c.DryRun, f.Own, f.Rows, f.Problems.Count(), f.Unlisted, f.Unplaced.Count(), s.Reports(), notes, s})
 	}
-	verb := "reported"
+	verb, restated := "reported", ""
 	if c.DryRun {
 		verb = "would report"
 	}
-	fmt.Fprintf(out, "%s: rows %d, %s %d (new %d, changed %d, gone %d), unchanged %d\n",
-		terminal.Text(f.Name), f.Rows, verb, s.Reports(), s.New, s.Changed, s.Gone, s.Unchanged)
+	if s.Restated > 0 {
+		restated = fmt.Sprintf(", restated %d", s.Restated)
+	}
+	fmt.Fprintf(out, "%s: rows %d, %s %d (new %d, changed %d, gone %d%s), unchanged %d\n",
+		terminal.Text(f.Name), f.Rows, verb, s.Reports(), s.New, s.Changed, s.Gone, restated, s.Unchanged)
+	for _, note := range notes {
+		fmt.Fprintln(out, terminal.Text(note))
+	}
+	return nil
+}
+
+// importNotes says what the counts of reports do not.
+func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration) (notes []string) {
 	if f.Own {
-		fmt.Fprintln(out, "This is Entente's own export, so its rows are repeats: they add no weight, and stay in this network.")
+		notes = append(notes, "This is Entente's own export, so its unedited rows are repeats: they add no weight, and stay in this network.")
+	}
+	if s.Late {
+		notes = append(notes, "A newer snapshot of this feed has been loaded, so this one changes nothing.")
+	}
+	if len(f.Absent) > 0 {
+		notes = append(notes, fmt.Sprintf("The mapping names columns that the file lacks, so their notes or places are left out: %q", f.Absent))
+	}
+	if clocksApart > time.Minute {
+		notes = append(notes, fmt.Sprintf("This machine's clock and the network's differ by %s, so stated times count as that much less exact.", clocksApart.Round(time.Second)))
 	}
 	for _, note := range []struct {
 		count int
 		text  string
 	}{
+		{f.Edited, "Edited rows, taken as your own word"},
+		{f.Unproven, "Rows with no " + export.CheckColumn + ", in which an edit would not count (report it with entente report)"},
 		{f.Problems.Count(), "Wrong rows skipped"},
+		{f.Asides, "Totals and remarks passed over"},
 		{f.Unplaced.Count(), "Wrong locations left out"},
+		{f.Strays.Count(), "Points far from the others"},
+		{f.Warned.Count(), "Rows saved with a warning"},
 		{s.Older, "Values left out because the feed has newer ones"},
-		{s.Redated, "Changes dated by this import, because their stated times do not prove them later"},
+		{s.Redated, "Changes dated by this import, as release 0.1.0 dated what they replace"},
 		{f.Unlisted, "Rows that keep their own ids, because the crosswalk lacks them"},
 	} {
 		if note.count > 0 {
-			fmt.Fprintf(out, "%s: %d\n", note.text, note.count)
+			notes = append(notes, fmt.Sprintf("%s: %d", note.text, note.count))
 		}
 	}
-	return nil
+	return notes
 }

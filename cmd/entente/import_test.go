@@ -25,9 +25,12 @@ func TestImportingFromATerminal(t *testing.T) {
 		{`entente import -m "$M" --skip-bad-rows bad.csv`, "reported 3"},
 		{`entente import -m "$M" "$F" --json`, `"reports":2`},
 		{`entente import -m "$M" "$F"`, "reported 0"},
-		{`sed s/unchanged/gone/ "$M" | grep -v ^crosswalk > gone.toml; head -2 "$F" > cut.csv; ! entente import -m gone.toml --as-of now cut.csv`, "--whole takes"},
-		{`entente import -m gone.toml --as-of now --whole -n cut.csv`, "gone 5"},
-		{`entente why shelter/14 free_beds --json`, `"cites":["own-shelters.csv#row=3","id=012"]`},
+		{`sed s/unchanged/gone/ "$M" | grep -v ^crosswalk > gone.toml; head -2 "$F" > cut.csv; ! entente import -m gone.toml --as-of now cut.csv`, "give --replace"},
+		{`sed s/unchanged/gone/ "$M" > kept.toml; cp "${M%.toml}-crosswalk.csv" .; ! entente import -m kept.toml --as-of now cut.csv`, "--whole takes"},
+		{`entente import -m gone.toml --as-of now --replace -n cut.csv`, "gone 5"},
+		{`entente why shelter/14 free_beds --json`, `#row=3","id=012"]`},
+		{`entente why shelter/14 free_beds --json | grep -q own-shelters.csv || echo unnamed`, "unnamed"},
+		{`sed s/Remarks/Comments/ "$F" > other.csv; entente import -n -m "$M" other.csv`, `places are left out: ["Remarks"]`},
 	} {
 		if out := person.must(step[0]); !strings.Contains(out, step[1]) {
 			t.Errorf("%s\nprinted %q, want %q", step[0], out, step[1])

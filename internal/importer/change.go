@@ -2,73 +2,25 @@ package importer
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
-	"entente/internal/timeline"
 )
-
-// A seq is made of three parts, so that the number alone, which is all that the
-// network recalls beside the value and time, tells whether a row has changed:
-//
-//	bits 32 up   how many times the feed has reported on this fact
-//	bits 1-31    a hash of the fact's name, the location, the note and home_only
-//	bit 0        set if the report says that the thing has gone from the feed
-const (
-	revisionShift = 32
-	goneBit       = 1
-)
-
-func fingerprint(o *intake.Observation) uint64 {
-	h := xxh3.HashSeed(o.Location, xxh3.HashStringSeed(o.Note, xxh3.HashStringSeed(o.Attribute, xxh3.HashString(o.Thing))))
-	if o.HomeOnly {
-		h = ^h
-	}
-	return uint64(uint32(h)) &^ goneBit
-}
-
-// A told is the feed's last report on a fact. The zero told is none. Its times are
-// by this machine's clock.
-type told struct {
-	seq    uint64
-	value  record.Value
-	at     time.Time // of what it reported
-	latest time.Time // the end of its stamp
-
-	// overtaken means that another source has since told the issuer's saying
-	// something else. The times are then those of that telling.
-	overtaken bool
-}
-
-// toldOf reads a record of a network whose timeline is ahead of this machine's clock by so much.
-func toldOf(r *record.Record, ahead time.Duration) told {
-	t := told{seq: r.Seq, value: r.Value, at: intake.Instant(r.ObservedAt), overtaken: r.Extra != nil}
-	earliest, latest := r.Stamp.Labels()
-	if t.at.IsZero() && earliest != nil {
-		t.at = earliest.Add(-ahead)
-	}
-	if latest != nil {
-		t.latest = latest.Add(-ahead)
-	}
-	return t
-}
-
-func (t told) gone() bool { return t.seq&goneBit != 0 }
 
 // An Outcome is what becomes of a row's word on one fact, or of a fact that has no row.
 type Outcome string
 
-// The outcomes. The first three are reports.
+// The outcomes. The first four are reports.
 const (
 	New       Outcome = "new"
 	Changed   Outcome = "changed"
 	Gone      Outcome = "gone"
+	Restated  Outcome = "restated" // unchanged, but another witness has since said otherwise
 	Unchanged Outcome = "unchanged"
 	Older     Outcome = "older" // than what the feed has already said
-	nothing   Outcome = ""
 )
 
 // A dating is how a report's stamp is to be made. A batch has only one.
@@ -86,8 +38,8 @@ type Report struct {
 	intake.Observation
 	Outcome Outcome `json:"outcome"`
 	Row     int     `json:"row,omitempty"`
-	// Redated marks a change to an outside feed whose stated time does not prove it
-	// later than what it replaces. It is dated by the import.
+	// Redated marks a change to a bulletin that release 0.1.0 dated by its import. Under
+	// its stated time it would lose to what it replaces, so it is dated by this import.
 	Redated bool `json:"redated,omitempty"`
 
 	dating dating
@@ -96,91 +48,89 @@ type Report struct {
 // A comparison decides what to report. It does no input or output.
 type comparison struct {
 	*File
-	now    time.Time
 	teller string // the network and source
 }
 
-// outdates reports whether the last report is newer than a word as of at, which is
-// zero for now. At one time, a source may correct itself but not another: two
-// copies of a file would otherwise correct each other for ever.
-func (t told) outdates(at time.Time) bool {
-	return !at.IsZero() && (at.Before(t.at) || t.overtaken && at.Equal(t.at))
-}
-
-// row compares a statement with the last report on its fact.
-func (c *comparison) row(s *statement, last told) Report {
+// row compares a statement with the history of its fact.
+func (c *comparison) row(s *statement, h *history) Report {
+	// What only a lesser source has told does not stand in for this one's telling.
+	if h.by == answer.ToldByLesser {
+		h = &history{ended: h.ended}
+	}
 	r := Report{Observation: *s, Row: int(s.Seq), Outcome: Changed}
-	value, ownTime := s.Value, !s.ObservedAt.IsZero()
+	value, ownTime, repeat := s.Value, !s.ObservedAt.IsZero(), s.Repeats != nil
 	if s.Withdrawn {
 		value = record.Value{Kind: record.Withdrawn}
 	}
 	// A row that comes back was last changed before it went, so the file dates its return.
-	if !ownTime || last.gone() {
+	if !repeat && (!ownTime || h.last.seq.gone()) {
 		r.ObservedAt = c.asOf
 	}
-	// Exports of one report differ in its location, since a fact has only a point.
-	// They are all other people's words, which nothing corrects at the same time.
-	same := !last.overtaken && value == last.value && (c.Own || uint64(uint32(last.seq)) == fingerprint(s))
-	last.overtaken = last.overtaken || c.Own && value != last.value
+	// Exports of one report differ in its location, so repeats compare values only.
+	same := value == h.last.value && (repeat || h.last.seq.describes(s) || value == h.own.value && h.own.seq.describes(s))
 	switch {
-	case s.Withdrawn && (last.seq == 0 || value == last.value && !last.overtaken):
+	case s.Withdrawn && (!h.exists() || value == h.last.value):
 		return Report{}
-	case last.seq == 0:
+	case !h.exists():
 		r.Outcome = New
-	case !same && last.outdates(r.ObservedAt):
+	// Repeats are other people's words, which nothing corrects at the same time.
+	case !same && (h.outdates(r.ObservedAt) || repeat && ownTime && r.ObservedAt.Equal(h.last.at)):
 		return Report{Outcome: Older}
 	// A row's own later time is a new sighting. A new file's is not, or every poll would report all its rows.
-	case same && (!ownTime || c.Own || !s.ObservedAt.After(last.at)):
+	case !same || ownTime && !repeat && s.ObservedAt.After(h.last.at):
+	case h.contradicted && !ownTime && !c.Own && (c.asOf.IsZero() || c.asOf.After(h.last.at)):
+		r.Outcome = Restated
+	default:
 		return Report{Outcome: Unchanged}
 	}
-	c.finish(&r, last, 0)
+	c.finish(&r, h)
+	r.HomeOnly = r.HomeOnly || r.Outcome == Restated && h.onlyAtHome
 	return r
 }
 
 // missing decides about a fact that the feed has reported, and on which the file has no row.
-func (c *comparison) missing(thing, attribute string, last told) Report {
-	value := c.mapping.Gone(attribute)
-	if !last.overtaken && (last.gone() || value == last.value) || last.outdates(c.asOf) {
+// That a thing has gone is said once: it is no sighting, so it answers no other witness.
+func (c *comparison) missing(key answer.Key, h *history) Report {
+	value := c.mapping.Gone(key.Attribute)
+	if h.last.seq.gone() || value == h.last.value || h.outdates(c.asOf) {
 		return Report{}
 	}
 	r := Report{Outcome: Gone, Observation: intake.Observation{
-		Thing: thing, Attribute: attribute, ObservedAt: c.asOf, HomeOnly: c.mapping.HomeOnly, Cites: c.cite("missing", ""),
+		Thing: key.Thing, Attribute: key.Attribute, ObservedAt: c.asOf, HomeOnly: c.mapping.HomeOnly || h.keptHome,
 	}}
 	if r.Withdrawn = value.Kind == record.Withdrawn; !r.Withdrawn {
 		r.Value = value
 	}
-	c.finish(&r, last, goneBit)
+	c.finish(&r, h)
 	return r
 }
 
-// finish numbers and dates a report, and names its bulletin.
-func (c *comparison) finish(r *Report, last told, flags uint64) {
-	r.Seq = (last.seq>>revisionShift+1)<<revisionShift | fingerprint(&r.Observation) | flags
-	issuer := c.mapping.Issuer
+// finish numbers, cites and dates a report, and names its bulletin.
+func (c *comparison) finish(r *Report, h *history) {
+	number := h.own.seq.next(&r.Observation, r.Outcome == Gone)
+	r.Seq, r.Cites = uint64(number), c.cite(r)
 	switch {
-	case c.Own:
+	case r.Repeats != nil:
 		r.dating = undated
 	case r.ObservedAt.IsZero():
 		r.dating = imported
-	case issuer != "" && last.seq != 0 && !c.provablyAfter(r.ObservedAt, last.latest):
-		// Only time orders an issuer's bulletins. Left as it is, the correction
-		// would stand beside the mistake, and contest it.
+	case (h.redated || c.mapping.Issuer != "" && h.exists()) && !c.options.Clock.provablyAfter(r.ObservedAt, c.mapping.Accuracy, h.ended):
 		r.dating, r.Redated = imported, true
 	}
-	// The same stated time gives the same name in every network, so that the second
-	// telling is a retelling. No name has a : or / after the issuer's own.
-	if issuer != "" && r.dating == stated {
-		r.Bulletin = issuer + r.ObservedAt.UTC().Format("20060102T150405.999999Z")
-	} else if issuer != "" {
-		r.Bulletin = fmt.Sprintf("%sloaded-%08x-%d", issuer, uint32(xxh3.HashString(c.teller+c.mapping.Feed)), r.Seq>>revisionShift)
+	issuer := c.mapping.Issuer
+	if issuer == "" {
+		return
 	}
-}
-
-// rounding is more than ticks, readings cut to the second, and the age of a time token add to a stamp.
-const rounding = 3 * time.Second
-
-// provablyAfter reports whether the stamp of a stated time will begin after an instant.
-func (c *comparison) provablyAfter(t, instant time.Time) bool {
-	drift := c.now.Sub(t).Abs() / 1e6 * timeline.DriftPPM
-	return t.Sub(instant) > c.mapping.Accuracy+drift+rounding
+	// No name has a : or / after the issuer's own.
+	if r.dating != stated {
+		r.Bulletin = fmt.Sprintf("%sloaded-%08x-%d", issuer, uint32(xxh3.HashString(c.teller+c.mapping.Feed)), number.revision())
+		return
+	}
+	// The same stated time gives the same name in every network, so that the second telling
+	// is a retelling. If two sources' copies differ, nothing says which is the correction.
+	edition := record.Edition{Series: issuer, Stated: r.ObservedAt.UnixMicro()}
+	if h.by == answer.ToldByCaller && r.ObservedAt.Equal(h.last.at) {
+		edition.Correction = h.correction + 1
+	}
+	r.Bulletin = edition.Name()
 }

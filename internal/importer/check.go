@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -20,7 +22,7 @@ type Problem struct {
 	Error string `json:"error"`
 }
 
-// Problems are the wrong rows of a file.
+// Problems are the rows of a file that are wrong in one way.
 type Problems struct {
 	First []Problem // by row
 
@@ -54,8 +56,8 @@ func (p *Problems) add(row int, err error) {
 // workers is how many shares are in memory at once.
 const workers = 6
 
-// eachShare passes each share's statements to work, on up to n goroutines.
-func (f *File) eachShare(ctx context.Context, n int, work func(context.Context, share, []*statement) error) error {
+// eachShare works on each share, on up to n goroutines.
+func (f *File) eachShare(ctx context.Context, n int, work func(context.Context, share) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(n)
 	for _, sh := range f.spool.shares() {
@@ -63,14 +65,27 @@ func (f *File) eachShare(ctx context.Context, n int, work func(context.Context, 
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			statements, err := f.spool.load(sh)
-			if err != nil {
-				return err
-			}
-			return work(ctx, sh, statements)
+			return work(ctx, sh)
 		})
 	}
 	return group.Wait()
+}
+
+// load returns a share's statements as they are to be reported: without wrong rows, and with strays mended.
+func (f *File) load(sh share) ([]*statement, error) {
+	statements, err := f.spool.load(sh)
+	for _, s := range statements {
+		if f.Strays.has(int(s.Seq)) {
+			s.Location, _ = f.area.mend(s.Location) // check has listed it
+		}
+	}
+	return slices.DeleteFunc(statements, func(s *statement) bool { return f.Problems.has(int(s.Seq)) }), err
+}
+
+// lists reports whether any of the sorted statements is about a thing.
+func lists(statements []*statement, thing string) bool {
+	_, found := slices.BinarySearchFunc(statements, thing, func(s *statement, thing string) int { return strings.Compare(s.Thing, thing) })
+	return found
 }
 
 // runs yields the stretches of sorted statements that belong together.
@@ -89,20 +104,35 @@ func runs(statements []*statement, together func(a, b *statement) bool) iter.Seq
 	}
 }
 
-func sameFact(a, b *statement) bool { return a.Thing == b.Thing && a.Attribute == b.Attribute }
+func sameThing(a, b *statement) bool { return a.Thing == b.Thing }
+
+func sameFact(a, b *statement) bool { return sameThing(a, b) && a.Attribute == b.Attribute }
 
 func sameMoment(a, b *statement) bool { return sameFact(a, b) && a.ObservedAt.Equal(b.ObservedAt) }
 
-// check finds what a store would refuse, and rows that contradict each other.
+// check finds strays, what a store would refuse, and rows that contradict each other.
 // Letting the last of those win would make the result depend on how the file is sorted.
 func (f *File) check(ctx context.Context) error {
-	return f.eachShare(ctx, workers, func(_ context.Context, _ share, statements []*statement) error {
+	var things atomic.Int64
+	err := f.eachShare(ctx, workers, func(_ context.Context, sh share) error {
+		statements, err := f.spool.load(sh)
+		if err != nil {
+			return err
+		}
+		var n int64
+		for range runs(statements, sameThing) {
+			n++
+		}
+		things.Add(n)
 		for run := range runs(statements, sameMoment) {
 			first := run[0]
 			rival := slices.IndexFunc(run, func(s *statement) bool {
 				return s.Value != first.Value || s.Withdrawn != first.Withdrawn || s.Note != first.Note || !bytes.Equal(s.Location, first.Location)
 			})
 			for i, s := range run {
+				if _, stray := f.area.mend(s.Location); stray != nil {
+					f.Strays.add(int(s.Seq), stray)
+				}
 				if err := s.Check(); err != nil {
 					f.Problems.add(int(s.Seq), err)
 				} else if rival >= 0 && !f.Own {
@@ -118,4 +148,6 @@ func (f *File) check(ctx context.Context) error {
 		}
 		return nil
 	})
+	f.things = int(things.Load())
+	return err
 }

@@ -1,6 +1,6 @@
 // Package importer reports what a file says and its network has yet to hear.
 //
-// It keeps no state. The network remembers each source's last report on each
+// It keeps no state. The network remembers what each feed last said on each
 // fact, and an import sends only what differs from that, so a file may be loaded
 // again, from anywhere, after any crash. journal/import-identity.md gives the reasons.
 package importer
@@ -8,8 +8,11 @@ package importer
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -29,38 +32,64 @@ type Options struct {
 	Mapping *mapping.Mapping // nil if the file can only be one of Entente's own exports
 	AsOf    string           // when the file was true: a time, Now, or "" if it says so itself
 	Whole   bool             // the caller knows that no row is missing from it
+	Replace bool             // and that it is the feed's list, however little they share
+	Clock   Clock
 }
 
 // A File has been read and checked, and nothing of it has been sent. Close it.
 type File struct {
 	Name     string   // without its folder
-	Rows     int      // that are not empty
+	Digest   string   // names the file in reports, since its name may say what is not to be shared
+	Rows     int      // that are data
+	Asides   int      // rows that are not: totals and remarks
 	Unlisted int      // rows whose ids the crosswalk lacks
 	Own      bool     // it is one of Entente's own exports, so its rows are repeats
+	Edited   int      // rows of an export that somebody has changed, which are first-hand
+	Unproven int      // rows of an export that have no checksum to show that
+	Absent   []string // columns that the mapping names, and the file lacks
 	Problems Problems // the rows that cannot be reported
 	Unplaced Problems // the rows that are reported without their wrong locations
+	Warned   Problems // the rows of which the network warned when it saved them; 0 stands for what has gone
+	Strays   Problems // the rows that lie far from the others
 
+	options Options
 	mapping *mapping.Mapping
+	about   table.About
 	spool   *spool
-	asOf    time.Time // zero if it is unknown, or now
-	whole   bool      // it is known to end where its list does
-	said    bool      // some row has a value
-	untimed int       // the first row with no time of its own
+	area    area
+	totals  totals
+
+	asOf      time.Time // zero if it is unknown, or now
+	newestRow time.Time // of those with times of their own
+	untimed   int       // the first row with no time of its own
+	values    int       // cells that are not blank
+	things    int
 }
 
 // Open reads a file. Rows that are wrong are no error, but are among its Problems.
 func Open(ctx context.Context, path string, o Options) (*File, error) {
-	s, err := newSpool()
+	in, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Name: strings.ToValidUTF8(filepath.Base(path), "?"), mapping: o.Mapping, spool: s}
-	if err = f.read(ctx, path, o); err == nil {
-		err = f.check(ctx)
+	defer in.Close()
+	name := strings.ToValidUTF8(filepath.Base(path), "?")
+	f, err := read(ctx, in, name, o)
+	// A file may name its coordinate system after its rows.
+	if err == nil && !f.Own && f.mapping.Reproject(f.about.CRS) != f.mapping {
+		f.Close()
+		if _, err = in.Seek(0, io.SeekStart); err == nil {
+			o.Mapping = f.mapping.Reproject(f.about.CRS)
+			f, err = read(ctx, in, name, o)
+		}
+	}
+	if err == nil {
+		if err = f.check(ctx); err != nil {
+			f.Close()
+		}
 	}
 	if err != nil {
-		f.Close()
-		return nil, fmt.Errorf("%s: %w", f.Name, err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return f, nil
 }
@@ -68,45 +97,90 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 // Close removes the working file.
 func (f *File) Close() { f.spool.close() }
 
+func read(ctx context.Context, in io.Reader, name string, o Options) (f *File, err error) {
+	f = &File{Name: name, options: o, mapping: o.Mapping}
+	if f.spool, err = newSpool(); err != nil {
+		return nil, err
+	}
+	now, sum := o.Clock.latest(), sha256.New()
+	if err = f.readRows(ctx, io.TeeReader(in, sum), now); err == nil {
+		err = f.date(now)
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	f.Digest = fmt.Sprintf("sha256:%.6x", sum.Sum(nil))
+	f.area.settle()
+	return f, nil
+}
+
 var errNoMapping = errors.New("it is not one of Entente's own exports, so it needs a mapping: give --mapping FILE")
 
-func (f *File) read(ctx context.Context, path string, o Options) error {
+func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err error) {
 	// Exports are looked for first, so that no mapping can pass one off as new evidence.
-	shapes, where := []table.Shape{mapping.Own.Shape}, table.Options{}
-	if o.Mapping != nil {
-		shapes, where = append(shapes, o.Mapping.Shape), o.Mapping.File
+	shapes, where, m := []table.Shape{mapping.Own.Shape}, table.Options{}, f.mapping
+	if m != nil {
+		shapes, where = append(shapes, m.Shape), m.File
 	}
 	var reading mapping.Reading
-	now := time.Now()
-	about, err := table.Read(path, where, shapes, func(row *table.Row) error {
+	f.about, err = table.ReadFrom(in, f.Name, where, shapes, func(row *table.Row) error {
 		f.Rows, f.Own = f.Rows+1, row.Shape == 0
 		err := row.Err
 		if err == nil && f.Own {
-			err = mapping.ReadOwn(&reading, row)
+			err = f.readOwn(&reading, row)
 		} else if err == nil {
-			err = o.Mapping.Read(&reading, row.Cells, now)
+			err = m.Read(&reading, row.Cells, now)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, mapping.ErrTotal):
+			f.totals.passed()
+		case err != nil:
 			f.Problems.add(row.Number, err)
-			return ctx.Err()
+		case f.Own || !f.totals.holds(row.Number, &reading):
+			return cmp.Or(f.keep(row.Number, &reading), ctx.Err())
 		}
-		return cmp.Or(f.keep(row.Number, &reading), ctx.Err())
+		return ctx.Err()
 	})
-	switch {
-	case errors.Is(err, table.ErrColumns) && o.Mapping == nil:
+	if errors.Is(err, table.ErrColumns) && m == nil {
 		return errNoMapping
-	case err != nil:
+	} else if err != nil {
 		return err
-	case f.Rows == 0:
+	}
+	for row, reading := range f.totals.things() {
+		if err := f.keep(row, reading); err != nil {
+			return err
+		}
+	}
+	f.Rows, f.Asides = f.Rows-f.totals.count, f.about.Remarks+f.totals.count
+	switch {
+	case f.Rows == 0 && (m == nil || !m.Snapshot):
 		return errors.New("it has no rows")
-	case !f.said && f.Problems.Count() == 0:
+	case f.Rows == 0 && !f.options.Whole && !f.options.Replace:
+		return errors.New("it has no rows; if the list is truly empty, --whole takes everything to have gone")
+	case f.Rows > 0 && f.values == 0 && f.Problems.Count() == 0:
 		return fmt.Errorf("none of its %d rows has a value to report", f.Rows)
 	case f.Own:
 		f.mapping = mapping.Own
-		return nil
+	default:
+		f.Absent = m.Missed(f.about.Absent)
 	}
-	f.whole = o.Whole || about.Whole
-	return f.date(o.AsOf, about.Field, now)
+	return nil
+}
+
+func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
+	if err := mapping.ReadOwn(r, row); err != nil {
+		return err
+	}
+	switch {
+	case r.Edited && f.options.AsOf == "":
+		return errors.New("it has been edited since it was exported: to report that as your own word, say when it was true, with --as-of now or --as-of 2027-01-31T14:30Z")
+	case r.Edited:
+		f.Edited++
+	case r.Unproven:
+		f.Unproven++
+	}
+	return nil
 }
 
 func (f *File) keep(row int, r *mapping.Reading) error {
@@ -116,12 +190,22 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	if r.Unplaced != nil {
 		f.Unplaced.add(row, r.Unplaced)
 	}
-	cites := f.cite("row="+strconv.Itoa(row), r.Original)
+	if r.Pointed && !f.Own {
+		f.area.add(r.Point)
+	}
+	var original []byte
+	if r.Original != "" {
+		original, _ = jsontext.AppendQuote(nil, "id="+r.Original) // cells are valid UTF-8
+	}
 	for i := range r.Observations {
 		s := &r.Observations[i]
-		s.Seq, s.Cites, f.said = uint64(row), cites, f.said || !s.Withdrawn
+		if s.Seq, s.Cites = uint64(row), original; !s.Withdrawn {
+			f.values++
+		}
 		if f.untimed == 0 && s.ObservedAt.IsZero() {
 			f.untimed = row
+		} else if s.ObservedAt.After(f.newestRow) {
+			f.newestRow = s.ObservedAt
 		}
 		if err := f.spool.add(s); err != nil {
 			return err
@@ -130,25 +214,29 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	return nil
 }
 
-// cite names a place in the file, after the manner of RFC 7111, and the id that a crosswalk replaced.
-func (f *File) cite(place, original string) []byte {
-	b, _ := jsontext.AppendQuote(append(make([]byte, 0, 64), '['), f.Name+"#"+place) // both are valid UTF-8
-	if original != "" {
-		b, _ = jsontext.AppendQuote(append(b, ','), "id="+original)
+// cite names a report's place in the file, after the manner of RFC 7111, and the id that a crosswalk replaced.
+func (f *File) cite(r *Report) []byte {
+	b := append(append(make([]byte, 0, 48), `["`...), f.Digest...)
+	if r.Outcome == Gone {
+		return append(b, `#missing"]`...)
+	}
+	b = append(strconv.AppendInt(append(b, "#row="...), int64(r.Row), 10), '"')
+	if len(r.Cites) > 0 {
+		b = append(append(b, ','), r.Cites...)
 	}
 	return append(b, ']')
 }
 
 // date settles when the file was true. That is never assumed to be now: yesterday's
 // file would then set aside what crews have seen since.
-func (f *File) date(asOf string, field table.Cell, now time.Time) (err error) {
+func (f *File) date(now time.Time) (err error) {
 	const advice = "say when the file was true, with --as-of '2027-01-31 14:30' or --as-of now"
-	m, from := f.mapping, f.mapping.File.Field
-	if asOf != "" {
+	m, from, field := f.mapping, f.mapping.File.Field, f.about.Field
+	if asOf := f.options.AsOf; asOf != "" {
 		field, from = table.Cell{Text: asOf}, "--as-of"
 	}
 	switch {
-	case asOf == Now:
+	case f.options.AsOf == Now || f.Own && f.Edited == 0:
 	case field.Text != "":
 		if f.asOf, err = m.When(field, now); err != nil {
 			return fmt.Errorf("%s: %w", from, err)

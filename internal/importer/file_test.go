@@ -53,24 +53,32 @@ func TestOtherSpellingsGiveTheCleanResult(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(edit(",", "\t"))
 	latin, _ := charmap.Windows1252.NewEncoder().String(clean)
 	for name, c := range map[string]struct{ text, file, time string }{
-		"clean":             {text: clean},
-		"semicolons":        {text: edit(",", ";", ".", ",")},
-		"UTF-16 with tabs":  {text: utf16},
-		"a stated encoding": {text: latin, file: `encoding = "windows-1252"`},
-		"Windows":           {text: "\ufeff" + edit("\n", "\r\n")},
-		"old Mac":           {text: edit("\n", "\r", "É", "E\u0301")},
-		"letter case":       {text: edit("id,free beds", "ID , \"Free\nBeds\"")},
-		"a title":           {text: "sep=,\nShelters, \"final\" list\n\n" + clean},
-		"empty rows":        {text: edit("\n", "\n,,,,\n  \n")},
-		"a last separator":  {text: edit("-77.04\n", "-77.04,\n", ",,\n", ",,,\n")},
-		"two files joined":  {text: clean + clean},
-		"thousands":         {text: edit("1200", `"1,200"`), file: `decimal = "."`},
-		"spaced thousands":  {text: edit("1200", "1\u00a0200", "-77", "−77")},
-		"stated blanks":     {text: edit("9,,", "9,N/A,"), file: `blank = ["n/a"]`},
-		"month names":       {text: edit("2026-01-02 14:30", `"Jan 2, 2026 2:30 pm"`, "2026-07-31", "31-JUL-2026")},
-		"day first":         {text: edit("2026-01-02", "02/01/2026", "2026-07-31", "31.7.2026"), time: `dates = "day-first"`},
-		"offsets":           {text: edit("2026-01-02 14:30", "2026/1/3 01:00 +0530", "2026-07-31 09:05", "2026-07-31T13:05:00Z")},
-		"nowhere":           {text: edit("09:05,,", "09:05,0,0")},
+		"clean":              {text: clean},
+		"semicolons":         {text: edit(",", ";", ".", ",")},
+		"UTF-16 with tabs":   {text: utf16},
+		"a stated encoding":  {text: latin, file: `encoding = "windows-1252"`},
+		"Windows":            {text: "\ufeff" + edit("\n", "\r\n")},
+		"old Mac":            {text: edit("\n", "\r", "É", "E\u0301")},
+		"letter case":        {text: edit("id,free beds", "ID , \"Free\nBeds\"")},
+		"a title":            {text: "sep=,\nShelters, \"final\" list\n\n" + clean},
+		"empty rows":         {text: edit("\n", "\n,,,,\n  \n")},
+		"a last separator":   {text: edit("-77.04\n", "-77.04,\n", ",,\n", ",,,\n")},
+		"two files joined":   {text: clean + clean},
+		"joined with marks":  {text: clean + "\ufeff" + edit("id,free", "ID,Free")},
+		"a total":            {text: clean + "Total,1200,,,\n"},
+		"a total with no id": {text: clean + ",1200,Total:,,\n"},
+		"a named total":      {text: clean + "All sites,1200,,,\n"},
+		"a total on top":     {text: edit("007,", "Total (3 sites),1200,,,\n007,")},
+		"subtotals":          {text: edit("9,,", "North total,1200,,,\n9,,") + "Grand Total,1200,,,\n"},
+		"footers":            {text: clean + "\n(3 rows)\nSource: the county\n* provisional\n"},
+		"hemispheres":        {text: edit("38.91", "38.91°N", "-77.04", "W 77.04")},
+		"thousands":          {text: edit("1200", `"1,200"`), file: `decimal = "."`},
+		"spaced thousands":   {text: edit("1200", "1\u00a0200", "-77", "−77")},
+		"stated blanks":      {text: edit("9,,", "9,N/A,"), file: `blank = ["n/a"]`},
+		"month names":        {text: edit("2026-01-02 14:30", `"Jan 2, 2026 2:30 pm"`, "2026-07-31", "31-JUL-2026")},
+		"day first":          {text: edit("2026-01-02", "02/01/2026", "2026-07-31", "31.7.2026"), time: `dates = "day-first"`},
+		"offsets":            {text: edit("2026-01-02 14:30", "2026/1/3 01:00 +0530", "2026-07-31 09:05", "2026-07-31T13:05:00Z")},
+		"nowhere":            {text: edit("09:05,,", "09:05,0,0")},
 		"JSON": {file: `rows = "data.sites"`, text: `{"data": {"Sites": [{"ID": "007", "free beds": 1200.0, "updated": "2026-01-02 14:30", "lat": "38.91", "lon": -77.04},
 			{"id": "École", "free beds": "0", "updated": "2026-07-31 09:05"}, {"id": 9, "free beds": null, "updated": "2026-07-31 09:05"}]}}`},
 		"NDJSON": {text: `{"id": "007", "free beds": 1200, "updated": "2026-01-02 14:30", "lat": 38.91, "lon": -77.04}
@@ -110,7 +118,9 @@ func TestWrongFilesNameTheCause(t *testing.T) {
 		edit("007", "1.2E+15"):                "rewritten as a number",
 		edit("007", ""):                       "names no thing",
 		edit("007", strings.Repeat("7", 2e3)): "row 2: thing: is 2008 bytes long",
-		clean + "Total,1200,,,":               "row 5: id: \"Total\" looks like a row of totals",
+		clean + "Total,1200,,38,-77":          "row 5: it is named like a row of totals, but has a place",
+		clean + "Annex":                       "row 5: it has 1 cells",
+		edit("38.91", "38.91 W"):              "is not decimal degrees",
 		edit("9,,", "École,4,"):               `row 3: row 4 is also "shelter/École"`,
 		edit("2026-01-02", "31/01/2026"):      `set dates = "day-first" or "month-first"`,
 		edit("2026-01-02", "1/2/26"):          "four-digit year",
@@ -166,10 +176,23 @@ func TestWorkbooksKeepWhatCellsShowAndHold(t *testing.T) {
 	expect(cleanResult)
 	must(book.SetSheetRow("Sites", "B7", &[]any{"Annex", 4}), book.MergeCell("Sites", "D6", "D7"))
 	expect("shelter/Annex free_beds=4 2026-07-31T13:05:00Z")
+	must(book.SetCellValue("Sites", "C7", nil), book.SetCellFormula("Sites", "C7", "200-80"))
+	expect("row 7: free beds: its formula has never been worked out")
+	must(book.SetCellValue("Sites", "C7", 0), book.SetCellFormula("Sites", "C7", "200-80"), book.SetCalcProps(&excelize.CalcPropsOptions{FullCalcOnLoad: new(true)}))
+	expect("row 7: free beds: its formula has never been worked out")
+	must(book.SetCellFormula("Sites", "C7", "80-80"))
+	expect("shelter/Annex free_beds=0")
 	must(book.SetCellValue("Sites", "C6", time.Date(2026, 1, 2, 0, 0, 0, 0, time.UTC)))
 	expect("is a date, not a number")
 	must(book.SetSheetRow("Sheet1", "A2", &[]any{"ID", "Free beds", "Updated", "Lat", "Lon"}))
 	expect(`sheets "Sheet1" and "Sites" both have the columns`)
+}
+
+func TestThingsNamedLikeTotalsAreKept(t *testing.T) {
+	got := said(t, write(t, "list", clean+"Total Wine,7,2026-07-31 09:05,,\nAll Saints,1207,2026-07-31 09:05,38,-77\n"), importer.Options{Mapping: load(t, sheltersMapping)})
+	if !strings.Contains(got, "Total Wine free_beds=7 ") || !strings.Contains(got, "All Saints free_beds=1207 ") {
+		t.Error(got)
+	}
 }
 
 // The files here are made up, in the columns of the feeds that the examples are for.

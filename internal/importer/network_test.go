@@ -3,6 +3,7 @@ package importer_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -150,13 +151,14 @@ func TestImportsIntoTwoNetworks(t *testing.T) {
 }
 
 func testAgain(d *desk) {
-	d.load("monday.csv", rows(20, 0), ago(3), 20)
+	monday := rows(20, 0)
+	d.load("monday.csv", monday, ago(3), 20)
 	d.load("renamed and re-sorted.csv", rows(20, 0), ago(3), 0)
 	d.load("polled.csv", rows(20, 0), importer.Now, 0)
 	d.load("corrected.csv", rows(20, 3), ago(3), 3)
 	d.load("corrected.csv", rows(20, 3), ago(3), 0)
 	d.expect("002", "status", "settled full")
-	if f := d.expect("007", "status", "settled open"); !strings.HasPrefix(string(f.Inputs[0].Cites), `["monday.csv#row=`) {
+	if f := d.expect("007", "status", "settled open"); !strings.HasPrefix(string(f.Inputs[0].Cites), fmt.Sprintf(`["sha256:%.6x#row=`, sha256.Sum256([]byte(monday)))) {
 		d.Errorf("cites %s", f.Inputs[0].Cites)
 	}
 }
@@ -282,13 +284,13 @@ func testBothSides(t *testing.T, l labtest.Lab) {
 	here.load("2.csv", rows(2, 1), ago(2), 1)
 	l.Settle()
 	alone := here.expect("001", "status", "settled open").Support
-	there.load("late.csv", rows(2, 0), ago(3), 2)
+	there.load("late.csv", rows(2, 0), ago(3), 0)
 	there.source = enrol(t, l, "tessaly", "another clerk")
-	there.load("polled.csv", rows(2, 1), ago(1), 2)
+	there.load("polled.csv", rows(2, 1), ago(1), 0)
 	l.Settle()
 	for _, d := range []*desk{here, there} {
 		d.expect("000", "status", "settled full")
-		if f := d.expect("001", "status", "settled open"); f.Support != alone || len(f.Inputs) != 3 {
+		if f := d.expect("001", "status", "settled open"); f.Support != alone || len(f.Inputs) != 1 {
 			t.Errorf("support went from %d to %d, with %d inputs", alone, f.Support, len(f.Inputs))
 		}
 	}
@@ -298,7 +300,6 @@ func testBothSides(t *testing.T, l labtest.Lab) {
 	l.Settle()
 	here.expect("001", "status", "settled full")
 	here.load("2.csv", rows(2, 1), ago(2), 0)
-	here.load("same time.csv", rows(2, 1), ago(1), 0)
 	here.load("3.csv", rows(2, 1), ago(0), 1)
 	here.load("3.csv", rows(2, 1), ago(0), 0)
 	l.Settle()

@@ -20,58 +20,11 @@ import (
 // batchWeight keeps a batch far below the request limit, and quick on a thin link.
 const batchWeight = 2 << 20
 
-// A Summary counts outcomes, one for each fact of each row.
-type Summary struct {
-	New       int `json:"new"`
-	Changed   int `json:"changed"`
-	Gone      int `json:"gone"`
-	Unchanged int `json:"unchanged"`
-	Older     int `json:"older"`
-	Redated   int `json:"redated"` // of the reports; see Report
-}
-
-// Reports returns how many observations were, or would be, added.
-func (s Summary) Reports() int { return s.New + s.Changed + s.Gone }
-
-func (s *Summary) add(t Summary) {
-	*s = Summary{s.New + t.New, s.Changed + t.Changed, s.Gone + t.Gone, s.Unchanged + t.Unchanged, s.Older + t.Older, s.Redated + t.Redated}
-}
-
-// count tallies an outcome, and reports whether it is one to send.
-func (s *Summary) count(r *Report) bool {
-	if r.Redated {
-		s.Redated++
-	}
-	before := s.Reports()
-	switch r.Outcome {
-	case New:
-		s.New++
-	case Changed:
-		s.Changed++
-	case Gone:
-		s.Gone++
-	case Unchanged:
-		s.Unchanged++
-	case Older:
-		s.Older++
-	}
-	return s.Reports() > before
-}
-
-// ErrCutShort means that a snapshot lacks things that its feed has reported, and
-// that nothing shows it to be whole.
-var ErrCutShort = errors.New("it may have been cut short")
-
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
 // if there are any it takes no thing to have gone. After an error some of the
 // file may have been saved, and sending it again adds only the rest. After
-// ErrCutShort none has been: the cut may have gone through the last row's value.
+// ErrCutShort or ErrOtherList none has been.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
-	if f.mapping.Snapshot && !f.whole {
-		if _, err := f.compare(ctx, source, workers, func(*Report) error { return nil }); err != nil {
-			return Summary{}, err
-		}
-	}
 	return f.compare(ctx, source, workers, nil)
 }
 
@@ -83,25 +36,35 @@ func (f *File) Preview(ctx context.Context, source *client.Client, show func(*Re
 func (f *File) boot() string { return "import:" + f.mapping.Feed }
 
 func (f *File) compare(ctx context.Context, source *client.Client, workers int, show func(*Report) error) (total Summary, err error) {
-	c := &comparison{File: f, now: time.Now()}
-	var ahead time.Duration
+	c, heard := &comparison{File: f}, source != nil
 	if source != nil {
 		me, err := source.Me(ctx)
 		if err != nil {
 			return total, err
 		}
-		now, err := source.Time(ctx)
+		c.teller = me.Network + "\n" + me.Name + "\n"
+	}
+	if source != nil && f.mapping.Snapshot {
+		s, err := c.survey(ctx, source)
 		if err != nil {
 			return total, err
 		}
-		// The least that it can be, so that no stamp is taken to have ended sooner than it did.
-		c.teller, ahead = me.Network+"\n"+me.Name+"\n", time.Until(now.Earliest)
+		if f.late(&s) {
+			return Summary{Unchanged: s.Unchanged, Older: f.values - s.Unchanged, Late: true}, nil
+		}
+		if err := f.doubt(&s); err != nil {
+			return total, err
+		}
+		if heard = !s.unheard; s.Reports() == 0 && s.known == f.things {
+			return s.Summary, nil
+		}
 	}
 	var mu sync.Mutex
-	err = f.eachShare(ctx, workers, func(ctx context.Context, sh share, statements []*statement) (err error) {
+	err = f.eachShare(ctx, workers, func(ctx context.Context, sh share) error {
 		p := &pass{comparison: c, source: source, show: show}
-		if source != nil {
-			err = p.recall(ctx, sh, ahead)
+		statements, err := f.load(sh)
+		if err == nil && heard {
+			p.histories, err = f.recall(ctx, source, sh)
 		}
 		if err == nil {
 			err = p.run(ctx, statements)
@@ -117,53 +80,41 @@ func (f *File) compare(ctx context.Context, source *client.Client, workers int, 
 // A pass imports one share.
 type pass struct {
 	*comparison
-	source  *client.Client
-	show    func(*Report) error // in place of sending
-	summary Summary
+	source    *client.Client
+	show      func(*Report) error // in place of sending
+	histories map[answer.Key]*history
+	summary   Summary
 
-	last    map[answer.Key]told
-	newest  time.Time // the latest that any of them was made
+	ended   time.Time // the latest that any history has
 	token   client.TimeToken
 	batches [datings][]client.Observation
+	rows    [datings][]int // of the batches' observations
 	weight  int
 }
 
-func (p *pass) recall(ctx context.Context, sh share, ahead time.Duration) error {
-	p.last = make(map[answer.Key]told, sh.count)
-	err := p.source.Reported(ctx, p.boot(), sh.first, sh.last, func(records []client.Record) error {
-		for i := range records {
-			r := &records[i]
-			t := toldOf(r, ahead)
-			if p.last[answer.Key{Thing: r.Thing, Attribute: r.Attribute}] = t; t.latest.After(p.newest) {
-				p.newest = t.latest
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("ask what the feed last said: %w", err)
-	}
-	return nil
-}
-
 func (p *pass) run(ctx context.Context, statements []*statement) error {
-	statements = slices.DeleteFunc(statements, func(s *statement) bool { return p.Problems.has(int(s.Seq)) })
+	for _, h := range p.histories {
+		if h.ended.After(p.ended) {
+			p.ended = h.ended
+		}
+	}
 	for rows := range runs(statements, sameFact) {
 		key := answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}
-		if err := p.fact(ctx, rows, p.last[key]); err != nil {
+		var h history
+		if known := p.histories[key]; known != nil {
+			h = *known
+			delete(p.histories, key)
+		}
+		if err := p.fact(ctx, rows, &h); err != nil {
 			return err
 		}
-		delete(p.last, key)
 	}
 	// A wrong row may be that of any thing that seems to have gone.
 	if p.mapping.Snapshot && p.Problems.Count() == 0 {
-		for _, key := range slices.SortedFunc(maps.Keys(p.last), func(a, b answer.Key) int {
+		for _, key := range slices.SortedFunc(maps.Keys(p.histories), func(a, b answer.Key) int {
 			return cmp.Or(strings.Compare(a.Thing, b.Thing), strings.Compare(a.Attribute, b.Attribute))
 		}) {
-			r := p.missing(key.Thing, key.Attribute, p.last[key])
-			if r.Outcome == Gone && !p.whole {
-				return fmt.Errorf("%w: it has no %s for %.80q", ErrCutShort, key.Attribute, key.Thing)
-			}
+			r := p.missing(key, p.histories[key])
 			if err := p.report(ctx, &r); err != nil {
 				return err
 			}
@@ -174,21 +125,31 @@ func (p *pass) run(ctx context.Context, statements []*statement) error {
 
 // fact reports the rows on one fact, oldest first. Only the source's own dated rows
 // are history worth keeping. Of any others, the newest is all that the feed says.
-func (p *pass) fact(ctx context.Context, rows []*statement, last told) error {
+func (p *pass) fact(ctx context.Context, rows []*statement, h *history) error {
 	if undated := rows[0].ObservedAt.IsZero(); undated || p.Own || p.mapping.Issuer != "" || p.mapping.Snapshot {
 		newest := len(rows) - 1
-		if undated && !p.Own {
+		if edited := slices.IndexFunc(rows, func(s *statement) bool { return s.Repeats == nil }); p.Own && edited >= 0 {
+			newest = edited
+		} else if undated && !p.Own {
 			newest = 0 // it is as of the file itself
 		}
-		p.summary.Older, rows = p.summary.Older+len(rows)-1, rows[newest:newest+1]
+		for i, s := range rows {
+			if i != newest && sameMoment(s, rows[newest]) {
+				p.summary.Unchanged++
+			} else if i != newest {
+				p.summary.Older++
+			}
+		}
+		rows = rows[newest : newest+1]
 	}
 	for _, s := range rows {
-		r := p.row(s, last)
+		r := p.row(s, h)
 		if err := p.report(ctx, &r); err != nil {
 			return err
 		}
 		if r.Seq != 0 {
-			last = told{seq: r.Seq, value: r.Value, at: r.ObservedAt}
+			h.own = told{seq: seq(r.Seq), value: r.Value, at: r.ObservedAt}
+			h.last, h.by = h.own, answer.ToldByCaller
 		}
 	}
 	return nil
@@ -201,7 +162,7 @@ func (p *pass) report(ctx context.Context, r *Report) error {
 	if p.show != nil {
 		return p.show(new(*r))
 	}
-	p.batches[r.dating] = append(p.batches[r.dating], r.Observation)
+	p.batches[r.dating], p.rows[r.dating] = append(p.batches[r.dating], r.Observation), append(p.rows[r.dating], r.Row)
 	if p.weight += weight(&r.Observation); p.weight < batchWeight {
 		return nil
 	}
@@ -225,8 +186,11 @@ func (p *pass) flush(ctx context.Context) error {
 			if !result.Saved() {
 				return fmt.Errorf("save %.80q: %s", observations[i].Thing, result.Error)
 			}
+			if len(result.Warnings) > 0 {
+				p.Warned.add(p.rows[d][i], errors.New(strings.Join(result.Warnings, "; ")))
+			}
 		}
-		p.batches[d] = observations[:0]
+		p.batches[d], p.rows[d] = observations[:0], p.rows[d][:0]
 	}
 	p.weight = 0
 	return nil
@@ -237,11 +201,11 @@ func (p *pass) header(ctx context.Context, d dating) (client.Header, error) {
 	if d == undated {
 		return h, nil
 	}
-	// A bulletin replaces the last one only if its token is ticks later than that one's stamp.
+	// A bulletin with no edition replaces the last one only if its token is ticks later than that one's stamp.
 	const gap = 4 * record.Tick
-	if wait := min(time.Until(p.newest)+gap, 2*gap); d == imported && p.mapping.Issuer != "" && wait > 0 {
+	if wait := min(p.ended.Sub(p.options.Clock.network())+gap, 2*gap); d == imported && p.mapping.Issuer != "" && wait > 0 {
 		host.Sleep(ctx, wait)
-		p.newest, p.token = time.Time{}, client.TimeToken{}
+		p.ended, p.token = time.Time{}, client.TimeToken{}
 	}
 	if p.token.Text == "" {
 		now, err := p.source.Time(ctx)

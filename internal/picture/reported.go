@@ -223,7 +223,7 @@ func (r *recall) contradicted(last *recalled) (contradicted, onlyAtHome bool) {
 		w := &r.words[i]
 		bulletin := w.Lineage == verdict.Bulletin
 		if !bulletin && (w.Lineage != verdict.FirstHand || w.Teller.Session == r.Teller.Session) ||
-			w.Value == last.Value || w.Value.Kind == record.Withdrawn && !(bulletin && strings.HasPrefix(w.Ref, r.Issuer)) {
+			w.Value == last.Value || w.Value.Kind == record.Withdrawn && (!bulletin || !strings.HasPrefix(w.Ref, r.Issuer)) {
 			continue
 		}
 		if _, counts := r.policy.Counts(w.Teller); counts && !r.follows(last, w) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -33,15 +34,19 @@ const (
 	ownGeometry
 	ownLongitude
 	ownLatitude
+	ownCheck
+	ownNumber
+	ownHomeOnly
 )
 
 // Own is the mapping of Entente's own exports. Any file that names a fact and an
 // observation on each row is one, whatever else has been removed from it.
 var Own = func() *Mapping {
-	m := &Mapping{Feed: "entente-export", time: none, place: place{ownGeometry, ownLongitude, ownLatitude, none, "", false}}
+	m := &Mapping{Feed: "entente-export", time: none, Accuracy: time.Minute}
+	m.place = place{geometry: ownGeometry, longitude: ownLongitude, latitude: ownLatitude, box: none}
 	for i, name := range []string{
 		"thing", "attribute", "network", "source", "boot", "seq", "value", "value_type", export.Marker,
-		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude",
+		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only",
 	} {
 		m.Shape = append(m.Shape, table.Column{Name: name, Optional: i >= ownValue, Verbatim: true})
 	}
@@ -50,6 +55,7 @@ var Own = func() *Mapping {
 }()
 
 // ReadOwn fills in a row of Own's shape, as a repeat of the observation that it shows.
+// If its checksum shows that it has been edited, it is instead the word of whoever loads it.
 func ReadOwn(r *Reading, row *table.Row) (err error) {
 	*r = Reading{Observations: r.Observations[:0]}
 	cells := row.Cells
@@ -62,14 +68,27 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if cells[ownNetwork].Text == "" && cells[ownValue].Text == "" {
 		return nil // a fact with no evidence
 	}
-	// An export does not say which facts rest on home-only reports, and whoever
-	// may have the others has the originals.
+	// Whoever may have the facts of an export has the originals, so a repeat need not travel.
 	o := intake.Observation{Thing: cells[ownThing].Text, Attribute: cells[ownAttribute].Text, HomeOnly: true}
-	if o.Repeats, err = reference(cells); err != nil {
-		return err
+	if cells[ownNetwork].Text == "" && cells[ownType].Text == "" && !row.JSON {
+		cells[ownType].Text = "text" // somebody has filled in a fact that had no value
+		if _, err := record.ParseNumber(cells[ownValue].Text); err == nil {
+			cells[ownType].Text = "number"
+		}
 	}
 	if o.Value, o.Withdrawn, err = ownValueOf(cells[ownValue], cells[ownType].Text, row.JSON); err != nil {
 		return Own.inColumn(ownValue, err)
+	}
+	if r.Edited, r.Unproven, err = edited(&o, cells); err != nil {
+		return err
+	}
+	if r.Edited {
+		o.Note, o.HomeOnly = "edited in an export", !strings.EqualFold(cells[ownHomeOnly].Text, "false") && cells[ownNetwork].Text != ""
+		r.Observations = append(r.Observations, o)
+		return nil
+	}
+	if o.Repeats, err = reference(cells); err != nil {
+		return err
 	}
 	if when := cmp.Or(cells[ownReportedBy], cells[ownLatest]); when.Text != "" {
 		if o.ObservedAt, _, err = Own.instant(when); err != nil {
@@ -77,11 +96,32 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		}
 	}
 	cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation])
-	if o.Location, err = Own.locate(cells); err != nil {
+	if o.Location, err = Own.locate(r, cells); err != nil {
 		return err
 	}
 	r.Observations = append(r.Observations, o)
 	return nil
+}
+
+// edited reports whether a row says something other than what was exported, or
+// whether nothing can tell. An edit to the number column is put into o.
+func edited(o *intake.Observation, cells []table.Cell) (edited, unproven bool, err error) {
+	check := cells[ownCheck].Text
+	edited = cells[ownNetwork].Text == "" || check != "" && check != export.Check(o.Thing, o.Attribute, o.Value)
+	if edited && (o.Withdrawn || cells[ownValue].Text == "") {
+		return false, false, errors.New("value: it has been made blank since it was exported: fill it in, or remove the row")
+	}
+	if n, err := record.ParseNumber(cmp.Or(cells[ownNumber].Number, cells[ownNumber].Text)); !edited && check != "" && err == nil && o.Value.Kind == record.Number && !sameDigits(n, o.Value) {
+		o.Value, edited = n, true
+	}
+	return edited, !edited && check == "", nil
+}
+
+// sameDigits reports whether two numbers agree in the 15 digits that a spreadsheet keeps.
+func sameDigits(a, b record.Value) bool {
+	x, _ := strconv.ParseFloat(a.String(), 64)
+	y, _ := strconv.ParseFloat(b.String(), 64)
+	return fmt.Sprintf("%.14e", x) == fmt.Sprintf("%.14e", y)
 }
 
 // reference names the row's observation or, if that is itself a repeat, the original.

@@ -189,6 +189,16 @@ func (m *Mapping) readFile(s settings.Setting) {
 // TimesRows reports whether rows give their own times.
 func (m *Mapping) TimesRows() bool { return m.time != none }
 
+// Missed names those of the absent columns whose loss the mapping does not foresee.
+func (m *Mapping) Missed(absent []int) (names []string) {
+	for _, column := range absent {
+		if column == m.note || m.Shape[column].Sparse {
+			names = append(names, m.Shape[column].Name)
+		}
+	}
+	return names
+}
+
 // Gone returns what an attribute becomes when its thing leaves a snapshot.
 func (m *Mapping) Gone(name string) record.Value {
 	if i := slices.IndexFunc(m.attributes, func(a attribute) bool { return a.name == name }); i >= 0 {

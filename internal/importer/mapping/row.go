@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/paulmach/orb"
+
 	"entente/internal/importer/table"
 	"entente/internal/intake"
 )
@@ -20,7 +22,15 @@ type Reading struct {
 	Original     string // the row's own id, if a crosswalk gave the thing another name
 	Unlisted     bool   // there is a crosswalk, and the id is not in it
 	Unplaced     error  // why its location was left out
+	Point        orb.Point
+	Pointed      bool // its location is that one point
+	MaybeTotal   bool // it has no place, and is named as a row of totals might be
+	Edited       bool // it is a row of an export that somebody has changed
+	Unproven     bool // it is a row of an export that has no checksum
 }
+
+// ErrTotal means that a row is one of totals, and is to be passed over.
+var ErrTotal = errors.New("it is a row of totals")
 
 // Read fills in what a row of the mapping's shape says, reusing r's memory.
 func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error) {
@@ -31,7 +41,9 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		}
 	}
 	id, err := m.readID(cells)
-	if err != nil {
+	if errors.Is(err, ErrTotal) && at(cells, m.place.geometry).Text+at(cells, m.place.latitude).Text != "" {
+		return errors.New("it is named like a row of totals, but has a place: remove it, or if it is a thing, let pattern under [thing] fit its id")
+	} else if err != nil {
 		return err
 	}
 	o := intake.Observation{Thing: m.prefix + id, HomeOnly: m.HomeOnly}
@@ -45,10 +57,11 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			return m.inColumn(m.time, err)
 		}
 	}
-	location, err := m.locate(cells)
+	location, err := m.locate(r, cells)
 	if r.Unplaced = err; err != nil && !m.place.lenient {
 		return err
 	}
+	r.MaybeTotal = location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwW") && totalLike.MatchString(id)
 	note := at(cells, m.note).Text
 	for i := range m.attributes {
 		a, o := &m.attributes[i], o
@@ -88,20 +101,23 @@ func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
 var (
 	// rewritten matches what spreadsheets make of an id that they take for a number.
 	rewritten = regexp.MustCompile(`^(\d+\.0+|\d(\.\d+[eE]\+?|[eE]\+)\d+|[1-9]\d{0,2}(,\d{3})+)$`)
-	totals    = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal|合計|合计|総計):?$`)
+	totals    = regexp.MustCompile(`(?i)^((grand |sub[- ]?)?totals?|sum|summe|gesamt|totale|totaal|合計|合计|総計|小計):?$`)
+	totalLike = regexp.MustCompile(`(?i)\b(sub)?totals?\b|^((state|nation|system)-?wide|overall|all( \pL+)?)$`)
 )
 
 func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 	for i, column := range m.id {
 		part := plain(cells[column])
 		switch {
+		case part == "" && slices.ContainsFunc(cells, func(c table.Cell) bool { return totals.MatchString(c.Text) }):
+			return "", ErrTotal
 		case part == "":
 			err = errors.New("it is blank, so the row names no thing")
 		case m.idPattern != nil:
 		case strings.ContainsAny(part, ".,+") && rewritten.MatchString(part):
 			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a number; if it is right, set pattern under [thing]", part)
 		case part[0] > '9' && totals.MatchString(part):
-			err = fmt.Errorf("%q looks like a row of totals: remove it, or if it is a thing, set pattern under [thing]", part)
+			return "", ErrTotal
 		}
 		if err != nil {
 			return "", m.inColumn(column, err)
@@ -112,6 +128,9 @@ func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 		id += part
 	}
 	if m.idPattern != nil && !m.idPattern.MatchString(id) {
+		if totals.MatchString(id) {
+			return "", ErrTotal
+		}
 		return "", fmt.Errorf("the id %.40q does not fit the pattern %s", id, m.idPattern)
 	}
 	return id, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 )
 
 const (
@@ -14,31 +15,39 @@ const (
 	maxRow    = 8 << 20
 )
 
-func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) error {
+// remark matches a line of one cell that is a comment, a footnote or a count of rows. Any
+// other such line may be a row that was cut short.
+var remark = regexp.MustCompile(`^([#*]|.+: |\(?\d+ (rows?|records?)\b|[-=_]{3,}\s*$)`)
+
+func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about About, _ error) {
 	source := &lines{r: text}
 	in := bufio.NewReaderSize(source, headBytes)
 	head, _ := in.Peek(headBytes) // a failure comes again when the rows are read
 	h, separator, end, err := findHeader(head, shapes)
 	if err != nil {
-		return err
+		return about, err
 	}
 	above := bytes.Count(head[:end], []byte("\n"))
 	if _, err := in.Discard(end); err != nil {
-		return err
+		return about, err
 	}
 	records, shape := newReader(in, separator), shapes[h.shape]
 	row := Row{Shape: h.shape, Cells: make([]Cell, len(shape))}
-	named, usual := width(h.names), 0
+	about.Absent = h.absent()
+	usual := 0
 	for {
 		source.sinceRow = 0
 		record, err := records.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			row.Number, row.Err = above+bad.StartLine, fmt.Errorf("%w: put the whole cell in quotes, and double any quote inside it", bad.Err)
 		} else if errors.Is(err, io.EOF) {
-			return nil
+			return about, nil
 		} else if err != nil {
-			return fmt.Errorf("after row %d: %w", max(row.Number, above), err)
+			return about, fmt.Errorf("after row %d: %w", max(row.Number, above), err)
 		} else if h.skips(record) {
+			continue
+		} else if len(record) == 1 && h.width > 1 && remark.MatchString(record[0]) {
+			about.Remarks++
 			continue
 		} else {
 			line, _ := records.FieldPos(0)
@@ -46,7 +55,7 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) error {
 				usual = len(record)
 			}
 			// Only a separator that ends every row may make rows longer than the header.
-			if len(record) < named || width(record) > len(h.names) || len(record) > len(h.names) && len(record) != usual {
+			if len(record) < h.width || width(record) > len(h.names) || len(record) > len(h.names) && len(record) != usual {
 				row.Err = fmt.Errorf("it has %d cells where the header has %d: is it cut short, or is there a %q in a cell without quotes?",
 					len(record), len(h.names), separator)
 			}
@@ -58,7 +67,7 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) error {
 			row.checkText(shape)
 		}
 		if err := yield(&row); err != nil {
-			return err
+			return about, err
 		}
 	}
 }

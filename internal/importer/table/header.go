@@ -14,6 +14,7 @@ const headRows = 50
 type header struct {
 	shape  int
 	names  []string // as the file has them
+	width  int      // of names
 	places []int    // for each column of the shape; -1 if absent
 }
 
@@ -33,7 +34,7 @@ func (s *search) try(row []string) (*header, error) {
 	}
 	var missing []string
 	for n, shape := range s.shapes {
-		h := &header{shape: n, names: slices.Clone(row)}
+		h := &header{shape: n, names: slices.Clone(row), width: width(row)}
 		var twice error
 		missing = nil
 		for _, column := range shape {
@@ -71,7 +72,25 @@ func (s *search) failure() error {
 // skips reports whether a row is empty, or is the header again, as where two
 // files were joined.
 func (h *header) skips(row []string) bool {
-	return width(row) == 0 || slices.Equal(row, h.names)
+	n := width(row)
+	if n != h.width {
+		return n == 0
+	}
+	return slices.EqualFunc(row[:n], h.names[:n], func(a, b string) bool {
+		return strings.EqualFold(strings.Trim(a, edges), strings.Trim(b, edges))
+	})
+}
+
+const edges = " \t\ufeff"
+
+// absent returns the columns of the shape that the grid lacks.
+func (h *header) absent() (columns []int) {
+	for i, place := range h.places {
+		if place < 0 {
+			columns = append(columns, i)
+		}
+	}
+	return columns
 }
 
 // width is the length of a row without the blank cells at its end.

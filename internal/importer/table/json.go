@@ -24,8 +24,7 @@ type document struct {
 	seen   []bool // whether any row has had each column
 	listed bool   // whether the list of rows was found
 	lists  []string
-	field  Cell
-	paged  bool // whether the file says that the list goes on in another
+	about  About
 }
 
 func readJSON(text io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
@@ -37,14 +36,17 @@ func readJSON(text io.Reader, o Options, shapes []Shape, yield func(*Row) error)
 		return About{}, err
 	}
 	for i, seen := range d.seen {
-		if column := shapes[d.row.Shape][i]; !seen && !column.Optional {
+		if column := shapes[d.row.Shape][i]; !seen && (column.Optional || column.Sparse) {
+			d.about.Absent = append(d.about.Absent, i)
+		} else if !seen {
 			if !d.listed && len(d.lists) > 0 {
 				return About{}, fmt.Errorf("%w: the file has no list %q: under [file], set rows to one of %q", ErrColumns, d.listPath(), d.lists)
 			}
 			return About{}, fmt.Errorf("%w: no row has the field %q", ErrColumns, column.Name)
 		}
 	}
-	return About{Field: d.field, Whole: d.listed && !d.paged}, nil
+	d.about.Ends = d.listed
+	return d.about, nil
 }
 
 func (d *document) listPath() string { return cmp.Or(d.Rows, "features") }
@@ -58,13 +60,14 @@ func (d *document) read() (err error) {
 			err = d.list()
 		case '{':
 			var rest []byte
-			if rest, err = d.object(""); err == nil && d.Field != "" && d.field.Text == "" {
-				d.field = Column{}.cell(lookUp(gjson.ParseBytes(rest), d.Field))
+			if rest, err = d.object(""); err == nil && d.Field != "" && d.about.Field.Text == "" {
+				d.about.Field = Column{}.cell(lookUp(gjson.ParseBytes(rest), d.Field))
 			}
 			if err == nil && !d.listed {
 				err = d.emit(rest)
 			} else if err == nil {
-				d.paged = d.paged || namesNextPage(rest)
+				d.about.Page = cmp.Or(d.about.Page, pageMark(gjson.ParseBytes(rest), d.row.Number, 0))
+				d.about.CRS = cmp.Or(d.about.CRS, CRSOf(rest))
 			}
 		default:
 			if _, err = d.in.ReadToken(); err == nil {
@@ -76,13 +79,6 @@ func (d *document) read() (err error) {
 		return nil
 	}
 	return err
-}
-
-// namesNextPage knows how ArcGIS, Open511 and OGC API Features say that there are more rows.
-func namesNextPage(object []byte) bool {
-	return slices.ContainsFunc(gjson.GetManyBytes(object,
-		"exceededTransferLimit", "properties.exceededTransferLimit", "pagination.next_url", `links.#(rel=="next").href`,
-	), func(v gjson.Result) bool { return v.Type == gjson.True || v.Str != "" })
 }
 
 // object reads the rows inside an object, and returns the object without them.

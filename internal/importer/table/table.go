@@ -37,6 +37,7 @@ type Options struct {
 type Column struct {
 	Name     string
 	Optional bool
+	Sparse   bool // a grid must have it, but JSON rows may all leave it out
 	Verbatim bool // a program wrote it, so its spaces and accents are meant
 }
 
@@ -69,8 +70,12 @@ type Row struct {
 
 // About is what a file says besides its rows.
 type About struct {
-	Field Cell // the one that Options.Field names
-	Whole bool // its format marks the end of its rows, and it names no next page
+	Field   Cell   // the one that Options.Field names
+	Ends    bool   // its format marks the end of its rows
+	Page    string // the member that shows it to be one page of a longer list
+	CRS     string // the coordinate system that it names
+	Absent  []int  // the columns of its shape that it lacks
+	Remarks int    // lines among its rows that are comments or footnotes
 }
 
 // Read yields each row that is not empty, under the first of the shapes that the
@@ -98,7 +103,7 @@ func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*R
 	case string(start) == "\xd0\xcf\x11\xe0":
 		return About{}, errors.New("this is an old or password-protected workbook: save it as .xlsx with no password, or as CSV")
 	case string(start) == "PK\x03\x04":
-		return About{Whole: true}, readWorkbook(raw, o, shapes, yield)
+		return readWorkbook(raw, o, shapes, yield)
 	}
 	if o.Encoding == nil {
 		o.Encoding = unicode.UTF8
@@ -110,7 +115,7 @@ func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*R
 	if strings.Contains(extension, "json") || looksLikeJSON && !slices.Contains([]string{".csv", ".tsv"}, extension) {
 		return readJSON(text, o, shapes, yield)
 	}
-	return About{}, readCSV(text, shapes, yield)
+	return readCSV(text, shapes, yield)
 }
 
 // Clean returns text in one Unicode form, with plain spaces and none around it.

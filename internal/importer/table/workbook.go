@@ -22,26 +22,33 @@ type sheet struct {
 	header    *header
 	headerRow int
 	from1904  bool
+	// uncalculated means that its writer left formulas to the next spreadsheet that opens it.
+	uncalculated bool
 }
 
-func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error) error {
+func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
 	book, err := excelize.OpenReader(io.LimitReader(r, maxUnzipped), excelize.Options{UnzipSizeLimit: maxUnzipped})
 	if err != nil {
-		return fmt.Errorf("open as an .xlsx workbook of up to %d MiB unzipped (save a larger one as CSV): %w", maxUnzipped>>20, err)
+		return About{}, fmt.Errorf("open as an .xlsx workbook of up to %d MiB unzipped (save a larger one as CSV): %w", maxUnzipped>>20, err)
 	}
 	defer func() { _ = book.Close() }() // it was only read
 	s, err := findSheet(book, o.Sheet, shapes)
 	if err != nil {
-		return err
+		return About{}, err
 	}
 	properties, err := book.GetWorkbookProps()
 	if err != nil {
-		return err
+		return About{}, err
 	}
 	s.from1904 = properties.Date1904 != nil && *properties.Date1904
+	calculation, err := book.GetCalcProps()
+	if err != nil {
+		return About{}, err
+	}
+	s.uncalculated = calculation.FullCalcOnLoad != nil && *calculation.FullCalcOnLoad
 	shape := shapes[s.header.shape]
 	row := Row{Shape: s.header.shape, Cells: make([]Cell, len(shape))}
-	return eachRow(book, s.name, func(number int, shown []string) (bool, error) {
+	return About{Ends: true, Absent: s.header.absent()}, eachRow(book, s.name, func(number int, shown []string) (bool, error) {
 		if number <= s.headerRow || s.header.skips(shown) {
 			return true, nil
 		}
@@ -125,19 +132,17 @@ func (s *sheet) cell(column Column, row, place int, shown []string) (c Cell, err
 		}
 		c.Text = column.text(c.Text)
 	}
-	kind, err := s.book.GetCellType(s.name, at)
-	if err != nil || kind != excelize.CellTypeUnset && kind != excelize.CellTypeNumber && kind != excelize.CellTypeDate {
-		return c, err
-	}
 	raw, err := s.book.GetCellValue(s.name, at, excelize.Options{RawCellValue: true})
 	if err != nil {
 		return c, err
 	}
-	if raw == "" {
-		formula, err := s.book.GetCellFormula(s.name, at)
-		if formula != "" {
-			err = errors.New("its formula has never been worked out: open the workbook in a spreadsheet, and save it")
+	if raw == "" || raw == "0" && s.uncalculated {
+		if err := s.checkFormula(at, raw); err != nil || raw == "" {
+			return c, err
 		}
+	}
+	kind, err := s.book.GetCellType(s.name, at)
+	if err != nil || kind != excelize.CellTypeUnset && kind != excelize.CellTypeNumber && kind != excelize.CellTypeDate {
 		return c, err
 	}
 	held, err := strconv.ParseFloat(raw, 64)
@@ -152,6 +157,24 @@ func (s *sheet) cell(column Column, row, place int, shown []string) (c Cell, err
 	}
 	c.Number = strconv.FormatFloat(held, 'g', spreadsheetDigits, 64)
 	return c, nil
+}
+
+// checkFormula fails if a cell that holds nothing, or 0, has a formula that was never
+// worked out. Programs that write workbooks leave one of those in place of a result.
+// The library's own result is trusted only to confirm it: it lacks functions, and NOW would be wrong.
+func (s *sheet) checkFormula(at, held string) error {
+	formula, err := s.book.GetCellFormula(s.name, at)
+	if formula == "" {
+		return err
+	}
+	result, err := s.book.CalcCellValue(s.name, at, excelize.Options{RawCellValue: true})
+	if kind, _ := s.book.GetCellType(s.name, at); err != nil && !s.uncalculated && kind == excelize.CellTypeFormula {
+		return nil // a spreadsheet found it to be empty text
+	}
+	if err != nil || result != held {
+		return errors.New("its formula has never been worked out: open the workbook in a spreadsheet, and save it")
+	}
+	return nil
 }
 
 // showsDate reports whether a cell's number format has a date in it. The built-in

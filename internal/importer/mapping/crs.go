@@ -1,0 +1,80 @@
+package mapping
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"sync"
+
+	"github.com/wroge/wgs84"
+)
+
+// A crs is the coordinate system that a file's places are in. The zero crs is WGS 84.
+type crs struct {
+	name      string
+	transform wgs84.Func // nil if the system is not known
+}
+
+// alikeWGS84 matches GeoJSON's own system, and those of degrees on datums that lie
+// within about two metres of it: NAD83 and its revisions, ETRS89, RGF93, SWEREF99,
+// GDA94 and 2020, NZGD2000, JGD2000 and 2011, SIRGAS 2000 and CGCS2000.
+var (
+	alikeWGS84 = regexp.MustCompile(`(?i)(^|\D)(CRS:?8[34]h?|WGS ?84|4326|4979|4269|4617|6318|4258|4171|4619|4283|7844|4167|4612|6668|4674|4490)$`)
+	epsgCode   = regexp.MustCompile(`(?i)^(?:.*(?:epsg|esri).*\D|epsg\D|esri\D)?(\d{4,6})$`)
+)
+
+var systems = sync.OnceValue(func() *wgs84.Repository {
+	all := wgs84.EPSG()
+	all.Add(102100, wgs84.WebMercator()) // as ArcGIS numbers it
+	for zone := 1; zone <= 23; zone++ {
+		all.Add(26900+zone, wgs84.UTM(float64(zone), true)) // on NAD83
+	}
+	return all
+})
+
+func crsNamed(name string) crs {
+	if name == "" || alikeWGS84.MatchString(name) {
+		return crs{}
+	}
+	c := crs{name: name}
+	if m := epsgCode.FindStringSubmatch(name); m != nil {
+		const geocentric, californiaAlbers = 4978, 6414 // the one needs heights; the library gives no number for the other
+		code, _ := strconv.Atoi(m[1])
+		if c.name = "EPSG:" + m[1]; code != geocentric && code != californiaAlbers && systems().Code(code) != nil {
+			c.transform = wgs84.From(systems().Code(code))
+		}
+	}
+	return c
+}
+
+// degrees returns a position's longitude and latitude. 0, 0 stays as it is: it is no place in any system.
+func (c crs) degrees(x, y float64) (lon, lat float64, err error) {
+	if c.name == "" || x == 0 && y == 0 {
+		return x, y, nil
+	}
+	if c.transform == nil {
+		return 0, 0, fmt.Errorf("the coordinates are in %.80s, which this program cannot convert: save the file in WGS 84, as ogr2ogr -t_srs EPSG:4326 does", c.name)
+	}
+	lon, lat, _ = c.transform(x, y, 0)
+	if !(math.Abs(lon) <= 180 && math.Abs(lat) <= 90) {
+		return 0, 0, fmt.Errorf("%v, %v is no place in %s", x, y, c.name)
+	}
+	return math.Round(lon*1e6) / 1e6, math.Round(lat*1e6) / 1e6, nil
+}
+
+// convert rewrites a geometry's coordinates, however deeply they are nested.
+func (c crs) convert(coordinates any) (err error) {
+	list, _ := coordinates.([]any)
+	if len(list) >= 2 {
+		x, hasX := list[0].(float64)
+		if y, hasY := list[1].(float64); hasX && hasY {
+			list[0], list[1], err = c.degrees(x, y)
+			return err
+		}
+	}
+	for i := 0; i < len(list) && err == nil; i++ {
+		err = c.convert(list[i])
+	}
+	return err
+}
