@@ -26,6 +26,7 @@ import (
 	fast "github.com/segmentio/encoding/json"
 
 	"entente/internal/host"
+	"entente/internal/socket"
 )
 
 // Config says which network to call, and as whom.
@@ -34,7 +35,7 @@ type Config struct {
 	Token string
 	CA    []byte // PEM; when set, the only authority trusted for https
 
-	// Timeout bounds a call with all its retries. The default is 30 seconds.
+	// Timeout bounds a call with all its retries, from when it began or its upload last moved. The default is 30 seconds.
 	Timeout time.Duration
 	// Transport, when set, carries every call in place of the client's own connections.
 	Transport http.RoundTripper
@@ -84,9 +85,15 @@ func newTransport(secure *tls.Config) *http.Transport {
 	const buffer = 2048
 	// Go's default of 15 seconds has a store answer hundreds of probes a second for its idle devices.
 	probes := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute}
+	dialer := &net.Dialer{Timeout: 10 * time.Second, KeepAliveConfig: probes}
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, network, address)
+		socket.LimitUnsent(conn, 2*piece) // or the kernel takes a whole upload at once, and its progress cannot be seen
+		return conn, err
+	}
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: 10 * time.Second, KeepAliveConfig: probes}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: 20 * time.Second,
 		MaxIdleConnsPerHost: 256,
@@ -117,7 +124,8 @@ type Error struct {
 	Detail     string        // the cause, in the store's words
 	RetryAfter time.Duration // how long the store asked to be left alone
 
-	loaded *Loaded // of an archive that was loaded in part
+	foreign bool    // it came from something on the way, such as a proxy, so another store may do better
+	loaded  *Loaded // of an archive that was loaded in part
 }
 
 func (e *Error) Error() string {
@@ -128,7 +136,7 @@ func (e *Error) Error() string {
 // so that making it again is no use.
 func Refused(err error) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Status < http.StatusInternalServerError &&
+	return ok && !e.foreign && e.Status < http.StatusInternalServerError &&
 		e.Status != http.StatusTooManyRequests && e.Status != http.StatusRequestTimeout
 }
 
@@ -138,11 +146,12 @@ func readError(resp *http.Response) error {
 		Detail string
 		*Loaded
 	}
-	if json.Unmarshal(text, &problem) != nil {
+	foreign := resp.Header.Get("Content-Type") != "application/problem+json"
+	if json.Unmarshal(text, &problem) != nil || problem.Detail == "" {
 		problem.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(text))
 	}
 	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // none is no wait
-	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second, problem.Loaded}
+	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second, foreign, problem.Loaded}
 }
 
 // A request is a call, ready to go to any store.
@@ -152,6 +161,7 @@ type request struct {
 	contentType  string
 	body         []byte
 	streamed     bool // the caller reads the answer as it comes
+	progress     *progress
 }
 
 // A reply is the body of a successful answer: all of it, or the stream.
@@ -172,14 +182,15 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
 	if r.body != nil {
 		header["Content-Type"] = []string{r.contentType}
-		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(r.body)), nil }
-		req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(r.body)), int64(len(r.body))
+		req.GetBody = func() (io.ReadCloser, error) { return r.open(), nil }
+		req.Body, req.ContentLength = r.open(), int64(len(r.body))
 	}
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
 		return reply{}, fmt.Errorf("reach %s: %w", s.url, err)
 	}
-	ok := resp.StatusCode/100 == 2
+	// No call is answered with a page, but a parked address or a captive portal sends one.
+	ok := resp.StatusCode/100 == 2 && !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
 	if ok && r.streamed {
 		return reply{stream: resp.Body, header: resp.Header}, nil
 	}

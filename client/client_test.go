@@ -5,7 +5,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -32,6 +31,7 @@ const (
 	stuck    // answers probes, and never calls
 	minority // says "unavailable"
 	full
+	parked // a proxy answers 404 for it
 )
 
 // A pretendNetwork is three stores behind an http.RoundTripper.
@@ -39,6 +39,8 @@ type pretendNetwork struct {
 	mu         sync.Mutex
 	conditions map[string]condition
 	delay      time.Duration // of the link
+	rate       int           // bytes a second that the link uploads; 0 for any
+	mostBytes  int64         // that a proxy lets through; 0 for any
 	writes     map[string]int
 	batches    []Batch
 	tokens     int
@@ -91,9 +93,14 @@ func (n *pretendNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
 	case is == dead:
 		return nil, errors.New("connection refused")
+	case is == parked:
+		http.NotFound(w, r)
 	case probe:
+	case n.mostBytes > 0 && r.ContentLength > n.mostBytes:
+		http.Error(w, "a proxy says no", http.StatusRequestEntityTooLarge)
 	case is == minority, is == full:
 		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Content-Type", "application/problem+json")
 		w.WriteHeader(map[condition]int{minority: http.StatusServiceUnavailable, full: http.StatusTooManyRequests}[is])
 		fmt.Fprint(w, `{"detail":"no majority"}`)
 	default:
@@ -103,6 +110,14 @@ func (n *pretendNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (n *pretendNetwork) serve(w http.ResponseWriter, r *http.Request) {
+	var body []byte
+	for part := make([]byte, 1000); int64(len(body)) < r.ContentLength; {
+		got, _ := r.Body.Read(part)
+		if body = append(body, part[:got]...); n.rate > 0 && !host.Sleep(r.Context(), time.Duration(got)*time.Second/time.Duration(n.rate)) {
+			w.WriteHeader(http.StatusRequestTimeout)
+			return
+		}
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.tokens++
@@ -111,7 +126,6 @@ func (n *pretendNetwork) serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"token":%q}`, receipt.TimeToken)
 		return
 	}
-	body, _ := io.ReadAll(r.Body)
 	in, _ := intake.ReadCompact(body)
 	b := Batch{Header: in.Header, Observations: make([]Observation, in.Count)}
 	receipt.Results = make([]Result, in.Count)
@@ -135,7 +149,7 @@ func timedReport(c *Client) (time.Duration, error) {
 }
 
 func TestAFailedStoreIsPassedOverOnceAndUsedAgainLater(t *testing.T) {
-	for is, limit := range map[condition]time.Duration{dead: 0, minority: 0, paused: 50 * time.Millisecond, stuck: stuckAfter + time.Second} {
+	for is, limit := range map[condition]time.Duration{dead: 0, minority: 0, parked: 0, paused: 50 * time.Millisecond, stuck: stuckAfter + time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			n, c := newNetwork(t)
 			favourite := c.pick(nil).url.Host

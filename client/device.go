@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -28,13 +29,12 @@ type DeviceConfig struct {
 // A Device is one source that reports through an outbox. It starts no goroutine
 // of its own, and is safe for concurrent use.
 type Device struct {
-	client   *Client
-	clock    func() time.Time
-	outbox   Outbox
-	maxBatch int
+	client *Client
+	clock  func() time.Time
+	outbox Outbox
 
 	flushing sync.Mutex
-	size     int // of the next batch, at most
+	size     batchSize
 }
 
 // NewDevice returns a device that reports as c's source.
@@ -46,8 +46,9 @@ func NewDevice(c *Client, config DeviceConfig) (*Device, error) {
 	if config.Outbox == nil {
 		config.Outbox = new(MemoryOutbox)
 	}
-	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, maxBatch: min(cmp.Or(config.MaxBatch, 32_000), MaxBatch)}
-	d.size = max(1, min(d.maxBatch, 2000))
+	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox}
+	rows := max(1, min(cmp.Or(config.MaxBatch, 32_000), MaxBatch))
+	d.size = batchSize{rows: min(rows, 2000), mostRows: rows, bytes: firstBytes, mostBytes: mostBytes}
 	return d, d.outbox.Update(func(s *State) []Entry {
 		if s.Boot == "" {
 			s.Boot, s.Steady = cmp.Or(config.Boot, NewBoot()), config.Steady
@@ -110,23 +111,29 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 	d.flushing.Lock()
 	defer d.flushing.Unlock()
 	for {
-		entries, err := d.outbox.Oldest(d.size)
+		entries, err := d.outbox.Oldest(max(d.size.rows, lookAhead))
 		if err != nil || len(entries) == 0 {
 			return err
 		}
+		from, to, bytes := d.size.choose(entries)
+		entries = entries[from:to]
 		batch, err := d.batch(entries)
 		if err != nil {
 			return err
 		}
 		start := time.Now()
 		receipt, err := d.client.Report(ctx, batch)
-		// A batch waits for its slowest partition, so in a large network its size sets the device's rate.
-		if errors.Is(err, errTimeout) {
-			d.size = max(1, d.size/2)
-		} else if err == nil && len(batch.Observations) == d.size && time.Since(start) < d.client.timeout/4 {
-			d.size = max(1, min(2*d.size, d.maxBatch))
-		}
 		if err != nil {
+			d.size.shrink(len(entries), bytes, err)
+		} else if time.Since(start) < d.client.timeout/4 {
+			d.size.grow(len(entries), bytes)
+		}
+		switch {
+		case tooLarge(err) && len(entries) > 1:
+			continue
+		case tooLarge(err):
+			receipt = &Receipt{Results: []Result{{Error: "too large for the way to the stores: " + err.Error()}}}
+		case err != nil:
 			return err
 		}
 		var unsaved error
@@ -137,41 +144,31 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 				settled(&entries[i], result)
 			}
 		}
-		if err := errors.Join(d.outbox.Settle(receipt.Results), d.hold(receipt.TimeToken), unsaved); err != nil {
+		results := receipt.Results
+		if from > 0 {
+			results = append(slices.Repeat([]Result{{Error: "not sent yet", Retry: true}}, from), results...)
+		}
+		if err := errors.Join(d.outbox.Settle(results), d.hold(receipt.TimeToken), unsaved); err != nil {
 			return err
 		}
 	}
 }
 
-const (
-	// tokenSlack is how much wider an observation's interval may grow, so that
-	// it can share a batch, and that batch's older token, with those before it.
-	tokenSlack = 2 * time.Second
-	// batchText keeps a batch of long notes and shapes far below the request limit.
-	batchText = 4 << 20
-)
-
-// batch takes the longest run of entries that can share a header. Entries are in
-// the order made, so the first one's token was held before all of them.
+// batch puts entries under the header of the first.
 func (d *Device) batch(entries []Entry) (*Batch, error) {
 	first := &entries[0]
-	b := &Batch{Observations: make([]Observation, 0, len(entries))}
-	b.Boot, b.Steady = first.Boot, first.Steady
-	if first.Token.Text != "" {
-		b.TimeToken, b.TimeTokenAt = first.Token.Text, first.Token.At
+	b := &Batch{Observations: make([]Observation, len(entries))}
+	b.Boot, b.Steady, b.TimeToken = first.Boot, first.Steady, first.Token.Text
+	// Time that an observation may have spent waiting does not count as having passed before it.
+	if at := first.Token.At.Add(first.Waited); b.TimeToken != "" && (first.Waited == 0 || at.Before(first.ObservedAt)) {
+		b.TimeTokenAt = at
 	}
-	for i, text := 0, 0; i < len(entries) && text < batchText; i++ {
-		e := &entries[i]
-		if e.Boot != first.Boot || e.Steady != first.Steady || (e.Token.Text == "") != (first.Token.Text == "") ||
-			e.Token.At.Sub(first.Token.At).Abs() > tokenSlack {
-			break
-		}
-		b.Observations = append(b.Observations, e.Observation)
-		text += len(e.Thing) + len(e.Value.Text) + len(e.Note) + len(e.Location) + len(e.Cites)
+	for i := range entries {
+		b.Observations[i] = entries[i].Observation
 	}
 	return b, d.outbox.Update(func(s *State) []Entry {
 		// The clock of a later boot says nothing about how long ago an earlier one ran.
-		if now := d.clock(); s.Boot == first.Boot {
+		if now := d.clock(); s.Boot == first.Boot || s.OneClock {
 			b.SentAt = now
 		}
 		return nil

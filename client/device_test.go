@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,4 +101,69 @@ func TestBatchesGrowOnlyWhileTheyAreSavedInGoodTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func noted(thing string, size int) Observation {
+	o := sample(thing)
+	o.Cites = fmt.Appendf(nil, "%q", strings.Repeat("x", min(size/2, 60_000)))
+	o.Location = fmt.Appendf(nil, `{"type":"MultiPoint","coordinates":[%s[1,1]]}`, strings.Repeat("[1,1],", (size-len(o.Cites))/6))
+	return o
+}
+
+func TestALargeReportOnASlowLinkArrivesOnceAndHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		n.rate = 4000 // so the outline takes seven times the client's timeout
+		d, err := NewDevice(c, DeviceConfig{})
+		must(t, err, d.Observe(noted("outline", 850_000), sample("closure")))
+		var order []string
+		must(t, d.Flush(t.Context(), func(e *Entry, _ Result) { order = append(order, e.Thing) }))
+		if !slices.Equal(order, []string{"closure", "outline"}) || n.sent() != 2 {
+			t.Errorf("saved %q, in %d uploads", order, n.sent())
+		}
+	})
+}
+
+func TestABacklogFitsThroughAProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		n.mostBytes = 20_000
+		d, err := NewDevice(c, DeviceConfig{})
+		must(t, err, d.Observe(noted("never fits", 30_000)), d.Observe(slices.Repeat([]Observation{noted("road", 900), sample("bridge")}, 2000)...))
+		saved, refused := 0, ""
+		must(t, d.Flush(t.Context(), func(e *Entry, r Result) {
+			if r.Saved() {
+				saved++
+			} else {
+				refused += e.Thing
+			}
+		}))
+		if saved != 4000 || refused != "never fits" || n.sent() > 400 {
+			t.Errorf("saved %d and refused %q, in %d uploads", saved, refused, n.sent())
+		}
+	})
+}
+
+func TestTimeSpentWaitingIsNotClaimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		var box MemoryOutbox
+		d, err := NewDevice(c, DeviceConfig{Outbox: &box})
+		must(t, err, d.Sync(t.Context()))
+		time.Sleep(time.Minute)
+		must(t, box.Update(func(s *State) (entries []Entry) {
+			for _, waited := range []time.Duration{0, 10 * time.Second, time.Hour} {
+				e := s.Enter(new(sample("gauge")), time.Now())
+				e.Waited = waited
+				entries = append(entries, e)
+			}
+			return entries
+		}), d.Flush(t.Context(), nil))
+		since := func(i int) time.Duration {
+			return n.batches[i].Observations[0].ObservedAt.Sub(n.batches[i].TimeTokenAt)
+		}
+		if len(n.batches) != 3 || since(0) != time.Minute || since(1) != 50*time.Second || !n.batches[2].TimeTokenAt.IsZero() || n.batches[2].TimeToken == "" {
+			t.Errorf("sent %+v", n.batches)
+		}
+	})
 }

@@ -30,18 +30,19 @@ const (
 var errTimeout = fmt.Errorf("no store answered in time: %w", context.DeadlineExceeded)
 
 // call gets an answer from some store, within the client's timeout.
-func (c *Client) call(ctx context.Context, r *request) (reply, error) {
-	deadline := time.Now().Add(c.timeout)
+func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
+	r := new(*asked)
+	r.progress = &progress{start: time.Now()}
 	for round, failures := 0, 0; ; round++ {
-		answer, err := c.race(ctx, r, deadline)
-		if err == nil || Refused(err) || ctx.Err() != nil {
+		answer, err := c.race(ctx, r)
+		if err == nil || Refused(err) || tooLarge(err) || ctx.Err() != nil {
 			return answer, err
 		}
 		if !overloaded(err) {
 			failures++
 		}
 		pause := Backoff(round, err)
-		if failures == maxRounds || pause > time.Until(deadline) || !host.Sleep(ctx, pause) {
+		if failures == maxRounds || pause > c.timeout-r.progress.idle() || !host.Sleep(ctx, pause) {
 			return reply{}, err
 		}
 	}
@@ -60,7 +61,7 @@ func Backoff(failures int, err error) time.Duration {
 
 func overloaded(err error) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Status == http.StatusTooManyRequests
+	return ok && !e.foreign && e.Status == http.StatusTooManyRequests
 }
 
 type outcome struct {
@@ -73,8 +74,8 @@ type outcome struct {
 // race is one round. It asks the favourite store, then the next whenever one
 // fails or falls silent, and takes the first answer. While it waits for a store
 // that may never answer, it asks again any that failed and has recovered.
-func (c *Client) race(parent context.Context, r *request, deadline time.Time) (reply, error) {
-	round, end := context.WithDeadlineCause(parent, deadline, errTimeout)
+func (c *Client) race(parent context.Context, r *request) (reply, error) {
+	round, end := r.progress.watch(parent, c.timeout)
 	defer end()
 	outcomes, recovered := make(chan outcome), make(chan *store)
 	var (
@@ -94,7 +95,7 @@ func (c *Client) race(parent context.Context, r *request, deadline time.Time) (r
 		}
 		tried, running = append(tried, s), running+1
 		go c.attempt(parent, round, s, r, outcomes)
-		silence, stopWatching = c.watch(round, slices.Clip(tried), len(r.body))
+		silence, stopWatching = c.watch(round, slices.Clip(tried), r)
 	}
 	for next(); running > 0; {
 		select {
@@ -112,9 +113,9 @@ func (c *Client) race(parent context.Context, r *request, deadline time.Time) (r
 				return o.reply, o.err
 			}
 			// What a store said explains more than a store that could not be reached.
-			if _, said := errors.AsType[*Error](o.err); said {
+			if e, said := errors.AsType[*Error](o.err); said && !e.foreign {
 				failure, answered = o.err, answered+1
-			} else if failure == nil {
+			} else if failure == nil || said && answered == 0 {
 				failure = o.err
 			}
 			go c.awaitRecovery(round, o.store, o.err, recovered)
@@ -185,18 +186,18 @@ func (c cancelOnClose) Close() error {
 // not: sending a busy network every call twice is how it collapses. A store is
 // passed over if it is silent to probes while another answers them, or if it has
 // finished no call for anyone in much longer than is usual.
-func (c *Client) watch(ctx context.Context, tried []*store, size int) (<-chan struct{}, func() bool) {
+func (c *Client) watch(ctx context.Context, tried []*store, r *request) (<-chan struct{}, func() bool) {
 	s, start := tried[len(tried)-1], time.Now()
 	_, latency := s.pace()
 	// A process hears from each store of a large network seldom, so silence says less.
 	crowd := time.Duration(max(1, len(*c.stores.Load())/10))
 	patience := min(max(2*latency, minPatience*crowd*crowd), maxPatience*crowd)
-	stuck := stuckAfter + 4*latency + time.Duration(size)*time.Microsecond
+	stuck := stuckAfter + 4*latency + time.Duration(len(r.body))*time.Microsecond
 	signal := make(chan struct{})
 	timer := time.AfterFunc(patience, func() {
 		for other := c.pick(tried); other != nil; patience = min(2*patience, maxPatience*crowd) {
 			answered, _ := s.pace()
-			quiet := min(time.Since(answered), time.Since(start))
+			quiet := min(time.Since(answered), time.Since(start), r.progress.idle())
 			if quiet >= stuck || quiet >= patience && c.silent(ctx, s, other, min(2*latency, maxGrace), stuck-quiet) {
 				if ctx.Err() == nil {
 					s.shun()

@@ -18,6 +18,8 @@ type Entry struct {
 	Boot   string
 	Steady bool      // the clock of this boot never steps
 	Token  TimeToken // held before the observation was made; zero if none was
+	// Waited is how long before ObservedAt it may have been made, as by a sensor behind a broker.
+	Waited time.Duration
 }
 
 // State is what a device remembers between observations.
@@ -26,6 +28,8 @@ type State struct {
 	Steady bool      `json:"steady"` // the clock never steps within this boot
 	Seq    uint64    `json:"seq"`    // the last one used
 	Token  TimeToken `json:"token"`  // the newest
+	// OneClock says that the steady clock runs on from each boot to the next.
+	OneClock bool `json:"one_clock,omitzero"`
 }
 
 // Enter numbers an observation that is made as the device's clock reads now.

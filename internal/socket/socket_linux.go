@@ -16,8 +16,13 @@ const unsentLimit = 64 << 10
 func Tune(c net.Conn) {
 	control(c, func(fd int) {
 		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 	})
+	LimitUnsent(c, unsentLimit)
+}
+
+// LimitUnsent makes a write wait while about this many bytes have yet to be sent.
+func LimitUnsent(c net.Conn, bytes int) {
+	control(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 // Progress returns the bytes that the far kernel has acknowledged, and the round trip.

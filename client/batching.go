@@ -1,0 +1,84 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// tokenSlack is how much wider an observation's interval may grow, so that
+	// it can share a batch, and that batch's older token, with those before it.
+	tokenSlack = 2 * time.Second
+
+	firstBytes = 256 << 10
+	// mostBytes keeps a batch of long notes and shapes far below the request limit.
+	mostBytes = 4 << 20
+	// An observation with over heavyBytes goes alone, and after the lighter ones behind it.
+	heavyBytes = 64 << 10
+	// lookAhead is how many entries are searched for a light one, at the least.
+	lookAhead = 64
+)
+
+// A batchSize is how much a device's next batch may hold. It follows what the path can carry.
+type batchSize struct {
+	rows, mostRows   int
+	bytes, mostBytes int
+}
+
+// sizeOf is about the bytes that an entry adds to a batch.
+func sizeOf(e *Entry) int {
+	const numbers = 16
+	return numbers + len(e.Thing) + len(e.Attribute) + len(e.Witness) + len(e.Value.Text) + len(e.Note) + len(e.Location) + len(e.Cites)
+}
+
+// choose returns the longest run of entries that fit, and can share the first one's
+// header. Entries are in the order made, so its token was held before all of them.
+func (s *batchSize) choose(entries []Entry) (from, to, bytes int) {
+	from = max(0, slices.IndexFunc(entries, func(e Entry) bool { return sizeOf(&e) <= heavyBytes }))
+	first := &entries[from]
+	for to, bytes = from+1, sizeOf(first); to < len(entries) && to-from < s.rows; to++ {
+		e := &entries[to]
+		if size := sizeOf(e); size > heavyBytes || bytes+size > s.bytes {
+			break
+		}
+		if e.Boot != first.Boot || e.Steady != first.Steady || e.Waited != first.Waited ||
+			(e.Token.Text == "") != (first.Token.Text == "") || e.Token.At.Sub(first.Token.At).Abs() > tokenSlack {
+			break
+		}
+		bytes += sizeOf(e)
+	}
+	return from, to, bytes
+}
+
+// grow follows a batch that was saved in good time. A batch waits for its slowest
+// partition, so in a large network its size sets the device's rate.
+func (s *batchSize) grow(rows, bytes int) {
+	if rows == s.rows {
+		s.rows = min(2*s.rows, s.mostRows)
+	}
+	if 2*bytes > s.bytes {
+		s.bytes = min(2*s.bytes, s.mostBytes)
+	}
+}
+
+// shrink follows a batch that failed.
+func (s *batchSize) shrink(rows, bytes int, err error) {
+	_, answered := errors.AsType[*Error](err)
+	switch {
+	case tooLarge(err) && rows > 1:
+		// Whatever refused it, such as a proxy, will do so again.
+		s.bytes, s.mostBytes = bytes/2, bytes/2
+	case errors.Is(err, errTimeout):
+		s.rows = max(1, s.rows/2)
+		fallthrough
+	case !answered && bytes > heavyBytes: // a link that drops, or a proxy that hangs up
+		s.bytes = min(s.bytes, max(bytes/2, heavyBytes))
+	}
+}
+
+func tooLarge(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Status == http.StatusRequestEntityTooLarge
+}
