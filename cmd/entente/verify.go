@@ -98,9 +98,14 @@ func (c *verifyCmd) printCase(proven *evidence.Case) error {
 		}{proven.Thing, proven.Network(), proven.Store, anchors, proven.HomeOnly, proven.Omission, proven.Recorded, proven.Freshness, proven.Verdicts, observations})
 	}
 	t := terminal.NewTable(os.Stdout)
+	superseded, most := proven.Superseded(), max(c.Inputs, 1)
 	for _, v := range proven.Verdicts {
-		v.Inputs = v.Inputs[:min(len(v.Inputs), max(c.Inputs, 0))]
-		printVerdict(t, &v)
+		v.Inputs = v.Inputs[:min(len(v.Inputs), most)]
+		past := superseded[v.Attribute]
+		printVerdict(t, &v, past[:min(len(past), most)]...)
+		if more := len(past) - most; more > 0 {
+			t.Row(fmt.Sprintf("%d more superseded hazards are not shown; raise --inputs to see them.", more))
+		}
 	}
 	if proven.Recorded != nil {
 		printRecorded(t, proven)

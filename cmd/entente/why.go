@@ -1,12 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"os"
-	"strings"
-	"time"
 
 	"entente/client"
 	"entente/internal/answer"
@@ -70,43 +66,4 @@ func (c *whyCmd) read(ctx context.Context, reader *client.Client) (*client.Thing
 		}
 	}
 	return thing, err
-}
-
-func headline(value, status, rule string) string {
-	return fmt.Sprintf("%s (%s; rule: %s)", cmp.Or(value, "no value"), strings.ToUpper(status), rule)
-}
-
-func printVerdict(t terminal.Table, v *answer.Verdict) {
-	value := ""
-	if answer.ValueOf(v.Value) != nil {
-		value = v.Value.String()
-	}
-	t.Row(fmt.Sprintf("%s %s: %s", v.Thing, v.Attribute, headline(value, v.Status, v.Rule)))
-	t.Row("", "VALUE", "ROLE", "WEIGHT", "NETWORK", "AUTHORITY", "SOURCE", "LEVEL", "CLASS", "MADE (its network's time)")
-	for _, in := range v.Inputs {
-		said := "-"
-		if in.Value != nil {
-			said = fmt.Sprintf("%.40s", in.Value)
-		}
-		role := strings.Join(append([]string{in.Role}, in.Flags...), ", ")
-		t.Row("", said, role, in.Weight, in.Network, in.Authority, in.Source, in.Level, cmp.Or(in.Class, "unmapped"), interval(in.Earliest, in.Latest))
-	}
-	if more := v.InputCount - len(v.Inputs); more > 0 {
-		t.Row(fmt.Sprintf("  and %d more inputs; raise --inputs to see them", more))
-	}
-	t.Row()
-}
-
-const timeLayout = "2006-01-02 15:04:05Z"
-
-func interval(earliest, latest *time.Time) string {
-	switch {
-	case latest == nil:
-		return "unknown"
-	case earliest == nil:
-		return "before " + latest.UTC().Format(timeLayout)
-	default:
-		half := latest.Sub(*earliest) / 2
-		return fmt.Sprintf("%s ±%v", earliest.Add(half).UTC().Format(timeLayout), (half + time.Second).Truncate(time.Second))
-	}
 }

@@ -115,6 +115,7 @@ type Provenance struct {
 // A Ruling names the inputs that someone weighed to settle a fact.
 type Ruling struct {
 	Weighed []record.ID `json:"weighed"`
+	Lasts   int64       `json:"lasts_seconds,omitempty" doc:"The ruling ends this long after it was made, once a later report shows that time to have passed."`
 }
 
 // An Input is a claim on a fact, and the part that it played in the verdict.
@@ -125,4 +126,12 @@ type Input struct {
 	Class  string        `json:"class" doc:"The treaty's class for the level. Empty when it has none."`
 	Weight int64         `json:"weight"`
 	Role   string        `json:"role"`
+
+	Aligned *Interval `json:"aligned,omitempty" doc:"When it was made on the timeline of the fact's first input, as far as the crossings prove. Absent if that is its own."`
+}
+
+// An Interval holds the true time of a report.
+type Interval struct {
+	Earliest *time.Time `json:"earliest" doc:"Null when unbounded."`
+	Latest   *time.Time `json:"latest" doc:"Null when unbounded."`
 }

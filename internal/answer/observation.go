@@ -59,7 +59,8 @@ func ProvenanceOf(r *record.Record, id record.ID) Provenance {
 	if e := r.Extra; e != nil {
 		p.Repeats, p.Cites, p.Bulletin = rawJSON(e.Repeats), rawJSON(e.Cites), e.Bulletin
 		if weighed, ok := record.Weighed(e.Ruling); ok {
-			p.Ruling = &Ruling{Weighed: weighed}
+			lasts, _ := record.Lasts(e.Ruling)
+			p.Ruling = &Ruling{Weighed: weighed, Lasts: int64(lasts / time.Second)}
 		}
 	}
 	return p

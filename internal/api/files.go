@@ -74,11 +74,11 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 			return nil, err
 		}
 		defer s.cases.Release(1)
-		receipts, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, HomeOnly: in.HomeOnly, Most: most, Stale: in.Stale})
+		receipts, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
 		if err != nil {
 			return nil, missing(err, fresh)
 		}
-		c, err := evidence.Judge(s.Board.State(), in.Thing, in.HomeOnly, receipts)
+		c, err := evidence.Judge(s.Board.State(), in.Thing, true, receipts)
 		if err == nil && c.PolicyVersion != fresh.PolicyVersion {
 			err = errors.New("the stores do not yet agree on the policy")
 		}
@@ -86,7 +86,14 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 			// The replica that answered may have documents that this store has yet to.
 			return nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 		}
-		c.Imports, c.Stale = fresh.Imports, fresh.Stale
+		if c.Freshness = fresh; !in.HomeOnly {
+			if c, err = c.Shareable(); err != nil {
+				return nil, err
+			}
+		}
+		if c.Receipts() == 0 {
+			return nil, missing(fmt.Errorf("%w on %.100q but home-only reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
+		}
 		return render(c)
 	}()
 	if err == nil {

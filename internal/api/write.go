@@ -134,7 +134,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 	}
 	if records = records[:valid]; valid > 0 {
 		s.meters.stamped(records[0].Stamp)
-		if err := s.settle(results, records, s.Store.Save(ctx, records)); err != nil {
+		if err := s.settle(results, records, s.saveKeepingHome(ctx, results, records)); err != nil {
 			return nil, err
 		}
 	}

@@ -88,6 +88,32 @@ func (c *Case) Shareable() (*Case, error) {
 	return shared, nil
 }
 
+// Superseded returns, by attribute, the reports of a hazard that are no longer inputs,
+// since their sources have spoken again. They are aligned as the inputs are.
+func (c *Case) Superseded() map[string][]answer.Input {
+	records, inputs, firsts := record.Distinct(c.records), map[record.ID]bool{}, map[string]*record.Record{}
+	byID := make(map[record.ID]*record.Record, len(records))
+	for i := range records {
+		byID[records[i].ID()] = &records[i]
+	}
+	for _, v := range c.Verdicts {
+		firsts[v.Attribute] = byID[v.Inputs[0].ID]
+		for _, in := range v.Inputs {
+			inputs[in.ID] = true
+		}
+	}
+	hazards := map[string][]answer.Input{}
+	for _, r := range slices.Backward(records) {
+		if c.policy.Scale(r.Thing, r.Attribute).Hazard(r.Value) && !inputs[r.ID()] {
+			hazards[r.Attribute] = append(hazards[r.Attribute], answer.Input{
+				Provenance: answer.ProvenanceOf(&r, r.ID()), Value: &r.Value, Hazard: true,
+				Role: verdict.RoleSuperseded.String(), Aligned: picture.Aligned(c.policy.Order, &r, firsts[r.Attribute]),
+			})
+		}
+	}
+	return hazards
+}
+
 // Receipts returns how many receipts the case rests on.
 func (c *Case) Receipts() int { return len(c.receipts) }
 

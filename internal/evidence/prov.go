@@ -3,6 +3,7 @@ package evidence
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -104,7 +105,7 @@ func describe(o *answer.Observation) attributes {
 			a["entente:"+key] = typed(at.Format(time.RFC3339Nano), "xsd:dateTime")
 		}
 	}
-	for key, text := range map[string]string{"note": o.Note, "location": string(o.Location), "cites": string(o.Cites)} {
+	for key, text := range map[string]string{"witness": o.Witness, "note": o.Note, "location": string(o.Location), "cites": string(o.Cites)} {
 		if text != "" {
 			a["entente:"+key] = text
 		}
@@ -187,6 +188,10 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 	}
 	d.add("entity", id, a)
 	circumstances := attributes{"prov:type": qualified("entente:Judging"), "entente:stale": c.Stale}
+	if c.Omission != nil && c.Omission.HomeOnly {
+		circumstances["entente:home_only_left_out"] = true
+		circumstances["entente:shown_otherwise"] = slices.Contains(c.Omission.ShownOtherwise, v.Attribute)
+	}
 	for network, point := range c.Imports {
 		if point.AsOf != nil {
 			circumstances[name("as_of", network)] = typed(point.AsOf.Format(time.RFC3339Nano), "xsd:dateTime")

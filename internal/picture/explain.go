@@ -108,12 +108,14 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 		}
 	}
 	v.Inputs = make([]answer.Input, end-span.Offset)
-	for n, listed := range page.Sorted()[span.Offset:] {
+	listings := page.Sorted()
+	first, _ := b.record(d.key, listings[0].claim)
+	for n, listed := range listings[span.Offset:] {
 		r, id := b.record(d.key, listed.claim)
 		in := f.Inputs[listed.claim-d.from]
 		v.Inputs[n] = answer.Input{
 			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Hazard(r.Value),
-			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(),
+			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(), Aligned: Aligned(policy.Order, &r, &first),
 		}
 		v.Inputs[n].Flags = in.Flags.Names()
 	}
@@ -163,9 +165,7 @@ func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Diff
 			return int(next)
 		}
 		for _, d := range b.cases {
-			x, y := b.outcome(now, d), b.outcome(draft, d)
-			alike := y
-			if alike.Rule = x.Rule; alike != x {
+			if x, y := b.outcome(now, d), b.outcome(draft, d); x.Differs(y) {
 				differs(answer.Difference{Key: d.key, Now: x, Draft: y})
 			}
 		}

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"entente/internal/answer"
 	"entente/internal/block"
@@ -12,12 +11,11 @@ import (
 	"entente/internal/store"
 )
 
-// A ReceiptsRequest asks for the proofs of one thing's records.
+// A ReceiptsRequest asks for the proofs of one thing's records, home-only ones included.
 type ReceiptsRequest struct {
-	Thing    string
-	HomeOnly bool // those of home-only reports too
-	Most     int  // records; a thing with more is refused
-	Stale    bool
+	Thing string
+	Most  int // records; a thing with more is refused
+	Stale bool
 }
 
 // Receipts returns a receipt from every block that mentions a thing, or ErrNotFound.
@@ -39,7 +37,6 @@ var receiptsQuery = store.Query[ReceiptsRequest, []block.Receipt]{
 	Name: "receipts",
 	Run: func(_ context.Context, shards []store.Shard, req ReceiptsRequest) ([]block.Receipt, error) {
 		receipts, err := shards[0].Receipts(req.Thing)
-		receipts = slices.DeleteFunc(receipts, func(r block.Receipt) bool { return !req.HomeOnly && !r.Span.Log.Lane.Shared() })
 		records, size := 0, 0
 		for _, r := range receipts {
 			records, size = records+r.Count, size+len(r.Rows)

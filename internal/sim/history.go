@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"entente/client"
+	"entente/internal/intake"
 	"entente/internal/timeline"
 )
 
@@ -113,6 +115,7 @@ func (h *history) answered(k key, result client.Result) {
 		h.breach("P5", "%v was refused for good: %s", k, result.Error)
 	case r.saved == never:
 		r.saved, r.id = h.w.now(), result.ID
+		r.HomeOnly = r.HomeOnly || slices.Contains(result.Warnings, intake.KeptHome)
 		h.tally.Saved++
 	case r.id != result.ID:
 		h.breach("P3", "%v was saved as both %s and %s", k, r.id, result.ID)

@@ -45,8 +45,9 @@ func note[K comparable](in map[K]presence, key K, r *record.Record) {
 
 func (p presence) onlyHome() bool { return p.home && !p.shared }
 
-// A speaker is one source, or with no name every teller of a bulletin, on one attribute or on all.
-type speaker struct{ network, source, attribute string }
+// A speaker is a source, or one of its witnesses on one attribute. One with only an
+// attribute stands for every teller of a bulletin.
+type speaker struct{ network, source, witness, attribute string }
 
 // A Thing is the records of one thing. The zero value has none.
 type Thing struct {
@@ -80,7 +81,7 @@ func claimant(r *record.Record) speaker {
 	if r.Extra != nil && r.Extra.Bulletin != "" {
 		return speaker{attribute: r.Attribute}
 	}
-	return speaker{r.Teller.Network, r.Teller.Source, r.Attribute}
+	return speaker{r.Teller.Network, r.Teller.Source, r.Teller.WitnessName, r.Attribute}
 }
 
 // Admit adds a batch's records, marking as home-only those that would give a

@@ -1,0 +1,44 @@
+package answer
+
+// A Glossary says in plain words what the names in a verdict mean.
+type Glossary struct {
+	Reasons map[string]string `json:"reasons" doc:"Why a fact is queued: by its rule if it is contested, and by each of its reasons."`
+	Roles   map[string]string `json:"roles" doc:"What became of an input."`
+	Flags   map[string]string `json:"flags" doc:"What is odd about an input."`
+}
+
+// Words is the glossary that `entente why` and the console show.
+var Words = Glossary{
+	Reasons: map[string]string{
+		"no-margin":        "No value leads by enough",
+		"hazard-held":      "A credible hazard stands",
+		"strong-dissent":   "Many lower sources disagree",
+		"opposing-rulings": "Rulings oppose each other",
+		"reopened":         "New evidence since a ruling",
+	},
+	Roles: map[string]string{
+		"supports":     "Counted, and agrees with the value shown.",
+		"opposes":      "Counted, and disagrees with the value shown.",
+		"set-aside":    "A credible report is provably much later.",
+		"replaced":     "Its source has said something since.",
+		"superseded":   "Its source has since sent a higher-numbered report, so it is no longer an input.",
+		"withdrawal":   "Takes back what its source said.",
+		"repeat":       "Retells another report, so it adds no weight.",
+		"retelling":    "An earlier telling of this bulletin counts for it.",
+		"revoked":      "Its network has revoked the source.",
+		"unmapped":     "The treaty gives its level no class.",
+		"unreadable":   "It is in a later format than this store reads.",
+		"ruling":       "A decision by someone whom the treaty empowers.",
+		"pending":      "A ruling that waits for the other networks to rule alike.",
+		"reopened":     "A ruling that did not weigh some evidence against it.",
+		"overruled":    "A later ruling names it.",
+		"unauthorised": "A ruling whose author the treaty does not empower.",
+	},
+	Flags: map[string]string{
+		"twin":          "Another report has the same source, boot and number: the device may be cloned.",
+		"renumbered":    "The device started its numbering again.",
+		"reads-later":   "A higher number replaced it, but the device's own clock says that it is the later report.",
+		"arrived-later": "A higher number replaced it, but it came last and has no time token: the device may have started its numbering again.",
+		"unreadable":    "It is in a later format than this store reads.",
+	},
+}

@@ -1,0 +1,94 @@
+package api_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"entente/client"
+	"entente/internal/intake"
+	"entente/internal/lab/labtest"
+)
+
+// With five stores, most of these writes reach one that holds nothing of their thing.
+func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 5, 1, "norvale", "tessaly")
+	home := l.Networks["norvale"]
+	tokens, seq, shared := map[string]string{}, uint64(0), map[client.ID]bool{}
+	for _, name := range []string{"warden", "desk"} {
+		var err error
+		tokens[name], err = l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: name, Authority: "Care", Level: home.Levels[len(home.Levels)-1]})
+		must(t, err)
+	}
+	// send saves a batch twice, each time through another store, and checks which of it a store kept home.
+	send := func(source string, kept []bool, observations ...client.Observation) (ids []client.ID) {
+		t.Helper()
+		for i := range observations {
+			seq++
+			observations[i].Seq, observations[i].Attribute = seq, "status"
+		}
+		for try := range 2 {
+			config := home.Access()
+			config.URLs, config.Token = []string{home.URLs[(int(seq)+try)%len(home.URLs)]}, tokens[source]
+			c, err := client.New(config)
+			must(t, err)
+			receipt, err := c.Report(t.Context(), &client.Batch{Header: client.Header{Boot: "b"}, Observations: observations})
+			c.Close()
+			must(t, err)
+			for i, result := range receipt.Results {
+				if try == 0 {
+					ids = append(ids, result.ID)
+				}
+				if !result.Saved() || result.ID != ids[i] || slices.Contains(result.Warnings, intake.KeptHome) != kept[i] {
+					t.Errorf("%+v gave %+v; want it kept home: %t", observations[i], result, kept[i])
+				}
+				if !kept[i] && !observations[i].HomeOnly {
+					shared[result.ID] = true
+				}
+			}
+		}
+		return ids
+	}
+	yes, no := []bool{true}, []bool{false}
+	open, closed := client.Text("open"), client.Text("closed")
+	wardens := func(seq uint64) *client.Reference {
+		return &client.Reference{Network: "norvale", Source: "warden", Boot: "b", Seq: seq}
+	}
+
+	secret := send("warden", no, client.Observation{Thing: "refuge/1", Value: open, HomeOnly: true})[0]
+	first := seq
+	send("warden", no, client.Observation{Thing: "refuge/1", Value: closed, HomeOnly: true})
+	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Repeats: wardens(first)})
+	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Repeats: wardens(9999)})
+	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Cites: fmt.Appendf(nil, `["radio", %q]`, secret)})
+	send("desk", yes, client.Observation{Thing: "refuge/1", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{secret}}})
+	send("desk", yes, client.Observation{Thing: "refuge/1", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{{1}}}})
+	send("warden", yes, client.Observation{Thing: "refuge/1", Withdrawn: true})
+
+	send("warden", []bool{false, true, true}, client.Observation{Thing: "refuge/2", Value: open, HomeOnly: true},
+		client.Observation{Thing: "refuge/2", Value: open, Repeats: wardens(seq + 1)}, client.Observation{Thing: "refuge/2", Withdrawn: true})
+
+	public := send("warden", no, client.Observation{Thing: "bridge/3", Value: open})[0]
+	first = seq
+	send("warden", no, client.Observation{Thing: "bridge/3", Value: closed, HomeOnly: true})
+	send("desk", no, client.Observation{Thing: "bridge/3", Value: open, Repeats: wardens(first), Cites: fmt.Appendf(nil, "%q", public)})
+	send("desk", no, client.Observation{Thing: "bridge/3", Value: open, Ruling: &client.Ruling{Weighed: []client.ID{public}}})
+	send("desk", yes, client.Observation{Thing: "bridge/3", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{public}}})
+	// The partner must hear that the report it holds is taken back.
+	send("warden", no, client.Observation{Thing: "bridge/3", Withdrawn: true})
+	// A closure that was radioed in crosses, though its original never arrives.
+	send("desk", no, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(9999)})
+
+	l.Settle()
+	must(t, l.Operator("tessaly").Observations(t.Context(), func(o *client.Saved) error {
+		if !shared[o.ID] {
+			t.Errorf("the partner holds %+v", o)
+		}
+		delete(shared, o.ID)
+		return nil
+	}))
+	if len(shared) > 0 {
+		t.Errorf("%d shareable reports did not cross", len(shared))
+	}
+}

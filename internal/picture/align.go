@@ -1,0 +1,17 @@
+package picture
+
+import (
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/timeline"
+)
+
+// Aligned returns when a record was made on the timeline of a fact's first input,
+// or nil if that is its own.
+func Aligned(order *timeline.Order, r, first *record.Record) *answer.Interval {
+	if r.Teller.Network == first.Teller.Network && r.Stamp.Era == first.Stamp.Era {
+		return nil
+	}
+	earliest, latest := order.Translate(r.Teller.Network, r.Stamp, timeline.EraKey{Network: first.Teller.Network, Era: first.Stamp.Era}).Labels()
+	return &answer.Interval{Earliest: earliest, Latest: latest}
+}
