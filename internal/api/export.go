@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -19,8 +20,9 @@ const (
 )
 
 type exportQuery struct {
-	Thing  string `query:"thing" doc:"Only this thing's observations."`
-	Format string `query:"format" enum:"ndjson,rows" default:"ndjson" doc:"rows is the stores' own form, with raw stamps."`
+	Thing     string `query:"thing" doc:"Only this thing's observations."`
+	Format    string `query:"format" enum:"ndjson,rows" default:"ndjson" doc:"rows is the stores' own form, with raw stamps."`
+	Shareable bool   `query:"shareable" doc:"Leave home-only observations out. Otherwise they are in, marked home_only."`
 	PartitionParam
 	StaleParam
 }
@@ -46,7 +48,12 @@ func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error
 		return s.reader.Records(ctx, req, func(f answer.Freshness) {
 			text, _ := json.Marshal(f) // plain data always encodes
 			out.w.Header().Set(freshnessHeader, string(text))
-		}, yield)
+		}, func(run []record.Record) error {
+			if in.Shareable {
+				run = slices.DeleteFunc(slices.Clone(run), func(r record.Record) bool { return r.HomeOnly })
+			}
+			return yield(run)
+		})
 	}
 	if in.Format == "rows" {
 		return out.frames(read)

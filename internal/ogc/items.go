@@ -32,16 +32,22 @@ func (c collection) idOf(k answer.Key) string {
 }
 
 func (c call) read(req query.ListRequest) (answer.Page, error) {
-	// The standard has bbox match every feature that has no geometry.
-	if req.Unplaced = !c.collection.perThing; req.BBox == nil && c.collection.perThing {
+	if req.BBox == nil && !req.Unplaced {
 		req.BBox = world
 	}
-	req.Shapes = true
-	return c.collection.list(c.reader, c.Context(), req)
+	list := c.reader.Facts
+	if c.collection.perThing {
+		list = c.reader.Things
+	}
+	page, err := list(c.Context(), req)
+	for i := 0; i < len(page.Facts) && req.Sort != 0; i++ {
+		page.Facts[i].Geometry = page.Facts[i].Geometry.Only(req.Sort)
+	}
+	return page, err
 }
 
 func items(c call) (any, error) {
-	req, err := listRequest(c.URL.Query())
+	req, err := listRequest(c.collection.asks, c.URL.Query())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
@@ -65,7 +71,7 @@ func items(c call) (any, error) {
 }
 
 func item(c call) (any, error) {
-	req, err := listRequest(c.URL.Query())
+	req, err := listRequest(c.collection.asks, c.URL.Query())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}

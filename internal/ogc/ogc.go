@@ -3,15 +3,14 @@
 package ogc
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 
-	"entente/internal/answer"
 	"entente/internal/api"
 	"entente/internal/export"
+	"entente/internal/model/geometry"
 	"entente/internal/query"
 	"entente/internal/rpc"
 )
@@ -19,6 +18,7 @@ import (
 const (
 	root        = "/ogc"
 	jsonType    = "application/json"
+	schemaType  = "application/schema+json"
 	openAPIType = "application/vnd.oai.openapi+json;version=3.0"
 	crs84       = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
 )
@@ -26,15 +26,21 @@ const (
 // A collection is one layer.
 type collection struct {
 	id, title, description string
-	list                   func(*query.Reader, context.Context, query.ListRequest) (answer.Page, error)
-	perThing               bool // it has one feature for each thing that has a position
+	perThing               bool              // it has one feature for each thing, not for each fact
+	asks                   query.ListRequest // what it adds to every request
 }
 
+// QGIS takes a layer's type of geometry, and of each field, from its first few features,
+// and draws no other type. So after the two that are whole come layers of one type each.
 var collections = []collection{
-	{id: "facts", title: "Facts", list: (*query.Reader).Facts,
-		description: "Every attribute of every thing, with its verdict. A thing with no position has no geometry."},
-	{id: "things", title: "Things", list: (*query.Reader).Things, perThing: true,
-		description: "One point for each thing that has a position, with its fact most in need of attention."},
+	{"facts", "Facts", "Every attribute of every thing, with its verdict. A thing with no place has no geometry.",
+		false, query.ListRequest{Shapes: true, Unplaced: true}}, // the standard has bbox match a feature with no geometry
+	{"things", "Things", "Each thing that has a place, in its own shape, with the fact that tells most of danger.",
+		true, query.ListRequest{Shapes: true}},
+	{"markers", "Things as points", "Things, each as one point.", true, query.ListRequest{}},
+	{"lines", "Lines", "The things that are lines, such as roads.", true, query.ListRequest{Shapes: true, Sort: geometry.Lines}},
+	{"areas", "Areas", "The things that are areas.", true, query.ListRequest{Shapes: true, Sort: geometry.Areas}},
+	{"numbers", "Numbers", "Each fact whose value is a number, as a point on its thing.", false, query.ListRequest{Numbers: true}},
 }
 
 type link struct {
@@ -65,6 +71,7 @@ func resources() []resource {
 		{"/conformance", "The conformance classes", jsonType, nil, conformance},
 		{"/collections", "The collections", jsonType, nil, allCollections},
 		{"/collections/{collectionId}", "One collection", jsonType, nil, func(c call) (any, error) { return c.describe(c.collection), nil }},
+		{"/collections/{collectionId}/schema", "The types of a feature's properties", schemaType, nil, schema},
 		{"/collections/{collectionId}/items", "A page of features", export.GeoJSONType, itemParameters, items},
 		{"/collections/{collectionId}/items/{featureId}", "One feature", export.GeoJSONType, []parameter{staleParameter}, item},
 	}
@@ -99,8 +106,18 @@ func tokenAsPassword(next http.Handler) http.Handler {
 		if _, token, ok := r.BasicAuth(); ok {
 			r.Header.Set("Authorization", "Bearer "+token)
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(challenger{w}, r)
 	})
+}
+
+// A challenger offers Basic authentication, since some programs send a password only when asked.
+type challenger struct{ http.ResponseWriter }
+
+func (c challenger) WriteHeader(status int) {
+	if status == http.StatusUnauthorized {
+		c.Header().Add("Www-Authenticate", `Basic realm="Entente"`)
+	}
+	c.ResponseWriter.WriteHeader(status)
 }
 
 // origin is where the client found this store. Links are absolute, as GDAL needs.
@@ -161,6 +178,25 @@ func (c call) describe(of collection) any {
 		"id": of.id, "title": of.title, "description": of.description, "itemType": "feature", "crs": []string{crs84},
 		// A report may come from anywhere next. With no extent, clients read every feature to find one.
 		"extent": map[string]any{"spatial": map[string]any{"bbox": [][]float64{world}, "crs": crs84}},
-		"links":  []link{{c.urlOf(of), "self", jsonType}, {c.urlOf(of) + "/items", "items", export.GeoJSONType}},
+		"links": []link{
+			{c.urlOf(of), "self", jsonType}, {c.urlOf(of) + "/items", "items", export.GeoJSONType},
+			// Relations ignore letter case, but GDAL 3.6 knows only the second spelling.
+			{c.urlOf(of) + "/schema", "describedby", schemaType}, {c.urlOf(of) + "/schema", "describedBy", schemaType},
+		},
 	}
+}
+
+// schema describes a feature. Without it GDAL types each field by the first page,
+// and takes number for text if that page has none.
+func schema(call) (any, error) {
+	properties := []byte("{") // not a map, since this is also the order of the fields
+	for name, jsonType := range export.Properties {
+		properties = fmt.Appendf(properties, `%q:{"type":%q},`, name, jsonType)
+	}
+	properties[len(properties)-1] = '}'
+	return object{
+		"$schema": "https://json-schema.org/draft/2020-12/schema", "type": "object",
+		"description": "The type of each property, where it is not null.",
+		"properties":  object{"properties": object{"type": "object", "properties": json.RawMessage(properties)}},
+	}, nil
 }

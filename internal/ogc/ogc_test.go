@@ -21,6 +21,8 @@ type document struct {
 	Collections   []document
 	Features      []document
 	NumberMatched int
+	Warnings      []string
+	Geometry      json.RawMessage
 	Properties    map[string]any
 	Paths         map[string]any
 	ConformsTo    []string
@@ -74,12 +76,12 @@ func TestFeatures(t *testing.T) {
 
 	t.Run("links lead everywhere", func(t *testing.T) {
 		landing := s.read(t, s.url+"/")
-		if len(s.read(t, landing.link("conformance")).ConformsTo) != 2 || len(s.read(t, landing.link("service-desc")).Paths) != 7 {
+		if len(s.read(t, landing.link("conformance")).ConformsTo) != 2 || len(s.read(t, landing.link("service-desc")).Paths) != 8 {
 			t.Error("the conformance or the definition is incomplete")
 		}
 		for i, c := range s.read(t, landing.link("data")).Collections {
 			page := s.read(t, s.read(t, c.link("self")).link("items"))
-			if want := []int{6, 3}[i]; len(page.Features) != want || page.NumberMatched != want || page.link("self") == "" || page.link("next") != "" {
+			if want := []int{6, 3, 3, 0, 0, 2}[i]; len(page.Features) != want || page.NumberMatched != want || page.link("self") == "" || page.link("next") != "" {
 				t.Errorf("%s has %+v", c.ID, page)
 			}
 			for _, f := range page.Features {
@@ -93,13 +95,14 @@ func TestFeatures(t *testing.T) {
 	})
 	t.Run("filters", func(t *testing.T) {
 		for url, want := range map[string][]string{
-			things + "?bbox=9,59,11,61":                                {"bridge/1"},
-			things + "?bbox=9,59,0,11,61,100":                          {"bridge/1"},
-			things + "?bbox=179,-20,-179,0":                            {"bridge/2"},
-			things + "?bbox=0,0,1,1":                                   nil,
-			facts + "?bbox=9,59,11,61":                                 {"bridge/1", "nowhere"},
-			facts + "?status=contested&limit=99999999&f=json":          {"bridge/1"},
-			facts + "?thing=bridge/2&datetime=../2020-01-01T00:00:00Z": {"bridge/2"},
+			things + "?bbox=9,59,11,61":                       {"bridge/1"},
+			things + "?bbox=9,59,0,11,61,100":                 {"bridge/1"},
+			things + "?bbox=179,-20,-179,0":                   {"bridge/2"},
+			things + "?bbox=0,0,1,1":                          nil,
+			facts + "?bbox=9,59,11,61":                        {"bridge/1", "nowhere"},
+			facts + "?status=contested&limit=99999999&f=json": {"bridge/1"},
+			facts + "?thing=bridge/2,nowhere&value=2.5,true&input_authority=county+roads,x": {"bridge/2", "nowhere"},
+			facts + "?thing=bridge/2&datetime=../2020-01-01T00:00:00Z":                      {"bridge/2"},
 		} {
 			if got := s.read(t, url).things(); !slices.Equal(got, want) {
 				t.Errorf("%s has %q, want %q", url, got, want)
@@ -161,6 +164,7 @@ func (s site) gdal(t *testing.T) {
 		"value (String) = closed", "value (String) = 2.5", "橋/../?#3",
 	}
 	ogrinfo(append(service, "facts"), 6, append(fields, "number (Real) = 2.5", "POINT (179.5 -17")...)
+	ogrinfo([]string{"-so", "-oo", "USERPWD=gis:" + s.token, "-oo", "PAGE_SIZE=1", "OAPIF:" + s.url, "things"}, 0, "number: Real", "hazard: Integer(Boolean)")
 	ogrinfo(append(service, "things", "-spat", "9", "59", "11", "61"), 1, "bridge/1")
 	ogrinfo(append(service, "facts", "-where", "status = 'contested'"), 1, "bridge/1")
 	for _, format := range []string{"csv", "geojson"} {

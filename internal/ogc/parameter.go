@@ -22,6 +22,10 @@ type parameter struct {
 	set               func(req *query.ListRequest, text string) error
 }
 
+func (p parameter) described() object {
+	return object{"name": p.name, "in": "query", "description": p.description, "required": false, "style": "form", "explode": false, "schema": p.schema}
+}
+
 // textParameter sets one field of a request.
 func textParameter(name, description string, field func(*query.ListRequest) *string) parameter {
 	return parameter{name, description, object{"type": "string"}, func(req *query.ListRequest, text string) error {
@@ -44,9 +48,11 @@ var staleParameter = parameter{"stale", "Accept an answer labelled stale when th
 	},
 }
 
+var limitParameter = parameter{"limit", "The most features on a page.",
+	object{"type": "integer", "minimum": 1, "maximum": query.MaxLimit, "default": query.DefaultLimit}, setLimit}
+
 var itemParameters = []parameter{
-	{"limit", "The most features on a page.",
-		object{"type": "integer", "minimum": 1, "maximum": query.MaxLimit, "default": query.DefaultLimit}, setLimit},
+	limitParameter,
 	{"bbox", "West, south, east and north in degrees. Features with no geometry always match.",
 		object{"type": "array", "minItems": 4, "maxItems": 6, "items": object{"type": "number"}}, setBox},
 	{"datetime", "Features show the present and have no temporal geometry, so all match.", object{"type": "string"}, checkDatetime},
@@ -82,7 +88,7 @@ func checkQuery(raw string, known []parameter) error {
 	return nil
 }
 
-func listRequest(q url.Values) (req query.ListRequest, err error) {
+func listRequest(req query.ListRequest, q url.Values) (query.ListRequest, error) {
 	for _, p := range itemParameters {
 		if q.Has(p.name) {
 			if err := p.set(&req, q.Get(p.name)); err != nil {
@@ -150,10 +156,7 @@ func definition(c call) (any, error) {
 			}
 		}
 		for _, p := range append([]parameter{formatParameter}, res.parameters...) {
-			parameters = append(parameters, object{
-				"name": p.name, "in": "query", "description": p.description, "required": false,
-				"style": "form", "explode": false, "schema": p.schema,
-			})
+			parameters = append(parameters, p.described())
 		}
 		paths["/"+strings.TrimPrefix(res.path, "/")] = object{"get": object{
 			"summary": res.summary, "parameters": parameters,
@@ -167,7 +170,8 @@ func definition(c call) (any, error) {
 		"openapi": "3.0.3", "info": object{"title": "Entente features", "version": "1"},
 		"servers": []object{{"url": c.base}}, "paths": paths,
 		"security": []object{{"token": []string{}}, {"password": []string{}}},
-		"components": object{"securitySchemes": object{
+		// QGIS takes its page size from here.
+		"components": object{"parameters": object{"limit": limitParameter.described()}, "securitySchemes": object{
 			"token":    object{"type": "http", "scheme": "bearer"},
 			"password": object{"type": "http", "scheme": "basic", "description": "Any user name, with the token as password."},
 		}},

@@ -22,6 +22,8 @@ type Filter struct {
 	Authority string           // the authority of some input
 	Statuses  []verdict.Status // any of these
 	Box       geometry.Box     // touches the thing's place
+	Sort      geometry.Sort    // the thing's shape has such parts
+	Numbers   bool             // the verdict's value is a number
 	Whole     bool             // each list is only one word, commas and all
 	Unplaced  bool             // a thing with no place passes Box too
 }
@@ -100,6 +102,7 @@ func (s *sieve) thing(id uint32) bool {
 		(s.things == nil || slices.Contains(s.things, s.p.nameOf(id))) &&
 		(s.kinds == nil || s.kinds.has(record.KindOf(s.p.nameOf(id)))) &&
 		(s.Text == "" || strings.Contains(strings.ToLower(s.p.nameOf(id)), s.Text)) &&
+		(s.Sort == 0 || s.p.placeOf(id).Shape.Has(s.Sort)) &&
 		(s.Box == nil || s.inBox(s.p.placeOf(id)))
 }
 
@@ -112,6 +115,7 @@ func (s *sieve) fact(f *fact) bool {
 		(s.Key.Attribute == "" || s.p.text(f.attribute) == s.Key.Attribute) &&
 		(s.attributes == nil || s.attributes.has(s.p.text(f.attribute))) &&
 		(len(s.Statuses) == 0 || slices.Contains(s.Statuses, f.rule.Status())) &&
+		(!s.Numbers || f.kind == record.Number) &&
 		(s.values == nil || s.hasValue(f)) &&
 		(s.authorities == nil || f.authorities&s.bits != 0 && (!s.shared || s.hasAuthority(f)))
 }

@@ -9,6 +9,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/least"
+	"entente/internal/model/geometry"
 	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -22,6 +23,8 @@ type ListRequest struct {
 	Key        answer.Key         // if given, exactly this thing, or this fact
 	Shapes     bool               // give each fact its thing's Geometry; a page may then end before Limit
 	Unplaced   bool               // things without a position pass BBox too
+	Sort       geometry.Sort      // if given, only things whose shapes have such parts
+	Numbers    bool               // only facts whose value is a number
 	Partitions []record.Partition // all if empty
 	Cursor     string             // the Next of the page before, under the same filter
 	Limit      int                // DefaultLimit if zero
@@ -121,6 +124,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	if ask.Filter, err = req.check(); err != nil {
 		return page, err
 	}
+	ask.Filter.Sort, ask.Filter.Numbers = req.Sort, req.Numbers
 	// An empty part of the network says nothing of a filter.
 	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}
 	if ask.Filter.Key, ask.Filter.Unplaced = req.Key, req.Unplaced; req.Key.Thing != "" {

@@ -43,7 +43,8 @@ func PlaceOf(text string) Place {
 func (p Place) Known() bool { return p != Place{} }
 
 // A Shape is a geometry other than one point, packed so that it holds no pointer
-// and can be compared: its bounds as four little-endian doubles, then its WKB.
+// and can be compared: its bounds as four little-endian doubles, a byte of its
+// Sorts, then its WKB.
 // It is held in memory and sent between a network's stores, and never stored.
 type Shape string
 
@@ -51,7 +52,38 @@ const boundSize = 4 * 8
 
 func shapeOf(g orb.Geometry) Shape {
 	packed, _ := binary.Append(nil, binary.LittleEndian, g.Bound()) // a bound has a fixed size
-	return Shape(append(packed, wkb.MustMarshal(g)...))
+	all, sorts := partsOf(g), Sort(0)
+	if all.lines != nil {
+		sorts |= Lines
+	}
+	if all.areas != nil {
+		sorts |= Areas
+	}
+	return Shape(append(append(packed, byte(sorts)), wkb.MustMarshal(g)...))
+}
+
+// A Sort is a sort of part that a shape may have.
+type Sort uint8
+
+// The sorts.
+const (
+	Lines Sort = 1 << iota
+	Areas
+)
+
+// Has reports whether the shape has parts of a sort.
+func (s Shape) Has(sort Sort) bool { return s != "" && Sort(s[boundSize])&sort != 0 }
+
+// Only returns the shape's parts of one sort, as a MultiLineString or MultiPolygon.
+// It is empty if there are none.
+func (s Shape) Only(sort Sort) Shape {
+	switch {
+	case !s.Has(sort):
+		return ""
+	case sort == Lines:
+		return shapeOf(orb.MultiLineString(partsOf(s.Geometry()).lines))
+	}
+	return shapeOf(orb.MultiPolygon(partsOf(s.Geometry()).areas))
 }
 
 // Bound returns the least box of the flat map that holds the shape, which must not be empty.
@@ -62,7 +94,7 @@ func (s Shape) Bound() orb.Bound {
 
 // Geometry unpacks the shape, which must not be empty.
 func (s Shape) Geometry() orb.Geometry {
-	g, err := wkb.Unmarshal([]byte(s[boundSize:]))
+	g, err := wkb.Unmarshal([]byte(s[boundSize+1:]))
 	if err != nil {
 		panic(err) // only shapeOf makes shapes
 	}
