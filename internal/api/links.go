@@ -30,6 +30,10 @@ type Partner struct {
 	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove, in the era of as_of. Subtract as_of from it for the age of its data. Null before any crossing, or any import."`
 	Backlog       int64      `json:"backlog" doc:"Records that it has offered this store, and that are still to fetch."`
 	UrgentBacklog int64      `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
+
+	LinkedAt *time.Time `json:"linked_at" doc:"When the link last came up, in the era of as_of. An answer whose import point is earlier may lack what was saved during the cut. Null while there is no link, or now is null."`
+	Merging  bool       `json:"merging" doc:"The link is up, and reports are still to come: as_of is before linked_at, or over 15 s old. The backlog can be 0 meanwhile, since it counts only what has been offered to this store so far."`
+	Stalls   []string   `json:"stalls" doc:"Where and why the backlog stands still, at this store and its peers, and why any link cannot be used. Empty when all is well."`
 }
 
 // Links returns this store's Links.
@@ -49,6 +53,14 @@ func (s *Server) Links() Links {
 				p.Now = label(theirs.Era, ms)
 			}
 		}
+		if linked, up := s.Store.LinkedFor(network); up {
+			const late = 15 * time.Second // several heartbeats, over the longest link
+			if p.Now != nil {
+				p.LinkedAt = new(p.Now.Add(-linked).Truncate(time.Millisecond))
+			}
+			p.Merging = p.AsOf == nil || p.Now == nil || p.Now.Sub(*p.AsOf) > min(linked, late)
+		}
+		p.Stalls = append([]string{}, s.Store.Stalls(network)...)
 		out.Partners[network] = p
 	}
 	return out

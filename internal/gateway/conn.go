@@ -63,6 +63,14 @@ type conn struct {
 
 func newConn(w *wire, secure *tls.Conn) *conn { return &conn{secure, w, w.link} }
 
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p) // of one record at most
+	if n >= fullRecord {
+		c.link.proof.full.Add(1)
+	}
+	return n, err
+}
+
 // Write makes TLS records of half the usual size. One is of no use until it is
 // whole, which takes seconds on a slow link, and the halving costs 0.1%.
 func (c *conn) Write(p []byte) (n int, err error) {

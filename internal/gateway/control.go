@@ -35,7 +35,7 @@ func (l *link) listen(control io.Reader, admitted func()) error {
 			return Trouble{Lost, "the connection closed: " + err.Error()}
 		}
 		switch s := signal(b); s {
-		case signalReady, signalPaused:
+		case signalReady, signalPaused, signalNarrow:
 			admitted()
 			l.hear(s)
 		case signalWant:
@@ -43,10 +43,12 @@ func (l *link) listen(control io.Reader, admitted func()) error {
 				l.supply(useListenerCalls)
 			}
 		case signalSounding:
-			l.answer.Store(&echo{e.Sent, time.Since(l.began), l.received.Load()})
+			l.answer.Store(&echo{e.Sent, time.Since(l.began), l.received.Load(), l.proof.full.Load()})
 			l.wake()
 		case signalEcho:
 			l.pacer.hear(e, time.Since(l.began))
+			l.proof.theirs.Store(e.Full)
+			l.proof.echoes.Add(1)
 		case signalNotInTreaty:
 			return Trouble{NotInTreaty, "the treaty in force at the partner does not name this network"}
 		case signalWrongKey:
@@ -174,6 +176,11 @@ func (l *link) obey() error {
 	ours := signalReady
 	if l.g.terms.Partners[l.peer.Network].Paused {
 		ours = signalPaused
+	} else if l.narrow {
+		ours = signalNarrow
+	}
+	if l.dialler() && (l.narrow || l.theirs == signalNarrow) && l.segment < len(segments)-1 {
+		return troubleSmallPackets // and smaller ones are tried
 	}
 	if ours != l.ours {
 		l.ours = ours

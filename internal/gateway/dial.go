@@ -24,18 +24,19 @@ const (
 // keepDialling keeps one link to a target for as long as ctx lasts.
 func (g *Gateway) keepDialling(ctx context.Context, slot uint16, target Target) {
 	trusting := true
-	for {
-		first, ok := g.reach(ctx, target)
+	for segment := 0; ; {
+		first, ok := g.reach(ctx, target, segment)
 		if !ok {
 			return
 		}
 		l := g.newLink(ctx, first.peer, first.conn.ConnectionState().PeerCertificates[0], target)
-		l.hello.Slot = slot
+		l.hello.Slot, l.segment = slot, first.segment
 		rand.Read(l.hello.Link[:])
 		// The pool is opened a round trip before the partner's answer, unless the last answer was no.
 		err := l.run(first.wire, first.conn, trusting)
 		trouble := troubleOf(err)
 		g.note(target, trouble)
+		segment = l.nextSegment(trouble)
 		wait := afterFailure
 		if trusting = !trouble.Kind.refusal(); !trusting {
 			wait = afterRefusal
@@ -46,17 +47,31 @@ func (g *Gateway) keepDialling(ctx context.Context, slot uint16, target Target) 
 	}
 }
 
+// nextSegment returns the size of segment to dial with after a link has ended.
+func (l *link) nextSegment(why Trouble) int {
+	const lasted = 10 * time.Minute // after which the path may have been mended
+	switch {
+	// The last message of a handshake is lost in silence if it is too large.
+	case why.Kind == SmallPackets, why.Kind == NoRoute && l.theirs == 0:
+		return (l.segment + 1) % len(segments)
+	case time.Since(l.began) > lasted:
+		return 0
+	}
+	return l.segment
+}
+
 // A dialled connection has finished its handshake.
 type dialled struct {
-	wire *wire
-	conn *tls.Conn
-	peer rpc.Peer
-	err  error
+	wire    *wire
+	conn    *tls.Conn
+	peer    rpc.Peer
+	segment int
+	err     error
 }
 
 // reach dials until a handshake succeeds. Dials overlap: a timeout short enough
 // for a link that has just returned would be too short for a slow one.
-func (g *Gateway) reach(ctx context.Context, target Target) (dialled, bool) {
+func (g *Gateway) reach(ctx context.Context, target Target, segment int) (dialled, bool) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -71,8 +86,9 @@ func (g *Gateway) reach(ctx context.Context, target Target) (dialled, bool) {
 				g.note(target, Trouble{NoRoute, "dials get no answer"})
 			}
 			next.Reset(afterSilence)
+			size := segment
 			wg.Go(func() {
-				d := g.dial(ctx, target, nil)
+				d := g.dial(ctx, target, size, nil)
 				select {
 				case results <- d:
 				case <-ctx.Done():
@@ -86,6 +102,9 @@ func (g *Gateway) reach(ctx context.Context, target Target) (dialled, bool) {
 				return d, true
 			}
 			if errors.Is(d.err, context.DeadlineExceeded) || ctx.Err() != nil {
+				if d.wire != nil {
+					segment = (segment + 1) % len(segments) // the handshake may have been too large
+				}
 				continue
 			}
 			hanging = 0
@@ -101,15 +120,15 @@ func (g *Gateway) reach(ctx context.Context, target Target) (dialled, bool) {
 }
 
 // dial opens one connection to a target, as part of l if that is not nil.
-func (g *Gateway) dial(ctx context.Context, target Target, l *link) (d dialled) {
+func (g *Gateway) dial(ctx context.Context, target Target, segment int, l *link) (d dialled) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	raw, err := g.Dial(ctx, target.Address)
+	raw, err := g.Dial(socket.WithSegment(ctx, segments[segment]), target.Address)
 	if err != nil {
 		return dialled{err: err}
 	}
 	socket.Tune(raw)
-	d.wire = &wire{Conn: raw}
+	d.wire, d.segment = &wire{Conn: raw}, segment
 	config := g.tlsConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if d.peer, err = g.admit(state.PeerCertificates[0]); err == nil && d.peer.Network != target.Network {
@@ -144,7 +163,7 @@ func (l *link) supply(u use) {
 }
 
 func (l *link) openOne(u use) bool {
-	d := l.g.dial(l.ctx, l.target, l)
+	d := l.g.dial(l.ctx, l.target, l.segment, l)
 	if d.err != nil {
 		return false
 	}

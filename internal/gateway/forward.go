@@ -38,11 +38,13 @@ func (g *Gateway) callOut(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	l.partner.callsOut.Add(1)
+	turn, stop := l.suspense()
+	defer stop()
 	hop{
 		// The link has one far end, so its host name can be as short as any.
 		to:     rpc.Endpoint{Transport: l.transport, URL: "http://l/" + url.PathEscape(r.PathValue("store"))},
 		header: http.Header{},
-		ask:    l.partner.outward, answer: l.partner.inward, turn: atOnce,
+		ask:    l.partner.outward, answer: l.partner.inward, turn: turn,
 	}.forward(w, r, open)
 }
 
@@ -80,6 +82,7 @@ type linkKey struct{}
 func (g *Gateway) partnerServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /{store}"+rpc.Version+"{method...}", g.callIn)
+	mux.HandleFunc("POST "+proofPath, servePadding)
 	return &http.Server{
 		Handler:        mux,
 		MaxHeaderBytes: maxHeader,

@@ -168,9 +168,9 @@ func (g *Gateway) watch(ctx context.Context, known route.Links) (route.Links, er
 }
 
 func (g *Gateway) linkStates() route.Links {
+	links := route.Links(g.Faults())
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	links := route.Links{}
 	for name := range g.terms.Partners {
 		if state := g.stateOf(name); state != route.Down {
 			links[name] = state

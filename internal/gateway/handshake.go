@@ -44,9 +44,10 @@ func readHello(r io.Reader) (h hello, err error) {
 type signal byte
 
 const (
-	// Each end repeats one of these two as its heartbeat.
+	// Each end repeats one of these three as its heartbeat.
 	signalReady  signal = 'r'
 	signalPaused signal = 'p'
+	signalNarrow signal = 'n' // full packets do not cross
 	// The listener asks the dialler for one more connection to call on.
 	signalWant signal = 'w'
 	// Either end sounds the link, and the other answers. Each is followed by an echo;

@@ -24,6 +24,7 @@ type link struct {
 	certificate *x509.Certificate
 	target      Target // with no address at the listener's end
 	hello       hello
+	segment     int // the index into segments with which the dialler connects
 
 	ctx       context.Context
 	end       context.CancelCauseFunc
@@ -33,6 +34,7 @@ type link struct {
 	turns     precedence
 	pacer     *pacer
 	line      line
+	proof     proof
 	sound     atomic.Bool          // a sounding is to be sent
 	answer    atomic.Pointer[echo] // to be sent
 	received  atomic.Int64
@@ -43,6 +45,7 @@ type link struct {
 
 	// Guarded by g.mu.
 	ours, theirs signal          // zero until first said
+	narrow       bool            // the last trial found that full packets do not cross
 	open         context.Context // nil unless both ends are ready; calls end with it
 	shut         context.CancelCauseFunc
 
@@ -64,6 +67,7 @@ func (g *Gateway) newLink(ctx context.Context, peer rpc.Peer, certificate *x509.
 	l.transport = &http.Transport{
 		DialContext:            l.take,
 		DisableCompression:     true,
+		IdleConnTimeout:        idleAfter,
 		MaxIdleConnsPerHost:    maxConnections,
 		MaxResponseHeaderBytes: maxHeader,
 	}
@@ -90,6 +94,8 @@ func (l *link) run(w *wire, control *tls.Conn, trusting bool) error {
 	}
 	l.spawn(func() { l.end(l.listen(control, fill)) })
 	l.spawn(func() { l.end(l.talk(control)) })
+	l.spawn(l.prove)
+	l.spawn(l.trim)
 	l.end(l.guard())
 
 	l.g.delist(l)
@@ -177,6 +183,9 @@ func (l *link) reconsider() {
 		l.open, l.shut = context.WithCancelCause(l.ctx)
 		l.partner.linkUps.Add(1)
 		delete(g.troubles, l.target)
+		if !l.dialler() && g.troubles[Target{}].Kind == WrongVersion {
+			delete(g.troubles, Target{}) // a caller that has not upgraded is soon back
+		}
 		g.Log.Info("link up", "partner", l.peer.Network, "gateway", l.peer.Node,
 			"treaty_version", g.terms.TreatyVersion, "treaty", g.terms.TreatyDigest)
 	case !ready && l.open != nil:
@@ -192,6 +201,9 @@ func (l *link) reconsider() {
 func (l *link) errShut() error {
 	if l.ctx.Err() != nil {
 		return fmt.Errorf("%w: the link ended: %w", rpc.ErrUnavailable, context.Cause(l.ctx))
+	}
+	if l.ours == signalNarrow || l.theirs == signalNarrow {
+		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, troubleSmallPackets)
 	}
 	return fmt.Errorf("%w: the link is paused", rpc.ErrUnavailable)
 }
@@ -209,7 +221,7 @@ func (l *link) awaitOpen(ctx context.Context) (context.Context, error) {
 		if open != nil {
 			return open, nil
 		}
-		if ours == signalPaused {
+		if ours == signalPaused || ours == signalNarrow {
 			return nil, l.errShut()
 		}
 		select {

@@ -33,6 +33,7 @@ const (
 type echo struct {
 	Sent, Heard time.Duration // by the clocks of the sounder and of the other end
 	Received    int64         // the link's bytes so far, at the other end
+	Full        int64         // and its full records
 }
 
 // A pacer holds a link's backlog to the rate that keeps its queue short, since

@@ -39,7 +39,7 @@ func saturate(link func(passed time.Duration) bottleneck) (share float64, longes
 				if len(echoes) > 0 {
 					heard = max(heard, echoes[len(echoes)-1].Heard)
 				}
-				echoes = append(echoes, echo{now, heard, sent})
+				echoes = append(echoes, echo{Sent: now, Heard: heard, Received: sent})
 			}
 			sent, free, next = sent+chunk, free+time.Duration(chunk/b.rate*float64(time.Second)), now+wait
 		}

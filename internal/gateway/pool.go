@@ -14,6 +14,9 @@ import (
 // spares is the number of unused connections kept ready, so that a call seldom waits for a handshake.
 const spares = 2
 
+// idleAfter is how long any more than those are kept unused, since each costs its keep-alives.
+const idleAfter = time.Minute
+
 // A pool holds the connections on which this end has not yet called. Once used,
 // a connection belongs to the link's http.Transport, which reuses it.
 type pool struct {
@@ -28,6 +31,19 @@ func (l *link) fill() {
 	for range l.g.Pool {
 		l.supply(useDiallerCalls)
 		l.supply(useListenerCalls)
+	}
+}
+
+// trim closes the connections that came with the link and have not been needed.
+func (l *link) trim() {
+	if !host.Sleep(l.ctx, idleAfter) {
+		return
+	}
+	p := &l.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ; p.stock > spares && len(p.fresh) > spares; p.stock, p.fresh = p.stock-1, p.fresh[1:] {
+		_ = p.fresh[0].Close()
 	}
 }
 

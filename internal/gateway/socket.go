@@ -4,15 +4,16 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"entente/internal/socket"
 )
 
-// keepAlive is seldom enough to cost an idle link little, and often enough for
-// a NAT to remember a pooled connection. Heartbeats, not this, find a dead link.
-const keepAlive = 4 * time.Minute
+// keepAlive makes the most forgetful NAT remember a pooled connection. Heartbeats, not this, find a dead link.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 12 * time.Second, Interval: 6 * time.Second, Count: 20}
 
 // DialTCP is the Dial of a gateway on a real network.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: keepAlive}).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{KeepAliveConfig: keepAlive, ControlContext: socket.LimitSegment}).DialContext(ctx, "tcp", address)
 }
 
 // ListenTCP returns the Listener of a gateway on a real network.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 
+	"entente/internal/platform/alarm"
 	"entente/internal/route"
 	"entente/internal/rpc"
 )
@@ -64,6 +65,7 @@ const (
 	WrongKey     Kind = "wrong key"     // one end does not accept the other's key
 	NotInTreaty  Kind = "not in treaty" // one end's treaty does not name the other
 	WrongVersion Kind = "wrong version" // the two ends speak different link protocols
+	SmallPackets Kind = "small packets" // only those cross
 	Paused       Kind = "paused"        // an operator has paused the link
 	Lost         Kind = "lost"          // a link ended, and the next is not up yet
 	Waiting      Kind = "waiting"       // nothing has been tried or heard yet
@@ -111,7 +113,40 @@ func (g *Gateway) note(target Target, trouble Trouble) {
 	if g.troubles[target].Kind != trouble.Kind && trouble.Kind != Lost {
 		g.Log.Warn("no link", "partner", target.Network, "address", target.Address, "kind", trouble.Kind, "detail", trouble.Detail)
 	}
-	g.troubles[target] = trouble
+	if g.troubles[target] != trouble {
+		g.troubles[target] = trouble
+		g.changed.Raise()
+	}
+}
+
+var alarmLinkFaulty = alarm.Declare("link_faulty", alarm.Page)
+
+// WatchFaults raises an alarm for each of Faults, for as long as it lasts.
+func (g *Gateway) WatchFaults(alarms *alarm.Set) {
+	alarms.Watch(alarmLinkFaulty, func() map[string]string {
+		raised := map[string]string{}
+		for partner, fault := range g.Faults() {
+			raised["partner "+partner] = "A link to " + partner + " cannot be used: " + fault + ". Run `entente link test`."
+		}
+		return raised
+	})
+}
+
+// Faults returns, by partner, why a link stays down though the two gateways reach each other. No wait mends that.
+func (g *Gateway) Faults() map[string]string {
+	stats, faults := g.Stats(), map[string]string{}
+	for _, p := range stats.Partners {
+		for _, l := range p.Links {
+			trouble := l.Trouble
+			if l.Address == "" && l.Gateway == "" && stats.Stranger.Kind == WrongVersion {
+				trouble = stats.Stranger // a caller is refused for that before it says who it is
+			}
+			if trouble.Kind == WrongKey || trouble.Kind == WrongVersion || trouble.Kind == SmallPackets {
+				faults[p.Network] = trouble.Error()
+			}
+		}
+	}
+	return faults
 }
 
 // Stats returns the gateway's account of its links.
@@ -156,6 +191,8 @@ func (g *Gateway) partnerStats(name string) PartnerStats {
 			link.Trouble = Trouble{Paused, "this network's operator has paused the link"}
 		} else if l.theirs == signalPaused {
 			link.Trouble = Trouble{Paused, "the partner's operator has paused the link"}
+		} else if l.ours == signalNarrow || l.theirs == signalNarrow {
+			link.Trouble = troubleSmallPackets
 		}
 		s.Links = append(s.Links, link)
 	}

@@ -22,8 +22,6 @@ const (
 // A turn makes one write of n bytes of an answer, when it is due.
 type turn func(ctx context.Context, n int, write func() error) error
 
-func atOnce(_ context.Context, _ int, write func() error) error { return write() }
-
 // turnsFor returns how the answer to a partner's call is to be written. Call leave after it.
 func (l *link) turnsFor(method string) (_ turn, leave func()) {
 	if method == route.UrgentCall {

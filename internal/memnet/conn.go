@@ -1,12 +1,15 @@
 package memnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"syscall"
 	"time"
+
+	"entente/internal/socket"
 )
 
 // Listen returns the host's listener for streams. It takes every port.
@@ -57,6 +60,8 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, syscall.ECONNREFUSED
 	}
 	out, back := n.pipe(h, far), n.pipe(far, h)
+	out.segment = cmp.Or(socket.Segment(ctx), segment)
+	back.segment = out.segment
 	select {
 	case l.conns <- conn{out, back}:
 		return conn{back, out}, nil

@@ -8,7 +8,7 @@ import (
 // line is send on a fair path. The caller holds net.mu.
 func (p *pipe) line(b []byte, end error) {
 	for part := range slices.Chunk(slices.Clone(b), segment) {
-		p.waiting = append(p.waiting, parcel{bytes: part})
+		p.waiting = append(p.waiting, parcel{bytes: part, packet: min(len(b), p.segment)})
 	}
 	if end != nil {
 		p.waiting, p.ended = append(p.waiting, parcel{end: end}), true

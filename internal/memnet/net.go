@@ -23,6 +23,7 @@ type Path struct {
 	Delay, Jitter  time.Duration // each message takes Delay and up to Jitter more
 	BytesPerSecond int64         // shared by all that use the path; 0 is no cap
 	Fair           bool          // connections take turns at the cap, as TCP's do, in place of one queue
+	MTU            int           // a stream stops at its first packet of more bytes, until the path takes those again; 0 is no limit
 	Loss           float64       // the chance that a call's request, or its answer, is lost with an error
 }
 

@@ -20,6 +20,7 @@ type pipe struct {
 	from, to  *Host
 	out, back *path
 	resets    int
+	segment   int // the most in one packet of a stream; 0 for a call
 	stirred   host.Signal
 
 	waiting  []parcel // for their turns on a fair path
@@ -31,9 +32,10 @@ type pipe struct {
 
 // A parcel is bytes, or the pipe's end, and when they arrive.
 type parcel struct {
-	at    time.Time
-	bytes []byte
-	end   error
+	at     time.Time
+	bytes  []byte
+	end    error
+	packet int // the size of the largest that it was sent in
 }
 
 func (n *Net) pipe(from, to *Host) *pipe {
@@ -84,7 +86,7 @@ func (p *pipe) send(b []byte, end error) error {
 			sent = sent.Add(time.Duration(len(part)) * time.Second / time.Duration(out.BytesPerSecond))
 			out.busyUntil = sent
 		}
-		p.queue = append(p.queue, parcel{at: sent.Add(delay), bytes: part})
+		p.queue = append(p.queue, parcel{at: sent.Add(delay), bytes: part, packet: min(len(b), p.segment)})
 	}
 	if end != nil {
 		p.queue, p.ended = append(p.queue, parcel{at: now.Add(delay), end: end}), true
@@ -134,6 +136,9 @@ func (p *pipe) poll(b []byte) (n int, wake time.Time, err error) {
 		return 0, wake, nil
 	}
 	next := &p.queue[0]
+	if p.out.MTU > 0 && next.packet > p.out.MTU {
+		return 0, wake, nil
+	}
 	if next.at.After(now) {
 		if wake.IsZero() || next.at.Before(wake) {
 			wake = next.at

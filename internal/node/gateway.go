@@ -42,6 +42,7 @@ func (n *Node) openGateway(c Config) (err error) {
 		Listener: c.Listener, Targets: c.Targets, Dial: c.Dial, Pool: c.Pool,
 		Transport: c.Transport, Log: c.Log,
 	})
+	n.Gateway.WatchFaults(n.Alarms)
 	home := http.NewServeMux()
 	n.Alarms.Register(home)
 	n.Board.Register(home, nil)

@@ -15,7 +15,8 @@ const (
 	Paused = "paused" // by either network's operator
 )
 
-// Links maps partner networks to the state of one gateway's link. It omits those that are down.
+// Links maps partner networks to the state of one gateway's link. It omits one that is down,
+// unless it has a fault that only an operator can mend. That is then said in place of the state.
 type Links map[string]string
 
 // Watch asks a gateway for its links. The answer comes as soon as they differ

@@ -64,6 +64,19 @@ func (t *Table) Link(partner string) string {
 	return Down
 }
 
+// Faults returns what the gateways say is wrong with their links to partner, sorted.
+func (t *Table) Faults(partner string) (faults []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name, c := range t.alive {
+		if state, ok := c.links[partner]; ok && state != Up && state != Paused {
+			faults = append(faults, name+": "+state)
+		}
+	}
+	slices.Sort(faults)
+	return faults
+}
+
 func (t *Table) inState(partner, state string) (names []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

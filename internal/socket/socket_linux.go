@@ -1,7 +1,9 @@
 package socket
 
 import (
+	"context"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +25,16 @@ func Tune(c net.Conn) {
 // LimitUnsent makes a write wait while about this many bytes have yet to be sent.
 func LimitUnsent(c net.Conn, bytes int) {
 	control(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// LimitSegment is a net.Dialer's ControlContext that obeys WithSegment. The limit is
+// told to the far end as the connection opens, and so holds both ways.
+func LimitSegment(ctx context.Context, _, _ string, c syscall.RawConn) error {
+	bytes := Segment(ctx)
+	if bytes == 0 {
+		return nil
+	}
+	return c.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, bytes) })
 }
 
 // Progress returns the bytes that the far kernel has acknowledged, and the round trip.

@@ -3,7 +3,9 @@
 package socket
 
 import (
+	"context"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -12,6 +14,9 @@ func Tune(net.Conn) {}
 
 // LimitUnsent does nothing here.
 func LimitUnsent(net.Conn, int) {}
+
+// LimitSegment does nothing here.
+func LimitSegment(context.Context, string, string, syscall.RawConn) error { return nil }
 
 // Progress knows nothing here.
 func Progress(net.Conn) (acked uint64, roundTrip time.Duration) { return 0, 0 }

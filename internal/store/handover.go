@@ -104,14 +104,15 @@ func (im *importer) linkedPeer() (peer string) {
 	return peer
 }
 
-// Stalls says where and why the backlog from a partner stands still, at this store and at its peers.
+// Stalls says where and why the backlog from a partner stands still, at this store and at its peers,
+// and why any of its links cannot be used.
 func (s *Store) Stalls(partner string) (stalls []string) {
 	v, ok := s.importers.Load(partner)
 	if !ok {
 		return nil
 	}
 	im := v.(*importer)
-	stalls = append(stalls, im.report().Stall)
+	stalls = append(s.Routes.Faults(partner), im.report().Stall)
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	for _, report := range im.heard() {
@@ -119,6 +120,21 @@ func (s *Store) Stalls(partner string) (stalls []string) {
 	}
 	slices.Sort(stalls)
 	return slices.DeleteFunc(stalls, func(stall string) bool { return stall == "" })
+}
+
+// LinkedFor returns how long this store has had a link to a partner without a break.
+func (s *Store) LinkedFor(partner string) (_ time.Duration, up bool) {
+	v, ok := s.importers.Load(partner)
+	if !ok || len(s.Routes.Gateways(partner)) == 0 {
+		return 0, false
+	}
+	im := v.(*importer)
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	if !im.linked {
+		return 0, true // it has only just come up
+	}
+	return time.Since(im.flipped), true
 }
 
 // leaderOf returns the replica that is to import a partition: the first of

@@ -70,6 +70,7 @@ type link struct {
 	name  string
 	gauge gauge
 	used  time.Time
+	left  time.Time       // when a flight was last moved off it
 	rests map[string]rest // by the partner's store, which may reach only some of its gateways
 }
 
@@ -114,7 +115,7 @@ func (s *Scheduler) Step(now time.Time, limits Limits, claim Claim) (start, reca
 			start = append(start, f)
 		}
 	}
-	if spare := s.spare(slow, fast); len(spare) > 0 && len(s.on(s.links...)) < s.streams(limits.Streams+len(slow)) {
+	if spare := s.spare(slow); len(spare) > 0 && len(s.on(s.links...)) < s.streams(limits.Streams+len(slow)) {
 		if f := s.launch(now, spare, s.lastRank(), limits, claim); f != nil {
 			start = append(start, f)
 		}
@@ -134,9 +135,11 @@ func (s *Scheduler) Land(now time.Time, f *Flight, pathFailed bool) {
 	}
 	if f.Bytes() > 0 || !pathFailed {
 		delete(l.rests, from)
+	} else {
+		l.gauge = gauge{} // or it would go on putting slower links that work in the shade
 	}
 	// Flights that fail together are one failure.
-	if last := l.rests[from]; pathFailed && !last.until.After(now) {
+	if last := l.rests[from]; pathFailed && !l.resting(from, now) {
 		l.rests[from] = rest{now.Add(firstRest << min(last.failures, mostDoublings)), last.failures + 1}
 	}
 }
@@ -223,6 +226,8 @@ func (s *Scheduler) on(links ...*link) (flights []*Flight) {
 	return flights
 }
 
+func (l *link) resting(from string, now time.Time) bool { return l.rests[from].until.After(now) }
+
 func (l *link) known() bool { return l.gauge.knows(linkMemory) }
 
 // best returns the highest rate that has been measured, or 0.
@@ -278,16 +283,17 @@ func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
 	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank() <= r }))
 }
 
+// byLoad puts the idlest links first, and of those the ones that have least lately let a flight down.
 func (s *Scheduler) byLoad(links []*link) []*link {
-	return slices.SortedStableFunc(slices.Values(links), func(a, b *link) int { return cmp.Compare(len(s.on(a)), len(s.on(b))) })
+	return slices.SortedStableFunc(slices.Values(links), func(a, b *link) int {
+		return cmp.Or(cmp.Compare(len(s.on(a)), len(s.on(b))), a.left.Compare(b.left))
+	})
 }
 
-// spare returns the idle slow links that are worth a job: those that would finish
-// one before the fast links had emptied the queue, and any to a store that no fast link reaches.
-func (s *Scheduler) spare(slow, fast []*link) []*link {
-	cutOff := !slices.ContainsFunc(fast, func(l *link) bool { return len(l.rests) == 0 })
+// spare returns the idle slow links that would finish a job before the fast ones had emptied the queue.
+func (s *Scheduler) spare(slow []*link) []*link {
 	return slices.DeleteFunc(slices.Clone(slow), func(l *link) bool {
-		return len(s.on(l)) > 0 || !cutOff && leastJob/l.gauge.rate() > float64(s.size.Bytes)/s.best()
+		return len(s.on(l)) > 0 || leastJob/l.gauge.rate() > float64(s.size.Bytes)/s.best()
 	})
 }
 
@@ -309,7 +315,7 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			Records: min(max(s.size.Records/int64(2*limits.Streams), limits.Records/8, 1), limits.Records),
 			Bytes:   min(max(int64(each*jobTime.Seconds()), leastJob), mostJob),
 		}
-		if j := s.take(now, r, budget, claim, func(from string) bool { return !l.rests[from].until.After(now) }); j != nil {
+		if j := s.take(now, r, budget, claim, func(from string) bool { return !l.resting(from, now) }); j != nil {
 			f := &Flight{Job: j, Link: l.name, began: now}
 			for _, w := range j {
 				f.size.add(w, 1)
@@ -321,30 +327,34 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 	return nil
 }
 
-// move recalls the flights that another link would finish far sooner, if that link
-// has a stream free or is carrying work that is less pressing.
+// move recalls the flights that another link would finish far sooner, if that
+// link is idle, has a stream to spare, or is carrying work that is less pressing.
 func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Flight) {
-	const mostDoublings = 8
-	free := streams - len(s.on(fast...))
+	const mostDoublings = 3
+	free := len(s.on(fast...)) < streams
 	for _, f := range s.on(s.links...) {
-		from, left := f.Job[0].From, float64(max(f.size.Bytes-f.Bytes(), leastJob))
 		wait := patience << min(f.Job[0].moves, mostDoublings)
-		// A stream on a fast link is free as soon as this flight leaves it.
-		holds := slices.Contains(fast, s.link(f.Link)) && free >= 0 && s.Len() == 0
-		better := func(l *link) bool {
-			others := s.on(l)
-			return l.name != f.Link && l.rests[from].failures == 0 &&
-				(free > 0 || holds || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
-				left/f.gauge.rate() > wait.Seconds()+slowness*left*float64(len(others)+1)/s.rate(l)
+		if now.Sub(f.began) < wait {
+			continue
 		}
-		if now.Sub(f.began) < wait || !slices.ContainsFunc(fast, better) {
+		from, left := f.Job[0].From, float64(max(f.size.Bytes-f.measured, leastJob))
+		better := func(l *link) bool {
+			others, gain := s.on(l), patience
+			if !l.known() {
+				gain = staleAfter // it is only a hope
+			}
+			return l.name != f.Link && !l.resting(from, now) &&
+				(free || len(others) == 0 || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
+				left/f.gauge.rate() > gain.Seconds()+slowness*left*float64(len(others)+1)/s.rate(l)
+		}
+		if !slices.ContainsFunc(fast, better) {
 			continue
 		}
 		for i := range f.Job {
 			f.Job[i].moves++
 		}
 		l := s.link(f.Link)
-		l.rests[from] = rest{now.Add(patience), l.rests[from].failures}
+		l.left, l.rests[from] = now, rest{now.Add(patience), l.rests[from].failures}
 		f.recalled, recall = true, append(recall, f)
 	}
 	return recall
