@@ -117,6 +117,10 @@ func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (clien
 	for _, d := range in.Body.Documents {
 		documents = append(documents, d)
 	}
+	if len(s.Board.State().Rivals(documents)) > 0 {
+		return client.Published{}, problem(http.StatusConflict,
+			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")
+	}
 	if err := s.Board.Publish(ctx, documents...); err != nil {
 		return client.Published{}, fmt.Errorf("documents: %w", err)
 	}

@@ -119,7 +119,7 @@ func TestAStoreLearnsThatItIsDrained(t *testing.T) {
 		if leaving.Drained() {
 			t.Error("before it has handed over")
 		}
-		check(staying.Publish(w.t.Context(), charter.NewSettled(staying.id, 2)))
+		check(staying.Publish(w.t.Context(), charter.NewSettled(staying.id, n.State.LatestMap().ID)))
 		if !leaving.Drained() || staying.Drained() {
 			t.Error("after the map is settled")
 		}

@@ -40,8 +40,8 @@ func (b *Board) endpoint(address string) rpc.Endpoint {
 func homeMaps(states ...*charter.State) []*placement.Map {
 	var maps []*placement.Map
 	for _, s := range states {
-		for _, m := range []*placement.Map{s.Map(s.Home()), s.PreviousMap()} {
-			if m != nil && !slices.Contains(maps, m) {
+		for _, m := range s.MapsInUse() {
+			if !slices.Contains(maps, m) {
 				maps = append(maps, m)
 			}
 		}
@@ -88,10 +88,20 @@ func (p pushes) await(ctx context.Context, limit time.Duration) {
 	}
 }
 
-// spread pushes documents to every home node, and returns when a majority of
+// spread makes documents durable. It pushes them twice, since a store may acknowledge
+// them, lose its disk and refill before any other has them. Whoever refills after the
+// first round finds them, and whoever did so before it ended gets them from the second.
+func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) (pushes, error) {
+	if rest, err := b.pushAll(ctx, docs, savedHere, states...); err != nil {
+		return rest, err
+	}
+	return b.pushAll(ctx, docs, savedHere, states...)
+}
+
+// pushAll pushes documents to every home node, and returns when a majority of
 // one map's stores have saved them. Any map will do: the stores that a new one
 // adds may not have started, and those that it removes may be dead.
-func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) (rest pushes, err error) {
+func (b *Board) pushAll(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) (rest pushes, err error) {
 	if len(docs) == 0 {
 		return rest, nil
 	}
@@ -172,7 +182,7 @@ func (b *Board) servePush(ctx context.Context, docs []charter.Document) (bool, e
 func (b *Board) tellHome(ctx context.Context) {
 	for {
 		posted := b.posted.Wait()
-		if _, err := b.spread(ctx, b.takeNews(""), true, b.State()); err != nil {
+		if _, err := b.pushAll(ctx, b.takeNews(""), true, b.State()); err != nil {
 			b.c.Log.Debug("a partner's documents are left to gossip", "error", err)
 		}
 		select {

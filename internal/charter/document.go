@@ -24,6 +24,9 @@ const (
 	kindMap              = "map"
 	kindRoster           = "roster"
 	kindSettled          = "settled"
+	kindAddresses        = "addresses"
+	kindLoss             = "loss"
+	kindLossEnd          = "loss-end"
 	kindRevocation       = "revocation"
 	kindHomeRevocation   = "home-revocation"
 	kindTokenRevocation  = "token-revocation"
@@ -70,6 +73,9 @@ var kinds = []kind{
 	{name: kindMap, newBody: fresh[layout], byRoot: true, homeOnly: true},
 	{name: kindRoster, newBody: fresh[layout], byRoot: true, budgetMiB: 8, vital: true},
 	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4, vital: true},
+	{name: kindAddresses, newBody: fresh[addresses], byRoot: true, homeOnly: true},
+	{name: kindLoss, newBody: fresh[Loss], byStore: true, homeOnly: true},
+	{name: kindLossEnd, newBody: fresh[lossEnd], byStore: true, homeOnly: true},
 	{name: kindHomeRevocation, newBody: fresh[homeRevocation], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindTokenRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true},

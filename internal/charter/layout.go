@@ -1,7 +1,7 @@
 package charter
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -41,6 +41,7 @@ func (l *layout) check() error {
 			return err
 		}
 	}
+	l.m.Identify()
 	return l.m.Check()
 }
 
@@ -64,73 +65,124 @@ func NewMap(root *trust.Root, m *placement.Map) []Document {
 
 type settled struct {
 	Map int `json:"map"`
+	// Digest tells rivals apart. Release 0.1.0 gave none, which is read as the lowest
+	// map of that version: a store then copies from too many, never from too few.
+	Digest string `json:"digest,omitempty"`
 }
 
 func (*settled) check() error { return nil }
 
-// NewSettled returns a store's word that every partition has moved to where
-// this version of the map puts it.
-func NewSettled(id *trust.Identity, mapVersion int) Document {
-	return id.Document(kindSettled, settled{mapVersion})
+// NewSettled returns a store's word that every partition has moved to where a map puts it.
+func NewSettled(id *trust.Identity, m placement.ID) Document {
+	return id.Document(kindSettled, settled{m.Version(), m.Digest()})
 }
 
-// rivalMap refuses a second map of one version: stores may have acted on the first.
-func (s *State) rivalMap(e *entry) error {
-	l, ok := e.body.(*layout)
-	if ok && slices.ContainsFunc(s.byKind[e.Kind], func(o *entry) bool { return o.Anchor == e.Anchor && o.body.(*layout).Version == l.Version }) {
-		return errors.New("a different one of the same version is already held")
+type layouts struct {
+	maps   map[string]*placement.Map // in force
+	signed []*placement.Map          // home's, by ID
+	inUse  []*placement.Map          // part of signed
+}
+
+func (s *State) deriveLayouts() {
+	signed, done := map[string][]*placement.Map{}, map[string][]settled{}
+	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(s.byKind[kindMap], s.byKind[kindRoster], s.byKind[kindSettled])), compareEntries) {
+		if !s.counts(e) || e.Kind == kindRoster && e.Anchor == s.home {
+			continue
+		}
+		switch network := e.Anchor.Network; b := e.body.(type) {
+		case *layout:
+			signed[network] = append(signed[network], b.m)
+		case *settled:
+			done[network] = append(done[network], *b)
+		}
+	}
+	s.layouts = layouts{maps: map[string]*placement.Map{}}
+	for network, all := range signed {
+		slices.SortStableFunc(all, func(a, b *placement.Map) int { return cmp.Compare(a.ID, b.ID) })
+		if network == s.Home() {
+			s.readdress(all)
+		}
+		inUse := mapsInUse(all, done[network])
+		if len(inUse) > 0 {
+			s.maps[network] = inUse[len(inUse)-1]
+		}
+		if network == s.Home() {
+			s.signed, s.inUse = all, inUse
+		}
+	}
+}
+
+// mapsInUse returns the part of a network's maps, which are sorted by ID, from the highest
+// that is settled to the highest whose turn has come. That is when one of the version before is settled.
+func mapsInUse(all []*placement.Map, done []settled) []*placement.Map {
+	for i, m := range slices.Backward(all) {
+		lowest := i == 0 || all[i-1].Version < m.Version
+		// The first map had nothing to move.
+		if m.Version == 1 || slices.Contains(done, settled{m.Version, m.ID.Digest()}) || lowest && slices.Contains(done, settled{Map: m.Version}) {
+			end := i + 1
+			for end < len(all) && all[end].Version <= m.Version+1 {
+				end++
+			}
+			return all[i:end:end]
+		}
 	}
 	return nil
 }
 
-type layouts struct {
-	maps             map[string]*placement.Map
-	previous, latest *placement.Map
-}
-
-func (s *State) deriveLayouts() {
-	type key struct {
-		network string
-		version int
-	}
-	all, done := map[key]*placement.Map{}, map[key]bool{}
-	s.layouts = layouts{maps: map[string]*placement.Map{}}
-	for _, e := range slices.Concat(s.byKind[kindMap], s.byKind[kindRoster], s.byKind[kindSettled]) {
-		if !s.counts(e) || e.Kind == kindRoster && e.Anchor == s.home {
-			continue
-		}
-		switch b := e.body.(type) {
-		case *layout:
-			all[key{e.Anchor.Network, b.Version}] = b.m
-			if e.Anchor == s.home && (s.latest == nil || b.Version > s.latest.Version) {
-				s.latest = b.m
-			}
-		case *settled:
-			done[key{e.Anchor.Network, b.Map}] = true
-		}
-	}
-	for network := range s.members {
-		done[key{network, 1}] = true // there was nothing to move
-		for k := (key{network, 1}); all[k] != nil; k.version++ {
-			s.maps[network] = all[k]
-			if !done[k] {
-				if network == s.Home() {
-					s.previous = all[key{network, k.version - 1}]
-				}
-				break
-			}
-		}
-	}
-}
-
-// Map returns a network's newest valid map, or nil if none is known. A map is
-// valid once the one before it is settled. A partner's has no addresses.
+// Map returns the map that is in force in a network, or nil if none is known. A partner's has no addresses.
 func (s *State) Map(network string) *placement.Map { return s.maps[network] }
 
-// PreviousMap returns the home map from which partitions are still moving, or
-// nil if the newest is settled.
-func (s *State) PreviousMap() *placement.Map { return s.previous }
+// MapsInUse returns the last home map that was settled, then any rivals under which
+// something may have been saved since, and last the one in force. The caller must not change the slice.
+func (s *State) MapsInUse() []*placement.Map { return s.inUse }
 
-// LatestMap returns the last home map that was signed, which may still be
+// MapsAhead is MapsInUse, followed by those that wait for their turn.
+func (s *State) MapsAhead() []*placement.Map {
+	if len(s.inUse) == 0 {
+		return nil
+	}
+	return s.signed[slices.Index(s.signed, s.inUse[0]):]
+}
+
+// PreviousMap returns the last home map that was settled while partitions are moving, or else nil.
+func (s *State) PreviousMap() *placement.Map {
+	if len(s.inUse) < 2 {
+		return nil
+	}
+	return s.inUse[0]
+}
+
+// LatestMap returns the highest home map that was signed, which may still be
 // waiting for its turn. The next is planned from it.
-func (s *State) LatestMap() *placement.Map { return s.latest }
+func (s *State) LatestMap() *placement.Map {
+	if len(s.signed) == 0 {
+		return nil
+	}
+	return s.signed[len(s.signed)-1]
+}
+
+// Rivals returns those of docs that publish another home map under a version that is
+// already held, and the later maps that came with it.
+func (s *State) Rivals(docs []Document) (rivals []Document) {
+	var offered []*entry
+	first := placement.MaxVersion + 1
+	for _, doc := range docs {
+		if s.Has(doc.ID()) {
+			continue
+		}
+		e, err := open(doc)
+		if err != nil || e.Anchor != s.home || e.Kind != kindMap && e.Kind != kindRoster {
+			continue
+		}
+		offered = append(offered, e)
+		if v := e.body.(*layout).Version; e.Kind == kindMap && slices.ContainsFunc(s.signed, func(m *placement.Map) bool { return m.Version == v }) {
+			first = min(first, v)
+		}
+	}
+	for _, e := range offered {
+		if e.body.(*layout).Version >= first {
+			rivals = append(rivals, e.Document)
+		}
+	}
+	return rivals
+}

@@ -36,6 +36,7 @@ type State struct {
 	parties map[trust.Anchor]*party
 	treaties
 	layouts
+	losses
 	revocations
 	overdrafts map[string]bool
 	controls   map[controlKey][]*control
@@ -186,15 +187,15 @@ func (s *State) judge(e *entry) error {
 	if p == nil {
 		return fmt.Errorf("%w: no treaty that %s has signed names this network with this root key", ErrUnknownKey, s.Home())
 	}
-	if err := p.judge(e); err != nil {
-		return err
-	}
-	return s.rivalMap(e)
+	return p.judge(e)
 }
 
 func (s *State) derive(changed func(kind string) bool) {
-	if changed(kindMap) || changed(kindRoster) || changed(kindSettled) {
+	if changed(kindMap) || changed(kindRoster) || changed(kindSettled) || changed(kindAddresses) {
 		s.deriveLayouts()
+	}
+	if changed(kindLoss) || changed(kindLossEnd) {
+		s.deriveLosses()
 	}
 	overdrafts := s.deriveOverdrafts()
 	if overdrafts || slices.ContainsFunc(revocationKinds, changed) {

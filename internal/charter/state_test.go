@@ -86,7 +86,7 @@ func TestArrivalOrderMakesNoDifference(t *testing.T) {
 	check(found.Agree(nil, a, b, c))
 	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
 	check(a.Change(found.Change{Drain: []string{"s2"}}))
-	check(a.Add(a.State.NewPause(a.Root, "tessaly", true), a.State.NewRateCap(store(a), "tessaly", 1e6), charter.NewSettled(store(a), 2)))
+	check(a.Add(a.State.NewPause(a.Root, "tessaly", true), a.State.NewRateCap(store(a), "tessaly", 1e6), charter.NewSettled(store(a), a.State.LatestMap().ID)))
 	check(a.Add(a.State.NewPause(store(a), "tessaly", false)))
 	for _, n := range []*found.Network{a, b, c} {
 		check(n.Add(charter.NewRevocation(store(n), "crew"), charter.NewStatement(store(n), "note", []byte("hello"), true)))
@@ -146,7 +146,7 @@ func TestAPartnerGovernsOnlyItself(t *testing.T) {
 	if describe(a.State) != describe(before) {
 		t.Error("something got in")
 	}
-	check(a.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), 2), b.State.NewPause(b.Root, "tessaly", true)))
+	check(a.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), a.State.LatestMap().ID), b.State.NewPause(b.Root, "tessaly", true)))
 	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
 	if a.State.SourceRevoked("norvale", "crew") || !a.State.SourceRevoked("tessaly", "crew") || a.State.PreviousMap() == nil || a.State.Paused("tessaly") {
 		t.Error("the partner's word counted at home")
@@ -236,26 +236,6 @@ func TestStolenKey(t *testing.T) {
 	}
 }
 
-func TestMapsTakeTurns(t *testing.T) {
-	a, b := allies()
-	rival := *a.State.LatestMap()
-	rival.Version = 2
-	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
-	check(a.Change(found.Change{Drain: []string{"s2"}}))
-	refused(t, a.Add(charter.NewMap(a.Root, &rival)...), "same version")
-	for _, step := range []struct{ settle, now, previous int }{{1, 2, 1}, {2, 3, 2}, {3, 3, 0}} {
-		check(a.Add(charter.NewSettled(store(a), step.settle)))
-		meet(a, b)
-		now, seen, previous := a.State.Map("norvale"), b.State.Map("norvale"), 0
-		if m := a.State.PreviousMap(); m != nil {
-			previous = m.Version
-		}
-		if now.Version != step.now || previous != step.previous || seen.Version != now.Version || !slices.Equal(seen.Replicas(7), now.Replicas(7)) {
-			t.Errorf("%+v: map %d after %d; the partner sees %d", step, now.Version, previous, seen.Version)
-		}
-	}
-}
-
 func TestTheStricterOfTwoControlsWins(t *testing.T) {
 	a, _ := allies()
 	s := a.State
@@ -269,7 +249,7 @@ func TestTheStricterOfTwoControlsWins(t *testing.T) {
 func FuzzBody(f *testing.F) {
 	a, b := allies()
 	check(b.RotateRoot())
-	check(b.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), 2), charter.NewStatement(store(b), "note", nil, true),
+	check(b.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), b.State.LatestMap().ID), charter.NewStatement(store(b), "note", nil, true),
 		b.State.Retire(b.Root, gateway(b).PublicKey(), true)))
 	meet(a, b)
 	for _, doc := range b.State.Documents() {

@@ -122,10 +122,7 @@ func (n *Network) checkUnused(spec Spec) error {
 	if slices.ContainsFunc(n.State.Keys(), func(k charter.Key) bool { return k.Node == spec.Name }) {
 		return errors.New("this name has been used; a new node needs a new one")
 	}
-	for _, m := range []*placement.Map{n.State.PreviousMap(), n.State.Map(n.Name()), n.State.LatestMap()} {
-		if m == nil {
-			continue
-		}
+	for _, m := range n.State.MapsAhead() {
 		if i := slices.IndexFunc(m.Stores, func(s placement.Node) bool { return s.Address == spec.Address }); i >= 0 {
 			return fmt.Errorf("%s belongs to %s until a map without it is settled", spec.Address, m.Stores[i].Name)
 		}
@@ -140,7 +137,7 @@ func inMap(m *placement.Map, name string) bool {
 
 // InUse reports whether the node is in a map that is in force or still to come.
 func (n *Network) InUse(name string) bool {
-	return inMap(n.State.PreviousMap(), name) || inMap(n.State.Map(n.Name()), name) || inMap(n.State.LatestMap(), name)
+	return slices.ContainsFunc(n.State.MapsAhead(), func(m *placement.Map) bool { return inMap(m, name) })
 }
 
 // RotateRoot replaces the root key. Nodes go on as they are; tokens that the old
@@ -204,9 +201,9 @@ func (n *Network) OperatorToken() string {
 // URLs returns the public APIs of the stores that are in use.
 func (n *Network) URLs() []string {
 	var urls []string
-	for _, m := range []*placement.Map{n.State.PreviousMap(), n.State.Map(n.Name()), n.State.LatestMap()} {
-		for i := 0; m != nil && i < len(m.Stores); i++ {
-			if url := m.Stores[i].URL; url != "" && !slices.Contains(urls, url) {
+	for _, m := range n.State.MapsAhead() {
+		for _, store := range m.Stores {
+			if url := store.URL; url != "" && !slices.Contains(urls, url) {
 				urls = append(urls, url)
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"entente/client"
+	"entente/internal/charter"
 	"entente/internal/host"
 	"entente/internal/trust"
 )
@@ -99,6 +100,7 @@ func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
 		fetched[i], s.live[trust.Document(doc).ID()] = doc, true
 	}
 	rotations := len(s.State.Rotations())
+	withdrawn := s.withdrawRivals(fetched)
 	// What an unpublished rotation or retirement has voided is rightly left out. A
 	// real contradiction shows when the stores refuse this folder's side of it.
 	_ = s.Add(fetched...)
@@ -106,7 +108,26 @@ func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
 		return errors.New("the root has been rotated since this folder was copied")
 	}
 	// The next command may ask a store that is behind this one, and must not know less.
-	return s.Save(s.dir)
+	if err := s.Save(s.dir); err != nil || !withdrawn {
+		return err
+	}
+	return ErrWithdrawn
+}
+
+// ErrWithdrawn means that Fetch has taken unpublished maps out of the folder. It does not recur.
+var ErrWithdrawn = errors.New("another copy of this folder has published a map of the same version as one that was signed here, " +
+	"so this one's unpublished maps are withdrawn: do not start their new nodes, and make those changes again under new names")
+
+// withdrawRivals forgets the maps that the running network would refuse.
+func (s *Session) withdrawRivals(live []trust.Document) bool {
+	running, _ := charter.Build(s.State.Anchor(), live...) // it is usable whatever it left out
+	rivals := running.Rivals(s.State.Documents())
+	if len(rivals) > 0 {
+		s.State, _ = charter.Build(s.State.Anchor(), slices.DeleteFunc(s.State.Documents(), func(doc trust.Document) bool {
+			return slices.ContainsFunc(rivals, func(rival trust.Document) bool { return rival.ID() == doc.ID() })
+		})...)
+	}
+	return len(rivals) > 0
 }
 
 // call tries each root's token, oldest first. Publishing a rotation voids the

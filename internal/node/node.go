@@ -118,11 +118,9 @@ func (n *Node) follow(apply func()) {
 // move, the nodes that they are leaving still count.
 func addresses(s *charter.State, role func(*placement.Map) []placement.Node) map[string]string {
 	found := map[string]string{}
-	for _, m := range []*placement.Map{s.PreviousMap(), s.Map(s.Home())} {
-		if m != nil {
-			for _, node := range role(m) {
-				found[node.Name] = node.Address
-			}
+	for _, m := range s.MapsInUse() {
+		for _, node := range role(m) {
+			found[node.Name] = node.Address
 		}
 	}
 	return found

@@ -25,6 +25,7 @@ type Node struct {
 // A Map is one version of a network's layout. It is never changed once made.
 type Map struct {
 	Version          int // 1 for the first, and one more for each change
+	ID               ID  // see Identify
 	Stores, Gateways []Node
 	// Copies is 3 or 5: the replicas of each partition, if there are that many stores.
 	Copies int
@@ -109,8 +110,8 @@ func (m *Map) Check() error {
 
 func (m *Map) checkNodes() error {
 	switch {
-	case m.Version < 1:
-		return fmt.Errorf("map version is %d: want 1 or more", m.Version)
+	case m.Version < 1 || m.Version > MaxVersion:
+		return fmt.Errorf("map version is %d: want 1 to %d", m.Version, MaxVersion)
 	case m.Copies != 3 && m.Copies != 5:
 		return fmt.Errorf("%d replicas: want 3 or 5", m.Copies)
 	case len(m.Stores) == 0 || len(m.Stores) > MaxNodes || len(m.Gateways) > MaxNodes:

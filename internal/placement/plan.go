@@ -38,6 +38,7 @@ func Plan(previous *Map, want Map) (*Map, error) {
 			m.Partitions[p] = append(m.Partitions[p], m.Stores[s].Name)
 		}
 	}
+	m.Identify()
 	return m, nil
 }
 

@@ -1,11 +1,17 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"entente/internal/charter"
 	"entente/internal/found"
+	"entente/internal/memnet"
+	"entente/internal/placement"
+	"entente/internal/record"
+	"entente/internal/store"
 )
 
 // A reshaping is a change of map.
@@ -55,12 +61,7 @@ func (n *network) reshape(c reshaping) {
 		n.destroy(c.drain)
 	}
 	w.must(n.operator.Add(n.settledDocuments...))
-	w.must(n.operator.Change(change))
-	for _, spec := range change.Add {
-		m := n.install(spec.Name)
-		m.documents = n.operator.State.Documents()
-		m.start()
-	}
+	n.change(change)
 	n.publish()
 	version, devices := n.operator.State.LatestMap().Version, n.devices
 	w.faults.Go(func() {
@@ -76,12 +77,94 @@ func (n *network) reshape(c reshaping) {
 			})
 		}
 		if c.drain != nil && !c.dead {
+			if err := w.await(promised, func() error { return n.handedOver(c.drain) }); err != nil {
+				w.history.broke("convergence", "%v", err)
+			}
 			n.destroy(c.drain)
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		n.reshaping = false
 	})
+}
+
+// change signs the next map and starts its new stores, which know of it from their folders.
+func (n *network) change(c found.Change) {
+	n.w.must(n.operator.Change(c))
+	for _, spec := range c.Add {
+		m := n.install(spec.Name)
+		m.documents = n.operator.State.Documents()
+		m.start()
+	}
+}
+
+// rivalMaps has two copies of the operator's folder each replace a store under the same
+// version. The second does so at any time from the start of the first move until it has
+// settled, and its store reaches only some of the others for a while.
+func (n *network) rivalMaps() {
+	w, old, first := n.w, n.allStores(), n.operator.State
+	defer n.trouble(old...)()
+	// The side that the first map does not reach.
+	apart := oneOf(w.random, old...)
+	cut := func(how memnet.Cut) {
+		for _, m := range n.machines() {
+			w.cutBoth(apart.name, m.name, oneOf(w.random, how, how, how, memnet.Whole))
+		}
+	}
+	var signed []charter.Document
+	for range 2 {
+		cut(memnet.Reset)
+		n.operator.State = first
+		n.change(found.Change{Add: []found.Spec{n.nextStore()}, Drain: []string{oneOf(w.random, old...).name}})
+		defer n.trouble(n.allStores()...)()
+		w.note("rival map", "id", n.operator.State.LatestMap().ID)
+		signed = append(signed, n.operator.State.Documents()...)
+		w.sleep(between(w.random, 0, oneOf(w.random, 100*time.Millisecond, time.Second, 5*time.Second)))
+	}
+	cut(memnet.Whole)
+	w.must(n.operator.Add(signed...))
+	last := n.operator.State.LatestMap()
+	for _, m := range n.allStores() {
+		if _, stays := last.Store(m.name); !stays {
+			w.must(w.await(promised, func() error { return errors.Join(n.inForce(last.ID), n.handedOver(m)) }))
+			defer n.destroy(m)
+		}
+	}
+	w.sleep(recovery)
+	for _, d := range n.devices {
+		_, err := d.client.Discover(w.ctx)
+		w.must(err)
+	}
+}
+
+// inForce says which store has another map, or does not know it to be settled.
+func (n *network) inForce(id placement.ID) error {
+	for _, m := range n.allStores() {
+		if maps := m.running().Board.State().MapsInUse(); maps[0].ID != id {
+			return fmt.Errorf("%s is still moving from map %s to %s", m.name, maps[0].ID, maps[len(maps)-1].ID)
+		}
+	}
+	return nil
+}
+
+// handedOver says why a drained store may not yet be retired.
+func (n *network) handedOver(m *machine) error {
+	if running := m.running(); running == nil || !store.HasHandedOver(running.Board.State(), m.name) {
+		return fmt.Errorf("%s has not handed over", m.name)
+	}
+	return nil
+}
+
+// replicas returns the stores that hold a thing, its writer first.
+func (n *network) replicas(thing string) (stores []*machine) {
+	for _, name := range n.operator.State.LatestMap().Replicas(record.PartitionOf(thing)) {
+		for _, m := range n.allStores() {
+			if m.name == name {
+				stores = append(stores, m)
+			}
+		}
+	}
+	return stores
 }
 
 func (n *network) settled(version int) error {

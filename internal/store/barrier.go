@@ -83,9 +83,9 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if err := s.learnFrom(ctx, p, reply.Governance); err != nil {
 		return err
 	}
-	if reply.Map != l.version() {
+	if reply.Map != l.id() {
 		s.catchUpMap(ctx, p.name)
-		return errOtherMap(p.name, reply.Map, l.version())
+		return errOtherMap(p.name, reply.Map, l.id())
 	}
 	mine := setOf(parts)
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {

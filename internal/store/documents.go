@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"entente/internal/placement"
-	"entente/internal/record"
 	"entente/internal/rpc"
 )
 
@@ -55,15 +53,15 @@ func (s *Store) GatherDocuments(ctx context.Context) error {
 	defer cancel()
 	for {
 		l := s.layout()
-		if l.version() == 0 {
+		if l.id() == 0 {
 			return errNotReady(s.name)
 		}
-		for _, m := range []*placement.Map{l.now, l.before} {
-			if m != nil && !s.meetMost(ctx, m.Stores) {
+		for _, m := range l.maps() {
+			if !s.meetMost(ctx, m.Stores) {
 				return fmt.Errorf("%w: a majority of the stores of map %d cannot be reached, or is still catching up", rpc.ErrUnavailable, m.Version)
 			}
 		}
-		if s.layout().version() == l.version() {
+		if s.layout().same(l) {
 			return nil
 		}
 	}
@@ -95,7 +93,6 @@ func (s *Store) meetMost(ctx context.Context, stores []placement.Node) bool {
 	return all
 }
 
-// doubted reports whether this store may lack something that it acknowledged.
-func (s *Store) doubted(l layout) bool {
-	return slices.ContainsFunc(s.standing.uncounted(allPartitions()), func(p record.Partition) bool { return l.holds(s.name, p) })
-}
+// doubted reports whether this store may lack a document that it acknowledged. Where it has
+// refilled from only some of the stores, that lasts until runAbsolution has asked a majority of all.
+func (s *Store) doubted() bool { return len(s.standing.uncounted(allPartitions())) > 0 }

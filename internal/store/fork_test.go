@@ -37,7 +37,7 @@ func TestAReplicaRefusesASecondHistoryFromItsImporter(t *testing.T) {
 
 		to := rpc.Endpoint{Transport: w.net.Start("", victim.identity().Proof.Peer()), URL: "https://" + victim.stores[1].name + ":1"}
 		put := func(b block.Block) error {
-			version := victim.stores[0].Board.State().Map(victim.name).Version
+			version := victim.stores[0].Board.State().Map(victim.name).ID
 			_, err := store.CallPut.Call(w.Context(), to, store.NewPut(version, b))
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/federation/attest"
+	"entente/internal/placement"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -33,8 +34,8 @@ func (s *Store) Attest(ctx context.Context, req WatchRequest, w io.Writer) (io.W
 	return attest.Answer(w, s.Identity, req.Challenge, req.attested(rpc.Caller(ctx).Network))
 }
 
-func NewPut(version int, b block.Block) putRequest { //nolint:revive // only tests see it
-	req := putRequest{Map: version}
+func NewPut(under placement.ID, b block.Block) putRequest { //nolint:revive // only tests see it
+	req := putRequest{Map: under}
 	req.add(b)
 	return req
 }

@@ -36,27 +36,39 @@ func allPartitions() []record.Partition {
 	return partitionsWhere(func(record.Partition) bool { return true })
 }
 
-// A layout is the home map in force, and the one before it while partitions are moving.
-type layout struct{ now, before *placement.Map }
+// A layout is the home map in force, and those that partitions are moving from: the last
+// that was settled, and then any rivals. Something may have been saved under each.
+type layout struct {
+	now    *placement.Map
+	before []*placement.Map
+}
 
 func (s *Store) layout() layout {
-	state := s.Board.State()
-	l := layout{state.Map(s.home), state.PreviousMap()}
-	if l.now == nil {
-		l.now = &noMap
+	maps := s.Board.State().MapsInUse()
+	if len(maps) == 0 {
+		return layout{now: &noMap}
 	}
-	return l
+	return layout{maps[len(maps)-1], maps[:len(maps)-1]}
 }
 
 var noMap placement.Map
 
-func (l layout) version() int { return l.now.Version }
+func (l layout) id() placement.ID { return l.now.ID }
+
+func (l layout) settled() bool { return len(l.before) == 0 }
+
+func (l layout) maps() []*placement.Map { return append(slices.Clip(l.before), l.now) }
+
+// same reports whether two layouts have the same maps.
+func (l layout) same(other layout) bool {
+	return slices.EqualFunc(l.maps(), other.maps(), func(a, b *placement.Map) bool { return a.ID == b.ID })
+}
 
 // holders returns a partition's replicas, then the stores that it is leaving.
 func (l layout) holders(p record.Partition) []string {
 	names := l.now.Replicas(p)
-	if l.before != nil {
-		for _, name := range l.before.Replicas(p) {
+	for _, m := range l.before {
+		for _, name := range m.Replicas(p) {
 			if !slices.Contains(names, name) {
 				names = append(slices.Clip(names), name)
 			}
@@ -66,13 +78,13 @@ func (l layout) holders(p record.Partition) []string {
 }
 
 func (l layout) holds(store string, p record.Partition) bool {
-	return l.now.Holds(store, p) || l.before != nil && l.before.Holds(store, p)
+	return l.now.Holds(store, p) || slices.ContainsFunc(l.before, func(m *placement.Map) bool { return m.Holds(store, p) })
 }
 
 func (l layout) address(store string) string {
 	node, ok := l.now.Store(store)
-	if !ok && l.before != nil {
-		node, _ = l.before.Store(store)
+	for i := 0; !ok && i < len(l.before); i++ {
+		node, ok = l.before[i].Store(store)
 	}
 	return node.Address
 }
@@ -100,34 +112,38 @@ func (s *Store) catchUpMap(ctx context.Context, name string) {
 	}
 }
 
-func errOtherMap(name string, theirs, ours int) error {
-	return fmt.Errorf("%w: %s has map %d, not %d", rpc.ErrOutdated, name, theirs, ours)
+func errOtherMap(name string, theirs, ours placement.ID) error {
+	return fmt.Errorf("%w: %s has map %s, not %s", rpc.ErrOutdated, name, theirs, ours)
 }
 
-// callMoved asks which partitions a store has all of under a version of the map.
-const callMoved rpc.Method[int, []record.Partition] = "store/moved"
+// callMoved asks which partitions a store has all of under a map.
+const callMoved rpc.Method[placement.ID, []record.Partition] = "store/moved"
 
-func (s *Store) serveMoved(_ context.Context, version int) ([]record.Partition, error) {
-	if l := s.layout(); l.version() == version {
+func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partition, error) {
+	// Such a store may never finish copying, so it holds up a map no more than a dead one.
+	if s.ledger.Failing() {
+		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, s.name)
+	}
+	if l := s.layout(); l.id() == id {
 		return partitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
 	}
 	return nil, nil
 }
 
 // runSettleMap declares a new map settled once its replicas have copied their
-// partitions. Only then are old copies deleted, and only then may another map follow.
+// partitions. Only then are old copies handed over and deleted, and only then may another map follow.
 func (s *Store) runSettleMap() {
 	for wait := time.Duration(0); ; {
 		changed := s.Board.Changed()
 		l := s.layout()
-		if wait = time.Minute; l.before != nil {
+		if wait = time.Minute; !l.settled() {
 			wait = 250 * time.Millisecond
 			first := slices.IndexFunc(l.now.Stores, func(n placement.Node) bool { return !s.peer(n.Name).dead() })
 			if first >= 0 && l.now.Stores[first].Name != s.name {
 				s.peer(l.now.Stores[first].Name).probe()
 			} else if s.moved(l) {
-				if err := s.Board.Publish(s.ctx, charter.NewSettled(s.Identity, l.version())); err != nil {
-					s.Log.Warn("declare the map settled", "map", l.version(), "error", err)
+				if err := s.Board.Publish(s.ctx, charter.NewSettled(s.Identity, l.id())); err != nil {
+					s.Log.Warn("declare the map settled", "map", l.id(), "error", err)
 				}
 			}
 		}
@@ -146,7 +162,7 @@ func (s *Store) moved(l layout) bool {
 	var wg sync.WaitGroup
 	for _, node := range l.now.Stores {
 		wg.Go(func() {
-			if parts, err := ask(ctx, s.peer(node.Name), (*peer).dead, callMoved, s.serveMoved, l.version()); err == nil {
+			if parts, err := ask(ctx, s.peer(node.Name), (*peer).dead, callMoved, s.serveMoved, l.id()); err == nil {
 				answers.Store(node.Name, new(setOf(parts)))
 			}
 		})

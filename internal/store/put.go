@@ -9,6 +9,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/gist"
+	"entente/internal/placement"
 	"entente/internal/rpc"
 )
 
@@ -19,34 +20,44 @@ func (s *Store) put(blocks []block.Block, users *sync.WaitGroup) error {
 	if len(blocks) == 0 {
 		return nil
 	}
+	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.
+	const tries = 5
+	for try, kept := 1, false; ; try++ {
+		err := s.putOnce(blocks, users, func() error { kept = true; return s.keep(blocks) })
+		if err == nil {
+			s.activity.imported.Add(int64(frontier.Count(spansOf(blocks))))
+		}
+		if err == nil || !kept || try == tries || s.ledger.Failing() || !pause(s.ctx, 100*time.Millisecond, nil) {
+			return err
+		}
+	}
+}
+
+func (s *Store) putOnce(blocks []block.Block, users *sync.WaitGroup, keep func() error) error {
 	l, spans := s.layout(), spansOf(blocks)
 	for _, name := range replicasOf(l, partitionsOf(spans)) {
 		if name != s.name {
 			users.Add(1)
 		}
 	}
-	short, why := s.quorum(l, spans, true, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		if to.storesNothing() {
-			return receipt{}, errNoMajority
-		}
-		req := putRequest{Map: l.version()}
+		req := putRequest{Map: l.id()}
 		for _, i := range share {
 			req.add(blocks[i])
 		}
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-		defer cancel()
-		return ask(ctx, to, (*peer).storesNothing, callPut, nil, req)
+		return to.put(ctx, req)
 	})
-	if len(short) > 0 {
-		return why
+	return err
+}
+
+func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
+	if p.storesNothing() {
+		return receipt{}, errNoMajority
 	}
-	if err := s.keep(blocks); err != nil {
-		s.noteRefusal(err)
-		return err
-	}
-	s.activity.imported.Add(int64(frontier.Count(spans)))
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	return ask(ctx, p, (*peer).storesNothing, callPut, nil, req)
 }
 
 func spansOf(blocks []block.Block) []frontier.Span {
@@ -62,7 +73,7 @@ const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 type putRequest struct {
 	rpc.Cargo `cbor:"-"` // each parcel's body, then its runs
-	Map       int
+	Map       placement.ID
 	Parcels   []parcel
 }
 
@@ -105,7 +116,7 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	if err != nil {
 		return receipt{}, err
 	}
-	if req.Map > s.layout().version() {
+	if req.Map > s.layout().id() {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
 	for i := range blocks {

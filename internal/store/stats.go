@@ -55,7 +55,7 @@ func (s *Store) Stats() Stats {
 	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
 	tail, _ := s.ledger.Tail()
 	st := Stats{
-		Name: s.name, MapVersion: l.version(), MapSettled: l.before == nil,
+		Name: s.name, MapVersion: l.now.Version, MapSettled: l.settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(),
 		Unpacked: tail + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),

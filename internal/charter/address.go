@@ -1,0 +1,62 @@
+package charter
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"entente/internal/placement"
+	"entente/internal/trust"
+)
+
+// addresses says where some nodes now are, in every map that names them. It is no
+// new map, which would have to wait until the stores had met under the last.
+type addresses struct {
+	Number int              `json:"number"` // the highest counts
+	Nodes  []placement.Node `json:"nodes"`
+}
+
+func (a *addresses) check() error {
+	if len(a.Nodes) > 2*placement.MaxNodes {
+		return errors.New("it names too many nodes")
+	}
+	return nil
+}
+
+// NewAddresses returns the document that gives some nodes a new Address and URL.
+func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document {
+	next := addresses{Number: 1, Nodes: nodes}
+	for _, e := range s.byKind[kindAddresses] {
+		next.Number = max(next.Number, e.body.(*addresses).Number+1)
+	}
+	return root.Document(kindAddresses, next)
+}
+
+// readdress replaces home's maps with copies that have the nodes' present addresses.
+func (s *State) readdress(maps []*placement.Map) {
+	moved := map[string]placement.Node{}
+	for _, e := range slices.SortedFunc(slices.Values(s.byKind[kindAddresses]), func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.body.(*addresses).Number, b.body.(*addresses).Number), compareEntries(a, b))
+	}) {
+		for _, node := range e.body.(*addresses).Nodes {
+			moved[node.Name] = node
+		}
+	}
+	if len(moved) == 0 {
+		return
+	}
+	move := func(nodes []placement.Node) []placement.Node {
+		nodes = slices.Clone(nodes)
+		for i := range nodes {
+			if to, ok := moved[nodes[i].Name]; ok {
+				nodes[i].Address, nodes[i].URL = to.Address, to.URL
+			}
+		}
+		return nodes
+	}
+	for i := range maps {
+		m := *maps[i]
+		m.Stores, m.Gateways = move(m.Stores), move(m.Gateways)
+		maps[i] = &m
+	}
+}
