@@ -36,11 +36,12 @@ the same ids. The file and row can go in `cites`, because an unchanged row is ne
 - **A window for twins.** A batch that a killed import left in flight may be missed by the next run's read. If the file was also
   renamed or re-sorted, that change is saved twice, with one weight. We killed 16 imports of 40,000 rows in mid-send and ran
   each again at once, 8 of them from a re-sorted and renamed copy. None added an extra observation, but the window is real.
-- **Corrections to outside feeds.** Sequence numbers do not order bulletins. A correction under the same stated time would
-  contest the mistake for good. We considered moving its time forward just enough, but that invents a reading, and the next
-  correction would then look old. It keeps its reading, and is stamped with the time of the import. That overstates the
-  freshness of a correction to an old file.
-- **Unchanged values age.** A poll that changes nothing says nothing, so it does not renew a claim.
+- **Unchanged values age.** A poll that changes nothing says nothing, so it does not renew a claim. It does once another
+  witness has disagreed: see [import-speaks-for-the-feed.md](import-speaks-for-the-feed.md), which also has how corrections are ordered.
+- **The hash is a stored format.** Under another one, every row would look changed. The seq's top four bits are its version,
+  and a test pins numbers that 0.1.0 gave.
+- **A file's name is not ours to share.** It crossed to partners in `cites`, and names say things ("informants-north.xlsx").
+  The feed's name alone would lose which file said it, so reports cite the start of the file's SHA-256.
 
 ## What we got wrong
 

@@ -59,7 +59,7 @@ func TestOtherSpellingsGiveTheCleanResult(t *testing.T) {
 		"a stated encoding":  {text: latin, file: `encoding = "windows-1252"`},
 		"Windows":            {text: "\ufeff" + edit("\n", "\r\n")},
 		"old Mac":            {text: edit("\n", "\r", "É", "E\u0301")},
-		"letter case":        {text: edit("id,free beds", "ID , \"Free\nBeds\"")},
+		"letter case":        {text: edit("id,free beds", "ＩＤ , \"Free\nBeds\"")},
 		"a title":            {text: "sep=,\nShelters, \"final\" list\n\n" + clean},
 		"empty rows":         {text: edit("\n", "\n,,,,\n  \n")},
 		"a last separator":   {text: edit("-77.04\n", "-77.04,\n", ",,\n", ",,,\n")},

@@ -63,10 +63,10 @@ func readWords(s settings.Setting) map[string]record.Value {
 	words := map[string]record.Value{}
 	for _, key := range slices.Sorted(maps.Keys(entries)) {
 		v := value(s.Get(key))
-		if other, ok := words[table.Fold(key)]; ok && other != v {
+		if other, ok := words[record.Fold(key)]; ok && other != v {
 			s.Get(key).Fail("is listed twice: letter case does not count")
 		}
-		words[table.Fold(key)] = v
+		words[record.Fold(key)] = v
 	}
 	return words
 }
@@ -88,7 +88,7 @@ func (m *Mapping) value(a *attribute, c table.Cell) (record.Value, error) {
 	case a.words != nil:
 		v, ok := a.words[c.Text]
 		if !ok {
-			v, ok = a.words[table.Fold(plain(c))]
+			v, ok = a.words[record.Fold(plain(c))]
 		}
 		if !ok {
 			return v, fmt.Errorf("%.40q is not one of %.200s", c.Text, fmt.Sprintf("%q", slices.Sorted(maps.Keys(a.words))))

@@ -148,7 +148,7 @@ func ownValueOf(c table.Cell, kind string, typed bool) (v record.Value, withdraw
 		v, err = record.ParseNumber(cmp.Or(c.Number, c.Text))
 		return v, false, err
 	case kind == "boolean" || kind == "" && c.Truth:
-		v, ok := booleans[table.Fold(c.Text)]
+		v, ok := booleans[record.Fold(c.Text)]
 		if !ok {
 			err = fmt.Errorf("%.40q is not true or false", c.Text)
 		}

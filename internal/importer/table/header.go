@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"entente/internal/record"
 )
 
 // headRows is how far down a header is looked for, below titles and notes.
@@ -30,7 +32,7 @@ type search struct {
 func (s *search) try(row []string) (*header, error) {
 	folded := make([]string, len(row))
 	for i := range row {
-		folded[i] = Fold(row[i])
+		folded[i] = record.Fold(row[i])
 	}
 	var missing []string
 	for n, shape := range s.shapes {
@@ -38,7 +40,7 @@ func (s *search) try(row []string) (*header, error) {
 		var twice error
 		missing = nil
 		for _, column := range shape {
-			prefix, open := strings.CutSuffix(Fold(column.Name), "*")
+			prefix, open := strings.CutSuffix(record.Fold(column.Name), "*")
 			fits := func(name string) bool { return name == prefix || open && strings.HasPrefix(name, prefix) }
 			place := slices.IndexFunc(folded, fits)
 			if place < 0 && !column.Optional {

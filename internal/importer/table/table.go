@@ -128,9 +128,6 @@ func Clean(s string) string {
 
 var oddSpaces = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u200b", "", "\ufeff", "")
 
-// Fold returns the form in which names and words are compared.
-func Fold(s string) string { return strings.ToLower(strings.Join(strings.Fields(Clean(s)), " ")) }
-
 const encodingAdvice = `save the file as UTF-8, or name its encoding under [file], such as encoding = "windows-1252"`
 
 // garbled reports whether the decoder met bytes that are not text in its encoding.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/xuri/excelize/v2"
+
+	"entente/internal/record"
 )
 
 // maxUnzipped bounds a workbook, which the library holds in some 25 times as much memory.
@@ -65,7 +67,7 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 func findSheet(book *excelize.File, want string, shapes []Shape) (*sheet, error) {
 	names := book.GetSheetList()
 	if want != "" {
-		i := slices.IndexFunc(names, func(name string) bool { return Fold(name) == Fold(want) })
+		i := slices.IndexFunc(names, func(name string) bool { return record.Fold(name) == record.Fold(want) })
 		if i < 0 {
 			return nil, fmt.Errorf("the workbook has no sheet %q, only %q", want, names)
 		}
