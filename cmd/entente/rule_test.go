@@ -22,11 +22,15 @@ func TestPreviewingAndRulingFromATerminal(t *testing.T) {
 		{`entente why bridge/1 --treaty "$(entente treaty check 1.toml | sed -n 's/^digest  *//p')"`, "open (SETTLED"},
 		{`! entente rule bridge/1 status open --reason seen --level volunteer`, `needs class "professional"`},
 		{`token=$(entente source enrol berg --role officer --authority Roads --level officer)
-			entente rule bridge/1 status open --reason seen --token "$token" && entente why bridge/1 --token "$token"`, "rule: ruled"},
-		{`entente rule bridge/1 status closed --reason "seen again"`, `Settled as "closed" by a ruling`},
+			! entente rule bridge/1 status open --reason seen --token "$token" &&
+			entente rule bridge/1 status open --reason seen --token "$token" --seen "$(mark)" && entente why bridge/1 --token "$token"`, "rule: ruled"},
+		{`! entente rule bridge/1 status clsoed --reason seen --seen "$(mark)"`, "--allow-unlisted"},
+		{`old=$(mark) && entente report bridge/1 status closed --level responder && ! entente rule bridge/1 status open --reason seen --seen "$old"`, "closed (hazard)"},
+		{`entente rule bridge/1 status open --reason seen --seen "$(mark)" --for 6h --level officer && entente why bridge/1`, "ruling, for 6h0m0s"},
+		{`entente rule bridge/1 status Closed --reason "seen again" --seen "$(mark)"`, `Settled as "closed" by a ruling`},
 		{`entente rule bridge/1 status --withdraw --reason "wrong bridge"`, `Settled as "open" by a ruling`},
 	} {
-		if out := person.must(step[0]); !strings.Contains(out, step[1]) {
+		if out := person.must(`mark() { entente why bridge/1 | sed -n 's/.*--seen //p'; }; ` + step[0]); !strings.Contains(out, step[1]) {
 			t.Errorf("%s\nprinted %q, want %q", step[0], out, step[1])
 		}
 	}

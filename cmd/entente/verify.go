@@ -104,8 +104,9 @@ func (c *verifyCmd) printCase(proven *evidence.Case) error {
 		past := superseded[v.Attribute]
 		printVerdict(t, &v, past[:min(len(past), most)]...)
 		if more := len(past) - most; more > 0 {
-			t.Row(fmt.Sprintf("%d more superseded hazards are not shown; raise --inputs to see them.", more))
+			t.Row(fmt.Sprintf("  and %d more superseded hazards; raise --inputs to see them", more))
 		}
+		t.Row()
 	}
 	if proven.Recorded != nil {
 		printRecorded(t, proven)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 
 	"entente/client"
@@ -43,6 +44,11 @@ func (c *whyCmd) Run(ctx context.Context) error {
 	t := terminal.NewTable(os.Stdout)
 	for i := range thing.Facts {
 		printVerdict(t, &thing.Facts[i])
+		// A ruling overrules only what its author saw, so the mark comes only with every input.
+		if v := &thing.Facts[i]; c.Treaty == "" && v.NextOffset == 0 {
+			t.Row(fmt.Sprintf("  To rule on these inputs, give 'entente rule' --seen %s", v.InputsDigest))
+		}
+		t.Row()
 	}
 	printFreshness(t, thing.Freshness)
 	return t.Flush()

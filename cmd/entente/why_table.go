@@ -32,7 +32,6 @@ func printVerdict(t terminal.Table, v *answer.Verdict, past ...answer.Input) {
 	if more := v.InputCount - len(v.Inputs); more > 0 {
 		t.Row(fmt.Sprintf("  and %d more inputs; raise --inputs to see them", more))
 	}
-	t.Row()
 }
 
 func marked(is bool, mark string) string {

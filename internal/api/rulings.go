@@ -1,13 +1,13 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"entente/client"
 	"entente/internal/answer"
@@ -16,12 +16,7 @@ import (
 	"entente/internal/record"
 	"entente/internal/treaty"
 	"entente/internal/trust"
-	"entente/internal/verdict"
 )
-
-// rulingBoot is the boot of every ruling made here. Each is numbered from its
-// author's last on the same fact, so it replaces that one however soon it follows.
-const rulingBoot = "rulings"
 
 func (s *Server) routeRulings() {
 	route(s, "POST /v1/rulings", Sources, "Settle a fact by decision", s.rule)
@@ -29,57 +24,79 @@ func (s *Server) routeRulings() {
 
 func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out client.Ruled, err error) {
 	d, author := &in.Body, ctx.Value(claimsKey{}).(trust.Claims)
-	o, err := rulingOf(d)
-	if err != nil {
+	if err := checkDecision(d, author); err != nil {
 		return out, err
 	}
 	if err := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level); err != nil && !d.Withdrawn {
 		return out, err
 	}
-	dossier, err := s.dossier(ctx, d, author.Name)
+	// The token is taken first. However long this call then stalls, its ruling
+	// is not provably later than one that it did not find.
+	header := intake.Header{Boot: record.RulingBoot, TimeToken: s.Keeper.Token()}
+	dossier, err := s.dossier(ctx, d, author)
 	if err != nil {
 		return out, err
 	}
-	if o.Ruling, err = dossier.ruling(d); err != nil {
+	plan, err := dossier.plan()
+	if err != nil {
 		return out, err
 	}
-	// A ruling on reports that never leave home would give them away.
-	o.HomeOnly = !dossier.shared || d.Withdrawn && dossier.last.HomeOnly
-	// A client that is unsure of an answer sends its request again.
-	if last := dossier.last; last != nil {
-		var again record.Record
-		o.Seq = last.Seq
-		if err := o.Record(&again); err != nil {
+	if len(plan.records) > 0 {
+		stamper, err := s.newStamper(ctx, author, &header)
+		if err != nil {
 			return out, err
 		}
-		again.Teller = record.Intern(s.Identity.Network, author.Name, rulingBoot, author.Authority, author.Level)
-		if again.ID() == last.ID {
-			return s.ruled(ctx, d, last.ID)
+		var stamped record.Record
+		stamper.stamp(&stamped, new(intake.Observation))
+		for i := range plan.records {
+			plan.records[i].Stamp = stamped.Stamp
 		}
 	}
-	o.Seq++
-	receipt, err := s.save(ctx, author, &intake.Reader{
-		Header: intake.Header{Boot: rulingBoot, TimeToken: s.Keeper.Token()}, Count: 1,
-		Next: func(next *intake.Observation) error { *next = o; return nil },
-	})
-	if err != nil {
-		return out, err
-	} else if result := receipt.Results[0]; !result.Saved() {
-		return out, problem(http.StatusBadRequest, "%s", result.Error)
-	}
-	return s.ruled(ctx, d, receipt.Results[0].ID)
+	v, err := s.carryOut(ctx, d, plan.records)
+	return client.Ruled{
+		ID: plan.id, Shares: plan.shares,
+		Status: v.Status, Value: v.Value, Hazard: v.Hazard, Clear: v.Clear, Rule: v.Rule, Sentence: v.Sentence,
+	}, err
 }
 
-// rulingOf checks a decision, and returns it as an observation that is not yet numbered or a ruling.
-func rulingOf(d *client.Decision) (intake.Observation, error) {
-	o := intake.Observation{Thing: d.Thing, Attribute: d.Attribute, Withdrawn: d.Withdrawn, Note: d.Reason}
-	if d.Withdrawn != (d.Value == nil) {
-		return o, problem(http.StatusBadRequest, `value: give either a string, number or boolean, or "withdrawn": true`)
-	} else if d.Value != nil {
+// carryOut saves a decision's records, unless it is a dry run, and returns the verdict with them.
+func (s *Server) carryOut(ctx context.Context, d *client.Decision, records []record.Record) (answer.Verdict, error) {
+	if d.DryRun && len(records) > 0 {
+		return s.reader.Trial(ctx, records)
+	}
+	if err := cmp.Or(s.Store.Save(ctx, records)...); err != nil {
+		return answer.Verdict{}, err
+	}
+	fact, err := s.reader.Fact(ctx, query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: 1})
+	return fact.Verdict, err
+}
+
+// checkDecision says what is wrong with a decision, whatever its fact's inputs are.
+func checkDecision(d *client.Decision, author trust.Claims) error {
+	switch {
+	case d.Withdrawn != (d.Value == nil):
+		return problem(http.StatusBadRequest, `value: give either a string, number or boolean, or "withdrawn": true`)
+	case d.Value != nil && d.Value.Kind == record.Text && treaty.Fold(d.Value.Text) == "":
+		return problem(http.StatusBadRequest, "value: is blank")
+	case treaty.Fold(d.Reason) == "":
+		return problem(http.StatusBadRequest, "reason: is required")
+	case d.Seen != "" && d.Weighed != nil:
+		return problem(http.StatusBadRequest, "seen: give either it or weighed")
+	case len(d.Weighed) > intake.MaxWeighed:
+		return errTooManyWeighed
+	case d.Lasts < 0 || d.Lasts > int64(record.MaxLasts/time.Second) || d.Lasts > 0 && d.Withdrawn:
+		return problem(http.StatusBadRequest, "lasts_seconds: must be from 1 to %d, and only on a ruling", record.MaxLasts/time.Second)
+	case d.DryRun && !slices.Contains(Readers, author.Role):
+		return problem(http.StatusForbidden, "dry_run: reads the fact, so it needs the token of an officer")
+	}
+	o := intake.Observation{Thing: d.Thing, Attribute: d.Attribute, Withdrawn: d.Withdrawn}
+	if d.Value != nil {
 		o.Value = *d.Value
 	}
-	return o, cmp.Or(intake.CheckName("reason", strings.TrimSpace(d.Reason), intake.MaxText), o.Check())
+	return cmp.Or(intake.CheckName("reason", d.Reason, intake.MaxText), o.Check())
 }
+
+var errTooManyWeighed = problem(http.StatusBadRequest, "weighed: a ruling can weigh %d inputs; list only those that disagree with it", intake.MaxWeighed)
 
 // mayRule says why a ruling would have no effect.
 func mayRule(t *treaty.Treaty, kind, network, level string) error {
@@ -95,69 +112,4 @@ func mayRule(t *treaty.Treaty, kind, network, level string) error {
 		return problem(http.StatusForbidden, "the treaty lets only %s rule on %s", strings.Join(m.By, " and "), subject)
 	}
 	return problem(http.StatusForbidden, "ruling on %s needs class %q or higher, which level %q does not have", subject, t.Classes[m.Class].Name, level)
-}
-
-// A dossier is a fact's present inputs, as the author of a ruling needs them.
-type dossier struct {
-	last *answer.Input // the author's newest ruling or withdrawal of one
-	// The other inputs. A ruling must name those that are pressing in order to hold.
-	pressing, rest []record.ID
-	shared         bool // some input is not home-only
-}
-
-func (s *Server) dossier(ctx context.Context, d *client.Decision, author string) (*dossier, error) {
-	out := new(dossier)
-	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit}); ; {
-		fact, err := s.reader.Fact(ctx, req)
-		if err != nil {
-			return nil, err
-		}
-		for _, in := range fact.Inputs {
-			out.shared = out.shared || !in.HomeOnly
-			switch {
-			case in.Ruling != nil && in.Boot == rulingBoot && in.Source == author && in.Network == s.Identity.Network:
-				if out.last == nil || in.Seq > out.last.Seq {
-					out.last = &in
-				}
-			case in.Ruling != nil, in.Role == verdict.RoleSupports.String(), in.Role == verdict.RoleOpposes.String(),
-				slices.Contains(in.Flags, verdict.ReadsLater.Names()[0]), slices.Contains(in.Flags, verdict.ArrivedLater.Names()[0]):
-				out.pressing = append(out.pressing, in.ID)
-			default:
-				out.rest = append(out.rest, in.ID)
-			}
-		}
-		if req.Offset = fact.NextOffset; req.Offset == 0 {
-			return out, nil
-		}
-	}
-}
-
-// ruling returns what a decision has weighed. It leaves out the author's last
-// ruling and is sorted, so that the same request makes the same observation.
-func (f *dossier) ruling(d *client.Decision) (*intake.Ruling, error) {
-	weighed := slices.DeleteFunc(slices.Clone(d.Weighed), func(id record.ID) bool { return f.last != nil && id == f.last.ID })
-	switch {
-	case d.Withdrawn && f.last == nil:
-		return nil, problem(http.StatusConflict, "withdrawn: you have made no ruling on this fact")
-	case d.Withdrawn:
-		return &intake.Ruling{Weighed: f.last.Ruling.Weighed}, nil
-	case len(d.Weighed) > 0:
-	case len(f.pressing)+len(f.rest) <= intake.MaxWeighed:
-		weighed = append(f.pressing, f.rest...)
-	default:
-		weighed = f.pressing
-	}
-	if len(weighed) > intake.MaxWeighed {
-		return nil, problem(http.StatusBadRequest, "weighed: a ruling can weigh %d inputs, not %d; list those that disagree with it", intake.MaxWeighed, len(weighed))
-	}
-	if len(weighed) == 0 && f.last != nil {
-		weighed = append(weighed, f.last.ID)
-	}
-	slices.SortFunc(weighed, func(a, b record.ID) int { return bytes.Compare(a[:], b[:]) })
-	return &intake.Ruling{Weighed: slices.Compact(weighed)}, nil
-}
-
-func (s *Server) ruled(ctx context.Context, d *client.Decision, id record.ID) (client.Ruled, error) {
-	fact, err := s.reader.Fact(ctx, query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: 1})
-	return client.Ruled{ID: id, Status: fact.Status, Sentence: fact.Sentence}, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"entente/internal/record"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -94,7 +95,7 @@ func (t *Thing) Admit(batch []record.Record, policy *verdict.Policy) (kept []int
 	}
 	for i := range batch {
 		if r := &batch[i]; Refers(r) {
-			if r.HomeOnly = t.keeps(r, policy.Scale(r.Thing, r.Attribute)); r.HomeOnly {
+			if r.HomeOnly = t.keeps(r, policy.Rule(r.Thing, r.Attribute)); r.HomeOnly {
 				kept = append(kept, i)
 			}
 			t.Add(r)
@@ -105,7 +106,7 @@ func (t *Thing) Admit(batch []record.Record, policy *verdict.Policy) (kept []int
 
 // keeps reports whether a record must be saved as home-only. One that is already
 // held stays as it was saved, since being home-only is part of its id.
-func (t *Thing) keeps(r *record.Record, scale verdict.Scale) bool {
+func (t *Thing) keeps(r *record.Record, rule *treaty.Rule) bool {
 	kept := *r
 	kept.HomeOnly = true
 	switch {
@@ -120,7 +121,7 @@ func (t *Thing) keeps(r *record.Record, scale verdict.Scale) bool {
 	}
 	weighed, _ := record.Weighed(r.Extra.Ruling)
 	return slices.ContainsFunc(weighed, func(id record.ID) bool { return t.ids[id].home }) ||
-		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].Private(r.Value, scale)
+		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].Private(r.Value, rule)
 }
 
 // isHome reports whether a reference names a home-only report. One that has yet to
@@ -149,10 +150,12 @@ func (v *Values) Add(value record.Value, homeOnly bool) {
 
 // Private reports whether a ruling for a value may have it from home-only reports
 // alone. A value that the treaty does not list may be one of theirs, reworded.
-func (v *Values) Private(value record.Value, scale verdict.Scale) bool {
-	if v == nil || len(v.home) == 0 || slices.Contains(v.shared, value) {
+func (v *Values) Private(value record.Value, rule *treaty.Rule) bool {
+	if v == nil || len(v.home) == 0 {
 		return false
 	}
-	return len(v.shared) == 0 || !scale.Listed(value) ||
-		slices.ContainsFunc(v.home, func(said record.Value) bool { return scale.Agrees(said, value) })
+	ruled := rule.Read(value)
+	says := func(said record.Value) bool { return rule.Read(said) == ruled }
+	listed := slices.Contains(rule.Hazards, ruled.Value) || slices.Contains(rule.Clear, ruled.Value)
+	return !slices.ContainsFunc(v.shared, says) && (len(v.shared) == 0 || !listed || slices.ContainsFunc(v.home, says))
 }

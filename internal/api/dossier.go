@@ -1,0 +1,166 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"entente/client"
+	"entente/internal/answer"
+	"entente/internal/intake"
+	"entente/internal/query"
+	"entente/internal/record"
+	"entente/internal/treaty"
+	"entente/internal/trust"
+	"entente/internal/verdict"
+)
+
+// A dossier is a decision, and the present inputs of its fact.
+type dossier struct {
+	*client.Decision
+	network string
+	author  trust.Claims
+	rule    *treaty.Rule
+	value   treaty.Reading // of the decision
+
+	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
+	changed     bool           // the inputs are not those that Seen stands for
+}
+
+func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.Claims) (*dossier, error) {
+	f := &dossier{Decision: d, network: s.Identity.Network, author: author, rule: s.Store.Policy().Rule(d.Thing, d.Attribute)}
+	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
+		f.value = f.rule.Read(*d.Value)
+	}
+	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit}); ; {
+		fact, err := s.reader.Fact(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		f.changed = f.changed || d.Seen != "" && d.Seen != fact.InputsDigest
+		for _, in := range fact.Inputs {
+			if in.Ruling != nil && in.Network == f.network && in.Source == author.Name && in.Witness == "" {
+				f.own = append(f.own, in)
+			} else {
+				f.others = append(f.others, in)
+			}
+		}
+		if req.Offset = fact.NextOffset; req.Offset == 0 {
+			return f, f.checkValue()
+		}
+	}
+}
+
+// checkValue refuses a value that cannot be meant, and questions a word that may be a slip.
+func (f *dossier) checkValue() error {
+	if f.Withdrawn {
+		return nil
+	}
+	const question = "value: the treaty does not list %.60q, so it would be shown as neither a hazard nor clear. It %v. If it is meant, set allow_unlisted"
+	misfit := f.rule.Misfit(*f.Value)
+	reported := func(in answer.Input) bool { return in.Value != nil && f.rule.Read(*in.Value) == f.value }
+	switch {
+	case misfit != nil && (f.rule.Numeric || f.rule.Type != "" && f.rule.Type != treaty.TypeText):
+		return problem(http.StatusBadRequest, "value: %v", misfit)
+	case f.AllowUnlisted:
+	case misfit != nil:
+		return problem(http.StatusUnprocessableEntity, question, f.Value, misfit)
+	case f.value.Sense == treaty.Unlisted && f.rule.Type == "" && len(f.rule.Values) == 0 &&
+		!slices.ContainsFunc(f.others, reported) && !slices.ContainsFunc(f.own, reported):
+		return problem(http.StatusUnprocessableEntity, question, f.Value, "is in no report either")
+	}
+	return nil
+}
+
+// stands reports whether an input is a ruling that has not ended.
+func stands(in *answer.Input) bool {
+	return in.Role == verdict.RoleRuling.String() || in.Role == verdict.RolePending.String() || in.Role == verdict.RoleReopened.String()
+}
+
+// presses reports whether the decision must name an input in order to settle the fact, and clear its queue.
+func (f *dossier) presses(in *answer.Input) bool {
+	if stands(in) {
+		return f.rule.Read(*in.Value) != f.value
+	}
+	return slices.ContainsFunc(in.Flags, func(flag string) bool { return flag == "unanswered" }) ||
+		(in.Role == verdict.RoleSupports.String() || in.Role == verdict.RoleOpposes.String()) && !f.agrees(in)
+}
+
+func (f *dossier) agrees(in *answer.Input) bool {
+	said := f.rule.Read(*in.Value)
+	return f.rule.Agrees(&said, &f.value)
+}
+
+// outdoes reports whether the decision may overrule an input that its author has not
+// seen: it must be a report, and the decision the more cautious.
+func (f *dossier) outdoes(in *answer.Input) bool {
+	if in.Ruling != nil {
+		return false
+	}
+	if in.Value == nil || in.Role == verdict.RoleRevoked.String() {
+		return f.value.Sense == treaty.Hazard // there is no knowing what it hides
+	}
+	said := f.rule.Read(*in.Value)
+	if said.Sense == treaty.Unlisted && f.value.Sense == treaty.Unlisted {
+		return said == f.value
+	}
+	return f.value.Compare(&said) <= 0
+}
+
+const howToSay = "Read the fact, and send the ids of the inputs that you looked at as weighed, or its inputs_digest as seen"
+
+// weighed returns those of the other inputs that the decision names.
+func (f *dossier) weighed() (pressing []answer.Input, _ error) {
+	listed := idSet(f.Weighed)
+	var rest []answer.Input
+	for _, in := range f.others {
+		presses := !f.Withdrawn && f.presses(&in)
+		switch {
+		case f.Withdrawn || f.changed || len(listed) > 0 && !listed[in.ID]:
+		case len(listed) == 0 && f.Seen == "" && !f.outdoes(&in):
+			if presses {
+				return nil, problem(http.StatusConflict, "weighed: this would overrule a ruling, or a report that may be more cautious, without saying that you saw it. %s", howToSay)
+			}
+		case presses:
+			pressing = append(pressing, in)
+		default:
+			rest = append(rest, in)
+		}
+	}
+	room := intake.MaxWeighed - len(pressing)
+	if room < 0 {
+		return nil, errTooManyWeighed
+	}
+	return append(pressing, rest[:min(room, len(rest))]...), nil
+}
+
+// checkSeen refuses a decision that was made before its fact, or its author's last ruling,
+// became what it now is. The rulings that the decision has itself already made are exempt.
+func (f *dossier) checkSeen(made map[record.ID]bool) error {
+	if f.changed {
+		return problem(http.StatusConflict, "seen: the fact's inputs have changed since you read it, so read it again")
+	}
+	listed := idSet(f.Weighed)
+	for _, in := range f.own {
+		if f.Seen != "" || !stands(&in) || listed[in.ID] || made[in.ID] {
+			continue
+		}
+		// With nothing said of what was seen, a ruling may be said again, and an all-clear taken back.
+		if len(listed) > 0 || f.rule.Read(*in.Value) != f.value && !(f.Withdrawn && f.allClear(*in.Value)) {
+			return problem(http.StatusConflict, "weighed: this would replace your ruling %s, which it does not name. %s", in.ID, howToSay)
+		}
+	}
+	return nil
+}
+
+func (f *dossier) allClear(v record.Value) bool {
+	return len(f.rule.Clear) > 0 && f.rule.Read(v).Value == f.rule.Clear[len(f.rule.Clear)-1]
+}
+
+func idSet(ids []record.ID) map[record.ID]bool {
+	set := make(map[record.ID]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
