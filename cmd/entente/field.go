@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"entente/client"
 	"entente/internal/field"
+	"entente/internal/importer/mapping"
 	"entente/internal/terminal"
 )
 
@@ -64,11 +66,17 @@ func brief(ctx context.Context, limit time.Duration, call func(context.Context) 
 // refresh tries for a fresh time token. Without one, reports are only dated less closely.
 func refresh(ctx context.Context, agent *field.Agent) { _ = brief(ctx, 2*time.Second, agent.Refresh) }
 
-// sendBefore tries to empty the outbox before the command ends, and says so if it could not.
-func sendBefore(ctx context.Context, limit time.Duration, agent *field.Agent) {
-	if err := brief(ctx, limit, agent.Send); err != nil {
+// sendBefore tries to empty the outbox before the command ends. It fails only if waiting will not help.
+func sendBefore(ctx context.Context, limit time.Duration, agent *field.Agent) error {
+	switch err := brief(ctx, limit, agent.Send); {
+	case errors.Is(err, field.ErrRefused):
+		return err
+	case client.Refused(err):
+		return fmt.Errorf("the network refuses this device, so its reports stay in the outbox: %w", err)
+	case err != nil:
 		fmt.Fprintln(os.Stderr, "not sent yet, but safe in the outbox; 'entente field run' keeps trying:", terminal.Error(err))
 	}
+	return nil
 }
 
 type fieldEnrolCmd struct {
@@ -112,15 +120,17 @@ func (c *fieldReportCmd) Run(ctx context.Context) error {
 		if c.Wait > 0 {
 			refresh(ctx, agent)
 		}
-		seqs, err := agent.Accept(field.Message{Observation: o, Key: c.Key})
+		accepted, err := agent.Accept(field.Message{Observation: o, Key: c.Key})
 		if err != nil {
 			return err
 		}
-		fmt.Println("accepted as report", seqs[0])
-		if c.Wait > 0 {
-			sendBefore(ctx, c.Wait, agent)
+		if fmt.Println("accepted as report", accepted[0].Seq); accepted[0].Again {
+			fmt.Fprintln(os.Stderr, "this key came with the same report before, so nothing was added; if it is news, give another key")
 		}
-		return nil
+		if c.Wait == 0 {
+			return nil
+		}
+		return sendBefore(ctx, c.Wait, agent)
 	})
 }
 
@@ -162,32 +172,42 @@ func (c *fieldPipeCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if sendBefore(ctx, c.Wait, agent); refused > 0 {
-			return fmt.Errorf("lines that were not accepted: %d", refused)
+		if refused > 0 {
+			err = fmt.Errorf("lines that were not accepted: %d", refused)
 		}
-		return nil
+		return errors.Join(err, sendBefore(ctx, c.Wait, agent))
 	})
 }
 
 type fieldRunCmd struct {
 	agentFolder
-	MQTT     *url.URL `help:"An MQTT 5 broker: mqtt://HOST:PORT, or mqtts:// for TLS." name:"mqtt" placeholder:"URL" and:"mqtt"`
-	Topic    []string `help:"A topic filter whose messages are JSON observations. May be repeated." sep:"none" and:"mqtt"`
-	Username string   `name:"mqtt-username" env:"ENTENTE_MQTT_USERNAME" help:"The broker's user name."`
-	Password string   `name:"mqtt-password" env:"ENTENTE_MQTT_PASSWORD" help:"The broker's password."`
-	CA       []byte   `name:"mqtt-ca" type:"filecontent" placeholder:"FILE" help:"The broker's CA certificate."`
+	MQTT     *url.URL          `help:"An MQTT 5 broker: mqtt://HOST:PORT, or mqtts:// for TLS." name:"mqtt" placeholder:"URL"`
+	Topic    []string          `help:"A topic filter whose messages are JSON observations. May be repeated." sep:"none" placeholder:"FILTER"`
+	Mapping  map[string]string `help:"A topic filter whose messages are in a sensor's own format, and the import mapping that reads them. May be repeated." mapsep:"none" placeholder:"FILTER=FILE"`
+	Username string            `name:"mqtt-username" env:"ENTENTE_MQTT_USERNAME" help:"The broker's user name."`
+	Password string            `name:"mqtt-password" env:"ENTENTE_MQTT_PASSWORD" help:"The broker's password."`
+	CA       []byte            `name:"mqtt-ca" type:"filecontent" placeholder:"FILE" help:"The broker's CA certificate."`
 }
 
 func (c *fieldRunCmd) Run(ctx context.Context) error {
 	return c.with(func(agent *field.Agent) error {
-		if c.MQTT == nil {
+		if (c.MQTT == nil) != (len(c.Topic)+len(c.Mapping) == 0) {
+			return errors.New("--mqtt goes together with --topic or --mapping")
+		} else if c.MQTT == nil {
 			agent.Run(ctx)
 			return nil
 		}
-		if !slices.Contains([]string{"mqtt", "mqtts"}, c.MQTT.Scheme) || c.MQTT.Port() == "" {
-			return errors.New("--mqtt: want mqtt://HOST:PORT or mqtts://HOST:PORT")
+		broker := field.Broker{URL: c.MQTT, Username: c.Username, Password: c.Password}
+		for _, filter := range c.Topic {
+			broker.Topics = append(broker.Topics, field.Topic{Filter: filter})
 		}
-		broker := field.Broker{URL: c.MQTT, Topics: c.Topic, Username: c.Username, Password: c.Password}
+		for filter, file := range c.Mapping {
+			m, err := mapping.Load(file)
+			if err != nil {
+				return err
+			}
+			broker.Topics = append(broker.Topics, field.Topic{Filter: filter, Mapping: m})
+		}
 		if len(c.CA) > 0 {
 			broker.TLS = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool()}
 			if !broker.TLS.RootCAs.AppendCertsFromPEM(c.CA) || c.MQTT.Scheme != "mqtts" {
@@ -217,8 +237,24 @@ func (c *fieldStatusCmd) Run() error {
 		t.Row("stores known", len(status.Stores))
 		t.Row("reports accepted", status.Accepted)
 		t.Row("waiting to be sent", status.Waiting)
-		for _, r := range status.Refused {
-			t.Row("refused", r.Reason+": "+r.Report)
+		if status.Witness != "" {
+			t.Row("a copy, reporting as", status.Witness)
+		}
+		if why := status.Trouble; why != nil && status.Waiting > 0 {
+			t.Row("cannot send", "since "+why.At.Format(time.DateTime)+": "+why.Text)
+		}
+		if status.Repeats > 0 {
+			t.Row("sent again by the broker", fmt.Sprint(status.Repeats, ", and counted once"))
+		}
+		const mostShown = 20
+		if status.Refusals > mostShown {
+			t.Row("refused in all", fmt.Sprintf("%d; --json lists the last %d", status.Refusals, len(status.Refused)))
+		}
+		for _, r := range status.Refused[max(len(status.Refused)-mostShown, 0):] {
+			t.Row("refused", fmt.Sprintf("%s: %.300s", r.Reason, strings.TrimSpace(r.Topic+" "+r.Report)))
+		}
+		for _, n := range status.Notices[max(len(status.Notices)-mostShown, 0):] {
+			t.Row("notice", n.At.Format(time.DateTime)+": "+n.Text)
 		}
 		return t.Flush()
 	})

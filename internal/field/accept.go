@@ -1,10 +1,11 @@
 package field
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
-
-	"go.etcd.io/bbolt"
+	"fmt"
+	"strings"
+	"time"
 
 	"entente/client"
 	"entente/internal/intake"
@@ -13,115 +14,94 @@ import (
 // A Message is an observation that is handed to the agent.
 type Message struct {
 	client.Observation
-	// Key, if set, makes handing it over again harmless, among the last keysKept keys.
+	// Key, if set, makes handing the same report over again harmless, among the last keysKept keys.
 	Key string
-
-	late     bool      // it may have waited anywhere for any time, so no token predates it
-	delivery *delivery // if it came by MQTT
 }
 
-const (
-	keysKept = 100_000
-	// deliveriesKept is half the range of packet ids. It cannot be just inFlight,
-	// because some brokers send far more than they were asked to.
-	deliveriesKept = 1 << 15
-)
-
-// A delivery identifies a message among those that a broker has in flight.
-type delivery struct {
-	packet uint16
-	digest [32]byte
-	again  bool // the broker says that it may have sent it before
+// Check says why the network would never save the message.
+func (m *Message) Check() error {
+	if m.Key != "" {
+		if err := intake.CheckName("key", m.Key, intake.MaxName); err != nil {
+			return err
+		}
+	}
+	return m.Observation.Check()
 }
 
-// Accept puts messages in the outbox, all or none, and returns the seq of each.
-// When it returns they are on the disk, and the agent answers for them.
-func (a *Agent) Accept(messages ...Message) ([]uint64, error) {
+// Accepted is what became of a Message.
+type Accepted struct {
+	Seq uint64 `json:"seq,omitempty"`
+	// Again says that this key came with this report before, so nothing was added.
+	Again bool `json:"again,omitempty"`
+}
+
+const keysKept = 100_000
+
+// Accept puts messages in the outbox, all or none. When it returns they are on
+// the disk, and the agent answers for them.
+func (a *Agent) Accept(messages ...Message) ([]Accepted, error) {
 	for i := range messages {
 		if err := messages[i].Check(); err != nil {
 			return nil, err
 		}
-		if key := messages[i].Key; key != "" {
-			if err := intake.CheckName("key", key, intake.MaxName); err != nil {
-				return nil, err
-			}
-		}
 	}
-	seqs := make([]uint64, len(messages))
-	err := a.outbox.change(func(tx *bbolt.Tx, s *client.State) (entries []client.Entry, _ error) {
+	all := make([]Accepted, len(messages))
+	err := a.outbox.change(func(t *txn) error {
 		for i, m := range messages {
-			if known := m.recall(tx); known != nil {
-				seqs[i] = binary.BigEndian.Uint64(known)
-				continue
-			}
-			m.Seq = 0
-			e := s.Enter(&m.Observation, a.outbox.now)
-			if m.late {
-				e.Token = client.TimeToken{}
-			}
-			seqs[i], entries = e.Seq, append(entries, e)
-			if err := m.remember(tx); err != nil {
-				return nil, err
-			}
+			all[i] = a.accept(t, m, t.now, func(*client.Entry) {})
 		}
-		return entries, nil
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	a.accepted.Raise()
-	return seqs, nil
+	return all, nil
 }
 
-// recall returns the seq that the message was given before, or nil if it is new.
-func (m *Message) recall(tx *bbolt.Tx) []byte {
+// accept enters a checked message, which came when the steady clock read at. date may loosen how its entry is dated.
+func (a *Agent) accept(t *txn, m Message, at time.Time, date func(*client.Entry)) Accepted {
+	var key []byte
 	if m.Key != "" {
-		return tx.Bucket(keysBucket).Get([]byte(m.Key))
-	}
-	if d := m.delivery; d != nil && d.again {
-		// A broker reuses packet ids, and a sensor repeats itself. Only a delivery from
-		// this turn of the ids is the same message.
-		marks := tx.Bucket(deliveriesBucket)
-		mark := marks.Get(number(uint64(d.packet)))
-		if mark != nil && marks.Sequence()-binary.BigEndian.Uint64(mark) < deliveriesKept && bytes.HasSuffix(mark, d.digest[:]) {
-			return mark[8:]
+		// A producer that restarts may count from 1 again, so a key alone proves nothing.
+		key = append([]byte(m.Key), digestOf(m.Observation)...)
+		if seq := t.get(keysTable, key); seq != nil {
+			return Accepted{binary.BigEndian.Uint64(seq), true}
 		}
 	}
-	return nil
+	m.Seq, m.Witness = 0, witnessName(t.Witness, m.Witness)
+	t.withdrawInherited(&a.outbox.inherited, &m.Observation)
+	e := t.State.Enter(&m.Observation, at)
+	date(&e)
+	if t.enqueue(&e); key != nil {
+		t.rememberKey(key, number(e.Seq))
+	}
+	return Accepted{Seq: e.Seq}
 }
 
-func (m *Message) remember(tx *bbolt.Tx) error {
-	if m.Key != "" {
-		keys, order := tx.Bucket(keysBucket), tx.Bucket(keyOrderBucket)
-		n, err := push(order, []byte(m.Key))
-		if err != nil {
-			return err
-		}
-		if old := order.Get(number(n - keysKept)); old != nil {
-			if err := keys.Delete(old); err != nil {
-				return err
-			}
-			if err := order.Delete(number(n - keysKept)); err != nil {
-				return err
-			}
-		}
-		return keys.Put([]byte(m.Key), number(m.Seq))
-	}
-	if d := m.delivery; d != nil {
-		marks := tx.Bucket(deliveriesBucket)
-		n, err := marks.NextSequence()
-		if err != nil {
-			return err
-		}
-		return marks.Put(number(uint64(d.packet)), bytes.Join([][]byte{number(n), number(m.Seq), d.digest[:]}, nil))
-	}
-	return nil
+// digestOf covers all that a producer says of a report.
+func digestOf(o client.Observation) []byte {
+	o.Seq, o.Dated = 0, false
+	sum := sha256.Sum256((&client.Batch{Observations: []client.Observation{o}}).AppendCompact(nil))
+	return sum[:16]
 }
 
-// forgetDeliveries is for a broker that has lost the session, and numbers its packets anew.
-func (a *Agent) forgetDeliveries() error {
-	return a.outbox.update(func(tx *bbolt.Tx) error {
-		marks := tx.Bucket(deliveriesBucket)
-		return marks.SetSequence(marks.Sequence() + deliveriesKept)
-	})
+func (t *tables) rememberKey(key, seq []byte) {
+	if oldest := t.push(keyOrderTable, key, keysKept); oldest != nil {
+		t.remove(keysTable, oldest)
+	}
+	t.put(keysTable, key, seq)
+}
+
+// witnessName joins names. One that would be too long ends in a digest of the whole.
+func witnessName(outer, inner string) string {
+	name := outer + inner
+	if outer != "" && inner != "" {
+		name = outer + " " + inner
+	}
+	if len(name) <= intake.MaxName {
+		return name
+	}
+	digest := fmt.Sprintf("~%.8x", sha256.Sum256([]byte(name)))
+	return strings.ToValidUTF8(name[:intake.MaxName-len(digest)], "") + digest
 }

@@ -2,19 +2,17 @@ package field
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
-	"go.etcd.io/bbolt"
 
 	"entente/client"
 	"entente/internal/host"
-	"entente/internal/uptime"
 )
 
 const (
@@ -24,56 +22,122 @@ const (
 	discoverEvery = 30 * time.Minute
 	// pollEvery is how soon a running agent notices what another process accepted.
 	pollEvery = time.Second
+
+	discoveredKey = "discovered"
 )
 
 // An Agent is an enrolled folder. Several processes may use one at once.
 type Agent struct {
-	membership membership
-	outbox     *outbox
-	client     *client.Client
-	device     *client.Device
-	log        *slog.Logger
-	accepted   host.Signal
+	outbox   *outbox
+	log      *slog.Logger
+	accepted host.Signal
+
+	mu     sync.Mutex
+	sender *sender
+}
+
+// A sender calls the network under one enrolment.
+type sender struct {
+	member membership
+	client *client.Client
+	device *client.Device
 }
 
 // Open opens the agent in dir. It makes no call.
-func Open(dir string, log *slog.Logger) (*Agent, error) {
-	return open(&outbox{folder: &folder{dir: dir}, uptime: uptime.Now, wall: time.Now}, log)
-}
+func Open(dir string, log *slog.Logger) (*Agent, error) { return open(newOutbox(dir), log) }
 
-func open(box *outbox, log *slog.Logger) (a *Agent, err error) {
-	a = &Agent{outbox: box, log: log}
-	m := &a.membership
-	if err := box.view(func(tx *bbolt.Tx) error { return getMeta(tx, "membership", m) }); err != nil {
-		return nil, err
-	}
-	if m.Token == "" {
-		return nil, box.notEnrolled()
-	}
-	if a.client, err = client.New(client.Config{URLs: slices.Concat(m.Seeds, m.Learnt), Token: m.Token, CA: m.CA}); err != nil {
-		return nil, err
-	}
-	// A Device reads its clock only inside Update.
-	a.device, err = client.NewDevice(a.client, client.DeviceConfig{Outbox: box, Steady: true, Clock: func() time.Time { return box.now }})
+func open(box *outbox, log *slog.Logger) (*Agent, error) {
+	a := &Agent{outbox: box, log: log}
+	_, err := a.connect()
 	return a, err
 }
 
+// connect returns the sender for the folder's enrolment, which may change while the agent runs.
+func (a *Agent) connect() (*sender, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var m membership
+	if err := a.outbox.change(func(t *txn) error { m = t.membership(); return nil }); err != nil {
+		return nil, err
+	}
+	if m.Token == "" {
+		return nil, a.outbox.notEnrolled()
+	}
+	if s := a.sender; s != nil && s.member.Token == m.Token && slices.Equal(s.member.Seeds, m.Seeds) && slices.Equal(s.member.CA, m.CA) {
+		return s, nil
+	} else if s != nil {
+		s.client.Close()
+	}
+	c, err := client.New(client.Config{URLs: m.urls(), Token: m.Token, CA: m.CA})
+	if err != nil {
+		return nil, err
+	}
+	// A Device reads its clock only inside Update.
+	device, err := client.NewDevice(c, client.DeviceConfig{Outbox: a.outbox, Steady: true, Clock: func() time.Time { return a.outbox.now }})
+	if err != nil {
+		return nil, err
+	}
+	a.sender = &sender{m, c, device}
+	return a.sender, nil
+}
+
 // Close hangs up.
-func (a *Agent) Close() { a.client.Close() }
+func (a *Agent) Close() {
+	a.logNotices()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sender.client.Close()
+}
+
+// lockSending keeps out other senders, and a new enrolment. A second sender could empty the outbox,
+// and so let the clock be set, between this one's reading of an entry and its reading of the clock.
+func (f *folder) lockSending(ctx context.Context) (*flock.Flock, error) {
+	only := flock.New(f.path("send.lock"))
+	if _, err := only.TryLockContext(ctx, 50*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("wait for the other agent that is sending: %w", err)
+	}
+	return only, nil
+}
+
+// ErrRefused means that the outbox is empty, but that the network would not have some of it.
+var ErrRefused = errors.New("the network refused a report; 'entente field status' lists it")
 
 // Send empties the outbox, or says why it could not.
 func (a *Agent) Send(ctx context.Context) error {
-	// A second sender could empty the outbox, and so let the clock be set, between
-	// this one's reading of an entry and its reading of the clock.
-	only := flock.New(filepath.Join(a.outbox.dir, "send.lock"))
-	if _, err := only.TryLockContext(ctx, 50*time.Millisecond); err != nil {
-		return fmt.Errorf("wait for the other agent that is sending: %w", err)
+	only, err := a.outbox.lockSending(ctx)
+	if err != nil {
+		return err
 	}
 	defer unlock(only)
-	return a.device.Flush(ctx, func(e *client.Entry, r client.Result) {
+	s, err := a.connect()
+	if err != nil {
+		return err
+	}
+	var refusal error
+	err = s.device.Flush(ctx, func(e *client.Entry, r client.Result) {
 		if !r.Saved() {
-			a.log.Error("the network refused a report; 'entente field status' lists it", "seq", e.Seq, "reason", r.Error)
+			refusal = fmt.Errorf("%w: report %d: %s", ErrRefused, e.Seq, r.Error)
 		}
+	})
+	if a.noteTrouble(err); err != nil {
+		return err
+	}
+	return refusal
+}
+
+// noteTrouble keeps, for Status, the first of a run of failures, or the network's own refusal.
+func (a *Agent) noteTrouble(failure error) {
+	_ = a.outbox.change(func(t *txn) error { // the failure itself matters more
+		var was Notice
+		t.getJSON(metaTable, troubleKey, &was)
+		switch {
+		case failure == nil && was.Text != "":
+			t.remove(metaTable, []byte(troubleKey))
+		case failure == nil || errors.Is(failure, context.Canceled):
+		case was.Text == "" || client.Refused(failure) && was.Text != failure.Error():
+			t.putJSON(metaTable, troubleKey, Notice{t.wall.UTC(), failure.Error()})
+		}
+		return nil
 	})
 }
 
@@ -81,35 +145,35 @@ func (a *Agent) Send(ctx context.Context) error {
 func (a *Agent) Refresh(ctx context.Context) error {
 	var stale bool
 	var discovered, now time.Time
-	if err := a.outbox.change(func(tx *bbolt.Tx, s *client.State) ([]client.Entry, error) {
-		now = a.outbox.now
-		stale = s.Token.Text == "" || now.Sub(s.Token.At) > tokenAge
-		return nil, getMeta(tx, "discovered", &discovered)
+	if err := a.outbox.change(func(t *txn) error {
+		now, stale = t.now, t.State.Token.Text == "" || t.now.Sub(t.State.Token.At) > tokenAge
+		t.getJSON(metaTable, discoveredKey, &discovered)
+		return nil
 	}); err != nil {
 		return err
 	}
-	if stale {
-		if err := a.device.Sync(ctx); err != nil {
-			return err
-		}
-	}
-	if now.Sub(discovered).Abs() < discoverEvery {
+	known := now.Sub(discovered).Abs() < discoverEvery
+	if known && !stale {
 		return nil
 	}
-	listed, err := a.client.Discover(ctx)
+	s, err := a.connect()
+	if err == nil && stale {
+		err = s.device.Sync(ctx)
+	}
+	if err != nil || known {
+		return err
+	}
+	listed, err := s.client.Discover(ctx)
 	if err != nil {
 		return err
 	}
-	return a.outbox.update(func(tx *bbolt.Tx) error {
-		var m membership
-		if err := getMeta(tx, "membership", &m); err != nil {
-			return err
+	return a.outbox.update(func(t *tables) error {
+		if m := t.membership(); m.Token == s.member.Token {
+			m.Learnt = listed
+			t.putJSON(metaTable, membershipKey, m)
+			t.putJSON(metaTable, discoveredKey, now)
 		}
-		m.Learnt = listed
-		if err := putMeta(tx, "membership", m); err != nil {
-			return err
-		}
-		return putMeta(tx, "discovered", now)
+		return nil
 	})
 }
 
@@ -118,7 +182,11 @@ func (a *Agent) Run(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
 		accepted := a.accepted.Wait()
 		err := a.Send(ctx)
-		if err == nil {
+		if errors.Is(err, ErrRefused) {
+			a.log.Error(err.Error())
+			err = nil
+		}
+		if a.logNotices(); err == nil {
 			err = a.Refresh(ctx)
 		}
 		if err != nil {
@@ -139,28 +207,4 @@ func (a *Agent) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// Status is what an agent holds.
-type Status struct {
-	Network  string    `json:"network"`
-	Source   string    `json:"source"`
-	Stores   []string  `json:"stores"`
-	Accepted uint64    `json:"accepted"` // since enrolment
-	Waiting  int       `json:"waiting"`
-	Refused  []Refusal `json:"refused"`
-}
-
-// Status makes no call.
-func (a *Agent) Status() (Status, error) {
-	status := Status{Network: a.membership.Network, Source: a.membership.Source, Stores: a.client.URLs(), Refused: []Refusal{}}
-	err := a.outbox.view(func(tx *bbolt.Tx) error {
-		waiting := tx.Bucket(outboxBucket)
-		status.Accepted, status.Waiting = waiting.Sequence(), waiting.Stats().KeyN
-		return tx.Bucket(refusedBucket).ForEach(func(_, text []byte) error {
-			status.Refused = append(status.Refused, Refusal{})
-			return json.Unmarshal(text, &status.Refused[len(status.Refused)-1])
-		})
-	})
-	return status, err
 }

@@ -37,6 +37,7 @@ type pretendStore struct {
 type saved struct {
 	client.Header
 	client.Observation
+	source string
 }
 
 func newStore(t *testing.T) *pretendStore {
@@ -51,9 +52,9 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.offline.Load() {
 		panic(http.ErrAbortHandler)
 	}
+	source := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if r.Method == http.MethodGet {
-		name := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-		fmt.Fprintf(w, `{"network":"norvale","name":%q,"role":"source","token":"time","urls":[]}`, name)
+		fmt.Fprintf(w, `{"network":"norvale","name":%q,"role":"source","token":"time","urls":[]}`, source)
 		return
 	}
 	body, _ := io.ReadAll(r.Body)
@@ -70,11 +71,11 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if batch.Next(&o) != nil || o.Record(&rec) != nil {
 			panic(http.ErrAbortHandler)
 		}
-		rec.Teller = record.Intern("norvale", "crew", batch.Boot, "", "")
+		rec.Teller = record.Intern("norvale", source, record.JoinBoot(batch.Boot, o.Witness), "", "")
 		if id := rec.ID(); o.Thing == "unwelcome" {
 			receipt.Results[i].Error = "thing: unwelcome"
 		} else if !s.ids[id] {
-			s.ids[id], s.saved = true, append(s.saved, saved{batch.Header, o})
+			s.ids[id], s.saved = true, append(s.saved, saved{batch.Header, o, source})
 		}
 	}
 	_, _ = w.Write(receipt.AppendCompact(nil, intake.CompactVersion))
@@ -127,7 +128,7 @@ func TestDaysOfflineAcrossRebootsClaimNoMoreTimeThanPassed(t *testing.T) {
 	boots, date := 0, time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
 	process := func() *Agent {
 		a, err := open(&outbox{
-			folder: &folder{dir: dir}, wall: func() time.Time { return date.Add(truth - bootedAt) },
+			folder: &folder{dir: dir}, hardware: readHardware, wall: func() time.Time { return date.Add(truth - bootedAt) },
 			uptime: func() uptime.Reading { return uptime.Reading{Boot: fmt.Sprint(boots), Elapsed: truth - bootedAt} },
 		}, quiet)
 		must(t, err)
@@ -167,7 +168,7 @@ func TestDaysOfflineAcrossRebootsClaimNoMoreTimeThanPassed(t *testing.T) {
 		if !s.Steady || s.TimeToken == "" || after > made[i] || before > truth-made[i] || after+before != truth-downtime {
 			t.Errorf("report %d, made at %v of %v, claims %v after its token and %v before it was sent", i, made[i], truth, after, before)
 		}
-		if s.Boot != all[0].Boot || s.Seq != uint64(i+1) {
+		if (s.Boot == all[0].Boot) != (i < 2) || s.Seq != uint64(i+1) {
 			t.Errorf("report %d is numbered %s %d", i, s.Boot, s.Seq)
 		}
 	}
@@ -180,10 +181,14 @@ func TestRefusedAndDamagedReportsAreKeptAndHoldUpNothing(t *testing.T) {
 	must(t, accept(a, "unwelcome", "bridge/damaged", "bridge/fine"))
 	path := filepath.Join(dir, databaseName)
 	file, err := os.ReadFile(path)
-	must(t, err, os.WriteFile(path, bytes.ReplaceAll(file, []byte("bridge/damaged"), []byte("bridge/dAmaged")), 0o600), a.Send(t.Context()))
+	must(t, err, os.WriteFile(path, bytes.ReplaceAll(file, []byte("bridge/damaged"), []byte("bridge/dAmaged")), 0o600))
+	if err := a.Send(t.Context()); !errors.Is(err, ErrRefused) {
+		t.Errorf("sending gave %v", err)
+	}
 	status, err := a.Status()
 	must(t, err)
-	if all := store.all(); len(all) != 1 || all[0].Thing != "bridge/fine" || status.Waiting != 0 || len(status.Refused) != 2 {
+	if all := store.all(); len(all) != 1 || all[0].Thing != "bridge/fine" || status.Waiting != 0 || len(status.Refused) != 1 ||
+		len(status.Notices) != 1 || !strings.Contains(status.Notices[0].Text, "about 1 were lost") {
 		t.Errorf("saved %+v, with status %+v", all, status)
 	}
 }
@@ -202,10 +207,23 @@ func TestWaitingReportsCannotChangeHands(t *testing.T) {
 	}
 }
 
+func TestARunningAgentFollowsANewEnrolment(t *testing.T) {
+	store := newStore(t)
+	dir := store.enrol(t)
+	a := mustOpen(t, dir)
+	must(t, accept(a, "bridge/1"), a.Send(t.Context()))
+	_, err := Enrol(t.Context(), dir, client.Config{URLs: []string{store.url}, Token: "volunteer"}, "")
+	must(t, err, accept(a, "bridge/2"), a.Send(t.Context()))
+	if all := store.all(); len(all) != 2 || all[0].source != "crew" || all[1].source != "volunteer" {
+		t.Errorf("saved %+v", all)
+	}
+}
+
 func TestEachLineIsAnswered(t *testing.T) {
 	a := mustOpen(t, newStore(t).enrol(t))
 	const good = `{"thing":"t","attribute":"a","value":1,"key":"k"}`
-	input := "\ufeff" + good + "\r\n\n" + `{"thing":"t"` + "\n" + strings.Repeat("x", 2*intake.MaxRow) + "\n" + good + "\n" + `{"thing":"t","attribute":"a","value":2}`
+	input := "\ufeff" + good + "\r\n\n" + `{"thing":"t"` + "\n" + strings.Repeat("x", 2*intake.MaxRow) + "\n" + good + "\n" + `{"thing":"t","attribute":"a","value":2}` +
+		"\n" + strings.Replace(good, ":1", ":3", 1)
 	var got []string
 	must(t, a.ReadLines(t.Context(), strings.NewReader(input), func(ack Ack) error {
 		ack.Error, _, _ = strings.Cut(ack.Error, ":")
@@ -215,7 +233,7 @@ func TestEachLineIsAnswered(t *testing.T) {
 	}))
 	want := []string{
 		`{"line":1,"key":"k","seq":1}`, `{"line":3,"error":"JSON"}`, `{"line":4,"error":"observation"}`,
-		`{"line":5,"key":"k","seq":1}`, `{"line":6,"seq":2}`,
+		`{"line":5,"key":"k","seq":1,"again":true}`, `{"line":6,"seq":2}`, `{"line":7,"key":"k","seq":3}`,
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %s\nwant %s", got, want)

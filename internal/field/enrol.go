@@ -3,11 +3,12 @@ package field
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
-
-	"go.etcd.io/bbolt"
+	"slices"
 
 	"entente/client"
+	"entente/internal/host"
 	"entente/internal/trust"
 )
 
@@ -20,6 +21,27 @@ type membership struct {
 	CA      []byte   `json:"ca"`
 	Token   string   `json:"token"`
 	Secret  string   `json:"secret"` // proves that a code was redeemed by this folder
+	First   uint64   `json:"first"`  // entries with lower numbers were another source's
+}
+
+const (
+	membershipKey = "membership"
+	// membershipName is a copy, so that no one damaged page can take the token.
+	membershipName = "membership.json"
+)
+
+func (t *tables) membership() (m membership) {
+	t.getJSON(metaTable, membershipKey, &m)
+	return m
+}
+
+func (m *membership) urls() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Seeds, m.Learnt))))
+}
+
+func (f *folder) copyMembership(m membership) error {
+	text, _ := json.Marshal(m) // strings and numbers always encode
+	return host.WriteFile(host.Dir(f.dir), membershipName, text)
 }
 
 // Enrol makes dir an agent of the network, by a one-time code or else by the
@@ -31,18 +53,18 @@ func Enrol(ctx context.Context, dir string, config client.Config, code string) (
 		return "", err
 	}
 	defer c.Close()
-	f := &folder{dir: dir}
+	f := newOutbox(dir)
 	if err := f.create(); err != nil {
 		return "", err
 	}
 	// The secret is on the disk before the code is spent, so a lost answer can be asked for again.
 	var m membership
-	if err := f.update(func(tx *bbolt.Tx) error {
-		m.Secret = rand.Text()
-		if err := getMeta(tx, "membership", &m); err != nil {
-			return err
+	if err := f.update(func(t *tables) error {
+		if m = t.membership(); m.Secret == "" {
+			m.Secret = rand.Text()
+			t.putJSON(metaTable, membershipKey, m)
 		}
-		return putMeta(tx, "membership", m)
+		return nil
 	}); err != nil {
 		return "", err
 	}
@@ -62,17 +84,27 @@ func Enrol(ctx context.Context, dir string, config client.Config, code string) (
 	if !(trust.Claims{Role: me.Role}).Reports() {
 		return "", fmt.Errorf("this token has the role %q, which cannot report", me.Role)
 	}
-	err = f.update(func(tx *bbolt.Tx) error {
-		// A report is in its source's name for ever, so it may not change hands on the way.
-		if first, _ := tx.Bucket(outboxBucket).Cursor().First(); first != nil && (m.Network != me.Network || m.Source != me.Name) {
-			return fmt.Errorf("%s still holds reports of %q; send them first, or enrol in another folder", dir, m.Source)
+	// A running agent must not send under the old name what is accepted under the new.
+	only, err := f.lockSending(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer unlock(only)
+	err = f.change(func(t *txn) error {
+		if m = t.membership(); m.Network != me.Network || m.Source != me.Name {
+			// A report is in its source's name for ever, so it may not change hands on the way.
+			if t.Waiting > 0 {
+				return fmt.Errorf("%s still holds reports of %q; send them first, or enrol in another folder", dir, m.Source)
+			}
+			t.Witness, m.First = "", t.Last+1
 		}
-		return putMeta(tx, "membership", membership{
-			Network: me.Network, Source: me.Name, Seeds: config.URLs, CA: config.CA, Token: config.Token, Secret: m.Secret,
-		})
+		m = membership{Network: me.Network, Source: me.Name, Seeds: config.URLs, CA: config.CA, Token: config.Token, Secret: m.Secret, First: m.First}
+		t.putJSON(metaTable, membershipKey, m)
+		t.remove(metaTable, []byte(discoveredKey))
+		return nil
 	})
 	if err != nil {
 		return "", err
 	}
-	return me.Name, nil
+	return me.Name, f.copyMembership(m)
 }

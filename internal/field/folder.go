@@ -4,13 +4,14 @@ package field
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
@@ -20,18 +21,10 @@ import (
 
 const (
 	databaseName = "agent.db"
-	lockName     = "agent.lock"
-	// format is the version of the database's buckets and values.
-	format = 1
-)
-
-var (
-	metaBucket       = []byte("meta")       // name -> JSON
-	outboxBucket     = []byte("outbox")     // number -> a compact batch of one
-	refusedBucket    = []byte("refused")    // number -> Refusal
-	keysBucket       = []byte("keys")       // a producer's key -> seq
-	keyOrderBucket   = []byte("key order")  // number -> key, to forget the oldest
-	deliveriesBucket = []byte("deliveries") // MQTT packet id -> number and digest
+	// lockName also holds the number of the last commit.
+	lockName = "agent.lock"
+	// format is the version of the folder's files, tables and values.
+	format = 2
 )
 
 // A folder is the agent's directory. The database is opened for each transaction,
@@ -41,87 +34,149 @@ type folder struct {
 	mu  sync.Mutex // keeps this process's waiters in line, and off threads of their own
 }
 
-func (f *folder) locked(do func(path string) error) error {
+func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
+
+func (f *folder) locked(do func() error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	lock := flock.New(filepath.Join(f.dir, lockName))
+	lock := flock.New(f.path(lockName))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer unlock(lock)
-	return do(filepath.Join(f.dir, databaseName))
+	return do()
 }
 
-// create makes the database unless there is one. It appears whole or not at all.
+// create makes the database unless there is one.
 func (f *folder) create() error {
 	if err := host.Dir(f.dir).Make(); err != nil {
 		return err
 	}
-	return f.locked(func(path string) error {
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	return f.locked(func() error {
+		if _, err := os.Stat(f.path(databaseName)); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := os.RemoveAll(path + ".new"); err != nil {
-			return err
-		}
-		db, err := bbolt.Open(path+".new", 0o600, nil)
-		if err != nil {
-			return err
-		}
-		err = db.Update(func(tx *bbolt.Tx) error {
-			for _, name := range [][]byte{metaBucket, outboxBucket, refusedBucket, keysBucket, keyOrderBucket, deliveriesBucket} {
-				if _, err := tx.CreateBucket(name); err != nil {
-					return err
-				}
-			}
-			return putMeta(tx, "format", format)
-		})
-		if err = errors.Join(err, db.Close()); err != nil {
-			return err
-		}
-		if err := os.Rename(path+".new", path); err != nil {
-			return err
-		}
-		return host.Dir(f.dir).Sync()
+		return f.replace(func(*tables) {})
 	})
 }
 
-// errUnchanged ends a transaction that has nothing to write, and spares the flash.
-var errUnchanged = errors.New("unchanged")
-
-// update runs a transaction, which is on the disk when it returns nil.
-func (f *folder) update(do func(*bbolt.Tx) error) error {
-	err := f.locked(func(path string) error {
-		db, err := bbolt.Open(path, 0o600, &bbolt.Options{OpenFile: openExisting})
-		if err != nil {
-			return err
-		}
-		defer func() { _ = db.Close() }() // a commit has synced already
-		return db.Update(func(tx *bbolt.Tx) error {
-			var version int
-			if err := getMeta(tx, "format", &version); err != nil || version != format {
-				return errors.Join(fmt.Errorf("%s has format %d, and this program knows only %d", path, version, format), err)
-			}
-			return do(tx)
-		})
-	})
-	switch {
-	case errors.Is(err, errUnchanged):
-		return nil
-	case errors.Is(err, fs.ErrNotExist):
-		return f.notEnrolled()
-	default:
+// replace makes a new database, which appears whole or not at all.
+func (f *folder) replace(fill func(*tables)) error {
+	draft := f.path(databaseName + ".new")
+	if err := os.RemoveAll(draft); err != nil {
 		return err
 	}
+	db, err := bbolt.Open(draft, 0o600, nil)
+	if err != nil {
+		return err
+	}
+	err = db.Update(func(tx *bbolt.Tx) error {
+		t := &tables{tx: tx}
+		t.create()
+		fill(t)
+		return t.err
+	})
+	if err = errors.Join(err, db.Close(), os.Truncate(f.path(lockName), 0)); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, f.path(databaseName)); err != nil {
+		return err
+	}
+	return host.Dir(f.dir).Sync()
 }
 
-func (f *folder) view(do func(*bbolt.Tx) error) error {
-	return f.update(func(tx *bbolt.Tx) error {
-		if err := do(tx); err != nil {
+var (
+	errDamaged = errors.New("the database is damaged")
+	errFormat1 = errors.New("the database has format 1")
+	// errUnchanged ends a transaction that has nothing to write, and spares the flash.
+	errUnchanged = errors.New("unchanged")
+)
+
+// update runs a transaction, which is on the disk when it returns nil. If the
+// database has to be mended or upgraded first, do may run twice.
+func (f *folder) update(do func(*tables) error) error {
+	err := f.locked(func() error {
+		err := f.transact(do)
+		switch {
+		case errors.Is(err, errFormat1):
+			err = f.upgrade()
+		case errors.Is(err, errDamaged):
+			err = f.salvage()
+		default:
 			return err
 		}
-		return errUnchanged
+		if err != nil {
+			return err
+		}
+		return f.transact(do)
 	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.notEnrolled()
+	}
+	return err
+}
+
+func (f *folder) transact(do func(*tables) error) error {
+	return f.withDatabase(func(db *bbolt.DB) error {
+		var commit int
+		err := db.Update(func(tx *bbolt.Tx) error {
+			t := &tables{tx: tx}
+			if err := t.checkFormat(); err != nil {
+				return err
+			}
+			// When its newest root is damaged, bbolt goes back one commit without a word.
+			if commit = tx.ID(); commit <= f.lastCommit() {
+				return errDamaged
+			}
+			switch err := do(t); {
+			case t.err != nil:
+				return t.err
+			case err == nil && !t.changed:
+				return errUnchanged
+			default:
+				return err
+			}
+		})
+		if err == nil {
+			f.noteCommit(commit)
+		} else if errors.Is(err, errUnchanged) {
+			return nil
+		}
+		return err
+	})
+}
+
+// withDatabase turns each way in which bbolt meets a damaged page into errDamaged.
+func (f *folder) withDatabase(use func(*bbolt.DB) error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errDamaged, cause)
+		}
+	}()
+	db, err := bbolt.Open(f.path(databaseName), 0o600, &bbolt.Options{OpenFile: openExisting})
+	if _, system := errors.AsType[syscall.Errno](err); system {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	defer func() { _ = db.Close() }() // a commit has synced already
+	return use(db)
+}
+
+func (f *folder) lastCommit() int {
+	if b, _ := os.ReadFile(f.path(lockName)); len(b) == 8 {
+		return int(binary.BigEndian.Uint64(b))
+	}
+	return 0
+}
+
+// noteCommit is not synced, so the note may be behind the database and is never ahead.
+func (f *folder) noteCommit(commit int) {
+	if note, err := os.OpenFile(f.path(lockName), os.O_WRONLY, 0); err == nil {
+		_, _ = note.Write(number(uint64(commit))) // without it, one kind of damage passes unseen
+		note.Close()
+	}
 }
 
 func (f *folder) notEnrolled() error {
@@ -130,38 +185,6 @@ func (f *folder) notEnrolled() error {
 
 func openExisting(name string, flags int, mode os.FileMode) (*os.File, error) {
 	return os.OpenFile(name, flags&^os.O_CREATE, mode)
-}
-
-// getMeta leaves into as it is if the name has no value.
-func getMeta(tx *bbolt.Tx, name string, into any) error {
-	meta := tx.Bucket(metaBucket)
-	if meta == nil {
-		return errors.New("the database is damaged")
-	}
-	if text := meta.Get([]byte(name)); text != nil {
-		return json.Unmarshal(text, into)
-	}
-	return nil
-}
-
-func putMeta(tx *bbolt.Tx, name string, v any) error {
-	text, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	return tx.Bucket(metaBucket).Put([]byte(name), text)
-}
-
-func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
-
-// push appends a value to a bucket that is kept in order of arrival, and returns its number.
-func push(b *bbolt.Bucket, value []byte) (uint64, error) {
-	n, err := b.NextSequence()
-	if err != nil {
-		return 0, err
-	}
-	b.FillPercent = 1 // nothing is ever put between two values
-	return n, b.Put(number(n), value)
 }
 
 // unlock cannot leave a lock held: the system drops it when its file is closed.

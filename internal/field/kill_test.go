@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 	if err == nil {
 		go a.Run(ctx)
 		if len(os.Args) > 3 {
-			err = a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: os.Args[3]}, Topics: []string{"reports/#"}})
+			err = a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: os.Args[3]}, Topics: []Topic{{Filter: "reports/#"}}})
 		} else {
 			err = a.ReadLines(ctx, os.Stdin, func(ack Ack) error { return json.NewEncoder(os.Stdout).Encode(ack) })
 		}

@@ -11,11 +11,11 @@ import (
 	"entente/internal/intake"
 )
 
-// An Ack says what became of one line: it is on the disk as Seq, or it has an Error.
+// An Ack says what became of one line: it is on the disk, or it has an Error.
 type Ack struct {
-	Line  int    `json:"line"`
-	Key   string `json:"key,omitempty"`
-	Seq   uint64 `json:"seq,omitempty"`
+	Line int    `json:"line"`
+	Key  string `json:"key,omitempty"`
+	Accepted
 	Error string `json:"error,omitempty"`
 }
 
@@ -62,13 +62,13 @@ func (a *Agent) ReadLines(ctx context.Context, r io.Reader, ack func(Ack) error)
 				messages = append(messages, l.message)
 			}
 		}
-		seqs, err := a.Accept(messages...)
+		accepted, err := a.Accept(messages...)
 		if err != nil {
 			return fmt.Errorf("accept line %d: %w", group[0].Line, err)
 		}
 		for _, l := range group {
 			if l.Error == "" {
-				l.Seq, seqs = seqs[0], seqs[1:]
+				l.Accepted, accepted = accepted[0], accepted[1:]
 			}
 			if err := ack(l.Ack); err != nil {
 				return err

@@ -82,7 +82,7 @@ func (s *pretendStore) listen(t *testing.T, dir, address, filter, thing string, 
 	defer stop()
 	running.Go(func() { a.Run(ctx) })
 	running.Go(func() {
-		if err := a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: address}, Topics: []string{filter}}); err != nil {
+		if err := a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: address}, Topics: []Topic{{Filter: filter}}}); err != nil {
 			t.Error(err)
 		}
 	})
@@ -110,6 +110,18 @@ func TestAReportOnATopicBesideTheMarkersIsKept(t *testing.T) {
 	address, publish := startBroker(t)
 	store := newStore(t)
 	store.listen(t, store.enrol(t), address, "entente/#", "gauge", func() { publish(reading("gauge", 0), "-t", "entente/field/gauge") })
+}
+
+func TestALostSessionIsNoticed(t *testing.T) {
+	store := newStore(t)
+	dir := store.enrol(t)
+	for _, thing := range []string{"first", "after"} {
+		address, publish := startBroker(t)
+		store.listen(t, dir, address, "reports/#", thing, func() { publish(reading(thing, 0)) })
+	}
+	if status, err := mustOpen(t, dir).Status(); err != nil || len(status.Notices) != 1 || !strings.Contains(status.Notices[0].Text, "lost this agent's session") {
+		t.Errorf("the status is %+v, %v", status, err)
+	}
 }
 
 func TestOverlappingTopicsAreRefused(t *testing.T) {
@@ -160,6 +172,9 @@ func TestMosquitto(t *testing.T) {
 			}
 			count++
 		}
+	}
+	if status, err = mustOpen(t, dir).Status(); err != nil || status.Refusals < 2 || status.Refused[0].Report != "not JSON" || len(status.Notices) > 0 {
+		t.Errorf("what could not be read is not kept aside, or there was a false alarm: %+v, %v", status, err)
 	}
 	if count != queued {
 		t.Errorf("%d of %d queued messages arrived", count, queued)

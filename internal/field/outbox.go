@@ -3,13 +3,8 @@ package field
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"time"
-
-	"go.etcd.io/bbolt"
 
 	"entente/client"
 	"entente/internal/intake"
@@ -19,75 +14,99 @@ import (
 // An outbox is a client.Outbox in a folder.
 type outbox struct {
 	*folder
-	uptime func() uptime.Reading
-	wall   func() time.Time
+	uptime   func() uptime.Reading
+	wall     func() time.Time
+	hardware func() map[string][]string
 
-	now    time.Time // the steady clock, during a transaction of change
-	oldest [][]byte  // the keys of the entries that Oldest last returned
+	now       time.Time // the steady clock, during a transaction of change
+	oldest    [][]byte  // the keys of the entries that Oldest last returned
+	inherited inheritance
 }
 
-// memory is all that the device remembers. The boot lasts as long as the folder,
-// so that each report replaces the one before it even across a reboot while offline.
+func newOutbox(dir string) *outbox {
+	return &outbox{folder: &folder{dir: dir}, uptime: uptime.Now, wall: time.Now, hardware: readHardware}
+}
+
+const memoryKey = "device"
+
+// memory is what the device remembers besides its tables.
 type memory struct {
-	State client.State `json:"state"`
-	Clock clock        `json:"clock"`
+	State   client.State `json:"state"`
+	Clock   clock        `json:"clock"`
+	Origin  origin       `json:"origin"`
+	Witness string       `json:"witness"` // if the folder is a copy
+	Session string       `json:"session"` // names it to a broker
+
+	// Waiting entries have numbers from First to Last. Those up to Inherited are of earlier boots.
+	First     uint64 `json:"first"`
+	Inherited uint64 `json:"inherited"`
+	Last      uint64 `json:"last"`
+	Waiting   int    `json:"waiting"`
+
+	Deliveries uint64 `json:"deliveries"` // from the broker, ever
+	Repeats    uint64 `json:"repeats"`    // of those, the ones that it had sent before
 }
 
-// change runs do on the state, with the clock brought up to date.
-func (o *outbox) change(do func(*bbolt.Tx, *client.State) ([]client.Entry, error)) error {
-	return o.update(func(tx *bbolt.Tx) error {
-		var m memory
-		if err := getMeta(tx, "device", &m); err != nil {
+// A txn is a transaction with the device's memory at hand, and its clock brought up to date.
+type txn struct {
+	*tables
+	memory
+	now, wall time.Time
+}
+
+func (o *outbox) change(do func(*txn) error) error {
+	return o.update(func(in *tables) error {
+		t := &txn{tables: in, wall: o.wall()}
+		t.getJSON(metaTable, memoryKey, &t.memory)
+		before := t.memory
+		t.Clock.advance(o.uptime(), t.wall, t.Waiting == 0, &t.State.Token)
+		t.now, o.now = t.Clock.Reads, t.Clock.Reads
+		t.settleIn(o)
+		if err := do(t); err != nil || !t.changed && t.State == before.State && t.Deliveries == before.Deliveries && t.Repeats == before.Repeats {
 			return err
 		}
-		before, waiting := m.State, tx.Bucket(outboxBucket)
-		first, _ := waiting.Cursor().First()
-		machineBoot := m.Clock.Uptime.Boot
-		m.Clock.advance(o.uptime(), o.wall(), first == nil, &m.State.Token)
-		o.now = m.Clock.Reads
-		entries, err := do(tx, &m.State)
-		if err != nil {
-			return err
-		}
-		if len(entries) == 0 && m.State == before && m.Clock.Uptime.Boot == machineBoot {
-			return errUnchanged
-		}
-		for i := range entries {
-			if _, err := push(waiting, encodeEntry(&entries[i])); err != nil {
-				return err
-			}
-		}
-		return putMeta(tx, "device", m)
+		t.putJSON(metaTable, memoryKey, t.memory)
+		return nil
 	})
+}
+
+func (t *txn) enqueue(e *client.Entry) {
+	t.Last, t.Waiting = t.Last+1, t.Waiting+1
+	t.bucket(outboxTable).FillPercent = 1 // nothing is ever put between two entries
+	t.put(outboxTable, number(t.Last), encodeEntry(e))
+}
+
+// entry reads a value of the outbox, whose checksum has held.
+func (t *txn) entry(value []byte) client.Entry {
+	e, err := readEntry(value)
+	t.fail(err)
+	return e
 }
 
 // Update implements client.Outbox.
 func (o *outbox) Update(change func(*client.State) []client.Entry) error {
-	return o.change(func(_ *bbolt.Tx, s *client.State) ([]client.Entry, error) { return change(s), nil })
+	return o.change(func(t *txn) error {
+		for _, e := range change(&t.State) {
+			t.enqueue(&e)
+		}
+		return nil
+	})
 }
 
-// Oldest implements client.Outbox. An entry that the disk has damaged is set aside
-// as refused, so that it does not hold up the rest.
+// Oldest implements client.Outbox.
 func (o *outbox) Oldest(limit int) (entries []client.Entry, err error) {
 	const mostBytes = 8 << 20
-	o.oldest = nil
-	err = o.update(func(tx *bbolt.Tx) error {
-		var damaged [][]byte
-		c, size := tx.Bucket(outboxBucket).Cursor(), 0
-		for key, value := c.First(); key != nil && len(entries) < limit && size < mostBytes; key, value = c.Next() {
-			if e, err := readEntry(value); err != nil {
-				damaged = append(damaged, bytes.Clone(key))
-			} else {
-				entries, o.oldest, size = append(entries, e), append(o.oldest, bytes.Clone(key)), size+len(value)
+	err = o.change(func(t *txn) error {
+		size := 0
+		entries, o.oldest = nil, nil
+		for key, value := range t.all(outboxTable) {
+			if len(entries) == limit || size >= mostBytes {
+				return nil
 			}
+			entries, o.oldest, size = append(entries, t.entry(value)), append(o.oldest, bytes.Clone(key)), size+len(value)
 		}
-		if damaged == nil {
-			return errUnchanged
-		}
-		for _, key := range damaged {
-			if err := setAside(tx, key, "damaged on this device's disk"); err != nil {
-				return err
-			}
+		if len(entries) != t.Waiting {
+			return errDamaged // a page hides some
 		}
 		return nil
 	})
@@ -96,57 +115,47 @@ func (o *outbox) Oldest(limit int) (entries []client.Entry, err error) {
 
 // Settle implements client.Outbox.
 func (o *outbox) Settle(results []client.Result) error {
-	return o.update(func(tx *bbolt.Tx) (err error) {
-		for i := 0; i < len(results) && err == nil; i++ {
-			if results[i].Saved() {
-				err = tx.Bucket(outboxBucket).Delete(o.oldest[i])
-			} else if !results[i].Retry {
-				err = setAside(tx, o.oldest[i], results[i].Error)
+	return o.change(func(t *txn) error {
+		for i, r := range results {
+			value := t.get(outboxTable, o.oldest[i])
+			if r.Retry || value == nil {
+				continue
 			}
+			if !r.Saved() {
+				t.refuse(Refusal{Reason: r.Error, Report: string(t.marshal(t.entry(value).Observation))})
+			}
+			for _, warning := range r.Warnings {
+				t.notify(t.wall, "report %d was saved, but: %s", t.entry(value).Seq, warning)
+			}
+			t.remove(outboxTable, o.oldest[i])
+			t.Waiting--
 		}
-		return err
+		t.First = t.Last + 1
+		for key := range t.all(outboxTable) {
+			t.First = binary.BigEndian.Uint64(key)
+			break
+		}
+		return nil
 	})
 }
 
-// encodeEntry spells an entry as a compact batch of one, and then its CRC-32. The
-// database has no checksums, and a changed byte would be signed as the source's word.
+// encodeEntry spells an entry as the milliseconds that it may have waited, and then a compact batch of one.
 func encodeEntry(e *client.Entry) []byte {
 	b := client.Batch{Observations: []client.Observation{e.Observation}}
 	b.Boot, b.Steady, b.TimeToken, b.TimeTokenAt = e.Boot, e.Steady, e.Token.Text, e.Token.At
-	value := b.AppendCompact(nil)
-	return binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
+	return b.AppendCompact(binary.AppendUvarint(nil, uint64(e.Waited.Milliseconds())))
 }
 
 func readEntry(value []byte) (e client.Entry, err error) {
-	end := len(value) - crc32.Size
-	if end < 0 || binary.BigEndian.Uint32(value[end:]) != crc32.ChecksumIEEE(value[:end]) {
-		return e, errors.New("wrong checksum")
+	waited, size := binary.Uvarint(value)
+	if size <= 0 {
+		return e, errors.New("an entry is cut short")
 	}
-	r, err := intake.ReadCompact(value[:end])
+	r, err := intake.ReadCompact(bytes.Clone(value[size:]))
 	if err != nil {
 		return e, err
 	}
-	e = client.Entry{Boot: r.Boot, Steady: r.Steady, Token: client.TimeToken{Text: r.TimeToken, At: r.TimeTokenAt}}
+	e = client.Entry{Boot: r.Boot, Steady: r.Steady, Token: client.TimeToken{Text: r.TimeToken, At: r.TimeTokenAt}, Waited: time.Duration(waited) * time.Millisecond}
 	err = r.Next(&e.Observation)
 	return e, err
-}
-
-// A Refusal is a report that will never be saved as it is. The agent keeps it for a person to see.
-type Refusal struct {
-	Reason string `json:"reason"`
-	Report string `json:"report"`
-}
-
-// setAside moves an entry from the outbox to the refusals.
-func setAside(tx *bbolt.Tx, key []byte, reason string) error {
-	value := tx.Bucket(outboxBucket).Get(key)
-	report := fmt.Appendf(nil, "%q", value)
-	if e, err := readEntry(value); err == nil {
-		report, _ = json.Marshal(e.Observation) // it was checked when it was accepted
-	}
-	text, _ := json.Marshal(Refusal{reason, string(report)}) // strings always encode
-	if _, err := push(tx.Bucket(refusedBucket), text); err != nil {
-		return err
-	}
-	return tx.Bucket(outboxBucket).Delete(key)
 }

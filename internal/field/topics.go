@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"go.etcd.io/bbolt"
 )
 
 // checkTopics refuses filters that overlap. A broker may send a message once for
@@ -33,20 +31,21 @@ func overlap(a, b []string) bool {
 	}
 }
 
-// noteTopics records filters that the broker's session is about to have, and
-// returns the others that it may still have from earlier runs.
-func (a *Agent) noteTopics(filters []string) (former []string, err error) {
-	err = a.outbox.update(func(tx *bbolt.Tx) error {
-		if err := getMeta(tx, "topics", &former); err != nil {
-			return err
-		}
-		former = slices.DeleteFunc(former, func(f string) bool { return slices.Contains(filters, f) })
-		return putMeta(tx, "topics", slices.Concat(filters, former))
-	})
-	return former, err
+// matches reports whether a topic falls under a filter.
+func matches(filter, topic string) bool {
+	if parts := strings.SplitN(filter, "/", 3); len(parts) == 3 && parts[0] == "$share" {
+		filter = parts[2]
+	}
+	return overlap(strings.Split(filter, "/"), strings.Split(topic, "/"))
 }
 
-// keepTopics records that the broker's session has only these filters.
-func (a *Agent) keepTopics(filters []string) error {
-	return a.outbox.update(func(tx *bbolt.Tx) error { return putMeta(tx, "topics", filters) })
+const topicsKey = "topics"
+
+// noteTopics records filters that the broker's session is about to have, and
+// returns the others that it may still have from earlier runs.
+func (t *txn) noteTopics(filters []string) (former []string) {
+	t.getJSON(metaTable, topicsKey, &former)
+	former = slices.DeleteFunc(former, func(f string) bool { return slices.Contains(filters, f) })
+	t.putJSON(metaTable, topicsKey, slices.Concat(filters, former))
+	return former
 }

@@ -61,7 +61,7 @@ func (d *document) read() (err error) {
 		case '{':
 			var rest []byte
 			if rest, err = d.object(""); err == nil && d.Field != "" && d.about.Field.Text == "" {
-				d.about.Field = Column{}.cell(lookUp(gjson.ParseBytes(rest), d.Field))
+				d.about.Field = Find(rest, d.Field)
 			}
 			if err == nil && !d.listed {
 				err = d.emit(rest)

@@ -1,0 +1,72 @@
+package field
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"entente/client"
+)
+
+// An origin is where and when a folder was last used. A copy of a folder numbers its
+// reports as the original does, and the higher number would erase the other's report.
+// A restored disk looks just like a reboot, so each reboot begins a new numbering. A
+// copy that runs elsewhere is another device, and so another witness.
+type origin struct {
+	Life     string              `json:"life"`     // the machine's boot, and the folder's files
+	Folder   string              `json:"folder"`   // the directory
+	Hardware map[string][]string `json:"hardware"` // by kind of identifier
+}
+
+// settleIn begins a new boot unless the folder is just as its last transaction left it.
+func (t *txn) settleIn(o *outbox) {
+	was := t.Origin
+	now := origin{Life: strings.Join([]string{t.Clock.Uptime.Boot, birthOf(o.path(databaseName)), lastChangeOf(o.path(membershipName))}, " ")}
+	if now.Life == was.Life {
+		return
+	}
+	now.Folder, now.Hardware = birthOf(o.dir), o.hardware()
+	t.Origin, t.Inherited, t.changed = now, t.Last, true
+	t.State.Boot, t.State.Steady, t.State.OneClock = client.NewBoot(), true, true
+	if t.Session == "" {
+		t.Session = t.State.Boot
+	}
+	if was.Life != "" && (was.Folder != now.Folder || !sameMachine(was.Hardware, now.Hardware)) {
+		t.Witness = "copy-" + strings.ToLower(t.State.Boot[:6])
+		t.notify(t.wall, "this folder is a copy, or has moved to another machine, so it now reports as the witness %q; enrol each device under a name of its own", t.Witness)
+	}
+}
+
+// sameMachine reports whether each kind of identifier that both have has a value in common.
+func sameMachine(a, b map[string][]string) bool {
+	for kind, values := range a {
+		if len(b[kind]) > 0 && !slices.ContainsFunc(values, func(v string) bool { return slices.Contains(b[kind], v) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// readHardware returns digests of what Linux knows this machine by. An image of a disk carries at most the first.
+func readHardware() map[string][]string {
+	ids := map[string][]string{}
+	add := func(kind, path string) {
+		if id, _ := os.ReadFile(path); len(id) > 0 {
+			ids[kind] = append(ids[kind], fmt.Sprintf("%.8x", sha256.Sum256(id)))
+		}
+	}
+	add("machine", "/etc/machine-id")
+	add("firmware", "/sys/class/dmi/id/product_uuid")
+	add("board", "/sys/firmware/devicetree/base/serial-number")
+	cards, _ := filepath.Glob("/sys/class/net/*/device") // the pattern is well formed
+	for _, card := range cards {
+		const permanent = "0\n"
+		if how, _ := os.ReadFile(filepath.Join(filepath.Dir(card), "addr_assign_type")); string(how) == permanent {
+			add("network", filepath.Join(filepath.Dir(card), "address"))
+		}
+	}
+	return ids
+}

@@ -1,0 +1,110 @@
+package field
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/lab/labtest"
+	"entente/internal/uptime"
+)
+
+// A device is a folder on a machine whose boot and hardware a test chooses.
+type device struct {
+	t                  *testing.T
+	dir, boot, network string
+}
+
+func (d *device) open() *Agent {
+	box := newOutbox(d.dir)
+	box.uptime = func() uptime.Reading { return uptime.Reading{Boot: d.boot, Elapsed: uptime.Now().Elapsed} }
+	box.hardware = func() map[string][]string { return map[string][]string{"image": {"the same"}, "card": {d.network}} }
+	a, err := open(box, quiet)
+	must(d.t, err)
+	d.t.Cleanup(a.Close)
+	return a
+}
+
+func (d *device) say(thing, value string) *device {
+	_, err := d.open().Accept(Message{Observation: client.Observation{Thing: thing, Attribute: "status", Value: client.Text(value)}})
+	must(d.t, err)
+	return d
+}
+
+func (d *device) send() { must(d.t, d.open().Send(d.t.Context())) }
+
+// image returns a function that puts the folder's files back as they are now, in place.
+func (d *device) image() (restore func()) {
+	saved := d.t.TempDir()
+	must(d.t, os.CopyFS(saved, os.DirFS(d.dir)))
+	return func() {
+		for _, name := range []string{databaseName, lockName} {
+			file, err := os.ReadFile(filepath.Join(saved, name))
+			must(d.t, err, os.WriteFile(filepath.Join(d.dir, name), file, 0o600))
+		}
+	}
+}
+
+func TestRebootsRestoresAndClones(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	operator := l.Operator("norvale")
+	enrol := func(name string) *device {
+		access := l.Networks["norvale"].Access()
+		var err error
+		access.Token, err = operator.Enrol(t.Context(), client.Enrolment{Name: name, Authority: "Roads", Level: "officer"})
+		d := &device{t: t, dir: filepath.Join(t.TempDir(), name), boot: "first"}
+		_, enrolled := Enrol(t.Context(), d.dir, access, "")
+		must(t, err, enrolled, d.open().Refresh(t.Context()))
+		return d
+	}
+	expect := func(why, thing, want string) {
+		t.Helper()
+		fact, err := operator.Fact(t.Context(), thing, "status")
+		if must(t, err); !strings.HasSuffix(fact.Status+" "+fact.Value.Text, want) {
+			t.Errorf("%s: %s is %s %s, want %s", why, thing, fact.Status, fact.Value.Text, want)
+		}
+	}
+
+	d := enrol("rebooted").say("bridge/1", "closed")
+	d.boot = "second"
+	d.say("bridge/1", "restricted")
+	d.boot = "third"
+	d.say("bridge/1", "open").send()
+	expect("a device takes back its word across reboots while offline", "bridge/1", "settled open")
+
+	d = enrol("restored").say("bridge/2", "restricted")
+	restore := d.image()
+	d.say("road/1", "open").say("bridge/2", "open").say("bridge/3", "open").send()
+	restore()
+	d.boot = "second"
+	d.say("bridge/2", "closed").say("bridge/3", "closed").send()
+	expect("a restored device closes what it had waiting", "bridge/2", " closed")
+	expect("a restored device closes what its lost self opened", "bridge/3", " closed")
+
+	for thing, clone := range map[string]func(*device) *device{
+		"bridge/copied": func(d *device) *device {
+			copied := &device{t: t, dir: d.dir + "-copy", boot: d.boot}
+			must(t, os.CopyFS(copied.dir, os.DirFS(d.dir)))
+			d.say("bridge/copied", "closed").send()
+			return copied
+		},
+		"bridge/imaged": func(d *device) *device {
+			restore := d.image()
+			d.say("bridge/imaged", "closed").send()
+			restore()
+			return &device{t: t, dir: d.dir, boot: "other", network: "another card"}
+		},
+	} {
+		other := clone(enrol(strings.TrimPrefix(thing, "bridge/")))
+		time.Sleep(time.Second)
+		other.say("road/2", "open").send()
+		other.say(thing, "open").send()
+		expect("a clone cannot take back the other's closure", thing, "contested closed")
+		if status, err := other.open().Status(); err != nil || status.Witness == "" || len(status.Notices) != 1 {
+			t.Errorf("the clone's status is %+v, %v", status, err)
+		}
+	}
+}

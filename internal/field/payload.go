@@ -1,0 +1,99 @@
+package field
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"entente/internal/importer/mapping"
+	"entente/internal/importer/table"
+	"entente/internal/intake"
+)
+
+// read returns the reports in a message, and what is wrong with any that it leaves out.
+func (b *Broker) read(topic string, payload []byte) ([]Message, error) {
+	if len(payload) > intake.MaxRow {
+		return nil, fmt.Errorf("the message is over %d MiB", intake.MaxRow>>20)
+	}
+	if i := slices.IndexFunc(b.Topics, func(t Topic) bool { return matches(t.Filter, topic) }); i >= 0 && b.Topics[i].Mapping != nil {
+		return readMapped(b.Topics[i].Mapping, topic, payload)
+	}
+	o, key, err := intake.ReadMessage(payload)
+	m := Message{o, key}
+	if err = cmp.Or(err, m.Check()); err != nil {
+		return nil, fmt.Errorf("%w; a sensor's own format needs --mapping", err)
+	}
+	return []Message{m}, nil
+}
+
+// readMapped reads a message as a small file. A column whose name starts with $ is the same in each of its rows.
+func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Message, problems error) {
+	shape, fixed := slices.Clone(m.Shape), map[int]table.Cell{}
+	for i, column := range shape {
+		if name, ok := strings.CutPrefix(column.Name, "$"); ok {
+			fixed[i] = messageCell(name, topic, payload)
+		}
+		// A sensor leaves out what it did not measure. A row with no id is still an error.
+		shape[i].Optional = true
+	}
+	stated := m.File.Field
+	takeRow := func(row *table.Row) error {
+		for i, cell := range fixed {
+			row.Cells[i] = cell
+		}
+		var r mapping.Reading
+		err := row.Err
+		if err == nil {
+			err = m.Read(&r, row.Cells, never)
+		}
+		for _, o := range r.Observations {
+			if o.ObservedAt.IsZero() && stated != "" && err == nil {
+				o.ObservedAt, err = m.When(table.Find(payload, stated), never)
+			} else if o.ObservedAt.IsZero() && m.TimesRows() {
+				err = cmp.Or(err, errors.New("it has no time"))
+			}
+			if err = cmp.Or(err, o.Check()); err == nil {
+				messages = append(messages, Message{Observation: o})
+			}
+		}
+		if err != nil && problems == nil {
+			problems = fmt.Errorf("row %d: %w", row.Number, err)
+		}
+		return nil
+	}
+	var err error
+	if len(fixed) == len(shape) {
+		err = takeRow(&table.Row{Number: 1, Cells: make([]table.Cell, len(shape))})
+	} else {
+		_, err = table.ReadFrom(bytes.NewReader(payload), "message.json", m.File, []table.Shape{shape}, takeRow)
+	}
+	if err == nil && problems == nil && len(messages) == 0 {
+		err = errors.New("it has none of the mapping's attributes")
+	}
+	return messages, cmp.Or(err, problems)
+}
+
+// never stands for the present, which the device's own date says nothing of. The network judges a stated time.
+var never = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// messageCell returns $topic, one of its levels such as $topic.0, $payload, or a path from the top of the message such as $.device.
+func messageCell(name, topic string, payload []byte) table.Cell {
+	levels := strings.Split(topic, "/")
+	level, err := strconv.Atoi(strings.TrimPrefix(name, "topic."))
+	switch {
+	case name == "topic":
+		return table.Cell{Text: topic}
+	case name == "payload":
+		return table.Cell{Text: table.Clean(string(payload))}
+	case strings.HasPrefix(name, "."):
+		return table.Find(payload, name[1:])
+	case err == nil && level >= 0 && level < len(levels):
+		return table.Cell{Text: levels[level]}
+	}
+	return table.Cell{}
+}

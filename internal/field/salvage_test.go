@@ -1,0 +1,70 @@
+package field
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// Each page of a database is damaged in turn, in each way, and so is its length.
+func TestDamageLosesOnlyTheReportsThatItTouches(t *testing.T) {
+	const page, reports = 4096, 150
+	store := newStore(t)
+	dir := store.enrol(t)
+	a := mustOpen(t, dir)
+	must(t, accept(a, "sent/1", "sent/2"), a.Send(t.Context()))
+	var things []string
+	for i := range reports {
+		things = append(things, fmt.Sprintf("road/%04d", i))
+	}
+	must(t, accept(a, things[:reports-1]...), accept(a, things[reports-1]))
+	files := map[string][]byte{}
+	for _, name := range []string{databaseName, lockName} {
+		var err error
+		files[name], err = os.ReadFile(filepath.Join(dir, name))
+		must(t, err)
+	}
+	stored := map[string][]byte{"bridge/after": []byte("in neither file")}
+	for _, e := range findEnvelopes(files[databaseName])[outboxTable] {
+		entry, err := readEntry(e.value)
+		must(t, err)
+		stored[entry.Thing] = e.encode()
+	}
+	random := rand.NewChaCha8([32]byte{})
+	for at := 0; at < len(bytes.TrimRight(files[databaseName], "\x00")); at += page {
+		for how, damage := range map[string]func(file []byte) []byte{
+			"zeroed":        func(file []byte) []byte { clear(file[at : at+page]); return file },
+			"scrambled":     func(file []byte) []byte { _, _ = random.Read(file[at : at+page]); return file },
+			"with no count": func(file []byte) []byte { clear(file[at+10 : at+12]); return file },
+			"cut off":       func(file []byte) []byte { return file[:at] },
+		} {
+			file := damage(bytes.Clone(files[databaseName]))
+			must(t, os.WriteFile(filepath.Join(dir, databaseName), file, 0o600), os.WriteFile(filepath.Join(dir, lockName), files[lockName], 0o600))
+			store.forget()
+			a := mustOpen(t, dir)
+			must(t, accept(a, "bridge/after"), a.Send(t.Context()))
+			saved := map[string]int{}
+			for _, s := range store.all() {
+				saved[s.Thing]++
+			}
+			for _, thing := range append(things, "bridge/after") {
+				if whole := bytes.Count(file, stored[thing]) == bytes.Count(files[databaseName], stored[thing]); saved[thing] > 1 || whole && saved[thing] == 0 {
+					t.Fatalf("with page %d %s, %s was saved %d times", at/page, how, thing, saved[thing])
+				}
+			}
+			if status, err := a.Status(); err != nil || status.Waiting != 0 || saved[things[0]]*saved[things[reports-1]] == 0 && len(status.Notices) == 0 {
+				t.Fatalf("with page %d %s, the status is %+v, %v", at/page, how, status, err)
+			}
+		}
+	}
+}
+
+func (s *pretendStore) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.ids)
+	s.saved = nil
+}

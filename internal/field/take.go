@@ -1,0 +1,82 @@
+package field
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/eclipse/paho.golang/paho"
+
+	"entente/client"
+	"entente/internal/host"
+)
+
+// An arrival is a message from the broker.
+type arrival struct {
+	paho.PublishReceived
+	uptime time.Duration
+	after  *mark
+}
+
+// take accepts a group of messages and then acknowledges them. It holds them while the disk fails.
+func (l *listener) take(ctx context.Context, group []arrival) {
+	const markersAtOnce = 1000
+	messages := slices.DeleteFunc(slices.Clone(group), func(a arrival) bool { return isMarker(a.Packet) })
+	l.markers += uint64(len(group) - len(messages))
+	for failures := 0; len(messages) > 0 || l.markers >= markersAtOnce; failures++ {
+		var refused []Refusal
+		err := l.outbox.change(func(t *txn) error {
+			refused, t.Deliveries = nil, t.Deliveries+l.markers
+			for _, a := range messages {
+				if err := l.takeOne(t, a); err != nil {
+					// Left unacknowledged, it would come back for ever and hold up the rest.
+					const mostKept = 64 << 10
+					p := a.Packet
+					refused = append(refused, Refusal{Reason: err.Error(), Topic: p.Topic, Report: string(p.Payload[:min(len(p.Payload), mostKept)])})
+					t.refuse(refused[len(refused)-1])
+				}
+			}
+			return nil
+		})
+		if err == nil {
+			for _, r := range refused {
+				l.log.Error("kept a message aside; 'entente field status' lists it", "topic", r.Topic, "err", r.Reason)
+			}
+			l.markers = 0
+			l.accepted.Raise()
+			break
+		}
+		l.log.Error("cannot write to the outbox; the broker keeps the messages", "err", err)
+		if !host.Sleep(ctx, client.Backoff(failures, nil)) {
+			return
+		}
+	}
+	for _, a := range group {
+		_ = a.Client.Ack(a.Packet) // fails if the connection has gone, and then the broker sends it again
+	}
+}
+
+// takeOne accepts what can be read of a message, and says what cannot.
+func (l *listener) takeOne(t *txn, a arrival) error {
+	p := a.Packet
+	if t.redelivered(p, a.after == nil) {
+		t.Repeats++
+		return nil
+	}
+	switch t.retention(p) {
+	case replayed:
+		t.Repeats++
+		return nil
+	case ofAnyAge:
+		a.after = nil
+	case cleared:
+		return nil
+	}
+	messages, problems := l.read(p.Topic, p.Payload)
+	at := t.now.Add(a.uptime - t.Clock.Uptime.Elapsed)
+	for _, m := range messages {
+		m.Witness = witnessName(p.Topic, m.Witness)
+		l.accept(t, m, at, func(e *client.Entry) { a.after.date(e, a.uptime, at) })
+	}
+	return problems
+}
