@@ -18,8 +18,8 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 				continue
 			}
 			row, most := Row{p: p}, 0
-			for _, f := range p.factsOf(thing) {
-				concern := p.concern(f)
+			for id, f := range p.factsOf(thing) {
+				concern := p.recallConcern(id, f)
 				row.unsafe = row.unsafe || concern == verdict.Unread || concern > verdict.AllClear
 				if n := attention(concern, f.rank > 0); s.fact(f) && (row.f == nil || n > most || n == most && p.before(f, row.f)) {
 					row.f, most = f, n
@@ -30,6 +30,22 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 			}
 		}
 	}
+}
+
+// A knownConcern is a fact's concern, as of a count of its changes. Reading every value
+// against the treaty for each tile would take five times as long as the rest.
+type knownConcern struct {
+	changed uint32 // the low bits
+	concern verdict.Concern
+	known   bool
+}
+
+func (p *Partition) recallConcern(id uint32, f *fact) verdict.Concern {
+	r := p.concerns.reach(id)
+	if !r.known || r.changed != uint32(f.changed) {
+		*r = knownConcern{uint32(f.changed), p.concern(f), true}
+	}
+	return r.concern
 }
 
 // concern is that of a fact's value, except that only a settled value in no queue is safe.

@@ -19,9 +19,10 @@ import (
 type atlas struct {
 	sightings     slab[sighting]
 	sightingIndex index
-	places        slab[place]     // by thing
-	moved         []uint32        // the things whose places are out of date
-	placedUnder   *verdict.Policy // the policy of the others
+	places        slab[place]        // by thing
+	concerns      slab[knownConcern] // by fact, once a map has shown it
+	moved         []uint32           // the things whose places are out of date
+	placedUnder   *verdict.Policy    // the policy of the others
 }
 
 type place struct {
@@ -45,6 +46,7 @@ func (p *Partition) unsettle(thing uint32) {
 // The caller holds both locks.
 func (p *Partition) locate() {
 	if p.placedUnder != p.policy && p.placedUnder != nil && !p.placedUnder.SameButTime(p.policy) {
+		p.concerns = slab[knownConcern]{}
 		for thing := range p.things.used {
 			if place := p.places.peek(thing); place != nil && place.first != 0 {
 				p.unsettle(thing)
@@ -110,7 +112,6 @@ type bid struct {
 	*sighting
 	link  link
 	class int
-	voice voice
 }
 
 // A voice is whoever can take back a sighting on a fact: its source in any boot,
@@ -121,20 +122,21 @@ type voice struct {
 	network, name, witness string
 }
 
+func (s *sighting) voice(policy *verdict.Policy) voice {
+	if s.lineage == verdict.Bulletin {
+		body, _ := policy.Treaty.IssuerOf(s.bulletin.name())
+		return voice{fact: s.fact, lineage: s.lineage, name: body.Prefix}
+	}
+	t := record.TellerAt(s.teller)
+	return voice{s.fact, s.lineage, t.Network, t.Source, t.WitnessName}
+}
+
 func (p *Partition) choose(policy *verdict.Policy, place *place) choice {
 	bids := make([]bid, 0, 4)
 	for l, s := range p.sightingsOf(place) {
-		teller, bulletin := record.TellerAt(s.teller), s.bulletin.name()
-		class, counts := policy.Trust(teller, s.lineage, bulletin)
-		if !counts {
-			continue
+		if class, counts := policy.Trust(record.TellerAt(s.teller), s.lineage, s.bulletin.name()); counts {
+			bids = append(bids, bid{s, l, class})
 		}
-		v := voice{s.fact, s.lineage, teller.Network, teller.Source, teller.WitnessName}
-		if s.lineage == verdict.Bulletin {
-			body, _ := policy.Treaty.IssuerOf(bulletin)
-			v = voice{fact: s.fact, lineage: s.lineage, name: body.Prefix}
-		}
-		bids = append(bids, bid{s, l, class, v})
 	}
 	shown := p.best(policy, bids)
 	open := slices.DeleteFunc(bids, func(b bid) bool { return b.homeOnly })
@@ -163,16 +165,20 @@ func (p *Partition) best(policy *verdict.Policy, bids []bid) link {
 	withdrawn := map[voice]int64{}
 	for _, b := range bids {
 		if !p.where(b.sighting).Known() {
-			withdrawn[b.voice] = max(withdrawn[b.voice], b.at)
+			v := b.voice(policy)
+			withdrawn[v] = max(withdrawn[v], b.at)
 		}
 	}
-	first := func(fits func(bid) bool) bid {
-		best := bid{sighting: &nowhere}
+	stands := func(b bid) bool {
+		if len(withdrawn) == 0 {
+			return true
+		}
+		until, was := withdrawn[b.voice(policy)]
+		return !was || b.at > until
+	}
+	first := func(fits func(bid) bool) (best bid) {
 		for _, b := range bids {
-			if until, was := withdrawn[b.voice]; was && b.at <= until || !fits(b) {
-				continue
-			}
-			if best.link == 0 || cmp.Or(cmp.Compare(b.class, best.class), cmp.Compare(b.at, best.at), comparePlaces(p.where(b.sighting), p.where(best.sighting))) > 0 {
+			if fits(b) && (best.link == 0 || p.outbids(b, best)) && stands(b) {
 				best = b
 			}
 		}
@@ -186,6 +192,13 @@ func (p *Partition) best(policy *verdict.Policy, bids []bid) link {
 		return b.shape != 0 && b.class >= min(best.class, policy.Treaty.CredibleClass) && p.where(b.sighting).Shape.Bound().Pad(nearby).Contains(best.point)
 	})
 	return cmp.Or(around.link, best.link)
+}
+
+func (p *Partition) outbids(a, b bid) bool {
+	if order := cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.at, b.at)); order != 0 {
+		return order > 0
+	}
+	return comparePlaces(p.where(a.sighting), p.where(b.sighting)) > 0
 }
 
 // situate gives a summary its thing's position. One that only home-only reports

@@ -183,3 +183,21 @@ func TestTheFactThatTellsMostOfDangerStandsForItsThing(t *testing.T) {
 		}
 	}
 }
+
+func TestAThingIsShownAnewAfterAReportOrATreaty(t *testing.T) {
+	crew := tellerOf(0, 1, 3)
+	p := filled(verdict.NewPolicy(verdict.Basis{}), report(crew, 1, 0, "open"), about(report(crew, 2, 0, ""), "water_depth_cm", record.NumberValue(5, 0)))
+	expect := func(attribute string, safe bool) {
+		t.Helper()
+		p.Read(func(v View) {
+			if rows := slices.Collect(v.Things(Filter{})); rows[0].Key().Attribute != attribute || rows[0].Summary().Clear != safe {
+				t.Errorf("shown as %+v", rows[0].Summary())
+			}
+		})
+	}
+	expect("status", false)
+	p.picture.SetPolicy(policyWith(t, "1", inStep()))
+	expect("status", true)
+	p.Apply([]record.Record{withdrawn(about(report(crew, 3, 1, ""), "water_depth_cm", record.Value{}))}, nil)
+	expect("water_depth_cm", false)
+}

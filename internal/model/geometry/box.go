@@ -49,7 +49,12 @@ func NewBox(west, south, east, north float64) (Box, error) {
 
 // Touches reports whether any part of the place is in the box.
 func (b Box) Touches(p Place) bool {
-	return slices.ContainsFunc(b, func(rectangle orb.Bound) bool {
+	for i := range b {
+		if b[i].Contains(p.Point) && p.Known() {
+			return true
+		}
+	}
+	return p.Shape != "" && slices.ContainsFunc(b, func(rectangle orb.Bound) bool {
 		_, ok := p.Within(rectangle)
 		return ok
 	})
