@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/url"
 	"slices"
@@ -23,6 +24,7 @@ type Enrolment struct {
 // Enrolments is a request to enrol many at once.
 type Enrolments struct {
 	Sources []Enrolment `json:"sources"`
+	Request string      `json:"request,omitempty" doc:"For codes: any random text, the same in each retry, so that a slow first try does not void the codes of the second."`
 }
 
 // Enrolled is the answer to one enrolment: a token or an error.
@@ -50,7 +52,7 @@ func (c *Client) Enrol(ctx context.Context, e Enrolment) (token string, err erro
 // EnrolEach enrols any number, and returns a token or an error for each.
 func (c *Client) EnrolEach(ctx context.Context, all []Enrolment) (results []Enrolled, err error) {
 	for some := range slices.Chunk(all, MaxEnrolments) {
-		list, err := post[EnrolledList](ctx, c, "/v1/sources/bulk", Enrolments{some})
+		list, err := post[EnrolledList](ctx, c, "/v1/sources/bulk", Enrolments{Sources: some})
 		if err != nil {
 			return results, err
 		}
@@ -81,6 +83,8 @@ type Source struct {
 	Authority string `json:"authority,omitempty"`
 	Level     string `json:"level,omitempty"`
 	Revoked   bool   `json:"revoked,omitempty"`
+	Retired   bool   `json:"retired,omitempty" doc:"Its tokens have ended, and its reports keep their weight."`
+	Clash     bool   `json:"clash,omitempty" doc:"The name has several standings, each of which is listed. Enrol it again, or revoke it."`
 }
 
 // A SourcePage is some of a network's sources, in order of name.
@@ -104,13 +108,56 @@ func (c *Client) Sources(ctx context.Context) (all []Source, err error) {
 
 // A Revocation names the source or reader to revoke.
 type Revocation struct {
+	Name     string `json:"name"`
+	Disclose bool   `json:"disclose,omitempty" doc:"Tell partners the name although this network holds no shareable report of it, as when a stolen key has forged some."`
+}
+
+// Revoke refuses a name's tokens for good, and takes the weight from its reports.
+func (c *Client) Revoke(ctx context.Context, name string) error {
+	return c.RevokeAs(ctx, Revocation{Name: name})
+}
+
+// RevokeAs is Revoke, with every field of the request.
+func (c *Client) RevokeAs(ctx context.Context, r Revocation) error {
+	_, err := post[Source](ctx, c, "/v1/revocations", r)
+	return err
+}
+
+// A Retirement names the source or reader to retire.
+type Retirement struct {
 	Name string `json:"name"`
 }
 
-// Revoke refuses a source's tokens for good, and takes the weight from its reports.
-func (c *Client) Revoke(ctx context.Context, name string) error {
-	_, err := post[Source](ctx, c, "/v1/revocations", Revocation{name})
+// Retire refuses a name's tokens for good. What it has reported keeps its weight.
+func (c *Client) Retire(ctx context.Context, name string) error {
+	_, err := post[Source](ctx, c, "/v1/retirements", Retirement{name})
 	return err
+}
+
+// Accounts is what each other network uses of one store.
+type Accounts struct {
+	Store    string             `json:"store"`
+	Accounts map[string]Account `json:"accounts" doc:"By origin, whoever relayed its records."`
+}
+
+// An Account is what one network uses, and its limits.
+type Account struct {
+	Used   Amount `json:"used"`
+	Limits Amount `json:"limits"`
+	Full   bool   `json:"full" doc:"A limit has been reached, so its imports wait."`
+}
+
+// An Amount is one side of an Account.
+type Amount struct {
+	Bytes      int64 `json:"bytes" doc:"Of its blocks on the store's disk."`
+	Sources    int64 `json:"sources" doc:"Each boot of each source counts."`
+	Eras       int64 `json:"eras"`
+	Statements int64 `json:"statement_bytes" doc:"Of this network's statements about it."`
+}
+
+// Accounts returns those of whichever store answers.
+func (c *Client) Accounts(ctx context.Context) (*Accounts, error) {
+	return get[Accounts](ctx, c, "/v1/accounts", nil)
 }
 
 // Documents are signed governance documents: credentials, maps, treaties and the like.
@@ -183,9 +230,10 @@ type Codes struct {
 }
 
 // Codes enrols any number, and returns a one-time code or an error for each.
+// Each code voids the older ones of its name.
 func (c *Client) Codes(ctx context.Context, all []Enrolment) (results []Code, err error) {
 	for some := range slices.Chunk(all, MaxEnrolments) {
-		list, err := post[Codes](ctx, c, "/v1/codes", Enrolments{some})
+		list, err := post[Codes](ctx, c, "/v1/codes", Enrolments{some, rand.Text()})
 		if err != nil {
 			return results, err
 		}

@@ -11,13 +11,13 @@ import (
 )
 
 type fieldCodesCmd struct {
-	File *os.File `arg:"" help:"CSV or XLSX with the columns name, authority and level, or - for standard input."`
+	File *os.File `arg:"" help:"CSV or XLSX with the columns name, authority, level and perhaps role, or - for standard input."`
 	remote
 	JSON bool `help:"Print the codes as JSON." name:"json"`
 }
 
 func (*fieldCodesCmd) Help() string {
-	return `Each code enrols one device, once. It needs only this network's stores, so it works while the link to a partner is down. Running the command again makes further codes; the earlier ones stay good.
+	return `Each code enrols one device, once. It needs only this network's stores, so it works while the link to a partner is down. A new code voids the older ones of its name; a device that has already enrolled keeps its token. The role is source, officer or reader, and source if it is blank.
 
 Example:
 

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -13,14 +15,15 @@ import (
 )
 
 func init() {
-	register("partner", groupGovern, "Pause, resume or cap the links to another network.", &partnerCmd{})
+	register("partner", groupGovern, "Pause, resume or cap the links to another network, or limit what it may store.", &partnerCmd{})
 }
 
 type partnerCmd struct {
-	List   partnerListCmd   `cmd:"" help:"Show each partner's pause and cap."`
-	Pause  partnerPauseCmd  `cmd:"" help:"Stop all exchange with a partner. Nothing is lost."`
+	List   partnerListCmd   `cmd:"" help:"Show each partner's pause, cap and limits."`
+	Pause  partnerPauseCmd  `cmd:"" help:"Stop all exchange with a partner, and all relaying of your reports to it. Nothing is lost."`
 	Resume partnerResumeCmd `cmd:"" help:"End a pause."`
 	Cap    partnerCapCmd    `cmd:"" help:"Limit the rate of each gateway's link to a partner."`
+	Limit  partnerLimitCmd  `cmd:"" help:"Set how much of each store a network's records may take."`
 }
 
 func (*partnerCmd) Help() string {
@@ -40,8 +43,8 @@ type onePartner struct {
 
 func (c *onePartner) control(ctx context.Context, sign func(*found.Network) charter.Document) error {
 	return c.change(ctx, func(n *found.Network) (string, error) {
-		if !slices.Contains(n.State.Partners(), c.Partner) {
-			return "", fmt.Errorf("%s has no partner %q, only %v", n.Name(), c.Partner, n.State.Partners())
+		if !slices.Contains(n.State.Others(), c.Partner) {
+			return "", fmt.Errorf("%s has no partner %q, only %v", n.Name(), c.Partner, n.State.Others())
 		}
 		err := n.Add(sign(n))
 		return c.Partner + ": " + linkTerms(n.State, c.Partner) + ".", err
@@ -54,9 +57,24 @@ func linkTerms(state *charter.State, partner string) string {
 		terms = "paused"
 	}
 	if rate := state.RateCap(partner); rate > 0 {
-		return fmt.Sprintf("%s, capped at %g Mbit/s for each gateway", terms, float64(rate)/1e6)
+		terms += fmt.Sprintf(", capped at %g Mbit/s for each gateway", float64(rate)/1e6)
+	} else {
+		terms += ", no cap"
 	}
-	return terms + ", no cap"
+	limits := state.Limits(partner)
+	if limits.Bytes > 0 {
+		terms += fmt.Sprintf(", up to %.3g GiB of each store", float64(limits.Bytes)/(1<<30))
+	}
+	if limits.Sources > 0 {
+		terms += fmt.Sprintf(", up to %d boots of sources", limits.Sources)
+	}
+	if limits.Eras > 0 {
+		terms += fmt.Sprintf(", up to %d eras", limits.Eras)
+	}
+	if slices.Contains(state.Overdrawn(), partner) {
+		terms += ", overdrawn"
+	}
+	return terms
 }
 
 type partnerPauseCmd struct{ onePartner }
@@ -93,6 +111,39 @@ func (c *partnerCapCmd) Run(ctx context.Context) error {
 	}
 	return c.control(ctx, func(n *found.Network) charter.Document {
 		return n.State.NewRateCap(n.Root, c.Partner, int64(math.Round(c.Rate*1e6)))
+	})
+}
+
+type partnerLimitCmd struct {
+	onePartner
+	GiB     *float64 `help:"Its blocks on each store's disk. By default all other networks together get half of the disk." name:"gib"`
+	Sources *int64   `help:"Boots of its sources, each of which takes memory."`
+	Eras    *int64   `help:"Its eras."`
+}
+
+func (*partnerLimitCmd) Help() string {
+	return `At a limit, that network's records wait, whoever offers them, and an alarm says so. Nothing that is held is dropped. A limit that is left out stays as it is, and 0 restores the default.
+
+Examples:
+
+  entente partner limit norvale tessaly --gib 200`
+}
+
+func (c *partnerLimitCmd) Run(ctx context.Context) error {
+	const mostGiB = 1 << 30
+	switch {
+	case c.GiB == nil && c.Sources == nil && c.Eras == nil:
+		return errors.New("give --gib, --sources or --eras")
+	case c.GiB != nil && !(*c.GiB >= 0 && *c.GiB <= mostGiB), c.Sources != nil && *c.Sources < 0, c.Eras != nil && *c.Eras < 0:
+		return errors.New("a limit is a positive number, or 0 for the default")
+	}
+	return c.control(ctx, func(n *found.Network) charter.Document {
+		limits := n.State.Limits(c.Partner)
+		if c.GiB != nil {
+			limits.Bytes = int64(math.Ceil(*c.GiB * (1 << 30)))
+		}
+		limits.Sources, limits.Eras = *cmp.Or(c.Sources, &limits.Sources), *cmp.Or(c.Eras, &limits.Eras)
+		return n.State.NewLimits(n.Root, c.Partner, limits)
 	})
 }
 

@@ -10,12 +10,13 @@ import (
 )
 
 func init() {
-	register("source", groupGovern, "Enrol, list and revoke the sensors, crews and shelters that report.", &sourceCmd{})
+	register("source", groupGovern, "Enrol, list, retire and revoke the sensors, crews and shelters that report.", &sourceCmd{})
 }
 
 type sourceCmd struct {
 	Enrol  sourceEnrolCmd  `cmd:"" aliases:"enroll" help:"Enrol a source, and print its token."`
 	List   sourceListCmd   `cmd:"" help:"List the network's sources and readers."`
+	Retire sourceRetireCmd `cmd:"" help:"End a source's token for good, and keep the weight of its reports."`
 	Revoke sourceRevokeCmd `cmd:"" help:"Shut a source out for good, and take the weight from its reports."`
 }
 
@@ -81,8 +82,13 @@ func (c *sourceListCmd) Run(ctx context.Context) error {
 		t.Row("NAME", "ROLE", "AUTHORITY", "LEVEL", "STATE")
 		for _, s := range sources {
 			state := "enrolled"
-			if s.Revoked {
+			switch {
+			case s.Revoked:
 				state = "revoked"
+			case s.Retired:
+				state = "retired"
+			case s.Clash:
+				state = "clash: enrol it again, or revoke it"
 			}
 			t.Row(s.Name, s.Role, s.Authority, s.Level, state)
 		}
@@ -90,8 +96,32 @@ func (c *sourceListCmd) Run(ctx context.Context) error {
 	})
 }
 
-type sourceRevokeCmd struct {
+type sourceRetireCmd struct {
 	Name string `arg:"" help:"The source or reader. The name can never be used again."`
+	remote
+}
+
+func (*sourceRetireCmd) Help() string {
+	return `For a device that is out of service, or a crew that has gone home. If somebody else may have used its token, revoke it; a retired name can still be revoked.
+
+Examples:
+
+  entente source retire crew-7 --dir demo`
+}
+
+func (c *sourceRetireCmd) Run(ctx context.Context) error {
+	return c.operate(func(api *client.Client) error {
+		err := api.Retire(ctx, c.Name)
+		if err == nil {
+			fmt.Printf("Retired %q. Its reports keep their weight.\n", c.Name)
+		}
+		return err
+	})
+}
+
+type sourceRevokeCmd struct {
+	Disclose bool   `help:"Tell partners the name even if this network holds no shareable report of it, as when a stolen key has forged some."`
+	Name     string `arg:"" help:"The source or reader. The name can never be used again."`
 	remote
 }
 
@@ -101,7 +131,7 @@ func (*sourceRevokeCmd) Help() string {
 
 func (c *sourceRevokeCmd) Run(ctx context.Context) error {
 	return c.operate(func(api *client.Client) error {
-		err := api.Revoke(ctx, c.Name)
+		err := api.RevokeAs(ctx, client.Revocation{Name: c.Name, Disclose: c.Disclose})
 		if err == nil {
 			fmt.Printf("Revoked %q.\n", c.Name)
 		}

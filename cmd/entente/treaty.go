@@ -61,7 +61,7 @@ func (c *treatyDraftCmd) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if anchor.Network == s.Name() || s.State.Treaty().Member(anchor.Network) != nil {
+			if anchor.Network == s.Name() || slices.Contains(s.State.Partners(), anchor.Network) {
 				return fmt.Errorf("%s: %s is a member already", path, anchor.Network)
 			}
 			joiners = append(joiners, treaty.Member{Name: anchor.Network, RootKey: anchor.String()})

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"entente/internal/store"
 	"entente/internal/trust"
 )
 
@@ -34,7 +35,7 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 			s.WriteError(w, err)
 			return
 		}
-		h.ServeHTTP(w, r)
+		h.ServeHTTP(w, r.WithContext(s.checkingAgain(r.Context(), r)))
 	})
 }
 
@@ -51,11 +52,10 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	if !s.Store.Informed() {
 		return trust.Claims{}, errStarting
 	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	token, ok := bearerOf(r)
+	if !ok {
 		return trust.Claims{}, problem(http.StatusUnauthorized, "Authorization: send the header as: Bearer TOKEN")
 	}
-	token = strings.TrimSpace(token)
 	claims, err := s.Board.CheckToken(token)
 	if errors.Is(err, trust.ErrTokenKey) {
 		// The key may be among the documents that have yet to arrive, and no client fails over from a 401.
@@ -74,6 +74,22 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access, " or "), claims.Role)
 	}
 	return claims, nil
+}
+
+func bearerOf(r *http.Request) (token string, ok bool) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	return strings.TrimSpace(token), strings.EqualFold(scheme, "Bearer")
+}
+
+// checkingAgain has each query of an authorized request check its token once more, after its barrier.
+func (s *Server) checkingAgain(ctx context.Context, r *http.Request) context.Context {
+	token, _ := bearerOf(r)
+	return store.ForReader(ctx, func() error {
+		if _, err := s.Board.CheckToken(token); err != nil {
+			return problem(http.StatusUnauthorized, "Authorization: %v", err)
+		}
+		return nil
+	})
 }
 
 // gatherDocuments is Store.GatherDocuments, shared and paced, since anyone can cause it.

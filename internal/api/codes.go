@@ -22,7 +22,7 @@ func (s *Server) issueCodes(ctx context.Context, in *body[client.Enrolments]) (o
 	if err != nil {
 		return out, err
 	}
-	codes, err := s.roster.Issue(ctx, enrolled)
+	codes, err := s.roster.Issue(ctx, enrolled, in.Body.Request)
 	if err != nil {
 		return out, err
 	}
@@ -53,8 +53,8 @@ func (s *Server) redeem(ctx context.Context, in *body[client.Redemption]) (none 
 		return none, problem(http.StatusConflict, "%v", err)
 	case err != nil:
 		return none, err
-	case s.Board.State().TokenRevoked(c):
-		return none, problem(http.StatusConflict, "code: its source, %q, has been revoked", c.Name)
+	case s.ended(c) != "":
+		return none, problem(http.StatusConflict, "code: its source, %q, has been %s", c.Name, s.ended(c))
 	default:
 		return s.tokenFor(c)
 	}

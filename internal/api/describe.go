@@ -137,7 +137,7 @@ func (s *Server) guard(access Access) huma.Middlewares {
 				s.WriteError(w, err)
 				return
 			}
-			ctx = huma.WithValue(ctx, claimsKey{}, claims)
+			ctx = huma.WithContext(ctx, s.checkingAgain(context.WithValue(ctx.Context(), claimsKey{}, claims), r))
 		}
 		if err := checkQuery(ctx.Operation(), r.URL.RawQuery); err != nil {
 			s.WriteError(w, err)

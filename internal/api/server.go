@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -90,8 +91,11 @@ func (s *Server) Attach(h *http.Server) {
 	h.IdleTimeout = time.Hour
 }
 
-// Run ends the connections of sources as they are revoked, until ctx ends.
+// Run ends the connections of sources as they are revoked, and looks for clashes, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
+	var audit sync.WaitGroup
+	defer audit.Wait()
+	audit.Go(func() { s.roster.Run(ctx) })
 	for {
 		changed := s.Board.Changed()
 		s.connections.end(s.Board.CheckToken)

@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
 	"entente/client"
 	"entente/internal/charter"
 	"entente/internal/intake"
+	"entente/internal/roster"
 	"entente/internal/trust"
 )
 
@@ -17,9 +19,22 @@ func (s *Server) routeSources() {
 	route(s, "POST /v1/sources/bulk", Operators, "Enrol many", s.enrolMany)
 	route(s, "GET /v1/sources", Operators, "List enrolments", s.listSources)
 	route(s, "POST /v1/revocations", Operators, "Revoke a source or reader", s.revoke)
+	route(s, "POST /v1/retirements", Operators, "End a name's tokens, and keep its reports", s.retire)
+	route(s, "GET /v1/accounts", Operators, "Read what each other network uses of this store", s.accounts)
 	route(s, "GET /v1/me", Members, "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (client.Member, error) {
 		return client.Member{Network: s.Identity.Network, Source: s.sourceOf(ctx.Value(claimsKey{}).(trust.Claims))}, nil
 	})
+}
+
+// ended returns "revoked", "retired" or "".
+func (s *Server) ended(c trust.Claims) string {
+	switch state := s.Board.State(); {
+	case state.TokenRevoked(c):
+		return "revoked"
+	case state.TokenRetired(c):
+		return "retired"
+	}
+	return ""
 }
 
 // claimsOf returns what an enrolment's token will say, or why it cannot have one.
@@ -31,10 +46,10 @@ func (s *Server) claimsOf(e client.Enrolment) (trust.Claims, error) {
 	if err := c.Check(); err != nil {
 		return c, problem(http.StatusBadRequest, "%v", err)
 	}
-	state := s.Board.State()
-	if state.TokenRevoked(c) {
-		return c, problem(http.StatusConflict, "name: %q has been revoked; enrol under a new name", c.Name)
+	if ended := s.ended(c); ended != "" {
+		return c, problem(http.StatusConflict, "name: %q has been %s; enrol under a new name", c.Name, ended)
 	}
+	state := s.Board.State()
 	// Before any treaty there is nothing to check a level against.
 	if t := state.Treaty(); t != nil && c.Reports() && !e.Unmapped {
 		if member := t.Member(state.Home()); member != nil {
@@ -120,31 +135,58 @@ func (s *Server) listSources(ctx context.Context, in *sourcesQuery) (client.Sour
 	if len(found) > in.Limit {
 		found, page.Next = found[:in.Limit], found[in.Limit-1].Name
 	}
-	for _, c := range found {
-		page.Sources = append(page.Sources, s.sourceOf(c))
+	for _, e := range found {
+		for _, c := range e.Standings {
+			source := s.sourceOf(c)
+			source.Clash = len(e.Standings) > 1
+			page.Sources = append(page.Sources, source)
+		}
 	}
 	return page, err
 }
 
 func (s *Server) sourceOf(c trust.Claims) client.Source {
-	return client.Source{Name: c.Name, Role: c.Role, Authority: c.Authority, Level: c.Level, Revoked: s.Board.State().TokenRevoked(c)}
+	state := s.Board.State()
+	return client.Source{Name: c.Name, Role: c.Role, Authority: c.Authority, Level: c.Level, Revoked: state.TokenRevoked(c), Retired: state.TokenRetired(c)}
 }
 
-func (s *Server) revoke(ctx context.Context, in *body[client.Revocation]) (client.Source, error) {
-	if err := intake.CheckName("name", in.Body.Name, intake.MaxName); err != nil {
+// end does something to an enrolled name, and returns it as it then stands.
+func (s *Server) end(ctx context.Context, name string, act func(roster.Enrolment) error) (client.Source, error) {
+	if err := intake.CheckName("name", name, intake.MaxName); err != nil {
 		return client.Source{}, err
 	}
-	c, found, err := s.roster.Find(ctx, in.Body.Name)
+	e, found, err := s.roster.Find(ctx, name)
 	if err != nil {
 		return client.Source{}, err
 	}
 	if !found {
-		return client.Source{}, problem(http.StatusNotFound, "name: %q is not enrolled", in.Body.Name)
+		return client.Source{}, problem(http.StatusNotFound, "name: %q is not enrolled", name)
 	}
-	revocation := charter.NewRevocation
-	if !c.Reports() {
-		revocation = charter.NewTokenRevocation
+	err = act(e)
+	return s.sourceOf(e.Standings[0]), err
+}
+
+func (s *Server) revoke(ctx context.Context, in *body[client.Revocation]) (client.Source, error) {
+	return s.end(ctx, in.Body.Name, func(e roster.Enrolment) error {
+		err := s.Store.Revoke(ctx, e.Name, e.Reports, in.Body.Disclose)
+		if errors.Is(err, charter.ErrBudget) {
+			return problem(http.StatusConflict, "name: the tokens of %q have ended, but its reports keep their weight until there is room: %v", e.Name, err)
+		}
+		return err
+	})
+}
+
+func (s *Server) retire(ctx context.Context, in *body[client.Retirement]) (client.Source, error) {
+	return s.end(ctx, in.Body.Name, func(e roster.Enrolment) error {
+		return s.Board.Publish(ctx, charter.NewSourceRetirement(s.Identity, e.Name))
+	})
+}
+
+func (s *Server) accounts(context.Context, *struct{}) (client.Accounts, error) {
+	out := client.Accounts{Store: s.Identity.Node, Accounts: map[string]client.Account{}}
+	for _, origin := range s.Board.State().Others() {
+		a := s.Store.Account(origin)
+		out.Accounts[origin] = client.Account{Used: client.Amount(a.Used), Limits: client.Amount(a.Limits), Full: a.Check() != nil}
 	}
-	err = s.Board.Publish(ctx, revocation(s.Identity, c.Name))
-	return s.sourceOf(c), err
+	return out, nil
 }

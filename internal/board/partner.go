@@ -2,6 +2,7 @@ package board
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/host"
 	"entente/internal/placement"
+	"entente/internal/rpc"
 )
 
 const (
@@ -114,6 +116,16 @@ func (b *Board) meet(ctx context.Context, partner string) {
 			return
 		}
 	}
+}
+
+// Tell returns once a store of a partner has been given some shared documents.
+func (b *Board) Tell(ctx context.Context, partner string, docs []charter.Document) error {
+	gateways := b.c.Routes.Gateways(partner)
+	if len(gateways) == 0 {
+		return fmt.Errorf("%w: no link", rpc.ErrUnavailable)
+	}
+	_, err := exchangeCall.Call(ctx, b.c.Routes.Endpoint(gateways[rand.N(len(gateways))], partner, ""), message{Documents: docs})
+	return err
 }
 
 // pause is host.Sleep, cut short when the routes change.

@@ -13,7 +13,7 @@ import (
 var (
 	// ErrBudget means that home has no room for another document of its own.
 	ErrBudget = errors.New("no room in the budget")
-	// ErrOverdraft means that another network's document was left out, and that nothing worse happened.
+	// ErrOverdraft means that a document from outside was left out for a budget, and that nothing worse happened.
 	ErrOverdraft = errors.New("over its budget")
 )
 

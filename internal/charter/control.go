@@ -107,6 +107,16 @@ func (s *State) NewLimits(by trust.Signer, origin string, limits account.Amount)
 // Paused reports whether home has paused its links to a partner.
 func (s *State) Paused(partner string) bool { return s.Withholds(s.Home(), partner) }
 
+// Pauses returns the documents of home's pauses that stand and that relays may see.
+func (s *State) Pauses() (docs []Document) {
+	for _, e := range s.byKind[kindPause] {
+		if c := e.body.(*control); e.Anchor == s.home && c.Paused && slices.Contains(s.standing(kindPause, c.Partner), c) {
+			docs = append(docs, e.Document)
+		}
+	}
+	return docs
+}
+
 // Withholds reports whether a network has paused a partner, to which no member
 // may then pass on its records.
 func (s *State) Withholds(origin, partner string) bool {

@@ -56,7 +56,9 @@ func (s *State) door(e *entry, before *State) error {
 	// Another network's document that crosses the line is held, as the proof of its overdraft.
 	why := ErrOverdraft
 	if e.Anchor == s.home {
-		spent, why = spent+len(e.Document), ErrBudget
+		if spent += len(e.Document); e.way == atDoor {
+			why = ErrBudget
+		}
 	}
 	if limit == 0 || spent <= limit || e.Anchor == s.home && e.rules().vital && e.way == atDoor || s.agreed(e) {
 		return nil

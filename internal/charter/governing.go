@@ -1,8 +1,9 @@
 package charter
 
 // GoverningDocuments returns the shared documents that verdicts rest on. It leaves
-// out drafts that never came into force, and networks that never joined.
-func (s *State) GoverningDocuments() []Document {
+// out drafts that never came into force, and networks that never joined. With
+// homeOnly, it also has the names of the sources that were revoked under an alias.
+func (s *State) GoverningDocuments(homeOnly bool) []Document {
 	return s.documents(func(h Held) bool {
 		var draft *Draft
 		switch body := s.held[h.ID].body.(type) {
@@ -10,6 +11,8 @@ func (s *State) GoverningDocuments() []Document {
 			draft = s.Draft(body.digest)
 		case *vote:
 			draft = s.Draft(body.Treaty)
+		case *homeRevocation:
+			return homeOnly && body.Alias != ""
 		default:
 			return h.Shared && s.members[h.Anchor.Network] == h.Anchor
 		}

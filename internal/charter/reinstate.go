@@ -31,16 +31,12 @@ func (s *State) Reinstate(by trust.Signer, once []Document) (docs []Document) {
 			controls = append(controls, e)
 		case *revocation:
 			for _, name := range b.Names {
-				if !s.named[homeName{e.Kind, name}] {
+				if s.named[homeName{e.Kind, name}] == nil {
 					names[e.Kind] = append(names[e.Kind], name)
 				}
 			}
-		case *settled:
+		case *settled, *homeRevocation:
 			if !slices.ContainsFunc(s.byKind[e.Kind], func(o *entry) bool { return o.Anchor == s.home && reflect.DeepEqual(o.body, b) }) {
-				docs = append(docs, by.Document(e.Kind, b))
-			}
-		case *homeRevocation:
-			if s.aliases[b.Alias] == "" {
 				docs = append(docs, by.Document(e.Kind, b))
 			}
 		}

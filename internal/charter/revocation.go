@@ -49,39 +49,65 @@ func NewSourceRetirement(by trust.Signer, name string) Document {
 // The alias tells partners nothing, and keeps their policy version the same as home's.
 type homeRevocation struct {
 	Name  string `json:"name"`
-	Alias string `json:"alias"`
+	Alias string `json:"alias,omitempty"` // none for a reader
 }
 
 func (r *homeRevocation) check() error {
-	if r.Name == "" || r.Alias == "" {
-		return errors.New("it lacks a name or an alias")
+	if r.Name == "" {
+		return errors.New("it names nobody")
 	}
 	return nil
 }
 
-// NewHomeRevocation returns the first step of revoking a name. Disclosure gives the second.
-func NewHomeRevocation(by trust.Signer, name string) Document {
-	return by.Document(kindHomeRevocation, homeRevocation{name, "withheld-" + rand.Text()})
+// HomeRevocation returns the first step of revoking a name, which s may hold
+// already. Disclosure gives the second.
+func (s *State) HomeRevocation(by trust.Signer, name string, source bool) Document {
+	for _, e := range s.atHome[name] {
+		if !source || e.body.(*homeRevocation).Alias != "" {
+			return e.Document
+		}
+	}
+	r := homeRevocation{Name: name}
+	if source {
+		r.Alias = "withheld-" + rand.Text()
+	}
+	return by.Document(kindHomeRevocation, r)
 }
 
-// Undisclosed returns, sorted, the names that are revoked at home and that partners have not been told.
+// RevokedAtHome reports whether that first step has been taken.
+func (s *State) RevokedAtHome(name string) bool { return len(s.atHome[name]) > 0 }
+
+// Undisclosed returns the names that are revoked at home and that partners have not been told.
 func (s *State) Undisclosed() []string {
-	names := slices.DeleteFunc(slices.Sorted(maps.Values(s.aliases)), func(name string) bool { return s.named[homeName{kindRevocation, name}] })
-	return slices.Compact(names)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.atHome)), func(name string) bool { return s.named[homeName{kindRevocation, name}] != nil })
 }
 
 // Disclosure returns the revocation that a name which is revoked at home still
 // needs, if any. Unless byName, that holds only its alias.
 func (s *State) Disclosure(by trust.Signer, name string, byName bool) []Document {
-	if byName && !s.named[homeName{kindRevocation, name}] {
+	if byName && s.named[homeName{kindRevocation, name}] == nil {
 		return []Document{NewRevocation(by, name)}
 	}
-	for alias, of := range s.aliases {
-		if of == name && !s.SourceRevoked(s.Home(), name) {
+	for _, e := range s.atHome[name] {
+		if alias := e.body.(*homeRevocation).Alias; alias != "" && !s.SourceRevoked(s.Home(), name) {
 			return []Document{NewRevocation(by, alias)}
 		}
 	}
 	return nil
+}
+
+// RevocationsOf returns the disclosures of a name that are held.
+func (s *State) RevocationsOf(name string) (docs []Document) {
+	names := []string{name}
+	for _, e := range s.atHome[name] {
+		names = append(names, e.body.(*homeRevocation).Alias)
+	}
+	for _, name := range names {
+		if e := s.named[homeName{kindRevocation, name}]; e != nil {
+			docs = append(docs, e.Document)
+		}
+	}
+	return docs
 }
 
 var revocationKinds = []string{kindRevocation, kindHomeRevocation, kindTokenRevocation, kindSourceRetirement}
@@ -93,16 +119,16 @@ type revocations struct {
 	sources map[verdict.Source]bool
 	sorted  []verdict.Source
 	digest  [sha256.Size]byte // of those that every member knows
-	named   map[homeName]bool
-	aliases map[string]string // the name for each
+	named   map[homeName]*entry
+	atHome  map[string][]*entry // the home revocations of each name
 }
 
 func (s *State) deriveRevocations() {
-	r := revocations{sources: map[verdict.Source]bool{}, named: map[homeName]bool{}, aliases: map[string]string{}}
+	r := revocations{sources: map[verdict.Source]bool{}, named: map[homeName]*entry{}, atHome: map[string][]*entry{}}
 	for _, e := range slices.Concat(s.byKind[kindRevocation], s.byKind[kindTokenRevocation], s.byKind[kindSourceRetirement]) {
 		for _, name := range e.body.(*revocation).Names {
 			if e.Anchor == s.home {
-				r.named[homeName{e.Kind, name}] = true
+				r.named[homeName{e.Kind, name}] = e
 			}
 			if e.Kind == kindRevocation && s.counts(e) && !s.overdrafts[e.Anchor.Network] {
 				r.sources[verdict.Source{Network: e.Anchor.Network, Name: name}] = true
@@ -117,8 +143,8 @@ func (s *State) deriveRevocations() {
 	r.digest = sha256.Sum256(wire.MustMarshal(names))
 	for _, e := range s.byKind[kindHomeRevocation] {
 		b := e.body.(*homeRevocation)
-		r.named[homeName{e.Kind, b.Name}], r.aliases[b.Alias] = true, max(r.aliases[b.Alias], b.Name)
-		if source := (verdict.Source{Network: s.Home(), Name: b.Name}); r.named[homeName{kindRevocation, b.Alias}] && !r.sources[source] {
+		r.atHome[b.Name] = append(r.atHome[b.Name], e)
+		if source := (verdict.Source{Network: s.Home(), Name: b.Name}); b.Alias != "" && r.named[homeName{kindRevocation, b.Alias}] != nil && !r.sources[source] {
 			r.sources[source], r.sorted = true, append(r.sorted, source)
 		}
 	}
@@ -140,18 +166,18 @@ func (s *State) SourceRevoked(network, name string) bool {
 
 // TokenRevoked reports whether home has revoked the token with these claims.
 func (s *State) TokenRevoked(c trust.Claims) bool {
-	if c.Role != trust.RoleOperator && s.named[homeName{kindHomeRevocation, c.Name}] {
+	if c.Role != trust.RoleOperator && s.RevokedAtHome(c.Name) {
 		return true
 	}
 	if c.Reports() {
-		return s.named[homeName{kindRevocation, c.Name}]
+		return s.named[homeName{kindRevocation, c.Name}] != nil
 	}
-	return s.named[homeName{kindTokenRevocation, c.Name}]
+	return s.named[homeName{kindTokenRevocation, c.Name}] != nil
 }
 
 // TokenRetired reports whether home has retired the name of the token with these claims.
 func (s *State) TokenRetired(c trust.Claims) bool {
-	return c.Role != trust.RoleOperator && s.named[homeName{kindSourceRetirement, c.Name}]
+	return c.Role != trust.RoleOperator && s.named[homeName{kindSourceRetirement, c.Name}] != nil
 }
 
 // TokenEnded says why the token with these claims is no longer good: ErrRevoked or ErrRetired.

@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -74,43 +72,8 @@ func describe(s *charter.State) string {
 	return string(must(json.Marshal([]any{
 		s.Documents(), drafts, s.Partners(), s.PolicyVersion(nil), s.Keys(), s.Map("norvale"), s.PreviousMap(), s.Map("tessaly"),
 		s.Paused("tessaly"), s.RateCap("tessaly"), s.Statements("note"), s.Revoked(),
+		s.Others(), s.Overdrawn(), s.RivalRoots(), s.Limits("tessaly"), s.Undisclosed(), s.Withholds("tessaly", "ostia"),
 	})))
-}
-
-func TestArrivalOrderMakesNoDifference(t *testing.T) {
-	a, b := allies()
-	thief := b.Root
-	check(b.RotateRoot())
-	check(b.Rekey("s1"))
-	c := network("ostia")
-	check(found.Agree(nil, a, b, c))
-	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
-	check(a.Change(found.Change{Drain: []string{"s2"}}))
-	check(a.Add(a.State.NewPause(a.Root, "tessaly", true), a.State.NewRateCap(store(a), "tessaly", 1e6), charter.NewSettled(store(a), a.State.LatestMap().ID)))
-	check(a.Add(a.State.NewPause(store(a), "tessaly", false)))
-	for _, n := range []*found.Network{a, b, c} {
-		check(n.Add(charter.NewRevocation(store(n), "crew"), charter.NewStatement(store(n), "note", []byte("hello"), true)))
-	}
-	meet(a, b, c)
-	docs := append(a.State.Documents(), charter.NewRevocation(thief, "victim"), charter.NewRevocation(network("stranger").Root, "x"))
-	want := describe(a.State)
-	for seed := range uint64(20) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		random.Shuffle(len(docs), func(i, j int) { docs[i], docs[j] = docs[j], docs[i] })
-		s := must(charter.Build(a.Root.Anchor()))
-		for batch := range slices.Chunk(docs, 1+random.IntN(4)) {
-			s, _ = s.Add(batch...) // many come too early
-		}
-		if describe(s) != want {
-			t.Fatalf("seed %d gives another State", seed)
-		}
-	}
-	if len(a.State.Revoked()) != 3 || len(a.State.Statements("note")) != 3 || a.State.Paused("tessaly") || a.State.RateCap("tessaly") != 1e6 {
-		t.Errorf("the State itself is wrong: %v", a.State.Revoked())
-	}
-	if a.State.Policy(nil).Version != b.State.Policy(nil).Version || b.State.PolicyVersion(nil) != c.State.PolicyVersion(nil) {
-		t.Error("members disagree on the policy version")
-	}
 }
 
 func TestAddLeavesTheOldStateAlone(t *testing.T) {
@@ -171,7 +134,7 @@ func TestAFloodIsBounded(t *testing.T) {
 		body[0] = byte(i)
 		_ = a.Adopt(charter.NewStatement(store(b), "flood", body, true)) // the last few are refused
 	}
-	refused(t, a.Adopt(charter.NewStatement(store(b), "more", body, true)), "32 MiB at most")
+	refused(t, errOf(a.State.AddShared(charter.NewStatement(store(b), "more", body, true))), "32 MiB at most")
 	for _, doc := range a.State.Documents() {
 		size += len(doc)
 	}
@@ -233,15 +196,6 @@ func TestStolenKey(t *testing.T) {
 	refused(t, a.Add(charter.NewRevocation(old, "wrongly")), "does not vouch")
 	if _, ok := a.State.TokenKey(old.KeyID()); ok || !a.State.SourceRevoked("norvale", "rightly") {
 		t.Error("want its tokens void and its earlier documents kept")
-	}
-}
-
-func TestTheStricterOfTwoControlsWins(t *testing.T) {
-	a, _ := allies()
-	s := a.State
-	check(a.Add(s.NewPause(a.Root, "tessaly", true), s.NewPause(store(a), "tessaly", false), s.NewRateCap(a.Root, "tessaly", 0), s.NewRateCap(a.Root, "tessaly", 5)))
-	if !a.State.Paused("tessaly") || a.State.RateCap("tessaly") != 5 || a.State.Paused("ostia") {
-		t.Error("it did not")
 	}
 }
 

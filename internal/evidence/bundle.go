@@ -109,7 +109,7 @@ func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 		Thing: c.Thing, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Freshness: c.Freshness,
 		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(c.state),
 	}
-	for _, d := range c.state.GoverningDocuments() {
+	for _, d := range c.state.GoverningDocuments(c.HomeOnly) {
 		contents.Documents = append(contents.Documents, string(d))
 	}
 	for i := range c.receipts {

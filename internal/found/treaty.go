@@ -5,23 +5,54 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"entente/internal/charter"
+	"entente/internal/settings"
 	"entente/internal/treaty"
 	"entente/internal/trust"
 )
 
 // Draft returns a treaty to edit and sign: the next version of the one in force,
-// or the example if there is none, with an entry for each joiner.
+// or the example if there is none, with an entry for each joiner. A network that
+// has left gets one for itself alone.
 func (n *Network) Draft(joiners ...treaty.Member) ([]byte, error) {
 	current := n.State.Draft(n.State.TreatyDigest())
 	if current == nil {
 		return treaty.Example(append([]treaty.Member{n.Member()}, joiners...)), nil
 	}
 	text, err := treaty.Successor(current.Text)
+	if current.Treaty.Member(n.Name()) == nil {
+		text, err = n.draftAlone(current)
+	}
 	for _, m := range joiners {
 		text = append(text, treaty.ExampleEntry(m)...)
 	}
 	return text, err
+}
+
+// draftAlone is the next treaty of a network that has left: the rules that it last
+// agreed to, with itself as the only member and steward.
+func (n *Network) draftAlone(current *charter.Draft) ([]byte, error) {
+	last := current
+	for last != nil && last.Treaty.Member(n.Name()) == nil {
+		last = n.State.Draft(last.Treaty.Parent)
+	}
+	if last == nil {
+		return nil, fmt.Errorf("no treaty that names %s is held", n.Name())
+	}
+	var terms map[string]any
+	if err := toml.Unmarshal(settings.Plain(last.Text), &terms); err != nil {
+		return nil, err
+	}
+	terms["version"], terms["parent"] = current.Treaty.Version+1, current.Digest
+	// It parsed as a treaty, so these have the types that a treaty's have.
+	terms["member"] = slices.DeleteFunc(terms["member"].([]any), func(m any) bool { return m.(map[string]any)["name"] != n.Name() })
+	mandates, _ := terms["ruling"].([]any)
+	for _, m := range mandates {
+		delete(m.(map[string]any), "by")
+	}
+	return toml.Marshal(terms)
 }
 
 // Sign signs a treaty. It is in force here once Adopt has brought the others' signatures.
@@ -50,7 +81,10 @@ func (n *Network) Public() []charter.Document { return n.State.SharedDocuments()
 // in no treaty signed here give charter.ErrUnknownKey; they count if Sign follows.
 func (n *Network) Adopt(docs ...charter.Document) error {
 	state, err := n.State.AddShared(docs...)
-	n.State = state
+	// The treaty that raises an overdrawn partner's budgets comes in the same file as its flood.
+	if n.State = state; errors.Is(err, charter.ErrOverdraft) {
+		err = nil
+	}
 	return errors.Join(err, n.Add())
 }
 

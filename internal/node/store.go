@@ -8,6 +8,7 @@ import (
 	"entente/internal/api"
 	"entente/internal/board"
 	"entente/internal/console"
+	"entente/internal/host"
 	"entente/internal/metrics"
 	"entente/internal/ogc"
 	"entente/internal/placement"
@@ -37,6 +38,7 @@ func (n *Node) openStore(c Config) (err error) {
 	if n.Store, err = store.Open(store.Config{
 		Identity: c.Identity, Disk: c.Disk,
 		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores,
+		Capacity: func() int64 { _, size := host.Dir(c.DataDir).Space(); return size },
 	}); err != nil {
 		return err
 	}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"entente/internal/control/setting"
 	"entente/internal/store"
 	"entente/internal/trust"
 )
@@ -15,6 +18,8 @@ import (
 const (
 	codePrefix      = store.PrivatePrefix + "code/"
 	holderAttribute = "holder 1"
+	// issueAttribute is of a name's own thing. Its values are issues, in JSON.
+	issueAttribute = "issue 1"
 )
 
 // ErrNoCode means that this network never issued a code.
@@ -34,12 +39,45 @@ func digest(s string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(s))
 
 func codeThing(code string) string { return codePrefix + digest(typed.Replace(strings.ToUpper(code))) }
 
-// Issue returns a new one-time code for each enrolment.
-func (r *Roster) Issue(ctx context.Context, all []trust.Claims) ([]string, error) {
-	codes, entries := make([]string, len(all)), make([]entry, len(all))
+// An issue makes a code its name's present one.
+type issue struct {
+	setting.Edit
+	Code string `json:"code"` // its thing
+}
+
+func standingIssues(entries []entry) []issue {
+	var issues []issue
+	for _, value := range standing(entries, issueAttribute) {
+		var i issue
+		if json.Unmarshal([]byte(value), &i) == nil {
+			issues = append(issues, i)
+		}
+	}
+	return setting.Standing(issues)
+}
+
+// Issue returns a new one-time code for each enrolment, and voids its name's older
+// ones. Calls with the same request, unless it is empty, void none of each other's:
+// a client that tries two stores cannot know which will finish last.
+func (r *Roster) Issue(ctx context.Context, all []trust.Claims, request string) ([]string, error) {
+	codes, things := make([]string, len(all)), make([]string, len(all))
 	for i, c := range all {
-		codes[i] = newCode()
-		entries[i] = entry{key{codeThing(codes[i]), standingAttribute}, standingOf(c)}
+		codes[i], things[i] = newCode(), sourcePrefix+c.Name
+	}
+	held, err := r.read(ctx, things...)
+	if err != nil {
+		return nil, fmt.Errorf("issue codes: %w", err)
+	}
+	nonce := rand.Text()
+	if request != "" {
+		nonce = digest(request)[:len(nonce)]
+	}
+	var entries []entry
+	for i, c := range all {
+		next := issue{setting.Replace(slices.DeleteFunc(standingIssues(held[things[i]]), func(i issue) bool { return i.Nonce == nonce })), codeThing(codes[i])}
+		next.Nonce = nonce
+		value, _ := json.Marshal(next) // it holds only text
+		entries = append(entries, entry{key: key{next.Code, standingAttribute}, Value: standingOf(c)}, entry{key: key{things[i], issueAttribute}, Value: string(value)})
 	}
 	if err := r.write(ctx, entries); err != nil {
 		return nil, fmt.Errorf("issue codes: %w", err)
@@ -47,23 +85,40 @@ func (r *Roster) Issue(ctx context.Context, all []trust.Claims) ([]string, error
 	return codes, nil
 }
 
+// isCurrent reports whether a code is still good for its enrolment: no newer code has voided it,
+// and nobody has enrolled over it. The first release recorded no issues, so its codes last until the name has one.
+func (r *Roster) isCurrent(ctx context.Context, c trust.Claims, code string) (bool, error) {
+	held, err := r.read(ctx, sourcePrefix+c.Name)
+	entries := held[sourcePrefix+c.Name]
+	issues := standingIssues(entries)
+	return slices.Contains(standing(entries, standingAttribute), standingOf(c)) &&
+		(len(issues) == 0 || slices.ContainsFunc(issues, func(i issue) bool { return i.Code == code })), err
+}
+
 // Redeem gives a code to the first holder of a secret who asks, and to nobody
 // else afterwards. It returns the enrolment that the code stands for.
-func (r *Roster) Redeem(ctx context.Context, code, secret string) (trust.Claims, error) {
-	issued := key{codeThing(code), standingAttribute}
-	held, err := r.read(ctx, []entry{{key: issued}})
+func (r *Roster) Redeem(ctx context.Context, code, secret string) (none trust.Claims, _ error) {
+	thing := codeThing(code)
+	held, err := r.read(ctx, thing)
 	if err != nil {
-		return trust.Claims{}, fmt.Errorf("redeem code: %w", err)
+		return none, fmt.Errorf("redeem code: %w", err)
 	}
-	if len(held[issued]) == 0 {
-		return trust.Claims{}, ErrNoCode
+	issued := standing(held[thing], standingAttribute)
+	if len(issued) == 0 {
+		return none, ErrNoCode
 	}
-	rivals, err := r.claim(ctx, []entry{{key{issued.Thing, holderAttribute}, digest(secret)}})
+	c := claimsOf(issued[0])
+	if current, err := r.isCurrent(ctx, c, thing); err != nil {
+		return none, fmt.Errorf("redeem code: %w", err)
+	} else if !current {
+		return none, fmt.Errorf("code: its place is %w by a newer code or enrolment of the same name; ask for the newest code", ErrTaken)
+	}
+	rivals, err := r.claim(ctx, []entry{{key: key{thing, holderAttribute}, Value: digest(secret)}}, false)
 	if err != nil {
-		return trust.Claims{}, fmt.Errorf("redeem code: %w", err)
+		return none, fmt.Errorf("redeem code: %w", err)
 	}
 	if rivals[0] != "" {
-		return trust.Claims{}, fmt.Errorf("code: is %w by another device; ask for a new one", ErrTaken)
+		return none, fmt.Errorf("code: is %w by another device; ask for a new one", ErrTaken)
 	}
-	return claimsOf(held[issued][0]), nil
+	return c, nil
 }

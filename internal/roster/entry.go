@@ -11,12 +11,50 @@ import (
 	"entente/internal/store"
 )
 
+// withdrawnAttribute takes back the entry of the same thing and attempt whose value has this digest.
+const withdrawnAttribute = "withdrawn 1"
+
 type key struct{ Thing, Attribute string }
 
 // An entry is one value of a private thing's attribute.
 type entry struct {
 	key
 	Value string
+	// Attempt tells one claim of a value from another. It is the record's Seq, and 0 in the first release.
+	Attempt   uint64
+	Withdrawn bool
+}
+
+func (e entry) withdrawal() entry {
+	return entry{key: key{e.Thing, withdrawnAttribute}, Value: digest(e.Value), Attempt: e.Attempt}
+}
+
+// entriesOf reads one thing's history.
+func entriesOf(history []record.Record) (entries []entry) {
+	withdrawals := map[entry]bool{}
+	for _, r := range history {
+		e := entry{key: key{strings.Clone(r.Thing), strings.Clone(r.Attribute)}, Value: strings.Clone(r.Value.Text), Attempt: r.Seq}
+		if e.Attribute == withdrawnAttribute {
+			withdrawals[e] = true
+		} else {
+			entries = append(entries, e)
+		}
+	}
+	for i, e := range entries {
+		entries[i].Withdrawn = len(withdrawals) > 0 && withdrawals[e.withdrawal()]
+	}
+	return entries
+}
+
+// standing returns, sorted and once each, the values of an attribute that have not been withdrawn.
+func standing(entries []entry, attribute string) (values []string) {
+	for _, e := range entries {
+		if e.Attribute == attribute && !e.Withdrawn {
+			values = append(values, e.Value)
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
 }
 
 // names are private things, by partition.
@@ -34,32 +72,38 @@ var lookUp = store.Query[names, []entry]{
 			if err != nil {
 				return nil, err
 			}
-			for thing, history := range histories {
-				for _, r := range history {
-					found = append(found, entry{key{thing, strings.Clone(r.Attribute)}, strings.Clone(r.Value.Text)})
-				}
+			for _, history := range histories {
+				found = append(found, entriesOf(history)...)
 			}
 		}
 		return found, nil
 	},
 }
 
-// read returns all values held for the entries' things, as a majority knows them.
-func (r *Roster) read(ctx context.Context, entries []entry) (map[key][]string, error) {
-	held := map[key][]string{}
-	if len(entries) == 0 {
+// read returns all that is held of some things, as a majority knows them.
+func (r *Roster) read(ctx context.Context, things ...string) (map[string][]entry, error) {
+	held := map[string][]entry{}
+	if len(things) == 0 {
 		return held, nil
 	}
-	things := names{}
-	for _, e := range entries {
-		p := record.PartitionOf(e.Thing)
-		things[p] = append(things[p], e.Thing)
+	asked := names{}
+	for _, thing := range things {
+		p := record.PartitionOf(thing)
+		asked[p] = append(asked[p], thing)
 	}
-	answers, _, err := lookUp.Ask(ctx, r.store, slices.Sorted(maps.Keys(things)), false, things)
+	answers, _, err := lookUp.Ask(ctx, r.store, slices.Sorted(maps.Keys(asked)), false, asked)
 	for _, e := range slices.Concat(answers...) {
-		held[e.key] = append(held[e.key], e.Value)
+		held[e.Thing] = append(held[e.Thing], e)
 	}
 	return held, err
+}
+
+func thingsOf(entries []entry) []string {
+	things := make([]string, len(entries))
+	for i, e := range entries {
+		things[i] = e.Thing
+	}
+	return things
 }
 
 func (r *Roster) write(ctx context.Context, entries []entry) error {
@@ -69,45 +113,9 @@ func (r *Roster) write(ctx context.Context, entries []entry) error {
 	records := make([]record.Record, len(entries))
 	for i, e := range entries {
 		records[i] = record.Record{
-			Thing: e.Thing, Attribute: e.Attribute, Value: record.TextValue(e.Value),
+			Thing: e.Thing, Attribute: e.Attribute, Value: record.TextValue(e.Value), Seq: e.Attempt,
 			Teller: r.teller, ObservedAt: record.NoReading, HomeOnly: true,
 		}
 	}
 	return cmp.Or(r.store.Save(ctx, records)...)
-}
-
-// claim makes each entry the only value of its key. It returns, for each, "" or
-// a rival value that stands in its way.
-func (r *Roster) claim(ctx context.Context, entries []entry) (rivals []string, err error) {
-	rivals = make([]string, len(entries))
-	rival := func(held map[key][]string, i int) bool {
-		for _, value := range held[entries[i].key] {
-			if value != entries[i].Value {
-				rivals[i] = value
-			}
-		}
-		return rivals[i] != ""
-	}
-	// Looking first keeps a latecomer from spoiling what is settled.
-	held, err := r.read(ctx, entries)
-	if err != nil {
-		return nil, err
-	}
-	var wanted []entry
-	for i, e := range entries {
-		// An entry that is there already is written again: its first write may have reached only a minority.
-		if !rival(held, i) {
-			wanted, held[e.key] = append(wanted, e), append(held[e.key], e.Value)
-		}
-	}
-	if err := r.write(ctx, wanted); err != nil {
-		return nil, err
-	}
-	if held, err = r.read(ctx, wanted); err != nil {
-		return nil, err
-	}
-	for i := range entries {
-		rival(held, i)
-	}
-	return rivals, nil
 }

@@ -2,8 +2,10 @@
 // records in its own stores.
 //
 // The stores have no consensus, so "only one" comes from two majorities meeting:
-// write, then read, and succeed only if no rival's write is seen. Of two rivals at
-// most one succeeds, since whichever reads last sees both. Both may fail.
+// look, write, and look again. Of two rivals at most one succeeds, since whichever
+// reads last sees both. An attempt that sees a rival withdraws itself, and tries
+// again after a random wait. If its store dies first, or a disk was rolled back,
+// two claims may stand. That is a clash, and it is shown.
 package roster
 
 import (
@@ -57,14 +59,14 @@ func claimsOf(standing string) (c trust.Claims) {
 	return c
 }
 
-// Enrol gives each name its standing, unless it has another. The claims must have
-// passed their Check. It returns, for each, nil or an error that wraps ErrTaken.
+// Enrol gives each name its standing, unless it has exactly one other. The claims must
+// have passed their Check. It returns, for each, nil or an error that wraps ErrTaken.
 func (r *Roster) Enrol(ctx context.Context, all []trust.Claims) ([]error, error) {
 	entries := make([]entry, len(all))
 	for i, c := range all {
-		entries[i] = entry{key{sourcePrefix + c.Name, standingAttribute}, standingOf(c)}
+		entries[i] = entry{key: key{sourcePrefix + c.Name, standingAttribute}, Value: standingOf(c)}
 	}
-	rivals, err := r.claim(ctx, entries)
+	rivals, err := r.claim(ctx, entries, true)
 	if err != nil {
 		return nil, fmt.Errorf("enrol: %w", err)
 	}
@@ -78,14 +80,29 @@ func (r *Roster) Enrol(ctx context.Context, all []trust.Claims) ([]error, error)
 	return refusals, nil
 }
 
-// Find returns the standing of a name, if it is enrolled.
-func (r *Roster) Find(ctx context.Context, name string) (trust.Claims, bool, error) {
-	k := key{sourcePrefix + name, standingAttribute}
-	held, err := r.read(ctx, []entry{{key: k}})
-	if err != nil || len(held[k]) == 0 {
-		return trust.Claims{}, false, err
+// An Enrolment is what stands under one name.
+type Enrolment struct {
+	Name string
+	// Standings has one entry, or more in a clash.
+	Standings []trust.Claims
+	// Reports is whether any claim of the name, even one that was withdrawn, was a source's.
+	Reports bool
+}
+
+// enrolmentOf returns false if nothing stands.
+func enrolmentOf(entries []entry) (e Enrolment, _ bool) {
+	for _, value := range standing(entries, standingAttribute) {
+		e.Name, e.Standings = claimsOf(value).Name, append(e.Standings, claimsOf(value))
 	}
-	return claimsOf(held[k][0]), true, nil
+	e.Reports = slices.ContainsFunc(entries, func(e entry) bool { return e.Attribute == standingAttribute && claimsOf(e.Value).Reports() })
+	return e, len(e.Standings) > 0
+}
+
+// Find returns the enrolment of a name, if it has one.
+func (r *Roster) Find(ctx context.Context, name string) (Enrolment, bool, error) {
+	held, err := r.read(ctx, sourcePrefix+name)
+	e, found := enrolmentOf(held[sourcePrefix+name])
+	return e, found, err
 }
 
 type listing struct {
@@ -93,16 +110,20 @@ type listing struct {
 	Limit int
 }
 
-var list = store.Query[listing, []trust.Claims]{
+// scan yields the history of each thing with a prefix, from after the name that follows it.
+func scan(shard store.Shard, prefix, after string, yield func([]record.Record) bool) error {
+	return shard.Scan(prefix+after, func(run []record.Record) bool { return strings.HasPrefix(run[0].Thing, prefix) && yield(run) })
+}
+
+var list = store.Query[listing, []Enrolment]{
 	Name: "roster/list",
-	Run: func(_ context.Context, shards []store.Shard, req listing) (page []trust.Claims, err error) {
+	Run: func(_ context.Context, shards []store.Shard, req listing) (page []Enrolment, err error) {
 		for _, shard := range shards {
 			taken := 0
-			err = shard.Scan(sourcePrefix+req.After, func(run []record.Record) bool {
-				if !strings.HasPrefix(run[0].Thing, sourcePrefix) {
-					return false
+			err = scan(shard, sourcePrefix, req.After, func(history []record.Record) bool {
+				if e, ok := enrolmentOf(entriesOf(history)); ok {
+					page, taken = append(page, e), taken+1
 				}
-				page, taken = append(page, claimsOf(strings.Clone(run[0].Value.Text))), taken+1
 				return taken < req.Limit
 			})
 			if err != nil {
@@ -113,13 +134,13 @@ var list = store.Query[listing, []trust.Claims]{
 	},
 }
 
-func first(all []trust.Claims, limit int) []trust.Claims {
-	slices.SortFunc(all, func(a, b trust.Claims) int { return cmp.Compare(a.Name, b.Name) })
+func first(all []Enrolment, limit int) []Enrolment {
+	slices.SortFunc(all, func(a, b Enrolment) int { return cmp.Compare(a.Name, b.Name) })
 	return all[:min(limit, len(all))]
 }
 
 // List returns up to limit enrolments whose names come after the one given, in order.
-func (r *Roster) List(ctx context.Context, after string, limit int) ([]trust.Claims, error) {
+func (r *Roster) List(ctx context.Context, after string, limit int) ([]Enrolment, error) {
 	pages, _, err := list.Ask(ctx, r.store, nil, false, listing{after, limit})
 	if err != nil {
 		return nil, fmt.Errorf("list enrolments: %w", err)

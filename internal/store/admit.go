@@ -24,6 +24,11 @@ var errBadBlock = errors.New("block refused")
 func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) error {
 	var users sync.WaitGroup
 	defer func() { go func() { users.Wait(); done() }() }()
+	if partner != "" {
+		if err := s.linkOpen(partner); err != nil {
+			return err
+		}
+	}
 	var reseals map[frontier.Span]*block.Seal
 	if from.Transport != nil {
 		reseals = s.askReseals(blocks)
@@ -63,6 +68,9 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block, re
 	if from.Transport != nil && !s.member(b.Span.Log.Origin) {
 		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
 	}
+	if err := s.accountOpen(b.Span.Log.Origin); err != nil && from.Transport != nil {
+		return err
+	}
 	newest, err := s.verify(ctx, from, b, earlier)
 	if err != nil {
 		return err
@@ -76,9 +84,7 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block, re
 		b.Treaty = 0
 		return nil
 	}
-	if err := s.Keeper.Admit(ctx, b, newest); errors.Is(err, rpc.ErrRefused) {
-		return fmt.Errorf("%w: %s: %w", errBadBlock, b.Span, err)
-	} else if err != nil {
+	if err := s.Keeper.Admit(ctx, b, newest); err != nil {
 		return fmt.Errorf("check the stamps of %s: %w", b.Span, err)
 	}
 	if treaty := s.Board.State().Treaty(); treaty != nil {

@@ -28,7 +28,7 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) error {
 // Carry writes an archive of the shareable records that a partner's last known
 // inventory lacks, or of all of them.
 func (s *Store) Carry(ctx context.Context, w io.Writer, partner string, all bool) error {
-	if !slices.Contains(s.Board.State().Partners(), partner) {
+	if !slices.Contains(s.Board.State().Others(), partner) {
 		return fmt.Errorf("%w: partner: %s has no treaty in force with %.70q", rpc.ErrRefused, s.home, partner)
 	}
 	theirs := inventory.Held{}
@@ -56,7 +56,11 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 		return err
 	}
 	for _, l := range listings {
-		for _, spans := range inventory.ByPartition(omit.Lacks(l.Spans)) {
+		// Carrying home's own records to a paused partner is its operator's choice. Carrying a third network's is not.
+		allowed := slices.DeleteFunc(omit.Lacks(l.Spans), func(span frontier.Span) bool {
+			return !s.isHome(span.Log) && s.Board.State().Withholds(span.Log.Origin, partner)
+		})
+		for _, spans := range inventory.ByPartition(allowed) {
 			if err := out.blocks(ctx, l.Store, spans); err != nil {
 				return err
 			}

@@ -103,7 +103,7 @@ func (n *network) keepSecrets() {
 		_, err := n.api().Enrol(n.Context(), client.Enrolment{Name: name, Authority: "Roads", Level: treaty.ExampleLevel(n.name, 2)})
 		n.must(err)
 	}
-	n.must(n.api().Revoke(n.Context(), "crew-8"))
+	n.must(n.api().RevokeAs(n.Context(), client.Revocation{Name: "crew-8", Disclose: true}))
 }
 
 func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {

@@ -13,9 +13,17 @@ import (
 // learnFrom takes a peer's documents, unless its digest of governance shows that
 // there is nothing new. A store that was away then obeys a revocation or a treaty
 // before it answers, and not only once gossip has reached it.
-func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error {
+func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) (err error) {
+	if p.self() {
+		return nil
+	}
+	defer func() {
+		if err == nil {
+			s.governing.noteLearnt(p.name)
+		}
+	}()
 	known := func() bool { return governance == s.Board.Governance() || governance == p.taught.Load() }
-	if p.self() || known() {
+	if known() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -33,15 +41,6 @@ func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error
 		return fmt.Errorf("take documents from %s: %w", p.name, err)
 	}
 	p.taught.Store(governance)
-	return nil
-}
-
-// unlessPaused fails if the link to a partner is paused. Its gateway enforces
-// that too, but may hear of it later than the records made since.
-func (s *Store) unlessPaused(partner string) error {
-	if s.Board.State().Paused(partner) {
-		return fmt.Errorf("%w: %s has paused its link to %s", rpc.ErrUnavailable, s.home, partner)
-	}
 	return nil
 }
 

@@ -49,6 +49,9 @@ func (im *importer) step(ctx context.Context) {
 // claim is a schedule.Claim. The caller holds im.mu.
 func (im *importer) claim(span frontier.Span, overdue bool) ([]frontier.Span, bool) {
 	s := im.store
+	if s.accountOpen(span.Log.Origin) != nil {
+		return nil, false
+	}
 	spans, ok := s.claims.claim(span, s.ledger)
 	if ok || !overdue {
 		return spans, ok

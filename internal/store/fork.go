@@ -36,9 +36,12 @@ func (s *Store) reportFork(heads ...block.Head) {
 	if _, seen := s.activity.forks.LoadOrStore(log, true); seen || s.activity.forkReports.Add(1) > mostReports {
 		return
 	}
+	if spent, limit := s.Board.State().Provoked(log.Origin); spent >= limit {
+		return
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	if err := s.Board.Publish(ctx, charter.NewStatement(s.Identity, ForkStatement, wire.MustMarshal(heads), true)); err != nil {
+	if err := s.publishOwn(ctx, charter.NewStatementAbout(s.Identity, ForkStatement, wire.MustMarshal(heads), log.Origin)); err != nil {
 		s.activity.forks.Delete(log)
 		s.Log.Warn("keep the evidence of a fork", "log", log, "error", err)
 	}

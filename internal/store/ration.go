@@ -45,7 +45,8 @@ func rationed[Req any](s *Store, serve func(context.Context, Req, io.Writer) err
 // inside a large block takes some 100 MB to repack.
 func (s *Store) cutOut(ctx context.Context, span frontier.Span, export bool) ([]block.Block, error) {
 	if export {
-		if err := s.unlessPaused(rpc.Caller(ctx).Network); err != nil {
+		partner := rpc.Caller(ctx).Network
+		if err := s.unlessPaused(partner); err != nil || s.Board.State().Withholds(span.Log.Origin, partner) {
 			return nil, err
 		}
 		packers := s.rationOf(ctx).packers

@@ -1,6 +1,7 @@
 package timekeeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,15 +9,13 @@ import (
 	"time"
 
 	"entente/internal/block"
+	"entente/internal/control/account"
 	"entente/internal/record"
-	"entente/internal/rpc"
 	"entente/internal/timeline"
 	"entente/internal/wire"
 )
 
 const (
-	// maxClaims bounds the eras of one origin whose stamps a store admits.
-	maxClaims = 8 * timeline.MaxEras
 	// maxExhibit bounds the proof that one statement carries, in bytes.
 	maxExhibit = 256 << 10
 	// relayGrace is how long a store that cannot ask the origin waits for the
@@ -42,8 +41,8 @@ type claim struct {
 // That is nearly always so already, and then Admit makes no call. Otherwise it
 // forces a crossing, which caps the era if the origin signs a time before its own
 // stamp, or widens the cone if the origin's clock did jump. If the origin cannot
-// be asked, or evades, a ceiling is recorded instead. So an origin never stalls
-// its own import; only this network's being without a majority does.
+// be asked, or evades, a ceiling is recorded instead. So an origin stalls its own
+// import only by filling its account.
 func (k *Keeper) Admit(ctx context.Context, b *block.Block, newest map[record.Era]int32) error {
 	origin := b.Span.Log.Origin
 	if origin == k.c.Identity.Network {
@@ -66,6 +65,7 @@ func (k *Keeper) Admit(ctx context.Context, b *block.Block, newest map[record.Er
 
 // noteClaims keeps the claims for auditClaims.
 func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
+	limit := cmp.Or(k.c.Board.State().Limits(origin).Eras, account.DefaultEras)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	held := k.claims[origin]
@@ -75,8 +75,8 @@ func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
 	}
 	for era, tick := range newest {
 		last, ok := held[era]
-		if !ok && len(held) >= maxClaims {
-			return fmt.Errorf("%w: %s has stamps of more than %d eras", rpc.ErrRefused, origin, maxClaims)
+		if !ok && int64(len(held)) >= limit {
+			return fmt.Errorf("%w: %s has stamps of more than %d eras", account.ErrFull, origin, limit)
 		}
 		if !ok || tick > last {
 			held[era], k.unsaved = tick, true
@@ -84,6 +84,13 @@ func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
 		}
 	}
 	return nil
+}
+
+// Eras returns how many of an origin's eras have stamps that this store has admitted.
+func (k *Keeper) Eras(origin string) int64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return int64(len(k.claims[origin]))
 }
 
 // ahead reports whether the claim counts as provably later than now.
@@ -151,7 +158,7 @@ func (k *Keeper) challenge(ctx context.Context, c claim, b *block.Block) error {
 		steps = steps[1:]
 	}
 	k.c.Log.Warn("stamps are ahead of the cone", "era", c.era)
-	return k.publish(ctx, statement{Format: format, Era: now.Era, Ceiling: &ceiling{
+	return k.publishAbout(ctx, c.era.Network, b == nil, statement{Format: format, Era: now.Era, Ceiling: &ceiling{
 		Origin: c.era.Network, Era: c.era.Era, Claimed: c.ms + ceilingReach.Milliseconds(), At: now.Latest,
 	}})
 }

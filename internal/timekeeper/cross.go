@@ -101,10 +101,13 @@ func (k *Keeper) cross(ctx context.Context, partner string, turn int, exhibit []
 		return err
 	}
 	order := k.Order()
-	if _, capped := order.Cap(e.Crossings[0].B); (e.Caps == nil || capped) && !order.Wants(e.Crossings[0]) {
+	if _, capped := order.Cap(e.Crossings[0].B); capped {
+		m.Exhibit = nil
+	}
+	if m.Exhibit == nil && !order.Wants(e.Crossings[0]) || state.KeysInDoubt(partner) {
 		return nil
 	}
-	return k.publish(ctx, statement{Format: format, Era: before.Era, Meeting: m})
+	return k.publishAbout(ctx, partner, false, statement{Format: format, Era: before.Era, Meeting: m})
 }
 
 // meetPartners keeps one loop for each network that is or was a partner.

@@ -12,6 +12,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/charter"
+	"entente/internal/control/account"
 	"entente/internal/host"
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -159,10 +160,31 @@ func (m *meeting) convicts(state *charter.State, r reading) error {
 	return errors.New("exhibit has no stamp ahead of the reading")
 }
 
+// publish records one of home's own crossings.
 func (k *Keeper) publish(ctx context.Context, s statement) error {
+	return k.post(ctx, charter.NewStatement(k.c.Identity, statementKind, wire.MustMarshal(s), true))
+}
+
+// publishAbout records a statement about another network, out of its account. One about
+// stamps that are already held may go a quarter over, since those cannot be made to wait.
+func (k *Keeper) publishAbout(ctx context.Context, network string, held bool, s statement) error {
+	spent, limit := k.c.Board.State().Provoked(network)
+	if held {
+		limit += limit / 4
+	}
+	if spent >= limit {
+		return fmt.Errorf("publish a statement about %s: %w", network, account.ErrFull)
+	}
+	return k.post(ctx, charter.NewStatementAbout(k.c.Identity, statementKind, wire.MustMarshal(s), network))
+}
+
+func (k *Keeper) post(ctx context.Context, doc charter.Document) error {
+	if err := k.c.Board.State().MaySign(doc); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return k.c.Board.Publish(ctx, charter.NewStatement(k.c.Identity, statementKind, wire.MustMarshal(s), true))
+	return k.c.Board.Publish(ctx, doc)
 }
 
 // evidence is the Order of one charter.State, and the statements behind it, each checked once.
@@ -213,6 +235,10 @@ func (v *evidence) update(state *charter.State, log *slog.Logger) *timeline.Orde
 			}
 		}
 		opened[key] = e
+		// A meeting counts only with the key of its reading, which not every member may then know.
+		if len(e.Crossings) > 0 && state.KeysInDoubt(e.Crossings[0].B.Network) {
+			continue
+		}
 		all.Crossings = append(all.Crossings, e.Crossings...)
 		all.Caps = append(all.Caps, e.Caps...)
 		all.Ceilings = append(all.Ceilings, e.Ceilings...)

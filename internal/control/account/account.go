@@ -44,6 +44,9 @@ func combine(a, b Amount, f func(x, y int64) int64) Amount {
 	return Amount{f(a.Bytes, b.Bytes), f(a.Sources, b.Sources), f(a.Eras, b.Eras), f(a.Statements, b.Statements)}
 }
 
+// DefaultEras is twice as many as a timeline.Order relates.
+const DefaultEras = 4096
+
 // Defaults returns the limits on each of so many origins, at a store whose disk
 // has that capacity, or 0 if it is not known. Together they get half of the disk.
 func Defaults(diskBytes int64, origins int) Amount {
@@ -51,13 +54,11 @@ func Defaults(diskBytes int64, origins int) Amount {
 		unknownDisk = 128 << 30
 		// Sixteen boots each of a million devices take about 5 GB of memory.
 		sources = 16 << 20
-		// Eight times as many as a timeline.Order relates.
-		eras = 16 << 10
 	)
 	if diskBytes <= 0 {
 		diskBytes = unknownDisk
 	}
-	return Amount{Bytes: diskBytes / 2 / int64(max(origins, 1)), Sources: sources, Eras: eras}
+	return Amount{Bytes: diskBytes / 2 / int64(max(origins, 1)), Sources: sources, Eras: DefaultEras}
 }
 
 // An Account is one origin's, at one store.

@@ -1,0 +1,168 @@
+package charter_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"entente/internal/charter"
+	"entente/internal/found"
+	"entente/internal/treaty"
+	"entente/internal/trust"
+)
+
+// fill offers a network's documents of one kind until one is left out.
+func fill(t *testing.T, to, from *found.Network, kind string, first int) {
+	for i := range 40 {
+		var err error
+		if to.State, err = to.State.AddShared(filler(from, kind, first+i)); errors.Is(err, charter.ErrOverdraft) {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Fatalf("there is no end to its documents of kind %s", kind)
+}
+
+func TestThePolicySaysOnlyThatAPartnerIsOverdrawn(t *testing.T) {
+	a, b := allies()
+	c := network("ostia")
+	check(found.Agree(nil, a, b, c))
+	check(errors.Join(b.Add(charter.NewRevocation(b.Root, "crew"), charter.NewStatement(store(b), "note", nil, true)), a.Adopt(b.Public()...)))
+	sound := a.State
+	for i, kind := range []string{"credential", "retirement", "revocation", "statement"} {
+		a.State = sound
+		fill(t, a, b, kind, 0)
+		if i == 0 {
+			fill(t, c, b, "retirement", 100)
+		}
+		if !slices.Equal(a.State.Overdrawn(), []string{"tessaly"}) || len(a.State.Revoked())+len(a.State.Statements("note")) > 0 {
+			t.Errorf("over its budget of kind %s: overdrawn %v, revoked %v", kind, a.State.Overdrawn(), a.State.Revoked())
+		}
+		if got := a.State.PolicyVersion(nil); got != c.State.PolicyVersion(nil) || got == sound.PolicyVersion(nil) {
+			t.Errorf("over its budget of kind %s, the policy version says too much or too little", kind)
+		}
+	}
+	check(found.Agree(append([]byte("budget_scale = 2\n"), draft(a, "")...), a, b, c))
+	check(found.Agree(draft(a, "a later treaty does not lower it")[len("budget_scale = 2\n"):], a, b, c))
+	if len(a.State.Overdrawn()) > 0 || !a.State.SourceRevoked("tessaly", "crew") {
+		t.Error("raising the budget did not bring back what was held")
+	}
+}
+
+func TestATreatyThatHomeSignedIsOutsideEveryBudget(t *testing.T) {
+	a, b := allies()
+	for _, kind := range []string{"treaty", "treaty-signature", "treaty-refusal"} {
+		fill(t, a, b, kind, 0)
+	}
+	refusedText, text := draft(a, "refused"), draft(a, "next")
+	check(errors.Join(a.Sign(refusedText), b.Refuse(refusedText, "no"), a.Adopt(b.Public()...)))
+	check(found.Agree(text, a, b))
+	wantStatus(t, text, charter.InForce, a, b)
+	again := b.Root.Document("treaty-signature", map[string]string{"treaty": treaty.Digest(text), "reason": "another spelling"})
+	if _, err := a.State.AddShared(again); !errors.Is(err, charter.ErrOverdraft) || len(a.State.Overdrawn()) > 0 {
+		t.Errorf("a second signature gave %v; overdrawn: %v", err, a.State.Overdrawn())
+	}
+}
+
+func TestNothingLaterVoidsASealOrASignature(t *testing.T) {
+	for name, later := range map[string]func(stale, b *found.Network) charter.Document{
+		"a rotation from a stale folder": func(stale, b *found.Network) charter.Document {
+			_, rotation := stale.State.Rotate(b.Root)
+			return rotation
+		},
+		"a second credential, as a gateway": func(_, b *found.Network) charter.Document {
+			return b.Root.Document("credential", trust.Credential{Node: "a", Role: trust.RoleGateway, Key: store(b).PublicKey()})
+		},
+		"a retirement as stolen": func(stale, b *found.Network) charter.Document {
+			return stale.State.Retire(b.Root, store(b).PublicKey(), true)
+		},
+	} {
+		a, b := allies()
+		stale := *b
+		check(b.Rekey("s1"))
+		text := draft(a, "second")
+		check(found.Agree(text, a, b))
+		doc := later(&stale, b)
+		check(errors.Join(a.Adopt(doc), b.Add(doc)))
+		// An outsider has only the documents.
+		for _, s := range []*charter.State{a.State, b.State, must(charter.Build(a.Root.Anchor(), a.Public()...))} {
+			if err := s.Verify("tessaly", store(b).KeyID(), "block", nil, store(b).Sign("block", nil)); err != nil || s.TreatyDigest() != treaty.Digest(text) {
+				t.Errorf("after %s, at %s: %v; version %d is in force", name, s.Home(), err, s.Treaty().Version)
+			}
+		}
+		if err := a.Adopt(charter.NewRevocation(store(b), "crew")); err == nil {
+			t.Errorf("after %s, the key can still sign", name)
+		}
+	}
+}
+
+func TestAFormerRootGetsNothingThroughTheDoor(t *testing.T) {
+	a, b := allies()
+	thiefOfHome, thief := a.Root, b.Root
+	check(errors.Join(a.RotateRoot(), b.RotateRoot()))
+	meet(a, b)
+	text := draft(a, "by a thief")
+	for _, doc := range []charter.Document{
+		must(thief.Certify("s9", trust.RoleStore)).Proof.Documents[0], a.State.Retire(thief, store(b).PublicKey(), true),
+		thiefOfHome.Document("treaty-signature", map[string]string{"treaty": treaty.Digest(text)}),
+	} {
+		refused(t, errOf(a.State.Admit(doc)), "does not vouch")
+	}
+	// Nor does a rival of home's own rotation, even on another store's word.
+	for range 20 {
+		_, rival := thiefOfHome.Rotate(nil)
+		refused(t, a.Add(rival), "rotated already")
+	}
+}
+
+func TestOnlyWhatForbidsIsSignedAgain(t *testing.T) {
+	a, _ := allies()
+	stale, stolen := *a, store(a)
+	check(a.Add(a.State.NewPause(a.Root, "ostia", true), a.State.NewPause(stolen, "tessaly", true), a.State.NewRateCap(a.Root, "tessaly", 5)))
+	check(a.Add(a.State.NewPause(stolen, "ostia", false), a.State.NewRateCap(stolen, "tessaly", 9),
+		charter.NewRevocation(stolen, "crew"), charter.NewSourceRetirement(stolen, "gauge"), charter.NewTokenRevocation(stolen, "screen")))
+	before := a.State
+	check(a.Add(stale.State.Retire(a.Root, stolen.PublicKey(), true)))
+	voided := before.Voided(a.State)
+	for _, name := range []string{"s2", "s3"} {
+		check(a.Add(a.State.Reinstate(a.Nodes[name].Identity, voided)...))
+	}
+	s := a.State
+	if !s.Paused("tessaly") || !s.Paused("ostia") || s.RateCap("tessaly") != 5 || !s.SourceRevoked("norvale", "crew") ||
+		!s.TokenRetired(trust.Claims{Role: trust.RoleSource, Name: "gauge"}) || !s.TokenRevoked(trust.Claims{Role: trust.RoleReader, Name: "screen"}) {
+		t.Error("the thief's word stands, or something that it had forbidden does not")
+	}
+	if again := s.Reinstate(a.Nodes["s2"].Identity, voided); len(again) > 0 {
+		t.Errorf("%d documents are signed a second time", len(again))
+	}
+}
+
+func TestOfTheFirstReleasesPausesOnlyTheLatestStands(t *testing.T) {
+	a, _ := allies()
+	turn := func(n int, paused bool) charter.Document {
+		return a.Root.Document("pause", map[string]any{"partner": "tessaly", "turn": n, "paused": paused})
+	}
+	if check(a.Add(turn(1, true), turn(2, false))); a.State.Paused("tessaly") {
+		t.Error("a pause that was ended stands again")
+	}
+	check(a.Add(turn(3, true), turn(3, false)))
+	if check(a.Add(a.State.SharePauses(store(a))...)); !a.State.Paused("tessaly") || len(a.State.Pauses()) != 1 || a.State.SharePauses(store(a)) != nil {
+		t.Errorf("paused: %t, with %d documents for relays", a.State.Paused("tessaly"), len(a.State.Pauses()))
+	}
+	if check(a.Add(a.State.NewPause(a.Root, "tessaly", false))); a.State.Paused("tessaly") {
+		t.Error("it cannot be ended")
+	}
+}
+
+func TestTheStricterOfTwoControlsWins(t *testing.T) {
+	a, _ := allies()
+	s := a.State
+	check(a.Add(s.NewPause(a.Root, "tessaly", true), s.NewPause(store(a), "tessaly", false)))
+	for _, rate := range []int64{0, 7, 5, 0} {
+		check(a.Add(s.NewRateCap(a.Root, "tessaly", rate)))
+	}
+	if !a.State.Paused("tessaly") || a.State.RateCap("tessaly") != 5 || a.State.Paused("ostia") {
+		t.Error("it did not")
+	}
+}

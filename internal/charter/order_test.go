@@ -1,0 +1,138 @@
+package charter_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"entente/internal/charter"
+	"entente/internal/control/account"
+	"entente/internal/found"
+)
+
+// history returns all that three networks sign in a random story, with stale folders and stolen keys.
+func history(random *rand.Rand) (home *found.Network, docs []charter.Document) {
+	a, b := allies()
+	c := network("ostia")
+	check(found.Agree(nil, a, b, c))
+	stale := map[*found.Network][]found.Network{}
+	for step := range 25 {
+		n := []*found.Network{a, b, c}[random.IntN(3)]
+		stale[n] = append(stale[n], *n)
+		old, name := stale[n][random.IntN(len(stale[n]))], fmt.Sprint("crew-", step)
+		var signed []charter.Document
+		switch random.IntN(11) {
+		case 0:
+			signed = append(signed, old.State.NewPause(n.Root, []string{"tessaly", "ostia"}[random.IntN(2)], random.IntN(2) == 0))
+		case 1:
+			signed = append(signed, old.State.NewRateCap(store(n), "tessaly", random.Int64N(3)),
+				old.State.NewLimits(n.Root, "tessaly", account.Amount{Bytes: random.Int64N(3), Eras: random.Int64N(3)}))
+		case 2:
+			signed = append(signed, charter.NewRevocation(store(n), name), charter.NewRevocation(old.Root, name+"-by-an-old-root"))
+		case 3:
+			_ = n.Add(n.State.HomeRevocation(store(n), name, true)) // the store's key may be void
+			signed = n.State.Disclosure(store(n), name, random.IntN(2) == 0)
+		case 4:
+			signed = append(signed, charter.NewStatement(store(n), "note", []byte(name), true), charter.NewSourceRetirement(store(n), name))
+		case 5:
+			key := store(n).PublicKey()
+			check(n.Rekey("s1"))
+			signed = append(signed, old.State.Retire(n.Root, key, random.IntN(2) == 0))
+		case 6:
+			// It keeps only what a stale folder holds.
+			root, rotation := old.State.Rotate(n.Root)
+			n.Root, signed = root, append(signed, rotation)
+		case 7:
+			if n != a {
+				root, rival := old.State.Rotate(old.Root)
+				docs = append(docs, rival, charter.NewRevocation(root, name), must(root.Certify(name, "store")).Proof.Documents[0])
+			}
+		case 8:
+			check(n.Change(found.Change{Add: []found.Spec{storeSpec(name)}}))
+			signed = append(signed, charter.NewSettled(store(n), 2))
+		case 9:
+			text := draft(n, name)
+			for _, member := range []*found.Network{a, b, c}[:1+random.IntN(3)] {
+				signRegardless(member, text)
+			}
+		case 10:
+			if n != a && random.IntN(4) == 0 {
+				for i := range 5 {
+					docs = append(docs, filler(n, "retirement", step*10+i))
+				}
+			}
+		}
+		_ = n.Add(signed...) // some are void
+		docs = slices.Concat(docs, signed, n.State.Documents())
+	}
+	slices.SortFunc(docs, slices.Compare)
+	return a, slices.CompactFunc(docs, slices.Equal)
+}
+
+func TestNoOrderOfArrivalChangesTheState(t *testing.T) {
+	for seed := range uint64(25) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		home, docs := history(random)
+		whole, _ := charter.Build(home.Root.Anchor(), docs...)
+		want := describe(whole)
+		for range 3 {
+			random.Shuffle(len(docs), func(i, j int) { docs[i], docs[j] = docs[j], docs[i] })
+			s := must(charter.Build(home.Root.Anchor()))
+			// What was left out is offered again, as gossip does: it may rest on a rotation that came later.
+			for range 2 {
+				for batch := range slices.Chunk(docs, 1+random.IntN(8)) {
+					s, _ = s.Add(batch...)
+				}
+			}
+			if describe(s) != want {
+				t.Fatalf("seed %d gives another State", seed)
+			}
+		}
+	}
+}
+
+// Each document enters by one of three stores, which gossip now and then.
+func TestStoresAgreeWhicheverDoorADocumentCameBy(t *testing.T) {
+	for seed := range uint64(15) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		home, docs := history(random)
+		random.Shuffle(len(docs), func(i, j int) { docs[i], docs[j] = docs[j], docs[i] })
+		stores := slices.Repeat([]*charter.State{must(charter.Build(home.Root.Anchor()))}, 3)
+		pass := func(from, to int) { stores[to], _ = stores[to].Add(stores[from].Documents()...) }
+		version := 0
+		for _, doc := range docs {
+			at := random.IntN(3)
+			if stores[at], _ = stores[at].Admit(doc); random.IntN(5) == 0 {
+				pass(random.IntN(3), random.IntN(3))
+			}
+			if inForce := stores[0].Treaty(); inForce != nil && inForce.Version >= version {
+				version = inForce.Version
+			} else if version > 0 {
+				t.Fatalf("seed %d: version %d of the treaty was taken back", seed, version)
+			}
+		}
+		for pair := range 27 {
+			pass(pair%3, pair/3%3)
+		}
+		if describe(stores[0]) != describe(stores[1]) || describe(stores[1]) != describe(stores[2]) {
+			t.Fatalf("seed %d: the stores differ for good", seed)
+		}
+	}
+}
+
+// filler returns a document of nearly the largest size.
+func filler(n *found.Network, kind string, i int) charter.Document {
+	body := map[string]any{
+		"padding": fmt.Sprint(i, strings.Repeat("x", 1_000_000)),
+		"node":    "filler", "role": "store", "key": n.Root.Anchor().Key, "names": []string{fmt.Sprint(i)}, "treaty": fmt.Sprint(i),
+	}
+	if kind == "treaty" {
+		body["padding"], body["text"] = fmt.Sprint(i, strings.Repeat("x", 950_000)), string(draft(n, fmt.Sprint(i)))
+	}
+	if kind == "statement" {
+		return store(n).Document(kind, body)
+	}
+	return n.Root.Document(kind, body)
+}

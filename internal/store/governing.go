@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"entente/internal/charter"
+	"entente/internal/ledger"
+)
+
+// governing is what a store keeps in order to obey its network's documents.
+type governing struct {
+	meter     *ledger.Meter
+	usage     atomic.Pointer[map[string]ledger.Usage]
+	diskBytes atomic.Int64
+
+	mu      sync.Mutex
+	learnt  map[string]time.Time // when each peer's documents were last all held
+	heeding singleflight.Group
+	told    sync.Map // partner -> a digest of the pauses that it has been sent
+}
+
+// openGoverning follows the opening of the ledger.
+func (s *Store) openGoverning() {
+	s.governing.meter, s.governing.learnt = s.ledger.NewMeter(), map[string]time.Time{}
+	s.measure()
+	s.watchAccounts()
+}
+
+// runGoverning does what the documents leave for any store to do.
+func (s *Store) runGoverning() {
+	damaged, changed := s.Board.Damage() != "", s.ledger.Changed()
+	for turn := 0; pause(s.ctx, time.Second, nil); turn++ {
+		const diskEvery = 60
+		select {
+		case <-changed:
+			changed = s.ledger.Changed()
+			s.measure()
+		default:
+			// Packing changes the pieces too, and an operator the disk.
+			if turn%diskEvery == 0 {
+				s.measure()
+			}
+		}
+		if !s.Ready() || s.doubted() {
+			continue
+		}
+		damaged = damaged && s.Board.Mended() != nil
+		// Stores take turns, so that they seldom sign the same thing twice.
+		if l := s.layout(); turn%len(l.now.Stores) == s.index(l) {
+			s.signOwed()
+		}
+	}
+}
+
+func (s *Store) signOwed() {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	state := s.Board.State()
+	docs := state.SharePauses(s.Identity)
+	for _, name := range state.Undisclosed() {
+		docs = append(docs, state.Disclosure(s.Identity, name, s.governing.meter.Shares(name))...)
+	}
+	for _, doc := range docs {
+		if err := s.publishOwn(ctx, doc); err != nil {
+			s.Log.Debug("publish what partners have yet to be told", "error", err)
+			return
+		}
+	}
+}
+
+// publishOwn publishes a document that this store has signed, if its budget has room.
+func (s *Store) publishOwn(ctx context.Context, doc charter.Document) error {
+	if err := s.Board.State().MaySign(doc); err != nil {
+		return err
+	}
+	return s.Board.Publish(ctx, doc)
+}

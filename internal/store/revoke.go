@@ -1,0 +1,42 @@
+package store
+
+import (
+	"context"
+	"slices"
+)
+
+// Revoke ends a name's tokens, and if it is a source's takes the weight from its
+// reports. Partners are told the name only if disclose is set or a report of it may
+// cross; should one come to light later, any store that holds it tells them then.
+// With charter.ErrBudget the tokens have ended, and the weight goes once there is room.
+func (s *Store) Revoke(ctx context.Context, name string, source, disclose bool) error {
+	// It is published again even if it is held, as it may have reached only a minority.
+	if err := s.Board.Publish(ctx, s.Board.State().HomeRevocation(s.Identity, name, source)); err != nil {
+		return err
+	}
+	if source && !disclose {
+		// A partition that has no majority is left to its own stores.
+		found, _, _ := s.sharesQuery().Ask(ctx, s, nil, true, name)
+		disclose = slices.Contains(found, shares(true))
+	}
+	state := s.Board.State()
+	docs := state.Disclosure(s.Identity, name, disclose)
+	for _, doc := range docs {
+		if err := state.MaySign(doc); err != nil {
+			return err
+		}
+	}
+	return s.Board.Publish(ctx, append(docs, state.RevocationsOf(name)...)...)
+}
+
+// sharesQuery says whether a source of home has a shareable record.
+func (s *Store) sharesQuery() Query[string, shares] {
+	return Query[string, shares]{"shares", func(_ context.Context, _ []Shard, source string) (shares, error) {
+		s.governing.meter.MeasureTails()
+		return shares(s.governing.meter.Shares(source)), nil
+	}}
+}
+
+type shares bool
+
+func (shares) ShowsHomeOnly() bool { return false }
