@@ -59,9 +59,6 @@ func Cursor(next string) ReadOption { return Param("cursor", next) }
 // Partition keeps a list of facts or observations to one of the 256 partitions.
 func Partition(p int) ReadOption { return Param("partition", strconv.Itoa(p)) }
 
-// Escalated adds to the contested list the other facts that need a person's attention.
-func Escalated() ReadOption { return Param("escalated", "true") }
-
 // About keeps a list of observations to one thing.
 func About(thing string) ReadOption { return Param("thing", thing) }
 
@@ -94,7 +91,8 @@ func (c *Client) Facts(ctx context.Context, options ...ReadOption) (*Page, error
 	return get[Page](ctx, c, "/v1/facts", query(options))
 }
 
-// Contested returns a page of the contested facts, most urgent first.
+// Contested returns a page of the queue: the contested facts, most urgent first,
+// and then those that need a person for another reason.
 func (c *Client) Contested(ctx context.Context, options ...ReadOption) (*Page, error) {
 	return get[Page](ctx, c, "/v1/contested", query(options))
 }

@@ -9,7 +9,7 @@ type Status struct {
 	HoldingsDigest string           `json:"holdings_digest" doc:"A digest of the stamped observations."`
 	PictureDigest  string           `json:"picture_digest" doc:"A digest of the verdicts and their inputs."`
 	Facts          int64            `json:"facts"`
-	Contested      int64            `json:"contested"`
+	Contested      int64            `json:"contested" doc:"The facts in the queue, for any reason."`
 	Freshness
 }
 

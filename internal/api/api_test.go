@@ -176,7 +176,6 @@ func (s site) refusals(t *testing.T) {
 		{"GET /readyz?probe=7", "", "", 200, ""},
 		{"GET /v1/facts?text=100%25;&&", s.token, "", 200, `"facts":[]`},
 		{"GET /v1/contested?limit=many", s.token, "", 422, "limit: "},
-		{"GET /v1/contested?status=settled", s.token, "", 400, "escalated=true"},
 		{"GET /v1/contested?cursor=nonsense", s.token, "", 400, "cursor"},
 	} {
 		if status, text := s.call(t, c.request, c.token, c.body); status != c.status || !strings.Contains(text, c.text) {

@@ -17,7 +17,7 @@ func (s *Server) routeReads() {
 	route(s, "GET /v1/thing", Readers, "Read the verdicts on a thing", s.thing)
 	route(s, "GET /v1/facts", Readers, "List facts", list(s.reader.Facts))
 	route(s, "GET /v1/things", Readers, "List things, each by its fact most in need of attention", list(s.reader.Things))
-	route(s, "GET /v1/contested", Readers, "List contested facts, most urgent first", s.contested)
+	route(s, "GET /v1/contested", Readers, "List the facts that need a person's attention, most urgent first", s.contested)
 	route(s, "GET /v1/changes", Readers, "Follow changes to facts", s.changes)
 	route(s, "GET /v1/tile", Readers, "Read one square of the map", s.tile)
 	route(s, "GET /v1/status", Readers, "Read counts, digests and import points", s.status)
@@ -145,15 +145,12 @@ func list(read func(context.Context, query.ListRequest) (answer.Page, error)) fu
 }
 
 type contestedQuery struct {
-	Escalated bool `query:"escalated" doc:"Also list, after them, the facts that are not contested but need a person's attention."`
+	Escalated bool `query:"escalated" doc:"Changes nothing: the list always has every queued fact."`
 	ListParams
 }
 
 func (s *Server) contested(ctx context.Context, in *contestedQuery) (answer.Page, error) {
-	if in.Escalated {
-		return list(s.reader.Escalated)(ctx, &in.ListParams)
-	}
-	return list(s.reader.Contested)(ctx, &in.ListParams)
+	return list(s.reader.Escalated)(ctx, &in.ListParams)
 }
 
 type changesQuery struct {

@@ -89,8 +89,9 @@ func (c *Check) print(line lineFunc) {
 	line("intervals, in outages", "%v; %d unbounded", c.Uncovered, c.Unbounded)
 	line("device timestamps", "would misorder %s of %s successive pairs (%.1f%%)",
 		count(c.MisorderedByDevices), count(c.Pairs), 100*share(c.MisorderedByDevices, c.Pairs))
-	line("status facts", "%.1f%% contested, %.1f%% settled but wrong; newest timestamp is wrong on %.1f%% (%s sampled)",
-		100*c.Contested, 100*c.SettledWrong, 100*c.NewestWrong, count(c.StatusFacts))
+	line("status facts", "%.1f%% queued, %.1f%% settled but wrong, %.2f%% false all-clears; newest timestamp is wrong on %.1f%% (%s sampled)",
+		100*c.Escalated, 100*c.SettledWrong, 100*c.FalseClear, 100*c.NewestWrong, count(c.StatusFacts))
+	line("numeric facts", "%.1f%% queued (%s sampled)", 100*c.NumberEscalated, count(c.NumberFacts))
 }
 
 func (r *Report) printAfterwards(line lineFunc) {

@@ -126,6 +126,11 @@ type Check struct {
 	Contested    float64 `json:"contested_share"`
 	SettledWrong float64 `json:"settled_wrong_share"`
 	NewestWrong  float64 `json:"newest_timestamp_wrong_share"`
+	Escalated    float64 `json:"escalated_share"`   // queued, for any reason
+	FalseClear   float64 `json:"false_clear_share"` // truly a hazard, shown as none, and in no queue
+
+	NumberFacts     int64   `json:"number_facts"`
+	NumberEscalated float64 `json:"number_escalated_share"`
 }
 
 // Widths sums up the widths of intervals.
@@ -148,6 +153,8 @@ func (c *Check) take(f *check.Figures) {
 	c.Pairs, c.MisorderedByDevices, c.StatusFacts = f.Pairs, f.MisorderedByDevices, f.StatusFacts
 	c.Contested, c.SettledWrong, c.NewestWrong =
 		share(f.Contested, f.StatusFacts), share(f.SettledWrong, f.StatusFacts), share(f.NewestWrong, f.StatusFacts)
+	c.Escalated, c.FalseClear = share(f.Escalated, f.StatusFacts), share(f.FalseClear, f.StatusFacts)
+	c.NumberFacts, c.NumberEscalated = f.NumberFacts, share(f.NumbersEscalated, f.NumberFacts)
 }
 
 func newReport(o *Options) *Report {

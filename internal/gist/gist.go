@@ -24,7 +24,7 @@ type Gist struct {
 }
 
 // version rises with any change to the format, to record.Sum or to what a chain is.
-const version = 1
+const version = 2
 
 // Usable reports whether there is a gist, and this program would have made the same.
 func (g *Gist) Usable() bool { return g != nil && g.Version == version }

@@ -93,8 +93,8 @@ func chain(records []record.Record) (n int) {
 		}
 		x.Lineage, _ = verdict.LineageOf(a)
 		y.Lineage, _ = verdict.LineageOf(b)
-		x.Seq, x.Stamp, x.Reading = a.Seq, a.Stamp, a.ObservedAt
-		y.Seq, y.Stamp, y.Reading = b.Seq, b.Stamp, b.ObservedAt
+		x.Seq, x.Stamp, x.Reading, x.Confidence = a.Seq, a.Stamp, a.ObservedAt, a.Confidence
+		y.Seq, y.Stamp, y.Reading, y.Confidence = b.Seq, b.Stamp, b.ObservedAt, b.Confidence
 		if y.Lineage != verdict.FirstHand || !verdict.Supersedes(&y, &x) {
 			break
 		}

@@ -20,7 +20,7 @@ func (out sink) store(s *api.Server, dir string) {
 	out.put("imported_records_total", "Records that this store fetched from other networks.", float64(stats.Imported))
 	out.put("unpacked_records", "Records that packing has yet to deal with.", float64(stats.Unpacked))
 	out.put("facts", "Facts in this store's partitions.", float64(totals.Facts))
-	out.put("contested_facts", "Contested facts in this store's partitions.", float64(totals.Contested))
+	out.put("contested_facts", "Facts in the queue, contested or not, in this store's partitions.", float64(totals.Contested))
 	out.put("time_width_seconds", "Width of the last reading of the network's time that a majority confirmed.", clock.Width.Seconds())
 	out.put("time_alarms", "Signs that some clock is broken.", float64(len(clock.Alarms)))
 	out.put("treaty_alarms", "Members that have signed two rival treaties.", float64(len(s.Board.State().Alarms())))

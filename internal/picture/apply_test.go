@@ -184,7 +184,7 @@ func TestARestartedCountWithoutATokenIsEscalated(t *testing.T) {
 			p.Apply(run, nil)
 		}
 		v := look(p).Verdicts[bridge]
-		if v.Value.Text != "open" || v.Rank == 0 || len(v.Inputs) != 2 || v.Inputs[1].Weight != 0 || !slices.Contains(v.Inputs[1].Flags, "reads-later") {
+		if v.Value.Text != "closed" || v.Rank == 0 || v.Seq != 1 || len(v.Inputs) != 2 || v.Inputs[1].Weight != 0 || !slices.Contains(v.Inputs[1].Flags, "reads-later") {
 			t.Fatalf("seed %d: got %+v", seed, v)
 		}
 	}

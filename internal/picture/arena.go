@@ -28,7 +28,8 @@ const crowded = math.MaxUint8
 // A crowd is the claims of a plot that has too many for the arena, indexed by slot key.
 type crowd struct {
 	index
-	claims []claim
+	claims  []claim
+	shelved []claim // in no slot, and not in the index; see shelve
 }
 
 // minArray is the least that an array holds, in claims.
@@ -45,18 +46,22 @@ func (p *Partition) claimsIn(plot plot) []claim {
 func (p *Partition) claimsOf(f *fact) iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
 		for _, plot := range f.plots {
-			claims := p.claimsIn(plot)
-			for i := range claims {
-				if !yield(&claims[i]) {
-					return
+			for _, claims := range [...][]claim{p.claimsIn(plot), p.shelvedIn(plot)} {
+				for i := range claims {
+					if !yield(&claims[i]) {
+						return
+					}
 				}
 			}
 		}
 	}
 }
 
-func (p *Partition) countClaims(f *fact) int {
-	return len(p.claimsIn(f.plots[0])) + len(p.claimsIn(f.plots[1]))
+func (p *Partition) countClaims(f *fact) (n int) {
+	for _, plot := range f.plots {
+		n += len(p.claimsIn(plot)) + len(p.shelvedIn(plot))
+	}
+	return n
 }
 
 func (a *arena) claims(p plot) []claim {

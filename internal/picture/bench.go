@@ -32,7 +32,8 @@ type retelling struct {
 type docket struct {
 	id       uint32
 	key      answer.Key
-	from, to int // its part of the bench's claims and details
+	from, to int                    // its part of the bench's claims and details
+	shelves  [2]struct{ at, n int } // where each plot's shelved claims lie in that part
 }
 
 // A detail is what a verdict.Claim leaves out of a claim.
@@ -68,8 +69,12 @@ func (b *bench) full() bool { return len(b.claims) >= 1024 }
 func (b *bench) copy(p *Partition, id uint32) {
 	f := p.facts.at(id)
 	d := docket{id: id, key: p.key(f), from: len(b.claims)}
-	for _, plot := range f.plots {
+	for side, plot := range f.plots {
 		b.unpack(p, p.claimsIn(plot))
+		if shelved := p.shelvedIn(plot); len(shelved) > 0 {
+			d.shelves[side].at, d.shelves[side].n = len(b.claims)-d.from, len(shelved)
+			b.unpack(p, shelved)
+		}
 	}
 	d.to = len(b.claims)
 	b.cases = append(b.cases, d)

@@ -165,6 +165,8 @@ func (t *tables) unpackExtra(c *claim, out *verdict.Claim) {
 	switch out.Reading = e.reading; out.Lineage {
 	case verdict.Bulletin:
 		out.Ref = t.bulletin(c)
+	case verdict.Repeat:
+		out.Ref = t.lineage(e).repeats
 	case verdict.Ruling:
 		out.Ref = t.lineage(e).ruling
 	}

@@ -96,7 +96,9 @@ func (e *editor) offer(c *claim) (highest uint64, held bool) {
 			e.spent = append(e.spent, at)
 		}
 	}
-	e.replace(c, key)
+	if e.replace(c, key); e.crowd != nil && len(e.slot)-len(e.spent) >= slotSize {
+		e.shelve(c, key)
+	}
 	return highest, true
 }
 
@@ -135,7 +137,8 @@ func (e *editor) replace(c *claim, key uint32) {
 	// Dropping a claim moves the last one, so work from the end.
 	slices.Sort(e.spent)
 	for _, at := range slices.Backward(e.spent[1:]) {
-		e.drop(at)
+		e.discard(&e.claims[at])
+		e.remove(at)
 	}
 	e.discard(&e.claims[e.spent[0]])
 	e.claims[e.spent[0]], e.changed = *c, true
@@ -165,7 +168,8 @@ func (e *editor) add(c *claim, key uint32) {
 	}
 }
 
-func (e *editor) drop(at uint32) {
+// remove takes a claim out of the plot, without discarding it.
+func (e *editor) remove(at uint32) {
 	last := uint32(len(e.claims) - 1)
 	if e.crowd == nil {
 		e.keys[at] = e.keys[last]
@@ -175,7 +179,6 @@ func (e *editor) drop(at uint32) {
 			e.crowd.cells[e.crowd.seek(e.hashOf(last), last+1)] = at + 1
 		}
 	}
-	e.discard(&e.claims[at])
 	e.claims[at] = e.claims[last]
 	e.claims = e.claims[:last]
 }

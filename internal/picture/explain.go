@@ -87,7 +87,7 @@ func (p *Partition) explain(policy *verdict.Policy, name string, inputs Span, ch
 
 func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span) answer.Verdict {
 	v := answer.Verdict{
-		Summary:  summary(d.key, f.Rule, f.Value, f.Rank, f.inputs, f.lead, f.reportedBy, f.leadSeq),
+		Summary:  summary(d.key, f.Rule, f.Value, f.Rank, f.Reasons, f.inputs, f.lead, f.reportedBy, f.leadSeq),
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
@@ -122,14 +122,14 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 	return v
 }
 
-func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16, inputs, lead, reportedBy uint32, seq uint64) answer.Summary {
+func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16, reasons verdict.Reasons, inputs, lead, reportedBy uint32, seq uint64) answer.Summary {
 	s := answer.Summary{Key: key, Status: rule.Status().String(), Value: value, Rule: rule.String(), Rank: int(rank), InputCount: int(inputs)}
 	if lead != none {
 		t := record.TellerAt(lead)
 		s.Network, s.Authority, s.Source, s.Boot, s.Seq = t.Network, t.Authority, t.Source, t.Boot, seq
 	}
 	if rank > 0 {
-		s.Case = key.CaseID().String()
+		s.Case, s.Reasons = key.CaseID().String(), reasons.Names()
 	}
 	if reportedBy != 0 {
 		s.ReportedBy = new(time.Unix(int64(reportedBy), 0).UTC())

@@ -35,6 +35,7 @@ type fact struct {
 	mant        int64  // of the value; a word if that is text
 	exp         int16
 	rank        uint16
+	reasons     verdict.Reasons
 	kind        record.Kind
 	rule        verdict.Rule
 	marks       uint8
@@ -42,11 +43,11 @@ type fact struct {
 
 // The marks of a fact.
 const (
-	isDirty          = 1 << iota // it is on the partition's dirty list
-	spansEras                    // its verdict depends on crossings
-	countsAsDisputed             // it is among Totals.Contested
-	showsHazard                  // its value is one
-	revealsHome                  // one of its inputs is home-only
+	isDirty        = 1 << iota // it is on the partition's dirty list
+	spansEras                  // its verdict depends on crossings
+	countsAsQueued             // it is among Totals.Contested
+	showsHazard                // its value is one
+	revealsHome                // one of its inputs is home-only
 )
 
 func (p *Partition) findThing(name string) (uint32, bool) {
@@ -153,7 +154,7 @@ func (f *fact) totals() Totals {
 	}
 	// The second half makes a chance cancellation among millions of facts no likelier than a collision.
 	t := Totals{Digest: record.Sum{Hi: f.hash, Lo: f.hash * (f.hash>>32 | 1)}, Facts: 1}
-	if f.marks&countsAsDisputed != 0 {
+	if f.marks&countsAsQueued != 0 {
 		t.Contested = 1
 	}
 	return t

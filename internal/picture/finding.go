@@ -61,12 +61,28 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 			lead = i
 		}
 	}
+	if inputs[lead].Role == verdict.RoleOpposes || !inputs[lead].Role.Counted() && f.Status == verdict.Contested {
+		lead = b.firstToSay(policy.Rule(d.key.Thing, d.key.Attribute), d, &f)
+	}
 	if f.Status != verdict.Unknown {
 		f.lead, f.reportedBy = claims[lead].Teller.Index, uint32((labelMS(claims[lead].Stamp)+999)/1000)
 		f.leadSeq = claims[lead].Seq
 	}
 	f.hash = b.hashVerdict(d.key, &f.Verdict, sum)
 	return f
+}
+
+// firstToSay returns the first input listed that says the value shown. That may
+// come from a ruling in dispute, or from a warning that holds without being counted.
+func (b *bench) firstToSay(rule *treaty.Rule, d docket, f *finding) (first int) {
+	found := false
+	for i, in := range f.Inputs {
+		if in.Role.IsInput() && rule.Read(b.claims[d.from+i].Value).Value == f.Value &&
+			(!found || b.listing(d.from+i).compare(b.listing(d.from+first)) < 0) {
+			first, found = i, true
+		}
+	}
+	return first
 }
 
 // billing ranks roles for display: what decided the fact, then what was weighed,
@@ -91,8 +107,8 @@ const heaviest = 1000 * treaty.MaxWeight
 // billingOf ranks an input by its role, and then from the heaviest down.
 func billingOf(in *verdict.Input) uint32 {
 	role := in.Role
-	if in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0 {
-		role = verdict.RoleWithdrawal
+	if in.Flags&(verdict.ReadsLater|verdict.ArrivedLater|verdict.Unanswered) != 0 && !role.Counted() {
+		role = verdict.RoleUnmapped
 	}
 	return uint32(billing[role])*(heaviest+1) + (heaviest - uint32(in.Weight))
 }
@@ -153,6 +169,7 @@ func (b *bench) hashVerdict(key answer.Key, v *verdict.Verdict, inputs uint64) u
 	buf := b.buf[:0]
 	for _, n := range [...]uint64{
 		inputs, uint64(v.Value.Mant), uint64(len(key.Thing))<<32 | uint64(len(key.Attribute)),
+		uint64(v.Reasons),
 		uint64(uint16(v.Value.Exp))<<40 | uint64(v.Rank)<<24 | uint64(v.Value.Kind)<<16 | uint64(v.Status)<<8 | uint64(v.Rule),
 	} {
 		buf = binary.LittleEndian.AppendUint64(buf, n)

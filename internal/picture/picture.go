@@ -99,7 +99,7 @@ func (p *Partition) Policy() *verdict.Policy { return p.picture.Policy() }
 type Totals struct {
 	Digest    record.Sum // of every verdict and its inputs, with their roles and weights
 	Facts     int64
-	Contested int64
+	Contested int64 // the facts in the queue, for any reason
 }
 
 // Plus returns the totals of two disjoint sets of facts.

@@ -45,10 +45,12 @@ func (p *Partition) settle() {
 		for i, d := range b.cases {
 			r := &results[i]
 			r.finding = b.weigh(p.policy, d)
-			r.sharedHash, r.sharedStatus = r.hash, r.Status
-			if r.homeOnly {
+			r.sharedHash, r.sharedRank = r.hash, r.Rank
+			if r.spent = [2][]bool{}; !r.homeOnly {
+				r.spent = d.spent(r.Inputs)
+			} else {
 				shared := b.weigh(p.policy, b.shareable(d))
-				r.sharedHash, r.sharedStatus = shared.hash, shared.Status
+				r.sharedHash, r.sharedRank = shared.hash, shared.Rank
 			}
 		}
 		p.store(b.cases, results)
@@ -58,8 +60,9 @@ func (p *Partition) settle() {
 // A result is a fact's finding, and how it would be without home-only claims.
 type result struct {
 	finding
-	sharedHash   uint64
-	sharedStatus verdict.Status
+	sharedHash uint64
+	sharedRank uint16
+	spent      [2][]bool // see docket.spent
 }
 
 // soilUnder marks the facts whose verdicts may differ under another policy.
@@ -95,6 +98,7 @@ func (p *Partition) store(cases []docket, results []result) {
 	defer p.mu.Unlock()
 	for i, d := range cases {
 		p.storeVerdict(d.id, &results[i])
+		p.sweep(d.id, results[i].spent)
 	}
 }
 
@@ -115,7 +119,7 @@ func (p *Partition) storeVerdict(id uint32, r *result) {
 
 	p.totals = p.totals.minus(f.totals())
 	f.hash = r.sharedHash
-	f.marks &^= spansEras | countsAsDisputed | showsHazard | revealsHome
+	f.marks &^= spansEras | countsAsQueued | showsHazard | revealsHome
 	if r.reveals {
 		f.marks |= revealsHome
 	}
@@ -125,8 +129,8 @@ func (p *Partition) storeVerdict(id uint32, r *result) {
 	if r.spansEras {
 		f.marks |= spansEras
 	}
-	if r.sharedStatus == verdict.Contested {
-		f.marks |= countsAsDisputed
+	if r.sharedRank > 0 {
+		f.marks |= countsAsQueued
 	}
 	p.totals = p.totals.Plus(f.totals())
 
@@ -139,7 +143,7 @@ func (p *Partition) storeVerdict(id uint32, r *result) {
 			f.mant = int64(p.hold(r.Value.Text))
 		}
 	}
-	f.rule, f.rank, f.inputs, f.authorities = r.Rule, r.Rank, r.inputs, r.authorities
+	f.rule, f.rank, f.reasons, f.inputs, f.authorities = r.Rule, r.Rank, r.Reasons, r.inputs, r.authorities
 	f.lead, f.leadSeq, f.reportedBy = r.lead, r.leadSeq, r.reportedBy
 	p.escalated[id/64] &^= 1 << (id % 64)
 	if f.rank > 0 {

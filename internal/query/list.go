@@ -3,18 +3,14 @@ package query
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
-	"slices"
 
 	"entente/internal/answer"
 	"entente/internal/least"
 	"entente/internal/model/geometry"
 	"entente/internal/picture"
 	"entente/internal/record"
-	"entente/internal/rpc"
 	"entente/internal/store"
-	"entente/internal/verdict"
 )
 
 // A ListRequest asks for a page of facts or things.
@@ -45,24 +41,11 @@ func (r *Reader) Things(ctx context.Context, req ListRequest) (answer.Page, erro
 }
 
 // Escalated lists the escalated facts, most urgent first and then by name. Every
-// contested fact comes before those that are escalated only for an input that
-// could not be weighed. A fact whose rank changes between pages may be passed
+// contested fact comes before those that are escalated for another
+// reason. A fact whose rank changes between pages may be passed
 // over or listed twice; the change feed misses nothing.
 func (r *Reader) Escalated(ctx context.Context, req ListRequest) (answer.Page, error) {
 	return r.list(ctx, listOfEscalated, req)
-}
-
-// Contested is Escalated with only the facts that are contested.
-func (r *Reader) Contested(ctx context.Context, req ListRequest) (answer.Page, error) {
-	filter, err := req.check()
-	if err != nil {
-		return answer.Page{}, err
-	}
-	if slices.ContainsFunc(filter.Statuses, func(s verdict.Status) bool { return s != verdict.Contested }) {
-		return answer.Page{}, fmt.Errorf("%w: status: this list has only contested facts, unless escalated=true", rpc.ErrRefused)
-	}
-	req.Status = verdict.Contested.String()
-	return r.Escalated(ctx, req)
 }
 
 type listKind uint8

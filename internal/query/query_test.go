@@ -41,7 +41,7 @@ func TestEveryStoreGivesTheSameAnswers(t *testing.T) {
 			status := must(r.Status(ctx, query.StatusRequest{}))(n)
 			fact := must(r.Fact(ctx, query.FactRequest{Thing: thingName(0), Attribute: "status"}))(n)
 			thing := must(r.Thing(ctx, query.ThingRequest{Thing: thingName(0)}))(n)
-			queue := must(r.Contested(ctx, query.ListRequest{}))(n)
+			queue := must(r.Escalated(ctx, query.ListRequest{}))(n)
 			if status.Observations["norvale"] != 401 || status.Facts != 301 || status.Contested != 100 || queue.Total != 100 {
 				n.Errorf("status is %+v, and %d are in the queue", status, queue.Total)
 			}
@@ -85,12 +85,12 @@ func TestPagesListEachFactOnceDuringWrites(t *testing.T) {
 		}
 		var queue []answer.Summary
 		for req := (query.ListRequest{Limit: 7}); ; {
-			page := must(n.reader(len(queue)%5).Contested(n.Context(), req))(n)
+			page := must(n.reader(len(queue)%5).Escalated(n.Context(), req))(n)
 			if queue, req.Cursor = append(queue, page.Facts...), page.Next; page.Next == "" {
 				break
 			}
 		}
-		n.sameJSON(queue, must(n.reader(0).Contested(n.Context(), query.ListRequest{}))(n).Facts)
+		n.sameJSON(queue, must(n.reader(0).Escalated(n.Context(), query.ListRequest{}))(n).Facts)
 		if len(queue) != 100 || !strings.HasPrefix(queue[49].Thing, "bridge/") || queue[49].Rank <= queue[50].Rank {
 			n.Errorf("bridges are urgent, but the queue is %+v", queue)
 		}
@@ -296,7 +296,7 @@ func TestBadRequestsAreRefusedByField(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.populate(10)
 		r, ctx := n.reader(0), n.Context()
-		queue := must(r.Contested(ctx, query.ListRequest{Limit: 1}))(n)
+		queue := must(r.Escalated(ctx, query.ListRequest{Limit: 1}))(n)
 		second := func(_ any, err error) error { return err }
 		for i, c := range []struct {
 			field string
@@ -306,7 +306,7 @@ func TestBadRequestsAreRefusedByField(t *testing.T) {
 			{"offset", second(r.Fact(ctx, query.FactRequest{Offset: -1}))},
 			{"cursor", second(r.Facts(ctx, query.ListRequest{Cursor: queue.Next}))},
 			{"cursor", second(r.Changes(ctx, query.ChangesRequest{Cursor: "A4OAgAA"}))},
-			{"cursor", second(r.Contested(ctx, query.ListRequest{Cursor: "?"}))},
+			{"cursor", second(r.Escalated(ctx, query.ListRequest{Cursor: "?"}))},
 			{"status", second(r.Facts(ctx, query.ListRequest{Filter: query.Filter{Status: "open"}}))},
 			{"bbox", second(r.Facts(ctx, query.ListRequest{Filter: query.Filter{BBox: []float64{0, 0, 1}}}))},
 			{"bbox", second(r.Facts(ctx, query.ListRequest{Filter: query.Filter{BBox: []float64{0, math.NaN(), 1, 1}}}))},

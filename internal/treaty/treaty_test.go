@@ -50,7 +50,7 @@ func TestLookups(t *testing.T) {
 	for _, c := range []struct{ got, want any }{
 		{tr.Urgent("bridge"), true},
 		{tr.Urgent("road"), false},
-		{tr.Rule("line", "status").Hazards, []record.Value{record.TextValue("down")}},
+		{tr.Rule("line", "status").Hazards, []record.Value{record.TextValue("down"), record.TextValue("energized")}},
 		{tr.Rule("line", "status").Window, 10 * time.Minute},
 		{tr.Rule("ferry", "status").Window, time.Second},
 		{tr.Rule("road", "colour") == &tr.Default, true},

@@ -31,6 +31,7 @@ func TestAMisfitIsNamedAndNeverClear(t *testing.T) {
 		{"bridge", "status", text("clsoed"), treaty.Unlisted, `one of ["closed" "restricted" "open"]`},
 		{"bridge", "status", number(0, 0), treaty.Unlisted, "one of"},
 		{"bridge", "status", record.Value{Kind: record.Withdrawn}, treaty.NoValue, ""},
+		{"line", "status", text("energized"), treaty.Hazard, ""},
 		{"road-event", "severity", text("unknown"), treaty.Unlisted, ""},
 		{"road-event", "starts", text("2027-01-02T03:10:07Z"), treaty.Unlisted, ""},
 		{"road-event", "starts", text("Tuesday"), treaty.Unlisted, "RFC 3339"},

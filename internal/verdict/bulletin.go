@@ -7,107 +7,145 @@ import (
 	"strings"
 
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
-// compareMessages orders tellings by what they tell, and then by era.
-func compareMessages(a, b *Claim) int {
-	if c := strings.Compare(a.Ref, b.Ref); c != 0 {
-		return c
-	}
-	return cmp.Or(cmp.Compare(a.Value.Kind, b.Value.Kind), strings.Compare(a.Value.Text, b.Value.Text),
-		cmp.Compare(a.Value.Mant, b.Value.Mant), cmp.Compare(a.Value.Exp, b.Value.Exp), cmp.Compare(a.Stamp.Era, b.Stamp.Era))
+// A bulletin is one name and value, however many have told it.
+type bulletin struct {
+	telling int32 // the one that times it
+	teller  int8  // the highest class that told it
+	issuer  treaty.Issuer
+	listed  bool
+	behind  bool           // a later one is told by as high a class
+	edition record.Edition // zero if its name has none
 }
 
-func sameMessage(a, b *Claim) bool { return a.Ref == b.Ref && a.Value == b.Value }
-
-// dropLaterTellings is step 1 for one session's bulletins. It keeps their order.
-func (j *Judge) dropLaterTellings(session []int32) []int32 {
-	// In this order, if any telling supersedes another, the last one kept does.
-	slices.SortFunc(session, func(x, y int32) int {
-		a, b := &j.claims[x], &j.claims[y]
-		if c := cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), compareMessages(a, b)); c != 0 {
-			return c
-		}
-		return cmp.Or(cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
+// countBulletins is step 4. It reads exact stamps.
+func (h *hearing) countBulletins() {
+	slices.SortFunc(h.tellings, h.byTelling)
+	h.bulletins = h.bulletins[:0]
+	var same []int32
+	for rest := h.tellings; len(rest) > 0; {
+		same, rest = cutFunc(rest, func(a, b int32) bool { return h.byMessage(a, b) == 0 })
+		h.bulletins = append(h.bulletins, h.bulletinOf(same))
+	}
+	slices.SortFunc(h.bulletins, func(a, b bulletin) int {
+		return cmp.Or(strings.Compare(a.issuer.Prefix, b.issuer.Prefix), cmp.Compare(b.teller, a.teller))
 	})
-	kept := session[0]
-	for _, i := range session[1:] {
-		if Supersedes(&j.claims[kept], &j.claims[i]) {
-			j.inputs[i].Role = RoleSuperseded
-		} else {
-			kept = i
+	var issued []bulletin
+	for rest, issuer := h.bulletins, int32(1); len(rest) > 0; issuer++ {
+		issued, rest = cutFunc(rest, func(a, b bulletin) bool { return a.issuer.Prefix == b.issuer.Prefix })
+		for _, b := range issued {
+			h.inputs[b.telling].Role, h.inputs[b.telling].Class = RoleReplaced, int8(b.issuer.Class)
 		}
-	}
-	session = j.open(session)
-	slices.SortFunc(session, j.byStream)
-	return session
-}
-
-type issued struct {
-	issuer string
-	claim  int32
-}
-
-// countBulletins is steps 4.2 to 4.4.
-func (j *Judge) countBulletins() {
-	slices.SortFunc(j.tellings, j.byTelling)
-	j.issued = j.issued[:0]
-	var run []int32
-	for rest := j.tellings; len(rest) > 0; {
-		run, rest = j.cut(rest, sameMessage)
-		i := j.earliestTelling(run)
-		issuer, _ := j.terms.IssuerOf(j.claims[i].Ref)
-		j.inputs[i].Class = int8(issuer.Class)
-		j.notes[i].network, j.notes[i].confidence = 0, 100
-		j.notes[i].classify(issuer.Class, j.terms)
-		j.issued = append(j.issued, issued{issuer.Prefix, i})
-	}
-
-	slices.SortFunc(j.issued, func(a, b issued) int { return strings.Compare(a.issuer, b.issuer) })
-	start := 0
-	for k, b := range j.issued {
-		j.tellings[k] = b.claim
-		if k+1 < len(j.issued) && j.issued[k+1].issuer == b.issuer {
-			continue
+		if len(issued) > 1 {
+			issued = h.dropRevised(h.dropEarlier(issued))
 		}
-		latest := j.replaceEarlier(j.tellings[start : k+1])
-		for _, i := range latest {
-			if j.claims[i].Value.Kind == record.Withdrawn {
-				j.inputs[i].Role = RoleWithdrawal
-			} else {
-				j.counted = append(j.counted, i)
-			}
+		for _, b := range issued {
+			h.stand(b, issuer)
 		}
-		j.share(latest)
-		start = k + 1
 	}
 }
 
-func (j *Judge) byTelling(x, y int32) int {
-	a, b := &j.claims[x], &j.claims[y]
-	if c := compareMessages(a, b); c != 0 {
+func (h *hearing) byMessage(x, y int32) int {
+	return cmp.Or(strings.Compare(h.claims[x].Ref, h.claims[y].Ref), h.values[x].Compare(&h.values[y]))
+}
+
+func (h *hearing) byTelling(x, y int32) int {
+	if c := h.byMessage(x, y); c != 0 {
 		return c
 	}
-	if c := cmp.Or(strings.Compare(a.Teller.Network, b.Teller.Network),
-		cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Stamp.Earliest, b.Stamp.Earliest)); c != 0 {
+	a, b := &h.claims[x], &h.claims[y]
+	if c := cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), strings.Compare(a.Teller.Network, b.Teller.Network),
+		cmp.Compare(h.entries[x].latest, h.entries[y].latest), cmp.Compare(h.entries[y].earliest, h.entries[x].earliest)); c != 0 {
 		return c
 	}
+	return h.byName(x, y)
+}
+
+// byName breaks a tie between two inputs in the same way on every node.
+func (f *fact) byName(x, y int32) int {
+	a, b := &f.claims[x], &f.claims[y]
 	if c := cmp.Or(record.CompareTellers(a.Teller, b.Teller), cmp.Compare(a.Seq, b.Seq)); c != 0 {
 		return c
 	}
-	idA, idB := j.idOf(int(x)), j.idOf(int(y))
+	idA, idB := f.idOf(int(x)), f.idOf(int(y))
 	return bytes.Compare(idA[:], idB[:])
 }
 
-// earliestTelling picks one of a message's sorted tellings to stand for all.
-func (j *Judge) earliestTelling(run []int32) int32 {
-	held := run[0]
-	for _, i := range run[1:] {
-		h, x := &j.notes[held], &j.notes[i]
-		if past(j.eras.floor(h.era, h.earliest, x.era), x) > 0 {
-			held, i = i, held
+// bulletinOf is step 4.1, for the sorted tellings of one name and value.
+func (h *hearing) bulletinOf(tellings []int32) bulletin {
+	b := bulletin{telling: tellings[0]}
+	for _, i := range tellings {
+		held, x := &h.entries[b.telling], &h.entries[i]
+		if held.era != x.era && past(h.eras.floor(held.era, held.latest, x.era), &x.span) > 0 {
+			b.telling = i
 		}
-		j.inputs[i].Role = RoleRetelling
+		b.teller = max(b.teller, h.inputs[i].Class)
 	}
-	return held
+	b.issuer, b.listed = h.terms.IssuerOf(h.claims[b.telling].Ref)
+	return b
+}
+
+// dropEarlier is step 4.3, for one issuer's bulletins from the highest teller down.
+func (h *hearing) dropEarlier(issued []bulletin) []bulletin {
+	asHigh := h.tellings[:0]
+	var peers []bulletin
+	for rest := issued; len(rest) > 0; {
+		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
+		for _, b := range peers {
+			asHigh = append(asHigh, b.telling)
+		}
+		later := h.horizonOf(asHigh)
+		for k, b := range peers {
+			peers[k].behind = later.lead(&h.eras, &h.entries[b.telling].span) > 0
+		}
+	}
+	return keepOrAll(issued, func(b bulletin) bool { return b.behind })
+}
+
+// dropRevised is step 4.4.
+func (h *hearing) dropRevised(issued []bulletin) []bulletin {
+	for k, b := range issued {
+		issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
+	}
+	slices.SortFunc(issued, func(a, b bulletin) int {
+		return cmp.Or(strings.Compare(a.edition.Series, b.edition.Series),
+			count(b.edition.Revises(a.edition))-count(a.edition.Revises(b.edition)), cmp.Compare(b.teller, a.teller))
+	})
+	// Along a series, only a higher teller than all before is left, or another value of an edition that is.
+	kept := issued[:0]
+	var highest, revising int8
+	var last record.Edition
+	for _, b := range issued {
+		switch {
+		case len(kept) == 0 || b.edition.Series != last.Series:
+			highest, revising = NoClass, NoClass
+		case b.edition != last:
+			revising = highest
+		}
+		if last, highest = b.edition, max(highest, b.teller); b.teller > revising || b.edition == (record.Edition{}) {
+			kept = append(kept, b)
+		}
+	}
+	return kept
+}
+
+// stand makes a bulletin its issuer's claim.
+func (h *hearing) stand(b bulletin, issuer int32) {
+	i := b.telling
+	if h.values[i].Sense == treaty.NoValue {
+		h.inputs[i].Role = RoleWithdrawal
+		return
+	}
+	n := &h.notes[i]
+	n.issuer, n.member, n.confidence = issuer, 0, 100
+	h.speakAs(n, int8(b.issuer.Class))
+	// Anyone can name an issuer, so it takes a credible teller to answer a hazard in that name.
+	n.credible = n.credible && (int(b.teller) >= h.rule.CredibleClass || h.values[i].Sense == treaty.Hazard)
+	h.inputs[i].Role, h.counted = RoleSetAside, append(h.counted, i)
+	if !b.listed {
+		n.voice = b.teller
+		h.doubt(i, ReasonUnlistedIssuer)
+	}
 }

@@ -2,6 +2,14 @@
 // policy. It is a pure function in integers: no clock, no map order and no
 // order of arrival reaches an answer. docs/verdict.md states the rule, and the
 // step numbers in this package are that page's.
+//
+// The rule has three stages:
+//
+//	entries  steps 1 to 3: each witness by itself, with exact stamps
+//	live     what each network has not set aside at home
+//	verdict  steps 4 to 10, which read only the live entries
+//
+// The first two read nothing of another network, except to find the originals of repeats.
 package verdict
 
 import "entente/internal/record"
@@ -29,10 +37,10 @@ type Claim struct {
 	Seq        uint64
 	Value      record.Value
 	Stamp      record.Stamp
-	Reading    int64 // the device's own clock, or record.NoReading; it reaches no value or status
+	Reading    int64 // the device's own clock, or record.NoReading; it reaches no weight
 	Confidence uint8 // 1 to 100, or 0 when not given
 	Lineage    Lineage
-	Ref        string // Extra.Bulletin for a Bulletin, Extra.Ruling for a Ruling, else ""
+	Ref        string // Extra.Repeats, Bulletin or Ruling, for those lineages
 }
 
 // ClaimOf returns the claim that a record makes. It shares the record's strings.
@@ -49,7 +57,7 @@ func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 	case e == nil:
 		return FirstHand, ""
 	case e.Repeats != "":
-		return Repeat, ""
+		return Repeat, e.Repeats
 	case e.Ruling != "":
 		if _, ok := record.Weighed(e.Ruling); !ok {
 			return Unreadable, ""
@@ -62,25 +70,8 @@ func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 	}
 }
 
-// Supersedes reports whether y makes x irrelevant to their fact under every
-// policy, whatever else arrives (step 1). The relation is a strict partial
-// order, so dropping superseded claims on arrival leaves the same set in every
-// order of arrival, and Decide answers the same with them or without.
-//
-// A higher sequence number is not enough: x may come from a device that has
-// restarted its numbering. It cannot be provably later than y, though, unless
-// it starts later. A device that sends no time token gives no start, and then
-// only its own clock, or the order of arrival, can hint at the restart.
-func Supersedes(y, x *Claim) bool {
-	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || y.Stamp.Era != x.Stamp.Era {
-		return false
-	}
-	if x.Lineage == Bulletin {
-		return y.Teller == x.Teller && y.Ref == x.Ref && y.Value == x.Value &&
-			y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
-	}
-	return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest && y.Reading >= x.Reading && y.start() >= x.start()
-}
+// confidence is from 1 to 100, or above for an unreadable claim.
+func (c *Claim) confidence() uint8 { return c.Confidence + 100*uint8(count(c.Confidence == 0)) }
 
 // start returns the claim's earliest or, if it has none, its latest: it may be as new as its arrival.
 func (c *Claim) start() int32 {

@@ -4,49 +4,20 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"entente/internal/record"
 )
 
+// sameStream keeps the repeats of different originals apart: a desk that passes
+// on one caller's word has not taken back another's.
 func sameStream(a, b *Claim) bool {
-	return a.Teller.Witness == b.Teller.Witness && a.Lineage == b.Lineage
+	return a.Teller.Witness == b.Teller.Witness && a.Lineage == b.Lineage && (a.Lineage != Repeat || a.Ref == b.Ref)
 }
 func sameSession(a, b *Claim) bool { return a.Teller.Session == b.Teller.Session }
 func sameSeq(a, b *Claim) bool     { return a.Seq == b.Seq }
 
-// takeLatest is steps 1 to 3, for the sources that have more than one claim.
-// The process's own numbers only bring a source's claims together: no result
-// depends on which source or session is taken first.
-func (j *Judge) takeLatest() {
-	slices.SortFunc(j.crowd, j.byStream)
-	var stream, session []int32
-	for rest := j.crowd; len(rest) > 0; {
-		if stream, rest = j.cut(rest, sameStream); len(stream) == 1 {
-			continue
-		}
-		lineage, left, sure := j.claims[stream[0]].Lineage, stream[:0], len(j.doubted)
-		ordered := lineage != Bulletin && lineage != Unreadable
-		j.told.reset()
-		for more := stream; len(more) > 0; {
-			if session, more = j.cut(more, sameSession); len(session) > 1 {
-				session = j.foldCopies(j.dropSuperseded(session))
-			}
-			if ordered {
-				j.doubt(session)
-			}
-			if ordered && len(session) > 1 {
-				session = j.latestOfSession(session)
-			}
-			left = append(left, session...)
-		}
-		if ordered {
-			j.share(j.replaceEarlier(left))
-			j.flagDoubted(sure)
-		}
-	}
-}
-
-// byStream sorts by source, lineage and session, then from the highest sequence number down.
+// byStream sorts by stream and session, then from the highest sequence number down.
 func (j *Judge) byStream(x, y int32) int {
 	a, b := &j.claims[x], &j.claims[y]
 	switch {
@@ -54,6 +25,8 @@ func (j *Judge) byStream(x, y int32) int {
 		return cmp.Compare(a.Teller.Witness, b.Teller.Witness)
 	case a.Lineage != b.Lineage:
 		return cmp.Compare(a.Lineage, b.Lineage)
+	case a.Lineage == Repeat && a.Ref != b.Ref:
+		return strings.Compare(a.Ref, b.Ref)
 	case !sameSession(a, b):
 		return cmp.Compare(a.Teller.Session, b.Teller.Session)
 	default:
@@ -61,34 +34,44 @@ func (j *Judge) byStream(x, y int32) int {
 	}
 }
 
-// dropSuperseded is step 1: Supersedes, without trying every pair.
-func (j *Judge) dropSuperseded(session []int32) []int32 {
-	if j.claims[session[0]].Lineage == Bulletin {
-		return j.dropLaterTellings(session)
-	}
-	j.higher, j.started = j.higher[:0], j.started[:0]
-	anyUnbounded := slices.ContainsFunc(session, func(i int32) bool { return j.claims[i].Stamp.Earliest == record.NoEarliest })
-	var run []int32
-	for rest := session; len(rest) > 0; {
-		run, rest = j.cut(rest, sameSeq)
-		for _, i := range run {
-			c := &j.claims[i]
-			reading, found := j.higher.newestReading(c.Stamp.Era, c.Stamp.Earliest)
-			if j.notes[i].outnumbered = found; c.Stamp.Earliest == record.NoEarliest {
-				reading, found = j.started.newestReading(c.Stamp.Era, c.start())
-			}
-			if found && reading >= c.Reading {
-				j.inputs[i].Role = RoleSuperseded
-			}
-		}
-		for _, i := range run {
-			c := &j.claims[i]
-			if j.higher.add(stair{c.Stamp.Era, c.Stamp.Earliest, c.Reading}); anyUnbounded {
-				j.started.add(stair{c.Stamp.Era, c.start(), c.Reading})
-			}
+// takeLatest is steps 1 to 3, for the witnesses that have more than one claim.
+// The process's own numbers only bring a witness's claims together: no result
+// depends on which witness or session is taken first.
+func (j *Judge) takeLatest() {
+	slices.SortFunc(j.crowd, j.byStream)
+	var stream []int32
+	for rest := j.crowd; len(rest) > 0; {
+		if stream, rest = j.cut(rest, sameStream); len(stream) > 1 {
+			j.takeLatestOf(stream)
 		}
 	}
-	return j.open(session)
+}
+
+func (j *Judge) takeLatestOf(stream []int32) {
+	lineage, standing, left := j.claims[stream[0]].Lineage, j.now.standings[stream[0]], stream[:0]
+	ordered := lineage != Bulletin && lineage != Unreadable && standing&isRevoked == 0
+	j.told, j.doubted = j.told[:0], j.doubted[:0]
+	var session []int32
+	for more := stream; len(more) > 0; {
+		if session, more = j.cut(more, sameSession); len(session) > 1 {
+			session = j.foldCopies(j.dropSuperseded(session))
+		}
+		if j.told = append(j.told, session...); ordered && len(session) > 1 {
+			j.doubt(session)
+			session = j.latestOfSession(session)
+		}
+		left = append(left, session...)
+	}
+	if !ordered {
+		return
+	}
+	switch left = j.replaceEarlier(left); {
+	case lineage == Ruling:
+		j.keepRulings(standing)
+	case lineage == FirstHand && len(left) < len(j.told):
+		j.flagDoubted()
+		j.keepRestated(left)
+	}
 }
 
 // foldCopies is step 2, for one session sorted by sequence number.
@@ -101,6 +84,7 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 		j.copies = j.copies[:0]
 		for _, i := range run {
 			j.copies = append(j.copies, identified{j.idOf(int(i)), i})
+			j.inputs[i].Role = RoleCopy
 		}
 		slices.SortFunc(j.copies, func(x, y identified) int {
 			if c := bytes.Compare(x.id[:], y.id[:]); c != 0 {
@@ -109,22 +93,15 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 			a, b := &j.claims[x.claim], &j.claims[y.claim]
 			return record.CompareCopies(a.Stamp, a.Teller, b.Stamp, b.Teller)
 		})
-		twins := j.copies[0].id != j.copies[len(run)-1].id
-		var kept, narrowest int32
-		for k, c := range j.copies {
-			switch {
-			case k == 0 || c.id != j.copies[k-1].id:
-				kept, narrowest = c.claim, c.claim
-			case j.notes[kept].outnumbered && !j.notes[c.claim].outnumbered:
-				// Had its reading and arrival been earlier, the other would have been superseded.
-				j.inputs[kept].Role, j.inputs[kept].Flags = RoleCopy, 0
-				kept, j.notes[c.claim].toNarrowest = c.claim, narrowest-c.claim
-			default:
-				j.inputs[c.claim].Role = RoleCopy
-			}
-			if twins {
-				j.inputs[kept].Flags |= Twin
-			}
+		twin := when(j.copies[0].id != j.copies[len(run)-1].id, Twin)
+		var same []identified
+		for more := j.copies; len(more) > 0; {
+			same, more = cutFunc(more, func(a, b identified) bool { return a.id == b.id })
+			// The copy that lags least is the one that would be left, had the others been superseded.
+			kept := slices.MinFunc(same, func(a, b identified) int {
+				return cmp.Compare(j.entries[a.claim].lag, j.entries[b.claim].lag)
+			}).claim
+			j.inputs[kept].Role, j.inputs[kept].Flags, j.entries[kept].toNarrowest = undecided, twin, same[0].claim-kept
 		}
 	}
 	return j.open(session)
@@ -140,16 +117,12 @@ type identified struct {
 func (j *Judge) latestOfSession(session []int32) []int32 {
 	highest := j.claims[session[0]].Seq
 	for _, i := range session {
-		if j.notes[i].outnumbered {
-			j.inputs[i].Role = RoleReplaced
-		}
+		j.inputs[i].Role = when(j.entries[i].lag > 0, RoleReplaced)
 	}
 	latest, older := j.cut(j.replaceEarlier(j.open(session)), sameSeq)
-	j.giveRole(older, RoleReplaced)
+	giveRole(j.inputs, older, RoleReplaced)
 	for _, i := range latest {
-		if j.claims[i].Seq < highest {
-			j.inputs[i].Flags |= Renumbered
-		}
+		j.inputs[i].Flags |= when(j.claims[i].Seq < highest, Renumbered)
 	}
 	return latest
 }
@@ -160,27 +133,86 @@ func (j *Judge) replaceEarlier(list []int32) []int32 {
 		return list
 	}
 	later := j.horizonOf(list)
-	for _, i := range list {
-		if later.lead(&j.eras, &j.notes[i]) > 0 {
-			j.inputs[i].Role = RoleReplaced
-		}
-	}
-	return j.openOrAll(list)
-}
-
-// openOrAll is open, except that it takes the roles back if no claim would be
-// left. Only crossings that contradict each other make every claim the earlier.
-func (j *Judge) openOrAll(list []int32) []int32 {
-	if kept := j.open(list); len(kept) > 0 {
-		return kept
-	}
-	j.giveRole(list, undecided)
+	giveRole(j.inputs, list, RoleReplaced)
+	list = keepOrAll(list, func(i int32) bool { return later.lead(&j.eras, &j.entries[i].span) > 0 })
+	giveRole(j.inputs, list, undecided)
 	return list
 }
 
-// share notes claims that must divide one source's weight, if several are counted.
-func (j *Judge) share(list []int32) {
-	if len(list) > 1 {
-		j.shared = append(j.shared, list)
+// horizonOf returns the horizon of some entries' exact stamps. It lasts until the next call.
+func (f *fact) horizonOf(list []int32) *horizon {
+	f.later.reset()
+	for _, i := range list {
+		f.later.add(f.entries[i].era, f.entries[i].earliest)
+	}
+	return &f.later
+}
+
+// keepRestated is step 3.6: a replaced report stands again if its witness still
+// says the same, but less surely or with a looser stamp.
+func (j *Judge) keepRestated(left []int32) {
+	values := j.now.values
+	for _, i := range left {
+		values[i] = j.rule.Read(j.claims[i].Value)
+	}
+	slices.SortFunc(left, func(x, y int32) int {
+		a, b := &j.claims[x], &j.claims[y]
+		return cmp.Or(values[x].Compare(&values[y]), cmp.Compare(b.confidence(), a.confidence()), cmp.Compare(b.Stamp.Era, a.Stamp.Era),
+			cmp.Compare(b.Stamp.Earliest, a.Stamp.Earliest), cmp.Compare(b.Stamp.Latest, a.Stamp.Latest),
+			strings.Compare(b.Teller.JoinedBoot, a.Teller.JoinedBoot))
+	})
+	for _, i := range j.told {
+		if j.inputs[i].Role != RoleReplaced || j.entries[i].lag >= outdone || j.claims[i].Value.Kind == record.Withdrawn {
+			continue
+		}
+		values[i] = j.rule.Read(j.claims[i].Value)
+		at, same := slices.BinarySearchFunc(left, i, func(y, x int32) int { return values[y].Compare(&values[x]) })
+		if !same {
+			continue
+		}
+		if surest := left[at]; j.claims[surest].confidence() < j.claims[i].confidence() || !j.asLate(surest, i) {
+			j.inputs[i].Role = undecided
+		}
+	}
+}
+
+// asLate reports whether one claim's stamp leaves another's nothing to add. A
+// lower number in a later era is a retry, or came late.
+func (j *Judge) asLate(later, earlier int32) bool {
+	y, x, a, b := &j.entries[later], &j.entries[earlier], &j.claims[later], &j.claims[earlier]
+	return y.era == x.era && y.earliest >= x.earliest && y.latest >= x.latest || j.eras.lead(&y.span, &x.span) > 0 ||
+		sameSession(a, b) && a.Seq > b.Seq && a.Stamp.Era < b.Stamp.Era
+}
+
+// keepRulings is step 3.7: a replaced ruling goes on to step 9, unless one in
+// format 1 has ended it by its number alone.
+func (j *Judge) keepRulings(s standing) {
+	var session []int32
+	for rest := j.told; len(rest) > 0; {
+		session, rest = j.cut(rest, sameSession)
+		var endedBelow uint64
+		for _, i := range session {
+			c := &j.claims[i]
+			j.entries[i].replaced = j.inputs[i].Role == RoleReplaced
+			j.inputs[i].Role = when(c.Seq < endedBelow && j.entries[i].replaced, RoleReplaced)
+			if _, timed := record.Lasts(c.Ref); !timed && s&isOverdrawn == 0 && (c.Teller.Boot == record.RulingBoot || c.Value.Kind == record.Withdrawn) {
+				endedBelow = max(endedBelow, c.Seq)
+			}
+		}
+	}
+}
+
+// open drops from a list, in place and in order, the claims that have been given a role.
+func (j *Judge) open(list []int32) []int32 {
+	kept := 0
+	for _, i := range list {
+		list[kept], kept = i, kept+count(j.inputs[i].Role == undecided)
+	}
+	return list[:kept]
+}
+
+func giveRole(inputs []Input, list []int32, role Role) {
+	for _, i := range list {
+		inputs[i].Role = role
 	}
 }

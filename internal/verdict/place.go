@@ -6,9 +6,9 @@ import "entente/internal/record"
 // false if it does not count. A repeat is below every class. Bulletin is the name
 // of the bulletin that it tells, if its lineage is that.
 func (p *Policy) Trust(t *record.Teller, lineage Lineage, bulletin string) (class int, counts bool) {
-	s := p.standing(t)
+	own, ok := p.Counts(t)
 	switch {
-	case s.barred() != undecided || lineage == Unreadable:
+	case !ok || lineage == Unreadable:
 		return NoClass, false
 	case lineage == Repeat:
 		return NoClass, true
@@ -16,5 +16,5 @@ func (p *Policy) Trust(t *record.Teller, lineage Lineage, bulletin string) (clas
 		body, _ := p.terms.IssuerOf(bulletin)
 		return body.Class, true
 	}
-	return int(s.class()), true
+	return int(own), true
 }

@@ -1,10 +1,10 @@
 package verdict
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
-	"sync/atomic"
 
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -16,7 +16,7 @@ type Source struct{ Network, Name string }
 
 // RuleVersion numbers the rule of docs/verdict.md. It is part of every policy's
 // version. Release 0.1.0 had rule 1.
-const RuleVersion = 1
+const RuleVersion = 2
 
 // A Basis is everything besides claims that a verdict depends on.
 type Basis struct {
@@ -37,33 +37,41 @@ type Basis struct {
 type Policy struct {
 	Basis
 
-	terms   *treaty.Treaty // Treaty, or one with no members
-	revoked map[Source]bool
-
-	// standings remembers each teller's standing, by its Index. An entry that is
-	// lost when two goroutines grow the table at once is worked out again.
-	standings atomic.Pointer[standings]
+	terms    *terms           // of Treaty, or of one with no members
+	past     []*terms         // of the earlier treaties that weighed reports otherwise
+	history  []*treaty.Treaty // Earlier, and then that of terms
+	networks []string         // every network that is or was a member
+	revoked  map[Source]bool
 }
 
 // NewPolicy returns a policy. It keeps the basis's lists, which must not change.
 func NewPolicy(b Basis) *Policy {
-	p := &Policy{Basis: b, terms: b.Treaty, revoked: map[Source]bool{}}
-	if b.Treaty == nil {
-		p.terms = &treaty.Treaty{Grain: treaty.DefaultGrain}
+	p := &Policy{Basis: b, revoked: map[Source]bool{}}
+	p.history = append(slices.Clone(b.Earlier), cmp.Or(b.Treaty, &treaty.Treaty{Grain: treaty.DefaultGrain}))
+	for _, t := range p.history {
+		for _, m := range t.Members {
+			p.networks = append(p.networks, m.Name)
+		}
 	}
+	slices.Sort(p.networks)
+	p.networks = slices.Compact(p.networks)
 	for _, s := range b.Revoked {
 		if !slices.Contains(b.Overdrawn, s.Network) {
 			p.revoked[s] = true
 		}
 	}
-	p.standings.Store(new(standings))
+	p.terms = p.termsOf(len(b.Earlier))
+	for n := range b.Earlier {
+		if t := p.termsOf(n); !t.weighsAs(p.terms) && !slices.ContainsFunc(p.past, t.weighsAs) {
+			p.past = append(p.past, t)
+		}
+	}
 	return p
 }
 
 // SameButTime reports whether two policies differ at most in their crossings.
 func (p *Policy) SameButTime(q *Policy) bool {
-	return reflect.DeepEqual(p.Treaty, q.Treaty) && reflect.DeepEqual(p.Earlier, q.Earlier) &&
-		maps.Equal(p.revoked, q.revoked) && slices.Equal(p.Overdrawn, q.Overdrawn)
+	return reflect.DeepEqual(p.history, q.history) && maps.Equal(p.revoked, q.revoked) && slices.Equal(p.Overdrawn, q.Overdrawn)
 }
 
 // Rule returns the rule for a fact, with which to read its values.
@@ -79,52 +87,10 @@ func (p *Policy) ClassName(class int8) string {
 	return p.terms.Classes[class].Name
 }
 
-// A standing is what the policy makes of a teller. It is zero only if not yet worked out.
-type standing uint32
-
-const isKnown standing = 1 << 24
-
-func (s standing) class() int8 { return int8(uint8(s)) }
-
-// member returns the teller's network's place in the treaty, from 1, or 0 for none.
-func (s standing) member() uint8 { return uint8(s >> 8) }
-
-// barred returns the role of a teller whose claims cannot count, or undecided.
-func (s standing) barred() Role { return Role(s >> 16) }
-
-// standings are those worked out so far, by the teller's Index.
-type standings []atomic.Uint32
-
-func (p *Policy) known() standings { return *p.standings.Load() }
-
-func (table standings) standing(t *record.Teller) standing {
-	if int(t.Index) < len(table) {
-		return standing(table[t.Index].Load())
-	}
-	return 0
-}
-
-func (p *Policy) standing(t *record.Teller) standing {
-	table := p.known()
-	if s := table.standing(t); s != 0 {
-		return s
-	}
-	if int(t.Index) >= len(table) {
-		table = make(standings, 2*t.Index+1024)
-		p.standings.Store(new(table))
-	}
-	class, mapped := p.terms.Member(t.Network).Class(t.Level)
-	barred := undecided
-	if !mapped {
-		class, barred = NoClass, RoleUnmapped
-	}
-	if p.revoked[Source{t.Network, t.Source}] {
-		barred = RoleRevoked
-	}
-	member := 1 + slices.IndexFunc(p.terms.Members, func(m treaty.Member) bool { return m.Name == t.Network })
-	s := isKnown | standing(barred)<<16 | standing(member)<<8 | standing(uint8(class))
-	table[t.Index].Store(uint32(s))
-	return s
+// Counts returns a teller's class, and whether its claims count whatever they say.
+func (p *Policy) Counts(t *record.Teller) (class int8, ok bool) {
+	s := p.terms.standing(t)
+	return s.class(), s.class() != NoClass && s&(isRevoked|isOverdrawn) == 0
 }
 
 // WithTreaty returns the policy as it would be with another treaty in force,

@@ -9,86 +9,176 @@ import (
 )
 
 // applyRulings is step 9.
-func (j *Judge) applyRulings(v *Verdict) {
-	for _, i := range j.rulings {
-		if t := j.claims[i].Teller; !j.terms.MayRule(j.kind, t.Network, t.Level) {
-			j.inputs[i].Role = RoleUnauthorised
-		}
-	}
-	if j.rulings = j.open(j.rulings); len(j.rulings) == 0 {
+func (h *hearing) applyRulings(v *Verdict) {
+	left := h.rulingsLeft()
+	if len(left) == 0 {
 		return
 	}
-	mandate, counted := j.terms.Mandate(j.kind), j.byID(j.counted)
-	j.overrule(mandate)
-	for _, i := range j.rulings {
-		if j.overtaken(i) && len(j.named(i, counted)) == 0 {
-			j.inputs[i].Role = RoleSetAside
-		}
+	heard, ruled := h.heard(), h.values[left[0]]
+	contest := func(rule Rule) {
+		v.Rule, h.shown = rule, ruled
+		h.showCautious(slices.Concat(left, heard)...)
 	}
-	if j.rulings = j.open(j.rulings); len(j.rulings) == 0 {
+	if slices.ContainsFunc(left, func(i int32) bool { return h.values[i] != ruled }) {
+		giveRole(h.inputs, left, RoleRuling)
+		contest(OpposingRulings)
 		return
 	}
 
-	ruled := j.claims[j.rulings[0]].Value
-	if slices.ContainsFunc(j.rulings, func(i int32) bool { return j.claims[i].Value != ruled }) {
-		j.giveRole(j.rulings, RoleRuling)
-		v.Rule, v.Value = OpposingRulings, j.mostCautious(j.rulings, j.counted)
+	contrary := h.byID(heard)
+	maps.DeleteFunc(contrary, func(_ record.ID, i int32) bool { return h.agrees(i, &ruled) })
+	current := slices.DeleteFunc(slices.Clone(left), func(i int32) bool { return len(h.named(i, contrary)) < len(contrary) })
+	giveRole(h.inputs, left, RoleReopened)
+	grave := h.grave(left[0])
+	if h.suffice(current, grave) {
+		giveRole(h.inputs, current, RoleRuling)
+		v.Rule, h.shown = Ruled, ruled
+		h.markNamed(current)
 		return
 	}
-
-	contrary := counted
-	maps.DeleteFunc(contrary, func(_ record.ID, i int32) bool { return agrees(j.rule, &j.claims[i].Value, &ruled) })
-	var current []int32
-	for _, i := range j.rulings {
-		if len(j.named(i, contrary)) == len(contrary) {
-			current = append(current, i)
-		}
+	giveRole(h.inputs, current, RolePending)
+	if h.suffice(left, grave) {
+		contest(Reopened)
 	}
-	j.giveRole(j.rulings, RoleReopened)
-	if j.suffice(mandate, current) {
-		j.giveRole(current, RoleRuling)
-		v.Rule, v.Value = Ruled, ruled
-		return
-	}
-	j.giveRole(current, RolePending)
-	if j.suffice(mandate, j.rulings) {
-		v.Rule, v.Value = Reopened, j.mostCautious(j.rulings, j.counted)
+	if h.pending = len(current) > 0 || grave; h.pending {
+		h.reasons |= when(v.Rule != Reopened && (v.Rule.Status() != Settled || !h.rule.Agrees(&h.shown, &ruled)), ReasonPendingRuling)
+		h.danger = ruled.Sense == treaty.Hazard
 	}
 }
 
-// overrule is step 9.2. Where all must rule together, no network can strike out
-// another's ruling.
-func (j *Judge) overrule(mandate *treaty.Mandate) {
-	rulings := j.byID(j.rulings)
-	for _, i := range j.rulings {
-		for _, earlier := range j.named(i, rulings) {
-			if !mandate.Together || j.notes[earlier].network == j.notes[i].network {
-				j.inputs[earlier].Role = RoleOverruled
+// rulingsLeft is steps 9.1 to 9.4.
+func (h *hearing) rulingsLeft() []int32 {
+	byID := h.byID(h.rulings)
+	var given []int32
+	for _, i := range h.rulings {
+		if h.values[i].Sense == treaty.NoValue {
+			h.withdraw(i, byID)
+		}
+	}
+	for _, i := range h.rulings {
+		if h.inputs[i].Role == RoleUnauthorised && h.lastMandate(i) >= 0 {
+			given = append(given, i)
+		}
+	}
+	h.anyClear = h.shown.Sense == treaty.Clear || slices.ContainsFunc(given, func(i int32) bool { return h.values[i].Sense == treaty.Clear })
+	namers, counted := map[int32][]int32{}, h.byID(h.counted)
+	for _, i := range given {
+		if h.standings[i]&isOverdrawn == 0 {
+			for _, earlier := range h.named(i, byID) {
+				namers[earlier] = append(namers[earlier], i)
 			}
 		}
 	}
-	j.rulings = j.open(j.rulings)
+	return slices.DeleteFunc(given, func(i int32) bool {
+		role, grave := &h.inputs[i].Role, h.grave(i)
+		switch {
+		case !grave && h.lastMandate(i) < h.terms.place:
+		case !grave && h.entries[i].replaced:
+			*role = RoleReplaced
+		case h.overruled(i, namers[i]):
+			*role = RoleOverruled
+		case h.ended(i):
+			*role = RoleEnded
+		case !grave && !h.fresh(i) && len(h.named(i, counted)) == 0:
+			*role = RoleSetAside
+		default:
+			return false
+		}
+		return true
+	})
 }
 
-func (j *Judge) suffice(mandate *treaty.Mandate, rulings []int32) bool {
-	absent := func(network string) bool {
-		return !slices.ContainsFunc(rulings, func(i int32) bool { return j.claims[i].Teller.Network == network })
+// withdraw ends those of its author's rulings that a withdrawal names.
+func (h *hearing) withdraw(withdrawal int32, rulings map[record.ID]int32) {
+	if h.inputs[withdrawal].Role = RoleWithdrawal; h.entries[withdrawal].replaced {
+		h.inputs[withdrawal].Role = RoleReplaced
 	}
-	return len(rulings) > 0 && (!mandate.Together || !slices.ContainsFunc(mandate.By, absent))
+	for _, i := range h.named(withdrawal, rulings) {
+		if h.claims[i].Teller.Witness == h.claims[withdrawal].Teller.Witness && h.values[i].Sense != treaty.NoValue {
+			h.inputs[i].Role = RoleReplaced
+		}
+	}
 }
 
-func (j *Judge) byID(list []int32) map[record.ID]int32 {
+// treaties returns those that have been in force, up to this hearing's.
+func (h *hearing) treaties() []*treaty.Treaty { return h.policy.history[:h.terms.place+1] }
+
+func (h *hearing) mayRule(t *treaty.Treaty, i int32) bool {
+	return t.MayRule(h.kind, h.claims[i].Teller.Network, h.claims[i].Teller.Level)
+}
+
+// lastMandate returns the place of the last treaty that empowers a ruling's author, or -1.
+func (h *hearing) lastMandate(i int32) int {
+	for place, t := range slices.Backward(h.treaties()) {
+		if h.mayRule(t, i) {
+			return place
+		}
+	}
+	return -1
+}
+
+// grave reports whether a ruling is one of hazard: under any treaty, or by being
+// unlisted where an all-clear would take its place.
+func (h *hearing) grave(i int32) bool {
+	return h.values[i].Sense == treaty.Unlisted && h.anyClear || slices.ContainsFunc(h.treaties(), func(t *treaty.Treaty) bool {
+		return t.Rule(h.kind, h.attribute).Sense(h.claims[i].Value) == treaty.Hazard
+	})
+}
+
+// overruled reports whether the rulings that name one end it. Where all must rule
+// together, no network alone can strike out another's ruling.
+func (h *hearing) overruled(i int32, namers []int32) bool {
+	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {
+		return h.sufficeUnder(t, namers) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
+	})
+}
+
+// ended reports whether the counted claims are provably later than a ruling's stated end.
+func (h *hearing) ended(i int32) bool {
+	lasts, _ := record.Lasts(h.claims[i].Ref)
+	n := &h.notes[i]
+	return lasts > 0 && past(h.row(h.tiers())[n.era], &n.span) > lasts.Milliseconds()
+}
+
+// suffice reports whether some rulings of one value settle a fact. Grave ones do if they ever did.
+func (h *hearing) suffice(rulings []int32, grave bool) bool {
+	return slices.ContainsFunc(h.treaties()[when(!grave, h.terms.place):], func(t *treaty.Treaty) bool { return h.sufficeUnder(t, rulings) })
+}
+
+func (h *hearing) sufficeUnder(t *treaty.Treaty, rulings []int32) bool {
+	if m := t.Mandate(h.kind); m != nil && m.Together {
+		return !slices.ContainsFunc(m.By, func(network string) bool { return !h.ruleFor(t, network, rulings) })
+	}
+	return slices.ContainsFunc(rulings, func(i int32) bool { return h.mayRule(t, i) })
+}
+
+// ruleFor reports whether a treaty empowers one of some rulings to speak for a network.
+func (h *hearing) ruleFor(t *treaty.Treaty, network string, rulings []int32) bool {
+	return slices.ContainsFunc(rulings, func(i int32) bool { return h.claims[i].Teller.Network == network && h.mayRule(t, i) })
+}
+
+// markNamed notes the live entries that the rulings which settle the fact have weighed.
+func (h *hearing) markNamed(rulings []int32) {
+	byID := h.byID(h.live)
+	for _, ruling := range rulings {
+		for _, i := range h.named(ruling, byID) {
+			h.notes[i].named = true
+		}
+	}
+}
+
+func (f *fact) byID(list []int32) map[record.ID]int32 {
 	ids := make(map[record.ID]int32, len(list))
 	for _, i := range list {
-		ids[j.idOf(int(i))] = i
+		ids[f.idOf(int(i))] = i
 	}
 	return ids
 }
 
 // named returns those of some claims that a ruling names, each once.
-func (j *Judge) named(ruling int32, among map[record.ID]int32) []int32 {
+func (f *fact) named(ruling int32, among map[record.ID]int32) []int32 {
 	var found []int32
-	weighed, _ := record.Weighed(j.claims[ruling].Ref)
+	weighed, _ := record.Weighed(f.claims[ruling].Ref)
 	for _, id := range weighed {
 		if i, ok := among[id]; ok {
 			found = append(found, i)
@@ -96,10 +186,4 @@ func (j *Judge) named(ruling int32, among map[record.ID]int32) []int32 {
 	}
 	slices.Sort(found)
 	return slices.Compact(found)
-}
-
-func (j *Judge) giveRole(list []int32, role Role) {
-	for _, i := range list {
-		j.inputs[i].Role = role
-	}
 }

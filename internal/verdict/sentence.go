@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"strings"
 
 	"entente/internal/record"
 )
@@ -21,7 +22,7 @@ func (v Verdict) Sentence() string {
 	case NoMargin:
 		return contested("the reports disagree and no value outweighs the rest by enough")
 	case HazardHeld:
-		return contested("a credible report of danger stands against milder reports that outweigh it")
+		return contested("a credible report of danger, or of something that the treaty does not list, has not been answered")
 	case StrongDissent:
 		return contested("many reports of lower standing disagree with the leading ones")
 	case OpposingRulings:
@@ -39,8 +40,28 @@ func (v Verdict) Sentence() string {
 	case Ruled:
 		sentence = fmt.Sprintf("Settled as %s by a ruling", value)
 	}
-	if v.Rank > 0 {
-		sentence += "; it is escalated for an unmapped level, a ruling that awaits agreement, or a device that may have restarted its numbering"
+	var why []string
+	for i, clause := range reasonClauses {
+		if v.Reasons&(ReasonPendingRuling<<i) != 0 {
+			why = append(why, clause)
+		}
+	}
+	if len(why) > 0 {
+		sentence += "; it is queued because " + strings.Join(why, ", and ")
 	}
 	return sentence + "."
+}
+
+// reasonClauses are in the order of the reasons, from ReasonPendingRuling.
+var reasonClauses = [...]string{
+	"a ruling awaits agreement",
+	"a report comes from a level that the treaty does not map",
+	"a report is in a format that this release cannot read",
+	"a device that says otherwise may have restarted its numbering",
+	"a warning was passed on whose original has not arrived",
+	"an outside body that the treaty does not list says otherwise",
+	"a credible source that spoke on it has been revoked",
+	"a credible source of an overdrawn network spoke on it",
+	"it may be much older than a report of danger",
+	"an earlier treaty would not have let it pass",
 }

@@ -34,10 +34,10 @@ type stormFact struct {
 
 // stormFacts returns the facts of a storm between two networks. Stamps are ten
 // seconds wide, plus 2% of any wait for coverage.
-func stormFacts(seed uint64, scale float64, gauges bool) (facts []*stormFact) {
+func stormFacts(seed uint64, scale float64) (facts []*stormFact) {
 	things := int(2e6 * scale)
 	all := make([]*stormFact, 2*things)
-	latest := map[[2]uint32]int{} // where each fact has each source's first-hand claim
+	held := map[[2]uint32][]int{} // where each fact has each source's first-hand claims
 	for n, network := range networks[:2] {
 		c := storm.Config{Seed: seed, Network: n, Sources: 4000, Things: things, Observations: int(60e6 * scale)}
 		tellers := make([]*record.Teller, c.Sources)
@@ -49,9 +49,7 @@ func stormFacts(seed uint64, scale float64, gauges bool) (facts []*stormFact) {
 				Teller: tellers[o.Source], Seq: o.Seq, Value: record.TextValue(o.Word), Confidence: uint8(o.Confidence),
 				Stamp: record.Stamp{Era: 1, Earliest: int32(o.TrueMS/250 - 20), Latest: int32((o.TrueMS+(o.UploadMS-o.TrueMS)/50)/250 + 20)},
 			}
-			if o.Numeric && !gauges {
-				continue
-			} else if o.Numeric {
+			if o.Numeric {
 				at, claim.Value = at+1, record.NumberValue(o.Tenths, -1)
 			}
 			if all[at] == nil {
@@ -67,14 +65,19 @@ func stormFacts(seed uint64, scale float64, gauges bool) (facts []*stormFact) {
 			}
 			if o.Bulletin != "" {
 				claim.Lineage, claim.Ref = verdict.Bulletin, o.Bulletin
-			} else if i, ok := latest[key]; ok {
-				f.claims[i] = claim
-				continue
 			} else {
-				latest[key] = len(f.claims)
+				held[key] = append(slices.DeleteFunc(held[key], func(i int) bool {
+					if verdict.Supersedes(&claim, &f.claims[i]) {
+						f.claims[i].Teller = nil
+					}
+					return f.claims[i].Teller == nil
+				}), len(f.claims))
 			}
 			f.claims = append(f.claims, claim)
 		}
+	}
+	for _, f := range facts {
+		f.claims = slices.Clone(slices.DeleteFunc(f.claims, func(c verdict.Claim) bool { return c.Teller == nil }))
 	}
 	return facts
 }
@@ -85,53 +88,56 @@ func stormOrder() *timeline.Order {
 	return timeline.NewOrder(timeline.Evidence{Crossings: []timeline.Crossing{crossing(a, b, 0), crossing(a, b, storm.Span)}})
 }
 
-type score struct{ facts, contested, wrong, naiveWrong float64 }
+// A score counts status facts, and then numeric ones.
+type score struct{ facts, queued, wrong, falseClear, naiveWrong, numbers, numbersQueued float64 }
 
 func (s *score) add(p *verdict.Policy, facts []*stormFact) {
 	var judge verdict.Judge
+	tally := func(n *float64, counts bool) {
+		if counts {
+			*n++
+		}
+	}
 	for _, f := range facts {
 		v := judge.Decide(p, f.thing, f.attribute, f.claims, nil)
+		if f.attribute != "status" {
+			s.numbers++
+			tally(&s.numbersQueued, v.Rank > 0)
+			continue
+		}
 		s.facts++
-		if v.Status == verdict.Contested {
-			s.contested++
-		} else if v.Value.Text != f.truth {
-			s.wrong++
-		}
-		if f.naive != f.truth {
-			s.naiveWrong++
-		}
+		tally(&s.queued, v.Rank > 0)
+		tally(&s.wrong, v.Status != verdict.Contested && v.Value.Text != f.truth)
+		tally(&s.falseClear, p.Rule(f.thing, f.attribute).Sense(record.TextValue(f.truth)) == treaty.Hazard && !v.Hazard && v.Rank == 0)
+		tally(&s.naiveWrong, f.naive != f.truth)
 	}
 }
 
 func (s score) String() string {
-	return fmt.Sprintf("%.2f%% contested, %.2f%% settled but wrong; newest timestamp %.2f%% wrong",
-		100*s.contested/s.facts, 100*s.wrong/s.facts, 100*s.naiveWrong/s.facts)
+	return fmt.Sprintf("%.2f%% queued, %.2f%% settled but wrong, %.3f%% false all-clears, %.2f%% of numbers queued; newest timestamp %.2f%% wrong",
+		100*s.queued/s.facts, 100*s.wrong/s.facts, 100*s.falseClear/s.facts, 100*s.numbersQueued/s.numbers, 100*s.naiveWrong/s.facts)
 }
 
 // variants are edits of the example treaty: a name, then old and new text in turn.
 var variants = [][]string{
 	{"example"},
-	{"half-life 20m", `half_life = "1h"`, `half_life = "20m"`},
-	{"half-life 30m", `half_life = "1h"`, `half_life = "30m"`},
+	{"half-life 40m", `half_life = "1h"`, `half_life = "40m"`},
+	{"half-life 90m", `half_life = "1h"`, `half_life = "90m"`},
 	{"half-life 2h", `half_life = "1h"`, `half_life = "2h"`},
-	{"no decay", `half_life = "1h"`, `half_life = "1000h"`},
 	{"window 2m", `window = "10m"`, `window = "2m"`},
 	{"window 30m", `window = "10m"`, `window = "30m"`},
+	{"grain 250ms", "credible_confidence = 50", "credible_confidence = 50\ngrain = \"250ms\""},
 	{"margin 1.6", "margin = 1.75", "margin = 1.6"},
 	{"margin 2", "margin = 1.75", "margin = 2"},
 	{"margin 3", "margin = 1.75", "margin = 3"},
-	{"cap 1", "cap = 1.5", "cap = 1"},
 	{"no cap", "cap = 1.5", "cap = 100"},
 	{"dissent 0.25", "dissent = 1", "dissent = 0.25"},
-	{"no dissent rule", "dissent = 1", "dissent = 100"},
+	{"no class answers another", "any_class_answers = true", ""},
+	{"gauges not credible", `credible_class = "routine"`, ""},
+	{"a live line is clear", `"down", "energized"]`, `"down"]`, `["de-energized"]`, `["de-energized", "energized"]`},
 	{"credible from routine", `credible_class = "trained"`, `credible_class = "routine"`},
-	{"credible from professional", `credible_class = "trained"`, `credible_class = "professional"`},
-	{"all but the best are hazards", "]\nclear = [\"restricted\", ", ", \"restricted\"]\nclear = [", "]\nclear = [\"de-energized\", ", ", \"de-energized\"]\nclear = ["},
-	{"only the worst is a hazard", `"closed", "flooded"]`, `"closed"]`, `"closed", "full"]`, `"closed"]`},
 	{"weights 1 2 4 8 16", "weight = 8 ", "weight = 16 ", "weight = 5 ", "weight = 8 ", "weight = 3 ", "weight = 4 "},
-	{"weights 1 3 9 27 81", "weight = 8 ", "weight = 81 ", "weight = 5 ", "weight = 27 ", "weight = 3 ", "weight = 9 ", "weight = 2 ", "weight = 3 "},
 	{"storm bulletins unlisted", "urn:bulletin:", "urn:other:"},
-	{"storm bulletins credible", "urn:bulletin:\"\nclass = \"routine", "urn:bulletin:\"\nclass = \"trained"},
 }
 
 func TestStormAccuracy(t *testing.T) {
@@ -139,38 +145,27 @@ func TestStormAccuracy(t *testing.T) {
 	if *stormVariants {
 		tried = variants
 	}
-	scores := make([][]score, *stormSeeds)
-	var policies []*verdict.Policy
-	for _, v := range tried {
-		policies = append(policies, verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t, v[1:]...), Order: stormOrder()}))
-	}
-	var wg sync.WaitGroup
-	for seed := range scores {
-		wg.Go(func() {
-			facts := stormFacts(uint64(seed+1), *stormScale, false)
-			scores[seed] = make([]score, len(tried))
-			for i, p := range policies {
-				scores[seed][i].add(p, facts)
-			}
-		})
-	}
-	wg.Wait()
-	for i, v := range tried {
-		var sum score
-		for seed := range scores {
-			s := scores[seed][i]
-			sum = score{sum.facts + s.facts, sum.contested + s.contested, sum.wrong + s.wrong, sum.naiveWrong + s.naiveWrong}
-			if i == 0 && (s.wrong > s.naiveWrong/2 || s.contested > 0.13*s.facts) {
-				t.Errorf("seed %d: %v; want at most 13%% contested and half as many wrong", seed+1, s)
-			}
+	scores := make([]score, len(tried))
+	for seed := range uint64(*stormSeeds) {
+		facts := stormFacts(seed+1, *stormScale)
+		var wg sync.WaitGroup
+		for i, v := range tried {
+			p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t, v[1:]...), Order: stormOrder()})
+			wg.Go(func() { scores[i].add(p, facts) })
 		}
-		t.Logf("%-32s %v", v[0], sum)
+		wg.Wait()
+	}
+	for i, v := range tried {
+		t.Logf("%-32s %v", v[0], scores[i])
+	}
+	if s := scores[0]; s.wrong > s.naiveWrong/2 || s.queued > 0.13*s.facts || s.falseClear > 0.005*s.facts || s.numbersQueued > 0.04*s.numbers {
+		t.Error("want at most 13% queued, half as many wrong, 0.5% false all-clears, and 4% of numbers queued")
 	}
 }
 
 func BenchmarkStorm(b *testing.B) {
 	// A store hands over claims that it has just unpacked, not ones strewn over the heap.
-	facts := stormFacts(1, 0.002, true)
+	facts := stormFacts(1, 0.002)
 	packed := make([]verdict.Claim, 0, 240_000)
 	for _, f := range facts {
 		packed = append(packed, f.claims...)
@@ -197,7 +192,7 @@ func BenchmarkStorm(b *testing.B) {
 }
 
 func TestDecideAllocatesNothing(t *testing.T) {
-	facts, p := stormFacts(1, 0.0002, true), verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	facts, p := stormFacts(1, 0.0002), verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	var judge verdict.Judge
 	if n := testing.AllocsPerRun(3, func() {
 		for _, f := range facts {

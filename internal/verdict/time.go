@@ -17,6 +17,24 @@ const (
 	noLatest   = math.MaxInt64
 )
 
+// A span is a stamp in milliseconds, in an era of the fact in hand.
+type span struct {
+	earliest, latest int64 // or noEarliest and noLatest
+	era              int32 // a place: see eras
+}
+
+// rounded returns the span widened to whole grains.
+func (s span) rounded(grain int64) span {
+	down := func(ms int64) int64 { rest := ms % grain; return ms - rest - grain&(rest>>63) }
+	if s.earliest != noEarliest {
+		s.earliest = down(s.earliest)
+	}
+	if s.latest != noLatest {
+		s.latest = -down(-s.latest)
+	}
+	return s
+}
+
 // eras numbers the eras that a Judge has met under one policy, and gives those
 // of the fact in hand a place each, from 0.
 type eras struct {
@@ -37,8 +55,8 @@ type pair struct {
 type era struct {
 	timeline.EraKey
 	capMS  int64
-	place  int32 // or nowhere
-	member uint8 // see standing.member
+	place  int32  // or nowhere
+	member uint16 // see standing.member
 }
 
 const nowhere = -1
@@ -56,12 +74,12 @@ func (e *eras) nextFact() {
 	e.here = e.here[:0]
 }
 
-func (e *eras) hint(c *Claim, member uint8) *int32 {
+func (e *eras) hint(c *Claim, member uint16) *int32 {
 	return &e.recent[(uint64(c.Stamp.Era)+7*uint64(member))%uint64(len(e.recent))]
 }
 
 // placed returns a claim's era if it is at hand and has a place, or else nil.
-func (e *eras) placed(c *Claim, member uint8) *era {
+func (e *eras) placed(c *Claim, member uint16) *era {
 	if known := &e.all[*e.hint(c, member)]; known.Era == c.Stamp.Era && known.member == member && member != 0 && known.place != nowhere {
 		return known
 	}
@@ -69,7 +87,7 @@ func (e *eras) placed(c *Claim, member uint8) *era {
 }
 
 // place returns a claim's era, with a place. It is valid until the next call.
-func (e *eras) place(c *Claim, member uint8) *era {
+func (e *eras) place(c *Claim, member uint16) *era {
 	hint := e.hint(c, member)
 	if known := &e.all[*hint]; known.Era != c.Stamp.Era || known.member != member || member == 0 {
 		*hint = e.index(timeline.EraKey{Network: c.Teller.Network, Era: c.Stamp.Era}, member)
@@ -81,7 +99,7 @@ func (e *eras) place(c *Claim, member uint8) *era {
 	return known
 }
 
-func (e *eras) index(key timeline.EraKey, member uint8) int32 {
+func (e *eras) index(key timeline.EraKey, member uint16) int32 {
 	i, ok := e.byKey[key]
 	if !ok {
 		capMS, capped := e.order.Cap(key)
@@ -132,8 +150,11 @@ func (e *eras) floor(from int32, ms int64, to int32) int64 {
 	return p.floor
 }
 
+// lead returns by how many milliseconds y is provably later than x, or 0.
+func (e *eras) lead(y, x *span) int64 { return past(e.floor(y.era, y.earliest, x.era), x) }
+
 // past returns by how much floor is after a claim's latest bound, or 0.
-func past(floor int64, x *note) int64 {
+func past(floor int64, x *span) int64 {
 	return max(floor, x.latest) - x.latest
 }
 
@@ -184,7 +205,7 @@ func (h *horizon) add(era int32, earliest int64) {
 }
 
 // lead returns by how many milliseconds the set is provably later than x, or 0.
-func (h *horizon) lead(e *eras, x *note) int64 {
+func (h *horizon) lead(e *eras, x *span) int64 {
 	if int(x.era) < len(h.marks) && h.marks[x.era].asked {
 		return past(h.marks[x.era].floor, x)
 	}
@@ -193,9 +214,7 @@ func (h *horizon) lead(e *eras, x *note) int64 {
 
 // ask works out, once, the least that an era can have read when the set was complete.
 func (h *horizon) ask(e *eras, era int32) int64 {
-	if len(h.anchors) > anchorsPerNetwork && !h.trimmed {
-		h.trim(e)
-	}
+	anchors := h.anchorsOf(e)
 	m := h.mark(era)
 	m.asked, m.floor = true, noEarliest
 	if m.held {
@@ -203,13 +222,17 @@ func (h *horizon) ask(e *eras, era int32) int64 {
 	} else {
 		h.touched = append(h.touched, era)
 	}
-	for _, from := range h.anchors {
+	for _, from := range anchors {
 		m.floor = max(m.floor, e.floor(from, h.marks[from].newest, era))
 	}
 	return m.floor
 }
 
-func (h *horizon) trim(e *eras) {
+// anchorsOf returns the eras that speak for the set.
+func (h *horizon) anchorsOf(e *eras) []int32 {
+	if len(h.anchors) <= anchorsPerNetwork || h.trimmed {
+		return h.anchors
+	}
 	slices.SortFunc(h.anchors, func(a, b int32) int {
 		return cmp.Or(strings.Compare(e.at(a).Network, e.at(b).Network), cmp.Compare(e.at(b).Era, e.at(a).Era))
 	})
@@ -220,38 +243,35 @@ func (h *horizon) trim(e *eras) {
 		}
 	}
 	h.anchors, h.trimmed = kept, true
+	return kept
 }
 
-// horizonOf returns the horizon of a list of claims. It lasts until the next call.
-func (j *Judge) horizonOf(list []int32) *horizon {
-	j.later.reset()
-	for _, i := range list {
-		j.later.add(j.notes[i].era, j.notes[i].earliest)
+// anchors returns the anchors of a row, which has a set's greatest earliest bound
+// in each era of the fact. They last until the fact's horizon is next used.
+func (f *fact) anchors(row []int64) []int32 {
+	f.later.reset()
+	for era, ms := range row {
+		f.later.add(int32(era), ms)
 	}
-	return &j.later
+	return f.later.anchorsOf(&f.eras)
 }
 
-// toFloors takes a set's greatest earliest bound in each era of the fact, and
-// leaves in its stead the least that the era can have read when the set was
-// complete. It is a horizon for a set that nearly every claim will ask about.
-func (j *Judge) toFloors(row []int64) {
-	if len(row) > anchorsPerNetwork {
-		j.later.reset()
-		for era, ms := range row {
-			j.later.add(int32(era), ms)
-		}
-		for era := range row {
-			row[era] = j.later.ask(&j.eras, int32(era))
-		}
+// toFloors leaves in a row the least that each era can have read when the set
+// was complete. It is a horizon for a set that nearly every claim will ask about.
+// At home, an era speaks only to itself and the earlier ones of its network.
+func (f *fact) toFloors(row []int64, atHome bool) {
+	if len(row) == 1 || atHome && f.eras.onePerNetwork() {
 		return
 	}
-	var newest [anchorsPerNetwork]int64
-	copy(newest[:], row)
-	for from, ms := range newest[:len(row)] {
-		for to := range row {
-			if to != from {
-				row[to] = max(row[to], j.eras.floor(int32(from), ms, int32(to)))
+	for _, from := range f.anchors(row) {
+		newest, speaker := f.later.marks[from].newest, f.eras.at(from)
+		for to := range int32(len(row)) {
+			if to != from && (!atHome || speaker.member == f.eras.at(to).member && speaker.Era > f.eras.at(to).Era) {
+				row[to] = max(row[to], f.eras.floor(from, newest, to))
 			}
 		}
 	}
 }
+
+// onePerNetwork spots the usual fact, which lies in one era of each of two networks.
+func (e *eras) onePerNetwork() bool { return len(e.here) == 2 && e.at(0).member != e.at(1).member }

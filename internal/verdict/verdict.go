@@ -9,9 +9,11 @@ type Verdict struct {
 	// Rank is 0 unless the fact is escalated, and higher for more danger. Every
 	// contested fact is escalated, and outranks every fact that is not contested.
 	Rank uint16
+	// Reasons say why the fact is escalated. There are some whenever Rank is above 0.
+	Reasons Reasons
 	// Hazard says that the treaty counts Value as a danger.
 	Hazard bool
-	// Value is of kind record.Withdrawn, which is null in JSON, when Unknown.
+	// Value is in the treaty's spelling. It is of kind record.Withdrawn, which is null in JSON, when Unknown.
 	Value record.Value
 	// Support and Opposition are the capped weights for and against the leading
 	// value, which a contested or ruled fact need not show.
@@ -45,7 +47,7 @@ const (
 	Margin                      // settled: the leader outweighs the rest by the margin
 	Ruled                       // settled by a ruling
 	NoMargin                    // contested: no value leads by the margin
-	HazardHeld                  // contested: a credible hazard would have been outvoted
+	HazardHeld                  // contested: a credible warning is unanswered
 	StrongDissent               // contested: lower classes disagree in force
 	OpposingRulings             // contested
 	Reopened                    // contested: there is contrary evidence that the ruling did not weigh
@@ -91,17 +93,45 @@ const (
 	Renumbered                     // it outlived a higher sequence number of its boot, by being provably later
 	ReadsLater                     // a higher sequence number replaced it, though the device's clock says that it is the later
 	ArrivedLater                   // a higher sequence number replaced it, though it came last and nothing shows it to be older
+	Unanswered                     // it is not counted, yet can queue the fact until a ruling names it
 )
 
 // Names returns the flags as the API spells them.
 func (f Flags) Names() []string {
-	var names []string
-	for i, name := range [...]string{"twin", "renumbered", "reads-later", "arrived-later"} {
-		if f&(1<<i) != 0 {
+	return namesOf(uint16(f), "twin", "renumbered", "reads-later", "arrived-later", "unanswered")
+}
+
+func namesOf(bits uint16, all ...string) (names []string) {
+	for i, name := range all {
+		if bits&(1<<i) != 0 {
 			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// Reasons are why a person should look at a fact.
+type Reasons uint16
+
+// The reasons.
+const (
+	ReasonContested      Reasons = 1 << iota
+	ReasonPendingRuling          // a ruling that says otherwise waits for the other members
+	ReasonUnmapped               // an input's level has no class
+	ReasonUnreadable             // an input is in a later format
+	ReasonUnheard                // a replaced report that says otherwise may be its device's newest
+	ReasonRepeatedHazard         // a warning was passed on, and its original has not arrived
+	ReasonUnlistedIssuer         // a bulletin says otherwise, and the treaty does not list its issuer
+	ReasonRevoked                // a credible source that spoke on it has been revoked
+	ReasonOverdrawn              // a credible source of an overdrawn network spoke on it
+	ReasonUnknownAge             // the all-clear may be much older than a hazard that it outweighs
+	ReasonEarlierTreaty          // an earlier treaty would not have let it pass
+)
+
+// Names returns the reasons as the API spells them.
+func (r Reasons) Names() []string {
+	return namesOf(uint16(r), "contested", "pending-ruling", "unmapped", "unreadable", "unheard", "repeated-hazard",
+		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty")
 }
 
 // A Role is what became of a claim.
@@ -117,7 +147,7 @@ const (
 	RoleSupports   // counted, and agrees with the value shown
 	RoleOpposes    // counted, and does not
 	RoleSetAside   // a credible claim is provably later by more than the window
-	RoleReplaced   // its source or issuer has said something since
+	RoleReplaced   // its witness has said something since
 	RoleWithdrawal // takes back its source's claim
 	RoleRepeat     // retells another observation
 	RoleRetelling  // retells a bulletin that an earlier telling stands for
@@ -130,6 +160,8 @@ const (
 	RoleReopened     // a ruling that did not weigh some contrary evidence
 	RoleOverruled    // a ruling that a later one weighed
 	RoleUnauthorised // a ruling by someone whom the treaty does not empower
+	RoleEnded        // a ruling whose stated end has provably passed
+	RoleOverdrawn    // it is no hazard, and its network is overdrawn
 )
 
 // IsInput reports whether a claim with this role belongs in the fact's list of
@@ -143,5 +175,5 @@ func (r Role) Counted() bool { return r == RoleSupports || r == RoleOpposes }
 func (r Role) String() string {
 	return [...]string{"undecided", "superseded", "copy", "supports", "opposes", "set-aside", "replaced",
 		"withdrawal", "repeat", "retelling", "revoked", "unmapped", "unreadable",
-		"ruling", "pending", "reopened", "overruled", "unauthorised"}[r]
+		"ruling", "pending", "reopened", "overruled", "unauthorised", "ended", "overdrawn"}[r]
 }

@@ -1,105 +1,152 @@
 package verdict
 
-import "entente/internal/treaty"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"entente/internal/treaty"
+)
 
 // pointsPerPercent makes a fresh report of full confidence weigh a thousand
 // times its class's weight, which leaves room for ten halvings.
 const pointsPerPercent = 10
 
-// The rows of Judge.floors, each of which has an entry for every era of the fact.
-const (
-	rowCounted  = iota // the counted claims; scratch until step 6
-	rowCredible        // the credible claims of the least credible class or higher; then a row for each higher class
-)
+// numberHalfLife is that of a number behind a more cautious one that disagrees.
+const numberHalfLife = int64(10 * time.Minute / time.Millisecond)
 
-func (j *Judge) row(n int) []int64 { return j.floors[n*len(j.eras.here):][:len(j.eras.here)] }
-
-// classify notes what follows from a claim's class, once its confidence is noted.
-func (n *note) classify(class int, terms *treaty.Treaty) {
-	n.credible = min(class-terms.CredibleClass, int(n.confidence)-terms.CredibleConfidence) >= 0
-	n.rowOver = uint8(rowCredible + max(class-terms.CredibleClass, 0))
-	n.rowIn = n.rowOver * uint8(count(n.credible))
+// A ballot is a counted claim, ready to be sorted and summed.
+type ballot struct {
+	value    *treaty.Reading
+	weight   int64
+	halvings int64
+	claim    int32
+	bloc     int32
 }
 
-// setAside is step 5. It leaves the floors of credible claims for steps 9 and 10.
-func (j *Judge) setAside() {
-	eras, top := len(j.eras.here), rowCredible+max(len(j.terms.Classes)-1-j.terms.CredibleClass, 0)
-	j.floors = sized(j.floors, (top+1)*eras)
-	floors, notes, inputs := j.floors, j.notes, j.inputs
-	for at := range floors {
-		floors[at] = noEarliest
-	}
-	// Whether a claim is credible, or is set aside, is as good as random, so the
-	// loops over claims are written to compile without branches.
-	for _, i := range j.counted {
-		n := &notes[i]
-		newest := &floors[int(n.rowIn)*eras+int(n.era)]
-		*newest = max(*newest, n.earliest)
-	}
-	for at := top*eras - 1; at >= rowCredible*eras; at-- {
-		floors[at] = max(floors[at], floors[at+eras])
-	}
-	for row := rowCredible; row <= top && eras > 1; row++ {
-		j.toFloors(j.row(row))
-	}
-	counted, kept, window := sized(j.spare, len(j.counted)), 0, j.rule.Window.Milliseconds()
-	for _, i := range j.counted {
-		aside := count(notes[i].behind(floors, eras) > window)
-		inputs[i].Role, counted[kept] = Role(aside)*RoleSetAside, i
-		kept += 1 - aside
-	}
-	if j.spare = counted; kept == 0 {
-		j.giveRole(j.counted, undecided) // see openOrAll
-	} else {
-		j.counted, j.spare = counted[:kept], j.counted
-	}
-}
-
-// count is 1 for true, and compiles without a branch.
-func count(b bool) int {
-	if b {
-		return 1
-	}
-	return 0
-}
-
-// overtaken reports whether a credible claim of the same class or higher is
-// provably later than this one by more than the window.
-func (j *Judge) overtaken(i int32) bool {
-	return j.notes[i].behind(j.floors, len(j.eras.here)) > j.rule.Window.Milliseconds()
-}
-
-func (n *note) behind(floors []int64, eras int) int64 {
-	return past(floors[int(n.rowOver)*eras+int(n.era)], n)
-}
-
-// weigh is step 6.
-func (j *Judge) weigh() {
-	floors, halfLife := j.row(rowCounted), uint64(j.rule.HalfLife.Milliseconds())
+// weigh is step 6. It leaves the ballots sorted: first the values that are not
+// numbers and then the numbers, each from the most cautious.
+func (h *hearing) weigh() {
+	floors := h.row(h.tiers())
 	for era := range floors {
 		floors[era] = noEarliest
 	}
-	for _, i := range j.counted {
-		n := &j.notes[i]
+	h.ballots = sized(h.ballots, len(h.counted))
+	ballots, alike := h.ballots, true
+	for k, i := range h.counted {
+		n := &h.notes[i]
 		floors[n.era] = max(floors[n.era], n.earliest)
+		ballots[k] = ballot{value: &h.values[i], claim: i, bloc: int32(n.member)*treaty.MaxClasses + int32(h.inputs[i].Class)}
+		alike = alike && ballots[k].value.Compare(ballots[0].value) == 0
 	}
-	j.toFloors(floors)
-	for _, i := range j.counted {
-		in, n := &j.inputs[i], &j.notes[i]
-		fresh := j.terms.Classes[in.Class].Weight * int64(n.confidence) * pointsPerPercent
-		in.Weight = fresh >> (uint64(past(floors[n.era], n)) / halfLife)
+	if !alike {
+		slices.SortFunc(ballots, func(a, b ballot) int {
+			if c := count(a.value.IsNumber()) - count(b.value.IsNumber()); c != 0 {
+				return c
+			}
+			return a.value.Compare(b.value)
+		})
+		h.ageNumbers(floors)
 	}
-	for _, list := range j.shared {
-		var shares int64
-		for _, i := range list {
-			if j.inputs[i].Role == undecided {
-				shares++
+	h.toFloors(floors, false)
+	for k := range ballots {
+		b := &ballots[k]
+		n := &h.notes[b.claim]
+		b.halvings = max(b.halvings, past(floors[n.era], &n.span)/h.rule.HalfLife.Milliseconds())
+	}
+	h.vote()
+	for _, b := range ballots {
+		h.inputs[b.claim].Weight = b.weight
+	}
+}
+
+// firstNumber returns where the numbers begin among the sorted ballots.
+func (h *hearing) firstNumber() int {
+	at := len(h.ballots)
+	for at > 0 && h.ballots[at-1].value.IsNumber() {
+		at--
+	}
+	return at
+}
+
+// ageNumbers halves each number behind the more cautious ones that it does not
+// agree with. Those only grow in number as the values grow less cautious.
+func (h *hearing) ageNumbers(counted []int64) {
+	numbers := h.ballots[h.firstNumber():]
+	if len(numbers) < 2 || h.rule.Agrees(numbers[len(numbers)-1].value, numbers[0].value) {
+		return
+	}
+	anchors := h.anchors(counted)
+	h.strengths = sized(h.strengths, len(counted))
+	newest, graver := h.strengths, 0
+	for era := range newest {
+		newest[era] = noEarliest
+	}
+	for k := range numbers {
+		x := &numbers[k]
+		for ; !h.rule.Agrees(x.value, numbers[graver].value); graver++ {
+			y := &h.notes[numbers[graver].claim]
+			newest[y.era] = max(newest[y.era], y.earliest)
+		}
+		n := &h.notes[x.claim]
+		floor := newest[n.era]
+		for _, from := range anchors {
+			floor = max(floor, h.eras.floor(from, newest[from], n.era))
+		}
+		x.halvings = past(floor, &n.span) / numberHalfLife
+	}
+}
+
+// vote weighs the ballots by their halvings. A witness has one vote for each of its
+// values, that of its heaviest claim, divided by the number of those values.
+func (h *hearing) vote() {
+	h.shared = h.shared[:0]
+	for k := range h.ballots {
+		b := &h.ballots[k]
+		n := &h.notes[b.claim]
+		b.weight = h.terms.Classes[h.inputs[b.claim].Class].Weight * int64(n.confidence) * pointsPerPercent >> uint64(b.halvings)
+		if h.entries[b.claim].crowded || n.issuer != 0 {
+			h.shared = append(h.shared, b)
+		}
+	}
+	if len(h.shared) < 2 {
+		return
+	}
+	slices.SortFunc(h.shared, h.byVote)
+	var own []*ballot
+	for rest := h.shared; len(rest) > 0; {
+		own, rest = cutFunc(rest, func(a, b *ballot) bool { return h.witness(a) == h.witness(b) })
+		values := int64(1)
+		for k, b := range own[1:] {
+			if b.value.Compare(own[k].value) == 0 {
+				b.weight = 0
+			} else {
+				values++
 			}
 		}
-		for _, i := range list {
-			j.inputs[i].Weight /= max(shares, 1)
+		for _, b := range own {
+			b.weight /= values
 		}
 	}
+}
+
+// witness returns a number that only the ballots of one witness share.
+func (h *hearing) witness(b *ballot) int64 {
+	if issuer := h.notes[b.claim].issuer; issuer != 0 {
+		return -int64(issuer)
+	}
+	return int64(h.claims[b.claim].Teller.Witness)
+}
+
+// byVote sorts by witness and value, and puts first the claim that carries the vote.
+func (h *hearing) byVote(a, b *ballot) int {
+	if c := cmp.Compare(h.witness(a), h.witness(b)); c != 0 {
+		return c
+	}
+	if c := cmp.Or(a.value.Compare(b.value), cmp.Compare(b.weight, a.weight), cmp.Compare(h.inputs[b.claim].Class, h.inputs[a.claim].Class)); c != 0 {
+		return c
+	}
+	return h.byName(b.claim, a.claim)
 }
 
 // A scale gives the strength of a growing set of ballots: the sum of their
@@ -107,14 +154,20 @@ func (j *Judge) weigh() {
 type scale struct {
 	cap      int64 // in hundredths
 	strength int64
-	blocs    [maxBlocs]bloc
-	used     [maxBlocs + 1]uint16 // the first n are the blocs that have weight
+	blocs    []bloc
+	used     []int32 // the first n are the blocs that have weight
 	n        int
 }
 
-const maxBlocs = (treaty.MaxMembers + 1) * treaty.MaxClasses
-
 type bloc struct{ sum, heaviest, strength int64 }
+
+// prepare makes room for the blocs of some networks, and of bulletins.
+func (s *scale) prepare(networks int, limit treaty.Hundredths) {
+	if blocs := (networks + 1) * treaty.MaxClasses; len(s.blocs) < blocs {
+		*s = scale{blocs: make([]bloc, blocs), used: make([]int32, blocs+1)}
+	}
+	s.cap = int64(limit)
+}
 
 func (s *scale) reset() {
 	for _, b := range s.used[:s.n] {
@@ -141,6 +194,17 @@ func (s *scale) of(lists ...[]ballot) int64 {
 	for _, list := range lists {
 		for i := range list {
 			s.add(&list[i])
+		}
+	}
+	return s.strength
+}
+
+// where returns the strength of the ballots that are hazards, or of those that are not.
+func (s *scale) where(ballots []ballot, hazard bool) int64 {
+	s.reset()
+	for i := range ballots {
+		if (ballots[i].value.Sense == treaty.Hazard) == hazard {
+			s.add(&ballots[i])
 		}
 	}
 	return s.strength

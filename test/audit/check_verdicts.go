@@ -53,9 +53,9 @@ func (c *checker) checkWeights(read *Read) {
 		if row.Bulletin != "" {
 			witness = text([]any{row.Bulletin, row.Value})
 		}
-		c.expect(noEchoes, !witnesses[witness], "%v counts %s twice", read, witness)
+		c.expect(noEchoes, !witnesses[witness] || row.Weight == 0, "%v counts %s twice", read, witness)
 		c.expect(noEchoes, row.Weight <= fullWeight(row), "%v gives %s, of class %s, weight %d", read, row.ID, row.Class, row.Weight)
-		witnesses[witness] = true
+		witnesses[witness] = witnesses[witness] || row.Weight > 0
 	}
 	c.expect(noEchoes, onlyRepeats == (read.Answer.Status == "hearsay"), "%v is %v, and having only repeats is %v", read, read.Answer.Status, onlyRepeats)
 }
@@ -71,7 +71,7 @@ func (c *checker) checkConflict(read *Read) {
 		}
 		witnesses = append(witnesses, report)
 		hazard := row.Value == "closed" && (strings.HasPrefix(read.Thing, "bridge/") || strings.HasPrefix(read.Thing, "road/"))
-		if hazard && row.counted() && row.Confidence == 0 && slices.Contains(credible, row.Class) {
+		if hazard && row.counted() && row.Confidence == 0 && slices.Contains(credible, row.Class) && !c.answered(read, report) {
 			c.expect(escalated, a.Value == "closed", "%v is %v as %v over the hazard %s", read, a.Status, a.Value, row.ID)
 		}
 	}
@@ -84,6 +84,29 @@ func (c *checker) checkConflict(read *Read) {
 	if equals && opposed && (x.Made.True-y.Made.True).Abs() < window {
 		c.expect(escalated, a.Status == "contested", "%v is %v, though two of the highest sources disagree", read, a.Status)
 	}
+}
+
+// answered reports whether a hazard on a road may have been answered: any credible class can do that, after the window.
+func (c *checker) answered(read *Read, hazard *Report) bool {
+	return strings.HasPrefix(read.Thing, "road/") && slices.ContainsFunc(read.Answer.Rows, func(row Row) bool {
+		report := c.byName[row.name(row.Seq)]
+		if report == nil || !row.counted() || !slices.Contains(credible, row.Class) {
+			return false
+		}
+		later := report.Made.True - hazard.Made.True
+		return later+drift(later) > window
+	})
+}
+
+// vote returns the weight of all that an input's witness says of its value. Only the heaviest of those inputs carries it.
+func vote(read *Read, of Row) (weight int64) {
+	for _, row := range read.Answer.Rows {
+		sameWitness := row.Bulletin != "" && of.Bulletin != "" || row.Bulletin == of.Bulletin && row.Network == of.Network && row.Source == of.Source
+		if sameWitness && row.Value == of.Value {
+			weight += row.Weight
+		}
+	}
+	return weight
 }
 
 // checkOrder: an input is set aside or loses weight only if another truly was
@@ -116,7 +139,7 @@ func (c *checker) checkOrder(read *Read) {
 			if row.Bulletin != "" {
 				least /= int64(sharing)
 			}
-			c.expect(trueOrder, row.Weight >= least, "%v weighs %s at %d, not %d, though it is only %v older than the newest", read, row.ID, row.Weight, least, age)
+			c.expect(trueOrder, vote(read, row) >= least, "%v weighs %s at %d, not %d, though it is only %v older than the newest", read, row.ID, vote(read, row), least, age)
 		}
 	}
 }
@@ -169,7 +192,7 @@ func (c *checker) hasHomeOnly(read *Read) bool {
 	return slices.ContainsFunc(c.byThing[read.Thing], func(r *Report) bool { return r.HomeOnly && r.Attribute == read.Attribute })
 }
 
-// checkQueues: at rest, each store's queue has its network's contested facts, once, and no other.
+// checkQueues: at rest, each store's queue has its network's contested and ranked facts, once, and no other.
 func (c *checker) checkQueues() {
 	for _, list := range c.Reads {
 		if list.Kind != queue {
@@ -182,7 +205,7 @@ func (c *checker) checkQueues() {
 		for _, read := range c.Reads {
 			if read.Final && read.Kind == fact && read.Network == list.Network {
 				got, want := listed[Fact{read.Thing, read.Attribute}], 0
-				if read.Answer.Status == "contested" {
+				if read.Answer.Status == "contested" || read.Answer.Rank > 0 {
 					want = 1
 				}
 				c.expect(escalated, got == want, "%v is %v, and is in the queue of %s %d times", read, read.Answer.Status, list.Store, got)

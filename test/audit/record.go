@@ -146,6 +146,7 @@ type Answer struct {
 	Imports  map[string]Import `json:"imports"`
 	Policy   string            `json:"policy_version"`
 	Rows     []Row             `json:"inputs,omitempty"` // or a history's observations
+	Rank     int               `json:"rank,omitempty"`
 	Status   any               `json:"status,omitempty"` // a number in a 404
 	Value    any               `json:"value,omitempty"`
 	Counts   map[string]int    `json:"observations,omitempty"`

@@ -29,12 +29,11 @@ import (
 
 var add = flag.String("add", "", "write testdata/`VERSION` with this build")
 
-// A picture is what a store answered. It has only the fields that must never change.
+// A picture is what a store answered. It leaves out the picture digest, which changes with the verdict rule.
 type picture struct {
 	Status struct {
 		Observations   map[string]int64 `json:"observations"`
 		HoldingsDigest string           `json:"holdings_digest"`
-		PictureDigest  string           `json:"picture_digest"`
 		Facts          int64            `json:"facts"`
 		Contested      int64            `json:"contested"`
 	}
@@ -118,6 +117,9 @@ func TestEveryReleasesStoreGivesTheSamePicture(t *testing.T) {
 			report := must(inspect.Store(host.Dir(filepath.Join(dir, "data"))))(t)
 			if len(report.Problems)+len(report.Notes) > 0 || report.Sealed == 0 || report.Unsealed == 0 || report.HoldingsDigest != want.Status.HoldingsDigest {
 				t.Errorf("want a sound directory with both blocks and write-ahead rows, and got %+v", report)
+			}
+			if release.Name() == "0.1.0" {
+				want.Status.Contested++ // rule 2 queues road/9, on which a revoked commander spoke
 			}
 			if got := pictureOf(t, serve(t, dir)); !reflect.DeepEqual(got, want) {
 				t.Errorf("got %+v\nwant %+v", got, want)

@@ -134,7 +134,7 @@ func (r *Run) lastReads(ctx context.Context) (problems []string, err error) {
 				return nil, err
 			}
 			fact := r.history.Reads[len(r.history.Reads)-1].Fact
-			if (fact.Status == "contested") != queued[read.Key] && len(problems) < 5 {
+			if (fact.Status == "contested" || fact.Rank > 0) != queued[read.Key] && len(problems) < 5 {
 				problems = append(problems, fmt.Sprintf("P6: %v is %q in %s, but the queue disagrees", read.Key, fact.Status, n.Name))
 			}
 		}

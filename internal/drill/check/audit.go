@@ -57,6 +57,10 @@ type Figures struct {
 	// Modelled facts were compared with the model. The rest count sampled status facts.
 	Modelled                                          int64
 	StatusFacts, Contested, SettledWrong, NewestWrong int64
+	Escalated, FalseClear                             int64
+
+	// These count the sampled facts whose values are numbers.
+	NumberFacts, NumbersEscalated int64
 }
 
 const maxProblems = 10
@@ -78,6 +82,10 @@ func (f *Findings) Merge(g *Findings) {
 	f.Contested += g.Contested
 	f.SettledWrong += g.SettledWrong
 	f.NewestWrong += g.NewestWrong
+	f.Escalated += g.Escalated
+	f.FalseClear += g.FalseClear
+	f.NumberFacts += g.NumberFacts
+	f.NumbersEscalated += g.NumbersEscalated
 	f.Problems = append(f.Problems, g.Problems[:min(len(g.Problems), maxProblems-len(f.Problems))]...)
 }
 
@@ -162,7 +170,7 @@ func (a *Audit) Finish(ctx context.Context) (*Findings, error) {
 		if how := a.Model.Decide(f.held).differs(got); how != "" && len(found.Problems) < maxProblems {
 			found.Problems = append(found.Problems, fmt.Sprintf("%s %s %s", f.Thing, f.Attribute, how))
 		}
-		if f.sample == Scored && f.Attribute == "status" && len(f.readings) > 0 {
+		if f.sample == Scored && len(f.readings) > 0 {
 			a.score(f, &found.Figures)
 		}
 	}
@@ -183,15 +191,25 @@ func (f *Figures) addWidth(s record.Stamp, covered bool) {
 // score sets the rule against newest-timestamp-wins, by the truth at the last
 // report. It leaves out the traffic of the merge, whose fresh reports would flatter both.
 func (a *Audit) score(f *fact, into *Figures) {
-	truth := a.Truth.Status(f.Thing, f.readings[len(f.readings)-1].trueMS)
 	storm := slices.DeleteFunc(f.held, func(h Held) bool { return !a.Truth.When(&h.Observation).Storm })
+	v := a.Model.Decide(storm)
+	tally := func(n *int64, counts bool) {
+		if counts {
+			*n++
+		}
+	}
+	if f.Attribute != "status" {
+		numeric := storm[0].Value.Kind == record.Number
+		tally(&into.NumberFacts, numeric)
+		tally(&into.NumbersEscalated, numeric && v.Escalated)
+		return
+	}
+	r, truth := a.Model.ruleFor(f.Thing, f.Attribute), a.Truth.Status(f.Thing, f.readings[len(f.readings)-1].trueMS)
 	into.StatusFacts++
-	if v := a.Model.Decide(storm); v.Status == "contested" {
-		into.Contested++
-	} else if v.Value.Text != truth {
-		into.SettledWrong++
-	}
-	if slices.MaxFunc(storm, func(x, y Held) int { return cmp.Compare(x.ObservedAt, y.ObservedAt) }).Value.Text != truth {
-		into.NewestWrong++
-	}
+	tally(&into.Contested, v.Status == "contested")
+	tally(&into.Escalated, v.Escalated)
+	tally(&into.SettledWrong, v.Status != "contested" && v.Value.Text != truth)
+	tally(&into.FalseClear, r.hazard(record.TextValue(truth)) && !r.hazard(v.Value) && !v.Escalated)
+	newest := slices.MaxFunc(storm, func(x, y Held) int { return cmp.Compare(x.ObservedAt, y.ObservedAt) })
+	tally(&into.NewestWrong, newest.Value.Text != truth)
 }

@@ -176,7 +176,8 @@ func TestModel(t *testing.T) {
 		want string
 	}{
 		{[]Held{held("norvale", "a", 2, "road/1", "open", 10), held("tessaly", "b", 2, "road/1", "closed", 20)}, "contested closed no-margin"},
-		{[]Held{held("norvale", "a", 2, "road/1", "closed", 10), held("tessaly", "b", 2, "road/1", "open", 700)}, "settled open unopposed"},
+		{[]Held{held("norvale", "a", 2, "road/1", "closed", 10), held("tessaly", "b", 2, "road/1", "open", 700)}, "contested closed no-margin"}, // by the grain
+		{[]Held{held("norvale", "a", 2, "road/1", "closed", 10), held("tessaly", "b", 2, "road/1", "open", 800)}, "settled open unopposed"},
 		{[]Held{held("norvale", "a", 4, "road/1", "open", 10), held("tessaly", "b", 0, "road/1", "closed", 20)}, "settled open margin"},
 		{[]Held{held("norvale", "a", 4, "road/1", "open", 10), held("tessaly", "b", 2, "road/1", "closed", 20)}, "contested closed hazard-held"},
 	} {

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -17,8 +16,9 @@ type Held struct {
 }
 
 // A Model is docs/verdict.md written out plainly, with no thought for speed. It
-// leaves out rulings and revocations, which no drill makes, and the folding of
-// copies, which an export has done.
+// leaves out rulings, revocations, overdrafts and earlier treaties, which no drill
+// makes, and the folding of copies, which an export has done. It takes the
+// spelling of values, and the editions of bulletins, from the product.
 type Model struct {
 	Treaty *treaty.Treaty
 	Order  Order
@@ -30,14 +30,18 @@ type Model struct {
 // A claim is an observation on its way through the steps.
 type claim struct {
 	*Held
-	witness    [2]string // its source, or a bulletin's issuer
-	class      int       // -1 if unmapped
+	value      record.Value // in the treaty's spelling
+	witness    [2]string    // its network and source, or nothing and a bulletin's issuer
+	class      int          // -1 if unmapped
 	confidence int64
 	role       string
 	weight     int64
 
-	outnumbered bool // only its reading or its arrival keeps it from being superseded
-	doubted     bool // flagged reads-later or arrived-later
+	outnumbered, outdone bool
+	flag                 string // reads-later or arrived-later
+	cold                 bool
+	teller               int // the highest class that told a bulletin
+	unlistedIssuer       bool
 }
 
 func (c *claim) lineage() string {
@@ -88,51 +92,75 @@ func giveUnlessAll(role string, claims []*claim, fits func(*claim) bool) {
 	}
 }
 
-// bound returns one end of a claim's stamp in milliseconds, if it has that end.
-func (m *Model) bound(c *claim, ticks int32) (int64, bool) {
+// A clock reads stamps to some grain, in milliseconds.
+type clock struct {
+	Order
+	grain int64
+}
+
+func (m *Model) exact() clock  { return clock{m.Order, 1} }
+func (m *Model) coarse() clock { return clock{m.Order, m.Treaty.Grain.Milliseconds()} }
+
+// bound returns one end of a claim's stamp, if it has that end, rounded down for a sign of 1 and up for -1.
+func (k clock) bound(c *claim, ticks int32, sign int64) (int64, bool) {
 	ms := int64(ticks) * tickMS
-	if limit, capped := m.Order.Cap(c.era()); capped {
+	if limit, capped := k.Cap(c.era()); capped {
 		ms = min(ms, limit)
 	}
+	ms -= sign * ((sign*ms%k.grain + k.grain) % k.grain)
 	return ms, ticks != record.NoEarliest && ticks != record.NoLatest && c.Stamp.Earliest <= c.Stamp.Latest
 }
 
-// leadOf returns the lead of a set over any claim.
-func (m *Model) leadOf(set []*claim) func(x *claim) int64 {
-	newest := map[Era]int64{} // Floor rises with time, so each era's newest stands for the era
+func (k clock) earliest(c *claim) (int64, bool) { return k.bound(c, c.Stamp.Earliest, 1) }
+func (k clock) latest(c *claim) (int64, bool)   { return k.bound(c, c.Stamp.Latest, -1) }
+
+// greatest returns the greatest of one bound in each era. Floor rises with time, so that stands for the era.
+func greatest(set []*claim, bound func(*claim) (int64, bool)) map[Era]int64 {
+	newest := map[Era]int64{}
 	for _, y := range set {
-		if ms, ok := m.bound(y, y.Stamp.Earliest); ok {
+		if ms, ok := bound(y); ok {
 			if before, seen := newest[y.era()]; !seen || ms > before {
 				newest[y.era()] = ms
 			}
 		}
 	}
-	anchor := func(e Era) bool {
-		higher := 0
-		for other := range newest {
-			if other.Network == e.Network && other.ID > e.ID {
-				higher++
-			}
+	return newest
+}
+
+func isAnchor(e Era, among map[Era]int64) bool {
+	higher := 0
+	for other := range among {
+		if other.Network == e.Network && other.ID > e.ID {
+			higher++
 		}
-		return higher < 4
 	}
-	return func(x *claim) (lead int64) {
-		latest, bounded := m.bound(x, x.Stamp.Latest)
-		for era, ms := range newest {
-			if floor, related := m.Order.Floor(era, ms, x.era()); bounded && related && (era == x.era() || anchor(era)) {
-				lead = max(lead, floor-latest)
-			}
+	return higher < 4
+}
+
+// leadOf returns the lead of a set over any claim.
+func (k clock) leadOf(set []*claim) func(x *claim) int64 {
+	newest := greatest(set, k.earliest)
+	return func(x *claim) int64 { return k.lead(newest, newest, x) }
+}
+
+// lead is that of a set's newest claims over x, with the anchors of another set.
+func (k clock) lead(newest, anchors map[Era]int64, x *claim) (lead int64) {
+	latest, bounded := k.latest(x)
+	for era, ms := range newest {
+		if floor, related := k.Floor(era, ms, x.era()); bounded && related && (era == x.era() || isAnchor(era, anchors)) {
+			lead = max(lead, floor-latest)
 		}
-		return lead
 	}
+	return lead
 }
 
 // claims is step 1. Those that it leaves without a role are the inputs.
-func (m *Model) claims(held []Held) []*claim {
+func (m *Model) claims(held []Held, r rule) []*claim {
 	var all []*claim
 	for i := range held {
 		c := &claim{Held: &held[i], class: -1, confidence: int64(cmp.Or(held[i].Confidence, 100))}
-		c.witness = [2]string{c.Network, c.Source}
+		_, witness, _ := strings.Cut(c.Boot, "\xff")
+		c.value, c.witness = r.Read(c.Value).Value, [2]string{c.Network, c.Source + "\xff" + witness}
 		for _, member := range m.Treaty.Members {
 			for _, level := range member.Levels {
 				if member.Name == c.Network && level.Name == c.Level {
@@ -148,7 +176,7 @@ func (m *Model) claims(held []Held) []*claim {
 		value                                         record.Value
 	}
 	for k, group := range groupBy(all, func(c *claim) key {
-		k := key{era: c.era(), source: c.Source, boot: c.Boot, lineage: c.lineage()}
+		k := key{era: c.era(), source: c.Source, boot: c.Boot, lineage: c.lineage(), name: c.Extra.Repeats}
 		if k.lineage == "bulletin" {
 			k.authority, k.level, k.name, k.value = c.Authority, c.Level, c.Extra.Bulletin, c.Value
 		}
@@ -162,9 +190,10 @@ func (m *Model) claims(held []Held) []*claim {
 					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
-				x.outnumbered = x.outnumbered || outnumbers
+				outdoes := outnumbers && y.confidence >= x.confidence
+				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
 				arrivedAfter := x.Stamp.Latest > y.Stamp.Earliest && (y.bounded() || x.Stamp.Latest > y.Stamp.Latest)
-				return outnumbers && y.ObservedAt >= x.ObservedAt && (x.bounded() || !arrivedAfter)
+				return outdoes && y.ObservedAt >= x.ObservedAt && (x.bounded() || !arrivedAfter)
 			})
 		}))
 	}
@@ -173,13 +202,13 @@ func (m *Model) claims(held []Held) []*claim {
 
 // replaceOlder is step 3.1, and step 3.3.
 func (m *Model) replaceOlder(claims []*claim) {
-	lead := m.leadOf(claims)
+	lead := m.exact().leadOf(claims)
 	giveUnlessAll("replaced", claims, func(c *claim) bool { return lead(c) > 0 })
 }
 
-// latestOfSources is step 3.
-func (m *Model) latestOfSources(claims []*claim) {
-	for _, told := range groupBy(claims, func(c *claim) [3]string { return [3]string{c.Network, c.Source, c.lineage()} }) {
+// latestOfWitnesses is step 3.
+func (m *Model) latestOfWitnesses(claims []*claim) {
+	for _, told := range groupBy(claims, func(c *claim) [3]string { return [3]string{c.witness[0], c.witness[1], c.Extra.Repeats} }) {
 		for _, session := range groupBy(told, func(c *claim) string { return c.Boot }) {
 			give("replaced", where(session, func(c *claim) bool { return c.outnumbered }))
 			m.replaceOlder(left(session))
@@ -187,16 +216,10 @@ func (m *Model) latestOfSources(claims []*claim) {
 			give("replaced", where(session, func(c *claim) bool { return c.Seq != highest.Seq }))
 		}
 		m.replaceOlder(left(told))
-		lead := m.leadOf(told)
-		for _, x := range told {
-			newest, cameLast := int64(record.NoReading), !x.bounded()
-			higher := where(told, func(y *claim) bool { return y.Boot == x.Boot && y.Seq > x.Seq })
-			for _, y := range higher {
-				newest = max(newest, y.ObservedAt)
-				cameLast = cameLast && (x.Stamp.Era > y.Stamp.Era || x.Stamp.Era == y.Stamp.Era && x.Stamp.Latest > y.Stamp.Latest)
-			}
-			readsLater := newest != record.NoReading && x.ObservedAt > newest
-			x.doubted = x.role == "replaced" && (readsLater || cameLast && len(higher) > 0) && lead(x) == 0
+		if told[0].lineage() == "first-hand" {
+			m.flag(told)
+			latest := left(told)
+			give("", where(told, func(x *claim) bool { return x.role == "replaced" && m.restated(x, latest) }))
 		}
 	}
 	give("withdrawal", where(left(claims), withdrawn))
@@ -204,65 +227,76 @@ func (m *Model) latestOfSources(claims []*claim) {
 	give("unmapped", where(left(claims), unmapped))
 }
 
+// flag is steps 3.4 and 3.5.
+func (m *Model) flag(told []*claim) {
+	lead := m.exact().leadOf(told)
+	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" && lead(x) == 0 }) {
+		newest, cameLast := int64(record.NoReading), !x.bounded()
+		higher := where(told, func(y *claim) bool { return y.Boot == x.Boot && y.Seq > x.Seq })
+		for _, y := range higher {
+			newest = max(newest, y.ObservedAt)
+			cameLast = cameLast && (x.Stamp.Era > y.Stamp.Era || x.Stamp.Era == y.Stamp.Era && x.Stamp.Latest > y.Stamp.Latest)
+		}
+		if newest != record.NoReading && x.ObservedAt > newest {
+			x.flag = "reads-later"
+		} else if cameLast && len(higher) > 0 {
+			x.flag = "arrived-later"
+		}
+	}
+}
+
+// restated is step 3.6.
+func (m *Model) restated(x *claim, latest []*claim) bool {
+	same := where(latest, func(y *claim) bool { return y.value == x.value })
+	if len(same) == 0 || x.outdone || withdrawn(x) {
+		return false
+	}
+	y := slices.MaxFunc(same, func(a, b *claim) int {
+		return cmp.Or(cmp.Compare(a.confidence, b.confidence), cmp.Compare(a.Stamp.Era, b.Stamp.Era),
+			cmp.Compare(a.Stamp.Earliest, b.Stamp.Earliest), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Boot, b.Boot))
+	})
+	k := m.exact()
+	xFrom, xStarts := k.earliest(x)
+	yFrom, yStarts := k.earliest(y)
+	xTo, xEnds := k.latest(x)
+	yTo, yEnds := k.latest(y)
+	noEarlier := y.era() == x.era() && (!xStarts || yStarts && yFrom >= xFrom) && (!yEnds || xEnds && yTo >= xTo)
+	cameLate := y.Boot == x.Boot && y.Seq > x.Seq && y.Stamp.Era < x.Stamp.Era
+	return y.confidence < x.confidence || !noEarlier && !cameLate && k.leadOf([]*claim{y})(x) == 0
+}
+
 func withdrawn(c *claim) bool { return c.Value.Kind == record.Withdrawn }
 func unmapped(c *claim) bool  { return c.class < 0 }
 
-// bulletinsOnce is step 4.
-func (m *Model) bulletinsOnce(tellings []*claim) {
-	give("unmapped", where(tellings, unmapped))
-	type key struct {
-		name  string
-		value record.Value
+// cool marks what each network has set aside at home.
+func (m *Model) cool(inputs []*claim, r rule) {
+	firstHand := where(inputs, func(c *claim) bool { return c.lineage() == "first-hand" && !unmapped(c) })
+	type kin struct {
+		era   Era
+		class int
 	}
-	for k, same := range groupBy(left(tellings), func(c *claim) key { return key{c.Extra.Bulletin, c.Value} }) {
-		slices.SortFunc(same, func(a, b *claim) int {
-			return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Network, b.Network),
-				cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Stamp.Earliest, b.Stamp.Earliest),
-				cmp.Compare(a.Source, b.Source), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Authority, b.Authority),
-				cmp.Compare(a.Level, b.Level), cmp.Compare(a.Seq, b.Seq))
-		})
-		first := same[0]
-		for _, c := range same[1:] {
-			if m.leadOf([]*claim{first})(c) > 0 {
-				first = c
-			}
+	k := m.coarse()
+	for g, alike := range groupBy(firstHand, func(c *claim) kin { return kin{c.era(), c.class} }) {
+		covering := where(left(firstHand), func(y *claim) bool { return m.credible(y, r) && y.class >= g.class && y.Network == g.era.Network })
+		lead := k.leadOf(where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID }))
+		for _, x := range alike {
+			x.cold = lead(x) > r.Window.Milliseconds()
 		}
-		give("retelling", where(same, func(c *claim) bool { return c != first }))
-		var issuer treaty.Issuer
-		for _, listed := range m.Treaty.Issuers {
-			if strings.HasPrefix(k.name, listed.Prefix) && len(listed.Prefix) > len(issuer.Prefix) {
-				issuer = listed
-			}
-		}
-		first.witness = [2]string{"", cmp.Or(issuer.Prefix, k.name[:strings.LastIndexAny(k.name, ":/")+1])}
-		first.class, first.confidence = issuer.Class, 100
 	}
-	for told := range maps.Values(groupBy(left(tellings), func(c *claim) [2]string { return c.witness })) {
-		m.replaceOlder(told)
-	}
-	give("withdrawal", where(left(tellings), withdrawn))
+	give("set-aside", where(left(firstHand), func(c *claim) bool { return c.cold }))
 }
 
-func (m *Model) credible(c *claim) bool {
-	return c.class >= m.Treaty.CredibleClass && c.confidence >= int64(m.Treaty.CredibleConfidence)
+// credible is false of a bulletin that is no hazard, unless a credible class told it.
+func (m *Model) credible(c *claim, r rule) bool {
+	return c.class >= r.CredibleClass && c.confidence >= int64(m.Treaty.CredibleConfidence) &&
+		(c.lineage() != "bulletin" || c.teller >= r.CredibleClass || r.hazard(c.value))
 }
 
-// overtakenBy returns the test of step 5.
-func (m *Model) overtakenBy(standing []*claim, rule *treaty.Rule) func(*claim) bool {
+// overtakenBy returns the test of step 5, for a claim of any class.
+func (m *Model) overtakenBy(standing []*claim, r rule) func(c *claim, class int) bool {
 	leads := make([]func(*claim) int64, len(m.Treaty.Classes))
 	for class := range leads {
-		leads[class] = m.leadOf(where(standing, func(c *claim) bool { return m.credible(c) && c.class >= class }))
+		leads[class] = m.coarse().leadOf(where(standing, func(c *claim) bool { return m.credible(c, r) && c.class >= class }))
 	}
-	return func(c *claim) bool { return leads[c.class](c) > rule.Window.Milliseconds() }
-}
-
-// weigh is step 6.
-func (m *Model) weigh(counted []*claim, rule *treaty.Rule) {
-	lead := m.leadOf(counted)
-	for _, shares := range groupBy(counted, func(c *claim) [2]string { return c.witness }) {
-		for _, c := range shares {
-			fresh := m.Treaty.Classes[c.class].Weight * c.confidence * 10
-			c.weight = (fresh >> (lead(c) / rule.HalfLife.Milliseconds())) / int64(len(shares))
-		}
-	}
+	return func(c *claim, class int) bool { return leads[class](c) > r.Window.Milliseconds() }
 }

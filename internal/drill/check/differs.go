@@ -42,7 +42,7 @@ func (v Verdict) differs(got *answer.Verdict) string {
 	}
 	for _, c := range v.inputs {
 		if spare[c.name()] == 0 || c.role != "replaced" && c.role != "retelling" {
-			lines[line{c.name(), c.role, c.weight, c.doubted}]++
+			lines[line{c.name(), c.role, c.weight, c.flag != ""}]++
 			sure++
 		}
 	}

@@ -1,0 +1,89 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"entente/internal/record"
+)
+
+// bulletinsOnce is step 4.
+func (m *Model) bulletinsOnce(tellings []*claim) {
+	give("unmapped", where(tellings, unmapped))
+	type key struct {
+		name  string
+		value record.Value
+	}
+	for _, same := range groupBy(left(tellings), func(c *claim) key { return key{c.Extra.Bulletin, c.value} }) {
+		first := m.earliestTelling(same)
+		give("retelling", where(same, func(c *claim) bool { return c != first }))
+		first.teller = slices.MaxFunc(same, func(a, b *claim) int { return a.class - b.class }).class
+		m.giveToIssuer(first)
+	}
+	for _, issued := range groupBy(left(tellings), func(c *claim) [2]string { return c.witness }) {
+		asHigh := func(x *claim) []*claim { return where(issued, func(y *claim) bool { return y.teller >= x.teller }) }
+		leads := map[int]func(*claim) int64{}
+		for teller, peers := range groupBy(issued, func(c *claim) int { return c.teller }) {
+			leads[teller] = m.exact().leadOf(asHigh(peers[0]))
+		}
+		giveUnlessAll("replaced", issued, func(x *claim) bool { return leads[x.teller](x) > 0 })
+		issued = left(issued)
+		give("replaced", where(issued, func(x *claim) bool {
+			old, numbered := record.EditionOf(x.Extra.Bulletin)
+			return numbered && slices.ContainsFunc(asHigh(x), func(y *claim) bool {
+				edition, numbered := record.EditionOf(y.Extra.Bulletin)
+				return numbered && edition.Revises(old)
+			})
+		}))
+	}
+	give("withdrawal", where(left(tellings), withdrawn))
+}
+
+func (m *Model) earliestTelling(same []*claim) *claim {
+	k := m.exact()
+	bounds := func(c *claim) (from, to int64) {
+		from, starts := k.earliest(c)
+		to, ends := k.latest(c)
+		if !starts {
+			from = math.MinInt64
+		}
+		if !ends {
+			to = math.MaxInt64
+		}
+		return from, to
+	}
+	slices.SortFunc(same, func(a, b *claim) int {
+		aFrom, aTo := bounds(a)
+		bFrom, bTo := bounds(b)
+		return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Network, b.Network), cmp.Compare(aTo, bTo), cmp.Compare(bFrom, aFrom),
+			cmp.Compare(a.Source, b.Source), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Authority, b.Authority),
+			cmp.Compare(a.Level, b.Level), cmp.Compare(a.Seq, b.Seq))
+	})
+	first := same[0]
+	for _, c := range same[1:] {
+		_, held := bounds(first)
+		_, to := bounds(c)
+		if floor, related := k.Floor(first.era(), held, c.era()); related && floor > to {
+			first = c
+		}
+	}
+	return first
+}
+
+func (m *Model) giveToIssuer(c *claim) {
+	name, prefix := c.Extra.Bulletin, ""
+	c.class, c.confidence = 0, 100
+	for _, listed := range m.Treaty.Issuers {
+		if strings.HasPrefix(name, listed.Prefix) && len(listed.Prefix) > len(prefix) {
+			prefix, c.class = listed.Prefix, listed.Class
+		}
+	}
+	c.unlistedIssuer = prefix == ""
+	end := len(prefix) + 1 + strings.IndexAny(name[len(prefix):], ":/")
+	if c.unlistedIssuer {
+		end = cmp.Or(1+strings.LastIndexAny(name, ":/"), len(name))
+	}
+	c.witness = [2]string{"", name[:end]}
+}

@@ -1,0 +1,74 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"entente/internal/record"
+)
+
+const numberHalfLifeMS = 10 * 60_000
+
+// halvings is how often each counted claim's weight halves in step 6.
+func (m *Model) halvings(counted []*claim, r rule) map[*claim]int64 {
+	k, halvings := m.coarse(), map[*claim]int64{}
+	all := greatest(counted, k.earliest)
+	for v, same := range groupBy(counted, func(c *claim) record.Value { return c.value }) {
+		graver := greatest(where(counted, func(y *claim) bool {
+			return r.isNumber(v) && r.isNumber(y.value) && r.caution(y.value, v) < 0 && !r.agrees(v, y.value)
+		}), k.earliest)
+		for _, x := range same {
+			halvings[x] = max(k.lead(all, all, x)/r.HalfLife.Milliseconds(), k.lead(graver, all, x)/numberHalfLifeMS)
+		}
+	}
+	return halvings
+}
+
+// weigh is the rest of step 6.
+func (m *Model) weigh(counted []*claim, halvings map[*claim]int64) {
+	for _, own := range groupBy(counted, func(c *claim) [2]string { return c.witness }) {
+		values := groupBy(own, func(c *claim) record.Value { return c.value })
+		for _, same := range values {
+			for _, c := range same {
+				c.weight = m.Treaty.Classes[c.class].Weight * c.confidence * 10 >> halvings[c]
+			}
+			heaviest := slices.MaxFunc(same, func(a, b *claim) int {
+				return cmp.Or(cmp.Compare(a.weight, b.weight), a.class-b.class, cmp.Compare(a.Network, b.Network), cmp.Compare(a.Source, b.Source),
+					cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Authority, b.Authority), cmp.Compare(a.Level, b.Level), cmp.Compare(a.Seq, b.Seq))
+			})
+			vote := heaviest.weight / int64(len(values))
+			for _, c := range same {
+				c.weight = 0
+			}
+			heaviest.weight = vote
+		}
+	}
+}
+
+// mayBeStale is the test of unknown age in step 10. It leaves the weights as they were.
+func (m *Model) mayBeStale(counted []*claim, r rule) bool {
+	k, halvings := m.coarse(), m.halvings(counted, r)
+	defer m.weigh(counted, m.halvings(counted, r))
+	split := groupBy(counted, func(c *claim) bool { return r.hazard(c.value) })
+	newest := greatest(split[true], func(c *claim) (int64, bool) {
+		if to, ends := k.latest(c); ends {
+			return to, true
+		}
+		return math.MaxInt64, true
+	})
+	for _, x := range split[false] {
+		for era, to := range newest {
+			from, starts := k.earliest(x)
+			switch floor, related := k.Floor(x.era(), from, era); {
+			case !isAnchor(era, newest):
+			case !starts || !related || to == math.MaxInt64:
+				halvings[x] = 63
+			default:
+				halvings[x] = max(halvings[x], (to-floor)/r.HalfLife.Milliseconds())
+			}
+		}
+	}
+	m.weigh(counted, halvings)
+	return r.strength(split[true]) >= max(1, r.strength(split[false]))
+}

@@ -1,0 +1,206 @@
+package verdict
+
+import (
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// A hearing takes a fact's entries through the steps that read one treaty.
+type hearing struct {
+	*fact
+	terms *terms
+	rule  *treaty.Rule
+
+	// By claim.
+	standings []standing
+	inputs    []Input
+	notes     []note
+	values    []treaty.Reading // of the live entries
+
+	// Lists of live entries.
+	counted  []int32 // standing, and after step 5 counted
+	tellings []int32
+	rulings  []int32
+	others   []int32 // those that may queue the fact without being counted
+	holding  []int32 // the warnings that no report has answered
+
+	floors    []int64 // see row
+	bulletins []bulletin
+	ballots   []ballot
+	shared    []*ballot
+	strengths []int64
+	leading   candidate
+	scale     scale
+
+	shown    treaty.Reading
+	reasons  Reasons
+	danger   bool // something that queues the fact is a hazard
+	pending  bool // some ruling is
+	anyClear bool // step 8, or some ruling, gives a clear value
+	best     int8 // the highest class that supports the value shown
+}
+
+// A note is what a hearing makes of an entry.
+type note struct {
+	span               // to the grain
+	issuer     int32   // a bulletin's, numbered from 1 within the fact
+	member     uint16  // the bloc's network: standing.member, or 0 for a bulletin
+	confidence uint8   // 1 to 100
+	tier       uint8   // the row of the claims that can set it aside
+	voice      int8    // the class with which it warns
+	credible   bool    // by that class
+	barred     Role    // RoleUnmapped or RoleOverdrawn, if it cannot count
+	reason     Reasons // for which it may queue the fact
+	holds      bool    // it is among the holding
+	named      bool    // by a ruling that settles the fact
+}
+
+func (h *hearing) begin(f *fact, t *terms) {
+	h.fact, h.terms, h.rule = f, t, t.Rule(f.kind, f.attribute)
+	claims := f.claims
+	h.inputs, h.notes, h.values = sized(h.inputs, len(claims)), sized(h.notes, len(claims)), sized(h.values, len(claims))
+	h.standings = sized(h.standings, len(claims))
+
+	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
+	known, standings, missing := t.known(), h.standings[:len(claims)], false
+	for i := range claims {
+		standings[i] = known.standing(claims[i].Teller)
+		missing = missing || standings[i] == 0
+	}
+	for i := 0; missing && i < len(claims); i++ {
+		standings[i] = t.standing(claims[i].Teller)
+	}
+}
+
+// idleRoles are the roles of entries to which no later step gives another.
+var idleRoles = [...]Role{
+	report: RoleSetAside, telling: RoleRetelling, repeat: RoleRepeat, ruling: RoleUnauthorised,
+	withdrawal: RoleWithdrawal, unheard: RoleReplaced, revoked: RoleRevoked, unreadable: RoleUnreadable,
+}
+
+// classify rounds each entry's stamp, and notes what follows from its teller.
+func (h *hearing) classify(list []int32) {
+	grain := h.policy.terms.Grain.Milliseconds()
+	for _, i := range list {
+		e, n, in, s := &h.entries[i], &h.notes[i], &h.inputs[i], h.standings[i]
+		*n = note{span: e.rounded(grain), member: s.member(), confidence: h.claims[i].confidence()}
+		in.Role, in.Class = idleRoles[e.kind], s.class()
+		if h.speakAs(n, s.class()); s&isOverdrawn != 0 || s.class() == NoClass {
+			if n.barred = h.bar(i); n.barred != undecided {
+				in.Role = n.barred
+			}
+		}
+	}
+}
+
+func (h *hearing) speakAs(n *note, class int8) {
+	above := int(class) - h.rule.CredibleClass
+	n.voice, n.tier = class, uint8(max(above, 0))
+	n.credible = min(above, int(n.confidence)-h.terms.CredibleConfidence, int(class)) >= 0
+}
+
+// bar returns the role of an entry whose teller is unmapped or overdrawn, if that keeps it from counting.
+func (h *hearing) bar(i int32) Role {
+	kind, value := h.entries[i].kind, h.claims[i].Value
+	switch {
+	case kind == repeat || kind == revoked || kind == unreadable:
+		return undecided
+	case h.standings[i]&isOverdrawn != 0 && h.inputs[i].Class != NoClass:
+		return when(h.rule.Sense(value) != treaty.Hazard, RoleOverdrawn)
+	case kind == ruling:
+		return when(h.lastMandate(i) < 0 && value.Kind != record.Withdrawn, RoleUnmapped)
+	}
+	return when(kind == report || kind == telling, RoleUnmapped)
+}
+
+// anyWarns reports whether any entry could be left unanswered by this hearing.
+func (h *hearing) anyWarns() bool {
+	return slices.ContainsFunc(h.live, func(i int32) bool {
+		return h.entries[i].kind == revoked || h.notes[i].barred != undecided || h.rule.Sense(h.claims[i].Value).Warns()
+	})
+}
+
+// hear is steps 4 to 10, short of the rank.
+func (h *hearing) hear(v *Verdict) {
+	h.sort()
+	if len(h.tellings) > 0 {
+		h.countBulletins()
+	}
+	h.setAside()
+	h.weigh()
+	if h.shown = h.rule.Read(record.Value{Kind: record.Withdrawn}); len(h.counted) > 0 {
+		h.count(v)
+	} else {
+		h.hearsay(v)
+	}
+	h.hold(v)
+	if len(h.rulings) > 0 {
+		h.applyRulings(v)
+	}
+	v.Status, v.Value, v.Hazard = v.Rule.Status(), h.shown.Value, h.shown.Sense == treaty.Hazard
+	h.label(v)
+	h.queue(v)
+}
+
+// sort reads the live entries' values, and lists each for the step that takes it up.
+func (h *hearing) sort() {
+	h.counted, h.tellings, h.rulings, h.others = h.counted[:0], h.tellings[:0], h.rulings[:0], h.others[:0]
+	h.reasons, h.danger, h.pending = 0, false, false
+	for _, i := range h.live {
+		h.values[i] = h.rule.Read(h.claims[i].Value)
+		switch e, n := &h.entries[i], &h.notes[i]; {
+		case n.barred == RoleUnmapped:
+			h.doubt(i, ReasonUnmapped)
+		case n.barred == RoleOverdrawn:
+			h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonOverdrawn))
+		case e.kind == report:
+			h.counted = append(h.counted, i)
+			h.doubt(i, when(e.doubt != 0, ReasonUnheard))
+		case e.kind == telling:
+			h.tellings = append(h.tellings, i)
+		case e.kind == ruling:
+			h.rulings = append(h.rulings, i)
+		case e.kind == repeat:
+			h.doubt(i, when(!e.echo, ReasonRepeatedHazard))
+		case e.kind == unheard:
+			h.doubt(i, when(n.voice != NoClass, ReasonUnheard))
+		case e.kind == revoked:
+			h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonRevoked))
+		case e.kind == unreadable:
+			h.doubt(i, ReasonUnreadable)
+		}
+	}
+}
+
+// doubt notes a reason, if there is one, for which an entry may queue the fact.
+func (h *hearing) doubt(i int32, reason Reasons) {
+	if reason != 0 {
+		h.notes[i].reason, h.others = reason, append(h.others, i)
+	}
+}
+
+// hearsay is the first line of step 8.
+func (h *hearing) hearsay(v *Verdict) {
+	if slices.ContainsFunc(h.live, func(i int32) bool { return h.entries[i].kind != repeat && h.entries[i].kind != unreadable }) {
+		return
+	}
+	for _, i := range h.live {
+		if h.entries[i].kind == repeat {
+			v.Rule = OnlyRepeats
+			h.showCautious(i)
+		}
+	}
+}
+
+// showCautious shows the most cautious of some entries' values, if it is more so than the one shown.
+func (h *hearing) showCautious(list ...int32) {
+	for _, i := range list {
+		if h.values[i].Compare(&h.shown) < 0 {
+			h.shown = h.values[i]
+		}
+	}
+}
+
+func (h *hearing) agrees(i int32, v *treaty.Reading) bool { return h.rule.Agrees(&h.values[i], v) }

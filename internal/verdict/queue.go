@@ -1,0 +1,131 @@
+package verdict
+
+import "entente/internal/treaty"
+
+// What each circumstance adds to the rank of an escalated fact.
+const (
+	rankContested uint16 = 8000
+	rankHazard    uint16 = 4000
+	rankUrgent    uint16 = 2000
+	rankRulings   uint16 = 1000
+	rankClass     uint16 = 10
+)
+
+// label gives each counted claim its role.
+func (h *hearing) label(v *Verdict) {
+	h.best = NoClass
+	showsLeader := v.Rule == Unopposed || v.Rule == Margin
+	for k, b := range h.ballots {
+		supports := h.leading.from <= k && k < h.leading.to
+		if !showsLeader {
+			supports = h.rule.Agrees(b.value, &h.shown)
+		}
+		in := &h.inputs[b.claim]
+		if in.Role = RoleOpposes; supports {
+			in.Role, h.best = RoleSupports, max(h.best, in.Class)
+		}
+	}
+}
+
+// queue is step 10: it finds the reasons for a person to look, under this treaty.
+func (h *hearing) queue(v *Verdict) {
+	h.reasons |= when(v.Status == Contested, ReasonContested)
+	for _, i := range h.others {
+		n := &h.notes[i]
+		if n.reason&(ReasonUnmapped|ReasonRepeatedHazard) == 0 && !h.fresh(i) {
+			n.reason = 0
+			continue
+		}
+		h.flagUnanswered(i)
+		if !n.named && h.troubles(i) {
+			h.reasons |= n.reason
+			h.danger = h.danger || h.values[i].Sense == treaty.Hazard
+		}
+	}
+	if v.Rule == Margin && !v.Hazard && h.mayBeStale() {
+		h.reasons, h.danger = h.reasons|ReasonUnknownAge, true
+	}
+}
+
+func (h *hearing) flagUnanswered(i int32) {
+	in := &h.inputs[i]
+	in.Flags |= when(!in.Role.Counted(), Unanswered)
+}
+
+// troubles reports whether an entry in doubt speaks against the value shown.
+func (h *hearing) troubles(i int32) bool {
+	switch h.notes[i].reason {
+	case ReasonUnheard, ReasonUnlistedIssuer:
+		return !h.agrees(i, &h.shown)
+	case ReasonRepeatedHazard:
+		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear
+	case ReasonRevoked, ReasonOverdrawn:
+		return h.shown.Sense != treaty.Hazard
+	}
+	return true
+}
+
+// mayBeStale weighs the ballots again, with each that is no hazard as old as its
+// stamp allows, and reports whether the hazards then weigh as much as the rest.
+// A hazard's weight is already the most that its stamp allows.
+func (h *hearing) mayBeStale() bool {
+	if h.scale.where(h.ballots, true) == 0 {
+		return false
+	}
+	h.later.reset()
+	for _, b := range h.ballots {
+		if n := &h.notes[b.claim]; b.value.Sense == treaty.Hazard {
+			h.later.add(n.era, n.latest)
+		}
+	}
+	const weightless = 63
+	for k := range h.ballots {
+		b := &h.ballots[k]
+		if b.value.Sense == treaty.Hazard {
+			continue
+		}
+		n := &h.notes[b.claim]
+		for _, era := range h.later.anchorsOf(&h.eras) {
+			if from, to := h.eras.floor(n.era, n.earliest, era), h.later.marks[era].newest; from == noEarliest || to == noLatest {
+				b.halvings = weightless
+			} else {
+				b.halvings = max(b.halvings, (to-from)/h.rule.HalfLife.Milliseconds())
+			}
+		}
+	}
+	h.vote()
+	return h.scale.where(h.ballots, true) >= h.scale.where(h.ballots, false)
+}
+
+// heed queues the fact for what a hearing under an earlier treaty left unanswered,
+// unless it shows a hazard by either treaty.
+func (h *hearing) heed(then *hearing) {
+	quiet := h.shown.Sense != treaty.Hazard && then.rule.Sense(h.shown.Value) != treaty.Hazard
+	take := func(i int32, troubles bool) {
+		n := &h.notes[i]
+		if then.notes[i].named || n.holds || n.reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
+			return
+		}
+		if h.flagUnanswered(i); quiet && troubles && !n.named {
+			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
+		}
+	}
+	for _, i := range then.holding {
+		sense := h.values[i].Sense
+		take(i, sense == treaty.Hazard || then.values[i].Sense == treaty.Hazard || sense == treaty.Unlisted && h.shown.Sense != treaty.Unlisted)
+	}
+	for _, i := range then.others {
+		if then.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
+			take(i, true)
+		}
+	}
+}
+
+func (h *hearing) rank(v *Verdict) {
+	if v.Reasons = h.reasons; v.Reasons == 0 {
+		return
+	}
+	v.Rank = 1 + when(v.Status == Contested, rankContested) + when(h.danger || v.Hazard, rankHazard) +
+		when(h.terms.Urgent(h.kind), rankUrgent) + when(h.pending || v.Rule == OpposingRulings || v.Rule == Reopened, rankRulings) +
+		rankClass*uint16(1+h.best)
+}

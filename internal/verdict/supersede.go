@@ -1,0 +1,209 @@
+package verdict
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"entente/internal/record"
+)
+
+// Supersedes reports whether y makes x irrelevant to their fact under every
+// policy, whatever else arrives (step 1). The relation is a strict partial
+// order, so dropping superseded claims on arrival leaves the same set in every
+// order of arrival, and Decide answers the same with them or without.
+//
+// A higher sequence number is not enough: x may come from a device that has
+// restarted its numbering. It cannot be provably later than y, though, unless
+// it starts later. A device that sends no time token gives no start, and then
+// only its own clock, or the order of arrival, can hint at the restart.
+//
+// No ruling is superseded, since only a policy can tell whether it is one of hazard.
+func Supersedes(y, x *Claim) bool {
+	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || x.Lineage == Ruling || y.Ref != x.Ref {
+		return false
+	}
+	if x.Lineage == Bulletin {
+		return y.Teller == x.Teller && y.Stamp.Era == x.Stamp.Era && y.Value == x.Value &&
+			y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
+	}
+	return lagBehind(y, x) == superseded
+}
+
+// A lag is how far a claim is behind those of its session. Each implies the ones before it.
+type lag uint8
+
+const (
+	outnumbered lag = iota + 1 // one of its era has a higher number, and an earliest no earlier
+	outdone                    // that one is as sure
+	superseded                 // and its start and its reading are no earlier
+)
+
+func lagBehind(y, x *Claim) lag {
+	switch {
+	case y.Stamp.Era != x.Stamp.Era || y.Seq <= x.Seq || y.Stamp.Earliest < x.Stamp.Earliest:
+		return 0
+	case y.confidence() < x.confidence():
+		return outnumbered
+	case y.start() < x.start() || y.Reading < x.Reading:
+		return outdone
+	}
+	return superseded
+}
+
+// fewClaims is the size of session up to which trying every pair is the fastest way.
+const fewClaims = 16
+
+// dropSuperseded is step 1, for one session sorted by sequence number. It keeps their order.
+func (j *Judge) dropSuperseded(session []int32) []int32 {
+	lineage := j.claims[session[0]].Lineage
+	switch {
+	case lineage == Bulletin:
+		return j.dropLaterTellings(session)
+	case len(session) > fewClaims:
+		j.findLags(session)
+	default:
+		for k, x := range session {
+			for _, y := range session[:k] {
+				j.entries[x].lag = max(j.entries[x].lag, lagBehind(&j.claims[y], &j.claims[x]))
+			}
+		}
+	}
+	for _, i := range session {
+		if j.entries[i].lag == superseded && lineage != Ruling {
+			j.inputs[i].Role = RoleSuperseded
+		}
+	}
+	return j.open(session)
+}
+
+func (j *Judge) dropLaterTellings(session []int32) []int32 {
+	// In this order, if any telling supersedes another, the last one kept does.
+	slices.SortFunc(session, func(x, y int32) int {
+		a, b := &j.claims[x], &j.claims[y]
+		return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), cmp.Compare(a.Ref, b.Ref),
+			cmp.Compare(a.Value.Kind, b.Value.Kind), cmp.Compare(a.Value.Text, b.Value.Text),
+			cmp.Compare(a.Value.Mant, b.Value.Mant), cmp.Compare(a.Value.Exp, b.Value.Exp),
+			cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
+	})
+	kept := session[0]
+	for _, i := range session[1:] {
+		if Supersedes(&j.claims[kept], &j.claims[i]) {
+			j.inputs[i].Role = RoleSuperseded
+		} else {
+			kept = i
+		}
+	}
+	session = j.open(session)
+	slices.SortFunc(session, j.byStream)
+	return session
+}
+
+// A runner is a claim in findLags.
+type runner struct {
+	seq        uint64
+	reading    int64
+	claim      int32
+	place      int32 // by start, from 1 for the latest
+	confidence uint8
+	bounded    bool
+}
+
+// findLags is lagBehind for every pair of a large session, in n log n time.
+func (j *Judge) findLags(session []int32) {
+	byEra := slices.Clone(session)
+	slices.SortStableFunc(byEra, func(x, y int32) int { return cmp.Compare(j.claims[x].Stamp.Era, j.claims[y].Stamp.Era) })
+	var list []int32
+	for len(byEra) > 0 {
+		list, byEra = j.cut(byEra, func(a, b *Claim) bool { return a.Stamp.Era == b.Stamp.Era })
+		j.findOutnumbered(list)
+		starts := make([]int32, len(list))
+		for k, i := range list {
+			starts[k] = j.claims[i].start()
+		}
+		slices.Sort(starts)
+		runners := make([]runner, len(list))
+		for k, i := range list {
+			c := &j.claims[i]
+			earlier := sort.Search(len(starts), func(n int) bool { return starts[n] >= c.start() })
+			runners[k] = runner{c.Seq, c.Reading, i, int32(len(starts) - earlier), c.confidence(), c.Stamp.Earliest != record.NoEarliest}
+		}
+		j.findOutdone(runners, &race{all: make(readingTree, len(list)+1), bounded: make(readingTree, len(list)+1)})
+	}
+}
+
+func (j *Judge) findOutnumbered(list []int32) {
+	var run []int32
+	for newest := int64(math.MinInt64); len(list) > 0; {
+		run, list = j.cut(list, sameSeq)
+		higher := newest
+		for _, i := range run {
+			earliest := int64(j.claims[i].Stamp.Earliest)
+			j.entries[i].lag, newest = when(higher >= earliest, outnumbered), max(newest, earliest)
+		}
+	}
+}
+
+// findOutdone halves the range of confidences until each part has one, so that
+// every pair meets once: across a split, or within a part.
+func (j *Judge) findOutdone(runners []runner, r *race) {
+	least, most := uint8(math.MaxUint8), uint8(0)
+	for k := range runners {
+		least, most = min(least, runners[k].confidence), max(most, runners[k].confidence)
+	}
+	split := least + (most-least)/2
+	r.heat++
+	for from, to := 0, 0; from < len(runners); from = to {
+		for to = from; to < len(runners) && runners[to].seq == runners[from].seq; to++ {
+			if x := &runners[to]; x.confidence <= split {
+				j.entries[x.claim].lag = max(j.entries[x.claim].lag, r.lagOf(x))
+			}
+		}
+		for k := from; k < to; k++ {
+			if y := &runners[k]; y.confidence > split || least == most {
+				r.add(y)
+			}
+		}
+	}
+	if least < most {
+		j.findOutdone(slices.DeleteFunc(slices.Clone(runners), func(x runner) bool { return x.confidence > split }), r)
+		j.findOutdone(slices.DeleteFunc(runners, func(x runner) bool { return x.confidence <= split }), r)
+	}
+}
+
+// A race holds the runners with higher numbers, in the heat in hand.
+type race struct {
+	heat, lastAdded uint32
+	all, bounded    readingTree
+}
+
+// A readingTree is a Fenwick tree of the greatest reading up to each place. A node of another heat is empty.
+type readingTree []struct {
+	reading int64
+	heat    uint32
+}
+
+func (r *race) add(y *runner) {
+	r.lastAdded = r.heat
+	for _, tree := range []readingTree{r.all, r.bounded}[:1+count(y.bounded)] {
+		for at := int(y.place); at < len(tree); at += at & -at {
+			if node := &tree[at]; node.heat != r.heat || node.reading < y.reading {
+				node.reading, node.heat = y.reading, r.heat
+			}
+		}
+	}
+}
+
+func (r *race) lagOf(x *runner) (worst lag) {
+	tree := r.bounded
+	if !x.bounded {
+		tree, worst = r.all, when(r.lastAdded == r.heat, outdone)
+	}
+	for at := x.place; at > 0; at &= at - 1 {
+		if node := &tree[at]; node.heat == r.heat {
+			worst = max(worst, outdone+lag(count(node.reading >= x.reading)))
+		}
+	}
+	return worst
+}
