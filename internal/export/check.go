@@ -2,6 +2,7 @@ package export
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,5 +20,12 @@ func Check(thing, attribute string, v record.Value) string {
 	if v.Kind < record.Withdrawn {
 		text = v.String()
 	}
-	return fmt.Sprintf("k%08x", uint32(xxh3.HashStringSeed(text, xxh3.HashStringSeed(attribute, xxh3.HashString(thing)))))
+	var sum uint64
+	for _, part := range [...]string{thing, attribute, text} {
+		sum = xxh3.HashStringSeed(lineEnds.Replace(part), sum)
+	}
+	return fmt.Sprintf("k%08x", uint32(sum))
 }
+
+// lineEnds undoes what saving and reading CSV does inside a cell, which is no edit.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")

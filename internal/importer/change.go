@@ -114,7 +114,7 @@ func (c *comparison) finish(r *Report, h *history) {
 		r.dating = undated
 	case r.ObservedAt.IsZero():
 		r.dating = imported
-	case (h.redated || c.mapping.Issuer != "" && h.exists()) && !c.options.Clock.provablyAfter(r.ObservedAt, c.mapping.Accuracy, h.ended):
+	case h.redated && !c.options.Clock.provablyAfter(r.ObservedAt, c.mapping.Accuracy, h.ended):
 		r.dating, r.Redated = imported, true
 	}
 	issuer := c.mapping.Issuer

@@ -212,6 +212,7 @@ func TestExampleMappings(t *testing.T) {
 		"road-closures": {`{"features": [{"properties": {"road_id": "HILL ROAD", "road_status": "Road Closed", "gps_lat": -35.10, "gps_lon": 173.5},
 			"geometry": {"coordinates": [173.50, -35.1], "type": "Point"}}], "metadata": {"data_freshness_utc": "` + asOf + `"}}`, "",
 			`road/fndc-HILL ROAD/-35.1/173.5 status="closed" T @[173.5,-35.1]}`},
+		"mqtt-gauges": {`{"$topic": ["gauges", "7", "up"], "ts": 1777593600, "depth": 180}`, "", `gauge/7 water_depth_cm=180 T`},
 		"outages-fpl": {`{"outages": [{"County Name": "Pine", "Customers Out": "1,024", "Customers Served": "1,000,000"}]}`, asOf,
 			`outage/fpl-Pine customers_out=1024 T|outage/fpl-Pine customers_served=1000000 T`},
 		"outages-sceg": {`[{"FIPS": "003", "NAME": null, "NO_OUTAGES": 0, "NO_CUSTOMERS": null}]`, asOf, `outage/sceg-003 customers_out=0 T`},

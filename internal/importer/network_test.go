@@ -297,9 +297,12 @@ func testBothSides(t *testing.T, l labtest.Lab) {
 
 	// Each side's own last word is no guide when the other has heard the feed since.
 	there.load("full.csv", rows(2, 2), ago(1), 1)
+	there.load("corrected.csv", rows(2, 1), ago(1), 1)
+	there.load("full.csv", rows(2, 2), ago(1), 1)
 	l.Settle()
 	here.expect("001", "status", "settled full")
 	here.load("2.csv", rows(2, 1), ago(2), 0)
+	here.load("same time.csv", rows(2, 1), ago(1), 0)
 	here.load("3.csv", rows(2, 1), ago(0), 1)
 	here.load("3.csv", rows(2, 1), ago(0), 0)
 	l.Settle()

@@ -23,7 +23,8 @@ func TestFeedsAmongOtherWitnesses(t *testing.T) {
 	var desks sync.WaitGroup
 	for name, test := range map[string]func(*desk, labtest.Lab){
 		"pages": testPages, "other-list": testOtherList, "late": testLate, "next-shift": testNextShift, "lesser": testLesserTeller,
-		"restating": testRestating, "kept-home": testKeptHome, "edited": testEditedExport,
+		"restating": testRestating, "kept-home": testKeptHome, "stated-times": testStatedTimes, "edited": testEditedExport,
+		"redated": testRedatedByOldRelease,
 	} {
 		desks.Go(func() {
 			t.Run(name, func(t *testing.T) { test(newDesk(t, l, "norvale", name, outside), l) })
@@ -129,9 +130,16 @@ func testNextShift(d *desk, l labtest.Lab) {
 	d.load("1.json", list(0, 3), ago(5), 0)
 	d.load("2.json", list(1, 4), ago(4), 2)
 	d.expect("000", "status", "settled closed")
+	// Nothing says which of two copies of one edition is the correction.
+	d.source = day
+	d.load("copy.json", strings.Replace(list(1, 4), `"003", "status": "open"`, `"003", "status": "full"`, 1), ago(4), 1)
+	d.expect("003", "status", "contested full")
+	d.source = night
+	d.load("2.json", list(1, 4), ago(4), 0)
 	d.source = day
 	d.load("1.json", list(0, 3), ago(5), 0)
-	d.load("2.json", list(1, 4), ago(3), 0)
+	d.load("2.json", list(1, 4), ago(3), 1)
+	d.expect("003", "status", "settled open")
 	d.load("3.json", list(0, 3), ago(2), 2)
 	d.expect("000", "status", "settled open")
 	d.expect("003", "status", "settled closed")
@@ -157,7 +165,7 @@ func testRestating(d *desk, l labtest.Lab) {
 	for _, d := range []*desk{d, newDesk(d.T, l, "norvale", "own-restating", "self")} {
 		d.load("1.json", list(0, 4), ago(5), 4)
 		d.load("2.json", list(0, 3), ago(4), 1)
-		d.say(crew, "000", "open", false)
+		d.say(crew, "000", "Open", false)
 		d.say(crew, "003", "full", false)
 		d.say(crew, "001", "full", false)
 		d.load("1.json", list(0, 3), ago(5), 0)
@@ -190,9 +198,43 @@ func testKeptHome(d *desk, l labtest.Lab) {
 	}
 }
 
+// Surveys whose intervals overlap, and a correction, replace each other and stay in their own years.
+func testStatedTimes(d *desk, l labtest.Lab) {
+	d = newDesk(d.T, l, "norvale", "survey", outside, `"1m"`, `"4400h"`)
+	for _, c := range [][2]string{{"2019-07-01", "full"}, {"2020-07-01", "closed"}, {"2020-07-01", "open"}} {
+		d.load("survey.csv", "id,status\n1,"+c[1]+"\n", c[0], 1)
+		d.expect("1", "status", "settled "+c[1])
+	}
+	for _, o := range d.saved("1") {
+		if o.Earliest.After(o.ObservedAt.Add(-4400*time.Hour)) || o.Latest.Year() > 2021 {
+			d.Errorf("a row of %s is stamped %s to %s", o.ObservedAt, o.Earliest, o.Latest)
+		}
+	}
+}
+
+// Release 0.1.0 dated a correction by its import. The next change must still replace it.
+func testRedatedByOldRelease(d *desk, _ labtest.Lab) {
+	d.load("1.csv", "id,status\n1,open\n", ago(9), 1)
+	stated, _ := time.Parse(time.RFC3339, ago(9))
+	now, err := d.source.Time(d.Context())
+	if err == nil {
+		_, err = d.source.Report(d.Context(), &client.Batch{Header: client.Header{Boot: "import:" + d.kind, TimeToken: now.Token}, Observations: []client.Observation{
+			{Seq: 2 << 32, Thing: d.kind + "/1", Attribute: "status", Value: client.Text("full"), ObservedAt: stated, Bulletin: outside + "loaded-0badcafe-2"},
+		}})
+	}
+	if err != nil {
+		d.Fatal(err)
+	}
+	if s := d.load("2.csv", "id,status\n1,open\n", ago(8), 1); s.Redated != 1 {
+		d.Errorf("the change gave %+v", s)
+	}
+	d.expect("1", "status", "settled open")
+}
+
 func testEditedExport(d *desk, l labtest.Lab) {
 	d = newDesk(d.T, l, "norvale", "sheet", "self")
 	d.load("1.csv", "id,status,people\n1,open,5\n", ago(9), 2)
+	d.say(d.source, "2", "two\r\nlines", false)
 	page, err := d.reader.Facts(d.Context(), client.Param("kind", d.kind))
 	if err != nil {
 		d.Fatal(err)
@@ -212,11 +254,11 @@ func testEditedExport(d *desk, l labtest.Lab) {
 		return b.String()
 	}
 	d.source, d.options.Mapping = enrol(d, l, "norvale", "commander"), nil
-	d.load("facts.csv", text(), "", 2)
+	d.load("facts.csv", text(), "", 3)
 	for _, row := range sheet[1:] {
 		if value := slices.Index(sheet[0], "value"); row[value] == "open" {
 			row[value] = "closed"
-		} else {
+		} else if row[value] == "5" {
 			row[slices.Index(sheet[0], "number")] = "70"
 		}
 	}

@@ -85,7 +85,7 @@ func (r *recall) fact(key answer.Key) {
 	if last == nil {
 		return
 	}
-	if contradicted, onlyAtHome := r.contradicted(last); contradicted {
+	if contradicted, onlyAtHome := r.contradicted(last, r.policy.Scale(key.Thing, key.Attribute)); contradicted {
 		notice := *last
 		notice.Value = record.Value{Kind: record.Withdrawn}
 		r.add(key, &notice, onlyAtHome, &record.Extra{Note: answer.Contradicted})
@@ -218,12 +218,13 @@ func (r *recall) keptHome() bool {
 
 // contradicted reports whether any witness has said something other than the feed's
 // last word, and not before it. A ruling is no witness: an answer would only reopen it.
-func (r *recall) contradicted(last *recalled) (contradicted, onlyAtHome bool) {
+func (r *recall) contradicted(last *recalled, scale verdict.Scale) (contradicted, onlyAtHome bool) {
 	for i := range r.words {
 		w := &r.words[i]
 		bulletin := w.Lineage == verdict.Bulletin
 		if !bulletin && (w.Lineage != verdict.FirstHand || w.Teller.Session == r.Teller.Session) ||
-			w.Value == last.Value || w.Value.Kind == record.Withdrawn && (!bulletin || !strings.HasPrefix(w.Ref, r.Issuer)) {
+			w.Value == last.Value || scale.Agrees(w.Value, last.Value) ||
+			w.Value.Kind == record.Withdrawn && (!bulletin || !strings.HasPrefix(w.Ref, r.Issuer)) {
 			continue
 		}
 		if _, counts := r.policy.Counts(w.Teller); counts && !r.follows(last, w) {
