@@ -151,7 +151,7 @@ func (p *Partition) choose(policy *verdict.Policy, place *place) choice {
 	return choice{shown, shared}
 }
 
-// nearby is how far outside a shape's bounds a point is still taken to be on it, in
+// nearby is how far from a shape a point is still taken to be on it, in
 // degrees: about 100 m, for a poor fix or a crew at the roadblock.
 const nearby = 0.001
 
@@ -178,7 +178,7 @@ func (p *Partition) best(policy *verdict.Policy, bids []bid) link {
 	}
 	first := func(fits func(bid) bool) (best bid) {
 		for _, b := range bids {
-			if fits(b) && (best.link == 0 || p.outbids(b, best)) && stands(b) {
+			if (best.link == 0 || p.outbids(b, best)) && stands(b) && fits(b) {
 				best = b
 			}
 		}
@@ -188,8 +188,9 @@ func (p *Partition) best(policy *verdict.Policy, bids []bid) link {
 	if best.link == 0 || best.shape != 0 {
 		return best.link
 	}
+	near := geometry.Box{best.point.Bound().Pad(nearby)}
 	around := first(func(b bid) bool {
-		return b.shape != 0 && b.class >= min(best.class, policy.Treaty.CredibleClass) && p.where(b.sighting).Shape.Bound().Pad(nearby).Contains(best.point)
+		return b.shape != 0 && b.class >= min(best.class, policy.Treaty.CredibleClass) && near.Touches(p.where(b.sighting))
 	})
 	return cmp.Or(around.link, best.link)
 }

@@ -88,6 +88,7 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"not a geometry":          {all{said(crew, 1, 0, here), said(officer, 1, 1, `{"type":"Point","coordinates":[NaN,1]}`)}, here},
 		"a point on a line":       {all{said(crew, 1, 0, street), said(officer, 1, 1, here)}, street},
 		"a point off the line":    {all{said(crew, 1, 0, street), said(officer, 1, 1, there)}, there},
+		"a point beside a line":   {all{said(crew, 1, 0, `{"type":"LineString","coordinates":[[0,1],[9,9]]}`), said(officer, 1, 1, `{"type":"Point","coordinates":[8,2]}`)}, `{"type":"Point","coordinates":[8,2]}`},
 		"a line from the public":  {all{said(crew, 1, 0, here), said(public, 1, 1, street)}, here},
 		"another fact's location": {all{report(crew, 1, 0, "open"), about(said(crew, 2, 0, street), "name", record.TextValue("A1"))}, street},
 	} {

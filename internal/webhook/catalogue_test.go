@@ -20,7 +20,7 @@ func TestTheStrictestEditThatNoneReplacesHolds(t *testing.T) {
 		return stored(editAttribute, number, edit{h, setting.Edit{Nonce: nonce, Replaces: replaces}})
 	}
 	type all = []record.Record
-	old := all{stored(numberedAttribute, 0, removed), stored(numberedAttribute, 1, open)}
+	old := all{stored(numberedAttribute, 0, removed), stored(numberedAttribute, 1, closed)}
 	upgraded, err := catalogueOf(old)
 	if err != nil {
 		t.Fatal(err)
@@ -33,9 +33,9 @@ func TestTheStrictestEditThatNoneReplacesHolds(t *testing.T) {
 		"a race":                  {all{set(0, closed, "a"), set(0, open, "b")}, closed},
 		"an add that came late":   {all{set(0, open, "a"), set(1, removed, "b", "a"), set(9, closed, "c", "a")}, hook{}},
 		"added again":             {all{set(0, open, "a"), set(1, removed, "b", "a"), set(2, open, "c", "b")}, open},
-		"the latest of 0.1.0's":   {old, open},
+		"the latest of 0.1.0's":   {old, closed},
 		"a tie of 0.1.0's":        {append(all{stored(numberedAttribute, 1, removed)}, old...), hook{}},
-		"one of 0.1.0's replaced": {append(all{set(2, open, "a", "x"), set(3, removed, "b", "a", upgraded.Edits["desk"][0].Nonce), set(4, open, "c", "b")}, old...), open},
+		"one of 0.1.0's replaced": {append(all{set(2, open, "a", upgraded.Edits["desk"][0].Nonce)}, old...), open},
 	} {
 		rng := rand.New(rand.NewPCG(1, 1))
 		for range 20 {
