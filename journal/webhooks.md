@@ -27,3 +27,17 @@ records, which the store counts as small, so the sender looked in mid-merge and 
 
 **Not known.** Both medians are half a second higher with hooks, well inside the spread. A quiet machine has yet to say whether
 that is real. With no hook, the only cost is one read every 2 s on each replica of one partition.
+
+## The same news is not always the same message
+
+A message's id was a digest of its number and changes, so that a receiver could drop a successor's repeat. Say that a sender posts "raised" and dies before recording it, and the next posts
+"closed" and dies too. If the case is open again, the third posts "raised" under the first id, and the receiver drops it for good.
+
+A fresh id for each sender would mend that, and lose the promise that a repeat can be dropped. So a sender records a draft before it posts, and the id counts how many different drafts came
+before. `TestSendersThatDieInARowLoseNoNotice` fails with that count taken out.
+
+A removed hook came back in two ways. Changes were numbered, and a tie went by their bytes; they now name what they replace. That alone is not enough: an `add` that waited in a paused store
+reads the removal when the store wakes, and replaces it. So the nonce is the caller's, and a second arrival changes nothing.
+
+To name a closed case, the sender looks through every fact for its id, at 0.6 s of a core for 4 million. Keeping names in the record would be cheaper for each message, but the
+record would grow with their length, and what 0.1.0 recorded would still need the search.

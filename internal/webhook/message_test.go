@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"entente/internal/answer"
+	"entente/internal/record"
 )
 
 func TestWhatASourceWroteIsNotMarkup(t *testing.T) {
@@ -16,6 +19,15 @@ func TestWhatASourceWroteIsNotMarkup(t *testing.T) {
 		if got := inert(text); got != want {
 			t.Errorf("%q became %q", text, got)
 		}
+	}
+}
+
+func TestATextSaysWhyAnAllClearIsInDoubt(t *testing.T) {
+	got := textOf(&answer.Escalation{Network: "norvale", Open: 9, Raised: 3, Cases: []answer.Summary{
+		{Key: answer.Key{Thing: "bridge/7", Attribute: "status"}, Status: "settled", Value: record.TextValue("open"), Reasons: []string{"revoked"}},
+	}})
+	if want := "Needs a decision: bridge/7 status is open (settled). In doubt: revoked.\nNot named here: 2. See the console."; !strings.HasSuffix(got, want) {
+		t.Errorf("the text is %q", got)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/record"
+	"entente/internal/verdict"
 )
 
 // A text names this many raised cases, and as many resolved, each word in at most maxWord characters.
@@ -20,7 +21,7 @@ const (
 func textOf(e *answer.Escalation) string {
 	lines := []string{fmt.Sprintf("Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", e.Network, e.Raised, e.Closed, e.Open)}
 	for _, c := range e.Cases[:min(len(e.Cases), maxNamed)] {
-		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard))
+		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard)+why(c))
 	}
 	for _, r := range e.Resolved[:min(len(e.Resolved), maxNamed)] {
 		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard))
@@ -29,6 +30,14 @@ func textOf(e *answer.Escalation) string {
 		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", more))
 	}
 	return strings.Join(lines, "\n")
+}
+
+// why explains a case that is in the queue although its status is not contested.
+func why(c answer.Summary) string {
+	if c.Status == verdict.Contested.String() {
+		return ""
+	}
+	return " In doubt: " + strings.Join(c.Reasons, ", ") + "."
 }
 
 func state(key answer.Key, status string, v record.Value, hazard bool) string {

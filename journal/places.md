@@ -1,0 +1,44 @@
+# A place follows from who said so, not from verdicts
+
+**Problem.** Release 0.1.0 put a thing where its weightiest located input said, or else where the last located report of anyone said, and kept one point.
+Most reports have no location, so a crew's next report removed its own located input, and the fallback decided. A revoked prank caller kept a bridge
+1,300 km away. A phone with no fix moved one to 0,0. A box that held 8 km of a closed road, but not its middle vertex, listed nothing.
+
+**Options.** The first two were ruled out by reading the code.
+
+| Option | Why not |
+| --- | --- |
+| Keep the weights, and let the fallback skip revoked sources | Revoking comes later, so the fallback needs every source's last location anyway. Weights also decay and are set aside, so a call from the public would still win some hours after the crew. |
+| Make `location` a fact of its own, under the verdict rule | Two fixes of one bridge always differ by metres, so every thing would be contested, and counts and digests would change. |
+| Keep each teller's last location apart from the claims, and choose by class, then time | Chosen. It reads only the policy, so reading one fact no longer judges its thing's other facts. |
+
+A withdrawal is kept as a sighting of nowhere. Reading it off the verdict's roles looked simpler, but a later report without a location supersedes the
+withdrawal, and the withdrawn location would come back. So a gist's chain now ends at a withdrawal, as it does at a location.
+
+A crew reports a road's closure from its phone, at a point. By class and time alone that would replace the inventory's line, and the road would drop out of
+most boxes again. So a point gives way to a credible shape that it lies on. I first tested the shape's bounds, which for a diagonal road also swallowed a real correction.
+
+**Memory and time**, for 2 million things of two facts, both versions side by side on a machine with a load average of 25 to 90:
+
+| | 0.1.0 | Now |
+| --- | --- | --- |
+| Bytes a thing: no location; a point; a line of 10 vertices | 309; 447; 447 | 309; 448; 748 |
+| Applying and judging them all | 5.6 s; 8.7 s; 44 s | 5.7 s; 10.1 s; 44 s |
+| One more report on a thing that 200,000 sources have located | 45 ms | 108 ms |
+| A tile of every thing; one at zoom 12 | 166 ms; 38 ms | 266 ms; 89 ms |
+
+The storm has no locations, and pays one more comparison a record. A shape is one string in the partition's lexicon, bounds first and then WKB, so that the
+collector has nothing to follow, equal shapes are held once, and only a shape that straddles a box's edge is unpacked. Choosing is linear in a thing's sightings, under the partition's lock.
+
+**A wrong guess.** I expected reading each value against the treaty, to find the fact that tells most of danger, to add about half to a tile. A tile of
+every thing went from 188 to 1,193 ms. It is now remembered for each fact that a map has shown, in 8 bytes.
+
+**Geometry.** orb does the formats, areas, containment and ring clipping. I read its `smartclip` and did not use it: joining pieces is quadratic, by its own
+comment, and a partner chooses the input. Plain clipping leaves edges of no width along the antimeridian in a hollow area, which the box test passes over. That test clips
+an edge by Liang and Barsky's method, which has no loop and allocates nothing. The oracle is to turn the globe: 2,000 random stars over the antimeridian touch the same boxes as they do elsewhere.
+
+RFC 7946 reads an edge from 179 to -179 as 358° long. Nobody in Fiji means that, so edges go the short way.
+
+**GIS programs.** GDAL 3.6 typed `number` as text when its first page had none. It reads a JSON Schema, under the link relation `describedBy` in that spelling.
+I assumed that real shapes in `things` would do for QGIS too. QGIS 3.22 ignored the schema, typed the layer Point, and after one road sorted first typed it
+LineString. Hence `markers`, `lines`, `areas` and `numbers`, which it types rightly. On its other layers `number` can still be text.
