@@ -142,7 +142,7 @@ func TestAwkwardRecordsRoundTrip(t *testing.T) {
 // prediction that stops working: the round trip would not.
 func TestStormsRoundTripAndStaySmall(t *testing.T) {
 	ceilings := map[storm.Variant]float64{
-		storm.Reference: 6.6, storm.UUID: 7.1, storm.Floats: 9, storm.Notes: 44, storm.Lopsided: 6.3, storm.Loud: 6.7,
+		storm.Reference: 6.6, storm.UUID: 7.1, storm.Floats: 9, storm.Notes: 44, storm.Lopsided: 6.3, storm.Loud: 6.7, storm.Field: 8.6,
 	}
 	for _, v := range storm.Variants {
 		t.Run(string(v), func(t *testing.T) {

@@ -52,6 +52,13 @@ func pass(t *testing.T, o Options) *Report {
 	return report
 }
 
+func TestTwoStormsInTheField(t *testing.T) {
+	r := pass(t, options(t, "--workload field --storms 2 --step 1h"))
+	if c := r.Merges[0].Check; r.Observations != 24_000 || len(r.Earlier) != 1 || r.Storm.DuringCut != 12_000 || c.Unbounded == 0 {
+		t.Errorf("got %+v and %+v", r, c)
+	}
+}
+
 func TestDrillAndAgain(t *testing.T) {
 	dir := t.TempDir()
 	if r := pass(t, options(t, "--kill-gateway --dir "+dir)); r.Observations != 12_000 || len(r.Merges[0].Trouble) != 1 {

@@ -17,7 +17,8 @@ import (
 type Options struct {
 	Scale    float64       `default:"0.0005" group:"The storm:" help:"1 is 60 million observations a side, about 2 million things."`
 	Seed     uint64        `default:"1" group:"The storm:" help:"Chooses the storm, and any faults."`
-	Workload storm.Variant `default:"reference" group:"The storm:" help:"reference, uuid, floats, notes, lopsided or loud."`
+	Workload storm.Variant `default:"reference" group:"The storm:" help:"reference, uuid, floats, notes, lopsided, loud or field."`
+	Storms   int           `default:"1" group:"The storm:" help:"How many storms, each with its merge, on the same stores. The figures are those of the last."`
 	Sources  int           `group:"The storm:" placeholder:"N" help:"Field nodes a side. The default is 4,000, or fewer below a scale of 0.01."`
 	Step     time.Duration `default:"5m" group:"The storm:" help:"How much time passes between uploads."`
 	History  int           `group:"The storm:" placeholder:"DAYS" help:"Spread the storm over this many days with the link up and daily restarts, then cut only its last 12 minutes."`
@@ -69,6 +70,10 @@ func (o *Options) complete() error {
 		return errors.New("--scale must be from 0.00001 to 100")
 	case o.Step < time.Minute || o.Step > 36*time.Hour:
 		return errors.New("--step must be from 1m to 36h")
+	case o.Storms < 1 || o.Storms > 16:
+		return errors.New("--storms must be from 1 to 16")
+	case o.Storms > 1 && (o.History > 0 || o.Faults):
+		return errors.New("--storms goes with neither --history nor --faults")
 	case len(o.Networks) < 2:
 		return errors.New("--networks needs at least two names")
 	case o.Sources < 0 || o.History < 0 || o.History > 1000 || o.Sample < 1 || o.Burst < 0:
@@ -114,7 +119,7 @@ func (o *Options) layout() lab.Layout {
 
 func (o *Options) workload(network int) storm.Workload {
 	return storm.Config{
-		Seed: o.Seed, Network: network, Sources: o.Sources,
+		Seed: o.Seed, Network: network, Sources: o.Sources, MoreStorms: o.Storms - 1,
 		Things: int(math.Round(fullThings * o.Scale)), Observations: int(math.Round(fullObservations * o.Scale)),
 	}.With(o.Workload)
 }
@@ -127,7 +132,7 @@ type beat struct {
 	cut     bool
 }
 
-// schedule divides the storm into steps.
+// schedule divides the storms into steps.
 func (o *Options) schedule() (beats []beat) {
 	var at int64
 	stepTo := func(end int64) {
@@ -143,8 +148,14 @@ func (o *Options) schedule() (beats []beat) {
 		night := max(0, 24*time.Hour-time.Duration(at-from)*time.Millisecond)
 		beats = append(beats, beat{Step: field.Step{FromMS: at, ToMS: at}, gap: night, restart: true})
 	}
-	first := len(beats)
-	stepTo(storm.Span)
-	beats[first].cut = true
+	if o.Workload == storm.Field {
+		const sharedMS = 30 * 60 * 1000 // before the link goes
+		stepTo(sharedMS)
+	}
+	for n := range int64(o.Storms) {
+		first := len(beats)
+		stepTo((n + 1) * storm.Span)
+		beats[first].cut, beats[len(beats)-1].Last = true, true
+	}
 	return beats
 }

@@ -16,17 +16,20 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"`
 
 	// These repeat the first merge.
-	MergeSeconds float64 `json:"merge_seconds"`
-	Observations int64   `json:"observations"`
-	LinkBytes    int64   `json:"link_bytes"`
-	WriteP99MS   float64 `json:"write_p99_ms"`
-	ReadP99MS    float64 `json:"read_p99_ms"`
+	MergeSeconds    float64 `json:"merge_seconds"`
+	Observations    int64   `json:"observations"`
+	LinkBytes       int64   `json:"link_bytes"`
+	WriteP99MS      float64 `json:"write_p99_ms"`
+	ReadP99MS       float64 `json:"read_p99_ms"`
+	StoreCPUSeconds float64 `json:"store_cpu_seconds"`
+	StorePeakMemory int64   `json:"store_peak_memory"`
 
 	Setting
-	Cores  int            `json:"cores"`
-	Storm  Storm          `json:"storm"`
-	Merges []*Merge       `json:"merges"`
-	Faults *chaos.Summary `json:"faults,omitempty"`
+	Cores   int            `json:"cores"`
+	Storm   Storm          `json:"storm"`
+	Merges  []*Merge       `json:"merges"`
+	Earlier []*Merge       `json:"earlier_merges,omitempty"` // of the storms before the last, unchecked
+	Faults  *chaos.Summary `json:"faults,omitempty"`
 
 	IdleKbits      float64  `json:"idle_kbit_per_second,omitempty"`
 	RestartSeconds float64  `json:"restart_seconds,omitempty"`
@@ -169,5 +172,6 @@ func (r *Report) finish() {
 	if len(r.Merges) > 0 {
 		m := r.Merges[0]
 		r.MergeSeconds, r.LinkBytes, r.WriteP99MS, r.ReadP99MS = m.Seconds, m.LinkBytes, m.Write.P99MS, m.Read.P99MS
+		r.StoreCPUSeconds, r.StorePeakMemory = m.StoreCPUSeconds, m.StorePeakMemory
 	}
 }

@@ -7,20 +7,22 @@ import (
 	"sync"
 	"time"
 
+	"entente/client"
 	"entente/internal/drill/check"
 	"entente/internal/drill/field"
 	"entente/internal/drill/part"
 	"entente/internal/host"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
+	"entente/internal/linksim"
 	"entente/internal/wire"
 )
 
-// storm lives through the storm, step by step, and leaves the links cut.
+// storm lives through the storms, step by step, with a merge after each but the last. It leaves the links cut.
 func (d *drill) storm(ctx context.Context) error {
 	var total, beforeCut int64
 	for _, n := range d.world.Networks {
-		total += int64(n.Storm.Observations)
+		total += int64(n.Storm.Observations * d.Storms)
 	}
 	if err := d.profile(ctx, "storm"); err != nil {
 		return err
@@ -31,7 +33,8 @@ func (d *drill) storm(ctx context.Context) error {
 	defer showing.Wait()
 	defer end()
 	showing.Go(func() { d.showStorm(during, total) })
-	for i, b := range d.schedule() {
+	beats := d.schedule()
+	for i, b := range beats {
 		if b.cut {
 			var err error
 			if beforeCut, err = d.saved(ctx); err != nil {
@@ -51,6 +54,14 @@ func (d *drill) storm(ctx context.Context) error {
 		if err := tell(ctx, d.swarms, part.Live, part.Turn{Advanced: d.clock.Advanced(), Step: *step}, nil); err != nil {
 			return err
 		}
+		if b.Last && i < len(beats)-1 {
+			if err := d.mergeBetweenStorms(ctx, i); err != nil {
+				return err
+			}
+		}
+	}
+	if err := d.revoke(ctx); err != nil {
+		return err
 	}
 	d.report.Storm = Storm{Observations: total, DuringCut: total - beforeCut, IngestSeconds: time.Since(start).Seconds()}
 	end()
@@ -65,6 +76,34 @@ func (d *drill) storm(ctx context.Context) error {
 		return err
 	}
 	return d.snapshot(ctx)
+}
+
+// mergeBetweenStorms runs a merge that only the last one's check covers.
+func (d *drill) mergeBetweenStorms(ctx context.Context, step int) error {
+	if err := d.awaitPacking(ctx); err != nil {
+		return err
+	}
+	profile, _ := linksim.Named(d.Link[0]) // complete has checked it
+	m := &merge{drill: d, round: len(d.Link) + step, Merge: &Merge{Link: profile.Name}}
+	d.report.Earlier = append(d.report.Earlier, m.Merge)
+	return m.run(ctx, profile)
+}
+
+// revoke revokes the sources that the workload says.
+func (d *drill) revoke(ctx context.Context) error {
+	return each(d.world.Networks, func(_ int, n field.Network) error {
+		operator, err := client.New(n.Access)
+		if err != nil {
+			return err
+		}
+		defer operator.Close()
+		for source := 0; source < n.Storm.Sources && err == nil; source++ {
+			if n.Storm.Revoked(source) {
+				err = field.Persist(ctx, func() error { return operator.Revoke(ctx, n.Storm.SourceName(source)) })
+			}
+		}
+		return err
+	})
 }
 
 func (d *drill) saved(ctx context.Context) (sum int64, err error) {
@@ -82,7 +121,7 @@ func (d *drill) showStorm(during context.Context, total int64) {
 }
 
 func (d *drill) beforeStep(ctx context.Context, b beat) error {
-	if b.gap > 0 || b.cut && d.History > 0 {
+	if b.gap > 0 || b.cut && b.FromMS > 0 && d.chaos == nil {
 		if err := d.settle(ctx); err != nil {
 			return err
 		}

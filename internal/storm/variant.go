@@ -23,10 +23,11 @@ const (
 	Notes     Variant = "notes"    // one report in four has a note of 20 to 120 words
 	Lopsided  Variant = "lopsided" // network 0 observes twenty times as much as any other
 	Loud      Variant = "loud"     // source 0 sends an eighth of everything
+	Field     Variant = "field"    // retries, reboots, outages and untidy reports, as from a real fleet
 )
 
 // Variants lists every variant, the reference first.
-var Variants = []Variant{Reference, UUID, Floats, Notes, Lopsided, Loud}
+var Variants = []Variant{Reference, UUID, Floats, Notes, Lopsided, Loud, Field}
 
 // UnmarshalText accepts the name of a variant.
 func (v *Variant) UnmarshalText(text []byte) error {
@@ -60,9 +61,16 @@ func (c Config) With(v Variant) Workload {
 
 // ThingName is the identifier that every network uses for a thing.
 func (w Workload) ThingName(thing int) string {
-	if w.Variant != UUID {
-		return w.Config.ThingName(thing)
+	switch w.Variant {
+	case UUID:
+		return w.uuidName(thing)
+	case Field:
+		return w.fieldName(thing)
 	}
+	return w.Config.ThingName(thing)
+}
+
+func (w Workload) uuidName(thing int) string {
 	hi, lo := mix(w.Seed, 9, uint64(thing)), mix(w.Seed, 10, uint64(thing))
 	return fmt.Sprintf("%s/%08x-%04x-4%03x-%04x-%012x", w.kindOf(thing).name,
 		hi>>32, hi>>16&0xffff, hi&0xfff, 0x8000|lo>>48&0x3fff, lo&(1<<48-1))
@@ -73,7 +81,7 @@ func (w Workload) Value(o *Observation) record.Value {
 	if !o.Numeric {
 		return record.TextValue(o.Word)
 	}
-	if w.Variant != Floats {
+	if w.Variant != Floats && !w.oneIn(5, 13, o.Source) {
 		return record.NumberValue(o.Tenths, -1)
 	}
 	reading := (float64(o.Tenths) + unit(mix(w.Seed, 11, uint64(w.Network), uint64(o.Source), o.Seq))) / 10
@@ -116,6 +124,8 @@ func (w Workload) Share(first, count int) iter.Seq[*Observation] {
 		w.Each(func(o *Observation) bool { return o.Source%count != first || yield(o) })
 	}
 }
+
+func newRand(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
 // longNote mixes the storm's own words with numbers and with 20,000 made-up
 // words whose frequencies fall off as those of a language do.

@@ -71,6 +71,48 @@ func TestVariantsDoWhatTheySay(t *testing.T) {
 	}
 }
 
+// The field workload must never become easier.
+func TestTheFieldIsUntidy(t *testing.T) {
+	w := Config{Seed: 5, Sources: 4000, Things: 100_000, Observations: 200_000}.With(Field)
+	hits, names := map[string]float64{}, map[string]bool{}
+	count := func(what string, is bool, of int) {
+		if is {
+			hits[what] += 1 / float64(of)
+		}
+	}
+	for s := range w.Sources {
+		count("reboots", w.BootAt(s, 0) != w.BootAt(s, 6*hourMS), w.Sources)
+		count("steps", w.ClockStep(s, "b", 1) != w.ClockStep(s, "b", 1<<20), w.Sources)
+		count("lacks a token", w.LosesToken(s, 0), w.Sources)
+		count("is away", !w.Covered(s, 9*hourMS), w.Sources)
+		count("sends again", w.Copies(s, 3) > 0, w.Sources)
+		count("is revoked", w.Revoked(s), w.Sources)
+	}
+	for o := range w.Each {
+		u := w.Untidy(o)
+		for what, is := range map[string]bool{
+			"third attribute": o.Attribute == "access", "float": w.Value(o).Mant > 1e12, "unsure": o.Confidence > 0 && o.Confidence < 50,
+			"place": u.Location != "", "bulletin": o.Bulletin != "", "withdrawal": u.Twist == Withdrawal, "repeat": u.Twist == Repeat, "ruling": u.Twist == Ruling,
+		} {
+			count(what, is, w.Observations)
+		}
+	}
+	for what, want := range map[string]float64{
+		"reboots": 0.5, "steps": 0.33, "lacks a token": 0.033, "is away": 0.13, "sends again": 0.2, "is revoked": 0.001,
+		"third attribute": 0.2, "float": 0.08, "unsure": 0.067, "place": 0.025, "bulletin": 0.03, "withdrawal": 0.01, "repeat": 0.02, "ruling": 0.001,
+	} {
+		if got := hits[what]; got < 0.75*want || got > 1.3*want {
+			t.Errorf("%s: a share of %.4f, want %.3f", what, got, want)
+		}
+	}
+	for thing := range w.Things {
+		names[w.ThingName(thing)] = true
+	}
+	if len(names) != w.Things {
+		t.Errorf("%d things have %d names", w.Things, len(names))
+	}
+}
+
 func TestStampsHoldTheTrueTime(t *testing.T) {
 	for _, every := range []int64{0, 300_000} {
 		s := Stamper{Workload: small.With(Reference), UploadEveryMS: every}

@@ -17,6 +17,7 @@ type Moment struct {
 	TrueMS  int64
 	Storm   bool // it belongs to the storm, not to the traffic around it
 	Covered bool // its device could upload it at once
+	Revoked bool // its source has been since
 }
 
 // A Sample says how closely a thing's facts are examined.
@@ -142,7 +143,7 @@ func (a *Audit) Take(h *Held) {
 		f.readings = append(f.readings, reading{when.TrueMS, h.ObservedAt})
 		a.findings.addWidth(h.Stamp, when.Covered)
 	}
-	if len(f.held) == maxModelled {
+	if len(f.held) == maxModelled || when.Revoked || h.Extra.Ruling != "" { // the model has neither
 		f.sample, f.held = Skipped, nil
 	} else if f.sample != Skipped {
 		f.held = append(f.held, *h)

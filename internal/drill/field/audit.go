@@ -13,6 +13,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/drill/check"
 	"entente/internal/record"
+	"entente/internal/storm"
 	"entente/internal/timeline"
 	"entente/internal/treaty"
 )
@@ -53,6 +54,8 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 	}
 	model, truth := check.Model{Treaty: rules, Order: Order{timeline.NewOrder(a.Evidence)}}, newTruth(a.World, a.Sample)
 	model.ManyEras = slices.ContainsFunc(a.Evidence.Crossings, func(c timeline.Crossing) bool { return c.A.Network == c.B.Network })
+	// A clock that steps between two deliveries gives their copies different lower bounds too.
+	model.ManyEras = model.ManyEras || network.Storm.Variant == storm.Field
 	var mu sync.Mutex
 	found := check.NewFindings()
 	workers, ctx := errgroup.WithContext(ctx)

@@ -15,13 +15,14 @@ import (
 )
 
 // Boot is the one boot of a device that never restarts.
-const Boot = "b1"
+const Boot = storm.TidyBoot
 
 // A Source is an enrolled source, with its own connections.
 type Source struct {
 	*client.Client
 	Network string
 	client.Enrolment
+	token string
 }
 
 var authorities = map[string]string{"norvale": "Norvale Civil Response", "tessaly": "Tessaly Grid Authority"}
@@ -46,7 +47,7 @@ func Enrol(ctx context.Context, operator *client.Client, network string, all []c
 	}
 	sources := make([]Source, len(all))
 	for i := range all {
-		sources[i] = Source{operator.As(tokens[i]), network, all[i]}
+		sources[i] = Source{operator.As(tokens[i]), network, all[i], tokens[i]}
 	}
 	return sources, nil
 }
@@ -65,15 +66,19 @@ func (s *Source) Told(boot string, o *client.Observation) check.Observation {
 		repeats, _ := json.Marshal(o.Repeats) // strings and a number always encode
 		told.Extra.Repeats = string(repeats)
 	}
+	if o.Ruling != nil {
+		told.Extra.Ruling = record.NewRuling(o.Ruling.Weighed)
+	}
 	return told
 }
 
-// Report returns one of the storm's observations as a device makes it, not yet numbered or timed.
-func Report(w *storm.Workload, o *storm.Observation) client.Observation {
+// Report returns one of the storm's observations as a device makes it, not yet numbered, timed or twisted.
+func Report(w *storm.Workload, o *storm.Observation) (client.Observation, storm.Untidiness) {
+	u := w.Untidy(o)
 	return client.Observation{
 		Thing: w.ThingName(o.Thing), Attribute: o.Attribute, Value: w.Value(o),
-		Confidence: o.Confidence, Note: o.Note, Bulletin: o.Bulletin,
-	}
+		Confidence: o.Confidence, Note: o.Note, Bulletin: o.Bulletin, Location: []byte(u.Location),
+	}, u
 }
 
 // patience is how long a call may keep failing before the drill gives up.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"entente/client"
 	"entente/internal/drill/check"
+	"entente/internal/storm"
 )
 
 // staleToken is the age at which a device that is about to observe fetches a
@@ -35,6 +37,8 @@ type Swarm struct {
 	clock    *Clock
 	operator *client.Client
 	devices  []*device
+	hearsay  *hearsay          // only in the field
+	shared   http.RoundTripper // likewise
 
 	ahead chan *drafts // of each step
 	next  *drafts
@@ -53,12 +57,23 @@ type device struct {
 	atMS    int64 // the true time of the observation being made, or -1 for now
 	tokenMS int64 // when it last got a token
 	waiting int   // observations in its outbox
+	clock   func() time.Time
+
+	boot    string
+	seq     uint64
+	stepMS  int64 // that its clock has been stepped by
+	uploads int
+	backlog bool // it has been out of coverage
+	due     []redelivery
 }
 
 // NewSwarm returns a swarm that has no field nodes yet.
 func NewSwarm(w *World, share Share, clock *Clock) (s *Swarm, err error) {
 	n := &w.Networks[share.Network]
 	s = &Swarm{world: w, network: n, share: share, clock: clock, told: check.Tally{}, ahead: make(chan *drafts)}
+	if n.Storm.Variant == storm.Field {
+		s.hearsay, s.shared = &hearsay{facts: make([]heard, min(3*n.Storm.Things, 1<<19))}, sharedTransport(n.Access)
+	}
 	s.operator, err = client.New(n.Access)
 	return s, err
 }
@@ -78,13 +93,14 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 	epochMS := w.Epoch.UnixMilli()
 	for i, source := range sources {
 		d := &device{source: source, index: share.Index + i*share.Count, atMS: -1}
-		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: Boot, Steady: true, Outbox: &d.outbox, Clock: func() time.Time {
+		d.boot, d.clock = n.Storm.BootAt(d.index, 0), func() time.Time {
 			at := d.atMS
 			if at < 0 {
 				at = clock.NowMS()
 			}
-			return time.UnixMilli(epochMS + n.Storm.DeviceClock(d.index, at))
-		}})
+			return time.UnixMilli(epochMS + n.Storm.DeviceClock(d.index, at) + d.stepMS)
+		}
+		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: d.boot, Steady: n.Storm.Steady(d.index), Outbox: &d.outbox, Clock: d.clock})
 		if err != nil {
 			return err
 		}
@@ -141,9 +157,15 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 		}
 		defer room.Release(weight)
 		i := d.index / s.share.Count
-		offline := more && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS)
+		offline := !step.Last && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS)
 		var token client.TimeToken
-		_ = d.outbox.Update(func(s *client.State) []client.Entry { token = s.Token; return nil }) // it cannot fail
+		_ = d.outbox.Update(func(s *client.State) []client.Entry { // it cannot fail
+			if w.LosesToken(d.index, step.FromMS) {
+				s.Token = client.TimeToken{}
+			}
+			token = s.Token
+			return nil
+		})
 		for _, draft := range made.byDevice[i] {
 			// The busiest outbox would not fit in memory, so its start is sent before
 			// its end is written down, under the token that the device held throughout.
@@ -154,23 +176,44 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 				}
 				_ = d.outbox.Update(func(s *client.State) []client.Entry { s.Token = token; return nil })
 			}
-			o := made.whole(d.index, draft)
-			d.atMS, d.waiting = o.TrueMS+step.ShiftMS, d.waiting+1
-			if err := d.Observe(Report(w, &o)); err != nil {
+			if err := s.observe(d, made.whole(d.index, draft), step); err != nil {
 				return err
 			}
 		}
 		d.atMS, made.byDevice[i] = -1, nil
+		var err error
 		switch {
 		case offline:
+			d.backlog = true
 			d.source.Close()
 		case d.waiting > 0:
-			return s.upload(ctx, d, told)
+			err = s.upload(ctx, d, told)
 		case more && len(s.next.byDevice[i]) > 0 && s.clock.NowMS()-d.tokenMS > staleToken.Milliseconds():
-			return s.sync(ctx, d)
+			err = s.sync(ctx, d)
 		}
-		return nil
+		for err == nil && step.Last && len(d.due) > 0 {
+			err = s.redeliver(ctx, d, told)
+		}
+		return err
 	})
+}
+
+func (s *Swarm) observe(d *device, o storm.Observation, step Step) error {
+	w := &s.network.Storm
+	d.atMS, d.waiting = o.TrueMS+step.ShiftMS, d.waiting+1
+	report, untidy := Report(w, &o)
+	s.hearsay.twist(&report, untidy.Twist)
+	boot := w.BootAt(d.index, o.TrueMS)
+	if boot != d.boot {
+		d.seq = 0
+	}
+	d.seq += 1 + untidy.Skipped
+	report.Seq, d.stepMS = d.seq, w.ClockStep(d.index, boot, d.seq)
+	if boot != d.boot {
+		d.boot = boot
+		_ = d.Reboot(boot) // its outbox cannot fail
+	}
+	return d.Observe(report)
 }
 
 // Saved returns how many of the storm's observations have been saved. It may be called during a Step.
@@ -182,16 +225,27 @@ func (s *Swarm) sync(ctx context.Context, d *device) error {
 }
 
 func (s *Swarm) upload(ctx context.Context, d *device, told check.Tally) error {
-	var refused error
+	if s.hearsay != nil {
+		if err := s.muddle(ctx, d, told); err != nil {
+			return err
+		}
+	}
 	d.waiting, d.tokenMS = 0, s.clock.NowMS()
+	return s.flush(ctx, d, d.Device, told)
+}
+
+// flush empties an outbox of d's reports, and counts them in told unless that is nil.
+func (s *Swarm) flush(ctx context.Context, d *device, via *client.Device, told check.Tally) error {
+	var refused error
 	err := Persist(ctx, func() error {
-		return d.Flush(ctx, func(e *client.Entry, r client.Result) {
-			if r.Saved() {
+		return via.Flush(ctx, func(e *client.Entry, r client.Result) {
+			if !r.Saved() {
+				refused = fmt.Errorf("report on %s was refused: %s", e.Thing, r.Error)
+			} else if told != nil {
 				o := d.source.Told(e.Boot, &e.Observation)
 				told.Add(&o)
 				s.saved.Add(1)
-			} else {
-				refused = fmt.Errorf("report on %s was refused: %s", e.Thing, r.Error)
+				s.hearsay.hear(&d.source, e, r.ID)
 			}
 		})
 	})

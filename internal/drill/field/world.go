@@ -27,6 +27,7 @@ type Network struct {
 type Step struct {
 	FromMS, ToMS int64 // of the storm's own time
 	ShiftMS      int64 // from there to true time; known once the step has begun
+	Last         bool  // of its storm, so every device uploads all that it has
 }
 
 // A World is the ground truth of a drill. True time counts from Epoch.
@@ -114,8 +115,8 @@ func (t *truth) When(o *check.Observation) check.Moment {
 		n := &t.Networks[i]
 		if n.Name == o.Network && !strings.HasPrefix(o.Source, livePrefix) && err == nil && source < len(t.clocks[i]) {
 			clock := t.clocks[i][source]
-			trueMS := int64((float64(reading) - clock.atZero) / clock.rate)
-			return check.Moment{TrueMS: trueMS, Storm: true, Covered: n.Storm.Covered(source, t.stormMS(trueMS))}
+			trueMS := int64((float64(reading-n.Storm.ClockStep(source, o.Boot, o.Seq)) - clock.atZero) / clock.rate)
+			return check.Moment{TrueMS: trueMS, Storm: true, Covered: n.Storm.Covered(source, t.stormMS(trueMS)), Revoked: n.Storm.Revoked(source)}
 		}
 	}
 	return check.Moment{TrueMS: reading}
