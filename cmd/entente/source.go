@@ -43,7 +43,7 @@ type sourceEnrolCmd struct {
 	Name      string `arg:"" help:"The source's name, which stays on all that it reports."`
 	Authority string `help:"Whom it reports for." required:""`
 	Level     string `help:"One of the network's own levels, as the treaty spells it." required:""`
-	Role      string `help:"An officer is a source that may also read, and so can rule in the console." enum:"source,officer" default:"source"`
+	Role      string `help:"An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells." enum:"source,officer,relay" default:"source"`
 	Unmapped  bool   `help:"The level is meant, although the treaty does not map it yet."`
 	remote
 }

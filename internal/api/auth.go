@@ -23,9 +23,10 @@ type Access []string
 // Who may do what. An operator cannot report: every report has a source.
 var (
 	Sources   = Access{trust.RoleSource, trust.RoleOfficer}
-	Readers   = Access{trust.RoleReader, trust.RoleOfficer, trust.RoleOperator}
+	Writers   = Access{trust.RoleSource, trust.RoleOfficer, trust.RoleRelay}
+	Readers   = Access{trust.RoleReader, trust.RoleOfficer, trust.RoleRelay, trust.RoleOperator}
 	Operators = Access{trust.RoleOperator}
-	Members   = Access{trust.RoleSource, trust.RoleOfficer, trust.RoleReader, trust.RoleOperator}
+	Members   = Access{trust.RoleSource, trust.RoleOfficer, trust.RoleRelay, trust.RoleReader, trust.RoleOperator}
 )
 
 // Guard lets through to h only requests whose token gives that access.

@@ -17,6 +17,7 @@ import (
 	"entente/internal/board"
 	"entente/internal/query"
 	"entente/internal/roster"
+	"entente/internal/service/spelling"
 	"entente/internal/store"
 	"entente/internal/timekeeper"
 	"entente/internal/trust"
@@ -39,9 +40,10 @@ type Server struct {
 	Mux *http.ServeMux
 
 	Config
-	api    huma.API
-	reader *query.Reader
-	roster *roster.Roster
+	api     huma.API
+	reader  *query.Reader
+	roster  *roster.Roster
+	speller *spelling.Speller
 
 	connections connections
 	gate        *gate
@@ -58,7 +60,7 @@ func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c,
 		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
-		gate: newGate(), gatherings: rate.NewLimiter(4, 1), bodies: semaphore.NewWeighted(bodyBudget),
+		speller: spelling.New(c.Store), gate: newGate(), gatherings: rate.NewLimiter(4, 1), bodies: semaphore.NewWeighted(bodyBudget),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}
@@ -81,7 +83,10 @@ func New(c Config) *Server {
 }
 
 // Register adds the calls that other stores make on the API's behalf.
-func (s *Server) Register(home *http.ServeMux) { s.roster.Register(home) }
+func (s *Server) Register(home *http.ServeMux) {
+	s.roster.Register(home)
+	s.speller.Register(home)
+}
 
 // Attach makes h serve the API, with its limits and its watch on connections.
 func (s *Server) Attach(h *http.Server) {
@@ -91,11 +96,13 @@ func (s *Server) Attach(h *http.Server) {
 	h.IdleTimeout = time.Hour
 }
 
-// Run ends the connections of sources as they are revoked, and looks for clashes, until ctx ends.
+// Run ends the connections of sources as they are revoked, looks for clashes,
+// and follows the network's names, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	var audit sync.WaitGroup
-	defer audit.Wait()
-	audit.Go(func() { s.roster.Run(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.roster.Run(ctx) })
+	tasks.Go(func() { s.speller.Run(ctx) })
 	for {
 		changed := s.Board.Changed()
 		s.connections.end(s.Board.CheckToken)

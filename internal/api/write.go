@@ -25,7 +25,7 @@ func (s *Server) routeWrites() {
 	// This route decodes for itself, so that one bad row cannot sink a batch. It is
 	// described from the types that it decodes into.
 	const pattern = "POST /v1/observations"
-	op := operation(pattern, Sources, "Save a batch of observations")
+	op := operation(pattern, Writers, "Save a batch of observations")
 	op.RequestBody = &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{
 		jsonType: media[intake.Batch](s), intake.CompactType: binaryMedia(),
 	}}
@@ -59,7 +59,7 @@ func (s *Server) time(ctx context.Context, in *struct{}) (client.Time, error) {
 }
 
 func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
-	source, err := s.authorize(r, Sources)
+	source, err := s.authorize(r, Writers)
 	if err != nil {
 		return err
 	}
@@ -114,31 +114,39 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 	if err != nil {
 		return nil, err
 	}
-	results := make([]intake.Result, batch.Count)
-	records := make([]record.Record, batch.Count)
-	valid := 0
+	d := draft{
+		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact,
+		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
+	}
 	var o intake.Observation
-	for i := range results {
+	for i := range d.results {
+		r := &d.records[:cap(d.records)][len(d.records)]
 		err := batch.Next(&o)
-		if err == nil {
-			err = o.Record(&records[valid])
+		if err == nil && source.Role == trust.RoleRelay {
+			err = o.Retell()
 		}
 		if err == nil {
-			results[i].Warnings = stamper.stamp(&records[valid], &o)
-			valid++
+			err = o.Record(r)
+		}
+		if err == nil {
+			d.records, d.results[i].Warnings = d.records[:len(d.records)+1], stamper.stamp(r, &o)
+			d.review(i, &o)
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
-			results[i].Error = err.Error()
+			d.results[i].Error = err.Error()
 		} else {
 			return nil, malformed(err)
 		}
 	}
-	if records = records[:valid]; valid > 0 {
-		s.meters.stamped(records[0].Stamp)
-		if err := s.settle(results, records, s.saveKeepingHome(ctx, results, records)); err != nil {
+	if err := d.respell(ctx); err != nil {
+		return nil, err
+	}
+	if len(d.records) > 0 {
+		s.meters.stamped(d.records[0].Stamp)
+		if err := s.settle(d.results, d.records, s.saveKeepingHome(ctx, d.results, d.records)); err != nil {
 			return nil, err
 		}
 	}
-	return &intake.Receipt{Results: results, TimeToken: s.Keeper.Token()}, nil
+	return &intake.Receipt{Results: d.results, TimeToken: s.Keeper.Token()}, nil
 }
 
 // settle fills in the results that are still blank, from what Save said of their

@@ -197,7 +197,8 @@ func (p *pass) flush(ctx context.Context) error {
 }
 
 func (p *pass) header(ctx context.Context, d dating) (client.Header, error) {
-	h := client.Header{Boot: p.boot()}
+	// The feed's last words are looked up under the names sent, and a respelt one would seem to have gone.
+	h := client.Header{Boot: p.boot(), Exact: true}
 	if d == undated {
 		return h, nil
 	}

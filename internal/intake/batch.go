@@ -30,6 +30,7 @@ type Header struct {
 	TimeToken   string    `json:"time_token,omitzero" doc:"A token that the device held before it made any observation in the batch."`
 	TimeTokenAt time.Time `json:"time_token_at,omitzero" doc:"The device's clock when it received that token."`
 	Steady      bool      `json:"steady,omitzero" doc:"The device's clock never steps within this boot."`
+	Exact       bool      `json:"exact_names,omitzero" doc:"Save every thing and attribute under the very bytes sent, even where the network spells it otherwise."`
 	Accuracy    float64   `json:"accuracy_seconds,omitzero" doc:"For imports: every observed_at is a date and time that is right to within this many seconds. The stamp holds it if either the sender's clock or the network's is right."`
 }
 
@@ -49,7 +50,7 @@ type Observation struct {
 	Dated      bool            `json:"dated,omitzero" doc:"observed_at is a date from some other clock than the sender's. It can only make the report older than it would be without one."`
 	Age        float64         `json:"age_seconds,omitzero" minimum:"0" doc:"The thing was seen this long before the observation was made, to within a tenth: as for a radio message that is typed in late."`
 	Witness    string          `json:"witness,omitzero" doc:"Who or what, behind this source, saw it: such as one sensor. One witness's report never replaces another's."`
-	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100"`
+	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100" doc:"In percent. A number with a decimal point, up to 1.0, is read as a fraction."`
 	Withdrawn  bool            `json:"withdrawn,omitzero" doc:"The source takes back its claim on this fact."`
 	HomeOnly   bool            `json:"home_only,omitzero" doc:"Never leaves this network."`
 	Note       string          `json:"note,omitzero"`
@@ -58,6 +59,10 @@ type Observation struct {
 	Bulletin   string          `json:"bulletin,omitzero" doc:"The outside message that this report retells."`
 	Repeats    *Reference      `json:"repeats,omitzero" doc:"The observation that this report retells."`
 	Ruling     *Ruling         `json:"ruling,omitzero" doc:"Makes this a ruling. Give the reason in note."`
+
+	share   bool          // its confidence came as a fraction of 1
+	cutNote bool          // its note was not UTF-8
+	spelt   *record.Extra // as sent, where Record has respelt it
 }
 
 // A Reference names an observation by who said it.

@@ -2,7 +2,9 @@ package intake
 
 import (
 	"bytes"
+	"fmt"
 	"math"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -56,9 +58,10 @@ func tooLong(field string, size, limit int) error {
 }
 
 // Check returns a *FieldError if a store would refuse the observation.
-func (o *Observation) Check() error { return o.Record(new(record.Record)) }
+func (o *Observation) Check() error { return new(*o).Record(new(record.Record)) }
 
 // Record checks the observation and writes it to r, leaving the teller and stamp unset.
+// What it has mended or respelt, Warnings and Verbatim then tell.
 func (o *Observation) Record(r *record.Record) error {
 	if err := CheckThing(o.Thing); err != nil {
 		return err
@@ -89,7 +92,7 @@ func (o *Observation) Record(r *record.Record) error {
 	return err
 }
 
-var errConfidence = bad("confidence", "must be a whole number from 1 to 100")
+var errConfidence = bad("confidence", "must be a number from 1 to 100")
 
 // Reading returns a device's clock reading in Unix microseconds. One that is
 // missing, or that RFC 3339 could not spell, is record.NoReading.
@@ -124,18 +127,22 @@ func (o *Observation) hasExtra() bool {
 
 func (o *Observation) extra() (_ *record.Extra, err error) {
 	e := record.Extra{Note: o.Note, Bulletin: o.Bulletin}
-	if err = checkText("note", o.Note, MaxText); err != nil {
-		return nil, err
+	if len(o.Note) > MaxText {
+		return nil, tooLong("note", len(o.Note), MaxText)
+	}
+	if !utf8.ValidString(o.Note) {
+		e.Note, o.cutNote = strings.ToValidUTF8(o.Note, string(utf8.RuneError)), true
 	}
 	if err = checkText("bulletin", o.Bulletin, MaxThing); err != nil {
 		return nil, err
 	}
-	if plainPoint(o.Location) {
+	point, cites := plainPoint(o.Location), plainCites(o.Cites)
+	if point {
 		e.Location = string(o.Location)
 	} else if e.Location, err = compactJSON("location", o.Location, MaxLocation, checkLocation); err != nil {
 		return nil, err
 	}
-	if plainCites(o.Cites) {
+	if cites {
 		e.Cites = string(o.Cites)
 	} else if e.Cites, err = compactJSON("cites", o.Cites, MaxText, checkCites); err != nil {
 		return nil, err
@@ -159,7 +166,42 @@ func (o *Observation) extra() (_ *record.Extra, err error) {
 	if e == (record.Extra{}) {
 		return nil, nil
 	}
+	spelt := e
+	if !point && e.Location != "" {
+		e.Location = canonical(e.Location)
+	}
+	if !cites && e.Cites != "" {
+		e.Cites = canonical(e.Cites)
+	}
+	if e != spelt {
+		o.spelt = new(spelt)
+	}
 	return &e, nil
+}
+
+// Retell makes the observation that of a source which sees nothing for itself. If it
+// does not say what it retells, it repeats an original that nobody can name.
+func (o *Observation) Retell() error {
+	if o.Ruling != nil {
+		return bad("ruling", "a source that only retells cannot rule")
+	}
+	if o.Repeats == nil && o.Bulletin == "" {
+		o.Repeats = &Reference{Network: "?", Source: "?", Boot: "?"}
+	}
+	return nil
+}
+
+// Warnings returns what was odd in how the observation was sent.
+func (o *Observation) Warnings() (warnings []string) {
+	if o.share {
+		warnings = append(warnings, fmt.Sprintf("confidence: is in percent, so this fraction was read as %d", o.Confidence))
+	} else if o.Confidence == 1 {
+		warnings = append(warnings, "confidence: is in percent, so 1 weighs almost nothing; for certainty, send 100")
+	}
+	if o.cutNote {
+		warnings = append(warnings, "note: had a broken character, which was replaced")
+	}
+	return warnings
 }
 
 // compactJSON returns raw without spaces between tokens, or "" for none or null.

@@ -14,8 +14,14 @@ import (
 const CompactType = "application/vnd.entente.batch"
 
 // CompactVersion is the first byte of both. docs/api.md spells out the rest. Version 2
-// added the flags from hasWitness on, and stamps and warnings in receipts.
+// added isExact, the flags from hasWitness on, and stamps and warnings in receipts.
 const CompactVersion = 2
+
+// The flags of a batch.
+const (
+	isSteady = 1 << iota
+	isExact
+)
 
 // The flags that start an observation.
 const (
@@ -48,7 +54,7 @@ func appendText[T ~string | ~[]byte](dst []byte, s T) []byte {
 // AppendCompact appends the batch in the compact encoding. Observations need not
 // be valid: the receiver refuses bad ones singly.
 func (b *Batch) AppendCompact(dst []byte) []byte {
-	dst = append(dst, CompactVersion, byte(flag(b.Steady, 1)))
+	dst = append(dst, CompactVersion, byte(flag(b.Steady, isSteady)|flag(b.Exact, isExact)))
 	dst = appendText(appendText(dst, b.Boot), b.TimeToken)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, Reading(b.SentAt)), Reading(b.TimeTokenAt))
 	dst = binary.AppendUvarint(dst, math.Float64bits(b.Accuracy))
@@ -113,7 +119,8 @@ func ReadCompact(body []byte) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{Version: c.version}
-	r.Steady, r.Boot, r.TimeToken = c.byte() == 1, c.text(), c.text()
+	flags := c.byte()
+	r.Steady, r.Exact, r.Boot, r.TimeToken = flags&isSteady != 0, flags&isExact != 0, c.text(), c.text()
 	r.SentAt, r.TimeTokenAt = Instant(c.varint()), Instant(c.varint())
 	r.Accuracy = math.Float64frombits(c.uvarint())
 	if r.Count = c.count(shortestRow); r.Count > MaxRows {

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
+	"strconv"
 	"strings"
 	"time"
 
@@ -106,7 +108,7 @@ type jsonRow struct {
 	Observation
 	Seq        *uint64        `json:"seq"`
 	Value      jsontext.Value `json:"value"`
-	Confidence *int           `json:"confidence"`
+	Confidence jsontext.Value `json:"confidence"`
 }
 
 // MaxRow bounds one observation in JSON. It leaves room for every field at its limit, indented.
@@ -119,16 +121,20 @@ func (r *jsonRow) read(raw []byte, outer any, o *Observation) error {
 	}
 	*r = jsonRow{Value: r.Value[:0]}
 	if err := json.Unmarshal(raw, outer, strict); err != nil {
-		return explain("", err)
+		mended := mendNote(raw)
+		if mended == nil {
+			return explain("", err)
+		}
+		err = r.read(mended, outer, o)
+		o.cutNote = true
+		return err
 	}
 	*o = r.Observation
 	if r.Seq != nil {
 		o.Seq = *r.Seq
 	}
-	if r.Confidence != nil {
-		if o.Confidence = *r.Confidence; o.Confidence == 0 {
-			return errConfidence
-		}
+	if err := o.readConfidence(r.Confidence); err != nil {
+		return err
 	}
 	switch r.Value.Kind() {
 	case 0, 'n':
@@ -144,6 +150,40 @@ func (r *jsonRow) read(raw []byte, outer any, o *Observation) error {
 			return bad("value", "%v", err)
 		}
 	}
+	return nil
+}
+
+// mendNote returns a row in which each broken character of the note is replaced, or nil if it has
+// none. A phone that shortens a note can cut an emoji in two, which is no reason to lose a closure.
+func mendNote(raw []byte) []byte {
+	var row struct {
+		Note jsontext.Value `json:"note"`
+	}
+	if json.Unmarshal(raw, &row, jsontext.AllowInvalidUTF8(true)) != nil || row.Note.Kind() != '"' || row.Note.IsValid() {
+		return nil
+	}
+	// Only the note may be mended, and another field may hold the same bytes.
+	if bytes.Count(raw, row.Note) != 1 {
+		return nil
+	}
+	text, _ := jsontext.AppendUnquote(nil, row.Note) // it fails for just what it has replaced
+	mended, _ := jsontext.AppendQuote(nil, text)
+	return bytes.Replace(raw, row.Note, mended, 1)
+}
+
+// readConfidence reads a percentage, or a fraction that is written as one.
+func (o *Observation) readConfidence(raw jsontext.Value) error {
+	if kind := raw.Kind(); kind == 0 || kind == 'n' {
+		return nil
+	}
+	percent, err := strconv.ParseFloat(string(raw), 64)
+	if err != nil || percent <= 0 || percent > 100 {
+		return errConfidence
+	}
+	if o.share = percent <= 1 && string(raw) != "1"; o.share {
+		percent *= 100
+	}
+	o.Confidence = max(1, int(math.Round(percent)))
 	return nil
 }
 

@@ -2,10 +2,9 @@ package intake
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strconv"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // An import has a point and a citation on every row, and the general checks take
@@ -22,7 +21,10 @@ func plainPoint(raw []byte) bool {
 
 func plainDegrees(number []byte, limit float64) bool {
 	d, err := strconv.ParseFloat(string(number), 64)
-	return err == nil && -limit <= d && d <= limit && jsontext.Value(number).IsValid()
+	var buf [32]byte
+	// RFC 8785 writes an exponent below this, and no minus on zero.
+	const smallest = 1e-6
+	return err == nil && smallest <= math.Abs(d) && math.Abs(d) <= limit && bytes.Equal(number, strconv.AppendFloat(buf[:0], d, 'f', -1, 64))
 }
 
 // plainCites reports whether raw is a list of one string of ASCII, with no escapes.

@@ -22,6 +22,15 @@ func Fold(s string) string {
 	return strings.Join(strings.Fields(s), " ")
 }
 
+// FoldThing is Fold for the name of a thing, which also loses any space beside its kind's slash.
+func FoldThing(name string) string {
+	name = Fold(name)
+	if kind, id, _ := strings.Cut(name, "/"); strings.HasSuffix(kind, " ") || strings.HasPrefix(id, " ") {
+		return strings.TrimSuffix(kind, " ") + "/" + strings.TrimPrefix(id, " ")
+	}
+	return name
+}
+
 func isFolded(s string) bool {
 	before := byte(' ')
 	for i := range len(s) {

@@ -16,6 +16,7 @@ import (
 const (
 	RoleSource   = "source"   // reports
 	RoleOfficer  = "officer"  // is a source, and also reads
+	RoleRelay    = "relay"    // reads, and only retells: what it reports is never first-hand
 	RoleReader   = "reader"   // reads
 	RoleOperator = "operator" // reads, enrols, revokes and publishes
 )
@@ -47,12 +48,14 @@ type Claims struct {
 }
 
 // Reports is whether the holder is a source, with an authority and a level.
-func (c Claims) Reports() bool { return c.Role == RoleSource || c.Role == RoleOfficer }
+func (c Claims) Reports() bool {
+	return c.Role == RoleSource || c.Role == RoleOfficer || c.Role == RoleRelay
+}
 
 // Check says why no token may hold these claims.
 func (c Claims) Check() error {
 	if !c.Reports() && c.Role != RoleReader && c.Role != RoleOperator {
-		return fmt.Errorf("role: %.40q is not %s, %s, %s or %s", c.Role, RoleSource, RoleOfficer, RoleReader, RoleOperator)
+		return fmt.Errorf("role: %.40q is not %s, %s, %s, %s or %s", c.Role, RoleSource, RoleOfficer, RoleRelay, RoleReader, RoleOperator)
 	}
 	for _, f := range [...]struct {
 		name, text string

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/intake"
+	"entente/internal/model/geometry"
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// A draft is a batch on its way from observations to records.
+type draft struct {
+	*Server
+	terms   *treaty.Treaty // nil before the first
+	exact   bool
+	results []intake.Result // one for each observation
+	records []record.Record // one for each result that has no error
+
+	doubtful []place // the reports whose names may be misspelt
+	respelt  []place // the reports that have a verbatim record
+	verbatim []record.Record
+}
+
+type place struct{ result, record int }
+
+func keyOf(r *record.Record) answer.Key { return answer.Key{Thing: r.Thing, Attribute: r.Attribute} }
+
+func (d *draft) warn(result int, warnings ...string) {
+	if len(warnings) > 0 {
+		d.results[result].Warnings = slices.Concat(d.results[result].Warnings, warnings)
+	}
+}
+
+// review looks over the newest record, which was made of o.
+func (d *draft) review(result int, o *intake.Observation) {
+	at := place{result, len(d.records) - 1}
+	r := &d.records[at.record]
+	d.warn(result, o.Warnings()...)
+	if d.terms != nil {
+		if warning := d.terms.Warning(record.KindOf(r.Thing), r.Attribute, r.Value); warning != "" {
+			d.warn(result, warning)
+		}
+	}
+	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
+		d.warn(result, "location: is empty or 0,0, so it does not place the thing")
+	}
+	if d.speller.Doubtful(d.terms, keyOf(r)) {
+		d.doubtful = append(d.doubtful, at)
+	}
+	if verbatim, differs := o.Verbatim(r); differs {
+		d.respelt, d.verbatim = append(d.respelt, at), append(d.verbatim, verbatim)
+	}
+}
+
+// respell settles each spelling that hangs on what the network holds. A report for
+// which that cannot be found out just now is left for its sender to send again.
+func (d *draft) respell(ctx context.Context) error {
+	saved, savedErr := d.speller.Saved(ctx, d.verbatim)
+	for i, at := range d.respelt {
+		if saved[d.verbatim[i].ID()] {
+			d.records[at.record] = d.verbatim[i]
+		}
+	}
+	landErr := d.land(ctx)
+	if savedErr == nil && landErr == nil {
+		return nil
+	}
+	d.putOff(d.respelt, savedErr)
+	d.putOff(d.doubtful, landErr)
+	if d.records = slices.DeleteFunc(d.records, func(r record.Record) bool { return r.Teller == nil }); len(d.records) == 0 {
+		return cmp.Or(savedErr, landErr)
+	}
+	return nil
+}
+
+func (d *draft) land(ctx context.Context) error {
+	if len(d.doubtful) == 0 {
+		return nil
+	}
+	keys := make([]answer.Key, len(d.doubtful))
+	for i, at := range d.doubtful {
+		keys[i] = keyOf(&d.records[at.record])
+		d.speller.Expect(d.terms, keys[i])
+	}
+	landings, err := d.speller.Land(ctx, d.terms, keys, d.exact)
+	if err != nil {
+		return err
+	}
+	for i, at := range d.doubtful {
+		l, r := landings[keys[i]], &d.records[at.record]
+		r.Thing, r.Attribute = l.Thing, l.Attribute
+		d.warn(at.result, l.Warnings(keys[i])...)
+	}
+	return nil
+}
+
+func (d *draft) putOff(places []place, err error) {
+	if err == nil {
+		return
+	}
+	result := intake.Result{Error: d.problemOf(err).Detail, Retry: true}
+	for _, at := range places {
+		d.results[at.result], d.records[at.record].Teller = result, nil
+	}
+}

@@ -1,0 +1,189 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/intake"
+	"entente/internal/lab/labtest"
+)
+
+// A writer sends JSON as one source.
+type writer struct {
+	site
+	t     *testing.T
+	token string
+	seq   int
+}
+
+func TestWriting(t *testing.T) {
+	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
+	home := l.Networks["norvale"]
+	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
+	for name, test := range map[string]func(*writer){
+		"a respelt retry keeps its id":       (*writer).respeltRetries,
+		"a misspelt closure finds its thing": (*writer).misspeltNames,
+		"twins are named":                    (*writer).twins,
+		"what does not fit is saved":         (*writer).misfits,
+		"witnesses":                          (*writer).witnesses,
+		"a report typed in late":             (*writer).lateReport,
+		"a relay only retells":               (*writer).relay,
+	} {
+		t.Run(name, func(t *testing.T) { test(&writer{site: s, t: t, token: s.source(t, name)}) })
+	}
+}
+
+func (w *writer) batch(header string, rows ...string) []intake.ShownResult {
+	w.t.Helper()
+	var receipt struct{ Results []intake.ShownResult }
+	_, text := w.call(w.t, "POST /v1/observations", w.token, `{"boot":"b",`+header+`"observations":[`+strings.Join(rows, ",")+`]}`)
+	if err := json.Unmarshal([]byte(text), &receipt); err != nil || len(receipt.Results) != len(rows) {
+		w.t.Fatalf("%s: %v", text, err)
+	}
+	return receipt.Results
+}
+
+func (w *writer) row(thing, attribute, rest string) string {
+	w.seq++
+	return fmt.Sprintf(`{"seq":%d,"thing":"%s","attribute":"%s",%s}`, w.seq, thing, attribute, rest)
+}
+
+// say saves one report, with a time token, and checks that its warnings hold a text, or are none.
+func (w *writer) say(thing, attribute, rest, warning string) intake.ShownResult {
+	w.t.Helper()
+	now, err := w.operator.Time(w.t.Context())
+	must(w.t, err)
+	result := w.batch(`"time_token":"`+now.Token+`",`, w.row(thing, attribute, rest))[0]
+	if all := strings.Join(result.Warnings, "\n"); result.Error != "" || !strings.Contains(all, warning) || warning == "" && all != "" {
+		w.t.Errorf("%q %q %s: got %+v, want the warning %q", thing, attribute, rest, result, warning)
+	}
+	return result
+}
+
+func (w *writer) shows(thing, attribute, value string) *client.Fact {
+	w.t.Helper()
+	f, err := w.operator.Fact(w.t.Context(), thing, attribute)
+	must(w.t, err)
+	if f.Value.String() != value {
+		w.t.Errorf("%q %q is %s, want %s", thing, attribute, f.Value, value)
+	}
+	return f
+}
+
+func (w *writer) respeltRetries() {
+	for _, pair := range [][2]string{
+		{`"location":{"type":"Point","coordinates":[10.5,60]}`, `"location":{ "coordinates":[1.050e1,60.0],"type":"P\u006fint"}`},
+		{
+			`"location":{"geometries":[{"coordinates":[1,2.0],"type":"Point"}],"type":"GeometryCollection"}`,
+			`"location":{"type":"GeometryCollection","geometries":[{"type":"Point","coordinates":[1,2]}]}`,
+		},
+		{`"cites":["caf\u00e9\/",{"seq":18446744073709551615,"boot":"b","source":"s","network":"n"}]`, `"cites":["café/",{"network":"n","source":"s","boot":"b","seq":18446744073709551615}]`},
+		{`"confidence":80`, `"confidence":80.0`},
+	} {
+		first := w.say("road/respelt", "status", `"value":"open",`+pair[0], "")
+		w.seq--
+		if retry := w.say("road/respelt", "status", `"value":"open",`+pair[1], ""); retry.ID != first.ID {
+			w.t.Errorf("%s and %s have two ids", pair[0], pair[1])
+		}
+	}
+}
+
+func (w *writer) misspeltNames() {
+	for _, c := range [][4]string{
+		{"bridge/1", "status", "Bridge/1", "status"},
+		{"bridge/2", "status", ` bridge / 2\u00a0`, "status"},
+		{`bridge/pe\u00f1a`, "status", `bridge/pen\u0303a`, "status"},
+		{"bridge/4", "status", "bridge/4", "Status "},
+		{"bridge/Mill Lane", "status", "bridge/Mill  Lane", "status"},
+		{"ferry/1", "status", "Ferry/1 ", "STATUS"},
+		{"Ferry/2", "Berth", "ferry/2", "berth"},
+	} {
+		w.say(c[0], c[1], `"value":"open"`, "")
+		first := w.say(c[2], c[3], `"value":"closed"`, "saved as")
+		w.seq--
+		if retry := w.say(c[2], c[3], `"value":"closed"`, "saved as"); retry.ID != first.ID {
+			w.t.Errorf("a retry on %q has another id", c[2])
+		}
+		w.shows(strings.Replace(c[0], `\u00f1`, "ñ", 1), c[1], "closed")
+	}
+	// The treaty's spelling holds even where the thing is new, so two networks that are apart agree on it.
+	w.say("BRIDGE/9 ", "Status", `"value":"closed"`, `saved as "bridge/9"`)
+	w.shows("bridge/9", "status", "closed")
+
+	if r := w.batch(`"exact_names":true,`, w.row("Bridge/9", "status", `"value":"open"`))[0]; len(r.Warnings) != 1 || !strings.Contains(r.Warnings[0], `"bridge/9" differs`) {
+		w.t.Errorf("an exact name: %+v", r)
+	}
+	w.shows("Bridge/9", "status", "open")
+}
+
+func (w *writer) twins() {
+	w.say("road/a12", "status", `"value":"open"`, "")
+	w.say("road/A12", "status", `"value":"closed"`, `"road/a12" differs only in spelling`)
+	w.shows("road/a12", "status", "open")
+
+	w.Reporter("tessaly", "crew", "Tessaly Power").Say(client.Observation{Thing: "road/B7", Attribute: "status", Value: client.Text("closed")})
+	w.Settle()
+	for deadline := time.Now().Add(20 * time.Second); len(w.batch("", w.row("road/b7", "status", `"value":"open"`))[0].Warnings) == 0; {
+		if time.Sleep(100 * time.Millisecond); time.Now().After(deadline) {
+			w.t.Fatal("a partner's twin was never noticed")
+		}
+	}
+}
+
+func (w *writer) misfits() {
+	w.say("bridge/m", "status", `"value":"clsoed"`, `value: should be one of ["closed" "restricted" "open"]`)
+	w.say("bridge/m", "stauts", `"value":"closed"`, `one letter from "starts" and "status"`)
+	w.say("bridge/m", "closed", `"value":"status"`, "seems swapped")
+	w.say("shelter/m", "free_beds", `"value":-40`, "at least 0")
+	w.say("road/m", "water_depth_cm", `"value":"75 cm"`, "")
+	w.say("road/m", "status", `"value":"closed","note":"tree down \ud83c"`, "note: had a broken character")
+	w.say("road/m", "status", `"value":"closed","location":{"type":"Point","coordinates":[0,0]}`, "does not place")
+	w.say("road/m", "status", `"value":"closed","confidence":1`, "weighs almost nothing")
+	w.say("road/m", "status", `"value":"closed","confidence":1.0`, "read as 100")
+	if in := w.shows("road/m", "status", "closed").Inputs[0]; in.Confidence != 100 {
+		w.t.Errorf("a confidence of 1.0 is %d", in.Confidence)
+	}
+	if r := w.batch(`"time_token":"x",`, w.row("road/m", "status", `"value":"closed"`))[0]; r.Stamp.Earliest != nil || !strings.HasPrefix(r.Warnings[0], "time_token: ") {
+		w.t.Errorf("a damaged token: %+v", r)
+	}
+}
+
+func (w *writer) witnesses() {
+	w.say("road/w", "status", `"value":"flooded","witness":"a"`, "")
+	w.say("road/w", "status", `"value":"open","witness":"b"`, "")
+	if f := w.shows("road/w", "status", "flooded"); len(f.Inputs) != 2 || f.Inputs[0].Witness == f.Inputs[1].Witness {
+		w.t.Errorf("inputs: %+v", f.Inputs)
+	}
+	w.say("road/w", "status", `"value":"open","witness":"a"`, "")
+	w.shows("road/w", "status", "open")
+}
+
+func (w *writer) lateReport() {
+	now := w.say("road/late", "status", `"value":"closed"`, "").Stamp
+	late := w.say("road/late", "status", `"value":"open","age_seconds":3600`, "").Stamp
+	if least, most := now.Earliest.Sub(*late.Latest), now.Latest.Sub(*late.Earliest); least < 53*time.Minute || most > 67*time.Minute {
+		w.t.Errorf("an hour's age is stamped as %v to %v", least, most)
+	}
+	w.shows("road/late", "status", "closed")
+}
+
+func (w *writer) relay() {
+	w.say("bridge/r", "status", `"value":"closed"`, "")
+	enrolment := w.enrolmentOf("dispatch system")
+	enrolment.Role = "relay"
+	token, err := w.operator.Enrol(w.t.Context(), enrolment)
+	must(w.t, err)
+	w.token = token
+	w.say("bridge/r", "status", `"value":"open"`, "")
+	w.say("bridge/unheard", "status", `"value":"open"`, "")
+	if f, unheard := w.shows("bridge/r", "status", "closed"), w.shows("bridge/unheard", "status", "open"); f.Status != "settled" || unheard.Status != "hearsay" {
+		w.t.Errorf("a relay's word left facts %s and %s", f.Status, unheard.Status)
+	}
+	if status, _ := w.call(w.t, "POST /v1/rulings", token, `{}`); status != 403 {
+		w.t.Errorf("its ruling got %d", status)
+	}
+}

@@ -1,0 +1,125 @@
+package spelling
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/store"
+)
+
+// questions are sorted by the partition that can answer them.
+type questions[T any] map[record.Partition][]T
+
+// Share keeps a request to one store's partitions.
+func (q questions[T]) Share(parts []record.Partition) questions[T] { return store.ShareOf(q, parts) }
+
+// ask returns all the answers. It needs no majority, so that a write needs none beyond its own partition's.
+func ask[T, Found any](ctx context.Context, s *store.Store, query store.Query[questions[T], []Found], all []T, thingOf func(T) string) ([]Found, error) {
+	if len(all) == 0 {
+		return nil, nil
+	}
+	sorted := questions[T]{}
+	for _, q := range all {
+		p := record.PartitionOf(thingOf(q))
+		sorted[p] = append(sorted[p], q)
+	}
+	replies, _, err := query.Ask(ctx, s, slices.Sorted(maps.Keys(sorted)), true, sorted)
+	return slices.Concat(replies...), err
+}
+
+func (s *Speller) findHeld(ctx context.Context, keys []answer.Key, held map[answer.Key]bool) error {
+	found, err := ask(ctx, s.store, holdsQuery, keys, func(key answer.Key) string { return key.Thing })
+	for _, key := range found {
+		held[key] = true
+	}
+	return err
+}
+
+var holdsQuery = store.Query[questions[answer.Key], []answer.Key]{
+	Name: "holds",
+	Run: func(_ context.Context, shards []store.Shard, keys questions[answer.Key]) (held []answer.Key, _ error) {
+		for _, shard := range shards {
+			for _, key := range keys[shard.Partition] {
+				if shard.Picture.Holds(key) {
+					held = append(held, key)
+				}
+			}
+		}
+		return held, nil
+	},
+}
+
+// Saved returns the ids of those home records that the network already holds.
+func (s *Speller) Saved(ctx context.Context, records []record.Record) (map[record.ID]bool, error) {
+	reports := make([]report, len(records))
+	for i := range records {
+		r, t := &records[i], records[i].Teller
+		reports[i] = report{slot{answer.Key{Thing: r.Thing, Attribute: r.Attribute}, t.Network, t.Source, t.JoinedBoot, t.Authority, t.Level}, r.Seq, r.ID()}
+	}
+	found, err := ask(ctx, s.store, savedQuery, reports, func(r report) string { return r.Slot.Key.Thing })
+	saved := make(map[record.ID]bool, len(found))
+	for _, id := range found {
+		saved[id] = true
+	}
+	return saved, err
+}
+
+type report struct {
+	Slot slot
+	Seq  uint64
+	ID   record.ID
+}
+
+// A slot is a fact and a teller.
+type slot struct {
+	Key                                     answer.Key
+	Network, Source, Boot, Authority, Level string
+}
+
+var savedQuery = store.Query[questions[report], []record.ID]{
+	Name: "saved",
+	Run: func(_ context.Context, shards []store.Shard, reports questions[report]) (saved []record.ID, _ error) {
+		for _, shard := range shards {
+			wanted, things := perhapsSaved(shard, reports[shard.Partition])
+			if len(things) == 0 {
+				continue
+			}
+			histories, err := shard.Histories(things)
+			if err != nil {
+				return nil, err
+			}
+			for _, history := range histories {
+				for i := range history {
+					if id := history[i].ID(); wanted[id] {
+						saved = append(saved, id)
+					}
+				}
+			}
+		}
+		return saved, nil
+	},
+}
+
+// perhapsSaved spares the logs: a report that is numbered above its session's claims on its fact is new.
+func perhapsSaved(shard store.Shard, reports []report) (ids map[record.ID]bool, things []string) {
+	type highest struct {
+		seq      uint64
+		reported bool
+	}
+	ids, known := map[record.ID]bool{}, map[slot]highest{}
+	for _, r := range reports {
+		h, ok := known[r.Slot]
+		if s := r.Slot; !ok {
+			h.seq, h.reported = shard.Picture.HighestSeq(s.Key, record.Intern(s.Network, s.Source, s.Boot, s.Authority, s.Level))
+			known[s] = h
+		}
+		if h.reported && r.Seq <= h.seq {
+			ids[r.ID], things = true, append(things, r.Slot.Key.Thing)
+		}
+	}
+	slices.Sort(things)
+	return ids, slices.Compact(things)
+}
