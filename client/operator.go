@@ -17,7 +17,7 @@ type Enrolment struct {
 	Name      string `json:"name"`
 	Authority string `json:"authority,omitempty" doc:"Whom a source reports for. Required for a source."`
 	Level     string `json:"level,omitempty" doc:"One of the network's own levels. Required for a source."`
-	Role      string `json:"role,omitempty" enum:"source,officer,reader" doc:"The default is source. An officer is a source that may also read."`
+	Role      string `json:"role,omitempty" enum:"source,officer,relay,reader" doc:"The default is source. An officer is a source that may also read. A relay reads, and only retells."`
 	Unmapped  bool   `json:"allow_unmapped,omitempty" doc:"The level is meant, although the treaty does not map it. Its reports weigh nothing until a treaty does."`
 }
 

@@ -59,6 +59,8 @@ func main() {
 	for _, c := range commands {
 		options = append(options, kong.DynamicCommand(c.name, c.help, c.group, c.cmd))
 	}
-	parsed := kong.Parse(&struct{}{}, options...)
+	parser := kong.Must(&struct{}{}, options...)
+	parsed, err := parser.Parse(keepNegatives(parser, os.Args[1:]))
+	parser.FatalIfErrorf(err)
 	parsed.FatalIfErrorf(terminal.Error(parsed.Run()))
 }

@@ -1,12 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"entente/client"
 	"entente/internal/terminal"
@@ -14,57 +13,6 @@ import (
 )
 
 func init() { register("report", groupUse, "Report one observation.", &reportCmd{}) }
-
-// observationArgs is an observation, as a person types it.
-type observationArgs struct {
-	Thing     string  `arg:"" help:"Such as bridge/1207."`
-	Attribute string  `arg:"" help:"Such as status."`
-	Value     *string `arg:"" optional:"" help:"A number, true, false, or else text. Put -- before a negative number."`
-
-	Text       bool      `help:"The value is text, even if it looks like a number."`
-	Withdraw   bool      `help:"Take back this source's claim. Give no value."`
-	Confidence *int      `help:"From 1 to 100."`
-	Note       string    `help:"Free text."`
-	At         []float64 `help:"Where the thing is. For a western longitude write --at=-77.04,38.91." placeholder:"LON,LAT"`
-	Cites      []string  `help:"An observation's id, or any text, that this report refers to." sep:"none"`
-	Bulletin   string    `help:"The outside message that this report retells."`
-	HomeOnly   bool      `help:"Never send this report to another network."`
-}
-
-func (a *observationArgs) observation() (o client.Observation, err error) {
-	o = client.Observation{
-		Thing: a.Thing, Attribute: a.Attribute, Withdrawn: a.Withdraw,
-		Note: a.Note, Bulletin: a.Bulletin, HomeOnly: a.HomeOnly,
-	}
-	if a.Withdraw != (a.Value == nil) {
-		return o, errors.New("give either a value or --withdraw")
-	}
-	if a.Value != nil {
-		o.Value = typedValue(*a.Value, a.Text)
-	}
-	if a.Confidence != nil {
-		o.Confidence = cmp.Or(*a.Confidence, -1) // 0 is out of range, not absent
-	}
-	if len(a.At) > 0 {
-		if o.Location, err = json.Marshal(map[string]any{"type": "Point", "coordinates": a.At}); err != nil {
-			return o, fmt.Errorf("--at: %w", err)
-		}
-	}
-	if len(a.Cites) > 0 {
-		o.Cites, _ = json.Marshal(a.Cites) // strings always encode
-	}
-	return o, o.Check()
-}
-
-func typedValue(s string, text bool) client.Value {
-	if number, err := client.ParseNumber(s); err == nil && !text {
-		return number
-	}
-	if (s == "true" || s == "false") && !text {
-		return client.Bool(s == "true")
-	}
-	return client.Text(s)
-}
 
 type reportCmd struct {
 	observationArgs
@@ -79,7 +27,7 @@ func (*reportCmd) Help() string {
 Examples:
 
   entente report --dir demo bridge/1207 status closed --note "deck under water"
-  entente report --dir demo -- gauge/7 temperature_c -4.5
+  entente report --dir demo road/12 status flooded --ago 20m --witness "Rescue 4"
   ENTENTE_URL=https://store-1:7400 ENTENTE_TOKEN=... entente report shelter/9 free_beds 40`
 }
 
@@ -104,9 +52,11 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := source.Report(ctx, &client.Batch{
-		Header: client.Header{Boot: up.Boot, TimeToken: now.Token}, Observations: []client.Observation{o},
-	})
+	header := client.Header{Boot: up.Boot, TimeToken: now.Token}
+	if !o.ObservedAt.IsZero() {
+		header.TimeTokenAt, header.SentAt, header.Accuracy = time.Now(), time.Now(), wristwatch.Seconds()
+	}
+	receipt, err := source.Report(ctx, &client.Batch{Header: header, Observations: []client.Observation{o}})
 	if err != nil {
 		return err
 	}
@@ -118,7 +68,21 @@ func (c *reportCmd) Run(ctx context.Context) error {
 		return terminal.JSON(os.Stdout, result)
 	}
 	_, err = fmt.Println("saved", result.ID)
+	printReceipt(&result)
 	return err
+}
+
+// wristwatch is how far a time that a person gives may be off.
+const wristwatch = 2 * time.Minute
+
+// printReceipt tells the person, and not a script that reads the id, how a report was taken.
+func printReceipt(r *client.Result) {
+	if earliest, latest := r.Stamp.Labels(); earliest != nil && latest != nil {
+		fmt.Fprintf(os.Stderr, "seen from %s to %s, by the network's time\n", earliest.Format(timeLayout), latest.Format(timeLayout))
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(os.Stderr, "WARNING:", terminal.Text(warning))
+	}
 }
 
 // source returns the caller, or with just the operator token of `up`, a source enrolled for the purpose.

@@ -207,8 +207,8 @@ func (s site) roundTrip(t *testing.T) {
 	const thing = " 七尾\u00a0e\u0301 <b>\t"
 	fields := []string{
 		`"value":"a\r\n b "`, `"value":-0.000125`, `"value":123456789012345678`, `"withdrawn":true`,
-		`"value":true,"note":"n"`, `"value":1,"location":{"type":"Point","coordinates":[10.750,59.91]}`,
-		`"value":1,"cites":["x",{"seq":1,"network":"n","source":"s","boot":"b"}]`, `"value":1,"bulletin":"nws:1"`,
+		`"value":true,"note":"n"`, `"value":1,"location":{"type":"Point","coordinates":[10.75,59.91]}`,
+		`"value":1,"cites":["x",{"network":"n","source":"s","boot":"b","seq":1}]`, `"value":1,"bulletin":"nws:1"`,
 		`"value":1,"repeats":{"network":"n","source":"s","boot":"b","seq":1}`, `"value":1,"confidence":80`, `"value":1,"witness":"sensors/7"`,
 		`"value":1,"ruling":{"weighed":["000102030405060708090a0b0c0d0e0f"]}`, `"value":1,"home_only":true`, `"value":{}`,
 	}

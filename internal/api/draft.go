@@ -9,6 +9,7 @@ import (
 	"entente/internal/intake"
 	"entente/internal/model/geometry"
 	"entente/internal/record"
+	"entente/internal/service/spelling"
 	"entente/internal/treaty"
 )
 
@@ -86,7 +87,7 @@ func (d *draft) land(ctx context.Context) error {
 		keys[i] = keyOf(&d.records[at.record])
 		d.speller.Expect(d.terms, keys[i])
 	}
-	landings, err := d.speller.Land(ctx, d.terms, keys, d.exact)
+	landings, err := d.speller.Land(ctx, d.terms, keys, spelling.Manner{Exact: d.exact})
 	if err != nil {
 		return err
 	}

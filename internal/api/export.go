@@ -12,6 +12,7 @@ import (
 	"entente/internal/intake"
 	"entente/internal/query"
 	"entente/internal/record"
+	"entente/internal/service/spelling"
 )
 
 const (
@@ -23,6 +24,7 @@ type exportQuery struct {
 	Thing     string `query:"thing" doc:"Only this thing's observations."`
 	Format    string `query:"format" enum:"ndjson,rows" default:"ndjson" doc:"rows is the stores' own form, with raw stamps."`
 	Shareable bool   `query:"shareable" doc:"Leave home-only observations out. Otherwise they are in, marked home_only."`
+	ExactParam
 	PartitionParam
 	StaleParam
 }
@@ -38,7 +40,9 @@ func (s *Server) routeExport() {
 func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error {
 	parts, err := in.partitions()
 	if in.Thing != "" {
-		err = cmp.Or(err, intake.CheckThing(in.Thing))
+		if err = cmp.Or(err, intake.CheckThing(in.Thing)); err == nil && !in.Exact {
+			in.Thing = s.landing(ctx, answer.Key{Thing: in.Thing}, spelling.Manner{}).Thing
+		}
 	}
 	if err != nil {
 		return err

@@ -27,7 +27,8 @@ type Links struct {
 // A Partner is another network, as one store sees it.
 type Partner struct {
 	answer.Import
-	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove, in the era of as_of. Subtract as_of from it for the age of its data. Null before any crossing, or any import."`
+	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove, in the era of as_of. Subtract as_of from it for the age of its data. Null when that age is unknown: before any crossing or import, or when the stores have restarted together since the last crossing."`
+	LeastAge      *float64   `json:"age_at_least_seconds" doc:"Its data is provably this old. While now is null, it may be older by any amount."`
 	Backlog       int64      `json:"backlog" doc:"Records that it has offered this store, and that are still to fetch."`
 	UrgentBacklog int64      `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
 
@@ -49,8 +50,13 @@ func (s *Server) Links() Links {
 		p := Partner{Import: point, Backlog: stats.Backlog[network], UrgentBacklog: stats.UrgentBacklog[network]}
 		if era, err := strconv.ParseUint(point.Era, 10, 64); timed && err == nil {
 			theirs := timeline.EraKey{Network: network, Era: record.Era(era)}
-			if ms, ok := order.Floor(timeline.EraKey{Network: s.Identity.Network, Era: now.Era}, now.Earliest, theirs); ok {
-				p.Now = label(theirs.Era, ms)
+			ours := timeline.EraKey{Network: s.Identity.Network, Era: now.Era}
+			if ms, ok := order.Floor(ours, now.Earliest, theirs); ok && point.AsOf != nil {
+				p.LeastAge = new(max(0, label(theirs.Era, ms).Sub(*point.AsOf).Seconds()))
+				// A gap that no clock survived is crossed one way only, and may have been of any length.
+				if order.Relation(theirs, ours) != nil {
+					p.Now = label(theirs.Era, ms)
+				}
 			}
 		}
 		if linked, up := s.Store.LinkedFor(network); up {

@@ -86,6 +86,7 @@ type factQuery struct {
 	Attribute string `query:"attribute" required:"true"`
 	Offset    int    `query:"offset" minimum:"0" doc:"The next_offset of the page before."`
 	Limit     int    `query:"limit" minimum:"0" doc:"Inputs to return. The default is 100."`
+	ExactParam
 	TreatyParam
 	StaleParam
 }
@@ -95,9 +96,12 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 	if err = cmp.Or(intake.CheckThing(in.Thing), intake.CheckName("attribute", in.Attribute, intake.MaxName), err); err != nil {
 		return answer.Fact{}, err
 	}
-	fact, err := s.reader.Fact(ctx, query.FactRequest{
-		Thing: in.Thing, Attribute: in.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
+	fact, twins, err := readSpelt(ctx, s, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact, func(key answer.Key) (answer.Fact, error) {
+		return s.reader.Fact(ctx, query.FactRequest{
+			Thing: key.Thing, Attribute: key.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
+		})
 	})
+	tellOfTwins(&fact.Verdict, twins)
 	return fact, missing(err, fact.Freshness)
 }
 
@@ -105,6 +109,7 @@ type thingQuery struct {
 	Thing string `query:"thing" required:"true"`
 	After string `query:"after" doc:"The next of the page before."`
 	Limit int    `query:"limit" minimum:"0" doc:"Inputs to return of each fact. The default is 100."`
+	ExactParam
 	TreatyParam
 	StaleParam
 }
@@ -114,7 +119,12 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 	if err = cmp.Or(intake.CheckThing(in.Thing), err); err != nil {
 		return answer.Thing{}, err
 	}
-	thing, err := s.reader.Thing(ctx, query.ThingRequest{Thing: in.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
+	thing, twins, err := readSpelt(ctx, s, answer.Key{Thing: in.Thing}, in.Exact, func(key answer.Key) (answer.Thing, error) {
+		return s.reader.Thing(ctx, query.ThingRequest{Thing: key.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
+	})
+	for i := range thing.Facts {
+		tellOfTwins(&thing.Facts[i], twins)
+	}
 	return thing, missing(err, thing.Freshness)
 }
 

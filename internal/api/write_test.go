@@ -99,8 +99,8 @@ func (w *writer) misspeltNames() {
 		{`bridge/pe\u00f1a`, "status", `bridge/pen\u0303a`, "status"},
 		{"bridge/4", "status", "bridge/4", "Status "},
 		{"bridge/Mill Lane", "status", "bridge/Mill  Lane", "status"},
-		{"ferry/1", "status", "Ferry/1 ", "STATUS"},
-		{"Ferry/2", "Berth", "ferry/2", "berth"},
+		{"ferry/1", "status", "ferry/1", "STATUS"},
+		{"ferry/2", "Berth", "ferry/2", "berth"},
 	} {
 		w.say(c[0], c[1], `"value":"open"`, "")
 		first := w.say(c[2], c[3], `"value":"closed"`, "saved as")
@@ -111,8 +111,9 @@ func (w *writer) misspeltNames() {
 		w.shows(strings.Replace(c[0], `\u00f1`, "ñ", 1), c[1], "closed")
 	}
 	// The treaty's spelling holds even where the thing is new, so two networks that are apart agree on it.
-	w.say("BRIDGE/9 ", "Status", `"value":"closed"`, `saved as "bridge/9"`)
+	w.say("BRIDGE/9", "Status", `"value":"closed"`, `saved as "bridge/9"`)
 	w.shows("bridge/9", "status", "closed")
+	w.shows("BRIDGE/9 ", "Status", "closed")
 
 	if r := w.batch(`"exact_names":true,`, w.row("Bridge/9", "status", `"value":"open"`))[0]; len(r.Warnings) != 1 || !strings.Contains(r.Warnings[0], `"bridge/9" differs`) {
 		w.t.Errorf("an exact name: %+v", r)
@@ -123,7 +124,14 @@ func (w *writer) misspeltNames() {
 func (w *writer) twins() {
 	w.say("road/a12", "status", `"value":"open"`, "")
 	w.say("road/A12", "status", `"value":"closed"`, `"road/a12" differs only in spelling`)
-	w.shows("road/a12", "status", "open")
+	for thing, twin := range map[string][2]string{"road/a12": {"open", "road/A12"}, "road/A12": {"closed", "road/a12"}} {
+		if f := w.shows(thing, "status", twin[0]); !strings.Contains(f.Sentence, twin[1]) {
+			w.t.Errorf("%s names no twin: %s", thing, f.Sentence)
+		}
+	}
+
+	w.say("ferry/3 ", "status", `"value":"open"`, "a space at an end")
+	w.say("ferry/3", "status", `"value":"closed"`, `"ferry/3 " differs only in spelling`)
 
 	w.Reporter("tessaly", "crew", "Tessaly Power").Say(client.Observation{Thing: "road/B7", Attribute: "status", Value: client.Text("closed")})
 	w.Settle()

@@ -11,13 +11,13 @@ import (
 // directly: they cost only delay when wrong, and never reach an answer.
 type Clock interface {
 	// Mono is the time since some instant in the past. It never steps back, but
-	// it may drift, and it stands still while the machine is suspended.
+	// it may drift, or stand still.
 	Mono() time.Duration
 	// Wall is the machine's idea of the date, which may be anything.
 	Wall() time.Time
 }
 
-// SystemClock returns the machine's own clock.
+// SystemClock returns the clock of package time. A time daemon can slew it, so a node uses uptime.Clock.
 func SystemClock() Clock { return systemClock{time.Now()} }
 
 type systemClock struct{ start time.Time }

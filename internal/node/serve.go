@@ -21,6 +21,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/trunk"
 	"entente/internal/trust"
+	"entente/internal/uptime"
 )
 
 // drainTime is how long clients' requests get to finish when a store is stopped.
@@ -57,7 +58,7 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
 	}
 	if c.Clock == nil {
-		c.Clock = host.SystemClock()
+		c.Clock = uptime.Clock()
 	}
 	if setup.Role == trust.RoleStore {
 		// A directory that has gone is a wiped disk, which the store refills.

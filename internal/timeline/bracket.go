@@ -69,13 +69,13 @@ func causal(token *Reading, arrival Reading) (earliest, latest int64) {
 // passed", which stays true through a freeze. Any other can only take the token away.
 func (d DeviceTimes) timed(token *Reading, arrival Reading) (earliest, latest int64) {
 	earliest, latest = causal(token, arrival)
-	before, _ := between(d.TokenAt, d.ObservedAt)
+	before, hasBefore := between(d.TokenAt, d.ObservedAt)
 	after, _ := between(d.ObservedAt, d.SentAt)
 	lo, hi := earliest+atLeast(before.least), latest-atLeast(after.least)
 	if before.most < 0 {
 		// The device says that it got the token after the report. Its other readings may still hold.
 		earliest = unbounded
-	} else if token != nil && hi < earliest {
+	} else if !hasBefore && token != nil && hi < earliest {
 		// It has held the report for longer than the token has existed, or its clock has stepped.
 		return causal(nil, arrival)
 	}

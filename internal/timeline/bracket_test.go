@@ -44,6 +44,7 @@ func TestBracket(t *testing.T) {
 		{"observed before the token", token, steady(at(-100), at(100)), none, 1104.25},
 		{"unsteady, and observed before the token", token, DeviceTimes{TokenAt: noon, ObservedAt: at(-100), SentAt: at(100)}, none, 1300.25},
 		{"held for longer than the token has existed", token, DeviceTimes{Steady: true, ObservedAt: at(-3600), SentAt: at(300)}, none, 1300.25},
+		{"stepped forward before sending", token, DeviceTimes{TokenAt: noon, ObservedAt: at(100), SentAt: at(9000)}, 1000, 1300.25},
 		{"seen a while before", token, DeviceTimes{Age: 1000 * time.Second}, -100, 400.25},
 		{"seen a while before, without a token", nil, DeviceTimes{Age: 1000 * time.Second}, none, 400.25},
 		{"dated now", token, DeviceTimes{Dated: true, Steady: true, TokenAt: noon, ObservedAt: at(100), SentAt: at(300)}, 1000, 1300.25},

@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"sync"
 	"time"
+
+	"entente/internal/host"
 )
 
 // A Reading is how long a clock has run. Readings with one Boot are comparable.
@@ -19,8 +21,18 @@ func Now() Reading {
 	if r, ok := system(); ok {
 		return r
 	}
-	boot, start := process()
-	return Reading{boot, time.Since(start)}
+	boot, clock := process()
+	return Reading{boot, clock.Mono()}
 }
 
-var process = sync.OnceValues(func() (string, time.Time) { return rand.Text()[:12], time.Now() })
+var process = sync.OnceValues(func() (string, host.Clock) { return rand.Text()[:12], host.SystemClock() })
+
+// Clock returns the clock by which a store keeps its network's time.
+func Clock() host.Clock { return clock{host.SystemClock(), Now().Elapsed} }
+
+type clock struct {
+	host.Clock
+	start time.Duration
+}
+
+func (c clock) Mono() time.Duration { return Now().Elapsed - c.start }

@@ -145,6 +145,7 @@ func (a *api) read(ctx context.Context, limit time.Duration, r *Read, tag string
 	}
 	if r.Thing != "" {
 		query.Set("thing", r.Thing)
+		query.Set("exact_names", "true")
 	}
 	if r.Kind == fact {
 		query.Set("attribute", r.Attribute)

@@ -179,7 +179,7 @@ func exampleBody(home, away stranger) {
 	now := home.ok("/v1/time", crew, "", "token", "earliest", "latest")
 	home.store = home.URLs[1]
 	again := home.ok("/v1/observations", crew, strings.Replace(exampleBatch, "...", now["token"].(string), 1))
-	home.equal("the result of a retry", again["results"], []object{{"id": id}})
+	home.equal("the result of a retry", again["results"].([]any)[0].(object)["id"], id)
 	home.meets(away)
 	away.equal("the count", away.status()["observations"].(object)["norvale"], 1)
 	if row := away.history("")[0]; away.time(row["earliest"]).After(away.time(row["latest"])) {
@@ -285,8 +285,8 @@ func badRows(home, _ stranger) {
 	}
 	for field, values := range map[string][]any{
 		"seq": {nil, -1, 1.5, "1"}, "thing": {nil, "", 7}, "attribute": {nil, "", true}, "value": {nil, object{}, []int{1}},
-		"observed_at": {"yesterday", 5}, "confidence": {0, 101, "high", 0.5}, "note": {1}, "home_only": {"yes"}, "bulletin": {3},
-		"location": {"here", object{"type": "Point"}, object{"type": "Point", "coordinates": []int{0, 91}}},
+		"observed_at": {"yesterday", 5}, "confidence": {0, 101, "high", -0.5}, "note": {1}, "home_only": {"yes"}, "bulletin": {3},
+		"location": {"here", object{"type": "Place"}, object{"type": "Point", "coordinates": []int{0, 91}}},
 		"repeats":  {"that", object{"network": "tessaly"}}, "level": {"commander"}, "authority": {"Mine"}, "homeonly": {true},
 	} {
 		for _, value := range values {

@@ -135,7 +135,7 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 	}
 	call := Try{Store: d.api.URLs[store%len(d.api.URLs)]}
 	call.Start = d.run.clock.now()
-	body := map[string]any{"boot": b.boot, "steady": d.steady, "sent_at": d.tell(call.Start), "observations": rows}
+	body := map[string]any{"boot": b.boot, "steady": d.steady, "sent_at": d.tell(call.Start), "exact_names": true, "observations": rows}
 	if b.timeToken != "" {
 		body["time_token"], body["time_token_at"] = b.timeToken, b.timeTokenAt
 	}

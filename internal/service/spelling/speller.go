@@ -1,9 +1,10 @@
 // Package spelling keeps the way in which a report is spelt from deciding where it lands.
 //
-// A name that is already held is used as it is. Any other is given the treaty's
-// spelling, or that of a held name from which it differs only invisibly. Things whose
-// names differ in capitals are never joined, since some registers tell things apart so:
-// they are twins, and writers and readers are told of them. journal/spelling.md has the reasons.
+// A name that is already held is used as it is. Otherwise its kind and attribute take the
+// treaty's spelling, and a thing of a kind that the treaty names joins a held one from which it
+// differs only invisibly. Other things that are spelt almost alike are never joined, since some
+// registers tell things apart by capitals: they are twins, and writers and readers are told of
+// them. journal/spelling.md has the reasons.
 package spelling
 
 import (
@@ -39,8 +40,13 @@ func (s *Speller) Register(home *http.ServeMux) {
 // A Landing is where a report on some key belongs.
 type Landing struct {
 	answer.Key
-	// Twins are other held things, and TwinAttributes other facts of this one, that are spelt almost alike.
-	Twins, TwinAttributes []string
+	Twins []answer.Key // other held things, and other facts of this one, that are spelt almost alike
+}
+
+// A Manner says how to find a Landing.
+type Manner struct {
+	Exact bool // every key stays as it is, and only its twins are wanted
+	Quick bool // a name that was first saved just now may be missed
 }
 
 // Doubtful reports whether a key needs Land. It asks no other store, and is quick.
@@ -49,18 +55,15 @@ func (s *Speller) Doubtful(terms *treaty.Treaty, key answer.Key) bool {
 	return thing != key.Thing || attribute != key.Attribute || s.things.has(thing) || s.attributes.has(attribute) || spell(terms, key) != key
 }
 
-// spell returns a key as the treaty, which may be nil, has it. Only a thing of
-// a kind that the treaty names is tidied. The attribute may be empty.
+// spell returns a key with its kind and attribute as the treaty, which may be nil, has them.
 func spell(terms *treaty.Treaty, key answer.Key) answer.Key {
 	if terms == nil {
 		return key
 	}
 	key.Attribute, _ = terms.SpellAttribute(key.Attribute)
-	kind, id, _ := strings.Cut(key.Thing, "/")
-	if own, named := terms.SpellKind(kind); named && id != "" {
-		if tidy := record.Tidy(id); (own != kind || tidy != id) && intake.CheckThing(own+"/"+tidy) == nil {
-			key.Thing = own + "/" + tidy
-		}
+	kind := record.KindOf(key.Thing)
+	if own, _ := terms.SpellKind(kind); own != kind && len(key.Thing)+len(own)-len(kind) <= intake.MaxThing {
+		key.Thing = own + key.Thing[len(kind):]
 	}
 	return key
 }
@@ -72,9 +75,9 @@ func (s *Speller) Expect(terms *treaty.Treaty, key answer.Key) {
 	s.attributes.add(record.Fold(key.Attribute), key.Attribute)
 }
 
-// Land returns a Landing for each key, which may have no attribute. With exact, every
-// key stays as it is. If a store that it has to ask is down, it fails.
-func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.Key, exact bool) (map[answer.Key]Landing, error) {
+// Land returns a Landing for each key, which may have no attribute.
+// If a store that it has to ask is down, it fails.
+func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.Key, how Manner) (map[answer.Key]Landing, error) {
 	things, attributes := map[string]*choice{}, map[string]*choice{}
 	var asked []answer.Key
 	for _, key := range keys {
@@ -90,13 +93,17 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 		}
 	}
 	held := map[answer.Key]bool{}
-	if err := s.findHeld(ctx, asked, held); err != nil {
+	if err := s.findHeld(ctx, how.Quick, asked, held); err != nil {
 		return nil, err
 	}
 	landings, asked := map[answer.Key]Landing{}, nil
 	for _, key := range keys {
-		var l Landing
-		l.Thing, l.Twins = things[key.Thing].choose(exact, looksSame, func(thing string) bool { return held[answer.Key{Thing: thing}] })
+		thing, twins := things[key.Thing].choose(how.Exact, func(a, b string) bool { return looksSame(terms, a, b) },
+			func(thing string) bool { return held[answer.Key{Thing: thing}] })
+		l := Landing{Key: answer.Key{Thing: thing}}
+		for _, twin := range twins {
+			l.Twins = append(l.Twins, answer.Key{Thing: twin, Attribute: key.Attribute})
+		}
 		// What follows in the same batch is to find it.
 		held[answer.Key{Thing: l.Thing}], landings[key] = true, l
 		if spellings := attributes[key.Attribute].spellings; len(spellings) > 1 {
@@ -105,12 +112,16 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 			}
 		}
 	}
-	if err := s.findHeld(ctx, asked, held); err != nil {
+	if err := s.findHeld(ctx, how.Quick, asked, held); err != nil {
 		return nil, err
 	}
 	for key, l := range landings {
-		l.Attribute, l.TwinAttributes = attributes[key.Attribute].choose(exact, func(_, _ string) bool { return true },
+		var twins []string
+		l.Attribute, twins = attributes[key.Attribute].choose(how.Exact, func(_, _ string) bool { return true },
 			func(attribute string) bool { return held[answer.Key{Thing: l.Thing, Attribute: attribute}] })
+		for _, twin := range twins {
+			l.Twins = append(l.Twins, answer.Key{Thing: l.Thing, Attribute: twin})
+		}
 		landings[key] = l
 	}
 	return landings, nil
@@ -139,28 +150,33 @@ func (c *choice) choose(exact bool, same func(a, b string) bool, held func(strin
 }
 
 // looksSame takes two things that fold alike.
-func looksSame(a, b string) bool {
-	if _, id, ok := strings.Cut(a, "/"); ok {
-		a = id
+func looksSame(terms *treaty.Treaty, a, b string) bool {
+	kind, a, _ := strings.Cut(a, "/")
+	_, b, _ = strings.Cut(b, "/")
+	if terms == nil || a == "" {
+		return false
 	}
-	if _, id, ok := strings.Cut(b, "/"); ok {
-		b = id
-	}
-	return slices.Equal(strings.Fields(record.Tidy(a)), strings.Fields(record.Tidy(b)))
+	_, named := terms.SpellKind(kind)
+	return named && slices.Equal(strings.Fields(record.Tidy(a)), strings.Fields(record.Tidy(b)))
 }
 
 // Warnings returns what the sender of a report on a key is to be told.
 func (l *Landing) Warnings(sent answer.Key) (warnings []string) {
-	for _, part := range []struct {
-		field, sent, used string
-		twins             []string
-	}{{"thing", sent.Thing, l.Thing, l.Twins}, {"attribute", sent.Attribute, l.Attribute, l.TwinAttributes}} {
-		if part.used != part.sent {
-			warnings = append(warnings, fmt.Sprintf("%s: saved as %.200q", part.field, part.used))
+	if l.Thing != sent.Thing {
+		warnings = append(warnings, fmt.Sprintf("thing: saved as %.200q", l.Thing))
+	}
+	if l.Thing != record.Tidy(l.Thing) {
+		warnings = append(warnings, fmt.Sprintf("thing: %+.200q has a space at an end, an invisible mark or a split accent, which others will not type", l.Thing))
+	}
+	if l.Attribute != sent.Attribute {
+		warnings = append(warnings, fmt.Sprintf("attribute: saved as %q", l.Attribute))
+	}
+	for _, twin := range l.Twins {
+		field, name := "thing", twin.Thing
+		if name == l.Thing {
+			field, name = "attribute", twin.Attribute
 		}
-		if len(part.twins) > 0 {
-			warnings = append(warnings, fmt.Sprintf("%s: %+.200q differs only in spelling, and this report does not count there", part.field, part.twins[0]))
-		}
+		warnings = append(warnings, fmt.Sprintf("%s: %+.200q differs only in spelling, and this report does not count there", field, name))
 	}
 	return warnings
 }

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"entente/internal/answer"
+	"entente/internal/query"
+	"entente/internal/service/spelling"
+)
+
+// ExactParam is for a reader whose reports are sent with exact_names.
+type ExactParam struct {
+	Exact bool `query:"exact_names" doc:"Read only the very bytes given, even if the network holds the name in another spelling."`
+}
+
+// landing returns where a report on a key would be saved, so that a reader finds it there.
+// If the stores that know cannot be asked, that is the key as it is.
+func (s *Server) landing(ctx context.Context, key answer.Key, how spelling.Manner) spelling.Landing {
+	if terms := s.Board.State().Treaty(); s.speller.Doubtful(terms, key) {
+		if landings, err := s.speller.Land(ctx, terms, []answer.Key{key}, how); err == nil {
+			return landings[key]
+		}
+	}
+	return spelling.Landing{Key: key}
+}
+
+// readSpelt reads a key as it is or, if nothing is there, where its reports were saved.
+// It also returns the key's twins.
+func readSpelt[T any](ctx context.Context, s *Server, key answer.Key, exact bool, read func(answer.Key) (T, error)) (T, []answer.Key, error) {
+	out, err := read(key)
+	if errors.Is(err, query.ErrNotFound) && !exact {
+		l := s.landing(ctx, key, spelling.Manner{})
+		if l.Key != key {
+			out, err = read(l.Key)
+		}
+		return out, l.Twins, err
+	}
+	return out, s.landing(ctx, key, spelling.Manner{Exact: true, Quick: true}).Twins, err
+}
+
+// tellOfTwins adds to a verdict's sentence, which is what every screen shows.
+func tellOfTwins(v *answer.Verdict, twins []answer.Key) {
+	for _, twin := range twins {
+		name := twin.Thing
+		if name == v.Thing {
+			name = twin.Attribute
+		}
+		v.Sentence += fmt.Sprintf(" Also read %+.200q, which differs only in spelling: its reports do not count here.", name)
+	}
+}
