@@ -37,7 +37,8 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 		// The outbox drains, and remembers its keys and its numbering.
 		s.expect(`entente field status --state agent --json`, `"waiting":2`)
 		s.expect(`entente field report --state agent road/13 status closed --key road-13-closed`, "report 2")
-		s.expect(`entente field report --state agent road/13 water_depth_cm 60 && entente field status --state agent --json`, "report 4", `"waiting":0`)
+		// Its waiting reports are of another boot, so only time can put this one after them.
+		s.expect(`sleep 1.5 && entente field report --state agent road/13 water_depth_cm 60 && entente field status --state agent --json`, "report 4", `"waiting":0`)
 		s.expect(`entente why road/13`, "closed (SETTLED", "60 (SETTLED", "tablet-1")
 
 		// The carried file loads, and then the link brings the rest.
