@@ -115,26 +115,27 @@ type bid struct {
 }
 
 // A voice is whoever can take back a sighting on a fact: its source in any boot,
-// or the issuer of its bulletin through any teller.
+// or the issuer of its bulletin through any teller that gives it as high a class.
 type voice struct {
 	fact                   uint32
 	lineage                verdict.Lineage
 	network, name, witness string
+	class                  int // of a bulletin
 }
 
-func (s *sighting) voice(policy *verdict.Policy) voice {
-	if s.lineage == verdict.Bulletin {
-		body, _ := policy.Treaty.IssuerOf(s.bulletin.name())
-		return voice{fact: s.fact, lineage: s.lineage, name: body.Prefix}
+func (b bid) voice(policy *verdict.Policy) voice {
+	if b.lineage == verdict.Bulletin {
+		body, _ := policy.Treaty.IssuerOf(b.bulletin.name())
+		return voice{fact: b.fact, lineage: b.lineage, name: body.Prefix, class: b.class}
 	}
-	t := record.TellerAt(s.teller)
-	return voice{s.fact, s.lineage, t.Network, t.Source, t.WitnessName}
+	t := record.TellerAt(b.teller)
+	return voice{b.fact, b.lineage, t.Network, t.Source, t.WitnessName, 0}
 }
 
 func (p *Partition) choose(policy *verdict.Policy, place *place) choice {
 	bids := make([]bid, 0, 4)
 	for l, s := range p.sightingsOf(place) {
-		if class, counts := policy.Trust(record.TellerAt(s.teller), s.lineage, s.bulletin.name()); counts {
+		if class, counts := policy.Trust(record.TellerAt(s.teller), s.lineage, s.bulletin.name()); counts && !p.replaced(s) {
 			bids = append(bids, bid{s, l, class})
 		}
 	}
@@ -151,22 +152,19 @@ func (p *Partition) choose(policy *verdict.Policy, place *place) choice {
 	return choice{shown, shared}
 }
 
-// nearby is how far from a shape a point is still taken to be on it, in
-// degrees: about 100 m, for a poor fix or a crew at the roadblock.
-const nearby = 0.001
-
 // best returns the sighting of the highest class, and of those the latest, that has
 // not been withdrawn. Labels of different eras prove nothing, but this only chooses
 // where to draw a thing.
 //
 // A point on a line or area says where its source stood, and not that the road has
-// shrunk. So it gives way to such a shape, if that is credible or of its own class.
+// shrunk. So it gives way to such a shape, unless only the shape is of the lowest class.
 func (p *Partition) best(policy *verdict.Policy, bids []bid) link {
 	withdrawn := map[voice]int64{}
 	for _, b := range bids {
 		if !p.where(b.sighting).Known() {
-			v := b.voice(policy)
-			withdrawn[v] = max(withdrawn[v], b.at)
+			for v := b.voice(policy); v.class >= 0; v.class-- {
+				withdrawn[v] = max(withdrawn[v], b.at)
+			}
 		}
 	}
 	stands := func(b bid) bool {
@@ -188,9 +186,8 @@ func (p *Partition) best(policy *verdict.Policy, bids []bid) link {
 	if best.link == 0 || best.shape != 0 {
 		return best.link
 	}
-	near := geometry.Box{best.point.Bound().Pad(nearby)}
 	around := first(func(b bid) bool {
-		return b.shape != 0 && b.class >= min(best.class, policy.Treaty.CredibleClass) && near.Touches(p.where(b.sighting))
+		return b.shape != 0 && b.class >= min(best.class, verdict.AboveLowest) && p.liesOn(best.sighting, b.sighting)
 	})
 	return cmp.Or(around.link, best.link)
 }

@@ -62,6 +62,7 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		r.Extra = &e
 		return r
 	}
+	listed, unlisted := record.Extra{Bulletin: "urn:bulletin:dot:1"}, record.Extra{Bulletin: "https://dot.example/1"}
 	policy := policyWith(t, "1", inStep(), verdict.Source{Network: thief.Network, Name: thief.Source})
 	type all = []record.Record
 	for name, c := range map[string]struct {
@@ -83,14 +84,23 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"a bulletin withdrawn": {all{
 			told(said(crew, 1, 0, here), record.Extra{Bulletin: "urn:bulletin:dot:1"}), withdrawn(told(said(officer, 1, 9, ""), record.Extra{Bulletin: "urn:bulletin:dot:2"})),
 		}, ""},
-		"a repeat":                {all{said(public, 1, 0, here), told(said(officer, 1, 1, there), record.Extra{Repeats: `{"seq":1}`})}, here},
-		"no fix":                  {all{said(crew, 1, 0, here), said(crew, 2, 1, `{"type":"Point","coordinates":[0.0,-0]}`)}, here},
-		"not a geometry":          {all{said(crew, 1, 0, here), said(officer, 1, 1, `{"type":"Point","coordinates":[NaN,1]}`)}, here},
-		"a point on a line":       {all{said(crew, 1, 0, street), said(officer, 1, 1, here)}, street},
-		"a point off the line":    {all{said(crew, 1, 0, street), said(officer, 1, 1, there)}, there},
-		"a point beside a line":   {all{said(crew, 1, 0, `{"type":"LineString","coordinates":[[0,1],[9,9]]}`), said(officer, 1, 1, `{"type":"Point","coordinates":[8,2]}`)}, `{"type":"Point","coordinates":[8,2]}`},
-		"a line from the public":  {all{said(crew, 1, 0, here), said(public, 1, 1, street)}, here},
-		"another fact's location": {all{report(crew, 1, 0, "open"), about(said(crew, 2, 0, street), "name", record.TextValue("A1"))}, street},
+		"a repeat":                    {all{said(public, 1, 0, here), told(said(officer, 1, 1, there), record.Extra{Repeats: `{"seq":1}`})}, here},
+		"no fix":                      {all{said(crew, 1, 0, here), said(crew, 2, 1, `{"type":"Point","coordinates":[0.0,-0]}`)}, here},
+		"not a geometry":              {all{said(crew, 1, 0, here), said(officer, 1, 1, `{"type":"Point","coordinates":[NaN,1]}`)}, here},
+		"a point on a line":           {all{said(crew, 1, 0, street), said(officer, 1, 1, here)}, street},
+		"a point off the line":        {all{said(crew, 1, 0, street), said(officer, 1, 1, there)}, there},
+		"a point beside a line":       {all{said(crew, 1, 0, `{"type":"LineString","coordinates":[[0,1],[9,9]]}`), said(officer, 1, 1, `{"type":"Point","coordinates":[8,2]}`)}, `{"type":"Point","coordinates":[8,2]}`},
+		"a line from the public":      {all{said(crew, 1, 0, here), said(public, 1, 1, street)}, here},
+		"a point on its own line":     {all{said(crew, 1, 0, street), said(crew, 2, 1, there), said(crew, 3, 2, here)}, street},
+		"a point off its own line":    {all{said(crew, 1, 5, street), said(crew, 2, 5, there)}, there},
+		"a line after its own point":  {all{said(crew, 1, 9, there), said(crew, 2, 1, street)}, street},
+		"a withdrawn line":            {all{said(crew, 1, 0, street), withdrawn(report(crew, 2, 0, "")), said(crew, 3, 0, here)}, here},
+		"a point on a feed's line":    {all{told(said(crew, 1, 0, street), listed), said(officer, 1, 1, here)}, street},
+		"an unlisted feed":            {all{told(said(crew, 1, 0, here), unlisted), said(public, 1, 1, there)}, here},
+		"a crew corrects a feed":      {all{said(crew, 1, 0, here), told(said(officer, 1, 1, there), unlisted)}, here},
+		"the public names an issuer":  {all{told(said(crew, 1, 0, here), listed), told(said(public, 1, 1, there), listed)}, here},
+		"the public withdraws a feed": {all{told(said(crew, 1, 0, here), listed), withdrawn(told(said(public, 1, 1, ""), listed))}, here},
+		"another fact's location":     {all{report(crew, 1, 0, "open"), about(said(crew, 2, 0, street), "name", record.TextValue("A1"))}, street},
 	} {
 		want := geometry.PlaceOf(c.want)
 		check := func(p *Partition) {

@@ -27,11 +27,12 @@ type sighting struct {
 	post
 }
 
-// A post has at most one sighting.
+// A post has at most one sighting. A teller's points have a post apart from its
+// shapes and withdrawals, since its later point on its own line leaves the line standing.
 type post struct {
-	fact, teller uint32
-	lineage      verdict.Lineage
-	homeOnly     bool
+	fact, teller      uint32
+	lineage           verdict.Lineage
+	homeOnly, isPoint bool
 }
 
 func (w post) hash() uint32 { return hashNumber(uint64(w.fact)<<32 | uint64(w.teller)) }
@@ -49,7 +50,7 @@ func labelMS(s record.Stamp) int64 {
 
 // sight notes the locations and withdrawals in a run, whether or not their claims are kept.
 func (p *Partition) sight(thing uint32, run []record.Record) {
-	// Backwards, so that most locations are too old to need parsing.
+	// Backwards, so that most locations replace nothing.
 	for i := range slices.Backward(run) {
 		if r := &run[i]; r.Value.Kind == record.Withdrawn || r.Extra != nil && r.Extra.Location != "" {
 			p.sightOne(thing, r)
@@ -63,7 +64,7 @@ func (p *Partition) sightOne(thing uint32, r *record.Record) {
 	if lineage != verdict.Bulletin {
 		bulletin = ""
 	}
-	w := post{id, r.Teller.Index, lineage, r.HomeOnly}
+	w := post{fact: id, teller: r.Teller.Index, lineage: lineage, homeOnly: r.HomeOnly}
 	s := p.findSighting(w)
 	if s != nil && s.seq > r.Seq {
 		return
@@ -71,6 +72,11 @@ func (p *Partition) sightOne(thing uint32, r *record.Record) {
 	var where geometry.Place
 	if r.Value.Kind != record.Withdrawn {
 		if where = geometry.PlaceOf(r.Extra.Location); !where.Known() {
+			return
+		}
+	}
+	if w.isPoint = where.Known() && where.Shape == ""; w.isPoint {
+		if s = p.findSighting(w); s != nil && s.seq > r.Seq {
 			return
 		}
 	}
@@ -90,6 +96,28 @@ func (p *Partition) sightOne(thing uint32, r *record.Record) {
 		p.release(was.shape - 1)
 	}
 	p.unsettle(thing)
+}
+
+// replaced reports whether the sighting at a teller's other post has taken this one's place.
+func (p *Partition) replaced(s *sighting) bool {
+	w := s.post
+	w.isPoint = !w.isPoint
+	other := p.findSighting(w)
+	if other == nil {
+		return false
+	}
+	if s.isPoint {
+		return other.seq >= s.seq
+	}
+	return other.seq > s.seq && (s.shape == 0 || !p.liesOn(other, s))
+}
+
+// nearby is how far from a shape a point is still taken to be on it, in
+// degrees: about 100 m, for a poor fix or a crew at the roadblock.
+const nearby = 0.001
+
+func (p *Partition) liesOn(point, shape *sighting) bool {
+	return geometry.Box{point.point.Bound().Pad(nearby)}.Touches(p.where(shape))
 }
 
 func (p *Partition) findSighting(w post) *sighting {

@@ -2,6 +2,9 @@ package verdict
 
 import "entente/internal/record"
 
+// AboveLowest is the least class whose places a call from the public cannot move.
+const AboveLowest = 1
+
 // Trust returns the class with which a report speaks of where its thing is, or
 // false if it does not count. A repeat is below every class. Bulletin is the name
 // of the bulletin that it tells, if its lineage is that.
@@ -13,8 +16,11 @@ func (p *Policy) Trust(t *record.Teller, lineage Lineage, bulletin string) (clas
 	case lineage == Repeat:
 		return NoClass, true
 	case lineage == Bulletin:
-		body, _ := p.terms.IssuerOf(bulletin)
-		return body.Class, true
+		// Anyone can name an issuer, so its word goes no further than its teller's.
+		if body, listed := p.terms.IssuerOf(bulletin); listed {
+			return min(body.Class, int(own)), true
+		}
+		return min(AboveLowest, int(own)), true
 	}
 	return int(own), true
 }
