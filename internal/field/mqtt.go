@@ -67,6 +67,8 @@ type listener struct {
 	arrivals   chan arrival
 	connection atomic.Pointer[connection]
 	markers    uint64 // taken, and not yet counted among the deliveries
+	// A message may have been queued unless it came after a marker that was made since this uptime.
+	crowdedUntil time.Duration
 }
 
 // Listen accepts the reports in each message, and acknowledges the message only

@@ -18,20 +18,30 @@ func digestOfMessage(p *paho.Publish) [sha256.Size]byte {
 	return sha256.Sum256(append([]byte(p.Topic+"\x00"), p.Payload...))
 }
 
-// redelivered reports whether the broker has sent this packet before, and notes it if not. A broker
-// says when it may have, unless it has itself gone back to a saved queue, which it then sends as a backlog.
-func (t *txn) redelivered(p *paho.Publish, backlog bool) bool {
+// A delivery is stored as its number, whether it may have waited in the broker's queue, and its digest.
+const queuedAt = 8
+
+// redelivered reports whether the broker has sent this packet before, and notes it if not. A broker says
+// when it may have, unless it has itself gone back to a saved queue, which it then sends as a backlog.
+// It has then gone back to old packet ids too, so a new message can look like one that was never queued.
+func (t *txn) redelivered(p *paho.Publish, backlog, queued bool) bool {
 	if p.QoS == 0 {
 		return false
 	}
 	// A broker reuses packet ids, and a sensor repeats itself. Only a delivery from
 	// this turn of the ids is the same message.
 	id, digest := number(uint64(p.PacketID)), digestOfMessage(p)
-	if last := t.get(deliveriesTable, id); (backlog || p.Duplicate()) && bytes.HasSuffix(last, digest[:]) && t.Deliveries-binary.BigEndian.Uint64(last) < deliveriesKept {
-		return true
+	if last := t.get(deliveriesTable, id); bytes.HasSuffix(last, digest[:]) && t.Deliveries-binary.BigEndian.Uint64(last) < deliveriesKept {
+		if p.Duplicate() || backlog && last[queuedAt] != 0 {
+			return true
+		}
 	}
 	t.Deliveries++
-	t.put(deliveriesTable, id, slices.Concat(number(t.Deliveries), digest[:]))
+	delivery := slices.Concat(number(t.Deliveries), []byte{0}, digest[:])
+	if queued {
+		delivery[queuedAt] = 1
+	}
+	t.put(deliveriesTable, id, delivery)
 	return false
 }
 
@@ -43,40 +53,44 @@ const (
 	news     retention = iota
 	ofAnyAge           // it may be news, or may have been retained long ago
 	replayed
-	cleared // it only empties the topic
+	overtaken // it was retained before, and the topic has said something else since
+	cleared   // it only empties the topic
 )
 
 // restateAfter is how often an unchanged retained message is taken. It may be a sensor that still
 // sees its hazard. It has no earliest time, so if it is only a bridge it can earn no all-clear.
 const restateAfter = 10 * time.Minute
 
-type retained struct {
-	Digest    []byte    `json:"digest"`
-	At        time.Time `json:"at"`
-	Overtaken bool      `json:"overtaken"` // by a message that was not retained
+// A topicState has the digests of a topic's last message and of its last retained one.
+type topicState struct {
+	Last     []byte    `json:"last"`
+	At       time.Time `json:"at"` // of Last
+	Retained []byte    `json:"retained,omitempty"`
 }
 
+// retention compares a retained message with its topic's last of either kind,
+// because many bridges pass the flag on only when they send a message again.
 func (t *txn) retention(p *paho.Publish) retention {
-	sum := sha256.Sum256([]byte(p.Topic))
-	topic, last := string(sum[:16]), retained{}
-	t.getJSON(retainedTable, topic, &last)
-	if !p.Retain {
-		if last.Digest != nil && !last.Overtaken {
-			last.Overtaken = true
-			t.putJSON(retainedTable, topic, last)
-		}
-		return news
-	}
-	digest := digestOfMessage(p)
-	same := bytes.Equal(last.Digest, digest[:])
-	if same && (last.Overtaken || t.now.Sub(last.At).Abs() < restateAfter) {
-		return replayed
-	}
-	switch t.putJSON(retainedTable, topic, retained{Digest: digest[:], At: t.now}); {
+	sum, digest := sha256.Sum256([]byte(p.Topic)), digestOfMessage(p)
+	topic, was := string(sum[:16]), topicState{}
+	t.getJSON(retainedTable, topic, &was)
+	now, same := topicState{digest[:], t.now, digest[:]}, bytes.Equal(was.Last, digest[:])
+	result := news
+	switch {
+	case !p.Retain:
+		now.Retained = was.Retained
 	case len(p.Payload) == 0:
-		return cleared
-	case same || last.Digest == nil:
-		return ofAnyAge
+		result = cleared
+	case same && t.now.Sub(was.At).Abs() < restateAfter:
+		result, now.At = replayed, was.At
+	case same || was.Retained == nil:
+		result = ofAnyAge
+	case bytes.Equal(was.Retained, digest[:]):
+		result = overtaken
 	}
-	return news
+	if p.Retain && same && !bytes.Equal(was.Retained, digest[:]) {
+		now.Retained = nil // it first came with no flag, so the next that does may have replaced it
+	}
+	t.putJSON(retainedTable, topic, now)
+	return result
 }

@@ -23,7 +23,7 @@ const (
 	keysTable                      // a producer's key and a digest of its report -> seq
 	keyOrderTable                  // number -> a key of keysTable, to forget the oldest
 	deliveriesTable                // MQTT packet id -> a delivery
-	retainedTable                  // digest of an MQTT topic -> its last retained message
+	retainedTable                  // digest of an MQTT topic -> its topicState
 )
 
 var tableNames = [...]string{"meta", "outbox", "refused", "notices", "keys", "key order", "deliveries", "retained"}

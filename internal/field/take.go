@@ -2,6 +2,7 @@ package field
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,9 +19,18 @@ type arrival struct {
 	after  *mark
 }
 
+// Nothing tells a bridge that replays this from a sensor that means it.
+var errOvertaken = errors.New("it is the topic's old retained message, which a later one that was not retained has overtaken; if it is news, have the sensor retain all of its messages or none")
+
+// crowd is how many messages at once suggest that the broker is queueing others behind them.
+const crowd = 16
+
 // take accepts a group of messages and then acknowledges them. It holds them while the disk fails.
 func (l *listener) take(ctx context.Context, group []arrival) {
 	const markersAtOnce = 1000
+	if len(group)+len(l.arrivals) >= crowd {
+		l.crowdedUntil = l.outbox.uptime().Elapsed
+	}
 	messages := slices.DeleteFunc(slices.Clone(group), func(a arrival) bool { return isMarker(a.Packet) })
 	l.markers += uint64(len(group) - len(messages))
 	for failures := 0; len(messages) > 0 || l.markers >= markersAtOnce; failures++ {
@@ -59,7 +69,7 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 // takeOne accepts what can be read of a message, and says what cannot.
 func (l *listener) takeOne(t *txn, a arrival) error {
 	p := a.Packet
-	if t.redelivered(p, a.after == nil) {
+	if t.redelivered(p, a.after == nil, a.after == nil || a.after.uptime < l.crowdedUntil) {
 		t.Repeats++
 		return nil
 	}
@@ -67,6 +77,8 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 	case replayed:
 		t.Repeats++
 		return nil
+	case overtaken:
+		return errOvertaken
 	case ofAnyAge:
 		a.after = nil
 	case cleared:

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -79,11 +80,46 @@ func TestWhatABrokerOrBridgeSendsAgainCountsOnce(t *testing.T) {
 	must(t, f.deliver(status("c", "open", 4, true), live), f.deliver(status("c", "closed", 5, false), live))
 	must(t, f.deliver(status("d", "open", 6, true), live), f.deliver(status("d", "closed", 7, true), live), f.deliver(status("d", "closed", 8, true), live))
 	f.elapsed += time.Hour
-	must(t, f.deliver(status("c", "open", 9, true), f.mark()), f.deliver(status("d", "closed", 10, true), f.mark()))
+	if err := f.deliver(status("c", "open", 9, true), f.mark()); !errors.Is(err, errOvertaken) {
+		t.Errorf("an overtaken message gave %v, and must be kept aside", err)
+	}
+	must(t, f.deliver(status("d", "closed", 10, true), f.mark()))
 	f.expect(saying, "c open of any age", "c closed", "d open of any age", "d closed", "d closed of any age")
-	if s, err := f.Status(); err != nil || s.Repeats != 3 {
+	if s, err := f.Status(); err != nil || s.Repeats != 2 {
 		t.Errorf("the status is %+v, %v", s, err)
 	}
+}
+
+func TestANewMessageUnderAnOldPacketIDIsNews(t *testing.T) {
+	f := newFeed(t)
+	live := f.mark()
+	must(t, f.deliver(status("a", "closed", 1, false), live), f.deliver(status("a", "open", 2, false), live))
+	must(t, f.deliver(status("a", "closed", 1, false), nil)) // the broker has crashed, and numbers from where it last saved
+	f.expect(saying, "a closed", "a open", "a closed of any age")
+
+	f.crowdedUntil = time.Second // so this one may have been in the queue that it saved
+	must(t, f.deliver(status("a", "open", 3, false), live), f.deliver(status("a", "open", 3, false), nil))
+	f.expect(saying, "a open")
+}
+
+func TestABridgeThatFlagsOnlyItsReplaysAddsNothing(t *testing.T) {
+	f := newFeed(t)
+	for i, value := range []string{"closed", "open", "closed"} {
+		id := uint16(2 * i)
+		must(t, f.deliver(status("a", value, id+1, false), f.mark()), f.deliver(status("a", value, id+2, true), f.mark()))
+	}
+	// A closure that was published while the bridge was down comes only as a replay.
+	must(t, f.deliver(status("a", "open", 7, false), f.mark()), f.deliver(status("a", "closed", 8, true), f.mark()))
+	f.expect(saying, "a closed", "a open", "a closed", "a open", "a closed of any age")
+}
+
+func TestASensorThatKeepsRetainingAnOvertakenMessageIsHeard(t *testing.T) {
+	f := newFeed(t)
+	must(t, f.deliver(status("a", "closed", 1, true), f.mark()), f.deliver(status("a", "open", 2, false), f.mark()))
+	_ = f.deliver(status("a", "closed", 3, true), f.mark()) // kept aside
+	f.elapsed += restateAfter
+	must(t, f.deliver(status("a", "closed", 4, true), f.mark()))
+	f.expect(saying, "a closed of any age", "a open", "a closed of any age")
 }
 
 func TestAMessageIsDatedNoLaterThanTheMarkerBeforeIt(t *testing.T) {
