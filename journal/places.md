@@ -16,7 +16,7 @@ A withdrawal is kept as a sighting of nowhere. Reading it off the verdict's role
 withdrawal, and the withdrawn location would come back. So a gist's chain now ends at a withdrawal, as it does at a location.
 
 A crew reports a road's closure from its phone, at a point. By class and time alone that would replace the inventory's line, and the road would drop out of
-most boxes again. So a point gives way to a credible shape that it lies on. I first tested the shape's bounds, which for a diagonal road also swallowed a real correction.
+most boxes again. So a point gives way to a shape that it lies on, unless that is of the lowest class. I first tested the shape's bounds, which for a diagonal road also swallowed a real correction.
 
 **Memory and time**, for 2 million things of two facts, both versions side by side on a machine with a load average of 25 to 90:
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"entente/client"
 	"entente/internal/control/setting"
@@ -31,10 +32,12 @@ const (
 type edit struct {
 	Hook hook `json:"hook"`
 	setting.Edit
+	Made int64 `json:"made,omitempty"` // in Unix milliseconds, by its store's clock
 }
 
 // strictness orders edits by what they let out, from the least: nothing, then
-// nothing home-only, then messages less often.
+// nothing home-only. Of equals the later comes first, so that a restore does not bring
+// back an old receiver. A wrong clock can then choose between them, but lets no more out.
 func strictness(a, b edit) int {
 	lets := func(e edit) int {
 		switch {
@@ -45,7 +48,7 @@ func strictness(a, b edit) int {
 		}
 		return 2
 	}
-	return cmp.Or(lets(a)-lets(b), b.Hook.EverySeconds-a.Hook.EverySeconds,
+	return cmp.Or(lets(a)-lets(b), cmp.Compare(b.Made, a.Made), b.Hook.EverySeconds-a.Hook.EverySeconds,
 		cmp.Compare(a.Nonce, b.Nonce), cmp.Compare(a.Hook.URL, b.Hook.URL), cmp.Compare(a.Hook.Secret, b.Hook.Secret))
 }
 
@@ -132,7 +135,7 @@ func (s *Service) change(ctx context.Context, h hook, nonce string) error {
 		return err
 	}
 	edits := c.Edits[h.Name]
-	e := edit{h, setting.Replace(setting.Standing(edits))}
+	e := edit{h, setting.Replace(setting.Standing(edits)), time.Now().UnixMilli()}
 	if i := slices.IndexFunc(edits, func(e edit) bool { return e.Nonce == nonce }); i >= 0 {
 		if edits[i].Hook != h {
 			return fmt.Errorf("%w: nonce: another change of this webhook had it", rpc.ErrRefused)
