@@ -31,6 +31,7 @@ func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {
 	expect(`head -c -20 monday > short; ! entente verify short`, "cut short")
 	expect(`entente backup monday; cp drive other; ! entente backup other && cmp drive other && ls other.*Z`, "it is no backup")
 	expect(`! entente restore drive`, "not a backup")
+	expect(`! entente carry export tessaly monday; entente verify monday`, "must not replace", `a backup of "norvale"`)
 	expect(`! entente carry export ostia drive; entente verify drive`, "no treaty in force", "INTACT")
 	expect(`! entente verify $DATA`, "stop the store first")
 	expect(`mkdir empty; ! entente verify empty`, "not the data directory")
