@@ -51,7 +51,15 @@ func (c *whyCmd) Run(ctx context.Context) error {
 		t.Row()
 	}
 	printFreshness(t, thing.Freshness)
-	return t.Flush()
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	alarms, err := reader.Alarms(ctx)
+	if err != nil {
+		return fmt.Errorf("read the network's alarms: %w", err)
+	}
+	printAlarms(os.Stdout, alarms)
+	return nil
 }
 
 // read returns the one fact asked for, or every page of the thing's facts.

@@ -11,6 +11,8 @@ import (
 
 func (s *Server) routeHistory() {
 	route(s, "GET /v1/history", Readers, "Read the newest observations of a fact", s.history)
+	route(s, "GET /v1/glossary", Readers, "Read what a verdict's reasons, roles and flags mean",
+		func(context.Context, *struct{}) (answer.Glossary, error) { return answer.Words, nil })
 }
 
 type historyQuery struct {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -40,20 +42,60 @@ func browse(t *testing.T, url string) *tab {
 		chromedp.Flag("use-angle", "swiftshader"), chromedp.Flag("enable-unsafe-swiftshader", true))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stop)
+	return openTab(ctx, t, url)
+}
+
+// openTab opens the first tab of a browser, or another beside the tab whose context it is given.
+func openTab(ctx context.Context, t *testing.T, url string) *tab {
+	t.Helper()
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
 	b := &tab{t, ctx, url}
-	b.do(chromedp.Navigate(url))
+	b.load()
+	t.Cleanup(func() { b.checkTroubles() })
+	return b
+}
+
+// load opens the tab's first address, or opens it again.
+func (b *tab) load() {
+	b.t.Helper()
+	b.do(chromedp.Navigate(b.url))
 	b.run(`window.troubles = [],
 		addEventListener("securitypolicyviolation", (e) => troubles.push(e.violatedDirective + " " + e.blockedURI)),
 		addEventListener("error", (e) => troubles.push(e.message)),
 		addEventListener("unhandledrejection", (e) => troubles.push(String(e.reason)))`)
-	t.Cleanup(func() {
-		if troubles := b.run(`troubles.concat(performance.getEntriesByType("resource").map((r) => r.name).filter((n) => !n.startsWith(origin))).join("\n")`); troubles != "" {
-			t.Errorf("errors, policy violations or requests elsewhere:\n%s", troubles)
-		}
+}
+
+func (b *tab) checkTroubles() {
+	if troubles := b.run(`troubles.concat(performance.getEntriesByType("resource").map((r) => r.name).filter((n) => !n.startsWith(origin))).join("\n")`); troubles != "" {
+		b.t.Errorf("errors, policy violations or requests elsewhere:\n%s", troubles)
+	}
+}
+
+// step runs part of a test as a subtest, and with -shots saves what the page then shows.
+func (b *tab) step(name string, run func()) {
+	outer := b.t
+	outer.Run(name, func(inner *testing.T) {
+		b.t = inner
+		run()
+		b.shoot(name)
 	})
-	return b
+	b.t = outer
+}
+
+var shots = flag.String("shots", "", "save a screenshot after each step in this folder")
+
+func (b *tab) shoot(name string) {
+	if *shots == "" {
+		return
+	}
+	image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	if err == nil {
+		err = os.WriteFile(filepath.Join(*shots, name+".png"), image, 0o644)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
 }
 
 // signedIn opens a network's console with a token.
@@ -144,17 +186,44 @@ func (b *tab) why(thing, attribute string) {
 	b.see("h1", thing)
 }
 
-// rule makes a ruling on the fact that is open. An operator must name the officer.
-func (b *tab) rule(value, reason, officer string) {
+// hoverOverTheMap points at the one thing that the map shows.
+func (b *tab) hoverOverTheMap() {
+	b.t.Helper()
+		b.until(`document.querySelector(".frame")?.dataset.drawn === "1"`)
+		b.until(`((c) => { const r = c.getBoundingClientRect();
+			c.dispatchEvent(new MouseEvent("mousemove", {bubbles: true, clientX: r.x + r.width/2, clientY: r.y + r.height/2}));
+			return document.querySelector(".hover") })(document.querySelector("canvas"))`)
+}
+
+// choose opens the ruling dialog, and picks the choice that has a text.
+func (b *tab) choose(text string) {
 	b.t.Helper()
 	b.click("button", "Rule on this")
-	b.click("dialog .choice .value", value)
+	b.click("dialog .choice", text)
+}
+
+// save gives a reason, and presses the dialog's main button once the result is shown.
+func (b *tab) save(reason string) {
+	b.t.Helper()
 	b.fill("[name=reason]", reason)
-	if officer != "" {
-		b.fill("dialog [name=name]", officer)
-	}
-	b.click("button", "Save the ruling")
+	b.click("dialog button.primary:enabled", "")
+}
+
+// rule makes a ruling on the fact that is open.
+func (b *tab) rule(value, reason string) {
+	b.t.Helper()
+	b.choose(value)
+	b.save(reason)
 	b.gone("dialog")
+}
+
+// saved does something that saves a file, and returns the file.
+func (b *tab) saved(act func()) string {
+	b.t.Helper()
+	b.run(`window.file = undefined, URL.createObjectURL = (blob) => (blob.text().then((text) => window.file = text), ""), HTMLAnchorElement.prototype.click = () => {}`)
+	act()
+	b.until("window.file !== undefined")
+	return b.run(`delete HTMLAnchorElement.prototype.click, window.file`)
 }
 
 // enrol returns the token of a new member of a network, at its top level less some steps.

@@ -32,14 +32,7 @@ func TestPages(t *testing.T) {
 	}
 
 	b := browse(t, l.Networks["norvale"].URLs[0])
-	step := func(name string, run func()) {
-		t.Run(name, func(inner *testing.T) {
-			b.t = inner
-			run()
-		})
-		b.t = t
-	}
-	step("only readers sign in", func() {
+	b.step("only readers sign in", func() {
 		b.fill("[name=token]", l.Networks["tessaly"].OperatorToken+"\r")
 		b.see("[role=alert]", "does not accept that token")
 		b.fill("[name=token]", enrol(b.t, l, "norvale", "gauge", "source", 0)+"\r")
@@ -47,25 +40,22 @@ func TestPages(t *testing.T) {
 		b.fill("[name=token]", enrol(b.t, l, "norvale", "wall", "reader", 0)+"\r")
 		b.see(".me", "wall")
 	})
-	step("table", func() {
+	b.step("table", func() {
 		b.see(".rows tr:has(.icon.hazard)", "bridge/1")
 		b.see(".rows tr:has(.icon.clear)", "bridge/2", "not on map")
 		b.see(".rows tr:has(.icon.unknown):not(:has(.icon.clear, .value))", "bridge/4", "unknown")
 		b.see(".rows tr", "900719925474099301", awkward)
 		b.gone(".trial")
 	})
-	step("map", func() {
+	b.step("map", func() {
 		b.see(".credit", "Surveyed by nobody")
-		b.until(`document.querySelector(".frame").dataset.drawn === "1"`)
-		b.until(`((c) => { const r = c.getBoundingClientRect();
-			c.dispatchEvent(new MouseEvent("mousemove", {bubbles: true, clientX: r.x + r.width/2, clientY: r.y + r.height/2}));
-			return document.querySelector(".hover") })(document.querySelector("canvas"))`)
+		b.hoverOverTheMap()
 		b.click("canvas", "")
 		b.see("h1", "bridge/1")
 		b.see(".decide", "may rule")
 		b.gone(".decide button")
 	})
-	step("search and filters", func() {
+	b.step("search and filters", func() {
 		b.press("/")
 		b.press("橋 #1\r")
 		b.see(".pager", "1 fact")
@@ -80,11 +70,11 @@ func TestPages(t *testing.T) {
 		b.fill("[name=authority]", "TESSALY Works\r")
 		b.see(".pager", "2 facts")
 	})
-	step("what nobody reported is unknown", func() {
+	b.step("what nobody reported is unknown", func() {
 		b.why("bridge/404", "status")
 		b.see(".verdict.unknown", "no report on this has reached norvale")
 	})
-	step("a cut marks the partner's reports stale", func() {
+	b.step("a cut marks the partner's reports stale", func() {
 		l.Do("cut")
 		b.press("p")
 		b.see(".rows tr:has(.tag.stale)", "line/6")
@@ -92,13 +82,13 @@ func TestPages(t *testing.T) {
 		l.Do("advance", "36h")
 		b.until(`/3[56] h.* ago/.test(document.querySelector(".partner").textContent)`)
 	})
-	step("revocation signs out", func() {
+	b.step("revocation signs out", func() {
 		if err := l.Operator("norvale").Revoke(b.t.Context(), "wall"); err != nil {
 			b.t.Fatal(err)
 		}
 		b.see(".signin", "no longer accepts your token")
 	})
-	step("treaty preview", func() {
+	b.step("treaty preview", func() {
 		b.fill("[name=token]", l.Networks["norvale"].OperatorToken+"\r")
 		b.click("nav a", "Treaty")
 		b.see(".page", "Treaty, version 1", "only tessaly, at class professional or higher")
@@ -111,7 +101,7 @@ func TestPages(t *testing.T) {
 		edit("margin = 0.5", "margin = 50")
 		b.see(".differences", "1 of 7 facts would change", "1 newly contested", "road/3")
 	})
-	step("a paused store is not taken for a quiet night", func() {
+	b.step("a paused store is not taken for a quiet night", func() {
 		l.Do("pause", "norvale-store-1")
 		b.see(".banner", "No contact with this store")
 		l.Do("resume", "norvale-store-1")

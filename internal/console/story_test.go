@@ -45,7 +45,7 @@ func TestCutConflictHealRuleReopen(t *testing.T) {
 		b.gone("main img, blockquote *")
 	}
 
-	tessaly.rule("open", "Walked the deck at 03:10", "")
+	tessaly.rule("open", "Walked the deck at 03:10")
 	for _, b := range both {
 		b.see(".verdict", `Settled as "open" by a ruling`)
 		b.see(".inputs", "night-duty", "Walked the deck at 03:10", "A ruling that weighed 2 inputs", "crew-7")
@@ -63,14 +63,14 @@ func TestCutConflictHealRuleReopen(t *testing.T) {
 	for _, b := range both {
 		b.see(".partner", "Link down")
 	}
-	norvale.rule("closed", "Second crew confirms", "a.berg")
-	tessaly.rule("open", "Walked it again", "")
+	norvale.rule("closed", "Second crew confirms")
+	tessaly.rule("open", "Walked it again")
 	norvale.see(".verdict", `Settled as "closed" by a ruling`)
 	tessaly.see(".verdict", `Settled as "open" by a ruling`)
 	l.Do("heal")
 	for _, b := range both {
 		b.see(".verdict", "Contested", "the rulings on it oppose each other", `"closed"`)
-		b.see(".inputs .role-ruling", "a.berg", "night-duty")
+		b.see(".inputs .role-ruling", "operator (operator, as officer)", "night-duty")
 		b.see(".history", "Walked the deck at 03:10", "Walked it again", "Second crew confirms")
 	}
 	if s := l.Settle(); s.Contested != 1 {

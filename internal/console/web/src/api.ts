@@ -32,7 +32,7 @@ function keepDigits(key: string, value: unknown, context?: { source: string }) {
   return typeof value === "number" && exactFields.has(key) ? new Decimal(context?.source ?? String(value)) : value;
 }
 
-async function send(path: string, { params, signal, body, token, patience = 15_000 }: Options): Promise<Blob> {
+async function send(path: string, { params, signal, body, token, patience = 15_000 }: Options) {
   // A paused store accepts a connection and says nothing, which must not pass for no news.
   const timeout = AbortSignal.timeout(patience);
   let response: Response, content: Blob;
@@ -48,7 +48,7 @@ async function send(path: string, { params, signal, body, token, patience = 15_0
   } catch {
     throw new Failure(0, "The store did not answer.");
   }
-  if (response.ok) return content;
+  if (response.ok) return { content, headers: response.headers };
   const text = await content.text();
   const detail = content.type.includes("json") ? (JSON.parse(text) as { detail: string }).detail : text.trim();
   if (response.status === 401 && token === undefined) credentials.refused?.(detail);
@@ -57,13 +57,15 @@ async function send(path: string, { params, signal, body, token, patience = 15_0
 
 /** Calls the store that served the page: a GET, or with a body a POST. */
 export async function call<T>(path: string, options: Options = {}): Promise<T> {
-  const text = await (await send(path, options)).text();
+  const text = await (await send(path, options)).content.text();
   return JSON.parse(text || "null", keepDigits) as T;
 }
 
-/** Saves an answer as a file. A plain link could not carry the token. */
+/** Saves an answer as a file, and returns what the store says that it leaves out. A plain link could not carry the token. */
 export async function download(name: string, path: string, params: Params) {
-  saveAs(name, await send(path, { params, patience: 600_000 }));
+  const { content, headers } = await send(path, { params, patience: 600_000 });
+  saveAs(name, content);
+  return headers.get("Entente-Warning") ?? undefined;
 }
 
 export function saveAs(name: string, content: Blob) {

@@ -5,7 +5,7 @@ import { refresh, useAction, useLive } from "./live";
 import { Icon, Problem } from "./marks";
 import { own } from "./meaning";
 import { ageOn, isAlone, isBehind, useSituation } from "./situation";
-import type { Partner } from "./types";
+import type { Alarm, Loss, Partner } from "./types";
 
 /** Says on every page how far the picture can be trusted to be current. */
 export function Banner() {
@@ -27,6 +27,8 @@ export function Banner() {
             {others.length > 0 && <span>Try {others.map((url) => <a key={url} href={`${url}/${location.hash}`}>{new URL(url).host}</a>)}</span>}
           </div>
         )}
+        {situation.overview.data?.losses?.map((loss) => <Lost key={loss.at} loss={loss} />)}
+        {!silent && <Alarms />}
         {!silent && partners.map(([name, p]) => <PartnerState key={name} name={name} partner={p} />)}
         {!silent && partners.length === 0 && <div class="partner quiet">{links.data ? "No other network is in the treaty." : "Checking the links…"}</div>}
       </div>
@@ -35,22 +37,43 @@ export function Banner() {
   );
 }
 
-/** A backlog below this is the ordinary flow of reports, not a merge. */
-const smallBacklog = 1000;
+function Lost({ loss }: { loss: Loss }) {
+  const sequel = { restored: "A backup has been restored, and reports made after it may be missing.", accepted: "Reports from before then may be missing." };
+  return (
+    <div class={`partner ${loss.ended ? "" : "alarm hatched"}`} role={loss.ended ? undefined : "alert"}>
+      <Icon name="stale" />
+      <b>This network {loss.rolled_back ? "was rolled back" : "lost its data"}, as found on {moment(loss.at)}</b>
+      <span>{loss.ended ? sequel[loss.ended] : "Any report from before then may be missing, closures too."}</span>
+    </div>
+  );
+}
+
+/** What the network's nodes say is wrong. Asking reaches every node, so it is done seldom. */
+function Alarms() {
+  const alarms = useLive<{ alarms: Alarm[] | null }>("/v1/alarms", {}, 15_000).data?.alarms ?? [];
+  const first = alarms.find((a) => a.severity === "page") ?? alarms[0];
+  return first ? (
+    <details class={`partner alarms ${first.severity === "page" ? "alarm" : ""}`}>
+      <summary><b>{plural(alarms.length, "alarm")}</b> {first.message}</summary>
+      <ul>{alarms.map((a) => <li key={`${a.node} ${a.kind} ${a.subject}`}><b>{a.node}</b> {a.message}</li>)}</ul>
+    </details>
+  ) : null;
+}
 
 function PartnerState({ name, partner: p }: { name: string; partner: Partner }) {
   const situation = useSituation();
   const age = ageOn(situation, name, p.as_of);
   const behind = isBehind(p);
   const doubtful = isAlone(situation);
+  const overview = situation.overview.data;
   const peak = useRef(0);
-  const merging = p.link === "up" && p.backlog > 0 && (behind || peak.current > 0 || p.backlog > smallBacklog) && p.backlog >= Math.min(peak.current, smallBacklog);
+  const { merging } = p;
   peak.current = merging ? Math.max(peak.current, p.backlog) : 0;
-  const arrived = useArrivals(behind || merging, p.link === "up", own(situation.overview.data?.observations, name));
+  const arrived = useArrivals(behind || isBehind(p, own(overview?.imports, name)?.as_of), p.link === "up", own(overview?.observations, name));
   const state = p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging ? "Merging" : behind ? "Link up, catching up" : "Link up";
   return (
-    <div class={`partner ${behind || merging || doubtful ? "hatched" : ""}`} data-partner={name}>
-      {behind || merging || doubtful ? <Icon name="stale" /> : <span class="pulse" />}
+    <div class={`partner ${behind || doubtful ? "hatched" : ""}`} data-partner={name}>
+      {behind || doubtful ? <Icon name="stale" /> : <span class="pulse" />}
       <b>{name}</b>
       <b role="status">{state}</b>
       {p.as_of ? (
@@ -58,12 +81,13 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
           Complete up to {moment(p.as_of)} {zone}{age !== undefined && `, ${span(age)} ago`}.{behind && " Anything since may be missing."}
         </span>
       ) : <span>No complete import yet, so any of its reports may be missing.</span>}
-      {merging && (
+      {merging && p.backlog > 0 && (
         <span class="merge">
           <progress aria-label={`Merge with ${name}`} max={peak.current} value={peak.current - p.backlog} />
           This store has {count(p.backlog)} to fetch{p.urgent_backlog > 0 ? `, ${count(p.urgent_backlog)} of them urgent` : ", none urgent"}
         </span>
       )}
+      {p.stalls.map((stall) => <span key={stall} class="stall">{stall}</span>)}
       {arrived !== undefined && <span class="merged">Merged: {plural(arrived, "report")} arrived since the link returned.</span>}
     </div>
   );

@@ -19,7 +19,12 @@ export function Draft({ text, edit, mayPreview }: { text: string; edit: (text: s
     const page = await call<Preview>("/v1/preview", { params: { cursor: earlier?.next, limit: 200 }, body: JSON.stringify({ treaty }), patience: 300_000 });
     setResult({ text: treaty, preview: { ...page, facts: [...(earlier?.facts ?? []), ...page.facts] } });
   });
-  const choose = (file?: File) => file && action.run(async () => edit(new TextDecoder("utf-8", { fatal: true }).decode(await file.arrayBuffer())));
+  const choose = (input: HTMLInputElement) => {
+    const file = input.files?.[0];
+    // A browser reports no change when the same file is chosen again, however it has been edited.
+    input.value = "";
+    if (file) action.run(async () => edit(new TextDecoder("utf-8", { fatal: true }).decode(await file.arrayBuffer())));
+  };
   return (
     <section>
       <h2>{mayPreview ? "Preview a draft" : "The text"}</h2>
@@ -30,7 +35,7 @@ export function Draft({ text, edit, mayPreview }: { text: string; edit: (text: s
       <textarea class="code" aria-label="Treaty text" rows={16} spellcheck={false} readOnly={!mayPreview} value={text} onInput={(e) => edit(e.currentTarget.value)} />
       <div class="actions">
         {mayPreview && <button class="primary" disabled={action.busy} onClick={() => preview(text)}>{action.busy ? "Judging every fact…" : "Preview"}</button>}
-        {mayPreview && <label class="button">Open a file<input class="unseen" type="file" onChange={(e) => choose(e.currentTarget.files?.[0])} /></label>}
+        {mayPreview && <label class="button">Open a file<input class="unseen" type="file" onChange={(e) => choose(e.currentTarget)} /></label>}
         <button onClick={() => saveAs("treaty.toml", new Blob([text]))}>Save as a file</button>
       </div>
       <Problem error={action.error} />
@@ -47,7 +52,7 @@ function Differences({ preview: p, more }: { preview: Preview; more?: () => void
     <div class="card wide differences">
       <div ref={ref} role="status">
         <p class="sentence">{count(p.changed)} of {count(p.examined)} facts would change.</p>
-        {p.changed > 0 && <p class="quiet">{count(p.value_changed)} in value, {count(p.newly_contested)} newly contested, {count(p.newly_settled)} newly settled.</p>}
+        {p.changed > 0 && <p class="quiet">{count(p.value_changed)} in value, {count(p.newly_contested)} newly contested, {count(p.newly_settled)} newly settled, {count(p.hazard_changed)} in whether they are a hazard.</p>}
       </div>
       {p.facts.length > 0 && (
         <table>
@@ -57,8 +62,8 @@ function Differences({ preview: p, more }: { preview: Preview; more?: () => void
               <tr key={whyHref(d)}>
                 <td><a data-row href={whyHref(d)}><bdi>{d.thing}</bdi></a></td>
                 <td class="quiet"><bdi>{d.attribute}</bdi></td>
-                <td><Shown of={d} outcome={d.now} /></td>
-                <td><Shown of={d} outcome={d.draft} /></td>
+                <td><Shown outcome={d.now} /></td>
+                <td><Shown outcome={d.draft} /></td>
               </tr>
             ))}
           </tbody>

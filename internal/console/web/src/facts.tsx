@@ -17,6 +17,7 @@ const before = new Map<string, string | undefined>();
 /** A page of facts. A click anywhere on a row asks why. */
 export function FactTable({ live, cursor, noun, empty, extra = [], pointed, children }: Props) {
   const page = live.data;
+  const stale = staleNetworks(useSituation(), page?.imports);
   const turn = (to?: string) => adjust({ cursor: to });
   const next = () => {
     if (page?.next) before.set(page.next, cursor);
@@ -26,12 +27,13 @@ export function FactTable({ live, cursor, noun, empty, extra = [], pointed, chil
     <div class="facts">
       <div class="scroll" key={cursor}>
         <Caveat live={live} />
+        {page?.warnings?.map((warning) => <p key={warning} class="notice">{warning}</p>)}
         {page?.facts.length === 0 && <p class="empty">{empty}</p>}
         {!!page?.facts.length && (
           <table class="rows">
             <thead><tr><th>Thing</th><th>Attribute</th><th>Verdict</th>{extra.map((c) => <th key={c.title}>{c.title}</th>)}<th class="who">Who says so</th><th class="number">Age</th></tr></thead>
             <tbody onMouseLeave={() => pointed?.()}>
-              {page.facts.map((f) => <Row key={whyHref(f)} fact={f} extra={extra} pointed={pointed} />)}
+              {page.facts.map((f) => <Row key={whyHref(f)} fact={f} stale={stale.includes(f.network ?? "")} extra={extra} pointed={pointed} />)}
             </tbody>
           </table>
         )}
@@ -46,10 +48,9 @@ export function FactTable({ live, cursor, noun, empty, extra = [], pointed, chil
   );
 }
 
-function Row({ fact: f, extra, pointed }: { fact: Summary; extra: Column[]; pointed: Props["pointed"] }) {
+function Row({ fact: f, stale, extra, pointed }: { fact: Summary; stale: boolean; extra: Column[]; pointed: Props["pointed"] }) {
   const situation = useSituation();
   const network = f.network ?? "";
-  const stale = staleNetworks(situation).includes(network);
   const age = ageOn(situation, network, f.reported_by);
   const open = (e: MouseEvent) => {
     if (!(e.target as Element).closest("a") && getSelection()?.isCollapsed !== false) location.hash = whyHref(f);
@@ -58,7 +59,7 @@ function Row({ fact: f, extra, pointed }: { fact: Summary; extra: Column[]; poin
     <tr onClick={open} onMouseEnter={() => pointed?.(f)} onFocusIn={() => pointed?.(f)}>
       <td class="name"><a data-row href={whyHref(f)} title={f.thing}><bdi>{f.thing}</bdi></a>{pointed && !f.position && <span class="quiet small"> not on map</span>}</td>
       <td class="quiet"><bdi>{f.attribute}</bdi></td>
-      <td><Shown of={f} outcome={f} /></td>
+      <td><Shown outcome={f} /></td>
       {extra.map((c) => <td key={c.title}>{c.cell(f)}</td>)}
       <td class="who" title={f.source && `${f.source}, for ${f.authority}, in ${network}`}>
         {f.authority && <><bdi>{f.authority}</bdi>{!f.authority.toLowerCase().includes(network) && <span class="quiet"> {network}</span>}</>}

@@ -1,3 +1,5 @@
+import type { Interval } from "./types";
+
 const whole = new Intl.NumberFormat("en");
 const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 2 });
 
@@ -29,7 +31,7 @@ export const moment = formatter({ day: "numeric", month: "short", hour: "2-digit
 export const zone = new Intl.DateTimeFormat("en-GB", { timeZoneName: "short" }).formatToParts().find((p) => p.type === "timeZoneName")?.value;
 
 /** Says when a report was made, claiming no more than its stamp does. */
-export function interval({ earliest, latest }: { earliest: string | null; latest: string | null }) {
+export function interval({ earliest, latest }: Interval) {
   if (!latest) return earliest ? `after ${moment(earliest)}` : "at an unknown time";
   if (!earliest) return `some time before ${moment(latest)}`;
   if (moment(earliest) === moment(latest)) return moment(latest);

@@ -3,8 +3,7 @@ import { messageOf } from "./api";
 import { clock } from "./format";
 import type { Live } from "./live";
 import { markNames, markOf, type Mark } from "./meaning";
-import { useSituation } from "./situation";
-import type { Key, Outcome, Value } from "./types";
+import type { Outcome, Value } from "./types";
 
 export type Sign = Mark | "stale";
 
@@ -43,14 +42,15 @@ export function Said({ value }: { value: Value | null | undefined }) {
 }
 
 /** A verdict in one line: its shape, its value, and its status unless it is settled. */
-export function Shown({ of, outcome }: { of: Key; outcome: Outcome }) {
-  const mark = markOf(useSituation().terms, of, outcome);
+export function Shown({ outcome }: { outcome: Outcome }) {
+  const mark = markOf(outcome);
   return (
     <span class={`shown ${mark}`}>
       <Icon name={mark} />
       {mark !== "unknown" && <Said value={outcome.value} />}
       {outcome.status !== "settled" && <span class="status">{outcome.status}</span>}
       {outcome.rule === "ruled" && <span class="status">by ruling</span>}
+      {outcome.status !== "contested" && !!(outcome.queued ?? outcome.rank) && <span class="status contested">queued</span>}
     </span>
   );
 }

@@ -27,7 +27,10 @@ export function Picture({ params }: { params: Route["params"] }) {
   const query = { ...filter, cursor: params.cursor, limit: pageSize, stale: true };
   const live = useLive<Page>("/v1/facts", { ...query, bbox: inView ? view : undefined }, 3000, JSON.stringify(query));
   const saving = useAction();
-  const save = () => saving.run(() => download("facts.csv", "/v1/export", { ...filter, bbox: inView ? view : undefined }));
+  const [omitted, setOmitted] = useState<string>();
+  const save = (homeOnly?: true) => saving.run(async () => {
+    setOmitted(await download(homeOnly ? "facts.home-only.csv" : "facts.csv", "/v1/export", { ...filter, bbox: inView ? view : undefined, home_only: homeOnly }));
+  });
   const narrowed = inView || Object.keys(filter).length > 0;
   return (
     <div class="picture">
@@ -48,8 +51,14 @@ export function Picture({ params }: { params: Route["params"] }) {
         <label class="check">
           <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : "map", cursor: undefined })} /> Only what the map shows
         </label>
-        <button class="plain" title="Save all these facts for a spreadsheet" disabled={saving.busy} onClick={save}>CSV</button>
+        <button class="plain" title="Save all these facts for a spreadsheet" disabled={saving.busy} onClick={() => save()}>CSV</button>
         <Problem error={saving.error} />
+        {omitted && (
+          <p class="notice" role="status">
+            Saved, with a warning: {omitted}{" "}
+            {omitted.includes("home-only") && <button disabled={saving.busy} onClick={() => save(true)}>Save with home-only data</button>}
+          </p>
+        )}
       </FactTable>
     </div>
   );

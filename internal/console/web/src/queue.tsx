@@ -3,19 +3,19 @@ import { filterOf, Filters } from "./filters";
 import { listed } from "./format";
 import { useLive } from "./live";
 import { Tag } from "./marks";
-import { isHazard, kindOf, mandateOf, own, reasons, scaleOf } from "./meaning";
+import { kindOf, mandateOf, reasonsOf } from "./meaning";
 import type { Route } from "./route";
 import { useSituation } from "./situation";
 import type { Page, Summary } from "./types";
 
 /** The escalated facts, most dangerous first. */
 export function Queue({ params }: { params: Route["params"] }) {
-  const { terms } = useSituation();
+  const { terms, glossary } = useSituation();
   const filter = filterOf(params);
   const live = useLive<Page>("/v1/contested", { ...filter, escalated: true, cursor: params.cursor, limit: pageSize, stale: true });
   const danger = (f: Summary) => (
     <span class="tags">
-      {isHazard(scaleOf(terms, f), f.value) && <Tag name="hazard" />}
+      {f.hazard && <Tag name="hazard" />}
       {terms?.urgent?.includes(kindOf(f.thing)) && <span class="tag">Urgent</span>}
     </span>
   );
@@ -35,7 +35,7 @@ export function Queue({ params }: { params: Route["params"] }) {
         empty={Object.keys(filter).length ? "No escalated fact passes these filters." : "Nothing needs a decision."}
         extra={[
           { title: "Danger", cell: danger },
-          { title: "Why", cell: (f) => own(reasons, f.rule) ?? "An unmapped level, a pending ruling or a report out of sequence" },
+          { title: "Why", cell: (f) => reasonsOf(glossary, f).map((reason) => <div key={reason}>{reason}</div>) },
           { title: "Who may rule", cell: decider },
         ]}
       />

@@ -5,6 +5,14 @@ import { Problem } from "./marks";
 import type { Member } from "./types";
 
 const key = "entente.token";
+/** Changes at each sign-out. A tab that has an older value was signed in before it, even if it slept through it. */
+const epochKey = "entente.epoch";
+const epoch = () => localStorage.getItem(epochKey) ?? "";
+
+/** Reports whether any tab has signed out since this one signed in. */
+export const signedOutElsewhere = () => (sessionStorage.getItem(epochKey) ?? epoch()) !== epoch();
+
+export const signOutEverywhere = () => localStorage.setItem(epochKey, String(Math.random()));
 
 async function signIn(token: string, keep: Storage) {
   const refused = new Error("This network does not accept that token. It may be mistyped, revoked, or another network's.");
@@ -14,6 +22,7 @@ async function signIn(token: string, keep: Storage) {
   });
   if (me.role === "source") throw new Error("That is a device's token, which can report but not read. Ask an operator for an officer's or a reader's.");
   keep.setItem(key, (credentials.token = token));
+  sessionStorage.setItem(epochKey, epoch());
   return me;
 }
 
@@ -21,14 +30,16 @@ async function signIn(token: string, keep: Storage) {
 export async function resume() {
   const linked = /^#token=(.+)/.exec(location.hash)?.[1];
   if (linked) history.replaceState(null, "", "#/");
+  if (signedOutElsewhere()) sessionStorage.clear();
   const token = linked ?? sessionStorage.getItem(key) ?? localStorage.getItem(key);
   return token ? signIn(token, sessionStorage) : undefined;
 }
 
 export function forget() {
+  // A tab that wakes late must not undo a sign-in that was kept since.
+  if (!signedOutElsewhere()) localStorage.removeItem(key);
   credentials.token = "";
   sessionStorage.clear();
-  localStorage.removeItem(key);
 }
 
 export function SignIn({ error, signedIn }: { error: unknown; signedIn: (me: Member) => void }) {
@@ -53,7 +64,7 @@ export function SignIn({ error, signedIn }: { error: unknown; signedIn: (me: Mem
         <dl class="roles">
           <dt>Reader</dt><dd>Sees the picture and asks why.</dd>
           <dt>Officer</dt><dd>Also rules, where the treaty allows.</dd>
-          <dt>Operator</dt><dd>Also enrols officers and previews treaties.</dd>
+          <dt>Operator</dt><dd>Also previews treaties, and rules in its own name.</dd>
         </dl>
         <p class="quiet small">Your network's operator issues tokens. In a trial, <code>entente up</code> prints a link that signs you in.</p>
       </form>

@@ -2,10 +2,10 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { useLive, type Live } from "./live";
 import { own } from "./meaning";
-import type { Features, Links, Member, Overview, Partner, Terms } from "./types";
+import type { Features, Glossary, Imports, Links, Member, Overview, Partner, Terms } from "./types";
 
 /** What every page knows: who is signed in, and how the network stands. */
-export type Situation = { me: Member; links: Live<Links>; overview: Live<Overview>; terms?: Terms; features?: Features };
+export type Situation = { me: Member; links: Live<Links>; overview: Live<Overview>; terms?: Terms; features?: Features; glossary?: Glossary };
 
 export const SituationContext = createContext<Situation>(undefined as never);
 
@@ -17,7 +17,8 @@ export function useLiveSituation(me: Member): Situation {
   // The policy's version is in the address only so that a new treaty is read at once. It is not sent.
   const terms = useLive<Terms>(`/v1/treaty#${overview.data?.policy_version}`, {}, Infinity, "in force").data;
   const features = useLive<Features>("/console/features", {}, Infinity).data;
-  return { me, links, overview, terms, features };
+  const glossary = useLive<Glossary>("/v1/glossary", {}, Infinity).data;
+  return { me, links, overview, terms, features, glossary };
 }
 
 /** Reports whether the store lacks a majority of its network. */
@@ -35,11 +36,14 @@ export function ageOn(situation: Situation, network: string, at: string | null |
 /** How old an import point may be before the partner's reports are marked stale. */
 export const staleAfter = 120_000;
 
-/** Reports whether a partner may know things that have not arrived. */
-export function isBehind(p: Partner) {
-  return p.link !== "up" || !p.as_of || (p.now !== null && Date.parse(p.now) - Date.parse(p.as_of) > staleAfter);
+/** Reports whether a partner may know things that an answer with this import point lacks. */
+export function isBehind(p: Partner, asOf = p.as_of) {
+  if (p.link !== "up" || p.merging || !asOf) return true;
+  const before = (at: string | null, slack = 0) => at !== null && Date.parse(asOf) + slack < Date.parse(at);
+  return before(p.linked_at) || before(p.now, staleAfter);
 }
 
-export function staleNetworks({ links }: Situation) {
-  return Object.entries(links.data?.partners ?? {}).filter(([, p]) => isBehind(p)).map(([name]) => name);
+/** Returns the partners whose reports may be missing: now, or from an answer that is on the page. */
+export function staleNetworks({ links }: Pick<Situation, "links">, imports?: Imports) {
+  return Object.entries(links.data?.partners ?? {}).filter(([name, p]) => isBehind(p, own(imports, name)?.as_of)).map(([name]) => name);
 }

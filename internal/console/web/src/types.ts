@@ -13,11 +13,15 @@ export type Status = "settled" | "contested" | "hearsay" | "unknown";
 export type Point = { lon: number; lat: number };
 export type Key = { thing: string; attribute: string };
 export type Import = { as_of: string | null; link: "up" | "down" | "paused" };
-export type Freshness = { imports: Record<string, Import>; policy_version: string; stale?: boolean };
-export type Outcome = { status: Status; value: Value | null; rule: string };
+export type Imports = Record<string, Import>;
+export type Loss = { at: string; rolled_back?: boolean; ended?: "restored" | "accepted" };
+export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; losses?: Loss[] };
+export type Outcome = { status: Status; value: Value | null; hazard?: boolean; clear?: boolean; rule: string; rank?: number; queued?: boolean };
+export type Interval = { earliest: string | null; latest: string | null };
 
 export type Summary = Key & Outcome & {
-  rank?: number;
+  reasons?: string[];
+  home_only?: boolean;
   network?: string;
   authority?: string;
   source?: string;
@@ -26,9 +30,10 @@ export type Summary = Key & Outcome & {
   position?: Point;
 };
 
-export type Report = {
+export type Report = Interval & {
   id: string;
   value?: Value;
+  hazard?: boolean;
   network: string;
   authority: string;
   source: string;
@@ -36,30 +41,32 @@ export type Report = {
   boot: string;
   seq: Decimal;
   observed_at?: string;
-  earliest: string | null;
-  latest: string | null;
+  witness?: string;
   confidence?: number;
   withdrawn?: boolean;
   home_only?: boolean;
   repeats?: unknown;
   cites?: unknown;
   bulletin?: string;
-  ruling?: { weighed: string[] };
+  ruling?: { weighed: string[]; lasts_seconds?: number };
   flags?: string[];
   note?: string;
 };
 
-export type Input = Report & { class: string; weight: number; role: string };
+export type Input = Report & { class: string; weight: number; role: string; aligned?: Interval };
 export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number };
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
-export type Page = Freshness & { facts: Summary[]; total: number; next?: string };
+export type Page = Freshness & { facts: Summary[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };
-export type Cell = Record<Status, number> & { position: Point };
+export type Cell = Record<Status, number> & { position: Point; hazards: number };
 export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number };
 export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number };
-export type Partner = Import & { now: string | null; backlog: number; urgent_backlog: number };
+export type Partner = Import & { now: string | null; backlog: number; urgent_backlog: number; linked_at: string | null; merging: boolean; stalls: string[] };
 export type Links = { store: string; now: string | null; partners: Record<string, Partner> };
 export type Member = { network: string; name: string; role: "source" | "officer" | "reader" | "operator"; authority?: string; level?: string };
+export type Alarm = { node: string; kind: string; severity: "page" | "ticket"; subject: string; message: string };
+export type Glossary = Record<"reasons" | "roles" | "flags", Record<string, string>>;
+export type Ruled = Outcome & { id: string; sentence: string; shares: "all" | "value" | "nothing" };
 export type Features = { basemap: boolean; lab: boolean };
 
 export type Standing = { digest: string; version: number; status: string; signed?: string[]; unsigned?: string[]; refusals?: Record<string, string> };
@@ -82,6 +89,7 @@ export type Preview = Freshness & {
   examined: number;
   changed: number;
   value_changed: number;
+  hazard_changed: number;
   newly_contested: number;
   newly_settled: number;
   facts: (Key & { now: Outcome; draft: Outcome })[];

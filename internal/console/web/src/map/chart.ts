@@ -5,16 +5,22 @@ import { count, listed } from "../format";
 import { repeat } from "../live";
 import { whyHref } from "../route";
 import { themeChanges } from "../theme";
-import type { Point, Summary, Terms } from "../types";
+import type { Imports, Point, Summary } from "../types";
 import { openBasemap, type Basemap } from "./basemap";
 import { collection, features, graticule, graticuleLayers, images, layers, pixelRatio, pointFeature } from "./layers";
 import { cover, extent, project, read, unproject, type Contents } from "./tiles";
 
 export type Hover = { x: number; y: number; fact?: Summary; stale?: boolean; text?: string };
-type Listener = { moved: (bbox: string) => void; hovered: (h?: Hover) => void; notice: (text: string) => void };
+type Listener = {
+  moved: (bbox: string) => void;
+  hovered: (h?: Hover) => void;
+  notice: (text: string) => void;
+  /** Returns the networks whose reports may be missing from a tile with these import points. */
+  stale: (imports: Imports) => string[];
+};
 
 const cameraKey = "entente.camera";
-const nothing: Contents = { things: [], cells: [], stale: false };
+const nothing: Contents = { things: [], cells: [], stale: false, imports: [] };
 
 setWorkerUrl("/console/map-worker.js");
 
@@ -26,7 +32,6 @@ export class Chart {
   private placed: boolean;
   private filter: Record<string, string> = {};
   private contents = nothing;
-  private terms?: Terms;
   private stale: string[] = [];
   private basemap?: Basemap;
   private stopReading?: () => void;
@@ -72,9 +77,8 @@ export class Chart {
     });
   }
 
-  /** Marks things as a treaty reads their values, and as stale if their leading report is from one of these networks. */
-  interpret(terms: Terms | undefined, stale: string[]) {
-    [this.terms, this.stale] = [terms, stale];
+  /** Marks again which things are stale. */
+  redraw() {
     this.whenLoaded(() => this.draw());
   }
 
@@ -130,7 +134,8 @@ export class Chart {
   private readonly isStale = (network = "") => this.contents.stale || this.stale.includes(network);
 
   private draw() {
-    this.show("picture", features(this.contents, this.terms, this.isStale));
+    this.stale = this.contents.imports.flatMap(this.listener.stale);
+    this.show("picture", features(this.contents, this.isStale));
     this.container.dataset.drawn = String(this.contents.things.length + this.contents.cells.length);
   }
 
@@ -186,7 +191,7 @@ export class Chart {
   private hover(e: MapMouseEvent) {
     const { fact, cell } = this.under(e);
     const statuses = (["contested", "unknown", "hearsay", "settled"] as const).filter((s) => cell?.[s]);
-    const text = cell && listed(statuses.map((s) => `${count(cell[s])} ${s}`));
+    const text = cell && `${listed(statuses.map((s) => `${count(cell[s])} ${s}`))}${cell.hazards ? `; ${count(cell.hazards)} with a hazard` : ""}`;
     this.map.getCanvas().style.cursor = fact || cell ? "pointer" : "";
     this.listener.hovered(fact || cell ? { x: e.point.x, y: e.point.y, fact, stale: this.isStale(fact?.network), text } : undefined);
   }

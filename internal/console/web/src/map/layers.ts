@@ -5,7 +5,7 @@ import { roughly } from "../format";
 import { symbols, type Sign } from "../marks";
 import { markNames, markOf, type Mark } from "../meaning";
 import { colour } from "../theme";
-import type { Point, Terms } from "../types";
+import type { Point } from "../types";
 import type { Contents } from "./tiles";
 
 export const pixelRatio = 3;
@@ -41,17 +41,18 @@ export function images() {
 /** Marks that need attention are drawn over the others. */
 const stacking: Mark[] = ["other", "clear", "hearsay", "unknown", "hazard", "contested"];
 
-export function features({ things, cells }: Contents, terms: Terms | undefined, isStale: (network?: string) => boolean) {
+export function features({ things, cells }: Contents, isStale: (network?: string) => boolean) {
   const sizes = cells.map((c) => c.settled + c.contested + c.hearsay + c.unknown);
   const largest = Math.max(...sizes);
   return collection([
     ...things.flatMap((f, index) => {
-      const mark = markOf(terms, f, f);
+      const mark = markOf(f);
       const image = isStale(f.network) ? `${mark}-stale` : mark;
       return f.position ? [pointFeature(f.position, { index, image, order: stacking.indexOf(mark), name: f.thing.slice(0, 40) })] : [];
     }),
     ...cells.map((c, index) => pointFeature(c.position, {
-      index, total: roughly(sizes[index] ?? 0), radius: 12 + 11 * Math.sqrt((sizes[index] ?? 0) / largest), ...(c.contested ? { contested: roughly(c.contested) } : {}),
+      index, total: roughly(sizes[index] ?? 0), radius: 12 + 11 * Math.sqrt((sizes[index] ?? 0) / largest),
+      ...(c.contested ? { contested: roughly(c.contested) } : {}), ...(c.hazards ? { hazard: roughly(c.hazards) } : {}),
     })),
   ]);
 }
@@ -60,6 +61,13 @@ export function features({ things, cells }: Contents, terms: Terms | undefined, 
 export function layers(): LayerSpecification[] {
   const halo = { "text-halo-color": colour("land"), "text-halo-width": 1.5 };
   const always = { "text-font": font, "text-allow-overlap": true };
+  const tally = (mark: Mark, below: 1 | -1): LayerSpecification => ({
+    id: mark, type: "symbol", source: "picture", filter: ["has", mark], paint: { "text-color": colour(mark) },
+    layout: {
+      ...always, "text-field": ["get", mark], "text-size": 10.5, "text-anchor": "left", "text-offset": [-0.1, 1.4 * below],
+      "icon-image": mark, "icon-size": 0.7, "icon-offset": [-13, 21 * below], "icon-allow-overlap": true,
+    },
+  });
   return [
     { id: "pointed", type: "circle", source: "pointed", paint: { "circle-radius": 15, "circle-color": colour("wash"), "circle-stroke-width": 2.5, "circle-stroke-color": colour("accent") } },
     {
@@ -67,13 +75,8 @@ export function layers(): LayerSpecification[] {
       paint: { "circle-radius": ["get", "radius"], "circle-color": colour("group") },
     },
     { id: "totals", type: "symbol", source: "picture", filter: ["has", "total"], layout: { ...always, "text-field": ["get", "total"], "text-size": 11 }, paint: { "text-color": colour("ink") } },
-    {
-      id: "disputes", type: "symbol", source: "picture", filter: ["has", "contested"], paint: { "text-color": colour("contested") },
-      layout: {
-        ...always, "text-field": ["get", "contested"], "text-size": 10.5, "text-anchor": "left", "text-offset": [-0.1, 1.4],
-        "icon-image": "contested", "icon-size": 0.7, "icon-offset": [-13, 21], "icon-allow-overlap": true,
-      },
-    },
+    tally("hazard", -1),
+    tally("contested", 1),
     {
       id: "names", type: "symbol", source: "picture", filter: ["has", "name"], minzoom: 11.5, paint: { ...halo, "text-color": colour("quiet") },
       layout: { "text-field": ["get", "name"], "text-font": font, "text-size": 11, "text-anchor": "top", "text-offset": [0, 0.9] },

@@ -3,7 +3,7 @@ import { messageOf } from "../api";
 import { Icon, Shown, Tag } from "../marks";
 import { markNames, type Mark } from "../meaning";
 import { staleNetworks, useSituation } from "../situation";
-import type { Point } from "../types";
+import type { Imports, Point } from "../types";
 import type { Chart, Hover } from "./chart";
 
 type Props = { filter: Record<string, string>; pointed?: Point; moved: (bbox: string) => void };
@@ -11,20 +11,23 @@ type Props = { filter: Record<string, string>; pointed?: Point; moved: (bbox: st
 /** The map with its controls. Its code loads after the table, which never waits for it. */
 export function MapPanel({ filter, pointed, moved }: Props) {
   const situation = useSituation();
-  const { terms, features } = situation;
+  const { features } = situation;
   const frame = useRef<HTMLDivElement>(null);
   const [chart, setChart] = useState<Chart>();
   const [notice, setNotice] = useState("");
   const [basemap, setBasemap] = useState("");
   const [hover, setHover] = useState<Hover>();
   const stale = staleNetworks(situation).join(" ");
+  const latest = useRef(situation);
+  latest.current = situation;
   const wanted = JSON.stringify(filter);
 
   useEffect(() => {
     let made: Chart | undefined;
     let gone = false;
     import("./chart").then(({ Chart }) => {
-      if (!gone && frame.current) setChart((made = new Chart(frame.current, { moved, hovered: setHover, notice: setNotice })));
+      const listener = { moved, hovered: setHover, notice: setNotice, stale: (imports: Imports) => staleNetworks(latest.current, imports) };
+      if (!gone && frame.current) setChart((made = new Chart(frame.current, listener)));
     }).catch(() => setNotice("The map could not start; it needs a browser with WebGL. The table lists everything."));
     return () => {
       gone = true;
@@ -32,7 +35,7 @@ export function MapPanel({ filter, pointed, moved }: Props) {
     };
   }, [moved]);
   useEffect(() => chart?.follow(JSON.parse(wanted) as Props["filter"]), [chart, wanted]);
-  useEffect(() => chart?.interpret(terms, stale.split(" ").filter(Boolean)), [chart, terms, stale]);
+  useEffect(() => chart?.redraw(), [chart, stale]);
   useEffect(() => chart?.point(pointed), [chart, pointed]);
   useEffect(() => {
     if (features?.basemap) chart?.addBasemap().then(setBasemap, (err: unknown) => setBasemap(`The base map could not be read: ${messageOf(err)}`));
@@ -55,7 +58,7 @@ export function MapPanel({ filter, pointed, moved }: Props) {
           {hover.fact ? (
             <>
               <b><bdi>{hover.fact.thing}</bdi></b> <bdi class="quiet">{hover.fact.attribute}</bdi>
-              <div><Shown of={hover.fact} outcome={hover.fact} /> {hover.stale && <Tag name="stale" />}</div>
+              <div><Shown outcome={hover.fact} /> {hover.stale && <Tag name="stale" />}</div>
             </>
           ) : hover.text}
         </div>

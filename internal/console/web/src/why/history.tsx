@@ -1,11 +1,11 @@
 import { count, interval, zone } from "../format";
 import type { Live } from "../live";
 import { Caveat } from "../marks";
-import type { History as Past, Key } from "../types";
-import { Remarks, Says } from "./report";
+import type { History as Past } from "../types";
+import { Remarks, Says, Teller } from "./report";
 
 /** Every report on a fact, newest first, including those that their sources have since replaced. */
-export function History({ live, fact, more }: { live: Live<Past>; fact: Key; more?: () => void }) {
+export function History({ live, more }: { live: Live<Past>; more?: () => void }) {
   const past = live.data;
   return (
     <section>
@@ -19,14 +19,17 @@ export function History({ live, fact, more }: { live: Live<Past>; fact: Key; mor
               {past.observations.map((o) => (
                 <tr key={o.id}>
                   <td class="time">{interval(o)}</td>
-                  <td><Says of={fact} report={o} /></td>
+                  <td><Says report={o} /></td>
                   <td>{o.network}</td>
-                  <td title={`Report ${o.seq.digits} of boot ${o.boot}, id ${o.id}`}><bdi>{o.source}</bdi><div class="quiet small"><bdi>{o.authority}</bdi>, <bdi>{o.level}</bdi></div></td>
+                  <td title={`Report ${o.seq.digits} of boot ${o.boot}, id ${o.id}`}><Teller report={o} /><div class="quiet small"><bdi>{o.authority}</bdi>, <bdi>{o.level}</bdi></div></td>
                   <td><Remarks report={o} /></td>
                 </tr>
               ))}
             </tbody>
           </table>
+        )}
+        {past && new Set(past.observations.map((o) => o.network)).size > 1 && (
+          <p class="pager small">Each network has its own clock, so this list proves no order between their reports. The inputs above show what is proven.</p>
         )}
         {past && past.total > past.observations.length && (
           <div class="pager">

@@ -1,10 +1,10 @@
 import { count, interval, span, zone } from "../format";
 import { Tag } from "../marks";
-import { own, roles } from "../meaning";
+import { own } from "../meaning";
 import { adjust } from "../route";
 import { staleNetworks, useSituation } from "../situation";
-import type { Input, Verdict } from "../types";
-import { lineage, Remarks, Says } from "./report";
+import type { Freshness, Input, Verdict } from "../types";
+import { lineage, Remarks, Says, Teller } from "./report";
 import { Axis, Bar, shifted, windowOf, type Window } from "./timeline";
 
 export const inputsPerPage = 50;
@@ -12,7 +12,7 @@ export const inputsPerPage = 50;
 const standing = ["supports", "opposes", "ruling", "pending", "reopened"];
 
 /** A page of a fact's inputs, each network's on its own timeline. */
-export function Inputs({ fact, offset, notes }: { fact: Verdict; offset: number; notes?: Record<string, string> }) {
+export function Inputs({ fact, offset, notes }: { fact: Verdict & Freshness; offset: number; notes?: Record<string, string> }) {
   const situation = useSituation();
   const { me, links } = situation;
   const networks = [...new Set(fact.inputs.map((i) => i.network))].sort((a, b) => Number(b === me.network) - Number(a === me.network) || a.localeCompare(b));
@@ -39,7 +39,7 @@ export function Inputs({ fact, offset, notes }: { fact: Verdict; offset: number;
                       {network === me.network ? "this network" : "on its own timeline"}
                       {Math.abs(lead) >= 5000 && `, which reads about ${span(Math.abs(lead))} ${lead > 0 ? "ahead of" : "behind"} ours`}
                     </span>{" "}
-                    {staleNetworks(situation).includes(network) && <Tag name="stale" />}
+                    {staleNetworks(situation, fact.imports).includes(network) && <Tag name="stale" />}
                   </th>
                   <td><Axis window={lane} /></td>
                 </tr>
@@ -64,18 +64,30 @@ export function Inputs({ fact, offset, notes }: { fact: Verdict; offset: number;
   );
 }
 
+/** Returns the last of the inputs that provably came a second or more before one, and by how much. */
+function provenBefore(of: Input, inputs: Input[]) {
+  const { earliest } = of.aligned ?? of;
+  const gaps = inputs.map((input) => ({ input, gap: Date.parse(earliest ?? "") - Date.parse((input.aligned ?? input).latest ?? "") }));
+  return gaps.filter(({ gap }) => gap >= 1000).sort((a, b) => a.gap - b.gap)[0];
+}
+
 function Row({ fact, input: i, note, lane, heaviest }: { fact: Verdict; input: Input; note?: string; lane: Window; heaviest: number }) {
-  const [role, meaning] = own(roles, i.role) ?? [i.role, ""];
-  const counts = standing.includes(i.role);
+  const meaning = own(useSituation().glossary?.roles, i.role);
+  const counts = standing.includes(i.role) || i.flags?.includes("unanswered");
+  const before = provenBefore(i, fact.inputs);
   return (
     <>
       <tr class={`input ${counts ? "" : "spent"} role-${i.role}`}>
-        <td><Says of={fact} report={i} /></td>
-        <td title={meaning}><span class="role">{role}</span>{!["supports", "opposes"].includes(i.role) && <div class="quiet small">{meaning}</div>}</td>
+        <td><Says report={i} /></td>
+        <td title={meaning}><span class="role">{i.role.replace("-", " ")}</span>{!["supports", "opposes"].includes(i.role) && <div class="quiet small">{meaning}</div>}</td>
         <td class="weight">{i.weight > 0 ? <>{count(i.weight)}<b style={{ width: `${(100 * i.weight) / heaviest}%` }} /></> : <span class="quiet">none</span>}</td>
-        <td title={`Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><bdi>{i.source}</bdi><div class="quiet small"><bdi>{i.authority}</bdi></div></td>
+        <td title={`Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><bdi>{i.authority}</bdi></div></td>
         <td><bdi>{i.level}</bdi><div class="quiet small">{i.class ? `counts as ${i.class}` : "has no class"}</div></td>
-        <td><Bar report={i} window={lane} /><div class="quiet small">{interval(i)}</div></td>
+        <td>
+          <Bar report={i} window={lane} />
+          <div class="quiet small">{interval(i)}</div>
+          {before && <div class="small order">At least {span(before.gap)} after <bdi>{before.input.source}</bdi>'s report</div>}
+        </td>
       </tr>
       {(note || lineage(i).length > 0) && <tr class="remarks"><td /><td colSpan={5}><Remarks report={i} note={note} /></td></tr>}
     </>

@@ -1,15 +1,15 @@
 import { useState } from "preact/hooks";
-import { download } from "../api";
 import { count, listed, moment } from "../format";
-import { useAction, useLive } from "../live";
-import { Caveat, Icon, Problem, Shown, Tag } from "../marks";
-import { markOf, own } from "../meaning";
+import { useLive } from "../live";
+import { Caveat, Icon, Shown, Tag } from "../marks";
+import { markOf, own, reasonsOf } from "../meaning";
 import { adjust, whyHref, type Route } from "../route";
 import { staleNetworks, useSituation } from "../situation";
 import type { Freshness, History as Past, Thing, Treaties, Verdict } from "../types";
 import { History } from "./history";
 import { Inputs, inputsPerPage } from "./inputs";
-import { Decide } from "./ruling";
+import { Decide } from "./decide";
+import { Share } from "./share";
 
 /** One fact: what it is, why, and all that was ever said of it. */
 export function Why({ params: { thing = "", attribute, treaty, offset } }: { params: Route["params"] }) {
@@ -19,12 +19,12 @@ export function Why({ params: { thing = "", attribute, treaty, offset } }: { par
     <article class="page">
       <header>
         <h1><bdi>{thing}</bdi></h1>
-        <Share thing={thing} />
+        <Share thing={thing} known={live.data} />
       </header>
       <nav class="tabs" aria-label="Attributes">
         {live.data?.facts.map((f) => (
           <a key={f.attribute} href={whyHref(f, treaty)} aria-current={f.attribute === open ? "page" : undefined}>
-            <bdi class="quiet">{f.attribute}</bdi> <Shown of={f} outcome={f} />
+            <bdi class="quiet">{f.attribute}</bdi> <Shown outcome={f} />
           </a>
         ))}
         {live.data?.next && <span class="quiet">The picture's table lists its other attributes.</span>}
@@ -63,17 +63,18 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
       {fact && (
         <>
           {treaty && <p class="notice">This is how another treaty text would judge today's reports. <a href={whyHref(fact)}>See the verdict in force</a></p>}
-          <section class={`verdict ${markOf(situation.terms, fact, fact)}`}>
-            <Icon name={markOf(situation.terms, fact, fact)} />
+          <section class={`verdict ${markOf(fact)}`}>
+            <Icon name={markOf(fact)} />
             <div>
               <p class="sentence" role="status">{fact.sentence}</p>
               {fact.status === "contested" && fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
+              {reasonsOf(situation.glossary, fact).map((reason) => <p key={reason} class="reason"><b>In the queue:</b> {reason}.</p>)}
               <Gaps imports={fact.imports} />
             </div>
             {!treaty && <Decide fact={fact} />}
           </section>
           <Inputs fact={fact} offset={offset} notes={past.data?.notes} />
-          <History live={past} fact={fact} more={shown < 10_000 ? () => setShown(Math.min(10_000, 4 * shown)) : undefined} />
+          <History live={past} more={shown < 10_000 ? () => setShown(Math.min(10_000, 4 * shown)) : undefined} />
           <footer class="quiet small">
             <Under treaty={treaty} />
             <span>Rule <code>{fact.rule}</code></span>
@@ -89,7 +90,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
 /** Names the networks whose newest reports this verdict may lack. */
 function Gaps({ imports }: Partial<Freshness>) {
   const situation = useSituation();
-  const gaps = staleNetworks(situation).map((name) => {
+  const gaps = staleNetworks(situation, imports).map((name) => {
     const point = own(imports ?? situation.links.data?.partners, name)?.as_of;
     return point ? `${name} since ${moment(point)}` : name;
   });
@@ -107,27 +108,5 @@ function Under({ treaty }: { treaty?: string }) {
         ))}
       </select>
     </label>
-  );
-}
-
-function Share({ thing }: { thing: string }) {
-  const [copied, setCopied] = useState(false);
-  const action = useAction();
-  const copy = () => action.run(async () => {
-    await navigator.clipboard.writeText(location.href);
-    setCopied(true);
-    setTimeout(() => setCopied(false), 2000);
-  });
-  const save = (label: string, hint: string, path: string, suffix: string) => (
-    <button title={hint} disabled={action.busy} onClick={() => action.run(() => download(thing.slice(0, 100) + suffix, path, { thing }))}>{label}</button>
-  );
-  return (
-    <div class="actions">
-      <Problem error={action.error} />
-      <button onClick={copy} aria-live="polite">{copied ? "Copied" : "Copy link"}</button>
-      {save("Evidence", "Save a bundle that 'entente verify' checks with no server", "/v1/evidence", ".evidence.json")}
-      {save("Lineage", "Save the lineage as W3C PROV-JSON", "/v1/prov", ".prov.json")}
-      {save("All reports", "Save every report on this thing, one JSON object a line", "/v1/observations", ".ndjson")}
-    </div>
   );
 }

@@ -1,14 +1,13 @@
 import { moment, plural, span } from "../format";
 import { Icon, Said } from "../marks";
-import { isHazard, own, scaleOf } from "../meaning";
+import { own } from "../meaning";
 import { useSituation } from "../situation";
-import { Decimal, type Key, type Report } from "../types";
+import { Decimal, type Glossary, type Report } from "../types";
 
-export function Says({ of, report }: { of: Key; report: Report }) {
-  const hazard = isHazard(scaleOf(useSituation().terms, of), report.value);
+export function Says({ report }: { report: Report }) {
   return (
     <>
-      <span class="shown">{hazard && <Icon name="hazard" />}{report.withdrawn ? <i>takes it back</i> : <Said value={report.value} />}</span>
+      <span class="shown">{report.hazard && <Icon name="hazard" />}{report.withdrawn ? <i>takes it back</i> : <Said value={report.value} />}</span>
       {report.confidence !== undefined && report.confidence < 100 && <div class="quiet small">{report.confidence}% sure</div>}
     </>
   );
@@ -24,18 +23,11 @@ function reference(to: unknown): string {
     : JSON.stringify(to);
 }
 
-const flags: Record<string, string> = {
-  twin: "Another report has the same source, boot and number: the device may be cloned",
-  renumbered: "The device started its numbering again",
-  "reads-later": "A higher number replaced it, but the device's own clock says that it is the later report",
-  "arrived-later": "A higher number replaced it, but it came last and has no time token: the device may have started its numbering again",
-  unreadable: "In a later format than this store reads",
-};
-
 /** Returns where a report comes from, if not first-hand, and whatever is odd about it. */
-export function lineage(r: Report) {
+export function lineage(r: Report, glossary?: Glossary) {
   const lines = [];
   if (r.ruling && !r.withdrawn) lines.push(`A ruling that weighed ${plural(r.ruling.weighed.length, "input")}`);
+  if (r.ruling?.lasts_seconds) lines.push(`It ends ${span(1000 * r.ruling.lasts_seconds)} after it was made, once a later report comes`);
   if (r.repeats) lines.push(`Repeats ${reference(r.repeats)}`);
   if (r.bulletin) lines.push(`Retells the bulletin ${r.bulletin}`);
   if (r.cites) lines.push(`Cites ${reference(r.cites)}`);
@@ -45,15 +37,21 @@ export function lineage(r: Report) {
     const wrong = Math.max(r.latest ? read - Date.parse(r.latest) : 0, r.earliest ? Date.parse(r.earliest) - read : 0);
     if (wrong > 60_000) lines.push(`The device's own clock read ${moment(read)}, at least ${span(wrong)} off`);
   }
-  return [...lines, ...(r.flags ?? []).map((flag) => own(flags, flag) ?? flag)];
+  return [...lines, ...(r.flags ?? []).map((flag) => own(glossary?.flags, flag) ?? flag)];
 }
 
 /** A report's note and lineage. */
 export function Remarks({ report, note = report.note }: { report: Report; note?: string }) {
+  const { glossary } = useSituation();
   return (
     <>
       {note && <blockquote dir="auto">{note}</blockquote>}
-      {lineage(report).map((line) => <div key={line} class="lineage quiet small">{line}</div>)}
+      {lineage(report, glossary).map((line) => <div key={line} class="lineage quiet small">{line}</div>)}
     </>
   );
+}
+
+/** A report's source, with the witness behind it if it names one. */
+export function Teller({ report }: { report: Report }) {
+  return <><bdi>{report.source}</bdi>{report.witness && <div class="small">witness <bdi>{report.witness}</bdi></div>}</>;
 }

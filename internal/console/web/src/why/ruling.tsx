@@ -1,12 +1,15 @@
-import { useState } from "preact/hooks";
-import { call } from "../api";
+import { useEffect, useState } from "preact/hooks";
+import { call, Failure } from "../api";
 import { closeDialog, Dialog } from "../dialog";
-import { listed, plural } from "../format";
+import { listed, plural, span } from "../format";
 import { refresh, useAction } from "../live";
-import { Problem, Said, Tag } from "../marks";
-import { describeMandate, mandateOf, own, rulingLevels, scaleOf } from "../meaning";
+import { Icon, Problem, Said, Shown, Tag } from "../marks";
+import { mandateOf, scaleOf } from "../meaning";
 import { staleNetworks, useSituation } from "../situation";
-import { Decimal, type Input, type Value, type Verdict } from "../types";
+import { Decimal, type Input, type Ruled, type Value, type Verdict } from "../types";
+
+/** Who rules. With no token, it is whoever is signed in. */
+export type Author = { name: string; token?: string };
 
 const json = (v: Value) => (v instanceof Decimal ? v.digits : JSON.stringify(v));
 
@@ -16,35 +19,14 @@ function typed(text: string): Value {
   return text === "true" || text === "false" ? text === "true" : text;
 }
 
-/** Offers a ruling to those whom the treaty empowers, and tells others who may rule. */
-export function Decide({ fact }: { fact: Verdict }) {
-  const { me, terms } = useSituation();
-  // The dialog keeps the inputs as they were when it opened: a ruling must not claim to have weighed what came after.
-  const [seen, setSeen] = useState<Verdict>();
-  const action = useAction();
-  const mandate = mandateOf(terms, fact.thing);
-  const levels = rulingLevels(terms, me.network, fact.thing);
-  const may = me.role === "operator" ? levels.length > 0 : me.role === "officer" && levels.includes(me.level ?? "");
-  const open = () => action.run(async () => {
-    const whole = fact.inputs.length === fact.input_count;
-    setSeen(whole ? fact : await call<Verdict>("/v1/fact", { params: { thing: fact.thing, attribute: fact.attribute, limit: 10_000 } }));
-  });
-  return terms ? (
-    <div class="decide">
-      {may && <button class={fact.status === "contested" ? "primary" : ""} data-key="r" onClick={open}>Rule on this…</button>}
-      <p class="quiet small">{mandate ? `Who may rule: ${describeMandate(terms, mandate)}.` : "The treaty lets nobody rule on this."}</p>
-      <Problem error={action.error} />
-      {seen && <Ruling seen={seen} now={fact} levels={levels} closed={() => setSeen(undefined)} />}
-    </div>
-  ) : null;
-}
+const offered = ["supports", "opposes", "ruling", "pending", "reopened", "repeat", "unmapped"];
 
-/** Returns the values to choose from: those that inputs give, by weight, and then others that the treaty lists for the attribute. */
+/** Returns the values to choose from: those that inputs give, hazards first and then by weight, and then others that the treaty lists. */
 function choices(inputs: Input[], named: Value[]) {
-  const all = new Map<string, { value: Value; backers: Input[] }>();
-  for (const i of [...inputs].sort((a, b) => b.weight - a.weight)) {
-    if (i.value === undefined || !["supports", "opposes", "ruling", "pending", "reopened", "repeat", "unmapped"].includes(i.role)) continue;
-    if (!all.has(json(i.value))) all.set(json(i.value), { value: i.value, backers: [] });
+  const all = new Map<string, { value: Value; hazard?: boolean; backers: Input[] }>();
+  for (const i of inputs.toSorted((a, b) => Number(b.hazard ?? 0) - Number(a.hazard ?? 0) || b.weight - a.weight)) {
+    if (i.value === undefined || !(offered.includes(i.role) || i.flags?.includes("unanswered"))) continue;
+    if (!all.has(json(i.value))) all.set(json(i.value), { value: i.value, hazard: i.hazard, backers: [] });
     if (i.weight > 0 || i.ruling) all.get(json(i.value))?.backers.push(i);
   }
   const numeric = [...all.values()].some((c) => c.value instanceof Decimal);
@@ -52,57 +34,80 @@ function choices(inputs: Input[], named: Value[]) {
   return [...all].slice(0, 8);
 }
 
-type Officer = { name: string; authority: string; level: string };
-const officerKey = "entente.officer";
-
-/** Every ruling has a named author with a level, which an operator's token lacks. So an operator first enrols the one who rules. */
-async function enrol(officer: Officer) {
-  const { token } = await call<{ token: string }>("/v1/sources", { body: JSON.stringify({ ...officer, role: "officer" }) });
-  sessionStorage.setItem(officerKey, JSON.stringify(officer));
-  return token;
+/** Sends a decision. Its first member is already JSON, so that a number keeps its digits. */
+function send(what: string, rest: object, token?: string, signal?: AbortSignal) {
+  return call<Ruled>("/v1/rulings", { body: `{${what},${JSON.stringify(rest).slice(1)}`, token, signal, patience: 60_000 });
 }
 
-function Ruling({ seen, now, levels, closed }: { seen: Verdict; now: Verdict; levels: string[]; closed: () => void }) {
+/** Asks what a decision would do, and again whenever the fact's inputs change. */
+function useTrial(what: string | undefined, terms: string, token: string | undefined, digest: string) {
+  const about = `${what} ${terms}`;
+  const [trial, setTrial] = useState<{ about: string; ruled?: Ruled; error?: unknown }>();
+  useEffect(() => {
+    if (!what) return;
+    const attempt = new AbortController();
+    const show = (outcome: object) => attempt.signal.aborted || setTrial({ about, ...outcome });
+    const timer = setTimeout(() => {
+      send(what, { ...(JSON.parse(terms) as object), reason: "trial", dry_run: true }, token, attempt.signal).then((ruled) => show({ ruled }), (error: unknown) => show({ error }));
+    }, 200);
+    return () => {
+      attempt.abort();
+      clearTimeout(timer);
+    };
+  }, [about, what, terms, token, digest]);
+  return trial?.about === about ? trial : undefined;
+}
+
+const sharing = { all: "Every network will see the ruling and its reason.", value: "Other networks will see the value, but not the reason.", nothing: "Other networks will not be told." };
+const hours = [1, 6, 12, 24, 72];
+
+export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: Author; now: Verdict; closed: () => void }) {
   const situation = useSituation();
   const { me, terms } = situation;
-  const [officer, setOfficer] = useState(() => ({
-    name: "", authority: me.network, level: levels[0] ?? "", ...(JSON.parse(sessionStorage.getItem(officerKey) ?? "{}") as Partial<Officer>),
-  }));
   const [choice, setChoice] = useState("");
   const [other, setOther] = useState("");
+  const [meant, setMeant] = useState<string>();
   const [reason, setReason] = useState("");
+  const [lasts, setLasts] = useState("");
+  const [homeOnly, setHomeOnly] = useState("");
   const action = useAction();
-  const scale = own(terms?.scales, seen.attribute) && scaleOf(terms, seen);
+  const scale = scaleOf(terms, seen);
   const mandate = mandateOf(terms, seen.thing);
   const awaited = mandate?.together ? mandate.by.filter((network) => network !== me.network) : [];
-  const author = me.role === "operator" ? officer.name : me.name;
-  const ruledBefore = seen.inputs.some((i) => i.ruling && !i.withdrawn && i.network === me.network && i.source === author);
+  const ruledBefore = seen.inputs.some((i) => ["ruling", "pending", "reopened"].includes(i.role) && i.network === me.network && i.source === author.name);
   const cutOff = staleNetworks(situation);
+
+  const withdrawn = choice === "withdraw";
+  const value = choice === "other" ? other && json(typed(other.trim())) : choice;
+  const what = withdrawn ? '"withdrawn":true' : value ? `"value":${value}` : undefined;
+  const request = {
+    thing: seen.thing, attribute: seen.attribute,
+    ...(seen.next_offset ? { seen: seen.inputs_digest } : { weighed: seen.inputs.map((i) => i.id) }),
+    lasts_seconds: (!withdrawn && Number(lasts)) || undefined, home_only: homeOnly ? homeOnly === "true" : undefined, allow_unlisted: meant === value,
+  };
+  // While the ruling is being saved, the change of inputs is its own.
+  const trial = useTrial(what, JSON.stringify(request), author.token, action.busy ? "" : now.inputs_digest);
+  const questioned = trial?.error instanceof Failure && trial.error.status === 422;
+  const unsure = action.error instanceof Failure && (action.error.status === 0 || action.error.status >= 500);
 
   const submit = (e: Event) => {
     e.preventDefault();
+    if (!what || !trial?.ruled) return;
     action.run(async () => {
-      const token = me.role === "operator" ? await enrol({ ...officer, name: officer.name.trim() }) : undefined;
-      const what = choice === "withdraw" ? '"withdrawn":true' : `"value":${choice === "other" ? json(typed(other.trim())) : choice}`;
-      const weighed = seen.next_offset ? undefined : seen.inputs.map((i) => i.id);
-      const rest = JSON.stringify({ thing: seen.thing, attribute: seen.attribute, reason, weighed });
-      await call("/v1/rulings", { body: `{${what},${rest.slice(1)}`, token, patience: 60_000 });
-      closeDialog();
+      await send(what, { ...request, reason }, author.token);
+      closed();
       refresh();
     });
   };
-  const radio = (value: string) => <input type="radio" name="choice" value={value} required checked={choice === value} onChange={() => setChoice(value)} />;
-  const field = (name: "name" | "authority") => (
-    <input name={name} required value={officer[name]} onInput={(e) => setOfficer({ ...officer, [name]: e.currentTarget.value })} />
-  );
+  const radio = (name: string) => <input type="radio" name="choice" value={name} required checked={choice === name} onChange={() => setChoice(name)} />;
   return (
-    <Dialog title={<>Rule on <bdi>{seen.thing}</bdi> <bdi class="quiet">{seen.attribute}</bdi></>} closed={closed}>
-      <form onSubmit={submit}>
+    <Dialog title={<>Rule on <bdi>{seen.thing}</bdi> <bdi class="quiet">{seen.attribute}</bdi></>} closed={closed} locked={action.busy}>
+      <form onSubmit={submit} inert={action.busy}>
         <fieldset>
           <legend>It is</legend>
-          {choices(seen.inputs, [...(scale?.hazards ?? []), ...(scale?.clear ?? [])]).map(([key, { value, backers }]) => (
+          {choices(seen.inputs, [...(scale?.hazards ?? []), ...(scale?.clear ?? [])]).map(([key, { value, hazard, backers }]) => (
             <label key={key} class="choice">
-              {radio(key)} <Said value={value} />
+              {radio(key)} {hazard && <Icon name="hazard" />}<Said value={value} />
               <span class="quiet small">{backers.length ? `${plural(backers.length, "input")} from ${listed([...new Set(backers.map((b) => b.network))])}` : "no report that counts"}</span>
             </label>
           ))}
@@ -112,31 +117,49 @@ function Ruling({ seen, now, levels, closed }: { seen: Verdict; now: Verdict; le
           </label>
           {ruledBefore && <label class="choice">{radio("withdraw")} Take back my ruling</label>}
         </fieldset>
-        <label class="field">Reason, which {seen.inputs.every((i) => i.home_only) ? `stays in ${me.network}, as these reports do` : "every network will see"}
-          <textarea name="reason" rows={3} required value={reason} onInput={(e) => setReason(e.currentTarget.value)} />
-        </label>
-        {me.role === "operator" && (
-          <fieldset class="officer">
-            <legend>Who rules <span class="quiet">(is enrolled as an officer of {me.network})</span></legend>
-            <label class="field">Name{field("name")}</label>
-            <label class="field">Authority{field("authority")}</label>
-            <label class="field">Level
-              <select required value={officer.level} onChange={(e) => setOfficer({ ...officer, level: e.currentTarget.value })}>{levels.map((l) => <option key={l}>{l}</option>)}</select>
+        <div class="terms">
+          <label class="field">Lasts
+            <select name="lasts" disabled={withdrawn} value={lasts} onChange={(e) => setLasts(e.currentTarget.value)}>
+              <option value="">until it is replaced</option>
+              {hours.map((h) => <option key={h} value={3600 * h}>{span(3_600_000 * h)}, and until the next report</option>)}
+            </select>
+          </label>
+          {seen.inputs.some((i) => i.home_only) && (
+            <label class="field">Other networks learn
+              <select name="sharing" value={homeOnly} onChange={(e) => setHomeOnly(e.currentTarget.value)}>
+                <option value="">nothing from home-only reports</option>
+                <option value="false">the value and the reason</option>
+                <option value="true">nothing</option>
+              </select>
             </label>
-          </fieldset>
-        )}
+          )}
+        </div>
+        <div class="result notice" role="status">
+          {!what ? <span class="quiet">Choose a value to see what it would do.</span> : !trial && <span class="quiet">Working out the result…</span>}
+          {trial?.ruled && <><span><Shown outcome={seen} /> becomes <Shown outcome={trial.ruled} /></span><span>{trial.ruled.sentence} {sharing[trial.ruled.shares]}</span></>}
+          {questioned ? (
+            <>
+              <span>The treaty does not list this value, so it would be shown as neither a hazard nor all clear. Is it spelt as you mean?</span>
+              <label class="check"><input type="checkbox" name="meant" checked={false} onChange={() => setMeant(value)} /> Yes, I mean this value</label>
+            </>
+          ) : <Problem error={trial?.error} />}
+        </div>
+        <label class="field">Reason
+          <textarea name="reason" rows={2} required value={reason} onInput={(e) => setReason(e.currentTarget.value)} />
+        </label>
         <p class="quiet small">
-          The ruling weighs {plural(seen.input_count, "input")} and changes none. Later evidence against it reopens the fact.
+          You rule as <bdi>{author.name}</bdi>. The ruling weighs {plural(seen.input_count, "input")} and changes none. Later evidence against it reopens the fact.
           {awaited.length > 0 && ` It takes effect once ${listed(awaited)} has ruled alike.`}
         </p>
-        {now.inputs_digest !== seen.inputs_digest && !action.busy && (
+        {now.inputs_digest !== seen.inputs_digest && !action.busy && !unsure && (
           <p class="notice" role="alert">The inputs have changed since you opened this. Any new one that disagrees will reopen your ruling at once.</p>
         )}
-        {cutOff.length > 0 && <p class="notice hatched"><Tag name="stale" /> You may lack reports and rulings from {listed(cutOff)}. Yours crosses when the link is up.</p>}
+        {cutOff.length > 0 && <p class="notice hatched"><Tag name="stale" /> You may lack reports and rulings from {listed(cutOff)}. Yours crosses when the link allows.</p>}
         <Problem error={action.error} />
+        {unsure && <p class="notice">The ruling may yet take effect. Saving it again makes no second one.</p>}
         <footer>
-          <button type="button" onClick={closeDialog}>Cancel</button>
-          <button class="primary" disabled={action.busy}>Save the ruling</button>
+          {!action.busy && <button type="button" onClick={closeDialog}>{unsure ? "Close" : "Cancel"}</button>}
+          <button class="primary" disabled={action.busy ?? !trial?.ruled}>{action.busy ? "Saving…" : withdrawn ? "Take it back" : "Save the ruling"}</button>
         </footer>
       </form>
     </Dialog>

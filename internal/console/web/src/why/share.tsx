@@ -1,0 +1,54 @@
+import { useState } from "preact/hooks";
+import { download } from "../api";
+import { closeDialog, Dialog } from "../dialog";
+import { useAction } from "../live";
+import { Problem } from "../marks";
+import { useSituation } from "../situation";
+import type { Thing } from "../types";
+
+type File = { label: string; hint: string; path: string; suffix: string };
+
+const files: File[] = [
+  { label: "Evidence", hint: "Save a bundle that 'entente verify' checks with no server", path: "/v1/evidence", suffix: ".evidence.json" },
+  { label: "Lineage", hint: "Save the lineage as W3C PROV-JSON", path: "/v1/prov", suffix: ".prov.json" },
+  { label: "All reports", hint: "Save every report on this thing, one JSON object a line", path: "/v1/observations", suffix: ".ndjson" },
+];
+
+/** Saves files about a thing. None holds a home-only report unless that is chosen. */
+export function Share({ thing, known }: { thing: string; known?: Thing }) {
+  const { me } = useSituation();
+  const [copied, setCopied] = useState(false);
+  const [asking, setAsking] = useState<File>();
+  const action = useAction();
+  const copy = () => action.run(async () => {
+    await navigator.clipboard.writeText(location.href);
+    setCopied(true);
+    setTimeout(() => setCopied(false), 2000);
+  });
+  const save = ({ path, suffix }: File, homeOnly: boolean) => {
+    closeDialog();
+    const choice = path === "/v1/observations" ? { shareable: !homeOnly } : { home_only: homeOnly };
+    action.run(() => download(thing.slice(0, 100) + (homeOnly ? ".home-only" : "") + suffix, path, { thing, ...choice }));
+  };
+  const allShareable = known && !known.next && !known.facts.some((f) => f.home_only);
+  return (
+    <div class="actions">
+      <Problem error={action.error} />
+      <button onClick={copy} aria-live="polite">{copied ? "Copied" : "Copy link"}</button>
+      {files.map((file) => (
+        <button key={file.path} title={file.hint} disabled={action.busy} onClick={() => (allShareable ? save(file, false) : setAsking(file))}>{file.label}</button>
+      ))}
+      {asking && (
+        <Dialog title={`${asking.label}: with home-only reports, or without?`} closed={() => setAsking(undefined)}>
+          <p><b>Without them</b>, the file may go to a partner. Its verdicts may differ from those on this page, and an evidence bundle says so where they do.</p>
+          <p><b>With them</b>, it bears out this page, and must stay in {me.network}.</p>
+          <footer>
+            <button onClick={closeDialog}>Cancel</button>
+            <button onClick={() => save(asking, true)}>With them</button>
+            <button class="primary" onClick={() => save(asking, false)}>Without them</button>
+          </footer>
+        </Dialog>
+      )}
+    </div>
+  );
+}
