@@ -26,6 +26,11 @@ func printVerdict(t terminal.Table, v *answer.Verdict, past ...answer.Input) {
 	}
 	t.Row(fmt.Sprintf("%s %s: %s%s", v.Thing, v.Attribute, headline(value, v.Status, v.Rule), marked(v.Hazard, ", a HAZARD")))
 	t.Row("  " + v.Sentence)
+	if v.Status == verdict.Contested.String() && len(v.Reasons) > 1 {
+		for _, reason := range v.Reasons[1:] { // the sentence gives the first
+			t.Row("  Also: " + answer.Words.Reasons[reason] + ".")
+		}
+	}
 	if len(v.Inputs) > 0 {
 		printInputs(t, slices.Concat(v.Inputs, past))
 	}

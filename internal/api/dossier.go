@@ -82,7 +82,7 @@ func (f *dossier) presses(in *answer.Input) bool {
 	if stands(in) {
 		return f.rule.Read(*in.Value) != f.value
 	}
-	return slices.ContainsFunc(in.Flags, func(flag string) bool { return flag == "unanswered" }) ||
+	return slices.Contains(in.Flags, verdict.Unanswered.Names()[0]) ||
 		(in.Role == verdict.RoleSupports.String() || in.Role == verdict.RoleOpposes.String()) && !f.agrees(in)
 }
 
@@ -146,15 +146,11 @@ func (f *dossier) checkSeen(made map[record.ID]bool) error {
 			continue
 		}
 		// With nothing said of what was seen, a ruling may be said again, and an all-clear taken back.
-		if len(listed) > 0 || f.rule.Read(*in.Value) != f.value && !(f.Withdrawn && f.allClear(*in.Value)) {
+		if len(listed) > 0 || f.rule.Read(*in.Value) != f.value && !(f.Withdrawn && f.rule.AllClear(*in.Value)) {
 			return problem(http.StatusConflict, "weighed: this would replace your ruling %s, which it does not name. %s", in.ID, howToSay)
 		}
 	}
 	return nil
-}
-
-func (f *dossier) allClear(v record.Value) bool {
-	return len(f.rule.Clear) > 0 && f.rule.Read(v).Value == f.rule.Clear[len(f.rule.Clear)-1]
 }
 
 func idSet(ids []record.ID) map[record.ID]bool {

@@ -221,9 +221,10 @@ func (b *tab) rule(value, reason string) {
 func (b *tab) saved(act func()) string {
 	b.t.Helper()
 	b.run(`window.file = undefined, URL.createObjectURL = (blob) => (blob.text().then((text) => window.file = text), ""), HTMLAnchorElement.prototype.click = () => {}`)
+	defer b.run(`delete HTMLAnchorElement.prototype.click`)
 	act()
 	b.until("window.file !== undefined")
-	return b.run(`delete HTMLAnchorElement.prototype.click, window.file`)
+	return b.run("window.file")
 }
 
 // enrol returns the token of a new member of a network, at its top level less some steps.

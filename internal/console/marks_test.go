@@ -84,7 +84,8 @@ func TestMarksAreTheStores(t *testing.T) {
 		b.see(".verdict", "Contested")
 		save := func(file, choice string) string {
 			return b.saved(func() {
-				b.click("header button", file)
+				b.gone("dialog")
+				b.click("header button:enabled", file)
 				b.shoot("the choice")
 				b.click("dialog button", choice)
 			})
@@ -129,6 +130,9 @@ func TestMarksAreTheStores(t *testing.T) {
 		}
 		b.why("road/4", "status")
 		b.see(".inputs .role-revoked", "witness sensors/east", "has revoked the source")
+		b.see(".verdict", "queued because a credible source")
+		b.press("c")
+		b.see(".queue .rows tr:has(.status.contested)", "road/4", "A credible source has been revoked")
 	})
 	b.step("alarms", func() {
 		l.Do("kill", "norvale-gateway-1")

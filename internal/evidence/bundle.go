@@ -11,7 +11,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -42,8 +41,6 @@ type bundle struct {
 	Contents  jsontext.Value `json:"contents"`
 	Key       []byte         `json:"key"` // a trust.KeyID
 	Signature []byte         `json:"signature"`
-
-	Unsigned map[string]jsontext.Value `json:",unknown"` // any other fields, which are refused
 }
 
 // Contents is what the exporting store signs.
@@ -183,8 +180,8 @@ func open(text []byte) (c Contents, state *charter.State, store string, err erro
 	if b.Format != format && b.Format != firstFormat {
 		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads up to %q", b.Format, format)
 	}
-	if len(b.Unsigned) > 0 {
-		return c, nil, "", fmt.Errorf("the field %.40q was added to the bundle, and is not signed", slices.Min(slices.Collect(maps.Keys(b.Unsigned))))
+	if err := json.Unmarshal(text, new(bundle), json.RejectUnknownMembers(true)); err != nil {
+		return c, nil, "", fmt.Errorf("the bundle has a field that is not signed: %w", err)
 	}
 	if len(b.Key) != len(trust.KeyID{}) {
 		return c, nil, "", errors.New("the bundle's key is not the name of a key")

@@ -12,6 +12,7 @@ import (
 	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/timekeeper"
+	"entente/internal/treaty"
 	"entente/internal/trust"
 	"entente/internal/verdict"
 )
@@ -104,7 +105,7 @@ func (c *Case) Superseded() map[string][]answer.Input {
 	}
 	hazards := map[string][]answer.Input{}
 	for _, r := range slices.Backward(records) {
-		if c.policy.Scale(r.Thing, r.Attribute).Hazard(r.Value) && !inputs[r.ID()] {
+		if c.policy.Rule(r.Thing, r.Attribute).Sense(r.Value) == treaty.Hazard && !inputs[r.ID()] {
 			hazards[r.Attribute] = append(hazards[r.Attribute], answer.Input{
 				Provenance: answer.ProvenanceOf(&r, r.ID()), Value: &r.Value, Hazard: true,
 				Role: verdict.RoleSuperseded.String(), Aligned: picture.Aligned(c.policy.Order, &r, firsts[r.Attribute]),

@@ -43,6 +43,14 @@ func TestAnOldBundleStillVerifies(t *testing.T) {
 	if v := c.Verdicts[len(c.Verdicts)-1]; c.Thing != thing || v.Status != "contested" || v.Value != client.Text("closed") {
 		t.Errorf("%s is %+v", c.Thing, v.Summary)
 	}
+	if c.Recorded == nil || c.Recorded.RuleVersion != 1 || len(c.Recorded.Verdicts) != len(c.Verdicts) || c.Omission != nil {
+		t.Errorf("it recorded %+v, and omits %+v", c.Recorded, c.Omission)
+	}
+	for _, added := range []string{`"verdict": "open",`, `"Contents": {},`, `"format": "entente evidence 1",`} {
+		if _, err := evidence.Verify(bytes.Replace(text, []byte("{"), []byte("{"+added), 1)); err == nil {
+			t.Errorf("it verifies with %s added", added)
+		}
+	}
 	for _, cut := range []int{0, 1, len(text) / 2, len(text) - 3} {
 		if _, err := evidence.Verify(text[:cut]); err == nil {
 			t.Errorf("its first %d bytes verify", cut)
@@ -88,6 +96,30 @@ func TestEvidence(t *testing.T) {
 		}
 		if err := operator.Evidence(t.Context(), &whole, "bridge/none"); !client.NotFound(err) {
 			t.Errorf("a thing with no reports gave %v", err)
+		}
+	})
+	t.Run("it says what it leaves out, and gives none of that away", func(t *testing.T) {
+		c, err := evidence.Verify(shared.Bytes())
+		must(t, err)
+		if !c.Omission.HomeOnly || len(c.Omission.ShownOtherwise) > 0 || bytes.Contains(shared.Bytes(), []byte("secret")) {
+			t.Errorf("it omits %+v", c.Omission)
+		}
+		crew.Say(client.Observation{Thing: "refuge/1", Value: client.Text("open"), HomeOnly: true})
+		if err := operator.Evidence(t.Context(), new(bytes.Buffer), "refuge/1"); !client.NotFound(err) || !strings.Contains(err.Error(), "home-only") {
+			t.Errorf("a thing with only home-only reports gave %v", err)
+		}
+	})
+	t.Run("it carries no draft", func(t *testing.T) {
+		n, err := found.Load(l.Networks["norvale"].Folder)
+		must(t, err)
+		draft, err := n.Draft()
+		must(t, err)
+		must(t, n.Sign(append(draft, "# an idea\n"...)))
+		must(t, found.Publish(t.Context(), operator, n.State.Documents()))
+		var text bytes.Buffer
+		must(t, operator.Evidence(t.Context(), &text, thing))
+		if _, err := evidence.Verify(text.Bytes()); err != nil || strings.Contains(text.String(), "an idea") {
+			t.Errorf("the bundle has the draft, or gives %v", err)
 		}
 	})
 	t.Run("pins", func(t *testing.T) {
@@ -153,6 +185,7 @@ func tamper(t *testing.T, text []byte, exporter block.Signer) {
 		t.Fatal(unsigned, signed)
 	}
 	fails("another verdict", true, func(c *evidence.Contents) { c.Verdicts[1].Status = "settled" })
+	fails("another rule", true, func(c *evidence.Contents) { c.Verdicts[1].Status, c.RuleVersion = "settled", 1 })
 	fails("another thing", true, func(c *evidence.Contents) { c.Thing = "bridge/2" })
 	fails("another treaty", true, func(c *evidence.Contents) { c.Treaty += "#" })
 	for _, kind := range []string{"revocation", "statement", "treaty-signature"} {

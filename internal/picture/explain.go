@@ -8,6 +8,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/least"
 	"entente/internal/record"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -91,7 +92,7 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
-	scale := policy.Scale(d.key.Thing, d.key.Attribute)
+	scale := policy.Rule(d.key.Thing, d.key.Attribute)
 	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, isClear(scale, f.Rule, f.Value, f.Rank)
 	if span.Offset >= v.InputCount {
 		return v
@@ -114,7 +115,7 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 		r, id := b.record(d.key, listed.claim)
 		in := f.Inputs[listed.claim-d.from]
 		v.Inputs[n] = answer.Input{
-			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Hazard(r.Value),
+			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Sense(r.Value) == treaty.Hazard,
 			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(), Aligned: Aligned(policy.Order, &r, &first),
 		}
 		v.Inputs[n].Flags = in.Flags.Names()
@@ -137,7 +138,7 @@ func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16,
 	return s
 }
 
-func isClear(scale verdict.Scale, rule verdict.Rule, value record.Value, rank uint16) bool {
+func isClear(scale *treaty.Rule, rule verdict.Rule, value record.Value, rank uint16) bool {
 	return rule.Status() == verdict.Settled && rank == 0 && scale.AllClear(value)
 }
 
@@ -145,7 +146,7 @@ func (b *bench) outcome(policy *verdict.Policy, d docket) answer.Outcome {
 	v := b.decide(policy, d)
 	return answer.Outcome{
 		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
-		Hazard: v.Hazard, Clear: isClear(policy.Scale(d.key.Thing, d.key.Attribute), v.Rule, v.Value, v.Rank),
+		Hazard: v.Hazard, Clear: isClear(policy.Rule(d.key.Thing, d.key.Attribute), v.Rule, v.Value, v.Rank),
 	}
 }
 

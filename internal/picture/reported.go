@@ -7,6 +7,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/timeline"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -85,7 +86,7 @@ func (r *recall) fact(key answer.Key) {
 	if last == nil {
 		return
 	}
-	if contradicted, onlyAtHome := r.contradicted(last, r.policy.Scale(key.Thing, key.Attribute)); contradicted {
+	if contradicted, onlyAtHome := r.contradicted(last, r.policy.Rule(key.Thing, key.Attribute)); contradicted {
 		notice := *last
 		notice.Value = record.Value{Kind: record.Withdrawn}
 		r.add(key, &notice, onlyAtHome, &record.Extra{Note: answer.Contradicted})
@@ -218,12 +219,12 @@ func (r *recall) keptHome() bool {
 
 // contradicted reports whether any witness has said something other than the feed's
 // last word, and not before it. A ruling is no witness: an answer would only reopen it.
-func (r *recall) contradicted(last *recalled, scale verdict.Scale) (contradicted, onlyAtHome bool) {
+func (r *recall) contradicted(last *recalled, rule *treaty.Rule) (contradicted, onlyAtHome bool) {
 	for i := range r.words {
 		w := &r.words[i]
 		bulletin := w.Lineage == verdict.Bulletin
 		if !bulletin && (w.Lineage != verdict.FirstHand || w.Teller.Session == r.Teller.Session) ||
-			w.Value == last.Value || scale.Agrees(w.Value, last.Value) ||
+			w.Value == last.Value || rule.Agrees(new(rule.Read(w.Value)), new(rule.Read(last.Value))) ||
 			w.Value.Kind == record.Withdrawn && (!bulletin || !strings.HasPrefix(w.Ref, r.Issuer)) {
 			continue
 		}

@@ -66,7 +66,7 @@ func (r Row) Summary() answer.Summary {
 	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.reasons, f.inputs, f.lead, f.reportedBy, f.leadSeq)
 	s.HomeOnly = f.marks&revealsHome != 0
 	r.p.situate(&s, r.p.chosen(f.thing))
-	s.Hazard, s.Clear = r.Hazard(), !r.unsafe && isClear(r.p.policy.Scale(s.Thing, s.Attribute), f.rule, s.Value, f.rank)
+	s.Hazard, s.Clear = r.Hazard(), !r.unsafe && isClear(r.p.policy.Rule(s.Thing, s.Attribute), f.rule, s.Value, f.rank)
 	return s
 }
 

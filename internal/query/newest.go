@@ -9,6 +9,7 @@ import (
 	"entente/internal/least"
 	"entente/internal/record"
 	"entente/internal/store"
+	"entente/internal/treaty"
 )
 
 // A NewestRequest asks for the end of one fact's history.
@@ -56,10 +57,10 @@ var newestQuery = store.Query[NewestRequest, answer.History]{
 				}
 			}
 		}
-		scale := shards[0].Picture.Policy().Scale(req.Thing, req.Attribute)
+		rule := shards[0].Picture.Policy().Rule(req.Thing, req.Attribute)
 		for _, r := range page.Sorted() {
 			o := answer.ObservationOf(r.Record)
-			o.Hazard = scale.Hazard(r.Value)
+			o.Hazard = rule.Sense(r.Value) == treaty.Hazard
 			h.Observations = append(h.Observations, o)
 		}
 		return h, err

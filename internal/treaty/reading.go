@@ -60,6 +60,11 @@ func (x *Reading) Compare(y *Reading) int {
 // Sense returns what a value means, however it is spelt.
 func (r *Rule) Sense(v record.Value) Sense { return r.Read(v).Sense }
 
+// AllClear reports whether a value is the least cautious that the rule lists, such as "open".
+func (r *Rule) AllClear(v record.Value) bool {
+	return len(r.Clear) > 0 && r.Read(v).Value == r.Clear[len(r.Clear)-1]
+}
+
 // Read returns what the rule makes of a value.
 func (r *Rule) Read(v record.Value) Reading {
 	switch {

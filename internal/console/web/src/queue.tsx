@@ -12,7 +12,7 @@ import type { Page, Summary } from "./types";
 export function Queue({ params }: { params: Route["params"] }) {
   const { terms, glossary } = useSituation();
   const filter = filterOf(params);
-  const live = useLive<Page>("/v1/contested", { ...filter, escalated: true, cursor: params.cursor, limit: pageSize, stale: true });
+  const live = useLive<Page>("/v1/contested", { ...filter, cursor: params.cursor, limit: pageSize, stale: true });
   const danger = (f: Summary) => (
     <span class="tags">
       {f.hazard && <Tag name="hazard" />}

@@ -74,19 +74,21 @@ function provenBefore(of: Input, inputs: Input[]) {
 function Row({ fact, input: i, note, lane, heaviest }: { fact: Verdict; input: Input; note?: string; lane: Window; heaviest: number }) {
   const meaning = own(useSituation().glossary?.roles, i.role);
   const counts = standing.includes(i.role) || i.flags?.includes("unanswered");
+  const weightless = i.weight === 0 && "It weighs nothing: it is too old, or a heavier report of its source speaks for it.";
+  const remark = ["supports", "opposes"].includes(i.role) ? weightless : meaning;
   const before = provenBefore(i, fact.inputs);
   return (
     <>
       <tr class={`input ${counts ? "" : "spent"} role-${i.role}`}>
         <td><Says report={i} /></td>
-        <td title={meaning}><span class="role">{i.role.replace("-", " ")}</span>{!["supports", "opposes"].includes(i.role) && <div class="quiet small">{meaning}</div>}</td>
+        <td title={meaning}><span class="role">{i.role.replace("-", " ")}</span>{remark && <div class="quiet small">{remark}</div>}</td>
         <td class="weight">{i.weight > 0 ? <>{count(i.weight)}<b style={{ width: `${(100 * i.weight) / heaviest}%` }} /></> : <span class="quiet">none</span>}</td>
         <td title={`Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><bdi>{i.authority}</bdi></div></td>
         <td><bdi>{i.level}</bdi><div class="quiet small">{i.class ? `counts as ${i.class}` : "has no class"}</div></td>
         <td>
           <Bar report={i} window={lane} />
           <div class="quiet small">{interval(i)}</div>
-          {before && <div class="small order">At least {span(before.gap)} after <bdi>{before.input.source}</bdi>'s report</div>}
+          {before && <div class="small order">At least {span(before.gap)} after <bdi>{before.input.source}</bdi></div>}
         </td>
       </tr>
       {(note || lineage(i).length > 0) && <tr class="remarks"><td /><td colSpan={5}><Remarks report={i} note={note} /></td></tr>}

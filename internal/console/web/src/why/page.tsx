@@ -68,7 +68,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
             <div>
               <p class="sentence" role="status">{fact.sentence}</p>
               {fact.status === "contested" && fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
-              {reasonsOf(situation.glossary, fact).map((reason) => <p key={reason} class="reason"><b>In the queue:</b> {reason}.</p>)}
+              {fact.status === "contested" && reasonsOf(situation.glossary, fact).slice(1).map((reason) => <p key={reason}><b>Also:</b> {reason}.</p>)}
               <Gaps imports={fact.imports} />
             </div>
             {!treaty && <Decide fact={fact} />}
