@@ -146,7 +146,8 @@ func (f *dossier) checkSeen(made map[record.ID]bool) error {
 			continue
 		}
 		// With nothing said of what was seen, a ruling may be said again, and an all-clear taken back.
-		if len(listed) > 0 || f.rule.Read(*in.Value) != f.value && !(f.Withdrawn && f.rule.AllClear(*in.Value)) {
+		harmless := f.rule.Read(*in.Value) == f.value || f.Withdrawn && f.rule.AllClear(*in.Value)
+		if len(listed) > 0 || !harmless {
 			return problem(http.StatusConflict, "weighed: this would replace your ruling %s, which it does not name. %s", in.ID, howToSay)
 		}
 	}

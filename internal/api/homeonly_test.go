@@ -92,3 +92,22 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 		t.Errorf("%d shareable reports did not cross", len(shared))
 	}
 }
+
+// BenchmarkKeepingHome compares saving plain reports with saving repeats, which are checked first.
+func BenchmarkKeepingHome(b *testing.B) {
+	l := labtest.Start(b, 3, 1, "norvale")
+	desk := l.Reporter("norvale", "desk", "Care")
+	for _, size := range []int{1, 1000} {
+		for name, repeats := range map[string]*client.Reference{"plain": nil, "repeats": {Network: "norvale", Source: "crew", Boot: "b", Seq: 1}} {
+			batch := make([]client.Observation, size)
+			for i := range batch {
+				batch[i] = client.Observation{Thing: fmt.Sprint("road/", i), Value: client.Text("open"), Repeats: repeats}
+			}
+			b.Run(fmt.Sprint(size, " ", name), func(b *testing.B) {
+				for b.Loop() {
+					desk.Say(batch...)
+				}
+			})
+		}
+	}
+}

@@ -28,24 +28,25 @@ func TestRulings(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := court{Lab: l, home: l.Reporter("norvale", "crew "+name, "Roads"), abroad: l.Reporter("tessaly", "patrol "+name, "Police")}
-			c.chief = c.member(t, "norvale", "chief "+name, "officer", 0)
+			c.chief = c.member(t, "chief "+name, 0)
 			test(c, t)
 		})
 	}
 }
 
-// member enrols someone at a network's top level, less some steps.
-func (c court) member(t *testing.T, network, name, role string, below int) *client.Client {
+// member enrols an officer at Norvale's top level, less some steps.
+func (c court) member(t *testing.T, name string, below int) *client.Client {
+	const network = "norvale"
 	levels := c.Networks[network].Levels
-	token, err := c.Operator(network).Enrol(t.Context(), client.Enrolment{Name: name, Role: role, Authority: "Works", Level: levels[len(levels)-1-below]})
+	token, err := c.Operator(network).Enrol(t.Context(), client.Enrolment{Name: name, Role: "officer", Authority: "Works", Level: levels[len(levels)-1-below]})
 	must(t, err)
 	return c.Operator(network).As(token)
 }
 
-// contest has the two crews disagree.
-func (c court) contest(thing, atHome, abroad string, homeOnly bool) {
+// contest has the home crew disagree with the partner's "open".
+func (c court) contest(thing, atHome string, homeOnly bool) {
 	c.home.Say(client.Observation{Thing: thing, Value: client.Text(atHome), HomeOnly: homeOnly})
-	c.abroad.Say(client.Observation{Thing: thing, Value: client.Text(abroad)})
+	c.abroad.Say(client.Observation{Thing: thing, Value: client.Text("open")})
 	c.Settle()
 }
 
@@ -102,7 +103,7 @@ func refused(t *testing.T, by *client.Client, d client.Decision, status int, det
 }
 
 func (c court) refusals(t *testing.T) {
-	c.contest("bridge/1", "closed", "open", false)
+	c.contest("bridge/1", "closed", false)
 	c.home.Say(client.Observation{Thing: "line/1", Value: client.Text("down")}, client.Observation{Thing: "ferry/1", Value: client.Text("open")},
 		client.Observation{Thing: "bridge/1", Attribute: "water_depth_cm", Value: client.Number(5, 0)})
 	with := func(value string, change func(*client.Decision)) client.Decision {
@@ -112,7 +113,7 @@ func (c court) refusals(t *testing.T) {
 	}
 	depth := func(d *client.Decision) { d.Attribute, d.AllowUnlisted = "water_depth_cm", true }
 	refused(t, c.Operator("norvale"), decision("bridge/1", "open"), 403, "source or officer")
-	refused(t, c.member(t, "norvale", "junior", "officer", 2), decision("bridge/1", "open"), 403, `needs class "professional"`)
+	refused(t, c.member(t, "junior", 2), decision("bridge/1", "open"), 403, `needs class "professional"`)
 	refused(t, c.home.Client, with("closed", func(d *client.Decision) { d.DryRun = true }), 403, "dry_run")
 	refused(t, c.chief, decision("line/1", "energized"), 403, "only tessaly")
 	refused(t, c.chief, decision("bridge/404", "open"), 404, "nothing has been reported")
@@ -135,7 +136,7 @@ func (c court) refusals(t *testing.T) {
 }
 
 func (c court) onlyWhatWasSeen(t *testing.T) {
-	c.contest("bridge/2", "restricted", "open", false)
+	c.contest("bridge/2", "restricted", false)
 	refused(t, c.chief, decision("bridge/2", "open"), 409, "without saying that you saw it")
 	byMark, byIDs := c.seen(t, "bridge/2", "open"), c.weighing(t, "bridge/2", "open")
 	c.Reporter("norvale", "latecomer", "Roads").Say(client.Observation{Thing: "bridge/2", Value: client.Text("closed")})
@@ -151,16 +152,16 @@ func (c court) onlyWhatWasSeen(t *testing.T) {
 	for _, d := range stalled {
 		refused(t, c.chief, d, 409, "")
 	}
-	refused(t, c.member(t, "norvale", "deputy", "officer", 0), decision("bridge/2", "open"), 409, "without saying")
+	refused(t, c.member(t, "deputy", 0), decision("bridge/2", "open"), 409, "without saying")
 	if first := c.fact(t, "norvale", "bridge/2").Inputs[0]; first.ID != ruled.ID || first.Ruling.Lasts != 3600 || !first.Hazard {
 		t.Errorf("the first input is %+v", first)
 	}
 }
 
 func (c court) withdrawals(t *testing.T) {
-	c.contest("bridge/3", "closed", "open", false)
-	deputy := c.member(t, "norvale", "second", "officer", 0)
-	rule(t, deputy, c.seen(t, "bridge/3", "open"), `Settled as "open" by a ruling`)
+	c.contest("bridge/3", "closed", false)
+	deputy := c.member(t, "second", 0)
+	rule(t, deputy, c.weighing(t, "bridge/3", "open"), `Settled as "open" by a ruling`)
 	first := rule(t, c.chief, c.seen(t, "bridge/3", "closed"), `Settled as "closed" by a ruling`)
 	rule(t, c.chief, c.seen(t, "bridge/3", "restricted"), `Settled as "restricted" by a ruling`)
 
@@ -188,7 +189,7 @@ func (c court) withdrawals(t *testing.T) {
 }
 
 func (c court) together(t *testing.T) {
-	c.contest("shelter/4", "full", "open", false)
+	c.contest("shelter/4", "full", false)
 	rule(t, c.chief, decision("shelter/4", "full"), "Contested")
 	c.Settle()
 	// A source that may not read can still rule on the side of caution.
@@ -215,13 +216,13 @@ func (c court) rulingsAbroad(t *testing.T, thing string) (rulings []client.Saved
 }
 
 func (c court) homeOnlyInputs(t *testing.T) {
-	c.contest("bridge/5", "restricted", "open", true)
+	c.contest("bridge/5", "restricted", true)
 	ruled := rule(t, c.chief, decision("bridge/5", "closed"), `Settled as "closed" by a ruling`)
 	if abroad := c.rulingsAbroad(t, "bridge/5"); ruled.Shares != client.SharesValue || len(abroad) != 1 || abroad[0].Note != "" || c.fact(t, "tessaly", "bridge/5").Rule != "ruled" {
 		t.Errorf("%+v crossed as %+v; want it to hold there, without its reason", ruled, abroad)
 	}
 	// Another officer's ruling replaces both parts, on both sides.
-	rule(t, c.member(t, "norvale", "third", "officer", 0), c.seen(t, "bridge/5", "open"), `Settled as "open" by a ruling`)
+	rule(t, c.member(t, "third", 0), c.weighing(t, "bridge/5", "open"), `Settled as "open" by a ruling`)
 	if c.Settle(); !c.fact(t, "tessaly", "bridge/5").Clear {
 		t.Errorf("the partner shows %+v", c.fact(t, "tessaly", "bridge/5").Summary)
 	}
@@ -236,7 +237,7 @@ func (c court) homeOnlyValues(t *testing.T) {
 		t.Errorf("rulings on home-only reports crossed: %+v", abroad)
 	}
 
-	c.contest("bridge/6", "closed", "open", true)
+	c.contest("bridge/6", "closed", true)
 	rule(t, c.chief, c.seen(t, "bridge/6", "open"), `Settled as "open" by a ruling`)
 	ruled := rule(t, c.chief, c.seen(t, "bridge/6", "closed"), `Settled as "closed" by a ruling`)
 	if abroad := c.rulingsAbroad(t, "bridge/6"); ruled.Shares != client.SharesNothing || len(abroad) != 2 || !abroad[1].Withdrawn || c.fact(t, "tessaly", "bridge/6").Rule == "ruled" {

@@ -189,8 +189,8 @@ func (b *tab) why(thing, attribute string) {
 // hoverOverTheMap points at the one thing that the map shows.
 func (b *tab) hoverOverTheMap() {
 	b.t.Helper()
-		b.until(`document.querySelector(".frame")?.dataset.drawn === "1"`)
-		b.until(`((c) => { const r = c.getBoundingClientRect();
+	b.until(`document.querySelector(".frame")?.dataset.drawn === "1"`)
+	b.until(`((c) => { const r = c.getBoundingClientRect();
 			c.dispatchEvent(new MouseEvent("mousemove", {bubbles: true, clientX: r.x + r.width/2, clientY: r.y + r.height/2}));
 			return document.querySelector(".hover") })(document.querySelector("canvas"))`)
 }
