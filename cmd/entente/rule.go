@@ -46,6 +46,7 @@ Examples:
 }
 
 func (c *ruleCmd) Run(ctx context.Context) error {
+	c.Thing, c.Attribute = typedText(c.Thing), typedText(c.Attribute)
 	d, err := c.decision()
 	if err != nil {
 		return err

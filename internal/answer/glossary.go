@@ -2,9 +2,9 @@ package answer
 
 // A Glossary says in plain words what the names in a verdict mean.
 type Glossary struct {
-	Reasons map[string]string `json:"reasons" doc:"Why a fact is queued: by its rule if it is contested, and by each of its reasons."`
-	Roles   map[string]string `json:"roles" doc:"What became of an input."`
-	Flags   map[string]string `json:"flags" doc:"What is odd about an input."`
+	Reasons map[string]string `json:"reasons"` // why a fact is queued: by its rule if it is contested, and by each of its reasons
+	Roles   map[string]string `json:"roles"`   // what became of an input
+	Flags   map[string]string `json:"flags"`   // what is odd about an input
 }
 
 // Words is the glossary that `entente why` and the console show.

@@ -7,12 +7,11 @@ import (
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/query"
+	"entente/internal/service/spelling"
 )
 
 func (s *Server) routeHistory() {
 	route(s, "GET /v1/history", Readers, "Read the newest observations of a fact", s.history)
-	route(s, "GET /v1/glossary", Readers, "Read what a verdict's reasons, roles and flags mean",
-		func(context.Context, *struct{}) (answer.Glossary, error) { return answer.Words, nil })
 }
 
 type historyQuery struct {
@@ -27,7 +26,11 @@ func (s *Server) history(ctx context.Context, in *historyQuery) (answer.History,
 	if err := cmp.Or(intake.CheckThing(in.Thing), intake.CheckName("attribute", in.Attribute, intake.MaxName)); err != nil {
 		return answer.History{}, err
 	}
-	return s.reader.Newest(ctx, query.NewestRequest{
-		Key: answer.Key{Thing: in.Thing, Attribute: in.Attribute}, Limit: in.Limit, NotesOf: in.NotesOf, Stale: in.Stale,
-	})
+	req := query.NewestRequest{Key: answer.Key{Thing: in.Thing, Attribute: in.Attribute}, Limit: in.Limit, NotesOf: in.NotesOf, Stale: in.Stale}
+	history, err := s.reader.Newest(ctx, req)
+	if err != nil || history.Total > 0 {
+		return history, err
+	}
+	req.Key = s.landing(ctx, req.Key, spelling.Manner{}).Key
+	return s.reader.Newest(ctx, req)
 }

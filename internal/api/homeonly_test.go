@@ -16,9 +16,13 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	l := labtest.Start(t, 5, 1, "norvale", "tessaly")
 	home := l.Networks["norvale"]
 	tokens, seq, shared := map[string]string{}, uint64(0), map[client.ID]bool{}
-	for _, name := range []string{"warden", "desk"} {
+	for _, name := range []string{"warden", "desk", "relay"} {
 		var err error
-		tokens[name], err = l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: name, Authority: "Care", Level: home.Levels[len(home.Levels)-1]})
+		e := client.Enrolment{Name: name, Authority: "Care", Level: home.Levels[len(home.Levels)-1]}
+		if name == "relay" {
+			e.Role = name
+		}
+		tokens[name], err = l.Operator("norvale").Enrol(t.Context(), e)
 		must(t, err)
 	}
 	// send saves a batch twice, each time through another store, and checks which of it a store kept home.
@@ -64,6 +68,7 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Cites: fmt.Appendf(nil, `["radio", %q]`, secret)})
 	send("desk", yes, client.Observation{Thing: "refuge/1", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{secret}}})
 	send("desk", yes, client.Observation{Thing: "refuge/1", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{{1}}}})
+	send("relay", yes, client.Observation{Thing: "refuge/1", Value: closed})
 	send("warden", yes, client.Observation{Thing: "refuge/1", Withdrawn: true})
 
 	send("warden", []bool{false, true, true}, client.Observation{Thing: "refuge/2", Value: open, HomeOnly: true},
@@ -75,6 +80,7 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	send("desk", no, client.Observation{Thing: "bridge/3", Value: open, Repeats: wardens(first), Cites: fmt.Appendf(nil, "%q", public)})
 	send("desk", no, client.Observation{Thing: "bridge/3", Value: open, Ruling: &client.Ruling{Weighed: []client.ID{public}}})
 	send("desk", yes, client.Observation{Thing: "bridge/3", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{public}}})
+	send("relay", []bool{true, false}, client.Observation{Thing: "bridge/3", Value: closed}, client.Observation{Thing: "bridge/3", Value: open})
 	// The partner must hear that the report it holds is taken back.
 	send("warden", no, client.Observation{Thing: "bridge/3", Withdrawn: true})
 	// A closure that was radioed in crosses, though its original never arrives.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ type part struct {
 
 func (f *dossier) plan() (p plan, _ error) {
 	weighed, err := f.weighed()
-	if err != nil {
+	if err = cmp.Or(f.checkValue(), err); err != nil {
 		return p, err
 	}
 	var parts []part

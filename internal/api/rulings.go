@@ -27,14 +27,14 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	if err := checkDecision(d, author); err != nil {
 		return out, err
 	}
-	if err := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level); err != nil && !d.Withdrawn {
-		return out, err
-	}
 	// The token is taken first. However long this call then stalls, its ruling
 	// is not provably later than one that it did not find.
 	header := intake.Header{Boot: record.RulingBoot, TimeToken: s.Keeper.Token()}
 	dossier, err := s.dossier(ctx, d, author)
 	if err != nil {
+		return out, err
+	}
+	if err := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level); err != nil && !d.Withdrawn {
 		return out, err
 	}
 	plan, err := dossier.plan()

@@ -129,7 +129,7 @@ func (c court) refusals(t *testing.T) {
 	if ruled := rule(t, c.chief, with("75 cm", depth), "Settled as 75 by a ruling"); !ruled.Hazard {
 		t.Error("75 cm of water is no hazard")
 	}
-	rule(t, c.chief, decision("bridge/1", "Closed "), `Settled as "closed" by a ruling`)
+	rule(t, c.chief, decision("Bridge/1", "Closed "), `Settled as "closed" by a ruling`)
 	meant := c.seen(t, "bridge/1", "foot traffic only")
 	meant.AllowUnlisted = true
 	rule(t, c.chief, meant, `Settled as "foot traffic only" by a ruling`)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"embed"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
+	"entente/internal/answer"
 	"entente/internal/api"
 )
 
@@ -47,6 +49,7 @@ func Mount(s *api.Server, c Config) {
 		}
 	}
 	s.Mux.Handle("GET /console/features", s.Guard(api.Readers, http.HandlerFunc(c.features)))
+	s.Mux.Handle("GET /console/glossary", s.Guard(api.Readers, http.HandlerFunc(glossary)))
 	s.Mux.Handle("GET /console/"+BasemapFile, s.Guard(api.Readers, http.HandlerFunc(c.basemap)))
 	if c.SetLinks == nil {
 		return
@@ -85,6 +88,11 @@ func (c Config) features(w http.ResponseWriter, _ *http.Request) {
 	_, err := os.Stat(c.Basemap)
 	w.Header().Set("Content-Type", "application/json")
 	fmt.Fprintf(w, `{"basemap":%t,"lab":%t}`, err == nil, c.SetLinks != nil)
+}
+
+func glossary(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer.Words) // fails only if the client has gone
 }
 
 func (c Config) basemap(w http.ResponseWriter, r *http.Request) {

@@ -186,7 +186,7 @@ func (o *Observation) Retell() error {
 		return bad("ruling", "a source that only retells cannot rule")
 	}
 	if o.Repeats == nil && o.Bulletin == "" {
-		o.Repeats = &Reference{Network: "?", Source: "?", Boot: "?"}
+		o.Repeats = &Reference{Network: record.Unnamed, Source: record.Unnamed, Boot: record.Unnamed}
 	}
 	return nil
 }

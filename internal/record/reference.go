@@ -11,6 +11,9 @@ type Reference struct {
 	Seq                   uint64
 }
 
+// Unnamed is the network, source and boot of an original that its repeater did not name.
+const Unnamed = "?"
+
 // References reads a repeats or cites: one reference or a list. Anything else,
 // which only another network's store can have let in, gives none.
 func References(raw json.RawMessage) (refs []Reference) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -143,6 +145,7 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 		Results []struct {
 			ID, Error string
 			Retry     bool
+			Warnings  []string
 		}
 		TimeToken string `json:"time_token"`
 	}
@@ -165,6 +168,9 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 				result := answer.Results[i]
 				try.ID, try.Error, try.Refused = result.ID, result.Error, result.ID == "" && !result.Retry
 				final = final && !result.Retry
+				if slices.ContainsFunc(result.Warnings, keptHome) && d.run.withdrawsHomeOnly(report) {
+					report.HomeOnly = true
+				}
 			}
 			report.Tries = append(report.Tries, try)
 			if try.ID != "" {
@@ -174,4 +180,15 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 		}
 	})
 	return final
+}
+
+func keptHome(warning string) bool { return strings.HasPrefix(warning, "home_only:") }
+
+// withdrawsHomeOnly reports whether a store may keep a report at home unasked: it is a
+// withdrawal, and its source has made a home-only report on that fact. The caller holds the lock.
+func (r *run) withdrawsHomeOnly(report *Report) bool {
+	return report.Withdrawn && slices.ContainsFunc(r.record.Reports, func(other *Report) bool {
+		return other.HomeOnly && other.Network == report.Network && other.Source == report.Source &&
+			other.Thing == report.Thing && other.Attribute == report.Attribute
+	})
 }

@@ -75,6 +75,6 @@ func TestEveryReleasesFilesVerify(t *testing.T) {
 			s.expect(verify+name, "VERIFIED")
 		}
 		s.expect(verify+"bundles/bridge-30.json", "VERIFIED", "closed (SETTLED")
-		s.expect(verify+"bundles/bridge-40.json", "VERIFIED", "open (SETTLED")
+		s.expect(verify+"bundles/bridge-40.json", "VERIFIED", "open (SETTLED", "version 1 of the verdict rule", "RECORDED")
 	})
 }

@@ -25,9 +25,11 @@ func MayReveal(r *record.Record, sources map[string]bool) bool {
 	}
 	return sources[r.Teller.Source] || r.Extra != nil && (r.Extra.Ruling != "" || r.Extra.Bulletin != "") ||
 		slices.ContainsFunc(referencesOf(r), func(ref record.Reference) bool {
-			return ref.ID != record.ID{} || ref.Network == r.Teller.Network && sources[ref.Source]
+			return isUnnamed(ref) || ref.ID != record.ID{} || ref.Network == r.Teller.Network && sources[ref.Source]
 		})
 }
+
+func isUnnamed(ref record.Reference) bool { return ref.Network == record.Unnamed }
 
 func referencesOf(r *record.Record) []record.Reference {
 	if r.Extra == nil {
@@ -116,6 +118,9 @@ func (t *Thing) keeps(r *record.Record, rule *treaty.Rule) bool {
 		return true
 	case r.Value.Kind == record.Withdrawn && t.claims[claimant(r)].onlyHome():
 		return true
+	case slices.ContainsFunc(referencesOf(r), isUnnamed):
+		// A system that writes the picture back may be echoing any report.
+		return t.values[r.Attribute].Private(r.Value, rule)
 	case r.Extra == nil || r.Extra.Ruling == "":
 		return false
 	}
@@ -148,7 +153,7 @@ func (v *Values) Add(value record.Value, homeOnly bool) {
 	}
 }
 
-// Private reports whether a ruling for a value may have it from home-only reports
+// Private reports whether a ruling or an echo may have its value from home-only reports
 // alone. A value that the treaty does not list may be one of theirs, reworded.
 func (v *Values) Private(value record.Value, rule *treaty.Rule) bool {
 	if v == nil || len(v.home) == 0 {

@@ -63,6 +63,8 @@ function Alarms() {
 function PartnerState({ name, partner: p }: { name: string; partner: Partner }) {
   const situation = useSituation();
   const age = ageOn(situation, name, p.as_of);
+  const least = p.now === null && `, which may be any time ago${p.age_at_least_seconds ? `, and is at least ${span(1000 * p.age_at_least_seconds)}` : ""}`;
+  const ago = age === undefined ? least : `, ${span(age)} ago`;
   const behind = isBehind(p);
   const doubtful = isAlone(situation);
   const overview = situation.overview.data;
@@ -78,7 +80,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
       <b role="status">{state}</b>
       {p.as_of ? (
         <span title={`Everything that ${name} saved before this time, on its own timeline, is here.`}>
-          Complete up to {moment(p.as_of)} {zone}{age !== undefined && `, ${span(age)} ago`}.{behind && " Anything since may be missing."}
+          Complete up to {moment(p.as_of)} {zone}{ago}.{behind && " Anything since may be missing."}
         </span>
       ) : <span>No complete import yet, so any of its reports may be missing.</span>}
       {merging && p.backlog > 0 && (

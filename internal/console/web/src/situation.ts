@@ -17,7 +17,7 @@ export function useLiveSituation(me: Member): Situation {
   // The policy's version is in the address only so that a new treaty is read at once. It is not sent.
   const terms = useLive<Terms>(`/v1/treaty#${overview.data?.policy_version}`, {}, Infinity, "in force").data;
   const features = useLive<Features>("/console/features", {}, Infinity).data;
-  const glossary = useLive<Glossary>("/v1/glossary", {}, Infinity).data;
+  const glossary = useLive<Glossary>("/console/glossary", {}, Infinity).data;
   return { me, links, overview, terms, features, glossary };
 }
 
