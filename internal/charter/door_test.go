@@ -7,21 +7,20 @@ import (
 
 	"entente/internal/charter"
 	"entente/internal/found"
+	"entente/internal/testkit/flood"
 	"entente/internal/treaty"
 	"entente/internal/trust"
 )
 
-// fill offers a network's documents of one kind until one is left out.
-func fill(t *testing.T, to, from *found.Network, kind string, first int) {
-	for i := range 40 {
-		var err error
-		if to.State, err = to.State.AddShared(filler(from, kind, first+i)); errors.Is(err, charter.ErrOverdraft) {
-			return
-		} else if err != nil {
-			t.Fatal(err)
-		}
+// fill offers more than a network's budget of one kind.
+func fill(t *testing.T, to, from *found.Network, kind string) {
+	var err error
+	for _, batch := range must(flood.New(from)).Fill(kind, false) {
+		to.State, err = to.State.AddShared(batch...)
 	}
-	t.Fatalf("there is no end to its documents of kind %s", kind)
+	if !errors.Is(err, charter.ErrOverdraft) {
+		t.Fatalf("the last document of kind %s gave %v", kind, err)
+	}
 }
 
 func TestThePolicySaysOnlyThatAPartnerIsOverdrawn(t *testing.T) {
@@ -32,9 +31,9 @@ func TestThePolicySaysOnlyThatAPartnerIsOverdrawn(t *testing.T) {
 	sound := a.State
 	for i, kind := range []string{"credential", "retirement", "revocation", "statement"} {
 		a.State = sound
-		fill(t, a, b, kind, 0)
+		fill(t, a, b, kind)
 		if i == 0 {
-			fill(t, c, b, "retirement", 100)
+			fill(t, c, b, "retirement")
 		}
 		if !slices.Equal(a.State.Overdrawn(), []string{"tessaly"}) || len(a.State.Revoked())+len(a.State.Statements("note")) > 0 {
 			t.Errorf("over its budget of kind %s: overdrawn %v, revoked %v", kind, a.State.Overdrawn(), a.State.Revoked())
@@ -53,7 +52,7 @@ func TestThePolicySaysOnlyThatAPartnerIsOverdrawn(t *testing.T) {
 func TestATreatyThatHomeSignedIsOutsideEveryBudget(t *testing.T) {
 	a, b := allies()
 	for _, kind := range []string{"treaty", "treaty-signature", "treaty-refusal"} {
-		fill(t, a, b, kind, 0)
+		fill(t, a, b, kind)
 	}
 	refusedText, text := draft(a, "refused"), draft(a, "next")
 	check(errors.Join(a.Sign(refusedText), b.Refuse(refusedText, "no"), a.Adopt(b.Public()...)))

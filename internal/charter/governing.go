@@ -11,6 +11,8 @@ func (s *State) GoverningDocuments(homeOnly bool) []Document {
 			draft = s.Draft(body.digest)
 		case *vote:
 			draft = s.Draft(body.Treaty)
+		case *control:
+			return false
 		case *homeRevocation:
 			return homeOnly && body.Alias != ""
 		default:

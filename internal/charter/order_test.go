@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"entente/internal/charter"
 	"entente/internal/control/account"
 	"entente/internal/found"
+	"entente/internal/testkit/flood"
 )
 
 // history returns all that three networks sign in a random story, with stale folders and stolen keys.
@@ -60,7 +60,7 @@ func history(random *rand.Rand) (home *found.Network, docs []charter.Document) {
 		case 10:
 			if n != a && random.IntN(4) == 0 {
 				for i := range 5 {
-					docs = append(docs, filler(n, "retirement", step*10+i))
+					docs = append(docs, must(flood.New(n)).Document("retirement", step*10+i))
 				}
 			}
 		}
@@ -72,6 +72,7 @@ func history(random *rand.Rand) (home *found.Network, docs []charter.Document) {
 }
 
 func TestNoOrderOfArrivalChangesTheState(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(25) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		home, docs := history(random)
@@ -95,6 +96,7 @@ func TestNoOrderOfArrivalChangesTheState(t *testing.T) {
 
 // Each document enters by one of three stores, which gossip now and then.
 func TestStoresAgreeWhicheverDoorADocumentCameBy(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(15) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		home, docs := history(random)
@@ -120,19 +122,4 @@ func TestStoresAgreeWhicheverDoorADocumentCameBy(t *testing.T) {
 			t.Fatalf("seed %d: the stores differ for good", seed)
 		}
 	}
-}
-
-// filler returns a document of nearly the largest size.
-func filler(n *found.Network, kind string, i int) charter.Document {
-	body := map[string]any{
-		"padding": fmt.Sprint(i, strings.Repeat("x", 1_000_000)),
-		"node":    "filler", "role": "store", "key": n.Root.Anchor().Key, "names": []string{fmt.Sprint(i)}, "treaty": fmt.Sprint(i),
-	}
-	if kind == "treaty" {
-		body["padding"], body["text"] = fmt.Sprint(i, strings.Repeat("x", 950_000)), string(draft(n, fmt.Sprint(i)))
-	}
-	if kind == "statement" {
-		return store(n).Document(kind, body)
-	}
-	return n.Root.Document(kind, body)
 }

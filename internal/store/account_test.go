@@ -17,6 +17,8 @@ import (
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
+	"entente/internal/testkit/flood"
+	"entente/internal/trust"
 )
 
 // hand makes a partner's own call, through both gateways, to a store of its choice.
@@ -38,22 +40,10 @@ func (n *network) race(to *network, first, last []charter.Document) {
 	both.Wait()
 }
 
-// filler returns a document of a kind that a partner may sign, of nearly the largest size.
-func (n *network) filler(kind string, i int) charter.Document {
-	padding := fmt.Sprint(i, strings.Repeat("x", 1_000_000))
-	bodies := map[string]map[string]any{
-		"credential":       {"node": fmt.Sprint("s", i), "role": "store", "key": n.identity().PublicKey()},
-		"retirement":       {"key": n.operator.Root.PublicKey()},
-		"revocation":       {"names": []string{fmt.Sprint("crew", i)}},
-		"treaty-signature": {"treaty": fmt.Sprint(i)},
-		"treaty-refusal":   {"treaty": fmt.Sprint(i)},
-		"pause-2":          {"partner": "nobody", "nonce": fmt.Sprint(i)},
-		"statement":        {"kind": "filler"},
-	}
-	if bodies[kind]["padding"] = padding; kind == "statement" {
-		return n.identity().Document(kind, bodies[kind])
-	}
-	return n.operator.Root.Document(kind, bodies[kind])
+func (n *network) flooder() *flood.Flooder {
+	f, err := flood.New(n.operator)
+	n.must(err)
+	return f
 }
 
 // worksAtHome checks that a network which has been restarted takes writes, orders them across the restart, and answers.
@@ -81,16 +71,20 @@ func TestAPartnerAtTheEdgeOfABudgetSplitsNothing(t *testing.T) {
 		home, partner := w.pair(4)
 		w.await(time.Minute, home.imported(partner, time.Time{}))
 		partner.save(partner.report("chief", 4, "bridge/1", "closed"), partner.report("chief", 4, "bridge/2", "open"))
+		flooder := partner.flooder()
 		for i := range 4 {
-			partner.hand(home, 0, partner.filler("retirement", i))
+			partner.hand(home, 0, flooder.Document("retirement", i))
 		}
 		time.Sleep(10 * time.Second)
 		if len(home.state().Overdrawn()) > 0 || home.weight("bridge/2", "chief") == 0 {
 			w.Fatal("the partner is within its budget, and does not count")
 		}
-		partner.race(home, []charter.Document{partner.filler("retirement", 4)}, []charter.Document{partner.filler("retirement", 5)})
+		partner.race(home, []charter.Document{flooder.Document("retirement", 4)}, []charter.Document{flooder.Document("retirement", 5)})
 		time.Sleep(30 * time.Second)
 		w.must(errors.Join(onePicture(home)(), home.raised("partner_overdrawn", true)()))
+		if home.fact("bridge/1").Value.Text != "closed" || home.weight("bridge/2", "chief") != 0 {
+			w.Errorf("of an overdrawn partner, the closure gives %q and the all-clear weighs %d", home.fact("bridge/1").Value.Text, home.weight("bridge/2", "chief"))
+		}
 	})
 }
 
@@ -187,17 +181,20 @@ func TestHomeWorksWithAPartnerAtEveryLimit(t *testing.T) {
 			time.Sleep(16 * time.Second)
 		}
 		home.publish(home.state().NewLimits(home.operator.Root, partner.name, account.Amount{Bytes: 1, Sources: 1, Eras: 1}))
-		for _, budget := range home.state().Budgets(partner.name) {
-			if budget.Kind == "treaty" || budget.Kind == "roster" || budget.Kind == "settled" {
-				continue // filled in package charter
+		flooder := partner.flooder()
+		for _, kind := range flood.Kinds() {
+			for _, batch := range flooder.Fill(kind, false) {
+				partner.hand(home, 0, batch...)
 			}
-			for i := range budget.Limit/1_000_000 + 3 {
-				partner.hand(home, 0, partner.filler(budget.Kind, i))
+		}
+		for _, budget := range home.state().Budgets(partner.name) {
+			if budget.Spent <= budget.Limit || budget.Spent > budget.Limit+trust.MaxDocument {
+				w.Errorf("home holds %+v", budget)
 			}
 		}
 		w.must(errors.Join(home.raised("account_full", true)(), home.raised("partner_overdrawn", true)(), home.raised("budget_half_spent", false)()))
 
-		// The third network is sent the same documents, and more, so that it differs from home for good.
+		// The third network hears of the flood only through home.
 		w.await(5*time.Minute, third.raised("partner_overdrawn", true))
 		w.cut(home, partner, memnet.Reset)
 		home.worksAtHome()
@@ -230,8 +227,10 @@ func TestAtThreeQuartersOfItsBudgetARevocationStillEndsTheToken(t *testing.T) {
 		w.boot()
 		thief := n.client(n.enrol(n.source("thief")), n.stores...)
 		n.save(n.report("thief", 2, "bridge/1", "open"))
+		flooder := n.flooder()
+		n.publish(flooder.Credential()...)
 		for i := range 26 {
-			if n.publish(n.filler("revocation", i)); i == 17 {
+			if n.publish(flooder.Document("revocation", i)); i == 17 {
 				w.must(errors.Join(n.raised("budget_half_spent", true)(), n.raised("budget_spent", false)()))
 			}
 		}
@@ -270,6 +269,36 @@ func TestEmptyFetchesDoNotStopPacking(t *testing.T) {
 		}
 		if unpacked := n.stores[0].Store.Stats().Unpacked; unpacked > 0 {
 			w.Errorf("after 10 minutes, %d records are unpacked", unpacked)
+		}
+	})
+}
+
+func TestWhatAThirdNetworkGaveEachOfTwoHoldsUpNothingBetweenThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b, third := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+		w.link(a, b)
+		w.link(a, third)
+		w.link(b, third)
+		w.boot()
+		w.await(time.Minute, onePicture(a, b, third))
+		w.cut(a, b, memnet.Reset)
+		flooder := third.flooder()
+		third.stores[0].stop() // or it would relay to each what it gave the other
+		for i := range 12 {
+			[]*network{a, b}[i%2].publish(flooder.Document("retirement", i))
+		}
+		w.cut(a, third, memnet.Reset)
+		w.cut(b, third, memnet.Reset)
+		// A restart forgets what is news, so the revocation must be found by comparing.
+		a.publish(charter.NewRevocation(a.identity(), "crew"))
+		a.halt()
+		a.start()
+		w.cut(a, b, memnet.Whole)
+		w.await(2*time.Minute, onePicture(a, b))
+		time.Sleep(time.Minute)
+		sent := w.net.Bytes(a.gateway.name, b.gateway.name)
+		if time.Sleep(10 * time.Minute); w.net.Bytes(a.gateway.name, b.gateway.name)-sent > 500_000 {
+			w.Errorf("an idle link carried %d bytes in 10 minutes", w.net.Bytes(a.gateway.name, b.gateway.name)-sent)
 		}
 	})
 }

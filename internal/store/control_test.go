@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,7 +14,10 @@ import (
 	"entente/client"
 	"entente/internal/board"
 	"entente/internal/charter"
+	"entente/internal/frontier"
 	"entente/internal/memnet"
+	"entente/internal/rpc"
+	"entente/internal/store"
 	"entente/internal/treaty"
 	"entente/internal/trust"
 )
@@ -311,10 +315,15 @@ func (w *world) triangle() (a, b, c *network) {
 
 func TestAPausedPartnerGetsNothingThroughARelay(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.between.Delay = 300 * time.Millisecond
 		a, relay, paused := w.triangle()
 		w.await(time.Minute, paused.imported(a, time.Time{}))
-		// The relay hears of the pause only when the reports are already waiting for it.
+		// When the link returns, the pause is behind other documents, and the reports are ready.
 		w.cut(a, relay, memnet.Reset)
+		w.cut(a, paused, memnet.Reset)
+		for i := range 12 {
+			a.publish(charter.NewRevocation(a.identity(), fmt.Sprint(i, strings.Repeat("x", 60_000))))
+		}
 		a.publish(a.state().NewPause(a.operator.Root, paused.name, true))
 		a.populate(50)
 		relay.populate(1)
@@ -323,13 +332,12 @@ func TestAPausedPartnerGetsNothingThroughARelay(t *testing.T) {
 		w.await(time.Minute, relay.holds(counts{a.name: 50, relay.name: 1}))
 		time.Sleep(time.Minute)
 		w.must(paused.holds(counts{relay.name: 1})())
-		w.cut(a, paused, memnet.Reset)
 		a.publish(a.state().NewPause(a.operator.Root, paused.name, false))
 		w.await(time.Minute, paused.holds(counts{a.name: 50, relay.name: 1}))
 	})
 }
 
-func TestAStoreBackFromACutLearnsOfAPauseBeforeItImports(t *testing.T) {
+func TestAStoreBackFromACutLearnsOfAPauseBeforeItImportsOrExports(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n, partner := w.pair(3)
 		w.await(time.Minute, n.imported(partner, time.Time{}))
@@ -351,6 +359,12 @@ func TestAStoreBackFromACutLearnsOfAPauseBeforeItImports(t *testing.T) {
 		for _, m := range n.stores[:2] {
 			w.net.Cut(m.name, away.name, memnet.Whole)
 			w.net.Cut(away.name, m.name, memnet.Whole)
+		}
+		behind := w.net.Start("a gateway that is behind", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
+		to := rpc.Endpoint{Transport: forwarded{behind, partner.name}, URL: "https://" + away.name + ":1"}
+		span := frontier.Span{Log: frontier.Log{Origin: n.name, Lane: frontier.Bulk}, Range: frontier.Range{To: 1}}
+		if _, err := store.CallFetch.Open(w.Context(), to, store.FetchRequest{Spans: []frontier.Span{span}}); !errors.Is(err, rpc.ErrUnavailable) {
+			w.Errorf("a fetch at the instant that the cut healed gave %v", err)
 		}
 		time.Sleep(time.Minute)
 		w.must(errors.Join(n.holds(counts{n.name: 300})(), partner.holds(counts{partner.name: 300})()))

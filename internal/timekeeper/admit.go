@@ -1,7 +1,6 @@
 package timekeeper
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -65,7 +64,7 @@ func (k *Keeper) Admit(ctx context.Context, b *block.Block, newest map[record.Er
 
 // noteClaims keeps the claims for auditClaims.
 func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
-	limit := cmp.Or(k.c.Board.State().Limits(origin).Eras, account.DefaultEras)
+	limit := k.c.Board.State().Limits(origin).MostEras()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	held := k.claims[origin]

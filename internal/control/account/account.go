@@ -44,8 +44,11 @@ func combine(a, b Amount, f func(x, y int64) int64) Amount {
 	return Amount{f(a.Bytes, b.Bytes), f(a.Sources, b.Sources), f(a.Eras, b.Eras), f(a.Statements, b.Statements)}
 }
 
-// DefaultEras is twice as many as a timeline.Order relates.
-const DefaultEras = 4096
+// defaultEras is twice as many as a timeline.Order relates.
+const defaultEras = 4096
+
+// MostEras returns the limit on eras, or its default.
+func (a Amount) MostEras() int64 { return a.Or(Amount{Eras: defaultEras}).Eras }
 
 // Defaults returns the limits on each of so many origins, at a store whose disk
 // has that capacity, or 0 if it is not known. Together they get half of the disk.
@@ -58,7 +61,7 @@ func Defaults(diskBytes int64, origins int) Amount {
 	if diskBytes <= 0 {
 		diskBytes = unknownDisk
 	}
-	return Amount{Bytes: diskBytes / 2 / int64(max(origins, 1)), Sources: sources, Eras: DefaultEras}
+	return Amount{Bytes: diskBytes / 2 / int64(max(origins, 1)), Sources: sources, Eras: defaultEras}
 }
 
 // An Account is one origin's, at one store.

@@ -1,0 +1,80 @@
+// Package flood plays a member that fills its budgets of documents, for tests and drills.
+package flood
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"strings"
+
+	"entente/internal/charter"
+	"entente/internal/found"
+	"entente/internal/trust"
+)
+
+// size is that of each document, nearly. It is a little under the largest.
+const size = 1_000_000
+
+// A Flooder signs large documents that say nothing, in a network's name.
+type Flooder struct {
+	network found.Network
+	store   *trust.Identity // which no node has
+}
+
+// New returns a Flooder of a network, as its operator holds it now.
+func New(n *found.Network) (*Flooder, error) {
+	store, err := n.Root.Certify("flooder", trust.RoleStore)
+	return &Flooder{*n, store}, err
+}
+
+// Kinds returns the kinds of document that have a budget.
+func Kinds() []string {
+	return []string{"statement", "revocation", "settled", "pause-2", "roster", "treaty", "treaty-signature", "treaty-refusal", "credential", "retirement"}
+}
+
+// Credential returns the documents that certify the Flooder's store key.
+func (f *Flooder) Credential() []charter.Document { return f.store.Proof.Documents }
+
+// Document returns a different document of a kind for each i.
+func (f *Flooder) Document(kind string, i int) charter.Document {
+	name, state := fmt.Sprint("flood-", i), f.network.State
+	var signer trust.Signer = f.network.Root
+	body := map[string]any{}
+	switch kind {
+	case "statement", "revocation", "settled", "pause-2":
+		signer, body = f.store, map[string]any{"kind": name, "names": []string{name}, "map": 1, "partner": name, "nonce": name}
+	case "credential", "retirement":
+		body = map[string]any{"node": name, "role": trust.RoleGateway, "key": trust.PublicKey{1}}
+	case "treaty-signature", "treaty-refusal":
+		body["treaty"] = name
+	case "treaty":
+		body["text"] = string(state.Draft(state.TreatyDigest()).Text)
+	case "roster":
+		roster, _ := charter.NewMap(f.network.Root, state.LatestMap())[1].Open() // it has just been signed
+		_ = json.Unmarshal(roster.Body, &body)
+	}
+	body["padding"] = name + strings.Repeat("x", size-len(fmt.Sprint(body)))
+	return signer.Document(kind, body)
+}
+
+// Fill returns documents that take the network past its budget of a kind, each in a batch of its own
+// after the Credential. If it is to recover, those of credentials and retirements stop just short: nothing voids them.
+func (f *Flooder) Fill(kind string, toRecover bool) (batches [][]charter.Document) {
+	batches = append(batches, f.Credential())
+	for _, budget := range f.network.State.Budgets(f.network.Name()) {
+		count := budget.Limit/size + 3
+		if toRecover && (kind == "credential" || kind == "retirement") {
+			count = budget.Limit / size
+		}
+		for i := 0; budget.Kind == kind && i < count; i++ {
+			batches = append(batches, []charter.Document{f.Document(kind, i)})
+		}
+	}
+	return batches
+}
+
+// Retirement returns the document that voids all that the Flooder's store key has signed.
+func (f *Flooder) Retirement() charter.Document {
+	unaware, _ := charter.Build(f.network.Root.Anchor()) // with no documents, it cannot fail
+	return unaware.Retire(f.network.Root, f.store.PublicKey(), true)
+}
