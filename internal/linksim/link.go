@@ -128,7 +128,7 @@ func (l *Link) Cut() {
 // Silence is a one-way cut: nothing that one end sends arrives, and neither end is told.
 func (l *Link) Silence(from Side) { l.wires[from].setSilent(true) }
 
-// Heal ends every kind of cut.
+// Heal ends every kind of cut, and any flaw.
 func (l *Link) Heal() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,6 +137,7 @@ func (l *Link) Heal() {
 	}
 	l.wires[A].setSilent(false)
 	l.wires[B].setSilent(false)
+	l.Spoil(Sound)
 }
 
 // Up reports whether bytes can pass both ways.

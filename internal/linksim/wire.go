@@ -24,6 +24,7 @@ type wire struct {
 	profile Profile
 	bytes   atomic.Int64
 	silent  atomic.Bool
+	flaw    atomic.Int64
 	changed host.Signal
 
 	mu   sync.Mutex
@@ -99,7 +100,7 @@ func (w *wire) relay(ctx context.Context, hangUp func(), dst, src net.Conn) {
 	buf := make([]byte, w.profile.turn())
 	for {
 		n, err := src.Read(buf)
-		if !w.audible(ctx) {
+		if !w.audible(ctx) || !w.passes(ctx, n) {
 			return
 		}
 		if w.bytes.Add(int64(n)); n > 0 && !send(buf[:n]) {

@@ -74,6 +74,10 @@ func (d *device) invent(count int) {
 			o.Repeats = &client.Reference{Network: w.networks[0].name, Source: "crew-0", Boot: "0", Seq: 1}
 		case 8:
 			o.Note, o.Confidence = " ünïcode\r\n\u202e ", 1+r.IntN(100)
+		case 9:
+			if r.IntN(8) == 0 {
+				o.Note = noiseNote(r, r.IntN(45_000))
+			}
 		}
 		observations[i] = o
 	}

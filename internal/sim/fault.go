@@ -68,6 +68,9 @@ var faults = []fault{
 	{"cut off", elsewhere, cutOff},
 	{"flap", elsewhere, flap},
 	{"slow link", elsewhere, slowLink},
+	{"trickling link", elsewhere, trickleLink},
+	{"large packets lost", elsewhere, loseLargePackets},
+	{"cut from gateways", elsewhere, cutFromGateways},
 	{"advance", elsewhere, func(e episode) { e.advance(between(e.random, time.Minute, 12*time.Hour)) }},
 }
 

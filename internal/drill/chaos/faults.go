@@ -58,6 +58,7 @@ var storeFaults = []fault{
 	}},
 	{"home cut", func(l *lane) { l.isolate(true, true) }},
 	{"one-way home cut", func(l *lane) { out := l.IntN(2) == 0; l.isolate(out, !out) }},
+	{"cut from gateways", (*lane).cutFromGateways},
 	{"all stores killed", (*lane).blackout},
 	{"map change", (*lane).resize},
 }
@@ -77,11 +78,17 @@ var clockFaults = []fault{
 }
 
 var linkFaults = []fault{
-	{"link cut", func(l *lane) { l.breakLinks(machine.Cut, l.linger) }},
-	{"one-way link cut", func(l *lane) { l.breakLinks(machine.Silence, l.linger) }},
+	{"link cut", func(l *lane) { l.breakLinks(machine.Task{Verb: machine.Cut}, l.linger) }},
+	{"one-way link cut", func(l *lane) {
+		l.breakLinks(machine.Task{Verb: machine.Silence, Side: linksim.Side(l.IntN(2))}, l.linger)
+	}},
+	{"large packets lost", func(l *lane) { l.breakLinks(machine.Task{Verb: machine.Spoil, Number: int64(linksim.Narrow)}, l.dwell) }},
+	{"trickling link", func(l *lane) {
+		l.breakLinks(machine.Task{Verb: machine.Spoil, Number: int64(linksim.Trickle)}, l.dwell)
+	}},
 	{"flapping link", func(l *lane) {
 		for range 8 {
-			l.breakLinks(machine.Cut, func() { l.wait(0, 200*time.Millisecond) })
+			l.breakLinks(machine.Task{Verb: machine.Cut}, func() { l.wait(0, 200*time.Millisecond) })
 			l.wait(50*time.Millisecond, 400*time.Millisecond)
 		}
 	}},
@@ -155,6 +162,9 @@ func (l *lane) linger()             { l.wait(300*time.Millisecond, 3*time.Second
 func (l *lane) sign() int64         { return 2*l.Int64N(2) - 1 }
 func (l *lane) skew() time.Duration { return time.Duration(l.Int64N(3)-1) * 40 * time.Minute }
 
+// dwell is long enough, most times, for a fault that shows no error to be found out.
+func (l *lane) dwell() { l.wait(3*time.Second, 20*time.Second) }
+
 func (l *lane) during(do, undo machine.Task) {
 	l.on(do, l.node)
 	l.linger()
@@ -184,6 +194,17 @@ func (l *lane) isolate(outward, inward bool) {
 	l.linger()
 	l.on(machine.Task{Verb: machine.Isolate}, append(others, l.node)...)
 	l.start(l.node)
+}
+
+// cutFromGateways leaves the victim its peers, and stalls its calls to some or all of its gateways.
+func (l *lane) cutFromGateways() {
+	var addresses []string
+	for _, n := range l.Lab.Select(l.network, lab.Gateway) {
+		addresses = append(addresses, n.Address)
+	}
+	l.on(machine.Task{Verb: machine.Isolate, Addresses: addresses[l.IntN(len(addresses)):]}, l.node)
+	l.dwell()
+	l.on(machine.Task{Verb: machine.Isolate}, l.node)
 }
 
 func (l *lane) blackout() {
@@ -217,13 +238,13 @@ func (l *lane) resize() {
 }
 
 // breakLinks breaks the victim's links, or half the time all links.
-func (l *lane) breakLinks(how machine.Verb, meanwhile func()) {
+func (l *lane) breakLinks(how machine.Task, meanwhile func()) {
 	links := l.Lab.Links
 	if l.IntN(2) == 0 {
 		links = slices.DeleteFunc(slices.Clone(links), func(link lab.Link) bool { return !slices.Contains(link.Gateways[:], l.node.Name) })
 	}
 	l.try(func() error {
-		err := l.Lab.OnLinks(l.ctx, machine.Task{Verb: how, Side: linksim.Side(l.IntN(2))}, links...)
+		err := l.Lab.OnLinks(l.ctx, how, links...)
 		meanwhile()
 		return errors.Join(err, l.Lab.OnLinks(l.ctx, machine.Task{Verb: machine.Heal}, links...))
 	})

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -126,6 +127,12 @@ func (w *writer) observe() client.Observation {
 		o.Repeats = &client.Reference{Network: w.Lab.Order[0], Source: field.ErraticPrefix + "0", Boot: field.Boot, Seq: 1}
 	case 3:
 		o.Confidence, o.Note = 1+w.IntN(100), " odd\tspaces, 七尾 and \u202e marks "
+	case 4:
+		if w.IntN(10) == 0 {
+			note := make([]byte, w.IntN(30_000))
+			_, _ = rand.NewChaCha8([32]byte{byte(w.Uint64()), byte(w.Uint64())}).Read(note) // never fails
+			o.Note = hex.EncodeToString(note)
+		}
 	}
 	return o
 }

@@ -140,6 +140,8 @@ func (m *Machine) doNamed(ctx context.Context, t Task) error {
 		link.Cut()
 	case link != nil && t.Verb == Silence:
 		link.Silence(t.Side & 1)
+	case link != nil && t.Verb == Spoil:
+		link.Spoil(linksim.Flaw(t.Number))
 	case link != nil && t.Verb == Heal:
 		link.Heal()
 	default:

@@ -42,6 +42,7 @@ const (
 	Wire    Verb = "wire" // create or replace it, cut, from Address to Addresses[0], with the quality Link
 	Cut     Verb = "cut"
 	Silence Verb = "silence" // cut only the direction that leads away from Side
+	Spoil   Verb = "spoil"   // give it the linksim.Flaw that is Number
 	Heal    Verb = "heal"
 )
 
