@@ -72,9 +72,11 @@ func (l *link) hear(s signal) {
 	}
 }
 
-func (l *link) wake() {
+func (l *link) wake() { nudge(l.speak) }
+
+func nudge(c chan<- struct{}) {
 	select {
-	case l.speak <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }

@@ -17,34 +17,45 @@ import (
 // The waits between dials. None grows, so no outage outlives its cause.
 const (
 	afterFailure = 100 * time.Millisecond // the dial failed outright, which costs the link nothing
-	afterSilence = time.Second            // the dial hangs: start another beside it
+	afterSilence = 850 * time.Millisecond // the dial hangs: start another beside it, out of step with TCP's own retries
 	afterRefusal = time.Second            // a whole handshake ended in a refusal
 )
 
 // keepDialling keeps one link to a target for as long as ctx lasts.
 func (g *Gateway) keepDialling(ctx context.Context, slot uint16, target Target) {
-	trusting := true
-	for segment := 0; ; {
-		first, ok := g.reach(ctx, target, segment)
-		if !ok {
-			return
-		}
-		l := g.newLink(ctx, first.peer, first.conn.ConnectionState().PeerCertificates[0], target)
-		l.hello.Slot, l.segment = slot, first.segment
-		rand.Read(l.hello.Link[:])
-		// The pool is opened a round trip before the partner's answer, unless the last answer was no.
-		err := l.run(first.wire, first.conn, trusting)
-		trouble := troubleOf(err)
-		g.note(target, trouble)
-		segment = l.nextSegment(trouble)
-		wait := afterFailure
-		if trusting = !trouble.Kind.refusal(); !trusting {
+	d := dialler{g: g, target: target, trusting: true}
+	for wait := time.Duration(0); host.Sleep(ctx, wait); {
+		d.link(ctx, slot)
+		if wait = afterFailure; !d.trusting {
 			wait = afterRefusal
 		}
-		if !host.Sleep(ctx, wait) {
-			return
-		}
 	}
+}
+
+// A dialler is what one target's next link should know of its last.
+type dialler struct {
+	g        *Gateway
+	target   Target
+	trusting bool // the last answer was not no, so the pool is opened before the next has come
+	segment  int  // an index into segments
+	dials    sync.WaitGroup
+}
+
+// link makes one link, and returns when it has ended.
+func (d *dialler) link(ctx context.Context, slot uint16) {
+	defer d.dials.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first, ahead, ok := d.reach(ctx)
+	if !ok {
+		return
+	}
+	l := d.g.newLink(ctx, first.peer, first.conn.ConnectionState().PeerCertificates[0], d.target)
+	l.hello.Slot, l.segment, l.pool.ahead = slot, first.segment, ahead
+	rand.Read(l.hello.Link[:])
+	trouble := troubleOf(l.run(first.wire, first.conn, d.trusting))
+	d.g.note(d.target, trouble)
+	d.trusting, d.segment = !trouble.Kind.refusal(), l.nextSegment(trouble)
 }
 
 // nextSegment returns the size of segment to dial with after a link has ended.
@@ -69,58 +80,76 @@ type dialled struct {
 	err     error
 }
 
+// start dials in the background. The outcome is sent to results, unless ctx ends first.
+func (d *dialler) start(ctx context.Context, results chan<- dialled, connected func()) {
+	segment := d.segment
+	d.dials.Go(func() {
+		outcome := d.g.dial(ctx, d.target, segment, connected)
+		select {
+		case results <- outcome:
+		case <-ctx.Done():
+			if outcome.err == nil {
+				outcome.wire.abort()
+			}
+		}
+	})
+}
+
 // reach dials until a handshake succeeds. Dials overlap: a timeout short enough
-// for a link that has just returned would be too short for a slow one.
-func (g *Gateway) reach(ctx context.Context, target Target, segment int) (dialled, bool) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+// for a link that has just returned would be too short for a slow one. If the far end
+// is far, the pool is dialled as soon as it answers at all, and will come on ahead.
+func (d *dialler) reach(life context.Context) (_ dialled, ahead chan dialled, ok bool) {
+	const far = 50 * time.Millisecond
+	ctx, cancel := context.WithCancel(life)
 	defer cancel()
-	results := make(chan dialled)
+	results, shaking := make(chan dialled), make(chan struct{}, 1)
 	next := time.NewTimer(0)
 	defer next.Stop()
-	for hanging := 0; ; {
+	var isFar <-chan time.Time
+	for hanging, mayLead := 0, d.trusting; ; {
 		select {
 		case <-next.C:
 			if hanging++; hanging > 3 {
-				g.note(target, Trouble{NoRoute, "dials get no answer"})
+				d.g.note(d.target, Trouble{NoRoute, "dials get no answer"})
 			}
 			next.Reset(afterSilence)
-			size := segment
-			wg.Go(func() {
-				d := g.dial(ctx, target, size, nil)
-				select {
-				case results <- d:
-				case <-ctx.Done():
-					if d.err == nil {
-						d.wire.abort()
-					}
-				}
-			})
-		case d := <-results:
-			if d.err == nil {
-				return d, true
+			d.start(ctx, results, func() { nudge(shaking) })
+		case <-shaking:
+			if mayLead && isFar == nil {
+				isFar = time.After(far)
 			}
-			if errors.Is(d.err, context.DeadlineExceeded) || ctx.Err() != nil {
-				if d.wire != nil {
-					segment = (segment + 1) % len(segments) // the handshake may have been too large
+		case <-isFar:
+			ahead, mayLead, isFar = make(chan dialled), false, nil
+			for range 2 * d.g.Pool {
+				d.start(life, ahead, func() {})
+			}
+		case outcome := <-results:
+			if outcome.err == nil {
+				return outcome, ahead, true
+			}
+			if outcome.wire != nil {
+				ahead, isFar = nil, nil // those will fare no better
+			}
+			if errors.Is(outcome.err, context.DeadlineExceeded) || ctx.Err() != nil {
+				if outcome.wire != nil {
+					d.segment = (d.segment + 1) % len(segments) // the handshake may have been too large
 				}
 				continue
 			}
 			hanging = 0
-			trouble := troubleOf(d.err)
-			g.note(target, trouble)
+			trouble := troubleOf(outcome.err)
+			d.g.note(d.target, trouble)
 			if !trouble.Kind.refusal() {
 				next.Reset(afterFailure)
 			}
 		case <-ctx.Done():
-			return dialled{}, false
+			return dialled{}, nil, false
 		}
 	}
 }
 
-// dial opens one connection to a target, as part of l if that is not nil.
-func (g *Gateway) dial(ctx context.Context, target Target, segment int, l *link) (d dialled) {
+// dial opens one connection to a target. It calls connected before the handshake of TLS.
+func (g *Gateway) dial(ctx context.Context, target Target, segment int, connected func()) (d dialled) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	raw, err := g.Dial(socket.WithSegment(ctx, segments[segment]), target.Address)
@@ -137,13 +166,8 @@ func (g *Gateway) dial(ctx context.Context, target Target, segment int, l *link)
 		return err
 	}
 	d.conn = tls.Client(d.wire, config)
-	if l != nil {
-		d.err = l.attach(d.wire)
-	}
-	if d.err == nil {
-		d.err = d.conn.HandshakeContext(ctx)
-	}
-	if d.err != nil {
+	connected()
+	if d.err = d.conn.HandshakeContext(ctx); d.err != nil {
 		d.wire.abort()
 	}
 	return d
@@ -163,11 +187,20 @@ func (l *link) supply(u use) {
 }
 
 func (l *link) openOne(u use) bool {
-	d := l.g.dial(l.ctx, l.target, l.segment, l)
+	var d dialled
+	if l.pool.ahead != nil && l.pool.tookAhead.Add(1) <= int64(2*l.g.Pool) {
+		select {
+		case d = <-l.pool.ahead:
+		case <-l.ctx.Done():
+			return false
+		}
+	} else {
+		d = l.g.dial(l.ctx, l.target, l.segment, func() {})
+	}
 	if d.err != nil {
 		return false
 	}
-	if d.peer != l.peer || (hello{u, l.hello.Slot, l.hello.Link}).write(d.conn) != nil {
+	if d.peer != l.peer || l.attach(d.wire) != nil || (hello{u, l.hello.Slot, l.hello.Link}).write(d.conn) != nil {
 		d.wire.abort()
 		return false
 	}

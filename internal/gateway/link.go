@@ -34,6 +34,7 @@ type link struct {
 	turns     precedence
 	pacer     *pacer
 	line      line
+	urgency   urgency
 	proof     proof
 	sound     atomic.Bool          // a sounding is to be sent
 	answer    atomic.Pointer[echo] // to be sent

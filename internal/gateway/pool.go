@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"entente/internal/host"
@@ -24,6 +25,9 @@ type pool struct {
 	fresh   []net.Conn
 	stock   int // connections fresh or on order, less the calls waiting for one
 	arrived host.Signal
+
+	ahead     <-chan dialled // brings the first connections of both directions, if they were dialled before the link
+	tookAhead atomic.Int64
 }
 
 // fill opens both directions' pools at once.

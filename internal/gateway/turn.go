@@ -24,19 +24,16 @@ type turn func(ctx context.Context, n int, write func() error) error
 
 // turnsFor returns how the answer to a partner's call is to be written. Call leave after it.
 func (l *link) turnsFor(method string) (_ turn, leave func()) {
-	if method == route.UrgentCall {
-		method = route.BacklogCall
-	}
-	if method != route.BacklogCall {
+	if method != route.BacklogCall && method != route.UrgentCall {
 		return func(ctx context.Context, n int, write func() error) error {
 			l.pacer.charge(n)
 			return l.turns.send(ctx, method, write)
 		}, func() {}
 	}
-	sent := l.line.join()
+	own := l.line.join(method == route.UrgentCall)
 	return func(ctx context.Context, n int, write func() error) error {
-		*sent += n
-		for start := time.Now(); *sent > headStart && l.line.place(sent) >= abreast && l.pacer.tight() && time.Since(start) < longestWait; {
+		own.sent += n
+		for start := time.Now(); own.sent > headStart && l.line.place(own) >= abreast && l.pacer.tight() && time.Since(start) < longestWait; {
 			if !host.Sleep(ctx, held) {
 				return context.Cause(ctx)
 			}
@@ -55,31 +52,40 @@ func (l *link) turnsFor(method string) (_ turn, leave func()) {
 		if wait > 0 && !host.Sleep(ctx, wait) {
 			return context.Cause(ctx)
 		}
-		return l.turns.send(ctx, method, write)
-	}, func() { l.line.leave(sent) }
+		return l.turns.send(ctx, route.BacklogCall, write)
+	}, func() { l.line.leave(own) }
 }
 
-// A line is a link's answers of backlog, oldest first. Each is known by its count of bytes sent.
+// A line is a link's answers of backlog: the urgent ones and then the rest, each oldest first.
 type line struct {
 	mu      sync.Mutex
-	answers []*int
+	answers []*queued
 }
 
-func (q *line) join() *int {
+type queued struct {
+	urgent bool
+	sent   int
+}
+
+func (q *line) join(urgent bool) *queued {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.answers = append(q.answers, new(int))
-	return q.answers[len(q.answers)-1]
+	answer, at := &queued{urgent: urgent}, len(q.answers)
+	for urgent && at > 0 && !q.answers[at-1].urgent {
+		at--
+	}
+	q.answers = slices.Insert(q.answers, at, answer)
+	return answer
 }
 
-func (q *line) place(answer *int) int {
+func (q *line) place(answer *queued) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return slices.Index(q.answers, answer)
 }
 
-func (q *line) leave(answer *int) {
+func (q *line) leave(answer *queued) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.answers = slices.DeleteFunc(q.answers, func(other *int) bool { return other == answer })
+	q.answers = slices.DeleteFunc(q.answers, func(other *queued) bool { return other == answer })
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,11 +54,11 @@ var (
 // not the link, seems to be at fault.
 func (se *session) run() {
 	im, s := se.importer, se.importer.store
-	turn := s.index(s.layout())
 	for failures := 0; se.ctx.Err() == nil; {
 		changed := s.Routes.Changed()
 		im.mu.Lock()
 		gateways := im.scheduler.Fast(s.Routes.Gateways(im.partner))
+		turn := s.index(s.layout()) + im.letDowns
 		im.mu.Unlock()
 		if len(gateways) == 0 {
 			failures, se.lags = 0, 0
@@ -65,8 +66,8 @@ func (se *session) run() {
 			continue
 		}
 		start, gateway := time.Now(), gateways[turn%len(gateways)]
-		err := se.watch(s.Routes.Endpoint(gateway, im.partner, se.from))
-		if turn++; se.ctx.Err() != nil {
+		err := se.watch(gateway)
+		if se.ctx.Err() != nil {
 			return
 		}
 		s.Log.Debug("watch", "partner", im.partner, "store", se.from, "error", err)
@@ -76,9 +77,11 @@ func (se *session) run() {
 		switch failures++; {
 		case errors.Is(err, errLagging):
 			failures, se.lags = 0, se.lags+1
-		case errors.Is(err, errNoPoint), errors.Is(err, errStalled) && len(gateways) == 1:
+		case errors.Is(err, errNoPoint):
 			failures = 3
-		case time.Since(start) > 2*heartbeat && !errors.Is(err, errStalled):
+		case errors.Is(err, errStalled):
+			se.lags++
+		case time.Since(start) > 2*heartbeat:
 			failures = 1
 		}
 		se.fail(fmt.Errorf("watching %s through %s: %w", se.from, gateway, err), false)
@@ -94,25 +97,34 @@ func (se *session) fail(why error, shun bool) {
 	im := se.importer
 	im.mu.Lock()
 	defer im.mu.Unlock()
+	if se.ctx.Err() != nil {
+		return
+	}
+	if !shun {
+		im.letDowns++
+	}
 	for _, p := range se.plan.parts {
-		if sh := &im.shares[p]; se.ctx.Err() == nil && shun {
+		if sh := &im.shares[p]; shun {
 			sh.shun()
-		} else if se.ctx.Err() == nil {
+		} else {
 			sh.untold = why
 		}
 	}
 }
 
-func (se *session) watch(from rpc.Endpoint) error {
-	const stall, mostLags = 6 * heartbeat, 6
+func (se *session) watch(gateway string) error {
+	const mostLags = 6
 	im, s := se.importer, se.importer.store
-	ctx, watchdog := newWatchdog(se.ctx, stall)
+	from, began := s.Routes.Endpoint(gateway, im.partner, se.from), time.Now()
+	ctx, watchdog := newWatchdog(se.ctx, 6*heartbeat<<min(se.lags, 1))
 	defer watchdog.stop()
-	// A watch that falls behind is opened again: on another link if there is one, and to enclose less.
+	// A watch that falls behind is opened again: on another link if that is good, and to enclose less.
 	lags := min(se.lags, mostLags)
 	patience := 3 * heartbeat << lags
 	overdue := time.AfterFunc(patience, func() {
-		if len(s.Routes.Gateways(im.partner)) > 1 {
+		im.mu.Lock()
+		defer im.mu.Unlock()
+		if im.scheduler.Better(gateway) {
 			watchdog.cancel(errLagging)
 		}
 	})
@@ -121,7 +133,7 @@ func (se *session) watch(from rpc.Endpoint) error {
 	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, mostEnclosed >> (2 * lags), challenge.Bytes()}
 	stream, err := callWatch.Open(ctx, from, req)
 	if err != nil {
-		return errors.Join(err, context.Cause(ctx))
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer stream.Close()
 	var signer trust.KeyID
@@ -130,7 +142,7 @@ func (se *session) watch(from rpc.Endpoint) error {
 		return s.verifyPartner(ctx, from, im.partner, key, purpose, msg, sig)
 	})
 	if err != nil {
-		return errors.Join(err, context.Cause(ctx))
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	in, err := zstd.NewReader(attested, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(watchWindow), zstd.WithDecoderLowmem(true))
 	if err != nil {
@@ -140,7 +152,12 @@ func (se *session) watch(from rpc.Endpoint) error {
 	for first := true; ; first = false {
 		d, ok := <-inbox
 		if !ok {
-			return errors.Join(*failure, context.Cause(ctx))
+			return cmp.Or(context.Cause(ctx), *failure)
+		}
+		if first && time.Since(began) > 2*heartbeat {
+			im.mu.Lock()
+			im.scheduler.Choked()
+			im.mu.Unlock()
 		}
 		// Storing has a fixed cost, so a busy store that took them one by one would fall ever further behind.
 		for range len(inbox) {

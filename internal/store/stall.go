@@ -24,10 +24,8 @@ func (s *Store) noteOtherRelease(caller rpc.Peer) {
 
 // These are spans of link time: time during which some gateway had a link to the partner.
 const (
-	// shunAfter is how long a partition stands still before another of the partner's stores
-	// is tried for it. The wait doubles with each that does no better.
-	shunAfter = 15 * time.Second
-	// stallAfter is how long it stands still before the operator is told.
+	// stallAfter is how long a partition stands still before the operator is told, and another
+	// of the partner's stores is tried. The wait doubles with each that does no better.
 	stallAfter = 30 * time.Second
 	// asideFor is how long a store that gets nothing across leaves its imports to its peers.
 	asideFor = time.Minute
@@ -41,6 +39,7 @@ type health struct {
 	linkTime time.Duration
 	aside    time.Duration // the link time until which peers should import in this store's place
 	whyAside string
+	letDowns int    // each sends the next watch through another gateway
 	stall    string // where and why the backlog stands still, or empty
 }
 
@@ -122,6 +121,7 @@ func (im *importer) examine() {
 	im.examined = now
 	rate, trickles := im.scheduler.Trickle()
 	var worst error
+	shunned := false
 	var watched, untold, stalled int
 	for p := range im.shares {
 		sh := &im.shares[p]
@@ -138,16 +138,19 @@ func (im *importer) examine() {
 		if sh.from == "" {
 			continue
 		}
-		if watched++; im.linkTime-sh.told >= stallAfter {
+		if watched++; im.linkTime-sh.told >= asideFor {
 			untold++
 		}
-		wait := shunAfter << min(sh.shuns, mostShuns)
-		if still >= shunAfter && im.linkTime-sh.shunAt >= wait {
+		wait := stallAfter << min(sh.shuns, mostShuns)
+		if still >= stallAfter && im.linkTime-sh.shunAt >= wait {
 			sh.shun()
-			sh.shunAt, sh.shuns = im.linkTime, sh.shuns+1
-		} else if still < shunAfter && im.linkTime-sh.shunAt >= 2*wait {
+			sh.shunAt, sh.shuns, shunned = im.linkTime, sh.shuns+1, true
+		} else if still < stallAfter && im.linkTime-sh.shunAt >= 2*wait {
 			sh.shuns = 0
 		}
+	}
+	if shunned {
+		im.letDowns++
 	}
 	im.stall = ""
 	if stalled > 0 {

@@ -25,7 +25,12 @@ const (
 	// slowness is how many times slower than the best a link may be, and still count as fast.
 	slowness = 6
 	// streamRate, in bytes a second, earns one more stream. Thinner streams only overflow a link's queue.
-	streamRate = 4 << 10
+	streamRate = 8 << 10
+	// goodRate, in bytes a second, shows that a link is not choked. Breaking off a call costs a
+	// handshake and what was in flight, which only makes matters worse on links that all are.
+	goodRate = 2 * streamRate
+	// firstHope is the wait between moves to links that are not known to be good. It doubles with each.
+	firstHope = 10 * time.Second
 
 	// A job is sized to take jobTime, within leastJob and mostJob bytes.
 	jobTime           = 4 * time.Second
@@ -35,7 +40,7 @@ const (
 	patience = 3 * time.Second
 
 	// Under trickleRate bytes a second, averaged over trickleMemory, a backlog stands still.
-	trickleRate   = 1 << 10
+	trickleRate   = 256
 	trickleMemory = 40 * time.Second
 )
 
@@ -70,7 +75,6 @@ type link struct {
 	name  string
 	gauge gauge
 	used  time.Time
-	left  time.Time       // when a flight was last moved off it
 	rests map[string]rest // by the partner's store, which may reach only some of its gateways
 }
 
@@ -94,6 +98,9 @@ type Scheduler struct {
 	flights  []*Flight // oldest first
 	measured time.Time
 	overall  gauge
+	choked   bool      // a link has been found thin, and none has been found good since
+	hopes    int       // moves since then to links that were not known to be good
+	hoped    time.Time // when the last was made
 }
 
 // Step returns the flights to start, and those to break off. Call it whenever there
@@ -103,6 +110,11 @@ func (s *Scheduler) Step(now time.Time, limits Limits, claim Claim) (start, reca
 	s.relink(now, limits.Links)
 	if len(s.links) == 0 {
 		return nil, nil
+	}
+	if best := s.best(); best >= goodRate {
+		s.choked, s.hopes = false, 0
+	} else if best > 0 {
+		s.choked = true
 	}
 	fast, slow := s.classes()
 	streams := s.streams(limits.Streams)
@@ -153,6 +165,14 @@ func (s *Scheduler) Drop(unwanted func(Want) bool) (recall []*Flight) {
 		}
 	}
 	return recall
+}
+
+// Choked says that a short call has taken many seconds. Streams are then opened only as their rate earns them.
+func (s *Scheduler) Choked() { s.choked = true }
+
+// Better reports whether some other link than this one is known to be good.
+func (s *Scheduler) Better(than string) bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.name != than && l.good() })
 }
 
 // Fast returns those of some links that are not known to be slow, or else all of them.
@@ -206,7 +226,9 @@ func (s *Scheduler) relink(now time.Time, names []string) {
 			links[i].gauge = gauge{}
 		}
 	}
-	s.links = links
+	if s.links = links; len(links) == 0 {
+		s.choked, s.hopes = false, 0
+	}
 }
 
 func (s *Scheduler) link(name string) *link {
@@ -227,6 +249,8 @@ func (s *Scheduler) on(links ...*link) (flights []*Flight) {
 }
 
 func (l *link) resting(from string, now time.Time) bool { return l.rests[from].until.After(now) }
+
+func (l *link) good() bool { return l.known() && l.gauge.rate() >= goodRate }
 
 func (l *link) known() bool { return l.gauge.knows(linkMemory) }
 
@@ -260,21 +284,17 @@ func (s *Scheduler) classes() (fast, slow []*link) {
 	return fast, slow
 }
 
-// streams returns how many the measured rate earns, with one more to try a link that has none.
+// streams returns how many the measured rate earns. Until a link is found thin, an untried one earns them all.
 func (s *Scheduler) streams(most int) int {
-	if s.best() == 0 {
-		return most
-	}
 	var total float64
-	untried := 0
 	for _, l := range s.links {
 		if l.known() {
 			total += l.gauge.rate()
-		} else {
-			untried = 1
+		} else if !s.choked {
+			return most
 		}
 	}
-	return min(most, 1+int(total/streamRate)+untried)
+	return min(most, 1+int(total/streamRate))
 }
 
 // room reports whether a job of a rank may start. One that outranks every flight never waits for them.
@@ -283,10 +303,14 @@ func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
 	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank() <= r }))
 }
 
-// byLoad puts the idlest links first, and of those the ones that have least lately let a flight down.
+// byLoad puts the idlest links first. While none is good, each gets its turn.
 func (s *Scheduler) byLoad(links []*link) []*link {
 	return slices.SortedStableFunc(slices.Values(links), func(a, b *link) int {
-		return cmp.Or(cmp.Compare(len(s.on(a)), len(s.on(b))), a.left.Compare(b.left))
+		load := cmp.Compare(len(s.on(a)), len(s.on(b)))
+		if s.choked {
+			return cmp.Or(load, a.used.Compare(b.used))
+		}
+		return load
 	})
 }
 
@@ -338,23 +362,27 @@ func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Fl
 			continue
 		}
 		from, left := f.Job[0].From, float64(max(f.size.Bytes-f.measured, leastJob))
+		hopeful := s.hopes == 0 || now.Sub(s.hoped) >= firstHope<<min(s.hopes-1, mostDoublings)
 		better := func(l *link) bool {
 			others, gain := s.on(l), patience
-			if !l.known() {
-				gain = staleAfter // it is only a hope
+			if !l.good() {
+				gain = staleAfter
 			}
-			return l.name != f.Link && !l.resting(from, now) &&
+			return l.name != f.Link && !l.resting(from, now) && (l.good() || hopeful) &&
 				(free || len(others) == 0 || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
 				left/f.gauge.rate() > gain.Seconds()+slowness*left*float64(len(others)+1)/s.rate(l)
 		}
 		if !slices.ContainsFunc(fast, better) {
 			continue
 		}
+		if !s.Better(f.Link) {
+			s.hopes, s.hoped = s.hopes+1, now
+		}
 		for i := range f.Job {
 			f.Job[i].moves++
 		}
 		l := s.link(f.Link)
-		l.left, l.rests[from] = now, rest{now.Add(patience), l.rests[from].failures}
+		l.rests[from] = rest{now.Add(patience), l.rests[from].failures}
 		f.recalled, recall = true, append(recall, f)
 	}
 	return recall
