@@ -45,7 +45,7 @@ func (g *Gateway) callOut(w http.ResponseWriter, r *http.Request) {
 		// The link has one far end, so its host name can be as short as any.
 		to:     rpc.Endpoint{Transport: l.transport, URL: "http://l/" + url.PathEscape(r.PathValue("store"))},
 		header: http.Header{},
-		ask:    l.partner.outward, answer: l.partner.inward, turn: turn,
+		ask:    l.partner.outward, answer: l.partner.inward, turn: turn, pieceTime: 50 * time.Millisecond,
 	}.forward(w, r, open)
 }
 
@@ -74,7 +74,7 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 	hop{
 		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address},
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
-		ask:    l.partner.inward, answer: l.partner.outward, turn: turn,
+		ask:    l.partner.inward, answer: l.partner.outward, turn: turn, pieceTime: time.Second,
 	}.forward(w, r, open, alive)
 }
 
@@ -101,6 +101,7 @@ type hop struct {
 	header      http.Header
 	ask, answer *rate.Limiter
 	turn        turn
+	pieceTime   time.Duration // see nextPiece
 }
 
 // forward makes the call r, and breaks it off if any of lives ends.
@@ -178,7 +179,7 @@ func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (
 	}()
 	buf := chunks.Get().(*[chunk]byte)
 	defer chunks.Put(buf)
-	for size, last := leastPiece, time.Now(); ; size, last = nextPiece(size, time.Since(last)), time.Now() {
+	for size, last := leastPiece, time.Now(); ; size, last = h.nextPiece(size, time.Since(last)), time.Now() {
 		n, readErr := body.Read(buf[:size])
 		ended := errors.Is(readErr, io.EOF)
 		err := h.turn(ctx, n, func() error {
@@ -201,11 +202,11 @@ const leastPiece = 1 << 10
 // nextPiece returns how much of an answer to read next, given how long the last
 // piece took. Large pieces cost less, but are passed on only when whole: on a slow
 // or capped link they would look like a stall, and be lost when it drops.
-func nextPiece(size int, took time.Duration) int {
+func (h hop) nextPiece(size int, took time.Duration) int {
 	switch {
-	case took < 250*time.Millisecond:
+	case took < h.pieceTime/4:
 		return min(2*size, chunk)
-	case took > time.Second:
+	case took > h.pieceTime:
 		return max(size/4, leastPiece)
 	}
 	return size

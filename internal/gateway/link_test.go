@@ -1,15 +1,22 @@
 package gateway
 
 import (
+	"context"
+	"crypto/tls"
+	"fmt"
 	"io"
+	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"entente/internal/host"
 	"entente/internal/memnet"
 	"entente/internal/route"
+	"entente/internal/socket"
 )
 
 // All times in these tests are simulated.
@@ -186,4 +193,109 @@ func TestDeadNodesEndCalls(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALinkThatLosesFullPacketsTriesSmallerOnes(t *testing.T) {
+	for name, way := range map[string][2]string{"from dialler": {"a-gateway", "b-gateway"}, "toward dialler": {"b-gateway", "a-gateway"}} {
+		for _, mtu := range []int{1300, 600} {
+			for _, after := range []time.Duration{0, time.Hour} {
+				t.Run(fmt.Sprint(name, mtu, after), func(t *testing.T) {
+					withPair(t, near, nil, func(p pair) {
+						time.Sleep(after)
+						p.net.Set(way[0], way[1], memnet.Path{Delay: time.Millisecond, MTU: mtu})
+						for _, s := range p.sides() {
+							p.within(90*time.Second, "a large answer", func() bool { return p.pours(s, 10_000) })
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// pours reports whether an answer of so many bytes comes within a few seconds.
+func (p pair) pours(s *side, bytes int) bool {
+	ctx, cancel := context.WithTimeout(p.Context(), 2*doubtAfter)
+	defer cancel()
+	stream, err := pour.Open(ctx, s.across(), bytes)
+	if err == nil {
+		defer stream.Close()
+		_, err = io.CopyN(io.Discard, stream, int64(bytes))
+	}
+	return err == nil
+}
+
+func TestALinkThatOnlyHeartbeatsCrossIsDownAtBothEnds(t *testing.T) {
+	withPair(t, near, func(p pair) {
+		// No size of segment gets past a proxy.
+		p.a.gateway.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return p.a.gatewayHost.Dial(socket.WithSegment(ctx, 0), address)
+		}
+		p.net.Set("b-gateway", "a-gateway", memnet.Path{Delay: time.Millisecond, MTU: 1399})
+	}, func(p pair) {
+		time.Sleep(time.Minute)
+		for range 60 {
+			time.Sleep(time.Second)
+			for _, s := range p.sides() {
+				if faults := s.routes.Faults(s.partner.name); s.routes.Link(s.partner.name) != route.Down || len(faults) != 1 || !strings.Contains(faults[0], "small packets") {
+					p.Fatalf("%s has the link %s, with the faults %q", s.name, s.routes.Link(s.partner.name), faults)
+				}
+			}
+		}
+		p.net.Set("b-gateway", "a-gateway", near)
+		p.becomes(time.Minute, route.Up)
+	})
+}
+
+func TestAnotherReleaseIsRefusedAndNamed(t *testing.T) {
+	old := func(g *Gateway) *tls.Config {
+		config := g.tlsConfig()
+		config.NextProtos = []string{"entente/1"}
+		return config
+	}
+	// Its place is taken by a listener and a dialler of the old protocol.
+	for _, gone := range []int{0, 1} {
+		withPair(t, near, func(p pair) {
+			s := p.sides()[gone]
+			s.gateway.Targets, s.gateway.Listener = nil, nil
+		}, func(p pair) {
+			s, stays := p.sides()[gone], p.sides()[1-gone]
+			var secure *tls.Conn
+			if s == p.a {
+				secure = tls.Client(must(s.gatewayHost.Dial(p.Context(), "b-gateway:2")), old(s.gateway))
+			} else {
+				secure = tls.Server(must(s.gatewayHost.Listen().Accept()), old(s.gateway))
+			}
+			if err := secure.Handshake(); err == nil {
+				p.Error("the handshake succeeded")
+			}
+			p.within(time.Second, "the store is told", func() bool {
+				return strings.Contains(fmt.Sprint(stays.routes.Faults(s.name)), "until both networks run the same release")
+			})
+		})
+	}
+}
+
+func TestBulkFetchesWaitForUrgentOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var u urgency
+		waits := func(method string) (time.Duration, func()) {
+			start := time.Now()
+			done := u.admit(t.Context(), method)
+			return time.Since(start), done
+		}
+		_, urgentDone := waits(route.UrgentCall)
+		for _, method := range []string{route.BacklogCall, route.BacklogCall, route.LiveCall} {
+			if took, _ := waits(method); took > 0 {
+				t.Errorf("%s waited %s, and the link was not full", method, took)
+			}
+		}
+		if took, _ := waits(route.BacklogCall); took != longestYield {
+			t.Errorf("bulk waited %s for an urgent fetch that never ended", took)
+		}
+		time.AfterFunc(time.Second, urgentDone)
+		if took, _ := waits(route.BacklogCall); took != time.Second {
+			t.Errorf("bulk waited %s for an urgent fetch of a second", took)
+		}
+	})
 }

@@ -27,7 +27,7 @@ const (
 	doubtAfter = 4 * time.Second
 	// proofEchoes is how many soundings, a second or more apart, must overtake the full packets before those count as lost.
 	proofEchoes = 8
-	// proofGap is the least time between two trials.
+	// proofGap is the least time between two trials. It grows while one follows another, as on a link that is merely choked.
 	proofGap = 10 * time.Second
 )
 
@@ -57,16 +57,18 @@ func (l *link) suspense() (_ turn, stop func() bool) {
 // prove keeps the link shut for as long as it fails its trials.
 func (l *link) prove() {
 	host.Sleep(l.ctx, doubtAfter)
-	for first := true; l.ctx.Err() == nil; first = false {
-		passed := l.trial(first)
+	for first, gap := true, proofGap; l.ctx.Err() == nil; first = false {
+		// The dialler's first trial does for both ends.
+		passed := first && !l.dialler() || l.trial(first)
 		l.proof.doubted.Store(!passed)
 		l.g.mu.Lock()
 		l.narrow = !passed
 		l.g.mu.Unlock()
 		l.g.changed.Raise()
-		for wait := proofGap; host.Sleep(l.ctx, wait) && !l.proof.doubted.Load(); {
-			wait = time.Second
+		for wait := gap; host.Sleep(l.ctx, wait) && !l.proof.doubted.Load(); {
+			wait, gap = time.Second, proofGap/2
 		}
+		gap = min(2*gap, 6*proofGap)
 	}
 }
 
@@ -87,7 +89,7 @@ func (l *link) trial(first bool) bool {
 		if p.full.Load() > full && p.theirs.Load() > theirs {
 			return true
 		}
-		if n%3 == 1 || n == 0 && first {
+		if n%4 == 2 {
 			l.spawn(func() { l.pad(ctx) })
 		}
 		host.Sleep(ctx, time.Second)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/time/rate"
 
 	"entente/internal/block"
 	"entente/internal/federation/attest"
@@ -31,7 +32,7 @@ const callWatch rpc.Stream[watchRequest] = route.LiveCall
 type watchRequest struct {
 	Holding   holding
 	Relay     []string // third networks to which the watcher has no link of its own
-	Room      int64    // bytes of blocks to enclose in one bulletin, up to mostEnclosed
+	Room      int64    // bytes a second of blocks to enclose, up to mostRoom; the rest are only offered
 	Challenge []byte   // see package attest
 }
 
@@ -67,6 +68,7 @@ const (
 	sizeUnit    = 256
 	// Whatever a bulletin holds is ahead of the next urgent report, so it is kept small.
 	mostEnclosed = 64 << 10
+	mostRoom     = 4 * mostEnclosed
 	mostOffers   = 1 << 14
 )
 
@@ -77,6 +79,7 @@ type export struct {
 	// What the watcher has been told of, for each partition. Its own logs and
 	// those that it gets directly are only mentioned now and then, in case it has lost any.
 	prompt, rest []frontier.Frontier
+	room         *rate.Limiter
 	restAt       time.Time
 	opening      []frontier.Span // the first offers, while they take more than one bulletin
 	recent       []frontier.Span // left out of those, to be enclosed next
@@ -101,7 +104,8 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	e := &export{store: s, watchRequest: req}
+	room := min(max(req.Room, 0), mostRoom)
+	e := &export{store: s, watchRequest: req, room: rate.NewLimiter(rate.Limit(room), int(min(room, mostEnclosed)))}
 	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
 		if err = cmp.Or(err, s.unlessPaused(rpc.Caller(ctx).Network)); err != nil {
@@ -241,15 +245,14 @@ func (e *export) offer(b bulletin, spans []frontier.Span) bulletin {
 
 // enclose puts small home spans into a bulletin, urgent first, and offers the rest.
 func (e *export) enclose(b *bulletin, fresh []frontier.Span) (err error) {
-	room := min(e.Room, mostEnclosed)
+	now := time.Now()
 	slices.SortStableFunc(fresh, byLane)
 	for _, span := range fresh {
 		size := e.store.ledger.Weigh(span)
-		if !e.store.isHome(span.Log) || span.Len() >= ledger.SmallBlock || size > min(room, heavyBody) {
+		if !e.store.isHome(span.Log) || span.Len() >= ledger.SmallBlock || size > heavyBody || !e.room.AllowN(now, int(size)) {
 			b.Offers = append(b.Offers, span)
 			continue
 		}
-		room -= size
 		blocks, err := e.store.ledger.Serve(span, true)
 		if err != nil {
 			return err

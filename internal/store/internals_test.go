@@ -26,6 +26,7 @@ const (
 	CallFetch     = callFetch
 	CallInventory = callInventory
 	CallPut       = callPut
+	MostWants     = mostWants
 	MostStreams   = mostStreams
 )
 

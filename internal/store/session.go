@@ -10,12 +10,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/federation/attest"
 	"entente/internal/federation/schedule"
 	"entente/internal/host"
-	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/trust"
@@ -40,19 +38,22 @@ type session struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 
-	lags       int  // watches in a row that fell behind
-	overflowed bool // the present watch has offered more than could be queued, so it earns no import point
+	room       int64 // see watchRequest; it shrinks when a watch falls behind
+	slow       int   // watches in a row that the link was too slow for; each doubles the patience with the next
+	overflowed bool  // the present watch has offered more than could be queued, so it earns no import point
 }
 
 var (
-	errNoPoint  = errors.New("it cannot reach a majority of its replicas")
-	errLagging  = errors.New("its news comes too slowly")
-	errOverflow = errors.New("there is room for the offers that were left out")
+	errNoPoint = errors.New("it cannot reach a majority of its replicas")
+	errLagging = errors.New("its news comes too slowly")
+	errOverdue = errors.New("another link would be faster")
+	errRenew   = errors.New("it is to be opened afresh")
 )
 
 // run keeps the watch open, and gives up on the partner's store if that, and
 // not the link, seems to be at fault.
 func (se *session) run() {
+	const roomStep = 8
 	im, s := se.importer, se.importer.store
 	for failures := 0; se.ctx.Err() == nil; {
 		changed := s.Routes.Changed()
@@ -61,7 +62,7 @@ func (se *session) run() {
 		turn := s.index(s.layout()) + im.letDowns
 		im.mu.Unlock()
 		if len(gateways) == 0 {
-			failures, se.lags = 0, 0
+			failures, se.room, se.slow = 0, mostRoom, 0
 			pause(se.ctx, time.Hour, changed)
 			continue
 		}
@@ -76,11 +77,14 @@ func (se *session) run() {
 		}
 		switch failures++; {
 		case errors.Is(err, errLagging):
-			failures, se.lags = 0, se.lags+1
+			failures, se.room = 0, se.room/roomStep
+		case errors.Is(err, errRenew):
+			se.room, se.slow, failures = min(se.room*roomStep, mostRoom), 0, 0
+			continue
 		case errors.Is(err, errNoPoint):
 			failures = 3
-		case errors.Is(err, errStalled):
-			se.lags++
+		case errors.Is(err, errStalled), errors.Is(err, errOverdue):
+			se.slow++
 		case time.Since(start) > 2*heartbeat:
 			failures = 1
 		}
@@ -113,24 +117,28 @@ func (se *session) fail(why error, shun bool) {
 }
 
 func (se *session) watch(gateway string) error {
-	const mostLags = 6
+	const chokedAfter, crampedFor = 4 * time.Second, 10 * time.Minute
 	im, s := se.importer, se.importer.store
 	from, began := s.Routes.Endpoint(gateway, im.partner, se.from), time.Now()
-	ctx, watchdog := newWatchdog(se.ctx, 6*heartbeat<<min(se.lags, 1))
+	ctx, watchdog := newWatchdog(se.ctx, 6*heartbeat<<min(se.slow, 2))
 	defer watchdog.stop()
-	// A watch that falls behind is opened again: on another link if that is good, and to enclose less.
-	lags := min(se.lags, mostLags)
-	patience := 3 * heartbeat << lags
-	overdue := time.AfterFunc(patience, func() {
+	// A watch whose next bulletin is overdue moves to another link, once one is known to be good.
+	patience := 3 * heartbeat << min(se.slow, 4)
+	var overdue *time.Timer
+	im.mu.Lock()
+	overdue = time.AfterFunc(patience, func() {
 		im.mu.Lock()
 		defer im.mu.Unlock()
 		if im.scheduler.Better(gateway) {
-			watchdog.cancel(errLagging)
+			watchdog.cancel(errOverdue)
+		} else if ctx.Err() == nil {
+			overdue.Reset(heartbeat)
 		}
 	})
+	im.mu.Unlock()
 	defer overdue.Stop()
 	challenge := attest.NewChallenge()
-	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, mostEnclosed >> (2 * lags), challenge.Bytes()}
+	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes()}
 	stream, err := callWatch.Open(ctx, from, req)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -148,13 +156,13 @@ func (se *session) watch(gateway string) error {
 	if err != nil {
 		return err
 	}
-	inbox, failure := readBulletins(ctx, in, patience, overdue)
+	inbox, failure := readBulletins(ctx, in, se.room, patience, overdue)
 	for first := true; ; first = false {
 		d, ok := <-inbox
 		if !ok {
 			return cmp.Or(context.Cause(ctx), *failure)
 		}
-		if first && time.Since(began) > 2*heartbeat {
+		if first && time.Since(began) > chokedAfter {
 			im.mu.Lock()
 			im.scheduler.Choked()
 			im.mu.Unlock()
@@ -168,6 +176,9 @@ func (se *session) watch(gateway string) error {
 		}
 		if err := se.receive(from, d, first); err != nil {
 			return err
+		}
+		if se.room < mostRoom && time.Since(began) > crampedFor {
+			return errRenew
 		}
 	}
 }
@@ -183,87 +194,6 @@ func (s *Store) verifyPartner(ctx context.Context, from rpc.Endpoint, partner st
 		return fmt.Errorf("%w: %w", attest.ErrAltered, err)
 	}
 	return nil
-}
-
-// A delivery is one bulletin or several, ready to be acted on.
-type delivery struct {
-	blocks []block.Block
-	wants  []schedule.Want // for the blocks too, in case they cannot be stored
-	at     point
-	except []record.Partition
-}
-
-// open unpacks a bulletin.
-func (b *bulletin) open() (delivery, error) {
-	// Up to these sizes a span is news: one that was written since the watch began, and any other.
-	const freshBytes, lightBytes = 256 << 10, 64 << 10
-	tied, err := b.Bundle.Untie()
-	d := delivery{blocks: append(b.Blocks, tied...), at: b.At, except: b.Except}
-	for i, span := range b.Offers {
-		w := schedule.Want{Span: span, Bytes: usualBytes(span)}
-		if i < len(b.Sizes) {
-			w.Bytes = int64(b.Sizes[i]) * sizeUnit
-		}
-		w.News = !b.Opening && w.Bytes <= freshBytes || span.Len() < ledger.SmallBlock && w.Bytes <= lightBytes
-		d.wants = append(d.wants, w)
-	}
-	for _, block := range d.blocks {
-		d.wants = append(d.wants, schedule.Want{Span: block.Span, Bytes: int64(len(block.Body)), News: true})
-	}
-	return d, err
-}
-
-// absorb adds the delivery that came next.
-func (d *delivery) absorb(next delivery) {
-	d.blocks, d.wants = append(d.blocks, next.blocks...), append(d.wants, next.wants...)
-	if next.at != (point{}) {
-		d.at, d.except = next.at, next.except
-	}
-}
-
-// readBulletins reads a little ahead, and runs overdue while it waits for the link.
-// It ends when enclosed blocks have put the stream more than patience behind its
-// sender. The error is set before the channel closes.
-func readBulletins(ctx context.Context, in *zstd.Decoder, patience time.Duration, overdue *time.Timer) (<-chan delivery, *error) {
-	const ahead = 8
-	inbox, failure := make(chan delivery, ahead), new(error)
-	go func() {
-		defer close(inbox)
-		defer in.Close()
-		var behind, pointless time.Duration
-		for asked, first := time.Now(), true; ; asked, first = time.Now(), false {
-			var b bulletin
-			if *failure = rpc.Receive(in, &b); *failure != nil {
-				return
-			}
-			overdue.Stop()
-			gap := time.Duration(b.GapMS) * time.Millisecond
-			if !first {
-				behind = max(0, behind+time.Since(asked)-gap)
-			}
-			if pointless += gap; b.At != (point{}) || b.Opening && len(b.Offers) > 0 {
-				pointless = 0
-			}
-			d, err := b.open()
-			if *failure = err; err != nil {
-				return
-			}
-			select {
-			case inbox <- d:
-			case <-ctx.Done():
-				return
-			}
-			if pointless > 2*heartbeat {
-				*failure = errNoPoint
-				return
-			} else if behind > patience && len(d.blocks) > 0 {
-				*failure = errLagging
-				return
-			}
-			overdue.Reset(patience)
-		}
-	}()
-	return inbox, failure
 }
 
 // mostWants bounds an importer's queue. A watch that offers more is opened again when half of it has been fetched.
@@ -315,7 +245,7 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 		im.advance(se.plan.parts)
 	}
 	if se.overflowed && im.scheduler.Len() < mostWants/2 {
-		return errOverflow
+		return errRenew
 	}
 	return nil
 }

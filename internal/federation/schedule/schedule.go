@@ -10,6 +10,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,16 +26,19 @@ const (
 	// slowness is how many times slower than the best a link may be, and still count as fast.
 	slowness = 6
 	// streamRate, in bytes a second, earns one more stream. Thinner streams only overflow a link's queue.
-	streamRate = 8 << 10
+	streamRate = 4 << 10
 	// goodRate, in bytes a second, shows that a link is not choked. Breaking off a call costs a
 	// handshake and what was in flight, which only makes matters worse on links that all are.
-	goodRate = 2 * streamRate
-	// firstHope is the wait between moves to links that are not known to be good. It doubles with each.
-	firstHope = 10 * time.Second
+	goodRate = 16 << 10
+	// The wait between moves to links that are not known to be good grows from firstHope to lastHope.
+	firstHope, lastHope = 10 * time.Second, 40 * time.Second
 
 	// A job is sized to take jobTime, within leastJob and mostJob bytes.
 	jobTime           = 4 * time.Second
 	leastJob, mostJob = 16 << 10, 4 << 20
+	// On choked links it takes chokedJobTime, however few bytes that is. TCP would send more
+	// at once than their queues hold, so the size of a job has to be its window.
+	chokedJobTime = 2 * time.Second
 
 	// patience is how long a flight is left alone. It doubles each time that its wants are moved.
 	patience = 3 * time.Second
@@ -75,6 +79,7 @@ type link struct {
 	name  string
 	gauge gauge
 	used  time.Time
+	swift bool            // its last flight took far less than it was sized for
 	rests map[string]rest // by the partner's store, which may reach only some of its gateways
 }
 
@@ -94,13 +99,13 @@ type Limits struct {
 // A Scheduler is a Queue and the links that drain it. Its zero value is ready. It is not safe for concurrent use.
 type Scheduler struct {
 	Queue
-	links    []*link
-	flights  []*Flight // oldest first
-	measured time.Time
-	overall  gauge
-	choked   bool      // a link has been found thin, and none has been found good since
-	hopes    int       // moves since then to links that were not known to be good
-	hoped    time.Time // when the last was made
+	links          []*link
+	flights        []*Flight // oldest first
+	measured       time.Time
+	total, lasting gauge     // of all links, over linkMemory and over trickleMemory
+	choked         bool      // a link has been found thin, and none has been found good since
+	hopes          int       // moves since then to links that were not known to be good
+	hoped          time.Time // when the last was made
 }
 
 // Step returns the flights to start, and those to break off. Call it whenever there
@@ -113,7 +118,7 @@ func (s *Scheduler) Step(now time.Time, limits Limits, claim Claim) (start, reca
 	}
 	if best := s.best(); best >= goodRate {
 		s.choked, s.hopes = false, 0
-	} else if best > 0 {
+	} else if best > 0 && s.total.rate() < goodRate {
 		s.choked = true
 	}
 	fast, slow := s.classes()
@@ -142,7 +147,10 @@ func (s *Scheduler) Land(now time.Time, f *Flight, pathFailed bool) {
 	s.measure(now)
 	s.flights = slices.DeleteFunc(s.flights, func(other *Flight) bool { return other == f })
 	l, from := s.link(f.Link), f.Job[0].From
-	if l == nil || f.recalled {
+	if l == nil {
+		return
+	}
+	if l.swift = !f.recalled && !pathFailed && now.Sub(f.began) < chokedJobTime/2; f.recalled {
 		return
 	}
 	if f.Bytes() > 0 || !pathFailed {
@@ -187,7 +195,7 @@ func (s *Scheduler) Fast(links []string) []string {
 
 // Trickle returns the rate in bytes a second, if work has long been in flight and hardly moving.
 func (s *Scheduler) Trickle() (rate float64, trickles bool) {
-	return s.overall.rate(), len(s.flights) > 0 && s.overall.seconds >= trickleMemory.Seconds()/2 && s.overall.rate() < trickleRate
+	return s.lasting.rate(), len(s.flights) > 0 && s.lasting.seconds >= trickleMemory.Seconds()/2 && s.lasting.rate() < trickleRate
 }
 
 func (s *Scheduler) measure(now time.Time) {
@@ -201,7 +209,7 @@ func (s *Scheduler) measure(now time.Time) {
 		telling := false
 		for _, f := range s.on(l) {
 			fresh := f.Bytes() - f.measured
-			bytes, telling, f.measured = bytes+fresh, telling || f.telling(now), f.measured+fresh
+			bytes, telling, f.measured = bytes+fresh, telling || s.choked || f.telling(now), f.measured+fresh
 			f.gauge.add(fresh, took, linkMemory)
 		}
 		if telling {
@@ -210,9 +218,10 @@ func (s *Scheduler) measure(now time.Time) {
 		}
 	}
 	if busy {
-		s.overall.add(total, took, trickleMemory)
+		s.total.add(total, took, linkMemory)
+		s.lasting.add(total, took, trickleMemory)
 	} else if len(s.flights) == 0 && s.Len() == 0 {
-		s.overall = gauge{}
+		s.lasting = gauge{}
 	}
 }
 
@@ -223,7 +232,7 @@ func (s *Scheduler) relink(now time.Time, names []string) {
 		if links[i] = s.link(name); links[i] == nil {
 			links[i] = &link{name: name, rests: map[string]rest{}}
 		} else if now.Sub(links[i].used) > staleAfter {
-			links[i].gauge = gauge{}
+			links[i].gauge, links[i].swift = gauge{}, false
 		}
 	}
 	if s.links = links; len(links) == 0 {
@@ -266,8 +275,11 @@ func (s *Scheduler) best() (rate float64) {
 
 // rate returns a link's bytes a second. An untried one gets the benefit of the doubt.
 func (s *Scheduler) rate(l *link) float64 {
-	if l.known() {
+	if l.known() || s.choked && l.swift && l.gauge.seconds > 0 {
 		return l.gauge.rate()
+	}
+	if s.choked {
+		return max(s.best(), streamRate/2)
 	}
 	return max(s.best(), hopedRate)
 }
@@ -284,17 +296,14 @@ func (s *Scheduler) classes() (fast, slow []*link) {
 	return fast, slow
 }
 
-// streams returns how many the measured rate earns. Until a link is found thin, an untried one earns them all.
+// streams returns how many the measured rate earns. Until the links are found choked, that is all of them.
 func (s *Scheduler) streams(most int) int {
-	var total float64
-	for _, l := range s.links {
-		if l.known() {
-			total += l.gauge.rate()
-		} else if !s.choked {
-			return most
-		}
+	if !s.choked {
+		return most
+	} else if !s.total.knows(linkMemory) {
+		return 1
 	}
-	return min(most, 1+int(total/streamRate))
+	return min(most, 1+int(s.total.rate()/streamRate))
 }
 
 // room reports whether a job of a rank may start. One that outranks every flight never waits for them.
@@ -303,14 +312,19 @@ func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
 	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank() <= r }))
 }
 
-// byLoad puts the idlest links first. While none is good, each gets its turn.
+// byLoad puts the idlest links first, and of those the proven. While none is good, the others take turns.
 func (s *Scheduler) byLoad(links []*link) []*link {
-	return slices.SortedStableFunc(slices.Values(links), func(a, b *link) int {
-		load := cmp.Compare(len(s.on(a)), len(s.on(b)))
-		if s.choked {
-			return cmp.Or(load, a.used.Compare(b.used))
+	turn := func(l *link) int64 {
+		switch {
+		case l.good() || l.swift && s.choked:
+			return math.MinInt64
+		case s.choked:
+			return l.used.UnixMilli()
 		}
-		return load
+		return 0
+	}
+	return slices.SortedStableFunc(slices.Values(links), func(a, b *link) int {
+		return cmp.Or(cmp.Compare(len(s.on(a)), len(s.on(b))), cmp.Compare(turn(a), turn(b)))
 	})
 }
 
@@ -339,6 +353,9 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			Records: min(max(s.size.Records/int64(2*limits.Streams), limits.Records/8, 1), limits.Records),
 			Bytes:   min(max(int64(each*jobTime.Seconds()), leastJob), mostJob),
 		}
+		if s.choked {
+			budget.Bytes = 1 + int64(s.rate(l)*chokedJobTime.Seconds())
+		}
 		if j := s.take(now, r, budget, claim, func(from string) bool { return !l.resting(from, now) }); j != nil {
 			f := &Flight{Job: j, Link: l.name, began: now}
 			for _, w := range j {
@@ -362,15 +379,18 @@ func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Fl
 			continue
 		}
 		from, left := f.Job[0].From, float64(max(f.size.Bytes-f.measured, leastJob))
-		hopeful := s.hopes == 0 || now.Sub(s.hoped) >= firstHope<<min(s.hopes-1, mostDoublings)
+		hopeful := s.hopes == 0 || now.Sub(s.hoped) >= min(firstHope*time.Duration(s.hopes), lastHope)
 		better := func(l *link) bool {
-			others, gain := s.on(l), patience
+			others, gain, rate := s.on(l), patience, s.rate(l)
 			if !l.good() {
 				gain = staleAfter
 			}
+			if !l.known() {
+				rate = max(rate, hopedRate)
+			}
 			return l.name != f.Link && !l.resting(from, now) && (l.good() || hopeful) &&
 				(free || len(others) == 0 || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
-				left/f.gauge.rate() > gain.Seconds()+slowness*left*float64(len(others)+1)/s.rate(l)
+				left/f.gauge.rate() > gain.Seconds()+slowness*left*float64(len(others)+1)/rate
 		}
 		if !slices.ContainsFunc(fast, better) {
 			continue

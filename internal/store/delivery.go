@@ -1,0 +1,111 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"entente/internal/block"
+	"entente/internal/federation/schedule"
+	"entente/internal/ledger"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// A delivery is one bulletin or several, ready to be acted on.
+type delivery struct {
+	blocks []block.Block
+	wants  []schedule.Want // for the blocks too, in case they cannot be stored
+	at     point
+	except []record.Partition
+}
+
+// open unpacks a bulletin.
+func (b *bulletin) open() (delivery, error) {
+	// Up to these sizes a span is news: one that was written since the watch began, and any other.
+	const freshBytes, lightBytes = 256 << 10, 64 << 10
+	tied, err := b.Bundle.Untie()
+	d := delivery{blocks: append(b.Blocks, tied...), at: b.At, except: b.Except}
+	for i, span := range b.Offers {
+		w := schedule.Want{Span: span, Bytes: usualBytes(span)}
+		if i < len(b.Sizes) {
+			w.Bytes = int64(b.Sizes[i]) * sizeUnit
+		}
+		w.News = !b.Opening && w.Bytes <= freshBytes || span.Len() < ledger.SmallBlock && w.Bytes <= lightBytes
+		d.wants = append(d.wants, w)
+	}
+	for _, block := range d.blocks {
+		d.wants = append(d.wants, schedule.Want{Span: block.Span, Bytes: int64(len(block.Body)), News: true})
+	}
+	return d, err
+}
+
+// absorb adds the delivery that came next.
+func (d *delivery) absorb(next delivery) {
+	d.blocks, d.wants = append(d.blocks, next.blocks...), append(d.wants, next.wants...)
+	if next.at != (point{}) {
+		d.at, d.except = next.at, next.except
+	}
+}
+
+// readBulletins reads a little ahead, and runs overdue while it waits for the link. The error is set before the channel closes.
+func readBulletins(ctx context.Context, in *zstd.Decoder, room int64, patience time.Duration, overdue *time.Timer) (<-chan delivery, *error) {
+	const ahead = 8
+	inbox, failure := make(chan delivery, ahead), new(error)
+	go func() {
+		defer close(inbox)
+		defer in.Close()
+		for t := (tempo{room: room}); *failure == nil; overdue.Reset(patience) {
+			var b bulletin
+			asked := time.Now()
+			if *failure = rpc.Receive(in, &b); *failure != nil {
+				return
+			}
+			overdue.Stop()
+			d, err := b.open()
+			if *failure = err; err != nil {
+				return
+			}
+			*failure = t.note(&b, time.Since(asked))
+			select {
+			case inbox <- d:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return inbox, failure
+}
+
+// A tempo follows a watch by its sender's clock, so that a slow link is not held against the sender.
+type tempo struct {
+	room      int64
+	begun     bool
+	behind    time.Duration // how much longer bulletins have taken to come than to be sent
+	late      time.Duration // for how long that has been too much
+	pointless time.Duration // since the sender last gave a point
+}
+
+// note takes a bulletin that was waited for so long, and says whether the watch should end.
+func (t *tempo) note(b *bulletin, waited time.Duration) error {
+	// A stream catches up after a lost packet. One that encloses more than its link carries never does.
+	const mostBehind, mostLate, leastRoom = 2 * time.Second, 4 * time.Second, 1 << 10
+	gap := time.Duration(b.GapMS) * time.Millisecond
+	if t.late += waited; t.behind <= mostBehind {
+		t.late = 0
+	}
+	if t.begun {
+		t.behind = max(0, t.behind+waited-gap)
+	}
+	if t.begun, t.pointless = true, t.pointless+gap; b.At != (point{}) || b.Opening && len(b.Offers) > 0 {
+		t.pointless = 0
+	}
+	switch {
+	case t.pointless > 2*heartbeat:
+		return errNoPoint
+	case t.late > mostLate && t.behind > mostBehind && b.seals() > 0 && t.room > leastRoom:
+		return errLagging
+	}
+	return nil
+}
