@@ -193,25 +193,41 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 			return err
 		}
 	}
-	// A replica that took over from the importer may be a moment behind.
-	const patience = 3 * time.Second
-	for start := time.Now(); ; {
-		shortfalls, _, err := s.tallyQuery().AskAt(ctx, s, s.importerOf, nil, false, tallyRequest{*v, u.carried})
-		if err != nil || of.Network != u.maker {
+	req := tallyRequest{*v, u.carried}
+	lacking, err := s.tallyAt(ctx, 0, req, of.Network == u.maker)
+	if err != nil || of.Network != u.maker {
+		return err
+	}
+	// No link will bring a carried import point again, so every replica in reach saves it before the caller is told.
+	for replica := 1; u.carried && lacking == 0 && replica < len(s.layout().now.Replicas(0)); replica++ {
+		if _, err := s.tallyAt(ctx, replica, req, true); err != nil {
 			return err
 		}
-		u.result.Lacking = 0
-		for _, n := range shortfalls {
-			u.result.Lacking += int64(n)
-		}
-		if u.result.Lacking == 0 || time.Since(start) > patience || !host.Sleep(ctx, time.Second) {
-			break
-		}
 	}
+	u.result.Lacking = lacking
 	if u.carried {
 		u.result.Order = s.describeOrder(of.Network, timeOf(v.Head))
 	}
 	return nil
+}
+
+// tallyAt returns how many records of an inventory are lacking, asking first the replica of each partition
+// that has a given place among them. A patient caller allows for one that is a moment behind the importer.
+func (s *Store) tallyAt(ctx context.Context, replica int, req tallyRequest, patient bool) (lacking int64, _ error) {
+	const patience = 3 * time.Second
+	prefer := func(p record.Partition) string {
+		replicas := s.layout().now.Replicas(p)
+		return cmp.Or(replicas[min(replica, len(replicas)):]...)
+	}
+	for start := time.Now(); ; lacking = 0 {
+		shortfalls, _, err := s.tallyQuery().AskAt(ctx, s, prefer, nil, false, req)
+		for _, n := range shortfalls {
+			lacking += int64(n)
+		}
+		if err != nil || lacking == 0 || !patient || time.Since(start) > patience || !host.Sleep(ctx, time.Second) {
+			return lacking, err
+		}
+	}
 }
 
 type tallyRequest struct {
