@@ -26,7 +26,10 @@ const (
 	// slowness is how many times slower than the best a link may be, and still count as fast.
 	slowness = 6
 	// streamRate, in bytes a second, earns one more stream. Thinner streams only overflow a link's queue.
-	streamRate = 4 << 10
+	// Small jobs on choked links cannot, so there chokedRate does.
+	streamRate, chokedRate = 64 << 10, 4 << 10
+	// peakMemory is how long the best total rate is remembered, through any loss of the links.
+	peakMemory = time.Minute
 	// goodRate, in bytes a second, shows that a link is not choked. Breaking off a call costs a
 	// handshake and what was in flight, which only makes matters worse on links that all are.
 	goodRate = 16 << 10
@@ -102,7 +105,9 @@ type Scheduler struct {
 	links          []*link
 	flights        []*Flight // oldest first
 	measured       time.Time
-	total, lasting gauge     // of all links, over linkMemory and over trickleMemory
+	total, lasting gauge   // of all links, over linkMemory and over trickleMemory
+	peak           float64 // the best of total, since peakAt
+	peakAt         time.Time
 	choked         bool      // a link has been found thin, and none has been found good since
 	hopes          int       // moves since then to links that were not known to be good
 	hoped          time.Time // when the last was made
@@ -220,6 +225,9 @@ func (s *Scheduler) measure(now time.Time) {
 	if busy {
 		s.total.add(total, took, linkMemory)
 		s.lasting.add(total, took, trickleMemory)
+		if rate := s.total.rate(); total > 0 && s.total.seconds >= 1 && (rate >= s.peak || now.Sub(s.peakAt) > peakMemory) {
+			s.peak, s.peakAt = rate, now
+		}
 	} else if len(s.flights) == 0 && s.Len() == 0 {
 		s.lasting = gauge{}
 	}
@@ -236,7 +244,7 @@ func (s *Scheduler) relink(now time.Time, names []string) {
 		}
 	}
 	if s.links = links; len(links) == 0 {
-		s.choked, s.hopes = false, 0
+		s.choked, s.hopes, s.total = false, 0, gauge{}
 	}
 }
 
@@ -279,7 +287,7 @@ func (s *Scheduler) rate(l *link) float64 {
 		return l.gauge.rate()
 	}
 	if s.choked {
-		return max(s.best(), streamRate/2)
+		return max(s.best(), chokedRate/2)
 	}
 	return max(s.best(), hopedRate)
 }
@@ -296,14 +304,17 @@ func (s *Scheduler) classes() (fast, slow []*link) {
 	return fast, slow
 }
 
-// streams returns how many the measured rate earns. Until the links are found choked, that is all of them.
+// streams returns how many the measured rate earns. With no measure, that is all of them.
 func (s *Scheduler) streams(most int) int {
-	if !s.choked {
-		return most
-	} else if !s.total.knows(linkMemory) {
+	switch {
+	case s.choked && !s.total.knows(linkMemory):
 		return 1
+	case s.choked:
+		return min(most, 1+int(s.total.rate()/chokedRate))
+	case s.measured.Sub(s.peakAt) <= peakMemory:
+		return min(most, max(len(s.links), 1+int(s.peak/streamRate)))
 	}
-	return min(most, 1+int(s.total.rate()/streamRate))
+	return most
 }
 
 // room reports whether a job of a rank may start. One that outranks every flight never waits for them.
@@ -371,7 +382,7 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 // move recalls the flights that another link would finish far sooner, if that
 // link is idle, has a stream to spare, or is carrying work that is less pressing.
 func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Flight) {
-	const mostDoublings = 3
+	const mostDoublings = 2 // so that it moves before a link that has run out of work is stale
 	free := len(s.on(fast...)) < streams
 	for _, f := range s.on(s.links...) {
 		wait := patience << min(f.Job[0].moves, mostDoublings)
@@ -388,7 +399,7 @@ func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Fl
 			if !l.known() {
 				rate = max(rate, hopedRate)
 			}
-			return l.name != f.Link && !l.resting(from, now) && (l.good() || hopeful) &&
+			return l.name != f.Link && !l.resting(from, now) && (l.good() || l.swift || hopeful) &&
 				(free || len(others) == 0 || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
 				left/f.gauge.rate() > gain.Seconds()+slowness*left*float64(len(others)+1)/rate
 		}
@@ -412,7 +423,7 @@ func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Fl
 func (s *Scheduler) shed(now time.Time, fast []*link, streams int) []*Flight {
 	flights := s.on(fast...)
 	// A few too many end soon enough by themselves.
-	if len(flights) <= 2*streams || now.Sub(flights[0].began) < patience {
+	if !s.choked || len(flights) <= 2*streams || now.Sub(flights[0].began) < patience {
 		return nil
 	}
 	slices.SortStableFunc(flights, func(a, b *Flight) int {
