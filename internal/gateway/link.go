@@ -96,7 +96,7 @@ func (l *link) run(w *wire, control *tls.Conn, trusting bool) error {
 	l.spawn(func() { l.end(l.listen(control, fill)) })
 	l.spawn(func() { l.end(l.talk(control)) })
 	l.spawn(l.prove)
-	l.spawn(l.trim)
+	l.spawn(l.tend)
 	l.end(l.guard())
 
 	l.g.delist(l)

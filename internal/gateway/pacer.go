@@ -57,7 +57,8 @@ type spell struct {
 	swollen       time.Duration // for how long it has been over its aim
 	jitter        time.Duration // the usual change from one sounding to the next
 	carried, peak float64       // bytes a second
-	boost         float64       // how far above carried to try; it grows while there is no queue
+	window        window
+	boost         float64 // how far above carried to try; it grows while there is no queue
 }
 
 func newPacer() *pacer { return &pacer{limit: rate.NewLimiter(rate.Inf, chunk)} }
@@ -70,14 +71,30 @@ func (p *pacer) book(n int) (wait time.Duration, sound bool) {
 	since := now.Sub(p.soundedAt)
 	if since > forgetting {
 		if p.spell = (spell{carried: firstRate, boost: unpaced}); p.roundTrip > farAway {
-			p.boost = 1
+			p.boost, p.window.size = 1, firstWindow
 		}
 		p.apply()
 	}
 	if p.unsounded += n; since > forgetting || since >= soundingGap && p.unsounded >= soundingBytes {
 		p.soundedAt, p.unsounded, sound = now, 0, true
 	}
-	return p.limit.ReserveN(now, n).DelayFrom(now), sound
+	wait = p.limit.ReserveN(now, n).DelayFrom(now)
+	p.window.add(now.Add(min(wait, longestWait)), n)
+	return wait, sound
+}
+
+// full reports whether the backlog must wait for an echo, and whether to sound the link for one.
+func (p *pacer) full(young bool) (full, sound bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.window.full(young) {
+		return false, false
+	}
+	now := time.Now()
+	if sound = now.Sub(p.soundedAt) >= soundingGap && !p.soundedAt.After(p.window.pieces[len(p.window.pieces)-1].sent); sound {
+		p.soundedAt, p.unsounded = now, 0
+	}
+	return true, sound
 }
 
 // tight reports whether the link is a long one, and its backlog is being paced.
@@ -98,9 +115,11 @@ func (p *pacer) charge(n int) {
 func (p *pacer) hear(e echo, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if trip := now - e.Sent; p.roundTrip == 0 || trip < p.roundTrip {
+	trip := now - e.Sent
+	if p.roundTrip == 0 || trip < p.roundTrip {
 		p.roundTrip = trip
 	}
+	p.window.confirm(time.Now().Add(-trip), trip-p.roundTrip)
 	if !p.soundedAt.IsZero() {
 		p.learn(e)
 		p.apply()

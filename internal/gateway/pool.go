@@ -38,16 +38,18 @@ func (l *link) fill() {
 	}
 }
 
-// trim closes the connections that came with the link and have not been needed.
-func (l *link) trim() {
-	if !host.Sleep(l.ctx, idleAfter) {
-		return
-	}
-	p := &l.pool
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for ; p.stock > spares && len(p.fresh) > spares; p.stock, p.fresh = p.stock-1, p.fresh[1:] {
-		_ = p.fresh[0].Close()
+// tend replaces the spares that have been taken, and closes what came with the link and was
+// never needed. It does so now and then, since handshakes would crowd a link that has just come up.
+func (l *link) tend() {
+	for p := &l.pool; host.Sleep(l.ctx, 5*time.Second); {
+		p.mu.Lock()
+		for ; p.stock < spares; p.stock++ {
+			l.order()
+		}
+		for ; time.Since(l.began) > idleAfter && p.stock > spares && len(p.fresh) > spares; p.stock, p.fresh = p.stock-1, p.fresh[1:] {
+			_ = p.fresh[0].Close()
+		}
+		p.mu.Unlock()
 	}
 }
 
@@ -77,7 +79,7 @@ func (l *link) order() {
 func (l *link) take(context.Context, string, string) (net.Conn, error) {
 	p := &l.pool
 	p.mu.Lock()
-	short := p.stock <= spares
+	short := p.stock == 0
 	if !short {
 		p.stock--
 	}

@@ -100,8 +100,7 @@ func (l *link) trial(first bool) bool {
 // awaitEcho sounds the link, and reports false if it ends before an echo comes.
 func (l *link) awaitEcho() bool {
 	before := l.proof.echoes.Load()
-	l.sound.Store(true)
-	l.wake()
+	l.soundNow()
 	for l.proof.echoes.Load() == before {
 		if !host.Sleep(l.ctx, 100*time.Millisecond) {
 			return false

@@ -38,6 +38,9 @@ func (l *link) turnsFor(method string) (_ turn, leave func()) {
 				return context.Cause(ctx)
 			}
 		}
+		if !l.awaitWindow(ctx, own.sent <= headStart) {
+			return context.Cause(ctx)
+		}
 		wait, sound := l.pacer.book(n)
 		if wait = min(wait, longestWait); sound {
 			// It goes just ahead of the piece, so that it measures only what earlier ones have left.
@@ -46,14 +49,34 @@ func (l *link) turnsFor(method string) (_ turn, leave func()) {
 				return context.Cause(ctx)
 			}
 			wait = ahead
-			l.sound.Store(true)
-			l.wake()
+			l.soundNow()
 		}
 		if wait > 0 && !host.Sleep(ctx, wait) {
 			return context.Cause(ctx)
 		}
 		return l.turns.send(ctx, route.BacklogCall, write)
 	}, func() { l.line.leave(own) }
+}
+
+// awaitWindow waits until the pacer's window has room, though not so long that the caller would give up.
+func (l *link) awaitWindow(ctx context.Context, young bool) bool {
+	for start := time.Now(); time.Since(start) < stuck; {
+		full, sound := l.pacer.full(young)
+		if sound {
+			l.soundNow()
+		}
+		if !full {
+			break
+		} else if !host.Sleep(ctx, held/5) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *link) soundNow() {
+	l.sound.Store(true)
+	l.wake()
 }
 
 // A line is a link's answers of backlog: the urgent ones and then the rest, each oldest first.

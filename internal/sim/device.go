@@ -74,10 +74,6 @@ func (d *device) invent(count int) {
 			o.Repeats = &client.Reference{Network: w.networks[0].name, Source: "crew-0", Boot: "0", Seq: 1}
 		case 8:
 			o.Note, o.Confidence = " ünïcode\r\n\u202e ", 1+r.IntN(100)
-		case 9:
-			if r.IntN(8) == 0 {
-				o.Note = noiseNote(r, r.IntN(45_000))
-			}
 		}
 		observations[i] = o
 	}
@@ -124,6 +120,8 @@ func (d *device) live(ctx context.Context) {
 			}
 		case 4:
 			d.invent(100) // enough to be packed in columns
+		case 11:
+			d.observeLarge()
 		case 5, 6, 7, 8, 9, 10:
 			d.invent(1) // out of coverage
 		default:

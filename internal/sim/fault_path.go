@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"entente/client"
 	"entente/internal/memnet"
 )
 
@@ -33,9 +34,13 @@ func cutFromGateways(e episode) {
 	e.cut([]*machine{e.store}, e.network.gateways[e.random.IntN(len(e.network.gateways)):])
 }
 
-// noiseNote returns a note of so many random bytes, which no packing can shrink.
-func noiseNote(r *rand.Rand, bytes int) string {
-	note := make([]byte, bytes)
-	_, _ = rand.NewChaCha8([32]byte{byte(r.Uint64()), byte(r.Uint64()), byte(r.Uint64())}).Read(note) // never fails
-	return base64.StdEncoding.EncodeToString(note)
+// observeLarge makes a few reports on one thing, with long notes that no packing can shrink.
+func (d *device) observeLarge() {
+	r := d.random
+	noise, thing := rand.NewChaCha8([32]byte{byte(r.Uint64()), byte(r.Uint64())}), oneOf(r, d.network.w.things...)
+	for range 1 + r.IntN(4) {
+		note := make([]byte, r.IntN(45_000))
+		_, _ = noise.Read(note) // never fails
+		d.observe(client.Observation{Thing: thing, Attribute: "status", Value: client.Text("open"), Note: base64.StdEncoding.EncodeToString(note)})
+	}
 }
