@@ -138,7 +138,10 @@ func (s *spell) learn(e echo) {
 	}
 	if passed > 0 {
 		weight := 1 - math.Exp(-passed.Seconds()/settling.Seconds())
-		s.carried += weight * (float64(e.Received-before.Received)/passed.Seconds() - s.carried)
+		// With no queue, a shortfall is the window's doing and not the link's.
+		if gap := float64(e.Received-before.Received)/passed.Seconds() - s.carried; gap > 0 || s.window.size == 0 || s.queue > s.aim() {
+			s.carried += weight * gap
+		}
 		s.peak = max(s.peak, s.carried)
 		change := min((lag - (before.Heard - before.Sent)).Abs(), mostJitter)
 		s.jitter += time.Duration(float64(change-s.jitter) * min(passed, soundingGap).Seconds() / (2 * settling).Seconds())
