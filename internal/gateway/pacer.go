@@ -57,6 +57,7 @@ type spell struct {
 	swollen       time.Duration // for how long it has been over its aim
 	jitter        time.Duration // the usual change from one sounding to the next
 	carried, peak float64       // bytes a second
+	filled        bool
 	window        window
 	boost         float64 // how far above carried to try; it grows while there is no queue
 }
@@ -148,7 +149,9 @@ func (s *spell) learn(e echo) {
 	}
 	// The last queue is taken to have held until now. So soundings that come in a
 	// bunch, behind a lost packet or a busy processor, count for nothing.
-	if s.queue < s.aim()/2 || s.boost >= unpaced && s.queue < longQueue {
+	// A window lets pieces go in bunches, so until the link has once been filled a short queue means nothing.
+	s.filled = s.filled || s.queue > 2*s.aim()
+	if s.queue < s.aim()/2 || !s.filled && s.boost < unpaced || s.boost >= unpaced && s.queue < longQueue {
 		s.boost = min(s.boost+(0.02+s.boost/4)*min(passed, 2*soundingGap).Seconds(), 2*unpaced)
 	} else {
 		s.boost *= math.Exp(-passed.Seconds() / soundingGap.Seconds())
