@@ -18,6 +18,7 @@ type draft struct {
 	*Server
 	terms   *treaty.Treaty // nil before the first
 	exact   bool
+	screen  spelling.Screen
 	results []intake.Result // one for each observation
 	records []record.Record // one for each result that has no error
 
@@ -49,7 +50,7 @@ func (d *draft) review(result int, o *intake.Observation) {
 	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
 		d.warn(result, "location: is empty or 0,0, so it does not place the thing")
 	}
-	if d.speller.Doubtful(d.terms, keyOf(r)) {
+	if d.screen.Doubtful(keyOf(r)) {
 		d.doubtful = append(d.doubtful, at)
 	}
 	if verbatim, differs := o.Verbatim(r); differs {

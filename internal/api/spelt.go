@@ -18,7 +18,8 @@ type ExactParam struct {
 // landing returns where a report on a key would be saved, so that a reader finds it there.
 // If the stores that know cannot be asked, that is the key as it is.
 func (s *Server) landing(ctx context.Context, key answer.Key, how spelling.Manner) spelling.Landing {
-	if terms := s.Board.State().Treaty(); s.speller.Doubtful(terms, key) {
+	terms := s.Board.State().Treaty()
+	if screen := s.speller.Screen(terms); screen.Doubtful(key) {
 		if landings, err := s.speller.Land(ctx, terms, []answer.Key{key}, how); err == nil {
 			return landings[key]
 		}

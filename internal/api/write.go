@@ -118,6 +118,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact,
 		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
 	}
+	d.screen = s.speller.Screen(d.terms)
 	var o intake.Observation
 	for i := range d.results {
 		r := &d.records[:cap(d.records)][len(d.records)]

@@ -3,11 +3,13 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"entente/client"
+	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/lab/labtest"
 )
@@ -190,6 +192,21 @@ func (w *writer) relay() {
 	w.say("bridge/unheard", "status", `"value":"open"`, "")
 	if f, unheard := w.shows("bridge/r", "status", "closed"), w.shows("bridge/unheard", "status", "open"); f.Status != "settled" || unheard.Status != "hearsay" {
 		w.t.Errorf("a relay's word left facts %s and %s", f.Status, unheard.Status)
+	}
+	// It writes back each change that it reads. That is news once, and then the feed is quiet.
+	relay, cursor := w.operator.As(token), ""
+	for round := 0; ; round++ {
+		changes, err := relay.Changes(w.t.Context(), client.Cursor(cursor))
+		must(w.t, err)
+		cursor = changes.Cursor
+		at := slices.IndexFunc(changes.Facts, func(f answer.Summary) bool { return f.Thing == "bridge/r" })
+		if at < 0 {
+			break
+		} else if round == 5 {
+			w.t.Fatal("the echo goes on")
+		}
+		f := changes.Facts[at]
+		w.say(f.Thing, f.Attribute, fmt.Sprintf(`"value":"%s","repeats":{"network":%q,"source":%q,"boot":%q,"seq":%d}`, f.Value, f.Network, f.Source, f.Boot, f.Seq), "")
 	}
 	if status, _ := w.call(w.t, "POST /v1/rulings", token, `{}`); status != 403 {
 		w.t.Errorf("its ruling got %d", status)

@@ -17,6 +17,7 @@ import (
 type finding struct {
 	verdict.Verdict
 	hash        uint64 // of the fact, the verdict and its inputs; zero with no claims
+	news        uint64 // like hash, but blind to what is only said again
 	inputs      uint32
 	lead        uint32 // a teller, or none
 	reportedBy  uint32
@@ -39,6 +40,7 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 	claims := b.claims[d.from:d.to]
 	inputs, details := f.Inputs[:len(claims)], b.details[d.from:][:len(claims)]
 	sum, first := uint64(0), uint64(math.MaxUint64)
+	var echoes, echoSum uint64
 	for i := range claims {
 		detail, in := &details[i], &inputs[i]
 		if detail.homeOnly {
@@ -51,6 +53,9 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 		detail.hash = b.hashInput(&claims[i], detail, in)
 		detail.billing = billingOf(in)
 		sum, first = sum+detail.hash, min(first, uint64(detail.billing)<<32|uint64(i))
+		if claims[i].Lineage == verdict.Repeat {
+			echoes, echoSum = echoes+1, echoSum+detail.hash
+		}
 		f.inputs++
 		f.reveals = f.reveals || detail.homeOnly
 		f.authorities |= 1 << (detail.authority % 64)
@@ -69,8 +74,19 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 		f.leadSeq = claims[lead].Seq
 	}
 	f.hash = b.hashVerdict(d.key, &f.Verdict, sum)
+	if f.news = f.hash; echoes > 0 {
+		shown := 2 * min(echoes, countedEchoes)
+		if f.reveals {
+			shown++
+		}
+		f.news = b.hashVerdict(d.key, &f.Verdict, sum-echoSum+shown)
+	}
 	return f
 }
+
+// countedEchoes is how many repeats of a fact are news for their number alone. Otherwise a
+// system that follows the change feed, and writes back what it reads, would wake it for ever.
+const countedEchoes = 8
 
 // firstToSay returns the first input listed that says the value shown. That may
 // come from a ruling in dispute, or from a warning that holds without being counted.

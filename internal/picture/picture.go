@@ -49,8 +49,8 @@ func (p *Picture) Partition(n record.Partition) *Partition {
 		}
 		p.partitions[n].CompareAndSwap(nil, &Partition{
 			picture: p, changes: &p.changes[n], policy: p.Policy(),
-			tables:      tables{lexicon: lexicon{ids: map[string]uint32{}}},
-			localHashes: map[uint32]uint64{},
+			tables:     tables{lexicon: lexicon{ids: map[string]uint32{}}},
+			newsHashes: map[uint32]uint64{},
 		})
 	}
 }
@@ -83,11 +83,11 @@ type Partition struct {
 	edit       editor
 	dirty      []uint32
 
-	totals      Totals
-	localSum    uint64            // like totals.Digest, but of all that this network's readers see
-	localHashes map[uint32]uint64 // of the facts that have home-only claims
-	escalated   []uint64          // one bit for each fact
-	newest      []uint64          // the last change on each page of facts
+	totals     Totals
+	localSum   uint64            // like totals.Digest, but of all that this network's change feed tells
+	newsHashes map[uint32]uint64 // of the facts that have had home-only claims or repeats
+	escalated  []uint64          // one bit for each fact
+	newest     []uint64          // the last change on each page of facts
 	atlas
 }
 

@@ -89,7 +89,7 @@ func TestAFollowerEndsEqualToAFreshRead(t *testing.T) {
 			for more := true; more; {
 				more = poll(p)
 			}
-			if want := look(p).Stored; !reflect.DeepEqual(held, want) {
+			if want := look(p).Stored; !reflect.DeepEqual(withoutEchoes(p, held), withoutEchoes(p, want)) {
 				t.Errorf("follower holds %+v\nwant %+v", held, want)
 			}
 		}
@@ -99,6 +99,23 @@ func TestAFollowerEndsEqualToAFreshRead(t *testing.T) {
 			}
 		})
 	})
+}
+
+// withoutEchoes blanks what the feed does not tell: which repeat leads, and how many there are of very many.
+func withoutEchoes(p *Partition, facts map[answer.Key]answer.Summary) map[answer.Key]answer.Summary {
+	out := map[answer.Key]answer.Summary{}
+	for key, s := range facts {
+		v, _ := p.Fact(p.Policy(), key, allOf)
+		repeats := slices.DeleteFunc(v.Inputs, func(in answer.Input) bool { return in.Repeats == nil })
+		if len(repeats) >= countedEchoes {
+			s.InputCount = 0
+		}
+		if s.Status == "hearsay" {
+			s.Network, s.Authority, s.Source, s.Boot, s.Seq, s.ReportedBy = "", "", "", "", 0, nil
+		}
+		out[key] = s
+	}
+	return out
 }
 
 func TestPagesOfInputsMakeUpTheWholeList(t *testing.T) {

@@ -104,16 +104,15 @@ func (p *Partition) store(cases []docket, results []result) {
 
 func (p *Partition) storeVerdict(id uint32, r *result) {
 	f := p.facts.at(id)
-	before := f.hash
-	if r.homeOnly {
-		// A home-only claim is displaced only by another, so a fact never loses its entry.
-		if hash, ok := p.localHashes[id]; ok {
-			before = hash
-		}
-		p.localHashes[id] = r.hash
+	before, kept := p.newsHashes[id]
+	if !kept {
+		before = f.hash
 	}
-	if r.hash != before {
-		p.localSum += r.hash - before
+	if kept || r.news != r.sharedHash {
+		p.newsHashes[id] = r.news
+	}
+	if r.news != before {
+		p.localSum += r.news - before
 		p.touch(id)
 	}
 

@@ -49,10 +49,33 @@ type Manner struct {
 	Quick bool // a name that was first saved just now may be missed
 }
 
-// Doubtful reports whether a key needs Land. It asks no other store, and is quick.
-func (s *Speller) Doubtful(terms *treaty.Treaty, key answer.Key) bool {
-	thing, attribute := record.FoldThing(key.Thing), record.Fold(key.Attribute)
-	return thing != key.Thing || attribute != key.Attribute || s.things.has(thing) || s.attributes.has(attribute) || spell(terms, key) != key
+// A Screen picks out the keys that need Land. It asks no other store, and is for one batch.
+type Screen struct {
+	speller *Speller
+	terms   *treaty.Treaty
+	plain   [][2]string // kinds and attributes that need no Land, of which a batch has few
+}
+
+// Screen returns a Screen under a treaty, which may be nil.
+func (s *Speller) Screen(terms *treaty.Treaty) Screen { return Screen{speller: s, terms: terms} }
+
+// Doubtful reports whether a key needs Land.
+func (s *Screen) Doubtful(key answer.Key) bool {
+	const remembered = 16
+	if key.Thing != record.FoldThing(key.Thing) || s.speller.things.has(key.Thing) {
+		return true
+	}
+	pair := [2]string{record.KindOf(key.Thing), key.Attribute}
+	if slices.Contains(s.plain, pair) {
+		return false
+	}
+	if key.Attribute != record.Fold(key.Attribute) || s.speller.attributes.has(key.Attribute) || spell(s.terms, key) != key {
+		return true
+	}
+	if len(s.plain) < remembered {
+		s.plain = append(s.plain, pair)
+	}
+	return false
 }
 
 // spell returns a key with its kind and attribute as the treaty, which may be nil, has them.
