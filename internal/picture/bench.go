@@ -14,6 +14,8 @@ type bench struct {
 	judge   verdict.Judge
 	met     int // see meetTellers
 	buf     []byte
+	inHand  docket
+	idOf    func(i int) record.ID // of a claim of that; made once, as it would be on the heap for each fact
 
 	cases    []docket
 	claims   []verdict.Claim
@@ -52,7 +54,12 @@ func (p *Picture) takeBench() *bench {
 		b.clear()
 		return b
 	}
-	return &bench{picture: p}
+	b := &bench{picture: p}
+	b.idOf = func(i int) record.ID {
+		_, id := b.record(b.inHand.key, b.inHand.from+i)
+		return id
+	}
+	return b
 }
 
 func (b *bench) giveBack() { b.picture.benches.Put(b) }
@@ -142,8 +149,6 @@ func (b *bench) record(key answer.Key, i int) (record.Record, record.ID) {
 }
 
 func (b *bench) decide(policy *verdict.Policy, d docket) verdict.Verdict {
-	return b.judge.Decide(policy, d.key.Thing, d.key.Attribute, b.claims[d.from:d.to], func(i int) record.ID {
-		_, id := b.record(d.key, d.from+i)
-		return id
-	})
+	b.inHand = d
+	return b.judge.Decide(policy, d.key.Thing, d.key.Attribute, b.claims[d.from:d.to], b.idOf)
 }

@@ -14,6 +14,9 @@ type magnitude struct {
 	minor int64
 }
 
+// farthest is beyond the major part of any number.
+const farthest = 4 * record.MaxExp
+
 func (a magnitude) compare(b magnitude) int {
 	if a.major != b.major {
 		return int(a.major - b.major)

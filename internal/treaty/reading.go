@@ -65,6 +65,23 @@ func (r *Rule) AllClear(v record.Value) bool {
 	return len(r.Clear) > 0 && r.Read(v).Value == r.Clear[len(r.Clear)-1]
 }
 
+// ReadInto is Read for a verdict, which reads every live claim: it copies no value that it need not.
+func (r *Rule) ReadInto(x *Reading, v *record.Value) {
+	switch {
+	case v.Kind == record.Number && !r.listsNumerals:
+		r.placeNumber(x, v)
+		return
+	case v.Kind == record.Text:
+		for i := range r.texts {
+			if known := &r.texts[i]; known.Value.Text == v.Text {
+				*x = *known
+				return
+			}
+		}
+	}
+	*x = r.Read(*v)
+}
+
 // Read returns what the rule makes of a value.
 func (r *Rule) Read(v record.Value) Reading {
 	switch {
@@ -104,15 +121,22 @@ func listed(v record.Value, sense Sense, place int) Reading {
 	return Reading{v, sense, tierClear, magnitude{major: int16(place)}}
 }
 
-func (r *Rule) readNumber(v record.Value) Reading {
-	m := r.magnitudeOf(v)
+func (r *Rule) readNumber(v record.Value) (x Reading) {
+	r.placeNumber(&x, &v)
+	return x
+}
+
+func (r *Rule) placeNumber(x *Reading, v *record.Value) {
+	m := r.magnitudeOf(*v)
+	x.Value, x.magnitude = *v, m
 	switch {
 	case r.HazardAt != nil && m.compare(r.hazardFrom) <= 0:
-		return Reading{v, Hazard, tierHazardousNumber, m}
-	case r.Worded || !r.takesNumber(v):
-		return Reading{v, Unlisted, tierUnlistedNumber, m}
+		x.Sense, x.tier = Hazard, tierHazardousNumber
+	case r.Worded || !r.takesNumber(v, m):
+		x.Sense, x.tier = Unlisted, tierUnlistedNumber
+	default:
+		x.Sense, x.tier = Clear, tierNumber
 	}
-	return Reading{v, Clear, tierNumber, m}
 }
 
 // prepare works out what Read needs. Where two listed values fold alike, other
@@ -131,6 +155,23 @@ func (r *Rule) prepare() {
 		r.words[Fold(v.String())] = Reading{Value: v, Sense: Unlisted, tier: tierUnlistedText}
 	}
 	add(r.Hazards, Hazard)
+	r.texts = nil
+	for _, v := range slices.Concat(r.Clear, r.Hazards) {
+		if v.Kind == record.Text {
+			r.texts = append(r.texts, r.Read(v))
+		}
+	}
+	r.gravest, r.mildest = magnitude{major: -farthest}, magnitude{major: farthest}
+	low, high := &r.mildest, &r.gravest
+	if r.LowIsCautious {
+		low, high = high, low
+	}
+	if r.Min != nil {
+		*low = r.magnitudeOf(*r.Min)
+	}
+	if r.Max != nil {
+		*high = r.magnitudeOf(*r.Max)
+	}
 	if r.HazardAt != nil {
 		r.hazardFrom = r.magnitudeOf(*r.HazardAt)
 	}

@@ -105,9 +105,11 @@ type Rule struct {
 
 	Vocabulary
 
-	words         map[string]Reading // Hazards and Clear, by their folded spelling
-	listsNumerals bool               // some of those spell numbers
-	hazardFrom    magnitude          // of HazardAt
+	words            map[string]Reading // Hazards and Clear, by their folded spelling
+	texts            []Reading          // those of them that are texts
+	listsNumerals    bool               // some of those spell numbers
+	hazardFrom       magnitude          // of HazardAt
+	gravest, mildest magnitude          // of Min and Max
 }
 
 // An Issuer is an outside body whose bulletins' names start with Prefix.

@@ -86,8 +86,9 @@ func (v *Vocabulary) inRange(n record.Value) bool {
 	return (v.Min == nil || !below(n, *v.Min)) && (v.Max == nil || !below(*v.Max, n))
 }
 
-func (v *Vocabulary) takesNumber(n record.Value) bool {
-	return v.Type == "" || v.isNumber() && v.inRange(n) && (v.Type != TypeCount || n.Exp >= 0)
+// takesNumber is given the number's magnitude too.
+func (r *Rule) takesNumber(n *record.Value, m magnitude) bool {
+	return r.Type == "" || r.isNumber() && m.compare(r.gravest) >= 0 && m.compare(r.mildest) <= 0 && (r.Type != TypeCount || n.Exp >= 0)
 }
 
 // numberIn reads a folded text that is one number, with or without the rule's unit.
@@ -118,7 +119,7 @@ func (r *Rule) Misfit(v record.Value) error {
 func (r *Rule) fits(v record.Value) bool {
 	switch {
 	case r.Numeric && v.Kind == record.Number:
-		return r.takesNumber(v)
+		return r.takesNumber(&v, r.magnitudeOf(v))
 	case slices.Contains(r.Clear, v) || slices.Contains(r.Hazards, v) || slices.Contains(r.Values, v):
 		return true
 	case r.Type == TypeBoolean:

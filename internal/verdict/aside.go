@@ -1,5 +1,7 @@
 package verdict
 
+import "cmp"
+
 // row returns one row of floors: for each era of the fact, the least that it can
 // have read when some set of entries was complete. Row 0 is for the credible
 // ones, and each next row leaves out their lowest class.
@@ -8,27 +10,67 @@ func (h *hearing) row(n int) []int64 { return h.floors[n*len(h.eras.here):][:len
 // tiers returns the number of those rows. One more follows them, for the counted claims.
 func (h *hearing) tiers() int { return max(len(h.terms.Classes)-h.rule.CredibleClass, 1) }
 
-// findFloors fills the rows from the credible entries of a list. At home, those are only reports.
-func (h *hearing) findFloors(list []int32, atHome bool) {
-	eras, tiers := len(h.eras.here), h.tiers()
-	h.floors = sized(h.floors, (tiers+1)*eras)
-	floors, notes, entries := h.floors, h.notes, h.entries
+// clearFloors makes the rows those of empty sets.
+func (h *hearing) clearFloors() {
+	floors := sized(h.floors, (h.tiers()+1)*len(h.eras.here))
 	for at := range floors {
 		floors[at] = noEarliest
 	}
-	// Whether an entry is credible is as good as random, so the others go to the last row, with no branch.
-	for _, i := range list {
-		n := &notes[i]
-		speaks := count(n.credible) & count(n.barred == undecided) & (count(!atHome) | count(entries[i].kind == report))
-		newest := &floors[(tiers+speaks*(int(n.tier)-tiers))*eras+int(n.era)]
-		*newest = max(*newest, n.earliest)
-	}
+	h.floors = floors
+}
+
+// finishFloors carries each class down to the rows below, and each era to the others.
+func (h *hearing) finishFloors(atHome bool) {
+	eras, tiers, floors := len(h.eras.here), h.tiers(), h.floors
 	for at := (tiers-1)*eras - 1; at >= 0; at-- {
 		floors[at] = max(floors[at], floors[at+eras])
 	}
-	for tier := range tiers {
-		h.toFloors(h.row(tier), atHome)
+	if eras > 1 && (!atHome || !h.eras.onePerNetwork()) {
+		for tier := range tiers {
+			h.toFloors(floors[tier*eras:][:eras], atHome)
+		}
 	}
+}
+
+// findLive lists the entries that are not cold under this treaty.
+func (h *hearing) findLive() {
+	h.clearFloors()
+	entries, eras, last := h.entries, len(h.eras.here), len(h.floors)-len(h.eras.here)
+	h.live = sized(h.live, len(entries))
+	standings, floors, cells := h.standings[:len(entries)], h.floors, h.live[:len(entries)]
+	least, sure := h.rule.CredibleClass, h.terms.CredibleConfidence
+	for i := range entries {
+		e, s := &entries[i], standings[i]
+		above := int(s.class()) - least
+		cell := above&^(above>>63)*eras + int(e.era)
+		covers := count(e.kind == report) & count(above|(int(e.confidence)-sure) >= 0)
+		if s&(isUnmapped|isOverdrawn) != 0 && e.kind != noEntry {
+			barred := h.bar(int32(i))
+			covers, e.lasts = covers&count(barred == undecided), e.lasts || barred == RoleUnmapped
+			h.inputs[i].Role = cmp.Or(barred, idleRoles[e.kind])
+		}
+		cells[i] = int32(cell)
+		newest := &floors[last+covers*(cell-last)]
+		*newest = max(*newest, e.earliest)
+	}
+	// Only the few floors are rounded here, since half of all entries will never be looked at again.
+	grain, window := h.policy.terms.Grain.Milliseconds(), h.rule.Window.Milliseconds()
+	for at, ms := range floors[:last] {
+		floors[at] = roundDown(ms, grain)
+	}
+	h.finishFloors(true)
+	for at, ms := range floors[:last] {
+		if ms != noEarliest {
+			floors[at] = roundDown(ms-window-1, grain) // the last time at which a cold entry can end
+		}
+	}
+	n := 0
+	for i := range entries {
+		e := &entries[i]
+		live := (count(e.latest > floors[cells[i]]) | count(e.lasts)) & count(e.kind != noEntry)
+		cells[n], n = int32(i), n+live
+	}
+	h.live = cells[:n]
 }
 
 // overtaken reports whether the entries of a row lead one by more than the window.
@@ -39,24 +81,23 @@ func (h *hearing) overtaken(n *note, tier uint8) bool {
 // fresh reports whether step 5 would leave an entry standing.
 func (h *hearing) fresh(i int32) bool { return !h.overtaken(&h.notes[i], h.notes[i].tier) }
 
-// markLive marks the entries that are not cold under this treaty. Tellings,
-// rulings and repeats never are: what they mean depends on other networks.
-func (h *hearing) markLive(list []int32) {
-	h.findFloors(list, true)
-	for _, i := range list {
-		e, n := &h.entries[i], &h.notes[i]
-		lasting := count(e.kind-telling <= ruling-telling) | count(n.barred == RoleUnmapped)
-		e.live = count(e.live)|lasting|count(h.fresh(i)) != 0
-	}
-}
-
 // setAside is step 5. It leaves the floors for later steps.
 func (h *hearing) setAside() {
-	h.findFloors(h.counted, false)
-	standing, kept := h.counted, 0
+	h.clearFloors()
+	standing, notes, floors, eras := h.counted, h.notes, h.floors, len(h.eras.here)
+	// Whether a claim is credible is as good as random, so the others go to the last row, with no branch.
+	last := len(floors) - eras
+	for _, i := range standing {
+		n := &notes[i]
+		newest := &floors[last+count(n.credible)*(int(n.tier)*eras+int(n.era)-last)]
+		*newest = max(*newest, n.earliest)
+	}
+	h.finishFloors(false)
+	kept, window := 0, h.rule.Window.Milliseconds()
 	for at, i := range standing {
+		n := &notes[i]
 		standing[at], standing[kept] = standing[kept], i
-		kept += count(h.fresh(i))
+		kept += count(past(floors[int(n.tier)*eras+int(n.era)], &n.span) <= window)
 	}
 	if kept > 0 { // see keepOrAll
 		h.counted = standing[:kept]

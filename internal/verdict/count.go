@@ -128,7 +128,7 @@ func (h *hearing) hold(v *Verdict) {
 // holdIfUnanswered takes a warning that step 5 has left. An unlisted value holds against no other.
 func (h *hearing) holdIfUnanswered(i int32) {
 	n := &h.notes[i]
-	answered := h.rule.AnyClassAnswers && h.overtaken(n, uint8(max(h.terms.CredibleClass-h.rule.CredibleClass, 0)))
+	answered := h.rule.AnyClassAnswers && h.overtaken(n, uint8(h.tierOf(int8(h.terms.CredibleClass))))
 	if n.credible && !answered && (h.values[i].Sense == treaty.Hazard || h.shown.Sense != treaty.Unlisted) {
 		n.holds, h.holding = true, append(h.holding, i)
 	}

@@ -3,21 +3,23 @@ package verdict
 import (
 	"encoding/json"
 	"math/bits"
+	"slices"
 
 	"entente/internal/record"
 )
 
 // An entry is what steps 1 to 3 make of a claim. Later steps read only this, the
-// claim's teller, value, confidence and Ref, and its id if a ruling may name it.
+// claim's teller, value and Ref, and its id if a ruling may name it.
 type entry struct {
 	span
-	kind entryKind
+	kind       entryKind
+	confidence uint8
 
 	doubt    Flags // ReadsLater, ArrivedLater or neither
 	replaced bool  // a ruling whose author has ruled since
 	echo     bool  // a repeat that can queue nothing: its original is held, or it gives no warning
 	crowded  bool  // its witness has other claims
-	live     bool
+	lasts    bool  // it is live, whatever the treaty in force says
 
 	lag         lag
 	toNarrowest int32 // added to the claim's index, gives that of its narrowest copy
@@ -37,55 +39,61 @@ const (
 	unreadable
 )
 
-// read notes each claim's time, and the fact's eras.
+// read notes each claim's time, and the fact's eras. It takes each claim for a
+// report that stands, and lists those that plainly are not.
 func (j *Judge) read() {
 	claims := j.claims
-	j.entries, j.witnesses = sized(j.entries, len(claims)), sized(j.witnesses, len(claims))
+	j.entries, j.odd = sized(j.entries, len(claims)), j.odd[:0]
 	j.eras.nextFact()
-	standings, inputs, entries, witnesses := j.now.standings[:len(claims)], j.inputs[:len(claims)], j.entries, j.witnesses
+	standings, inputs, entries := j.now.standings[:len(claims)], j.inputs[:len(claims)], j.entries[:len(claims)]
+	era, member := &j.eras.all[0], uint16(0)
 	for i := range claims {
 		c, s := &claims[i], standings[i]
-		era := j.eras.placed(c, s.member())
-		if era == nil {
-			era = j.eras.place(c, s.member())
+		if c.Stamp.Era != era.Era || s.member() != member || member == 0 {
+			era, member = j.eras.place(c, s.member()), s.member()
 		}
-		inputs[i], entries[i], witnesses[i] = Input{Class: s.class()}, entry{}, c.Teller.Witness
+		inputs[i] = Input{Role: idleRoles[report], Class: s.class()}
 		e := &entries[i]
+		*e = entry{kind: report, confidence: c.confidence()}
 		e.earliest, e.latest = era.bounds(c.Stamp)
 		e.era = era.place
+		if c.Lineage != FirstHand || c.Value.Kind == record.Withdrawn || s&isRevoked != 0 {
+			j.odd = append(j.odd, int32(i))
+		}
 	}
 }
 
 // findEntries is steps 1 to 3.
 func (j *Judge) findEntries() {
-	if j.findCrowd(); len(j.crowd) > 0 {
+	j.findCrowd()
+	j.odd = append(slices.DeleteFunc(j.odd, func(i int32) bool { return j.entries[i].crowded }), j.crowd...)
+	giveRole(j.inputs, j.odd, undecided)
+	if len(j.crowd) > 0 {
 		j.takeLatest()
 	}
-	claims := j.claims
-	all, n, warned := sized(j.all, len(claims)), 0, false
-	standings, inputs, entries := j.now.standings[:len(claims)], j.inputs[:len(claims)], j.entries[:len(claims)]
-	for i := range claims {
-		c, e := &claims[i], &entries[i]
-		if inputs[i].Role == undecided && c.Lineage == FirstHand && c.Value.Kind != record.Withdrawn && standings[i]&isRevoked == 0 {
-			e.kind = report
-		} else if e.kind = j.kindOf(i); e.kind == repeat {
-			e.echo = !j.rule.Sense(c.Value).Warns()
-			warned = warned || !e.echo
+	warned := false
+	for _, i := range j.odd {
+		e := &j.entries[i]
+		if e.kind = j.kindOf(i); e.kind != noEntry {
+			j.inputs[i].Role = idleRoles[e.kind]
 		}
-		all[n], n = int32(i), n+count(e.kind != noEntry)
+		// What a telling, ruling or repeat means depends on other networks, so it never goes cold.
+		e.lasts = e.kind == telling || e.kind == ruling || e.kind == repeat
+		e.echo = e.kind == repeat && !j.rule.Sense(j.claims[i].Value).Warns()
+		warned = warned || e.kind == repeat && !e.echo
 	}
-	if j.all = all[:n]; warned {
+	if warned {
 		j.findOriginals()
 	}
 }
 
 // kindOf is the end of step 3. A claim that makes no entry has its role.
-func (j *Judge) kindOf(i int) entryKind {
+func (j *Judge) kindOf(i int32) entryKind {
 	c, in, e := &j.claims[i], &j.inputs[i], &j.entries[i]
 	isRevoked, null := j.now.standings[i]&isRevoked != 0, c.Value.Kind == record.Withdrawn
 	switch {
 	case in.Role != undecided && e.doubt != 0:
-		e.span = j.entries[j.narrowest(int32(i))].span
+		e.span = j.entries[j.narrowest(i)].span
 		return unheard
 	case in.Role != undecided:
 		return noEntry
@@ -97,14 +105,16 @@ func (j *Judge) kindOf(i int) entryKind {
 		return noEntry
 	case isRevoked:
 		return revoked
+	case c.Lineage == FirstHand && null:
+		return withdrawal
 	}
-	return [...]entryKind{FirstHand: withdrawal, Repeat: repeat, Bulletin: telling, Ruling: ruling, Unreadable: unreadable}[c.Lineage]
+	return [...]entryKind{FirstHand: report, Repeat: repeat, Bulletin: telling, Ruling: ruling, Unreadable: unreadable}[c.Lineage]
 }
 
 // findCrowd lists the claims whose witness has more than one. Most have one, and need no sorting.
 func (j *Judge) findCrowd() {
 	// A sparse table spares a small fact wrong guesses at branches, and a dense one spares a large fact cache misses.
-	witnesses := j.witnesses
+	witnesses := j.now.witnesses
 	size := bits.Len(uint(max(2*len(witnesses), min(16*len(witnesses), 4096))))
 	j.seen, j.crowd = sized(j.seen, 1<<size), j.crowd[:0]
 	seen := j.seen
@@ -139,7 +149,7 @@ type boot struct{ Network, Source, Boot string }
 // first-hand report of that boot is. Only so is the answer the same after pruning.
 func (j *Judge) findOriginals() {
 	wanted, sources := map[int32]original{}, map[string]bool{}
-	for _, i := range j.all {
+	for _, i := range j.odd {
 		var o original
 		if e := &j.entries[i]; e.kind == repeat && !e.echo && json.Unmarshal([]byte(j.claims[i].Ref), &o) == nil && o != j.nameOf(i) {
 			wanted[i], sources[o.Source] = o, true

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"entente/internal/record"
@@ -15,9 +16,10 @@ type hearing struct {
 
 	// By claim.
 	standings []standing
+	witnesses []uint32
 	inputs    []Input
-	notes     []note
-	values    []treaty.Reading // of the live entries
+	notes     []note           // of the live entries
+	values    []treaty.Reading // likewise
 
 	// Lists of live entries.
 	counted  []int32 // standing, and after step 5 counted
@@ -51,7 +53,6 @@ type note struct {
 	tier       uint8   // the row of the claims that can set it aside
 	voice      int8    // the class with which it warns
 	credible   bool    // by that class
-	barred     Role    // RoleUnmapped or RoleOverdrawn, if it cannot count
 	reason     Reasons // for which it may queue the fact
 	holds      bool    // it is among the holding
 	named      bool    // by a ruling that settles the fact
@@ -61,15 +62,16 @@ func (h *hearing) begin(f *fact, t *terms) {
 	h.fact, h.terms, h.rule = f, t, t.Rule(f.kind, f.attribute)
 	claims := f.claims
 	h.inputs, h.notes, h.values = sized(h.inputs, len(claims)), sized(h.notes, len(claims)), sized(h.values, len(claims))
-	h.standings = sized(h.standings, len(claims))
+	h.standings, h.witnesses = sized(h.standings, len(claims)), sized(h.witnesses, len(claims))
 
 	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
-	known, standings, missing := t.known(), h.standings[:len(claims)], false
+	known, standings, witnesses, all := t.known(), h.standings[:len(claims)], h.witnesses[:len(claims)], isKnown
 	for i := range claims {
-		standings[i] = known.standing(claims[i].Teller)
-		missing = missing || standings[i] == 0
+		teller := claims[i].Teller
+		s := known.standing(teller)
+		standings[i], witnesses[i], all = s, teller.Witness, all&s
 	}
-	for i := 0; missing && i < len(claims); i++ {
+	for i := 0; all == 0 && i < len(claims); i++ {
 		standings[i] = t.standing(claims[i].Teller)
 	}
 }
@@ -80,34 +82,32 @@ var idleRoles = [...]Role{
 	withdrawal: RoleWithdrawal, unheard: RoleReplaced, revoked: RoleRevoked, unreadable: RoleUnreadable,
 }
 
-// classify rounds each entry's stamp, and notes what follows from its teller.
-func (h *hearing) classify(list []int32) {
-	grain := h.policy.terms.Grain.Milliseconds()
-	for _, i := range list {
-		e, n, in, s := &h.entries[i], &h.notes[i], &h.inputs[i], h.standings[i]
-		*n = note{span: e.rounded(grain), member: s.member(), confidence: h.claims[i].confidence()}
-		in.Role, in.Class = idleRoles[e.kind], s.class()
-		if h.speakAs(n, s.class()); s&isOverdrawn != 0 || s.class() == NoClass {
-			if n.barred = h.bar(i); n.barred != undecided {
-				in.Role = n.barred
-			}
-		}
-	}
+// tierOf returns the row of the claims that can set aside one of a class.
+func (h *hearing) tierOf(class int8) int { return max(int(class)-h.rule.CredibleClass, 0) }
+
+func (h *hearing) isCredible(class int8, confidence uint8) bool {
+	return min(int(class)-h.rule.CredibleClass, int(confidence)-h.terms.CredibleConfidence, int(class)) >= 0
 }
 
 func (h *hearing) speakAs(n *note, class int8) {
-	above := int(class) - h.rule.CredibleClass
-	n.voice, n.tier = class, uint8(max(above, 0))
-	n.credible = min(above, int(n.confidence)-h.terms.CredibleConfidence, int(class)) >= 0
+	n.voice, n.tier, n.credible = class, uint8(h.tierOf(class)), h.isCredible(class, n.confidence)
 }
 
-// bar returns the role of an entry whose teller is unmapped or overdrawn, if that keeps it from counting.
+// barred returns the role of an entry that cannot count because its teller is
+// unmapped or overdrawn, or else undecided.
+func (h *hearing) barred(i int32) Role {
+	if s := h.standings[i]; s&(isOverdrawn|isUnmapped) == 0 {
+		return undecided
+	}
+	return h.bar(i)
+}
+
 func (h *hearing) bar(i int32) Role {
 	kind, value := h.entries[i].kind, h.claims[i].Value
 	switch {
 	case kind == repeat || kind == revoked || kind == unreadable:
 		return undecided
-	case h.standings[i]&isOverdrawn != 0 && h.inputs[i].Class != NoClass:
+	case h.standings[i]&isUnmapped == 0:
 		return when(h.rule.Sense(value) != treaty.Hazard, RoleOverdrawn)
 	case kind == ruling:
 		return when(h.lastMandate(i) < 0 && value.Kind != record.Withdrawn, RoleUnmapped)
@@ -118,7 +118,7 @@ func (h *hearing) bar(i int32) Role {
 // anyWarns reports whether any entry could be left unanswered by this hearing.
 func (h *hearing) anyWarns() bool {
 	return slices.ContainsFunc(h.live, func(i int32) bool {
-		return h.entries[i].kind == revoked || h.notes[i].barred != undecided || h.rule.Sense(h.claims[i].Value).Warns()
+		return h.entries[i].kind == revoked || h.barred(i) != undecided || h.rule.Sense(h.claims[i].Value).Warns()
 	})
 }
 
@@ -130,7 +130,7 @@ func (h *hearing) hear(v *Verdict) {
 	}
 	h.setAside()
 	h.weigh()
-	if h.shown = h.rule.Read(record.Value{Kind: record.Withdrawn}); len(h.counted) > 0 {
+	if len(h.counted) > 0 {
 		h.count(v)
 	} else {
 		h.hearsay(v)
@@ -144,16 +144,23 @@ func (h *hearing) hear(v *Verdict) {
 	h.queue(v)
 }
 
-// sort reads the live entries' values, and lists each for the step that takes it up.
+// sort notes each live entry's value, time and class, and lists it for the step that takes it up.
 func (h *hearing) sort() {
 	h.counted, h.tellings, h.rulings, h.others = h.counted[:0], h.tellings[:0], h.rulings[:0], h.others[:0]
 	h.reasons, h.danger, h.pending = 0, false, false
+	grain, claims := h.policy.terms.Grain.Milliseconds(), h.claims
+	entries, notes, inputs, standings, values := h.entries[:len(claims)], h.notes[:len(claims)], h.inputs[:len(claims)], h.standings[:len(claims)], h.values[:len(claims)]
 	for _, i := range h.live {
-		h.values[i] = h.rule.Read(h.claims[i].Value)
-		switch e, n := &h.entries[i], &h.notes[i]; {
-		case n.barred == RoleUnmapped:
+		c, e, n, in, s, barred := &claims[i], &entries[i], &notes[i], &inputs[i], standings[i], h.barred(i)
+		h.rule.ReadInto(&values[i], &c.Value)
+		*n = note{member: s.member(), confidence: e.confidence}
+		n.earliest, n.latest, n.era = roundDown(e.earliest, grain), roundUp(e.latest, grain), e.era
+		h.speakAs(n, s.class())
+		in.Role, in.Class = cmp.Or(barred, idleRoles[e.kind]), s.class()
+		switch {
+		case barred == RoleUnmapped:
 			h.doubt(i, ReasonUnmapped)
-		case n.barred == RoleOverdrawn:
+		case barred == RoleOverdrawn:
 			h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonOverdrawn))
 		case e.kind == report:
 			h.counted = append(h.counted, i)
@@ -183,6 +190,7 @@ func (h *hearing) doubt(i int32, reason Reasons) {
 
 // hearsay is the first line of step 8.
 func (h *hearing) hearsay(v *Verdict) {
+	h.shown = h.rule.Read(record.Value{Kind: record.Withdrawn})
 	if slices.ContainsFunc(h.live, func(i int32) bool { return h.entries[i].kind != repeat && h.entries[i].kind != unreadable }) {
 		return
 	}

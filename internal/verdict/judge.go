@@ -14,16 +14,15 @@ type Judge struct {
 	fact
 	now, then hearing // under the treaty in force, and under an earlier one
 	inputs    []Input // by claim; those of now
-	all       []int32 // entries
 
 	// For steps 1 to 3.
-	rule      *treaty.Rule
-	witnesses []uint32 // by claim
-	seen      []int32  // a hash table of witnesses: one more than the index of the first claim
-	crowd     []int32  // the claims whose witness has more than one
-	told      []int32  // the inputs of the witness in hand
-	doubted   []doubted
-	copies    []identified
+	rule    *treaty.Rule
+	seen    []int32 // a hash table of witnesses: one more than the index of the first claim
+	crowd   []int32 // the claims whose witness has more than one
+	odd     []int32 // those that may not be reports that stand
+	told    []int32 // the inputs of the witness in hand
+	doubted []doubted
+	copies  []identified
 }
 
 // A fact is what every stage reads. Lists name its claims and entries by index.
@@ -66,28 +65,22 @@ func (j *Judge) begin(p *Policy, thing, attribute string, claims []Claim, idOf f
 
 // findLive drops the entries that are cold under every treaty that has been in force.
 func (j *Judge) findLive() {
-	j.now.classify(j.all)
-	j.now.markLive(j.all)
 	for _, t := range j.policy.past {
 		j.then.begin(&j.fact, t)
-		j.then.classify(j.all)
-		j.then.markLive(j.all)
+		j.then.findLive()
+		for _, i := range j.live {
+			j.entries[i].lasts = true
+		}
 	}
-	live, n := sized(j.live, len(j.all)), 0
-	for _, i := range j.all {
-		live[n], n = i, n+count(j.entries[i].live)
-	}
-	j.live = live[:n]
+	j.now.findLive()
 }
 
-// decideLive is steps 4 to 10. The hearing of now has classified the entries.
+// decideLive is steps 4 to 10.
 func (j *Judge) decideLive() Verdict {
 	v := Verdict{Inputs: j.inputs}
 	j.now.hear(&v)
 	for _, t := range j.policy.past {
-		j.then.begin(&j.fact, t)
-		j.then.classify(j.live)
-		if j.then.anyWarns() {
+		if j.then.begin(&j.fact, t); j.then.anyWarns() {
 			j.then.hear(new(Verdict))
 			j.now.heed(&j.then)
 		}

@@ -90,7 +90,7 @@ func (p *Policy) ClassName(class int8) string {
 // Counts returns a teller's class, and whether its claims count whatever they say.
 func (p *Policy) Counts(t *record.Teller) (class int8, ok bool) {
 	s := p.terms.standing(t)
-	return s.class(), s.class() != NoClass && s&(isRevoked|isOverdrawn) == 0
+	return s.class(), s&(isUnmapped|isRevoked|isOverdrawn) == 0
 }
 
 // WithTreaty returns the policy as it would be with another treaty in force,

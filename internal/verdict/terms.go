@@ -76,6 +76,7 @@ const (
 	isKnown standing = 1 << (24 + iota)
 	isRevoked
 	isOverdrawn
+	isUnmapped
 )
 
 func (s standing) class() int8 { return int8(uint8(s)) }
@@ -108,7 +109,7 @@ func (t *terms) standing(teller *record.Teller) standing {
 	if !mapped {
 		class = NoClass
 	}
-	s := isKnown | standing(1+slices.Index(t.policy.networks, teller.Network))<<8 | standing(uint8(class)) |
+	s := isKnown | standing(1+slices.Index(t.policy.networks, teller.Network))<<8 | standing(uint8(class)) | when(!mapped, isUnmapped) |
 		when(t.policy.revoked[Source{teller.Network, teller.Source}], isRevoked) |
 		when(slices.Contains(t.policy.Overdrawn, teller.Network), isOverdrawn)
 	table[teller.Index].Store(uint32(s))

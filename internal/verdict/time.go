@@ -23,16 +23,20 @@ type span struct {
 	era              int32 // a place: see eras
 }
 
-// rounded returns the span widened to whole grains.
-func (s span) rounded(grain int64) span {
-	down := func(ms int64) int64 { rest := ms % grain; return ms - rest - grain&(rest>>63) }
-	if s.earliest != noEarliest {
-		s.earliest = down(s.earliest)
+// roundDown returns the last multiple of a grain that is no later than a lower bound.
+func roundDown(ms, grain int64) int64 {
+	if ms == noEarliest {
+		return ms
 	}
-	if s.latest != noLatest {
-		s.latest = -down(-s.latest)
+	rest := ms % grain
+	return ms - rest - grain&(rest>>63)
+}
+
+func roundUp(ms, grain int64) int64 {
+	if ms == noLatest {
+		return ms
 	}
-	return s
+	return -roundDown(-ms, grain)
 }
 
 // eras numbers the eras that a Judge has met under one policy, and gives those
@@ -76,14 +80,6 @@ func (e *eras) nextFact() {
 
 func (e *eras) hint(c *Claim, member uint16) *int32 {
 	return &e.recent[(uint64(c.Stamp.Era)+7*uint64(member))%uint64(len(e.recent))]
-}
-
-// placed returns a claim's era if it is at hand and has a place, or else nil.
-func (e *eras) placed(c *Claim, member uint16) *era {
-	if known := &e.all[*e.hint(c, member)]; known.Era == c.Stamp.Era && known.member == member && member != 0 && known.place != nowhere {
-		return known
-	}
-	return nil
 }
 
 // place returns a claim's era, with a place. It is valid until the next call.
@@ -260,14 +256,17 @@ func (f *fact) anchors(row []int64) []int32 {
 // was complete. It is a horizon for a set that nearly every claim will ask about.
 // At home, an era speaks only to itself and the earlier ones of its network.
 func (f *fact) toFloors(row []int64, atHome bool) {
-	if len(row) == 1 || atHome && f.eras.onePerNetwork() {
-		return
-	}
-	for _, from := range f.anchors(row) {
-		newest, speaker := f.later.marks[from].newest, f.eras.at(from)
-		for to := range int32(len(row)) {
-			if to != from && (!atHome || speaker.member == f.eras.at(to).member && speaker.Era > f.eras.at(to).Era) {
-				row[to] = max(row[to], f.eras.floor(from, newest, to))
+	switch e := &f.eras; {
+	case len(row) == 1:
+	case len(row) == 2 && !atHome:
+		row[0], row[1] = max(row[0], e.floor(1, row[1], 0)), max(row[1], e.floor(0, row[0], 1))
+	default:
+		for _, from := range f.anchors(row) {
+			newest, speaker := f.later.marks[from].newest, e.at(from)
+			for to := range int32(len(row)) {
+				if !atHome || speaker.member == e.at(to).member && speaker.Era > e.at(to).Era {
+					row[to] = max(row[to], e.floor(from, newest, to))
+				}
 			}
 		}
 	}

@@ -135,7 +135,7 @@ func (h *hearing) witness(b *ballot) int64 {
 	if issuer := h.notes[b.claim].issuer; issuer != 0 {
 		return -int64(issuer)
 	}
-	return int64(h.claims[b.claim].Teller.Witness)
+	return int64(h.witnesses[b.claim])
 }
 
 // byVote sorts by witness and value, and puts first the claim that carries the vote.
