@@ -44,7 +44,7 @@ func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {
 	expect(`entente verify $DATA`, "observations from norvale 1", digest.HoldingsDigest, "INTACT")
 	expect(`truncate -s 9 $DATA/state; ! entente verify $DATA; rm $DATA/*`, "state is damaged")
 	l.Do("start", "norvale-store-1")
-	expect(`until entente status; do sleep 0.2; done; entente restore monday; entente status`, "records added", digest.HoldingsDigest)
+	expect(`until entente status --stale; do sleep 0.2; done; entente restore monday; entente status`, "data_lost", "(restored)", "records added", digest.HoldingsDigest)
 }
 
 func TestABackupOutlivesEveryMachineAndKey(t *testing.T) {

@@ -8,15 +8,17 @@ import (
 	"strconv"
 	"strings"
 
+	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/placement"
 	"entente/internal/record"
+	"entente/internal/store"
 	"entente/internal/terminal"
 	"entente/internal/trust"
 )
 
 func init() {
-	register("node", groupGovern, "List, add, drain and replace stores and gateways, and change their keys.", &nodeCmd{})
+	register("node", groupGovern, "List, add, drain, replace and move stores and gateways, and change their keys.", &nodeCmd{})
 }
 
 type nodeCmd struct {
@@ -24,13 +26,15 @@ type nodeCmd struct {
 	Add       nodeAddCmd       `cmd:"" help:"Add the nodes of a file, and publish the new map."`
 	Drain     nodeDrainCmd     `cmd:"" help:"Publish a map without some nodes."`
 	Replace   nodeReplaceCmd   `cmd:"" help:"Drain one node and add others, in one map."`
+	Move      nodeMoveCmd      `cmd:"" help:"Give nodes new addresses, with their disks."`
 	Rebalance nodeRebalanceCmd `cmd:"" help:"Place partitions by how busy they are, or change the number of replicas."`
 	Rekey     nodeRekeyCmd     `cmd:"" help:"Give a node a new key."`
 	Retire    nodeRetireCmd    `cmd:"" help:"Shut out a drained node, or the old keys of a rekeyed one."`
+	Salvage   nodeSalvageCmd   `cmd:"" help:"Write all that a stopped store holds to a file, for 'entente restore'."`
 }
 
 func (*nodeCmd) Help() string {
-	return `Maps take effect one at a time, while the network runs. Keep a drained store running until 'node list' says that the map is settled.
+	return `Maps take effect one at a time, while the network runs. Keep a drained store running until 'node list' shows that it has handed over.
 
 Examples:
 
@@ -42,6 +46,15 @@ Examples:
 
 // remap signs and publishes the next map, and says what it moves.
 func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Network) (found.Change, error)) error {
+	var down []string
+	if !g.Offline {
+		if err := g.read(ctx, func(s *found.Session) (err error) {
+			down, err = s.Silent(ctx)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 	act := func(n *found.Network) (string, error) {
 		before := n.State.LatestMap()
 		change, err := plan(n)
@@ -54,6 +67,13 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Netw
 		after := n.State.LatestMap()
 		if copies := len(after.Replicas(0)); copies < len(before.Replicas(0)) && copies < after.Copies {
 			return "", fmt.Errorf("that would leave %d stores for %d replicas of each partition", len(after.Stores), after.Copies)
+		}
+		for _, m := range n.State.MapsAhead() {
+			if stuck := m.WithoutMajority(down); stuck > 0 {
+				return "", fmt.Errorf("nothing was changed: without %s, %d partitions have no majority in map %d, so the move could never finish. "+
+					"Start those stores again first, on empty disks if theirs are gone; 'entente node move' gives them other machines",
+					strings.Join(down, ", "), stuck, m.Version)
+			}
 		}
 		said := fmt.Sprintf("Map %d has %d stores and %d gateways, and moves %d of %d replicas.", after.Version,
 			len(after.Stores), len(after.Gateways), placement.Moves(before, after), record.Partitions*len(after.Replicas(0)))
@@ -112,7 +132,7 @@ func (c *nodeDrainCmd) Run(ctx context.Context) error {
 
 type nodeReplaceCmd struct {
 	governed
-	Name  string `arg:"" help:"The node to take out. It may be dead."`
+	Name  string `arg:"" help:"The node to take out. It may be dead, if the others still have a majority."`
 	Nodes string `arg:"" help:"A TOML file that describes its successor."`
 	dryRunFlag
 }
@@ -186,8 +206,9 @@ func (c *nodeRekeyCmd) Run(ctx context.Context) error {
 
 type nodeRetireCmd struct {
 	governed
-	Name   string `arg:"" help:"The node."`
-	Stolen bool   `help:"Also void every token that those keys signed. Its sources must be enrolled again."`
+	Name    string `arg:"" help:"The node."`
+	Stolen  bool   `help:"Also void every token that those keys signed. Its sources must be enrolled again."`
+	Abandon bool   `help:"Retire a store that has not handed over, such as a dead one. It may have the only copy of some reports."`
 }
 
 func (*nodeRetireCmd) Help() string {
@@ -196,15 +217,26 @@ func (*nodeRetireCmd) Help() string {
 Examples:
 
   entente node retire norvale store-2
+  entente node retire norvale store-3 --abandon
   entente node rekey norvale store-1 && entente node retire norvale store-1 --stolen`
 }
 
 func (c *nodeRetireCmd) Run(ctx context.Context) error {
 	c.voids = c.Stolen
 	return c.change(ctx, func(n *found.Network) (string, error) {
+		if !c.Stolen && !c.Abandon && !n.InUse(c.Name) && slices.ContainsFunc(n.State.Keys(), func(key charter.Key) bool {
+			return key.Node == c.Name && mustHandOver(n, key)
+		}) {
+			return "", fmt.Errorf("%s has not handed over, and may have the only copy of some reports. Start it, and wait until 'entente node list' "+
+				"shows it as drained. If that cannot be done, add --abandon; should its disk turn up, 'entente node salvage' brings in what it holds", c.Name)
+		}
 		keys, err := n.Retire(c.Name, c.Stolen)
 		return fmt.Sprintf("Keys of %s retired: %d.", c.Name, keys), err
 	})
+}
+
+func mustHandOver(n *found.Network, key charter.Key) bool {
+	return key.Role == trust.RoleStore && !key.Retired && !store.HasHandedOver(n.State, key.Node)
 }
 
 type nodeListCmd struct{ governed }
@@ -221,12 +253,14 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 				continue
 			}
 			state, node := "drained", placement.Node{}
-			for _, stage := range []struct {
-				m     *placement.Map
-				state string
-			}{{previous, "draining"}, {now, "draining"}, {latest, "in use"}} {
-				if n, ok := stage.m.Node(key.Node); ok {
-					state, node = stage.state, n
+			if mustHandOver(s.Network, key) {
+				state = "handing over"
+			}
+			for _, m := range s.State.MapsAhead() {
+				if n, ok := m.Node(key.Node); ok && m == latest {
+					state, node = "in use", n
+				} else if ok {
+					state, node = "draining", n
 				}
 			}
 			replicas, writes := 0, 0

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"entente/internal/found"
 	"entente/internal/host"
@@ -33,6 +34,12 @@ func (c *provisionCmd) Run() error {
 	}
 	if setup.Role != trust.RoleStore {
 		return fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
+	}
+	if slices.ContainsFunc(setup.Documents, func(doc trust.Document) bool {
+		content, err := doc.Open()
+		return err == nil && content.Signer == setup.Identity.PublicKey()
+	}) {
+		return fmt.Errorf("%s has run before. Start it on the empty disk without provisioning it, so that it knows what it may have lost", setup.Node)
 	}
 	dir := setup.DataDir(c.Folder)
 	if err := host.Dir(dir).Make(); err != nil {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -84,6 +86,14 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 			point += " (carried by hand, so order across networks rests on older crossings)"
 		}
 		t.Row("import from "+network, point+", link "+f.Imports[network].Link)
+	}
+	if f.Loss != nil {
+		what := "lost its disks"
+		if f.Loss.RolledBack {
+			what = "was rolled back"
+		}
+		t.Row("LOSS", fmt.Sprintf("the network %s, so reports from before %s may be missing (%s)",
+			what, f.Loss.At.UTC().Format(timeLayout), cmp.Or(f.Loss.Ended, "neither restored nor accepted yet")))
 	}
 	if f.Stale {
 		t.Row("STALE", "no majority confirmed this answer, so it may lack saved observations")

@@ -40,8 +40,11 @@ groups:
         annotations:
           summary: "Some stores of {{ $labels.network }} cannot reach others, so fewer copies are being made."
 
+      # A batch with no lower bound is in no bucket.
       - alert: EntenteWideIntervals
-        expr: histogram_quantile(0.5, sum by (network, le) (rate(entente_stamp_width_seconds_bucket[15m]))) > 300
+        expr: >
+          sum by (network) (rate(entente_stamp_width_seconds_bucket{le=~"300|300.0"}[15m]))
+          < 0.5 * sum by (network) (rate(entente_stamp_width_seconds_count[15m]) + rate(entente_stamp_unbounded_total[15m]))
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -24,6 +24,7 @@ type Freshness struct {
 	Imports       map[string]Import `json:"imports" doc:"The last import point of each other network."`
 	PolicyVersion string            `json:"policy_version" doc:"A digest of the treaty, revocations and crossings that the answer rests on."`
 	Stale         bool              `json:"stale,omitempty" doc:"No majority confirmed this answer, so it may lack saved observations."`
+	Loss          *Loss             `json:"loss,omitempty" doc:"The last time that this network lost data, if it ever has."`
 }
 
 // A Key names a fact.

@@ -86,10 +86,15 @@ func bearerOf(r *http.Request) (token string, ok bool) {
 func (s *Server) checkingAgain(ctx context.Context, r *http.Request) context.Context {
 	token, _ := bearerOf(r)
 	return store.ForReader(ctx, func() error {
-		if _, err := s.Board.CheckToken(token); err != nil {
+		claims, err := s.Board.CheckToken(token)
+		if err != nil {
 			return problem(http.StatusUnauthorized, "Authorization: %v", err)
 		}
-		return nil
+		// An operator has to be able to end a loss.
+		if claims.Role == trust.RoleOperator {
+			return nil
+		}
+		return s.Store.KnowsRevocations()
 	})
 }
 

@@ -22,6 +22,7 @@ func (s *Server) routeNetwork() {
 	route(s, "GET /v1/alarms", Readers, "List the alarms of every node, with or without a majority", s.alarms)
 	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
 	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)
+	route(s, "POST /v1/loss/accept", Operators, "Go on without the data that the network has lost", s.acceptLoss)
 	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",
 		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
 	route(s, "GET /healthz", nil, "Succeed while the process runs",
@@ -59,7 +60,7 @@ func (s *Server) stores(context.Context, *struct{}) (client.Stores, error) {
 
 func (s *Server) alarms(ctx context.Context, _ *struct{}) (client.Alarms, error) {
 	nodes := map[string]string{}
-	if m := s.Board.State().Map(s.Identity.Network); m != nil {
+	for _, m := range s.Board.State().MapsInUse() {
 		for _, node := range slices.Concat(m.Stores, m.Gateways) {
 			nodes[node.Name] = node.Address
 		}

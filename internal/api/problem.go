@@ -62,6 +62,8 @@ func (s *Server) problemOf(err error) *Problem {
 		return problem(http.StatusRequestEntityTooLarge, "%v", err)
 	case badField:
 		return problem(http.StatusBadRequest, "%v", err)
+	case errors.Is(err, query.ErrStartAgain):
+		return problem(http.StatusGone, "%v", err)
 	case errors.Is(err, query.ErrNotFound):
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, rpc.ErrOutdated), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):

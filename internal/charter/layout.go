@@ -161,6 +161,16 @@ func (s *State) LatestMap() *placement.Map {
 	return s.signed[len(s.signed)-1]
 }
 
+// OwnerOf returns the network whose own node held docs, which only a map shows.
+func OwnerOf(docs []Document) (trust.Anchor, bool) {
+	for _, doc := range docs {
+		if c, err := doc.Open(); err == nil && c.Kind == kindMap {
+			return c.Anchor, true
+		}
+	}
+	return trust.Anchor{}, false
+}
+
 // Rivals returns those of docs that publish another home map under a version that is
 // already held, and the later maps that came with it.
 func (s *State) Rivals(docs []Document) (rivals []Document) {

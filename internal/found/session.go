@@ -17,6 +17,7 @@ import (
 	"entente/client"
 	"entente/internal/charter"
 	"entente/internal/host"
+	"entente/internal/platform/alarm"
 	"entente/internal/trust"
 )
 
@@ -151,6 +152,20 @@ func (s *Session) call(try func(*client.Client) error) error {
 		}
 	}
 	return fmt.Errorf("the stores do not know this root key; either the folder is older than a rotation, or they have lost their disks and need nodes/NAME/documents from it: %w", err)
+}
+
+// Silent returns the nodes in use that the running network cannot reach. Call Fetch first.
+func (s *Session) Silent(ctx context.Context) (nodes []string, err error) {
+	err = s.call(func(api *client.Client) error {
+		all, err := api.Alarms(ctx)
+		for i := 0; err == nil && i < len(all.Alarms); i++ {
+			if a := all.Alarms[i]; a.Kind == alarm.NodeSilent.Name {
+				nodes = append(nodes, a.Node)
+			}
+		}
+		return err
+	})
+	return nodes, err
 }
 
 // Commit saves the folder. After Fetch, it then publishes what the running network lacks.

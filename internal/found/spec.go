@@ -53,6 +53,18 @@ func (s Spec) placed() placement.Node {
 
 // newNode makes a node's keys and configuration.
 func (n *Network) newNode(s Spec) (*Node, error) {
+	node, err := n.configure(s)
+	if err != nil {
+		return nil, err
+	}
+	if node.Identity, err = n.Root.Certify(s.Name, s.Role); err != nil {
+		return nil, err
+	}
+	return node, node.check()
+}
+
+// configure makes all of a node but its identity.
+func (n *Network) configure(s Spec) (*Node, error) {
 	if err := checkAddress("address", s.Address); err != nil {
 		return nil, err
 	}
@@ -83,9 +95,5 @@ func (n *Network) newNode(s Spec) (*Node, error) {
 			node.Certificate = &certificate
 		}
 	}
-	var err error
-	if node.Identity, err = n.Root.Certify(s.Name, s.Role); err != nil {
-		return nil, err
-	}
-	return node, node.check()
+	return node, nil
 }

@@ -35,6 +35,9 @@ func NewLife(wall time.Time, random uint32) Life {
 	return Life(uint64(uint32(wall.Unix()))<<32 | uint64(random))
 }
 
+// Began returns the second at which the run began.
+func (l Life) Began() time.Time { return time.Unix(int64(l>>32), 0) }
+
 // A Log is an append-only sequence of records with one writer and one life.
 type Log struct {
 	_         struct{} `cbor:",toarray"`

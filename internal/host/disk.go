@@ -30,6 +30,9 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Sync() error
+	// Uncache has later reads of the synced bytes from an offset on come from the disk itself.
+	// After a failed sync, Linux goes on showing bytes that it never wrote, and never will.
+	Uncache(from int64) error
 }
 
 // ReadFile returns a file's bytes.
@@ -39,6 +42,11 @@ func ReadFile(d Disk, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
+	return ReadAll(f)
+}
+
+// ReadAll returns an open file's bytes.
+func ReadAll(f File) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil {
 		return nil, err

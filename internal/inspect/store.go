@@ -41,11 +41,7 @@ func Store(disk host.Disk) (*Report, error) {
 	if _, err := store.ReadKnown(disk, keys); err != nil {
 		in.Notes = append(in.Notes, err.Error())
 	}
-	l, found, err := ledger.Open(ledger.Config{
-		Home: keys.Home(), Disk: disk, Picture: store.LedgerPicture(picture.New(keys.Policy(nil))),
-		Busy: func(frontier.Lane) func() { return func() {} },
-		Lost: func(p record.Partition, err error) { in.problem(fmt.Errorf("partition %d: %w", p, err)) },
-	})
+	l, found, err := openLedger(disk, keys, nil, in.problem)
 	if err != nil {
 		return nil, err
 	}
@@ -86,4 +82,12 @@ func Store(disk host.Disk) (*Report, error) {
 	in.Unsealed, _ = l.Tail()
 	in.HoldingsDigest = sum.String()
 	return in.finish(keys), nil
+}
+
+func openLedger(disk host.Disk, keys *charter.State, signer block.Signer, problem func(error)) (*ledger.Ledger, ledger.Found, error) {
+	return ledger.Open(ledger.Config{
+		Home: keys.Home(), Disk: disk, Signer: signer, Picture: store.LedgerPicture(picture.New(keys.Policy(nil))),
+		Busy: func(frontier.Lane) func() { return func() {} },
+		Lost: func(p record.Partition, err error) { problem(fmt.Errorf("partition %d: %w", p, err)) },
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/lab/machine"
 	"entente/internal/lab/ports"
+	"entente/internal/store"
 )
 
 // AddStores starts more stores on this machine, and publishes one map that has
@@ -69,8 +70,9 @@ func (l *Lab) changeMap(ctx context.Context, network string, change found.Change
 	})
 }
 
-// AwaitMap waits until a network's stores have declared its newest map settled.
-func (l *Lab) AwaitMap(ctx context.Context, network string) error {
+// AwaitMap waits until a network's stores have declared its newest map settled,
+// and the stores that it drained have handed over.
+func (l *Lab) AwaitMap(ctx context.Context, network string, drained ...Node) error {
 	return l.govern(ctx, network, func(n *found.Network, operator *client.Client) error {
 		return keepTrying(ctx, func() error {
 			documents, err := operator.Documents(ctx, client.Stale())
@@ -79,6 +81,11 @@ func (l *Lab) AwaitMap(ctx context.Context, network string) error {
 			}
 			if err == nil && (n.State.PreviousMap() != nil || n.State.Map(network).Version != n.State.LatestMap().Version) {
 				err = errors.New("the newest map is not settled")
+			}
+			for _, node := range drained {
+				if err == nil && !store.HasHandedOver(n.State, node.Name) {
+					err = errors.New(node.Name + " has not handed over")
+				}
 			}
 			return err
 		})

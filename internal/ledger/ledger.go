@@ -55,7 +55,8 @@ type Ledger struct {
 	tailRecords, tailBytes atomic.Int64
 	changed                host.Signal
 
-	lives []Mark
+	lives     []Mark
+	lifeSaved atomic.Bool
 
 	saving                   chan struct{} // held while the state file is written; guards the rest
 	notes                    func() []byte

@@ -54,6 +54,12 @@ func writeState(disk host.Disk, s state) error {
 	return host.WriteFile(disk, StateFile, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
 
+// ReadNotes returns the owner's notes as last saved, or nil if they were lost.
+func ReadNotes(disk host.Disk) ([]byte, error) {
+	s, _, err := readState(disk)
+	return s.Notes, err
+}
+
 // readState describes the damage if the file is missing or spoiled.
 func readState(disk host.Disk) (s state, damage []string, err error) {
 	b, err := host.ReadFile(disk, StateFile)
@@ -92,6 +98,7 @@ func (l *Ledger) save(notes func() []byte, dropWAL, dropPacks []uint32) error {
 	if err := writeState(l.Disk, s); err != nil {
 		return fmt.Errorf("save %s: %w", StateFile, err)
 	}
+	l.lifeSaved.Store(true)
 	return nil
 }
 
@@ -103,11 +110,20 @@ func retire(before, now []uint32) []uint32 {
 	return now
 }
 
-// Mark returns how far this life has got.
-func (l *Ledger) Mark() Mark { return Mark{Life: l.Life, End: l.wal.End()} }
+// Mark returns how far this life has got. Until the disk knows of this life, as a full one
+// may never do, it is the mark of the last: after a restart that disk would seem rolled back.
+func (l *Ledger) Mark() Mark {
+	switch {
+	case l.lifeSaved.Load():
+		return Mark{Life: l.Life, End: l.wal.End()}
+	case len(l.lives) > 1:
+		return l.lives[len(l.lives)-2]
+	}
+	return Mark{}
+}
 
 // Reached reports whether this disk has everything that was written up to a
 // mark. If not, it is an older copy, or another disk altogether.
 func (l *Ledger) Reached(m Mark) bool {
-	return m.Life == l.Life || slices.ContainsFunc(l.lives, func(past Mark) bool { return past.Life == m.Life && past.End >= m.End })
+	return m == Mark{} || m.Life == l.Life || slices.ContainsFunc(l.lives, func(past Mark) bool { return past.Life == m.Life && past.End >= m.End })
 }

@@ -29,6 +29,7 @@ type Disk struct {
 	random   *rand.Rand
 	life     int // of the process that may use it
 	paused   bool
+	failing  bool  // syncs of files
 	room     int64 // bytes by which files may still grow; negative for no limit
 	names    map[string]*inode
 	durable  map[string]*inode
@@ -255,8 +256,27 @@ func (f *file) Sync() error {
 	if _, err := f.Size(); err != nil {
 		return err
 	}
-	return f.sync(func() func() {
-		return settle(&f.unsynced, &f.settled, func(w write) { f.durable = w.onto(f.durable) })
+	failed := false
+	err := f.sync(func() func() {
+		return settle(&f.unsynced, &f.settled, func(w write) {
+			if failed = f.d.failing; !failed {
+				f.durable = w.onto(f.durable)
+			}
+		})
+	})
+	if err == nil && failed {
+		return syscall.EIO
+	}
+	return err
+}
+
+func (f *file) Uncache(int64) error {
+	return f.do(func() error {
+		f.bytes = slices.Clone(f.durable)
+		for _, w := range f.unsynced {
+			f.bytes = w.onto(f.bytes)
+		}
+		return nil
 	})
 }
 

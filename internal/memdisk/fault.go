@@ -19,6 +19,10 @@ func (d *Disk) Unmount() { d.change(func() { d.life, d.paused = d.life+1, false 
 // Pause holds every sync, or lets them go.
 func (d *Disk) Pause(paused bool) { d.change(func() { d.paused = paused }) }
 
+// FailSyncs makes the syncs of files fail as Linux's do: what they were to write stays
+// readable, but no later sync writes it, or says so.
+func (d *Disk) FailSyncs(failing bool) { d.change(func() { d.failing = failing }) }
+
 // Syncing returns a channel that is closed when the next sync begins.
 func (d *Disk) Syncing() <-chan struct{} { return d.syncing.Wait() }
 

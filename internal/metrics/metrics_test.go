@@ -89,7 +89,7 @@ func TestMetricsFollowTheNetwork(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, used := range regexp.MustCompile(`[ (](entente_\w+)`).FindAllStringSubmatch(string(alerts), -1) {
-		if name := used[1]; name != "entente_alarm_raised" && !strings.Contains(all, "\n"+name+"{") && (runtime.GOOS == "linux" || !strings.Contains(name, "disk")) {
+		if name := used[1]; name != "entente_alarm_raised" && !regexp.MustCompile("\n"+name+"[{ ]").MatchString(all) && (runtime.GOOS == "linux" || !strings.Contains(name, "disk")) {
 			t.Errorf("an alert uses %s, which no node serves", name)
 		}
 	}

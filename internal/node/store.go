@@ -22,6 +22,9 @@ import (
 )
 
 func (n *Node) openStore(c Config) (err error) {
+	if err := store.CheckFounding(c.Disk, c.Identity.Anchor()); err != nil {
+		return err
+	}
 	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = board.Open(board.Config{
 		Identity: c.Identity, Documents: c.Documents, Disk: c.Disk,

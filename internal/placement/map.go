@@ -44,6 +44,16 @@ func (m *Map) Holds(store string, p record.Partition) bool {
 	return slices.Contains(m.Partitions[p], store)
 }
 
+// WithoutMajority counts the partitions that have no majority while some stores are down.
+func (m *Map) WithoutMajority(down []string) (n int) {
+	for _, stores := range m.Partitions {
+		if up := slices.DeleteFunc(slices.Clone(stores), func(s string) bool { return slices.Contains(down, s) }); len(up) <= len(stores)/2 {
+			n++
+		}
+	}
+	return n
+}
+
 // Store finds a store by name.
 func (m *Map) Store(name string) (Node, bool) { return find(m.Stores, name) }
 

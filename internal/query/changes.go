@@ -3,7 +3,12 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"entente/internal/answer"
 	"entente/internal/picture"
@@ -34,13 +39,18 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	if ask.Limit, err = pageSize(req.Limit, MaxLimit); err != nil {
 		return changes, err
 	}
-	if ask.feed, err = decodeFeed(req.Cursor); err != nil {
+	cursor, losses, _ := strings.Cut(req.Cursor, lossMark)
+	if ask.feed, err = decodeFeed(cursor); err != nil {
 		return changes, err
 	}
+	began := r.lossDigest()
 	prefer := func(p record.Partition) string { return ask.Stores[p] }
 	parts, fresh, err := changesQuery.AskAt(ctx, r.store, prefer, nil, req.Stale, ask)
 	if err != nil {
 		return changes, err
+	}
+	if cursor != "" && losses != r.lossDigest() {
+		return changes, ErrStartAgain
 	}
 	stretches := slices.Concat(parts...)
 	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
@@ -58,7 +68,27 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		}
 	}
 	changes.Cursor = next.encode()
+	if began != "" {
+		changes.Cursor += lossMark + began
+	}
 	return changes, nil
+}
+
+// ErrStartAgain means that a follower may hold facts that the network no longer has.
+var ErrStartAgain = errors.New("cursor: the network has lost data since it was given; forget every fact, and start again without one")
+
+// lossMark parts a cursor from the digest of the losses that came before it, if any did.
+const lossMark = "."
+
+func (r *Reader) lossDigest() string {
+	var disks []string
+	for _, loss := range r.store.Board.State().Losses() {
+		disks = append(disks, loss.Disks...)
+	}
+	if slices.Sort(disks); disks == nil {
+		return ""
+	}
+	return strconv.FormatUint(xxh3.HashString(strings.Join(slices.Compact(disks), " ")), 36)
 }
 
 // A feed is how far a client has read.

@@ -86,27 +86,39 @@ func Open(disk host.Disk, kind string, known Manifest, yield func(Place, []byte)
 }
 
 func (s *Shelf) load(number, promised uint32, yield func(Place, []byte) error) (*segment, error) {
-	b, err := host.ReadFile(s.disk, s.name(number))
-	if err != nil {
-		return nil, err
-	}
-	unbroken, synced, err := scan(number, b, yield)
-	if err != nil {
-		return nil, err
-	}
 	file, err := s.disk.Open(s.name(number))
 	if err != nil {
 		return nil, err
 	}
-	// A killed process leaves frames that are readable but not yet durable, and
-	// from here on they count as held.
-	if err := file.Sync(); err != nil {
+	b, err := readDurable(file, int64(promised))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	unbroken, synced, err := scan(number, b, yield)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &segment{
 		number: number, size: unbroken, file: file,
 		damaged: unbroken < max(promised, synced),
 	}, nil
+}
+
+// readDurable returns the bytes of a file that will outlast a power cut. Past those known
+// to be synced, a killed process leaves some that are not yet durable, and a failed
+// sync some that never will be. From here on, all that is returned counts as held.
+func readDurable(file host.File, synced int64) ([]byte, error) {
+	size, err := file.Size()
+	if err == nil {
+		err = file.Sync()
+	}
+	if err == nil && size > synced {
+		err = file.Uncache(synced)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return host.ReadAll(file)
 }
 
 // Read returns the payload at a place.

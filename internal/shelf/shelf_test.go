@@ -135,3 +135,19 @@ func FuzzScan(f *testing.F) {
 		}
 	})
 }
+
+func TestBytesThatAFailedSyncLeftInTheCacheAreNotHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := memdisk.New(1, time.Millisecond)
+		s, _, _ := open(t, disk.Mount(), Manifest{})
+		_, first := s.Append([]byte("synced"))
+		disk.FailSyncs(true)
+		if _, second := s.Append([]byte("only cached")); first != nil || second == nil {
+			t.Fatalf("the appends gave %v and %v", first, second)
+		}
+		disk.FailSyncs(false)
+		if _, found, damage := open(t, disk.Mount(), s.Manifest(nil)); len(found) != 1 || !found["synced"] || len(damage) > 0 {
+			t.Errorf("a restart with no reboot holds %v, and finds the damage %q", found, damage)
+		}
+	})
+}

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"entente/client"
+	"entente/internal/answer"
 )
 
 // promised is how long after healing the networks have to agree (P2).
@@ -27,7 +30,7 @@ func (w *world) converge() {
 	if w.t.Failed() {
 		return
 	}
-	if err := w.await(promised, w.agreed); err != nil {
+	if err := w.await(promised, func() error { return cmp.Or(w.agreed(), w.imported()) }); err != nil {
 		h.broke("P2", "%s after healing, %v", promised, err)
 		return
 	}
@@ -83,6 +86,41 @@ func (w *world) agreed() error {
 		}
 	}
 	return nil
+}
+
+// imported says which store has yet to import everything itself. Its status does not
+// show that, since a store may pass a read on to another.
+func (w *world) imported() error {
+	for _, n := range w.networks {
+		for _, m := range n.allStores() {
+			running := m.running()
+			if running == nil {
+				return fmt.Errorf("%s is not running", m.name)
+			}
+			for origin, point := range running.Store.Stats().Imports {
+				if !w.history.savedAllBefore(origin, point) {
+					return fmt.Errorf("the import point of %s at %s is still %v", origin, m.name, point.AsOf)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// savedAllBefore reports whether an import point is past a reading that its network took after its last save.
+func (h *history) savedAllBefore(network string, point answer.Import) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var last time.Duration
+	for _, r := range h.reports {
+		if r.network == network {
+			last = max(last, r.saved)
+		}
+	}
+	return point.AsOf != nil && slices.ContainsFunc(h.readings, func(r reading) bool {
+		return r.era.Network == network && r.era.Era.Name() == point.Era && r.asked >= last &&
+			!r.era.Era.Label(time.Duration(r.latest)*time.Millisecond).After(*point.AsOf)
+	})
 }
 
 // audit reads everything from one store, which must by now hold all that may reach it.

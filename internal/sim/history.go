@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -29,6 +30,7 @@ type report struct {
 	made             span
 	saved            time.Duration
 	id               client.ID
+	hiddenUntil      time.Duration // see hide
 }
 
 // A sighting is an answer. Omits is the earliest time at which anything that it lacks was saved, by origin.
@@ -122,6 +124,26 @@ func (h *history) answered(k key, result client.Result) {
 	}
 }
 
+// hide lets answers lack what a network has saved since some time, until the function
+// returned is called. That is for a rollback which no store in reach can notice.
+func (h *history) hide(network string, since time.Duration) (show func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var hidden []*report
+	for _, r := range h.reports {
+		if r.network == network && r.saved >= since {
+			r.hiddenUntil, hidden = never, append(hidden, r)
+		}
+	}
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		for _, r := range hidden {
+			r.hiddenUntil = h.w.now()
+		}
+	}
+}
+
 // lastThing returns the thing of a network's latest saved report.
 func (h *history) lastThing(n *network) string {
 	h.mu.Lock()
@@ -149,4 +171,16 @@ func (h *history) shareable() map[string]int64 {
 		}
 	}
 	return counts
+}
+
+// write lists every report, and every answer that showed import points.
+func (h *history) write(w io.Writer) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, r := range h.reports {
+		fmt.Fprintf(w, "report %v thing=%q home_only=%t made=%v saved=%s\n", r.key, r.Thing, r.HomeOnly, r.made, r.saved)
+	}
+	for _, s := range h.sightings {
+		fmt.Fprintf(w, "answer %s at=%s imports=%v omits=%v\n", s.what, s.at, s.imports, s.omits)
+	}
 }

@@ -31,15 +31,16 @@ type machine struct {
 	syncTime time.Duration // of the disk when it is healthy
 
 	// Guarded by w.mu.
-	identity  *trust.Identity
-	documents []charter.Document // as first copied to its folder
-	targets   []gateway.Target
-	down      int // faults that keep it from running
-	paused    int
-	host      *memnet.Host
-	cancel    context.CancelFunc
-	node      *node.Node // nil until the process has opened
-	exit      error      // of the last process that ended by itself
+	identity   *trust.Identity
+	documents  []charter.Document // as first copied to its folder
+	targets    []gateway.Target
+	down       int // faults that keep it from running
+	paused     int
+	diskPaused int
+	host       *memnet.Host
+	cancel     context.CancelFunc
+	node       *node.Node // nil until the process has opened
+	exit       error      // of the last process that ended by itself
 }
 
 // start undoes one stop, and runs the node if that was the last.
@@ -126,9 +127,18 @@ func (m *machine) pause(by int) {
 	}
 }
 
+// pauseDisk is pause for the syncs alone.
+func (m *machine) pauseDisk(by int) {
+	m.w.mu.Lock()
+	defer m.w.mu.Unlock()
+	if m.diskPaused += by; m.down == 0 {
+		m.applyPause()
+	}
+}
+
 func (m *machine) applyPause() {
 	m.host.Pause(m.paused > 0)
-	m.disk.Pause(m.paused > 0)
+	m.disk.Pause(m.paused > 0 || m.diskPaused > 0)
 }
 
 // running returns the node, or nil while it is down.

@@ -265,6 +265,7 @@ func TestNetworkThatLostEveryDiskRefillsFromItsPartner(t *testing.T) {
 		for _, m := range a.stores {
 			m.start()
 		}
+		w.must(w.await(time.Minute, func() error { return a.operatorClient().AcceptLoss(w.ctx) }))
 		w.must(w.await(promised, func() error {
 			status, err := a.reader(a.stores...).Status(w.ctx)
 			if err == nil && status.Observations[a.name] < w.history.shareable()[a.name] {

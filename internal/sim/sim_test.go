@@ -3,11 +3,13 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
 	"os"
 	"path"
+	"path/filepath"
 	"runtime/debug"
 	"runtime/pprof"
 	"strings"
@@ -18,6 +20,7 @@ import (
 
 var (
 	seeds   = flag.String("seeds", "", "the seeds to run: N, or FIRST-LAST")
+	records = flag.String("records", filepath.Join(os.TempDir(), "entente-sim-failures"), "where the record of a failing run is saved; empty for nowhere")
 	verbose = flag.String("log", "", "print the nodes' logs from this level up: debug, info or warn")
 )
 
@@ -52,7 +55,7 @@ func eachSeed(t *testing.T, usual string, story func(*world)) {
 
 // run tells a story. If it fails, it shows the faults that led there.
 func run(t *testing.T, seed uint64, story func(*world)) {
-	var kept bytes.Buffer // a system call in mid-story could change the order of goroutines
+	var kept, record bytes.Buffer // a system call in mid-story could change the order of goroutines
 	level := slog.LevelInfo
 	if *verbose != "" {
 		if err := level.UnmarshalText([]byte(*verbose)); err != nil {
@@ -66,6 +69,9 @@ func run(t *testing.T, seed uint64, story func(*world)) {
 	})
 	defer stuck.Stop()
 	defer func() {
+		if t.Failed() && *records != "" {
+			keep(t, seed, append(kept.Bytes(), record.Bytes()...))
+		}
 		for line := range strings.Lines(kept.String()) {
 			if *verbose != "" || t.Failed() && strings.Contains(line, `msg="== `) {
 				fmt.Fprint(t.Output(), line)
@@ -73,7 +79,24 @@ func run(t *testing.T, seed uint64, story func(*world)) {
 		}
 	}()
 	simulate(t, seed, &kept, level, func(w *world) {
+		defer w.history.write(&record)
 		story(w)
 		w.history.count(func(tally *tally) { t.Logf("%.0f simulated seconds: %+v", time.Since(w.began).Seconds(), *tally) })
 	})
+}
+
+// keep saves the record of a failing run, which may never replay.
+func keep(t *testing.T, seed uint64, record []byte) {
+	if err := os.MkdirAll(*records, 0o700); err != nil {
+		t.Error(err)
+	}
+	f, err := os.CreateTemp(*records, fmt.Sprintf("%s-%d-*.log", strings.Split(t.Name(), "/")[0], seed))
+	if err == nil {
+		_, err = f.Write(record)
+		err = errors.Join(err, f.Close())
+		t.Logf("the record is in %s", f.Name())
+	}
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -87,6 +87,9 @@ func anyStory(w *world) {
 			break
 		}
 	}
+	if r.IntN(8) == 0 && !w.t.Failed() {
+		first.rollBackInAMove()
+	}
 	stop()
 	w.converge()
 }

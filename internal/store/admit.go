@@ -35,6 +35,9 @@ func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, d
 	}
 	// Vetting may wait for the sender, so it is over before any span is claimed.
 	good, err := s.sift(partner, blocks, func(b *block.Block, earlier []block.Block) error { return s.vet(from, b, earlier, reseals[b.Span]) })
+	if partner != "" {
+		s.checkReturned(partner, good)
+	}
 	return errors.Join(err, s.apart(good, func(blocks []block.Block) error {
 		good, err := s.sift(partner, blocks, func(b *block.Block, _ []block.Block) error { return s.checkHistory(b) })
 		return errors.Join(err, s.put(good, &users))

@@ -125,7 +125,6 @@ func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {
 		}
 
 		a.loseEveryDisk()
-		w.must(a.holds(counts{})())
 		a.populate(10)
 		if loaded := a.restore(file); loaded.Added < 751 || loaded.Documents == 0 {
 			w.Errorf("restored %+v", loaded)
@@ -174,6 +173,7 @@ func TestANetworkThatLostEveryDiskRefillsFromItsPartner(t *testing.T) {
 		b.populate(100)
 		w.await(time.Minute, b.holds(counts{a.name: 500, b.name: 100}))
 		a.loseEveryDisk()
+		w.must(a.api().AcceptLoss(w.Context()))
 		a.populate(20)
 		all := counts{a.name: 520, b.name: 100}
 		w.await(time.Minute, a.holds(all))
@@ -292,6 +292,7 @@ func TestAnArchiveThatIsNotWholeEarnsNoImportPoint(t *testing.T) {
 		// The partner loses what it was known to hold.
 		a.carryIn(b.carryOut(a, false))
 		b.loseEveryDisk()
+		w.must(b.api().AcceptLoss(w.Context()))
 		if loaded := b.carryIn(a.carryOut(b, false)); loaded.Lacking != 3 || b.imported(a, time.Time{})() == nil {
 			w.Errorf("a difference with nothing to add to gave %+v, %v", loaded, b.status().Imports)
 		}

@@ -3,19 +3,29 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/record"
+	"entente/internal/rpc"
 )
 
 // barrier returns once this store, which is ready for the partitions, holds all
 // that was saved at home in them before the call. Every saved record is on a
-// majority, so it is enough to catch up with any majority.
+// majority, so it is enough to catch up with any majority, unless that has lost its disks.
 func (s *Store) barrier(ctx context.Context, l layout, parts []record.Partition) error {
+	if err := s.catchUp(ctx, l, parts); err != nil {
+		return err
+	}
+	return s.unlessWhole(parts)
+}
+
+func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition) error {
 	if len(parts) == 1 {
 		return s.meetMajority(ctx, l, parts)
 	}
@@ -31,7 +41,7 @@ func (s *Store) barrier(ctx context.Context, l layout, parts []record.Partition)
 	return g.Wait()
 }
 
-// meetMajority is barrier for partitions that have the same replicas.
+// meetMajority is catchUp for partitions that have the same replicas.
 func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition) error {
 	replicas := l.now.Replicas(parts[0])
 	need := majority(replicas)
@@ -48,6 +58,7 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 	}
 	others := append(healthy, doubtful...)
 	outcomes := make(chan error, len(others))
+	why := errNoMajority
 	for pending := 0; need > 0; pending-- {
 		for ; pending < need && len(others) > 0; pending++ {
 			p, giveUp := others[0], (*peer).suspect
@@ -65,14 +76,18 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 			}
 		}
 		if pending < need {
-			return errNoMajority
+			return why
 		}
-		if <-outcomes == nil {
+		if err := <-outcomes; err == nil {
 			need--
+		} else if errors.Is(err, errCannotKeep) {
+			why = err
 		}
 	}
 	return nil
 }
+
+var errCannotKeep = fmt.Errorf("%w: its disk cannot take reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
 
 // meet catches up with one replica's home logs.
 func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition) error {
@@ -95,7 +110,13 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if len(lacking) == 0 {
 		return nil
 	}
-	if err := s.fetch(ctx, p.endpoint(), lacking, s.keep); err != nil {
+	if err := s.fetch(ctx, p.endpoint(), lacking, func(blocks []block.Block) error {
+		if err := s.keep(blocks); err != nil {
+			s.noteRefusal(err)
+			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	if len(s.ledger.Lacks(lacking...)) > 0 {

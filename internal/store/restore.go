@@ -15,6 +15,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/archive"
 	"entente/internal/block"
+	"entente/internal/charter"
 	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/inventory"
@@ -27,6 +28,7 @@ import (
 // partner exported for it. It only ever adds, and loading again is harmless.
 // Every block goes through admit, as if it had come over a link.
 func (s *Store) Load(ctx context.Context, r io.Reader, carried bool) (answer.Loaded, error) {
+	ctx = mending(ctx)
 	in, err := archive.NewReader(r)
 	if err != nil {
 		return answer.Loaded{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
@@ -207,6 +209,10 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 	u.result.Lacking = lacking
 	if u.carried {
 		u.result.Order = s.describeOrder(of.Network, timeOf(v.Head))
+	} else if u.result.Lacking == 0 && len(u.result.Refused) == 0 {
+		if err := s.EndLoss(ctx, charter.Restored); !errors.Is(err, ErrNoLoss) {
+			return err
+		}
 	}
 	return nil
 }

@@ -73,10 +73,6 @@ func (s *Store) Stats() Stats {
 		st.Backlog[partner.(string)], st.UrgentBacklog[partner.(string)] = all, urgent
 		return true
 	})
-	for _, name := range replicasOf(l, held) {
-		if s.peer(name).dead() {
-			st.PeersDown = append(st.PeersDown, name)
-		}
-	}
+	st.PeersDown = s.deadAmong(replicasOf(l, held))
 	return st
 }

@@ -9,8 +9,8 @@ tests:
       - {series: 'entente_partitions_behind{instance="b"}', values: "0x5 9x60"}
       - {series: 'entente_peers_down{network="n"}', values: "0x5 1x60"}
       - {series: 'entente_stamp_width_seconds_bucket{network="n", le="300"}', values: "0+10x5 50x60"}
-      - {series: 'entente_stamp_width_seconds_bucket{network="n", le="1800"}', values: "0+10x66"}
-      - {series: 'entente_stamp_width_seconds_bucket{network="n", le="+Inf"}', values: "0+10x66"}
+      - {series: 'entente_stamp_width_seconds_count{network="n"}', values: "0+10x5 50x60"}
+      - {series: 'entente_stamp_unbounded_total{network="n"}', values: "0x5 0+10x60"}
       - {series: 'entente_time_width_seconds{network="n"}', values: "0x66"}
       - {series: 'entente_time_alarms{network="n"}', values: "0x5 1x60"}
       - {series: 'entente_contested_facts{network="n"}', values: "0x5 600x60"}

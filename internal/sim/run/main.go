@@ -112,12 +112,16 @@ func (t *totals) enough() bool {
 var (
 	breach = regexp.MustCompile(`broke \w+ at .{0,400}`)
 	crash  = regexp.MustCompile(`(panic|fatal error|\.go:\d+): .{0,300}`)
+	record = regexp.MustCompile(`the record is in .*`)
 	tally  = regexp.MustCompile(`simulated seconds: .*`)
 	count  = regexp.MustCompile(`(\w+):(\d+)`)
 )
 
 func (t *totals) runSeed(ctx context.Context, binary string, seed int, show bool) error {
 	cmd := exec.CommandContext(ctx, binary, "-test.v", "-test.run", *test, "-seeds", strconv.Itoa(seed), "-log", *level)
+	if *mutate != "" {
+		cmd.Args = append(cmd.Args, "-records", "") // its failures are meant
+	}
 	// A second thread or a collection would let real time decide which goroutine runs next.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB")
 	out, err := cmd.CombinedOutput()
@@ -146,6 +150,9 @@ func (t *totals) runSeed(ctx context.Context, binary string, seed int, show bool
 			fmt.Printf("%s", out) // its stacks, as it may not recur
 		}
 		fmt.Printf("seed %d: %s\n", seed, why)
+		if saved := record.Find(out); saved != nil && !show {
+			fmt.Printf("seed %d: %s\n", seed, saved)
+		}
 	}
 	return nil
 }

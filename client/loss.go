@@ -1,0 +1,20 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+)
+
+// AcceptLoss lets a network that has lost data answer again, without a restore.
+func (c *Client) AcceptLoss(ctx context.Context) error {
+	_, err := post[struct{}](ctx, c, "/v1/loss/accept", struct{}{})
+	return err
+}
+
+// StartAgain reports whether err says that the network has lost data since a cursor of
+// the change feed was given. Forget every fact, and follow again with no cursor.
+func StartAgain(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Status == http.StatusGone
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"entente/internal/found"
+)
+
+type nodeMoveCmd struct {
+	governed
+	Nodes string `arg:"" help:"A TOML file of [[store]] and [[gateway]] tables, with the nodes' present names and their new addresses."`
+}
+
+func (*nodeMoveCmd) Help() string {
+	return `The nodes keep their keys and their disks. If they have already left their old addresses, add --offline: they learn of the move from their folders.
+
+Examples:
+
+  entente node move norvale new-site.toml --offline`
+}
+
+func (c *nodeMoveCmd) Run(ctx context.Context) error {
+	specs, err := readSpecs(c.Nodes)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, func(n *found.Network) (string, error) {
+		lines := []string{fmt.Sprintf("Nodes moved: %d. Do not provision them again.", len(specs))}
+		for _, s := range specs {
+			if n.Nodes[s.Name] != nil {
+				lines = append(lines, fmt.Sprintf("Copy the files of %s over those on its machine, and restart it.", found.NodeFolder(c.Folder, s.Name)))
+			} else {
+				lines = append(lines, fmt.Sprintf("The folder of %s is not here. Copy %s/documents into it, put the new addresses in its node.toml, "+
+					"and restart it. Its api.pem names the old host.", s.Name, c.Folder))
+			}
+		}
+		return strings.Join(lines, "\n"), n.Move(specs...)
+	})
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"entente/internal/lab/labtest"
+	"entente/internal/lab/ports"
+)
+
+func TestMovingReplacingAndSalvagingStores(t *testing.T) {
+	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "ENTENTE_DIR="+l.Dir, "N="+l.Networks["norvale"].Folder)
+	expect := func(script string, wants ...string) {
+		t.Helper()
+		out := person.must(script)
+		for _, want := range wants {
+			if !strings.Contains(out, want) {
+				t.Fatalf("%s\nprinted %q, want %q", script, out, want)
+			}
+		}
+	}
+	port, release, err := ports.Reserve(8)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	spec := func(file, name string) {
+		person.must(fmt.Sprintf(`printf '[[store]]\nname="%s"\naddress="127.0.0.1:%d"\nurl="http://127.0.0.1:%d"\n' >> %s`, name, port, port+1, file))
+		port += 2
+	}
+	spec("new.toml", "new")
+	first := fmt.Sprintf("--url http://127.0.0.1:%d", port+1)
+	for i := 1; i <= 3; i++ {
+		spec("site.toml", fmt.Sprint("norvale-store-", i))
+	}
+
+	expect(`entente report bridge/1 status closed`, "saved ")
+	l.Do("kill", "norvale-store-2")
+	l.Do("kill", "norvale-store-3")
+	expect(`! entente node replace $N norvale-store-3 new.toml && [ ! -e $N/nodes/new ]`, "256 partitions have no majority")
+	expect(`! entente status`, "ALARM", "norvale-store-2 does not answer")
+	l.Do("kill", "norvale-store-1")
+
+	expect(`! entente node move $N new.toml --offline`, "has no store of this name")
+	expect(`entente node move $N site.toml --offline
+		entente serve $N/nodes/norvale-store-1 2> 1.log &
+		entente serve $N/nodes/norvale-store-2 2> 2.log &`, "Nodes moved: 3")
+	person.env = append(person.env, "ENTENTE_DIR=", "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken)
+	expect(`until entente why bridge/1 `+first+`; do sleep 0.2; done`, "closed (SETTLED")
+
+	expect(`entente node replace $N norvale-store-3 new.toml && entente provision $N/nodes/new
+		entente serve $N/nodes/new 2> new.log &
+		until entente node list $N | grep "Map 2 is settled"; do sleep 0.2; done
+		! entente node retire $N norvale-store-3`, "has not handed over")
+	expect(`entente node retire $N norvale-store-3 --abandon
+		entente node salvage $N/nodes/norvale-store-3 rest.entente
+		entente restore rest.entente --json `+first, "retired: 1", `"added":0`)
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package host
+
+func (osFile) Uncache(int64) error { return nil }

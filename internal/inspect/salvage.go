@@ -1,0 +1,64 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"entente/internal/archive"
+	"entente/internal/board"
+	"entente/internal/charter"
+	"entente/internal/host"
+	"entente/internal/record"
+	"entente/internal/store"
+	"entente/internal/trust"
+)
+
+// Salvage writes all that a stopped store holds as an archive that its network can restore.
+// The store's own key seals what had no seal yet. It returns how many records it wrote,
+// and what it could not read.
+func Salvage(w io.Writer, disk host.Disk, id *trust.Identity, known []charter.Document) (records int, unread []error, _ error) {
+	if err := store.CheckFounding(disk, id.Anchor()); err != nil {
+		return 0, nil, err
+	}
+	file, err := host.ReadFile(disk, board.FileName)
+	if err != nil {
+		unread = append(unread, err)
+	}
+	keys, _ := charter.Build(id.Anchor(), slices.Concat(trust.Split(file), known, id.Proof.Documents)...) // the rest count without the void ones
+	l, found, err := openLedger(disk, keys, id, func(error) {})
+	if err != nil {
+		return 0, nil, err
+	}
+	defer l.Close()
+	for _, damage := range found.Damage {
+		unread = append(unread, errors.New(damage))
+	}
+	out, err := archive.NewWriter(w, archive.Label{Network: keys.Home()}, id, keys.Recipients(keys.Home()))
+	if err != nil {
+		return 0, nil, err
+	}
+	const batchBytes = 1 << 20
+	for docs := keys.Documents(); len(docs) > 0; {
+		some := trust.FirstBatch(docs, batchBytes)
+		_ = out.Write(archive.Entry{Documents: some}) // Close reports it
+		docs = docs[len(some):]
+	}
+	for p := range record.Partitions {
+		for _, span := range l.Split(l.Frontier(record.Partition(p)).Minus(nil)) {
+			blocks, err := l.Serve(span, true)
+			if err != nil {
+				unread = append(unread, fmt.Errorf("%s: %w", span, err))
+				continue
+			}
+			for _, b := range blocks {
+				if err := out.Write(archive.Entry{Block: &b}); err != nil {
+					return 0, nil, err
+				}
+			}
+			records += span.Len()
+		}
+	}
+	return records, unread, out.Close()
+}

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"fmt"
+
+	"entente/internal/board"
+	"entente/internal/charter"
+	"entente/internal/host"
+	"entente/internal/ledger"
+	"entente/internal/trust"
+	"entente/internal/wire"
+)
+
+// CheckFounding refuses a directory that belongs to another founding, even one
+// of the same name. It writes nothing, so call it before anything opens the directory.
+func CheckFounding(disk host.Disk, ours trust.Anchor) error {
+	var saved notes
+	if b, err := ledger.ReadNotes(disk); err != nil {
+		return err
+	} else if b != nil {
+		if err := wire.Unmarshal(b, &saved); err != nil {
+			return err
+		}
+	}
+	theirs := saved.Founding
+	if theirs == "" {
+		// Release 0.1.0 noted none, and damage can erase the note. Only home's own maps are ever held.
+		text, _ := host.ReadFile(disk, board.FileName) // the board reports a file that it cannot read
+		if owner, ok := charter.OwnerOf(trust.Split(text)); ok {
+			theirs = owner.String()
+		}
+	}
+	if theirs != "" && theirs != ours.String() {
+		return fmt.Errorf("the data directory belongs to the network founded as %s, and this node to %s. "+
+			"If it is left from a rehearsal, empty it; it has not been changed", theirs, ours)
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/charter"
+	"entente/internal/platform/alarm"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+var alarmDataLost = alarm.Declare("data_lost", alarm.Page)
+
+const lossWayOut = "Restore a backup with 'entente restore', or go on without what is lost with 'entente accept-loss'"
+
+// diskName is how a charter.Loss names a store's incarnation.
+func diskName(store string, i incarnation) string {
+	return fmt.Sprintf("%s/%016x/%d", store, uint64(i.Disk), i.Losses)
+}
+
+// lossOf returns the loss that an old store must declare before it counts again for a partition,
+// given that it has heard from every replica, and too few of them have kept their disks.
+func (h hearing) lossOf(own incarnation) *charter.Loss {
+	loss := &charter.Loss{Disks: []string{diskName(h.self, own)}, Documents: true}
+	for name, w := range h.heard {
+		if loss.Documents = loss.Documents && w.old; w.old {
+			loss.Disks = append(loss.Disks, diskName(name, w.incarnation))
+		}
+	}
+	slices.Sort(loss.Disks)
+	return loss
+}
+
+func declared(state *charter.State, disk string, p record.Partition) bool {
+	return slices.ContainsFunc(state.Losses(), func(l charter.Loss) bool {
+		return slices.Contains(l.Disks, disk) && slices.Contains(l.Partitions, p)
+	})
+}
+
+// runLosses declares the losses that refills have found, in few documents.
+func (s *Store) runLosses() {
+	const gathering = 250 * time.Millisecond
+	st := &s.standing
+	for pause(s.ctx, gathering, nil) {
+		losses := map[string]*charter.Loss{}
+		st.mu.Lock()
+		for p, loss := range st.undeclared {
+			if loss != nil {
+				key := strings.Join(loss.Disks, " ")
+				if losses[key] == nil {
+					losses[key] = loss
+				}
+				losses[key].Partitions, st.undeclared[p] = append(losses[key].Partitions, record.Partition(p)), nil
+			}
+		}
+		st.mu.Unlock()
+		var all []charter.Loss
+		for _, key := range slices.Sorted(maps.Keys(losses)) {
+			all = append(all, *losses[key])
+		}
+		s.declare(all...)
+	}
+}
+
+func (s *Store) declare(losses ...charter.Loss) {
+	if len(losses) == 0 {
+		return
+	}
+	var docs []charter.Document
+	for _, l := range losses {
+		l.Life, l.At = uint64(s.life), time.Now().UTC().Truncate(time.Second)
+		docs = append(docs, charter.NewLoss(s.Identity, l))
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	if err := s.Board.Publish(ctx, docs...); err != nil {
+		s.Log.Warn("a loss is declared here, and left to gossip", "error", err)
+	}
+}
+
+// describeLoss says what some open losses amount to.
+func describeLoss(home string, open []charter.Loss) string {
+	var lost partitionSet
+	var stores []string
+	for _, l := range open {
+		if l.RolledBack {
+			return fmt.Sprintf("%s has been rolled back: a partner holds reports of its own that none of its stores has. %s", home, lossWayOut)
+		}
+		for _, p := range l.Partitions {
+			lost[p] = true
+		}
+		for _, disk := range l.Disks {
+			name, _, _ := strings.Cut(disk, "/")
+			stores = append(stores, name)
+		}
+	}
+	slices.Sort(stores)
+	return fmt.Sprintf("%s may have lost saved reports in %d of %d partitions, as the disks of %.200s were all empty or damaged. %s",
+		home, len(partitionsWhere(func(p record.Partition) bool { return lost[p] })), record.Partitions, strings.Join(slices.Compact(stores), ", "), lossWayOut)
+}
+
+func (s *Store) lossAlarms() map[string]string {
+	if open := s.Board.State().OpenLosses(); len(open) > 0 {
+		return map[string]string{s.home: describeLoss(s.home, open) + "."}
+	}
+	return nil
+}
+
+// unlessLost fails if some open loss passes a test.
+func (s *Store) unlessLost(matters func(charter.Loss) bool) error {
+	if open := s.Board.State().OpenLosses(); slices.ContainsFunc(open, matters) {
+		return fmt.Errorf("%w: %s", rpc.ErrUnavailable, describeLoss(s.home, open))
+	}
+	return nil
+}
+
+// unlessWhole fails while any of some partitions may lack something that was saved.
+func (s *Store) unlessWhole(parts []record.Partition) error {
+	return s.unlessLost(func(l charter.Loss) bool {
+		lost := setOf(l.Partitions)
+		return slices.ContainsFunc(parts, func(p record.Partition) bool { return lost[p] })
+	})
+}
+
+// KnowsRevocations fails while the network may have forgotten whom it revoked.
+func (s *Store) KnowsRevocations() error {
+	return s.unlessLost(func(l charter.Loss) bool { return l.Documents })
+}
+
+// lastLoss labels answers with an open loss, or else the latest. It is nil if there has been none.
+func (s *Store) lastLoss() (last *answer.Loss) {
+	state := s.Board.State()
+	losses := state.OpenLosses()
+	if len(losses) == 0 {
+		losses = state.Losses()
+	}
+	for _, l := range losses {
+		if last == nil || l.At.After(last.At) {
+			last = &answer.Loss{At: l.At, RolledBack: l.RolledBack, Ended: l.Ended}
+		}
+	}
+	return last
+}
+
+type mendingKey struct{}
+
+// mending marks the context of work that ends a loss. Its queries are answered while one is open.
+func mending(ctx context.Context) context.Context { return context.WithValue(ctx, mendingKey{}, true) }
+
+// readyQuery only shows that some replica answers for each partition.
+var readyQuery = Query[struct{}, struct{}]{Name: "ready", Run: func(context.Context, []Shard, struct{}) (struct{}, error) { return struct{}{}, nil }}
+
+// ErrNoLoss means that there was no open loss to end.
+var ErrNoLoss = errors.New("the network has no open loss")
+
+// EndLoss lets the network answer as whole again. how is charter.Restored or charter.Accepted.
+func (s *Store) EndLoss(ctx context.Context, how string) error {
+	// A partition is ready only once its loss has been declared.
+	if _, _, err := readyQuery.Ask(mending(ctx), s, nil, false, struct{}{}); err != nil {
+		return err
+	}
+	if err := s.GatherDocuments(ctx); err != nil {
+		return err
+	}
+	docs := s.Board.State().EndLosses(s.Identity, how)
+	if len(docs) == 0 {
+		return ErrNoLoss
+	}
+	return s.Board.Publish(ctx, docs...)
+}
