@@ -1,0 +1,22 @@
+# Echoes in the change feed, and readers that change store
+
+## An echo woke the feed for ever
+
+A system that read the feed and wrote each fact back with `repeats` made 40 writes in 4 s on two unchanged facts. Each repeat is an input, and any change of inputs was news.
+
+Sending a fact only when its summary changes is not enough: an echo under a new boot raises `input_count`, and on a hearsay fact the echo is the leading input. So the feed's
+hash leaves repeats out, except for their number up to eight. The price showed in the property that a follower ends equal to a fresh read: it can now lack the count
+of a fact with more than eight repeats, and which repeat leads a hearsay fact. Status, value and rank are always current.
+
+A relay's report with no `repeats` could be refused, or matched to the input that it echoes. Refusing loses a relayed closure, and matching would give a retry another id.
+It is saved as a repeat of an unknown original.
+
+## A closure seen at one store was missing at the next
+
+The read barrier covers home logs only. The plan was for a client to send back its import points, and for a store to insist on them. Reading the import path showed two faults in that:
+
+- A live report is shown seconds before any point covers it, so a replica can have the point and lack the closure.
+- Each partition has its own point, and they stand still during a cut. Insisting on one partition's point for another would refuse reads until the link came back.
+
+Putting partners' logs into every barrier would make each read during a merge fetch blocks that are already on their way. So the header asks for that barrier, up to 20,000 records
+from each replica, urgent ones first. Beyond that, the points decide, and only when another replica has reached them. The Go client sends it only around a change of store.
