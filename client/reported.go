@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/url"
 	"strconv"
+
+	"entente/internal/answer"
 )
 
 // Reported yields the calling source's highest-numbered report on each fact, under
@@ -20,4 +22,16 @@ func (c *Client) Reported(ctx context.Context, boot string, first, last int, yie
 func (c *Client) Recall(ctx context.Context, boot, issuer string, first, last int, yield func([]Record) error) error {
 	query := url.Values{"boot": {boot}, "issuer": {issuer}, "first": {strconv.Itoa(first)}, "last": {strconv.Itoa(last)}}
 	return c.frames(ctx, "/v1/reported", query, yield)
+}
+
+type (
+	// A Snapshot names a feed, and perhaps a snapshot of it that the caller has loaded.
+	Snapshot = answer.Snapshot
+	// Snapshots says how new a snapshot of a feed has been loaded.
+	Snapshots = answer.Snapshots
+)
+
+// Loaded tells the network of a snapshot, unless its AsOf is zero, and asks for the feed's newest.
+func (c *Client) Loaded(ctx context.Context, s Snapshot) (*Snapshots, error) {
+	return post[Snapshots](ctx, c, "/v1/snapshots", s)
 }

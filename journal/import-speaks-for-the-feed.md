@@ -39,7 +39,8 @@ The network now answers with the body's newest bulletin, whoever told it. Three 
   lesser ones told can still go.
 - **A source may not read the picture.** It learns the body's bulletins, but of other witnesses only that one has disagreed.
 - **Own lists stay apart.** We considered sharing a `self` feed among the sources of one authority. Two depots that use one
-  mapping for different lists would then close each other's things.
+  mapping for different lists would then close each other's things. But kept wholly apart, the night shift left open what the
+  day shift had reported. A snapshot now answers its colleagues' reports if the two lists have a tenth in common.
 
 ## What is restated
 
@@ -56,7 +57,8 @@ Lateness and likeness are properties of the file, not of a row, so a snapshot is
 dropped whole: fact by fact, Tuesday's "full" would still overwrite an "open" that Monday said and Wednesday confirmed.
 
 The newest snapshot is known only from the reports that it caused. A marker report at each load would also cover one that
-changed nothing, but a poll every minute would then add 1,440 reports a day to say nothing. We left that gap: the next poll closes it.
+changed nothing, but a poll every minute would then add 1,440 reports a day to say nothing. We first left that gap, and then
+closed it another way: see [bugs/quiet-snapshot-left-no-trace.md](bugs/quiet-snapshot-left-no-trace.md).
 
 The thresholds for another list (three things, a tenth in common) and for a halved one (ten things) are judgement, not
 measurement. Between FEMA's two lists, 195 of 198 things stayed. Lists of one or two closures turn over whole as a matter

@@ -88,6 +88,8 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 	switch {
 	case errors.Is(err, importer.ErrCutShort):
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, --whole takes what it lacks to have gone", file.Name, err)
+	case errors.Is(err, importer.ErrCutCell):
+		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, give --whole", file.Name, err)
 	case errors.Is(err, importer.ErrOtherList):
 		return fmt.Errorf("%s: %w, so nothing was reported; give another list a feed of its own, or if this is the same one, give --replace", file.Name, err)
 	case err != nil && !c.DryRun:
@@ -191,6 +193,12 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 	if s.Late {
 		notes = append(notes, "A newer snapshot of this feed has been loaded, so this one changes nothing.")
 	}
+	if f.Apart {
+		notes = append(notes, "Another source of your authority has loaded an unlike list under this feed's name, and its things were left alone. If it is the same list, give --replace.")
+	}
+	if f.Unended != "" {
+		notes = append(notes, "No line end follows the file's last cell, so check that it is whole: "+f.Unended)
+	}
 	if len(f.Absent) > 0 {
 		notes = append(notes, fmt.Sprintf("The mapping names columns that the file lacks, so their notes or places are left out: %q", f.Absent))
 	}
@@ -209,6 +217,7 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		{f.Strays.Count(), "Points far from the others"},
 		{f.Warned.Count(), "Rows saved with a warning"},
 		{s.Older, "Values left out because the feed has newer ones"},
+		{s.Stranded, "Values that have gone, but that only the source who reported them can withdraw (give the attribute a gone value)"},
 		{s.Redated, "Changes dated by this import, as release 0.1.0 dated what they replace"},
 		{f.Unlisted, "Rows that keep their own ids, because the crosswalk lacks them"},
 	} {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"entente/internal/answer"
+	"entente/internal/export"
 	"entente/internal/query"
 	"entente/internal/record"
 )
@@ -58,8 +59,20 @@ func encodeLines(runs [][]record.Record, records int) encodedLines {
 	text := bytes.NewBuffer(make([]byte, 0, usualLine*records))
 	lines := json.NewEncoder(text)
 	lines.SetEscapeHTML(false)
+	var line struct {
+		*answer.Observation
+		Check string `json:"row_check"` // by which an import tells an edited line
+	}
+	encode := func(o *answer.Observation) error {
+		value := record.Value{Kind: record.Withdrawn}
+		if o.Value != nil {
+			value = *o.Value
+		}
+		line.Observation, line.Check = o, export.Check(o.Thing, o.Attribute, value)
+		return lines.Encode(&line)
+	}
 	for _, run := range runs {
-		if err := query.EachObservation(run, func(o *answer.Observation) error { return lines.Encode(o) }); err != nil {
+		if err := query.EachObservation(run, encode); err != nil {
 			return encodedLines{err: err}
 		}
 	}

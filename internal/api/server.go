@@ -17,6 +17,7 @@ import (
 	"entente/internal/board"
 	"entente/internal/query"
 	"entente/internal/roster"
+	"entente/internal/service/snapshots"
 	"entente/internal/service/spelling"
 	"entente/internal/store"
 	"entente/internal/timekeeper"
@@ -44,6 +45,7 @@ type Server struct {
 	reader  *query.Reader
 	roster  *roster.Roster
 	speller *spelling.Speller
+	loads   *snapshots.Memory
 
 	connections connections
 	gate        *gate
@@ -60,7 +62,8 @@ func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c,
 		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
-		speller: spelling.New(c.Store), gate: newGate(), gatherings: rate.NewLimiter(4, 1), bodies: semaphore.NewWeighted(bodyBudget),
+		speller: spelling.New(c.Store), loads: snapshots.New(c.Store),
+		gate: newGate(), gatherings: rate.NewLimiter(4, 1), bodies: semaphore.NewWeighted(bodyBudget),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}
@@ -86,6 +89,7 @@ func New(c Config) *Server {
 func (s *Server) Register(home *http.ServeMux) {
 	s.roster.Register(home)
 	s.speller.Register(home)
+	s.loads.Register(home)
 }
 
 // Attach makes h serve the API, with its limits and its watch on connections.

@@ -20,7 +20,8 @@ const (
 	Gone      Outcome = "gone"
 	Restated  Outcome = "restated" // unchanged, but another witness has since said otherwise
 	Unchanged Outcome = "unchanged"
-	Older     Outcome = "older" // than what the feed has already said
+	Older     Outcome = "older"    // than what the feed has already said
+	Stranded  Outcome = "stranded" // gone, but a colleague's to withdraw
 )
 
 // A dating is how a report's stamp is to be made. A batch has only one.
@@ -62,6 +63,10 @@ func (c *comparison) row(s *statement, h *history) Report {
 	if s.Withdrawn {
 		value = record.Value{Kind: record.Withdrawn}
 	}
+	// A colleague's word must be answered, but cannot be withdrawn, nor stand in for the source's own.
+	if theirs := h.handedOver(); theirs != nil && !s.Withdrawn && theirs.last.value != value {
+		h = theirs
+	}
 	// A row that comes back was last changed before it went, so the file dates its return.
 	if !repeat && (!ownTime || h.last.seq.gone()) {
 		r.ObservedAt = c.asOf
@@ -92,8 +97,13 @@ func (c *comparison) row(s *statement, h *history) Report {
 // That a thing has gone is said once: it is no sighting, so it answers no other witness.
 func (c *comparison) missing(key answer.Key, h *history) Report {
 	value := c.mapping.Gone(key.Attribute)
-	if h.last.seq.gone() || value == h.last.value || h.outdates(c.asOf) {
+	stands := func(h *history) bool {
+		return h != nil && h.exists() && !h.last.seq.gone() && value != h.last.value && !h.outdates(c.asOf)
+	}
+	if theirs := h.handedOver(); !stands(h) && (!stands(theirs) || theirs.last.value.Kind == record.Withdrawn) {
 		return Report{}
+	} else if !stands(h) && value.Kind == record.Withdrawn {
+		return Report{Outcome: Stranded}
 	}
 	r := Report{Outcome: Gone, Observation: intake.Observation{
 		Thing: key.Thing, Attribute: key.Attribute, ObservedAt: c.asOf, HomeOnly: c.mapping.HomeOnly || h.keptHome,

@@ -46,6 +46,8 @@ type File struct {
 	Own      bool     // it is one of Entente's own exports, so its rows are repeats
 	Edited   int      // rows of an export that somebody has changed, which are first-hand
 	Unproven int      // rows of an export that have no checksum to show that
+	Apart    bool     // colleagues have loaded an unlike list under the feed's name, which is left alone
+	Unended  string   // the last cell, if it is reported and the file may have been cut inside it
 	Absent   []string // columns that the mapping names, and the file lacks
 	Problems Problems // the rows that cannot be reported
 	Unplaced Problems // the rows that are reported without their wrong locations
@@ -58,6 +60,7 @@ type File struct {
 	spool   *spool
 	area    area
 	totals  totals
+	ending  []statement // those that Unended may have given
 
 	asOf      time.Time // zero if it is unknown, or now
 	newestRow time.Time // of those with times of their own
@@ -131,6 +134,9 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 			err = f.readOwn(&reading, row)
 		} else if err == nil {
 			err = m.Read(&reading, row.Cells, now)
+		}
+		if err == nil && row.Unended != nil && !f.Own {
+			f.noteEnd(row, &reading)
 		}
 		switch {
 		case errors.Is(err, mapping.ErrTotal):

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"entente/client"
@@ -24,6 +25,9 @@ type told struct {
 type history struct {
 	own  told // the source's last report
 	last told // the feed's newest: that one, or another source's telling of the same issuer
+
+	colleague told // of an own list: the newest report of another source of the authority
+	junior    bool // who is of a lower class
 
 	by         string    // who told last, as a notice says it
 	correction uint32    // of last's edition
@@ -61,6 +65,7 @@ func (f *File) recall(ctx context.Context, source *client.Client, sh share) (map
 	if err != nil {
 		return nil, fmt.Errorf("ask what the feed last said: %w", err)
 	}
+	maps.DeleteFunc(all, func(_ answer.Key, h *history) bool { return !h.exists() && h.colleague.seq == 0 })
 	return all, nil
 }
 
@@ -75,9 +80,15 @@ func (f *File) hear(h *history, r *record.Record) {
 	if !t.stated && earliest != nil {
 		t.at = f.options.Clock.earliest(*earliest)
 	}
-	if r.Extra == nil {
+	switch {
+	case r.Extra == nil:
 		h.own, h.by = t, answer.ToldByCaller
-	} else {
+	case r.Extra.Note == answer.ToldByColleague || r.Extra.Note == answer.ToldByJunior:
+		if f.mapping.Snapshot && !f.Apart {
+			h.colleague, h.junior, h.keptHome = t, r.Extra.Note == answer.ToldByJunior, r.HomeOnly
+		}
+		return
+	default:
 		edition, named := record.EditionOf(r.Extra.Bulletin)
 		h.by, h.correction, h.redated = r.Extra.Note, edition.Correction, t.stated && !named
 		// No file is true yet at that time, so it must not make every file look old.
@@ -91,6 +102,19 @@ func (f *File) hear(h *history, r *record.Record) {
 }
 
 func (h *history) exists() bool { return h.by != "" }
+
+// handedOver returns the history with a colleague's report as the feed's last word,
+// if that is newer than the source's own. Otherwise it returns nil.
+func (h *history) handedOver() *history {
+	if h.colleague.seq == 0 || h.exists() && !h.colleague.at.After(h.own.at) {
+		return nil
+	}
+	theirs := *h
+	if theirs.last, theirs.by = h.colleague, answer.ToldByPeer; h.junior {
+		theirs.last.at = h.own.at // a lesser source's time holds no file back
+	}
+	return &theirs
+}
 
 // outdates reports whether the feed's last word stands against another value as of at,
 // which is zero for now. At one time a source may correct itself, but not another's

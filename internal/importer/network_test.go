@@ -154,9 +154,9 @@ func testAgain(d *desk) {
 	monday := rows(20, 0)
 	d.load("monday.csv", monday, ago(3), 20)
 	d.load("renamed and re-sorted.csv", rows(20, 0), ago(3), 0)
-	d.load("polled.csv", rows(20, 0), importer.Now, 0)
 	d.load("corrected.csv", rows(20, 3), ago(3), 3)
 	d.load("corrected.csv", rows(20, 3), ago(3), 0)
+	d.load("polled.csv", rows(20, 3), importer.Now, 0)
 	d.expect("002", "status", "settled full")
 	if f := d.expect("007", "status", "settled open"); !strings.HasPrefix(string(f.Inputs[0].Cites), fmt.Sprintf(`["sha256:%.6x#row=`, sha256.Sum256([]byte(monday)))) {
 		d.Errorf("cites %s", f.Inputs[0].Cites)
@@ -180,7 +180,7 @@ func testCutShort(d *desk) {
 	d.options.AsOf = ago(4)
 	for name, text := range map[string]string{
 		"between rows.csv": "id,status,people\na,open,120\n",
-		"in a number.csv":  "id,status,people\na,open,12",
+		"in a number.csv":  "id,status,people\na,open,13",
 		"lines.ndjson":     a + "\n",
 		"arcgis.json":      `{"features":[` + a + `],"exceededTransferLimit":true}`,
 		"arcgis.geojson":   `{"properties":{"exceededTransferLimit":true},"features":[` + a + `]}`,

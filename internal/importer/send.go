@@ -25,7 +25,11 @@ const batchWeight = 2 << 20
 // file may have been saved, and sending it again adds only the rest. After
 // ErrCutShort or ErrOtherList none has been.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
-	return f.compare(ctx, source, workers, nil)
+	s, err := f.compare(ctx, source, workers, nil)
+	if err == nil && f.mapping.Snapshot && !s.Late && f.Problems.Count() == 0 {
+		err = f.leaveTrace(ctx, source)
+	}
+	return s, err
 }
 
 // Preview shows what Send would report. With no source, the feed is taken to be new.
@@ -33,7 +37,7 @@ func (f *File) Preview(ctx context.Context, source *client.Client, show func(*Re
 	return f.compare(ctx, source, 1, show)
 }
 
-func (f *File) boot() string { return "import:" + f.mapping.Feed }
+func (f *File) boot() string { return answer.ImportBoot + f.mapping.Feed }
 
 func (f *File) compare(ctx context.Context, source *client.Client, workers int, show func(*Report) error) (total Summary, err error) {
 	c, heard := &comparison{File: f}, source != nil
@@ -43,6 +47,9 @@ func (f *File) compare(ctx context.Context, source *client.Client, workers int, 
 			return total, err
 		}
 		c.teller = me.Network + "\n" + me.Name + "\n"
+		if err := f.checkEnd(ctx, source); err != nil {
+			return total, err
+		}
 	}
 	if source != nil && f.mapping.Snapshot {
 		s, err := c.survey(ctx, source)

@@ -24,7 +24,7 @@ func TestFeedsAmongOtherWitnesses(t *testing.T) {
 	for name, test := range map[string]func(*desk, labtest.Lab){
 		"pages": testPages, "other-list": testOtherList, "late": testLate, "next-shift": testNextShift, "lesser": testLesserTeller,
 		"restating": testRestating, "kept-home": testKeptHome, "stated-times": testStatedTimes, "edited": testEditedExport,
-		"redated": testRedatedByOldRelease,
+		"redated": testRedatedByOldRelease, "quiet": testQuietSnapshot, "own-shift": testNextShiftOfOwnList, "cut-cell": testCutCell, "lines": testEditedLines,
 	} {
 		desks.Go(func() {
 			t.Run(name, func(t *testing.T) { test(newDesk(t, l, "norvale", name, outside), l) })

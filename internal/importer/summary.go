@@ -8,6 +8,7 @@ type Summary struct {
 	Restated  int `json:"restated"`
 	Unchanged int `json:"unchanged"`
 	Older     int `json:"older"`
+	Stranded  int `json:"stranded"`
 	Redated   int `json:"redated"` // of the reports; see Report
 
 	// Late means that the file is a snapshot, and that a newer one has been loaded.
@@ -20,6 +21,7 @@ func (s Summary) Reports() int { return s.New + s.Changed + s.Gone + s.Restated 
 func (s *Summary) add(t Summary) {
 	s.New, s.Changed, s.Gone, s.Restated = s.New+t.New, s.Changed+t.Changed, s.Gone+t.Gone, s.Restated+t.Restated
 	s.Unchanged, s.Older, s.Redated = s.Unchanged+t.Unchanged, s.Older+t.Older, s.Redated+t.Redated
+	s.Stranded += t.Stranded
 }
 
 // count tallies an outcome, and reports whether it is one to send.
@@ -41,6 +43,8 @@ func (s *Summary) count(r *Report) bool {
 		s.Unchanged++
 	case Older:
 		s.Older++
+	case Stranded:
+		s.Stranded++
 	}
 	return s.Reports() > before
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,13 +35,57 @@ type survey struct {
 	Summary
 	known   int        // in the file, that the feed has ever reported
 	going   int        // that the file lacks, and that would go
+	theirs  int        // facts that colleagues have reported
+	common  int        // of those, that the file or its loader has too
 	lacks   answer.Key // the first fact that would go
 	newest  time.Time  // a snapshot at least this new has been loaded
 	unheard bool       // the feed has said nothing
 }
 
-// survey goes through a snapshot without sending any of it.
+// survey goes through a snapshot without sending any of it. What colleagues have
+// loaded under the feed's name is taken for this list unless the two are unlike.
 func (c *comparison) survey(ctx context.Context, source *client.Client) (survey, error) {
+	loaded, err := source.Loaded(ctx, c.snapshot())
+	if err != nil {
+		return survey{}, fmt.Errorf("ask for the feed's newest snapshot: %w", err)
+	}
+	c.Apart = false
+	s, err := c.surveyShares(ctx, source)
+	if err == nil && s.theirs > 0 && !c.options.Replace && s.common*unlike < max(1, min(c.values, s.theirs)) {
+		c.Apart = true
+		s, err = c.surveyShares(ctx, source)
+	} else if s.theirs > 0 {
+		c.noteLoad(&s, loaded.Colleagues)
+	}
+	c.noteLoad(&s, loaded.Feed)
+	return s, err
+}
+
+// noteLoad takes in the time of a snapshot that may have changed nothing. One that
+// lies in the future came from a wrong clock.
+func (f *File) noteLoad(s *survey, at time.Time) {
+	if at.After(s.newest) && at.Sub(f.options.Clock.latest()) <= f.mapping.Accuracy {
+		s.newest = at
+	}
+}
+
+func (f *File) snapshot() client.Snapshot {
+	return client.Snapshot{Boot: f.boot(), Issuer: cmp.Or(f.mapping.Issuer, answer.SelfIssuer)}
+}
+
+// leaveTrace tells the network how new a snapshot has been loaded.
+func (f *File) leaveTrace(ctx context.Context, source *client.Client) error {
+	s := f.snapshot()
+	if s.AsOf = f.asOf; s.AsOf.IsZero() {
+		s.AsOf = f.options.Clock.earliest(f.options.Clock.network()).Add(-f.mapping.Accuracy) // as a file that is true now might state it
+	}
+	if _, err := source.Loaded(ctx, s); err != nil {
+		return fmt.Errorf("record the snapshot's time: %w", err)
+	}
+	return nil
+}
+
+func (c *comparison) surveyShares(ctx context.Context, source *client.Client) (survey, error) {
 	all := survey{unheard: true}
 	var mu sync.Mutex
 	err := c.eachShare(ctx, workers, func(ctx context.Context, sh share) error {
@@ -65,7 +110,15 @@ func (c *comparison) surveyShare(ctx context.Context, s *survey, sh share, histo
 	if err != nil {
 		return err
 	}
-	for _, h := range histories {
+	for key, h := range histories {
+		if h.colleague.seq != 0 {
+			if s.theirs++; h.exists() || lists(statements, key.Thing) {
+				s.common++
+			}
+		}
+		if theirs := h.handedOver(); theirs != nil && !h.junior {
+			h = theirs
+		}
 		at := h.last.at
 		if !h.last.stated {
 			at = at.Add(-c.mapping.Accuracy) // as a file that was true then might state it
@@ -101,6 +154,7 @@ func (c *comparison) surveyShare(ctx context.Context, s *survey, sh share, histo
 
 func (s *survey) merge(t *survey) {
 	s.add(t.Summary)
+	s.theirs, s.common = s.theirs+t.theirs, s.common+t.common
 	s.known, s.going, s.unheard = s.known+t.known, s.going+t.going, s.unheard && t.unheard
 	if t.lacks.Thing != "" && (s.lacks.Thing == "" || t.lacks.Thing < s.lacks.Thing) {
 		s.lacks = t.lacks

@@ -83,6 +83,9 @@ func (r *recall) fact(key answer.Key) {
 	} else if own != nil {
 		r.rows[len(r.rows)-1].HomeOnly = r.keptHome()
 	}
+	if colleague, by := r.colleague(); colleague != nil {
+		r.add(key, colleague, r.keptHome(), &record.Extra{Note: by})
+	}
 	if last == nil {
 		return
 	}
@@ -145,6 +148,29 @@ func (r *recall) newest(issuer string) (newest *recalled, by string) {
 		return newest, answer.ToldByPeer
 	}
 	return newest, answer.ToldAside
+}
+
+// colleague returns the newest report that another source of the caller's authority
+// has imported as its own under the same feed, such as the last shift.
+func (r *recall) colleague() (newest *recalled, by string) {
+	if r.Issuer != answer.SelfIssuer || !strings.HasPrefix(r.Teller.Boot, answer.ImportBoot) {
+		return nil, ""
+	}
+	for i := range r.words {
+		w := &r.words[i]
+		t := w.Teller
+		if t.Network != r.Teller.Network || t.Authority != r.Teller.Authority || t.Boot != r.Teller.Boot ||
+			t.Source == r.Teller.Source || w.Lineage != verdict.FirstHand {
+			continue
+		}
+		if class, counts := r.policy.Counts(t); counts && (newest == nil || r.later(w, newest) ||
+			!r.later(newest, w) && cmp.Or(cmp.Compare(w.Reading, newest.Reading), cmp.Compare(w.Stamp.Latest, newest.Stamp.Latest)) > 0) {
+			if newest, by = w, answer.ToldByColleague; class < r.class {
+				by = answer.ToldByJunior
+			}
+		}
+	}
+	return newest, by
 }
 
 // newer orders two of an issuer's bulletins. Where nothing proves an order it goes

@@ -199,6 +199,11 @@ func (m *Mapping) Missed(absent []int) (names []string) {
 	return names
 }
 
+// ColumnOf returns the name of the column that gives an attribute.
+func (m *Mapping) ColumnOf(name string) string {
+	return m.Shape[m.attributes[slices.IndexFunc(m.attributes, func(a attribute) bool { return a.name == name })].column].Name
+}
+
 // Gone returns what an attribute becomes when its thing leaves a snapshot.
 func (m *Mapping) Gone(name string) record.Value {
 	if i := slices.IndexFunc(m.attributes, func(a attribute) bool { return a.name == name }); i >= 0 {

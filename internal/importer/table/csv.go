@@ -59,9 +59,14 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 				row.Err = fmt.Errorf("it has %d cells where the header has %d: is it cut short, or is there a %q in a cell without quotes?",
 					len(record), len(h.names), separator)
 			}
+			_, more := in.Peek(1)
+			unended := errors.Is(more, io.EOF) && source.last != '\n' && source.last != '"'
 			for i, place := range h.places {
 				if row.Cells[i] = (Cell{}); place >= 0 && place < len(record) {
 					row.Cells[i].Text = shape[i].text(record[place])
+				}
+				if unended && place == len(record)-1 {
+					row.Unended = &LastCell{shape[i].Name, row.Cells[i].Text}
 				}
 			}
 			row.checkText(shape)
@@ -103,6 +108,7 @@ func newReader(r io.Reader, separator rune) *csv.Reader {
 type lines struct {
 	r        io.Reader
 	afterCR  bool
+	last     byte // that was passed on
 	sinceRow int
 }
 
@@ -120,6 +126,8 @@ func (l *lines) Read(p []byte) (int, error) {
 		}
 		l.afterCR = b == '\r'
 	}
-	l.sinceRow += n
+	if l.sinceRow += n; len(out) > 0 {
+		l.last = out[len(out)-1]
+	}
 	return len(out), err
 }

@@ -66,7 +66,12 @@ type Row struct {
 	JSON   bool   // whether the file is JSON
 	Cells  []Cell // one for each column of that shape
 	Err    error  // why the cells cannot be trusted
+
+	Unended *LastCell // if the file ends in one of the cells, with no line end or quote to close it
 }
+
+// A LastCell is the name of a column, and the text with which a file ends in it.
+type LastCell struct{ Name, Text string }
 
 // About is what a file says besides its rows.
 type About struct {

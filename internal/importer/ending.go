@@ -1,0 +1,50 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"entente/client"
+	"entente/internal/answer"
+	"entente/internal/importer/mapping"
+	"entente/internal/importer/table"
+	"entente/internal/record"
+)
+
+// ErrCutCell means that a file seems to end inside its last cell. Options.Whole answers it.
+var ErrCutCell = errors.New("it may have been cut inside its last cell")
+
+// noteEnd keeps what a cell that runs to the very end of a file says, unless the loader vouches for it.
+func (f *File) noteEnd(row *table.Row, r *mapping.Reading) {
+	if f.options.Whole || f.options.Replace {
+		return
+	}
+	f.Unended = fmt.Sprintf("row %d, %s: %.40q", row.Number, row.Unended.Name, row.Unended.Text)
+	for _, s := range r.Observations {
+		if f.mapping.ColumnOf(s.Attribute) == row.Unended.Name {
+			f.ending = append(f.ending, s)
+		}
+	}
+}
+
+// checkEnd refuses a file whose last cell is only the start of what the feed last said there.
+// Many programs end a whole file with no line end, so that alone is no ground.
+func (f *File) checkEnd(ctx context.Context, source *client.Client) error {
+	for _, s := range f.ending {
+		p := int(record.PartitionOf(s.Thing))
+		histories, err := f.recall(ctx, source, share{first: p, last: p})
+		if err != nil {
+			return err
+		}
+		h := histories[answer.Key{Thing: s.Thing, Attribute: s.Attribute}]
+		if h == nil || !h.exists() || h.last.value.Kind >= record.Withdrawn {
+			continue
+		}
+		if was, is := h.last.value.String(), s.Value.String(); s.Withdrawn || len(is) < len(was) && strings.HasPrefix(was, is) {
+			return fmt.Errorf("%w: no line end follows %s, where the feed has %.40q", ErrCutCell, f.Unended, was)
+		}
+	}
+	return nil
+}
