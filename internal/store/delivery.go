@@ -15,10 +15,11 @@ import (
 
 // A delivery is one bulletin or several, ready to be acted on.
 type delivery struct {
-	blocks []block.Block
-	wants  []schedule.Want // for the blocks too, in case they cannot be stored
-	at     point
-	except []record.Partition
+	blocks  []block.Block
+	wants   []schedule.Want // for the blocks too, in case they cannot be stored
+	at      point
+	except  []record.Partition
+	opening bool // it has some of the first offers, which come before any point
 }
 
 // open unpacks a bulletin.
@@ -26,7 +27,7 @@ func (b *bulletin) open() (delivery, error) {
 	// Up to these sizes a span is news: one that was written since the watch began, and any other.
 	const freshBytes, lightBytes = 256 << 10, 64 << 10
 	tied, err := b.Bundle.Untie()
-	d := delivery{blocks: append(b.Blocks, tied...), at: b.At, except: b.Except}
+	d := delivery{blocks: append(b.Blocks, tied...), at: b.At, except: b.Except, opening: b.Opening && len(b.Offers) > 0}
 	for i, span := range b.Offers {
 		w := schedule.Want{Span: span, Bytes: usualBytes(span)}
 		if i < len(b.Sizes) {

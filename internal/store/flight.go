@@ -56,12 +56,20 @@ func (im *importer) claim(span frontier.Span, overdue bool) ([]frontier.Span, bo
 	if ok || !overdue {
 		return spans, ok
 	}
-	for f := range im.flights {
-		if slices.ContainsFunc(f.Job, func(w schedule.Want) bool { return overlap(w.Span, span) }) {
-			return nil, false
-		}
+	if im.flying(span, 0) {
+		return nil, false
 	}
 	return s.ledger.Lacks(span), true
+}
+
+// flying reports whether some of a span is in a flight that has brought at least so many bytes. The caller holds im.mu.
+func (im *importer) flying(span frontier.Span, bytes int64) bool {
+	for f := range im.flights {
+		if f.Bytes() >= bytes && slices.ContainsFunc(f.Job, func(w schedule.Want) bool { return overlap(w.Span, span) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (im *importer) recall(flights []*schedule.Flight) {
@@ -128,7 +136,8 @@ var errWithheld = errors.New("it did not send all that it offered")
 // not store, waits longer each time; what a broken link lost does not. The caller holds im.mu.
 func (im *importer) putBack(f *schedule.Flight, unfetched, unstored error, recalled bool) {
 	const mostRefusals, mostMishaps = 10, 5 // after which the wait stops doubling
-	s, bad := im.store, errors.Is(unstored, errBadBlock)
+	const fruitless = 3                     // fetches that bring nothing, after which it is not the link's doing
+	s, bad, empty := im.store, errors.Is(unstored, errBadBlock), !recalled && f.Bytes() == 0
 	why := errors.Join(unstored, unfetched)
 	if why == nil {
 		why = errWithheld
@@ -136,8 +145,11 @@ func (im *importer) putBack(f *schedule.Flight, unfetched, unstored error, recal
 	for _, whole := range f.Job {
 		for _, span := range s.ledger.Lacks(whole.Span) {
 			w := whole.Part(span)
+			if empty {
+				w.Mishaps++
+			}
 			switch w.After = time.Now(); {
-			case bad || errors.Is(why, errWithheld) || errors.Is(unfetched, rpc.ErrRefused):
+			case bad || empty && w.Mishaps > fruitless || errors.Is(why, errWithheld) || errors.Is(unfetched, rpc.ErrRefused):
 				if w.Refusals++; bad && s.forked(span.Log) {
 					w.Refusals = mostRefusals // a signature does not get better
 				}
@@ -150,8 +162,7 @@ func (im *importer) putBack(f *schedule.Flight, unfetched, unstored error, recal
 				continue
 			}
 			im.scheduler.Put(w)
-			// A fetch that was only interrupted resumes where it was.
-			if w.After.After(time.Now()) || !recalled && f.Bytes() == 0 {
+			if w.After.After(time.Now()) {
 				im.setBack(span, fmt.Errorf("fetching from %s through %s: %w", w.From, f.Link, why))
 			}
 		}

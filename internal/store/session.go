@@ -232,6 +232,8 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 	except := setOf(d.except)
 	for _, p := range se.plan.parts {
 		switch sh := &im.shares[p]; {
+		case d.at == point{} && d.opening:
+			sh.told = im.linkTime
 		case d.at == point{}:
 		case except[p]:
 			sh.untold = fmt.Errorf("watching %s: %w", se.from, errNoPoint)

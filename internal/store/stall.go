@@ -9,18 +9,12 @@ import (
 
 	"entente/internal/frontier"
 	"entente/internal/platform/alarm"
-	"entente/internal/rpc"
 )
 
 var (
 	alarmImportStalled     = alarm.Declare("import_stalled", alarm.Page)
 	alarmGatewaysUnreached = alarm.Declare("gateways_unreached", alarm.Ticket)
-	alarmOtherRelease      = alarm.Declare("other_release", alarm.Page)
 )
-
-func (s *Store) noteOtherRelease(caller rpc.Peer) {
-	s.Alarms.Note(alarmOtherRelease, "node "+caller.Node, "%s has refused %s: %v.", s.name, caller.Node, rpc.ErrVersion)
-}
 
 // These are spans of link time: time during which some gateway had a link to the partner.
 const (
@@ -85,26 +79,16 @@ var (
 
 // standstill returns for how long a partition has made no progress, and why.
 func (im *importer) standstill(sh *share) (time.Duration, error) {
-	if sh.why != nil && !im.lacksStill(sh) {
+	if sh.why != nil && len(im.store.ledger.Lacks(sh.stuck)) == 0 {
 		sh.why = nil
 	}
 	switch {
 	case sh.from == "":
 		return im.linkTime - sh.told, errUnstorable
-	case sh.why != nil && sh.stuckAt < sh.told:
+	case sh.why != nil && sh.stuckAt < sh.told && !im.flying(sh.stuck, 1):
 		return im.linkTime - sh.stuckAt, sh.why
 	}
 	return im.linkTime - sh.told, cmp.Or(sh.untold, errUntold)
-}
-
-// lacksStill reports whether a stuck span is neither held nor on its way.
-func (im *importer) lacksStill(sh *share) bool {
-	for f := range im.flights {
-		if f.Job[0].Refusals+f.Job[0].Mishaps == 0 && f.Bytes() > 0 && slices.ContainsFunc(f.Job.Spans(), func(span frontier.Span) bool { return overlap(span, sh.stuck) }) {
-			return false
-		}
-	}
-	return len(im.store.ledger.Lacks(sh.stuck)) > 0
 }
 
 // examine finds what stands still, and moves it to other stores at either end. The caller holds im.mu.
@@ -159,7 +143,7 @@ func (im *importer) examine() {
 	if stalled > 0 && (trickles || untold == watched && watched > 0) {
 		im.aside, im.whyAside = im.linkTime+asideFor, im.stall
 	}
-	if im.stall == "" && im.linkTime < im.aside {
+	if im.stall == "" && watched == 0 && im.linkTime < im.aside {
 		im.stall = im.whyAside + "; it has left them to its peers for now"
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -191,7 +192,7 @@ func TestLinksSayMergingUntilTheImportPointPassesTheHeal(t *testing.T) {
 
 func TestAWatchMayOfferMoreThanCanBeQueued(t *testing.T) {
 	inWorld(t, func(w *world) {
-		victim, m := w.found("norvale", 1), w.mock("tessaly")
+		victim, m := w.found("norvale", 1), w.mock("aldmoor")
 		w.link(victim, m.network)
 		w.boot()
 		held := m.seal(1, 0, m.report("crew", 2, thing, "closed"))
@@ -282,7 +283,7 @@ func TestFetchesDoNotStopPackingForGood(t *testing.T) {
 		w.must(n.api().Backup(w.Context(), &backup))
 		large := slices.MaxFunc(blocksOf(w, backup.Bytes()), func(a, b *block.Block) int { return a.Span.Len() - b.Span.Len() }).Span
 		to := partner.stores[0].Store.Routes.Endpoint(partner.gateway.name, n.name, "")
-		for span, most := range map[frontier.Span]time.Duration{endless("nobody", 1, 0): 2 * time.Minute, large: 12 * time.Minute} {
+		for span, most := range map[frontier.Span]time.Duration{endless("nobody", 2, 0): 2 * time.Minute, large: 12 * time.Minute} {
 			n.populate(10)
 			w.await(most, func() error {
 				stream, err := store.CallFetch.Open(w.Context(), to, store.FetchRequest{Spans: []frontier.Span{span}})
@@ -311,6 +312,20 @@ func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {
 		if said, _ := io.ReadAll(resp.Body); !strings.Contains(string(said), "different releases") || rpc.Answered(rpc.ReadError(resp)) {
 			w.Errorf("the answer is %d %s", resp.StatusCode, said)
 		}
-		w.must(n.alarmed("has refused old-store")())
+		w.await(5*time.Second, n.alarmed("has refused old-store"))
+		w.await(time.Minute, n.quiet("old-store"))
+	})
+}
+
+func TestASpanThatItsSenderCannotReadHoldsUpNoOther(t *testing.T) {
+	inWorld(t, func(w *world) {
+		victim, m := w.withMock()
+		m.change(func() {
+			m.serve = func(context.Context, frontier.Span, io.Writer) error { return errors.New("input/output error") }
+		})
+		good := m.seal(2, 0, m.report("crew", 2, thing, "closed"), m.report("police", 2, thing, "closed"))
+		m.offer([]frontier.Span{m.seal(1, 0, m.report("crew", 2, thing, "open")).Span}, good)
+		w.await(20*time.Second, victim.holds(counts{m.name: 2}))
+		w.await(time.Minute, victim.alarmed("input/output error"))
 	})
 }

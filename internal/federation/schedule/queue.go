@@ -18,7 +18,7 @@ type Want struct {
 	After time.Time // it is not asked for before this
 
 	Refusals int // fetches that its sender spoilt. After one it goes alone, so that it holds up no other.
-	Mishaps  int // fetches that could not be stored
+	Mishaps  int // fetches that brought nothing, or could not be stored
 	moves    int // fetches that were given up for a faster link
 }
 
@@ -157,6 +157,7 @@ func (q *Queue) take(now time.Time, r rank, budget Size, claim Claim, reaches fu
 
 // sort keeps each partition together, so that its facts are judged once. In a backlog
 // large partitions go first, so that the links finish together. In news small ones do.
+// Whatever has failed is tried again first, so that a lasting fault is soon told from a passing one.
 func (l *line) sort() {
 	if l.sorted || len(l.wants) == 0 {
 		return
@@ -171,7 +172,7 @@ func (l *line) sort() {
 	}
 	slices.SortStableFunc(l.wants, func(x, y Want) int {
 		p, q := x.Span.Log.Partition, y.Span.Log.Partition
-		return cmp.Or(cmp.Compare(sizes[p].Bytes, sizes[q].Bytes), cmp.Compare(p, q), cmp.Compare(x.Bytes, y.Bytes))
+		return cmp.Or(cmp.Compare(min(y.Refusals+y.Mishaps, 1), min(x.Refusals+x.Mishaps, 1)), cmp.Compare(sizes[p].Bytes, sizes[q].Bytes), cmp.Compare(p, q), cmp.Compare(x.Bytes, y.Bytes))
 	})
 	l.sorted = true
 }

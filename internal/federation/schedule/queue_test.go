@@ -50,7 +50,7 @@ func TestJobs(t *testing.T) {
 		"cut by records": {[]Want{want(1, frontier.Bulk, 100, 10), small(2)}, [][]record.Partition{{1}, {2}}},
 		"a heavy span keeps no light one waiting": {[]Want{small(1), want(1, frontier.Bulk, 1, 5000)}, [][]record.Partition{{1}, {1}}},
 		"one sender a job":                        {[]Want{small(1), with(small(2), func(w *Want) { w.From = "other" }), small(3)}, [][]record.Partition{{1, 3}, {2}}},
-		"what was refused goes alone":             {[]Want{small(1), with(small(2), func(w *Want) { w.Refusals = 1 }), small(3)}, [][]record.Partition{{1, 3}, {2}}},
+		"what was refused goes first, alone":      {[]Want{small(1), with(small(2), func(w *Want) { w.Refusals = 1 }), small(3)}, [][]record.Partition{{2}, {1, 3}}},
 		"not before its time":                     {[]Want{with(small(1), func(w *Want) { w.After = time.Unix(1, 0) }), small(2)}, [][]record.Partition{{2}}},
 	} {
 		if got := drain(Size{Records: 100, Bytes: 1000}, c.wants...); !slices.EqualFunc(got, c.jobs, slices.Equal) {
