@@ -147,16 +147,14 @@ func printRecorded(t terminal.Table, proven *evidence.Case) {
 	t.Row(fmt.Sprintf("The bundle was made under version %d of the verdict rule. The verdicts above are by today's, version %d.",
 		proven.Recorded.RuleVersion, verdict.RuleVersion))
 	t.Row("", "ATTRIBUTE", "RECORDED", "TODAY")
-	today := map[string]evidence.Finding{}
-	for _, f := range proven.Findings() {
-		today[f.Attribute] = f
+	today, queued := map[string]evidence.Finding{}, map[string]bool{}
+	for i, f := range proven.Findings() {
+		today[f.Attribute], queued[f.Attribute] = f, proven.Verdicts[i].Rank > 0
 	}
 	for _, then := range proven.Recorded.Verdicts {
-		now, note := today[then.Attribute], "the same"
-		if now.Status != then.Status || now.Value != then.Value {
-			note = "DIFFERS"
-		}
-		t.Row("", then.Attribute, headline(then.Value, then.Status, then.Rule), headline(now.Value, now.Status, now.Rule), note)
+		now := today[then.Attribute]
+		note := marked(now.Status != then.Status || now.Value != then.Value, "DIFFERS")
+		t.Row("", then.Attribute, headline(then.Value, then.Status, then.Rule), headline(now.Value, now.Status, now.Rule)+marked(queued[then.Attribute], ", QUEUED"), note)
 	}
 	t.Row()
 }

@@ -42,24 +42,25 @@ type Point struct {
 // A Summary is a fact's verdict without its inputs.
 type Summary struct {
 	Key
-	Status     string         `json:"status" doc:"settled, contested, hearsay or unknown."`
-	Value      record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
-	Hazard     bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
-	Clear      bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
-	Rule       string         `json:"rule" doc:"The rule that decided."`
-	Rank       int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
-	Reasons    []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age or earlier-treaty."`
-	Case       string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
-	Network    string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
-	Authority  string         `json:"authority,omitempty" doc:"The authority of the leading input."`
-	Source     string         `json:"source,omitempty" doc:"The source of the leading input."`
-	Boot       string         `json:"boot,omitempty" doc:"The boot of the leading input."`
-	Seq        uint64         `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
-	ReportedBy *time.Time     `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline. It is for display; the input itself names the era."`
-	InputCount int            `json:"input_count"`
-	HomeOnly   bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
-	Position   *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`
-	Geometry   geometry.Shape `json:"geometry,omitempty" doc:"The thing's line, area or parts, as GeoJSON. Lists leave it out."`
+	Status      string         `json:"status" doc:"settled, contested, hearsay or unknown."`
+	Value       record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
+	Hazard      bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
+	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
+	Rule        string         `json:"rule" doc:"The rule that decided."`
+	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
+	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age or earlier-treaty."`
+	Case        string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
+	Network     string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
+	Authority   string         `json:"authority,omitempty" doc:"The authority of the leading input."`
+	Source      string         `json:"source,omitempty" doc:"The source of the leading input."`
+	Boot        string         `json:"boot,omitempty" doc:"The boot of the leading input."`
+	Seq         uint64         `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
+	ReportedBy  *time.Time     `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline."`
+	ReportedEra string         `json:"reported_era,omitempty" doc:"The era of reported_by. Subtract it only from a time of that era: the gap between two eras may be of any length."`
+	InputCount  int            `json:"input_count"`
+	HomeOnly    bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
+	Position    *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`
+	Geometry    geometry.Shape `json:"geometry,omitempty" doc:"The thing's line, area or parts, as GeoJSON. Lists leave it out."`
 }
 
 // A Verdict is a fact's summary and one page of its inputs. Those that count

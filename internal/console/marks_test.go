@@ -16,6 +16,7 @@ import (
 	"entente/client"
 	"entente/internal/evidence"
 	"entente/internal/found"
+	"entente/internal/lab"
 	"entente/internal/lab/labtest"
 	"entente/internal/linksim"
 	"entente/internal/treaty"
@@ -153,4 +154,29 @@ func sign(t *testing.T, l labtest.Lab, network, old, replacement string) string 
 		t.Fatal(err)
 	}
 	return treaty.Digest(text)
+}
+
+func TestALossIsShown(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	l.Reporter("norvale", "crew", "Roads").Say(status("bridge/1", "closed"))
+	l.Do("kill", "norvale-store-1")
+	if err := os.RemoveAll(l.Select("norvale", lab.Store)[0].Dir); err != nil {
+		t.Fatal(err)
+	}
+	l.Do("start", "norvale-store-1")
+	b := signedIn(t, l, "norvale", l.Networks["norvale"].OperatorToken)
+	b.step("open loss", func() { b.see(".banner [role=alert]", "This network lost its data") })
+
+	if err := l.Operator("norvale").AcceptLoss(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	l.Reporter("norvale", "second crew", "Roads").Say(status("bridge/1", "open"))
+	b.see(".banner", "Reports from before then may be missing")
+	b.why("bridge/1", "status")
+	b.see(".tabs", "open")
+	bundle, err := evidence.Verify([]byte(b.saved(func() { b.click("header button", "Evidence") })))
+	if err != nil || bundle.Loss == nil || bundle.Loss.Ended != "accepted" {
+		t.Errorf("a bundle made after the loss gave %+v, %v", bundle, err)
+	}
 }

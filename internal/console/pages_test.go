@@ -101,6 +101,14 @@ func TestPages(t *testing.T) {
 		edit("margin = 0.5", "margin = 50")
 		b.see(".differences", "1 of 7 facts would change", "1 newly contested", "road/3")
 	})
+	b.step("no age is claimed across a power cut", func() {
+		l.Do("kill", "norvale-store-1")
+		l.Do("advance", "5h")
+		l.Do("start", "norvale-store-1")
+		b.press("p")
+		b.see(".partner", "at least", "perhaps much more")
+		b.until(`[...document.querySelectorAll(".rows tr")].find((r) => r.textContent.includes("line/6"))?.lastChild.textContent.includes("unknown")`)
+	})
 	b.step("a paused store is not taken for a quiet night", func() {
 		l.Do("pause", "norvale-store-1")
 		b.see(".banner", "No contact with this store")

@@ -88,7 +88,7 @@ func (p *Partition) explain(policy *verdict.Policy, name string, inputs Span, ch
 
 func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span) answer.Verdict {
 	v := answer.Verdict{
-		Summary:  summary(d.key, f.Rule, f.Value, f.Rank, f.Reasons, f.inputs, f.lead, f.reportedBy, f.leadSeq),
+		Summary:  summary(d.key, f.Rule, f.Value, f.Rank, f.Reasons, f.inputs, f.lead, f.reportedBy, f.leadSeq, f.leadEra),
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
@@ -123,7 +123,9 @@ func (b *bench) present(policy *verdict.Policy, d docket, f *finding, span Span)
 	return v
 }
 
-func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16, reasons verdict.Reasons, inputs, lead, reportedBy uint32, seq uint64) answer.Summary {
+func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16, reasons verdict.Reasons,
+	inputs, lead, reportedBy uint32, seq uint64, era record.Era,
+) answer.Summary {
 	s := answer.Summary{Key: key, Status: rule.Status().String(), Value: value, Rule: rule.String(), Rank: int(rank), InputCount: int(inputs)}
 	if lead != none {
 		t := record.TellerAt(lead)
@@ -133,7 +135,7 @@ func summary(key answer.Key, rule verdict.Rule, value record.Value, rank uint16,
 		s.Case, s.Reasons = key.CaseID().String(), reasons.Names()
 	}
 	if reportedBy != 0 {
-		s.ReportedBy = new(time.Unix(int64(reportedBy), 0).UTC())
+		s.ReportedBy, s.ReportedEra = new(time.Unix(int64(reportedBy), 0).UTC()), era.Name()
 	}
 	return s
 }

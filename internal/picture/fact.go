@@ -29,6 +29,7 @@ type fact struct {
 	reportedBy  uint32 // that input's Latest in Unix seconds, or zero
 	inputs      uint32
 	leadSeq     uint64
+	leadEra     record.Era
 	hash        uint64 // of the verdict without home-only claims; zero if that leaves none
 	changed     uint64 // the partition's count of changes when this last changed; zero until judged
 	authorities uint64 // of the inputs; see authorities

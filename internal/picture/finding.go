@@ -22,6 +22,7 @@ type finding struct {
 	lead        uint32 // a teller, or none
 	reportedBy  uint32
 	leadSeq     uint64
+	leadEra     record.Era
 	authorities uint64
 	spansEras   bool
 	homeOnly    bool // some claim is
@@ -71,7 +72,7 @@ func (b *bench) weigh(policy *verdict.Policy, d docket) finding {
 	}
 	if f.Status != verdict.Unknown {
 		f.lead, f.reportedBy = claims[lead].Teller.Index, uint32((labelMS(claims[lead].Stamp)+999)/1000)
-		f.leadSeq = claims[lead].Seq
+		f.leadSeq, f.leadEra = claims[lead].Seq, claims[lead].Stamp.Era
 	}
 	f.hash = b.hashVerdict(d.key, &f.Verdict, sum)
 	if f.news = f.hash; echoes > 0 {

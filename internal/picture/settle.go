@@ -143,7 +143,7 @@ func (p *Partition) storeVerdict(id uint32, r *result) {
 		}
 	}
 	f.rule, f.rank, f.reasons, f.inputs, f.authorities = r.Rule, r.Rank, r.Reasons, r.inputs, r.authorities
-	f.lead, f.leadSeq, f.reportedBy = r.lead, r.leadSeq, r.reportedBy
+	f.lead, f.leadSeq, f.leadEra, f.reportedBy = r.lead, r.leadSeq, r.leadEra, r.reportedBy
 	p.escalated[id/64] &^= 1 << (id % 64)
 	if f.rank > 0 {
 		p.escalated[id/64] |= 1 << (id % 64)

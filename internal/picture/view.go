@@ -63,7 +63,7 @@ func (r Row) Place() geometry.Place { return r.p.placeOf(r.f.thing) }
 // Summary returns the verdict. It outlives the view.
 func (r Row) Summary() answer.Summary {
 	f := r.f
-	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.reasons, f.inputs, f.lead, f.reportedBy, f.leadSeq)
+	s := summary(r.Key(), f.rule, r.p.value(f.kind, f.mant, f.exp), f.rank, f.reasons, f.inputs, f.lead, f.reportedBy, f.leadSeq, f.leadEra)
 	s.HomeOnly = f.marks&revealsHome != 0
 	r.p.situate(&s, r.p.chosen(f.thing))
 	s.Hazard, s.Clear = r.Hazard(), !r.unsafe && isClear(r.p.policy.Rule(s.Thing, s.Attribute), f.rule, s.Value, f.rank)

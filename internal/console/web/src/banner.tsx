@@ -15,7 +15,9 @@ export function Banner() {
   const stores = useLive<{ urls: string[] }>("/v1/stores", {}, 300_000).data?.urls ?? [];
   const others = stores.filter((url) => URL.canParse(url) && /^https?:/.test(url) && new URL(url).origin !== location.origin).slice(0, 3);
   const silent = links.error?.status === 0;
-  const alone = isAlone(situation);
+  const loss = situation.overview.data?.loss;
+  // An open loss makes answers stale too, and is then the better explanation.
+  const alone = isAlone(situation) && (!loss || !!loss.ended);
   return (
     <section class="banner" aria-label="Links to other networks">
       <div class="partners">
@@ -27,7 +29,7 @@ export function Banner() {
             {others.length > 0 && <span>Try {others.map((url) => <a key={url} href={`${url}/${location.hash}`}>{new URL(url).host}</a>)}</span>}
           </div>
         )}
-        {situation.overview.data?.losses?.map((loss) => <Lost key={loss.at} loss={loss} />)}
+        {loss && <Lost loss={loss} />}
         {!silent && <Alarms />}
         {!silent && partners.map(([name, p]) => <PartnerState key={name} name={name} partner={p} />)}
         {!silent && partners.length === 0 && <div class="partner quiet">{links.data ? "No other network is in the treaty." : "Checking the links…"}</div>}
@@ -62,8 +64,8 @@ function Alarms() {
 
 function PartnerState({ name, partner: p }: { name: string; partner: Partner }) {
   const situation = useSituation();
-  const age = ageOn(situation, name, p.as_of);
-  const least = p.now === null && `, which may be any time ago${p.age_at_least_seconds ? `, and is at least ${span(1000 * p.age_at_least_seconds)}` : ""}`;
+  const age = ageOn(situation, name, p.as_of, p.era);
+  const least = p.now === null && `, at least ${span(1000 * (p.age_at_least_seconds ?? 0))} ago and perhaps much more`;
   const ago = age === undefined ? least : `, ${span(age)} ago`;
   const behind = isBehind(p);
   const doubtful = isAlone(situation);

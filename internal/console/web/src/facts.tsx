@@ -31,7 +31,7 @@ export function FactTable({ live, cursor, noun, empty, extra = [], pointed, chil
         {page?.facts.length === 0 && <p class="empty">{empty}</p>}
         {!!page?.facts.length && (
           <table class="rows">
-            <thead><tr><th>Thing</th><th>Attribute</th><th>Verdict</th>{extra.map((c) => <th key={c.title}>{c.title}</th>)}<th class="who">Who says so</th><th class="number">Age</th></tr></thead>
+            <thead><tr><th>Thing</th><th>Attribute</th><th>Verdict</th>{extra.map((c) => <th key={c.title}>{c.title}</th>)}<th class="who">Who says so</th><th class="number">Age, at least</th></tr></thead>
             <tbody onMouseLeave={() => pointed?.()}>
               {page.facts.map((f) => <Row key={whyHref(f)} fact={f} stale={stale.includes(f.network ?? "")} extra={extra} pointed={pointed} />)}
             </tbody>
@@ -51,7 +51,7 @@ export function FactTable({ live, cursor, noun, empty, extra = [], pointed, chil
 function Row({ fact: f, stale, extra, pointed }: { fact: Summary; stale: boolean; extra: Column[]; pointed: Props["pointed"] }) {
   const situation = useSituation();
   const network = f.network ?? "";
-  const age = ageOn(situation, network, f.reported_by);
+  const age = ageOn(situation, network, f.reported_by, f.reported_era);
   const open = (e: MouseEvent) => {
     if (!(e.target as Element).closest("a") && getSelection()?.isCollapsed !== false) location.hash = whyHref(f);
   };
@@ -65,7 +65,7 @@ function Row({ fact: f, stale, extra, pointed }: { fact: Summary; stale: boolean
         {f.authority && <><bdi>{f.authority}</bdi>{!f.authority.toLowerCase().includes(network) && <span class="quiet"> {network}</span>}</>}
       </td>
       <td class="number" title={f.reported_by && `Reported by ${moment(f.reported_by)} on the timeline of ${network}`}>
-        {stale && <Tag name="stale" />} <span class="quiet">{age !== undefined && span(age)}</span>
+        {stale && <Tag name="stale" />} <span class="quiet">{age !== undefined ? span(age) : f.reported_by && situation.links.data && "unknown"}</span>
       </td>
     </tr>
   );

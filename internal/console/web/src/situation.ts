@@ -24,13 +24,16 @@ export function useLiveSituation(me: Member): Situation {
 /** Reports whether the store lacks a majority of its network. */
 export const isAlone = ({ overview }: Situation) => overview.data?.stale === true || overview.error?.status === 503;
 
-/** Returns how long ago a network's timeline read some time. This computer's clock plays no part. */
-export function ageOn(situation: Situation, network: string, at: string | null | undefined) {
+/**
+ * Returns at least how long ago an era of a network read some time. This computer's clock plays no part.
+ * Nothing is returned for any era but the present one, since the gap between two may be of any length.
+ */
+export function ageOn(situation: Situation, network: string, at: string | null | undefined, era: string | undefined) {
   const { me, links } = situation;
   // A store on its own cannot confirm the time, so its ages would stand still.
   if (links.error || isAlone(situation)) return undefined;
-  const now = network === me.network ? links.data?.now : own(links.data?.partners, network)?.now;
-  return now && at ? Math.max(0, Date.parse(now) - Date.parse(at)) : undefined;
+  const present = network === me.network ? links.data : own(links.data?.partners, network);
+  return present?.now && at && present.era === era ? Math.max(0, Date.parse(present.now) - Date.parse(at)) : undefined;
 }
 
 /** How old an import point may be before the partner's reports are marked stale. */

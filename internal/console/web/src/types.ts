@@ -12,10 +12,10 @@ export type Value = string | boolean | Decimal;
 export type Status = "settled" | "contested" | "hearsay" | "unknown";
 export type Point = { lon: number; lat: number };
 export type Key = { thing: string; attribute: string };
-export type Import = { as_of: string | null; link: "up" | "down" | "paused" };
+export type Import = { as_of: string | null; era?: string; link: "up" | "down" | "paused" };
 export type Imports = Record<string, Import>;
 export type Loss = { at: string; rolled_back?: boolean; ended?: "restored" | "accepted" };
-export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; losses?: Loss[] };
+export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; loss?: Loss };
 export type Outcome = { status: Status; value: Value | null; hazard?: boolean; clear?: boolean; rule: string; rank?: number; queued?: boolean };
 export type Interval = { earliest: string | null; latest: string | null };
 
@@ -26,6 +26,7 @@ export type Summary = Key & Outcome & {
   authority?: string;
   source?: string;
   reported_by?: string;
+  reported_era?: string;
   input_count: number;
   position?: Point;
 };
@@ -62,7 +63,7 @@ export type Cell = Record<Status, number> & { position: Point; hazards: number }
 export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number };
 export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number };
 export type Partner = Import & { now: string | null; age_at_least_seconds: number | null; backlog: number; urgent_backlog: number; linked_at: string | null; merging: boolean; stalls: string[] };
-export type Links = { store: string; now: string | null; partners: Record<string, Partner> };
+export type Links = { store: string; now: string | null; era?: string; partners: Record<string, Partner> };
 export type Member = { network: string; name: string; role: "source" | "officer" | "reader" | "operator"; authority?: string; level?: string };
 export type Alarm = { node: string; kind: string; severity: "page" | "ticket"; subject: string; message: string };
 export type Glossary = Record<"reasons" | "roles" | "flags", Record<string, string>>;
