@@ -81,6 +81,10 @@ func (g *Gateway) greet(ctx, proving context.Context, w *wire) bool {
 		return false
 	}
 	if h.Use == useControl && stop() {
+		if err := g.copies.admit(peer, h); err != nil {
+			g.note(Target{}, troubleOf(err))
+			return false
+		}
 		l := g.newLink(ctx, peer, certificate, Target{Network: peer.Network})
 		l.hello = h
 		g.note(l.target, troubleOf(l.run(w, secure, false)))

@@ -52,7 +52,7 @@ func (d *dialler) link(ctx context.Context, slot uint16) {
 	}
 	l := d.g.newLink(ctx, first.peer, first.conn.ConnectionState().PeerCertificates[0], d.target)
 	l.hello.Slot, l.segment, l.pool.ahead = slot, first.segment, ahead
-	rand.Read(l.hello.Link[:])
+	rand.Read(l.hello.Link[copy(l.hello.Link[:], l.g.process[:]):])
 	trouble := troubleOf(l.run(first.wire, first.conn, d.trusting))
 	d.g.note(d.target, trouble)
 	d.trusting, d.segment = !trouble.Kind.refusal(), l.nextSegment(trouble)

@@ -69,6 +69,8 @@ type Admission struct {
 // A Gateway admits nobody until it is given Terms.
 type Gateway struct {
 	Config
+	process process
+	copies  copies
 	stores  presence
 	inbound *connQueue  // connections on which partners call
 	changed host.Signal // terms, links, or the state of a link
@@ -86,6 +88,7 @@ func New(c Config) *Gateway {
 	c.Pool = cmp.Or(c.Pool, 6+spares)
 	return &Gateway{
 		Config:   c,
+		process:  newProcess(),
 		stores:   presence{visits: map[string]*visit{}},
 		inbound:  newConnQueue(),
 		partners: map[string]*partner{},

@@ -21,7 +21,7 @@ const handshakeTimeout = 20 * time.Second
 type hello struct {
 	Use  use
 	Slot uint16  // which of the dialler's targets this is; a new link replaces the old one of its slot
-	Link [8]byte // random, and the same on all connections of one link
+	Link [8]byte // its dialler's process, then random; the same on all connections of one link
 }
 
 // A use is what a connection is for.

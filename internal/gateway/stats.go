@@ -123,6 +123,7 @@ var alarmLinkFaulty = alarm.Declare("link_faulty", alarm.Page)
 
 // WatchFaults raises an alarm for each of Faults, for as long as it lasts.
 func (g *Gateway) WatchFaults(alarms *alarm.Set) {
+	alarms.Watch(route.AlarmCopied, g.copies.alarms)
 	alarms.Watch(alarmLinkFaulty, func() map[string]string {
 		raised := map[string]string{}
 		for partner, fault := range g.Faults() {

@@ -292,3 +292,36 @@ func TestACopyOfANetworkIsNoticed(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartnerKeepsTheRealGatewayAndRefusesItsCopy(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		for range 4 { // restarts are no copy
+			time.Sleep(2 * time.Second)
+			a.gateway.stop()
+			a.launch(a.gateway, a.operator.State.Documents())
+		}
+		time.Sleep(5 * time.Second)
+		copied := func() bool {
+			return slices.ContainsFunc(b.gateway.Alarms.List(), func(a client.Alarm) bool { return a.Kind == "network_copied" })
+		}
+		if copied() {
+			w.Error("a restart is taken for a copy")
+		}
+		twin := &network{world: w, name: a.name, gateway: &machine{name: "twin-gateway", targets: a.gateway.targets}}
+		twin.operator = &found.Network{Nodes: map[string]*found.Node{twin.gateway.name: a.operator.Nodes[a.gateway.name]}}
+		twin.launch(twin.gateway, a.operator.State.Documents())
+		defer twin.halt()
+		time.Sleep(30 * time.Second)
+		if !copied() {
+			w.Error("the partner's gateway has no alarm")
+		}
+		a.populate(5)
+		w.await(10*time.Second, b.holds(counts{a.name: 5}))
+		a.gateway.stop()
+		time.Sleep(30 * time.Second)
+		if link := b.status().Imports[a.name].Link; link != "down" {
+			w.Errorf("with only the copy running, the link is %s", link)
+		}
+	})
+}
