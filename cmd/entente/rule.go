@@ -28,6 +28,7 @@ type ruleCmd struct {
 	HomeOnly      bool          `help:"Never send this ruling to another network." xor:"sharing"`
 	Share         bool          `help:"Send its value and reason to other networks, though it rests on home-only reports." xor:"sharing"`
 	Withdraw      bool          `help:"Take back your ruling. Give no value."`
+	DryRun        bool          `help:"Save nothing, and show what the fact would become. It needs an officer's token."`
 	Level         string        `help:"With --dir and no token: rule as a source of this level. The default is the highest."`
 	JSON          bool          `help:"Print the result as JSON." name:"json"`
 	remote
@@ -71,14 +72,18 @@ func (c *ruleCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return terminal.JSON(os.Stdout, ruled)
 	}
-	_, err = fmt.Printf("saved %s\n%s\n%s", ruled.ID, terminal.Text(ruled.Sentence), c.sharing(ruled))
+	done := "saved " + ruled.ID.String()
+	if c.DryRun {
+		done = "not saved; with it, the fact would be:"
+	}
+	_, err = fmt.Printf("%s\n%s\n%s", done, terminal.Text(ruled.Sentence), c.sharing(ruled))
 	return err
 }
 
 func (c *ruleCmd) decision() (client.Decision, error) {
 	d := client.Decision{
 		Thing: c.Thing, Attribute: c.Attribute, Withdrawn: c.Withdraw, Reason: c.Reason,
-		Seen: c.Seen, Weighed: c.Weighed, Lasts: int64(c.For / time.Second), AllowUnlisted: c.AllowUnlisted,
+		Seen: c.Seen, Weighed: c.Weighed, Lasts: int64(c.For / time.Second), AllowUnlisted: c.AllowUnlisted, DryRun: c.DryRun,
 	}
 	if c.Withdraw != (c.Value == nil) {
 		return d, errors.New("give either a value or --withdraw")

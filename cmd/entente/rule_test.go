@@ -24,6 +24,7 @@ func TestPreviewingAndRulingFromATerminal(t *testing.T) {
 		{`token=$(entente source enrol berg --role officer --authority Roads --level officer)
 			! entente rule bridge/1 status open --reason seen --token "$token" &&
 			entente rule bridge/1 status open --reason seen --token "$token" --seen "$(mark)" && entente why bridge/1 --token "$token"`, "rule: ruled"},
+		{`entente rule bridge/1 status --withdraw --reason unsure --dry-run --token "$(entente source enrol berg --role officer --authority Roads --level officer)"`, "would be:\nContested"},
 		{`! entente rule bridge/1 status clsoed --reason seen --seen "$(mark)"`, "--allow-unlisted"},
 		{`old=$(mark) && entente report bridge/1 status closed --level responder && ! entente rule bridge/1 status open --reason seen --seen "$old"`, "closed (hazard)"},
 		{`entente rule bridge/1 status open --reason seen --seen "$(mark)" --for 6h --level officer && entente why bridge/1`, "ruling, for 6h0m0s"},

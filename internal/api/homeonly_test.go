@@ -97,6 +97,31 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	if len(shared) > 0 {
 		t.Errorf("%d shareable reports did not cross", len(shared))
 	}
+
+	// While some partitions have no majority, what cannot be checked holds up no other report.
+	desk := l.Reporter("norvale", "night desk", "Care")
+	l.Do("kill", "norvale-store-4")
+	l.Do("kill", "norvale-store-5")
+	batch := &client.Batch{Header: client.Header{Boot: "b"}}
+	for i := range uint64(100) {
+		thing := fmt.Sprint("road/", i)
+		batch.Observations = append(batch.Observations,
+			client.Observation{Seq: 2 * i, Thing: thing, Attribute: "status", Value: closed}, client.Observation{Seq: 2*i + 1, Thing: thing, Attribute: "depth", Withdrawn: true})
+	}
+	receipt, err := desk.Report(t.Context(), batch)
+	must(t, err)
+	saved := 0
+	for i, result := range receipt.Results {
+		if result.Saved() {
+			saved++
+		}
+		if batch.Observations[i].Withdrawn && !result.Retry {
+			t.Errorf("a withdrawal that could not be checked gave %+v", result)
+		}
+	}
+	if saved == 0 {
+		t.Error("no closure was saved")
+	}
 }
 
 // BenchmarkKeepingHome compares saving plain reports with saving repeats, which are checked first.
