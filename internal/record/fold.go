@@ -22,14 +22,19 @@ func Fold(s string) string {
 	return strings.Join(strings.Fields(s), " ")
 }
 
-// FoldThing is Fold for the name of a thing, which also loses any space beside its kind's slash.
+// FoldThing is Fold for the name of a thing, which also loses any space beside its kind's slash,
+// and the dashes and apostrophes that phones and word processors put in for plain ones.
 func FoldThing(name string) string {
-	name = Fold(name)
+	if !isFolded(name) {
+		name = typeset.Replace(Fold(name))
+	}
 	if kind, id, _ := strings.Cut(name, "/"); strings.HasSuffix(kind, " ") || strings.HasPrefix(id, " ") {
 		return strings.TrimSuffix(kind, " ") + "/" + strings.TrimPrefix(id, " ")
 	}
 	return name
 }
+
+var typeset = strings.NewReplacer("\u2010", "-", "\u2012", "-", "\u2013", "-", "\u2014", "-", "\u2212", "-", "\u2018", "'", "\u2019", "'", "\u02bc", "'")
 
 func isFolded(s string) bool {
 	before := byte(' ')

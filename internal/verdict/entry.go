@@ -146,7 +146,8 @@ type original struct {
 type boot struct{ Network, Source, Boot string }
 
 // findOriginals marks as echoes the repeats whose original is an input, or a later
-// first-hand report of that boot is. Only so is the answer the same after pruning.
+// first-hand report of that boot is. One that gives no warning is no original of a
+// repeat that does, which was edited or misnumbered. Only so is the answer the same after pruning.
 func (j *Judge) findOriginals() {
 	wanted, sources := map[int32]original{}, map[string]bool{}
 	for _, i := range j.odd {
@@ -159,7 +160,7 @@ func (j *Judge) findOriginals() {
 	for i := range j.claims {
 		if c := &j.claims[i]; j.inputs[i].Role != RoleSuperseded && sources[c.Teller.Source] {
 			o := j.nameOf(int32(i))
-			if held[o] = true; c.Lineage == FirstHand {
+			if held[o] = held[o] || j.rule.Sense(c.Value).Warns(); c.Lineage == FirstHand {
 				highest[o.boot] = max(highest[o.boot], o.Seq)
 			}
 		}

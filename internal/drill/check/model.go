@@ -66,7 +66,7 @@ func (m *Model) Decide(held []Held) Verdict {
 	disagrees := func(c *claim) bool { return !r.agrees(c.value, v.Value) }
 	warns := func(c *claim) bool {
 		isClear := v.Status != "unknown" && !r.hazard(v.Value) && !r.unlisted(v.Value)
-		return (r.hazard(c.value) || r.unlisted(c.value) && isClear) && !originalHeld(c, inputs)
+		return (r.hazard(c.value) || r.unlisted(c.value) && isClear) && !originalHeld(c, inputs, func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) })
 	}
 	escalating := slices.Concat(where(doubted, disagrees), where(repeats, warns), where(inputs, func(c *claim) bool { return c.role == "unmapped" }))
 	inDoubt := v.Status == "contested" || v.Status == "settled" && !r.hazard(v.Value) && m.mayBeStale(counted, r)
@@ -101,7 +101,7 @@ func (r rule) decide(counted []*claim, held bool, leader record.Value) string {
 	return "margin"
 }
 
-func originalHeld(repeat *claim, inputs []*claim) bool {
+func originalHeld(repeat *claim, inputs []*claim, warns func(*claim) bool) bool {
 	var original struct {
 		Network, Source, Boot string
 		Seq                   uint64
@@ -109,7 +109,7 @@ func originalHeld(repeat *claim, inputs []*claim) bool {
 	is := func(c *claim) bool {
 		boot, _, _ := strings.Cut(c.Boot, "\xff")
 		return c.Network == original.Network && c.Source == original.Source && boot == original.Boot &&
-			(c.Seq == original.Seq || c.Seq > original.Seq && c.lineage() == "first-hand")
+			(c.Seq == original.Seq && warns(c) || c.Seq > original.Seq && c.lineage() == "first-hand")
 	}
 	return json.Unmarshal([]byte(repeat.Extra.Repeats), &original) == nil && !is(repeat) && slices.ContainsFunc(inputs, is)
 }

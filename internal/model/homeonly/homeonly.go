@@ -116,7 +116,7 @@ func (t *Thing) keeps(r *record.Record, rule *treaty.Rule) bool {
 		return false
 	case t.ids[kept.ID()].home, slices.ContainsFunc(referencesOf(r), t.isHome):
 		return true
-	case r.Value.Kind == record.Withdrawn && t.claims[claimant(r)].onlyHome():
+	case r.Value.Kind == record.Withdrawn && t.withdrawsAtHome(r):
 		return true
 	case slices.ContainsFunc(referencesOf(r), isUnnamed):
 		// A system that writes the picture back may be echoing any report.
@@ -127,6 +127,15 @@ func (t *Thing) keeps(r *record.Record, rule *treaty.Rule) bool {
 	weighed, _ := record.Weighed(r.Extra.Ruling)
 	return slices.ContainsFunc(weighed, func(id record.ID) bool { return t.ids[id].home }) ||
 		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].Private(r.Value, rule)
+}
+
+// withdrawsAtHome reports whether a withdrawal takes back only home-only claims. One
+// that takes back nothing is like all that its source has said of the thing.
+func (t *Thing) withdrawsAtHome(r *record.Record) bool {
+	if p, held := t.claims[claimant(r)]; held {
+		return p.onlyHome()
+	}
+	return t.sources[speaker{network: r.Teller.Network, source: r.Teller.Source}].onlyHome()
 }
 
 // isHome reports whether a reference names a home-only report. One that has yet to

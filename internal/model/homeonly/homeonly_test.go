@@ -32,3 +32,13 @@ func TestAReportSentAgainKeepsItsID(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawalOfNothingDoesNotNameAHomeOnlySource(t *testing.T) {
+	warden := record.Intern("norvale", "warden", "b", "Care", "crew")
+	var thing homeonly.Thing
+	thing.Add(&record.Record{Thing: "refuge/1", Attribute: "status", Teller: warden, Seq: 1, Value: record.TextValue("open"), HomeOnly: true})
+	batch := []record.Record{{Thing: "refuge/1", Attribute: "state", Teller: warden, Seq: 2, Value: record.Value{Kind: record.Withdrawn}}}
+	if thing.Admit(batch, verdict.NewPolicy(verdict.Basis{})); !batch[0].HomeOnly {
+		t.Error("the withdrawal may leave the network")
+	}
+}
