@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"io"
 
-	"entente/internal/found"
 	"entente/internal/host"
 	"entente/internal/inspect"
 	"entente/internal/node"
-	"entente/internal/trust"
 )
 
 type nodeSalvageCmd struct {
@@ -26,12 +24,9 @@ Examples:
 }
 
 func (c *nodeSalvageCmd) Run() error {
-	setup, err := found.LoadNode(c.Folder)
+	setup, err := loadStore(c.Folder)
 	if err != nil {
 		return err
-	}
-	if setup.Role != trust.RoleStore {
-		return fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
 	}
 	dir := setup.DataDir(c.Folder)
 	lock, err := node.LockData(dir)

@@ -56,6 +56,7 @@ func TestMovingReplacingAndSalvagingStores(t *testing.T) {
 		entente serve $N/nodes/new 2> new.log &
 		until entente node list $N | grep "Map 2 is settled"; do sleep 0.2; done
 		! entente node retire $N norvale-store-3`, "has not handed over")
+	expect(`! entente provision $N/nodes/norvale-store-1`, "has run before")
 	expect(`entente node retire $N norvale-store-3 --abandon
 		entente node salvage $N/nodes/norvale-store-3 rest.entente
 		entente restore rest.entente --json `+first, "retired: 1", `"added":0`)

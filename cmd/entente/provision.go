@@ -27,13 +27,18 @@ Examples:
   entente provision /etc/entente/store-1`
 }
 
+func loadStore(folder string) (*found.Node, error) {
+	setup, err := found.LoadNode(folder)
+	if err == nil && setup.Role != trust.RoleStore {
+		err = fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
+	}
+	return setup, err
+}
+
 func (c *provisionCmd) Run() error {
-	setup, err := found.LoadNode(c.Folder)
+	setup, err := loadStore(c.Folder)
 	if err != nil {
 		return err
-	}
-	if setup.Role != trust.RoleStore {
-		return fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
 	}
 	if slices.ContainsFunc(setup.Documents, func(doc trust.Document) bool {
 		content, err := doc.Open()

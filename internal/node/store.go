@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"entente/internal/api"
 	"entente/internal/board"
@@ -12,6 +13,7 @@ import (
 	"entente/internal/metrics"
 	"entente/internal/ogc"
 	"entente/internal/placement"
+	"entente/internal/platform/alarm"
 	"entente/internal/query"
 	"entente/internal/route"
 	"entente/internal/rpc"
@@ -20,6 +22,15 @@ import (
 	"entente/internal/trust"
 	"entente/internal/webhook"
 )
+
+var alarmRivalTreaties = alarm.Declare("rival_treaties", alarm.Ticket)
+
+func (n *Node) treatyAlarms() map[string]string {
+	if found := n.Board.State().Alarms(); len(found) > 0 {
+		return map[string]string{"treaty": strings.Join(found, "; ") + ". Ask its operator why: its root key may be stolen."}
+	}
+	return nil
+}
 
 func (n *Node) openStore(c Config) (err error) {
 	if err := store.CheckFounding(c.Disk, c.Identity.Anchor()); err != nil {
@@ -53,6 +64,7 @@ func (n *Node) openStore(c Config) (err error) {
 	metrics.Mount(n.API, c.DataDir)
 
 	home, partner := http.NewServeMux(), http.NewServeMux()
+	n.Alarms.Watch(alarmRivalTreaties, n.treatyAlarms)
 	n.Alarms.Register(home)
 	n.Board.Register(home, partner)
 	n.Keeper.Register(home, partner)

@@ -140,7 +140,11 @@ func (n *network) rivalMaps() {
 // inForce says which store has another map, or does not know it to be settled.
 func (n *network) inForce(id placement.ID) error {
 	for _, m := range n.allStores() {
-		if maps := m.running().Board.State().MapsInUse(); maps[0].ID != id {
+		running := m.running()
+		if running == nil {
+			return fmt.Errorf("%s is not running", m.name)
+		}
+		if maps := running.Board.State().MapsInUse(); maps[0].ID != id {
 			return fmt.Errorf("%s is still moving from map %s to %s", m.name, maps[0].ID, maps[len(maps)-1].ID)
 		}
 	}

@@ -29,28 +29,22 @@ func (s *Store) notePartnerFault(partner string, err error) {
 	s.Alarms.Note(alarmPartnerFault, "partner "+partner, "%v. Tell the operator of %s.", err, partner)
 }
 
-// withoutMajority returns this store's partitions of which it reaches too few replicas.
-func (s *Store) withoutMajority(l layout) []record.Partition {
-	return partitionsWhere(func(p record.Partition) bool {
-		replicas := l.now.Replicas(p)
-		return l.now.Holds(s.name, p) && len(replicas)-len(s.deadAmong(replicas)) < majority(replicas)
-	})
+// peersDown returns the stores that share a partition with this one, and do not answer.
+func (s *Store) peersDown(l layout) []string {
+	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
+	return slices.DeleteFunc(replicasOf(l, held), func(name string) bool { return !s.peer(name).dead() })
 }
 
-func (s *Store) deadAmong(names []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !s.peer(name).dead() })
-}
-
-// HasMajority reports whether this store reaches a majority of the replicas of all its partitions.
-func (s *Store) HasMajority() bool { return len(s.withoutMajority(s.layout())) == 0 }
+// HasMajority reports whether, as far as this store knows, every partition has one.
+func (s *Store) HasMajority() bool { return len(s.majorityAlarms()) == 0 }
 
 func (s *Store) majorityAlarms() map[string]string {
 	l := s.layout()
-	parts := s.withoutMajority(l)
-	if len(parts) == 0 {
+	down := s.peersDown(l)
+	if len(down) == 0 || l.now.WithoutMajority(down) == 0 {
 		return nil
 	}
 	return map[string]string{s.home: fmt.Sprintf("%s cannot reach %.200s, so %d partitions have no majority, and take no writes. "+
 		"Bring those stores back, on other machines and empty disks if need be; do not replace them.",
-		s.name, strings.Join(s.deadAmong(replicasOf(l, parts)), ", "), len(parts))}
+		s.name, strings.Join(down, ", "), l.now.WithoutMajority(down))}
 }

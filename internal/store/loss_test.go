@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/frontier"
+	"entente/internal/inspect"
 	"entente/internal/ledger"
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
@@ -322,6 +325,45 @@ func TestAPartnerKeepsTheRealGatewayAndRefusesItsCopy(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if link := b.status().Imports[a.name].Link; link != "down" {
 			w.Errorf("with only the copy running, the link is %s", link)
+		}
+	})
+}
+
+func TestARetiredStoresDiskCanStillBeBroughtIn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, _ := w.pair(4)
+		a.populate(10)
+		time.Sleep(3 * time.Second)
+		images, gone := a.snapshot(), a.stores[3]
+		for i := range 20 {
+			secret := a.report("crew", 2, fmt.Sprint("refuge/", i), "open")
+			secret.HomeOnly = true
+			a.save(secret)
+		}
+		time.Sleep(100 * time.Millisecond) // they are not yet packed or sealed
+		a.halt()
+		id := a.operator.Nodes[gone.name].Identity
+		w.must(a.operator.Change(found.Change{Drain: []string{gone.name}}))
+		a.stores = a.stores[:3]
+		a.rollBack(images)
+		w.must(a.operator.Add(a.stores[0].Board.State().Documents()...))
+		w.await(time.Minute, func() error {
+			_ = a.operator.Add(a.stores[0].Board.State().Documents()...) // it is whole in the end
+			_, err := a.operator.Retire(gone.name, false)
+			return err
+		})
+		w.must(a.stores[0].Board.Publish(w.Context(), a.operator.State.Documents()...))
+
+		var file bytes.Buffer
+		_, unread, err := inspect.Salvage(&file, gone.disk.Mount(), id, nil)
+		w.must(errors.Join(append(unread, err)...))
+		a.restore(file.Bytes())
+		for i := range 20 {
+			thing := fmt.Sprint("refuge/", i)
+			held := slices.Contains(gone.Board.State().Map(a.name).Replicas(record.PartitionOf(thing)), gone.name)
+			if _, err := a.api().Fact(w.Context(), thing, "status"); (err == nil) != held {
+				w.Errorf("%s: the retired store had it: %t; a read gives %v", thing, held, err)
+			}
 		}
 	})
 }

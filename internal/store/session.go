@@ -257,6 +257,8 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 	// A network's own records and those that it gets directly are taken from
 	// a third party only if they stay lacking.
 	const detour = 15 * time.Second
+	// Until it has fetched its own, a network that was rolled back cannot know.
+	const homeDetour = 3 * time.Second
 	im, s, now := se.importer, se.importer.store, time.Now()
 	for _, offer := range offers {
 		for _, span := range s.ledger.Lacks(offer.Span) {
@@ -271,6 +273,8 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 				d := &im.shares[span.Log.Partition].debt
 				d.lacking = append(d.lacking, span)
 			case slices.Contains(se.plan.relay, origin):
+			case origin == s.home:
+				w.After, w.News = now.Add(homeDetour), false
 			case s.member(origin):
 				w.After, w.News = now.Add(detour), false
 			default:

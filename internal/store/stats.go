@@ -73,6 +73,6 @@ func (s *Store) Stats() Stats {
 		st.Backlog[partner.(string)], st.UrgentBacklog[partner.(string)] = all, urgent
 		return true
 	})
-	st.PeersDown = s.deadAmong(replicasOf(l, held))
+	st.PeersDown = s.peersDown(l)
 	return st
 }
