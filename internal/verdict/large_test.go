@@ -24,7 +24,7 @@ var shapes = []struct {
 }{
 	{"sources", func(i int, c *verdict.Claim) { c.Stamp.Earliest, c.Stamp.Latest = int32(i), int32(i+40) }, verdict.Unopposed},
 	{"texts", func(i int, c *verdict.Claim) { c.Value.Text = fmt.Sprint(i * 7919 % 500_009) }, verdict.NoMargin},
-	{"numbers", func(i int, c *verdict.Claim) { c.Value = record.NumberValue(int64(i*7919%500_009), -1) }, verdict.NoMargin},
+	{"numbers", func(i int, c *verdict.Claim) { c.Value = record.NumberValue(int64(i*7919%500_009), -2) }, verdict.NoMargin},
 	{"eras", func(i int, c *verdict.Claim) { c.Stamp.Era = record.Era(i) }, verdict.Unopposed},
 	{"boots", func(i int, c *verdict.Claim) { c.Teller = largeTeller(0, i) }, verdict.Unopposed},
 	{"twins", func(_ int, c *verdict.Claim) { c.Teller = largeTeller(0, 0) }, verdict.Unopposed},
@@ -34,6 +34,19 @@ var shapes = []struct {
 	{"backward", func(i int, c *verdict.Claim) {
 		c.Teller, c.Seq, c.Reading, c.Stamp.Earliest = largeTeller(0, 0), uint64(i), int64(-i), int32(i-1e6)
 	}, verdict.Unopposed},
+	{"unsure", func(i int, c *verdict.Claim) {
+		c.Teller, c.Seq, c.Reading, c.Stamp.Earliest, c.Confidence = largeTeller(0, 0), uint64(i), int64(i), int32(-i), uint8(1+i%100)
+	}, verdict.Unopposed},
+	{"repeats", func(i int, c *verdict.Claim) {
+		c.Teller, c.Lineage, c.Value.Text, c.Ref = largeTeller(0, 0), verdict.Repeat, "closed", fmt.Sprintf(`{"source":"large0","seq":%d}`, i)
+	}, verdict.OnlyRepeats},
+	{"editions", func(i int, c *verdict.Claim) {
+		c.Lineage, c.Ref = verdict.Bulletin, record.Edition{Series: "urn:bulletin:a:", Stated: int64(i)}.Name()
+	}, verdict.Unopposed},
+	{"rulings of hazard", func(i int, c *verdict.Claim) {
+		c.Teller, c.Seq, c.Value.Text = largeTeller(0, 0), uint64(i), "closed"
+		c.Lineage, c.Ref = verdict.Ruling, record.NewTimedRuling([]record.ID{largeID(0), largeID(i - 1)}, 0)
+	}, verdict.Ruled},
 	{"bulletins", func(i int, c *verdict.Claim) { c.Lineage, c.Ref = verdict.Bulletin, fmt.Sprint(i%1000, ":", i%3000) }, verdict.Unopposed},
 	{"rulings", func(i int, c *verdict.Claim) {
 		if i%2 == 0 {
@@ -59,7 +72,7 @@ func largeFact(n int, change func(int, *verdict.Claim)) []verdict.Claim {
 func TestLargeFacts(t *testing.T) {
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	for _, shape := range shapes {
-		if v := new(verdict.Judge).Decide(p, "bridge/1", "status", largeFact(50_000, shape.change), largeID); v.Rule != shape.want {
+		if v := new(verdict.Judge).Decide(p, "bridge/1", "level", largeFact(50_000, shape.change), largeID); v.Rule != shape.want {
 			t.Errorf("%s: decided by %v, want %v", shape.name, v.Rule, shape.want)
 		}
 	}
@@ -71,9 +84,9 @@ func BenchmarkLargeFact(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			p, claims := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(b), Order: stormOrder()}), largeFact(n, shape.change)
 			var judge verdict.Judge
-			judge.Decide(p, "bridge/1", "status", claims, largeID)
+			judge.Decide(p, "bridge/1", "level", claims, largeID)
 			for b.Loop() {
-				judge.Decide(p, "bridge/1", "status", claims, largeID)
+				judge.Decide(p, "bridge/1", "level", claims, largeID)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/claim")
 		})

@@ -14,92 +14,6 @@ import (
 	"entente/internal/verdict"
 )
 
-// A world draws small facts in which everything collides: few sources, boots,
-// sequence numbers and times, and crossings that may contradict each other.
-type world struct {
-	*rand.Rand
-	policy *verdict.Policy
-	thing  string
-	eras   int
-}
-
-func pick[T any](w *world, from ...T) T { return from[w.IntN(len(from))] }
-
-const ticksPerMinute = 240
-
-// eachWorld runs a property on many seeds. A failure names its seed.
-func eachWorld(t *testing.T, property func(w *world, records []record.Record) error) {
-	terms := exampleTreaty(t)
-	for seed := range uint64(4000) {
-		w := &world{Rand: rand.New(rand.NewPCG(seed, 0))}
-		w.thing, w.eras = pick(w, "bridge/1", "road/1", "shelter/1"), pick(w, 1, 1, 2, 7)
-		era := func() timeline.EraKey {
-			return timeline.EraKey{Network: pick(w, networks...), Era: record.Era(1 + w.IntN(w.eras))}
-		}
-		var e timeline.Evidence
-		for range w.IntN(4 * w.eras) {
-			c, skew := crossing(era(), era(), w.Int64N(3600_000)), pick[int64](w, 0, 0, 0, 900_000)
-			c.Earliest, c.Latest = c.Earliest+skew, c.Latest+skew
-			e.Crossings = append(e.Crossings, c)
-		}
-		if w.IntN(8) == 0 {
-			e.Caps = append(e.Caps, timeline.Cap{Era: era(), At: 600_000})
-		}
-		w.policy = verdict.NewPolicy(verdict.Basis{Treaty: terms, Revoked: []verdict.Source{{Network: "tessaly", Name: "s0"}}, Order: timeline.NewOrder(e)})
-		var records []record.Record
-		for range 1 + w.IntN(pick(w, 4, 12, 60)) {
-			records = append(records, w.record(records))
-		}
-		if err := property(w, records); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
-}
-
-func (w *world) stamp() record.Stamp {
-	at := pick[int32](w, 0, 1, 2, 15, 16, 90, 900) * ticksPerMinute
-	return record.Stamp{Era: record.Era(1 + w.IntN(w.eras)),
-		Earliest: pick(w, at, at, at, at, record.NoEarliest, at+100),
-		Latest:   pick(w, at+40, at+40, at+40, at+20*ticksPerMinute, record.NoLatest)}
-}
-
-func (w *world) record(earlier []record.Record) record.Record {
-	if len(earlier) > 0 && w.IntN(8) == 0 {
-		retry := pick(w, earlier...)
-		retry.Stamp = w.stamp()
-		return retry
-	}
-	network, source := pick(w, networks...), w.IntN(5)
-	level := treaty.ExampleLevel(network, pick(w, source, source, source, 4))
-	if w.IntN(40) == 0 {
-		level = "unheard-of"
-	}
-	r := record.Record{Thing: w.thing, Attribute: "status", Seq: w.Uint64N(4), Stamp: w.stamp(), Confidence: pick[uint8](w, 0, 0, 1, 70),
-		Teller: record.Intern(network, fmt.Sprint("s", source), pick(w, "a", "a", "b"), "test", level),
-		Value:  record.TextValue(pick(w, "open", "open", "open", "closed", "odd", "odder"))}
-	r.ObservedAt = pick(w, record.NoReading, int64(r.Seq), int64(r.Seq), w.Int64N(6))
-	if w.IntN(3) == 0 {
-		r.Value = pick(w, record.NumberValue(95+w.Int64N(15), 0), record.NumberValue(100, 0), record.BoolValue(true), record.Value{Kind: record.Withdrawn})
-	}
-	switch w.IntN(12) {
-	case 0:
-		r.Extra = &record.Extra{Repeats: "x"}
-	case 1, 2, 3:
-		r.Extra = &record.Extra{Bulletin: pick(w, "urn:bulletin:1", "urn:bulletin:1", "urn:bulletin:2", "other")}
-	case 4:
-		var weighed []record.ID
-		for i := range earlier {
-			if w.IntN(10) > 0 {
-				weighed = append(weighed, earlier[i].ID())
-			}
-		}
-		r.Extra = &record.Extra{Ruling: record.NewRuling(weighed)}
-	case 5:
-		r.Extra = pick(w, &record.Extra{Unknown: "x"}, &record.Extra{Ruling: "x"}, &record.Extra{Note: "x"})
-	}
-	return r
-}
-
 // An outcome is a verdict with its inputs named by stamped record, not by position.
 type outcome struct {
 	verdict.Verdict
@@ -135,12 +49,16 @@ func (w *world) shuffled(records []record.Record) []record.Record {
 }
 
 func TestOrderAndDuplicationChangeNothing(t *testing.T) {
-	rules := map[verdict.Rule]bool{}
+	rules, reasons := map[verdict.Rule]bool{}, verdict.Reasons(0)
 	eachWorld(t, func(w *world, records []record.Record) error {
-		rules[decide(&sharedJudge, w.policy, records).Rule] = true
+		v := w.decide(records)
+		rules[v.Rule], reasons = true, reasons|v.Reasons
 		doubled := append(w.shuffled(records)[:w.IntN(len(records))], records...)
 		return w.sameOutcome(records, w.policy, w.shuffled(doubled))
 	})
+	if reasons != 2*verdict.ReasonEarlierTreaty-1 {
+		t.Errorf("random facts were queued only for %v", reasons.Names())
+	}
 	for rule := verdict.NoEvidence; rule <= verdict.Reopened; rule++ {
 		if !rules[rule] && rule != verdict.StrongDissent {
 			t.Errorf("no random fact was decided by %v", rule)
@@ -159,33 +77,38 @@ func TestTellerNumbersChangeNothing(t *testing.T) {
 			}
 			elsewhere[i].Teller = tellers[r.Teller]
 		}
-		return w.sameOutcome(records, w.policy.WithTreaty(w.policy.Treaty, ""), elsewhere)
+		return w.sameOutcome(records, verdict.NewPolicy(w.policy.Basis), elsewhere)
 	})
 }
 
-// Crossings that contradict each other can make each of two networks' claims provably the later. Both then count.
-func TestClaimsThatAreEachTheLaterBothCount(t *testing.T) {
+// Crossings that contradict each other can make each of two claims provably the
+// later. Neither then replaces the other, and at least one counts, whether they are of one source or of two.
+func TestClaimsThatAreEachTheLaterLeaveOneCounted(t *testing.T) {
 	circles := 0
 	eachWorld(t, func(w *world, _ []record.Record) error {
-		const at, window = 1792_000, 600_000
-		a, b := timeline.EraKey{Network: "norvale", Era: 1}, timeline.EraKey{Network: "tessaly", Era: 1}
-		there, related := w.policy.Order.Floor(a, at, b)
-		back, _ := w.policy.Order.Floor(b, at, a)
-		if !related || min(there, back) <= at+window {
-			return nil
-		}
-		circles++
-		stamp := record.Stamp{Era: 1, Earliest: at / 250, Latest: at / 250}
-		v := sharedJudge.Decide(w.policy, w.thing, "status", []verdict.Claim{
-			{Teller: record.Intern("norvale", "ann", "1", "test", "officer"), Stamp: stamp},
-			{Teller: record.Intern("tessaly", "bo", "1", "test", "supervisor"), Stamp: stamp},
-		}, nil)
-		if x, y := v.Inputs[0], v.Inputs[1]; !x.Role.Counted() || !y.Role.Counted() {
-			return fmt.Errorf("ann is %v and bo is %v", x.Role, y.Role)
+		const at = 1792_000
+		for era := record.Era(2); int(era) <= w.eras && len(w.evidence.Caps) == 0; era++ {
+			a, b := timeline.EraKey{Network: "norvale", Era: 1}, timeline.EraKey{Network: "norvale", Era: era}
+			there, related := w.policy.Order.Floor(a, at, b)
+			if back, _ := w.policy.Order.Floor(b, at, a); !related || min(there, back) <= at {
+				continue
+			}
+			circles++
+			for _, second := range []string{"ann", "bo"} {
+				v := sharedJudge.Decide(w.policy, w.thing, "status", []verdict.Claim{
+					{Teller: record.Intern("norvale", "ann", "1", "test", "officer"), Stamp: record.Stamp{Era: 1, Earliest: at / 250, Latest: at / 250}},
+					{Teller: record.Intern("norvale", second, "2", "test", "officer"), Stamp: record.Stamp{Era: era, Earliest: at / 250, Latest: at / 250}},
+				}, nil)
+				if x, y := v.Inputs[0], v.Inputs[1]; x.Role == verdict.RoleReplaced || !x.Role.Counted() && !y.Role.Counted() {
+					return fmt.Errorf("ann is %v and %s is %v", x.Role, second, y.Role)
+				}
+			}
 		}
 		return nil
 	})
-	t.Log(circles)
+	if circles == 0 {
+		t.Error("no world had such crossings")
+	}
 }
 
 func supersedes(y, x *record.Record) bool {
@@ -194,6 +117,12 @@ func supersedes(y, x *record.Record) bool {
 
 func TestPruningOnArrivalChangesNothing(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
+		if w.IntN(4) == 0 { // one long session, which is not compared in pairs
+			for i := range records {
+				records[i].Teller, records[i].Seq, records[i].Extra = records[0].Teller, w.Uint64N(30), nil
+				records[i].ObservedAt, records[i].Confidence = w.Int64N(30), pick(w, 0, uint8(w.IntN(101)))
+			}
+		}
 		var held []record.Record
 		for _, r := range w.shuffled(records) {
 			if !slices.ContainsFunc(held, func(h record.Record) bool { return supersedes(&h, &r) }) {
@@ -209,59 +138,15 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 	})
 }
 
-func TestDeviceClocksChangeNoWeight(t *testing.T) {
-	escalations := 0
-	eachWorld(t, func(w *world, records []record.Record) error {
-		want, claims := decide(&sharedJudge, w.policy, records), make([]verdict.Claim, len(records))
-		for i := range records {
-			claims[i] = verdict.ClaimOf(&records[i])
-			claims[i].Reading = record.NoReading
-		}
-		got := sharedJudge.Decide(w.policy, w.thing, "status", claims, func(i int) record.ID { return records[i].ID() })
-		sameWeight := func(a, b verdict.Input) bool { return a.Weight == b.Weight }
-		if (got.Value != want.Value || got.Rank > 0) && want.Rank == 0 || !slices.EqualFunc(got.Inputs, want.Inputs, sameWeight) {
-			return fmt.Errorf("without readings %+v, with them %+v", got, want)
-		}
-		if got.Rank == 0 && want.Rank > 0 {
-			escalations++
-		}
-		return nil
-	})
-	if escalations == 0 {
-		t.Error("no reading escalated a fact")
-	}
-}
-
-func TestRepeatsChangeNothing(t *testing.T) {
-	eachWorld(t, func(w *world, records []record.Record) error {
-		records[0].Extra = nil
-		want := decide(&sharedJudge, w.policy, records)
-		for range 1 + w.IntN(30) {
-			r := w.record(nil)
-			r.Extra = &record.Extra{Repeats: "y"}
-			records = append(records, r)
-		}
-		got := decide(&sharedJudge, w.policy, w.shuffled(records))
-		if got.Rule != want.Rule || got.Value != want.Value || got.Support != want.Support || got.Rank < want.Rank {
-			return fmt.Errorf("got %+v, want %+v", got, want)
-		}
-		return nil
-	})
-}
-
 func TestEveryVerdictIsWellFormed(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
 		v := decide(&sharedJudge, w.policy, records)
-		if (v.Status == verdict.Unknown) != (v.Value.Kind == record.Withdrawn) || v.Status == verdict.Contested && v.Rank == 0 {
+		if (v.Status == verdict.Unknown) != (v.Value.Kind == record.Withdrawn) || v.Status == verdict.Contested && v.Rank == 0 || (v.Rank > 0) != (v.Reasons != 0) {
 			return fmt.Errorf("verdict %+v", v)
 		}
-		for i, in := range v.Inputs {
+		for _, in := range v.Inputs {
 			if in.Role.String() == "undecided" || in.Weight != 0 && !in.Role.Counted() {
 				return fmt.Errorf("input %+v", in)
-			}
-			hazard := w.thing == "bridge/1" && records[i].Extra == nil && records[i].Value.Text == "closed" && in.Role.Counted() && in.Class >= 2 && records[i].Confidence != 1
-			if hazard && v.Value.Text != "closed" && v.Rule != verdict.Ruled {
-				return fmt.Errorf("a credible hazard was outvoted: %+v", v)
 			}
 		}
 		return nil

@@ -103,10 +103,10 @@ func (h *hearing) heed(then *hearing) {
 	quiet := h.shown.Sense != treaty.Hazard && then.rule.Sense(h.shown.Value) != treaty.Hazard
 	take := func(i int32, troubles bool) {
 		n := &h.notes[i]
-		if then.notes[i].named || n.holds || n.reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
+		if n.holds || n.reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
 			return
 		}
-		if h.flagUnanswered(i); quiet && troubles && !n.named {
+		if h.flagUnanswered(i); quiet && troubles && !n.named && !then.notes[i].named {
 			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 		}
 	}

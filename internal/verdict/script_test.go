@@ -24,11 +24,14 @@ var update = flag.Bool("update", false, "rewrite the expected output of the scri
 //	NAME: NETWORK/SOURCE LEVEL VALUE TIME [KEY=VALUE ...]
 //	                            add a report; TIME is T (ten seconds wide), T..T or ..T
 //	revoke NETWORK/SOURCE
+//	overdrawn NETWORK
+//	amend OLD... => NEW...      sign a treaty in which that text is replaced
 //	apart                       forget the crossings
 //	cap NETWORK TIME
 //	decide                      print the verdict; the indented lines are the expected output
 //
-// The keys are seq, boot, era, reads (the device's clock), confidence, copies (from that many sources), cites, repeats, bulletin, weighed and unknown.
+// The keys are seq, boot, era, reads (the device's clock), confidence, copies (from that many sources), cites, repeats, bulletin, weighed, lasts and unknown.
+// A ruling that lasts, even 0s, is in format 2. What a repeat names is a report, or any other word.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -67,7 +70,8 @@ type script struct {
 	thing, attribute string
 	names            []string
 	records          []record.Record
-	revoked          []verdict.Source
+	basis            verdict.Basis
+	edits            []string
 	evidence         timeline.Evidence
 }
 
@@ -75,13 +79,18 @@ func (s *script) run(words []string) string {
 	switch {
 	case len(words) == 0 || words[0] == "#":
 	case words[0] == "fact":
-		*s = script{t: s.t, thing: words[1], attribute: words[2]}
+		*s = script{t: s.t, thing: words[1], attribute: words[2], basis: verdict.Basis{Treaty: exampleTreaty(s.t)}}
 		s.evidence.Crossings = append(s.evidence.Crossings,
 			crossing(timeline.EraKey{Network: networks[0], Era: 1}, timeline.EraKey{Network: networks[1], Era: 1}, 0),
 			crossing(timeline.EraKey{Network: networks[0], Era: 1}, timeline.EraKey{Network: networks[0], Era: 2}, 0))
 	case words[0] == "revoke":
 		network, name, _ := strings.Cut(words[1], "/")
-		s.revoked = append(s.revoked, verdict.Source{Network: network, Name: name})
+		s.basis.Revoked = append(s.basis.Revoked, verdict.Source{Network: network, Name: name})
+	case words[0] == "overdrawn":
+		s.basis.Overdrawn = words[1:]
+	case words[0] == "amend":
+		s.edits = append(s.edits, strings.Split(strings.Join(words[1:], " "), " => ")...)
+		s.basis.Earlier, s.basis.Treaty = append(s.basis.Earlier, s.basis.Treaty), exampleTreaty(s.t, s.edits...)
 	case words[0] == "apart":
 		s.evidence.Crossings = nil
 	case words[0] == "cap":
@@ -119,6 +128,12 @@ func (s *script) report(name string, words []string) {
 			}
 		}
 		extra.Ruling = record.NewRuling(ids)
+		if lasts, ok := keys["lasts"]; ok {
+			extra.Ruling = record.NewTimedRuling(ids, must(time.ParseDuration(lasts)))
+		}
+	}
+	if i := slices.Index(s.names, extra.Repeats); i >= 0 {
+		extra.Repeats = repeatOf(&s.records[i]).Repeats
 	}
 	if extra != (record.Extra{}) {
 		r.Extra = &extra
@@ -143,7 +158,8 @@ func parseStamp(word string) record.Stamp {
 }
 
 func (s *script) decide() string {
-	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(s.t), Revoked: s.revoked, Order: timeline.NewOrder(s.evidence)})
+	s.basis.Order = timeline.NewOrder(s.evidence)
+	p := verdict.NewPolicy(s.basis)
 	v := decide(new(verdict.Judge), p, s.records)
 	lines := []string{fmt.Sprintf("%v, %v, rank %d. %s", v.Status, v.Rule, v.Rank, v.Sentence())}
 	for i, in := range v.Inputs {
