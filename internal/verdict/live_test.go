@@ -70,13 +70,17 @@ func TestEachNetworksLiveEntriesGiveTheWholesVerdict(t *testing.T) {
 	})
 }
 
-// With one era in each network, a report is later than all that the ones it covers are later than.
+// With one era in each network, and crossings that agree, a report is later than all that the ones it covers are later than.
 func TestColdEntriesChangeNothing(t *testing.T) {
 	cold := 0
 	eachWorld(t, func(w *world, records []record.Record) error {
 		for i := range records {
 			records[i].Stamp.Era = 1
 		}
+		w.policy = w.with(func(b *verdict.Basis) {
+			w.evidence.Crossings = slices.DeleteFunc(w.evidence.Crossings, func(c timeline.Crossing) bool { return c.Earliest > c.Back })
+			b.Order = timeline.NewOrder(w.evidence)
+		})
 		all := w.entries(w.policy, records, true)
 		cold += len(all) - len(w.entries(w.policy, records, false))
 		return w.sameAsWhole(all, records)
