@@ -63,10 +63,16 @@ func (l *Lab) Drain(ctx context.Context, network string, stores ...Node) error {
 
 func (l *Lab) changeMap(ctx context.Context, network string, change found.Change) error {
 	return l.govern(ctx, network, func(n *found.Network, operator *client.Client) error {
+		before := n.State
 		if err := n.Change(change); err != nil {
 			return err
 		}
-		return keepTrying(ctx, func() error { return operator.Publish(ctx, documentsOf(n)...) })
+		// The folder may hold documents that the stores have since voided, and more than one request takes.
+		var signed []charter.Document
+		for _, h := range n.State.Since(before) {
+			signed = append(signed, h.Document)
+		}
+		return keepTrying(ctx, func() error { return found.Publish(ctx, operator, signed) })
 	})
 }
 
@@ -76,9 +82,11 @@ func (l *Lab) AwaitMap(ctx context.Context, network string, drained ...Node) err
 	return l.govern(ctx, network, func(n *found.Network, operator *client.Client) error {
 		return keepTrying(ctx, func() error {
 			documents, err := operator.Documents(ctx, client.Stale())
+			var fetched []charter.Document
 			for _, d := range documents {
-				_ = n.Add(charter.Document(d)) // one that needs a later one is added in the next round
+				fetched = append(fetched, d)
 			}
+			_ = n.Add(fetched...) // a store that is behind has some that are void
 			if err == nil && (n.State.PreviousMap() != nil || n.State.Map(network).Version != n.State.LatestMap().Version) {
 				err = errors.New("the newest map is not settled")
 			}

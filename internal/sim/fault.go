@@ -62,6 +62,7 @@ var faults = []fault{
 	{"flip bits", alone, damage((*memdisk.Disk).FlipBit)},
 	{"truncate", alone, damage((*memdisk.Disk).Truncate)},
 	{"delete", alone, damage((*memdisk.Disk).Delete)},
+	{"damaged documents", alone, damageDocuments},
 	{"kill gateway", elsewhere, func(e episode) { e.restart(e.random.IntN(2) == 0, oneOf(e.random, e.network.gateways...)) }},
 	{"pause gateway", elsewhere, func(e episode) { e.pause(oneOf(e.random, e.network.gateways...)) }},
 	{"cut link", elsewhere, cutLink},

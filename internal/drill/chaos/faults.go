@@ -49,6 +49,9 @@ var storeFaults = []fault{
 	{"damaged files", func(l *lane) {
 		l.restart(func() { l.on(machine.Task{Verb: machine.Damage, Number: l.Int64()}, l.node) })
 	}},
+	{"damaged documents", func(l *lane) {
+		l.restart(func() { l.on(machine.Task{Verb: machine.DamageDocuments, Number: l.Int64()}, l.node) })
+	}},
 	{"old disk", func(l *lane) {
 		for _, verb := range []machine.Verb{machine.Pause, machine.Snapshot, machine.Resume} {
 			l.on(machine.Task{Verb: verb}, l.node)
@@ -99,6 +102,9 @@ func (r *Run) startLanes() {
 		r.startLane(network+" stores", network, r.Lab.Select(network, lab.Store), storeFaults, nil)
 		r.startLane(network+" gateways", network, r.Lab.Select(network, lab.Gateway), gatewayFaults, nil)
 		r.startLane(network+" clocks", network, r.Lab.Select(network, ""), clockFaults, nil)
+	}
+	if first := r.Lab.Order[0]; len(r.Lab.Order) > 1 {
+		r.startLane("budgets", first, r.Lab.Select(first, lab.Store), budgetFaults(), nil)
 	}
 	r.startLane("links", "", r.Lab.Select("", lab.Gateway), linkFaults, r.linkUp)
 }

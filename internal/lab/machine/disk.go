@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"entente/internal/board"
 	"entente/internal/host"
 	"entente/internal/store"
 )
@@ -43,7 +44,10 @@ func alterDisk(dir Dir, t Task) error {
 	case Rollback:
 		return replaceDir(data, snapshot)
 	case Damage:
-		return damage(data, rand.New(rand.NewPCG(uint64(t.Number), 0)))
+		names, err := host.Dir(data).List()
+		return errors.Join(err, damage(data, names, t.Number))
+	case DamageDocuments:
+		return damage(data, []string{board.FileName}, t.Number)
 	}
 	return errors.New("no such verb for a node")
 }
@@ -70,12 +74,9 @@ func replaceDir(dst, src string) error {
 	return err
 }
 
-// damage harms up to three files, each in one of three ways.
-func damage(data string, r *rand.Rand) error {
-	names, err := host.Dir(data).List()
-	if err != nil {
-		return err
-	}
+// damage harms up to three of some files, each in one of three ways.
+func damage(data string, names []string, seed int64) error {
+	r := rand.New(rand.NewPCG(uint64(seed), 0))
 	r.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	for _, name := range names[:min(3, len(names))] {
 		path := filepath.Join(data, name)

@@ -35,6 +35,8 @@ const (
 	Snapshot Verb = "snapshot" // copy its data directory aside
 	Rollback Verb = "rollback" // put that copy back
 	Damage   Verb = "damage"   // flip bits in, truncate or delete files chosen by the seed Number
+
+	DamageDocuments Verb = "damage-documents" // the same, to its file of documents alone
 )
 
 // Verbs on a link, which Task.Name names.
