@@ -19,7 +19,7 @@ ruled out by the argument above, not by a measurement.
 | What a rotation means with no clock | It lists the old root's documents that stay valid | "Signed before the rotation" cannot be known otherwise, and without it a stolen root would stay good for ever |
 | Who signs a treaty | Its members and its parent's | With only its own, a partner could sign a child that names itself alone |
 | A draft nobody can refuse | It also dies when all its signers refuse it | The first rule, refusal by a member that has not signed, binds a network for ever if it signs a draft with a mistyped key |
-| Rival rotations and maps | The one already held stays | A rule by digest would be free of order, but would let a former root, or a restored backup, displace what nodes have acted on |
+| Rival rotations and maps | The one already held stays | A rule by digest would be free of order, but would let a former root, or a restored backup, displace what nodes have acted on. This proved wrong: see [control-state.md](control-state.md) |
 | Tokens | Self-contained, with a cache of verified signatures | Any store can check a token that another minted a moment ago |
 
 ## Measurements
