@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"entente/internal/api"
+	"entente/internal/host"
 	"entente/internal/route"
 )
 
@@ -28,9 +29,9 @@ func (out sink) store(s *api.Server, dir string) {
 
 	out.put("data_bytes", "Size of the store's files.", float64(stats.DiskBytes))
 	out.put("disk_failing", "1 while the disk has hung, or has just refused a write.", truth(stats.DiskFailing))
-	if free, size, ok := diskSpace(dir); ok {
-		out.put("disk_free_bytes", "Space left on the data directory's file system.", free)
-		out.put("disk_size_bytes", "Size of the data directory's file system.", size)
+	if free, size := host.Dir(dir).Space(); size > 0 {
+		out.put("disk_free_bytes", "Space left on the data directory's file system.", float64(free))
+		out.put("disk_size_bytes", "Size of the data directory's file system.", float64(size))
 	}
 
 	for name, p := range s.Links().Partners {
