@@ -25,6 +25,7 @@ import (
 
 	fast "github.com/segmentio/encoding/json"
 
+	"entente/internal/answer"
 	"entente/internal/host"
 	"entente/internal/socket"
 )
@@ -48,6 +49,7 @@ type Client struct {
 	authorization []string
 	transport     http.RoundTripper
 	taste         uint64 // ranks the stores, differently for each client
+	seen          seen
 }
 
 // New returns a client. It makes no call.
@@ -166,6 +168,7 @@ type request struct {
 
 // A reply is the body of a successful answer: all of it, or the stream.
 type reply struct {
+	from   *store
 	body   []byte
 	stream io.ReadCloser
 	header http.Header // of a stream
@@ -180,6 +183,9 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	// kept-alive connection which had died.
 	header := http.Header{"Authorization": c.authorization, "User-Agent": {""}, "Idempotency-Key": nil}
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
+	if r.method == http.MethodGet {
+		header[answer.SeenHeader] = c.seen.header(s)
+	}
 	if r.body != nil {
 		header["Content-Type"] = []string{r.contentType}
 		req.GetBody = func() (io.ReadCloser, error) { return r.open(), nil }
@@ -203,7 +209,7 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	if _, err := buf.ReadFrom(resp.Body); err != nil {
 		return reply{}, fmt.Errorf("read answer of %s: %w", s.url, err)
 	}
-	return reply{body: buf.Bytes()}, nil
+	return reply{from: s, body: buf.Bytes()}, nil
 }
 
 // get makes a GET whose answer is JSON.
@@ -221,13 +227,18 @@ func post[Out any](ctx context.Context, c *Client, path string, in any) (*Out, e
 }
 
 func callJSON[Out any](ctx context.Context, c *Client, r *request) (*Out, error) {
-	answer, err := c.call(ctx, r)
+	got, err := c.call(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	out := new(Out)
-	if err := fast.Unmarshal(answer.body, out); err != nil {
+	if err := fast.Unmarshal(got.body, out); err != nil {
 		return nil, fmt.Errorf("read answer to %s: %w", r.path, err)
+	}
+	if fresh, ok := any(out).(interface {
+		ImportPoints() map[string]answer.Import
+	}); ok {
+		c.seen.note(got.from, fresh.ImportPoints())
 	}
 	return out, nil
 }

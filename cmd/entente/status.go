@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"entente/client"
 	"entente/internal/answer"
@@ -54,6 +55,10 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	links, err := reader.Links(ctx)
+	if err != nil {
+		return err
+	}
 	t := terminal.NewTable(os.Stdout)
 	t.Row("network", stores.Network)
 	for _, origin := range slices.Sorted(maps.Keys(status.Observations)) {
@@ -64,7 +69,23 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	t.Row("holdings digest", status.HoldingsDigest)
 	t.Row("picture digest", status.PictureDigest)
 	printFreshness(t, status.Freshness)
+	for _, network := range slices.Sorted(maps.Keys(links.Partners)) {
+		if p := links.Partners[network]; p.AsOf != nil {
+			t.Row("age of "+network+"'s data", ageOf(&p))
+		}
+	}
 	return t.Flush()
+}
+
+func ageOf(p *answer.Partner) string {
+	if p.LeastAge == nil {
+		return "UNKNOWN"
+	}
+	least := "at least " + (time.Duration(*p.LeastAge) * time.Second).String()
+	if p.Now == nil {
+		return "UNKNOWN: " + least + ", plus however long the stores were down"
+	}
+	return least
 }
 
 func printAlarms(w io.Writer, alarms *client.Alarms) {

@@ -51,5 +51,9 @@ func TestReportingAndReadingFromATerminal(t *testing.T) {
 	expect(`entente why --network tessaly gauge/1`, "3 (SETTLED", "crew-7")
 	expect(`entente why --network tessaly bridge/1`, "closed (CONTESTED", `\x1b[2J`, "import from norvale")
 	expect(`entente status --json`, `"observations":{"norvale":6,"tessaly":1}`)
-	expect(`entente status`, "picture digest", "import from tessaly")
+	expect(`entente status`, "picture digest", "import from tessaly", "age of tessaly's data", "at least")
+
+	expect(`entente report road/2 status closed && entente report road/2 status open --ago 2h && entente report road/2 status open --time "$(date -u -d '-3 hours' +%FT%TZ)"
+		entente why road/2`, "seen from", "status: closed")
+	expect(`entente report Shelter/2 free_beds -40`, "WARNING: value: should be a number, at least 0", `saved as "shelter/2"`)
 }

@@ -78,6 +78,7 @@ type Verdict struct {
 // A Fact is the answer about one fact.
 type Fact struct {
 	Verdict
+	Twins []Key `json:"twins,omitempty" doc:"Other names that are held, and differ from this one only in spelling. Their reports do not count here."`
 	Freshness
 }
 
@@ -88,6 +89,7 @@ type Thing struct {
 	Geometry geometry.Shape `json:"geometry,omitempty" doc:"Its line, area or parts, as GeoJSON."`
 	Facts    []Verdict      `json:"facts"`
 	Next     string         `json:"next,omitempty" doc:"The attribute after which more facts follow. Absent on the last page."`
+	Twins    []Key          `json:"twins,omitempty" doc:"Other names that are held, and differ from this one only in spelling. Their reports do not count here."`
 	Freshness
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -139,11 +140,12 @@ func (s *Server) guard(access Access) huma.Middlewares {
 			}
 			ctx = huma.WithContext(ctx, s.checkingAgain(context.WithValue(ctx.Context(), claimsKey{}, claims), r))
 		}
-		if err := checkQuery(ctx.Operation(), r.URL.RawQuery); err != nil {
+		seen, err := havingSeen(ctx.Context(), r)
+		if err = cmp.Or(err, checkQuery(ctx.Operation(), r.URL.RawQuery)); err != nil {
 			s.WriteError(w, err)
 			return
 		}
-		next(ctx)
+		next(huma.WithContext(ctx, seen))
 	}}
 }
 

@@ -101,6 +101,7 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 			Thing: key.Thing, Attribute: key.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
 		})
 	})
+	fact.Twins = twins
 	tellOfTwins(&fact.Verdict, twins)
 	return fact, missing(err, fact.Freshness)
 }
@@ -122,6 +123,7 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 	thing, twins, err := readSpelt(ctx, s, answer.Key{Thing: in.Thing}, in.Exact, func(key answer.Key) (answer.Thing, error) {
 		return s.reader.Thing(ctx, query.ThingRequest{Thing: key.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
 	})
+	thing.Twins = twins
 	for i := range thing.Facts {
 		tellOfTwins(&thing.Facts[i], twins)
 	}

@@ -127,7 +127,7 @@ func (w *writer) twins() {
 	w.say("road/a12", "status", `"value":"open"`, "")
 	w.say("road/A12", "status", `"value":"closed"`, `"road/a12" differs only in spelling`)
 	for thing, twin := range map[string][2]string{"road/a12": {"open", "road/A12"}, "road/A12": {"closed", "road/a12"}} {
-		if f := w.shows(thing, "status", twin[0]); !strings.Contains(f.Sentence, twin[1]) {
+		if f := w.shows(thing, "status", twin[0]); len(f.Twins) != 1 || f.Twins[0].Thing != twin[1] || !strings.Contains(f.Sentence, twin[1]) {
 			w.t.Errorf("%s names no twin: %s", thing, f.Sentence)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/api"
+	"entente/internal/answer"
 	"entente/internal/memnet"
 )
 
@@ -16,7 +16,7 @@ func TestAnAgeAcrossAPowerCutIsUnknown(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		w.cut(a, b, memnet.Reset)
 		time.Sleep(time.Minute)
-		partner := func() api.Partner { return a.stores[0].API.Links().Partners["tessaly"] }
+		partner := func() answer.Partner { return a.stores[0].API.Links().Partners["tessaly"] }
 		if p := partner(); p.Now == nil || *p.LeastAge < 55 {
 			w.Fatalf("with the power on: %+v", p)
 		}

@@ -168,9 +168,22 @@ func (t *Treaty) Urgent(kind string) bool {
 
 // Rule returns the rule for an attribute of a kind of thing, however either is spelt.
 func (t *Treaty) Rule(kind, attribute string) *Rule {
-	kind, _ = t.SpellKind(kind)
-	attribute, _ = t.SpellAttribute(attribute)
-	found, rules := &t.Default, t.Rules[attribute]
+	rules, ok := t.Rules[attribute]
+	if !ok {
+		attribute, _ = t.SpellAttribute(attribute)
+		rules = t.Rules[attribute]
+	}
+	rule := t.ruleAmong(rules, kind)
+	// Unless the rule is the attribute's only one, another may be for this kind in another spelling.
+	if len(rule.Kinds) == 0 && (len(rules) > 1 || rule == &t.Default) {
+		kind, _ = t.SpellKind(kind)
+		return t.ruleAmong(rules, kind)
+	}
+	return rule
+}
+
+func (t *Treaty) ruleAmong(rules []Rule, kind string) *Rule {
+	found := &t.Default
 	for i := range rules {
 		if len(rules[i].Kinds) == 0 {
 			found = &rules[i]

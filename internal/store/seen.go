@@ -1,0 +1,112 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/frontier"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+type seenKey struct{}
+
+// HavingSeen returns a context for the queries of a reader who has had an answer with
+// these import points from another store, and is not to be shown less of the partners' reports.
+func HavingSeen(ctx context.Context, imports map[string]Import) (_ context.Context, err error) {
+	points := map[string]point{}
+	for origin, shown := range imports {
+		if points[origin], err = pointOf(shown); err != nil {
+			return ctx, err
+		}
+	}
+	return context.WithValue(ctx, seenKey{}, points), nil
+}
+
+func seenBy(ctx context.Context) map[string]point {
+	points, _ := ctx.Value(seenKey{}).(map[string]point)
+	return points
+}
+
+const (
+	// seenPatience is how long a read waits for other replicas' imports.
+	seenPatience = time.Second
+	// seenRecords is the most that it fetches from one. More is a backlog, which the import points cover.
+	seenRecords = 20_000
+)
+
+// catchUpWithImports is a barrier for partners' logs. An import point alone would not do:
+// a live report is shown seconds before any point covers it. Nor can the points be insisted
+// on, since each partition has its own, and they stand still while the link is down. So the
+// read is passed on only if another replica has reached a point that this one has not.
+func (s *Store) catchUpWithImports(ctx context.Context, l layout, parts []record.Partition, seen map[string]point) error {
+	if len(seen) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, seenPatience)
+	defer cancel()
+	var others errgroup.Group
+	for _, name := range replicasOf(l, parts) {
+		shared := slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !slices.Contains(l.now.Replicas(p), name) })
+		if p := s.peer(name); !p.self() && !p.suspect() && len(shared) > 0 {
+			others.Go(func() error { return s.meetOverImports(ctx, p, shared, seen) })
+		}
+	}
+	return others.Wait()
+}
+
+// meetOverImports fails only if the peer should answer in this store's place.
+func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Partition, seen map[string]point) error {
+	reply, err := ask(ctx, p, (*peer).suspect, callImported, nil, s.holding(parts, s.isImported))
+	if err != nil {
+		return nil //nolint:nilerr // what it alone holds was never on a majority
+	}
+	lacking := s.ledger.Lacks(reply.Offers...)
+	slices.SortFunc(lacking, func(a, b frontier.Span) int {
+		return cmp.Or(cmp.Compare(a.Log.Lane, b.Log.Lane), cmp.Compare(a.Len(), b.Len()))
+	})
+	var wanted []frontier.Span
+	room := seenRecords
+	for _, span := range lacking {
+		if span.Len() <= room {
+			wanted, room = append(wanted, span), room-span.Len()
+		}
+	}
+	if len(wanted) > 0 {
+		_ = s.fetch(ctx, p.endpoint(), wanted, s.keep) // what is still lacking shows below
+	}
+	if len(s.ledger.Lacks(lacking...)) == 0 {
+		return nil
+	}
+	own := s.importPoints(parts)
+	for origin, at := range seen {
+		if !s.covers(origin, own[origin], at) && s.covers(origin, reply.Points[origin], at) {
+			return errNotReady(s.name)
+		}
+	}
+	return nil
+}
+
+func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
+
+const callImported rpc.Method[holding, importedReply] = "store/imported"
+
+type importedReply struct {
+	Points map[string]point
+	Offers []frontier.Span
+}
+
+func (s *Store) serveImported(_ context.Context, h holding) (importedReply, error) {
+	if err := h.check(); err != nil {
+		return importedReply{}, err
+	}
+	reply := importedReply{Points: s.importPoints(h.Partitions)}
+	for i, p := range h.Partitions {
+		reply.Offers = append(reply.Offers, s.frontier(p, s.isImported).Beyond(h.Summaries[i])...)
+	}
+	return reply, nil
+}
