@@ -28,14 +28,6 @@ type dossier struct {
 }
 
 func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.Claims) (*dossier, error) {
-	// The ruling goes on the fact that a read of these names shows.
-	_, _, err := readSpelt(ctx, s, answer.Key{Thing: d.Thing, Attribute: d.Attribute}, false, func(key answer.Key) (answer.Fact, error) {
-		d.Thing, d.Attribute = key.Thing, key.Attribute
-		return s.reader.Fact(ctx, query.FactRequest{Thing: key.Thing, Attribute: key.Attribute, Limit: 1})
-	})
-	if err != nil {
-		return nil, err
-	}
 	f := &dossier{Decision: d, network: s.Identity.Network, author: author, rule: s.Store.Policy().Rule(d.Thing, d.Attribute)}
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)

@@ -88,7 +88,7 @@ func (d *draft) land(ctx context.Context) error {
 		keys[i] = keyOf(&d.records[at.record])
 		d.speller.Expect(d.terms, keys[i])
 	}
-	landings, err := d.speller.Land(ctx, d.terms, keys, spelling.Manner{Exact: d.exact})
+	landings, err := d.speller.Land(ctx, d.terms, keys, d.exact)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"entente/internal/intake"
 	"entente/internal/query"
 	"entente/internal/record"
-	"entente/internal/service/spelling"
 )
 
 const (
@@ -40,8 +39,8 @@ func (s *Server) routeExport() {
 func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error {
 	parts, err := in.partitions()
 	if in.Thing != "" {
-		if err = cmp.Or(err, intake.CheckThing(in.Thing)); err == nil && !in.Exact {
-			in.Thing = s.landing(ctx, answer.Key{Thing: in.Thing}, spelling.Manner{}).Thing
+		if err = cmp.Or(err, intake.CheckThing(in.Thing)); err == nil {
+			in.Thing = s.landing(ctx, answer.Key{Thing: in.Thing}, in.Exact).Thing
 		}
 	}
 	if err != nil {

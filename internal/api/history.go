@@ -7,7 +7,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/query"
-	"entente/internal/service/spelling"
 )
 
 func (s *Server) routeHistory() {
@@ -26,11 +25,6 @@ func (s *Server) history(ctx context.Context, in *historyQuery) (answer.History,
 	if err := cmp.Or(intake.CheckThing(in.Thing), intake.CheckName("attribute", in.Attribute, intake.MaxName)); err != nil {
 		return answer.History{}, err
 	}
-	req := query.NewestRequest{Key: answer.Key{Thing: in.Thing, Attribute: in.Attribute}, Limit: in.Limit, NotesOf: in.NotesOf, Stale: in.Stale}
-	history, err := s.reader.Newest(ctx, req)
-	if err != nil || history.Total > 0 {
-		return history, err
-	}
-	req.Key = s.landing(ctx, req.Key, spelling.Manner{}).Key
-	return s.reader.Newest(ctx, req)
+	key := s.landing(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, false).Key
+	return s.reader.Newest(ctx, query.NewestRequest{Key: key, Limit: in.Limit, NotesOf: in.NotesOf, Stale: in.Stale})
 }

@@ -96,13 +96,12 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 	if err = cmp.Or(intake.CheckThing(in.Thing), intake.CheckName("attribute", in.Attribute, intake.MaxName), err); err != nil {
 		return answer.Fact{}, err
 	}
-	fact, twins, err := readSpelt(ctx, s, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact, func(key answer.Key) (answer.Fact, error) {
-		return s.reader.Fact(ctx, query.FactRequest{
-			Thing: key.Thing, Attribute: key.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
-		})
+	at := s.landing(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact)
+	fact, err := s.reader.Fact(ctx, query.FactRequest{
+		Thing: at.Thing, Attribute: at.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
 	})
-	fact.Twins = twins
-	tellOfTwins(&fact.Verdict, twins)
+	fact.Twins = at.Twins
+	tellOfTwins(&fact.Verdict, at.Twins)
 	return fact, missing(err, fact.Freshness)
 }
 
@@ -120,12 +119,11 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 	if err = cmp.Or(intake.CheckThing(in.Thing), err); err != nil {
 		return answer.Thing{}, err
 	}
-	thing, twins, err := readSpelt(ctx, s, answer.Key{Thing: in.Thing}, in.Exact, func(key answer.Key) (answer.Thing, error) {
-		return s.reader.Thing(ctx, query.ThingRequest{Thing: key.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
-	})
-	thing.Twins = twins
+	at := s.landing(ctx, answer.Key{Thing: in.Thing}, in.Exact)
+	thing, err := s.reader.Thing(ctx, query.ThingRequest{Thing: at.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
+	thing.Twins = at.Twins
 	for i := range thing.Facts {
-		tellOfTwins(&thing.Facts[i], twins)
+		tellOfTwins(&thing.Facts[i], at.Twins)
 	}
 	return thing, missing(err, thing.Freshness)
 }

@@ -2,11 +2,9 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"entente/internal/answer"
-	"entente/internal/query"
 	"entente/internal/service/spelling"
 )
 
@@ -17,28 +15,14 @@ type ExactParam struct {
 
 // landing returns where a report on a key would be saved, so that a reader finds it there.
 // If the stores that know cannot be asked, that is the key as it is.
-func (s *Server) landing(ctx context.Context, key answer.Key, how spelling.Manner) spelling.Landing {
+func (s *Server) landing(ctx context.Context, key answer.Key, exact bool) spelling.Landing {
 	terms := s.Board.State().Treaty()
 	if screen := s.speller.Screen(terms); screen.Doubtful(key) {
-		if landings, err := s.speller.Land(ctx, terms, []answer.Key{key}, how); err == nil {
+		if landings, err := s.speller.Land(ctx, terms, []answer.Key{key}, exact); err == nil {
 			return landings[key]
 		}
 	}
 	return spelling.Landing{Key: key}
-}
-
-// readSpelt reads a key as it is or, if nothing is there, where its reports were saved.
-// It also returns the key's twins.
-func readSpelt[T any](ctx context.Context, s *Server, key answer.Key, exact bool, read func(answer.Key) (T, error)) (T, []answer.Key, error) {
-	out, err := read(key)
-	if errors.Is(err, query.ErrNotFound) && !exact {
-		l := s.landing(ctx, key, spelling.Manner{})
-		if l.Key != key {
-			out, err = read(l.Key)
-		}
-		return out, l.Twins, err
-	}
-	return out, s.landing(ctx, key, spelling.Manner{Exact: true, Quick: true}).Twins, err
 }
 
 // tellOfTwins adds to a verdict's sentence, which is what every screen shows.

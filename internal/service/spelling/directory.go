@@ -75,7 +75,7 @@ func (s *Speller) Run(ctx context.Context) {
 		}
 		stores = max(len(m.Stores), 1)
 		// What a failure leaves out, the next round brings.
-		pages, _ := oddQuery.Glance(ctx, s.store, nil, maps.Clone(read))
+		pages, _ := oddQuery.Glance(ctx, s.store, maps.Clone(read))
 		for _, page := range pages {
 			for _, name := range page.Things {
 				s.things.add(record.FoldThing(name), name)

@@ -17,7 +17,7 @@ type questions[T any] map[record.Partition][]T
 func (q questions[T]) Share(parts []record.Partition) questions[T] { return store.ShareOf(q, parts) }
 
 // ask returns all the answers. It needs no majority, so that a write needs none beyond its own partition's.
-func ask[T, Found any](ctx context.Context, s *store.Store, quick bool, query store.Query[questions[T], []Found], all []T, thingOf func(T) string) ([]Found, error) {
+func ask[T, Found any](ctx context.Context, s *store.Store, query store.Query[questions[T], []Found], all []T, thingOf func(T) string) ([]Found, error) {
 	if len(all) == 0 {
 		return nil, nil
 	}
@@ -26,17 +26,12 @@ func ask[T, Found any](ctx context.Context, s *store.Store, quick bool, query st
 		p := record.PartitionOf(thingOf(q))
 		sorted[p] = append(sorted[p], q)
 	}
-	parts := slices.Sorted(maps.Keys(sorted))
-	if quick {
-		replies, err := query.Glance(ctx, s, parts, sorted)
-		return slices.Concat(replies...), err
-	}
-	replies, _, err := query.Ask(ctx, s, parts, true, sorted)
+	replies, _, err := query.Ask(ctx, s, slices.Sorted(maps.Keys(sorted)), true, sorted)
 	return slices.Concat(replies...), err
 }
 
-func (s *Speller) findHeld(ctx context.Context, quick bool, keys []answer.Key, held map[answer.Key]bool) error {
-	found, err := ask(ctx, s.store, quick, holdsQuery, keys, func(key answer.Key) string { return key.Thing })
+func (s *Speller) findHeld(ctx context.Context, keys []answer.Key, held map[answer.Key]bool) error {
+	found, err := ask(ctx, s.store, holdsQuery, keys, func(key answer.Key) string { return key.Thing })
 	for _, key := range found {
 		held[key] = true
 	}
@@ -64,7 +59,7 @@ func (s *Speller) Saved(ctx context.Context, records []record.Record) (map[recor
 		r, t := &records[i], records[i].Teller
 		reports[i] = report{slot{answer.Key{Thing: r.Thing, Attribute: r.Attribute}, t.Network, t.Source, t.JoinedBoot, t.Authority, t.Level}, r.Seq, r.ID()}
 	}
-	found, err := ask(ctx, s.store, false, savedQuery, reports, func(r report) string { return r.Slot.Key.Thing })
+	found, err := ask(ctx, s.store, savedQuery, reports, func(r report) string { return r.Slot.Key.Thing })
 	saved := make(map[record.ID]bool, len(found))
 	for _, id := range found {
 		saved[id] = true

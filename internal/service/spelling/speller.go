@@ -43,12 +43,6 @@ type Landing struct {
 	Twins []answer.Key // other held things, and other facts of this one, that are spelt almost alike
 }
 
-// A Manner says how to find a Landing.
-type Manner struct {
-	Exact bool // every key stays as it is, and only its twins are wanted
-	Quick bool // a name that was first saved just now may be missed
-}
-
 // A Screen picks out the keys that need Land. It asks no other store, and is for one batch.
 type Screen struct {
 	speller *Speller
@@ -98,9 +92,9 @@ func (s *Speller) Expect(terms *treaty.Treaty, key answer.Key) {
 	s.attributes.add(record.Fold(key.Attribute), key.Attribute)
 }
 
-// Land returns a Landing for each key, which may have no attribute.
+// Land returns a Landing for each key, which may have no attribute. With exact, every key stays as it is.
 // If a store that it has to ask is down, it fails.
-func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.Key, how Manner) (map[answer.Key]Landing, error) {
+func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.Key, exact bool) (map[answer.Key]Landing, error) {
 	things, attributes := map[string]*choice{}, map[string]*choice{}
 	var asked []answer.Key
 	for _, key := range keys {
@@ -116,12 +110,12 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 		}
 	}
 	held := map[answer.Key]bool{}
-	if err := s.findHeld(ctx, how.Quick, asked, held); err != nil {
+	if err := s.findHeld(ctx, asked, held); err != nil {
 		return nil, err
 	}
 	landings, asked := map[answer.Key]Landing{}, nil
 	for _, key := range keys {
-		thing, twins := things[key.Thing].choose(how.Exact, func(a, b string) bool { return looksSame(terms, a, b) },
+		thing, twins := things[key.Thing].choose(exact, func(a, b string) bool { return looksSame(terms, a, b) },
 			func(thing string) bool { return held[answer.Key{Thing: thing}] })
 		l := Landing{Key: answer.Key{Thing: thing}}
 		for _, twin := range twins {
@@ -135,12 +129,12 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 			}
 		}
 	}
-	if err := s.findHeld(ctx, how.Quick, asked, held); err != nil {
+	if err := s.findHeld(ctx, asked, held); err != nil {
 		return nil, err
 	}
 	for key, l := range landings {
 		var twins []string
-		l.Attribute, twins = attributes[key.Attribute].choose(how.Exact, func(_, _ string) bool { return true },
+		l.Attribute, twins = attributes[key.Attribute].choose(exact, func(_, _ string) bool { return true },
 			func(attribute string) bool { return held[answer.Key{Thing: l.Thing, Attribute: attribute}] })
 		for _, twin := range twins {
 			l.Twins = append(l.Twins, answer.Key{Thing: l.Thing, Attribute: twin})
