@@ -38,11 +38,29 @@ func (r *Reader) KeepHome(ctx context.Context, records []record.Record) ([]int, 
 		ask[p] = append(ask[p], placedRun{pack(run), places})
 	}
 	parts, _, err := keepQuery.Ask(ctx, r.store, slices.Sorted(maps.Keys(ask)), false, ask)
-	kept := slices.Concat(parts...)
+	if err != nil {
+		return nil, err
+	}
+	var all keeping
+	for _, part := range parts {
+		all.add(part)
+	}
+	citing, err := r.citeHome(ctx, records, all.Elsewhere)
+	if err != nil {
+		return nil, err
+	}
+	kept := append(all.Kept, citing...)
 	for _, i := range kept {
 		records[i].HomeOnly = true
 	}
-	return kept, err
+	return kept, nil
+}
+
+// A keeping is the indexes of the records that stay at home, and of those whose own things cannot tell.
+type keeping struct{ Kept, Elsewhere []int }
+
+func (k *keeping) add(more keeping) {
+	k.Kept, k.Elsewhere = append(k.Kept, more.Kept...), append(k.Elsewhere, more.Elsewhere...)
 }
 
 // A placedRun is a batch's records of one thing, and their indexes in the batch.
@@ -56,47 +74,57 @@ type keepAsk map[record.Partition][]placedRun
 // Share keeps each store from being sent the records of all the others.
 func (ask keepAsk) Share(parts []record.Partition) keepAsk { return store.ShareOf(ask, parts) }
 
-var keepQuery = store.Query[keepAsk, []int]{
+var keepQuery = store.Query[keepAsk, keeping]{
 	Name: "keep-home",
-	Run: func(_ context.Context, shards []store.Shard, ask keepAsk) (kept []int, _ error) {
+	Run: func(_ context.Context, shards []store.Shard, ask keepAsk) (all keeping, _ error) {
 		for _, shard := range shards {
 			some, err := keepHome(shard, ask[shard.Partition])
 			if err != nil {
-				return nil, err
+				return all, err
 			}
-			kept = append(kept, some...)
+			all.add(some)
 		}
-		return kept, nil
+		return all, nil
 	},
 }
 
-func keepHome(shard store.Shard, runs []placedRun) (kept []int, _ error) {
+func keepHome(shard store.Shard, runs []placedRun) (k keeping, _ error) {
 	doubtful, places := map[string][]record.Record{}, map[string][]int{}
 	for _, placed := range runs {
 		run, err := placed.Run.unpack()
 		if err != nil {
-			return nil, err
+			return k, err
 		}
 		name := run[0].Thing
 		sources := shard.Picture.HomeOnlySources(name)
 		if slices.ContainsFunc(run, func(r record.Record) bool {
-			return r.HomeOnly || homeonly.Refers(&r) && homeonly.MayReveal(&r, sources)
+			return r.HomeOnly || homeonly.Refers(&r) && (homeonly.MayReveal(&r, sources) || len(homeonly.Citations(&r)) > 0)
 		}) {
 			doubtful[name], places[name] = run, placed.Places
 		}
 	}
 	histories, err := shard.Histories(slices.Sorted(maps.Keys(doubtful)))
 	if err != nil {
-		return nil, err
+		return k, err
 	}
 	for name, run := range doubtful {
 		var thing homeonly.Thing
 		for i := range histories[name] {
 			thing.Add(&histories[name][i])
 		}
+		// One that is already held stays as it was saved, since being home-only is part of its id.
+		held := make([]bool, len(run))
+		for n := range run {
+			held[n] = thing.Shares(&run[n])
+		}
 		for _, n := range thing.Admit(run, shard.Picture.Policy()) {
-			kept = append(kept, places[name][n])
+			k.Kept = append(k.Kept, places[name][n])
+		}
+		for n := range run {
+			if !run[n].HomeOnly && !held[n] && thing.CitesElsewhere(&run[n]) {
+				k.Elsewhere = append(k.Elsewhere, places[name][n])
+			}
 		}
 	}
-	return kept, nil
+	return k, nil
 }
