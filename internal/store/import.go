@@ -144,7 +144,7 @@ func (im *importer) arrange(ctx context.Context) {
 	}
 	for from, plan := range plans {
 		if im.sessions[from] == nil {
-			session := &session{importer: im, from: from, plan: plan, room: mostRoom}
+			session := &session{importer: im, from: from, plan: plan, turn: s.index(l) + im.letDowns, room: mostRoom}
 			session.ctx, session.stop = context.WithCancel(ctx)
 			im.sessions[from] = session
 			im.tasks.Go(session.run)

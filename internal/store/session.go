@@ -38,6 +38,7 @@ type session struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 
+	turn       int   // of the gateways
 	room       int64 // see watchRequest; it shrinks when a watch falls behind
 	slow       int   // watches in a row that the link was too slow for; each doubles the patience with the next
 	overflowed bool  // the present watch has offered more than could be queued, so it earns no import point
@@ -59,16 +60,15 @@ func (se *session) run() {
 		changed := s.Routes.Changed()
 		im.mu.Lock()
 		gateways := im.scheduler.Fast(s.Routes.Gateways(im.partner))
-		turn := s.index(s.layout()) + im.letDowns
 		im.mu.Unlock()
 		if len(gateways) == 0 {
 			failures, se.room, se.slow = 0, mostRoom, 0
 			pause(se.ctx, time.Hour, changed)
 			continue
 		}
-		start, gateway := time.Now(), gateways[turn%len(gateways)]
+		start, gateway := time.Now(), gateways[se.turn%len(gateways)]
 		err := se.watch(gateway)
-		if se.ctx.Err() != nil {
+		if se.turn++; se.ctx.Err() != nil {
 			return
 		}
 		s.Log.Debug("watch", "partner", im.partner, "store", se.from, "error", err)
@@ -104,7 +104,7 @@ func (se *session) fail(why error, shun bool) {
 	if se.ctx.Err() != nil {
 		return
 	}
-	if !shun {
+	if shun {
 		im.letDowns++
 	}
 	for _, p := range se.plan.parts {

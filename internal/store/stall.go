@@ -33,7 +33,7 @@ type health struct {
 	linkTime time.Duration
 	aside    time.Duration // the link time until which peers should import in this store's place
 	whyAside string
-	letDowns int    // each sends the next watch through another gateway
+	letDowns int    // each has the next session begin with another gateway
 	stall    string // where and why the backlog stands still, or empty
 }
 

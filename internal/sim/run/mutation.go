@@ -32,4 +32,6 @@ var miniature = []patch{
 	{"entente/internal/store/upkeep.go", "scrubEvery = ", "scrubEvery = time.Millisecond //"},
 	{"entente/internal/store/rush.go", "rushFades = ", "rushFades = 0 //"},
 	{"entente/internal/store/reseal.go", "Pieces: 32", "Pieces: 3"},
+	{"entente/internal/store/export.go", "mostOffers   = ", "mostOffers = 5 //"},
+	{"entente/internal/store/session.go", "const mostWants = ", "const mostWants = 16 //"},
 }
