@@ -14,8 +14,10 @@ copies from a majority of every map since the last settled one* was safe. It had
 | **The higher rival names stores that are dead** | **Safe, but it can stop writes,** and a third map must copy from it too. So a known rival is refused when published, and withdrawn from its folder. If one gets in by a node's folder, the way out is that of any lost majority |
 | A store's `Copied` is a version | It became the ordered id, version then digest in one integer, so the comparisons stayed as they were |
 
-The first four rows were reasoned from the code. The scenario `TestRivalMapsLoseNothing` then ran the rule under load, with one store cut from most others and
-the second map arriving from 0 to 5 s after the first. RIVALS
+These were reasoned from the code. The scenario `TestRivalMapsLoseNothing` then ran the rule under load, with one store cut from most others and
+the second map arriving from 0 to 5 s after the first. It passed 100 seeds, but so did 58 of 60 with the copying from rivals taken out
+(the other two met a fault of the harness). Rivals that each replace one store overlap too much, and the lower settles within moments. So it proves little about that step.
+`TestAMapCopiesWhatWasSavedUnderItsRival` replaces two stores, and cuts the network between the lower map's fence and its settling. It loses a saved report without the step.
 
 ## New addresses are not a map
 

@@ -91,7 +91,11 @@ func (n *network) reshape(c reshaping) {
 // change signs the next map and starts its new stores, which know of it from their folders.
 func (n *network) change(c found.Change) {
 	n.w.must(n.operator.Change(c))
-	for _, spec := range c.Add {
+	n.launch(c.Add...)
+}
+
+func (n *network) launch(added ...found.Spec) {
+	for _, spec := range added {
 		m := n.install(spec.Name)
 		m.documents = n.operator.State.Documents()
 		m.start()
