@@ -81,7 +81,3 @@ func (n *network) rollBackInAMove() {
 	w.faults.Wait()
 	w.sleep(recovery)
 }
-
-func init() {
-	faults = append(faults, fault{"wipe before a majority", victim, wipeBeforeMajority}, fault{"failed syncs", oneStore, failSyncs})
-}

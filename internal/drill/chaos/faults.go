@@ -52,18 +52,13 @@ var storeFaults = []fault{
 	{"damaged documents", func(l *lane) {
 		l.restart(func() { l.on(machine.Task{Verb: machine.DamageDocuments, Number: l.Int64()}, l.node) })
 	}},
-	{"old disk", func(l *lane) {
-		for _, verb := range []machine.Verb{machine.Pause, machine.Snapshot, machine.Resume} {
-			l.on(machine.Task{Verb: verb}, l.node)
-		}
-		l.linger()
-		l.restart(func() { l.on(machine.Task{Verb: machine.Rollback}, l.node) })
-	}},
+	{"old disk", func(l *lane) { l.snapshot(); l.restart(l.rollBack) }},
 	{"home cut", func(l *lane) { l.isolate(true, true) }},
 	{"one-way home cut", func(l *lane) { out := l.IntN(2) == 0; l.isolate(out, !out) }},
 	{"cut from gateways", (*lane).cutFromGateways},
 	{"all stores killed", (*lane).blackout},
-	{"map change", (*lane).resize},
+	{"map change", func(l *lane) { l.resize(func() {}, func() {}) }},
+	{"old disk in a map change", func(l *lane) { l.resize(l.snapshot, l.rollBack) }},
 }
 
 var gatewayFaults = []fault{
@@ -225,13 +220,24 @@ func (l *lane) blackout() {
 	l.start(l.nodes...)
 }
 
-// resize adds a store and drains it again, with a kill in the middle of each move.
-func (l *lane) resize() {
+func (l *lane) snapshot() {
+	for _, verb := range []machine.Verb{machine.Pause, machine.Snapshot, machine.Resume} {
+		l.on(machine.Task{Verb: verb}, l.node)
+	}
+	l.linger()
+}
+
+func (l *lane) rollBack() { l.on(machine.Task{Verb: machine.Rollback}, l.node) }
+
+// resize adds a store and drains it again. It calls before ahead of each move, and
+// whileDead when it has killed the victim in the middle of one.
+func (l *lane) resize(before, whileDead func()) {
 	var guests []lab.Node
 	move := func(change func() error) {
+		before()
 		l.try(change)
 		l.wait(0, 200*time.Millisecond)
-		l.restart(func() {})
+		l.restart(whileDead)
 		l.try(func() error { return l.Lab.AwaitMap(l.ctx, l.network) })
 	}
 	move(func() (err error) {
@@ -240,6 +246,7 @@ func (l *lane) resize() {
 	})
 	l.linger()
 	move(func() error { return l.Lab.Drain(l.ctx, l.network, guests...) })
+	l.try(func() error { return l.Lab.AwaitMap(l.ctx, l.network, guests...) })
 	l.on(machine.Task{Verb: machine.Kill}, guests...)
 }
 
