@@ -30,13 +30,13 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	// The token is taken first. However long this call then stalls, its ruling
 	// is not provably later than one that it did not find.
 	header := intake.Header{Boot: record.RulingBoot, TimeToken: s.Keeper.Token()}
+	// The ruling goes on the fact that a read of these names shows, under that thing's mandate.
+	at := s.landing(ctx, answer.Key{Thing: d.Thing, Attribute: d.Attribute}, false)
+	d.Thing, d.Attribute = at.Thing, at.Attribute
 	dossier, err := s.dossier(ctx, d, author)
 	if err != nil {
 		return out, err
 	}
-	// The ruling goes on the fact that a read of these names shows, under that thing's mandate.
-	at := s.landing(ctx, answer.Key{Thing: d.Thing, Attribute: d.Attribute}, false)
-	d.Thing, d.Attribute = at.Thing, at.Attribute
 	if err := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level); err != nil && !d.Withdrawn {
 		return out, err
 	}

@@ -126,6 +126,10 @@ func (w *writer) misspeltNames() {
 func (w *writer) twins() {
 	w.say("road/a12", "status", `"value":"open"`, "")
 	w.say("road/A12", "status", `"value":"closed"`, `"road/a12" differs only in spelling`)
+	// The store that took the reports knows at once. Others learn within a round, as of the partner's below.
+	var err error
+	w.operator, err = client.New(client.Config{URLs: []string{w.url}, Token: w.site.token})
+	must(w.t, err)
 	for thing, twin := range map[string][2]string{"road/a12": {"open", "road/A12"}, "road/A12": {"closed", "road/a12"}} {
 		if f := w.shows(thing, "status", twin[0]); len(f.Twins) != 1 || f.Twins[0].Thing != twin[1] || !strings.Contains(f.Sentence, twin[1]) {
 			w.t.Errorf("%s names no twin: %s", thing, f.Sentence)
