@@ -96,7 +96,11 @@ func (s *Store) advance(origin string, p record.Partition, losses int, to point,
 	if st.Imports[origin] == nil {
 		st.Imports[origin] = new([record.Partitions]point)
 	}
-	if at := &st.Imports[origin][p]; fresh && at.Era != to.Era || s.later(origin, to, *at) {
+	at := &st.Imports[origin][p]
+	if fresh && at.Era != to.Era || s.later(origin, to, *at) {
+		if at.Era != to.Era && *at != (point{}) && !s.successionOf(origin).leave(*at, p, losses, s.Board.State().Limits(origin).MostEras()) {
+			return
+		}
 		*at, st.dirty = to, true
 	}
 }

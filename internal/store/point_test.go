@@ -79,14 +79,22 @@ func TestEveryPageOfAStreamBearsOutItsImportPoint(t *testing.T) {
 						}
 					}
 				}
-				for _, behind := range []int{0, len(n.stores)} {
+				// The partner names an unrelated era. That takes nothing from a store that had reached the point.
+				for _, lost := range []bool{false, true} {
 					put(promised, n.stores)
 					rows := 0
-					err := read(query.New(n.stores[0].Store), w.Context(), func(answer.Freshness) { put(other, n.stores[:behind]) }, &rows)
+					err := read(query.New(n.stores[0].Store), w.Context(), func(answer.Freshness) {
+						for _, m := range n.stores {
+							if lost {
+								m.Store.ForgetPoints()
+							}
+						}
+						put(other, n.stores)
+					}, &rows)
 					switch {
-					case behind == 0 && (err != nil || rows != 10):
-						w.Errorf("with every store at the point: %d rows, %v", rows, err)
-					case behind == len(n.stores) && (!errors.Is(err, rpc.ErrUnavailable) || rows > 0):
+					case !lost && (err != nil || rows != 10):
+						w.Errorf("with every store past the point: %d rows, %v", rows, err)
+					case lost && (!errors.Is(err, rpc.ErrUnavailable) || rows > 0):
 						w.Errorf("with no store at the point: %d rows, %v", rows, err)
 					}
 				}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"entente/internal/record"
@@ -15,6 +16,52 @@ type succession struct {
 	mu      sync.Mutex
 	present record.Era
 	reached map[record.Era]int64
+
+	// former holds the last import points of the eras that partitions have left, for the
+	// streams that began with them. The standing's lock guards it. Unlike the rest, it is exact.
+	former map[record.Era]*[record.Partitions]formerPoint
+}
+
+type formerPoint struct {
+	ms     int64
+	losses int // one more than the standing's count when it was left, so 0 for none
+}
+
+// leave remembers a partition's point as it moves to another era. It reports false if
+// the origin has named too many eras: its point then waits, and not home's streams.
+func (su *succession) leave(at point, p record.Partition, losses int, mostEras int64) bool {
+	if su.former[at.Era] == nil {
+		if int64(len(su.former)) >= mostEras {
+			return false
+		}
+		if su.former == nil {
+			su.former = map[record.Era]*[record.Partitions]formerPoint{}
+		}
+		su.former[at.Era] = new([record.Partitions]formerPoint)
+	}
+	if was := &su.former[at.Era][p]; was.losses != losses+1 || was.ms < at.MS {
+		*was = formerPoint{at.MS, losses + 1}
+	}
+	return true
+}
+
+// bearsOut reports whether each of some partitions has reached an import point, now or in an era that it has left.
+func (s *Store) bearsOut(origin string, parts []record.Partition, least point) bool {
+	st, su := &s.standing, s.successionOf(origin)
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	reached := func(p record.Partition) bool {
+		if points := st.Imports[origin]; least == (point{}) || points != nil && s.covers(origin, points[p], least) {
+			return true
+		}
+		for era, points := range su.former {
+			if points[p].losses == st.losses[p]+1 && s.covers(origin, point{Era: era, MS: points[p].ms}, least) {
+				return true
+			}
+		}
+		return false
+	}
+	return !slices.ContainsFunc(parts, func(p record.Partition) bool { return !reached(p) })
 }
 
 func (s *Store) successionOf(origin string) *succession {

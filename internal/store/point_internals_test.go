@@ -1,0 +1,10 @@
+package store
+
+// ForgetPoints does to the import points what a doubt about the disk does.
+func (s *Store) ForgetPoints() {
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	for _, p := range allPartitions() {
+		s.standing.forget(p)
+	}
+}
