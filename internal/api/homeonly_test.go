@@ -1,7 +1,10 @@
 package api_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -99,16 +102,23 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	}
 
 	// While some partitions have no majority, what cannot be checked holds up no other report.
-	desk := l.Reporter("norvale", "night desk", "Care")
 	l.Do("kill", "norvale-store-4")
 	l.Do("kill", "norvale-store-5")
-	batch := &client.Batch{Header: client.Header{Boot: "b"}}
+	batch := &client.Batch{Header: client.Header{Boot: "night"}}
 	for i := range uint64(100) {
 		thing := fmt.Sprint("road/", i)
 		batch.Observations = append(batch.Observations,
 			client.Observation{Seq: 2 * i, Thing: thing, Attribute: "status", Value: closed}, client.Observation{Seq: 2*i + 1, Thing: thing, Attribute: "depth", Withdrawn: true})
 	}
-	receipt, err := desk.Report(t.Context(), batch)
+	// The client would go on trying the rest.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, home.URLs[0]+"/v1/observations", bytes.NewReader(batch.AppendCompact(nil)))
+	must(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + tokens["desk"]}, "Content-Type": {intake.CompactType}}
+	response, err := http.DefaultClient.Do(request)
+	must(t, err)
+	body, err := io.ReadAll(response.Body)
+	must(t, err, response.Body.Close())
+	receipt, err := intake.ReadReceipt(body)
 	must(t, err)
 	saved := 0
 	for i, result := range receipt.Results {
