@@ -118,7 +118,10 @@ func (w Workload) Untidy(o *Observation) (u Untidiness) {
 	}
 	// A quarter of the things have a place, in a region 400 km wide, and a tenth of their reports give it.
 	if h := mix(w.Seed, 98, uint64(o.Thing)); h%4 == 0 && dice(10, 21) == 0 {
-		u.Location = fmt.Sprintf(`{"type":"Point","coordinates":[%.6f,%.6f]}`, 8+7*unit(mix(h, 1)), 58+3.6*unit(mix(h, 2)))
+		degrees := func(from, span float64, axis uint64) float64 {
+			return math.Round(1e6*(from+span*unit(mix(h, axis)))) / 1e6
+		}
+		u.Location = fmt.Sprintf(`{"type":"Point","coordinates":[%v,%v]}`, degrees(8, 7, 1), degrees(58, 3.6, 2))
 	}
 	if dice(200, 22) == 0 {
 		u.Skipped = 1 + dice(5, 23)
