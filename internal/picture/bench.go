@@ -98,7 +98,11 @@ func (b *bench) unpack(p *Partition, held []claim) {
 		detail.value, detail.extra, detail.homeOnly = value, 0, s.marks&isHomeOnly != 0
 		if s.marks&hasExtra != 0 {
 			e := p.extra(&held[i])
-			b.extras, b.lineages = append(b.extras, e), append(b.lineages, retelling{p.lineage(&e), e.bulletin.name()})
+			told := retelling{p.lineage(&e), claims[i].Ref}
+			if s.lineage != verdict.Bulletin { // else unpack has the name, which takes a lock that all partitions share
+				told.bulletin = e.bulletin.name()
+			}
+			b.extras, b.lineages = append(b.extras, e), append(b.lineages, told)
 			detail.extra = int32(len(b.extras))
 		}
 	}

@@ -38,6 +38,9 @@ func (h *hearing) count(v *Verdict) {
 }
 
 func (h *hearing) leader() candidate {
+	if h.alike {
+		return candidate{h.ballots[0].value, 0, len(h.ballots), h.scale.of(h.ballots)}
+	}
 	best := candidate{support: -1}
 	for from, to := 0, 0; from < len(h.ballots); from = to {
 		c := candidate{value: h.ballots[from].value, from: from}

@@ -146,8 +146,8 @@ type original struct {
 type boot struct{ Network, Source, Boot string }
 
 // findOriginals marks as echoes the repeats whose original is an input, or a later
-// first-hand report of that boot is. One that gives no warning is no original of a
-// repeat that does, which was edited or misnumbered. Only so is the answer the same after pruning.
+// first-hand report of that boot is. Only so is the answer the same after pruning.
+// A report that gives no warning is no original: the repeat was edited or misnumbered.
 func (j *Judge) findOriginals() {
 	wanted, sources := map[int32]original{}, map[string]bool{}
 	for _, i := range j.odd {

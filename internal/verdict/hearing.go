@@ -31,6 +31,7 @@ type hearing struct {
 	floors    []int64 // see row
 	bulletins []bulletin
 	ballots   []ballot
+	alike     bool // the ballots all have one value
 	shared    []*ballot
 	strengths []int64
 	leading   candidate

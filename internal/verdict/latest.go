@@ -19,10 +19,10 @@ func sameSeq(a, b *Claim) bool     { return a.Seq == b.Seq }
 
 // byStream sorts by stream and session, then from the highest sequence number down.
 func (j *Judge) byStream(x, y int32) int {
-	a, b := &j.claims[x], &j.claims[y]
-	switch {
-	case a.Teller.Witness != b.Teller.Witness:
-		return cmp.Compare(a.Teller.Witness, b.Teller.Witness)
+	if c := cmp.Compare(j.now.witnesses[x], j.now.witnesses[y]); c != 0 {
+		return c
+	}
+	switch a, b := &j.claims[x], &j.claims[y]; {
 	case a.Lineage != b.Lineage:
 		return cmp.Compare(a.Lineage, b.Lineage)
 	case a.Lineage == Repeat && a.Ref != b.Ref:

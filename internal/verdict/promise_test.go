@@ -252,6 +252,9 @@ func TestARepeatChangesNoValueAndQueuesAnUnheardHazard(t *testing.T) {
 		}
 		later := w.record(nil)
 		later.Teller, later.Seq, later.Extra = original.Teller, original.Seq+w.Uint64N(2), nil
+		if later.Seq == original.Seq {
+			later.Value = repeat.Value
+		}
 		records = without(records, verdict.Repeat)
 		if w.decide(append(records, repeat, later)).Reasons&verdict.ReasonRepeatedHazard != 0 {
 			return errors.New("the repeat still queues the fact after its original came")

@@ -39,7 +39,7 @@ func (h *hearing) weigh() {
 		ballots[k] = ballot{value: &h.values[i], claim: i, bloc: int32(n.member)*treaty.MaxClasses + int32(h.inputs[i].Class)}
 		alike = alike && ballots[k].value.Compare(ballots[0].value) == 0
 	}
-	if !alike {
+	if h.alike = alike; !alike {
 		slices.SortFunc(ballots, func(a, b ballot) int {
 			if c := count(a.value.IsNumber()) - count(b.value.IsNumber()); c != 0 {
 				return c
