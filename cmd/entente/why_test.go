@@ -2,9 +2,11 @@ package main
 
 import (
 	"regexp"
+	"slices"
 	"testing"
 
 	"entente/internal/lab/labtest"
+	"entente/internal/timeline"
 )
 
 func TestWhyAndVerifyShowTheProvenOrder(t *testing.T) {
@@ -16,7 +18,13 @@ func TestWhyAndVerifyShowTheProvenOrder(t *testing.T) {
 	l.Do("kill", "tessaly-store-1")
 	l.Do("skew", "tessaly", "40m")
 	l.Do("start", "tessaly-store-1")
-	l.Settle()
+	labtest.Await(t, "a crossing with Tessaly's new era", func() bool {
+		now, err := l.Operator("tessaly").Time(t.Context())
+		evidence, failed := l.Operator("norvale").Crossings(t.Context())
+		return err == nil && failed == nil && slices.ContainsFunc(evidence.Crossings, func(c timeline.Crossing) bool {
+			return c.A.Network != c.B.Network && (c.A.Era.Name() == now.Era || c.B.Era.Name() == now.Era)
+		})
+	})
 	person.must(`entente report bridge/1 status closed --network tessaly --level lineworker`)
 	l.Do("advance", "20m")
 	l.Settle()
