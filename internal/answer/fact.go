@@ -17,6 +17,12 @@ type Import struct {
 	Link string     `json:"link" doc:"up, down or paused."`
 
 	Carried bool `json:"carried,omitempty" doc:"as_of came on a drive, with no crossing. Order between the two networks' reports is only as good as the crossings from before."`
+
+	PictureAsOf   *time.Time `json:"picture_as_of" doc:"Statuses, values and ranks reflect everything that network saved before this time. It is as_of, unless the answer rests on a summary. Null if no such time is known."`
+	UrgentAsOf    *time.Time `json:"urgent_as_of" doc:"picture_as_of, for the kinds of thing that the treaty calls urgent. It is never the earlier."`
+	PictureEra    string     `json:"picture_era,omitempty" doc:"The era of picture_as_of and urgent_as_of."`
+	Summary       bool       `json:"summary,omitempty" doc:"The answer rests on that network's signed summary, in place of records that are still crossing. Counts, digests and histories cover only records."`
+	HistoryToCome int64      `json:"history_to_come,omitempty" doc:"How many of the records behind that summary have yet to arrive, in the partitions that were read."`
 }
 
 // Freshness says how current an answer is, and under which policy it was made.
