@@ -39,6 +39,9 @@ func (h *hearing) countBulletins() {
 			h.inputs[b.telling].Role, h.inputs[b.telling].Class = RoleReplaced, int8(b.issuer.Class)
 		}
 		if len(issued) > 1 {
+			for k, b := range issued {
+				issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
+			}
 			issued = h.dropRevised(h.dropEarlier(issued))
 		}
 		for _, b := range issued {
@@ -101,14 +104,36 @@ func (h *hearing) dropEarlier(issued []bulletin) []bulletin {
 			peers[k].behind = later.lead(&h.eras, &h.entries[b.telling].span) > 0
 		}
 	}
+	h.spareNewerEditions(issued)
 	return keepOrAll(issued, func(b bulletin) bool { return b.behind })
+}
+
+// spareNewerEditions keeps a bulletin that is behind an older edition, told late. An
+// all-clear is not kept against a warning, or one dated far ahead would silence its issuer.
+func (h *hearing) spareNewerEditions(issued []bulletin) {
+	type kind struct {
+		series string
+		warns  bool
+	}
+	oldest := map[kind]record.Edition{}
+	for _, b := range issued {
+		if k := (kind{b.edition.Series, h.values[b.telling].Sense.Warns()}); !b.behind && b.edition != (record.Edition{}) {
+			if other, ok := oldest[k]; !ok || other.Revises(b.edition) {
+				oldest[k] = b.edition
+			}
+		}
+	}
+	for n, b := range issued {
+		revises := func(warns bool) bool {
+			old, ok := oldest[kind{b.edition.Series, warns}]
+			return ok && b.edition != (record.Edition{}) && b.edition.Revises(old)
+		}
+		issued[n].behind = b.behind && !revises(false) && (!revises(true) || !h.values[b.telling].Sense.Warns())
+	}
 }
 
 // dropRevised is step 4.4.
 func (h *hearing) dropRevised(issued []bulletin) []bulletin {
-	for k, b := range issued {
-		issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
-	}
 	slices.SortFunc(issued, func(a, b bulletin) int {
 		return cmp.Or(strings.Compare(a.edition.Series, b.edition.Series),
 			count(b.edition.Revises(a.edition))-count(a.edition.Revises(b.edition)), cmp.Compare(b.teller, a.teller))

@@ -10,7 +10,7 @@ import (
 )
 
 // bulletinsOnce is step 4.
-func (m *Model) bulletinsOnce(tellings []*claim) {
+func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 	give("unmapped", where(tellings, unmapped))
 	type key struct {
 		name  string
@@ -28,17 +28,23 @@ func (m *Model) bulletinsOnce(tellings []*claim) {
 		for teller, peers := range groupBy(issued, func(c *claim) int { return c.teller }) {
 			leads[teller] = m.exact().leadOf(asHigh(peers[0]))
 		}
-		giveUnlessAll("replaced", issued, func(x *claim) bool { return leads[x.teller](x) > 0 })
+		last := where(issued, func(x *claim) bool { return leads[x.teller](x) == 0 })
+		warns := func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) }
+		giveUnlessAll("replaced", issued, func(x *claim) bool {
+			return !slices.ContainsFunc(last, func(y *claim) bool { return y == x || revises(x, y) && (warns(x) || !warns(y)) })
+		})
 		issued = left(issued)
 		give("replaced", where(issued, func(x *claim) bool {
-			old, numbered := record.EditionOf(x.Extra.Bulletin)
-			return numbered && slices.ContainsFunc(asHigh(x), func(y *claim) bool {
-				edition, numbered := record.EditionOf(y.Extra.Bulletin)
-				return numbered && edition.Revises(old)
-			})
+			return slices.ContainsFunc(asHigh(x), func(y *claim) bool { return revises(y, x) })
 		}))
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
+}
+
+func revises(y, x *claim) bool {
+	edition, yNumbered := record.EditionOf(y.Extra.Bulletin)
+	old, xNumbered := record.EditionOf(x.Extra.Bulletin)
+	return yNumbered && xNumbered && edition.Revises(old)
 }
 
 func (m *Model) earliestTelling(same []*claim) *claim {

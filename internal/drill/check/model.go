@@ -27,7 +27,7 @@ func (m *Model) Decide(held []Held) Verdict {
 	inputs := left(all)
 	m.latestOfWitnesses(where(inputs, func(c *claim) bool { return c.lineage() != "bulletin" }))
 	m.cool(inputs, r)
-	m.bulletinsOnce(where(inputs, func(c *claim) bool { return c.lineage() == "bulletin" }))
+	m.bulletinsOnce(where(inputs, func(c *claim) bool { return c.lineage() == "bulletin" }), r)
 	standing := left(inputs)
 	overtaken := m.overtakenBy(standing, r)
 	giveUnlessAll("set-aside", standing, func(c *claim) bool { return overtaken(c, c.class) })
