@@ -3,6 +3,7 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -96,7 +97,13 @@ func Compare(a, b *Record) int {
 	if c := cmp.Compare(a.Seq, b.Seq); c != 0 {
 		return c
 	}
-	return strings.Compare(string(AppendRow(nil, nil, a)), string(AppendRow(nil, nil, b)))
+	return compareRows(a, b)
+}
+
+// compareRows is apart so that its buffers cost nothing where numbers differ.
+func compareRows(a, b *Record) int {
+	var x, y [320]byte
+	return bytes.Compare(AppendRow(x[:0], nil, a), AppendRow(y[:0], nil, b))
 }
 
 func appendText(dst []byte, s string) []byte {

@@ -2,6 +2,8 @@ package record
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"hash/maphash"
 	"strings"
 	"sync"
@@ -28,6 +30,9 @@ type Teller struct {
 
 	// Hash covers all the names, and is the same in every process.
 	Hash uint64
+	// SessionKey is the same for a session in every process, and is stored. It is
+	// SourceKey, with 24 bits of the SHA-256 of source and joined boot, as texts, below it.
+	SessionKey uint64
 	// Size is the bytes in the four names of a row.
 	Size int
 
@@ -120,6 +125,7 @@ func internRow(network, row string) *Teller {
 	t.Source, t.JoinedBoot = r.text(), r.text()
 	t.Boot, t.WitnessName, _ = strings.Cut(t.JoinedBoot, witnessMark)
 	session := t.row[:len(t.row)-len(r.rest)]
+	t.SessionKey = SourceKey(t.Source) | leadingBits(session)>>(64-BootKeyBits)
 	t.Authority, t.Level = r.text(), r.text()
 	t.Size = len(t.Source) + len(t.JoinedBoot) + len(t.Authority) + len(t.Level)
 	t.Session = number(&tellers.sessions, [2]string{t.Network, session}, t.Index)
@@ -135,6 +141,17 @@ func internRow(network, row string) *Teller {
 	tellers.byIndex.Store(&all)
 	slot.Store(t)
 	return t
+}
+
+// BootKeyBits is how many low bits of a SessionKey tell one source's sessions apart.
+const BootKeyBits = 24
+
+// SourceKey returns the first 40 bits of the SHA-256 of a source's name, followed by zeros.
+func SourceKey(source string) uint64 { return leadingBits(source) >> BootKeyBits << BootKeyBits }
+
+func leadingBits(s string) uint64 {
+	sum := sha256.Sum256([]byte(s))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // shareNetwork returns the one copy of a network's name. The caller holds the lock.
