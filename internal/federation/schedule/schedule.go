@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -50,47 +49,6 @@ const (
 	trickleRate   = 256
 	trickleMemory = 40 * time.Second
 )
-
-// A Flight is a job that is being fetched over a link.
-type Flight struct {
-	Job  Job
-	Link string
-
-	size     Size
-	began    time.Time
-	received atomic.Int64
-	measured int64 // of received
-	gauge    gauge
-	recalled bool
-}
-
-// Received counts bytes of the flight's answer. It may be called at any time.
-func (f *Flight) Received(bytes int) { f.received.Add(int64(bytes)) }
-
-// Bytes returns how many have been received.
-func (f *Flight) Bytes() int64 { return f.received.Load() }
-
-func (f *Flight) rank() rank { return f.Job[0].rank() }
-
-// telling reports whether the flight says anything of its link's rate. A short one takes a round trip on any link.
-func (f *Flight) telling(now time.Time) bool {
-	return f.size.Bytes >= leastJob && f.Bytes() > 0 || now.Sub(f.began) > linkMemory/2
-}
-
-// A link is what is known of one way to the partner.
-type link struct {
-	name  string
-	gauge gauge
-	used  time.Time
-	swift bool            // its last flight took far less than it was sized for
-	rests map[string]rest // by the partner's store, which may reach only some of its gateways
-}
-
-// A rest keeps work off a path that has just failed.
-type rest struct {
-	until    time.Time
-	failures int // in a row, with no byte between
-}
 
 // Limits are what the caller allows one Step.
 type Limits struct {
@@ -203,58 +161,6 @@ func (s *Scheduler) Trickle() (rate float64, trickles bool) {
 	return s.lasting.rate(), len(s.flights) > 0 && s.lasting.seconds >= trickleMemory.Seconds()/2 && s.lasting.rate() < trickleRate
 }
 
-func (s *Scheduler) measure(now time.Time) {
-	// A caller that was itself paused has learnt nothing of its links.
-	took := min(now.Sub(s.measured), time.Second)
-	s.measured = now
-	var total int64
-	busy := false
-	for _, l := range s.links {
-		var bytes int64
-		telling := false
-		for _, f := range s.on(l) {
-			fresh := f.Bytes() - f.measured
-			bytes, telling, f.measured = bytes+fresh, telling || s.choked || f.telling(now), f.measured+fresh
-			f.gauge.add(fresh, took, linkMemory)
-		}
-		if telling {
-			l.gauge.add(bytes, took, linkMemory)
-			l.used, total, busy = now, total+bytes, true
-		}
-	}
-	if busy {
-		s.total.add(total, took, linkMemory)
-		s.lasting.add(total, took, trickleMemory)
-		if rate := s.total.rate(); total > 0 && s.total.seconds >= 1 && (rate >= s.peak || now.Sub(s.peakAt) > peakMemory) {
-			s.peak, s.peakAt = rate, now
-		}
-	} else if len(s.flights) == 0 && s.Len() == 0 {
-		s.lasting = gauge{}
-	}
-}
-
-// relink forgets the links that are down, and the rates that are stale.
-func (s *Scheduler) relink(now time.Time, names []string) {
-	links := make([]*link, len(names))
-	for i, name := range names {
-		if links[i] = s.link(name); links[i] == nil {
-			links[i] = &link{name: name, rests: map[string]rest{}}
-		} else if now.Sub(links[i].used) > staleAfter {
-			links[i].gauge, links[i].swift = gauge{}, false
-		}
-	}
-	if s.links = links; len(links) == 0 {
-		s.choked, s.hopes, s.total = false, 0, gauge{}
-	}
-}
-
-func (s *Scheduler) link(name string) *link {
-	if i := slices.IndexFunc(s.links, func(l *link) bool { return l.name == name }); i >= 0 {
-		return s.links[i]
-	}
-	return nil
-}
-
 // on returns the flights on some links, oldest first, but for those being broken off.
 func (s *Scheduler) on(links ...*link) (flights []*Flight) {
 	for _, f := range s.flights {
@@ -263,45 +169,6 @@ func (s *Scheduler) on(links ...*link) (flights []*Flight) {
 		}
 	}
 	return flights
-}
-
-func (l *link) resting(from string, now time.Time) bool { return l.rests[from].until.After(now) }
-
-func (l *link) good() bool { return l.known() && l.gauge.rate() >= goodRate }
-
-func (l *link) known() bool { return l.gauge.knows(linkMemory) }
-
-// best returns the highest rate that has been measured, or 0.
-func (s *Scheduler) best() (rate float64) {
-	for _, l := range s.links {
-		if l.known() {
-			rate = max(rate, l.gauge.rate())
-		}
-	}
-	return rate
-}
-
-// rate returns a link's bytes a second. An untried one gets the benefit of the doubt.
-func (s *Scheduler) rate(l *link) float64 {
-	if l.known() || s.choked && l.swift && l.gauge.seconds > 0 {
-		return l.gauge.rate()
-	}
-	if s.choked {
-		return max(s.best(), chokedRate/2)
-	}
-	return max(s.best(), hopedRate)
-}
-
-// classes divides the links. Shares of a busy link are noisy, so those of a like rate are treated alike.
-func (s *Scheduler) classes() (fast, slow []*link) {
-	for _, l := range s.links {
-		if s.rate(l)*slowness >= s.best() {
-			fast = append(fast, l)
-		} else {
-			slow = append(slow, l)
-		}
-	}
-	return fast, slow
 }
 
 // streams returns how many the measured rate earns. With no measure, that is all of them.
@@ -377,60 +244,4 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 		}
 	}
 	return nil
-}
-
-// move recalls the flights that another link would finish far sooner, if that
-// link is idle, has a stream to spare, or is carrying work that is less pressing.
-func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Flight) {
-	const mostDoublings = 2 // so that it moves before a link that has run out of work is stale
-	free := len(s.on(fast...)) < streams
-	for _, f := range s.on(s.links...) {
-		wait := patience << min(f.Job[0].moves, mostDoublings)
-		if now.Sub(f.began) < wait {
-			continue
-		}
-		from, left := f.Job[0].From, float64(max(f.size.Bytes-f.measured, leastJob))
-		hopeful := s.hopes == 0 || now.Sub(s.hoped) >= min(firstHope*time.Duration(s.hopes), lastHope)
-		better := func(l *link) bool {
-			others, gain, rate := s.on(l), patience, s.rate(l)
-			if !l.good() {
-				gain = staleAfter
-			}
-			if !l.known() {
-				rate = max(rate, hopedRate)
-			}
-			return l.name != f.Link && !l.resting(from, now) && (l.good() || l.swift || hopeful) &&
-				(free || len(others) == 0 || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
-				left/f.gauge.rate() > gain.Seconds()+slowness*left*float64(len(others)+1)/rate
-		}
-		if !slices.ContainsFunc(fast, better) {
-			continue
-		}
-		if !s.Better(f.Link) {
-			s.hopes, s.hoped = s.hopes+1, now
-		}
-		for i := range f.Job {
-			f.Job[i].moves++
-		}
-		l := s.link(f.Link)
-		l.rests[from] = rest{now.Add(patience), l.rests[from].failures}
-		f.recalled, recall = true, append(recall, f)
-	}
-	return recall
-}
-
-// shed recalls the streams beyond what the links have turned out to carry, from the least pressing and least advanced.
-func (s *Scheduler) shed(now time.Time, fast []*link, streams int) []*Flight {
-	flights := s.on(fast...)
-	// A few too many end soon enough by themselves.
-	if !s.choked || len(flights) <= 2*streams || now.Sub(flights[0].began) < patience {
-		return nil
-	}
-	slices.SortStableFunc(flights, func(a, b *Flight) int {
-		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(b.measured, a.measured))
-	})
-	for _, f := range flights[streams:] {
-		f.recalled = true
-	}
-	return flights[streams:]
 }
