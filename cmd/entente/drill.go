@@ -14,6 +14,7 @@ func init() {
 
 type drillCmd struct {
 	drill.Options
+	memoryFlag
 	JSON    bool `help:"End with the report as one line of JSON."`
 	AsSwarm bool `hidden:"" help:"How the drill runs each of its swarms."`
 }
@@ -29,7 +30,9 @@ Examples:
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {
-	if c.AsSwarm {
+	if err := c.passOn(); err != nil {
+		return err
+	} else if c.AsSwarm {
 		return drill.ServeSwarm(ctx, c.Dir)
 	} else if c.Index != 0 {
 		return drill.ServePart(ctx, c.Options)

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"entente/internal/node"
+	"entente/internal/platform/budget"
 )
 
 func init() {
@@ -12,6 +15,20 @@ func init() {
 
 type serveCmd struct {
 	Folder string `arg:"" type:"existingdir" help:"The node's folder, which holds its node.toml."`
+	memoryFlag
+}
+
+// memoryFlag is the flag of every command that runs stores.
+type memoryFlag struct {
+	Memory budget.Size `env:"ENTENTE_MEMORY" placeholder:"1GiB" help:"The memory that each store may use. Near it, a store slows or refuses work. The default is four fifths of its cgroup or machine."`
+}
+
+// passOn gives the budget to the nodes that this process will start.
+func (f *memoryFlag) passOn() error {
+	if f.Memory == 0 {
+		return nil
+	}
+	return os.Setenv(budget.Variable, fmt.Sprint(int64(f.Memory)))
 }
 
 func (*serveCmd) Help() string {
@@ -22,4 +39,6 @@ Example:
   entente serve norvale/nodes/norvale-store-1`
 }
 
-func (c *serveCmd) Run(ctx context.Context) error { return node.Serve(ctx, c.Folder, node.Hooks{}) }
+func (c *serveCmd) Run(ctx context.Context) error {
+	return node.Serve(ctx, c.Folder, c.Memory, node.Hooks{})
+}

@@ -20,6 +20,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/placement"
 	"entente/internal/platform/alarm"
+	"entente/internal/platform/budget"
 	"entente/internal/store"
 	"entente/internal/timekeeper"
 	"entente/internal/trust"
@@ -36,6 +37,7 @@ type Config struct {
 	// For a store.
 	Clock   host.Clock
 	Cores   int // a store's share of the machine; 0 for all of it
+	Budget  *budget.Budget
 	Disk    host.Disk
 	Console console.Config
 	DataDir string            // where Disk is, if on a file system

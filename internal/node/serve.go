@@ -19,6 +19,7 @@ import (
 	"entente/internal/found"
 	"entente/internal/gateway"
 	"entente/internal/host"
+	"entente/internal/platform/budget"
 	"entente/internal/trunk"
 	"entente/internal/trust"
 	"entente/internal/uptime"
@@ -38,8 +39,8 @@ type Hooks struct {
 	SetLinks func(ctx context.Context, up bool) error
 }
 
-// Serve runs the node that a folder describes until ctx ends. It logs to standard error.
-func Serve(ctx context.Context, folder string, hooks Hooks) error {
+// Serve runs the node that a folder describes until ctx ends, within an amount of memory. It logs to standard error.
+func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) error {
 	setup, err := found.LoadNode(folder)
 	if err != nil {
 		return err
@@ -88,7 +89,10 @@ func Serve(ctx context.Context, folder string, hooks Hooks) error {
 	if setup.Role == trust.RoleStore {
 		useHugePages()
 	}
-	paceCollector(ctx)
+	if c.Budget, err = budget.New(memory); err != nil {
+		return err
+	}
+	c.Budget.Start(ctx)
 	// A store listens only once it is open, so that callers meanwhile fail over at once.
 	if n, err = New(c); err != nil {
 		return err

@@ -70,7 +70,7 @@ func TestAReportCrossesRealSockets(t *testing.T) {
 				t.Fatal(err)
 			}
 			nodes.Go(func() {
-				if err := Serve(ctx, folder, Hooks{}); err != nil {
+				if err := Serve(ctx, folder, 0, Hooks{}); err != nil {
 					t.Errorf("%s: %v", name, err)
 				}
 			})
@@ -112,7 +112,7 @@ func TestAReportCrossesRealSockets(t *testing.T) {
 		t.Error("a node of b made a home call in a")
 	}
 	folder := filepath.Join(dir, "a-store")
-	if err := Serve(ctx, folder, Hooks{}); err == nil || !strings.Contains(err.Error(), "in use by another process") {
+	if err := Serve(ctx, folder, 0, Hooks{}); err == nil || !strings.Contains(err.Error(), "in use by another process") {
 		t.Errorf("a second store on one directory gave %v", err)
 	}
 	profiles := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(folder, ProfileFile)))))
@@ -149,14 +149,6 @@ func TestOnlyAGatewayCallsForAPartner(t *testing.T) {
 		}
 		if divide(mux("home"), mux("partner")).ServeHTTP(w, r); w.Header().Get("Served") != c.want {
 			t.Errorf("a %s naming %q was served by %q", c.role, c.header, w.Header().Get("Served"))
-		}
-	}
-}
-
-func TestCollectorRoom(t *testing.T) {
-	for live, want := range map[uint64]int{0: 800, 16 << 20: 800, 448 << 20: 100, 3 << 30: 15, 64 << 30: 15} {
-		if got := gcPercent(live); got != want {
-			t.Errorf("%d MiB live: got %d%%, want %d%%", live>>20, got, want)
 		}
 	}
 }

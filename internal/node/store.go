@@ -23,7 +23,10 @@ import (
 	"entente/internal/webhook"
 )
 
-var alarmRivalTreaties = alarm.Declare("rival_treaties", alarm.Ticket)
+var (
+	alarmRivalTreaties = alarm.Declare("rival_treaties", alarm.Ticket)
+	alarmMemoryShort   = alarm.Declare("memory_short", alarm.Page)
+)
 
 func (n *Node) treatyAlarms() map[string]string {
 	if found := n.Board.State().Alarms(); len(found) > 0 {
@@ -65,6 +68,12 @@ func (n *Node) openStore(c Config) (err error) {
 
 	home, partner := http.NewServeMux(), http.NewServeMux()
 	n.Alarms.Watch(alarmRivalTreaties, n.treatyAlarms)
+	n.Alarms.Watch(alarmMemoryShort, func() map[string]string {
+		if err := c.Budget.Room(); err != nil {
+			return map[string]string{"memory": fmt.Sprintf("this store takes no writes or imports (%v). If that lasts, raise --memory or add stores.", err)}
+		}
+		return nil
+	})
 	n.Alarms.Register(home)
 	n.Board.Register(home, partner)
 	n.Keeper.Register(home, partner)

@@ -17,6 +17,7 @@ import (
 	"entente/internal/faultclock"
 	"entente/internal/host"
 	"entente/internal/node"
+	"entente/internal/platform/budget"
 )
 
 // NodeFlag is the hidden flag of `entente up --dir D` that calls Serve.
@@ -66,7 +67,13 @@ func Serve(ctx context.Context, dir Dir, which string, setLinks func(ctx context
 	// idle cores, so that a request need not wait for one of its own.
 	share := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(max(share, min(runtime.NumCPU(), 9*share/4)))
-	return node.Serve(ctx, dir.Folder(network, name), node.Hooks{
+	var memory budget.Size
+	if text := os.Getenv(budget.Variable); text != "" {
+		if err := memory.UnmarshalText([]byte(text)); err != nil {
+			return err
+		}
+	}
+	return node.Serve(ctx, dir.Folder(network, name), memory, node.Hooks{
 		Cores:    share,
 		Clock:    clocks.Clock(int(slot)),
 		WrapDisk: func(d host.Disk) host.Disk { return fillableDisk{d, &h} },

@@ -1,0 +1,78 @@
+// Package budget keeps a process within a stated amount of memory. Queues and caches
+// take their sizes from it, the collector works harder as it nears, and past a
+// mark work that would add to the heap is refused until there is room again.
+package budget
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+
+	"entente/internal/rpc"
+)
+
+// Variable is the environment variable that stands in for the flag --memory.
+const Variable = "ENTENTE_MEMORY"
+
+const (
+	least = 256 << 20
+	// roomy is the budget from which queues and caches have their full sizes.
+	roomy = 2 << 30
+	// outsideHeap is what the program's own pages take, which the runtime does not count.
+	outsideHeap = 48 << 20
+)
+
+// A Size is a number of bytes, as people write it: 1GiB, 512 MB. Zero is unstated.
+type Size int64
+
+// UnmarshalText refuses a size that no store can work in.
+func (s *Size) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(string(text))
+	if err != nil || n < least || n > 1<<50 {
+		return fmt.Errorf("%.40q is not an amount of memory: want 256MiB or more, such as 1GiB", text)
+	}
+	*s = Size(n)
+	return nil
+}
+
+func (s Size) String() string { return humanize.IBytes(uint64(s)) }
+
+// A Budget is one process's. A nil Budget has no limit.
+type Budget struct {
+	limit int64
+	used  atomic.Int64 // the live heap and the stacks, at the last collection
+}
+
+// New returns a budget of that size or, if it is unstated, of four fifths of the
+// process's cgroup or else of the machine. It does nothing until Start.
+func New(size Size) (*Budget, error) {
+	if size == 0 {
+		all, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			return nil, fmt.Errorf("find how much memory there is, for want of --memory: %w", err)
+		}
+		size = Size(max(all/5*4, least))
+	}
+	return &Budget{limit: int64(size)}, nil
+}
+
+// Scale returns the size of a queue or cache that would have so many bytes if memory were plentiful.
+func (b *Budget) Scale(bytes int64) int64 {
+	if b == nil || b.limit >= roomy {
+		return bytes
+	}
+	return bytes * b.limit / roomy
+}
+
+// Room fails with rpc.ErrOverloaded while the heap is so full that the collector has too little to work in.
+func (b *Budget) Room() error {
+	if b == nil {
+		return nil
+	}
+	if used := b.used.Load(); used > (b.limit-outsideHeap)/10*7 {
+		return fmt.Errorf("%w: it is short of memory, with %s in use of %s", rpc.ErrOverloaded, Size(used), Size(b.limit))
+	}
+	return nil
+}

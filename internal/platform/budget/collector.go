@@ -1,0 +1,57 @@
+package budget
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"entente/internal/host"
+)
+
+// gcPercent returns the GOGC for a live heap of this size. A store's large heap
+// is nearly free of pointers, so collecting it often costs little, and it gets
+// 15% of room. A small heap gets more, up to a fixed amount, or a busy store
+// would collect without a break.
+func gcPercent(live int64) int {
+	const least, most = 4 << 20, 448 << 20
+	live = max(live, least)
+	return int(max(15, 100*min(8*live, most)/live))
+}
+
+// Start paces the process's collector until ctx ends. GOGC and GOMEMLIMIT, where the operator has set them, stand.
+func (b *Budget) Start(ctx context.Context) {
+	b.pace(ctx)
+	go func() {
+		// A store that refuses all work makes no garbage, so nothing else would find that it has room again.
+		for host.Sleep(ctx, time.Second) {
+			if b.Room() != nil {
+				runtime.GC()
+			}
+		}
+	}()
+}
+
+// pace runs after each collection.
+func (b *Budget) pace(ctx context.Context) {
+	if ctx.Err() != nil {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	live, stacks := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+	b.used.Store(live + stacks)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent(live))
+	}
+	// Even far below the budget there is a limit, with room for all of that, because the
+	// runtime gives the gaps in its heap back to the system only when it nears one.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		const overhead = 192 << 20
+		debug.SetMemoryLimit(min(live+max(live/4, 448<<20)+stacks+overhead, (b.limit-outsideHeap)/100*95))
+	}
+	// The next collection finds this garbage. It holds a pointer so that it is allocated alone.
+	runtime.AddCleanup(new(*byte), b.pace, ctx)
+}
