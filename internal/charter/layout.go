@@ -161,6 +161,15 @@ func (s *State) LatestMap() *placement.Map {
 	return s.signed[len(s.signed)-1]
 }
 
+// EverHeld returns the stores to which any home map has given a partition, by name.
+func (s *State) EverHeld(p record.Partition) (names []string) {
+	for _, m := range s.signed {
+		names = append(names, m.Replicas(p)...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // OwnerOf returns the network whose own node held docs, which only a map shows.
 func OwnerOf(docs []Document) (trust.Anchor, bool) {
 	for _, doc := range docs {

@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // recovery is how long after its fault heals a store may still be of no use.
 const recovery = 10 * time.Second
@@ -13,6 +16,7 @@ type trouble struct {
 
 // trouble notes a fault at home that affects these stores, until the function returned is called.
 func (n *network) trouble(stores ...*machine) (over func()) {
+	stores = slices.Clone(stores) // the caller may change its own
 	mark := func(by int) {
 		n.w.mu.Lock()
 		defer n.w.mu.Unlock()

@@ -199,6 +199,26 @@ func TestARolledBackNetworkLearnsItFromItsPartner(t *testing.T) {
 	}
 }
 
+// With a store away, one old disk could explain what the partner hands back.
+func TestARollbackWithAStoreAwayIsNotAnsweredAsWhole(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		a.populate(20)
+		time.Sleep(3 * time.Second)
+		images, all := a.snapshot(), a.stores
+		all[2].stop()
+		a.populate(200)
+		w.await(time.Minute, b.holds(counts{a.name: 220}))
+
+		a.stores = all[:2]
+		a.rollBack(images)
+		w.await(time.Minute, a.alarmed("once sent to a partner"))
+		if s, err := a.api().Status(w.Context()); err == nil {
+			w.Errorf("two old disks answer with %v", s.Observations)
+		}
+	})
+}
+
 func TestADirectoryOfAnotherFoundingIsRefused(t *testing.T) {
 	inWorld(t, func(w *world) {
 		rehearsal, _ := w.pair(3)

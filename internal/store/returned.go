@@ -22,34 +22,38 @@ func (s *Store) checkReturned(partner string, blocks []block.Block) {
 	}
 }
 
-// explainReturn tells the operator why a partner has handed back a block, if no replica has it.
-// The store that sealed it once held it. Unless that store's disk is
-// known to have been lost since, the whole network is older than it thinks.
+// explainReturn tells the operator why a partner has handed back a block, if no store has it.
+// The store that sealed it once held it. Unless that store's disk is known to have been lost
+// since, it is older than it thinks, and so is every store that would have noticed.
 //
-// The wall clocks in lives only choose between three ways to tell the operator.
+// The wall clocks in lives only choose between the ways to tell the operator.
 func (s *Store) explainReturn(partner string, b *block.Block) {
-	state, l := s.Board.State(), s.layout()
-	life := b.Span.Log.Life
-	key, _ := state.Key(s.home, b.Seal.Key)
-	var sealer *receipt
-	for _, name := range l.holders(b.Span.Log.Partition) {
-		reply, err := s.peer(name).holds(s.ctx, holdsRequest{l.id(), []frontier.Span{b.Span}})
-		if err != nil || len(reply.Lacking) == 0 || len(reply.Receipt.Uncounted) > 0 {
-			return // a replica that is away may have it
-		}
-		if name == key.Node {
-			sealer = &reply.Receipt
-		}
+	state, l, life := s.Board.State(), s.layout(), b.Span.Log.Life
+	if slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return mayHaveLost(frontier.Life(loss.Life), life) }) {
+		return
 	}
-	known := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return mayHaveLost(frontier.Life(loss.Life), life) })
-	switch {
-	case known:
+	lacking, held, unsure := s.lookFor(l, b.Span)
+	if held {
+		return
+	}
+	key, _ := state.Key(s.home, b.Seal.Key)
+	sealer, asked := lacking[key.Node]
 	// A report can cross before it is saved, so one lost disk explains this much.
-	case sealer == nil || sealer.Incarnation.Losses > 0 || mayHaveLost(sealer.Incarnation.Disk, life):
+	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses > 0 || mayHaveLost(sealer.Incarnation.Disk, life)
+	copied := life.Began().After(sealer.Mark.Life.Began())
+	switch {
+	case unsure:
+		// One old disk explains it too, and a store that is away may have the block.
+		if !excused && !copied && l.settled() {
+			if _, err := s.peer(key.Node).holds(s.ctx, holdsRequest{Map: l.id(), Spans: []frontier.Span{b.Span}, Sealed: true}); err != nil {
+				s.Log.Warn("tell a store that its disk is old", "peer", key.Node, "error", err)
+			}
+		}
+	case excused:
 		s.Alarms.Note(alarmReturned, "partner "+partner,
 			"%s has handed back reports of %s that no replica held, and that %s had lost. If more than its disk was lost or rolled back, restore a backup.",
 			partner, s.home, key.Node)
-	case life.Began().After(sealer.Mark.Life.Began()):
+	case copied:
 		s.Alarms.Note(route.AlarmCopied, s.home,
 			"%s holds reports under the key of %s that it never made, so a copy of %s is running and linked. Switch the copy off, and revoke the sources that it used.",
 			partner, key.Node, s.home)
@@ -59,6 +63,34 @@ func (s *Store) explainReturn(partner string, b *block.Block) {
 			Partitions: allPartitions(), Documents: true, RolledBack: true,
 		})
 	}
+}
+
+// lookFor asks every store that may have a span, and returns the receipts of those that
+// lack it. It is unsure if one could not say, such as a drained one that has yet to hand over.
+func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]receipt, held, unsure bool) {
+	state, p := s.Board.State(), span.Log.Partition
+	lacking = map[string]receipt{}
+	names := l.holders(p)
+	for _, name := range state.EverHeld(p) {
+		switch {
+		case slices.Contains(names, name):
+		case l.address(name) != "":
+			names = append(slices.Clip(names), name)
+		case !HasHandedOver(state, name):
+			unsure = unsure || slices.ContainsFunc(state.Keys(), func(k charter.Key) bool { return k.Node == name && !k.Retired })
+		}
+	}
+	for _, name := range names {
+		switch reply, err := s.peer(name).holds(s.ctx, holdsRequest{Map: l.id(), Spans: []frontier.Span{span}}); {
+		case err == nil && len(reply.Lacking) == 0:
+			return nil, true, false
+		case err != nil || len(reply.Receipt.Uncounted) > 0 && l.holds(name, p):
+			unsure = true
+		default:
+			lacking[name] = reply.Receipt
+		}
+	}
+	return lacking, false, unsure
 }
 
 // mayHaveLost reports whether a disk that was put in doubt as one life began may have held the logs of another.
