@@ -157,10 +157,11 @@ func mending(ctx context.Context) context.Context { return context.WithValue(ctx
 // readyQuery only shows that some replica answers for each partition.
 var readyQuery = Query[struct{}, struct{}]{Name: "ready", Run: func(context.Context, []Shard, struct{}) (struct{}, error) { return struct{}{}, nil }}
 
-// ErrNoLoss means that there was no open loss to end.
+// ErrNoLoss means that there has never been a loss to end.
 var ErrNoLoss = errors.New("the network has no open loss")
 
 // EndLoss lets the network answer as whole again. how is charter.Restored or charter.Accepted.
+// Calling it again is harmless, since a client may put one call to several stores.
 func (s *Store) EndLoss(ctx context.Context, how string) error {
 	// A partition is ready only once its loss has been declared.
 	if _, _, err := readyQuery.Ask(mending(ctx), s, nil, false, struct{}{}); err != nil {
@@ -169,9 +170,9 @@ func (s *Store) EndLoss(ctx context.Context, how string) error {
 	if err := s.GatherDocuments(ctx); err != nil {
 		return err
 	}
-	docs := s.Board.State().EndLosses(s.Identity, how)
-	if len(docs) == 0 {
+	state := s.Board.State()
+	if len(state.Losses()) == 0 {
 		return ErrNoLoss
 	}
-	return s.Board.Publish(ctx, docs...)
+	return s.Board.Publish(ctx, state.EndLosses(s.Identity, how)...)
 }

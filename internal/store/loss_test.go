@@ -140,7 +140,9 @@ func TestOnlyALostMajorityIsALoss(t *testing.T) {
 		if s, err := a.client(reader, a.stores...).Status(w.Context(), client.Stale()); err != nil || s.Observations[a.name] != 50 {
 			w.Errorf("a reader gets %+v, %v from the survivor's data", s, err)
 		}
-		w.must(a.api().AcceptLoss(w.Context()))
+		for range 2 { // the first answer may have been lost
+			w.must(a.api().AcceptLoss(w.Context()))
+		}
 		a.answersAfterLoss(charter.Accepted)
 	})
 }
