@@ -41,7 +41,7 @@ type Options struct {
 
 	Soak     time.Duration `group:"Afterwards:" placeholder:"3m" help:"Keep the traffic going this long before the check, while you harm the machines."`
 	Resize   []int         `group:"Afterwards:" placeholder:"6,12,4" help:"Before the check, take the first network to each of these numbers of stores, under traffic and with a kill in each move."`
-	Sample   int           `default:"20000" group:"Afterwards:" help:"Things whose verdicts the reference model recomputes."`
+	Sample   int           `group:"Afterwards:" placeholder:"N" help:"Things whose verdicts the reference model recomputes. The default is a tenth of them, from 20,000 to 200,000."`
 	Idle     time.Duration `group:"Afterwards:" placeholder:"30s" help:"Measure the idle link for this long."`
 	Restart  bool          `group:"Afterwards:" help:"Time the restart of a store."`
 	Retreaty bool          `group:"Afterwards:" help:"Time the verdicts of a new treaty."`
@@ -76,7 +76,7 @@ func (o *Options) complete() error {
 		return errors.New("--storms goes with neither --history nor --faults")
 	case len(o.Networks) < 2:
 		return errors.New("--networks needs at least two names")
-	case o.Sources < 0 || o.History < 0 || o.History > 1000 || o.Sample < 1 || o.Burst < 0:
+	case o.Sources < 0 || o.History < 0 || o.History > 1000 || o.Sample < 0 || o.Burst < 0:
 		return errors.New("--sources, --history, --sample or --burst is out of range")
 	case (o.Again || o.Profile) && o.Dir == "":
 		return errors.New("--again and --profile need --dir")
@@ -103,6 +103,10 @@ func (o *Options) complete() error {
 	if o.Sources == 0 {
 		// Every upload costs a request however little it holds, so a small storm has few devices.
 		o.Sources = max(20, int(fullSources*math.Pow(min(1, o.Scale/0.01), 1.5)))
+	}
+	if o.Sample == 0 {
+		// 20,000 give a share of 0.3% only to within an eighth of itself.
+		o.Sample = min(max(20_000, int(fullThings*o.Scale/10)), 200_000)
 	}
 	if o.Writes < 0 {
 		o.Writes = max(50, fullWrites*min(1, o.Scale/0.1))
