@@ -117,11 +117,35 @@ func (h *history) answered(k key, result client.Result) {
 		h.breach("P5", "%v was refused for good: %s", k, result.Error)
 	case r.saved == never:
 		r.saved, r.id = h.w.now(), result.ID
-		r.HomeOnly = r.HomeOnly || slices.Contains(result.Warnings, intake.KeptHome)
+		if slices.Contains(result.Warnings, intake.KeptHome) {
+			h.keptHome(r)
+		}
 		h.tally.Saved++
 	case r.id != result.ID:
 		h.breach("P3", "%v was saved as both %s and %s", k, r.id, result.ID)
 	}
+}
+
+// keptHome notes that a store has made a report home-only. The caller holds h.mu.
+func (h *history) keptHome(r *report) {
+	if !r.HomeOnly && !h.mayStayHome(r) {
+		h.breach("P2", "%v was kept at home, though it speaks of no home-only report", r.key)
+	}
+	r.HomeOnly = true
+}
+
+// mayStayHome reports whether a report repeats or withdraws what a source has said of its
+// thing, some of which is home-only. A repeat may be so before its receipt has said it.
+func (h *history) mayStayHome(r *report) bool {
+	return slices.ContainsFunc(h.reports, func(said *report) bool {
+		switch {
+		case said == r || said.network != r.network || said.Thing != r.Thing:
+			return false
+		case r.Repeats != nil:
+			return said.network == r.Repeats.Network && said.source == r.Repeats.Source && said.HomeOnly
+		}
+		return r.Withdrawn && said.source == r.source && (said.HomeOnly || said.Repeats != nil && h.mayStayHome(said))
+	})
 }
 
 // hide lets answers lack what a network has saved since some time, until the function

@@ -90,7 +90,7 @@ func (c *checker) checkConflict(read *Read) {
 func (c *checker) answered(read *Read, hazard *Report) bool {
 	return strings.HasPrefix(read.Thing, "road/") && slices.ContainsFunc(read.Answer.Rows, func(row Row) bool {
 		report := c.byName[row.name(row.Seq)]
-		if report == nil || !row.counted() || !slices.Contains(credible, row.Class) {
+		if report == nil || !row.counted() || !slices.Contains(credible, row.Class) || row.Confidence != 0 && row.Confidence < 50 {
 			return false
 		}
 		later := report.Made.True - hazard.Made.True
