@@ -93,8 +93,15 @@ func (u *upload) send(ctx context.Context, entries ...archive.Frame) {
 	if len(entries) == 0 {
 		return
 	}
+	r := &request{method: http.MethodPost, path: u.path, contentType: archive.MediaType}
+	u.mu.Lock()
+	if len(u.loaded.Refused) > 0 {
+		r.query = url.Values{"damaged": {"true"}}
+	}
+	u.mu.Unlock()
 	u.calls.Go(func() error {
-		loaded, err := callJSON[Loaded](ctx, u.client, &request{method: http.MethodPost, path: u.path, contentType: archive.MediaType, body: archive.Part(u.label, entries)})
+		r.body = archive.Part(u.label, entries)
+		loaded, err := callJSON[Loaded](ctx, u.client, r)
 		if refusal, ok := errors.AsType[*Error](err); ok && refusal.loaded != nil {
 			loaded, err = refusal.loaded, nil // the rest of the archive is still worth loading
 		}

@@ -79,7 +79,7 @@ func (c *Client) EnrolAll(ctx context.Context, all []Enrolment) (tokens []string
 // A Source is an enrolment as the network holds it.
 type Source struct {
 	Name      string `json:"name"`
-	Role      string `json:"role"`
+	Role      string `json:"role" doc:"Empty for a name that was revoked or retired after a loss of data, and whose enrolment was not found."`
 	Authority string `json:"authority,omitempty"`
 	Level     string `json:"level,omitempty"`
 	Revoked   bool   `json:"revoked,omitempty"`
@@ -114,13 +114,13 @@ type Revocation struct {
 
 // Revoke refuses a name's tokens for good, and takes the weight from its reports.
 func (c *Client) Revoke(ctx context.Context, name string) error {
-	return c.RevokeAs(ctx, Revocation{Name: name})
+	_, err := c.RevokeAs(ctx, Revocation{Name: name})
+	return err
 }
 
-// RevokeAs is Revoke, with every field of the request.
-func (c *Client) RevokeAs(ctx context.Context, r Revocation) error {
-	_, err := post[Source](ctx, c, "/v1/revocations", r)
-	return err
+// RevokeAs is Revoke, with every field of the request, and the name as it then stands.
+func (c *Client) RevokeAs(ctx context.Context, r Revocation) (*Source, error) {
+	return post[Source](ctx, c, "/v1/revocations", r)
 }
 
 // A Retirement names the source or reader to retire.
@@ -129,9 +129,8 @@ type Retirement struct {
 }
 
 // Retire refuses a name's tokens for good. What it has reported keeps its weight.
-func (c *Client) Retire(ctx context.Context, name string) error {
-	_, err := post[Source](ctx, c, "/v1/retirements", Retirement{name})
-	return err
+func (c *Client) Retire(ctx context.Context, name string) (*Source, error) {
+	return post[Source](ctx, c, "/v1/retirements", Retirement{name})
 }
 
 // Accounts is what each other network uses of one store.

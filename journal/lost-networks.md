@@ -34,6 +34,8 @@ saved, and one wiped disk then explains it.
 | Excuse all lives that no store saw running | A snapshot of stopped stores knows none of the later lives, and is the usual kind |
 | **Ask the store that sealed the block** | Chosen. It once held it. If its disk has not been in doubt since that log's life began, it was rolled back, and so was every peer that would have noticed |
 
+"Every peer" was at first only the replicas of the map in force, which [raised a false alarm](bugs/one-old-disk-taken-for-all.md).
+
 That compares the wall-clock halves of lives, which elsewhere decide nothing. Here they choose only among three alarms. A life that began after the sealer's
 present one cannot have been rolled away, so it is a copy's.
 

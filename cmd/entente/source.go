@@ -111,12 +111,19 @@ Examples:
 
 func (c *sourceRetireCmd) Run(ctx context.Context) error {
 	return c.operate(func(api *client.Client) error {
-		err := api.Retire(ctx, c.Name)
+		ended, err := api.Retire(ctx, c.Name)
 		if err == nil {
-			fmt.Printf("Retired %q. Its reports keep their weight.\n", c.Name)
+			fmt.Printf("Retired %q. Its reports keep their weight.%s\n", c.Name, unlessEnrolled(ended))
 		}
 		return err
 	})
+}
+
+func unlessEnrolled(ended *client.Source) string {
+	if ended.Role != "" {
+		return ""
+	}
+	return " This network has lost data, and cannot tell whether that name was enrolled: check its spelling."
 }
 
 type sourceRevokeCmd struct {
@@ -131,9 +138,9 @@ func (*sourceRevokeCmd) Help() string {
 
 func (c *sourceRevokeCmd) Run(ctx context.Context) error {
 	return c.operate(func(api *client.Client) error {
-		err := api.RevokeAs(ctx, client.Revocation{Name: c.Name, Disclose: c.Disclose})
+		ended, err := api.RevokeAs(ctx, client.Revocation{Name: c.Name, Disclose: c.Disclose})
 		if err == nil {
-			fmt.Printf("Revoked %q.\n", c.Name)
+			fmt.Printf("Revoked %q.%s\n", c.Name, unlessEnrolled(ended))
 		}
 		return err
 	})

@@ -17,7 +17,10 @@ type carryQuery struct {
 }
 
 // An upload is a request whose body is read as it comes.
-type upload struct{ body io.Reader }
+type upload struct {
+	Damaged bool `query:"damaged" doc:"This is a part of an archive, and some of an earlier part was left out. It then ends no loss."`
+	body    io.Reader
+}
 
 // Resolve implements huma.Resolver.
 func (u *upload) Resolve(ctx huma.Context) []error {
@@ -41,7 +44,7 @@ func (s *Server) routeUpload(pattern, summary string, carried bool) {
 	op.Middlewares = s.guard(Operators)
 	op.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{archive.MediaType: binaryMedia()}}
 	huma.Register(s.api, op, func(ctx context.Context, in *upload) (*body[answer.Loaded], error) {
-		loaded, err := s.Store.Load(ctx, in.body, carried)
+		loaded, err := s.Store.Load(ctx, in.body, carried, in.Damaged)
 		if err != nil {
 			return nil, s.problemOf(err)
 		}

@@ -11,6 +11,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/intake"
 	"entente/internal/roster"
+	"entente/internal/rpc"
 	"entente/internal/trust"
 )
 
@@ -150,16 +151,20 @@ func (s *Server) sourceOf(c trust.Claims) client.Source {
 	return client.Source{Name: c.Name, Role: c.Role, Authority: c.Authority, Level: c.Level, Revoked: state.TokenRevoked(c), Retired: state.TokenRetired(c)}
 }
 
-// end does something to an enrolled name, and returns it as it then stands.
+// end does something to an enrolled name, and returns it as it then stands. A token outlives
+// the loss of its enrolment, so after a loss any name will do, and one not found has no role.
 func (s *Server) end(ctx context.Context, name string, act func(roster.Enrolment) error) (client.Source, error) {
 	if err := intake.CheckName("name", name, intake.MaxName); err != nil {
 		return client.Source{}, err
 	}
 	e, found, err := s.roster.Find(ctx, name)
-	if err != nil {
+	switch lost := len(s.Board.State().Losses()) > 0; {
+	case found:
+	case lost && (err == nil || errors.Is(err, rpc.ErrUnavailable)):
+		e = roster.Enrolment{Name: name, Standings: []trust.Claims{{Name: name}}, Reports: true}
+	case err != nil:
 		return client.Source{}, err
-	}
-	if !found {
+	default:
 		return client.Source{}, problem(http.StatusNotFound, "name: %q is not enrolled", name)
 	}
 	err = act(e)

@@ -103,7 +103,8 @@ func (n *network) keepSecrets() {
 		_, err := n.api().Enrol(n.Context(), client.Enrolment{Name: name, Authority: "Roads", Level: treaty.ExampleLevel(n.name, 2)})
 		n.must(err)
 	}
-	n.must(n.api().RevokeAs(n.Context(), client.Revocation{Name: "crew-8", Disclose: true}))
+	_, err := n.api().RevokeAs(n.Context(), client.Revocation{Name: "crew-8", Disclose: true})
+	n.must(err)
 }
 
 func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {

@@ -172,7 +172,8 @@ func TestARetiredSourceKeepsItsPast(t *testing.T) {
 		crew := n.client(n.enrol(n.source("crew")), n.stores...)
 		n.save(n.report("crew", 2, "bridge/1", "closed"))
 		version := n.status().PolicyVersion
-		w.must(n.api().Retire(w.Context(), "crew"))
+		_, err := n.api().Retire(w.Context(), "crew")
+		w.must(err)
 		if _, err := crew.Time(w.Context()); !hasStatus(err, http.StatusUnauthorized) {
 			w.Errorf("its token gave %v", err)
 		}

@@ -119,6 +119,59 @@ func TestAnEmptiedNetworkSaysSoUntilItIsRestored(t *testing.T) {
 	}
 }
 
+func TestANameCanBeRevokedThoughItsEnrolmentIsLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, _ := w.pair(3)
+		readers := map[string]*client.Client{}
+		enrol := func(name string) {
+			token, err := a.api().Enrol(w.Context(), client.Enrolment{Name: name, Role: trust.RoleReader})
+			w.must(err)
+			readers[name] = a.client(token, a.stores...)
+		}
+		enrol("backed up")
+		file := a.backup()
+		enrol("forgotten")
+		enrol("kept")
+		a.loseEveryDisk()
+		a.refusesAsLost("may have lost")
+
+		w.must(a.api().Revoke(w.Context(), "backed up"))
+		a.restore(file)
+		if ended, err := a.api().Retire(w.Context(), "forgotten"); err != nil || ended.Role != "" || !ended.Retired {
+			w.Errorf("retiring gives %+v, %v", ended, err)
+		}
+		for name, reader := range readers {
+			if _, err := reader.Status(w.Context()); client.Refused(err) != (name != "kept") {
+				w.Errorf("the reader %q gets %v", name, err)
+			}
+		}
+	})
+}
+
+func TestABackupWhoseDocumentsAreDamagedEndsNoLoss(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, _ := w.pair(3)
+		a.populate(5)
+		a.dismiss()
+		file := a.backup()
+		a.loseEveryDisk()
+		a.refusesAsLost("may have lost")
+
+		in, err := archive.NewReader(bytes.NewReader(file))
+		w.must(err)
+		_, err = in.NextFrame()
+		w.must(err)
+		damaged := slices.Clone(file)
+		damaged[in.Offset()-20] ^= 1
+		if loaded, _ := a.api().Restore(w.Context(), bytes.NewReader(damaged)); loaded.Documents > 0 || loaded.Lacking > 0 || loaded.Added == 0 {
+			w.Fatalf("more or less than the documents was left out: %+v", loaded)
+		}
+		a.refusesAsLost("may have lost")
+		a.restore(file)
+		a.answersAfterLoss(charter.Restored)
+	})
+}
+
 func TestOnlyALostMajorityIsALoss(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, _ := w.pair(3)

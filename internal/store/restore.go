@@ -26,8 +26,9 @@ import (
 
 // Load adds an archive to the network: its own backup, or with carried what a
 // partner exported for it. It only ever adds, and loading again is harmless.
-// Every block goes through admit, as if it had come over a link.
-func (s *Store) Load(ctx context.Context, r io.Reader, carried bool) (answer.Loaded, error) {
+// Every block goes through admit, as if it had come over a link. damaged is
+// for a part of an archive that follows one of which something was left out.
+func (s *Store) Load(ctx context.Context, r io.Reader, carried, damaged bool) (answer.Loaded, error) {
 	ctx = mending(ctx)
 	in, err := archive.NewReader(r)
 	if err != nil {
@@ -42,7 +43,7 @@ func (s *Store) Load(ctx context.Context, r io.Reader, carried bool) (answer.Loa
 	if err := in.Unlock(func(key []byte) ([]byte, error) { return s.decrypt(ctx, key) }); err != nil {
 		return answer.Loaded{}, err
 	}
-	u := &unloader{store: s, maker: in.Label.Network, carried: carried}
+	u := &unloader{store: s, maker: in.Label.Network, carried: carried, damaged: damaged}
 	for {
 		e, err := in.Next()
 		switch {
@@ -72,6 +73,7 @@ type unloader struct {
 	store   *Store
 	maker   string
 	carried bool
+	damaged bool
 
 	waiting [record.Partitions][]block.Block
 	size    int
@@ -209,7 +211,7 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 	u.result.Lacking = lacking
 	if u.carried {
 		u.result.Order = s.describeOrder(of.Network, timeOf(v.Head))
-	} else if u.result.Lacking == 0 && len(u.result.Refused) == 0 {
+	} else if u.result.Lacking == 0 && len(u.result.Refused) == 0 && !u.damaged {
 		if err := s.EndLoss(ctx, charter.Restored); !errors.Is(err, ErrNoLoss) {
 			return err
 		}
