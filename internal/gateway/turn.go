@@ -24,13 +24,14 @@ type turn func(ctx context.Context, n int, write func() error) error
 
 // turnsFor returns how the answer to a partner's call is to be written. Call leave after it.
 func (l *link) turnsFor(method string) (_ turn, leave func()) {
-	if method != route.BacklogCall && method != route.UrgentCall {
+	rank := slices.Index(route.Fetches[:], method)
+	if rank < 0 {
 		return func(ctx context.Context, n int, write func() error) error {
 			l.pacer.charge(n)
 			return l.turns.send(ctx, method, write)
 		}, func() {}
 	}
-	own := l.line.join(method == route.UrgentCall)
+	own := l.line.join(rank)
 	return func(ctx context.Context, n int, write func() error) error {
 		own.sent += n
 		for start := time.Now(); own.sent > headStart && l.line.place(own) >= abreast && l.pacer.tight() && time.Since(start) < longestWait; {
@@ -79,22 +80,21 @@ func (l *link) soundNow() {
 	l.wake()
 }
 
-// A line is a link's answers of backlog: the urgent ones and then the rest, each oldest first.
+// A line is a link's answers of backlog: by their rank in route.Fetches, and then oldest first.
 type line struct {
 	mu      sync.Mutex
 	answers []*queued
 }
 
 type queued struct {
-	urgent bool
-	sent   int
+	rank, sent int
 }
 
-func (q *line) join(urgent bool) *queued {
+func (q *line) join(rank int) *queued {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	answer, at := &queued{urgent: urgent}, len(q.answers)
-	for urgent && at > 0 && !q.answers[at-1].urgent {
+	answer, at := &queued{rank: rank}, len(q.answers)
+	for at > 0 && q.answers[at-1].rank > rank {
 		at--
 	}
 	q.answers = slices.Insert(q.answers, at, answer)

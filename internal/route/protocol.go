@@ -39,8 +39,12 @@ const Prefix = "/to/"
 const (
 	LiveCall    = "store/watch"
 	UrgentCall  = "store/fetch-urgent"
+	SummaryCall = "store/fetch-summary"
 	BacklogCall = "store/fetch"
 )
+
+// Fetches are the calls that bring a backlog, most pressing first.
+var Fetches = [...]string{UrgentCall, SummaryCall, BacklogCall}
 
 // AnyStore stands in a path for whichever of the partner's stores is alive.
 const AnyStore = "*"

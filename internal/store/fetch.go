@@ -2,13 +2,11 @@ package store
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"entente/internal/block"
@@ -112,11 +110,7 @@ func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from
 	defer watchdog.stop()
 	watchdog.count = count
 	resume := s.partials.of(spans)
-	req := fetchRequest{Spans: spans, Resume: map[uint64]int{}}
-	for hash, body := range resume {
-		req.Resume[hash] = len(body)
-	}
-	stream, err := call.Open(ctx, from, req)
+	stream, err := call.Open(ctx, from, fetchRequest{Spans: spans, Resume: resume.offsets()})
 	if err != nil {
 		return err
 	}
@@ -143,7 +137,7 @@ func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from
 }
 
 // readBlocks reads one block, or one bundle.
-func (s *Store) readBlocks(in io.Reader, asked []frontier.Span, resume map[uint64][]byte) ([]block.Block, error) {
+func (s *Store) readBlocks(in io.Reader, asked []frontier.Span, resume beginnings) ([]block.Block, error) {
 	var h fetchHeader
 	if err := rpc.Receive(in, &h); err != nil {
 		return nil, err
@@ -151,18 +145,14 @@ func (s *Store) readBlocks(in io.Reader, asked []frontier.Span, resume map[uint6
 	unwanted := func(b block.Block) bool {
 		return !slices.ContainsFunc(asked, func(s frontier.Span) bool { return overlap(s, b.Span) })
 	}
-	b, start := h.Block, resume[h.Hash]
-	if unwanted(b) || h.Offset != len(start) || h.Offset > h.Size || h.Size > 2*column.MaxPlain {
-		return nil, fmt.Errorf("%w: block %s was not asked for, or has an impossible size", rpc.ErrRefused, b.Span)
+	b := h.Block
+	if unwanted(b) {
+		return nil, fmt.Errorf("%w: block %s was not asked for", rpc.ErrRefused, b.Span)
 	}
-	const trustedSize = 4 << 20
-	body := bytes.NewBuffer(append(make([]byte, 0, min(h.Size, trustedSize)+bytes.MinRead), start...))
-	_, err := body.ReadFrom(io.LimitReader(in, int64(h.Size-h.Offset)))
-	if b.Body = body.Bytes(); len(b.Body) < h.Size {
-		s.partials.set(b.Span, h.Hash, b.Body)
-		return nil, fmt.Errorf("block %s: %w", b.Span, errors.Join(io.ErrUnexpectedEOF, err))
+	var err error
+	if b.Body, err = s.partials.finish(in, b.Span, extent{Size: h.Size, Offset: h.Offset, Hash: h.Hash}, 2*column.MaxPlain, resume); err != nil {
+		return nil, fmt.Errorf("block %s: %w", b.Span, err)
 	}
-	s.partials.set(b.Span, h.Hash, nil)
 	if !h.Bundled {
 		return []block.Block{b}, nil
 	}
@@ -184,46 +174,4 @@ func (s *Store) keep(blocks []block.Block) error {
 		defer s.judging.arriving(b.Span)()
 	}
 	return s.ledger.Put(blocks...)
-}
-
-// partials are the beginnings of bodies whose streams broke. With them even a
-// link that never stays up for one whole block makes progress.
-type partials struct {
-	mu   sync.Mutex
-	list []partial // oldest first
-}
-
-type partial struct {
-	span frontier.Span
-	hash uint64
-	body []byte
-}
-
-// set keeps the beginning of a body, or with none forgets it.
-func (p *partials) set(span frontier.Span, hash uint64, body []byte) {
-	const mostBytes = 128 << 20
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.list = slices.DeleteFunc(p.list, func(old partial) bool { return old.span == span })
-	if len(body) > 0 {
-		p.list = append(p.list, partial{span, hash, body})
-	}
-	for i, size := len(p.list)-1, 0; i >= 0; i-- {
-		if size += cap(p.list[i].body); size > mostBytes {
-			p.list = slices.Delete(p.list, 0, i+1)
-			break
-		}
-	}
-}
-
-func (p *partials) of(spans []frontier.Span) map[uint64][]byte {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	bodies := map[uint64][]byte{}
-	for _, old := range p.list {
-		if slices.ContainsFunc(spans, func(s frontier.Span) bool { return s.Log == old.span.Log }) {
-			bodies[old.hash] = old.body
-		}
-	}
-	return bodies
 }

@@ -83,7 +83,7 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 	s, spans := im.store, f.Job.Spans()
 	from := s.Routes.Endpoint(f.Link, im.partner, f.Job[0].From)
 	call := callFetch
-	if spans[0].Log.Lane == frontier.Urgent {
+	if f.Urgent() {
 		call = callFetchUrgent
 	}
 	var storing sync.WaitGroup

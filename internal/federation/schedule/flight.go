@@ -12,6 +12,7 @@ type Flight struct {
 	Job  Job
 	Link string
 
+	rank     rank
 	size     Size
 	began    time.Time
 	received atomic.Int64
@@ -25,8 +26,6 @@ func (f *Flight) Received(bytes int) { f.received.Add(int64(bytes)) }
 
 // Bytes returns how many have been received.
 func (f *Flight) Bytes() int64 { return f.received.Load() }
-
-func (f *Flight) rank() rank { return f.Job[0].rank() }
 
 // telling reports whether the flight says anything of its link's rate. A short one takes a round trip on any link.
 func (f *Flight) telling(now time.Time) bool {
@@ -54,7 +53,7 @@ func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Fl
 				rate = max(rate, hopedRate)
 			}
 			return l.name != f.Link && !l.resting(from, now) && (l.good() || l.swift || hopeful) &&
-				(free || len(others) == 0 || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank() > f.rank() })) &&
+				(free || len(others) == 0 || slices.ContainsFunc(others, func(o *Flight) bool { return o.rank > f.rank })) &&
 				left/f.gauge.rate() > gain.Seconds()+slowness*left*float64(len(others)+1)/rate
 		}
 		if !slices.ContainsFunc(fast, better) {
@@ -81,7 +80,7 @@ func (s *Scheduler) shed(now time.Time, fast []*link, streams int) []*Flight {
 		return nil
 	}
 	slices.SortStableFunc(flights, func(a, b *Flight) int {
-		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(b.measured, a.measured))
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.measured, a.measured))
 	})
 	for _, f := range flights[streams:] {
 		f.recalled = true

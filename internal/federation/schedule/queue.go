@@ -17,6 +17,10 @@ type Want struct {
 	News  bool      // light, so it goes ahead of its lane's backlog
 	After time.Time // it is not asked for before this
 
+	// A want of any Kind but Records is for a piece of a summary. Its Span then only names it, and is never claimed.
+	Kind   Kind
+	Errand any // the caller's
+
 	Refusals int // fetches that its sender spoilt. After one it goes alone, so that it holds up no other.
 	Mishaps  int // fetches that brought nothing, or could not be stored
 	moves    int // fetches that were given up for a faster link
@@ -27,18 +31,6 @@ func (w Want) Part(span frontier.Span) Want {
 	w.Bytes = int64(float64(w.Bytes) * float64(span.Len()) / float64(w.Span.Len()))
 	w.Span = span
 	return w
-}
-
-// A rank is a place in the order of fetching: each lane's news, then its backlog.
-type rank int
-
-const ranks = 2 * (rank(frontier.Private) + 1)
-
-func (w Want) rank() rank {
-	if w.News {
-		return 2 * rank(w.Span.Log.Lane)
-	}
-	return 2*rank(w.Span.Log.Lane) + 1
 }
 
 // A Job is wants of one rank that one store can serve in one call.
@@ -69,21 +61,33 @@ type Claim func(span frontier.Span, overdue bool) ([]frontier.Span, bool)
 
 // A Queue is wants in the order in which to fetch them. Its zero value is empty.
 type Queue struct {
-	lines [ranks]line
+	lines [ranks + 1]line // the last is withheld
 	size  Size
+
+	origin  string // of the logs that places speak of
+	places  Places
+	history [record.Partitions]Backlog
 }
 
 // A line is the wants of one rank.
 type line struct {
 	wants  []Want
+	bytes  int64
 	sorted bool
 }
 
 // Put adds a want.
 func (q *Queue) Put(w Want) {
-	l := &q.lines[w.rank()]
+	l := &q.lines[q.rank(w)]
 	l.wants, l.sorted = append(l.wants, w), false
-	q.size.add(w, 1)
+	q.count(l, w, 1)
+}
+
+func (q *Queue) count(l *line, w Want, sign int64) {
+	before := q.size.Bytes
+	q.size.add(w, sign)
+	l.bytes += q.size.Bytes - before
+	q.history[w.Span.Log.Partition].add(w, q.size.Bytes-before)
 }
 
 // Drop removes wants.
@@ -93,7 +97,7 @@ func (q *Queue) Drop(unwanted func(Want) bool) {
 			if !unwanted(w) {
 				return false
 			}
-			q.size.add(w, -1)
+			q.count(&q.lines[r], w, -1)
 			return true
 		})
 	}
@@ -138,12 +142,15 @@ func (q *Queue) take(now time.Time, r rank, budget Size, claim Claim, reaches fu
 		if j != nil && w.Bytes > budget.Bytes {
 			break // it would keep the others waiting
 		}
-		spans, ok := claim(w.Span, now.Sub(w.After) > claimPatience)
+		spans, ok := []frontier.Span{w.Span}, true
+		if w.Kind == Records {
+			spans, ok = claim(w.Span, now.Sub(w.After) > claimPatience)
+		}
 		if !ok {
 			passed = append(passed, w)
 			continue
 		}
-		q.size.add(w, -1)
+		q.count(l, w, -1)
 		for _, span := range spans {
 			j = append(j, w.Part(span))
 			size.add(j[len(j)-1], 1)

@@ -187,7 +187,7 @@ func (s *Scheduler) streams(most int) int {
 // room reports whether a job of a rank may start. One that outranks every flight never waits for them.
 func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
 	flights := s.on(fast...)
-	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank() <= r }))
+	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank <= r }))
 }
 
 // byLoad puts the idlest links first, and of those the proven. While none is good, the others take turns.
@@ -231,11 +231,15 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			Records: min(max(s.size.Records/int64(2*limits.Streams), limits.Records/8, 1), limits.Records),
 			Bytes:   min(max(int64(each*jobTime.Seconds()), leastJob), mostJob),
 		}
+		if r.isSummary() {
+			// Each tier is waited for by itself, so its streams too should finish together.
+			budget.Bytes = min(budget.Bytes, max(s.lines[r].bytes/int64(limits.Streams), int64(each), leastJob))
+		}
 		if s.choked {
 			budget.Bytes = 1 + int64(s.rate(l)*chokedJobTime.Seconds())
 		}
 		if j := s.take(now, r, budget, claim, func(from string) bool { return !l.resting(from, now) }); j != nil {
-			f := &Flight{Job: j, Link: l.name, began: now}
+			f := &Flight{Job: j, Link: l.name, rank: r, began: now}
 			for _, w := range j {
 				f.size.add(w, 1)
 			}

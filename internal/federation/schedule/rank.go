@@ -1,0 +1,141 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+// A Kind says what a want is for.
+type Kind uint8
+
+// The kinds: records, the three tiers of a summary, and a piece that brings a summary up to date.
+const (
+	Records Kind = iota
+	UrgentRows
+	HazardRows
+	OtherRows
+	Patch
+)
+
+// A Place says how soon a partition's history is needed.
+type Place uint8
+
+// The places.
+const (
+	Usual    Place = iota
+	Hastened       // somebody is waiting for it
+	Deferred       // a summary stands in for it, or soon will
+	Withheld       // it is not to be fetched yet
+)
+
+// Places has one for each partition.
+type Places [record.Partitions]Place
+
+// A rank is a place in the order of fetching.
+type rank int
+
+const (
+	urgentNews rank = iota
+	hastened
+	urgentRows
+	urgentBacklog
+	otherNews
+	hazardRows
+	otherRows
+	patches
+	otherBacklog
+	deferredUrgent
+	deferred
+	ranks // and the rank of what is withheld
+)
+
+var rankOfRows = [...]rank{UrgentRows: urgentRows, HazardRows: hazardRows, OtherRows: otherRows, Patch: patches}
+
+func (r rank) isSummary() bool { return slices.Contains(rankOfRows[UrgentRows:], r) }
+
+func (q *Queue) rank(w Want) rank {
+	byLane := func(urgent, other rank) rank {
+		if w.Span.Log.Lane == frontier.Urgent {
+			return urgent
+		}
+		return other
+	}
+	place := Usual
+	if w.Span.Log.Origin == q.origin {
+		place = q.places[w.Span.Log.Partition]
+	}
+	switch {
+	case w.Kind != Records:
+		return rankOfRows[w.Kind]
+	case place == Hastened:
+		return hastened
+	case w.News:
+		return byLane(urgentNews, otherNews)
+	case place == Deferred:
+		return byLane(deferredUrgent, deferred)
+	case place == Withheld:
+		return ranks
+	}
+	return byLane(urgentBacklog, otherBacklog)
+}
+
+// Urgent reports whether the flight should go ahead of other stores' backlogs.
+func (f *Flight) Urgent() bool { return f.rank <= urgentBacklog }
+
+// Place says how soon each partition of an origin is needed. It returns the
+// flights to break off, because they would keep a summary waiting.
+func (s *Scheduler) Place(origin string, places *Places) (recall []*Flight) {
+	if s.origin == origin && s.places == *places {
+		return nil
+	}
+	old := s.lines
+	s.Queue = Queue{origin: origin, places: *places}
+	for _, l := range old {
+		for _, w := range l.wants {
+			s.Put(w)
+		}
+	}
+	for _, f := range s.on(s.links...) {
+		if r := s.rank(f.Job[0]); f.rank < deferredUrgent && r >= deferredUrgent {
+			if f.rank = r; float64(f.size.Bytes-f.measured) > f.gauge.rate() {
+				f.recalled, recall = true, append(recall, f)
+			}
+		}
+	}
+	return recall
+}
+
+// A Backlog is about how many bytes of a partition's history are still to come, news aside.
+type Backlog struct{ Urgent, All int64 }
+
+func (b *Backlog) add(w Want, bytes int64) {
+	if w.Kind != Records || w.News {
+		return
+	}
+	if b.All += bytes; w.Span.Log.Lane == frontier.Urgent {
+		b.Urgent += bytes
+	}
+}
+
+// Backlogs returns what is queued or in flight.
+func (s *Scheduler) Backlogs() [record.Partitions]Backlog {
+	all := s.history
+	for _, f := range s.flights {
+		left := 1 - min(float64(f.Bytes())/float64(f.size.Bytes+1), 1)
+		for _, w := range f.Job {
+			all[w.Span.Log.Partition].add(w, int64(left*float64(min(w.Bytes, f.size.Bytes))))
+		}
+	}
+	return all
+}
+
+// Rate returns the bytes a second that the links have lately carried at best, and for how long they have been measured.
+func (s *Scheduler) Rate() (rate float64, measured time.Duration) {
+	if rate = s.total.rate(); s.measured.Sub(s.peakAt) <= staleAfter {
+		rate = max(rate, s.peak)
+	}
+	return rate, time.Duration(s.total.seconds * float64(time.Second))
+}

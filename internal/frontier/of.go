@@ -1,0 +1,29 @@
+package frontier
+
+import (
+	"maps"
+	"slices"
+)
+
+// Of returns the frontier that holds exactly some spans of one partition.
+func Of(lists ...[]Span) (f Frontier) {
+	held := map[Log]Ranges{}
+	for _, span := range slices.Concat(lists...) {
+		held[span.Log] = held[span.Log].Plus(span.Range)
+	}
+	for _, log := range slices.SortedFunc(maps.Keys(held), CompareLogs) {
+		f = append(f, NewEntry(log, held[log]))
+	}
+	return f
+}
+
+// Spans returns all that is held.
+func (f Frontier) Spans() []Span { return f.Minus(nil) }
+
+// Lacks returns the parts of some spans that are not held.
+func (f Frontier) Lacks(spans ...Span) (out []Span) {
+	for _, span := range spans {
+		out = append(out, f.Held(span.Log).Lacks(span.Range).Spans(span.Log)...)
+	}
+	return out
+}
