@@ -69,6 +69,9 @@ func (h *hearing) byTelling(x, y int32) int {
 // byName breaks a tie between two inputs in the same way on every node.
 func (f *fact) byName(x, y int32) int {
 	a, b := &f.claims[x], &f.claims[y]
+	if a.Marks|b.Marks != 0 { // a row has no boots, but is in this order
+		return cmp.Or(strings.Compare(a.Teller.Network, b.Teller.Network), count(a.Marks == 0)-count(b.Marks == 0), cmp.Compare(x, y))
+	}
 	if c := cmp.Or(record.CompareTellers(a.Teller, b.Teller), cmp.Compare(a.Seq, b.Seq)); c != 0 {
 		return c
 	}

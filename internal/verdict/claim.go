@@ -40,13 +40,14 @@ type Claim struct {
 	Reading    int64 // the device's own clock, or record.NoReading; it reaches no weight
 	Confidence uint8 // 1 to 100, or 0 when not given
 	Lineage    Lineage
+	Marks      Marks  // none unless it is an entry of a summary
 	Ref        string // Extra.Repeats, Bulletin or Ruling, for those lineages
 }
 
 // ClaimOf returns the claim that a record makes. It shares the record's strings.
 func ClaimOf(r *record.Record) Claim {
 	lineage, ref := LineageOf(r)
-	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence, lineage, ref}
+	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence, lineage, 0, ref}
 }
 
 // LineageOf returns the Lineage and Ref of a record's claim.

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"encoding/json"
 	"math/bits"
 	"slices"
 
@@ -43,7 +42,7 @@ const (
 // report that stands, and lists those that plainly are not.
 func (j *Judge) read() {
 	claims := j.claims
-	j.entries, j.odd = sized(j.entries, len(claims)), j.odd[:0]
+	j.entries, j.odd, j.summarized = sized(j.entries, len(claims)), j.odd[:0], j.summarized[:0]
 	j.eras.nextFact()
 	standings, inputs, entries := j.now.standings[:len(claims)], j.inputs[:len(claims)], j.entries[:len(claims)]
 	era, member := &j.eras.all[0], uint16(0)
@@ -57,8 +56,11 @@ func (j *Judge) read() {
 		*e = entry{kind: report, confidence: c.confidence()}
 		e.earliest, e.latest = era.bounds(c.Stamp)
 		e.era = era.place
-		if c.Lineage != FirstHand || c.Value.Kind == record.Withdrawn || s&isRevoked != 0 {
+		if c.Lineage != FirstHand || c.Value.Kind == record.Withdrawn || s&isRevoked != 0 || c.Marks > IsEntry {
 			j.odd = append(j.odd, int32(i))
+		}
+		if c.Marks != 0 {
+			e.lasts, j.summarized = true, append(j.summarized, int32(i)) // only its origin can tell that it is cold
 		}
 	}
 }
@@ -68,6 +70,9 @@ func (j *Judge) findEntries() {
 	j.findCrowd()
 	j.odd = append(slices.DeleteFunc(j.odd, func(i int32) bool { return j.entries[i].crowded }), j.crowd...)
 	giveRole(j.inputs, j.odd, undecided)
+	if len(j.summarized) > 0 {
+		j.standIn()
+	}
 	if len(j.crowd) > 0 {
 		j.takeLatest()
 	}
@@ -78,8 +83,8 @@ func (j *Judge) findEntries() {
 			j.inputs[i].Role = idleRoles[e.kind]
 		}
 		// What a telling, ruling or repeat means depends on other networks, so it never goes cold.
-		e.lasts = e.kind == telling || e.kind == ruling || e.kind == repeat
-		e.echo = e.kind == repeat && !j.rule.Sense(j.claims[i].Value).Warns()
+		e.lasts = e.lasts || e.kind == telling || e.kind == ruling || e.kind == repeat
+		e.echo = e.kind == repeat && (j.claims[i].Marks&isEcho != 0 || !j.rule.Sense(j.claims[i].Value).Warns())
 		warned = warned || e.kind == repeat && !e.echo
 	}
 	if warned {
@@ -135,42 +140,4 @@ func (j *Judge) findCrowd() {
 		j.entries[i].crowded = true
 		j.crowd = append(j.crowd, int32(i))
 	}
-}
-
-// An original is how a repeat names the observation that it retells.
-type original struct {
-	boot
-	Seq uint64
-}
-
-type boot struct{ Network, Source, Boot string }
-
-// findOriginals marks as echoes the repeats whose original is an input, or a later
-// first-hand report of that boot is. Only so is the answer the same after pruning.
-// A report that gives no warning is no original: the repeat was edited or misnumbered.
-func (j *Judge) findOriginals() {
-	wanted, sources := map[int32]original{}, map[string]bool{}
-	for _, i := range j.odd {
-		var o original
-		if e := &j.entries[i]; e.kind == repeat && !e.echo && json.Unmarshal([]byte(j.claims[i].Ref), &o) == nil && o != j.nameOf(i) {
-			wanted[i], sources[o.Source] = o, true
-		}
-	}
-	held, highest := map[original]bool{}, map[boot]uint64{}
-	for i := range j.claims {
-		if c := &j.claims[i]; j.inputs[i].Role != RoleSuperseded && sources[c.Teller.Source] {
-			o := j.nameOf(int32(i))
-			if held[o] = held[o] || j.rule.Sense(c.Value).Warns(); c.Lineage == FirstHand {
-				highest[o.boot] = max(highest[o.boot], o.Seq)
-			}
-		}
-	}
-	for i, o := range wanted {
-		j.entries[i].echo = held[o] || highest[o.boot] > o.Seq
-	}
-}
-
-func (j *Judge) nameOf(i int32) original {
-	t := j.claims[i].Teller
-	return original{boot{t.Network, t.Source, t.Boot}, j.claims[i].Seq}
 }

@@ -16,7 +16,16 @@ var networks = []string{"norvale", "tessaly"}
 // exampleTreaty returns the example after some edits, each old text then new.
 func exampleTreaty(t testing.TB, edits ...string) *treaty.Treaty {
 	t.Helper()
-	text := string(treaty.Example([]treaty.Member{{Name: networks[0], RootKey: "n"}, {Name: networks[1], RootKey: "t"}}))
+	return treatyOf(t, networks, edits...)
+}
+
+func treatyOf(t testing.TB, networks []string, edits ...string) *treaty.Treaty {
+	t.Helper()
+	var members []treaty.Member
+	for _, name := range networks {
+		members = append(members, treaty.Member{Name: name, RootKey: name[:1]})
+	}
+	text := string(treaty.Example(members))
 	for i := 0; i < len(edits); i += 2 {
 		if !strings.Contains(text, edits[i]) {
 			t.Fatalf("the example treaty has no %q", edits[i])

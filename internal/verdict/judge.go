@@ -23,6 +23,9 @@ type Judge struct {
 	told    []int32 // the inputs of the witness in hand
 	doubted []doubted
 	copies  []identified
+
+	summarized []int32 // the entries and answers of rows
+	row        Row
 }
 
 // A fact is what every stage reads. Lists name its claims and entries by index.
@@ -39,7 +42,8 @@ type fact struct {
 
 // Decide returns the verdict on a fact. Claims may come in any order, and any
 // number of times. idOf returns the ID of claims[i]; it is called only where
-// sequence numbers tie, and for facts that have rulings.
+// sequence numbers tie, and for facts that have rulings. The entries of a Row may
+// stand in for a network's claims; idOf then returns the ID of the Entry.
 func (j *Judge) Decide(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID) Verdict {
 	j.begin(p, thing, attribute, claims, idOf)
 	j.findEntries()
@@ -84,6 +88,9 @@ func (j *Judge) decideLive() Verdict {
 			j.then.hear(new(Verdict))
 			j.now.heed(&j.then)
 		}
+	}
+	if len(j.summarized) > 0 && j.incomplete(&v) {
+		j.now.reasons |= ReasonIncompleteSummary
 	}
 	j.now.rank(&v)
 	return v

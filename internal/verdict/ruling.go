@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"maps"
 	"slices"
 
 	"entente/internal/record"
@@ -25,9 +24,9 @@ func (h *hearing) applyRulings(v *Verdict) {
 		return
 	}
 
-	contrary := h.byID(heard)
-	maps.DeleteFunc(contrary, func(_ record.ID, i int32) bool { return h.agrees(i, &ruled) })
-	current := slices.DeleteFunc(slices.Clone(left), func(i int32) bool { return len(h.named(i, contrary)) < len(contrary) })
+	contrary := slices.DeleteFunc(slices.Clone(heard), func(i int32) bool { return h.agrees(i, &ruled) })
+	byID := h.byID(contrary)
+	current := slices.DeleteFunc(slices.Clone(left), func(i int32) bool { return len(h.named(i, byID)) < len(contrary) })
 	giveRole(h.inputs, left, RoleReopened)
 	grave := h.grave(left[0])
 	if h.suffice(current, grave) {
@@ -167,11 +166,13 @@ func (h *hearing) markNamed(rulings []int32) {
 	}
 }
 
+// byID leaves out the entries of rows that have no id. No ruling names those.
 func (f *fact) byID(list []int32) map[record.ID]int32 {
 	ids := make(map[record.ID]int32, len(list))
 	for _, i := range list {
 		ids[f.idOf(int(i))] = i
 	}
+	delete(ids, record.ID{})
 	return ids
 }
 

@@ -64,4 +64,5 @@ var reasonClauses = [...]string{
 	"a credible source of an overdrawn network spoke on it",
 	"it may be much older than a report of danger",
 	"an earlier treaty would not have let it pass",
+	"it rests on a summary, and more of the history could change it",
 }

@@ -115,23 +115,24 @@ type Reasons uint16
 
 // The reasons.
 const (
-	ReasonContested      Reasons = 1 << iota
-	ReasonPendingRuling          // a ruling that says otherwise waits for the other members
-	ReasonUnmapped               // an input's level has no class
-	ReasonUnreadable             // an input is in a later format
-	ReasonUnheard                // a replaced report that says otherwise may be its device's newest
-	ReasonRepeatedHazard         // a warning was passed on, and its original has not arrived
-	ReasonUnlistedIssuer         // a bulletin says otherwise, and the treaty does not list its issuer
-	ReasonRevoked                // a credible source that spoke on it has been revoked
-	ReasonOverdrawn              // a credible source of an overdrawn network spoke on it
-	ReasonUnknownAge             // the all-clear may be much older than a hazard that it outweighs
-	ReasonEarlierTreaty          // an earlier treaty would not have let it pass
+	ReasonContested         Reasons = 1 << iota
+	ReasonPendingRuling             // a ruling that says otherwise waits for the other members
+	ReasonUnmapped                  // an input's level has no class
+	ReasonUnreadable                // an input is in a later format
+	ReasonUnheard                   // a replaced report that says otherwise may be its device's newest
+	ReasonRepeatedHazard            // a warning was passed on, and its original has not arrived
+	ReasonUnlistedIssuer            // a bulletin says otherwise, and the treaty does not list its issuer
+	ReasonRevoked                   // a credible source that spoke on it has been revoked
+	ReasonOverdrawn                 // a credible source of an overdrawn network spoke on it
+	ReasonUnknownAge                // the all-clear may be much older than a hazard that it outweighs
+	ReasonEarlierTreaty             // an earlier treaty would not have let it pass
+	ReasonIncompleteSummary         // it rests on a summary that lacks something that could change it
 )
 
 // Names returns the reasons as the API spells them.
 func (r Reasons) Names() []string {
 	return namesOf(uint16(r), "contested", "pending-ruling", "unmapped", "unreadable", "unheard", "repeated-hazard",
-		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty")
+		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty", "incomplete-summary")
 }
 
 // A Role is what became of a claim.

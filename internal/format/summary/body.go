@@ -1,0 +1,303 @@
+package summary
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"entente/internal/block"
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// The limits of a body, in plain bytes: the length of each text every time that it is used, and
+// itemSize for each thing, row, entry, sighting and source.
+const (
+	// MaxPlain limits one thing, together with the sources and words of the body so far.
+	MaxPlain = 128 << 20
+	// Expansion limits a whole body, for each of its own bytes. A writer pads one that packs better.
+	Expansion = 256
+
+	itemSize  = 128
+	freePlain = 16 << 10 // beyond what Expansion allows
+)
+
+var (
+	// ErrMalformed means that bytes are not a body of that partition. They are damaged, or of a later format.
+	ErrMalformed = errors.New("malformed summary")
+	// ErrTooLarge means that a thing passes MaxPlain. Its partition can have no summary.
+	ErrTooLarge = errors.New("a thing is too large for a summary")
+)
+
+// A body is the state of one encoding or decoding. Each of its methods codes one part of the format.
+type body struct {
+	coder
+	origin string
+	policy *verdict.Policy // an encoder's
+	err    error
+	meter  func(column string) // if it is not nil, it is told whenever a column's bits end
+
+	plain, mostPlain int64
+	thingPlain, kept int64
+
+	grain int64 // in ticks
+	thing Thing // a decoder's; the last of an encoder's has only its name
+
+	more               cell
+	things, words      speller
+	kinds              map[string]int
+	attributes         lexicon
+	placed             [mostKinds][2]cell
+	moreRows           [mostKinds][mostAttributes][paces]cell
+	anyMoreRows        [mostAttributes]cell
+	attribute          [mostKinds][mostAttributes]*ladder
+	isPatch            cell
+	patchCount, places ladder
+
+	entryModel
+	sourceModel
+	valueModel
+	sightingModel
+}
+
+// Kinds and attributes past these share the last one's contexts.
+const mostKinds, mostAttributes = 8, 16
+
+func (b *body) fail(why string) {
+	if b.err == nil {
+		b.err = fmt.Errorf("%w: %s", ErrMalformed, why)
+	}
+}
+
+// spend counts some plain bytes, and reports whether all is well. Every loop of a decoder calls it.
+func (b *body) spend(plain int) bool {
+	b.plain, b.thingPlain = b.plain+int64(plain), b.thingPlain+int64(plain)
+	if b.plain > b.mostPlain || b.thingPlain > MaxPlain || b.overrun > spareWords {
+		b.overspend()
+	}
+	return b.err == nil
+}
+
+func (b *body) overspend() {
+	if b.decoding {
+		b.fail("it is cut short, or holds too much")
+	} else {
+		b.err = ErrTooLarge
+	}
+}
+
+// keep is spend for what lasts as long as the body.
+func (b *body) keep(plain int) bool {
+	b.kept += int64(plain)
+	return b.spend(plain)
+}
+
+func (b *body) ends(column string) {
+	if b.meter != nil {
+		b.meter(column)
+	}
+}
+
+func (b *body) head(grain int64) {
+	var s scale
+	b.grain, b.kinds = 1+int64(min(b.number(&s, &s, uint64(grain-1)), 1<<30)), map[string]int{}
+}
+
+// next codes a thing, or the body's end for nil. A decoder leaves the thing in b.thing.
+func (b *body) next(in *Thing) bool {
+	if b.thingPlain = b.kept; !b.flag(&b.more, in != nil) || !b.spend(itemSize) {
+		return false
+	}
+	if b.decoding {
+		in = new(Thing)
+	}
+	t, last := &b.thing, b.thing.Name
+	if t.Name = b.text(&b.things, strings.Clone(in.Name)); t.Name <= last {
+		b.fail("things are out of order")
+	}
+	kind, known := b.kinds[record.KindOf(t.Name)]
+	if !known {
+		if kind = len(b.kinds); kind < mostKinds-1 {
+			b.kinds[record.KindOf(t.Name)] = kind
+		}
+	}
+	b.ends("things")
+	b.cast, b.pace, b.entries, t.Rows = b.cast[:0], 0, b.entries[:0], t.Rows[:0]
+	for i, attribute := 0, 0; b.spend(0); i++ {
+		if !b.flagLike(&b.moreRows[kind][attribute][b.pace], &b.anyMoreRows[attribute], i < len(in.Rows)) {
+			break
+		}
+		r := at(in.Rows, i)
+		r.Attribute, attribute = b.word(&b.attributes, made(&b.attribute[kind][attribute]), r.Attribute)
+		attribute = min(attribute, mostAttributes-1)
+		b.ends("attributes")
+		if b.row(&r, b.ruleOf(kind, attribute, r.Attribute)); b.decoding {
+			if i > 0 && r.Attribute <= t.Rows[i-1].Attribute {
+				b.fail("rows are out of order")
+			}
+			t.Rows = append(t.Rows, r)
+		}
+	}
+	t.Sightings = t.Sightings[:0]
+	if t.Placed = b.flag(&b.placed[kind][one(len(b.cast) > 2)], in.Placed); t.Placed {
+		b.sightings(in.Sightings)
+	}
+	b.ends("places")
+	return b.err == nil
+}
+
+func (b *body) row(r *Row, rule *rule) {
+	b.spend(itemSize)
+	if b.flag(&b.isPatch, r.Patch != nil) {
+		var in Patch
+		if !b.decoding {
+			in = *r.Patch
+		}
+		r.Patch = &Patch{uint32(b.raw(uint64(in.Base), 32)), b.rising(in.Dropped), b.rising(in.Added)}
+	}
+	from := len(b.entries)
+	if b.rowEntries(r.Entries, rule); !b.decoding {
+		return
+	}
+	r.Entries = slices.Clip(b.entries[from:])
+	claims := len(r.Entries)
+	for claims > 0 && r.Entries[claims-1].Marks.IsAnswer() {
+		claims--
+	}
+	if slices.ContainsFunc(r.Entries[:claims], func(e verdict.Entry) bool { return e.Marks.IsAnswer() }) ||
+		r.Patch == nil && claims == 0 || r.Patch != nil && claims != len(r.Patch.Added) {
+		b.fail("a row's entries are missing or out of order")
+	}
+}
+
+// rising codes a list of places.
+func (b *body) rising(in []int) (out []int) {
+	for i, n, place := 0, b.small(&b.patchCount, len(in)), -1; i < n && b.spend(8); i++ {
+		place += 1 + b.small(&b.places, at(in, i)-place-1)
+		out = append(out, place)
+	}
+	return out
+}
+
+// A Writer makes one body. The same things under the same Basis give the same bytes.
+type Writer struct{ body body }
+
+// NewWriter returns a Writer. It reads the policy only to guess what comes next.
+func NewWriter(p *verdict.Policy) *Writer {
+	w := &Writer{body{policy: p, mostPlain: 1 << 62}}
+	w.body.start([]byte{Format}, false)
+	w.body.head(p.GrainTicks())
+	return w
+}
+
+// Add takes the next thing, in order of name. It keeps nothing of it.
+func (w *Writer) Add(t *Thing) {
+	if w.body.err == nil {
+		w.body.next(t)
+	}
+}
+
+// Close returns the body.
+func (w *Writer) Close() ([]byte, error) {
+	b := &w.body
+	if b.next(nil); b.err != nil {
+		return nil, b.err
+	}
+	data := b.finish()
+	return append(data, make([]byte, max(0, int((b.plain-freePlain)/Expansion)+1-len(data)))...), nil
+}
+
+// Rows are a body, of one origin and partition. They are decoded whenever they are read.
+type Rows struct {
+	origin    string
+	partition record.Partition
+	data      []byte
+}
+
+// Open returns the rows of a body, which must never change. It reads only the format.
+func Open(origin string, partition record.Partition, data []byte) (*Rows, error) {
+	if len(data) == 0 || data[0] != Format {
+		return nil, fmt.Errorf("%w: it is not in format %d", ErrMalformed, Format)
+	}
+	return &Rows{origin, partition, data}, nil
+}
+
+// Size returns the bytes of the body.
+func (r *Rows) Size() int { return len(r.data) }
+
+// A Reader goes through the things of a body, which may come from anyone. All that it gives is sound.
+type Reader struct {
+	body      body
+	partition record.Partition
+	done      bool
+}
+
+// Read returns a reader that is before the first thing.
+func (r *Rows) Read() *Reader {
+	reader := &Reader{body: body{origin: r.origin, mostPlain: freePlain + Expansion*int64(len(r.data))}, partition: r.partition}
+	reader.body.start(r.data[1:], true)
+	reader.body.head(0)
+	return reader
+}
+
+// Next returns the next thing, or nil at the end or after an error. The thing's lists last until the next call.
+func (r *Reader) Next() *Thing {
+	b := &r.body
+	if r.done = r.done || !b.next(nil); r.done {
+		if b.spend(0); slices.ContainsFunc(b.data, func(x byte) bool { return x != 0 }) {
+			b.fail("bytes follow its end")
+		}
+		return nil
+	}
+	if name := b.thing.Name; record.PartitionOf(name) != r.partition || strings.HasPrefix(name, block.PrivatePrefix) {
+		b.fail(fmt.Sprintf("%.80q does not belong in it", name))
+		r.done = true
+		return nil
+	}
+	return &b.thing
+}
+
+// Err returns why the things ended early, if they did. It wraps ErrMalformed.
+func (r *Reader) Err() error { return r.body.err }
+
+// Contents tell what a body holds.
+type Contents struct {
+	Things, Entries int
+	// Newest is the greatest lower bound that any entry claims in each era.
+	Newest map[record.Era]int32
+	// Asks are those that it answers, in order of thing. With them, the same records make the same body.
+	Asks []Ask
+}
+
+// Check reads the whole body.
+func (r *Rows) Check() (Contents, error) {
+	c, reader := Contents{Newest: map[record.Era]int32{}}, r.Read()
+	for t := reader.Next(); t != nil; t = reader.Next() {
+		ask := Ask{Thing: t.Name}
+		for _, row := range t.Rows {
+			if q := c.add(row.Entries); !q.Empty() {
+				ask.Facts = append(ask.Facts, Question{Attribute: row.Attribute, Question: q})
+			}
+		}
+		if c.Things++; ask.Facts != nil {
+			c.Asks = append(c.Asks, ask)
+		}
+	}
+	return c, reader.Err()
+}
+
+func (c *Contents) add(entries []verdict.Entry) (q verdict.Question) {
+	c.Entries += len(entries)
+	era, top := record.Era(0), int32(record.NoEarliest)
+	for i := range entries {
+		e := &entries[i]
+		if q.Add(&e.Claim); i == 0 || e.Stamp.Era != era || e.Stamp.Earliest > top {
+			era, top = e.Stamp.Era, e.Stamp.Earliest
+			if known, ok := c.Newest[era]; !ok || top > known {
+				c.Newest[era] = top
+			}
+		}
+	}
+	return q
+}

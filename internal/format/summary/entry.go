@@ -1,0 +1,345 @@
+package summary
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// A form is the parts of an entry that take few values together, and which others follow.
+type form uint32
+
+// The bits of a form, above its marks (8 bits), its lineage (3) and its kind of value (8).
+const (
+	hasConfidence form = 1 << (19 + iota)
+	hasID
+	hasRef
+	noEarliest
+	noLatest
+	offGrain // a bound is no multiple of the grain
+	otherEra // than the entry before
+	newer    // than the entry before, or than its era's newest if that is another's
+	formBits = iota + 19
+)
+
+func (f form) lineage() verdict.Lineage { return verdict.Lineage(f >> 8 & 7) }
+func (f form) kind() record.Kind        { return record.Kind(f >> 11) }
+
+func (f form) where(set bool) form { return f & -form(one(set)) }
+
+const (
+	paces      = 12 // see entryModel.pace
+	mostLevels = 6  // classes past these share contexts
+	stages     = 4  // quarters of an era
+	mostForms  = 255
+)
+
+type entryModel struct {
+	entries []verdict.Entry // a decoder's, of the thing in hand
+	pace    int             // about the length in bits of the gaps between the thing's entries, from 1; 0 if unknown
+	era     int             // a place among eras
+	eras    []era
+	eraAt   map[record.Era]int
+	forms   []form
+
+	goesOn    [5][mostLevels + 1][paces / 2][stages + 1]cell
+	anyGoesOn [5]cell
+	usual     [3][mostLevels + 1][paces / 2]cell
+	anyUsual  [3]cell
+	form      [3]ladder
+	whichEra  ladder
+	gap       [paces][mostLevels + 1][3][stages + 1]*scale
+	gapByPace [paces]scale
+	leap      scale
+	widths    [2][3]scale
+	narrow    [3][2]cell
+	certainty [128]cell
+
+	names    map[record.ID]int // an encoder's: the place of each id in the row so far
+	ids      []record.ID
+	knownID  [2]cell
+	idBack   ladder
+	idCount  ladder
+	headByte [5][256]cell
+	refs     [verdict.Unreadable + 1]*speller
+}
+
+type era struct {
+	record.Era
+	newest int64 // the greatest latest bound so far, in grains
+}
+
+// A course is where a row has got to, going back in time.
+type course struct {
+	at     int64 // the last entry's latest bound, in grains
+	top    int   // one more than the highest class that has been credible, or 0
+	recent int   // 0 after a usual entry, 1 after a telling, or else 2
+	// ended[c] is the latest bound at and below which an entry of class c would have been cold.
+	ended [mostLevels]int64
+}
+
+func (c *course) restart(at int64) {
+	c.at = at
+	for class := range c.ended {
+		c.ended[class] = math.MinInt64
+	}
+}
+
+// coldClasses returns how many of the lowest classes could have no live entry here.
+func (c *course) coldClasses() (n int) {
+	for _, end := range c.ended {
+		n += one(c.at <= end)
+	}
+	return n
+}
+
+func (b *body) stage(c *course) int {
+	if newest := at(b.eras, b.era).newest; newest > 0 && c.at > 0 {
+		return int(min(c.at*stages/newest, stages))
+	}
+	return 0
+}
+
+// rowEntries codes a row's entries. A decoder appends them to b.entries.
+func (b *body) rowEntries(in []verdict.Entry, rule *rule) {
+	var c course
+	var v lastValue
+	c.restart(at(b.eras, b.era).newest)
+	b.beginRow()
+	if b.ids = b.ids[:0]; len(b.names) > 0 {
+		b.names = nil
+	}
+	for i := 0; ; i++ {
+		place, stage := min(i, 4), b.stage(&c)
+		goesOn := b.flagLike(&b.goesOn[place][c.top][b.pace/2][stage], &b.anyGoesOn[place], i < len(in))
+		if b.ends("counts"); !goesOn || !b.spend(itemSize) {
+			break
+		}
+		var e *verdict.Entry
+		if b.decoding {
+			b.entries = append(b.entries, verdict.Entry{Claim: verdict.Claim{Reading: record.NoReading}})
+			e = &b.entries[len(b.entries)-1]
+		} else {
+			e = new(in[i])
+		}
+		b.entry(e, rule, &c, &v, min(i, 2), stage)
+		if b.decoding && (!e.Sound() || e.Stamp.Earliest > e.Stamp.Latest) {
+			b.fail("an entry makes no sense")
+		}
+	}
+	b.endRow()
+}
+
+func (b *body) formOf(e *verdict.Entry, c *course) form {
+	s := e.Stamp
+	f := form(e.Marks) | form(e.Lineage)<<8 | form(e.Value.Kind)<<11 | hasConfidence.where(e.Confidence != 0) | hasID.where(e.ID != record.ID{}) |
+		hasRef.where(e.Ref != "") | noEarliest.where(s.Earliest == record.NoEarliest) | noLatest.where(s.Latest == record.NoLatest)
+	f |= offGrain.where(f&noEarliest == 0 && int64(s.Earliest)%b.grain != 0 || f&noLatest == 0 && int64(s.Latest)%b.grain != 0 || e.Lineage == verdict.Bulletin)
+	from := c.at
+	if len(b.eras) == 0 || s.Era != b.eras[b.era].Era {
+		f, from = f|otherEra, at(b.eras, b.eraAt[s.Era]-1).newest
+	}
+	return f | newer.where(f&noLatest == 0 && b.grainsUp(s.Latest) > from)
+}
+
+func (b *body) grainsUp(ticks int32) int64 {
+	n := int64(ticks) / b.grain
+	return n + int64(one(n*b.grain < int64(ticks)))
+}
+
+func (b *body) entry(e *verdict.Entry, rule *rule, c *course, v *lastValue, place, stage int) {
+	var f form
+	if !b.decoding {
+		f = b.formOf(e, c)
+	}
+	if b.flagLike(&b.usual[c.recent][c.top][b.pace/2], &b.anyUsual[c.recent], f == rule.usual) {
+		f = rule.usual
+	} else {
+		f = b.unusual(f, c.recent)
+	}
+	e.Marks, e.Lineage, e.Value.Kind = verdict.Marks(f), f.lineage(), f.kind()
+	isReport := e.Marks == verdict.IsEntry && e.Lineage == verdict.FirstHand && e.Value.Kind != record.Withdrawn
+	if c.recent = one(!isReport) << one(e.Lineage != verdict.Bulletin); isReport && f < hasConfidence {
+		rule.usual = f
+	}
+	b.ends("forms")
+	gap := b.stamp(&e.Stamp, f, c, place, stage)
+	cold := 0
+	if e.Lineage == verdict.FirstHand {
+		cold = c.coldClasses()
+	}
+	source := b.source(e.Teller, cold, c.recent)
+	e.Teller = source.teller
+	b.ends("sources")
+	if f&hasConfidence != 0 {
+		e.Confidence = uint8(b.below(b.certainty[:], uint64(e.Confidence), 256))
+		b.ends("confidences")
+	}
+	b.value(&e.Value, rule, v, gap, source.class)
+	if isReport && source.class >= rule.credible && e.Confidence-1 >= rule.sure-1 && f&noEarliest == 0 {
+		c.top = max(c.top, source.class+1)
+		for class, end := 0, int64(e.Stamp.Earliest)/b.grain-rule.window; class <= source.class; class++ {
+			c.ended[class] = max(c.ended[class], end)
+		}
+	}
+	if f&hasID != 0 {
+		e.ID = b.id(e.ID, 0)
+		b.ends("ids")
+	}
+	if f&hasRef != 0 {
+		b.ref(e)
+	}
+}
+
+// unusual codes a form by its place among those that have come before.
+func (b *body) unusual(f form, recent int) form {
+	place := b.small(&b.form[recent], slices.Index(b.forms, f)+1)
+	if place > 0 {
+		return at(b.forms, place-1)
+	}
+	if f = form(b.raw(uint64(f), formBits)); len(b.forms) < mostForms {
+		b.forms = append(b.forms, f)
+	}
+	return f
+}
+
+// stamp codes a stamp, and returns how many bits its gap from the one before has.
+func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapBits int) {
+	if f&otherEra != 0 {
+		b.changeEra(s.Era)
+		c.restart(at(b.eras, b.era).newest)
+	}
+	if b.era >= len(b.eras) {
+		b.fail("no such era")
+		return 0
+	}
+	era, unit := &b.eras[b.era], b.grain
+	if f&offGrain != 0 {
+		unit = 1
+	}
+	latest := c.at * b.grain
+	if s.Era = era.Era; f&noLatest == 0 {
+		if grains := b.grainsUp(s.Latest); f&newer != 0 {
+			c.at += int64(b.number(&b.leap, &b.leap, uint64(grains-c.at)) & (1<<33 - 1))
+			era.newest = max(era.newest, c.at)
+		} else {
+			model := made(&b.gap[b.pace][c.top][place][stage])
+			gap := b.number(model, &b.gapByPace[b.pace], uint64(c.at-grains)) & (1<<33 - 1)
+			c.at, gapBits = c.at-int64(gap), bits.Len64(gap)
+			b.pace = min(paces-1, (b.pace+2+gapBits<<one(b.pace == 0))/2)
+		}
+		if latest = c.at * b.grain; f&offGrain != 0 {
+			latest -= int64(b.below(nil, uint64(latest-int64(s.Latest)), uint64(b.grain)))
+		}
+	}
+	b.ends("times")
+	earliest := int64(record.NoEarliest)
+	switch width := (latest - int64(s.Earliest)) / unit; {
+	case f&noEarliest != 0:
+	case f&noLatest != 0:
+		earliest = int64(int32(b.raw(uint64(s.Earliest), 32)))
+	case f&offGrain == 0 && b.flag(&b.narrow[min(gapBits, 2)][one(place == 0)], width == 1):
+		earliest = latest - unit
+	default:
+		model := &b.widths[one(f&offGrain != 0)][min(gapBits, 2)]
+		earliest = latest - unit*int64(b.number(model, model, uint64(width))&(1<<32-1))
+	}
+	if f&noLatest != 0 {
+		latest = record.NoLatest
+	}
+	if s.Earliest, s.Latest = int32(earliest), int32(latest); earliest != int64(s.Earliest) || latest != int64(s.Latest) {
+		b.fail("a stamp is out of range")
+	}
+	b.ends("widths")
+	return gapBits
+}
+
+func (b *body) changeEra(to record.Era) {
+	if b.era = b.small(&b.whichEra, b.eraAt[to]) - 1; b.era >= 0 {
+		return
+	}
+	b.era, b.eras = len(b.eras), append(b.eras, era{Era: record.Era(b.raw(uint64(to), 64))})
+	if b.keep(itemSize); !b.decoding {
+		if b.eraAt == nil {
+			b.eraAt = map[record.Era]int{}
+		}
+		b.eraAt[to] = len(b.eras)
+	}
+}
+
+// id codes an id, or where the row has had it before: a ruling is followed by the entries that it names.
+func (b *body) id(id record.ID, inRuling int) record.ID {
+	if place, known := b.names[id]; len(b.ids) > 0 && b.flag(&b.knownID[inRuling], known) {
+		return at(b.ids, len(b.ids)-1-b.small(&b.idBack, len(b.ids)-1-place))
+	}
+	for i, x := range id {
+		id[i] = byte(b.even(uint64(x), 256))
+	}
+	if !b.decoding {
+		if b.names == nil {
+			b.names = map[record.ID]int{}
+		}
+		b.names[id] = len(b.ids)
+	}
+	b.ids = append(b.ids, id)
+	return id
+}
+
+func (b *body) ref(e *verdict.Entry) {
+	if e.Lineage != verdict.Ruling {
+		e.Ref = b.text(made(&b.refs[min(e.Lineage, verdict.Unreadable)]), strings.Clone(e.Ref))
+		b.ends([...]string{"repeats", "bulletins"}[one(e.Lineage == verdict.Bulletin)])
+		return
+	}
+	const size = len(record.ID{})
+	in, head := []byte(e.Ref), 1
+	var out []byte
+	for i := 0; i < head; i++ {
+		out = append(out, byte(b.below(b.headByte[i][:], uint64(at(in, i)), 256)))
+		head = 1 + 4*one(out[0] != 1)
+	}
+	for n := b.small(&b.idCount, len(in)/size); n > 0 && b.spend(size); n-- {
+		var id record.ID
+		copy(id[:], in[min(len(in), len(out)):])
+		id = b.id(id, 1)
+		out = append(out, id[:]...)
+	}
+	e.Ref = string(out)
+	b.ends("rulings")
+}
+
+// A rule is the contexts of one attribute of one kind of thing, and what the treaty says of it.
+type rule struct {
+	usual    form  // that of the last report with nothing odd
+	window   int64 // the least gap at which one entry sets another aside, in grains
+	credible int   // the least class that can
+	sure     uint8 // and the least confidence
+	valueRule
+}
+
+func (b *body) ruleOf(kind, attribute int, name string) *rule {
+	r := b.rules[kind][attribute]
+	if r != nil {
+		return r
+	}
+	var in rule
+	if !b.decoding {
+		t := b.policy.Rule(b.thing.Name, name)
+		in = rule{window: int64(min(t.Window, 1000*time.Hour)/record.Tick)/b.grain + 1, credible: t.CredibleClass}
+		if b.policy.Treaty != nil {
+			in.sure = uint8(b.policy.Treaty.CredibleConfidence)
+		}
+	}
+	r = &rule{
+		window: int64(b.small(&b.windows, int(in.window))), credible: int(b.even(uint64(in.credible), treaty.MaxClasses+1)),
+		sure: max(1, uint8(b.even(uint64(in.sure), 101))),
+	}
+	b.rules[kind][attribute] = r
+	return r
+}

@@ -1,0 +1,85 @@
+// Package summary is the format in which a network sends its picture ahead of its
+// history: for each fact, the entries that can still change a verdict. It holds no
+// signatures and knows of no link. docs/formats/summary.md gives the bytes.
+package summary
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"entente/internal/model/geometry"
+	"entente/internal/record"
+	"entente/internal/verdict"
+	"entente/internal/wire"
+)
+
+// Format is the first byte of a body.
+const Format = 1
+
+// A Thing is what a body says of one thing.
+type Thing struct {
+	Name string
+	// Placed says that Sightings, even if there are none, stand in for the origin's own.
+	Placed    bool
+	Sightings []Sighting
+	Rows      []Row // in order of attribute
+}
+
+// A Sighting is a teller's word on where a thing is. One of nowhere takes back its issuer's.
+type Sighting struct {
+	Attribute string
+	Teller    *record.Teller
+	Lineage   verdict.Lineage
+	Bulletin  string // if that is its lineage
+	At        int64  // the label of its stamp's end, in Unix milliseconds
+	Place     geometry.Place
+}
+
+// A Row is the entries of one fact, in the order in which they are judged.
+type Row struct {
+	Attribute string
+	Entries   []verdict.Entry
+	Patch     *Patch // if it is not nil, Entries are only those that it adds
+}
+
+// Tiers are some of the parts in which a summary crosses.
+type Tiers uint8
+
+// The tiers, in that order. All of a thing's facts are in one.
+const (
+	Urgent  Tiers = 1 << iota // things of a kind that the treaty calls urgent
+	Hazards                   // others with a fact that shows a hazard, or is queued, on the origin's own claims
+	Rest
+	All = Urgent | Hazards | Rest
+)
+
+// An Ask is what an importer must know of a thing beyond its rows. The zero Ask asks nothing.
+type Ask struct {
+	Thing string     `cbor:"1,keyasint"`
+	Whole bool       `cbor:"2,keyasint,omitempty"` // give every entry its id, so that a ruling can name it
+	Facts []Question `cbor:"3,keyasint,omitempty"`
+}
+
+// A Question is the part of an Ask that is about one fact.
+type Question struct {
+	_         struct{} `cbor:",toarray"`
+	Attribute string
+	verdict.Question
+}
+
+// Basis stands for all of a policy that an origin's rows depend on. It is the same in every
+// network that holds the same treaties and the same documents of that origin.
+func Basis(p *verdict.Policy, origin string) [16]byte {
+	var revoked []string
+	overdrawn := slices.Contains(p.Overdrawn, origin)
+	for _, s := range p.Revoked {
+		if s.Network == origin && !overdrawn {
+			revoked = append(revoked, s.Name)
+		}
+	}
+	slices.Sort(revoked)
+	sum := sha256.Sum256(wire.MustMarshal([]any{
+		Format, verdict.RuleVersion, origin, append(slices.Clip(p.Earlier), p.Treaty), slices.Compact(revoked), overdrawn, p.Order.HomeDigest(origin),
+	}))
+	return [16]byte(sum[:])
+}

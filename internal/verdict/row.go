@@ -1,0 +1,231 @@
+package verdict
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"entente/internal/record"
+)
+
+// Marks say what steps 1 to 3 made of a claim at its origin. A claim that has any is an
+// entry of a summary's row. It has no boot, sequence number or reading, and seldom an id.
+type Marks uint8
+
+// The marks. Summaries hold these numbers.
+const (
+	IsEntry Marks = 1 << iota
+	wasReplaced
+	didReadLater
+	didArriveLater
+	wasRevoked
+	isEcho
+	// An answer stands in a row like an entry, but is no claim. Its Ref is what was asked.
+	answersNames
+	answersOriginal // with isEcho if the origin holds it
+)
+
+// IsAnswer reports whether these are the marks of an answer to a Question.
+func (m Marks) IsAnswer() bool { return m&(answersNames|answersOriginal) != 0 }
+
+// AnswersNames reports whether they are those of the answer to its Names.
+func (m Marks) AnswersNames() bool { return m&answersNames != 0 }
+
+// An Entry is one item of a row: what an origin's summary says of one fact.
+type Entry struct {
+	Claim
+	ID record.ID // zero unless a ruling may name it
+}
+
+// Sound reports whether a Judge can take an entry that came from anyone.
+func (e *Entry) Sound() bool {
+	switch m := e.Marks &^ (IsEntry | wasRevoked); {
+	case e.Marks&IsEntry == 0 || e.Lineage > Unreadable || !e.Value.Canonical():
+		return false
+	case m.IsAnswer():
+		return e.Lineage == Unreadable && (m == answersNames && len(e.Ref)%prefixSize == 0 || m&^isEcho == answersOriginal)
+	case e.Lineage == Unreadable:
+		return m == 0
+	case e.Value.Kind > record.Withdrawn || e.Confidence > 100:
+		return false
+	case e.Lineage == Ruling:
+		_, readable := record.Weighed(e.Ref)
+		return readable && m&^wasReplaced == 0
+	case e.Lineage == FirstHand:
+		return m == 0 || m&^wasReplaced == didReadLater || m&^wasReplaced == didArriveLater
+	default:
+		return m == 0 || m == isEcho && e.Lineage == Repeat
+	}
+}
+
+// A Row is what one network's summary says of a fact. It is valid until the Judge's next call.
+type Row struct {
+	// Entries are the newest first, and then the answers. They must be judged in this order.
+	Entries []Entry
+	// Of says which claim each entry stands for. An answer has no place in it.
+	Of []int32
+	// Verdict is that on the network's own claims.
+	Verdict Verdict
+}
+
+// Row returns the row of a fact. The claims are all of one network's shareable ones.
+func (j *Judge) Row(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID, q Question) Row {
+	j.begin(p, thing, attribute, claims, idOf)
+	j.findEntries()
+	j.findLive()
+	r := &j.row
+	r.Verdict = j.decideLive()
+	r.Entries, r.Of = r.Entries[:0], j.worthSending(append(r.Of[:0], j.live...))
+	for _, i := range r.Of {
+		r.Entries = append(r.Entries, Entry{Claim: j.entryOf(i)})
+	}
+	j.giveIDs(q)
+	j.answer(q)
+	j.claims, j.idOf = nil, nil
+	return *r
+}
+
+// worthSending sorts the live entries, and leaves those that can change a verdict.
+func (j *Judge) worthSending(live []int32) []int32 {
+	if len(live) == 0 {
+		// Revoked and null repeats make no entries, but the fact has been spoken of.
+		for i := range j.claims {
+			if j.inputs[i].Role.IsInput() && j.inputs[i].Role != RoleReplaced {
+				live = append(live, int32(i))
+			}
+		}
+	}
+	slices.SortFunc(live, j.newestFirst)
+	if !slices.ContainsFunc(live, func(i int32) bool { return j.entries[i].kind == repeat || j.entries[i].kind == telling }) {
+		return live
+	}
+	hearsay, retold := j.row.Verdict.Rule == OnlyRepeats, j.retellings(live)
+	return slices.DeleteFunc(live, func(i int32) bool { return retold[i] || j.entries[i].echo && !hearsay })
+}
+
+// newestFirst leaves equal stamps in order of name, which step 4.1 needs and a row does not carry.
+func (j *Judge) newestFirst(x, y int32) int {
+	a, b := &j.entries[x], &j.entries[y]
+	switch {
+	case a.era != b.era:
+		return cmp.Compare(j.claims[y].Stamp.Era, j.claims[x].Stamp.Era)
+	case a.latest != b.latest:
+		return cmp.Compare(b.latest, a.latest)
+	case a.earliest != b.earliest:
+		return cmp.Compare(b.earliest, a.earliest)
+	}
+	return j.byName(x, y)
+}
+
+// retellings returns the tellings that follow another of their message, era and level in
+// step 4.1. Any other must cross however old it is, or a retelling elsewhere would revive it.
+func (j *Judge) retellings(live []int32) (retold map[int32]bool) {
+	type message struct {
+		name, level string
+		value       record.Value
+		era         record.Era
+	}
+	if len(j.now.tellings) < 2 {
+		return nil
+	}
+	first := map[message]int32{}
+	retold = map[int32]bool{}
+	for _, i := range live {
+		if c := &j.claims[i]; j.entries[i].kind == telling && j.now.standings[i]&(isUnmapped|isOverdrawn) == 0 {
+			m := message{c.Ref, c.Teller.Level, c.Value, c.Stamp.Era}
+			if held, told := first[m]; told && j.entries[held].latest == j.entries[i].latest {
+				retold[i] = true
+			} else if first[m] = i; told {
+				retold[held] = true
+			}
+		}
+	}
+	return retold
+}
+
+func (j *Judge) entryOf(i int32) Claim {
+	c, e := j.claims[i], &j.entries[i]
+	c.Marks = IsEntry | when(e.kind == unheard || e.replaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
+		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho)
+	if e.kind == unheard {
+		c.Stamp = j.claims[j.narrowest(i)].Stamp
+	}
+	if c.Stamp.Earliest > c.Stamp.Latest {
+		c.Stamp.Earliest, c.Stamp.Latest = record.NoEarliest, record.NoLatest
+	}
+	if e.kind != telling {
+		c.Stamp = toGrain(c.Stamp, j.policy.GrainTicks())
+	}
+	if c.Lineage == Repeat {
+		if _, sought := j.originalOf(i); !sought {
+			c.Ref = ""
+		}
+	}
+	c.Seq, c.Reading = 0, record.NoReading
+	return c
+}
+
+// GrainTicks returns the grain of the treaty in force, in ticks.
+func (p *Policy) GrainTicks() int64 { return int64(p.terms.Grain / record.Tick) }
+
+// toGrain rounds a stamp outward, unless a bound would then be out of range.
+func toGrain(s record.Stamp, grain int64) record.Stamp {
+	if down := roundDown(int64(s.Earliest), grain); down > math.MinInt32 {
+		s.Earliest = int32(down)
+	}
+	if up := roundUp(int64(s.Latest), grain); up < math.MaxInt32 {
+		s.Latest = int32(up)
+	}
+	return s
+}
+
+// giveIDs gives theirs to the entries that the row's own rulings name, and to those asked for.
+func (j *Judge) giveIDs(q Question) {
+	if len(j.now.rulings) == 0 && len(q.Names) == 0 && !q.Whole {
+		return
+	}
+	wanted := map[Prefix]bool{}
+	for _, name := range q.Names {
+		wanted[name] = true
+	}
+	for _, i := range j.now.rulings {
+		weighed, _ := record.Weighed(j.claims[i].Ref)
+		for _, id := range weighed {
+			wanted[prefixOf(id)] = true
+		}
+	}
+	for k, i := range j.row.Of {
+		if id := j.idOf(int(i)); q.Whole || wanted[prefixOf(id)] {
+			j.row.Entries[k].ID = id
+		}
+	}
+}
+
+// answer ends the row with the question, so that an importer knows what it need not ask again.
+func (j *Judge) answer(q Question) {
+	add := func(marks Marks, asked string) {
+		first := &j.row.Entries[0]
+		j.row.Entries = append(j.row.Entries, Entry{Claim: Claim{
+			Teller: first.Teller, Stamp: record.Stamp{Era: first.Stamp.Era, Earliest: record.NoEarliest, Latest: record.NoLatest},
+			Value: record.Value{Kind: record.Withdrawn}, Reading: record.NoReading, Lineage: Unreadable, Marks: IsEntry | marks, Ref: asked,
+		}})
+	}
+	if len(q.Names) > 0 {
+		var names []byte
+		for _, name := range q.Names {
+			names = binary.BigEndian.AppendUint32(names, uint32(name))
+		}
+		add(answersNames, string(names))
+	}
+	if len(q.Originals) == 0 {
+		return
+	}
+	originals := make([]original, len(q.Originals))
+	for k, ref := range q.Originals {
+		originals[k], _ = parseOriginal(ref)
+	}
+	for k, held := range j.holds(originals) {
+		add(answersOriginal|when(held, isEcho), q.Originals[k])
+	}
+}

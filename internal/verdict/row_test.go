@@ -1,0 +1,282 @@
+package verdict_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"entente/internal/format/summary"
+	"entente/internal/record"
+	"entente/internal/timeline"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// eachFederation is eachWorld with three networks, of which one may have left, and with witnesses and other grains.
+func eachFederation(t *testing.T, property func(m *merge, records []record.Record) error) {
+	three := append(slices.Clip(networks), "ulmark")
+	treaties := []*treaty.Treaty{treatyOf(t, three), exampleTreaty(t), treatyOf(t, three, "credible_confidence = 50", "credible_confidence = 50\ngrain = \"5m\"")}
+	for _, edits := range amendments[1:] {
+		treaties = append(treaties, treatyOf(t, three, edits...))
+	}
+	eachWorldOf(t, three, treaties, func(w *world, records []record.Record) error {
+		return property(&merge{world: w, home: pick(w, three...), homes: map[string]*verdict.Policy{}, rows: map[string][]verdict.Entry{}}, records)
+	})
+}
+
+// A merge is what one network holds of a fact while the others' histories cross.
+type merge struct {
+	*world
+	home   string
+	homes  map[string]*verdict.Policy
+	rows   map[string][]verdict.Entry
+	beside []record.Record // and its own
+}
+
+func from(network string, records []record.Record) []record.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Teller.Network != network })
+}
+
+// atHome returns the policy of a network that holds no other's documents.
+func (m *merge) atHome(network string) *verdict.Policy {
+	if m.homes[network] == nil {
+		m.homes[network] = m.alone(network)
+	}
+	return m.homes[network]
+}
+
+func (w *world) alone(network string) *verdict.Policy {
+	return w.with(func(b *verdict.Basis) {
+		b.Revoked = slices.DeleteFunc(slices.Clone(b.Revoked), func(s verdict.Source) bool { return s.Network != network })
+		b.Overdrawn = slices.DeleteFunc(slices.Clone(b.Overdrawn), func(n string) bool { return n != network })
+		b.Order = timeline.NewOrder(timeline.Evidence{
+			Crossings: slices.DeleteFunc(slices.Clone(w.evidence.Crossings), func(c timeline.Crossing) bool { return c.A.Network != network || c.B.Network != network }),
+			Caps:      slices.DeleteFunc(slices.Clone(w.evidence.Caps), func(c timeline.Cap) bool { return c.Era.Network != network }),
+		})
+	})
+}
+
+func (m *merge) row(network string, records []record.Record, q verdict.Question) []verdict.Entry {
+	claims, idOf := claimsOf(from(network, records))
+	if len(claims) == 0 {
+		return nil
+	}
+	return slices.Clone(sharedJudge.Row(m.atHome(network), m.thing, m.attribute, claims, idOf, q).Entries)
+}
+
+// send takes a row through the codec, and leaves it with the importer.
+func (m *merge) send(network string, row summary.Row) error {
+	w := summary.NewWriter(m.policy)
+	w.Add(&summary.Thing{Name: m.thing, Rows: []summary.Row{row}})
+	body, err := w.Close()
+	if err != nil {
+		return err
+	}
+	rows, err := summary.Open(network, record.PartitionOf(m.thing), body)
+	if err != nil {
+		return err
+	}
+	reader := rows.Read()
+	thing := reader.Next()
+	if thing == nil {
+		return reader.Err()
+	}
+	m.rows[network], err = thing.Rows[0].Apply(m.rows[network])
+	return err
+}
+
+func (m *merge) partners() []string {
+	return slices.DeleteFunc(slices.Clone(m.networks), func(n string) bool { return n == m.home })
+}
+
+// fetch gives the importer its own records, and a row of each partner's.
+func (m *merge) fetch(records []record.Record) (err error) {
+	m.beside = from(m.home, records)
+	for _, network := range m.partners() {
+		if row := m.row(network, records, verdict.Question{}); row != nil {
+			err = errors.Join(err, m.send(network, summary.Row{Attribute: m.attribute, Entries: row}))
+		}
+	}
+	return err
+}
+
+// patch brings a partner's row from some records to others, and answers a question.
+func (m *merge) patch(network string, before, after []record.Record, q verdict.Question) error {
+	made := func(records []record.Record, q verdict.Question) summary.Draft {
+		claims, idOf := claimsOf(from(network, records))
+		return summary.DraftOf(sharedJudge.Row(m.atHome(network), m.thing, m.attribute, claims, idOf, q), idOf)
+	}
+	if len(from(network, after)) == 0 {
+		return nil
+	}
+	if m.rows[network] == nil {
+		return m.send(network, summary.Row{Attribute: m.attribute, Entries: m.row(network, after, q)})
+	}
+	row, changed := summary.Diff(m.attribute, made(before, verdict.Question{}), made(after, q))
+	if !changed {
+		return nil
+	}
+	return m.send(network, row)
+}
+
+// ask puts the importer's questions to each partner, once.
+func (m *merge) ask(records []record.Record) (err error) {
+	for _, network := range m.partners() {
+		claims, idOf := m.held()
+		if q := sharedJudge.Ask(m.policy, m.thing, m.attribute, claims, idOf, network); !q.Empty() {
+			err = errors.Join(err, m.patch(network, records, records, q))
+		}
+	}
+	return err
+}
+
+func (m *merge) held() ([]verdict.Claim, func(int) record.ID) {
+	claims, _ := claimsOf(m.beside)
+	var ids []record.ID
+	for i := range m.beside {
+		ids = append(ids, m.beside[i].ID())
+	}
+	for _, network := range m.networks {
+		for _, e := range m.rows[network] {
+			claims, ids = append(claims, e.Claim), append(ids, e.ID)
+		}
+	}
+	return claims, func(i int) record.ID { return ids[i] }
+}
+
+func (m *merge) early() verdict.Verdict {
+	claims, idOf := m.held()
+	return sharedJudge.Decide(m.policy, m.thing, m.attribute, claims, idOf)
+}
+
+// equalsWhole also compares what the counted inputs of each network weigh.
+func (m *merge) equalsWhole(records []record.Record) error {
+	want := m.decide(records)
+	got := m.early()
+	type voice struct {
+		role  verdict.Role
+		class int8
+	}
+	weights := map[voice][2]int64{}
+	for sign, inputs := range map[int64][]verdict.Input{1: got.Inputs, -1: want.Inputs} {
+		for _, in := range inputs {
+			if v := (voice{in.Role, in.Class}); in.Role.Counted() {
+				weights[v] = [2]int64{weights[v][0] + sign, weights[v][1] + sign*in.Weight}
+			}
+		}
+	}
+	for v, excess := range weights {
+		if excess != [2]int64{} {
+			return fmt.Errorf("at %s, the count and weight of %v are off by %v", m.home, v, excess)
+		}
+	}
+	if err := sameVerdict(got, want); err != nil {
+		return fmt.Errorf("at %s, %w", m.home, err)
+	}
+	return nil
+}
+
+// hidesNoHazard is what holds while the importer waits for an answer or a patch.
+func (m *merge) hidesNoHazard(records []record.Record) error {
+	want := m.decide(records)
+	if got := m.early(); want.Hazard && !got.Hazard && got.Rank == 0 {
+		return fmt.Errorf("at %s, with %d records at hand, the early picture is %s, and in no queue", m.home, len(m.beside), gist(got))
+	}
+	return nil
+}
+
+func TestEarlyPictureEqualsTheWholeMerge(t *testing.T) {
+	waited := 0
+	eachFederation(t, func(m *merge, records []record.Record) error {
+		if err := m.fetch(records); err != nil {
+			return err
+		}
+		if m.early().Reasons&verdict.ReasonIncompleteSummary == 0 {
+			return m.equalsWhole(records)
+		}
+		waited++
+		return errors.Join(m.ask(records), m.equalsWhole(records))
+	})
+	if waited == 0 {
+		t.Error("no fact waited for an answer")
+	}
+}
+
+func TestEarlyPictureFollowsLaterReportsAndRulings(t *testing.T) {
+	eachFederation(t, func(m *merge, records []record.Record) error {
+		cut := 1 + m.IntN(len(records))
+		if err := errors.Join(m.fetch(records[:cut]), m.ask(records[:cut])); err != nil {
+			return err
+		}
+		for cut < len(records) {
+			before, after := records[:cut], records[:min(cut+pick(m.world, 1, 1, 3, 60), len(records))]
+			m.beside = append(m.beside, after[cut:]...)
+			if err := m.hidesNoHazard(after); err != nil {
+				return fmt.Errorf("from %d to %d: %w", cut, len(after), err)
+			}
+			var err error
+			for _, network := range m.partners() {
+				err = errors.Join(err, m.patch(network, before, after, verdict.Question{}))
+			}
+			m.beside = from(m.home, after)
+			if err := errors.Join(err, m.ask(after), m.equalsWhole(after)); err != nil {
+				return fmt.Errorf("patched from %d to %d: %w", cut, len(after), err)
+			}
+			cut = len(after)
+		}
+		return nil
+	})
+}
+
+// An officer rules on rows that have all their ids, and the ruling holds when the history comes.
+func TestRulingOnASummaryHoldsInTheWhole(t *testing.T) {
+	ruled := 0
+	eachFederation(t, func(m *merge, records []record.Record) error {
+		err := m.fetch(records)
+		for _, network := range m.partners() {
+			err = errors.Join(err, m.patch(network, records, records, verdict.Question{Whole: true}))
+		}
+		err = errors.Join(err, m.ask(records))
+		var weighed []record.ID
+		claims, idOf := m.held()
+		for i, in := range m.early().Inputs {
+			if in.Role.Counted() || in.Flags&verdict.Unanswered != 0 || claims[i].Lineage == verdict.Ruling {
+				weighed = append(weighed, idOf(i))
+			}
+		}
+		ruling := record.Record{
+			Thing: m.thing, Attribute: m.attribute, Teller: record.Intern(m.home, "officer", "a", "test", treaty.ExampleLevel(m.home, 4)),
+			Value: m.value(), Stamp: m.stamp(), ObservedAt: record.NoReading, Extra: &record.Extra{Ruling: record.NewTimedRuling(weighed, 0)},
+		}
+		records, m.beside = append(records, ruling), append(m.beside, ruling)
+		if m.early().Rule == verdict.Ruled {
+			ruled++
+		}
+		return errors.Join(err, m.equalsWhole(records))
+	})
+	if ruled == 0 {
+		t.Error("no ruling settled a fact")
+	}
+}
+
+func TestRevocationAfterTheSummaryHidesNoHazard(t *testing.T) {
+	eachFederation(t, func(m *merge, records []record.Record) error {
+		if err := errors.Join(m.fetch(records), m.ask(records)); err != nil {
+			return err
+		}
+		thief := pick(m.world, records...).Teller
+		m.policy = m.with(func(b *verdict.Basis) {
+			b.Revoked = append(slices.Clip(b.Revoked), verdict.Source{Network: thief.Network, Name: thief.Source})
+		})
+		if err := m.hidesNoHazard(records); err != nil {
+			return fmt.Errorf("with %s/%s revoked: %w", thief.Network, thief.Source, err)
+		}
+		if clear(m.homes); thief.Network != m.home {
+			if err := m.send(thief.Network, summary.Row{Attribute: m.attribute, Entries: m.row(thief.Network, records, verdict.Question{})}); err != nil {
+				return err
+			}
+		}
+		return errors.Join(m.ask(records), m.equalsWhole(records))
+	})
+}
