@@ -25,7 +25,7 @@ type upCmd struct {
 	Stores   int      `default:"3" help:"Stores in each network."`
 	Gateways int      `default:"3" help:"Gateways in each network."`
 	Port     uint16   `placeholder:"FIRST" help:"The first of a row of loopback ports. The default is any that are free."`
-	Link     string   `default:"open" enum:"open,fibre,storm,satellite" help:"The quality of each link: ${enum}."`
+	Link     string   `default:"open" enum:"open,fibre,storm,satellite,thin" help:"The quality of each link: ${enum}."`
 	Empty    bool     `help:"No sample data or traffic."`
 	AsNode   string   `hidden:"" help:"How the lab runs each of its nodes."`
 }

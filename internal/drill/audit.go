@@ -17,7 +17,7 @@ import (
 )
 
 // audit checks every promise that the networks' final state can show.
-func (d *drill) audit(ctx context.Context, m *Merge) error {
+func (d *drill) audit(ctx context.Context, m *Merge, sittings [][]field.Sitting) error {
 	d.say("checking")
 	start := time.Now()
 	broke := func(promise string, problems ...string) {
@@ -60,21 +60,18 @@ func (d *drill) audit(ctx context.Context, m *Merge) error {
 	}
 	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]field.Order, len(d.lab.Order))
 	if err := each(d.lab.Order, func(i int, _ string) (err error) {
-		findings[i], orders[i], err = d.examine(ctx, i)
+		findings[i], orders[i], err = d.examine(ctx, i, sittings[i])
 		return err
 	}); err != nil {
 		return err
-	}
-	// Devices' times are recovered to 2 ms. Across machines their clocks part too.
-	slack := 2*d.slack + 5*time.Millisecond
-	if len(d.sites) > 0 {
-		slack += time.Since(d.clock.Zero) / 10_000
 	}
 	for i, found := range findings {
 		in := " in " + d.lab.Order[i]
 		broke("P1-P3"+in, check.Compare(d.told, found.Held)...)
 		broke("P4, P6"+in, found.Problems...)
-		tested, wrong := found.Envelope.Misorders(orders[i], slack.Milliseconds())
+		broke("picture time"+in, found.Premature...)
+		m.Check.Glimpsed.Add(found.Glimpsed)
+		tested, wrong := found.Envelope.Misorders(orders[i], d.tolerance().Milliseconds())
 		broke("P7"+in, wrong[:min(len(wrong), 5)]...)
 		m.Check.Modelled += found.Modelled
 		m.Check.OrderClaims += tested
@@ -83,6 +80,15 @@ func (d *drill) audit(ctx context.Context, m *Merge) error {
 	m.Check.take(&findings[0].Figures)
 	m.Check.Seconds = time.Since(start).Seconds()
 	return nil
+}
+
+// tolerance is how well true time is known. Devices' times are recovered to 2 ms. Across machines their clocks part too.
+func (d *drill) tolerance() time.Duration {
+	slack := 2*d.slack + 5*time.Millisecond
+	if len(d.sites) > 0 {
+		slack += time.Since(d.clock.Zero) / 10_000
+	}
+	return slack
 }
 
 // countFetched sets what the stores have fetched against what their networks lacked.
@@ -100,7 +106,7 @@ func (d *drill) countFetched(ctx context.Context, c *Check) error {
 }
 
 // examine has a network's swarms export all that it holds, each a share.
-func (d *drill) examine(ctx context.Context, network int) (*check.Findings, field.Order, error) {
+func (d *drill) examine(ctx context.Context, network int, sittings []field.Sitting) (*check.Findings, field.Order, error) {
 	operator, err := client.New(d.world.Networks[network].Access)
 	if err != nil {
 		return nil, field.Order{}, err
@@ -124,7 +130,7 @@ func (d *drill) examine(ctx context.Context, network int) (*check.Findings, fiel
 		var share *check.Findings
 		if err := field.Persist(ctx, func() (err error) {
 			share, err = part.Audit.Call(ctx, s.Endpoint, field.Assignment{
-				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample,
+				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample, Sittings: sittings,
 			})
 			if err != nil && ctx.Err() == nil {
 				d.say("checker %s: %v", s.Address, err)

@@ -45,7 +45,8 @@ func pass(t *testing.T, o Options) *Report {
 		t.Fatalf("the drill failed: %v", err)
 	}
 	for _, m := range report.Merges {
-		if c := m.Check; m.LinkBytes == 0 || c.Observations < report.Observations || c.Modelled == 0 || c.OrderClaims == 0 {
+		if c := m.Check; m.LinkBytes == 0 || c.Observations < report.Observations || c.Modelled == 0 || c.OrderClaims == 0 ||
+			c.Glimpsed.Compared == 0 && !o.Faults {
 			t.Errorf("the drill passed without checking: %+v", m)
 		}
 	}
@@ -56,6 +57,13 @@ func TestTwoStormsInTheField(t *testing.T) {
 	r := pass(t, options(t, "--workload field --storms 2 --step 1h"))
 	if c := r.Merges[0].Check; r.Observations != 24_000 || len(r.Earlier) != 1 || r.Storm.DuringCut != 12_000 || c.Unbounded == 0 {
 		t.Errorf("got %+v and %+v", r, c)
+	}
+}
+
+func TestThePictureOnOneThinLinkThatDrops(t *testing.T) {
+	r := pass(t, options(t, "--stores 1 --gateways 2 --links 1 --link thin --until picture --writes 5 --drop-every 20s --drop-for 1s"))
+	if m := r.Merges[0]; r.MergeSeconds != 0 || r.UrgentPictureSeconds <= 0 || r.PictureSeconds < max(r.UrgentPictureSeconds, m.PictureWireSeconds) {
+		t.Errorf("got %+v", m)
 	}
 }
 
@@ -140,6 +148,7 @@ func TestAcrossMachines(t *testing.T) {
 func TestBadOptions(t *testing.T) {
 	for flags, want := range map[string]string{
 		"--scale 0": "--scale", "--networks a": "two names", "--networks a,a": "same name", "--again": "--dir",
+		"--links 4": "--links", "--drop-every 5s --drop-for 5s": "--drop-for",
 		"--faults --stores 1": "three stores", "--hosts a,b,c": "at least 15 machines", "--networks A!,b": "A!",
 	} {
 		if _, err := Run(t.Context(), options(t, flags), t.Output()); err == nil || !strings.Contains(err.Error(), want) {

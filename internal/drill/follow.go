@@ -56,25 +56,35 @@ func sum(byPartner map[string]int64) (n int64) {
 type course struct {
 	importedBefore, imported, backlog int64
 	urgentOwed                        bool
-	stop                              context.CancelFunc // for when it is taken out
+	claimed                           [stages]bool
+	policy                            string
 }
 
 // followStore returns once a store's own import points have passed link-up, or it has been taken out.
 func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 	// New urgent reports keep coming, so a few seconds' worth are always on their way.
 	inPassing := int64(m.Writes / 5)
-	c := &course{importedBefore: -1, urgentOwed: true}
+	c := m.courses[n.Name]
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	m.mu.Lock()
-	c.stop, m.courses[n.Name] = stop, c
+	m.onStrike = append(m.onStrike, func() {
+		if m.isDown(n) {
+			stop()
+		}
+	})
 	m.mu.Unlock()
 	err := m.followOne(asking, n, func(s *storeState) bool {
 		if s == nil {
 			return m.isDown(n)
 		}
-		done, urgent := m.reached(n.Network, s.Store.Imports), sum(s.Store.UrgentBacklog)
+		var claimed [stages]bool
+		for at := range stages {
+			claimed[at] = m.reached(at, n.Network, s.Store.Imports)
+		}
+		done, urgent := claimed[wholeHistory], sum(s.Store.UrgentBacklog)
 		m.mu.Lock()
+		c.claimed, c.policy = claimed, s.Store.PolicyVersion
 		if c.importedBefore < 0 {
 			c.importedBefore = s.Store.Imported
 		}
@@ -129,10 +139,12 @@ func (m *merge) strike(ctx context.Context) {
 		}
 		m.say("%s", what)
 		m.mu.Lock()
-		if m.down, m.Trouble = append(m.down, victim), append(m.Trouble, what); m.courses[victim.Name] != nil {
-			m.courses[victim.Name].stop()
-		}
+		m.down, m.Trouble = append(m.down, victim), append(m.Trouble, what)
+		waiting := slices.Clone(m.onStrike)
 		m.mu.Unlock()
+		for _, tell := range waiting {
+			tell()
+		}
 	}
 }
 
@@ -140,23 +152,6 @@ func (m *merge) isDown(n lab.Node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Contains(m.down, n)
-}
-
-// dropLinks breaks every connection at intervals, until during ends.
-func (m *merge) dropLinks(ctx, during context.Context) {
-	if m.DropEvery == 0 {
-		return
-	}
-	drops := 0
-	for ; host.Sleep(during, m.DropEvery); drops++ {
-		// A machine that misses either word comes back with its links up.
-		_ = m.lab.Fault(ctx, "cut")
-		host.Sleep(ctx, 100*time.Millisecond)
-		_ = m.lab.Fault(ctx, "heal")
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.Trouble = append(m.Trouble, fmt.Sprintf("dropped %d times", drops))
 }
 
 func (m *merge) show(during context.Context) {

@@ -8,15 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"entente/client"
-	"entente/internal/answer"
+	"golang.org/x/sync/errgroup"
+
 	"entente/internal/drill/field"
 	"entente/internal/drill/part"
 	"entente/internal/host"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
 	"entente/internal/linksim"
-	"entente/internal/timeline"
 )
 
 // merges times and checks one merge for each link profile.
@@ -27,17 +26,16 @@ func (d *drill) merges(ctx context.Context) error {
 				return err
 			}
 		}
-		profile, _ := linksim.Named(name) // complete has checked it
-		m := &merge{drill: d, round: round, Merge: &Merge{Link: name}}
+		m := d.newMerge(name, round)
 		d.report.Merges = append(d.report.Merges, m.Merge)
-		if err := m.run(ctx, profile); err != nil {
+		if err := m.run(ctx); err != nil {
 			return err
 		}
 		if len(d.Hosts) > 0 {
 			// A large check is long, and its machines may not last it.
 			d.report.printMerge(m.Merge, func(label, format string, args ...any) { d.say(label+": "+format, args...) })
 		}
-		if err := d.audit(ctx, m.Merge); err != nil {
+		if err := d.audit(ctx, m.Merge, m.sittings); err != nil {
 			return err
 		}
 	}
@@ -48,22 +46,42 @@ func (d *drill) merges(ctx context.Context) error {
 type merge struct {
 	*drill
 	*Merge
-	round  int
-	linkUp time.Time
-	marks  map[string]time.Time // link-up, on each network's own timeline
+	round   int
+	quality linksim.Profile
+	linkUp  time.Time
+	marked  time.Time // link-up, or the end of the faults
 
-	mu      sync.Mutex
-	courses map[string]*course
-	down    []lab.Node // taken out during the merge
+	pictures  errgroup.Group // waits for the stages before the last
+	glimpsing errgroup.Group
+
+	mu       sync.Mutex
+	marks    map[string]time.Time // marked, on each network's own timeline
+	arrivals [stages]float64      // in seconds from link-up
+	sittings [][]field.Sitting    // by network
+	courses  map[string]*course
+	down     []lab.Node // taken out during the merge
+	onStrike []func()   // what to call then
 
 	halfway  sync.Once
 	troubled bool // trouble is locked, because a node has been taken out
 }
 
-func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
-	m.courses = map[string]*course{}
+func (d *drill) newMerge(link string, round int) *merge {
+	quality, _ := linksim.Named(link) // complete has checked it
+	m := &merge{
+		drill: d, Merge: &Merge{Link: link, LinksUp: d.Links}, round: round, quality: quality,
+		marks: map[string]time.Time{}, courses: map[string]*course{}, sittings: make([][]field.Sitting, len(d.lab.Order)),
+	}
+	for _, store := range d.lab.Select("", lab.Store) {
+		m.courses[store.Name] = &course{importedBefore: -1, urgentOwed: true}
+	}
+	return m
+}
+
+func (m *merge) run(ctx context.Context) (err error) {
 	defer m.endTrouble()
-	if err := m.lab.Rewire(ctx, profile); err != nil {
+	things, err := m.glimpsed()
+	if err := errors.Join(err, m.lab.Rewire(ctx, m.quality)); err != nil {
 		return err
 	}
 	perSwarm := float64(m.swarms[0].Count)
@@ -81,11 +99,13 @@ func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
 		return err
 	}
 
-	m.say("link up (%s)", profile.Name)
+	m.say("link up (%s)", m.Link)
 	m.linkUp = time.Now()
-	if err := m.lab.Fault(ctx, "heal"); err != nil {
+	if err := m.heal(ctx); err != nil {
 		return err
 	}
+	patient, giveUp := context.WithTimeout(ctx, 3*promised)
+	defer giveUp()
 	during, end := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -93,26 +113,42 @@ func (m *merge) run(ctx context.Context, profile linksim.Profile) (err error) {
 	helpers.Go(func() { probes.run(during) })
 	helpers.Go(func() { m.show(during) })
 	helpers.Go(func() { m.dropLinks(ctx, during) })
-	if m.chaos != nil {
-		err = m.weather(ctx)
-	} else {
-		err = m.await(ctx)
+	if err = m.weather(ctx); err == nil {
+		err = m.await(patient, things, func() error {
+			meter, _, _ := m.lab.Measure(ctx) // a machine that is away is left out
+			if m.PictureBytes, m.PictureWireSeconds = m.carried(meter); m.Until != "picture" {
+				return nil
+			}
+			m.meter(before, meter)
+			end()
+			return errors.Join(m.glimpsing.Wait(), m.uncap(ctx))
+		})
 	}
 	if err != nil {
 		probes.abandon()
 		return err
 	}
-	m.Seconds = time.Since(m.linkUp).Seconds()
-	after, _, _ := m.lab.Measure(ctx) // a machine that is away is left out
+	if m.Until != "picture" {
+		after, _, _ := m.lab.Measure(ctx)
+		m.meter(before, after)
+	}
 	end()
-	m.say("merged in %.2f s", m.Seconds)
-	m.meter(before, after, profile)
+	if err := errors.Join(m.pictures.Wait(), m.glimpsing.Wait()); err != nil {
+		probes.abandon()
+		return err
+	}
+	m.PictureSeconds = min(m.arrivals[wholePicture], m.arrivals[wholeHistory])
+	m.UrgentPictureSeconds = min(m.arrivals[urgentPicture], m.PictureSeconds)
+	if m.Until != "picture" {
+		m.Seconds, m.PictureBytes = m.arrivals[wholeHistory], min(m.PictureBytes, m.LinkBytes)
+	}
 
 	var service field.Service
 	if err := errors.Join(m.stopTraffic(ctx, &service), m.profile(ctx, "")); err != nil {
 		return err
 	}
 	m.Write, m.Read = latencyOf(service.Writes), latencyOf(service.Reads)
+	m.allowForSaving()
 	helpers.Wait()
 	m.Crossing = latencyOf(probes.took)
 	m.told.Merge(probes.told)
@@ -163,35 +199,43 @@ func (m *merge) soak(ctx context.Context, rates field.Rates) error {
 	return err
 }
 
-// weather lets the faults go on into the merge, and then waits for it to finish.
-func (m *merge) weather(ctx context.Context) error {
-	m.chaos.LinkUp(m.told)
+func (m *merge) note(trouble string) {
 	m.mu.Lock()
-	m.Trouble = append(m.Trouble, fmt.Sprintf("its time includes %v of faults", m.FaultTime))
-	m.mu.Unlock()
-	host.Sleep(ctx, m.FaultTime)
-	if err := m.chaos.Calm(); err != nil {
-		return err
+	defer m.mu.Unlock()
+	m.Trouble = append(m.Trouble, trouble)
+}
+
+// weather lets any faults go on into the merge.
+func (m *merge) weather(ctx context.Context) error {
+	if m.chaos == nil {
+		return nil
 	}
-	return m.await(ctx)
+	m.chaos.LinkUp(m.told)
+	m.note(fmt.Sprintf("its time includes %v of faults", m.FaultTime))
+	host.Sleep(ctx, m.FaultTime)
+	return m.chaos.Calm()
 }
 
 // await returns once every live store answers with all that its partners had
-// saved at link-up, under one policy version.
-func (m *merge) await(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*promised)
-	defer cancel()
-	start := time.Now()
-	m.marks = map[string]time.Time{}
-	if err := m.mark(ctx, start); err != nil {
+// saved at link-up, under one policy version. On the way it calls pictured.
+func (m *merge) await(ctx context.Context, things [wholeHistory][]string, pictured func() error) error {
+	m.marked = time.Now()
+	if err := m.mark(ctx); err != nil {
 		return err
 	}
 	go func() {
 		// A new era's labels may be behind the old one's, which is no delay in the merge.
-		for host.Sleep(ctx, time.Second) && m.mark(ctx, start) == nil {
+		for host.Sleep(ctx, time.Second) && m.mark(ctx) == nil {
 			continue
 		}
 	}()
+	m.pictures.Go(func() error { return m.awaitPicture(ctx, urgentPicture, things[urgentPicture]) })
+	m.pictures.Go(func() error {
+		if err := m.awaitPicture(ctx, wholePicture, things[wholePicture]); err != nil {
+			return err
+		}
+		return pictured()
+	})
 	// A store's own figures cost it nothing, whereas a status is work for the whole network.
 	stores := m.lab.Select("", lab.Store)
 	took := make([]float64, len(stores))
@@ -204,69 +248,17 @@ func (m *merge) await(ctx context.Context) error {
 	slices.Sort(took)
 	m.MedianSeconds, m.ImportSeconds = took[(len(took)-1)/2], took[len(took)-1]
 	m.say("imported in %.2f s", m.ImportSeconds)
-	_, err := m.lab.Await(ctx, slices.DeleteFunc(stores, m.isDown), func(stores []lab.Node, all []*client.Status) error {
-		for i, status := range all {
-			if !m.reached(stores[i].Network, status.Imports) {
-				return fmt.Errorf("the import point of %s is before link-up", stores[i].Name)
-			} else if status.PolicyVersion != all[0].PolicyVersion {
-				return fmt.Errorf("%s and %s have different policy versions", stores[i].Name, stores[0].Name)
-			}
-		}
-		return nil
-	})
-	return err
-}
-
-// mark finds the latest that each network's timeline can have read at start.
-func (m *merge) mark(ctx context.Context, start time.Time) error {
-	return each(m.world.Networks, func(_ int, n field.Network) error {
-		operator, err := client.New(n.Access)
-		if err != nil {
-			return err
-		}
-		defer operator.Close()
-		return field.Persist(ctx, func() error {
-			passed := time.Since(start)
-			now, err := operator.Time(ctx)
-			if err != nil {
-				return err
-			}
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			then := now.Latest.Add(-passed + passed*timeline.DriftPPM/1e6)
-			if old, ok := m.marks[n.Name]; !ok || then.Before(old) {
-				m.marks[n.Name] = then
-			}
-			return nil
-		})
-	})
-}
-
-func (m *merge) reached(network string, imports map[string]answer.Import) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for partner, mark := range m.marks {
-		if asOf := imports[partner].AsOf; partner != network && (asOf == nil || asOf.Before(mark)) {
-			return false
-		}
+	if err := m.awaitStatus(ctx, wholeHistory); err != nil {
+		return err
 	}
-	return true
+	m.arrive(wholeHistory)
+	m.say("merged in %.2f s", time.Since(m.linkUp).Seconds())
+	return nil
 }
 
 // meter fills in what the links carried and the nodes used.
-func (m *merge) meter(before, after machine.Meter, profile linksim.Profile) {
-	directions := map[[2]string]int64{}
-	for _, link := range m.lab.Links {
-		sent := after.Links[link.Name].Bytes
-		m.LinkBytes += sent[0] + sent[1]
-		directions[link.Networks] += sent[0]
-		directions[[2]string{link.Networks[1], link.Networks[0]}] += sent[1]
-	}
-	for _, sent := range directions {
-		if profile.BitsPerSecond > 0 {
-			m.WireSeconds = max(m.WireSeconds, float64(sent)*8/float64(profile.BitsPerSecond*int64(m.report.Gateways)))
-		}
-	}
+func (m *merge) meter(before, after machine.Meter) {
+	m.LinkBytes, m.WireSeconds = m.carried(after)
 	for _, n := range m.lab.Nodes {
 		used := after.Nodes[n.Name]
 		cpu := max(0, used.CPU-before.Nodes[n.Name].CPU).Seconds()

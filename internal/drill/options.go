@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -26,14 +27,17 @@ type Options struct {
 	Networks []string `default:"norvale,tessaly" group:"The networks:" help:"The networks' names."`
 	Stores   int      `default:"3" group:"The networks:" help:"Stores in each network."`
 	Gateways int      `default:"3" group:"The networks:" help:"Gateways in each network."`
-	Link     []string `default:"open" enum:"open,fibre,storm,satellite" group:"The networks:" help:"The quality of each link: ${enum}. A list times one merge for each, from one storm."`
+	Link     []string `default:"open" enum:"open,fibre,storm,satellite,thin" group:"The networks:" help:"The quality of each link: ${enum}. A list times one merge for each, from one storm."`
+	Links    int      `group:"The networks:" placeholder:"N" help:"How many of the gateways' links come back. The default is all."`
 
+	Until       string        `default:"history" enum:"history,picture" group:"During the merge:" help:"What to time. After the picture, the history crosses on open links, for the check."`
 	Writes      float64       `default:"-1" group:"During the merge:" placeholder:"N" help:"Writes a second in each network. The default is 5,000, or fewer below a scale of 0.1."`
 	Reads       float64       `default:"-1" group:"During the merge:" placeholder:"N" help:"Reads a second in each network. The default is a fifth of the writes."`
 	KillGateway bool          `group:"During the merge:" help:"Kill a gateway for good, halfway."`
 	KillStore   bool          `group:"During the merge:" xor:"store" help:"Kill a store at the peak."`
 	PauseStore  bool          `group:"During the merge:" xor:"store" help:"Pause a store from the peak to the end."`
-	DropEvery   time.Duration `group:"During the merge:" placeholder:"20s" help:"Break every link for a moment, this often."`
+	DropEvery   time.Duration `group:"During the merge:" placeholder:"20s" help:"Break every link this often."`
+	DropFor     time.Duration `default:"100ms" group:"During the merge:" help:"How long each of those breaks lasts."`
 	PauseEvery  time.Duration `group:"During the merge:" placeholder:"10s" help:"Pause some node for a second, this often, during the storm too."`
 	Faults      bool          `group:"During the merge:" help:"Inject every kind of fault, during the storm too, and check each client's record against each promise."`
 	FaultTime   time.Duration `default:"30s" group:"During the merge:" help:"How long --faults goes on after link-up."`
@@ -90,8 +94,14 @@ func (o *Options) complete() error {
 		return errors.New("--resize runs on one machine after one fresh merge, from at least three stores, without --faults")
 	case len(o.Resize) > 0 && (slices.Min(o.Resize) < o.Stores || slices.Max(o.Resize) > 40 || o.Resize[len(o.Resize)-1] != o.Stores):
 		return errors.New("--resize must stay between --stores and 40, and end at --stores")
-	case o.KillGateway && o.Gateways < 2:
-		return errors.New("a network needs two gateways to lose one")
+	case o.Links < 0 || o.Links > o.Gateways:
+		return errors.New("--links must be from 1 to --gateways")
+	case o.KillGateway && cmp.Or(o.Links, o.Gateways) < 2:
+		return errors.New("a network needs two gateways with links to lose one")
+	case o.Until == "picture" && o.Faults:
+		return errors.New("--until picture does not go with --faults")
+	case o.DropEvery != 0 && (o.DropFor <= 0 || o.DropFor >= o.DropEvery):
+		return errors.New("--drop-for must be above 0 and below --drop-every")
 	case o.DropEvery != 0 && o.DropEvery < time.Second || o.PauseEvery < 0:
 		return errors.New("--drop-every must be at least 1s, and --pause-every not negative")
 	}
@@ -100,6 +110,7 @@ func (o *Options) complete() error {
 			return fmt.Errorf("--link: %w", err)
 		}
 	}
+	o.Links = cmp.Or(o.Links, o.Gateways)
 	if o.Sources == 0 {
 		// Every upload costs a request however little it holds, so a small storm has few devices.
 		o.Sources = max(20, int(fullSources*math.Pow(min(1, o.Scale/0.01), 1.5)))

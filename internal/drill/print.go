@@ -25,8 +25,8 @@ func (r *Report) Print(w io.Writer) {
 	}
 	line("ingest", "%.1f s, then %.1f s until packed; packing took %.1f core-seconds", r.Storm.IngestSeconds, r.Storm.PackWaitSeconds, r.Storm.PackCPUSeconds)
 	for _, m := range r.Merges {
-		if m.Seconds > 0 {
-			fmt.Fprintf(w, "\nThe merge (%s)\n", strings.Join(append([]string{m.Link + " link"}, m.Trouble...), "; "))
+		if m.PictureSeconds > 0 {
+			fmt.Fprintf(w, "\nThe merge (%s)\n", strings.Join(append([]string{fmt.Sprintf("%d x %s", m.LinksUp, m.Link)}, m.Trouble...), "; "))
 			r.printMerge(m, line)
 		}
 		if m.Check.Seconds > 0 {
@@ -55,11 +55,25 @@ func (r *Report) Print(w io.Writer) {
 type lineFunc = func(label, format string, args ...any)
 
 func (r *Report) printMerge(m *Merge, line lineFunc) {
-	line("merge time", "%.2f s (imported by %.2f s, half the stores by %.2f s, urgent things by %.2f s)",
-		m.Seconds, m.ImportSeconds, m.MedianSeconds, m.UrgentSeconds)
-	line("link bytes", "%s, or %.2f for each observation of the cut", count(m.LinkBytes), share(m.LinkBytes, r.Storm.DuringCut))
-	if m.WireSeconds > 0 {
-		line("bytes over capacity", "%.2f s; the merge took %.2f times that", m.WireSeconds, m.Seconds/m.WireSeconds)
+	bytes := func(label string, n int64, wireSeconds, seconds float64) {
+		text := fmt.Sprintf("%s, or %.2f for each observation of the cut", count(n), share(n, r.Storm.DuringCut))
+		if wireSeconds > 0 {
+			text += fmt.Sprintf("; %.2f s on the wire, and it took %.2f times that", wireSeconds, seconds/wireSeconds)
+		}
+		line(label, "%s", text)
+	}
+	line("picture time", "%.2f s (urgent things in %.2f s)", m.PictureSeconds, m.UrgentPictureSeconds)
+	if m.Seconds == 0 || m.SummaryBytes > 0 {
+		bytes("link bytes until then", m.PictureBytes, m.PictureWireSeconds, m.PictureSeconds)
+	}
+	if m.Seconds > 0 {
+		line("merge time", "%.2f s (imported by %.2f s, half the stores by %.2f s, urgent records by %.2f s)",
+			m.Seconds, m.ImportSeconds, m.MedianSeconds, m.UrgentSeconds)
+		bytes("link bytes", m.LinkBytes, m.WireSeconds, m.Seconds)
+	}
+	if m.SummaryBytes > 0 {
+		bytes("summaries and patches", m.SummaryBytes, 0, 0)
+		bytes("all else", m.LinkBytes-m.SummaryBytes, 0, 0)
 	}
 	line("writes", "%v", m.Write)
 	line("reads", "%v", m.Read)
@@ -84,6 +98,9 @@ func (c *Check) print(line lineFunc) {
 		line("crossed a link", "%s records, of which %s were redundant (%.2f%%)", count(c.Fetched), count(c.Redundant), 100*share(c.Redundant, c.Fetched))
 	}
 	line("recomputed", "%s verdicts with the reference model", count(c.Modelled))
+	if g := c.Glimpsed; g.Compared > 0 {
+		line("read at picture time", "%s facts, %s of them on a summary; %s more had a report on its way", count(g.Compared), count(g.Summarised), count(g.InFlight))
+	}
 	line("tested", "%s claims of order against true time, over %d eras", count(c.OrderClaims), c.Eras)
 	line("intervals, covered", "%v", c.Covered)
 	line("intervals, in outages", "%v; %d unbounded", c.Uncovered, c.Unbounded)

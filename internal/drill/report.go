@@ -16,13 +16,15 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"`
 
 	// These repeat the first merge.
-	MergeSeconds    float64 `json:"merge_seconds"`
-	Observations    int64   `json:"observations"`
-	LinkBytes       int64   `json:"link_bytes"`
-	WriteP99MS      float64 `json:"write_p99_ms"`
-	ReadP99MS       float64 `json:"read_p99_ms"`
-	StoreCPUSeconds float64 `json:"store_cpu_seconds"`
-	StorePeakMemory int64   `json:"store_peak_memory"`
+	MergeSeconds         float64 `json:"merge_seconds"`
+	PictureSeconds       float64 `json:"picture_seconds"`
+	UrgentPictureSeconds float64 `json:"urgent_picture_seconds"`
+	Observations         int64   `json:"observations"`
+	LinkBytes            int64   `json:"link_bytes"`
+	WriteP99MS           float64 `json:"write_p99_ms"`
+	ReadP99MS            float64 `json:"read_p99_ms"`
+	StoreCPUSeconds      float64 `json:"store_cpu_seconds"`
+	StorePeakMemory      int64   `json:"store_peak_memory"`
 
 	Setting
 	Cores   int            `json:"cores"`
@@ -63,6 +65,7 @@ type Storm struct {
 // A Merge is one timed merge and its check. Memory and disk are the largest of any node, in bytes.
 type Merge struct {
 	Link          string   `json:"link"`
+	LinksUp       int      `json:"links"`
 	Trouble       []string `json:"trouble,omitempty"`
 	Seconds       float64  `json:"seconds"`
 	ImportSeconds float64  `json:"import_seconds"`
@@ -70,6 +73,12 @@ type Merge struct {
 	UrgentSeconds float64  `json:"urgent_seconds"`
 	LinkBytes     int64    `json:"link_bytes"`
 	WireSeconds   float64  `json:"wire_seconds,omitempty"`
+
+	UrgentPictureSeconds float64 `json:"urgent_picture_seconds"`
+	PictureSeconds       float64 `json:"picture_seconds"`
+	PictureBytes         int64   `json:"picture_link_bytes"` // the part of LinkBytes until then
+	SummaryBytes         int64   `json:"summary_bytes"`      // the part that stores fetched as summaries and patches
+	PictureWireSeconds   float64 `json:"picture_wire_seconds,omitempty"`
 
 	Write     Latency  `json:"write"`
 	Read      Latency  `json:"read"`
@@ -112,6 +121,8 @@ type Check struct {
 	Modelled      int64   `json:"modelled_facts"`
 	OrderClaims   int64   `json:"order_claims"`
 	Eras          int     `json:"eras"`
+
+	Glimpsed check.GlimpseFigures `json:"early_facts"`
 
 	// Records that stores took from other networks, and how many of those their
 	// network had taken already. Both are left out if a store may have restarted.
@@ -172,6 +183,7 @@ func (r *Report) finish() {
 	if len(r.Merges) > 0 {
 		m := r.Merges[0]
 		r.MergeSeconds, r.LinkBytes, r.WriteP99MS, r.ReadP99MS = m.Seconds, m.LinkBytes, m.Write.P99MS, m.Read.P99MS
+		r.PictureSeconds, r.UrgentPictureSeconds = m.PictureSeconds, m.UrgentPictureSeconds
 		r.StoreCPUSeconds, r.StorePeakMemory = m.StoreCPUSeconds, m.StorePeakMemory
 	}
 }

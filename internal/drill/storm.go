@@ -14,7 +14,6 @@ import (
 	"entente/internal/host"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
-	"entente/internal/linksim"
 	"entente/internal/wire"
 )
 
@@ -83,10 +82,9 @@ func (d *drill) mergeBetweenStorms(ctx context.Context, step int) error {
 	if err := d.awaitPacking(ctx); err != nil {
 		return err
 	}
-	profile, _ := linksim.Named(d.Link[0]) // complete has checked it
-	m := &merge{drill: d, round: len(d.Link) + step, Merge: &Merge{Link: profile.Name}}
+	m := d.newMerge(d.Link[0], len(d.Link)+step)
 	d.report.Earlier = append(d.report.Earlier, m.Merge)
-	return m.run(ctx, profile)
+	return m.run(ctx)
 }
 
 // revoke revokes the sources that the workload says.

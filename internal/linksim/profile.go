@@ -17,6 +17,7 @@ var profiles = []Profile{
 	{"fibre", 100e6, 50 * time.Millisecond},
 	{"storm", 15e6, 90 * time.Millisecond},
 	{"satellite", 5e6, 600 * time.Millisecond},
+	{"thin", 1e6, 600 * time.Millisecond},
 }
 
 // Named returns the standard profile with this name.
@@ -26,7 +27,7 @@ func Named(name string) (Profile, error) {
 			return p, nil
 		}
 	}
-	return Profile{}, fmt.Errorf("no link profile %q: choose open, fibre, storm or satellite", name)
+	return Profile{}, fmt.Errorf("no link profile %q: choose open, fibre, storm, satellite or thin", name)
 }
 
 // bytesIn returns how much a capped link carries in d.

@@ -21,15 +21,15 @@ func (m modelOrder) Floor(from check.Era, ms int64, to check.Era) (int64, bool) 
 	return m.order.Floor(eraKey(from), ms, eraKey(to))
 }
 
-// The drill's model is docs/verdict.md written out plainly. It has no rulings,
-// revocations, unreadable records or copies, and does not break ties by id.
+// The drill's model is docs/verdict.md written out plainly. It has no
+// overdrafts, earlier treaties, unreadable records or copies, and does not break ties by id.
 func TestAgreesWithTheDrillsModel(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
 		var kept []record.Record
 		var held []check.Held
 		for _, r := range records {
 			lineage, _ := verdict.LineageOf(&r)
-			if lineage == verdict.Ruling || lineage == verdict.Unreadable || slices.ContainsFunc(kept, func(k record.Record) bool {
+			if lineage == verdict.Unreadable || slices.ContainsFunc(kept, func(k record.Record) bool {
 				return k.ID() == r.ID() || lineage == verdict.Bulletin && k.Teller == r.Teller && k.Seq == r.Seq
 			}) {
 				continue
@@ -40,15 +40,16 @@ func TestAgreesWithTheDrillsModel(t *testing.T) {
 			if r.Extra != nil {
 				o.Extra = *r.Extra
 			}
-			kept, held = append(kept, r), append(held, check.Held{Observation: o, Stamp: r.Stamp})
+			kept, held = append(kept, r), append(held, check.Held{Observation: o, Stamp: r.Stamp, ID: r.ID(),
+				Revoked: slices.Contains(w.policy.Revoked, verdict.Source{Network: o.Network, Name: o.Source})})
 		}
 		if len(kept) == 0 {
 			return nil
 		}
-		got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Order: w.policy.Order}), kept)
+		got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Revoked: w.policy.Revoked, Order: w.policy.Order}), kept)
 		want := (&check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}).Decide(held)
-		if got.Rule.String() != want.Rule || got.Value != want.Value || got.Rank > 0 != want.Escalated {
-			return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, escalated %t", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Escalated)
+		if got.Rule.String() != want.Rule || got.Value != want.Value || int(got.Rank) != want.Rank {
+			return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, rank %d", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Rank)
 		}
 		return nil
 	})

@@ -43,7 +43,8 @@ type Findings struct {
 	Held     Tally
 	Envelope Envelope
 	Figures
-	Problems []string
+	Problems  []string
+	Premature []string // glimpses that were not yet the picture
 }
 
 // Figures measure how well time and verdicts did on the storm's own reports.
@@ -62,6 +63,8 @@ type Figures struct {
 
 	// These count the sampled facts whose values are numbers.
 	NumberFacts, NumbersEscalated int64
+
+	Glimpsed GlimpseFigures
 }
 
 const maxProblems = 10
@@ -87,7 +90,12 @@ func (f *Findings) Merge(g *Findings) {
 	f.FalseClear += g.FalseClear
 	f.NumberFacts += g.NumberFacts
 	f.NumbersEscalated += g.NumbersEscalated
-	f.Problems = append(f.Problems, g.Problems[:min(len(g.Problems), maxProblems-len(f.Problems))]...)
+	f.Glimpsed.Add(g.Glimpsed)
+	f.Problems, f.Premature = firstFew(f.Problems, g.Problems), firstFew(f.Premature, g.Premature)
+}
+
+func firstFew(problems, more []string) []string {
+	return append(problems, more[:min(len(more), maxProblems-len(problems))]...)
 }
 
 // maxModelled is the most observations of one fact that an audit keeps for the model.
@@ -99,7 +107,9 @@ type Audit struct {
 	Model Model
 	Truth Truth
 	// Ask returns the network's own verdict.
-	Ask func(ctx context.Context, thing, attribute string) (*answer.Verdict, error)
+	Ask func(ctx context.Context, thing, attribute string) (*answer.Fact, error)
+
+	Glimpses map[string][]Glimpse // by thing; only of things that the audit is given
 
 	findings *Findings
 	facts    map[answer.Key]*fact
@@ -121,8 +131,8 @@ type fact struct {
 // A reading is a report's true time, and what its device's clock said.
 type reading struct{ trueMS, deviceUS int64 }
 
-// Take examines one exported observation.
-func (a *Audit) Take(h *Held) {
+// Take examines one exported observation. It asks for the id only of those in the sample.
+func (a *Audit) Take(h *Held, id func() record.ID) {
 	if a.findings == nil {
 		a.findings, a.facts = NewFindings(), map[answer.Key]*fact{}
 	}
@@ -143,9 +153,10 @@ func (a *Audit) Take(h *Held) {
 		f.readings = append(f.readings, reading{when.TrueMS, h.ObservedAt})
 		a.findings.addWidth(h.Stamp, when.Covered)
 	}
-	if len(f.held) == maxModelled || when.Revoked || h.Extra.Ruling != "" { // the model has neither
+	if len(f.held) == maxModelled {
 		f.sample, f.held = Skipped, nil
 	} else if f.sample != Skipped {
+		h.ID, h.Revoked = id(), when.Revoked
 		f.held = append(f.held, *h)
 	}
 }
@@ -168,13 +179,15 @@ func (a *Audit) Finish(ctx context.Context) (*Findings, error) {
 			return nil, err
 		}
 		found.Modelled++
-		if how := a.Model.Decide(f.held).differs(got); how != "" && len(found.Problems) < maxProblems {
+		if how := a.Model.Decide(f.held).differs(&got.Verdict); how != "" && len(found.Problems) < maxProblems {
 			found.Problems = append(found.Problems, fmt.Sprintf("%s %s %s", f.Thing, f.Attribute, how))
 		}
+		a.reviewGlimpses(f, got, found)
 		if f.sample == Scored && len(f.readings) > 0 {
 			a.score(f, &found.Figures)
 		}
 	}
+	found.Premature = firstFew(found.Premature, a.invented())
 	return found, nil
 }
 
@@ -202,15 +215,15 @@ func (a *Audit) score(f *fact, into *Figures) {
 	if f.Attribute != "status" {
 		numeric := storm[0].Value.Kind == record.Number
 		tally(&into.NumberFacts, numeric)
-		tally(&into.NumbersEscalated, numeric && v.Escalated)
+		tally(&into.NumbersEscalated, numeric && v.Rank > 0)
 		return
 	}
 	r, truth := a.Model.ruleFor(f.Thing, f.Attribute), a.Truth.Status(f.Thing, f.readings[len(f.readings)-1].trueMS)
 	into.StatusFacts++
 	tally(&into.Contested, v.Status == "contested")
-	tally(&into.Escalated, v.Escalated)
+	tally(&into.Escalated, v.Rank > 0)
 	tally(&into.SettledWrong, v.Status != "contested" && v.Value.Text != truth)
-	tally(&into.FalseClear, r.hazard(record.TextValue(truth)) && !r.hazard(v.Value) && !v.Escalated)
+	tally(&into.FalseClear, r.hazard(record.TextValue(truth)) && !r.hazard(v.Value) && v.Rank == 0)
 	newest := slices.MaxFunc(storm, func(x, y Held) int { return cmp.Compare(x.ObservedAt, y.ObservedAt) })
 	tally(&into.NewestWrong, newest.Value.Text != truth)
 }

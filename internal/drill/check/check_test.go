@@ -30,10 +30,10 @@ func (w world) Floor(from Era, ms int64, to Era) (int64, bool) {
 }
 
 func held(network, source string, grade int, thing, value string, seconds int32) Held {
-	return Held{Observation{
+	return Held{Observation: Observation{
 		Network: network, Authority: "a", Level: treaty.ExampleLevel(network, grade), Source: source, Boot: "b", Seq: uint64(seconds),
 		Thing: thing, Attribute: "status", Value: record.TextValue(value), ObservedAt: int64(seconds) * 1e6,
-	}, record.Stamp{Era: 1, Earliest: 4*seconds - 4, Latest: 4*seconds + 4}}
+	}, Stamp: record.Stamp{Era: 1, Earliest: 4*seconds - 4, Latest: 4*seconds + 4}}
 }
 
 func export() (all []Held) {
@@ -59,19 +59,13 @@ func judge(t *testing.T, w world, exported []Held, spoil func(*answer.Verdict)) 
 		told.Add(&h.Observation)
 	}
 	audit := Audit{Model: model(t, w), Truth: w}
-	audit.Ask = func(_ context.Context, thing, _ string) (*answer.Verdict, error) {
-		v := audit.Model.Decide(slices.DeleteFunc(slices.Clone(exported), func(h Held) bool { return h.Thing != thing }))
-		got := &answer.Verdict{Summary: answer.Summary{Status: v.Status, Rule: v.Rule, Value: v.Value, InputCount: len(v.inputs)}}
-		for _, c := range v.inputs {
-			got.Inputs = append(got.Inputs, answer.Input{Role: c.role, Weight: c.weight, Provenance: answer.Provenance{
-				Network: c.Network, Authority: c.Authority, Level: c.Level, Source: c.Source, Boot: c.Boot, Seq: c.Seq,
-			}})
-		}
-		spoil(got)
+	audit.Ask = func(_ context.Context, thing, _ string) (*answer.Fact, error) {
+		got := answerOf(audit.Model.Decide(slices.DeleteFunc(slices.Clone(exported), func(h Held) bool { return h.Thing != thing })))
+		spoil(&got.Verdict)
 		return got, nil
 	}
 	for i := range exported {
-		audit.Take(&exported[i])
+		audit.Take(&exported[i], noID)
 	}
 	share, err := audit.Finish(t.Context())
 	if err != nil {
@@ -82,6 +76,8 @@ func judge(t *testing.T, w world, exported []Held, spoil func(*answer.Verdict)) 
 	_, misorders := found.Envelope.Misorders(w, 5)
 	return strings.Join(slices.Concat(Compare(told, found.Held), found.Problems, misorders), "\n")
 }
+
+func noID() record.ID { return record.ID{} }
 
 func unspoilt(*answer.Verdict) {}
 
@@ -125,6 +121,7 @@ func TestTheCheckerFails(t *testing.T) {
 	for name, spoil := range map[string]func(*answer.Verdict){
 		"value":  func(v *answer.Verdict) { v.Value = record.TextValue("open") },
 		"status": func(v *answer.Verdict) { v.Status = "contested" },
+		"rank":   func(v *answer.Verdict) { v.Rank++ },
 		"weight": func(v *answer.Verdict) { v.Inputs[0].Weight++ },
 		"inputs": func(v *answer.Verdict) { v.Inputs = append(v.Inputs, v.Inputs[0]) },
 	} {

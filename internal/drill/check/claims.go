@@ -13,17 +13,20 @@ import (
 type Held struct {
 	Observation
 	Stamp record.Stamp
+
+	ID      record.ID // needed only where the fact has rulings
+	Revoked bool      // its source is
 }
 
 // A Model is docs/verdict.md written out plainly, with no thought for speed. It
-// leaves out rulings, revocations, overdrafts and earlier treaties, which no drill
-// makes, and the folding of copies, which an export has done. It takes the
-// spelling of values, and the editions of bulletins, from the product.
+// leaves out overdrafts, earlier treaties and unreadable claims, which no storm
+// makes, and the folding of copies, which an export has done. It takes ids, the
+// spelling of values and rulings, and the editions of bulletins, from the product.
 type Model struct {
 	Treaty *treaty.Treaty
 	Order  Order
 	// ManyEras says that a retry may have been stamped in two eras of one network.
-	// An export shows one copy, so it cannot tell replaced claims from superseded ones. See unsure.
+	// An export shows one copy, so it cannot tell replaced claims from superseded ones. See mayHaveCopy.
 	ManyEras bool
 }
 
@@ -42,12 +45,17 @@ type claim struct {
 	cold                 bool
 	teller               int // the highest class that told a bulletin
 	unlistedIssuer       bool
+
+	weighed        []record.ID // by a ruling
+	markedReplaced bool
 }
 
 func (c *claim) lineage() string {
 	switch {
 	case c.Extra.Repeats != "":
 		return "repeat"
+	case c.Extra.Ruling != "":
+		return "ruling"
 	case c.Extra.Bulletin != "":
 		return "bulletin"
 	}
@@ -161,6 +169,7 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 		c := &claim{Held: &held[i], class: -1, confidence: int64(cmp.Or(held[i].Confidence, 100))}
 		_, witness, _ := strings.Cut(c.Boot, "\xff")
 		c.value, c.witness = r.Read(c.Value).Value, [2]string{c.Network, c.Source + "\xff" + witness}
+		c.weighed, _ = record.Weighed(c.Extra.Ruling)
 		for _, member := range m.Treaty.Members {
 			for _, level := range member.Levels {
 				if member.Name == c.Network && level.Name == c.Level {
@@ -193,7 +202,7 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 				outdoes := outnumbers && y.confidence >= x.confidence
 				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
 				arrivedAfter := x.Stamp.Latest > y.Stamp.Earliest && (y.bounded() || x.Stamp.Latest > y.Stamp.Latest)
-				return outdoes && y.ObservedAt >= x.ObservedAt && (x.bounded() || !arrivedAfter)
+				return k.lineage != "ruling" && outdoes && y.ObservedAt >= x.ObservedAt && (x.bounded() || !arrivedAfter)
 			})
 		}))
 	}
@@ -208,7 +217,7 @@ func (m *Model) replaceOlder(claims []*claim) {
 
 // latestOfWitnesses is step 3.
 func (m *Model) latestOfWitnesses(claims []*claim) {
-	for _, told := range groupBy(claims, func(c *claim) [3]string { return [3]string{c.witness[0], c.witness[1], c.Extra.Repeats} }) {
+	for _, told := range groupBy(claims, func(c *claim) [4]string { return [4]string{c.witness[0], c.witness[1], c.lineage(), c.Extra.Repeats} }) {
 		for _, session := range groupBy(told, func(c *claim) string { return c.Boot }) {
 			give("replaced", where(session, func(c *claim) bool { return c.outnumbered }))
 			m.replaceOlder(left(session))
@@ -220,11 +229,13 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 			m.flag(told)
 			latest := left(told)
 			give("", where(told, func(x *claim) bool { return x.role == "replaced" && m.restated(x, latest) }))
+		} else if isRuling(told[0]) {
+			keepReplacedRulings(told)
 		}
 	}
-	give("withdrawal", where(left(claims), withdrawn))
+	give("withdrawal", where(left(claims), func(c *claim) bool { return withdrawn(c) && !isRuling(c) }))
 	give("repeat", where(left(claims), func(c *claim) bool { return c.lineage() == "repeat" }))
-	give("unmapped", where(left(claims), unmapped))
+	give("unmapped", where(left(claims), func(c *claim) bool { return unmapped(c) && !withdrawn(c) }))
 }
 
 // flag is steps 3.4 and 3.5.

@@ -1,9 +1,7 @@
 package check
 
 import (
-	"encoding/json"
 	"slices"
-	"strings"
 
 	"entente/internal/record"
 )
@@ -12,69 +10,83 @@ import (
 type Verdict struct {
 	Status, Rule string
 	Value        record.Value
-	Escalated    bool
+	Rank         int
 	inputs       []*claim
 
 	// What the copies of retries, which an export hides, could make of it.
 	unsure                    []*claim
-	mustEscalate, mayEscalate bool
+	mustEscalate, rankInDoubt bool
+}
+
+// A judgement is a verdict in the making.
+type judgement struct {
+	*Model
+	Verdict
+	rule      rule
+	overtaken func(c *claim, class int) bool
+
+	counted, heard []*claim
+	doubted        []*claim // fresh, and either flagged or of an unlisted issuer
+	settling       []*claim
+	awaited        *record.Value
 }
 
 // Decide returns the verdict on one fact, given all its observations.
 func (m *Model) Decide(held []Held) Verdict {
-	r := m.ruleFor(held[0].Thing, held[0].Attribute)
-	all := m.claims(held, r)
-	inputs := left(all)
-	m.latestOfWitnesses(where(inputs, func(c *claim) bool { return c.lineage() != "bulletin" }))
-	m.cool(inputs, r)
-	m.bulletinsOnce(where(inputs, func(c *claim) bool { return c.lineage() == "bulletin" }), r)
-	standing := left(inputs)
-	overtaken := m.overtakenBy(standing, r)
-	giveUnlessAll("set-aside", standing, func(c *claim) bool { return overtaken(c, c.class) })
-	counted := left(inputs)
-	m.weigh(counted, m.halvings(counted, r))
+	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute)}
+	all := m.claims(held, j.rule)
+	j.inputs = left(all)
+	j.count()
+	j.decideWithoutRulings()
+	j.applyRulings()
+	j.rank(all)
+	return j.Verdict
+}
+
+// count is steps 3 to 6.
+func (j *judgement) count() {
+	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
+	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
+	j.latestOfWitnesses(where(left(j.inputs), func(c *claim) bool { return !isTelling(c) }))
+	j.cool(j.inputs, j.rule)
+	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule)
+	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })
+	j.overtaken = j.overtakenBy(standing, j.rule)
+	giveUnlessAll("set-aside", standing, func(c *claim) bool { return j.overtaken(c, c.class) })
+	j.counted = left(standing)
+	j.weigh(j.counted, j.halvings(j.counted, j.rule))
 
 	// A flagged report, or an unlisted issuer's bulletin at its teller's class, is heard even if it is not counted.
-	doubted := slices.Concat(
-		where(inputs, func(c *claim) bool { return c.flag != "" && !unmapped(c) && !c.cold && !overtaken(c, c.class) }),
-		where(standing, func(c *claim) bool { return c.unlistedIssuer && !overtaken(c, c.teller) }))
-	v := Verdict{Status: "unknown", Rule: "no-evidence", Value: record.Value{Kind: record.Withdrawn}, inputs: inputs}
-	if len(counted) > 0 {
-		v.Value = r.leader(counted)
+	j.doubted = slices.Concat(
+		where(j.inputs, func(c *claim) bool { return c.flag != "" && !unmapped(c) && !c.cold && !j.overtaken(c, c.class) }),
+		where(standing, func(c *claim) bool { return c.unlistedIssuer && !j.overtaken(c, c.teller) }))
+}
+
+// decideWithoutRulings is steps 7 and 8.
+func (j *judgement) decideWithoutRulings() {
+	r := j.rule
+	j.Status, j.Rule, j.Value = "unknown", "no-evidence", record.Value{Kind: record.Withdrawn}
+	if len(j.counted) > 0 {
+		j.Value = r.leader(j.counted)
 	}
-	holding := where(slices.Concat(counted, where(doubted, func(c *claim) bool { return c.flag != "arrived-later" })), func(c *claim) bool {
+	holding := where(slices.Concat(j.counted, where(j.doubted, func(c *claim) bool { return c.flag != "arrived-later" })), func(c *claim) bool {
 		class := c.class
 		if c.unlistedIssuer {
 			class = c.teller
 		}
-		credible := m.credible(c, r) || c.unlistedIssuer && class >= r.CredibleClass && !overtaken(c, class)
-		return credible && (r.hazard(c.value) || r.unlisted(c.value) && !r.unlisted(v.Value)) &&
-			(!r.AnyClassAnswers || !overtaken(c, m.Treaty.CredibleClass))
+		credible := j.credible(c, r) || c.unlistedIssuer && class >= r.CredibleClass && !j.overtaken(c, class)
+		return credible && (r.hazard(c.value) || r.unlisted(c.value) && !r.unlisted(j.Value)) &&
+			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
 	})
-	repeats := where(inputs, func(c *claim) bool { return c.role == "repeat" })
-	if len(repeats) > 0 && !slices.ContainsFunc(inputs, func(c *claim) bool { return c.lineage() != "repeat" }) {
-		v.Status, v.Rule, v.Value = "hearsay", "only-repeats", r.values(repeats)[0]
-	} else if heard := slices.Concat(counted, holding); len(heard) > 0 {
-		if v.Status, v.Rule = "settled", r.decide(counted, len(holding) > 0, v.Value); v.Rule != "unopposed" && v.Rule != "margin" {
-			v.Status, v.Value = "contested", r.values(heard)[0]
+	j.heard = slices.Concat(j.counted, holding)
+	repeats := where(j.inputs, func(c *claim) bool { return c.role == "repeat" })
+	if len(repeats) > 0 && !slices.ContainsFunc(j.inputs, func(c *claim) bool { return c.lineage() != "repeat" }) {
+		j.Status, j.Rule, j.Value = "hearsay", "only-repeats", r.values(repeats)[0]
+	} else if len(j.heard) > 0 {
+		if j.Status, j.Rule = "settled", r.decide(j.counted, len(holding) > 0, j.Value); j.Rule != "unopposed" && j.Rule != "margin" {
+			j.Status, j.Value = "contested", r.values(j.heard)[0]
 		}
-		supporting, opposing := r.sides(counted, v.Value)
-		give("supports", supporting)
-		give("opposes", opposing)
 	}
-
-	disagrees := func(c *claim) bool { return !r.agrees(c.value, v.Value) }
-	warns := func(c *claim) bool {
-		isClear := v.Status != "unknown" && !r.hazard(v.Value) && !r.unlisted(v.Value)
-		return (r.hazard(c.value) || r.unlisted(c.value) && isClear) && !originalHeld(c, inputs, func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) })
-	}
-	escalating := slices.Concat(where(doubted, disagrees), where(repeats, warns), where(inputs, func(c *claim) bool { return c.role == "unmapped" }))
-	inDoubt := v.Status == "contested" || v.Status == "settled" && !r.hazard(v.Value) && m.mayBeStale(counted, r)
-	v.Escalated = inDoubt || len(escalating) > 0
-	v.unsure = where(all, m.unsure)
-	v.mustEscalate = inDoubt || slices.ContainsFunc(escalating, func(c *claim) bool { return !m.unsure(c) })
-	v.mayEscalate = v.Escalated || slices.ContainsFunc(v.unsure, func(c *claim) bool { return c.lineage() == "first-hand" && disagrees(c) })
-	return v
 }
 
 // decide is step 8, for a fact with counted or holding claims.
@@ -99,17 +111,4 @@ func (r rule) decide(counted []*claim, held bool, leader record.Value) string {
 		return "strong-dissent"
 	}
 	return "margin"
-}
-
-func originalHeld(repeat *claim, inputs []*claim, warns func(*claim) bool) bool {
-	var original struct {
-		Network, Source, Boot string
-		Seq                   uint64
-	}
-	is := func(c *claim) bool {
-		boot, _, _ := strings.Cut(c.Boot, "\xff")
-		return c.Network == original.Network && c.Source == original.Source && boot == original.Boot &&
-			(c.Seq == original.Seq && warns(c) || c.Seq > original.Seq && c.lineage() == "first-hand")
-	}
-	return json.Unmarshal([]byte(repeat.Extra.Repeats), &original) == nil && !is(repeat) && slices.ContainsFunc(inputs, is)
 }

@@ -55,6 +55,10 @@ func (r rule) unlisted(v record.Value) bool {
 	return v.Kind != record.Withdrawn && !r.hazard(v) && !r.isNumber(v) && !slices.Contains(r.Clear, v)
 }
 
+func (r rule) warning(v record.Value) bool { return r.hazard(v) || r.unlisted(v) }
+
+func (r rule) clear(v record.Value) bool { return v.Kind != record.Withdrawn && !r.warning(v) }
+
 // caution is negative if a is more cautious than b.
 func (r rule) caution(a, b record.Value) int {
 	place := func(v record.Value) (tier, index int) {

@@ -26,6 +26,32 @@ type Assignment struct {
 	Treaty   []byte
 	Evidence timeline.Evidence
 	Sample   int // how many things to draw for the model
+	Sittings []Sitting
+}
+
+// A Sitting is what a network said of some things, at a moment in the merge.
+type Sitting struct {
+	Glimpses []check.Glimpse
+	Orders   []timeline.Evidence // just before and after
+}
+
+// glimpses returns those of each partition, by thing.
+func (a Assignment) glimpses() (of [record.Partitions]map[string][]check.Glimpse) {
+	for p := range of {
+		of[p] = map[string][]check.Glimpse{}
+	}
+	for _, sitting := range a.Sittings {
+		var orders []check.Order
+		for _, evidence := range sitting.Orders {
+			orders = append(orders, Order{timeline.NewOrder(evidence)})
+		}
+		for _, g := range sitting.Glimpses {
+			things := of[record.PartitionOf(g.Thing)]
+			g.Orders = orders
+			things[g.Thing] = append(things[g.Thing], g)
+		}
+	}
+	return of
 }
 
 // Order is a network's order of eras, as the checker asks about it.
@@ -57,7 +83,7 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 	// A clock that steps between two deliveries gives their copies different lower bounds too.
 	model.ManyEras = model.ManyEras || network.Storm.Variant == storm.Field
 	var mu sync.Mutex
-	found := check.NewFindings()
+	found, glimpses := check.NewFindings(), a.glimpses()
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(max(3, runtime.GOMAXPROCS(0)/2))
 	for p := a.Index; p < record.Partitions; p += a.Count {
@@ -66,7 +92,7 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 			defer reader.Close()
 			var part *check.Findings
 			if err := Persist(ctx, func() (err error) {
-				part, err = export(ctx, reader, network.Name, p, check.Audit{Model: model, Truth: truth})
+				part, err = export(ctx, reader, network.Name, p, check.Audit{Model: model, Truth: truth, Glimpses: glimpses[p]})
 				return err
 			}); err != nil {
 				return fmt.Errorf("export partition %d of %s: %w", p, network.Name, err)
@@ -81,12 +107,12 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 }
 
 func export(ctx context.Context, reader *client.Client, home string, partition int, audit check.Audit) (*check.Findings, error) {
-	audit.Ask = func(ctx context.Context, thing, attribute string) (*answer.Verdict, error) {
+	audit.Ask = func(ctx context.Context, thing, attribute string) (*answer.Fact, error) {
 		fact, err := reader.Fact(ctx, thing, attribute)
 		if err != nil {
 			return nil, fmt.Errorf("read %s %s: %w", thing, attribute, err)
 		}
-		return &fact.Verdict, nil
+		return fact, nil
 	}
 	var held check.Held
 	if err := reader.Records(ctx, partition, func(records []record.Record) error {
@@ -94,7 +120,7 @@ func export(ctx context.Context, reader *client.Client, home string, partition i
 			// A home-only report is in no tally, so one that has strayed shows as invented.
 			if !records[i].HomeOnly || records[i].Teller.Network != home {
 				held = heldOf(&records[i])
-				audit.Take(&held)
+				audit.Take(&held, records[i].ID)
 			}
 		}
 		return nil

@@ -83,16 +83,27 @@ func newTruth(w *World, sample int) *truth {
 		}
 		t.clocks = append(t.clocks, lines)
 	}
+	w.sample(sample, func(name string, _ int) { t.busy[name] = true }, func(name string, i int) { t.scored[name] = i })
+	return t
+}
+
+// sample passes on some of the busiest things, and about n drawn evenly.
+func (w *World) sample(n int, busy, drawn func(name string, number int)) {
 	// Things are numbered from the busiest down, so an even stride is a fair sample.
 	things := w.Networks[0].Storm
-	stride := max(1, things.Things/max(1, sample))
+	stride := max(1, things.Things/max(1, n))
 	for i := stride / 2; i < things.Things; i += stride {
-		t.scored[things.ThingName(i)] = i
+		drawn(things.ThingName(i), i)
 	}
 	for i := 0; i < min(stride*8, things.Things); i += 1 + i {
-		t.busy[things.ThingName(i)] = true
+		busy(things.ThingName(i), i)
 	}
-	return t
+}
+
+// Sample names the things that an Assignment with a Sample of n compares with the model.
+func (w *World) Sample(n int) (busy, drawn []string) {
+	w.sample(n, func(name string, _ int) { busy = append(busy, name) }, func(name string, _ int) { drawn = append(drawn, name) })
+	return busy, drawn
 }
 
 func (t *truth) Sample(thing string) check.Sample {

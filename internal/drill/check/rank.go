@@ -1,0 +1,74 @@
+package check
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+)
+
+// causes returns the entries that give the fact a reason to be in the queue.
+func (j *judgement) causes() []*claim {
+	r := j.rule
+	repeatedHazard := func(c *claim) bool {
+		return c.role == "repeat" && (r.hazard(c.value) || r.unlisted(c.value) && r.clear(j.Value)) && !j.echoes(c)
+	}
+	revoked := func(c *claim) bool {
+		return c.role == "revoked" && c.lineage() != "repeat" && !c.cold && !r.hazard(j.Value) && c.class >= r.CredibleClass && !j.overtaken(c, c.class)
+	}
+	return where(slices.Concat(
+		where(j.doubted, j.disagrees),
+		where(j.inputs, func(c *claim) bool { return c.role == "unmapped" || repeatedHazard(c) || revoked(c) }),
+	), func(c *claim) bool {
+		return !slices.ContainsFunc(j.settling, func(ruling *claim) bool { return ruling.names(c) })
+	})
+}
+
+func (j *judgement) disagrees(c *claim) bool { return !j.rule.agrees(c.value, j.Value) }
+
+// echoes reports whether a repeated warning's original, or a later report of its boot, is an input.
+func (j *judgement) echoes(repeat *claim) bool {
+	var original struct {
+		Network, Source, Boot string
+		Seq                   uint64
+	}
+	is := func(c *claim) bool {
+		boot, _, _ := strings.Cut(c.Boot, "\xff")
+		return c.Network == original.Network && c.Source == original.Source && boot == original.Boot &&
+			(c.Seq == original.Seq && j.rule.warning(c.value) || c.Seq > original.Seq && c.lineage() == "first-hand")
+	}
+	return json.Unmarshal([]byte(repeat.Extra.Repeats), &original) == nil && !is(repeat) && slices.ContainsFunc(j.inputs, is)
+}
+
+// rank is step 10.
+func (j *judgement) rank(all []*claim) {
+	r := j.rule
+	supporting, opposing := r.sides(j.counted, j.Value)
+	give("supports", supporting)
+	give("opposes", opposing)
+
+	causes, contested := j.causes(), j.Status == "contested"
+	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r)
+	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
+	inDoubt := contested || stale || pending
+	add := func(points int, earned bool) {
+		if earned {
+			j.Rank += points
+		}
+	}
+	if inDoubt || len(causes) > 0 {
+		kind, _, hasKind := strings.Cut(all[0].Thing, "/")
+		j.Rank = 1
+		add(8000, contested)
+		add(4000, stale || r.hazard(j.Value) || j.awaited != nil && r.hazard(*j.awaited) ||
+			slices.ContainsFunc(causes, func(c *claim) bool { return r.hazard(c.value) }))
+		add(2000, hasKind && slices.Contains(j.Treaty.UrgentKinds, kind))
+		add(1000, j.Rule == "opposing-rulings" || j.Rule == "reopened" || j.awaited != nil)
+		if len(supporting) > 0 {
+			j.Rank += 10 * (1 + slices.MaxFunc(supporting, func(a, b *claim) int { return a.class - b.class }).class)
+		}
+	}
+
+	j.unsure = where(all, j.mayHaveCopy)
+	j.mustEscalate = inDoubt || slices.ContainsFunc(causes, func(c *claim) bool { return !j.mayHaveCopy(c) })
+	j.rankInDoubt = slices.ContainsFunc(j.unsure, func(c *claim) bool { return c.Revoked || c.lineage() == "first-hand" && j.disagrees(c) })
+}

@@ -1,0 +1,115 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+func isRuling(c *claim) bool { return c.lineage() == "ruling" }
+
+func (c *claim) names(other *claim) bool { return slices.Contains(c.weighed, other.ID) }
+
+// keepReplacedRulings is step 3.7, for one witness's rulings.
+func keepReplacedRulings(told []*claim) {
+	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" }) {
+		if !slices.ContainsFunc(told, func(y *claim) bool {
+			_, timed := record.Lasts(y.Extra.Ruling)
+			return y.Boot == x.Boot && y.Seq > x.Seq && !timed && (withdrawn(y) || y.Boot == "rulings")
+		}) {
+			x.role, x.markedReplaced = "", true
+		}
+	}
+}
+
+type mandate struct {
+	treaty.Mandate
+}
+
+func (m *Model) mandateFor(thing string) (found mandate) {
+	kind, _, hasKind := strings.Cut(thing, "/")
+	for _, each := range m.Treaty.Mandates {
+		if hasKind && slices.Contains(each.Kinds, kind) {
+			return mandate{each}
+		} else if len(each.Kinds) == 0 {
+			found = mandate{each}
+		}
+	}
+	return found
+}
+
+func (m mandate) empowers(c *claim) bool {
+	return slices.Contains(m.By, c.Network) && c.class >= m.Class
+}
+
+// suffice takes rulings that are empowered.
+func (m mandate) suffice(rulings []*claim) bool {
+	networks := groupBy(rulings, func(c *claim) string { return c.Network })
+	return len(networks) > 0 && (!m.Together || len(networks) == len(m.By))
+}
+
+// applyRulings is step 9.
+func (j *judgement) applyRulings() {
+	rulings := where(left(j.inputs), isRuling)
+	if len(rulings) == 0 {
+		return
+	}
+	mandate := j.mandateFor(rulings[0].Thing)
+	for _, null := range where(rulings, withdrawn) {
+		give("replaced", where(rulings, func(c *claim) bool { return c.witness == null.witness && null.names(c) }))
+		if null.markedReplaced {
+			null.role = "replaced"
+		} else if null.role == "" {
+			null.role = "withdrawal"
+		}
+	}
+	give("unauthorised", where(left(rulings), func(c *claim) bool { return !mandate.empowers(c) }))
+	given := left(rulings)
+	anyClear := j.rule.clear(j.Value) || slices.ContainsFunc(given, func(c *claim) bool { return j.rule.clear(c.value) })
+	grave := func(c *claim) bool { return j.rule.hazard(c.value) || j.rule.unlisted(c.value) && anyClear }
+	lead := j.coarse().leadOf(j.counted)
+	for _, c := range given {
+		naming := where(given, func(y *claim) bool { return y.names(c) })
+		switch lasts, _ := record.Lasts(c.Extra.Ruling); {
+		case !grave(c) && c.markedReplaced:
+			c.role = "replaced"
+		case mandate.suffice(naming) || slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network }):
+			c.role = "overruled"
+		case lasts > 0 && lead(c) > lasts.Milliseconds():
+			c.role = "ended"
+		case !grave(c) && j.overtaken(c, c.class) && !slices.ContainsFunc(j.counted, c.names):
+			c.role = "set-aside"
+		}
+	}
+	standing := left(rulings)
+	if len(standing) == 0 {
+		return
+	}
+	contest := func(rule string) {
+		j.Status, j.Rule, j.Value = "contested", rule, j.rule.values(slices.Concat(j.heard, standing))[0]
+	}
+	if len(j.rule.values(standing)) > 1 {
+		give("ruling", standing)
+		contest("opposing-rulings")
+		return
+	}
+	value := standing[0].value
+	give("reopened", where(standing, func(c *claim) bool {
+		return slices.ContainsFunc(j.heard, func(h *claim) bool { return !j.rule.agrees(h.value, value) && !c.names(h) })
+	}))
+	current := left(standing)
+	if mandate.suffice(current) {
+		give("ruling", current)
+		j.Status, j.Rule, j.Value, j.settling = "settled", "ruled", value, current
+		return
+	}
+	give("pending", current)
+	if mandate.suffice(standing) {
+		contest("reopened")
+	}
+	if len(current) > 0 || grave(standing[0]) {
+		j.awaited = &value
+	}
+}
