@@ -27,7 +27,8 @@ type upCmd struct {
 	Port     uint16   `placeholder:"FIRST" help:"The first of a row of loopback ports. The default is any that are free."`
 	Link     string   `default:"open" enum:"open,fibre,storm,satellite,thin" help:"The quality of each link: ${enum}."`
 	Empty    bool     `help:"No sample data or traffic."`
-	AsNode   string   `hidden:"" help:"How the lab runs each of its nodes."`
+	memoryFlag
+	AsNode string `hidden:"" help:"How the lab runs each of its nodes."`
 }
 
 func (upCmd) Help() string {
@@ -40,6 +41,9 @@ Examples:
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
+	if err := c.passOn(); err != nil {
+		return err
+	}
 	if c.AsNode != "" {
 		return lab.ServeNode(ctx, c.Dir, c.AsNode)
 	}
