@@ -1,0 +1,158 @@
+package run
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// An Entry is what some records say of one fact, or of one thing's place.
+type Entry struct {
+	Key Key
+	// Label is the sum of the records' hashes, spent ones included. So the labels of
+	// a key's entries add up to the same, however its records are divided among them.
+	Label     uint64
+	Claims    []Claim
+	Sightings []Sighting
+}
+
+// IsOdd reports whether a key's thing or attribute differs from its folded form.
+func (k Key) IsOdd() bool {
+	return k.Thing != record.FoldThing(k.Thing) || k.Attribute != record.Fold(k.Attribute)
+}
+
+// A reducer turns records into entries, in buffers that it reuses.
+type reducer struct{ entry Entry }
+
+// reduce takes records of one thing and one network, and yields entries in order of key.
+func (d *reducer) reduce(records []record.Record, yield func(*Entry)) {
+	e, placed, sorted := &d.entry, false, true
+	e.Key, e.Label, e.Claims, e.Sightings = Key{Thing: records[0].Thing}, 0, e.Claims[:0], e.Sightings[:0]
+	for i := range records {
+		r := &records[i]
+		if speaksOfPlace(r) {
+			e.Label, e.Sightings, placed = e.Label+r.Sum().Lo, appendSighting(e.Sightings, r), true
+		}
+		sorted = sorted && (i == 0 || records[i-1].Attribute == r.Attribute || records[i-1].Attribute < r.Attribute)
+	}
+	if e.Sightings = PruneSightings(e.Sightings); placed {
+		yield(e)
+	}
+	if !sorted {
+		records = slices.SortedFunc(slices.Values(records), func(a, b record.Record) int { return record.Compare(&a, &b) })
+	}
+	e.Key.Fact, e.Sightings = true, e.Sightings[:0]
+	for at := 0; at < len(records); yield(e) {
+		e.Key.Attribute, e.Label, e.Claims = records[at].Attribute, 0, e.Claims[:0]
+		for ; at < len(records) && records[at].Attribute == e.Key.Attribute; at++ {
+			r := &records[at]
+			if e.Label += r.Sum().Lo; at+1 == len(records) || !plainlySupersedes(&records[at+1], r) {
+				e.Claims = append(e.Claims, Claim{})
+				e.Claims[len(e.Claims)-1].set(r)
+			}
+		}
+		e.Claims = pruneSessions(e.Claims)
+	}
+}
+
+// plainlySupersedes spares two records in three from being made into claims.
+func plainlySupersedes(y, x *record.Record) bool {
+	if y.Teller != x.Teller || y.Seq <= x.Seq || y.HomeOnly != x.HomeOnly || y.Attribute != x.Attribute {
+		return false
+	}
+	later, earlier := verdict.ClaimOf(y), verdict.ClaimOf(x)
+	return verdict.Supersedes(&later, &earlier)
+}
+
+// A Builder makes a run of claims. The zero value is ready, and so is one that has been closed.
+type Builder struct {
+	writer  Writer
+	reducer reducer
+}
+
+// Add takes the next thing's records, all of one network. Canonical order is fastest.
+func (b *Builder) Add(records []record.Record) { b.reducer.reduce(records, b.Put) }
+
+// Put takes the next entry as it is.
+func (b *Builder) Put(e *Entry) {
+	w := &b.writer
+	w.odd = w.odd || e.Key.Fact && e.Key.IsOdd()
+	w.Claims(e.Claims)
+	w.Sightings(e.Sightings)
+	w.End(e.Key, e.Label)
+}
+
+// Close returns the run.
+func (b *Builder) Close() []byte {
+	b.reducer = reducer{} // its strings are parts of the records
+	return b.writer.Close()
+}
+
+// Gather adds to an entry what the cursors that are at its key hold, and returns how many are.
+func (e *Entry) Gather(cursors Cursors) (n int) {
+	for _, c := range cursors {
+		if !c.At(e.Key) {
+			continue
+		}
+		body := c.Body()
+		if e.Label, n = e.Label+c.Label, n+1; e.Key.Fact {
+			e.Claims = body.Claims(e.Claims)
+		} else {
+			e.Sightings = body.Sightings(e.Sightings)
+		}
+	}
+	return n
+}
+
+// Reset empties an entry, and gives it a key.
+func (e *Entry) Reset(key Key) {
+	*e = Entry{Key: key, Claims: e.Claims[:0], Sightings: e.Sightings[:0]}
+}
+
+// Prune leaves only what can still matter.
+func (e *Entry) Prune() { e.Claims, e.Sightings = PruneClaims(e.Claims), PruneSightings(e.Sightings) }
+
+// each yields what some runs of claims hold together, and how many of them have each key.
+func each(runs []*Run, yield func(e *Entry, parts int)) error {
+	var cursors Cursors
+	for _, r := range runs {
+		cursors = append(cursors, r.Scan())
+	}
+	var e Entry
+	for cursors.Seek(Key{}); cursors.Least() != nil; cursors.Pass(e.Key) {
+		e.Reset(cursors.Least().Key)
+		yield(&e, e.Gather(cursors))
+	}
+	return cursors.Err()
+}
+
+// Merge adds all that some runs of claims hold.
+func (b *Builder) Merge(runs []*Run) error {
+	return each(runs, func(e *Entry, parts int) {
+		if parts > 1 {
+			e.Prune()
+		}
+		b.Put(e)
+	})
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// Digest sums up the claims and sightings of some runs, however they are divided. It
+// leaves out their labels, and means something only within this process.
+func Digest(runs []*Run) (sum uint64, err error) {
+	err = each(runs, func(e *Entry, _ int) {
+		e.Prune()
+		var all uint64
+		for i := range e.Claims {
+			all += maphash.Comparable(digestSeed, e.Claims[i].identity())
+		}
+		for _, s := range e.Sightings {
+			all += maphash.Comparable(digestSeed, s)
+		}
+		sum += maphash.Comparable(digestSeed, [2]uint64{all, maphash.Comparable(digestSeed, e.Key)})
+	})
+	return sum, err
+}

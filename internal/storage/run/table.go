@@ -1,0 +1,88 @@
+package run
+
+import (
+	"slices"
+	"strings"
+
+	"entente/internal/record"
+)
+
+// A Table is entries in memory, which take records in any order. It is not safe for
+// concurrent use, but an entry that was copied out of it stays as it was.
+type Table struct {
+	rows    map[Key]*Row
+	reducer reducer
+	size    int
+}
+
+// A Row is an entry of a Table, with the serial number of its last change.
+type Row struct {
+	Entry
+	Serial uint64
+}
+
+// Size returns about how many bytes the table takes.
+func (t *Table) Size() int { return t.size }
+
+// Add takes records of one thing and one network, and keeps nothing that they refer to.
+func (t *Table) Add(records []record.Record, serial uint64) {
+	const rowBytes, claimBytes, extraBytes = 200, 128, 96
+	own := func(text *string) { *text, t.size = strings.Clone(*text), t.size+len(*text) }
+	t.reducer.reduce(records, func(e *Entry) {
+		row := t.rows[e.Key]
+		if row == nil {
+			if t.rows == nil {
+				t.rows = map[Key]*Row{}
+			}
+			row = &Row{Entry: Entry{Key: e.Key}}
+			own(&row.Key.Thing)
+			own(&row.Key.Attribute)
+			t.rows[row.Key], t.size = row, t.size+rowBytes
+		}
+		row.Label, row.Serial, t.size = row.Label+e.Label, serial, t.size+claimBytes*(len(e.Claims)+len(e.Sightings))
+		for i := range e.Claims {
+			c := &e.Claims[i]
+			if own(&c.Value.Text); c.Extra != nil {
+				for _, text := range c.Extra.texts() {
+					own(text)
+				}
+				c.Ref, t.size = c.Extra.ref(c.Lineage), t.size+extraBytes
+			}
+		}
+		for i := range e.Sightings {
+			s := &e.Sightings[i]
+			own(&s.Attribute)
+			own(&s.Bulletin)
+			t.size += len(s.Shape)
+		}
+		row.Claims, row.Sightings = append(row.Claims, e.Claims...), append(row.Sightings, e.Sightings...)
+	})
+	if t.reducer.entry.Key = (Key{}); cap(t.reducer.entry.Claims) > fewClaims {
+		t.reducer = reducer{}
+	}
+	clear(t.reducer.entry.Claims[:cap(t.reducer.entry.Claims)])
+	clear(t.reducer.entry.Sightings[:cap(t.reducer.entry.Sightings)])
+}
+
+// Get returns the row with a key, or nil.
+func (t *Table) Get(key Key) *Row { return t.rows[key] }
+
+// Rows yields the rows, in no order.
+func (t *Table) Rows(yield func(*Row) bool) {
+	for _, row := range t.rows {
+		if !yield(row) {
+			return
+		}
+	}
+}
+
+// PutTable adds all that a table holds.
+func (b *Builder) PutTable(t *Table) {
+	var e Entry
+	for _, row := range slices.SortedFunc(t.Rows, func(a, b *Row) int { return a.Key.Compare(b.Key) }) {
+		e.Reset(row.Key)
+		e.Label, e.Claims, e.Sightings = row.Label, append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...)
+		e.Prune()
+		b.Put(&e)
+	}
+}
