@@ -8,9 +8,9 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/intake"
-	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/service/snapshots"
+	"entente/internal/storage/picture"
 	"entente/internal/trust"
 )
 

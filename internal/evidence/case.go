@@ -9,8 +9,8 @@ import (
 	"entente/internal/answer"
 	"entente/internal/block"
 	"entente/internal/charter"
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/timekeeper"
 	"entente/internal/treaty"
 	"entente/internal/trust"
@@ -48,7 +48,7 @@ func Judge(state *charter.State, thing string, homeOnly bool, receipts []block.R
 		if slices.ContainsFunc(run, func(r record.Record) bool { return r.Thing != thing || r.HomeOnly && !homeOnly }) {
 			return nil, fmt.Errorf("receipt for %s: its records do not belong in this bundle", receipts[i].Span)
 		}
-		claims.Apply(run, nil)
+		claims.Apply(run)
 		c.records = append(c.records, run...)
 	}
 	c.Verdicts = claims.Thing(policy, thing, "", len(c.records)+1, picture.Span{Limit: math.MaxInt32})

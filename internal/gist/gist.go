@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/record"
 	"entente/internal/spare"
+	"entente/internal/storage/run"
 )
 
 // A Gist is the tally of a block and the Runs of its things. It passes only
@@ -21,10 +22,14 @@ type Gist struct {
 	// Runs has, for each thing, its number of chains. Each chain is then the
 	// number of its teller, how far back it begins, and its end as a row that names no teller.
 	Runs []byte
+
+	// Claims is the block's run for the picture, unless the block is small.
+	Claims  []byte
+	Adopted bool `cbor:"-"` // another replica made it
 }
 
 // version rises with any change to the format, to record.Sum or to what a chain is.
-const version = 2
+const version = 3
 
 // Usable reports whether there is a gist, and this program would have made the same.
 func (g *Gist) Usable() bool { return g != nil && g.Version == version }
@@ -35,6 +40,7 @@ func (g *Gist) Size() int { return len(g.Tellers) + len(g.Runs) }
 // A Writer makes one Gist.
 type Writer struct {
 	reducer Reducer
+	claims  run.Builder
 	runs    []byte
 	last    record.Record
 	tellers []*record.Teller
@@ -52,6 +58,7 @@ func NewWriter(rivals Rivals) *Writer {
 
 // Add takes the next thing's records, in canonical order.
 func (w *Writer) Add(records []record.Record) {
+	w.claims.Add(records)
 	run := w.reducer.Reduce(records)
 	runs, prev := binary.AppendUvarint(w.runs, uint64(len(run.Ends))), &w.last
 	for i := range run.Ends {
@@ -77,6 +84,10 @@ func (w *Writer) number(t *record.Teller) uint32 {
 // Close returns the gist. The Writer must not be used again.
 func (w *Writer) Close() *Gist {
 	g := &Gist{Version: version, Tally: w.reducer.Tally, Tellers: record.SpellTellers(w.tellers), Runs: bytes.Clone(w.runs)}
+	const worthARun = 1024
+	if claims := w.claims.Close(); g.Tally.Count >= worthARun {
+		g.Claims = claims
+	}
 	for _, t := range w.tellers {
 		w.numbers[t.Index] = 0
 	}

@@ -13,7 +13,6 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/ledger"
-	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/store"
 	"entente/internal/trust"
@@ -86,7 +85,7 @@ func Store(disk host.Disk) (*Report, error) {
 
 func openLedger(disk host.Disk, keys *charter.State, signer block.Signer, problem func(error)) (*ledger.Ledger, ledger.Found, error) {
 	return ledger.Open(ledger.Config{
-		Home: keys.Home(), Disk: disk, Signer: signer, Picture: store.LedgerPicture(picture.New(keys.Policy(nil))),
+		Home: keys.Home(), Disk: disk, Signer: signer,
 		Busy: func(frontier.Lane) func() { return func() {} },
 		Lost: func(p record.Partition, err error) { problem(fmt.Errorf("partition %d: %w", p, err)) },
 	})

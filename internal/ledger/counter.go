@@ -9,35 +9,79 @@ import (
 	"entente/internal/record"
 )
 
-// A counter shows the picture some records of one log, and counts each
-// observation once, with no set of all ids. Nearly every record is certainly new,
-// because its number is above its source's claim on that fact. The rest are
-// doubts, and are looked for in the few pieces whose numbers could include them.
+// A counter counts each observation among some records of one log once, with no set
+// of all ids. Nearly every record is certainly new, because its number is above all
+// that its session has sent to the partition. The rest are doubts, and are looked
+// for in the few pieces whose numbers could include them.
 type counter struct {
-	ledger *Ledger
-	log    frontier.Log
+	ledger  *Ledger
+	log     frontier.Log
+	numbers *numbers
 
 	gist.Reducer // its tally includes any copies of what is held, until commit
 	doubts       doubts
-	indexes      []int
+	kinds        kinds
+	ends         []numbered
+}
+
+type numbered struct {
+	session uint32
+	seq     uint64
+}
+
+// numbers are the highest that one origin's sessions have in each shared lane of a
+// partition. Whoever has that origin's turn may use them.
+type numbers [frontier.Bulk + 1]struct {
+	kinds   kinds
+	highest map[uint32]uint64
 }
 
 var counters = sync.Pool{New: func() any { return new(counter) }}
 
 func (l *Ledger) newCounter(log frontier.Log) *counter {
 	c := counters.Get().(*counter)
-	c.ledger, c.log, c.Tally, c.Rivals, c.doubts = l, log, gist.Tally{}, nil, c.doubts[:0]
+	c.ledger, c.log, c.Tally, c.Rivals, c.doubts, c.kinds, c.ends = l, log, gist.Tally{}, nil, c.doubts[:0], 0, c.ends[:0]
+	part := &l.partitions[log.Partition]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	if c.numbers = part.numbers[log.Origin]; c.numbers == nil {
+		c.numbers = new(numbers)
+		part.numbers[log.Origin] = c.numbers
+	}
 	return c
 }
 
 // show takes the things in order.
 func (c *counter) show(run gist.Run) {
-	if c.log.Lane == frontier.Private {
+	if !c.log.Lane.Shared() {
 		return
 	}
-	c.indexes = c.ledger.Picture.ApplyEnds(c.log.Partition, run.Ends, run.Firsts, c.indexes[:0])
-	for _, i := range c.indexes {
-		c.doubts = append(c.doubts, doubt{run.Ends[i], run.Firsts[i]})
+	kind := kindOf(run.Ends[0].Thing)
+	c.kinds |= kind
+	for i := range run.Ends {
+		end := &run.Ends[i]
+		c.ends = append(c.ends, numbered{end.Teller.Session, end.Seq})
+		for _, lane := range c.numbers {
+			if lane.kinds&kind == 0 {
+				continue
+			}
+			if highest, held := lane.highest[end.Teller.Session]; held && run.Firsts[i] <= highest {
+				c.doubts = append(c.doubts, doubt{*end, run.Firsts[i]})
+				break
+			}
+		}
+	}
+}
+
+func (c *counter) raiseNumbers() {
+	lane := &c.numbers[c.log.Lane]
+	if lane.kinds |= c.kinds; lane.highest == nil {
+		lane.highest = map[uint32]uint64{}
+	}
+	for _, end := range c.ends {
+		if highest, held := lane.highest[end.session]; !held || end.seq > highest {
+			lane.highest[end.session] = end.seq
+		}
 	}
 }
 
@@ -65,7 +109,7 @@ func (c *counter) commit(s frontier.Span, shown selector, keep func(into *log)) 
 	defer counters.Put(c)
 	if !c.log.Lane.Shared() {
 		c.Tally = gist.Tally{}
-	} else if len(c.doubts) > 0 {
+	} else if c.raiseNumbers(); len(c.doubts) > 0 {
 		if err := c.discount(shown); err != nil {
 			return err
 		}

@@ -4,7 +4,7 @@
 // Fresh home records go to a write-ahead shelf and stay in memory as a log's
 // tail. Blocks go to the pack shelf and become a log's pieces. In the background
 // tails are packed, and small pieces are joined into large ones. Nothing counts
-// as held until it is both durable and in the picture.
+// as held until it is durable.
 package ledger
 
 import (
@@ -20,9 +20,10 @@ import (
 	"entente/internal/shelf"
 )
 
-// A Picture is told of every report. See picture.Partition.ApplyEnds.
+// A Picture is offered reports just before they are held, and gets the rest from Replay.
 type Picture interface {
-	ApplyEnds(p record.Partition, ends []record.Record, firsts []uint64, doubts []int) []int
+	Note(span frontier.Span, records []record.Record)
+	AddRun(spans []frontier.Span, run []byte, adopted bool)
 	Drop(p record.Partition)
 }
 
@@ -32,8 +33,8 @@ type Config struct {
 	Life    frontier.Life
 	Disk    host.Disk
 	Signer  block.Signer
-	Picture Picture
-	Workers int // how many cores Flush may use
+	Picture Picture // may be nil
+	Workers int     // how many cores Flush may use
 
 	// Busy waits for a core on which to unpack a large block.
 	Busy func(frontier.Lane) (done func())
@@ -74,6 +75,7 @@ type partition struct {
 	logs     []*log            // in the order of frontier.CompareLogs
 	frontier frontier.Frontier // nil when out of date
 	counts   map[string]int64
+	numbers  map[string]*numbers // by origin
 	sum      record.Sum
 	broken   bool // a piece could not be read
 }
@@ -132,8 +134,8 @@ func (l *Ledger) Drop(p record.Partition) {
 	l.clear(p)
 }
 
-// Still calls look while the picture has been told of exactly what a partition's
-// tally covers. Writes wait for look, so the slow part of its work belongs in
+// Still calls look while nothing is added to a partition, so that its picture and
+// its tally cover the same. Writes wait for look, so the slow part of its work belongs in
 // prepare, for which only imports wait.
 func (l *Ledger) Still(p record.Partition, prepare, look func()) {
 	part := &l.partitions[p]
@@ -162,8 +164,11 @@ func (l *Ledger) clear(p record.Partition) []*log {
 		l.weighTail(log.tail, -1)
 	}
 	part.logs, part.frontier, part.counts, part.sum = nil, nil, map[string]int64{}, record.Sum{}
+	clear(part.numbers)
 	part.mu.Unlock()
-	l.Picture.Drop(p)
+	if l.Picture != nil {
+		l.Picture.Drop(p)
+	}
 	return logs
 }
 

@@ -13,17 +13,9 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/memdisk"
-	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/trust"
-	"entente/internal/verdict"
 )
-
-type testPicture struct{ *picture.Picture }
-
-func (p testPicture) ApplyEnds(n record.Partition, run []record.Record, firsts []uint64, doubts []int) []int {
-	return p.Partition(n).ApplyEnds(run, firsts, doubts)
-}
 
 // signer signs with nothing: these tests are about what is held, not who said so.
 type signer struct{}
@@ -62,9 +54,8 @@ func (f *fixture) reopen() {
 	var err error
 	f.Ledger, f.found, err = Open(Config{
 		Home: f.home, Life: frontier.Life(f.lives), Disk: f.disk.Mount(), Signer: signer{}, Workers: 2,
-		Picture: testPicture{picture.New(verdict.NewPolicy(verdict.Basis{Version: "test"}))},
-		Busy:    func(frontier.Lane) func() { return func() {} },
-		Lost:    func(record.Partition, error) { f.lost++ },
+		Busy: func(frontier.Lane) func() { return func() {} },
+		Lost: func(record.Partition, error) { f.lost++ },
 	})
 	f.must(err)
 	f.must(f.Save(func() []byte { return nil }))

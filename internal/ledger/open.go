@@ -26,18 +26,19 @@ type holdings struct {
 	tail   []block.Set
 }
 
-// Open loads a directory, and shows the picture every record in it. It writes nothing.
+// Open loads a directory. It writes nothing.
 func Open(c Config) (*Ledger, Found, error) {
 	saved, damage, err := readState(c.Disk)
 	if err != nil {
 		return nil, Found{}, err
 	}
 	l := &Ledger{Config: c, saving: make(chan struct{}, 1)}
+	l.Picture = nil // until the frontiers are whole
 	for p := range l.partitions {
 		part := &l.partitions[p]
 		part.homeTurn, part.importTurn = make(chan struct{}, 1), make(chan struct{}, 1)
 		part.largeTurn = make(chan struct{}, 1)
-		part.counts = map[string]int64{}
+		part.counts, part.numbers = map[string]int64{}, map[string]*numbers{}
 	}
 	found := make([]holdings, record.Partitions)
 	var packDamage, walDamage []string
@@ -80,6 +81,7 @@ func Open(c Config) (*Ledger, Found, error) {
 		l.Close()
 		return nil, Found{}, err
 	}
+	l.Picture = c.Picture
 	return l, Found{saved.Notes, slices.Concat(damage, packDamage, walDamage)}, nil
 }
 

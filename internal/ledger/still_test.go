@@ -5,19 +5,19 @@ import (
 	"testing/synctest"
 	"time"
 
+	"entente/internal/frontier"
 	"entente/internal/record"
 )
 
-// slowPicture takes a second over each thing, and counts what it has been told.
+// slowPicture takes a second over each set, and counts what it has been told.
 type slowPicture struct {
 	Picture
 	told *int64
 }
 
-func (p slowPicture) ApplyEnds(n record.Partition, run []record.Record, firsts []uint64, doubts []int) []int {
+func (p slowPicture) Note(_ frontier.Span, run []record.Record) {
 	*p.told += int64(len(run))
 	time.Sleep(time.Second)
-	return p.Picture.ApplyEnds(n, run, firsts, doubts)
 }
 
 func TestStillSeesNoRecordHalfAdded(t *testing.T) {

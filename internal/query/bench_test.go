@@ -9,8 +9,8 @@ import (
 	"github.com/paulmach/orb/maptile"
 
 	"entente/internal/answer"
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 	"entente/internal/storm"
 	"entente/internal/treaty"
@@ -37,7 +37,7 @@ func region(b *testing.B) (shards []store.Shard) {
 		if run[2].Teller = tellers[(i+1)%16]; i%5 == 0 {
 			run[2].Value = record.TextValue("closed")
 		}
-		pic.Partition(record.PartitionOf(r.Thing)).Apply(run, nil)
+		pic.Partition(record.PartitionOf(r.Thing)).Apply(run)
 	}
 	for _, p := range eachPartition(nil) {
 		pic.Partition(p).Settle()

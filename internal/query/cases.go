@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"entente/internal/answer"
-	"entente/internal/picture"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"entente/internal/answer"
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

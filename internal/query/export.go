@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"entente/internal/answer"
-	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

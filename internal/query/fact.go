@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"entente/internal/answer"
-	"entente/internal/picture"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 	"entente/internal/treaty"
 	"entente/internal/verdict"

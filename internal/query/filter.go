@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"entente/internal/model/geometry"
-	"entente/internal/picture"
 	"entente/internal/rpc"
+	"entente/internal/storage/picture"
 	"entente/internal/verdict"
 )
 

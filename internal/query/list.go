@@ -8,8 +8,8 @@ import (
 	"entente/internal/answer"
 	"entente/internal/least"
 	"entente/internal/model/geometry"
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

@@ -3,8 +3,8 @@ package query
 import (
 	"context"
 
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

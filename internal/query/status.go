@@ -5,8 +5,8 @@ import (
 	"iter"
 
 	"entente/internal/answer"
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/model/geometry"
-	"entente/internal/picture"
 	"entente/internal/rpc"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 	"entente/internal/verdict"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"entente/internal/answer"
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 
@@ -43,7 +43,7 @@ var trialQuery = store.Query[packedRun, answer.Verdict]{
 		copied := picture.New(policy).Partition(shards[0].Partition)
 		for r := range slices.Chunk(append(held, added...), 1) {
 			if r[0].Attribute == key.Attribute {
-				copied.Apply(r, nil)
+				copied.Apply(r)
 			}
 		}
 		v, _ = copied.Fact(policy, key, picture.Span{Limit: 1})

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/picture"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

@@ -10,6 +10,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
@@ -19,6 +20,7 @@ import (
 type judging struct {
 	arrivals [record.Partitions]atomic.Int32 // large blocks on their way in
 	due      [record.Partitions]atomic.Bool
+	senders  [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
 	wake     host.Signal
 
 	mu    sync.Mutex
@@ -38,6 +40,18 @@ func (j *judging) arriving(span frontier.Span) (arrived func()) {
 		j.arrivals[p].Add(-1)
 		j.wake.Raise()
 	}
+}
+
+func (j *judging) sentBy(p record.Partition, store string) { j.senders[p].Store(&store) }
+
+// pin has some shards answer under the policy that is in force now, and returns it.
+func (s *Store) pin(shards []Shard) *verdict.Policy {
+	s.Policy()
+	reads := make([]*picture.Partition, len(shards))
+	for i := range shards {
+		reads[i] = shards[i].Picture
+	}
+	return s.picture.Pin(reads...)
 }
 
 // Policy returns the policy under which a read that begins now is answered.
@@ -65,6 +79,8 @@ func (s *Store) runJudging() {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(s.sweepVerdicts)
+	wg.Go(s.tendPicture)
+	wg.Go(s.auditPicture)
 	for p := range j.due {
 		j.due[p].Store(true)
 	}
@@ -74,9 +90,11 @@ func (s *Store) runJudging() {
 		for _, p := range allPartitions() {
 			if j.arrivals[p].Load() == 0 && j.due[p].Swap(false) {
 				wg.Go(func() {
+					part := s.picture.Partition(p)
+					part.Consult()
 					defer s.busy()()
 					if s.ctx.Err() == nil {
-						s.picture.Partition(p).Settle()
+						part.Settle()
 					}
 				})
 			}

@@ -2,8 +2,8 @@ package store
 
 import (
 	"entente/internal/ledger"
-	"entente/internal/picture"
 	"entente/internal/route"
+	"entente/internal/storage/picture"
 )
 
 // Merging reports whether large blocks are moving through this store, or much

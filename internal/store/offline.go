@@ -2,12 +2,8 @@ package store
 
 import (
 	"entente/internal/ledger"
-	"entente/internal/picture"
 	"entente/internal/record"
 )
-
-// LedgerPicture lets a ledger that is opened with no store count through a picture.
-func LedgerPicture(p *picture.Picture) ledger.Picture { return ledgerPicture{p} }
 
 // OldPartitions returns how many partitions a store's saved notes mark as old.
 func OldPartitions(saved []byte) (int, error) {

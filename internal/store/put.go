@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -72,17 +73,17 @@ func spansOf(blocks []block.Block) []frontier.Span {
 const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 type putRequest struct {
-	rpc.Cargo `cbor:"-"` // each parcel's body, then its runs
+	rpc.Cargo `cbor:"-"` // each parcel's body, runs and claims
 	Map       placement.ID
 	Parcels   []parcel
 }
 
 // A parcel is a block and its gist, without the bulk of either.
 type parcel struct {
-	_          struct{} `cbor:",toarray"`
-	Block      block.Block
-	Gist       gist.Gist // zero for none
-	Body, Runs int       // their sizes
+	_                  struct{} `cbor:",toarray"`
+	Block              block.Block
+	Gist               gist.Gist // zero for none
+	Body, Runs, Claims int       // their sizes
 }
 
 func (req *putRequest) add(b block.Block) {
@@ -94,6 +95,8 @@ func (req *putRequest) add(b block.Block) {
 	}
 	req.Load(b.Body)
 	req.Load(p.Gist.Runs)
+	req.Load(p.Gist.Claims)
+	p.Claims, p.Gist.Claims = len(p.Gist.Claims), nil
 	p.Body, p.Runs, p.Block.Body, p.Gist.Runs = len(b.Body), len(p.Gist.Runs), nil, nil
 	req.Parcels = append(req.Parcels, p)
 }
@@ -102,10 +105,14 @@ func (req *putRequest) blocks() (blocks []block.Block, err error) {
 	for _, p := range req.Parcels {
 		body, hasBody := req.Unload(p.Body)
 		runs, hasRuns := req.Unload(p.Runs)
-		if !hasBody || !hasRuns {
+		claims, hasClaims := req.Unload(p.Claims)
+		if !hasBody || !hasRuns || !hasClaims {
 			return nil, fmt.Errorf("%w: %s is cut short", rpc.ErrRefused, p.Block.Span)
 		}
 		p.Block.Body, p.Gist.Runs, p.Block.Gist = body, runs, &p.Gist
+		if len(claims) > 0 {
+			p.Gist.Claims, p.Gist.Adopted = bytes.Clone(claims), true // a small run may stay in memory
+		}
 		blocks = append(blocks, p.Block)
 	}
 	return blocks, nil
@@ -120,6 +127,7 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
 	for i := range blocks {
+		s.judging.sentBy(blocks[i].Span.Log.Partition, rpc.Caller(ctx).Node)
 		// The importer may lack a history that a majority holds.
 		if err := s.checkHistory(&blocks[i]); err != nil {
 			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)

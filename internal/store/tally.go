@@ -3,10 +3,9 @@ package store
 import (
 	"maps"
 	"sync/atomic"
-	"weak"
 
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 )
 
 // A census lets those who wait for a partition's totals share one count. Each
@@ -15,7 +14,7 @@ type census struct {
 	turn  chan struct{} // guards what follows begun
 	begun atomic.Uint64 // counts so far
 
-	of       weak.Pointer[picture.Partition] // which may since have been dropped
+	policy   string // its version, or "" if the count failed
 	counts   map[string]int64
 	sum      record.Sum
 	verdicts picture.Totals
@@ -25,17 +24,20 @@ type census struct {
 // the digest of their distinct stamped copies, and the totals of the verdicts on
 // exactly those observations, all as of an instant after the call.
 func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts picture.Totals) {
-	c := s.census
+	c, policy := s.census, s.Picture.Policy().Version
 	before := c.begun.Load()
 	c.turn <- struct{}{}
 	defer func() { <-c.turn }()
-	if c.begun.Load() == before || c.of.Value() != s.Picture {
+	if c.begun.Load() == before || c.policy != policy {
+		s.Picture.Consult()
 		c.begun.Add(1)
 		s.ledger.Still(s.Partition, s.Picture.Settle, func() {
-			c.of = weak.Make(s.Picture)
 			c.counts, c.sum = s.ledger.Tally(s.Partition)
 			s.Picture.Read(func(v picture.View) { c.verdicts = v.Totals() })
 		})
+		if c.policy = policy; s.Picture.Err() != nil {
+			c.policy = ""
+		}
 	}
 	return maps.Clone(c.counts), c.sum, c.verdicts
 }

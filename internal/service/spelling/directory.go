@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"entente/internal/host"
-	"entente/internal/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"entente/internal/model/geometry"
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
@@ -24,16 +25,21 @@ func (k Key) IsOdd() bool {
 }
 
 // A reducer turns records into entries, in buffers that it reuses.
-type reducer struct{ entry Entry }
+type reducer struct {
+	entry    Entry
+	location string // the last that was parsed, since a source tends to repeat its own
+	place    geometry.Place
+}
 
 // reduce takes records of one thing and one network, and yields entries in order of key.
 func (d *reducer) reduce(records []record.Record, yield func(*Entry)) {
 	e, placed, sorted := &d.entry, false, true
+	d.location = ""
 	e.Key, e.Label, e.Claims, e.Sightings = Key{Thing: records[0].Thing}, 0, e.Claims[:0], e.Sightings[:0]
 	for i := range records {
 		r := &records[i]
 		if speaksOfPlace(r) {
-			e.Label, e.Sightings, placed = e.Label+r.Sum().Lo, appendSighting(e.Sightings, r), true
+			e.Label, e.Sightings, placed = e.Label+r.Sum().Lo, d.appendSighting(e.Sightings, r), true
 		}
 		sorted = sorted && (i == 0 || records[i-1].Attribute == r.Attribute || records[i-1].Attribute < r.Attribute)
 	}

@@ -42,6 +42,17 @@ func (c *Cursor) At(key Key) bool { return c.Valid && c.Key == key }
 
 func (c *Cursor) fail(err error) { c.err, c.Valid = cmp.Or(c.err, err), false }
 
+// LoadTellers reads the run's table of tellers now, so that no later body can fail for it.
+func (c *Cursor) LoadTellers() {
+	var err error
+	if c.err == nil {
+		c.tellers, err = c.run.tellers()
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
 // Seek moves to the first entry whose key is at least this, unless the cursor is there or beyond.
 func (c *Cursor) Seek(key Key) {
 	if c.head == nil && c.err == nil {

@@ -115,6 +115,12 @@ func (r *Run) Names(sources []Source) (bool, error) {
 	}), err
 }
 
+// HasTeller reports whether the run has a teller that wanted accepts.
+func (r *Run) HasTeller(wanted func(*record.Teller) bool) (bool, error) {
+	tellers, err := r.tellers()
+	return slices.ContainsFunc(tellers, wanted), err
+}
+
 // HasEra reports whether any claim of the run lies in an era that wanted accepts.
 func (r *Run) HasEra(wanted func(record.Era) bool) (bool, error) {
 	h, err := r.readHead()

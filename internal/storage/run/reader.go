@@ -106,11 +106,14 @@ func (r *Reader) Teller() *record.Teller {
 	if n == 0 {
 		return nil
 	}
-	if c.tellers == nil && c.err == nil {
-		c.tellers, c.err = c.run.tellers()
+	if c.tellers == nil {
+		c.LoadTellers()
 	}
 	return pick(r, c.tellers, n-1)
 }
+
+// Era reads an era.
+func (r *Reader) Era() record.Era { return pick(r, r.cursor.head.eras, r.Number()).Era }
 
 // Value reads a value of any kind.
 func (r *Reader) Value() record.Value { return r.valueOf(record.Kind(r.Byte())) }

@@ -19,10 +19,10 @@ var ErrDamaged = errors.New("damaged run")
 
 // A Dir holds runs, and a bounded cache of their parts. It is safe for concurrent use.
 type Dir struct {
-	disk    host.Disk
-	cache   cache
-	serial  atomic.Uint64
-	unsaved atomic.Int64
+	disk           host.Disk
+	cache          cache
+	serial         atomic.Uint64
+	unsaved, saved atomic.Int64
 }
 
 // NewDir returns a Dir. With a nil disk, its runs cannot be saved.
@@ -32,6 +32,9 @@ func NewDir(disk host.Disk, cacheBytes int) *Dir {
 
 // Unsaved returns the bytes of the runs that are held in memory.
 func (d *Dir) Unsaved() int64 { return d.unsaved.Load() }
+
+// Saved returns the bytes of the runs that have files.
+func (d *Dir) Saved() int64 { return d.saved.Load() }
 
 // A Ref finds a saved run again, and tells it from any other.
 type Ref struct {
@@ -84,6 +87,7 @@ func (d *Dir) Load(b []byte) (*Run, error) {
 func (d *Dir) Find(ref Ref) *Run {
 	r := d.newRun(ref.Size, ref.Head)
 	r.name.Store(&ref.Name)
+	d.saved.Add(int64(ref.Size))
 	return r
 }
 
@@ -107,6 +111,7 @@ func (r *Run) Save(name string) error {
 		return fmt.Errorf("save %s: %w", name, err)
 	}
 	r.name.Store(&name)
+	r.dir.saved.Add(int64(r.size))
 	r.forget()
 	return nil
 }
@@ -142,6 +147,7 @@ func (r *Run) Release() {
 	r.Close()
 	r.dir.cache.drop(r.serial)
 	if name := r.name.Load(); name != nil {
+		r.dir.saved.Add(-int64(r.size))
 		_ = r.dir.disk.Remove(*name) // as in WriteFile
 	}
 }

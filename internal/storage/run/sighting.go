@@ -50,14 +50,17 @@ func speaksOfPlace(r *record.Record) bool {
 }
 
 // appendSighting takes a record that speaksOfPlace. A location that is nowhere says nothing.
-func appendSighting(all []Sighting, r *record.Record) []Sighting {
+func (d *reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 	lineage, ref := verdict.LineageOf(r)
 	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly}, Seq: r.Seq, At: LabelMS(r.Stamp)}
 	if lineage == verdict.Bulletin {
 		s.Bulletin = ref
 	}
 	if r.Value.Kind != record.Withdrawn {
-		if s.Place = geometry.PlaceOf(r.Extra.Location); !s.Known() {
+		if r.Extra.Location != d.location {
+			d.location, d.place = r.Extra.Location, geometry.PlaceOf(r.Extra.Location)
+		}
+		if s.Place = d.place; !s.Known() {
 			return all
 		}
 	}

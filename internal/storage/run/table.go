@@ -3,6 +3,7 @@ package run
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"entente/internal/record"
 )
@@ -10,9 +11,8 @@ import (
 // A Table is entries in memory, which take records in any order. It is not safe for
 // concurrent use, but an entry that was copied out of it stays as it was.
 type Table struct {
-	rows    map[Key]*Row
-	reducer reducer
-	size    int
+	rows map[Key]*Row
+	size int
 }
 
 // A Row is an entry of a Table, with the serial number of its last change.
@@ -21,6 +21,8 @@ type Row struct {
 	Serial uint64
 }
 
+var reducers = sync.Pool{New: func() any { return new(reducer) }}
+
 // Size returns about how many bytes the table takes.
 func (t *Table) Size() int { return t.size }
 
@@ -28,7 +30,9 @@ func (t *Table) Size() int { return t.size }
 func (t *Table) Add(records []record.Record, serial uint64) {
 	const rowBytes, claimBytes, extraBytes = 200, 128, 96
 	own := func(text *string) { *text, t.size = strings.Clone(*text), t.size+len(*text) }
-	t.reducer.reduce(records, func(e *Entry) {
+	d := reducers.Get().(*reducer)
+	defer reducers.Put(d)
+	d.reduce(records, func(e *Entry) {
 		row := t.rows[e.Key]
 		if row == nil {
 			if t.rows == nil {
@@ -57,11 +61,6 @@ func (t *Table) Add(records []record.Record, serial uint64) {
 		}
 		row.Claims, row.Sightings = append(row.Claims, e.Claims...), append(row.Sightings, e.Sightings...)
 	})
-	if t.reducer.entry.Key = (Key{}); cap(t.reducer.entry.Claims) > fewClaims {
-		t.reducer = reducer{}
-	}
-	clear(t.reducer.entry.Claims[:cap(t.reducer.entry.Claims)])
-	clear(t.reducer.entry.Sightings[:cap(t.reducer.entry.Sightings)])
 }
 
 // Get returns the row with a key, or nil.

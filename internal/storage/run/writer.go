@@ -136,6 +136,9 @@ func (w *Writer) valueBody(v record.Value) {
 // HasText reports whether a kind of value lies in its Text.
 func HasText(k record.Kind) bool { return k == record.Text || k > record.Withdrawn }
 
+// Era writes an era.
+func (w *Writer) Era(era record.Era) { w.Number(uint64(w.eraID(era))) }
+
 func (w *Writer) eraID(era record.Era) int {
 	if len(w.eras) > 0 && w.eras[0] == era {
 		return 0

@@ -16,7 +16,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/block"
-	"entente/internal/picture"
+	"entente/internal/storage/picture"
 	"entente/internal/record"
 	"entente/internal/storm"
 	"entente/internal/verdict"

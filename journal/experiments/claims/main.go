@@ -22,7 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"entente/internal/column"
-	"entente/internal/picture"
+	"entente/internal/storage/picture"
 	"entente/internal/record"
 	"entente/internal/storm"
 	"entente/internal/treaty"

@@ -1,0 +1,110 @@
+package picture
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+// Each replica may lack any block: a live write, a home-only one, or a third network's.
+func TestAdoptingVerdictsGivesWhatJudgingWould(t *testing.T) {
+	all, adopted := policies(t), int64(0)
+	eachTangle(t, func(t *testing.T, rng *rand.Rand, records []record.Record) {
+		policy := pick(rng, all...)
+		importer, r := newReplica(1, policy), newReplica(2, policy)
+		r.donor = importer
+		for _, k := range piecesOf(rng, spread(rng, records)) {
+			if rng.IntN(10) > 0 {
+				importer.take(rng, k)
+			}
+			switch rng.IntN(10) {
+			case 0:
+			case 1:
+				r.take(rng, k)
+			default:
+				r.adopt(k)
+			}
+			switch one := pick(rng, importer, r); rng.IntN(12) {
+			case 0:
+				one.SetPolicy(pick(rng, policy, pick(rng, all...)))
+			case 1:
+				must(t, one.read().Tend(true))
+			case 2, 3:
+				one.read().Settle()
+			}
+		}
+		r.check(t)
+		must(t, r.read().Audit())
+		if r.check(t); len(r.spoiled) > 0 || r.read().Unchecked() {
+			t.Errorf("the audit found %v, or left something unchecked", r.spoiled)
+		}
+		_, n := r.Work()
+		adopted += n
+	})
+	if adopted == 0 {
+		t.Error("no verdict was adopted")
+	}
+}
+
+// pair returns two replicas that hold home's blocks, and a block that neither has yet.
+func pair(t *testing.T) (importer, r *replica, imported piece) {
+	importer, rng := settledReplica(t, policyWith(t, "1", inStep()))
+	r = newReplica(2, importer.Policy())
+	r.hold(importer.pieces...)
+	r.read().Settle()
+	r.donor = importer
+	imported.records = canonical(slices.DeleteFunc(spread(rng, tangle(rng, 1500, 25)), func(r record.Record) bool { return r.Teller.Network != networks[1] }))
+	imported.span = frontier.Span{Log: frontier.Log{Origin: networks[1], Life: 9}, Range: frontier.Range{To: uint64(len(imported.records))}}
+	importer.hold(imported)
+	return importer, r, imported
+}
+
+func TestAReplicaJudgesOnlyASampleAndWhatItHoldsOtherwise(t *testing.T) {
+	_, r, imported := pair(t)
+	write := report(tellerOf(0, 1, 3), 99, 0, "closed")
+	write.Thing, write.Attribute = imported.records[0].Thing, imported.records[0].Attribute
+	before, _ := r.Work()
+	r.adopt(imported)
+	r.hold(piece{frontier.Span{Log: frontier.Log{Origin: networks[0], Life: 9}, Range: frontier.Range{To: 1}}, []record.Record{write}})
+	r.check(t)
+	if judged, adopted := r.Work(); adopted < 100 || judged-before != 1+(adopted+sampleEvery-1)/(sampleEvery-1) {
+		t.Errorf("judged %d facts and adopted %d", judged-before, adopted)
+	}
+}
+
+func TestAWrongRunIsFoundOutAndRebuilt(t *testing.T) {
+	for name, falsify := range map[string]func([]record.Record) []record.Record{
+		"a value":     func(all []record.Record) []record.Record { all[len(all)-1].Value = record.TextValue("?"); return all },
+		"a lost fact": func(all []record.Record) []record.Record { return all[len(runs(all)[0]):] },
+		"a new fact":  func(all []record.Record) []record.Record { all[len(all)-1].Thing = "zzz"; return all },
+	} {
+		_, r, imported := pair(t)
+		r.AddRun([]frontier.Span{imported.span}, piece{records: falsify(slices.Clone(imported.records))}.run(), true)
+		r.hold(imported)
+		r.read().Settle()
+		r.Close()
+		r.start(r.Policy()) // the duty outlasts a restart
+		if r.read().Settle(); r.read().Unchecked() {
+			must(t, r.read().Audit())
+		}
+		if r.check(t); !r.wasWrong() {
+			t.Errorf("%s: no alarm", name)
+		}
+	}
+}
+
+// The importer judges by another treaty than its stance says, as a faulty one might.
+func TestWrongVerdictsAreFoundOutAndRebuilt(t *testing.T) {
+	importer, r, imported := pair(t)
+	importer.edition.Load().policy = policies(t)[0].WithTreaty(new(*r.Policy().Treaty), "faulty")
+	importer.edition.Load().policy.Treaty.Grain *= 1000
+	r.adopt(imported)
+	r.read().Settle()
+	must(t, r.read().Audit())
+	if r.check(t); !r.wasWrong() {
+		t.Error("no alarm")
+	}
+}

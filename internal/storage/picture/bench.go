@@ -1,0 +1,98 @@
+package picture
+
+import (
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// A bench is where one fact at a time is judged.
+type bench struct {
+	entry run.Entry // the fact
+	judge verdict.Judge
+	buf   []byte
+	idOf  func(i int) record.ID // made once, as it would be on the heap for each fact
+
+	// By claim of the entry, once it has been decided.
+	claims  []verdict.Claim
+	details []detail
+
+	authorities []string          // of the last finding
+	met         map[string]uint64 // by authority: the last finding that had it
+	findings    uint64
+}
+
+// A detail is what weighing notes of a claim.
+type detail struct {
+	hash    uint64 // of the stamped observation
+	billing uint32 // see billingOf
+}
+
+func newBench() *bench {
+	b := &bench{met: map[string]uint64{}}
+	b.idOf = func(i int) record.ID {
+		_, id := b.record(i)
+		return id
+	}
+	return b
+}
+
+func keyOf(k answer.Key) run.Key { return run.Key{Thing: k.Thing, Attribute: k.Attribute, Fact: true} }
+
+func (b *bench) key() answer.Key {
+	return answer.Key{Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute}
+}
+
+// keepShareable drops the fact's home-only claims.
+func (b *bench) keepShareable() {
+	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, func(c run.Claim) bool { return c.HomeOnly })
+}
+
+// record returns the record behind claim i, with only the lineage of its Extra, and its ID.
+func (b *bench) record(i int) (record.Record, record.ID) {
+	c := &b.entry.Claims[i]
+	r := record.Record{
+		Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
+		ObservedAt: c.Reading, Stamp: c.Stamp, Confidence: c.Confidence, HomeOnly: c.HomeOnly,
+	}
+	if c.Extra == nil {
+		return r, r.IDWith(record.ExtraDigest{})
+	}
+	if e := (record.Extra{Bulletin: c.Extra.Bulletin, Repeats: c.Extra.Repeats, Ruling: c.Extra.Ruling, Cites: c.Extra.Cites}); e != (record.Extra{}) {
+		r.Extra = new(e)
+	}
+	return r, r.IDWith(c.Extra.Digest)
+}
+
+func (b *bench) decide(policy *verdict.Policy) verdict.Verdict {
+	held := b.entry.Claims
+	b.claims = slices.Grow(b.claims[:0], len(held))[:len(held)]
+	for i := range held {
+		b.claims[i] = held[i].Claim
+	}
+	return b.judge.Decide(policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.claims, b.idOf)
+}
+
+func (b *bench) meet(authority string) {
+	if b.met[authority] != b.findings {
+		b.met[authority], b.authorities = b.findings, append(b.authorities, authority)
+	}
+}
+
+// fill judges the fact, and writes all of a row but its count of changes.
+func (b *bench) fill(r *row, policy *verdict.Policy) {
+	f, key := b.weigh(policy), b.key()
+	r.authorities = append(r.authorities[:0], b.authorities...)
+	r.outcome = f.outcome()
+	r.concern = concernOf(policy, key, &f.Verdict)
+	r.marks |= mark(isClear(policy.Rule(key.Thing, key.Attribute), &f.Verdict), showsClear)
+	if f.homeOnly {
+		b.keepShareable()
+		f = b.weigh(policy)
+	}
+	r.hash = f.hash
+	r.marks |= mark(f.Rank > 0, countsAsQueued) | mark(r.news != r.hash, hasOwnNews)
+}

@@ -1,0 +1,69 @@
+package picture
+
+import (
+	"cmp"
+	"iter"
+
+	"entente/internal/answer"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// Things yields, for each thing that has facts which pass the filter, the one of
+// them that tells most of danger. Its summary is clear only if no fact of the thing,
+// whether it passes or not, leaves room for danger.
+func (v View) Things(filter Filter) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		s := sieveOf(filter)
+		var best listed
+		thing, most, unsafe := "", -1, false
+		end := func() bool {
+			found := most >= 0
+			most, best.unsafe, unsafe = -1, unsafe, false
+			return !found || yield(Row{&best})
+		}
+		for r := range v.rows(s, 0) {
+			if r.key.Thing != thing && !end() {
+				return
+			}
+			thing, unsafe = r.key.Thing, unsafe || r.concern == verdict.Unread || r.concern > verdict.AllClear
+			if n := attention(r.concern, r.rank > 0); s.fact(r.key.Attribute, &r.row) && (n > most || n == most && r.before(&best)) {
+				best, most = *r, n
+			}
+		}
+		end()
+	}
+}
+
+// concernOf is that of a fact's value, except that only a settled value in no queue is safe.
+func concernOf(policy *verdict.Policy, key answer.Key, v *verdict.Verdict) verdict.Concern {
+	if v.Hazard {
+		return verdict.Hazardous
+	}
+	c := policy.Concern(key.Thing, key.Attribute, v.Value)
+	if (c == verdict.SafeReading || c == verdict.AllClear) && (v.Rank > 0 || v.Status != verdict.Settled) {
+		return verdict.Unlisted
+	}
+	return c
+}
+
+// attention orders facts by concern. One that waits for a decision comes just below the
+// hazards, or if it only describes its thing, just above the all-clears.
+func attention(c verdict.Concern, queued bool) int {
+	switch {
+	case queued && c <= verdict.Unread:
+		return 2*int(verdict.AllClear) + 1
+	case queued && c < verdict.Hazardous:
+		return 2*int(verdict.Hazardous) - 1
+	}
+	return 2 * int(c)
+}
+
+// before orders facts that need as much attention: by rank, then a state such as
+// "closed" before a gauge, since it says more at a glance, then by name.
+func (l *listed) before(b *listed) bool {
+	if isText := run.HasText(l.value.Kind); l.rank == b.rank && isText != run.HasText(b.value.Kind) {
+		return isText
+	}
+	return cmp.Or(cmp.Compare(b.rank, l.rank), cmp.Compare(l.key.Attribute, b.key.Attribute)) < 0
+}

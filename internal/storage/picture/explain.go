@@ -1,0 +1,162 @@
+package picture
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/least"
+	"entente/internal/storage/run"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// A Span chooses a page of a list. Limit is at least 1.
+type Span struct{ Offset, Limit int }
+
+// Fact judges one fact afresh under any policy, and returns the verdict with a
+// page of its inputs, or false if nothing was ever reported on it. It never
+// waits for Settle.
+func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
+	judge := func() ([]answer.Verdict, error) {
+		b := benches.Get().(*bench)
+		defer benches.Put(b)
+		if found, err := p.entry(&b.entry, keyOf(key)); !found {
+			return nil, err
+		}
+		return p.situated(policy, []answer.Verdict{b.explain(policy, inputs)})
+	}
+	var verdicts []answer.Verdict
+	var err error
+	if p.isLarge(key) {
+		verdicts, err = p.picture.sittings.share(question{p.partition, policy, key, inputs}, judge)
+	} else {
+		verdicts, err = judge()
+	}
+	if p.note(err); len(verdicts) == 0 {
+		return answer.Verdict{}, false
+	}
+	return verdicts[0], true
+}
+
+// Thing is Fact for a thing's first n facts, in order of attribute, that come
+// after the given attribute.
+func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inputs Span) []answer.Verdict {
+	b := benches.Get().(*bench)
+	defer benches.Put(b)
+	verdicts := []answer.Verdict{}
+	err := p.facts(&b.entry, thingFrom(name, after), func() bool {
+		if after == "" || b.entry.Key.Attribute != after {
+			verdicts = append(verdicts, b.explain(policy, inputs))
+		}
+		return len(verdicts) < n
+	})
+	if err == nil && len(verdicts) > 0 {
+		verdicts, err = p.situated(policy, verdicts)
+	}
+	p.note(err)
+	return verdicts
+}
+
+// situated gives the verdicts on one thing its place.
+func (p *partition) situated(policy *verdict.Policy, verdicts []answer.Verdict) ([]answer.Verdict, error) {
+	var e run.Entry
+	if _, err := p.entry(&e, run.Key{Thing: verdicts[0].Thing}); err != nil {
+		return nil, err
+	}
+	c := choose(policy, e.Sightings)
+	for i := range verdicts {
+		c.situate(&verdicts[i].Summary)
+	}
+	verdicts[0].Geometry = c.shown.Shape // it may be long, and is the same for all
+	return verdicts, nil
+}
+
+func (b *bench) explain(policy *verdict.Policy, inputs Span) answer.Verdict {
+	return b.present(policy, new(b.weigh(policy)), inputs)
+}
+
+func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Verdict {
+	key := b.key()
+	v := answer.Verdict{
+		Summary:  summary(key, new(f.outcome())),
+		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
+		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
+	}
+	scale := policy.Rule(key.Thing, key.Attribute)
+	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, isClear(scale, &f.Verdict)
+	if span.Offset >= v.InputCount {
+		return v
+	}
+	end := span.Offset + min(span.Limit, v.InputCount-span.Offset)
+	if end < v.InputCount {
+		v.NextOffset = end
+	}
+	// Backward, since claims tend to be held oldest first and are listed newest first.
+	page := least.New(end, listing.compare)
+	for i := len(b.claims) - 1; i >= 0; i-- {
+		if bound := page.Bound(); f.Inputs[i].Role.IsInput() && (bound == nil || b.details[i].billing <= bound.billing) {
+			page.Add(b.listing(i))
+		}
+	}
+	v.Inputs = make([]answer.Input, end-span.Offset)
+	listings := page.Sorted()
+	first, _ := b.record(listings[0].claim)
+	for n, listed := range listings[span.Offset:] {
+		r, id := b.record(listed.claim)
+		in := f.Inputs[listed.claim]
+		v.Inputs[n] = answer.Input{
+			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Sense(r.Value) == treaty.Hazard,
+			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(), Aligned: Aligned(policy.Order, &r, &first),
+		}
+		v.Inputs[n].Flags = in.Flags.Names()
+	}
+	return v
+}
+
+// summary copies its texts, which may each be part of a page.
+func summary(key answer.Key, o *outcome) answer.Summary {
+	s := answer.Summary{
+		Key:    answer.Key{Thing: strings.Clone(key.Thing), Attribute: strings.Clone(key.Attribute)},
+		Status: o.rule.Status().String(), Value: o.value, Rule: o.rule.String(), Rank: int(o.rank), InputCount: int(o.inputs),
+	}
+	s.Value.Text = strings.Clone(s.Value.Text)
+	if t := o.lead; t != nil {
+		s.Network, s.Authority, s.Source, s.Boot, s.Seq = t.Network, t.Authority, t.Source, t.Boot, o.leadSeq
+	}
+	if o.rank > 0 {
+		s.Case, s.Reasons = key.CaseID().String(), o.reasons.Names()
+	}
+	if o.reportedBy != 0 {
+		s.ReportedBy, s.ReportedEra = new(time.Unix(int64(o.reportedBy), 0).UTC()), o.leadEra.Name()
+	}
+	return s
+}
+
+func isClear(scale *treaty.Rule, v *verdict.Verdict) bool {
+	return v.Status == verdict.Settled && v.Rank == 0 && scale.AllClear(v.Value)
+}
+
+func (b *bench) outcome(policy *verdict.Policy) answer.Outcome {
+	v, key := b.decide(policy), b.key()
+	return answer.Outcome{
+		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
+		Hazard: v.Hazard, Clear: isClear(policy.Rule(key.Thing, key.Attribute), &v),
+	}
+}
+
+// Compare judges every fact under two policies, and calls differs for each whose
+// outcomes differ in more than the rule that decided. It returns how many it judged.
+func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Difference)) (judged int) {
+	b := benches.Get().(*bench)
+	defer benches.Put(b)
+	p.note(p.facts(&b.entry, walk{leads: everyLayer}, func() bool {
+		if x, y := b.outcome(now), b.outcome(draft); x.Differs(y) {
+			differs(answer.Difference{Key: b.key(), Now: x, Draft: y})
+		}
+		judged++
+		return true
+	}))
+	return judged
+}

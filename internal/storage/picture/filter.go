@@ -1,0 +1,117 @@
+package picture
+
+import (
+	"slices"
+	"strings"
+
+	"entente/internal/answer"
+	"entente/internal/model/geometry"
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// A Filter chooses facts. A fact must pass every field that is set. Thing, Kind,
+// Attribute, Value and Authority are lists: see Items.
+type Filter struct {
+	Key       answer.Key       // exactly this thing and, if it is given, this attribute
+	Thing     string           // the thing's whole name, in its own letter case
+	Text      string           // occurs in the thing's name, in any letter case
+	Kind      string           // the thing's kind; see record.KindOf
+	Attribute string           // the fact's attribute
+	Value     string           // the verdict's value, as a string, number or boolean is written
+	Authority string           // the authority of some input
+	Statuses  []verdict.Status // any of these
+	Box       geometry.Box     // touches the thing's place
+	Sort      geometry.Sort    // the thing's shape has such parts
+	Numbers   bool             // the verdict's value is a number
+	Whole     bool             // each list is only one word, commas and all
+	Unplaced  bool             // a thing with no place passes Box too
+}
+
+// Items returns what a list has between its commas, without the spaces around each.
+// A word passes the list if it is any of these in any letter case, or the whole
+// list, since a name may have a comma of its own.
+func Items(list string) (items []string) {
+	for item := range strings.SplitSeq(list, ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
+}
+
+// anyOf is the words that pass a list, or nil if it is not set.
+type anyOf []string
+
+func (f *Filter) listOf(list string) anyOf {
+	switch {
+	case list == "":
+		return nil
+	case f.Whole:
+		return anyOf{list}
+	}
+	return slices.Compact(append(Items(list), list))
+}
+
+func (words anyOf) has(word string) bool {
+	return slices.ContainsFunc(words, func(w string) bool { return strings.EqualFold(w, word) })
+}
+
+// A sieve is a Filter made ready for use.
+type sieve struct {
+	Filter
+
+	things, kinds, attributes, values, authorities anyOf
+
+	scalars []record.Value // those of values that spell a number or boolean
+}
+
+func sieveOf(f Filter) *sieve {
+	s := &sieve{
+		Filter: f, things: f.listOf(f.Thing), kinds: f.listOf(f.Kind), attributes: f.listOf(f.Attribute),
+		values: f.listOf(f.Value), authorities: f.listOf(f.Authority),
+	}
+	s.Text = strings.ToLower(f.Text)
+	for _, text := range s.values {
+		if v := ValueOf(text); v.Kind != record.Text {
+			s.scalars = append(s.scalars, v)
+		}
+	}
+	return s
+}
+
+// ValueOf returns the number or boolean that an item of Filter.Value spells, or else its text.
+func ValueOf(item string) record.Value {
+	if truth := strings.EqualFold(item, "true"); truth || strings.EqualFold(item, "false") {
+		return record.BoolValue(truth)
+	}
+	if number, err := record.ParseNumber(item); err == nil {
+		return number
+	}
+	return record.TextValue(item)
+}
+
+func (s *sieve) thing(name string, place geometry.Place) bool {
+	return (s.Key.Thing == "" || name == s.Key.Thing) &&
+		(s.things == nil || slices.Contains(s.things, name)) &&
+		(s.kinds == nil || s.kinds.has(record.KindOf(name))) &&
+		(s.Text == "" || strings.Contains(strings.ToLower(name), s.Text)) &&
+		(s.Sort == 0 || place.Shape.Has(s.Sort)) &&
+		(s.Box == nil || s.Unplaced && !place.Known() || s.Box.Touches(place))
+}
+
+func (s *sieve) fact(attribute string, r *row) bool {
+	return (s.Key.Attribute == "" || attribute == s.Key.Attribute) &&
+		(s.attributes == nil || s.attributes.has(attribute)) &&
+		(len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
+		(!s.Numbers || r.value.Kind == record.Number) &&
+		(s.values == nil || s.hasValue(r.value)) &&
+		(s.authorities == nil || slices.ContainsFunc(r.authorities, s.authorities.has))
+}
+
+func (s *sieve) hasValue(v record.Value) bool {
+	if v.Kind == record.Text {
+		return s.values.has(v.Text)
+	}
+	return slices.Contains(s.scalars, v)
+}

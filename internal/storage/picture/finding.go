@@ -1,0 +1,209 @@
+package picture
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/storage/run"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// A finding is a verdict, and what the picture notes about its inputs.
+type finding struct {
+	verdict.Verdict
+	hash       uint64 // of the fact, the verdict and its inputs; zero with no claims
+	news       uint64 // like hash, but blind to what is only said again
+	inputs     uint32
+	lead       *record.Teller // or nil
+	reportedBy uint32
+	leadSeq    uint64
+	leadEra    record.Era
+	spansEras  bool
+	homeOnly   bool // some claim is
+	reveals    bool // some input is home-only
+}
+
+// outcome returns the parts of a row that need no policy.
+func (f *finding) outcome() outcome {
+	return outcome{
+		value: f.Value, lead: f.lead, leadSeq: f.leadSeq, leadEra: f.leadEra, hash: f.hash, news: f.news, reportedBy: f.reportedBy,
+		inputs: f.inputs, rank: f.Rank, reasons: f.Reasons, rule: f.Rule,
+		marks: mark(f.Rank > 0, isEscalated) | mark(f.spansEras, spansEras) | mark(f.Hazard, showsHazard) | mark(f.reveals, revealsHome),
+	}
+}
+
+// weigh judges the fact. The finding's Inputs are valid until the bench judges again.
+func (b *bench) weigh(policy *verdict.Policy) (f finding) {
+	claims, key := b.entry.Claims, b.key()
+	if b.findings, b.authorities = b.findings+1, b.authorities[:0]; len(claims) == 0 {
+		return f
+	}
+	f.Verdict = b.decide(policy)
+	f.spansEras = b.judge.Eras() > 1
+	b.details = slices.Grow(b.details[:0], len(claims))[:len(claims)]
+	inputs, details := f.Inputs[:len(claims)], b.details
+	sum, first := uint64(0), uint64(math.MaxUint64)
+	var echoes, echoSum uint64
+	for i := range claims {
+		detail, in := &details[i], &inputs[i]
+		if claims[i].HomeOnly {
+			f.homeOnly = true
+		}
+		if !in.Role.IsInput() {
+			detail.billing = math.MaxUint32
+			continue
+		}
+		detail.hash = hashInput(&claims[i], in)
+		detail.billing = billingOf(in)
+		sum, first = sum+detail.hash, min(first, uint64(detail.billing)<<32|uint64(i))
+		if claims[i].Lineage == verdict.Repeat {
+			echoes, echoSum = echoes+1, echoSum+detail.hash
+		}
+		f.inputs++
+		f.reveals = f.reveals || claims[i].HomeOnly
+		b.meet(claims[i].Teller.Authority)
+	}
+	lead := int(uint32(first))
+	for i := lead + 1; i < len(claims); i++ {
+		if details[i].billing == details[lead].billing && b.listing(i).compare(b.listing(lead)) < 0 {
+			lead = i
+		}
+	}
+	if inputs[lead].Role == verdict.RoleOpposes || !inputs[lead].Role.Counted() && f.Status == verdict.Contested {
+		lead = b.firstToSay(policy.Rule(key.Thing, key.Attribute), &f)
+	}
+	if f.Status != verdict.Unknown {
+		f.lead, f.reportedBy = claims[lead].Teller, uint32((run.LabelMS(claims[lead].Stamp)+999)/1000)
+		f.leadSeq, f.leadEra = claims[lead].Seq, claims[lead].Stamp.Era
+	}
+	f.hash = b.hashVerdict(key, &f.Verdict, sum)
+	if f.news = f.hash; echoes > 0 {
+		shown := 2 * min(echoes, countedEchoes)
+		if f.reveals {
+			shown++
+		}
+		f.news = b.hashVerdict(key, &f.Verdict, sum-echoSum+shown)
+	}
+	return f
+}
+
+// countedEchoes is how many repeats of a fact are news for their number alone. Otherwise a
+// system that follows the change feed, and writes back what it reads, would wake it for ever.
+const countedEchoes = 8
+
+// firstToSay returns the first input listed that says the value shown. That may
+// come from a ruling in dispute, or from a warning that holds without being counted.
+func (b *bench) firstToSay(rule *treaty.Rule, f *finding) (first int) {
+	found := false
+	for i, in := range f.Inputs {
+		if in.Role.IsInput() && rule.Read(b.claims[i].Value).Value == f.Value &&
+			(!found || b.listing(i).compare(b.listing(first)) < 0) {
+			first, found = i, true
+		}
+	}
+	return first
+}
+
+// billing ranks roles for display: what decided the fact, then what was weighed,
+// then what needs attention, then the rest.
+var billing = func() (rank [256]uint8) {
+	first := [...]verdict.Role{
+		verdict.RoleRuling, verdict.RoleSupports, verdict.RoleOpposes, verdict.RoleReopened, verdict.RolePending,
+		verdict.RoleUnmapped, verdict.RoleUnreadable, verdict.RoleRepeat, verdict.RoleWithdrawal, verdict.RoleSetAside,
+	}
+	for role := range rank {
+		rank[role] = uint8(len(first) + role%128)
+	}
+	for i, role := range first {
+		rank[role] = uint8(i)
+	}
+	return rank
+}()
+
+// heaviest is the most that an input can weigh.
+const heaviest = 1000 * treaty.MaxWeight
+
+// billingOf ranks an input by its role, and then from the heaviest down.
+func billingOf(in *verdict.Input) uint32 {
+	role := in.Role
+	if in.Flags&(verdict.ReadsLater|verdict.ArrivedLater|verdict.Unanswered) != 0 && !role.Counted() {
+		role = verdict.RoleUnmapped
+	}
+	return uint32(billing[role])*(heaviest+1) + (heaviest - uint32(in.Weight))
+}
+
+// A listing is what places a weighed input in its fact's list. The order is the
+// same on every node, and promises nothing about time.
+type listing struct {
+	billing uint32
+	latest  int32
+	era     record.Era
+	hash    uint64
+	claim   int // on the bench
+}
+
+func (b *bench) listing(i int) listing {
+	stamp, d := &b.claims[i].Stamp, &b.details[i]
+	return listing{d.billing, stamp.Latest, stamp.Era, d.hash, i}
+}
+
+func (x listing) compare(y listing) int {
+	switch {
+	case x.billing != y.billing:
+		return cmp.Compare(x.billing, y.billing)
+	case x.era != y.era:
+		return cmp.Compare(y.era, x.era)
+	case x.latest != y.latest:
+		return cmp.Compare(y.latest, x.latest)
+	default:
+		return cmp.Compare(x.hash, y.hash)
+	}
+}
+
+// hashInput covers a stamped observation and the part that it played.
+func hashInput(c *run.Claim, in *verdict.Input) uint64 {
+	value := uint64(c.Value.Mant)
+	if run.HasText(c.Value.Kind) {
+		value = xxh3.HashString(c.Value.Text)
+	}
+	var buf [80]byte
+	le := binary.LittleEndian
+	le.PutUint64(buf[0:], c.Teller.Hash)
+	le.PutUint64(buf[8:], c.Seq)
+	le.PutUint64(buf[16:], value)
+	le.PutUint64(buf[24:], uint64(c.Reading))
+	le.PutUint64(buf[32:], uint64(c.Stamp.Era))
+	le.PutUint64(buf[40:], uint64(uint32(c.Stamp.Earliest))<<32|uint64(uint32(c.Stamp.Latest)))
+	le.PutUint64(buf[48:], uint64(uint16(c.Value.Exp))<<40|uint64(c.Value.Kind)<<32|uint64(c.Confidence)<<24|
+		uint64(in.Role)<<16|uint64(uint8(in.Class))<<8|uint64(in.Flags))
+	le.PutUint64(buf[56:], uint64(in.Weight))
+	if c.HomeOnly {
+		buf[55] = 1
+	}
+	if c.Extra == nil {
+		return xxh3.Hash(buf[:64])
+	}
+	copy(buf[64:], c.Extra.Digest[:])
+	return xxh3.Hash(buf[:])
+}
+
+// hashVerdict is never zero.
+func (b *bench) hashVerdict(key answer.Key, v *verdict.Verdict, inputs uint64) uint64 {
+	buf := b.buf[:0]
+	for _, n := range [...]uint64{
+		inputs, uint64(v.Value.Mant), uint64(len(key.Thing))<<32 | uint64(len(key.Attribute)),
+		uint64(v.Reasons),
+		uint64(uint16(v.Value.Exp))<<40 | uint64(v.Rank)<<24 | uint64(v.Value.Kind)<<16 | uint64(v.Status)<<8 | uint64(v.Rule),
+	} {
+		buf = binary.LittleEndian.AppendUint64(buf, n)
+	}
+	b.buf = append(append(append(buf, key.Thing...), key.Attribute...), v.Value.Text...)
+	return xxh3.Hash(b.buf) | 1
+}

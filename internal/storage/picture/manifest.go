@@ -1,0 +1,234 @@
+package picture
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/record"
+	"entente/internal/storage/run"
+	"entente/internal/wire"
+)
+
+// FilePrefix starts the name of each of a picture's files. None needs a backup.
+const FilePrefix = "picture-"
+
+const manifestFormat = 1
+
+// A manifest is a partition as of a checkpoint. Its file is the manifest in CBOR, and a checksum.
+type manifest struct {
+	Formats [3]int
+	Seen    []frontier.Span // all that the verdicts may rest on, which the logs must still hold
+	Serial  uint64
+	Layers  []savedLayer
+	Sheets  []savedSheet
+	standing
+}
+
+var formats = [3]int{manifestFormat, run.Format, sheetFormat}
+
+type savedLayer struct {
+	Run run.Ref
+	contents
+}
+
+type savedSheet struct {
+	Run run.Ref
+	extent
+}
+
+// A checkpoint is what the manifest on disk names. It holds those runs, so that their files stay.
+type checkpoint struct {
+	layers []*layer
+	docket *docket
+}
+
+func (c checkpoint) release() {
+	if release(c.layers); c.docket != nil {
+		release(c.docket.sheets)
+	}
+}
+
+func (c checkpoint) runs() []*run.Run {
+	runs := runsOf(c.layers)
+	for i := 0; c.docket != nil && i < len(c.docket.sheets); i++ {
+		runs = append(runs, c.docket.sheets[i].Run)
+	}
+	return runs
+}
+
+func manifestName(n record.Partition) string { return fmt.Sprintf("%s%02x", FilePrefix, int(n)) }
+
+func (p *partition) save(r *run.Run) error {
+	if r.Saved() {
+		return nil
+	}
+	err := r.Save(fmt.Sprintf("%s-%08x-%d", manifestName(p.number), p.picture.life>>32, p.picture.files.Add(1)))
+	p.picture.refused.Store(err != nil)
+	return err
+}
+
+// checkpoint saves every run, and then a manifest, if enough has changed. The caller has the turn to tend.
+func (p *partition) checkpoint(always bool) error {
+	if p.picture.Disk == nil {
+		return nil
+	}
+	p.mu.Lock()
+	now := checkpoint{p.layers, p.docket}
+	if !p.unsaved && (!always || len(now.layers) == 0 || now.docket == p.saved.docket) {
+		p.mu.Unlock()
+		return nil
+	}
+	if p.unsaved = false; len(now.layers) == 0 {
+		now.docket = nil
+	} else {
+		hold(now.layers)
+		hold(now.docket.sheets)
+	}
+	m := manifest{Formats: formats, Seen: p.seen.spans(), Serial: p.serial}
+	p.mu.Unlock()
+	if err := p.write(m, now); err != nil {
+		now.release()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.unsaved = true
+		return fmt.Errorf("save the picture of partition %d: %w", p.number, err)
+	}
+	p.saved.release()
+	p.saved = now
+	p.wary.Store(false)
+	return nil
+}
+
+func (p *partition) write(m manifest, c checkpoint) error {
+	disk, name := p.picture.Disk, manifestName(p.number)
+	if len(c.layers) == 0 {
+		if err := disk.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	for _, r := range c.runs() {
+		if err := p.save(r); err != nil {
+			return err
+		}
+	}
+	m.standing = c.docket.standing
+	for _, l := range c.layers {
+		m.Layers = append(m.Layers, savedLayer{l.Ref(), l.contents})
+	}
+	for _, s := range c.docket.sheets {
+		m.Sheets = append(m.Sheets, savedSheet{s.Ref(), s.extent})
+	}
+	b := wire.MustMarshal(m)
+	if err := run.WriteFile(disk, name+".new", binary.LittleEndian.AppendUint64(b, xxh3.Hash(b))); err != nil {
+		return err
+	}
+	return disk.Rename(name+".new", name)
+}
+
+// readManifest returns an empty manifest in place of one that cannot be used.
+func (p *partition) readManifest() (m manifest) {
+	b, err := host.ReadFile(p.picture.Disk, manifestName(p.number))
+	end := len(b) - 8
+	if err != nil || end < 0 || xxh3.Hash(b[:end]) != binary.LittleEndian.Uint64(b[end:]) || wire.Unmarshal(b[:end], &m) != nil || m.Formats != formats {
+		return manifest{}
+	}
+	held := p.picture.Logs.Frontier(p.number)
+	if slices.ContainsFunc(m.Seen, func(s frontier.Span) bool { return len(held.Held(s.Log).Lacks(s.Range)) > 0 }) {
+		return manifest{}
+	}
+	return m
+}
+
+// open takes up the last checkpoint, on the partition's first use.
+func (p *partition) open() {
+	if p.opened.Load() {
+		return
+	}
+	defer p.pulling.take()()
+	if p.opened.Load() {
+		return
+	}
+	var m manifest
+	generation := p.generation.Load()
+	names := p.picture.leftovers.of(p.picture.Disk, p.number)
+	if slices.Contains(names, manifestName(p.number)) {
+		m = p.readManifest()
+	}
+	c := checkpoint{docket: &docket{standing: m.standing}}
+	for _, l := range m.Layers {
+		c.layers = append(c.layers, &layer{p.picture.dir.Find(l.Run), l.contents})
+	}
+	for _, s := range m.Sheets {
+		c.docket.sheets = append(c.docket.sheets, &sheet{p.picture.dir.Find(s.Run), s.extent})
+	}
+	for _, name := range names {
+		named := func(r *run.Run) bool { return r.Ref().Name == name }
+		if len(c.layers) == 0 || name != manifestName(p.number) && !slices.ContainsFunc(c.runs(), named) {
+			_ = p.picture.Disk.Remove(name) // one that stays only takes room
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.saved = c; p.generation.Load() == generation {
+		hold(c.docket.sheets)
+		p.layers, p.docket, p.serial, p.seen = hold(c.layers), c.docket, m.Serial, coverageOf(c.layers)
+	}
+	p.opened.Store(true)
+}
+
+// leftovers are the files that earlier lives left, by the name of their partition's manifest.
+type leftovers struct {
+	mu    sync.Mutex
+	names map[string][]string
+}
+
+// of returns a partition's files. Until its partition is open, this life adds none.
+func (l *leftovers) of(disk host.Disk, n record.Partition) []string {
+	l.mu.Lock()
+	names := l.names
+	l.mu.Unlock()
+	if names == nil && disk != nil {
+		all, err := disk.List()
+		if err != nil {
+			return nil
+		}
+		names = map[string][]string{}
+		for _, name := range all {
+			if size := len(manifestName(0)); strings.HasPrefix(name, FilePrefix) && len(name) >= size {
+				names[name[:size]] = append(names[name[:size]], name)
+			}
+		}
+		l.mu.Lock()
+		l.names = names
+		l.mu.Unlock()
+	}
+	return names[manifestName(n)]
+}
+
+// Close makes a checkpoint of each partition that is open, and closes its files.
+func (p *Picture) Close() {
+	for n := range p.partitions {
+		if part := p.partitions[n].Load(); part != nil && part.opened.Load() {
+			part.close()
+		}
+	}
+}
+
+func (p *partition) close() {
+	defer p.tending.take()()
+	p.flushIfLarge()
+	_ = p.checkpoint(true) // without one, the next start replays more
+	for _, r := range p.saved.runs() {
+		r.Close()
+	}
+}

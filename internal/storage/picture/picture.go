@@ -1,0 +1,183 @@
+// Package picture holds the claims that can still matter on every fact, and the
+// verdicts that follow from them. Both lie in runs on disk. All of it can be rebuilt
+// from the logs, and none of it depends on the order in which records arrived.
+//
+// The logs are the truth. Before it answers, a partition pulls whatever they hold
+// that it has not seen, so Note and AddRun only spare it that work. Its claims lie in
+// layers, each of one origin, under a table of recent ones. Its verdicts lie in sheets,
+// of which the newest to have a fact counts. journal/picture-on-disk.md gives the reasons.
+package picture
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/record"
+	"entente/internal/spare"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// Things yields some records a thing at a time, in order of name.
+type Things = func(yield func(records []record.Record) bool) error
+
+// Logs are what a picture is made from.
+type Logs interface {
+	Frontier(record.Partition) frontier.Frontier
+	// Replay yields blocks that cover a span that is held. They may reach beyond it.
+	Replay(span frontier.Span, yield func(frontier.Span, Things) error) error
+}
+
+// Config is what a picture needs. With none, it is in memory, and holds what Apply gives it.
+type Config struct {
+	Disk host.Disk
+	Logs Logs
+
+	// Consult asks the replica that sent a partition some spans for its verdicts on them.
+	// It returns nil if there are none to be had.
+	Consult func(p record.Partition, spans []frontier.Span) *Offer
+	// Spoiled is told why a partition is being rebuilt: run.ErrDamaged or ErrWrong.
+	Spoiled func(record.Partition, error)
+
+	Limits
+}
+
+// Limits are a picture's thresholds. Zero stands for the default.
+type Limits struct {
+	CacheBytes   int // of pages and tables
+	RecentBytes  int // of one partition's recent claims
+	UnsavedBytes int // of runs that the disk will not take, past which reads fail
+	SmallRun     int // the bytes under which a run waits in memory for the next checkpoint
+}
+
+// A Picture is one store's partitions. It is safe for concurrent use.
+type Picture struct {
+	Config
+	life            uint64
+	dir             *run.Dir
+	edition         atomic.Pointer[edition]
+	partitions      [record.Partitions]atomic.Pointer[partition]
+	files           atomic.Uint64 // named so far
+	refused         atomic.Bool   // the last run to be saved was
+	leftovers       leftovers
+	judged, adopted atomic.Int64
+	sittings        *sittings
+}
+
+var (
+	benches  = sync.Pool{New: func() any { return newBench() }}
+	builders spare.List[run.Builder]
+	writers  spare.List[run.Writer]
+)
+
+// New returns an empty picture in memory.
+func New(policy *verdict.Policy) *Picture { return Open(Config{}, policy) }
+
+// Open returns the picture of some logs. It reads nothing until a partition is used.
+func Open(c Config, policy *verdict.Policy) *Picture {
+	c.CacheBytes, c.RecentBytes = cmp.Or(c.CacheBytes, 96<<20), cmp.Or(c.RecentBytes, 256<<10)
+	c.UnsavedBytes, c.SmallRun = cmp.Or(c.UnsavedBytes, 256<<20), cmp.Or(c.SmallRun, 64<<10)
+	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
+	p.edition.Store(newEdition(policy, 1))
+	return p
+}
+
+// Policy returns the policy that reads which begin now are made under.
+func (p *Picture) Policy() *verdict.Policy { return p.edition.Load().policy }
+
+// SetPolicy changes the policy, and returns at once. Each partition redoes the verdicts
+// that the change touches when it next settles. One caller at a time may change it.
+func (p *Picture) SetPolicy(policy *verdict.Policy) {
+	p.edition.Store(newEdition(policy, p.edition.Load().number+1))
+}
+
+func (p *Picture) partition(n record.Partition) *partition {
+	if p.partitions[n].Load() == nil {
+		p.partitions[n].CompareAndSwap(nil, newPartition(p, n))
+	}
+	return p.partitions[n].Load()
+}
+
+// Partition begins a read of a partition. Each of its calls is made under the policy then in force.
+func (p *Picture) Partition(n record.Partition) *Partition {
+	part := p.partition(n)
+	return &Partition{partition: part, dropsBefore: part.drops.Load()}
+}
+
+// Pin has some reads of this picture finish under the policy that is in force now, and returns it.
+func (p *Picture) Pin(reads ...*Partition) *verdict.Policy {
+	e := p.edition.Load()
+	for _, read := range reads {
+		read.pinned = e
+	}
+	return e.policy
+}
+
+// Work returns how many facts this life has judged and stored, and how many verdicts it has taken from other replicas.
+func (p *Picture) Work() (judged, adopted int64) { return p.judged.Load(), p.adopted.Load() }
+
+// DiskBytes returns the size of the runs of the partitions that are open.
+func (p *Picture) DiskBytes() int64 { return p.dir.Saved() }
+
+// Drop forgets a partition, whose logs no longer hold all that they did.
+func (p *Picture) Drop(n record.Partition) {
+	part := p.partition(n)
+	part.drops.Add(1)
+	part.reset(part.generation.Load())
+}
+
+// A Partition is a read of the claims and verdicts on one partition's things. It is safe
+// for concurrent use. A damaged run is rebuilt on the way. If the logs cannot be read
+// either, a call gives too little, so the read counts only if Err then returns nil.
+type Partition struct {
+	*partition
+	pinned      *edition
+	dropsBefore uint64
+	failure     atomic.Pointer[error]
+}
+
+var errDropped = errors.New("the partition was dropped during the read")
+
+// Err returns why some answer so far was not whole, or nil.
+func (p *Partition) Err() error {
+	if err := p.failure.Load(); err != nil {
+		return *err
+	}
+	if p.drops.Load() != p.dropsBefore {
+		return errDropped
+	}
+	return nil
+}
+
+func (p *Partition) note(err error) {
+	if err != nil {
+		p.failure.CompareAndSwap(nil, &err)
+	}
+}
+
+func (p *Partition) edition() *edition { return cmp.Or(p.pinned, p.picture.edition.Load()) }
+
+// Policy returns the policy of the read.
+func (p *Partition) Policy() *verdict.Policy { return p.edition().policy }
+
+// Totals sum up verdicts as they would be without home-only reports, so that
+// two networks can compare them.
+type Totals struct {
+	Digest    record.Sum // of every verdict and its inputs, with their roles and weights
+	Facts     int64
+	Contested int64 // the facts in the queue, for any reason
+}
+
+// Plus returns the totals of two disjoint sets of facts.
+func (t Totals) Plus(u Totals) Totals {
+	return Totals{t.Digest.Plus(u.Digest), t.Facts + u.Facts, t.Contested + u.Contested}
+}
+
+func (t Totals) minus(u Totals) Totals {
+	return Totals{t.Digest.Minus(u.Digest), t.Facts - u.Facts, t.Contested - u.Contested}
+}

@@ -1,0 +1,145 @@
+package picture
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/answer"
+	"entente/internal/model/geometry"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// A choice is where a thing is, with home-only reports and without. That follows from its
+// sightings and the policy alone, and from no verdict. journal/places.md gives the reasons.
+type choice struct{ shown, shared geometry.Place }
+
+// hash is the choice's part in what the change feed tells.
+func (c *choice) hash(thing string) uint64 {
+	if !c.shown.Known() {
+		return 0
+	}
+	b := make([]byte, 0, 32)
+	for _, degrees := range c.shown.Point {
+		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(degrees))
+	}
+	if c.shown.Shape != "" {
+		b = binary.LittleEndian.AppendUint64(b, xxh3.HashString(string(c.shown.Shape)))
+	}
+	if c.shown != c.shared {
+		b = append(b, 1)
+	}
+	return xxh3.HashSeed(b, xxh3.HashString(thing))
+}
+
+// situate gives a summary its thing's position. One that only home-only reports
+// give makes the whole summary home-only.
+func (c *choice) situate(s *answer.Summary) {
+	if at := c.shown.Point; c.shown.Known() {
+		s.Position, s.HomeOnly = &answer.Point{Lon: at.Lon(), Lat: at.Lat()}, s.HomeOnly || c.shown != c.shared
+	}
+}
+
+// A bid is a sighting that counts.
+type bid struct {
+	*run.Sighting
+	class int
+}
+
+// A voice is whoever can take back a sighting on a fact: its source in any boot,
+// or the issuer of its bulletin through any teller that gives it as high a class.
+type voice struct {
+	attribute              string
+	lineage                verdict.Lineage
+	network, name, witness string
+	class                  int // of a bulletin
+}
+
+func (b bid) voice(policy *verdict.Policy) voice {
+	if b.Lineage == verdict.Bulletin {
+		body, _ := policy.Treaty.IssuerOf(b.Bulletin)
+		return voice{attribute: b.Attribute, lineage: b.Lineage, name: body.Prefix, class: b.class}
+	}
+	return voice{b.Attribute, b.Lineage, b.Teller.Network, b.Teller.Source, b.Teller.WitnessName, 0}
+}
+
+// choose takes all of a thing's sightings, and reorders them.
+func choose(policy *verdict.Policy, sightings []run.Sighting) choice {
+	sightings = run.PruneSightings(sightings)
+	bids := make([]bid, 0, 4)
+	for i := range sightings {
+		s := &sightings[i]
+		// A teller's later point takes the place of its shape, unless it lies on it.
+		if i > 0 && sightings[i-1].Post == s.Post && (s.Shape == "" || !liesOn(&sightings[i-1], s)) {
+			continue
+		}
+		if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts {
+			bids = append(bids, bid{s, class})
+		}
+	}
+	shown := best(policy, bids)
+	open := slices.DeleteFunc(bids, func(b bid) bool { return b.HomeOnly })
+	if len(open) == len(bids) {
+		return choice{shown, shown}
+	}
+	return choice{shown, best(policy, open)}
+}
+
+// best returns the place of the highest class, and of those the latest, that has
+// not been withdrawn. Labels of different eras prove nothing, but this only chooses
+// where to draw a thing.
+//
+// A point on a line or area says where its source stood, and not that the road has
+// shrunk. So it gives way to such a shape, unless only the shape is of the lowest class.
+func best(policy *verdict.Policy, bids []bid) geometry.Place {
+	withdrawn := map[voice]int64{}
+	for _, b := range bids {
+		if !b.Known() {
+			for v := b.voice(policy); v.class >= 0; v.class-- {
+				withdrawn[v] = max(withdrawn[v], b.At)
+			}
+		}
+	}
+	stands := func(b bid) bool {
+		if len(withdrawn) == 0 {
+			return true
+		}
+		until, was := withdrawn[b.voice(policy)]
+		return !was || b.At > until
+	}
+	first := func(fits func(bid) bool) (best bid) {
+		for _, b := range bids {
+			if (best.Sighting == nil || b.outbids(best)) && stands(b) && fits(b) {
+				best = b
+			}
+		}
+		return best
+	}
+	best := first(func(bid) bool { return true })
+	if best.Sighting == nil {
+		return geometry.Place{}
+	}
+	if best.Shape != "" {
+		return best.Place
+	}
+	around := first(func(b bid) bool {
+		return b.Shape != "" && b.class >= min(best.class, verdict.AboveLowest) && liesOn(best.Sighting, b.Sighting)
+	})
+	return cmp.Or(around.Sighting, best.Sighting).Place
+}
+
+func (b bid) outbids(other bid) bool {
+	return cmp.Or(cmp.Compare(b.class, other.class), cmp.Compare(b.At, other.At), run.ComparePlaces(b.Place, other.Place)) > 0
+}
+
+// nearby is how far from a shape a point is still taken to be on it, in
+// degrees: about 100 m, for a poor fix or a crew at the roadblock.
+const nearby = 0.001
+
+func liesOn(point, shape *run.Sighting) bool {
+	return geometry.Box{point.Point.Bound().Pad(nearby)}.Touches(shape.Place)
+}

@@ -1,0 +1,212 @@
+package picture
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"entente/internal/answer"
+	"entente/internal/model/geometry"
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+const (
+	here   = `{"type":"Point","coordinates":[10.5,-20.25]}`
+	there  = `{"type":"Point","coordinates":[1,2]}`
+	street = `{"type":"LineString","coordinates":[[10,-20.25],[12,-20.25]]}`
+)
+
+func located(r record.Record, location string) record.Record {
+	r.Extra = &record.Extra{Location: location}
+	return r
+}
+
+func said(t *record.Teller, seq uint64, minute int32, location string) record.Record {
+	return located(report(t, seq, minute, "closed"), location)
+}
+
+func withdrawn(r record.Record) record.Record {
+	r.Value = record.Value{Kind: record.Withdrawn}
+	return r
+}
+
+func atHome(r record.Record) record.Record {
+	r.HomeOnly = true
+	return r
+}
+
+func about(r record.Record, attribute string, v record.Value) record.Record {
+	r.Attribute, r.Value = attribute, v
+	return r
+}
+
+func box(t *testing.T, west, south, east, north float64) geometry.Box {
+	t.Helper()
+	b, err := geometry.NewBox(west, south, east, north)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func TestAThingIsWhereItsBestReportSays(t *testing.T) {
+	public, crew, otherCrew, officer, thief := tellerOf(0, 1, 0), tellerOf(0, 2, 2), tellerOf(1, 3, 2), tellerOf(0, 4, 3), tellerOf(0, 5, 4)
+	rebooted := record.Intern(officer.Network, officer.Source, "b2", officer.Authority, officer.Level)
+	unmapped := record.Intern(networks[0], "stranger", "b1", "roads", "no such level")
+	told := func(r record.Record, e record.Extra) record.Record {
+		e.Location = r.Extra.Location
+		r.Extra = &e
+		return r
+	}
+	listed, unlisted := record.Extra{Bulletin: "urn:bulletin:dot:1"}, record.Extra{Bulletin: "https://dot.example/1"}
+	policy := policyWith(t, "1", inStep(), verdict.Source{Network: thief.Network, Name: thief.Source})
+	type all = []record.Record
+	for name, c := range map[string]struct {
+		records all
+		want    string
+	}{
+		"class over age":         {all{said(crew, 1, 0, here), said(public, 1, 900, there)}, here},
+		"the latest of a class":  {all{said(crew, 1, 0, there), said(otherCrew, 1, 5, here)}, here},
+		"a replaced report":      {all{said(crew, 1, 0, there), said(crew, 2, 1, here), report(crew, 3, 2, "open"), said(public, 1, 3, there)}, here},
+		"a late retry":           {all{said(crew, 1, 0, there), said(otherCrew, 1, 5, here), said(crew, 1, 9, there)}, here},
+		"revoked":                {all{said(public, 1, 0, here), said(thief, 1, 1, there)}, here},
+		"only revoked":           {all{said(thief, 1, 1, there)}, ""},
+		"unmapped":               {all{said(unmapped, 1, 1, there)}, ""},
+		"withdrawn":              {all{said(crew, 1, 0, here), said(officer, 1, 1, there), withdrawn(said(officer, 2, 2, there))}, here},
+		"withdrawn, then silent": {all{said(officer, 1, 1, there), withdrawn(report(officer, 2, 2, "")), report(officer, 3, 3, "open")}, ""},
+		"withdrawn after a boot": {all{said(officer, 1, 1, there), withdrawn(report(rebooted, 1, 2, ""))}, ""},
+		"withdrawn, then said":   {all{withdrawn(report(officer, 1, 1, "")), said(rebooted, 1, 2, here)}, here},
+		"another's withdrawal":   {all{said(crew, 1, 0, here), withdrawn(report(officer, 1, 2, ""))}, here},
+		"a bulletin withdrawn": {all{
+			told(said(crew, 1, 0, here), record.Extra{Bulletin: "urn:bulletin:dot:1"}), withdrawn(told(said(officer, 1, 9, ""), record.Extra{Bulletin: "urn:bulletin:dot:2"})),
+		}, ""},
+		"a repeat":                    {all{said(public, 1, 0, here), told(said(officer, 1, 1, there), record.Extra{Repeats: `{"seq":1}`})}, here},
+		"no fix":                      {all{said(crew, 1, 0, here), said(crew, 2, 1, `{"type":"Point","coordinates":[0.0,-0]}`)}, here},
+		"not a geometry":              {all{said(crew, 1, 0, here), said(officer, 1, 1, `{"type":"Point","coordinates":[NaN,1]}`)}, here},
+		"a point on a line":           {all{said(crew, 1, 0, street), said(officer, 1, 1, here)}, street},
+		"a point off the line":        {all{said(crew, 1, 0, street), said(officer, 1, 1, there)}, there},
+		"a point beside a line":       {all{said(crew, 1, 0, `{"type":"LineString","coordinates":[[0,1],[9,9]]}`), said(officer, 1, 1, `{"type":"Point","coordinates":[8,2]}`)}, `{"type":"Point","coordinates":[8,2]}`},
+		"a line from the public":      {all{said(crew, 1, 0, here), said(public, 1, 1, street)}, here},
+		"a point on its own line":     {all{said(crew, 1, 0, street), said(crew, 2, 1, there), said(crew, 3, 2, here)}, street},
+		"a point off its own line":    {all{said(crew, 1, 5, street), said(crew, 2, 5, there)}, there},
+		"a line after its own point":  {all{said(crew, 1, 9, there), said(crew, 2, 1, street)}, street},
+		"a withdrawn line":            {all{said(crew, 1, 0, street), withdrawn(report(crew, 2, 0, "")), said(crew, 3, 0, here)}, here},
+		"a point on a feed's line":    {all{told(said(crew, 1, 0, street), listed), said(officer, 1, 1, here)}, street},
+		"an unlisted feed":            {all{told(said(crew, 1, 0, here), unlisted), said(public, 1, 1, there)}, here},
+		"a crew corrects a feed":      {all{said(crew, 1, 0, here), told(said(officer, 1, 1, there), unlisted)}, here},
+		"the public names an issuer":  {all{told(said(crew, 1, 0, here), listed), told(said(public, 1, 1, there), listed)}, here},
+		"the public withdraws a feed": {all{told(said(crew, 1, 0, here), listed), withdrawn(told(said(public, 1, 1, ""), listed))}, here},
+		"another fact's location":     {all{report(crew, 1, 0, "open"), about(said(crew, 2, 0, street), "name", record.TextValue("A1"))}, street},
+	} {
+		want := geometry.PlaceOf(c.want)
+		check := func(p *Partition) {
+			fresh, _ := p.Fact(policy, bridge, allOf)
+			stored := look(p).Stored[bridge]
+			if fresh.Place() != want || !reflect.DeepEqual(stored.Position, fresh.Position) {
+				t.Errorf("%s: at %v, and listed at %v; want %s", name, fresh.Position, stored.Position, c.want)
+			}
+		}
+		rng := rand.New(rand.NewPCG(1, 1))
+		for range 20 {
+			rng.Shuffle(len(c.records), reflect.Swapper(c.records))
+			p := filled(policyWith(t, "0", inStep()), c.records...)
+			p.Settle()
+			p.picture.SetPolicy(policy)
+			check(p)
+		}
+		p := filled(policy)
+		for _, run := range runs(canonical(c.records)) {
+			p.Apply(run)
+		}
+		check(p)
+	}
+}
+
+func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {
+	policy := policyWith(t, "1", inStep())
+	eachTangle(t, func(t *testing.T, _ *rand.Rand, records []record.Record) {
+		partner := look(filled(policy, slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.HomeOnly })...)).Stored
+		filled(policy, records...).Read(func(v View) {
+			for row := range v.Facts(Filter{}) {
+				seen, theirs := row.Summary(), partner[row.Key()]
+				if !seen.HomeOnly && seen.Position != nil && !reflect.DeepEqual(seen.Position, theirs.Position) {
+					t.Errorf("%v is at %v and not marked, but a partner has it at %v", seen.Key, seen.Position, theirs.Position)
+				}
+				alike := seen.Status == theirs.Status && seen.Value == theirs.Value && (seen.Rank > 0) == (theirs.Rank > 0)
+				if s, kept := row.Shareable(nil); kept != alike || kept && !reflect.DeepEqual(s, theirs) {
+					t.Errorf("shown as %+v, and shareable (%v) as %+v, but a partner sees %+v", seen, kept, s, theirs)
+				}
+			}
+		})
+	})
+}
+
+func TestAHomeOnlyPlaceMarksEveryFactOfItsThing(t *testing.T) {
+	officer, crew := tellerOf(0, 1, 3), tellerOf(0, 2, 2)
+	secret := atHome(about(said(officer, 1, 0, here), "name", record.TextValue("refuge")))
+	for shared, marked := range map[string]bool{"": true, there: true, here: false} {
+		s := look(filled(policyWith(t, "1", inStep()), secret, said(crew, 1, 0, shared)))
+		for _, got := range []answer.Summary{s.Stored[bridge], s.Verdicts[bridge].Summary} {
+			if got.HomeOnly != marked || got.Place() != geometry.PlaceOf(here) {
+				t.Errorf("with the shared location %q: %+v", shared, got)
+			}
+		}
+	}
+}
+
+func TestTheFactThatTellsMostOfDangerStandsForItsThing(t *testing.T) {
+	a, b := tellerOf(0, 1, 3), tellerOf(0, 2, 3)
+	text := func(t *record.Teller, attribute, value string) record.Record {
+		return about(report(t, 1, 0, ""), attribute, record.TextValue(value))
+	}
+	depth := func(cm int64) record.Record {
+		return about(report(a, 1, 0, ""), "water_depth_cm", record.NumberValue(cm, 0))
+	}
+	type all = []record.Record
+	for _, c := range []struct {
+		records all
+		filter  Filter
+		want    string
+	}{
+		{all{text(a, "status", "open"), depth(5)}, Filter{}, "status clear=true"},
+		{all{text(a, "status", "open"), depth(45)}, Filter{}, "water_depth_cm clear=false"},
+		{all{text(a, "status", "open"), depth(45)}, Filter{Attribute: "status"}, "status clear=false"},
+		{all{text(a, "status", "open"), withdrawn(depth(5))}, Filter{}, "water_depth_cm clear=false"},
+		{all{text(a, "status", "restricted"), text(a, "approach", "open"), text(a, "name", "Key")}, Filter{}, "status clear=false"},
+		{all{text(a, "status", "wobbly"), text(a, "approach", "open")}, Filter{}, "status clear=false"},
+		{all{text(a, "status", "open"), text(a, "approach", "wobbly")}, Filter{}, "status clear=false"},
+		{all{text(a, "status", "closed"), text(a, "name", "Key"), text(b, "name", "Quay")}, Filter{}, "status clear=false"},
+		{all{text(a, "status", "restricted"), text(a, "name", "Key"), text(b, "name", "Quay")}, Filter{}, "status clear=false"},
+	} {
+		var shown []string
+		filled(policyWith(t, "1", inStep()), c.records...).Read(func(v View) {
+			for row := range v.Things(c.filter) {
+				shown = append(shown, fmt.Sprintf("%s clear=%v", row.Key().Attribute, row.Summary().Clear))
+			}
+		})
+		if !slices.Equal(shown, []string{c.want}) {
+			t.Errorf("%v and %v are shown as %q, want %s", c.records[0].Value, c.records[1].Value, shown, c.want)
+		}
+	}
+}
+
+func TestAThingIsShownAnewAfterAReportOrATreaty(t *testing.T) {
+	crew := tellerOf(0, 1, 3)
+	p := filled(verdict.NewPolicy(verdict.Basis{}), report(crew, 1, 0, "open"), about(report(crew, 2, 0, ""), "water_depth_cm", record.NumberValue(5, 0)))
+	expect := func(attribute string, safe bool) {
+		t.Helper()
+		p.Read(func(v View) {
+			if rows := slices.Collect(v.Things(Filter{})); rows[0].Key().Attribute != attribute || rows[0].Summary().Clear != safe {
+				t.Errorf("shown as %+v", rows[0].Summary())
+			}
+		})
+	}
+	expect("status", false)
+	p.picture.SetPolicy(policyWith(t, "1", inStep()))
+	expect("status", true)
+	p.Apply([]record.Record{withdrawn(about(report(crew, 3, 1, ""), "water_depth_cm", record.Value{}))})
+	expect("water_depth_cm", false)
+}

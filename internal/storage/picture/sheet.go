@@ -1,0 +1,222 @@
+package picture
+
+import (
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// sheetFormat is the version of a sheet's rows. It rises with any change to them, or
+// to what a finding makes of a verdict. Sheets of another are judged again.
+const sheetFormat = 1
+
+// A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
+type sheet struct {
+	*run.Run
+	extent
+}
+
+type extent struct {
+	Serial  uint64 // no row rests on a later claim
+	Changes uint64 // nor changed later
+}
+
+// A docket is a partition's verdicts. It never changes.
+type docket struct {
+	sheets  []*sheet // the oldest first
+	edition uint64   // its number, or 0 for one of an earlier life
+	standing
+}
+
+// A standing is what a docket's rows add up to, and what they rest on.
+type standing struct {
+	Stance   *stance
+	Serial   uint64 // every claim up to this has been judged
+	Changes  uint64 // told to the change feed
+	Totals   Totals
+	News     uint64 // like Totals.Digest, but of all that this network's change feed tells
+	Spanning int64  // the facts that lie in several eras
+	Adopted  bool   // some verdicts were judged by another replica
+}
+
+func cursorsOf(sheets []*sheet) (cursors run.Cursors) {
+	for _, s := range sheets {
+		cursors = append(cursors, s.Scan())
+	}
+	return cursors
+}
+
+// A row is the last verdict on a fact.
+type row struct {
+	outcome
+	authorities []string // of its inputs
+	changed     uint64   // the docket's count of changes when this last changed
+}
+
+type outcome struct {
+	value      record.Value
+	lead       *record.Teller // of the leading input, or nil
+	leadSeq    uint64
+	leadEra    record.Era
+	hash       uint64 // of the verdict without home-only claims; zero if that leaves none
+	news       uint64 // see finding
+	reportedBy uint32 // the leading input's Latest in Unix seconds, or zero
+	inputs     uint32
+	rank       uint16
+	reasons    verdict.Reasons
+	rule       verdict.Rule
+	concern    verdict.Concern
+	marks      uint8
+}
+
+// The marks of a row.
+const (
+	isEscalated    = 1 << iota
+	spansEras      // its verdict depends on crossings
+	countsAsQueued // it is among Totals.Contested
+	showsHazard    // its value is one
+	showsClear     // it is a settled all-clear, in no queue
+	revealsHome    // one of its inputs is home-only
+	hasOwnNews     // its news is not its hash
+)
+
+func mark(set bool, mark uint8) uint8 {
+	if set {
+		return mark
+	}
+	return 0
+}
+
+func (r *row) write(w *run.Writer) {
+	w.Byte(r.marks)
+	w.Number(r.changed)
+	w.Byte(uint8(r.rule)<<3 | uint8(r.concern))
+	if w.Value(r.value); r.marks&isEscalated != 0 {
+		w.Number(uint64(r.rank))
+		w.Number(uint64(r.reasons))
+	}
+	if w.Bits(r.hash); r.marks&hasOwnNews != 0 {
+		w.Bits(r.news)
+	}
+	w.Number(uint64(r.inputs))
+	w.Teller(r.lead)
+	w.Number(r.leadSeq)
+	w.Era(r.leadEra)
+	w.Number(uint64(r.reportedBy))
+	for _, name := range r.authorities {
+		w.Word(name)
+	}
+}
+
+// read reuses the row's list of authorities.
+func (r *row) read(c *run.Cursor) {
+	in := c.Body()
+	r.marks, r.changed = in.Byte(), in.Number()
+	both := in.Byte()
+	r.rule, r.concern, r.value, r.rank, r.reasons = verdict.Rule(both>>3), verdict.Concern(both&7), in.Value(), 0, 0
+	if r.marks&isEscalated != 0 {
+		r.rank, r.reasons = uint16(in.Number()), verdict.Reasons(in.Number())
+	}
+	r.hash = in.Bits()
+	if r.news = r.hash; r.marks&hasOwnNews != 0 {
+		r.news = in.Bits()
+	}
+	r.inputs, r.lead, r.leadSeq, r.leadEra, r.reportedBy = uint32(in.Number()), in.Teller(), in.Number(), in.Era(), uint32(in.Number())
+	for r.authorities = r.authorities[:0]; in.More(); {
+		r.authorities = append(r.authorities, in.Word())
+	}
+}
+
+// glance returns a row's marks and its count of changes, without reading the rest.
+func glance(c *run.Cursor) (marks uint8, changed uint64) {
+	in := c.Body()
+	return in.Byte(), in.Number()
+}
+
+// agrees reports whether two rows give the same verdict. It sorts their authorities.
+func (r *row) agrees(other *row) bool {
+	if r.outcome != other.outcome {
+		return false
+	}
+	slices.Sort(r.authorities)
+	slices.Sort(other.authorities)
+	return slices.Equal(r.authorities, other.authorities)
+}
+
+func (o *outcome) totals() Totals {
+	if o.hash == 0 {
+		return Totals{}
+	}
+	// The second half makes a chance cancellation among millions of facts no likelier than a collision.
+	return Totals{record.Sum{Hi: o.hash, Lo: o.hash * (o.hash>>32 | 1)}, 1, int64(mark(o.marks&countsAsQueued != 0, 1))}
+}
+
+func (c *choice) write(w *run.Writer) {
+	if w.Place(c.shown); c.shown != c.shared {
+		w.Place(c.shared)
+	}
+}
+
+// choiceAt returns the choice that a cursor is at, or none for nil.
+func choiceAt(cursor *run.Cursor) (c choice) {
+	if cursor == nil {
+		return c
+	}
+	in := cursor.Body()
+	c.shown = in.Place()
+	if c.shared = c.shown; in.More() {
+		c.shared = in.Place()
+	}
+	return c
+}
+
+// joinSheets makes one sheet of some that follow each other.
+func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
+	w := writers.Take()
+	defer writers.GiveBack(w)
+	cursors := cursorsOf(sheets)
+	cursors.Seek(run.Key{})
+	var r row
+	for c := cursors.Least(); c != nil; c = cursors.Least() {
+		key := c.Key
+		if key.Fact {
+			r.read(c)
+			r.write(w)
+		} else {
+			new(choiceAt(c)).write(w)
+		}
+		w.End(key, c.Label)
+		cursors.Pass(key)
+	}
+	b := w.Close()
+	if err := cursors.Err(); err != nil {
+		return nil, err
+	}
+	return &sheet{p.spill(p.picture.load(b)), sheets[len(sheets)-1].extent}, nil
+}
+
+// tidied returns the docket with its newest sheets joined while they are of about one size,
+// and together under some bytes. It takes over the hold on the docket's sheets, even if it fails.
+func (p *partition) tidied(d *docket, most int) (*docket, error) {
+	const ratio = 4
+	from, size := len(d.sheets), 0
+	for from > 0 {
+		next := d.sheets[from-1].Size()
+		if size > 0 && next > max(ratio*size, most/256) || size+next > most {
+			break
+		}
+		from, size = from-1, size+next
+	}
+	if from >= len(d.sheets)-1 {
+		return d, nil
+	}
+	joined, err := p.joinSheets(d.sheets[from:])
+	if err != nil {
+		release(d.sheets)
+		return nil, err
+	}
+	release(d.sheets[from:])
+	return &docket{append(d.sheets[:from:from], joined), d.edition, d.standing}, nil
+}

@@ -1,0 +1,97 @@
+package picture
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/verdict"
+)
+
+// manyClaims is the size of fact from which judging costs more than the rest of a read.
+const manyClaims = 512
+
+// sittings keeps readers of large facts from taking over a store. The busiest
+// facts have the most claims and the most readers, so their cost grows with the
+// square of the network. They get a third of the cores, and when that is not
+// enough, those who wait with the same question share one judgement.
+type sittings struct {
+	turns chan struct{} // one for each core, which rests twice as long as it has worked
+
+	mu      sync.Mutex
+	waiting map[question]*sitting
+}
+
+type question struct {
+	partition *partition
+	policy    *verdict.Policy
+	key       answer.Key
+	inputs    Span
+}
+
+// A sitting is one judgement, which begins after all who share it have asked.
+type sitting struct {
+	done     chan struct{}
+	verdicts []answer.Verdict
+	err      error
+}
+
+func newSittings() *sittings {
+	return &sittings{turns: make(chan struct{}, runtime.GOMAXPROCS(0)), waiting: map[question]*sitting{}}
+}
+
+// share returns what judge returns, from a call that began after this one.
+func (all *sittings) share(q question, judge func() ([]answer.Verdict, error)) ([]answer.Verdict, error) {
+	all.mu.Lock()
+	s, joined := all.waiting[q]
+	if !joined {
+		s = &sitting{done: make(chan struct{})}
+		all.waiting[q] = s
+	}
+	all.mu.Unlock()
+	if !joined {
+		all.hold(q, s, judge)
+	}
+	<-s.done
+	verdicts := slices.Clone(s.verdicts)
+	for i := range verdicts {
+		verdicts[i].Inputs = slices.Clone(verdicts[i].Inputs)
+	}
+	return verdicts, s.err
+}
+
+func (all *sittings) hold(q question, s *sitting, judge func() ([]answer.Verdict, error)) {
+	all.turns <- struct{}{}
+	all.mu.Lock()
+	delete(all.waiting, q)
+	all.mu.Unlock()
+	start := time.Now()
+	defer func() {
+		time.AfterFunc(2*time.Since(start), func() { <-all.turns })
+		close(s.done)
+	}()
+	s.verdicts, s.err = judge()
+}
+
+// isLarge reports whether a fact has about manyClaims.
+func (p *partition) isLarge(key answer.Key) bool {
+	const claimBytes = 14
+	s, err := p.at(keyOf(key))
+	if err != nil {
+		return false
+	}
+	defer s.close()
+	claims := 0
+	s.cursors.Seek(keyOf(key))
+	for _, c := range s.cursors {
+		if c.At(keyOf(key)) {
+			claims += c.Size() / claimBytes
+		}
+	}
+	for _, row := range s.recent {
+		claims += len(row.Claims)
+	}
+	return claims >= manyClaims
+}

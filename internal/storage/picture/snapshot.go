@@ -1,0 +1,200 @@
+package picture
+
+import (
+	"slices"
+
+	"entente/internal/storage/run"
+)
+
+// A snapshot reads a partition's claims as they were at one instant, in order of key.
+type snapshot struct {
+	layers     []*layer
+	cursors    run.Cursors // one for each
+	leading    run.Cursors // those whose keys are visited
+	recent     []run.Row   // in order, from the key in hand; a key has one for each origin
+	serial     uint64
+	generation uint64
+}
+
+// snapshot catches up with the logs. Under the lock it then calls choose, which picks
+// the recent rows that the reader will need. The caller closes the snapshot.
+func (p *partition) snapshot(cursor func(*run.Run) *run.Cursor, choose func() []run.Row) (*snapshot, error) {
+	generation, err := p.catchUp()
+	if err != nil {
+		return nil, err
+	}
+	return p.snapshotOf(generation, cursor, choose)
+}
+
+func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cursor, choose func() []run.Row) (*snapshot, error) {
+	p.mu.Lock()
+	if p.generation.Load() != generation {
+		p.mu.Unlock()
+		return nil, errReset
+	}
+	s := &snapshot{layers: hold(p.layers), recent: choose(), serial: p.serial, generation: generation}
+	p.mu.Unlock()
+	slices.SortFunc(s.recent, func(a, b run.Row) int { return a.Key.Compare(b.Key) })
+	for _, l := range s.layers {
+		s.cursors = append(s.cursors, cursor(l.Run))
+	}
+	return s, nil
+}
+
+func (s *snapshot) close() { release(s.layers) }
+
+// recentWhere copies some recent rows. The caller holds the lock.
+func (p *partition) recentWhere(wanted func(*run.Row) bool) (rows []run.Row) {
+	for _, t := range p.recent {
+		for row := range t.Rows {
+			if wanted(row) {
+				rows = append(rows, *row)
+			}
+		}
+	}
+	return rows
+}
+
+// lead chooses the layers whose keys are visited, as those of the recent rows are, from a key on.
+func (s *snapshot) lead(from run.Key, leads func(*layer) (bool, error)) error {
+	for i, l := range s.layers {
+		ok, err := leads(l)
+		if err != nil {
+			return err
+		}
+		if ok {
+			s.leading = append(s.leading, s.cursors[i])
+		}
+	}
+	s.leading.Seek(from)
+	return nil
+}
+
+func everyLayer(*layer) (bool, error) { return true, nil }
+
+// next returns the least key that is still to be visited.
+func (s *snapshot) next() (key run.Key, ok bool) {
+	c := s.leading.Least()
+	switch {
+	case len(s.recent) > 0 && (c == nil || s.recent[0].Key.Compare(c.Key) < 0):
+		return s.recent[0].Key, true
+	case c == nil:
+		return key, false
+	}
+	return c.Key, true
+}
+
+// rowsAt returns the recent rows of the key in hand.
+func (s *snapshot) rowsAt(key run.Key) []run.Row {
+	n := 0
+	for n < len(s.recent) && s.recent[n].Key == key {
+		n++
+	}
+	return s.recent[:n]
+}
+
+// label returns the sum of the hashes of all the records behind a key. It decodes none.
+func (s *snapshot) label(key run.Key) (label uint64) {
+	s.cursors.Seek(key)
+	for _, c := range s.cursors {
+		if c.At(key) {
+			label += c.Label
+		}
+	}
+	for _, row := range s.rowsAt(key) {
+		label += row.Label
+	}
+	return label
+}
+
+// gather fills an entry with all that is held of a key, unpruned, and reports whether anything is.
+func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
+	e.Reset(key)
+	s.cursors.Seek(key)
+	found = e.Gather(s.cursors) > 0
+	for _, row := range s.rowsAt(key) {
+		e.Label, e.Claims, e.Sightings, found = e.Label+row.Label, append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...), true
+	}
+	return found, s.cursors.Err()
+}
+
+// pass ends the visit of a key.
+func (s *snapshot) pass(key run.Key) {
+	s.leading.Pass(key)
+	s.recent = s.recent[len(s.rowsAt(key)):]
+}
+
+// at returns a snapshot for one key.
+func (p *partition) at(key run.Key) (*snapshot, error) {
+	return p.snapshot((*run.Run).Lookup, func() (rows []run.Row) {
+		for _, t := range p.recent {
+			if row := t.Get(key); row != nil {
+				rows = append(rows, *row)
+			}
+		}
+		return rows
+	})
+}
+
+// entry fills e with all that is held of a key, and reports whether anything is.
+func (p *partition) entry(e *run.Entry, key run.Key) (found bool, err error) {
+	err = p.attempt(func() error {
+		s, err := p.at(key)
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		found, err = s.gather(e, key)
+		return err
+	})
+	return found && err == nil, err
+}
+
+// A walk visits the facts from a key on, while they are within it.
+type walk struct {
+	from   run.Key
+	within func(run.Key) bool         // nil for all that follow
+	leads  func(*layer) (bool, error) // facts that only other layers have are passed over
+}
+
+// thingFrom returns the walk of one thing's facts, from an attribute on.
+func thingFrom(thing, attribute string) walk {
+	return walk{run.Key{Thing: thing, Attribute: attribute, Fact: true}, func(k run.Key) bool { return k.Thing == thing }, everyLayer}
+}
+
+// facts fills e with each fact of a walk once, until visit returns false.
+func (p *partition) facts(e *run.Entry, w walk, visit func() bool) error {
+	cursor := (*run.Run).Lookup
+	if w.within == nil {
+		cursor, w.within = (*run.Run).Scan, func(run.Key) bool { return true }
+	}
+	var last *run.Key
+	return p.attempt(func() error {
+		if last != nil {
+			w.from = last.Next()
+		}
+		s, err := p.snapshot(cursor, func() []run.Row {
+			return p.recentWhere(func(row *run.Row) bool { return w.within(row.Key) && row.Key.Compare(w.from) >= 0 })
+		})
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		if err := s.lead(w.from, w.leads); err != nil {
+			return err
+		}
+		var visited run.Key
+		for key, ok := s.next(); ok && w.within(key); key, ok = s.next() {
+			if key.Fact {
+				if _, err := s.gather(e, key); err != nil {
+					return err
+				}
+				if visited, last = key, &visited; !visit() {
+					return nil
+				}
+			}
+			s.pass(key)
+		}
+		return s.cursors.Err()
+	})
+}

@@ -1,0 +1,98 @@
+package picture
+
+import (
+	"errors"
+	"strings"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/storage/run"
+)
+
+// A Bookmark says how far OddNames has read a partition. Its zero value is the start.
+type Bookmark struct {
+	Life   uint64 // the Picture that it means something to
+	Serial uint64 // every claim up to this has been read
+	// While a longer stretch is being read: the serial at which it ends, and the next thing.
+	Until uint64
+	Thing string
+}
+
+// OddNames returns the names, of things and of attributes, that differ from their folded
+// form, among those that came after a bookmark. It reads a bounded stretch at a time,
+// and does not wait for records that the partition has yet to pull.
+func (p *Partition) OddNames(from Bookmark) (things, attributes []string, next Bookmark) {
+	const stretch = 4096
+	if from.Life != p.picture.life {
+		from = Bookmark{Life: p.picture.life}
+	}
+	p.open()
+	p.note(p.attempt(func() error {
+		things, attributes, next = nil, nil, from
+		s, err := p.snapshotOf(p.generation.Load(), (*run.Run).Scan, func() []run.Row {
+			if p.serial == from.Serial {
+				return nil
+			}
+			return p.recentWhere(func(row *run.Row) bool {
+				return row.Serial > from.Serial && row.Key.Thing >= from.Thing && row.Key.IsOdd()
+			})
+		})
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		err = s.lead(run.Key{Thing: from.Thing}, func(l *layer) (bool, error) {
+			if l.Serial <= from.Serial {
+				return false, nil
+			}
+			return l.HasOddNames()
+		})
+		if from.Until == 0 {
+			next.Until = s.serial
+		}
+		seen, last := map[string]bool{}, ""
+		for key, ok := s.next(); ok && err == nil; key, ok = s.next() {
+			if key.Thing != last {
+				if last = strings.Clone(key.Thing); len(things) >= stretch {
+					next.Thing = last
+					return s.cursors.Err()
+				}
+				if last != record.FoldThing(last) {
+					things = append(things, last)
+				}
+			}
+			if name := key.Attribute; !seen[name] && name != record.Fold(name) {
+				attributes, seen[name] = append(attributes, strings.Clone(name)), true
+			}
+			s.pass(key)
+		}
+		next = Bookmark{Life: next.Life, Serial: next.Until}
+		return errors.Join(err, s.cursors.Err())
+	}))
+	return things, attributes, next
+}
+
+// Holds reports whether anything was reported on a fact or, if the key has no attribute, on a thing.
+func (p *Partition) Holds(key answer.Key) (held bool) {
+	var e run.Entry
+	if key.Attribute != "" {
+		held, err := p.entry(&e, keyOf(key))
+		p.note(err)
+		return held
+	}
+	p.note(p.facts(&e, thingFrom(key.Thing, ""), func() bool { held = true; return false }))
+	return held
+}
+
+// HighestSeq returns the highest number under which a teller's session has reported on a fact.
+func (p *Partition) HighestSeq(key answer.Key, teller *record.Teller) (seq uint64, reported bool) {
+	var e run.Entry
+	_, err := p.entry(&e, keyOf(key))
+	p.note(err)
+	for i := range e.Claims {
+		if c := &e.Claims[i]; c.Teller.Session == teller.Session {
+			seq, reported = max(seq, c.Seq), true
+		}
+	}
+	return seq, reported
+}

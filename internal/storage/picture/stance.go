@@ -1,0 +1,108 @@
+package picture
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/record"
+	"entente/internal/storage/run"
+	"entente/internal/timeline"
+	"entente/internal/verdict"
+	"entente/internal/wire"
+)
+
+// An edition is a policy that has been in force. Later ones have higher numbers.
+type edition struct {
+	policy *verdict.Policy
+	number uint64
+	stance *stance
+}
+
+// A stance is as much of a policy as tells which verdicts another policy may change.
+// It means the same after a restart, and on another replica.
+type stance struct {
+	Terms   uint64       // a hash of all that bears on every fact
+	Revoked []run.Source // in order
+	Order   [32]byte     // its digest
+	Caps    []timeline.Cap
+}
+
+func newEdition(policy *verdict.Policy, number uint64) *edition {
+	terms := []any{verdict.RuleVersion, sheetFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
+	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps()}
+	for _, source := range policy.Revoked {
+		s.Revoked = append(s.Revoked, run.SourceOf(source.Network, source.Name))
+	}
+	slices.Sort(s.Revoked)
+	s.Revoked = slices.Compact(s.Revoked)
+	return &edition{policy, number, s}
+}
+
+// A shift is how two stances differ.
+type shift struct {
+	all       bool
+	crossings bool // which reach only the facts that lie in several eras
+	sources   []run.Source
+	eras      map[record.Era]bool // whose caps differ
+}
+
+func shiftBetween(a, b *stance) (s shift) {
+	if a == b {
+		return s
+	}
+	if a == nil || a.Terms != b.Terms {
+		return shift{all: true}
+	}
+	s.crossings, s.sources = a.Order != b.Order, inOneOf(a.Revoked, b.Revoked)
+	if slices.Sort(s.sources); s.crossings {
+		s.eras = map[record.Era]bool{}
+		for _, c := range inOneOf(a.Caps, b.Caps) {
+			s.eras[c.Era.Era] = true
+		}
+	}
+	return s
+}
+
+// inOneOf returns the members of one set that the other lacks.
+func inOneOf[T comparable](a, b []T) (odd []T) {
+	// Revocations are only added, so the lists mostly begin and end alike.
+	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	both, times := slices.Concat(a, b), map[T]int{}
+	for _, x := range both {
+		times[x]++
+	}
+	return slices.DeleteFunc(both, func(x T) bool { return times[x] > 1 })
+}
+
+func (s *shift) none() bool { return !s.all && !s.crossings && len(s.sources) == 0 }
+
+// readsClaims reports whether it takes a fact's claims to tell that the shift spares it.
+func (s *shift) readsClaims() bool { return len(s.sources) > 0 || len(s.eras) > 0 }
+
+// reaches reports whether a layer has claims that make touches true.
+func (s *shift) reaches(l *layer) (bool, error) {
+	if named, err := l.Names(s.sources); named || err != nil || len(s.eras) == 0 {
+		return named, err
+	}
+	return l.HasEra(func(era record.Era) bool { return s.eras[era] })
+}
+
+// touches reports whether an entry has a claim or sighting of a source or era that has shifted.
+func (s *shift) touches(claims []run.Claim, sightings []run.Sighting) bool {
+	shifted := func(t *record.Teller) bool {
+		_, found := slices.BinarySearch(s.sources, run.SourceOf(t.Network, t.Source))
+		return found
+	}
+	for i := range claims {
+		if c := &claims[i]; s.eras[c.Stamp.Era] || shifted(c.Teller) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(sightings, func(x run.Sighting) bool { return shifted(x.Teller) })
+}

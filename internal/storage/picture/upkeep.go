@@ -1,0 +1,160 @@
+package picture
+
+import (
+	"cmp"
+	"slices"
+
+	"entente/internal/frontier"
+)
+
+const (
+	mostMerged = 48 << 20 // bounds a merge, which is made in memory
+	manyRuns   = 6        // are merged even in a rush
+)
+
+// Tend keeps a partition's runs few and its restart short. With tidy it spends more, for a
+// store that has time: it leaves nothing to replay, and little on the disk that is spent.
+func (p *Partition) Tend(tidy bool) error {
+	defer p.tending.take()()
+	return p.attempt(func() error {
+		p.open()
+		generation := p.generation.Load()
+		if p.worthPulling(tidy) {
+			if _, err := p.catchUp(); err != nil {
+				return err
+			}
+		}
+		if tidy {
+			p.flushIfLarge()
+		}
+		if err := cmp.Or(p.mergeLayers(generation, tidy), p.mergeSheets(generation, tidy)); err != nil {
+			return err
+		}
+		return p.checkpoint(tidy)
+	})
+}
+
+func (p *partition) worthPulling(tidy bool) bool {
+	const many = 32 << 10
+	if p.picture.Logs == nil {
+		return false
+	}
+	lacking, _ := p.behind(p.picture.Logs.Frontier(p.number))
+	return tidy && len(lacking) > 0 || frontier.Count(lacking) >= many
+}
+
+// Untended reports whether Tend may have something to do. It touches no disk.
+func (p *Partition) Untended(tidy bool) bool {
+	if !p.opened.Load() || p.worthPulling(tidy) {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if tidy {
+		return len(p.layers) > 0 || p.isWorthAFile() || p.unsaved
+	}
+	return p.unsaved || len(p.docket.sheets) >= manyRuns
+}
+
+func (p *partition) isWorthAFile() bool { return p.recentBytes() >= p.picture.RecentBytes/2 }
+
+// flushIfLarge leaves alone a partition that is so small that replaying all of it is quicker than opening a file.
+func (p *partition) flushIfLarge() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.layers) > 0 || p.isWorthAFile() {
+		p.flush()
+	}
+}
+
+// byOrigin returns the layers, held, from the smallest.
+func (p *partition) byOrigin() map[string][]*layer {
+	p.mu.Lock()
+	layers := slices.Clone(hold(p.layers))
+	p.mu.Unlock()
+	slices.SortFunc(layers, func(a, b *layer) int { return cmp.Compare(a.Size(), b.Size()) })
+	origins := map[string][]*layer{}
+	for _, l := range layers {
+		origins[l.Origin] = append(origins[l.Origin], l)
+	}
+	return origins
+}
+
+func (p *partition) mergeLayers(generation uint64, tidy bool) (err error) {
+	// In a rush each claim is rewritten once for each sixfold growth.
+	least, ratio := manyRuns, 2
+	if tidy {
+		least, ratio = 2, 8
+	}
+	for _, layers := range p.byOrigin() {
+		for from, to := 0, 0; from < len(layers) && err == nil; from = to {
+			size := layers[from].Size()
+			for to = from + 1; to < len(layers) && layers[to].Size() <= max(ratio*size, p.picture.SmallRun) && size+layers[to].Size() <= mostMerged; to++ {
+				size += layers[to].Size()
+			}
+			if to-from >= least {
+				err = p.merge(generation, layers[from:to])
+			}
+		}
+		release(layers)
+	}
+	return err
+}
+
+func lastSerial(layers []*layer) (serial uint64) {
+	for _, l := range layers {
+		serial = max(serial, l.Serial)
+	}
+	return serial
+}
+
+func (p *partition) merge(generation uint64, layers []*layer) error {
+	b := builders.Take()
+	defer builders.GiveBack(b)
+	err := b.Merge(runsOf(layers))
+	merged := b.Close()
+	if err != nil {
+		return err
+	}
+	unchecked := slices.ContainsFunc(layers, func(l *layer) bool { return l.Unchecked })
+	return p.replace(generation, layers, []*layer{{
+		p.spill(p.picture.load(merged)), contents{layers[0].Origin, coverageOf(layers).spans(), lastSerial(layers), unchecked},
+	}})
+}
+
+// replace puts layers in the place of others that hold the same. The caller has the turn to tend.
+func (p *partition) replace(generation uint64, old, fresh []*layer) error {
+	p.mu.Lock()
+	if p.generation.Load() != generation {
+		p.mu.Unlock()
+		release(fresh)
+		return errReset
+	}
+	p.layers = append(slices.DeleteFunc(slices.Clone(p.layers), func(l *layer) bool { return slices.Contains(old, l) }), fresh...)
+	p.unsaved = true
+	p.mu.Unlock()
+	release(old)
+	return nil
+}
+
+func (p *partition) mergeSheets(generation uint64, tidy bool) error {
+	p.mu.Lock()
+	sheets := len(p.docket.sheets)
+	p.mu.Unlock()
+	if sheets < 2 || sheets < manyRuns && !tidy {
+		return nil
+	}
+	defer p.settling.take()()
+	p.mu.Lock()
+	before := p.docket
+	hold(before.sheets)
+	p.mu.Unlock()
+	d, err := p.tidied(before, mostMerged)
+	if err == nil && d != before {
+		err = p.install(generation, d)
+	}
+	if err == nil {
+		release(d.sheets)
+	}
+	return err
+}

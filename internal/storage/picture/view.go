@@ -1,0 +1,187 @@
+package picture
+
+import (
+	"iter"
+	"strings"
+
+	"entente/internal/answer"
+	"entente/internal/model/geometry"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// A View is a partition's verdicts under the policy of a read. It holds up nothing.
+type View struct{ *view }
+
+type view struct {
+	read       *Partition
+	edition    *edition
+	generation uint64
+	docket     *docket
+	feed       standing // of the partition's own docket, which may be under a later policy
+	reopened   int
+}
+
+// Read settles the partition and shows it to look. The view is valid only until look returns.
+func (p *Partition) Read(look func(View)) {
+	p.Consult()
+	v := &view{read: p, edition: p.edition()}
+	v.open()
+	defer func() { release(v.docket.sheets) }()
+	look(View{v})
+}
+
+// open leaves the view empty if it fails.
+func (v *view) open() (ok bool) {
+	p := v.read
+	err := p.attempt(func() (err error) {
+		v.generation = p.generation.Load()
+		if v.docket, err = p.settle(v.edition, false); err != nil {
+			return err
+		}
+		// A read that a later policy has overtaken judges the difference for itself.
+		if v.feed = v.docket.standing; v.docket.edition > v.edition.number {
+			v.docket, err = p.judge(v.generation, v.docket, &hearing{edition: v.edition}, nil)
+		}
+		return err
+	})
+	if p.note(err); err != nil {
+		v.docket = new(docket)
+	}
+	return err == nil
+}
+
+// reopen has a view whose sheets gave an error go on with rebuilt ones, and reports whether it can.
+func (v *view) reopen(err error) bool {
+	const most = 3
+	if v.reopened++; v.reopened > most || !v.read.mend(v.generation, err) {
+		v.read.note(err)
+		return false
+	}
+	release(v.docket.sheets)
+	return v.open()
+}
+
+// LastTotals returns the totals of the stored verdicts, without settling any.
+func (p *Partition) LastTotals() Totals {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.docket.Totals
+}
+
+// Totals returns the partition's totals.
+func (v View) Totals() Totals { return v.docket.Totals }
+
+// A Row is one fact in a View. It is valid until the next is yielded.
+type Row struct{ *listed }
+
+type listed struct {
+	view  View
+	key   run.Key
+	place choice
+	row
+	// unsafe says that the row stands for a thing, and some fact of it is no all-clear.
+	unsafe bool
+}
+
+// Key returns the fact's name.
+func (r Row) Key() answer.Key { return answer.Key{Thing: r.key.Thing, Attribute: r.key.Attribute} }
+
+// Status returns the verdict's status.
+func (r Row) Status() verdict.Status { return r.rule.Status() }
+
+// Rank returns the verdict's rank.
+func (r Row) Rank() int { return int(r.rank) }
+
+// Hazard reports whether the verdict's value is a danger.
+func (r Row) Hazard() bool { return r.marks&showsHazard != 0 }
+
+// Place returns where the fact's thing is. It outlives the view.
+func (r Row) Place() geometry.Place { return detached(r.place.shown) }
+
+// detached returns a place that is no part of a page.
+func detached(p geometry.Place) geometry.Place {
+	return geometry.Place{Point: p.Point, Shape: geometry.Shape(strings.Clone(string(p.Shape)))}
+}
+
+// Summary returns the verdict. It outlives the view.
+func (r Row) Summary() answer.Summary {
+	s := summary(r.Key(), &r.outcome)
+	s.HomeOnly, s.Hazard, s.Clear = r.marks&revealsHome != 0, r.Hazard(), r.marks&showsClear != 0 && !r.unsafe
+	r.place.situate(&s)
+	return s
+}
+
+// Escalated yields the facts that have a rank and pass the filter, in order of name.
+func (v View) Escalated(filter Filter) iter.Seq[Row] { return v.facts(filter, isEscalated) }
+
+// Facts yields the facts that pass the filter, in order of name.
+func (v View) Facts(filter Filter) iter.Seq[Row] { return v.facts(filter, 0) }
+
+func (v View) facts(filter Filter, marks uint8) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		s := sieveOf(filter)
+		for r := range v.rows(s, marks) {
+			if s.fact(r.key.Attribute, &r.row) && !yield(Row{r}) {
+				return
+			}
+		}
+	}
+}
+
+// rows yields the facts that have some marks, of the things that pass a sieve.
+func (v View) rows(s *sieve, marks uint8) iter.Seq[*listed] {
+	return func(yield func(*listed) bool) {
+		r := &listed{view: v, key: run.Key{Thing: s.Key.Thing}}
+		for {
+			if err := v.scan(s, marks, r, yield); err == nil || !v.reopen(err) {
+				return
+			}
+		}
+	}
+}
+
+// scan goes on after the key of r, which it fills with each row in turn.
+func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) error {
+	cursors, after := cursorsOf(v.docket.sheets), r.key
+	for _, c := range cursors {
+		c.LoadTellers()
+	}
+	var thing string
+	var place run.Cursor // at the thing's, if it is Valid
+	sifted, passes := false, false
+	cursors.Seek(run.Key{Thing: after.Thing})
+	for c := cursors.Least(); c != nil && cursors.Err() == nil; c = cursors.Least() {
+		key := c.Key
+		if key.Thing != thing {
+			if thing, place.Valid, sifted = key.Thing, false, false; s.Key.Thing != "" && thing != s.Key.Thing {
+				break
+			}
+		}
+		switch {
+		case !key.Fact:
+			place = *c
+		case sifted && !passes, marks != 0 && !has(c, marks), after.Fact && key.Compare(after) <= 0:
+		default:
+			if !sifted {
+				if r.place = (choice{}); place.Valid {
+					r.place = choiceAt(&place)
+				}
+				sifted, passes = true, s.thing(thing, r.place.shown)
+			}
+			if passes {
+				r.key = key
+				if r.read(c); !yield(r) {
+					return nil
+				}
+			}
+		}
+		cursors.Pass(key)
+	}
+	return cursors.Err()
+}
+
+func has(c *run.Cursor, marks uint8) bool {
+	body := c.Body()
+	return body.Byte()&marks == marks
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/platform/alarm"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/storage/picture"
+)
+
+var alarmPictureWrong = alarm.Declare("picture_wrong", alarm.Page)
+
+func (s *Store) openPicture() {
+	s.picture = picture.Open(picture.Config{
+		Disk: s.Disk, Logs: pictureLogs{s}, Consult: s.consult, Spoiled: s.noteSpoiled, Limits: s.PictureLimits,
+	}, s.Board.State().Policy(s.Keeper.Order()))
+}
+
+// pictureLogs is the ledger, which is opened after the picture.
+type pictureLogs struct{ store *Store }
+
+func (l pictureLogs) Frontier(p record.Partition) frontier.Frontier {
+	return l.store.ledger.Frontier(p)
+}
+
+func (l pictureLogs) Replay(span frontier.Span, yield func(frontier.Span, ledger.Things) error) error {
+	return l.store.ledger.Replay(span, yield)
+}
+
+func (s *Store) noteSpoiled(p record.Partition, why error) {
+	if errors.Is(why, picture.ErrWrong) {
+		s.Alarms.Note(alarmPictureWrong, "picture", "In partition %d, %v. %s has rebuilt it from its own logs, but may have given wrong answers. "+
+			"Check the memory of that partition's stores, and that they run one release.", p, why, s.name)
+	} else {
+		s.Log.Warn("rebuilding a partition's picture from the logs", "partition", p, "why", why)
+	}
+}
+
+// callVerdicts asks the replica that put some spans for its verdicts on them.
+const callVerdicts rpc.Method[[]frontier.Span, picture.Offer] = "store/verdicts"
+
+// consultTimeout bounds the wait for verdicts that this store could judge for itself.
+const consultTimeout = 10 * time.Second
+
+func (s *Store) consult(p record.Partition, spans []frontier.Span) *picture.Offer {
+	sender := s.judging.senders[p].Load()
+	if sender == nil || s.peer(*sender).suspect() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, consultTimeout)
+	defer cancel()
+	offer, err := ask(ctx, s.peer(*sender), (*peer).suspect, callVerdicts, s.serveVerdicts, spans)
+	if err != nil {
+		return nil
+	}
+	return &offer
+}
+
+func (s *Store) serveVerdicts(ctx context.Context, spans []frontier.Span) (picture.Offer, error) {
+	if len(spans) == 0 {
+		return picture.Offer{}, rpc.ErrRefused
+	}
+	// An importer is the last to hold what it puts.
+	patience, cancel := context.WithTimeout(ctx, consultTimeout/4)
+	defer cancel()
+	for changed := s.ledger.Changed(); len(s.ledger.Lacks(spans...)) > 0 && pause(patience, time.Hour, changed); {
+		changed = s.ledger.Changed()
+	}
+	s.Policy()
+	defer s.busy()()
+	part := s.picture.Partition(spans[0].Log.Partition)
+	return part.Offer(spans), part.Err()
+}
+
+// tendPicture keeps the picture's runs few, and saves them. It tidies when writes
+// have paused, and otherwise once in a while.
+func (s *Store) tendPicture() {
+	const quiet, tidyEvery = 2 * time.Second, 5 * time.Minute
+	var arrived int64
+	lastArrival, tidied, due := time.Now(), time.Now(), true
+	for pause(s.ctx, 500*time.Millisecond, nil) {
+		if n := s.activity.appended.Load() + s.activity.imported.Load(); n != arrived || s.activity.merging() {
+			arrived, lastArrival, due = n, time.Now(), true
+		}
+		tidy := !s.activity.merging() && (due && time.Since(lastArrival) > quiet || time.Since(tidied) > tidyEvery)
+		if tidy {
+			tidied, due = time.Now(), false
+		}
+		var g errgroup.Group
+		g.SetLimit(s.packCores())
+		for _, p := range allPartitions() {
+			if part := s.picture.Partition(p); part.Untended(tidy) && s.ctx.Err() == nil {
+				g.Go(func() error {
+					defer s.activity.packing()()
+					return part.Tend(tidy && !s.activity.merging())
+				})
+			}
+		}
+		if err := g.Wait(); err != nil {
+			s.Log.Warn("the picture is not saved, so a restart will be slow", "why", err)
+			pause(s.ctx, 10*time.Second, nil)
+		}
+	}
+}
+
+// auditEvery is the wait before each partition's audit, so that all have had one within an hour.
+const auditEvery = 12 * time.Second
+
+// auditPicture checks against this store's own logs what it has taken on another replica's word.
+func (s *Store) auditPicture() {
+	for next := record.Partition(0); pause(s.ctx, auditEvery, nil); {
+		for range record.Partitions {
+			part := s.picture.Partition(next)
+			if next++; part.Unchecked() {
+				done := s.busy()
+				_ = part.Audit() // it stays unchecked, and has another turn
+				done()
+				break
+			}
+		}
+	}
+}
