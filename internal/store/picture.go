@@ -85,13 +85,15 @@ func (s *Store) tendPicture() {
 	const quiet, tidyEvery = 2 * time.Second, 5 * time.Minute
 	var arrived int64
 	lastArrival, tidied, due := time.Now(), time.Now(), true
-	for pause(s.ctx, 500*time.Millisecond, nil) {
+	for rest := time.Duration(0); pause(s.ctx, rest, nil); {
 		if n := s.activity.appended.Load() + s.activity.imported.Load(); n != arrived || s.activity.merging() {
 			arrived, lastArrival, due = n, time.Now(), true
 		}
 		tidy := !s.activity.merging() && (due && time.Since(lastArrival) > quiet || time.Since(tidied) > tidyEvery)
-		if tidy {
+		if rest = quiet / 4; tidy {
 			tidied, due = time.Now(), false
+		} else if !due {
+			rest = 2 * quiet
 		}
 		var g errgroup.Group
 		g.SetLimit(s.packCores())
@@ -105,7 +107,7 @@ func (s *Store) tendPicture() {
 		}
 		if err := g.Wait(); err != nil {
 			s.Log.Warn("the picture is not saved, so a restart will be slow", "why", err)
-			pause(s.ctx, 10*time.Second, nil)
+			rest = 5 * quiet
 		}
 	}
 }

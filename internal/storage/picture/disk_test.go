@@ -121,7 +121,8 @@ func TestAFullDiskStopsNoRead(t *testing.T) {
 func TestAReadThatCannotSeeAllOfTheLogsSaysSo(t *testing.T) {
 	r, _ := settledReplica(t, policyWith(t, "1", inStep()))
 	r.failing = errors.New("input/output error")
-	for r.disk.Delete() != "" {
+	for deleted := "?"; deleted != ""; {
+		deleted = r.disk.Delete()
 	}
 	r.start(r.Policy())
 	for name, call := range map[string]func(*Partition){

@@ -20,7 +20,7 @@ func TestReadersShareOnlyJudgementsThatBeganAfterTheyAsked(t *testing.T) {
 			seen := int(writes.Load())
 			judged.Add(1)
 			time.Sleep(cost)
-			return []answer.Verdict{{NextOffset: seen}}, nil
+			return []answer.Verdict{{NextOffset: seen}}, t.Context().Err()
 		}
 		start := time.Now()
 		var wg sync.WaitGroup

@@ -24,15 +24,15 @@ type Bookmark struct {
 func (p *Partition) OddNames(from Bookmark) (things, attributes []string, next Bookmark) {
 	const stretch = 4096
 	if from.Life != p.picture.life {
-		from = Bookmark{Life: p.picture.life}
+		from = Bookmark{}
 	}
-	p.open()
+	if p.open(); p.lastSerial() == from.Serial {
+		return nil, nil, from
+	}
+	from.Life = p.picture.life
 	p.note(p.attempt(func() error {
 		things, attributes, next = nil, nil, from
 		s, err := p.snapshotOf(p.generation.Load(), (*run.Run).Scan, func() []run.Row {
-			if p.serial == from.Serial {
-				return nil
-			}
 			return p.recentWhere(func(row *run.Row) bool {
 				return row.Serial > from.Serial && row.Key.Thing >= from.Thing && row.Key.IsOdd()
 			})
@@ -70,6 +70,12 @@ func (p *Partition) OddNames(from Bookmark) (things, attributes []string, next B
 		return errors.Join(err, s.cursors.Err())
 	}))
 	return things, attributes, next
+}
+
+func (p *partition) lastSerial() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.serial
 }
 
 // Holds reports whether anything was reported on a fact or, if the key has no attribute, on a thing.

@@ -66,7 +66,7 @@ func main() {
 		for _, b := range blocks {
 			p := pic.Partition(record.PartitionOf(b.Records[0].Thing))
 			for run := range b.Each {
-				p.Apply(run, nil)
+				p.Apply(run)
 			}
 		}
 	})

@@ -82,7 +82,7 @@ func main() {
 
 type arrays struct{ *picture.Picture }
 
-func (a arrays) apply(p record.Partition, run []record.Record) { a.Partition(p).Apply(run, nil) }
+func (a arrays) apply(p record.Partition, run []record.Record) { a.Partition(p).Apply(run) }
 func (arrays) flush() uint64                                   { return 0 }
 func (a arrays) judgeAll(*verdict.Policy) {
 	for p := range record.Partitions {
