@@ -55,9 +55,10 @@ func (p *partition) arrival(spans []frontier.Span) uint64 {
 }
 
 // Consult fetches an offer for the next Settle, if runs from another replica await judgement.
-// Settle and Read do so too. Call it first where they would wait holding something scarce.
+// It does so once in a read, and Settle and Read call it. Call it before taking a core or
+// a lock that they run under: the other replica may be waiting for the like.
 func (p *Partition) Consult() {
-	if p.picture.Consult == nil {
+	if p.picture.Consult == nil || p.consulted.Swap(true) {
 		return
 	}
 	defer p.consulting.take()()

@@ -138,6 +138,7 @@ type Partition struct {
 	*partition
 	pinned      *edition
 	dropsBefore uint64
+	consulted   atomic.Bool
 	failure     atomic.Pointer[error]
 }
 
