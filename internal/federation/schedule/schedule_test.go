@@ -244,8 +244,7 @@ func TestEverythingCrossesOnceAnyLinkIsGood(t *testing.T) {
 			for _, bytes := range m.lacking {
 				left += bytes
 			}
-			// At worst it is the last link to be tried, and others a sixth as fast have their share.
-			if m.run(seconds(slowness*left/mB) + time.Duration(len(m.rates))*lastHope); len(m.lacking) > 0 || m.Len() > 0 || m.size != (Size{}) {
+			if m.run(seconds(5*left/mB + 90)); len(m.lacking) > 0 || m.Len() > 0 || m.size != (Size{}) {
 				t.Errorf("over %v, %d spans of %.0f bytes are still lacking; the queue has %v", m.rates, len(m.lacking), left, m.size)
 			}
 		})
