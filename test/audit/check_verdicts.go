@@ -10,6 +10,8 @@ import (
 const (
 	window   = 10 * time.Minute
 	halfLife = time.Hour
+	// quickFade is the half-life of a number behind a more cautious one.
+	quickFade = 10 * time.Minute
 )
 
 var (
@@ -109,6 +111,20 @@ func vote(read *Read, of Row) (weight int64) {
 	return weight
 }
 
+// behindDeeper returns the most by which a depth may be older than a counted, greater one that it does not agree with.
+func (c *checker) behindDeeper(read *Read, of Row) (lead time.Duration) {
+	const hazardAt, tolerance, share = 30, 2, 0.1
+	depth, isNumber := of.Value.(float64)
+	for _, row := range read.Answer.Rows {
+		deeper, _ := row.Value.(float64)
+		agrees := (depth < hazardAt) == (deeper < hazardAt) && deeper-depth <= max(tolerance, share*deeper)
+		if report := c.byName[row.name(row.Seq)]; isNumber && report != nil && row.counted() && depth >= 0 && deeper > depth && !agrees {
+			lead = max(lead, report.Made.True-c.byName[of.name(of.Seq)].Made.True)
+		}
+	}
+	return lead + drift(lead)
+}
+
 // checkOrder: an input is set aside or loses weight only if another truly was
 // that much later, whatever any wall clock said.
 func (c *checker) checkOrder(read *Read) {
@@ -135,7 +151,7 @@ func (c *checker) checkOrder(read *Read) {
 		case row.Role == "set-aside":
 			c.expect(trueOrder, most > window, "%v sets %s aside, which is only %v older than the newest", read, row.ID, age)
 		case row.counted():
-			least := fullWeight(row) >> min(62, most/halfLife)
+			least := fullWeight(row) >> min(62, max(most/halfLife, c.behindDeeper(read, row)/quickFade))
 			if row.Bulletin != "" {
 				least /= int64(sharing)
 			}
