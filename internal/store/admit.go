@@ -34,10 +34,12 @@ func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, d
 		reseals = s.askReseals(blocks)
 	}
 	// Vetting may wait for the sender, so it is over before any span is claimed.
-	good, err := s.sift(partner, blocks, func(b *block.Block, earlier []block.Block) error { return s.vet(from, b, earlier, reseals[b.Span]) })
-	if partner != "" {
-		s.checkReturned(partner, good)
-	}
+	good, err := s.sift(partner, blocks, func(b *block.Block, earlier []block.Block) error {
+		if err := s.vet(from, b, earlier, reseals[b.Span]); err != nil {
+			return err
+		}
+		return s.checkReturned(partner, b)
+	})
 	return errors.Join(err, s.apart(good, func(blocks []block.Block) error {
 		good, err := s.sift(partner, blocks, func(b *block.Block, _ []block.Block) error { return s.checkHistory(b) })
 		return errors.Join(err, s.put(good, &users))

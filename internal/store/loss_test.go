@@ -262,14 +262,44 @@ func TestARollbackWithAStoreAwayIsNotAnsweredAsWhole(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		images, all := a.snapshot(), a.stores
 		all[2].stop()
-		a.populate(200)
-		w.await(time.Minute, b.holds(counts{a.name: 220}))
+		a.populate(1) // so only one store is shown to be old
+		w.await(time.Minute, b.holds(counts{a.name: 21}))
 
 		a.stores = all[:2]
 		a.rollBack(images)
 		w.await(time.Minute, a.alarmed("once sent to a partner"))
 		if s, err := a.api().Status(w.Context()); err == nil {
 			w.Errorf("two old disks answer with %v", s.Observations)
+		}
+		time.Sleep(time.Minute)
+		a.stores = all
+		a.launch(all[2], a.operator.State.Documents())
+		a.refusesAsLost("has been rolled back")
+		w.must(a.api().AcceptLoss(w.Context()))
+		w.await(time.Minute, a.holds(counts{a.name: 21}))
+	})
+}
+
+func TestOneOldDiskThatAPartnerShowsUpIsNoLoss(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		a.populate(20)
+		time.Sleep(3 * time.Second)
+		images, all := a.snapshot(), a.stores
+		all[1].stop()
+		a.populate(200)
+		w.await(time.Minute, b.holds(counts{a.name: 220}))
+		time.Sleep(3 * time.Second)
+
+		all[2].stop()
+		a.stores = all[:2]
+		a.rollBack(images)
+		w.await(time.Minute, a.alarmed("once sent to a partner"))
+		a.stores = all
+		a.launch(all[2], a.operator.State.Documents())
+		time.Sleep(time.Minute)
+		if s := a.status(); s.Loss != nil || s.Observations[a.name] != 220 {
+			w.Errorf("the status is %+v, with %+v", s, s.Loss)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,17 +10,19 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/platform/alarm"
 	"entente/internal/route"
+	"entente/internal/rpc"
 )
 
 var alarmReturned = alarm.Declare("reports_returned", alarm.Ticket)
 
-// checkReturned looks into those of some verified blocks that are home's own.
-func (s *Store) checkReturned(partner string, blocks []block.Block) {
-	for i := range blocks {
-		if s.isHome(blocks[i].Span.Log) && len(s.Board.State().OpenLosses()) == 0 {
-			s.explainReturn(partner, &blocks[i])
-		}
+var errUnexplained = fmt.Errorf("%w: reports have been handed back, and a store that may hold them is away", rpc.ErrUnavailable)
+
+// checkReturned looks into a verified block from a partner, if it is home's own.
+func (s *Store) checkReturned(partner string, b *block.Block) error {
+	if partner == "" || !s.isHome(b.Span.Log) || len(s.Board.State().OpenLosses()) > 0 {
+		return nil
 	}
+	return s.explainReturn(partner, b)
 }
 
 // explainReturn tells the operator why a partner has handed back a block, if no store has it.
@@ -27,27 +30,31 @@ func (s *Store) checkReturned(partner string, blocks []block.Block) {
 // since, it is older than it thinks, and so is every store that would have noticed.
 //
 // The wall clocks in lives only choose between the ways to tell the operator.
-func (s *Store) explainReturn(partner string, b *block.Block) {
+func (s *Store) explainReturn(partner string, b *block.Block) error {
 	state, l, life := s.Board.State(), s.layout(), b.Span.Log.Life
 	if slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return mayHaveLost(frontier.Life(loss.Life), life) }) {
-		return
+		return nil
 	}
 	lacking, held, unsure := s.lookFor(l, b.Span)
 	if held {
-		return
+		return nil
 	}
 	key, _ := state.Key(s.home, b.Seal.Key)
-	sealer, asked := lacking[key.Node]
+	reply, asked := lacking[key.Node]
+	sealer, disk := reply.Receipt, cmp.Or(reply.Caught, &reply.Receipt.Incarnation)
 	// A report can cross before it is saved, so one lost disk explains this much.
-	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses > 0 || mayHaveLost(sealer.Incarnation.Disk, life)
+	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses+disk.Losses > 0 || mayHaveLost(disk.Disk, life)
 	copied := life.Began().After(sealer.Mark.Life.Began())
 	switch {
+	case unsure && (excused || copied || !l.settled()):
+	// One old disk explains it too, as a store that is away may have the block. Storing it
+	// would spoil the evidence, so it waits, but only while the sealer is refilling anyway.
+	case unsure && reply.Caught == nil:
+		_, err := s.peer(key.Node).holds(s.ctx, holdsRequest{Map: l.id(), Spans: []frontier.Span{b.Span}, Sealed: true})
+		return cmp.Or(err, errUnexplained)
 	case unsure:
-		// One old disk explains it too, and a store that is away may have the block.
-		if !excused && !copied && l.settled() {
-			if _, err := s.peer(key.Node).holds(s.ctx, holdsRequest{Map: l.id(), Spans: []frontier.Span{b.Span}, Sealed: true}); err != nil {
-				s.Log.Warn("tell a store that its disk is old", "peer", key.Node, "error", err)
-			}
+		if len(sealer.Uncounted) > 0 {
+			return errUnexplained
 		}
 	case excused:
 		s.Alarms.Note(alarmReturned, "partner "+partner,
@@ -63,13 +70,32 @@ func (s *Store) explainReturn(partner string, b *block.Block) {
 			Partitions: allPartitions(), Documents: true, RolledBack: true,
 		})
 	}
+	return nil
 }
 
-// lookFor asks every store that may have a span, and returns the receipts of those that
+// caughtOut doubts the disk if a partner has just shown it to be old. It returns standing.caught.
+func (s *Store) caughtOut(shown bool) *incarnation {
+	st := &s.standing
+	st.mu.Lock()
+	news := shown && st.caught == nil
+	if before := st.Incarnation; news {
+		st.doubtDisk(freshIncarnation())
+		st.caught = &before
+	}
+	caught := st.caught
+	st.mu.Unlock()
+	if news {
+		s.noteDamage("the disk lacks reports that it once sent to a partner")
+		s.saveNotes()
+	}
+	return caught
+}
+
+// lookFor asks every store that may have a span, and returns the replies of those that
 // lack it. It is unsure if one could not say, such as a drained one that has yet to hand over.
-func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]receipt, held, unsure bool) {
+func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]holdsReply, held, unsure bool) {
 	state, p := s.Board.State(), span.Log.Partition
-	lacking = map[string]receipt{}
+	lacking = map[string]holdsReply{}
 	names := l.holders(p)
 	for _, name := range state.EverHeld(p) {
 		switch {
@@ -84,10 +110,10 @@ func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]receip
 		switch reply, err := s.peer(name).holds(s.ctx, holdsRequest{Map: l.id(), Spans: []frontier.Span{span}}); {
 		case err == nil && len(reply.Lacking) == 0:
 			return nil, true, false
-		case err != nil || len(reply.Receipt.Uncounted) > 0 && l.holds(name, p):
+		case err != nil:
 			unsure = true
 		default:
-			lacking[name] = reply.Receipt
+			lacking[name], unsure = reply, unsure || len(reply.Receipt.Uncounted) > 0 && l.holds(name, p)
 		}
 	}
 	return lacking, false, unsure

@@ -12,7 +12,12 @@ That only let the partner win the race against the returning store.
 
 That left the opposite fault, which was there already: with any replica away nothing was said at all, and storing the block used up the evidence. Stores that are
 restored from snapshots start one by one, so this is a likely way for a true rollback to go. But the sealer is proven old whoever is away. It now doubts its own disk, as if a
-peer had caught it, and counts toward no majority until it has refilled. Holding the block back until all could answer was rejected on paper: one dead store would keep a closure out.
+peer had caught it, and counts toward no majority until it has refilled.
+
+That was not enough. On a running network with every store rolled back, the third started 45 s late, found that it lacked nothing that its peers remembered, and the network went on as
+whole with only a ticket and a lost enrolment. So the block is also held back, and the sealer remembers why it doubted itself, since the partition's importer changes when the third returns.
+Holding it until all can answer would let one dead store keep a closure out. It is held only while the sealer refills, when three replicas have no majority anyway.
+With five replicas, or a drained store that never returns, the sealer refills at once and that ticket is all that is raised.
 
 **Beside it,** two smaller ones:
 
