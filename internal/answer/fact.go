@@ -54,7 +54,7 @@ type Summary struct {
 	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
-	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age or earlier-treaty."`
+	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty or incomplete-summary."`
 	Case        string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
 	Network     string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
 	Authority   string         `json:"authority,omitempty" doc:"The authority of the leading input."`
@@ -63,6 +63,7 @@ type Summary struct {
 	Seq         uint64         `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
 	ReportedBy  *time.Time     `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline."`
 	ReportedEra string         `json:"reported_era,omitempty" doc:"The era of reported_by. Subtract it only from a time of that era: the gap between two eras may be of any length."`
+	FromSummary bool           `json:"from_summary,omitempty" doc:"A partner's summary stands in for its reports on the fact, which are still to come."`
 	InputCount  int            `json:"input_count"`
 	HomeOnly    bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
 	Position    *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`
@@ -101,7 +102,7 @@ type Thing struct {
 
 // Provenance says who made a report, when, and what it retells.
 type Provenance struct {
-	ID         record.ID       `json:"id"`
+	ID         record.ID       `json:"id" nullable:"true" doc:"Null for most inputs that come from a summary."`
 	Network    string          `json:"network"`
 	Authority  string          `json:"authority"`
 	Source     string          `json:"source"`
@@ -137,6 +138,8 @@ type Input struct {
 	Class  string        `json:"class" doc:"The treaty's class for the level. Empty when it has none."`
 	Weight int64         `json:"weight"`
 	Role   string        `json:"role"`
+
+	FromSummary bool `json:"from_summary,omitempty" doc:"It is an entry of its network's summary: it has no boot, seq or observed_at, and its bounds may be rounded outward."`
 
 	Aligned *Interval `json:"aligned,omitempty" doc:"When it was made on the timeline of the fact's first input, as far as the crossings prove. Absent if that is its own."`
 }

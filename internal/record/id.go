@@ -19,6 +19,14 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 // MarshalText writes the ID in hexadecimal.
 func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
 
+// MarshalJSON writes null for the zero ID, which stands for none.
+func (id ID) MarshalJSON() ([]byte, error) {
+	if id == (ID{}) {
+		return []byte("null"), nil
+	}
+	return append(hex.AppendEncode(append(make([]byte, 0, 2*len(id)+2), '"'), id[:]), '"'), nil
+}
+
 // UnmarshalText reads the ID from hexadecimal.
 func (id *ID) UnmarshalText(text []byte) error {
 	if len(text) == 2*len(id) {

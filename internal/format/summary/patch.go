@@ -23,16 +23,21 @@ var ErrNoBase = errors.New("a patch does not fit the row that is held")
 
 // Hash stands for a row's entries, apart from their ids, which depend on what has been asked.
 // It guards against mistakes only: whoever sends a patch could as well send another row.
-func Hash(entries []verdict.Entry) uint32 {
-	var sum uint64
-	var b []byte
+func Hash(entries []verdict.Entry) uint32 { return uint32(digest(entries, false)) }
+
+// Label stands for all of a row, with its ids and answers.
+func Label(entries []verdict.Entry) uint64 { return digest(entries, true) }
+
+func digest(entries []verdict.Entry, asked bool) (sum uint64) {
+	var buf [256]byte
 	for i := range entries {
-		if e := &entries[i]; !e.Marks.IsAnswer() {
-			b = appendEntry(b[:0], e)
-			sum = xxh3.HashSeed(b, sum)
+		if e := &entries[i]; asked {
+			sum = xxh3.HashSeed(append(appendEntry(buf[:0], e), e.ID[:]...), sum)
+		} else if !e.Marks.IsAnswer() {
+			sum = xxh3.HashSeed(appendEntry(buf[:0], e), sum)
 		}
 	}
-	return uint32(sum)
+	return sum
 }
 
 // appendEntry spells all that crosses of an entry but its id.

@@ -60,6 +60,13 @@ type Ask struct {
 	Facts []Question `cbor:"3,keyasint,omitempty"`
 }
 
+// About returns the question on one of the thing's facts.
+func (a *Ask) About(attribute string) verdict.Question {
+	q := at(a.Facts, slices.IndexFunc(a.Facts, func(q Question) bool { return q.Attribute == attribute })).Question
+	q.Whole = q.Whole || a.Whole
+	return q
+}
+
 // A Question is the part of an Ask that is about one fact.
 type Question struct {
 	_         struct{} `cbor:",toarray"`

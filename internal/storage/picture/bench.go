@@ -33,10 +33,7 @@ type detail struct {
 
 func newBench() *bench {
 	b := &bench{met: map[string]uint64{}}
-	b.idOf = func(i int) record.ID {
-		_, id := b.record(i)
-		return id
-	}
+	b.idOf = b.id
 	return b
 }
 
@@ -51,29 +48,47 @@ func (b *bench) keepShareable() {
 	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, func(c run.Claim) bool { return c.HomeOnly })
 }
 
-// record returns the record behind claim i, with only the lineage of its Extra, and its ID.
-func (b *bench) record(i int) (record.Record, record.ID) {
+// record returns the record behind claim i, with only the lineage of its Extra.
+func (b *bench) record(i int) record.Record {
 	c := &b.entry.Claims[i]
 	r := record.Record{
 		Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
 		ObservedAt: c.Reading, Stamp: c.Stamp, Confidence: c.Confidence, HomeOnly: c.HomeOnly,
 	}
 	if c.Extra == nil {
-		return r, r.IDWith(record.ExtraDigest{})
+		return r
 	}
 	if e := (record.Extra{Bulletin: c.Extra.Bulletin, Repeats: c.Extra.Repeats, Ruling: c.Extra.Ruling, Cites: c.Extra.Cites}); e != (record.Extra{}) {
 		r.Extra = new(e)
 	}
-	return r, r.IDWith(c.Extra.Digest)
+	return r
 }
 
-func (b *bench) decide(policy *verdict.Policy) verdict.Verdict {
+// id returns the ID of claim i. That of a summary's entry is mostly zero.
+func (b *bench) id(i int) record.ID {
+	c := &b.entry.Claims[i]
+	if c.Marks != 0 {
+		return c.Entry().ID
+	}
+	var digest record.ExtraDigest
+	if c.Extra != nil {
+		digest = c.Extra.Digest
+	}
+	return new(b.record(i)).IDWith(digest)
+}
+
+// lay returns the fact's claims as a judge takes them.
+func (b *bench) lay() []verdict.Claim {
 	held := b.entry.Claims
 	b.claims = slices.Grow(b.claims[:0], len(held))[:len(held)]
 	for i := range held {
 		b.claims[i] = held[i].Claim
 	}
-	return b.judge.Decide(policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.claims, b.idOf)
+	return b.claims
+}
+
+func (b *bench) decide(policy *verdict.Policy) verdict.Verdict {
+	return b.judge.Decide(policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.lay(), b.idOf)
 }
 
 func (b *bench) meet(authority string) {

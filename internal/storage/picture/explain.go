@@ -80,7 +80,7 @@ func (b *bench) explain(policy *verdict.Policy, inputs Span) answer.Verdict {
 func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Verdict {
 	key := b.key()
 	v := answer.Verdict{
-		Summary:  summary(key, new(f.outcome())),
+		Summary:  summaryOf(key, new(f.outcome())),
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
@@ -102,24 +102,25 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	}
 	v.Inputs = make([]answer.Input, end-span.Offset)
 	listings := page.Sorted()
-	first, _ := b.record(listings[0].claim)
+	first := b.record(listings[0].claim)
 	for n, listed := range listings[span.Offset:] {
-		r, id := b.record(listed.claim)
+		r, id := b.record(listed.claim), b.idOf(listed.claim)
 		in := f.Inputs[listed.claim]
 		v.Inputs[n] = answer.Input{
 			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Sense(r.Value) == treaty.Hazard,
 			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(), Aligned: Aligned(policy.Order, &r, &first),
 		}
-		v.Inputs[n].Flags = in.Flags.Names()
+		v.Inputs[n].Flags, v.Inputs[n].FromSummary = in.Flags.Names(), b.claims[listed.claim].Marks != 0
 	}
 	return v
 }
 
-// summary copies its texts, which may each be part of a page.
-func summary(key answer.Key, o *outcome) answer.Summary {
+// summaryOf copies its texts, which may each be part of a page.
+func summaryOf(key answer.Key, o *outcome) answer.Summary {
 	s := answer.Summary{
 		Key:    answer.Key{Thing: strings.Clone(key.Thing), Attribute: strings.Clone(key.Attribute)},
 		Status: o.rule.Status().String(), Value: o.value, Rule: o.rule.String(), Rank: int(o.rank), InputCount: int(o.inputs),
+		FromSummary: o.marks&restsOnSummary != 0,
 	}
 	s.Value.Text = strings.Clone(s.Value.Text)
 	if t := o.lead; t != nil {

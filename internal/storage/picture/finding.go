@@ -27,6 +27,7 @@ type finding struct {
 	leadEra    record.Era
 	spansEras  bool
 	homeOnly   bool // some claim is
+	summarized bool // some claim is a summary's entry
 	reveals    bool // some input is home-only
 }
 
@@ -35,7 +36,8 @@ func (f *finding) outcome() outcome {
 	return outcome{
 		value: f.Value, lead: f.lead, leadSeq: f.leadSeq, leadEra: f.leadEra, hash: f.hash, news: f.news, reportedBy: f.reportedBy,
 		inputs: f.inputs, rank: f.Rank, reasons: f.Reasons, rule: f.Rule,
-		marks: mark(f.Rank > 0, isEscalated) | mark(f.spansEras, spansEras) | mark(f.Hazard, showsHazard) | mark(f.reveals, revealsHome),
+		marks: mark(f.Rank > 0, isEscalated) | mark(f.spansEras, spansEras) | mark(f.Hazard, showsHazard) | mark(f.reveals, revealsHome) |
+			mark(f.summarized, restsOnSummary),
 	}
 }
 
@@ -43,6 +45,7 @@ func (f *finding) outcome() outcome {
 func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	claims, key := b.entry.Claims, b.key()
 	if b.findings, b.authorities = b.findings+1, b.authorities[:0]; len(claims) == 0 {
+		f.Value.Kind = record.Withdrawn
 		return f
 	}
 	f.Verdict = b.decide(policy)
@@ -53,9 +56,7 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	var echoes, echoSum uint64
 	for i := range claims {
 		detail, in := &details[i], &inputs[i]
-		if claims[i].HomeOnly {
-			f.homeOnly = true
-		}
+		f.homeOnly, f.summarized = f.homeOnly || claims[i].HomeOnly, f.summarized || claims[i].Marks != 0
 		if !in.Role.IsInput() {
 			detail.billing = math.MaxUint32
 			continue
@@ -184,9 +185,7 @@ func hashInput(c *run.Claim, in *verdict.Input) uint64 {
 	le.PutUint64(buf[48:], uint64(uint16(c.Value.Exp))<<40|uint64(c.Value.Kind)<<32|uint64(c.Confidence)<<24|
 		uint64(in.Role)<<16|uint64(uint8(in.Class))<<8|uint64(in.Flags))
 	le.PutUint64(buf[56:], uint64(in.Weight))
-	if c.HomeOnly {
-		buf[55] = 1
-	}
+	buf[55] = mark(c.HomeOnly, 1) | mark(c.Marks != 0, 2)
 	if c.Extra == nil {
 		return xxh3.Hash(buf[:64])
 	}

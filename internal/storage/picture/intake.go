@@ -50,15 +50,21 @@ func (p *partition) add(origin string, records []record.Record) *table {
 		p.recent[origin] = t
 	}
 	p.serial++
-	for t.serial = p.serial; len(records) > 0; {
+	t.serial = p.serial
+	addThings(&t.Table, records, t.serial)
+	return t
+}
+
+// addThings takes records of any things.
+func addThings(t *run.Table, records []record.Record, serial uint64) {
+	for len(records) > 0 {
 		n := 1
 		for n < len(records) && records[n].Thing == records[0].Thing {
 			n++
 		}
-		t.Add(records[:n], t.serial)
+		t.Add(records[:n], serial)
 		records = records[n:]
 	}
-	return t
 }
 
 // Apply gives a picture that has no logs some records of one network. Their order,
@@ -152,12 +158,12 @@ func (p *partition) behind(held frontier.Frontier) (lacking []frontier.Span, gen
 // catchUp returns a generation in which the partition has seen all that the logs held at the call.
 func (p *partition) catchUp() (uint64, error) {
 	logs := p.picture.Logs
-	if logs == nil {
-		return p.generation.Load(), nil
-	}
 	p.open()
 	// A drop after this is seen by whoever compares the generation.
 	before := p.generation.Load()
+	if err := p.overlayAgain(before); logs == nil || err != nil {
+		return before, err
+	}
 	held := logs.Frontier(p.number)
 	if lacking, _ := p.behind(held); len(lacking) == 0 {
 		return before, nil

@@ -146,6 +146,9 @@ func (p *partition) readManifest() (m manifest) {
 	if slices.ContainsFunc(m.Seen, func(s frontier.Span) bool { return len(held.Held(s.Log).Lacks(s.Range)) > 0 }) {
 		return manifest{}
 	}
+	if m.Overlaid {
+		m.Sheets, m.standing = nil, standing{Changes: m.Changes}
+	}
 	return m
 }
 

@@ -27,18 +27,22 @@ type partition struct {
 	tending    turn // merges, checkpoints and audits; guards saved
 	consulting turn
 	settling   turn
+	standing   turn // guards standIns
 	pulling    turn
 	saved      checkpoint
+	standIns   map[string]standIn // by origin
 
 	// generation counts the resets. Work that began before one is thrown away.
 	generation atomic.Uint64
+	overlaid   atomic.Uint64 // the last generation to have been given its overlays
 	drops      atomic.Uint64
 	opened     atomic.Bool
 	wary       atomic.Bool // a run was damaged, so new ones stay in memory until a checkpoint
 
 	// mu guards the rest. It is never held across a call to the disk, or while a fact is judged.
 	mu       sync.Mutex
-	layers   []*layer // replaced, and never changed
+	layers   []*layer  // replaced, and never changed
+	overlays []overlay // likewise
 	recent   map[string]*table
 	seen     coverage          // what the layers and the recent tables hold
 	caughtUp frontier.Frontier // the last that was found within seen
@@ -53,6 +57,7 @@ func newPartition(picture *Picture, n record.Partition) *partition {
 	p := &partition{
 		picture: picture, number: n, recent: map[string]*table{}, seen: coverage{}, docket: new(docket),
 		tending: make(turn, 1), consulting: make(turn, 1), settling: make(turn, 1), pulling: make(turn, 1),
+		standing: make(turn, 1), standIns: map[string]standIn{},
 	}
 	p.opened.Store(picture.Logs == nil)
 	return p
@@ -145,9 +150,9 @@ func (p *partition) reset(generation uint64) bool {
 		p.mu.Unlock()
 		return false
 	}
-	layers, sheets := p.layers, p.docket.sheets
+	layers, sheets := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets
 	p.layers, p.recent, p.seen, p.caughtUp, p.offer = nil, map[string]*table{}, coverage{}, nil, nil
-	p.unsaved = true
+	p.unsaved, p.overlays = true, nil
 	p.docket = &docket{standing: standing{Changes: p.docket.Changes}} // so that no Mark is used twice
 	p.mu.Unlock()
 	release(layers)

@@ -67,8 +67,8 @@ func (b bid) voice(policy *verdict.Policy) voice {
 	return voice{b.Attribute, b.Lineage, b.Teller.Network, b.Teller.Source, b.Teller.WitnessName, 0}
 }
 
-// choose takes all of a thing's sightings, and reorders them.
-func choose(policy *verdict.Policy, sightings []run.Sighting) choice {
+// bidsOf takes all of a thing's sightings, and reorders them.
+func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 	sightings = run.PruneSightings(sightings)
 	bids := make([]bid, 0, 4)
 	for i := range sightings {
@@ -81,6 +81,11 @@ func choose(policy *verdict.Policy, sightings []run.Sighting) choice {
 			bids = append(bids, bid{s, class})
 		}
 	}
+	return bids
+}
+
+func choose(policy *verdict.Policy, sightings []run.Sighting) choice {
+	bids := bidsOf(policy, sightings)
 	shown := best(policy, bids)
 	open := slices.DeleteFunc(bids, func(b bid) bool { return b.HomeOnly })
 	if len(open) == len(bids) {
@@ -96,24 +101,10 @@ func choose(policy *verdict.Policy, sightings []run.Sighting) choice {
 // A point on a line or area says where its source stood, and not that the road has
 // shrunk. So it gives way to such a shape, unless only the shape is of the lowest class.
 func best(policy *verdict.Policy, bids []bid) geometry.Place {
-	withdrawn := map[voice]int64{}
-	for _, b := range bids {
-		if !b.Known() {
-			for v := b.voice(policy); v.class >= 0; v.class-- {
-				withdrawn[v] = max(withdrawn[v], b.At)
-			}
-		}
-	}
-	stands := func(b bid) bool {
-		if len(withdrawn) == 0 {
-			return true
-		}
-		until, was := withdrawn[b.voice(policy)]
-		return !was || b.At > until
-	}
+	stands := standsAmong(policy, bids)
 	first := func(fits func(bid) bool) (best bid) {
 		for _, b := range bids {
-			if (best.Sighting == nil || b.outbids(best)) && stands(b) && fits(b) {
+			if (best.Sighting == nil || b.compare(best) > 0) && stands(b) && fits(b) {
 				best = b
 			}
 		}
@@ -132,8 +123,27 @@ func best(policy *verdict.Policy, bids []bid) geometry.Place {
 	return cmp.Or(around.Sighting, best.Sighting).Place
 }
 
-func (b bid) outbids(other bid) bool {
-	return cmp.Or(cmp.Compare(b.class, other.class), cmp.Compare(b.At, other.At), run.ComparePlaces(b.Place, other.Place)) > 0
+// standsAmong returns the test of whether a bid has not been withdrawn.
+func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
+	withdrawn := map[voice]int64{}
+	for _, b := range bids {
+		if !b.Known() {
+			for v := b.voice(policy); v.class >= 0; v.class-- {
+				withdrawn[v] = max(withdrawn[v], b.At)
+			}
+		}
+	}
+	return func(b bid) bool {
+		if len(withdrawn) == 0 {
+			return true
+		}
+		until, was := withdrawn[b.voice(policy)]
+		return !was || b.At > until
+	}
+}
+
+func (b bid) compare(other bid) int {
+	return cmp.Or(cmp.Compare(b.class, other.class), cmp.Compare(b.At, other.At), run.ComparePlaces(b.Place, other.Place))
 }
 
 // nearby is how far from a shape a point is still taken to be on it, in

@@ -28,7 +28,7 @@ func (p *Partition) Reported(ask Recall) []record.Record {
 	r.class, _ = r.policy.Counts(ask.Teller)
 	ofFeed := func(t *record.Teller) bool { return t.Boot == ask.Teller.Boot }
 	var e run.Entry
-	p.note(p.facts(&e, walk{leads: func(l *layer) (bool, error) { return l.HasTeller(ofFeed) }}, func() bool {
+	p.note(p.facts(&e, walk{logsOnly: true, leads: func(l *layer) (bool, error) { return l.HasTeller(ofFeed) }}, func() bool {
 		if slices.ContainsFunc(e.Claims, func(c run.Claim) bool { return ofFeed(c.Teller) }) {
 			r.words = run.PruneClaims(e.Claims)
 			r.fact(answer.Key{Thing: e.Key.Thing, Attribute: e.Key.Attribute})

@@ -73,8 +73,10 @@ func (p *partition) install(generation uint64, d *docket) error {
 	hold(d.sheets)
 	p.docket = d
 	p.unsaved = p.unsaved || slices.ContainsFunc(d.sheets, func(s *sheet) bool { return s.Saved() && !slices.Contains(old.sheets, s) })
+	gone := p.takeGone(d)
 	p.mu.Unlock()
 	release(old.sheets)
+	release(gone)
 	return nil
 }
 
@@ -101,6 +103,7 @@ func (p *partition) judge(generation uint64, from *docket, h *hearing, offer *Of
 		return nil, err
 	}
 	h.Stance, h.Serial, h.Adopted = h.edition.stance, h.claims.serial, h.Adopted && !h.again
+	h.Overlaid = slices.ContainsFunc(h.claims.overlays, func(o overlay) bool { return o.use != hasGone })
 	d := &docket{from.sheets, h.edition.number, h.standing}
 	if !empty {
 		d.sheets = append(slices.Clip(d.sheets), &sheet{p.spill(p.picture.load(b)), extent{h.Serial, h.Changes}})
@@ -133,7 +136,7 @@ func (h *hearing) everything() bool { return h.again || h.shift.all || h.shift.c
 
 // chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
 func (h *hearing) chooseRecent(p *partition) []run.Row {
-	all := h.everything() || h.shift.readsClaims() || slices.ContainsFunc(p.layers, h.isNew)
+	all := h.everything() || h.shift.readsClaims() || slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
 	return p.recentWhere(func(row *run.Row) bool {
 		if all || row.Serial > h.from.Serial {
 			return true
@@ -228,6 +231,8 @@ func (h *hearing) hearFact(key run.Key) error {
 	label, old := h.claims.label(key), h.sheets.Last(key)
 	if h.was.outcome = (outcome{}); old != nil {
 		h.was.read(old)
+	} else if label == 0 {
+		return nil // only an overlay that does not count has it
 	}
 	moved := h.hasMoved && key.Thing == h.moved
 	current, err := h.current(old, key, label, h.was.marks&spansEras != 0)

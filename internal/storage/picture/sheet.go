@@ -39,6 +39,7 @@ type standing struct {
 	News     uint64 // like Totals.Digest, but of all that this network's change feed tells
 	Spanning int64  // the facts that lie in several eras
 	Adopted  bool   // some verdicts were judged by another replica
+	Overlaid bool   // some may rest on a summary, which no checkpoint holds
 }
 
 func cursorsOf(sheets []*sheet) (cursors run.Cursors) {
@@ -80,6 +81,7 @@ const (
 	showsClear     // it is a settled all-clear, in no queue
 	revealsHome    // one of its inputs is home-only
 	hasOwnNews     // its news is not its hash
+	restsOnSummary // some of its inputs are a summary's
 )
 
 func mark(set bool, mark uint8) uint8 {

@@ -10,6 +10,8 @@ import (
 type snapshot struct {
 	layers     []*layer
 	cursors    run.Cursors // one for each
+	overlays   []overlay   // the last of the layers
+	replaced   []string    // the origins whose rows stand in at the key in hand
 	leading    run.Cursors // those whose keys are visited
 	recent     []run.Row   // in order, from the key in hand; a key has one for each origin
 	serial     uint64
@@ -32,7 +34,7 @@ func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cur
 		p.mu.Unlock()
 		return nil, errReset
 	}
-	s := &snapshot{layers: hold(p.layers), recent: choose(), serial: p.serial, generation: generation}
+	s := &snapshot{layers: hold(append(slices.Clip(p.layers), layersOf(p.overlays)...)), overlays: p.overlays, recent: choose(), serial: p.serial, generation: generation}
 	p.mu.Unlock()
 	slices.SortFunc(s.recent, func(a, b run.Row) int { return a.Key.Compare(b.Key) })
 	for _, l := range s.layers {
@@ -93,26 +95,25 @@ func (s *snapshot) rowsAt(key run.Key) []run.Row {
 	return s.recent[:n]
 }
 
-// label returns the sum of the hashes of all the records behind a key. It decodes none.
+// label returns the sum of the hashes of all the records and rows behind a key. It decodes none.
 func (s *snapshot) label(key run.Key) (label uint64) {
-	s.cursors.Seek(key)
-	for _, c := range s.cursors {
-		if c.At(key) {
-			label += c.Label
-		}
-	}
-	for _, row := range s.rowsAt(key) {
+	for _, row := range s.parts(key, func(c *run.Cursor, _ bool) { label += c.Label }) {
 		label += row.Label
 	}
 	return label
 }
 
-// gather fills an entry with all that is held of a key, unpruned, and reports whether anything is.
+// gather fills an entry with all that counts of a key, unpruned, and reports whether anything does.
 func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 	e.Reset(key)
-	s.cursors.Seek(key)
-	found = e.Gather(s.cursors) > 0
-	for _, row := range s.rowsAt(key) {
+	recent := s.parts(key, func(c *run.Cursor, isRow bool) {
+		if found = true; isRow && key.Fact {
+			e.Label, e.Claims = e.Label+c.Label, new(c.Body()).Entries(e.Claims)
+		} else {
+			e.Gather(run.Cursors{c})
+		}
+	})
+	for _, row := range recent {
 		e.Label, e.Claims, e.Sightings, found = e.Label+row.Label, append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...), true
 	}
 	return found, s.cursors.Err()
@@ -152,14 +153,15 @@ func (p *partition) entry(e *run.Entry, key run.Key) (found bool, err error) {
 
 // A walk visits the facts from a key on, while they are within it.
 type walk struct {
-	from   run.Key
-	within func(run.Key) bool         // nil for all that follow
-	leads  func(*layer) (bool, error) // facts that only other layers have are passed over
+	from     run.Key
+	within   func(run.Key) bool         // nil for all that follow
+	leads    func(*layer) (bool, error) // facts that only other layers have are passed over
+	logsOnly bool                       // no summary stands in
 }
 
 // thingFrom returns the walk of one thing's facts, from an attribute on.
 func thingFrom(thing, attribute string) walk {
-	return walk{run.Key{Thing: thing, Attribute: attribute, Fact: true}, func(k run.Key) bool { return k.Thing == thing }, everyLayer}
+	return walk{from: run.Key{Thing: thing, Attribute: attribute, Fact: true}, within: func(k run.Key) bool { return k.Thing == thing }, leads: everyLayer}
 }
 
 // facts fills e with each fact of a walk once, until visit returns false.
@@ -180,16 +182,20 @@ func (p *partition) facts(e *run.Entry, w walk, visit func() bool) error {
 			return err
 		}
 		defer s.close()
+		if w.logsOnly {
+			s.dropOverlays()
+		}
 		if err := s.lead(w.from, w.leads); err != nil {
 			return err
 		}
 		var visited run.Key
 		for key, ok := s.next(); ok && w.within(key); key, ok = s.next() {
 			if key.Fact {
-				if _, err := s.gather(e, key); err != nil {
+				found, err := s.gather(e, key)
+				if err != nil {
 					return err
 				}
-				if visited, last = key, &visited; !visit() {
+				if visited, last = key, &visited; found && !visit() {
 					return nil
 				}
 			}

@@ -106,7 +106,7 @@ func detached(p geometry.Place) geometry.Place {
 
 // Summary returns the verdict. It outlives the view.
 func (r Row) Summary() answer.Summary {
-	s := summary(r.Key(), &r.outcome)
+	s := summaryOf(r.Key(), &r.outcome)
 	s.HomeOnly, s.Hazard, s.Clear = r.marks&revealsHome != 0, r.Hazard(), r.marks&showsClear != 0 && !r.unsafe
 	r.place.situate(&s)
 	return s
@@ -169,9 +169,9 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 				}
 				sifted, passes = true, s.thing(thing, r.place.shown)
 			}
-			if passes {
+			if passes { // a row with no inputs is left by a fact that only a summary had
 				r.key = key
-				if r.read(c); !yield(r) {
+				if r.read(c); r.inputs > 0 && !yield(r) {
 					return nil
 				}
 			}

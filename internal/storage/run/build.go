@@ -24,15 +24,15 @@ func (k Key) IsOdd() bool {
 	return k.Thing != record.FoldThing(k.Thing) || k.Attribute != record.Fold(k.Attribute)
 }
 
-// A reducer turns records into entries, in buffers that it reuses.
-type reducer struct {
+// A Reducer turns records into entries, in buffers that it reuses.
+type Reducer struct {
 	entry    Entry
 	location string // the last that was parsed, since a source tends to repeat its own
 	place    geometry.Place
 }
 
-// reduce takes records of one thing and one network, and yields entries in order of key.
-func (d *reducer) reduce(records []record.Record, yield func(*Entry)) {
+// Reduce takes records of one thing and one network, and yields entries in order of key.
+func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {
 	e, placed, sorted := &d.entry, false, true
 	d.location = ""
 	e.Key, e.Label, e.Claims, e.Sightings = Key{Thing: records[0].Thing}, 0, e.Claims[:0], e.Sightings[:0]
@@ -75,11 +75,11 @@ func plainlySupersedes(y, x *record.Record) bool {
 // A Builder makes a run of claims. The zero value is ready, and so is one that has been closed.
 type Builder struct {
 	writer  Writer
-	reducer reducer
+	reducer Reducer
 }
 
 // Add takes the next thing's records, all of one network. Canonical order is fastest.
-func (b *Builder) Add(records []record.Record) { b.reducer.reduce(records, b.Put) }
+func (b *Builder) Add(records []record.Record) { b.reducer.Reduce(records, b.Put) }
 
 // Put takes the next entry as it is.
 func (b *Builder) Put(e *Entry) {
@@ -92,7 +92,7 @@ func (b *Builder) Put(e *Entry) {
 
 // Close returns the run.
 func (b *Builder) Close() []byte {
-	b.reducer = reducer{} // its strings are parts of the records
+	b.reducer = Reducer{} // its strings are parts of the records
 	return b.writer.Close()
 }
 

@@ -75,7 +75,7 @@ func TestARunGivesBackEveryFieldAndFindsEveryKey(t *testing.T) {
 	records := extremes(rng, 20_000, 900)
 	var want []Entry
 	eachThing(records, func(records []record.Record) {
-		new(reducer).reduce(records, func(e *Entry) { want = append(want, copyOf(e)) })
+		new(Reducer).Reduce(records, func(e *Entry) { want = append(want, copyOf(e)) })
 	})
 	r := build(t, d, records)
 	if err := r.Save("run"); err != nil || d.Unsaved() != 0 {
@@ -159,7 +159,7 @@ func TestAFileLastsUntilItsLastHolderHasGone(t *testing.T) {
 func FuzzBody(f *testing.F) {
 	var w Writer
 	eachThing(extremes(rand.New(rand.NewPCG(1, 1)), 10, 1), func(records []record.Record) {
-		new(reducer).reduce(records, func(e *Entry) {
+		new(Reducer).Reduce(records, func(e *Entry) {
 			w.Claims(e.Claims)
 			w.Sightings(e.Sightings)
 			f.Add(slices.Clone(w.body), e.Key.Fact)

@@ -50,7 +50,7 @@ func speaksOfPlace(r *record.Record) bool {
 }
 
 // appendSighting takes a record that speaksOfPlace. A location that is nowhere says nothing.
-func (d *reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
+func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 	lineage, ref := verdict.LineageOf(r)
 	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly}, Seq: r.Seq, At: LabelMS(r.Stamp)}
 	if lineage == verdict.Bulletin {

@@ -21,7 +21,7 @@ type Row struct {
 	Serial uint64
 }
 
-var reducers = sync.Pool{New: func() any { return new(reducer) }}
+var reducers = sync.Pool{New: func() any { return new(Reducer) }}
 
 // Size returns about how many bytes the table takes.
 func (t *Table) Size() int { return t.size }
@@ -30,9 +30,9 @@ func (t *Table) Size() int { return t.size }
 func (t *Table) Add(records []record.Record, serial uint64) {
 	const rowBytes, claimBytes, extraBytes = 200, 128, 96
 	own := func(text *string) { *text, t.size = strings.Clone(*text), t.size+len(*text) }
-	d := reducers.Get().(*reducer)
+	d := reducers.Get().(*Reducer)
 	defer reducers.Put(d)
-	d.reduce(records, func(e *Entry) {
+	d.Reduce(records, func(e *Entry) {
 		row := t.rows[e.Key]
 		if row == nil {
 			if t.rows == nil {
