@@ -19,6 +19,10 @@ type bench struct {
 	// By claim of the entry, once it has been decided.
 	claims  []verdict.Claim
 	details []detail
+	inputs  []verdict.Input
+
+	cold    *cold // what the entry leaves out, if the fact is busy
+	receded bool  // some of that may not be frozen, so what was found does not count
 
 	authorities []string          // of the last finding
 	met         map[string]uint64 // by authority: the last finding that had it

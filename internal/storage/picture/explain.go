@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -19,25 +20,44 @@ type Span struct{ Offset, Limit int }
 // page of its inputs, or false if nothing was ever reported on it. It never
 // waits for Settle.
 func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
-	judge := func() ([]answer.Verdict, error) {
-		b := benches.Get().(*bench)
-		defer benches.Put(b)
-		if found, err := p.entry(&b.entry, keyOf(key)); !found {
-			return nil, err
-		}
-		return p.situated(policy, []answer.Verdict{b.explain(policy, inputs)})
-	}
-	var verdicts []answer.Verdict
-	var err error
-	if p.isLarge(key) {
-		verdicts, err = p.picture.sittings.share(question{p.partition, policy, key, inputs}, judge)
-	} else {
-		verdicts, err = judge()
+	verdicts, err := p.fact(policy, key, inputs, false)
+	if errors.Is(err, errLarge) {
+		verdicts, err = p.picture.sittings.share(question{p.partition, policy, key, inputs}, func() ([]answer.Verdict, error) {
+			return p.fact(policy, key, inputs, true)
+		})
 	}
 	if p.note(err); len(verdicts) == 0 {
 		return answer.Verdict{}, false
 	}
 	return verdicts[0], true
+}
+
+var errLarge = errors.New("the fact has many claims, and is not kept as a busy one")
+
+// fact returns one verdict or none. Unless it may judge a large fact whole, it fails for one with errLarge.
+func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, whole bool) (verdicts []answer.Verdict, err error) {
+	b := benches.Get().(*bench)
+	defer benches.Put(b)
+	err = p.attempt(func() error {
+		s, err := p.at(keyOf(key))
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		f := p.busy(s, keyOf(key), policy, true)
+		if f == nil && !whole && s.size(keyOf(key)) >= p.picture.BusyClaims {
+			return errLarge
+		}
+		label, err := f.seat(b, s, keyOf(key), policy, func() { verdicts = []answer.Verdict{b.explain(policy, inputs)} })
+		if label == 0 {
+			verdicts = nil
+		}
+		return err
+	})
+	if err != nil || verdicts == nil {
+		return nil, err
+	}
+	return p.situated(policy, verdicts)
 }
 
 // Thing is Fact for a thing's first n facts, in order of attribute, that come
@@ -92,6 +112,12 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	end := span.Offset + min(span.Limit, v.InputCount-span.Offset)
 	if end < v.InputCount {
 		v.NextOffset = end
+	}
+	if b.cold != nil {
+		for _, x := range b.cold.first(end) {
+			b.entry.Claims, b.claims = append(b.entry.Claims, x.Claim), append(b.claims, x.Claim.Claim)
+			b.details, f.Inputs = append(b.details, x.detail), append(f.Inputs, x.input)
+		}
 	}
 	// Backward, since claims tend to be held oldest first and are listed newest first.
 	page := least.New(end, listing.compare)

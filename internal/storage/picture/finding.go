@@ -46,9 +46,11 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	claims, key := b.entry.Claims, b.key()
 	if b.findings, b.authorities = b.findings+1, b.authorities[:0]; len(claims) == 0 {
 		f.Value.Kind = record.Withdrawn
+		b.receded = b.receded || b.cold != nil && b.cold.claims > 0
 		return f
 	}
 	f.Verdict = b.decide(policy)
+	b.inputs = f.Inputs
 	f.spansEras = b.judge.Eras() > 1
 	b.details = slices.Grow(b.details[:0], len(claims))[:len(claims)]
 	inputs, details := f.Inputs[:len(claims)], b.details
@@ -70,6 +72,13 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 		f.inputs++
 		f.reveals = f.reveals || claims[i].HomeOnly
 		b.meet(claims[i].Teller.Authority)
+	}
+	if c := b.cold; c != nil && c.claims > 0 {
+		b.receded = b.receded || !b.judge.Frost(b.claims, nil).Covers(c.frost)
+		sum, f.inputs = sum+c.sum, f.inputs+c.inputs
+		for authority := range c.authorities {
+			b.meet(authority)
+		}
 	}
 	lead := int(uint32(first))
 	for i := lead + 1; i < len(claims); i++ {

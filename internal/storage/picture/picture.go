@@ -49,9 +49,10 @@ type Config struct {
 
 // Limits are a picture's thresholds. Zero stands for the default.
 type Limits struct {
-	CacheBytes   int // of pages and tables
+	CacheBytes   int // of pages and tables, and half as much again of busy facts
 	RecentBytes  int // of one partition's recent claims
 	UnsavedBytes int // of runs that the disk will not take, past which reads fail
+	BusyClaims   int // the size of fact from which judging costs more than the rest of a read
 	SmallRun     int // the bytes under which a run waits in memory for the next checkpoint
 }
 
@@ -66,6 +67,7 @@ type Picture struct {
 	refused         atomic.Bool   // the last run to be saved was
 	leftovers       leftovers
 	judged, adopted atomic.Int64
+	crowd           crowd
 	sittings        *sittings
 }
 
@@ -83,6 +85,7 @@ func Open(c Config, policy *verdict.Policy) *Picture {
 	c.CacheBytes, c.RecentBytes = cmp.Or(c.CacheBytes, 96<<20), cmp.Or(c.RecentBytes, 256<<10)
 	c.UnsavedBytes, c.SmallRun = cmp.Or(c.UnsavedBytes, 256<<20), cmp.Or(c.SmallRun, 64<<10)
 	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
+	p.BusyClaims, p.crowd.limit, p.crowd.facts = cmp.Or(c.BusyClaims, 512), c.CacheBytes/2, map[run.Key]*busy{}
 	p.edition.Store(newEdition(policy, 1))
 	return p
 }

@@ -85,13 +85,13 @@ func (p *partition) judge(generation uint64, from *docket, h *hearing, offer *Of
 	h.writer, h.bench = writers.Take(), benches.Get().(*bench)
 	defer writers.GiveBack(h.writer)
 	defer benches.Put(h.bench)
-	h.from, h.standing, h.shift = from, from.standing, shiftBetween(from.Stance, h.edition.stance)
+	h.partition, h.from, h.standing, h.shift = p, from, from.standing, shiftBetween(from.Stance, h.edition.stance)
 	h.shift.crossings = h.shift.crossings && from.Spanning > 0
 	h.sheets = cursorsOf(from.sheets)
 	defer p.openOffer(h, offer)()
 
 	var err error
-	if h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, func() []run.Row { return h.chooseRecent(p) }); err == nil {
+	if h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, h.chooseRecent); err == nil {
 		defer h.claims.close()
 		err = h.hear()
 	}
@@ -116,13 +116,14 @@ type hearing struct {
 	edition *edition
 	again   bool // judge every fact, and fail with ErrWrong if a row that was up to date differs
 
-	from   *docket
-	shift  shift
-	claims *snapshot
-	sheets run.Cursors
-	offers run.Cursors
-	bench  *bench
-	writer *run.Writer
+	partition *partition
+	from      *docket
+	shift     shift
+	claims    *snapshot
+	sheets    run.Cursors
+	offers    run.Cursors
+	bench     *bench
+	writer    *run.Writer
 	standing
 
 	moved                    string // the last thing whose place changed
@@ -135,7 +136,8 @@ type hearing struct {
 func (h *hearing) everything() bool { return h.again || h.shift.all || h.shift.crossings }
 
 // chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
-func (h *hearing) chooseRecent(p *partition) []run.Row {
+func (h *hearing) chooseRecent() []run.Row {
+	p := h.partition
 	all := h.everything() || h.shift.readsClaims() || slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
 	return p.recentWhere(func(row *run.Row) bool {
 		if all || row.Serial > h.from.Serial {
@@ -242,7 +244,7 @@ func (h *hearing) hearFact(key run.Key) error {
 		}
 		return err
 	}
-	if err := h.decide(key, label); err != nil {
+	if label, err = h.decide(key, label); err != nil {
 		return err
 	}
 	same := old != nil && old.Label == label && h.now.agrees(&h.was)
@@ -262,27 +264,29 @@ func (h *hearing) hearFact(key run.Key) error {
 // sampleEvery is how many offered verdicts go to each that is checked at once.
 const sampleEvery = 64
 
-// decide fills h.now: from the offer if that judged the same records, and otherwise from the claims.
-func (h *hearing) decide(key run.Key, label uint64) error {
-	offered := h.offer(key, label)
+// decide fills h.now: from the offer if that judged the same records, and otherwise from
+// the claims. It returns the label of those that the verdict rests on.
+func (h *hearing) decide(key run.Key, label uint64) (_ uint64, err error) {
+	var f *busy
+	offered, policy := h.offer(key, label), h.edition.policy
 	if offered != nil {
 		if h.offered++; h.offered%sampleEvery != 1 {
 			h.adopted++
 			h.now.read(offered)
-			return nil
+			return label, nil
 		}
-	}
-	if _, err := h.claims.gather(&h.bench.entry, key); err != nil {
-		return err
+	} else if !h.again {
+		// A fact that a few writes have changed will be written to again. One in a merge need not be.
+		f = h.partition.busy(h.claims, key, policy, len(h.claims.leading) == 0)
 	}
 	h.judged++
-	if h.bench.fill(&h.now, h.edition.policy); offered == nil {
-		return nil
+	if label, err = f.seat(h.bench, h.claims, key, policy, func() { h.bench.fill(&h.now, policy) }); err != nil || offered == nil {
+		return label, err
 	}
 	if h.theirs.read(offered); !h.now.agrees(&h.theirs) {
-		return fmt.Errorf("%w: a replica's verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
+		return 0, fmt.Errorf("%w: a replica's verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
 	}
-	return nil
+	return label, nil
 }
 
 func (h *hearing) offer(key run.Key, label uint64) *run.Cursor {

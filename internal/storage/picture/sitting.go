@@ -10,10 +10,8 @@ import (
 	"entente/internal/verdict"
 )
 
-// manyClaims is the size of fact from which judging costs more than the rest of a read.
-const manyClaims = 512
-
-// sittings keeps readers of large facts from taking over a store. The busiest
+// sittings keeps readers of large facts that must be judged whole from taking over a store.
+// The busiest
 // facts have the most claims and the most readers, so their cost grows with the
 // square of the network. They get a third of the cores, and when that is not
 // enough, those who wait with the same question share one judgement.
@@ -73,25 +71,4 @@ func (all *sittings) hold(q question, s *sitting, judge func() ([]answer.Verdict
 		close(s.done)
 	}()
 	s.verdicts, s.err = judge()
-}
-
-// isLarge reports whether a fact has about manyClaims.
-func (p *partition) isLarge(key answer.Key) bool {
-	const claimBytes = 14
-	s, err := p.at(keyOf(key))
-	if err != nil {
-		return false
-	}
-	defer s.close()
-	claims := 0
-	s.cursors.Seek(keyOf(key))
-	for _, c := range s.cursors {
-		if c.At(keyOf(key)) {
-			claims += c.Size() / claimBytes
-		}
-	}
-	for _, row := range s.recent {
-		claims += len(row.Claims)
-	}
-	return claims >= manyClaims
 }

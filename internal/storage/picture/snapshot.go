@@ -119,6 +119,38 @@ func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 	return found, s.cursors.Err()
 }
 
+// gatherSince is gather for a fact, but may leave out the claims that arrived up to a serial.
+func (s *snapshot) gatherSince(e *run.Entry, key run.Key, serial uint64) error {
+	e.Reset(key)
+	s.cursors.Seek(key)
+	for i, l := range s.layers {
+		if l.Serial > serial {
+			e.Gather(s.cursors[i : i+1])
+		}
+	}
+	for _, row := range s.rowsAt(key) {
+		if row.Serial > serial {
+			e.Claims = append(e.Claims, row.Claims...)
+		}
+	}
+	return s.cursors.Err()
+}
+
+// size returns about how many claims a fact has.
+func (s *snapshot) size(key run.Key) (claims int) {
+	const claimBytes = 14
+	s.cursors.Seek(key)
+	for _, c := range s.cursors {
+		if c.At(key) {
+			claims += 1 + c.Size()/claimBytes
+		}
+	}
+	for _, row := range s.rowsAt(key) {
+		claims += len(row.Claims)
+	}
+	return claims
+}
+
 // pass ends the visit of a key.
 func (s *snapshot) pass(key run.Key) {
 	s.leading.Pass(key)
