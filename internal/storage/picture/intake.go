@@ -18,13 +18,10 @@ func (p *Picture) Note(span frontier.Span, records []record.Record) {
 	part := p.partition(span.Log.Partition)
 	part.mu.Lock()
 	defer part.mu.Unlock()
-	if part.opened.Load() && part.recentBytes() < p.RecentBytes && len(records) < fewRecords {
+	if part.opened.Load() && part.recentBytes() < p.RecentBytes && len(records) < p.FewRecords {
 		part.remember(span, records)
 	}
 }
-
-// fewRecords is the number from which records make a run of their own.
-const fewRecords = 1024
 
 func (p *partition) recentBytes() (n int) {
 	for _, t := range p.recent {
@@ -188,7 +185,7 @@ func (p *partition) pull(generation uint64, spans []frontier.Span) error {
 	if p.picture.dir.Unsaved() > int64(p.picture.UnsavedBytes) && p.picture.refused.Load() {
 		return errNoRoom
 	}
-	if frontier.Count(spans) < fewRecords {
+	if frontier.Count(spans) < p.picture.FewRecords {
 		var err error
 		if spans, err = p.pullFew(generation, spans); err != nil {
 			return err

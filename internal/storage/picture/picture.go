@@ -52,6 +52,7 @@ type Limits struct {
 	CacheBytes   int // of pages and tables, and half as much again of busy facts
 	RecentBytes  int // of one partition's recent claims
 	UnsavedBytes int // of runs that the disk will not take, past which reads fail
+	FewRecords   int // the number from which records make a run of their own
 	BusyClaims   int // the size of fact from which judging costs more than the rest of a read
 	SmallRun     int // the bytes under which a run waits in memory for the next checkpoint
 }
@@ -84,8 +85,9 @@ func New(policy *verdict.Policy) *Picture { return Open(Config{}, policy) }
 func Open(c Config, policy *verdict.Policy) *Picture {
 	c.CacheBytes, c.RecentBytes = cmp.Or(c.CacheBytes, 96<<20), cmp.Or(c.RecentBytes, 256<<10)
 	c.UnsavedBytes, c.SmallRun = cmp.Or(c.UnsavedBytes, 256<<20), cmp.Or(c.SmallRun, 64<<10)
+	c.FewRecords, c.BusyClaims = cmp.Or(c.FewRecords, 1024), cmp.Or(c.BusyClaims, 512)
 	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
-	p.BusyClaims, p.crowd.limit, p.crowd.facts = cmp.Or(c.BusyClaims, 512), c.CacheBytes/2, map[run.Key]*busy{}
+	p.crowd.limit, p.crowd.facts = c.CacheBytes/2, map[run.Key]*busy{}
 	p.edition.Store(newEdition(policy, 1))
 	return p
 }

@@ -83,7 +83,7 @@ func newReplica(seed uint64, policy *verdict.Policy) *replica {
 
 func (r *replica) start(policy *verdict.Policy) {
 	r.Picture = Open(Config{
-		Disk: r.disk.Mount(), Logs: r, Limits: Limits{CacheBytes: 4 << 10, RecentBytes: 4 << 10, SmallRun: 1 << 10, UnsavedBytes: 1 << 20},
+		Disk: r.disk.Mount(), Logs: r, Limits: Limits{CacheBytes: 64 << 10, RecentBytes: 4 << 10, SmallRun: 1 << 10, FewRecords: 40, BusyClaims: 8, UnsavedBytes: 1 << 20},
 		Spoiled: func(_ record.Partition, why error) { r.spoiled = append(r.spoiled, why) },
 		Consult: func(_ record.Partition, spans []frontier.Span) *Offer {
 			if r.donor == nil {
