@@ -113,11 +113,10 @@ func (m *merge) patch(network string, before, after []record.Record, q verdict.Q
 	if m.rows[network] == nil {
 		return m.send(network, summary.Row{Attribute: m.attribute, Entries: m.row(network, after, q)})
 	}
-	row, changed := summary.Diff(m.attribute, made(before, verdict.Question{}), made(after, q))
-	if !changed {
+	if len(from(network, before)) == len(from(network, after)) && q.Empty() {
 		return nil
 	}
-	return m.send(network, row)
+	return m.send(network, summary.Diff(m.attribute, made(before, verdict.Question{}), made(after, q)))
 }
 
 // ask puts the importer's questions to each partner, once.

@@ -108,9 +108,10 @@ func DraftOf(r verdict.Row, idOf func(i int) record.ID) Draft {
 	return d
 }
 
-// Diff returns the patch from a row that was asked nothing to another, or false if there is nothing to say.
+// Diff returns the patch from a row that was asked nothing to another. One that changes no entry still says
+// that the origin has more claims, and so that an original which it lacked must be asked for again.
 // An entry that needs an id, and may have crossed without one, is dropped and added again.
-func Diff(attribute string, before, after Draft) (Row, bool) {
+func Diff(attribute string, before, after Draft) Row {
 	r := Row{Attribute: attribute, Patch: &Patch{Base: Hash(before.entries)}}
 	was := make(map[verdict.Entry]int, len(before.entries))
 	for at, e := range before.entries {
@@ -131,5 +132,5 @@ func Diff(attribute string, before, after Draft) (Row, bool) {
 		}
 	}
 	dropUpTo(len(before.entries))
-	return r, len(r.Entries)+len(r.Patch.Dropped) > 0
+	return r
 }

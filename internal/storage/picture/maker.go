@@ -115,13 +115,20 @@ func (m *Maker) row(e *run.Entry, q verdict.Question) verdict.Row {
 }
 
 func (m *Maker) patch(before, after *run.Entry, q verdict.Question) {
-	if before.Label == after.Label && q.Empty() {
+	if q.Empty() && (before.Label == after.Label || sumOf(before) == sumOf(after)) {
 		return
 	}
 	was := summary.DraftOf(m.row(before, verdict.Question{}), m.bench.idOf)
-	if row, changed := summary.Diff(after.Key.Attribute, was, summary.DraftOf(m.row(after, q), m.bench.idOf)); changed {
-		m.thing.Rows = append(m.thing.Rows, row)
+	m.thing.Rows = append(m.thing.Rows, summary.Diff(after.Key.Attribute, was, summary.DraftOf(m.row(after, q), m.bench.idOf)))
+}
+
+// sumOf stands for the claims of a fact that can matter. Unlike a label, it is blind to copies.
+func sumOf(e *run.Entry) (sum uint64) {
+	e.Prune()
+	for i := range e.Claims {
+		sum += hashInput(&e.Claims[i], new(verdict.Input))
 	}
+	return sum
 }
 
 // Body ends and returns the body of one of the tiers, or of summary.All.
