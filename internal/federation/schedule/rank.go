@@ -11,13 +11,15 @@ import (
 // A Kind says what a want is for.
 type Kind uint8
 
-// The kinds: records, the three tiers of a summary, and a piece that brings a summary up to date.
+// The kinds: records, the three tiers of a summary, a piece that brings a summary up to date,
+// and a part of the table against which records are recoded.
 const (
 	Records Kind = iota
 	UrgentRows
 	HazardRows
 	OtherRows
 	Patch
+	TablePart
 )
 
 // A Place says how soon a partition's history is needed.
@@ -46,13 +48,14 @@ const (
 	hazardRows
 	otherRows
 	patches
+	tableParts
 	otherBacklog
 	deferredUrgent
 	deferred
 	ranks // and the rank of what is withheld
 )
 
-var rankOfRows = [...]rank{UrgentRows: urgentRows, HazardRows: hazardRows, OtherRows: otherRows, Patch: patches}
+var rankOfRows = [...]rank{UrgentRows: urgentRows, HazardRows: hazardRows, OtherRows: otherRows, Patch: patches, TablePart: tableParts}
 
 func (r rank) isSummary() bool { return slices.Contains(rankOfRows[UrgentRows:], r) }
 

@@ -55,6 +55,8 @@ type Limits struct {
 	Links   []string // those that are up, in order of preference
 	Streams int      // at most, on fast links
 	Records int64    // at most in one job, unless a single want has more
+	// AwaitTable keeps back what ranks after a table, which would slow the table and cross in more bytes without it.
+	AwaitTable bool
 }
 
 // A Scheduler is a Queue and the links that drain it. Its zero value is ready. It is not safe for concurrent use.
@@ -224,6 +226,9 @@ func (s *Scheduler) lastRank() rank {
 
 // launch starts a job of a rank on the first of some links that can take one.
 func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, claim Claim) *Flight {
+	if limits.AwaitTable && r > tableParts {
+		return nil
+	}
 	for _, l := range links {
 		each := s.rate(l) / max(1, float64(limits.Streams)/float64(len(s.links)))
 		budget := Size{

@@ -76,7 +76,7 @@ func (m *model) land(f *Flight, failed bool) {
 // run goes on until nothing is lacking, or for so long. It returns the time since the start.
 func (m *model) run(limit time.Duration) time.Duration {
 	for end := m.now.Add(limit); len(m.lacking) > 0 && m.now.Before(end); m.now = m.now.Add(tick) {
-		start, recall := m.Step(m.now, Limits{slices.Sorted(maps.Keys(m.rates)), m.streams, 1 << 16}, m.claim)
+		start, recall := m.Step(m.now, Limits{Links: slices.Sorted(maps.Keys(m.rates)), Streams: m.streams, Records: 1 << 16}, m.claim)
 		m.flying, m.calls = append(m.flying, start...), m.calls+len(start)
 		for _, f := range recall {
 			m.land(f, true)
