@@ -8,7 +8,6 @@ import (
 
 	"entente/internal/column"
 	"entente/internal/frontier"
-	"entente/internal/gist"
 	"entente/internal/record"
 )
 
@@ -28,8 +27,9 @@ type Block struct {
 	// Treaty is the version under which this network imported the block, or 0.
 	Treaty int
 
-	// Gist is what Verify made of the records, if it has run. It is not encoded.
-	Gist *gist.Gist `cbor:"-"`
+	// Agreed is the digest of the records, held at some of the same positions, that
+	// the block is known not to contradict. It is not encoded.
+	Agreed record.Sum `cbor:"-"`
 }
 
 const positionSize = 3

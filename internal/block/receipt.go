@@ -1,6 +1,8 @@
 package block
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -19,6 +21,8 @@ type Receipt struct {
 	Rows   []byte
 	Leaf   int64
 	Proof  []tlog.Hash
+	// Body takes the place of Proof if the origin sealed these packed bytes beside a false tree.
+	Body []byte `cbor:",omitempty"`
 }
 
 // Receipt returns the receipt for a thing, or nil if the block does not mention it.
@@ -38,6 +42,10 @@ func (b *Block) Receipt(thing string) (*Receipt, error) {
 	if err != nil || r == nil {
 		return nil, err
 	}
+	if b.Seal.covers(b.Body) && !t.has(b.Seal.Digest) {
+		r.Body, r.Leaf = b.Body, 0
+		return r, nil
+	}
 	r.Proof, err = t.prove(r.Leaf)
 	return r, err
 }
@@ -47,8 +55,26 @@ func (r *Receipt) Verify(keys Verifier) ([]record.Record, error) {
 	if err := r.Seal.Verify(r.Span, keys); err != nil {
 		return nil, fmt.Errorf("receipt for %s: %w", r.Span, err)
 	}
-	if err := tlog.CheckRecord(r.Proof, r.Seal.Things, tlog.Hash(r.Seal.Root), r.Leaf, tlog.RecordHash(r.Rows)); err != nil {
+	if err := r.checkRows(); err != nil {
 		return nil, fmt.Errorf("receipt for %s: its rows are not the ones signed: %w", r.Span, err)
 	}
 	return record.ReadRows(r.Span.Log.Origin, r.Rows, r.Count)
+}
+
+func (r *Receipt) checkRows() error {
+	if r.Body == nil {
+		return tlog.CheckRecord(r.Proof, r.Seal.Things, tlog.Hash(r.Seal.Root), r.Leaf, tlog.RecordHash(r.Rows))
+	}
+	if !r.Seal.covers(r.Body) {
+		return errors.New("the seal names another body")
+	}
+	found, b := false, Block{Span: r.Span, Body: r.Body}
+	err := b.Each(func(run []record.Record) bool {
+		found = len(run) == r.Count && bytes.Equal(record.AppendRows(nil, run), r.Rows)
+		return !found
+	})
+	if err == nil && !found {
+		return errors.New("the body has other rows")
+	}
+	return err
 }

@@ -1,30 +1,79 @@
 package block
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 
+	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"entente/internal/frontier"
 	"entente/internal/trust"
+	"entente/internal/wire"
 )
 
-// purpose keeps a seal from being taken for any other signature.
-const purpose = "block seal 1"
+// A purpose keeps a seal from being taken for any other signature.
+const (
+	treePurpose   = "block seal 1"
+	packedPurpose = "block seal 2"
+)
 
 // A Seal is a signature, by any store of the origin, over a span and the root of
 // an RFC 6962 Merkle tree. Each leaf is all the span's rows about one thing, in
-// canonical order. The packing is not covered, so a block can be repacked.
+// canonical order. The tree does not depend on the packing, so a block can be repacked.
 type Seal struct {
-	_ struct{} `cbor:",toarray"`
 	Digest
 	Key       trust.KeyID
 	Signature []byte
+	// Packed, which makes it a seal of version 2, is the SHA-256 of the body as its origin packed
+	// it. It is signed too, so that body can be checked without its tree. See journal/packed-seals.md.
+	Packed []byte
 }
 
-// A Digest is what a seal says of its records. It may be left out on a link, as
-// the receiver computes it anyway.
+// fields returns the members of the seal's CBOR array. Version 1 lacks the last.
+func (s *Seal) fields() []any { return []any{&s.Things, &s.Root, &s.Key, &s.Signature, &s.Packed} }
+
+// MarshalCBOR implements cbor.Marshaler.
+func (s *Seal) MarshalCBOR() ([]byte, error) {
+	fields := s.fields()
+	if len(s.Packed) == 0 {
+		fields = fields[:len(fields)-1]
+	}
+	return wire.Marshal(fields)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *Seal) UnmarshalCBOR(b []byte) error {
+	var members []cbor.RawMessage
+	err, fields := wire.Unmarshal(b, &members), s.fields()
+	if len(members) < len(fields)-1 || len(members) > len(fields) {
+		return errors.Join(errors.New("a seal is malformed, or of a later version"), err)
+	}
+	for i, member := range members {
+		err = errors.Join(err, wire.Unmarshal(member, fields[i]))
+	}
+	return err
+}
+
+// Bare returns the seal without what a receiver of its block will compute anyway.
+func (s *Seal) Bare() *Seal {
+	if len(s.Packed) > 0 {
+		return s
+	}
+	return &Seal{Key: s.Key, Signature: s.Signature}
+}
+
+// covers reports whether the seal names exactly these packed bytes.
+func (s *Seal) covers(body []byte) bool {
+	return s != nil && len(s.Packed) > 0 && bytes.Equal(s.Packed, hashOf(body))
+}
+
+func hashOf(body []byte) []byte { return new(sha256.Sum256(body))[:] }
+
+// A Digest is what a seal says of its records.
 type Digest struct {
 	Things int64
 	Root   []byte
@@ -50,7 +99,7 @@ type Verifier interface {
 	Verify(network string, key trust.KeyID, purpose string, msg, sig []byte) error
 }
 
-// Checkpoint returns the signed text: the log, the range, the number of leaves
+// Checkpoint returns the signed text of version 1: the log, the range, the number of leaves
 // and the root in base64, each on its own line.
 func (d Digest) Checkpoint(span frontier.Span) []byte {
 	var root tlog.Hash
@@ -63,7 +112,16 @@ func (s *Seal) Verify(span frontier.Span, keys Verifier) error {
 	if s == nil || len(s.Root) != tlog.HashSize {
 		return errors.New("no seal")
 	}
-	return keys.Verify(span.Log.Origin, s.Key, purpose, s.Checkpoint(span), s.Signature)
+	purpose, text := s.signed(span)
+	return keys.Verify(span.Log.Origin, s.Key, purpose, text, s.Signature)
+}
+
+// signed returns what the signature is over. Version 2 adds a line, with Packed in base64.
+func (s *Seal) signed(span frontier.Span) (purpose string, text []byte) {
+	if len(s.Packed) == 0 {
+		return treePurpose, s.Checkpoint(span)
+	}
+	return packedPurpose, append(base64.StdEncoding.AppendEncode(s.Checkpoint(span), s.Packed), '\n')
 }
 
 // Digest returns what a seal on the set would say.
@@ -75,8 +133,14 @@ func (s Set) Digest() Digest {
 	return t.digest()
 }
 
-// Sign returns the set's seal.
-func (s Set) Sign(by Signer) *Seal {
-	d := s.Digest()
-	return &Seal{Digest: d, Key: by.KeyID(), Signature: by.Sign(purpose, d.Checkpoint(s.Span))}
+// Sign returns a seal on the set, however it is packed.
+func (s Set) Sign(by Signer) *Seal { return s.sign(by, nil) }
+
+// SignPacked returns a seal that also covers the body that Pack made of the set.
+func (s Set) SignPacked(by Signer, body []byte) *Seal { return s.sign(by, hashOf(body)) }
+
+func (s Set) sign(by Signer, packed []byte) *Seal {
+	seal := &Seal{Digest: s.Digest(), Key: by.KeyID(), Packed: packed}
+	seal.Signature = by.Sign(seal.signed(s.Span))
+	return seal
 }

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"hash"
 	"math/bits"
@@ -43,6 +44,10 @@ const rfc6962LeafPrefix = 0
 func (t *tree) digest() Digest {
 	root := rootOf(t.leaves)
 	return Digest{Things: int64(len(t.leaves)), Root: root[:]}
+}
+
+func (t *tree) has(d Digest) bool {
+	return len(t.leaves) > 0 && int64(len(t.leaves)) == d.Things && bytes.Equal(t.digest().Root, d.Root)
 }
 
 // rootOf is tlog.TreeHash without the inner nodes, which only a proof needs.

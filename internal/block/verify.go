@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"entente/internal/column"
-	"entente/internal/gist"
 	"entente/internal/record"
 )
 
@@ -14,36 +13,71 @@ import (
 const PrivatePrefix = "\x00"
 
 // Verify checks a sealed block in full: that its records belong in its log, and
-// are the ones that its origin signed. It fills in the seal's digest and the gist,
-// and returns the greatest lower bound that any stamp claims in each era.
+// are the ones that its origin signed. It fills in the seal's digest, and returns
+// the greatest lower bound that any stamp claims in each era.
 func (b *Block) Verify(keys Verifier) (newest map[record.Era]int32, err error) {
-	return b.VerifyBeside(keys, nil)
+	return b.Check().Verify(keys)
 }
 
-// VerifyBeside is Verify, for a gist that will be counted beside some rivals.
-func (b *Block) VerifyBeside(keys Verifier, rivals gist.Rivals) (newest map[record.Era]int32, err error) {
+// A Check is Verify for a caller that has another use for the records, so that they are unpacked once.
+type Check struct {
+	Block *Block
+
+	read   bool // to the end, with no fault
+	newest map[record.Era]int32
+}
+
+// Check returns a Check that has read nothing.
+func (b *Block) Check() *Check { return &Check{Block: b} }
+
+// Read reports whether Each has been through the block, so that Verify has little left to do.
+func (c *Check) Read() bool { return c.read }
+
+// Each is the block's Each. Nothing that it yields is to be believed until Verify has passed.
+func (c *Check) Each(yield func(run []record.Record) bool) error {
+	b := c.Block
 	if b.Seal == nil || !b.Span.Valid() || b.Span.Len() > column.MaxRecords {
-		return nil, fmt.Errorf("verify %s: no seal, or no possible span", b.Span)
+		return errors.New("no seal, or no possible span")
 	}
 	var t tree
 	var fault error
-	w := gist.NewWriter(rivals)
-	newest = map[record.Era]int32{}
-	err = b.Each(func(run []record.Record) bool {
-		t.add(run)
-		w.Add(run)
-		noteNewest(newest, run)
+	packed, whole := b.Seal.covers(b.Body), true
+	c.newest = map[record.Era]int32{}
+	err := b.Each(func(run []record.Record) bool {
+		if !packed {
+			t.add(run)
+		}
+		noteNewest(c.newest, run)
 		fault = b.check(run)
-		return fault == nil
+		whole = fault == nil && yield(run)
+		return whole
 	})
-	if b.Gist, err = w.Close(), errors.Join(err, fault); err == nil {
+	if c.read = whole && err == nil; c.read && !packed {
 		b.Seal.Digest = t.digest()
-		err = b.Seal.Verify(b.Span, keys)
+	}
+	return errors.Join(err, fault)
+}
+
+// Verify finishes the check.
+func (c *Check) Verify(keys Verifier) (newest map[record.Era]int32, err error) {
+	if !c.read {
+		err = c.Each(func([]record.Record) bool { return true })
+	}
+	if err == nil {
+		err = c.Block.Seal.Verify(c.Block.Span, keys)
 	}
 	if err != nil {
-		return newest, fmt.Errorf("verify %s: %w", b.Span, err)
+		return nil, fmt.Errorf("verify %s: %w", c.Block.Span, err)
 	}
-	return newest, nil
+	return c.newest, nil
+}
+
+// Has reports whether a digest is that of the block's records. The one in its own seal
+// need not be, if Verify took the packed bytes' word for them.
+func (b *Block) Has(d Digest) bool {
+	var t tree
+	err := b.Each(func(run []record.Record) bool { t.add(run); return true })
+	return err == nil && t.has(d)
 }
 
 func noteNewest(newest map[record.Era]int32, run []record.Record) {

@@ -18,8 +18,7 @@ import (
 	"entente/internal/trust"
 )
 
-// Store checks the directory of a store that is not running. It loads it as the
-// store would, so it takes as much memory.
+// Store checks the directory of a store that is not running. It reads and counts every block.
 func Store(disk host.Disk) (*Report, error) {
 	file, err := host.ReadFile(disk, board.FileName)
 	if err != nil {
@@ -59,11 +58,7 @@ func Store(disk host.Disk) (*Report, error) {
 	var sum record.Sum
 	for p := range record.Partitions {
 		p := record.Partition(p)
-		counts, digest := l.Tally(p)
-		for origin, n := range counts {
-			in.Observations[origin] += n
-		}
-		if sum = sum.Plus(digest); len(l.Frontier(p)) > 0 {
+		if len(l.Frontier(p)) > 0 {
 			in.Partitions++
 		}
 		g.Go(func() error {
@@ -74,6 +69,16 @@ func Store(disk host.Disk) (*Report, error) {
 					in.checkBlock(b, keys)
 				}
 			})
+			counts, digest, err := l.Tally(p)
+			if err != nil {
+				in.problem(err)
+			}
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			for origin, n := range counts {
+				in.Observations[origin] += n
+			}
+			sum = sum.Plus(digest)
 			return nil
 		})
 	}
@@ -85,7 +90,7 @@ func Store(disk host.Disk) (*Report, error) {
 
 func openLedger(disk host.Disk, keys *charter.State, signer block.Signer, problem func(error)) (*ledger.Ledger, ledger.Found, error) {
 	return ledger.Open(ledger.Config{
-		Home: keys.Home(), Disk: disk, Signer: signer,
+		Home: keys.Home(), Disk: disk, Signer: signer, Afresh: true,
 		Busy: func(frontier.Lane) func() { return func() {} },
 		Lost: func(p record.Partition, err error) { problem(fmt.Errorf("partition %d: %w", p, err)) },
 	})

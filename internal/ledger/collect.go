@@ -61,6 +61,8 @@ func (l *Ledger) wasteful(minLive float64) []uint32 {
 	for _, p := range l.allPieces() {
 		at := p.place.Load()
 		live[at.Segment] += at.Size
+		survey := p.survey.Load().place
+		live[survey.Segment] += survey.Size
 	}
 	numbers := l.packs.Damaged()
 	for number, size := range sizes {
@@ -76,6 +78,13 @@ func (l *Ledger) evacuate(all []*piece, number uint32) error {
 	var moving []*piece
 	var payloads [][]byte
 	for _, p := range all {
+		if p.survey.Load().place.Segment == number {
+			survey, err := l.surveyOf(p)
+			if err != nil {
+				return err
+			}
+			l.keepSurvey(p, survey)
+		}
 		if p.place.Load().Segment != number {
 			continue
 		}
@@ -94,6 +103,7 @@ func (l *Ledger) evacuate(all []*piece, number uint32) error {
 	}
 	for i, p := range moving {
 		p.place.Store(&places[i])
+		l.unlisted.Add(int64(places[i].Size))
 	}
 	return nil
 }
@@ -104,6 +114,13 @@ func (l *Ledger) Scrub(p record.Partition) {
 	for _, piece := range pieces {
 		_, _ = l.payload(piece) // damage is reported through Lost
 	}
+}
+
+// Audit counts afresh whatever part of a partition's tally is another replica's word. A
+// replica that holds another history of some log then shows it in its digest.
+func (l *Ledger) Audit(p record.Partition) error {
+	_, _, err := l.tally(p, func(t Tally) bool { return !t.Adopted })
+	return err
 }
 
 // Broken reports whether a partition's frontier still lists something unreadable.
@@ -131,6 +148,10 @@ func (l *Ledger) mend(p record.Partition) error {
 	for _, log := range l.clear(p) {
 		found.pieces, found.tail = append(found.pieces, log.pieces...), append(found.tail, log.tail...)
 	}
+	found.pieces = slices.DeleteFunc(found.pieces, func(p *piece) bool {
+		_, err := l.payload(p)
+		return errors.Is(err, shelf.ErrDamaged)
+	})
 	err := l.restore(found)
 	l.Lost(p, shelf.ErrDamaged)
 	part := &l.partitions[p]

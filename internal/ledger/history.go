@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"iter"
 	"slices"
 	"sort"
 	"strings"
@@ -42,7 +41,15 @@ func (l *Ledger) Histories(things []string) (map[string][]record.Record, error) 
 		}
 	}
 	for _, s := range tail {
-		_ = selectorOf(s)(things, take) // a set needs no unpacking
+		if len(s.Records) < 8*len(things) {
+			s.Each(take)
+			continue
+		}
+		for _, thing := range things {
+			if run := about(s, thing); len(run) > 0 {
+				take(run)
+			}
+		}
 	}
 	for thing, records := range all {
 		all[thing] = record.Distinct(records)
@@ -56,7 +63,7 @@ func lanesOf(thing string) func(frontier.Log) bool {
 	return func(l frontier.Log) bool { return private == (l.Lane == frontier.Private) }
 }
 
-func about(s block.Set, thing string) []record.Record {
+func about(s *block.Set, thing string) []record.Record {
 	from := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing >= thing })
 	to := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing > thing })
 	return s.Records[from:to]
@@ -66,69 +73,16 @@ func about(s block.Set, thing string) []record.Record {
 // after, in order of name. It yields only private things if after is one, and
 // otherwise none.
 func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.Record) bool) error {
-	large, small, err := l.snapshot(p, lanesOf(after))
-	if err != nil {
+	leave := l.readers.enter()
+	part := &l.partitions[p]
+	part.mu.Lock()
+	parts := part.partsWhere(lanesOf(after))
+	part.mu.Unlock()
+	things, err := l.together(parts)
+	if leave(); err != nil {
 		return err
 	}
-	slices.SortFunc(small.Records, func(a, b record.Record) int { return strings.Compare(a.Thing, b.Thing) })
-	sources := []iter.Seq[[]record.Record]{small.Each}
-	for _, b := range large {
-		// Every piece was unpacked without error when it was added.
-		sources = append(sources, func(yield func([]record.Record) bool) { _ = b.Each(yield) })
-	}
-	type cursor struct {
-		run  []record.Record
-		next func() ([]record.Record, bool)
-	}
-	var cursors []*cursor
-	for _, source := range sources {
-		next, stop := iter.Pull(source)
-		defer stop()
-		if run, ok := next(); ok {
-			cursors = append(cursors, &cursor{run, next})
-		}
-	}
-	var all []record.Record
-	for len(cursors) > 0 {
-		thing := slices.MinFunc(cursors, func(a, b *cursor) int { return strings.Compare(a.run[0].Thing, b.run[0].Thing) }).run[0].Thing
-		all = all[:0]
-		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool {
-			if c.run[0].Thing == thing {
-				if thing > after {
-					all = append(all, c.run...)
-				}
-				c.run, _ = c.next()
-			}
-			return c.run == nil
-		})
-		if len(all) > 0 && !yield(record.Distinct(all)) {
-			break
-		}
-	}
-	return nil
-}
-
-// snapshot returns a partition's large blocks still packed, and all its other records.
-func (l *Ledger) snapshot(p record.Partition, keep func(frontier.Log) bool) (large []*block.Block, small block.Set, err error) {
-	defer l.readers.enter()()
-	pieces, tail := l.contents(p, keep)
-	for _, s := range tail {
-		small.Records = append(small.Records, s.Records...)
-	}
-	for _, piece := range pieces {
-		b, err := l.read(piece)
-		if err != nil {
-			return nil, small, err
-		}
-		if piece.span.Len() >= SmallBlock {
-			large = append(large, b)
-			continue
-		}
-		if err := b.Each(func(run []record.Record) bool { small.Records = append(small.Records, run...); return true }); err != nil {
-			return nil, small, err
-		}
-	}
-	return large, small, nil
+	return things(func(run []record.Record) bool { return run[0].Thing <= after || yield(record.Distinct(run)) })
 }
 
 // Receipts returns a receipt from every block that mentions a thing.
@@ -145,7 +99,7 @@ func (l *Ledger) Receipts(thing string) ([]block.Receipt, error) {
 	}
 	for _, s := range tail {
 		if len(about(s, thing)) > 0 {
-			blocks = append(blocks, l.sealed(s))
+			blocks = append(blocks, l.sealed(*s))
 		}
 	}
 	var receipts []block.Receipt
@@ -163,6 +117,11 @@ func (l *Ledger) Receipts(thing string) ([]block.Receipt, error) {
 
 func (l *Ledger) sealed(s block.Set) *block.Block {
 	b := s.Pack()
-	b.Seal = s.Sign(l.Signer)
+	// Covering the packing too costs a link 70 bytes, which a small block does not earn back.
+	if len(s.Records) >= ManyRecords {
+		b.Seal = s.SignPacked(l.Signer, b.Body)
+	} else {
+		b.Seal = s.Sign(l.Signer)
+	}
 	return &b
 }

@@ -4,11 +4,11 @@
 // Fresh home records go to a write-ahead shelf and stay in memory as a log's
 // tail. Blocks go to the pack shelf and become a log's pieces. In the background
 // tails are packed, and small pieces are joined into large ones. Nothing counts
-// as held until it is durable.
+// as held until it is durable. What it all adds up to is worked out when it is
+// asked for (tally.go), or comes with the blocks from their importer (reduce.go).
 package ledger
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +36,9 @@ type Config struct {
 	Picture Picture // may be nil
 	Workers int     // how many cores Flush may use
 
+	// Afresh has Open read every pack, and take nothing from the manifest.
+	Afresh bool
+
 	// Busy waits for a core on which to unpack a large block.
 	Busy func(frontier.Lane) (done func())
 
@@ -54,6 +57,7 @@ type Ledger struct {
 	readers   grace // those who may know a place on the pack shelf
 
 	tailRecords, tailBytes atomic.Int64
+	unlisted, edits        atomic.Int64
 	changed                host.Signal
 
 	lives     []Mark
@@ -66,18 +70,16 @@ type Ledger struct {
 }
 
 type partition struct {
-	// Records are counted by one caller at a time for home's logs, and one for
+	// Records are added by one caller at a time for home's logs, and one for
 	// the others', so that a large import never holds up a write.
 	homeTurn, importTurn chan struct{}
-	largeTurn            chan struct{} // see readyForLarge
+	countTurn            chan struct{}
 
-	mu       sync.Mutex
-	logs     []*log            // in the order of frontier.CompareLogs
-	frontier frontier.Frontier // nil when out of date
-	counts   map[string]int64
-	numbers  map[string]*numbers // by origin
-	sum      record.Sum
-	broken   bool // a piece could not be read
+	mu         sync.Mutex
+	logs       []*log                // in the order of frontier.CompareLogs
+	frontier   frontier.Frontier     // nil when out of date
+	reckonings map[string]*reckoning // by origin
+	broken     bool                  // a piece could not be read
 }
 
 func (l *Ledger) turn(log frontier.Log) chan struct{} {
@@ -113,14 +115,8 @@ func (l *Ledger) Lacks(spans ...frontier.Span) (out []frontier.Span) {
 	return out
 }
 
-// Tally returns the number of distinct shareable observations from each
-// network, and the digest of their distinct stamped copies.
-func (l *Ledger) Tally(p record.Partition) (map[string]int64, record.Sum) {
-	part := &l.partitions[p]
-	part.mu.Lock()
-	defer part.mu.Unlock()
-	return maps.Clone(part.counts), part.sum
-}
+// Edits returns a number that rises whenever there may be more to join or collect.
+func (l *Ledger) Edits() int64 { return l.edits.Load() }
 
 // Failing reports whether the disk has hung, or has just refused a write.
 func (l *Ledger) Failing() bool { return l.wal.Failing() || l.packs.Failing() }
@@ -134,17 +130,20 @@ func (l *Ledger) Drop(p record.Partition) {
 	l.clear(p)
 }
 
-// Still calls look while nothing is added to a partition, so that its picture and
-// its tally cover the same. Writes wait for look, so the slow part of its work belongs in
-// prepare, for which only imports wait.
-func (l *Ledger) Still(p record.Partition, prepare, look func()) {
+// Still returns a partition's Tally, and calls look while the partition holds exactly what
+// that covers. Writes wait for look, so the slow part of its work belongs in prepare, for which only imports wait.
+func (l *Ledger) Still(p record.Partition, prepare, look func()) (counts map[string]int64, sum record.Sum, _ error) {
 	part := &l.partitions[p]
 	part.importTurn <- struct{}{}
+	defer func() { <-part.importTurn }()
+	if _, _, err := l.Tally(p); err != nil {
+		return nil, sum, err
+	}
 	prepare()
 	part.homeTurn <- struct{}{}
+	defer func() { <-part.homeTurn }()
 	look()
-	<-part.homeTurn
-	<-part.importTurn
+	return l.Tally(p)
 }
 
 // exclusive takes both turns, in the same order as Still.
@@ -161,11 +160,12 @@ func (l *Ledger) clear(p record.Partition) []*log {
 	part.mu.Lock()
 	logs := slices.Clone(part.logs)
 	for _, log := range logs {
-		l.weighTail(log.tail, -1)
+		l.weighTail(-1, log.tail...)
 	}
-	part.logs, part.frontier, part.counts, part.sum = nil, nil, map[string]int64{}, record.Sum{}
-	clear(part.numbers)
+	part.logs, part.frontier, part.reckonings = nil, nil, map[string]*reckoning{}
 	part.mu.Unlock()
+	l.edits.Add(1)
+	l.unlisted.Add(1)
 	if l.Picture != nil {
 		l.Picture.Drop(p)
 	}

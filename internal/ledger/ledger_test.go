@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"entente/internal/block"
@@ -33,6 +34,9 @@ type fixture struct {
 	lives int
 	found Found
 	lost  int
+	read  atomic.Int64 // bytes of packs
+
+	follower *fixture // another replica, which is sent this one's reductions
 }
 
 func newFixture(t *testing.T, home string, seed uint64) *fixture {
@@ -53,7 +57,7 @@ func (f *fixture) reopen() {
 	f.lives++
 	var err error
 	f.Ledger, f.found, err = Open(Config{
-		Home: f.home, Life: frontier.Life(f.lives), Disk: f.disk.Mount(), Signer: signer{}, Workers: 2,
+		Home: f.home, Life: frontier.Life(f.lives), Disk: meteredDisk{f.disk.Mount(), &f.read}, Signer: signer{}, Workers: 2,
 		Busy: func(frontier.Lane) func() { return func() {} },
 		Lost: func(record.Partition, error) { f.lost++ },
 	})
@@ -78,15 +82,29 @@ func (f *fixture) pull(r *rand.Rand, from *fixture) {
 		for _, span := range f.Lacks(halves.Spans(offered.Log)...) {
 			blocks, err := from.Serve(span, from.home != f.home)
 			f.must(err)
-			for i := range blocks {
-				// The rivals may be those of another replica, which holds other things.
-				if b := &blocks[i]; b.Seal != nil && r.IntN(3) > 0 {
-					_, err := b.VerifyBeside(signer{}, []*fixture{f, from}[r.IntN(2)].Rivals(b.Span, blocks[:i]))
-					f.must(err)
-				}
+			if f.home != from.home && r.IntN(3) > 0 {
+				f.importOnce(blocks)
+			} else {
+				f.must(f.Put(blocks...))
 			}
-			f.must(f.Put(blocks...))
 		}
+	}
+}
+
+// importOnce stores blocks by way of a reduction, here and on the follower.
+func (f *fixture) importOnce(blocks []block.Block) {
+	if len(blocks) == 0 {
+		return
+	}
+	checks := make([]*block.Check, len(blocks))
+	for i := range blocks {
+		checks[i] = blocks[i].Check()
+	}
+	r, err := f.Reduce(checks)
+	f.must(err)
+	f.must(f.PutReduced(blocks, r))
+	if r.Adopted = true; f.follower != nil {
+		f.must(f.follower.PutReduced(blocks, r))
 	}
 }
 
@@ -122,7 +140,11 @@ func (w *world) batch(n int) Batch {
 			Value:  record.TextValue("open"), Stamp: record.Stamp{Era: 1, Earliest: int32(w.seq), Latest: int32(w.seq + 1)},
 		}
 		if len(w.written) > 0 && w.r.IntN(4) == 0 {
-			switch rec = w.written[len(w.written)-1-w.r.IntN(min(len(w.written), 1+w.r.IntN(500)))]; w.r.IntN(3) {
+			switch rec = w.written[len(w.written)-1-w.r.IntN(min(len(w.written), 1+w.r.IntN(500)))]; w.r.IntN(5) {
+			case 2:
+				rec.Teller = record.Intern("a", rec.Teller.Source, "b", "x", "promoted")
+			case 3:
+				rec.Extra = &record.Extra{Note: fmt.Sprint(w.r.IntN(2))}
 			case 0:
 				rec.Stamp.Latest += 1 + w.r.Int32N(3)
 			case 1:
@@ -147,8 +169,10 @@ func (w *world) check(f *fixture) {
 		}
 		ids[w.written[i].ID()] = true
 	}
-	if counts, sum := f.Tally(0); counts["a"] != int64(len(ids)) || sum != want {
-		f.t.Fatalf("%s counts %d with digest %s; want %d with %s", f.home, counts["a"], sum, len(ids), want)
+	for _, trust := range []func(Tally) bool{trustAny, func(Tally) bool { return false }} {
+		if counts, sum, err := f.tally(0, trust); err != nil || counts["a"] != int64(len(ids)) || sum != want {
+			f.t.Fatalf("%s counts %d with digest %s (%v); want %d with %s", f.home, counts["a"], sum, err, len(ids), want)
+		}
 	}
 	var scanned, looked []record.ID
 	f.must(f.Scan(0, "", func(run []record.Record) bool {
@@ -162,7 +186,7 @@ func (w *world) check(f *fixture) {
 	for more, limit := true, len(scanned)/4+1; more; {
 		from := last
 		passed := func(r *record.Record) bool {
-			return from != nil && (record.Compare(r, from) <= 0 || r.Thing == from.Thing && r.Attribute == from.Attribute && numberOf(r) == numberOf(from))
+			return from != nil && (record.Compare(r, from) <= 0 || r.Thing == from.Thing && r.Attribute == from.Attribute && record.SameNumber(r, from))
 		}
 		var err error
 		more, err = f.Window(0, "", passed, limit, func(run []record.Record) bool {
@@ -190,14 +214,20 @@ func (w *world) check(f *fixture) {
 }
 
 func TestEachObservationCountsOnce(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed)
 			writer, replica, partner := newFixture(t, "a", seed), newFixture(t, "a", seed), newFixture(t, "b", seed)
-			all := []*fixture{writer, replica, partner}
-			for range 60 {
-				switch f := all[w.r.IntN(3)]; w.r.IntN(8) {
+			partner.follower = newFixture(t, "b", seed)
+			all := []*fixture{writer, replica, partner, partner.follower}
+			for range 120 {
+				switch f := all[w.r.IntN(len(all))]; w.r.IntN(12) {
+				case 3, 4:
+					_, _, err := f.Tally(0)
+					f.must(err)
+				case 5:
+					f.must(f.Checkpoint())
 				case 0:
 					f.tidy()
 				case 1:
@@ -205,7 +235,7 @@ func TestEachObservationCountsOnce(t *testing.T) {
 					if f.reopen(); len(f.found.Damage) > 0 {
 						t.Fatalf("a power cut was taken for damage: %v", f.found.Damage)
 					}
-				case 2:
+				case 2, 6:
 					f.pull(w.r, all[w.r.IntN(2)])
 				default:
 					n := 1 + w.r.IntN(40)
@@ -222,6 +252,7 @@ func TestEachObservationCountsOnce(t *testing.T) {
 			for _, f := range all {
 				f.pull(w.r, writer)
 				w.check(f)
+				f.must(f.Checkpoint())
 				f.tidy()
 				f.disk.CutPower()
 				f.reopen()
@@ -311,10 +342,10 @@ func TestTwoHistoriesOfOneLog(t *testing.T) {
 
 func TestALaterFormatIsRefused(t *testing.T) {
 	disk := memdisk.New(1, 0).Mount()
-	if err := host.WriteFile(disk, StateFile, []byte{2, 0x3c, 0x0c, 0x8e, 0xa1}); err != nil {
+	if err := host.WriteFile(disk, StateFile, []byte{3, 0x4b, 0x0b, 0xbe, 0x37}); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := Open(Config{Disk: disk}); StateFormat != 1 || err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, _, err := Open(Config{Disk: disk}); StateFormat != 2 || err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Fatalf("Open gave %v", err)
 	}
 }

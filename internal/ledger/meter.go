@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sync"
 
 	"entente/internal/frontier"
@@ -8,73 +9,102 @@ import (
 )
 
 // A Meter measures what each origin takes of a ledger. It goes through each piece's
-// sessions once, so a look costs little more than listing the pieces. It is safe
+// survey once, so a look costs little more than listing the pieces. It is safe
 // for concurrent use.
 type Meter struct {
 	ledger *Ledger
 
 	mu       sync.Mutex
 	read     map[*piece]bool
-	sessions bitSet           // those met in shared lanes
-	sharers  bitSet           // by SourceIndex, likewise
-	counts   map[string]int64 // of those sessions, by origin
+	sessions map[string][]uint64 // by origin: the keys of those met in shared lanes, in order
 }
 
 // Usage is what one origin's shared logs take.
 type Usage struct {
-	Bytes int64 // of their pieces
-	// Sessions is the boots of sources met since the ledger was opened, whose names stay in memory.
-	Sessions int64
+	Bytes    int64 // of their pieces
+	Sessions int64 // the boots of sources
 }
 
 // NewMeter returns a Meter of the ledger.
-func (l *Ledger) NewMeter() *Meter { return &Meter{ledger: l, counts: map[string]int64{}} }
+func (l *Ledger) NewMeter() *Meter { return &Meter{ledger: l, sessions: map[string][]uint64{}} }
 
 // Measure returns each origin's Usage now.
 func (m *Meter) Measure() map[string]Usage {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	bytes, read := map[string]int64{}, make(map[*piece]bool, len(m.read))
+	var keys []uint64
 	for p := range record.Partitions {
+		leave := m.ledger.readers.enter()
 		pieces, _ := m.ledger.contents(record.Partition(p), sharedLog)
 		for _, piece := range pieces {
-			bytes[piece.span.Log.Origin] += int64(piece.place.Load().Size)
-			if read[piece] = true; !m.read[piece] {
-				for _, r := range piece.sessions {
-					m.meet(r.session)
+			origin := piece.span.Log.Origin
+			if bytes[origin] += int64(piece.place.Load().Size); !m.read[piece] {
+				survey, err := m.ledger.surveyOf(piece)
+				if keys = keys[:0]; err != nil {
+					continue // it is fetched again, and measured then
 				}
+				for key := range survey.all {
+					keys = append(keys, key)
+				}
+				m.meet(origin, keys)
 			}
+			read[piece] = true
 		}
+		leave()
 	}
 	m.read = read
 	usage := map[string]Usage{}
 	for origin := range bytes {
-		usage[origin] = Usage{bytes[origin], m.counts[origin]}
+		usage[origin] = Usage{bytes[origin], int64(len(m.sessions[origin]))}
 	}
 	return usage
 }
 
 func sharedLog(log frontier.Log) bool { return log.Lane.Shared() }
 
-func (m *Meter) meet(session uint32) {
-	if m.sessions.add(session) {
-		t := record.TellerAt(session)
-		m.counts[t.Network]++
-		m.sharers.add(t.SourceIndex)
+// meet takes keys in order, and overwrites them.
+func (m *Meter) meet(origin string, keys []uint64) {
+	known := m.sessions[origin]
+	rest := known
+	keys = slices.DeleteFunc(slices.Compact(keys), func(key uint64) bool {
+		const near = 16 // where a piece has most sessions, the next is found here
+		within := len(rest)
+		if within > near && rest[near-1] >= key {
+			within = near
+		}
+		at, found := slices.BinarySearch(rest[:within], key)
+		rest = rest[at:]
+		return found
+	})
+	all := append(known, keys...)
+	for at := len(all) - 1; len(keys) > 0; at-- {
+		if last := len(known) - 1; last >= 0 && known[last] > keys[len(keys)-1] {
+			all[at], known = known[last], known[:last]
+		} else {
+			all[at], keys = keys[len(keys)-1], keys[:len(keys)-1]
+		}
 	}
+	m.sessions[origin] = all
 }
 
 // MeasureTails is Measure for Shares alone, and also covers what has yet to be packed.
 func (m *Meter) MeasureTails() {
-	m.mu.Lock()
+	s := newSurveyor()
+	defer s.end()
 	for p := range record.Partitions {
 		_, tail := m.ledger.contents(record.Partition(p), sharedLog)
 		for _, set := range tail {
-			for i := range set.Records {
-				m.meet(set.Records[i].Teller.Session)
-			}
+			s.add(set.Records)
 		}
 	}
+	s.sort()
+	var keys []uint64
+	for _, session := range s.sessions {
+		keys = append(keys, session.key)
+	}
+	m.mu.Lock()
+	m.meet(m.ledger.Home, keys)
 	m.mu.Unlock()
 	// Second, since a tail that is packed meanwhile becomes a piece.
 	m.Measure()
@@ -82,22 +112,9 @@ func (m *Meter) MeasureTails() {
 
 // Shares reports whether a source of home had a shareable record here when last measured.
 func (m *Meter) Shares(source string) bool {
-	index := record.Intern(m.ledger.Home, source, "", "", "").SourceIndex
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.sharers.has(index)
-}
-
-type bitSet []uint64
-
-func (s bitSet) has(i uint32) bool { return int(i/64) < len(s) && s[i/64]&(1<<(i%64)) != 0 }
-
-// add reports whether i is new.
-func (s *bitSet) add(i uint32) bool {
-	if s.has(i) {
-		return false
-	}
-	*s = append(*s, make([]uint64, max(int(i/64)+1-len(*s), 0))...)
-	(*s)[i/64] |= 1 << (i % 64)
-	return true
+	keys, key := m.sessions[m.ledger.Home], record.SourceKey(source)
+	at, _ := slices.BinarySearch(keys, key)
+	return at < len(keys) && keys[at]>>record.BootKeyBits == key>>record.BootKeyBits
 }

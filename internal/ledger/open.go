@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"runtime"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"entente/internal/block"
-	"entente/internal/frontier"
 	"entente/internal/record"
 	"entente/internal/shelf"
 	"entente/internal/wire"
@@ -23,26 +21,32 @@ type Found struct {
 
 type holdings struct {
 	pieces []*piece
-	tail   []block.Set
+	tail   []*block.Set
 }
 
-// Open loads a directory. It writes nothing.
+// Open loads a directory: its manifest, the blocks that came after that, and the tails. It writes nothing.
 func Open(c Config) (*Ledger, Found, error) {
 	saved, damage, err := readState(c.Disk)
 	if err != nil {
 		return nil, Found{}, err
+	}
+	var listed manifest
+	if _, err := readChecked(c.Disk, ManifestFile, manifestFormat, &listed); err != nil || c.Afresh {
+		listed = manifest{}
 	}
 	l := &Ledger{Config: c, saving: make(chan struct{}, 1)}
 	l.Picture = nil // until the frontiers are whole
 	for p := range l.partitions {
 		part := &l.partitions[p]
 		part.homeTurn, part.importTurn = make(chan struct{}, 1), make(chan struct{}, 1)
-		part.largeTurn = make(chan struct{}, 1)
-		part.counts, part.numbers = map[string]int64{}, map[string]*numbers{}
+		part.countTurn, part.reckonings = make(chan struct{}, 1), map[string]*reckoning{}
 	}
 	found := make([]holdings, record.Partitions)
 	var packDamage, walDamage []string
-	l.packs, packDamage, err = shelf.Open(c.Disk, "pack", saved.Packs, func(at shelf.Place, payload []byte) error {
+	l.packs, packDamage, err = shelf.OpenAfter(c.Disk, "pack", saved.Packs, listed.Packs, func(at shelf.Place, payload []byte) error {
+		if len(payload) > 0 && payload[0] == surveyMark {
+			return nil
+		}
 		var b block.Block
 		err := wire.Unmarshal(payload, &b)
 		h := &found[b.Span.Log.Partition]
@@ -59,7 +63,7 @@ func Open(c Config) (*Ledger, Found, error) {
 		}
 		for set := range batch.Sets {
 			h := &found[set.Span.Log.Partition]
-			h.tail = append(h.tail, set)
+			h.tail = append(h.tail, &set)
 		}
 		return nil
 	})
@@ -68,12 +72,12 @@ func Open(c Config) (*Ledger, Found, error) {
 		return nil, Found{}, err
 	}
 	l.beginLife(saved.Lives)
+	l.unlist(listed, found)
 
 	// A killed process may have left files whose names are not yet durable.
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	g.Go(c.Disk.Sync)
-	slices.SortFunc(found, func(a, b holdings) int { return cmp.Compare(b.size(), a.size()) })
 	for _, h := range found {
 		g.Go(func() error { return l.restore(h) })
 	}
@@ -83,13 +87,6 @@ func Open(c Config) (*Ledger, Found, error) {
 	}
 	l.Picture = c.Picture
 	return l, Found{saved.Notes, slices.Concat(damage, packDamage, walDamage)}, nil
-}
-
-func (h holdings) size() (n int) {
-	for _, p := range h.pieces {
-		n += p.span.Len()
-	}
-	return n
 }
 
 func (l *Ledger) beginLife(lives []Mark) {
@@ -102,24 +99,28 @@ func (l *Ledger) beginLife(lives []Mark) {
 
 // restore adds one partition's durable records, passing over damaged pieces.
 func (l *Ledger) restore(h holdings) error {
-	// Oldest first, so that few records raise a doubt.
-	slices.SortStableFunc(h.pieces, func(a, b *piece) int {
-		return cmp.Or(frontier.CompareLogs(b.span.Log, a.span.Log), byPosition(a, b))
-	})
+	slices.SortStableFunc(h.pieces, byPosition)
 	for _, p := range h.pieces {
 		if len(l.Lacks(p.span)) == 0 {
 			continue
 		}
-		b, err := l.read(p)
-		if err == nil {
-			err = l.addBlock(b, *p.place.Load())
+		if p.survey.Load() == nil {
+			b, err := l.read(p)
+			if errors.Is(err, shelf.ErrDamaged) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			outline, err := outlineOf(b.Each)
+			if err != nil {
+				return err
+			}
+			l.describe(p, outline)
 		}
-		if err != nil && !errors.Is(err, shelf.ErrDamaged) {
-			return err
-		}
+		l.addPieces(nil, p)
 	}
 	for _, set := range h.tail {
-		l.addSet(set)
+		l.addSet(*set)
 	}
 	return nil
 }

@@ -11,10 +11,9 @@ import (
 	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/record"
-	"entente/internal/wire"
 )
 
-// Flush, Join, Collect, Scrub and Mend are the ledger's upkeep. Joins may run
+// Flush, Join, Collect, Checkpoint, Scrub and Mend are the ledger's upkeep. Joins may run
 // together; otherwise only one of them runs at a time.
 
 // Tail returns how much is held in memory for want of packing.
@@ -47,29 +46,24 @@ func (l *Ledger) Flush() error {
 
 // A packed is a block that is ready to replace the parts that it was made from.
 type packed struct {
-	block *block.Block
-	piece *piece
+	block   *block.Block
+	outline Outline
 }
 
 func newPacked(s block.Set, b *block.Block) packed {
-	p := &piece{span: s.Span, cuttable: s.Positions != nil, plain: plainSize(s.Records)}
-	survey := newSurvey()
-	s.Each(func(run []record.Record) bool { survey.add(run, nil); return true })
-	survey.describe(p)
-	return packed{b, p}
+	outline, _ := outlineOf(thingsOf(s)) // a set needs no unpacking
+	return packed{b, outline}
 }
 
 func (l *Ledger) packTails(p record.Partition) (out []packed) {
 	_, tail := l.contents(p, every)
-	slices.SortFunc(tail, func(a, b block.Set) int {
-		return cmp.Or(frontier.CompareLogs(a.Span.Log, b.Span.Log), cmp.Compare(a.Span.Range.From, b.Span.Range.From))
-	})
+	slices.SortFunc(tail, func(a, b *block.Set) int { return frontier.CompareSpans(a.Span, b.Span) })
 	g := gatherer{emit: func(s block.Set) { out = append(out, newPacked(s, l.sealed(s))) }}
 	for i, s := range tail {
 		if i > 0 && s.Span.Log != tail[i-1].Span.Log {
 			g.flush()
 		}
-		g.add(s)
+		g.add(*s)
 	}
 	g.flush()
 	return out
@@ -77,31 +71,23 @@ func (l *Ledger) packTails(p record.Partition) (out []packed) {
 
 // replace stores blocks whose records are all held already.
 func (l *Ledger) replace(all ...packed) error {
-	if len(all) == 0 {
-		return nil
-	}
-	payloads := make([][]byte, len(all))
+	blocks, outlines := make([]*block.Block, len(all)), make([]Outline, len(all))
 	for i, p := range all {
-		payloads[i] = wire.MustMarshal(p.block)
+		blocks[i], outlines[i] = p.block, p.outline
 	}
-	places, err := l.packs.Append(payloads...)
-	if err != nil {
-		return err
-	}
-	for i, p := range all {
-		p.piece.place.Store(&places[i])
-		span := p.piece.span
-		part := &l.partitions[span.Log.Partition]
-		part.mu.Lock()
-		log := part.peek(span.Log)
-		// Meanwhile the partition may have been dropped, or a larger block put.
-		if len(log.Held.Lacks(span.Range)) == 0 &&
-			!slices.ContainsFunc(log.pieces, func(q *piece) bool { return q.span.Range.Contains(span.Range) }) {
-			l.shelve(log, p.piece)
+	return l.store(blocks, outlines, func(pieces []*piece) {
+		for _, p := range pieces {
+			part := &l.partitions[p.span.Log.Partition]
+			part.mu.Lock()
+			log := part.peek(p.span.Log)
+			// Meanwhile the partition may have been dropped, or a larger block put.
+			if len(log.Held.Lacks(p.span.Range)) == 0 &&
+				!slices.ContainsFunc(log.pieces, func(q *piece) bool { return q.span.Range.Contains(p.span.Range) }) {
+				l.shelve(log, p)
+			}
+			part.mu.Unlock()
 		}
-		part.mu.Unlock()
-	}
-	return nil
+	})
 }
 
 // A Thrift says which joins are worth their cost.
@@ -185,6 +171,10 @@ func (l *Ledger) Join(s frontier.Span, seal *block.Seal) error {
 	}
 	if !bytes.Equal(set.Digest().Checkpoint(s), seal.Checkpoint(s)) {
 		return ErrForked
+	}
+	// A tally that ended inside the new block would be of no more use.
+	if _, _, err := l.count(s.Log.Partition, s.Log.Origin, trustAny); err != nil {
+		return err
 	}
 	b := set.Pack()
 	b.Seal, b.Treaty = seal, treaty

@@ -1,13 +1,6 @@
 package ledger
 
-import (
-	"entente/internal/block"
-	"entente/internal/frontier"
-	"entente/internal/record"
-)
-
-// Things yields some records a thing at a time, in order of name.
-type Things = func(yield func(records []record.Record) bool) error
+import "entente/internal/frontier"
 
 // Replay yields the records that are held of a span, a block at a time. An imported
 // block cannot be cut, so it may reach beyond the span.
@@ -19,23 +12,28 @@ func (l *Ledger) Replay(s frontier.Span, yield func(frontier.Span, Things) error
 		if want.Len() == 0 {
 			continue
 		}
-		rest.From = p.To
-		var err error
-		if p.piece != nil && (want == p.Range || !p.piece.cuttable) {
-			var b *block.Block
-			if b, err = l.read(p.piece); err == nil {
-				err = yield(b.Span, b.Each)
-			}
-		} else {
-			var set block.Set
-			if set, err = l.unpack(p); err == nil {
-				set = set.Cut(want)
-				err = yield(set.Span, func(each func([]record.Record) bool) error { set.Each(each); return nil })
-			}
+		if rest.From = p.To; p.cuttable() {
+			p = p.cut(want)
+		}
+		things, err := l.thingsIn(p)
+		if err == nil {
+			err = yield(p.span(), things)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *Ledger) thingsIn(p part) (Things, error) {
+	if !p.wholePiece() {
+		set, err := l.unpack(p)
+		return thingsOf(set), err
+	}
+	b, err := l.read(p.piece)
+	if err != nil {
+		return nil, err
+	}
+	return b.Each, nil
 }

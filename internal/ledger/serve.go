@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
-	"slices"
 
 	"entente/internal/block"
 	"entente/internal/column"
@@ -14,33 +11,6 @@ import (
 // SmallBlock is the size under which a block packs badly, so that it is worth
 // joining with its neighbours before it is sent.
 const SmallBlock = 4096
-
-// A part is a piece, or else a set from a tail.
-type part struct {
-	frontier.Range
-	piece *piece
-	set   block.Set
-}
-
-// parts returns whatever holds some of a span, by position.
-func (l *Ledger) parts(s frontier.Span) (out []part) {
-	partition := &l.partitions[s.Log.Partition]
-	partition.mu.Lock()
-	log := partition.peek(s.Log)
-	for _, p := range log.pieces {
-		if p.span.Range.Within(s.Range).Len() > 0 {
-			out = append(out, part{Range: p.span.Range, piece: p})
-		}
-	}
-	for i := range log.tail {
-		if r := log.tail[i].Span.Range; r.Within(s.Range).Len() > 0 {
-			out = append(out, part{Range: r, set: log.tail[i]})
-		}
-	}
-	partition.mu.Unlock()
-	slices.SortFunc(out, func(a, b part) int { return cmp.Compare(a.From, b.From) })
-	return out
-}
 
 // Split divides spans where large blocks end, by records or by bytes, so that each can be fetched by
 // itself and be sent as it lies on disk.
@@ -71,11 +41,11 @@ func (l *Ledger) Serve(s frontier.Span, export bool) ([]block.Block, error) {
 	defer l.readers.enter()()
 	var out []block.Block
 	g := gatherer{emit: func(set block.Set) {
-		b := set.Pack()
 		if export || len(set.Records) >= SmallBlock {
-			b.Seal = set.Sign(l.Signer)
+			out = append(out, *l.sealed(set))
+		} else {
+			out = append(out, set.Pack())
 		}
-		out = append(out, b)
 	}}
 	parts, rest := l.parts(s), s.Range
 	for _, p := range parts {
@@ -93,11 +63,11 @@ func (l *Ledger) Serve(s frontier.Span, export bool) ([]block.Block, error) {
 			out = append(out, *b)
 			continue
 		}
-		set, err := l.unpack(p)
+		set, err := l.unpack(p.cut(want))
 		if err != nil {
 			return nil, err
 		}
-		g.add(set.Cut(want))
+		g.add(set)
 	}
 	g.flush()
 	if export {
@@ -119,13 +89,6 @@ func (p part) sendWhole(want frontier.Range, export, alone bool) bool {
 		// Repacking would keep the link waiting, to save under 2% of the block.
 		return export && 50*(p.Len()-want.Len()) < p.Len()
 	}
-}
-
-func (l *Ledger) unpack(p part) (block.Set, error) {
-	if p.piece == nil {
-		return p.set, nil
-	}
-	return l.open(p.piece)
 }
 
 // A gatherer joins sets, given in order of position, into as few as will fit blocks.
@@ -168,48 +131,17 @@ func (l *Ledger) Seal(s frontier.Span) (*block.Seal, error) {
 		if want.Len() == 0 {
 			continue
 		}
-		if want.From != rest.From || want != p.Range && p.piece != nil && !p.piece.cuttable {
+		if want.From != rest.From || want != p.Range && !p.cuttable() {
 			return nil, errNotHeld
 		}
-		set, err := l.unpack(p)
+		set, err := l.unpack(p.cut(want))
 		if err != nil {
 			return nil, err
 		}
-		sets, rest.From = append(sets, set.Cut(want)), want.To
+		sets, rest.From = append(sets, set), want.To
 	}
 	if rest.Len() > 0 {
 		return nil, errNotHeld
 	}
 	return block.Join(sets).Sign(l.Signer), nil
-}
-
-// Contradiction returns a held block that cannot be of the same history as the
-// verified block b, because their spans overlap by more than their records do. It
-// returns nil if there is none.
-func (l *Ledger) Contradiction(b *block.Block) (*block.Block, error) {
-	defer l.readers.enter()()
-	var offered block.Set
-	for _, p := range l.parts(b.Span) {
-		if p.piece == nil {
-			continue
-		}
-		held, err := l.read(p.piece)
-		if err != nil {
-			return nil, err
-		}
-		if held.Span == b.Span && bytes.Equal(held.Body, b.Body) {
-			continue
-		}
-		set, err := held.Open()
-		if err == nil && offered.Records == nil {
-			offered, err = b.Open()
-		}
-		if err != nil {
-			return nil, err
-		}
-		if !offered.Agrees(set) {
-			return held, nil
-		}
-	}
-	return nil, nil
 }

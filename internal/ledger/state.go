@@ -15,7 +15,8 @@ import (
 )
 
 // StateFormat is the version of the state file, and of the directory as a whole.
-const StateFormat = 1
+// Version 2 added surveys and seals of version 2 to the packs.
+const StateFormat = 2
 
 // StateFile is one byte of format, the state in CBOR, and a big-endian CRC-32 of both.
 const StateFile = "state"
@@ -49,9 +50,11 @@ func Create(disk host.Disk, notes []byte) error {
 	return writeState(disk, state{Notes: notes})
 }
 
-func writeState(disk host.Disk, s state) error {
-	b := append([]byte{StateFormat}, wire.MustMarshal(s)...)
-	return host.WriteFile(disk, StateFile, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+func writeState(disk host.Disk, s state) error { return writeChecked(disk, StateFile, StateFormat, s) }
+
+func writeChecked(disk host.Disk, name string, format byte, v any) error {
+	b := append([]byte{format}, wire.MustMarshal(v)...)
+	return host.WriteFile(disk, name, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
 
 // ReadNotes returns the owner's notes as last saved, or nil if they were lost.
@@ -60,22 +63,27 @@ func ReadNotes(disk host.Disk) ([]byte, error) {
 	return s.Notes, err
 }
 
-// readState describes the damage if the file is missing or spoiled.
 func readState(disk host.Disk) (s state, damage []string, err error) {
-	b, err := host.ReadFile(disk, StateFile)
+	damage, err = readChecked(disk, StateFile, StateFormat, &s)
+	return s, damage, err
+}
+
+// readChecked reads a file of any format up to the latest. It describes the damage if the file is missing or spoiled.
+func readChecked(disk host.Disk, name string, latest byte, v any) (damage []string, _ error) {
+	b, err := host.ReadFile(disk, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return s, []string{StateFile + " is missing"}, nil
+		return []string{name + " is missing"}, nil
 	} else if err != nil {
-		return s, nil, err
+		return nil, err
 	}
 	end := len(b) - crc32.Size
 	if end < 1 || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
-		return s, []string{StateFile + " is damaged"}, nil
+		return []string{name + " is damaged"}, nil
 	}
-	if b[0] != StateFormat {
-		return s, nil, fmt.Errorf("the directory is in format %d, and this release reads format %d", b[0], StateFormat)
+	if b[0] > latest {
+		return nil, fmt.Errorf("the directory is in format %d, and this release reads formats up to %d", b[0], latest)
 	}
-	return s, nil, wire.Unmarshal(b[1:end], &s)
+	return nil, wire.Unmarshal(b[1:end], v)
 }
 
 // Save makes the owner's notes durable, along with the list of files. Until its

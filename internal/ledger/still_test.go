@@ -29,11 +29,10 @@ func TestStillSeesNoRecordHalfAdded(t *testing.T) {
 			added := make(chan error, 1)
 			go func() { added <- f.Append(newWorld(1).batch(1)) }()
 			time.Sleep(time.Second / 2)
-			f.Still(0, func() {}, func() {
-				if counts, _ := f.Tally(0); told != 1 || counts["a"] != 1 {
-					t.Errorf("at %s, the picture has %d records and the tally %d; want 1 in each", home, told, counts["a"])
-				}
-			})
+			var seen int64
+			if counts, _, err := f.Still(0, func() {}, func() { seen = told }); err != nil || seen != 1 || counts["a"] != 1 {
+				t.Errorf("at %s, the picture has %d records and the tally %d (%v); want 1 in each", home, seen, counts["a"], err)
+			}
 			f.must(<-added)
 		})
 	}

@@ -1,102 +1,154 @@
 package ledger
 
 import (
+	"cmp"
+	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
+	"entente/internal/column"
 	"entente/internal/record"
 )
 
-// A seqRange bounds some sequence numbers of one session. Numbers past 32 bits
-// all look alike, which only makes a piece worth reading more often.
-type seqRange struct{ session, low, high uint32 }
-
-// seqRangeOf returns the range from first to the number of r.
-func seqRangeOf(r *record.Record, first uint64) seqRange {
-	return seqRange{r.Teller.Session, uint32(min(first, math.MaxUint32)), uint32(min(r.Seq, math.MaxUint32))}
+// An Outline is what a ledger needs to know of a block in order not to unpack it.
+type Outline struct {
+	_      struct{} `cbor:",toarray"`
+	Plain  int      // the sum of column.Size
+	Kinds  kinds
+	Survey survey
 }
-
-func numberOf(r *record.Record) seqRange { return seqRangeOf(r, r.Seq) }
-
-func (r seqRange) overlaps(s seqRange) bool { return r.low <= s.high && s.low <= r.high }
 
 // kinds is a set of kinds of thing, hashed to a bit each. The lanes of a
 // partition share their sessions' numbers, but seldom a kind.
 type kinds uint64
 
+const allKinds = ^kinds(0)
+
 func kindOf(thing string) kinds { return 1 << (xxh3.HashString(record.KindOf(thing)) % 64) }
 
-// A survey finds the kinds of some records, and each session's seqRange in them.
-type survey struct {
-	slot   []int32 // by session: one more than its index in ranges, or 0
-	ranges []seqRange
-	kinds  kinds
-}
+// A seqRange bounds some sequence numbers. Those past 32 bits all look alike,
+// which only makes a piece worth reading more often.
+type seqRange struct{ low, high uint32 }
 
-var surveys = sync.Pool{New: func() any { return new(survey) }}
+func seqOf(r *record.Record) uint32 { return uint32(min(r.Seq, math.MaxUint32)) }
 
-func newSurvey() *survey { return surveys.Get().(*survey) }
+func (r seqRange) has(seq uint32) bool { return r.low <= seq && seq <= r.high }
 
-// add takes records of one thing. With firsts, they are the ends of chains.
-func (s *survey) add(run []record.Record, firsts []uint64) {
-	s.kinds |= kindOf(run[0].Thing)
-	for i := range run {
-		first := run[i].Seq
-		if firsts != nil {
-			first = firsts[i]
+func (r seqRange) overlaps(s seqRange) bool { return r.low <= s.high && s.low <= r.high }
+
+// A survey lists the sessions of a block in order of record.Teller.SessionKey. Each is
+// three varints: how far its key lies past the last, its lowest number, and how far its highest lies past that.
+type survey []byte
+
+// all yields each session's key and numbers.
+func (s survey) all(yield func(uint64, seqRange) bool) {
+	next := func() uint64 {
+		n, size := binary.Uvarint(s)
+		s = s[max(size, 1):]
+		return n
+	}
+	for key := uint64(0); len(s) > 0; {
+		key += next()
+		low := uint32(next())
+		if !yield(key, seqRange{low, low + uint32(next())}) {
+			return
 		}
-		s.widen(seqRangeOf(&run[i], first))
 	}
 }
 
-func (s *survey) widen(r seqRange) {
-	if int(r.session) >= len(s.slot) {
-		s.slot = append(s.slot, make([]int32, int(r.session)+1-len(s.slot))...)
-	}
-	if at := s.slot[r.session]; at != 0 {
-		known := &s.ranges[at-1]
-		known.low, known.high = min(known.low, r.low), max(known.high, r.high)
-	} else {
-		s.ranges = append(s.ranges, r)
-		s.slot[r.session] = int32(len(s.ranges))
+// A surveyor finds the seqRange of each session in some records.
+type surveyor struct {
+	slots    []int32 // by session: one more than its index in sessions, or 0
+	sessions []surveyed
+}
+
+type surveyed struct {
+	key     uint64
+	session uint32
+	seqRange
+}
+
+var surveyors = sync.Pool{New: func() any { return new(surveyor) }}
+
+func newSurveyor() *surveyor { return surveyors.Get().(*surveyor) }
+
+func (s *surveyor) add(records []record.Record) {
+	for i := range records {
+		t, seq := records[i].Teller, seqOf(&records[i])
+		if known := s.find(t.Session); known != nil {
+			known.low, known.high = min(known.low, seq), max(known.high, seq)
+			continue
+		}
+		s.slots = append(s.slots, make([]int32, max(int(t.Session)+1-len(s.slots), 0))...)
+		s.sessions = append(s.sessions, surveyed{t.SessionKey, t.Session, seqRange{seq, seq}})
+		s.slots[t.Session] = int32(len(s.sessions))
 	}
 }
 
-// meets returns, by session, the ranges of a piece that may hold a record that was surveyed.
-func (s *survey) meets(p *piece) (met map[uint32]seqRange) {
-	if s.kinds&p.kinds == 0 {
+func (s *surveyor) find(session uint32) *surveyed {
+	if int(session) >= len(s.slots) || s.slots[session] == 0 {
 		return nil
 	}
-	for _, r := range p.sessions {
-		if s.overlaps(r) {
-			if met == nil {
-				met = map[uint32]seqRange{}
+	return &s.sessions[s.slots[session]-1]
+}
+
+// spans reports whether a record's number lies among those that were added of its session.
+func (s *surveyor) spans(r *record.Record) bool {
+	known := s.find(r.Teller.Session)
+	return known != nil && known.has(seqOf(r))
+}
+
+// sort puts the sessions in order of key.
+func (s *surveyor) sort() {
+	slices.SortFunc(s.sessions, func(a, b surveyed) int { return cmp.Compare(a.key, b.key) })
+	for i := range s.sessions {
+		s.slots[s.sessions[i].session] = int32(i + 1)
+	}
+}
+
+func (s *surveyor) end() {
+	for i := range s.sessions {
+		s.slots[s.sessions[i].session] = 0
+	}
+	s.sessions = s.sessions[:0]
+	surveyors.Put(s)
+}
+
+// outlined returns things that, once they have been gone through, have filled in their outline.
+func outlined(things Things, o *Outline) Things {
+	return func(yield func([]record.Record) bool) error {
+		s := newSurveyor()
+		defer s.end()
+		err := things(func(run []record.Record) bool {
+			s.add(run)
+			o.Plain, o.Kinds = o.Plain+plainSize(run), o.Kinds|kindOf(run[0].Thing)
+			return yield(run)
+		})
+		s.sort()
+		const usualSession = 12
+		o.Survey = make(survey, 0, usualSession*len(s.sessions))
+		last := uint64(0)
+		for _, e := range s.sessions {
+			for _, n := range [...]uint64{e.key - last, uint64(e.low), uint64(e.high - e.low)} {
+				o.Survey = binary.AppendUvarint(o.Survey, n)
 			}
-			met[r.session] = r
+			last = e.key
 		}
+		return err
 	}
-	return met
 }
 
-func (s *survey) overlaps(r seqRange) bool {
-	if int(r.session) >= len(s.slot) || s.slot[r.session] == 0 {
-		return false
-	}
-	return s.ranges[s.slot[r.session]-1].overlaps(r)
+func outlineOf(things Things) (o Outline, _ error) {
+	err := outlined(things, &o)(func([]record.Record) bool { return true })
+	return o, err
 }
 
-// describe records the survey in a piece, and ends it.
-func (s *survey) describe(p *piece) {
-	p.kinds, p.sessions = s.kinds, append(make([]seqRange, 0, len(s.ranges)), s.ranges...)
-	s.end()
-}
-
-func (s *survey) end() {
-	for _, r := range s.ranges {
-		s.slot[r.session] = 0
+func plainSize(records []record.Record) (n int) {
+	for i := range records {
+		n += column.Size(&records[i])
 	}
-	s.ranges, s.kinds = s.ranges[:0], 0
-	surveys.Put(s)
+	return n
 }

@@ -39,7 +39,7 @@ var receiptsQuery = store.Query[ReceiptsRequest, []block.Receipt]{
 		receipts, err := shards[0].Receipts(req.Thing)
 		records, size := 0, 0
 		for _, r := range receipts {
-			records, size = records+r.Count, size+len(r.Rows)
+			records, size = records+r.Count, size+len(r.Rows)+len(r.Body)
 		}
 		if records > req.Most || size > mostRowBytes {
 			return nil, fmt.Errorf("%w: thing: has %d records in %d MiB, and the limits here are %d and %d MiB; stream its observations instead",

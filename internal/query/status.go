@@ -50,7 +50,10 @@ var statusQuery = newSurvey("status",
 		sum := tally{Observations: map[string]int64{}}
 		for shard := range shards {
 			var t tally
-			t.Observations, t.Holdings, t.Picture = shard.Totals()
+			var err error
+			if t.Observations, t.Holdings, t.Picture, err = shard.Totals(); err != nil {
+				return sum, err
+			}
 			sum.add(t)
 		}
 		return sum, nil

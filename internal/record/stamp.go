@@ -62,6 +62,13 @@ func (s Stamp) width() int64 {
 	return int64(s.Latest) - int64(s.Earliest)
 }
 
+// AddsNothingTo reports whether a copy of an observation under this stamp can change no verdict beside
+// one under first. With no earliest it can: when it arrived is then the only sign that
+// its device has restarted its numbering, and is saying it anew.
+func (s Stamp) AddsNothingTo(first Stamp) bool {
+	return s == first || s.Era == first.Era && s.Earliest != NoEarliest && s.Earliest <= first.Earliest && first.Latest <= s.Latest
+}
+
 // CompareCopies orders two stamped copies of one observation, such as a retry
 // leaves. Both are true; the first in this order, the narrowest, stands for all.
 func CompareCopies(a Stamp, aTeller *Teller, b Stamp, bTeller *Teller) int {

@@ -50,13 +50,14 @@ func readFrame(b []byte, at Place) (payload []byte, ok bool) {
 	return payload, checksum(at, b, payload) == binary.BigEndian.Uint32(b[12:])
 }
 
-// scan yields each whole frame of a segment, stepping over any broken stretch.
+// scan yields each whole frame of a segment's bytes from an offset on, stepping over any broken stretch.
 // It returns how far the segment is unbroken, and how far its own frames prove
 // that it was once synced. A break before that point is damage; one after it is
 // only a write that a crash tore.
-func scan(number uint32, b []byte, yield func(Place, []byte) error) (unbroken, synced uint32, err error) {
+func scan(number, from uint32, b []byte, yield func(Place, []byte) error) (unbroken, synced uint32, err error) {
+	unbroken = from
 	for offset := 0; offset < len(b); {
-		at := Place{Segment: number, Offset: uint32(offset)}
+		at := Place{Segment: number, Offset: from + uint32(offset)}
 		payload, ok := readFrame(b[offset:], at)
 		if !ok {
 			next := bytes.Index(b[offset+1:], magic)

@@ -5,6 +5,7 @@ package shelf
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -44,6 +45,7 @@ type Shelf struct {
 
 type segment struct {
 	number, size uint32
+	passed       uint32 // how much of it OpenAfter did not read
 	file         host.File
 	damaged      bool
 }
@@ -53,9 +55,16 @@ func (s *Shelf) name(number uint32) string { return fmt.Sprintf("%08d.%s", numbe
 // Open yields every whole frame of the files with the extension kind, and
 // describes whatever known promised but the files no longer hold.
 func Open(disk host.Disk, kind string, known Manifest, yield func(Place, []byte) error) (_ *Shelf, damage []string, _ error) {
+	return OpenAfter(disk, kind, known, Manifest{}, yield)
+}
+
+// OpenAfter is Open for an owner that has its own list of the frames in listed. Those
+// bytes are passed over unread, unless their file is too short to have them all.
+func OpenAfter(disk host.Disk, kind string, known, listed Manifest, yield func(Place, []byte) error) (_ *Shelf, damage []string, _ error) {
+	end := max(known.End, listed.End)
 	s := &Shelf{
 		disk: disk, kind: kind, turn: make(chan struct{}, 1),
-		segments: map[uint32]*segment{}, last: uint32(known.End >> 32), end: known.End,
+		segments: map[uint32]*segment{}, last: uint32(end >> 32), end: end,
 	}
 	names, err := disk.List()
 	if err != nil {
@@ -66,7 +75,7 @@ func Open(disk host.Disk, kind string, known Manifest, yield func(Place, []byte)
 		if _, err := fmt.Sscanf(name, "%d", &number); err != nil || name != s.name(number) {
 			continue
 		}
-		seg, err := s.load(number, known.Sizes[number], yield)
+		seg, err := s.load(number, known.Sizes[number], listed.Sizes[number], yield)
 		if err != nil {
 			s.Close()
 			return nil, nil, fmt.Errorf("read %s: %w", name, err)
@@ -85,40 +94,56 @@ func Open(disk host.Disk, kind string, known Manifest, yield func(Place, []byte)
 	return s, damage, nil
 }
 
-func (s *Shelf) load(number, promised uint32, yield func(Place, []byte) error) (*segment, error) {
+// Passed reports whether OpenAfter passed over a place.
+func (s *Shelf) Passed(at Place) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg := s.segments[at.Segment]
+	return seg != nil && at.Size > 0 && at.Offset+at.Size <= seg.passed
+}
+
+func (s *Shelf) load(number, promised, listed uint32, yield func(Place, []byte) error) (*segment, error) {
 	file, err := s.disk.Open(s.name(number))
 	if err != nil {
 		return nil, err
 	}
-	b, err := readDurable(file, int64(promised))
+	promised = max(promised, listed)
+	from, b, err := readDurable(file, int64(promised), int64(listed))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	unbroken, synced, err := scan(number, b, yield)
+	unbroken, synced, err := scan(number, uint32(from), b, yield)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &segment{
-		number: number, size: unbroken, file: file,
+		number: number, size: unbroken, passed: uint32(from), file: file,
 		damaged: unbroken < max(promised, synced),
 	}, nil
 }
 
-// readDurable returns the bytes of a file that will outlast a power cut. Past those known
-// to be synced, a killed process leaves some that are not yet durable, and a failed
-// sync some that never will be. From here on, all that is returned counts as held.
-func readDurable(file host.File, synced int64) ([]byte, error) {
+// readDurable returns the bytes of a file that will outlast a power cut, but for the listed
+// ones. Past those known to be synced, a killed process leaves some that are not yet durable,
+// and a failed sync some that never will be. From here on, all that is returned counts as held.
+func readDurable(file host.File, synced, listed int64) (from int64, b []byte, err error) {
 	size, err := file.Size()
-	if err == nil {
-		err = file.Sync()
+	if err != nil || size == listed {
+		return listed, nil, err
 	}
-	if err == nil && size > synced {
-		err = file.Uncache(synced)
+	if err = file.Sync(); err == nil && size > synced {
+		if err = file.Uncache(synced); err == nil {
+			size, err = file.Size()
+		}
 	}
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	return host.ReadAll(file)
+	if size >= listed {
+		from = listed
+	}
+	b = make([]byte, size-from)
+	_, err = io.ReadFull(io.NewSectionReader(file, from, size-from), b)
+	return from, b, err
 }
 
 // Read returns the payload at a place.

@@ -124,7 +124,7 @@ func TestAHungDiskRefusesWritesUntilItIsBack(t *testing.T) {
 func FuzzScan(f *testing.F) {
 	f.Add(appendFrame(nil, Place{Segment: 1}, 0, []byte("payload")))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		unbroken, _, _ := scan(1, b, func(at Place, payload []byte) error {
+		unbroken, _, _ := scan(1, 0, b, func(at Place, payload []byte) error {
 			if !bytes.Equal(b[at.Offset+headerSize:at.Offset+at.Size], payload) {
 				t.Fatalf("%v is not where its payload is", at)
 			}

@@ -10,6 +10,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/frontier"
+	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -29,27 +30,68 @@ func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, d
 			return err
 		}
 	}
+	blocks, err := sift(s, partner, blocks, func(b block.Block) error { return s.screen(from, b) })
+	groups, rest := divideIntoPasses(blocks)
+	wait := s.admitInPasses(partner, from, groups, &users)
+	return errors.Join(err, s.admitChecked(partner, from, checksOf(rest), nil, &users), wait())
+}
+
+// screen refuses a block from a link that is not to be unpacked at all.
+func (s *Store) screen(from rpc.Endpoint, b block.Block) error {
+	if from.Transport == nil {
+		return nil
+	}
+	if !s.member(b.Span.Log.Origin) {
+		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
+	}
+	return s.accountOpen(b.Span.Log.Origin)
+}
+
+func checksOf(blocks []block.Block) []*block.Check {
+	checks := make([]*block.Check, len(blocks))
+	for i, b := range blocks {
+		b.Positions = nil
+		checks[i] = b.Check()
+	}
+	return checks
+}
+
+func blocksOf(checks []*block.Check) []block.Block {
+	blocks := make([]block.Block, len(checks))
+	for i, c := range checks {
+		blocks[i] = *c.Block
+	}
+	return blocks
+}
+
+// admitChecked finishes some checks, and stores the good blocks. Their reduction, if
+// there is one, goes along only if all of them are good and can be stored together.
+func (s *Store) admitChecked(partner string, from rpc.Endpoint, checks []*block.Check, r *ledger.Reduction, users *sync.WaitGroup) error {
 	var reseals map[frontier.Span]*block.Seal
 	if from.Transport != nil {
-		reseals = s.askReseals(blocks)
+		reseals = s.askReseals(blocksOf(checks))
 	}
 	// Vetting may wait for the sender, so it is over before any span is claimed.
-	good, err := s.sift(partner, blocks, func(b *block.Block, earlier []block.Block) error {
-		if err := s.vet(from, b, earlier, reseals[b.Span]); err != nil {
+	vetted, err := sift(s, partner, checks, func(c *block.Check) error {
+		if err := s.vet(from, c, reseals[c.Block.Span]); err != nil {
 			return err
 		}
-		return s.checkReturned(partner, b)
+		return s.checkReturned(partner, c.Block)
 	})
-	return errors.Join(err, s.apart(good, func(blocks []block.Block) error {
-		good, err := s.sift(partner, blocks, func(b *block.Block, _ []block.Block) error { return s.checkHistory(b) })
-		return errors.Join(err, s.put(good, &users))
+	return errors.Join(err, s.apart(vetted, func(some []*block.Check) error {
+		good, err := sift(s, partner, some, func(c *block.Check) error { return s.checkHistory(c.Block) })
+		c := consignment{blocks: blocksOf(good)}
+		if len(good) == len(checks) {
+			c.reduction = r
+		}
+		return errors.Join(err, s.put(c, users))
 	}))
 }
 
-// sift returns the blocks that pass a check, up to the first that is the sender's fault.
-func (s *Store) sift(partner string, blocks []block.Block, check func(b *block.Block, earlier []block.Block) error) (good []block.Block, err error) {
+// sift returns the blocks that pass a test, up to the first that is the sender's fault.
+func sift[Block any](s *Store, partner string, blocks []Block, test func(Block) error) (good []Block, err error) {
 	for _, b := range blocks {
-		why := check(&b, good)
+		why := test(b)
 		if why == nil {
 			good = append(good, b)
 		} else if err = errors.Join(err, why); errors.Is(why, errBadBlock) {
@@ -66,17 +108,11 @@ func (s *Store) sift(partner string, blocks []block.Block, check func(b *block.B
 }
 
 // vet checks that a block is what its origin signed, and is not post-dated.
-func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block, reseal *block.Seal) error {
+func (s *Store) vet(from rpc.Endpoint, c *block.Check, reseal *block.Seal) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
-	b.Positions = nil
-	if from.Transport != nil && !s.member(b.Span.Log.Origin) {
-		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
-	}
-	if err := s.accountOpen(b.Span.Log.Origin); err != nil && from.Transport != nil {
-		return err
-	}
-	newest, err := s.verify(ctx, from, b, earlier)
+	b := c.Block
+	newest, err := s.verify(ctx, from, c)
 	if err != nil {
 		return err
 	}
@@ -98,16 +134,19 @@ func (s *Store) vet(from rpc.Endpoint, b *block.Block, earlier []block.Block, re
 	return nil
 }
 
-func (s *Store) verify(ctx context.Context, from rpc.Endpoint, b *block.Block, earlier []block.Block) (map[record.Era]int32, error) {
-	done := s.busyWith(b.Span)
-	newest, err := b.VerifyBeside(s.Board.State(), s.ledger.Rivals(b.Span, earlier))
+func (s *Store) verify(ctx context.Context, from rpc.Endpoint, c *block.Check) (map[record.Era]int32, error) {
+	done := func() {}
+	if !c.Read() {
+		done = s.busyWith(c.Block.Span)
+	}
+	newest, err := c.Verify(s.Board.State())
 	done()
 	if errors.Is(err, charter.ErrUnknownKey) && from.Transport != nil {
 		// The key may have been certified during the cut.
 		if err := s.Board.SyncWith(ctx, from); err != nil {
-			return nil, fmt.Errorf("fetch the key that sealed %s: %w", b.Span, err)
+			return nil, fmt.Errorf("fetch the key that sealed %s: %w", c.Block.Span, err)
 		}
-		err = b.Seal.Verify(b.Span, s.Board.State())
+		newest, err = c.Verify(s.Board.State())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errBadBlock, err)

@@ -15,6 +15,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/inspect"
+	"entente/internal/ledger"
 	"entente/internal/memnet"
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -356,7 +357,7 @@ func TestInspectingAStoppedStore(t *testing.T) {
 		}
 
 		for name, file := range image {
-			if len(file) == 0 || name == "time" || name == "partners" || name == "documents" {
+			if len(file) == 0 || name == "time" || name == "partners" || name == "documents" || name == ledger.ManifestFile {
 				continue
 			}
 			flipped := slices.Clone(file)

@@ -12,6 +12,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/host"
+	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -34,10 +35,19 @@ func (s *Store) serveFingerprints(_ context.Context, parts []record.Partition) (
 		return nil, fmt.Errorf("%w: more partitions than there are", rpc.ErrRefused)
 	}
 	for _, p := range parts {
-		_, sum := s.ledger.Tally(p)
-		all = append(all, fingerprint{Ranges: xxh3.Hash(s.frontier(p, isShared).Summary()), Records: sum.Lo})
+		all = append(all, s.fingerprint(p))
 	}
 	return all, nil
+}
+
+// fingerprint is zero for a partition with much to count, which is too busy to match another's.
+func (s *Store) fingerprint(p record.Partition) fingerprint {
+	if s.ledger.Uncounted(p) < ledger.SmallBlock {
+		if _, sum, err := s.ledger.Tally(p); err == nil {
+			return fingerprint{Ranges: xxh3.Hash(s.frontier(p, isShared).Summary()), Records: sum.Lo}
+		}
+	}
+	return fingerprint{}
 }
 
 // runCrossChecks takes each peer in turn, and each store of each partner that could show up a third.
@@ -109,12 +119,11 @@ func (s *Store) differing(ctx context.Context, with rpc.Endpoint, parts []record
 
 // lookForForks reports each of some blocks that its origin signed, and that contradicts what is held.
 func (s *Store) lookForForks(blocks []block.Block) error {
-	for _, b := range blocks {
-		b.Positions = nil
-		if _, err := s.verify(s.ctx, rpc.Endpoint{}, &b, nil); err != nil {
+	for _, c := range checksOf(blocks) {
+		if _, err := s.verify(s.ctx, rpc.Endpoint{}, c); err != nil {
 			return err
 		}
-		if err := s.checkHistory(&b); err != nil && !errors.Is(err, errBadBlock) {
+		if err := s.checkHistory(c.Block); err != nil && !errors.Is(err, errBadBlock) {
 			return err
 		}
 	}

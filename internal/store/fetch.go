@@ -90,7 +90,7 @@ func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, e
 
 // forLink leaves out of a block's seal what the receiver will compute anyway.
 func forLink(b block.Block) block.Block {
-	b.Seal = &block.Seal{Key: b.Seal.Key, Signature: b.Seal.Signature}
+	b.Seal = b.Seal.Bare()
 	return b
 }
 
@@ -168,10 +168,15 @@ func (s *Store) readBlocks(in io.Reader, asked []frontier.Span, resume beginning
 }
 
 // keep stores blocks that are known to be good.
-func (s *Store) keep(blocks []block.Block) error {
-	for _, b := range blocks {
+func (s *Store) keep(blocks []block.Block) error { return s.unload(consignment{blocks: blocks}) }
+
+func (s *Store) unload(c consignment) error {
+	for _, b := range c.blocks {
 		s.activity.bulk(b.Span.Len())
 		defer s.judging.arriving(b.Span)()
 	}
-	return s.ledger.Put(blocks...)
+	if c.reduction != nil {
+		return s.ledger.PutReduced(c.blocks, c.reduction)
+	}
+	return s.ledger.Put(c.blocks...)
 }

@@ -16,7 +16,7 @@ func (s *Store) checkHistory(b *block.Block) error {
 	if err != nil || held == nil {
 		return err
 	}
-	s.reportFork(held.Head(), b.Head())
+	s.reportFork(*held, b.Head())
 	return fmt.Errorf("%w: %s contradicts %s", errBadBlock, b.Span, held.Span)
 }
 

@@ -27,13 +27,14 @@ type governing struct {
 // openGoverning follows the opening of the ledger.
 func (s *Store) openGoverning() {
 	s.governing.meter, s.governing.learnt = s.ledger.NewMeter(), map[string]time.Time{}
-	s.measure()
+	s.governing.usage.Store(new(map[string]ledger.Usage))
 	s.watchAccounts()
 }
 
 // runGoverning does what the documents leave for any store to do.
 func (s *Store) runGoverning() {
 	damaged, changed := s.Board.Damage() != "", s.ledger.Changed()
+	s.measure() // not in Open, as the first reads every survey
 	for turn := 0; pause(s.ctx, time.Second, nil); turn++ {
 		const diskEvery = 60
 		select {

@@ -41,6 +41,10 @@ func NewPut(under placement.ID, b block.Block) putRequest { //nolint:revive // o
 	return req
 }
 
+func (s *Store) ReplaceStolenSeal(b *block.Block, seal *block.Seal) error {
+	return s.replaceStolenSeal(b, seal)
+}
+
 // Advance moves an import point, as earning it would.
 func (s *Store) Advance(origin string, p record.Partition, to Point, fresh bool) {
 	s.advance(origin, p, s.standing.lossCounts()[p], to, fresh)

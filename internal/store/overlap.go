@@ -14,12 +14,12 @@ func overlap(a, b frontier.Span) bool { return a.Log == b.Log && a.Range.Within(
 // apart has hold take the blocks, but never two at once that overlap, whoever brings
 // them. A block is checked only against what is held, so two histories of one log
 // could otherwise both get in, unnoticed.
-func (s *Store) apart(blocks []block.Block, hold func([]block.Block) error) (err error) {
+func (s *Store) apart(blocks []*block.Check, hold func([]*block.Check) error) (err error) {
 	for len(blocks) > 0 && !errors.Is(err, errBadBlock) {
-		var now, later []block.Block
+		var now, later []*block.Check
 		var claimed []frontier.Span
 		for _, b := range blocks {
-			if spans, ok := s.admitting.claim(b.Span, s.ledger); ok {
+			if spans, ok := s.admitting.claim(b.Block.Span, s.ledger); ok {
 				now, claimed = append(now, b), append(claimed, spans...)
 			} else {
 				later = append(later, b)

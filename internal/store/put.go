@@ -9,24 +9,31 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/frontier"
-	"entente/internal/gist"
+	"entente/internal/ledger"
 	"entente/internal/placement"
+	"entente/internal/record"
 	"entente/internal/rpc"
 )
+
+// A consignment is good blocks that are stored together.
+type consignment struct {
+	blocks    []block.Block
+	reduction *ledger.Reduction // of exactly those blocks, which are then of one partition; or nil
+}
 
 // put stores good blocks on a majority of replicas, this one last. So whatever an
 // importer holds is saved, and its frontier is the only cursor. The slowest replica
 // may still be busy with the blocks when it returns, and is among users until then.
-func (s *Store) put(blocks []block.Block, users *sync.WaitGroup) error {
-	if len(blocks) == 0 {
+func (s *Store) put(c consignment, users *sync.WaitGroup) error {
+	if len(c.blocks) == 0 {
 		return nil
 	}
 	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.
 	const tries = 5
 	for try, kept := 1, false; ; try++ {
-		err := s.putOnce(blocks, users, func() error { kept = true; return s.keep(blocks) })
+		err := s.putOnce(c, users, func() error { kept = true; return s.unload(c) })
 		if err == nil {
-			s.activity.imported.Add(int64(frontier.Count(spansOf(blocks))))
+			s.activity.imported.Add(int64(countOf(c.blocks)))
 		}
 		if err == nil || !kept || try == tries || s.ledger.Failing() || !pause(s.ctx, 100*time.Millisecond, nil) {
 			return err
@@ -34,8 +41,8 @@ func (s *Store) put(blocks []block.Block, users *sync.WaitGroup) error {
 	}
 }
 
-func (s *Store) putOnce(blocks []block.Block, users *sync.WaitGroup, keep func() error) error {
-	l, spans := s.layout(), spansOf(blocks)
+func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error) error {
+	l, spans := s.layout(), spansOf(c.blocks)
 	for _, name := range replicasOf(l, partitionsOf(spans)) {
 		if name != s.name {
 			users.Add(1)
@@ -45,7 +52,11 @@ func (s *Store) putOnce(blocks []block.Block, users *sync.WaitGroup, keep func()
 		defer users.Done()
 		req := putRequest{Map: l.id()}
 		for _, i := range share {
-			req.add(blocks[i])
+			req.add(c.blocks[i])
+		}
+		if req.Reduction = c.reduction; c.reduction != nil {
+			req.Load(c.reduction.Run)
+			req.Run = len(c.reduction.Run)
 		}
 		return to.put(ctx, req)
 	})
@@ -73,65 +84,64 @@ func spansOf(blocks []block.Block) []frontier.Span {
 const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 type putRequest struct {
-	rpc.Cargo `cbor:"-"` // each parcel's body, runs and claims
+	rpc.Cargo `cbor:"-"` // each parcel's body, then the reduction's run
 	Map       placement.ID
 	Parcels   []parcel
+	Reduction *ledger.Reduction `cbor:",omitempty"`
+	Run       int               `cbor:",omitempty"` // its size
 }
 
-// A parcel is a block and its gist, without the bulk of either.
+// A parcel is a block without its body.
 type parcel struct {
-	_                  struct{} `cbor:",toarray"`
-	Block              block.Block
-	Gist               gist.Gist // zero for none
-	Body, Runs, Claims int       // their sizes
+	_      struct{} `cbor:",toarray"`
+	Block  block.Block
+	Agreed record.Sum
+	Body   int // its size
 }
 
 func (req *putRequest) add(b block.Block) {
-	// Where few claims are superseded, sending a gist costs more than unpacking the block.
-	const mostTimesBody = 3
-	p := parcel{Block: b}
-	if b.Gist != nil && b.Gist.Size() <= mostTimesBody*len(b.Body) {
-		p.Gist = *b.Gist
-	}
 	req.Load(b.Body)
-	req.Load(p.Gist.Runs)
-	req.Load(p.Gist.Claims)
-	p.Claims, p.Gist.Claims = len(p.Gist.Claims), nil
-	p.Body, p.Runs, p.Block.Body, p.Gist.Runs = len(b.Body), len(p.Gist.Runs), nil, nil
+	p := parcel{Block: b, Agreed: b.Agreed, Body: len(b.Body)}
+	p.Block.Body = nil
 	req.Parcels = append(req.Parcels, p)
 }
 
-func (req *putRequest) blocks() (blocks []block.Block, err error) {
-	for _, p := range req.Parcels {
-		body, hasBody := req.Unload(p.Body)
-		runs, hasRuns := req.Unload(p.Runs)
-		claims, hasClaims := req.Unload(p.Claims)
-		if !hasBody || !hasRuns || !hasClaims {
-			return nil, fmt.Errorf("%w: %s is cut short", rpc.ErrRefused, p.Block.Span)
-		}
-		p.Block.Body, p.Gist.Runs, p.Block.Gist = body, runs, &p.Gist
-		if len(claims) > 0 {
-			p.Gist.Claims, p.Gist.Adopted = bytes.Clone(claims), true // a small run may stay in memory
-		}
-		blocks = append(blocks, p.Block)
+func (req *putRequest) consignment() (c consignment, _ error) {
+	whole := true
+	unload := func(size int) []byte {
+		b, ok := req.Unload(size)
+		whole = whole && ok
+		return b
 	}
-	return blocks, nil
+	for _, p := range req.Parcels {
+		p.Block.Body, p.Block.Agreed = unload(p.Body), p.Agreed
+		c.blocks = append(c.blocks, p.Block)
+	}
+	if c.reduction = req.Reduction; c.reduction != nil {
+		// A small run may stay in memory, and must not keep the bodies there.
+		c.reduction.Run, c.reduction.Adopted = bytes.Clone(unload(req.Run)), true
+		whole = whole && len(c.reduction.Outlines) == len(c.blocks)
+	}
+	if !whole {
+		return c, fmt.Errorf("%w: a put is cut short", rpc.ErrRefused)
+	}
+	return c, nil
 }
 
 func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
-	blocks, err := req.blocks()
+	c, err := req.consignment()
 	if err != nil {
 		return receipt{}, err
 	}
 	if req.Map > s.layout().id() {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
-	for i := range blocks {
-		s.judging.sentBy(blocks[i].Span.Log.Partition, rpc.Caller(ctx).Node)
+	for i := range c.blocks {
+		s.judging.sentBy(c.blocks[i].Span.Log.Partition, rpc.Caller(ctx).Node)
 		// The importer may lack a history that a majority holds.
-		if err := s.checkHistory(&blocks[i]); err != nil {
+		if err := s.checkHistory(&c.blocks[i]); err != nil {
 			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
 	}
-	return s.accept(req.Map, spansOf(blocks), func() error { return s.keep(blocks) })
+	return s.accept(req.Map, spansOf(c.blocks), func() error { return s.unload(c) })
 }

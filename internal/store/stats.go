@@ -58,7 +58,7 @@ func (s *Store) Stats() Stats {
 		Name: s.name, MapVersion: l.now.Version, MapSettled: l.settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(),
-		Unpacked: tail + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
+		Unpacked: tail + int64(s.uncounted()) + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
 		PackCPU:  time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.ledger.Failing(),
 		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},
 		Imports: s.imports(s.importPoints(held)), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +64,8 @@ func (s *Store) replaceStolenSeal(b *block.Block, seal *block.Seal) error {
 	if !s.byStolenKey(b.Span, b.Seal) {
 		return nil
 	}
-	if seal == nil || seal.Things != b.Seal.Things || !bytes.Equal(seal.Root, b.Seal.Root) {
+	// The thief may have put the honest root on a body of its own.
+	if seal == nil || !b.Has(seal.Digest) {
 		return fmt.Errorf("%w: %s %w", errBadBlock, b.Span, errUnvouched)
 	}
 	b.Seal = seal

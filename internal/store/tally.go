@@ -1,10 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"maps"
 	"sync/atomic"
 
 	"entente/internal/record"
+	"entente/internal/rpc"
 	"entente/internal/storage/picture"
 )
 
@@ -23,7 +25,7 @@ type census struct {
 // Totals returns the number of distinct shareable observations from each network,
 // the digest of their distinct stamped copies, and the totals of the verdicts on
 // exactly those observations, all as of an instant after the call.
-func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts picture.Totals) {
+func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts picture.Totals, _ error) {
 	c, policy := s.census, s.Picture.Policy().Version
 	before := c.begun.Load()
 	c.turn <- struct{}{}
@@ -31,13 +33,16 @@ func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts pictu
 	if c.begun.Load() == before || c.policy != policy {
 		s.Picture.Consult()
 		c.begun.Add(1)
-		s.ledger.Still(s.Partition, s.Picture.Settle, func() {
-			c.counts, c.sum = s.ledger.Tally(s.Partition)
+		var err error
+		c.counts, c.sum, err = s.ledger.Still(s.Partition, s.Picture.Settle, func() {
 			s.Picture.Read(func(v picture.View) { c.verdicts = v.Totals() })
 		})
-		if c.policy = policy; s.Picture.Err() != nil {
+		if c.policy = policy; err != nil || s.Picture.Err() != nil {
 			c.policy = ""
 		}
+		if err != nil {
+			return nil, sum, verdicts, fmt.Errorf("%w: count partition %d: %w", rpc.ErrUnavailable, s.Partition, err)
+		}
 	}
-	return maps.Clone(c.counts), c.sum, c.verdicts
+	return maps.Clone(c.counts), c.sum, c.verdicts, nil
 }

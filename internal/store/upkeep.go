@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -43,20 +44,22 @@ var (
 	noJoins   = ledger.Thrift{Pieces: math.MaxInt32}
 )
 
-// upkeep packs, joins, collects and scrubs the ledger, in the gaps of other work.
+// upkeep packs, joins, collects, counts, lists and scrubs the ledger, in the gaps of other work.
 type upkeep struct {
 	store *Store
 
-	appended        int64 // at the last look
-	looked, written time.Time
-	flushed, rushed time.Time
-	scrubbed        time.Time
-	nextScrub       record.Partition
+	appended, imported       int64 // at the last look
+	looked, written, arrived time.Time
+	flushed, rushed          time.Time
+	counted, listed          time.Time
+	tidy                     int64 // the ledger's Edits when it last had nothing to join or collect
+	scrubbed                 time.Time
+	scrubs                   int
 }
 
 func (s *Store) runUpkeep() {
 	now := time.Now()
-	u := upkeep{store: s, looked: now, flushed: now, scrubbed: now}
+	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubbed: now, tidy: -1}
 	for wait := time.Duration(0); pause(s.ctx, wait, nil); {
 		worked, err := u.step()
 		switch {
@@ -69,23 +72,34 @@ func (s *Store) runUpkeep() {
 			wait = 200 * time.Millisecond
 		}
 	}
+	if s.ledger.Unlisted() > 0 && !s.ledger.Failing() {
+		_ = s.ledger.Checkpoint() // the next start is only slower
+	}
 }
 
-func (u *upkeep) step() (worked bool, err error) {
-	const (
-		quiet      = 2 * time.Second
-		flushEvery = time.Minute
-		scrubEvery = 15 * time.Second // one partition, so all in about an hour
-		rushRate   = 2_000            // records a second; leisure at that rate takes a few percent of a core
-	)
-	s, now := u.store, time.Now()
+const (
+	quiet      = 2 * time.Second
+	flushEvery = time.Minute
+)
+
+func (u *upkeep) look(now time.Time) {
+	const rushRate = 2_000 // records a second; leisure at that rate takes a few percent of a core
+	s := u.store
 	if appended := s.activity.appended.Load(); appended != u.appended {
 		if float64(appended-u.appended) > rushRate*now.Sub(u.looked).Seconds() {
 			u.rushed = now
 		}
-		u.appended, u.written = appended, now
+		u.appended, u.written, u.arrived = appended, now, now
+	}
+	if imported := s.activity.imported.Load(); imported != u.imported {
+		u.imported, u.arrived = imported, now
 	}
 	u.looked = now
+}
+
+func (u *upkeep) step() (worked bool, err error) {
+	s, now := u.store, time.Now()
+	u.look(now)
 	if err := s.ledger.Mend(); err != nil {
 		return false, err
 	}
@@ -96,25 +110,91 @@ func (u *upkeep) step() (worked bool, err error) {
 	if size > flushTail || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
 		defer s.activity.packing()()
 		u.flushed = now
-		return true, s.ledger.Flush()
+		return true, errors.Join(s.ledger.Flush(), u.list(now, false))
 	}
-	if merging {
-		return false, nil
+	// Collect may be what makes room for a manifest, so a failure here stops nothing.
+	listErr := u.list(now, !merging && now.Sub(u.arrived) > quiet)
+	if !merging {
+		worked, err = u.atEase(now)
 	}
+	return worked, errors.Join(err, listErr)
+}
+
+// list writes the manifest before a start could have much to do without it.
+func (u *upkeep) list(now time.Time, idle bool) error {
+	const little, much = 256 << 10, 32 << 20
+	if n := u.store.ledger.Unlisted(); n > much || n > little && idle || n > 0 && now.Sub(u.listed) > flushEvery {
+		u.listed = now
+		return u.store.ledger.Checkpoint()
+	}
+	return nil
+}
+
+// atEase does one piece of the work that can wait.
+func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
+	s, rushed := u.store, now.Sub(u.rushed) < quiet
 	thrift, minLive := atLeisure, 0.85
-	if now.Sub(u.rushed) < quiet {
+	if rushed {
 		thrift, minLive = inARush, 0.4
 	}
-	if worked, err = u.join(thrift); worked || err != nil {
-		return worked, err
+	if edits := s.ledger.Edits(); edits != u.tidy {
+		if worked, err = u.join(thrift); worked || err != nil {
+			return worked, err
+		}
+		done := s.activity.packing()
+		worked, err = s.ledger.Collect(minLive)
+		if done(); worked || err != nil {
+			return worked, err
+		}
+		if !rushed {
+			u.tidy = edits
+		}
 	}
-	done := s.activity.packing()
-	worked, err = s.ledger.Collect(minLive)
-	if done(); !worked && now.Sub(u.scrubbed) > scrubEvery {
-		s.ledger.Scrub(u.nextScrub)
-		u.scrubbed, u.nextScrub = now, u.nextScrub+1
+	if since := now.Sub(u.counted); !rushed && (since > quiet && now.Sub(u.arrived) > quiet || since > flushEvery) {
+		u.counted = now
+		if err := u.count(); err != nil {
+			return false, err
+		}
 	}
-	return worked, err
+	return u.scrub(now)
+}
+
+func (s *Store) uncounted() (n int) {
+	for _, p := range allPartitions() {
+		n += s.ledger.Uncounted(p)
+	}
+	return n
+}
+
+// count brings the tallies up to date, so that a status has little to do.
+func (u *upkeep) count() error {
+	s := u.store
+	var g errgroup.Group
+	g.SetLimit(s.packCores())
+	for _, p := range allPartitions() {
+		if s.ledger.Uncounted(p) > 0 && s.ctx.Err() == nil && !s.activity.merging() {
+			g.Go(func() error {
+				defer s.activity.packing()()
+				_, _, err := s.ledger.Tally(p)
+				return err
+			})
+		}
+	}
+	return g.Wait()
+}
+
+// scrub checks the next partition, if that is due. A start reads no pack, so the first round does not wait.
+func (u *upkeep) scrub(now time.Time) (worked bool, err error) {
+	const scrubEvery = 15 * time.Second // one partition, so all in about an hour
+	first, p := u.scrubs < record.Partitions, record.Partition(u.scrubs)
+	if !first && now.Sub(u.scrubbed) <= scrubEvery {
+		return false, nil
+	}
+	u.scrubbed, u.scrubs = now, u.scrubs+1
+	if u.store.ledger.Scrub(p); first {
+		return true, nil
+	}
+	return false, u.store.ledger.Audit(p)
 }
 
 // join joins home logs until something more pressing comes up.

@@ -9,7 +9,7 @@ import (
 )
 
 // deciding are the packages whose answers must depend on their arguments alone.
-var deciding = []string{"verdict", "treaty", "timeline", "placement", "frontier", "record", "column", "gist"}
+var deciding = []string{"verdict", "treaty", "timeline", "placement", "frontier", "record", "column"}
 
 func TestDecidingCodeImportsNoNetworkOrDisk(t *testing.T) {
 	for _, name := range deciding {

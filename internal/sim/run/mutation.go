@@ -5,7 +5,7 @@ var mutations = map[string][]patch{
 	// "Saved" is said before the bytes are synced.
 	"no-sync": {{"entente/internal/shelf/append.go", "err = seg.file.Sync()", "err = nil"}},
 	// A retry that lands in a second log counts again.
-	"no-dedup": {{"entente/internal/ledger/counter.go", "range c.indexes {", "range c.indexes[:0] {"}},
+	"no-dedup": {{"entente/internal/ledger/counter.go", "if len(c.things) == 0 {", "if true {"}},
 	// A store answers without first catching up with a majority.
 	"no-catch-up": {{"entente/internal/store/query.go", "if !req.Stale {", "if false {"}},
 	// An import point moves when records are offered, not when they are held.
@@ -25,11 +25,13 @@ var mutations = map[string][]patch{
 // A new value ends in a comment that swallows the old one.
 var miniature = []patch{
 	{"entente/internal/ledger/serve.go", "const SmallBlock = ", "const SmallBlock = 6 //"},
+	{"entente/internal/ledger/reduce.go", "const ManyRecords = ", "const ManyRecords = 3 //"},
 	{"entente/internal/ledger/collect.go", "const worthwhile = ", "const worthwhile = 1 << 10 //"},
 	{"entente/internal/shelf/append.go", "= 32 << 20", "= 8 << 10"},
 	{"entente/internal/store/backlog.go", "const largestJob = ", "const largestJob = 48 + 0*column.MaxRecords //"},
 	{"entente/internal/store/upkeep.go", "flushEvery = ", "flushEvery = 2 * time.Second //"},
 	{"entente/internal/store/upkeep.go", "scrubEvery = ", "scrubEvery = time.Millisecond //"},
+	{"entente/internal/store/upkeep.go", "const little, much = ", "const little, much = 64, 4 << 10 //"},
 	{"entente/internal/store/rush.go", "rushFades = ", "rushFades = 0 //"},
 	{"entente/internal/store/reseal.go", "Pieces: 32", "Pieces: 3"},
 	{"entente/internal/store/export.go", "mostOffers   = ", "mostOffers = 5 //"},

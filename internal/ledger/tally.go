@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"slices"
+
+	"entente/internal/column"
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+// A Tally sums up the records at some positions of one origin's shared logs in one
+// partition. It is true of those positions on every replica, so one can be handed on or stored.
+type Tally struct {
+	_     struct{} `cbor:",toarray"`
+	Spans []frontier.Span
+	Count int64      // of distinct observations
+	Sum   record.Sum // of their distinct stamped copies
+	// Adopted says that some of it is another replica's word, which Audit has yet to check.
+	Adopted bool
+}
+
+// A reckoning is how far one origin's records in a partition have been counted. Nothing
+// is counted as it arrives: a write should not wait for that, and many records cost far less together.
+type reckoning struct {
+	held    int // records in shared lanes
+	counted int // of those
+	tally   Tally
+	offers  []Tally // whose spans may not all be held yet
+}
+
+func (p *partition) reckoning(origin string) *reckoning {
+	if p.reckonings[origin] == nil {
+		p.reckonings[origin] = new(reckoning)
+	}
+	return p.reckonings[origin]
+}
+
+// offer keeps a tally for the next count to start from. The caller holds the lock.
+func (p *partition) offer(t Tally) {
+	const most = 3
+	if len(t.Spans) > 0 {
+		r := p.reckoning(t.Spans[0].Log.Origin)
+		r.offers = append(slices.Clone(r.offers[max(len(r.offers)+1-most, 0):]), t)
+	}
+}
+
+// Uncounted returns how many of a partition's records Tally has yet to look at, at most.
+func (l *Ledger) Uncounted(p record.Partition) (n int) {
+	part := &l.partitions[p]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	for _, r := range part.reckonings {
+		n += r.held - r.counted
+	}
+	return n
+}
+
+// Tally returns the number of distinct shareable observations from each network, and
+// the digest of their distinct stamped copies. It first counts whatever has not been.
+func (l *Ledger) Tally(p record.Partition) (counts map[string]int64, sum record.Sum, _ error) {
+	return l.tally(p, trustAny)
+}
+
+func trustAny(Tally) bool { return true }
+
+func (l *Ledger) tally(p record.Partition, trust func(Tally) bool) (counts map[string]int64, sum record.Sum, _ error) {
+	defer l.readers.enter()()
+	part := &l.partitions[p]
+	tallies, behind := map[string]Tally{}, []string(nil)
+	part.mu.Lock()
+	for origin, r := range part.reckonings {
+		if tallies[origin] = r.tally; r.held > r.counted || !trust(r.tally) {
+			behind = append(behind, origin)
+		}
+	}
+	part.mu.Unlock()
+	slices.Sort(behind)
+	for _, origin := range behind {
+		var err error
+		if tallies[origin], _, err = l.count(p, origin, trust); err != nil {
+			return nil, sum, err
+		}
+	}
+	counts = map[string]int64{}
+	for origin, t := range tallies {
+		if sum = sum.Plus(t.Sum); t.Count > 0 {
+			counts[origin] = t.Count
+		}
+	}
+	return counts, sum, nil
+}
+
+// count returns the tally of all that is held of an origin, and the parts that hold it. It
+// starts from the largest tally that it can trust and use. The caller has entered l.readers.
+func (l *Ledger) count(p record.Partition, origin string, trust func(Tally) bool) (t Tally, counted []part, err error) {
+	part := &l.partitions[p]
+	part.countTurn <- struct{}{}
+	defer func() { <-part.countTurn }()
+	part.mu.Lock()
+	r := part.reckoning(origin)
+	all := part.partsWhere(func(log frontier.Log) bool { return log.Origin == origin && log.Lane.Shared() })
+	starts, before := append([]Tally{r.tally}, r.offers...), r.counted
+	part.mu.Unlock()
+
+	fresh := all
+	slices.SortStableFunc(starts, func(a, b Tally) int { return frontier.Count(b.Spans) - frontier.Count(a.Spans) })
+	for _, start := range starts {
+		if inside, outside, ok := divide(all, start.Spans); ok && trust(start) {
+			t, counted, fresh = start, inside, outside
+			break
+		}
+	}
+	for len(fresh) > 0 {
+		// The imprints take memory, so a long history is counted in stages.
+		n := 0
+		for records := 0; n < len(fresh) && records < 2*column.MaxRecords; n++ {
+			records += fresh[n].Len()
+		}
+		things, err := l.together(fresh[:n])
+		if err == nil {
+			t, err = l.extend(t, counted, spansOf(fresh[:n]), things, func([]record.Record) {})
+		}
+		if err != nil {
+			return Tally{}, nil, err
+		}
+		counted, fresh = append(counted, fresh[:n]...), fresh[n:]
+	}
+
+	// If the partition has been emptied meanwhile, nothing refers to r any more.
+	size := frontier.Count(t.Spans)
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	r.tally, r.counted = t, size
+	r.offers = slices.DeleteFunc(slices.Clone(r.offers), func(offer Tally) bool { return frontier.Count(offer.Spans) <= size })
+	l.unlisted.Add(int64(max(size-before, 1)))
+	return t, counted, nil
+}
+
+// extend returns a tally with the records of some more spans. It shows each thing to also.
+func (l *Ledger) extend(t Tally, counted []part, spans []frontier.Span, things Things, also func([]record.Record)) (Tally, error) {
+	c := newCounter(counted)
+	defer c.end()
+	err := things(func(run []record.Record) bool { c.add(run); also(run); return true })
+	if err == nil {
+		err = l.discount(c, counted)
+	}
+	return Tally{Spans: frontier.Union(slices.Concat(t.Spans, spans)), Count: t.Count + c.count, Sum: t.Sum.Plus(c.sum), Adopted: t.Adopted}, err
+}
+
+// divide returns the parts that hold exactly some spans, and parts that hold all the rest.
+// It fails if the spans are not all held, or end inside a block that cannot be cut.
+func divide(all []part, spans []frontier.Span) (inside, outside []part, ok bool) {
+	wanted := map[frontier.Log]frontier.Ranges{}
+	for _, s := range spans {
+		wanted[s.Log] = append(wanted[s.Log], s.Range)
+	}
+	for _, p := range all {
+		lacking := wanted[p.log].Lacks(p.Range)
+		switch {
+		case len(lacking) == 0:
+			inside = append(inside, p)
+		case lacking[0] == p.Range || !p.cuttable():
+			outside = append(outside, p)
+		default:
+			for _, r := range lacking {
+				outside = append(outside, p.cut(r))
+			}
+			for _, r := range lacking.Lacks(p.Range) {
+				inside = append(inside, p.cut(r))
+			}
+		}
+	}
+	return inside, outside, frontier.Count(frontier.Union(spansOf(inside))) == frontier.Count(spans)
+}
+
+// together returns the things of some parts. Only the large pieces are left packed.
+func (l *Ledger) together(parts []part) (Things, error) {
+	var sources []Things
+	var small []*record.Record
+	for _, p := range parts {
+		if p.wholePiece() && p.Len() >= SmallBlock {
+			b, err := l.read(p.piece)
+			if err != nil {
+				return nil, err
+			}
+			sources = append(sources, b.Each)
+			continue
+		}
+		set, err := l.unpack(p)
+		if err != nil {
+			return nil, err
+		}
+		for i := range set.Records {
+			small = append(small, &set.Records[i])
+		}
+	}
+	if len(small) > 0 {
+		sources = append(sources, sorted(small))
+	}
+	return merged(sources), nil
+}
+
+// selectFrom yields what a part has about some things, and perhaps about others.
+func (l *Ledger) selectFrom(p part, things []string, yield func([]record.Record) bool) error {
+	if !p.wholePiece() {
+		set, err := l.unpack(p)
+		set.Each(yield)
+		return err
+	}
+	b, err := l.read(p.piece)
+	if err != nil {
+		return err
+	}
+	return b.Select(things, yield)
+}

@@ -1,0 +1,27 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"entente/internal/record"
+)
+
+// A store relies on this when it does not append a retry.
+func TestARetryThatAddsNothingChangesNothing(t *testing.T) {
+	applied := 0
+	eachWorld(t, func(w *world, records []record.Record) error {
+		retry := records[w.IntN(len(records))]
+		first := retry.Stamp
+		retry.Stamp.Era = pick(w, first.Era, first.Era, first.Era, 1)
+		retry.Stamp.Earliest = pick(w, first.Earliest, first.Earliest, first.Earliest+1, -ticksPerMinute, record.NoEarliest)
+		retry.Stamp.Latest = pick(w, first.Latest, 0, 30*ticksPerMinute, 2000*ticksPerMinute, record.NoLatest)
+		if retry.Stamp == first || !retry.Stamp.AddsNothingTo(first) {
+			return nil
+		}
+		applied++
+		return w.sameOutcome(records, w.policy, append(records, retry))
+	})
+	if applied == 0 {
+		t.Error("no retry added nothing")
+	}
+}
