@@ -3,14 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"entente/internal/store"
@@ -32,11 +28,12 @@ var (
 // Guard lets through to h only requests whose token gives that access.
 func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, err := s.authorize(r, access); err != nil {
+		claims, err := s.authorize(r, access)
+		if err != nil {
 			s.WriteError(w, err)
 			return
 		}
-		h.ServeHTTP(w, r.WithContext(s.checkingAgain(r.Context(), r)))
+		h.ServeHTTP(w, r.WithContext(s.checkingAgain(context.WithValue(r.Context(), claimsKey{}, claims), r)))
 	})
 }
 
@@ -106,41 +103,4 @@ func (s *Server) gatherDocuments() error {
 		return nil, cmp.Or(s.gatherings.Wait(ctx), s.Store.GatherDocuments(ctx))
 	})
 	return err
-}
-
-// connections is the token that was last used on each open connection.
-type connections struct{ open sync.Map } // net.Conn -> *connection
-
-type connection struct{ last atomic.Pointer[string] }
-
-type connectionKey struct{}
-
-func (cs *connections) opened(ctx context.Context, conn net.Conn) context.Context {
-	c := new(connection)
-	cs.open.Store(conn, c)
-	return context.WithValue(ctx, connectionKey{}, c)
-}
-
-func (cs *connections) changed(conn net.Conn, state http.ConnState) {
-	if state == http.StateClosed || state == http.StateHijacked {
-		cs.open.Delete(conn)
-	}
-}
-
-// end closes the connections whose token is no longer good, with any stream on them.
-func (cs *connections) end(check func(token string) (trust.Claims, error)) {
-	for key, value := range cs.open.Range {
-		conn, token := key.(net.Conn), value.(*connection).last.Load()
-		if token == nil {
-			continue
-		}
-		if _, err := check(*token); err == nil {
-			continue
-		}
-		// Closing TLS politely would wait for a peer that has stopped reading.
-		if secure, ok := conn.(*tls.Conn); ok {
-			conn = secure.NetConn()
-		}
-		conn.Close()
-	}
 }

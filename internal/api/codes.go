@@ -3,7 +3,10 @@ package api
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"entente/client"
 	"entente/internal/roster"
@@ -38,13 +41,30 @@ func (s *Server) issueCodes(ctx context.Context, in *body[client.Enrolments]) (o
 	return out, nil
 }
 
-func (s *Server) redeem(ctx context.Context, in *body[client.Redemption]) (none client.Enrolled, _ error) {
+// A redemption has no token yet, so its share is that of its address. Callers with one address take turns.
+type redemption struct {
+	Body    client.Redemption
+	address string
+}
+
+// Resolve implements huma.Resolver.
+func (r *redemption) Resolve(ctx huma.Context) []error {
+	r.address, _, _ = net.SplitHostPort(ctx.RemoteAddr())
+	return nil
+}
+
+func (s *Server) redeem(ctx context.Context, in *redemption) (none client.Enrolled, _ error) {
 	const shortestSecret = 16
 	if len(in.Body.Secret) < shortestSecret {
 		return none, problem(http.StatusBadRequest, "secret: must be at least %d random characters", shortestSecret)
 	}
-	if !s.redemptions.Allow() {
-		return none, problem(http.StatusTooManyRequests, "too many codes are being tried at once")
+	pass, err := s.pools.codes.Enter(ctx, in.address, 1)
+	if err != nil {
+		return none, err
+	}
+	defer pass.Leave()
+	if err := s.redemptions.Wait(ctx); err != nil {
+		return none, err
 	}
 	switch c, err := s.roster.Redeem(ctx, in.Body.Code, in.Body.Secret); {
 	case errors.Is(err, roster.ErrNoCode):

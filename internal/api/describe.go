@@ -116,7 +116,13 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 func route[In, Out any](s *Server, pattern string, access Access, summary string, serve func(context.Context, *In) (Out, error)) {
 	op := operation(pattern, access, summary)
 	op.Middlewares = s.guard(access)
+	pool, weight := s.pools.poolOf(pattern)
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
+		leave, err := admit(ctx, pool, weight)
+		if err != nil {
+			return nil, s.problemOf(err)
+		}
+		defer leave() // before the answer is sent, at its reader's pace
 		out, err := serve(ctx, in)
 		if err != nil {
 			return nil, s.problemOf(err)

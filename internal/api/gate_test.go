@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,9 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"entente/internal/intake"
+	"entente/internal/platform/admission"
 )
 
 // The pretend store saves at a fixed rate, first come first served. Like a real
@@ -24,16 +25,16 @@ func TestACrowdGetsTheStoresFullRate(t *testing.T) {
 	for _, perSecond := range []int{20_000, 1_000_000} {
 		synctest.Test(t, func(t *testing.T) {
 			const devices, rows, seconds = 4000, 200, 20
-			g, end := newGate(), time.Now().Add(seconds*time.Second)
+			g, end := newGate(maxWindow), time.Now().Add(seconds*time.Second)
 			var mu sync.Mutex
 			var crowd sync.WaitGroup
 			busyUntil, saved := time.Now(), 0
 			for device := range devices {
 				crowd.Go(func() {
 					for time.Now().Before(end) {
-						pass, err := g.enter(t.Context(), strconv.Itoa(device), rows)
+						leave, err := g.enter(t.Context(), strconv.Itoa(device), 25*rows)
 						if err != nil {
-							if p, _ := errors.AsType[*Problem](err); p.Status != http.StatusTooManyRequests || p.GetHeaders().Get("Retry-After") == "" {
+							if p := new(Server).problemOf(err); p.Status != http.StatusTooManyRequests || p.GetHeaders().Get("Retry-After") == "" {
 								t.Errorf("a full gate said %+v", p)
 							}
 							time.Sleep(time.Second + rand.N(time.Second))
@@ -46,27 +47,15 @@ func TestACrowdGetsTheStoresFullRate(t *testing.T) {
 						}
 						mu.Unlock()
 						time.Sleep(took + 50*time.Millisecond) // the disk's delay
-						g.leave(pass)
+						leave()
 					}
 				})
 			}
-			if crowd.Wait(); saved < perSecond*seconds*9/10 || g.inside != 0 || g.queue.Len() != 0 {
-				t.Errorf("a store that can save %d a second saved %d, and %d are left inside", perSecond, saved/seconds, g.inside)
+			if crowd.Wait(); saved < perSecond*seconds*9/10 {
+				t.Errorf("a store that can save %d a second saved %d", perSecond, saved/seconds)
 			}
 		})
 	}
-}
-
-func TestOneSourcesRateLeavesOthersAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newGate()
-		if !g.allow("busy", sourceRate) || g.allow("busy", 1000) || !g.allow("quiet", 1000) {
-			t.Error("the limit is not one second's worth for each source")
-		}
-		if time.Sleep(time.Millisecond); !g.allow("busy", 1000) {
-			t.Error("the limit did not refill")
-		}
-	})
 }
 
 func TestBodiesAreReadInBoundedMemory(t *testing.T) {
@@ -74,19 +63,77 @@ func TestBodiesAreReadInBoundedMemory(t *testing.T) {
 		size, budget int
 		want         error
 	}{
-		{0, 0, nil}, {smallBody - 1, 0, nil}, {smallBody, bodyBudget, nil}, {intake.MaxBody, bodyBudget, nil},
-		{intake.MaxBody + 1, bodyBudget, errTooLarge}, {1 << 20, 1 << 19, errFull},
+		{0, 0, nil}, {bodyChunk - 1, 0, nil}, {bodyChunk, bodyChunk, nil}, {intake.MaxBody, 2 * intake.MaxBody, nil},
+		{intake.MaxBody + 1, 2 * intake.MaxBody, errTooLarge}, {1 << 20, 1 << 20, admission.Full{RetryAfter: time.Second}},
 	} {
-		s := &Server{bodies: semaphore.NewWeighted(int64(c.budget))}
-		text := strings.Repeat("x", c.size)
+		room, text := admission.New(int64(c.budget)), strings.Repeat("x", c.size)
+		// The second would find no room if the first kept any.
 		for _, body := range []io.Reader{strings.NewReader(text), io.MultiReader(strings.NewReader(text))} { // of known size, and not
-			got, held, err := s.readBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body))
-			if s.bodies.Release(held); !errors.Is(err, c.want) || err == nil && string(got) != text {
+			got, release, err := readBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body), room, "van")
+			if release(); !errors.Is(err, c.want) || err == nil && string(got) != text {
 				t.Errorf("%d bytes: read %d, with %v", c.size, len(got), err)
 			}
 		}
-		if !s.bodies.TryAcquire(int64(c.budget)) {
-			t.Errorf("%d bytes: some of the budget was never released", c.size)
+	}
+}
+
+func TestSlowUploadsLeaveRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		room := admission.New(8 * size)
+		read := func(source string, body io.Reader) error {
+			r := httptest.NewRequest(http.MethodPost, "/", body)
+			r.ContentLength = intake.MaxBody
+			_, release, err := readBody(httptest.NewRecorder(), r, room, source)
+			release()
+			return err
+		}
+		// Three sources have sent a little of what they promised, and a fourth has many uploads open.
+		for _, source := range append([]string{"a", "b", "c"}, slices.Repeat([]string{"greedy"}, 20)...) {
+			rest, sender := io.Pipe()
+			defer sender.Close()
+			go read(source, io.MultiReader(strings.NewReader(strings.Repeat("x", size)), rest))
+			synctest.Wait()
+		}
+		if err := read("crew", strings.NewReader(strings.Repeat("x", size))); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
+	cs := newConnections(6)
+	var conns []net.Conn
+	open := func(states ...http.ConnState) {
+		conn, _ := net.Pipe()
+		conns = append(conns, conn)
+		cs.opened(t.Context(), conn)
+		for _, state := range append([]http.ConnState{http.StateNew}, states...) {
+			cs.changed(conn, state)
 		}
 	}
+	check := func(want ...int) {
+		t.Helper()
+		var closed []int
+		for i, conn := range conns {
+			if conn.SetDeadline(time.Time{}) != nil {
+				closed = append(closed, i)
+			}
+		}
+		if !slices.Equal(closed, want) {
+			t.Fatalf("hung up on %v, want %v", closed, want)
+		}
+	}
+	open(http.StateActive)
+	open(http.StateActive, http.StateIdle)
+	open(http.StateActive, http.StateIdle)
+	check()
+	open(http.StateActive)
+	check(1)
+	open(http.StateActive)
+	open()
+	check(1, 2, 5)
+	cs.changed(conns[0], http.StateClosed)
+	open()
+	check(1, 2, 5)
 }

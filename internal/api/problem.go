@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"entente/internal/answer"
 	"entente/internal/intake"
+	"entente/internal/platform/admission"
 	"entente/internal/query"
 	"entente/internal/rpc"
 )
@@ -25,6 +28,8 @@ type Problem struct {
 	*answer.Freshness
 	// An archive that could be loaded only in part says what came of the rest.
 	*answer.Loaded
+
+	retryAfter time.Duration
 }
 
 func problem(status int, format string, args ...any) *Problem {
@@ -43,7 +48,7 @@ func (*Problem) ContentType(string) string { return "application/problem+json" }
 func (p *Problem) GetHeaders() http.Header {
 	switch p.Status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return http.Header{"Retry-After": {"1"}}
+		return http.Header{"Retry-After": {strconv.Itoa(max(1, int(p.retryAfter/time.Second)))}}
 	case http.StatusUnauthorized:
 		return http.Header{"Www-Authenticate": {"Bearer"}, "Connection": {"close"}}
 	default:
@@ -54,6 +59,11 @@ func (p *Problem) GetHeaders() http.Header {
 // problemOf returns what to tell the client of err. A cause that it cannot act on goes to the log.
 func (s *Server) problemOf(err error) *Problem {
 	if p, ok := errors.AsType[*Problem](err); ok {
+		return p
+	}
+	if full, ok := errors.AsType[admission.Full](err); ok {
+		p := problem(http.StatusTooManyRequests, "this store is full, or this source has its share of it; nothing was done, so send the request again later")
+		p.retryAfter = full.RetryAfter
 		return p
 	}
 	_, badField := errors.AsType[*intake.FieldError](err)

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"entente/internal/board"
+	"entente/internal/host"
+	"entente/internal/platform/budget"
 	"entente/internal/query"
 	"entente/internal/roster"
 	"entente/internal/service/snapshots"
@@ -32,6 +34,7 @@ type Config struct {
 	Board    *board.Board
 	Identity *trust.Identity
 	Webhooks *webhook.Service
+	Budget   *budget.Budget
 	Log      *slog.Logger
 }
 
@@ -47,9 +50,8 @@ type Server struct {
 	speller *spelling.Speller
 	loads   *snapshots.Memory
 
-	connections connections
-	gate        *gate
-	bodies      *semaphore.Weighted // bytes of large requests that are held in memory
+	connections *connections
+	pools       pools
 	redemptions *rate.Limiter
 	gathering   singleflight.Group
 	gatherings  *rate.Limiter
@@ -63,7 +65,7 @@ func New(c Config) *Server {
 		Mux: http.NewServeMux(), Config: c,
 		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
 		speller: spelling.New(c.Store), loads: snapshots.New(c.Store),
-		gate: newGate(), gatherings: rate.NewLimiter(4, 1), bodies: semaphore.NewWeighted(bodyBudget),
+		connections: newConnections(host.OpenFiles()), pools: newPools(c.Budget), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}

@@ -34,6 +34,12 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 				s.WriteError(w, errNoChunks)
 				return
 			}
+			leave, err := admit(ctx, s.pools.streams, 1)
+			if err != nil {
+				s.WriteError(w, err)
+				return
+			}
+			defer leave()
 			w.Header().Set("Content-Type", types[0])
 			out := &stream{w: w}
 			if err := write(ctx, out, in); err != nil && out.started {

@@ -66,13 +66,25 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return problem(http.StatusUnsupportedMediaType, "Content-Encoding: send the batch uncompressed")
 	}
-	body, held, err := s.readBody(w, r)
-	if held > 0 {
-		defer s.bodies.Release(held)
-	}
+	body, release, err := readBody(w, r, s.pools.bodies, source.Name)
+	defer release()
 	if err != nil {
 		return err
 	}
+	receipt, version, err := s.take(r, source, body)
+	if err != nil {
+		return err
+	}
+	return writeReceipt(w, receipt, version)
+}
+
+// take saves a batch that has wholly arrived, once there is room for the work. It also returns the batch's version.
+func (s *Server) take(r *http.Request, source trust.Claims, body []byte) (*intake.Receipt, byte, error) {
+	leave, err := s.admitWrite(r.Context(), source.Name, len(body))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer leave()
 	open := intake.ReadJSON
 	if strings.HasPrefix(r.Header.Get("Content-Type"), intake.CompactType) {
 		open = intake.ReadCompact
@@ -82,23 +94,10 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 		err = batch.Check()
 	}
 	if err != nil {
-		return malformed(err)
+		return nil, 0, malformed(err)
 	}
-	if m := s.Board.State().Map(s.Identity.Network); m != nil {
-		s.gate.fit(len(m.Stores))
-	}
-	pass, err := s.gate.enter(r.Context(), source.Name, batch.Count)
-	if err != nil {
-		return err
-	}
-	receipt, err := func() (*intake.Receipt, error) {
-		defer s.gate.leave(pass)
-		return s.save(r.Context(), source, batch)
-	}()
-	if err != nil {
-		return err
-	}
-	return writeReceipt(w, receipt, batch.Version)
+	receipt, err := s.save(r.Context(), source, batch)
+	return receipt, batch.Version, err
 }
 
 func malformed(err error) error {
@@ -108,7 +107,7 @@ func malformed(err error) error {
 	return problem(http.StatusBadRequest, "request: %v", err)
 }
 
-// save checks, stamps and saves a batch that has wholly arrived.
+// save checks, stamps and saves a batch.
 func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Reader) (*intake.Receipt, error) {
 	stamper, err := s.newStamper(ctx, source, &batch.Header)
 	if err != nil {

@@ -82,7 +82,14 @@ func Mount(s *api.Server) {
 	reader := query.New(s.Store)
 	for _, res := range resources() {
 		h := tokenAsPassword(s.Guard(api.Readers, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			body, err := res.answer(call{Request: r, reader: reader, base: origin(r) + root})
+			body, err := func() (any, error) {
+				leave, err := s.AdmitScan(r.Context())
+				if err != nil {
+					return nil, err
+				}
+				defer leave()
+				return res.answer(call{Request: r, reader: reader, base: origin(r) + root})
+			}()
 			if err != nil {
 				s.WriteError(w, err)
 				return
