@@ -12,7 +12,9 @@ const (
 	// it can share a batch, and that batch's older token, with those before it.
 	tokenSlack = 2 * time.Second
 
-	firstBytes = 256 << 10
+	firstBytes = 128 << 10
+	// leastBytes crosses a link of 10 kbit/s in a few seconds.
+	leastBytes = 4 << 10
 	// mostBytes keeps a batch of long notes and shapes far below the request limit.
 	mostBytes = 4 << 20
 	// An observation with over heavyBytes goes alone, and after the lighter ones behind it.
@@ -73,10 +75,12 @@ func (s *batchSize) shrink(rows, bytes int, err error) {
 	case errors.Is(err, errTimeout):
 		s.rows = max(1, s.rows/2)
 		fallthrough
-	case !answered && bytes > heavyBytes: // a link that drops, or a proxy that hangs up
-		s.bytes = min(s.bytes, max(bytes/2, heavyBytes))
+	case !answered && bytes > leastBytes: // a link that drops, or a proxy that hangs up
+		s.halve(bytes)
 	}
 }
+
+func (s *batchSize) halve(bytes int) { s.bytes = min(s.bytes, max(bytes/2, leastBytes)) }
 
 func tooLarge(err error) bool {
 	e, ok := errors.AsType[*Error](err)

@@ -36,7 +36,7 @@ type Config struct {
 	Token string
 	CA    []byte // PEM; when set, the only authority trusted for https
 
-	// Timeout bounds a call with all its retries, from when it began or its upload last moved. The default is 30 seconds.
+	// Timeout bounds a call with all its retries, from when it began or its bytes last moved. The default is 30 seconds.
 	Timeout time.Duration
 	// Transport, when set, carries every call in place of the client's own connections.
 	Transport http.RoundTripper
@@ -182,6 +182,8 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	// The last header is not sent. It lets net/http resend a call that met a
 	// kept-alive connection which had died.
 	header := http.Header{"Authorization": c.authorization, "User-Agent": {""}, "Idempotency-Key": nil}
+	ctx, done := r.progress.follow(ctx, s)
+	defer done()
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
 	if r.method == http.MethodGet {
 		header[answer.SeenHeader] = c.seen.header(s)
@@ -206,7 +208,7 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	}
 	const trustedSize = 4 << 20
 	buf := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), trustedSize)+bytes.MinRead))
-	if _, err := buf.ReadFrom(resp.Body); err != nil {
+	if _, err := buf.ReadFrom(metered{resp.Body, r.progress}); err != nil {
 		return reply{}, fmt.Errorf("read answer of %s: %w", s.url, err)
 	}
 	return reply{from: s, body: buf.Bytes()}, nil

@@ -44,6 +44,7 @@ type pretendNetwork struct {
 	writes     map[string]int
 	batches    []Batch
 	tokens     int
+	probes     int
 	judge      func(*Observation) Result
 }
 
@@ -79,6 +80,8 @@ func (n *pretendNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	is, wait, probe := n.conditions[r.Host], n.delay, r.URL.Path == "/readyz"
 	if r.Method == http.MethodPost {
 		n.writes[r.Host]++
+	} else if probe {
+		n.probes++
 	}
 	n.mu.Unlock()
 	if is == paused || is == stuck && !probe {
@@ -206,6 +209,37 @@ func TestSlownessIsNotSilence(t *testing.T) {
 			}
 		})
 	}
+}
+
+func sendBacklog(ctx context.Context, c *Client) error {
+	_, err := c.Report(ctx, &Batch{Observations: slices.Repeat([]Observation{noted("t", 100)}, 400)})
+	return err
+}
+
+func TestAnUploadThatWaitsItsTurnIsNeitherProbedNorRaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		n.set(slow, "a", "b", "c")
+		if must(t, sendBacklog(t.Context(), c)); n.sent() != 1 || n.probes != 0 {
+			t.Errorf("it was sent %d times, with %d probes", n.sent(), n.probes)
+		}
+		n.set(well, "a", "b", "c")
+		n.set(paused, c.pick(nil).url.Host)
+		start := time.Now()
+		if must(t, sendBacklog(t.Context(), c)); time.Since(start) > 2*uploadPatience {
+			t.Errorf("passing over a paused store took %v", time.Since(start))
+		}
+	})
+}
+
+func TestALinkTooSlowForProbesIsNotADeadStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		n.delay = 15 * time.Second
+		if must(t, sendBacklog(t.Context(), c)); n.sent() != 1 {
+			t.Errorf("it was sent %d times", n.sent())
+		}
+	})
 }
 
 func TestAFullNetworkIsLeftAloneAndClientsReturnApart(t *testing.T) {

@@ -123,10 +123,13 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 		}
 		start := time.Now()
 		receipt, err := d.client.Report(ctx, batch)
-		if err != nil {
+		switch took := time.Since(start); {
+		case err != nil:
 			d.size.shrink(len(entries), bytes, err)
-		} else if time.Since(start) < d.client.timeout/4 {
+		case took < d.client.timeout/4:
 			d.size.grow(len(entries), bytes)
+		case took > d.client.timeout && len(entries) > 1: // a link that drops would lose all of so long an upload
+			d.size.halve(bytes)
 		}
 		switch {
 		case tooLarge(err) && len(entries) > 1:

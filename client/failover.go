@@ -25,6 +25,16 @@ const (
 	// stuckAfter is when a store that passes probes is passed over. It is longer
 	// than a working store takes to say that it is full, or has no majority.
 	stuckAfter = 6 * time.Second
+
+	// A busy store keeps an upload waiting for up to 3 s before it takes or refuses it.
+	// To probe it sooner, or send the upload elsewhere, only makes the network busier.
+	uploadPatience = 5 * time.Second
+	uploadStuck    = 20 * time.Second
+	// coldPatience is allowed to a call that opens a connection to a store that has not been heard
+	// for coldAfter. Its probes would cost two more handshakes, just when every device is returning.
+	coldPatience, coldAfter = time.Second, 10 * time.Second
+	// roundTrips is how many a handshake and a call may take, with the queue of a slow link.
+	roundTrips = 12
 )
 
 var errTimeout = fmt.Errorf("no store answered in time: %w", context.DeadlineExceeded)
@@ -32,7 +42,7 @@ var errTimeout = fmt.Errorf("no store answered in time: %w", context.DeadlineExc
 // call gets an answer from some store, within the client's timeout.
 func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 	r := new(*asked)
-	r.progress = &progress{start: time.Now()}
+	r.progress = newProgress(r)
 	for round, failures := 0, 0; ; round++ {
 		answer, err := c.race(ctx, r)
 		if err == nil || Refused(err) || tooLarge(err) || ctx.Err() != nil {
@@ -42,7 +52,7 @@ func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 			failures++
 		}
 		pause := Backoff(round, err)
-		if failures == maxRounds || pause > c.timeout-r.progress.idle() || !host.Sleep(ctx, pause) {
+		if failures == maxRounds || pause > r.progress.timeToRetry(c.timeout) || !host.Sleep(ctx, pause) {
 			return reply{}, err
 		}
 	}
@@ -104,8 +114,10 @@ func (c *Client) race(parent context.Context, r *request) (reply, error) {
 		case <-silence:
 			next()
 		case s := <-recovered:
-			running++
-			go c.attempt(parent, round, s, r, outcomes)
+			if r.progress.timeToRetry(c.timeout) > 0 {
+				running++
+				go c.attempt(parent, round, s, r, outcomes)
+			}
 		case o := <-outcomes:
 			running--
 			// Every write ends at the same replicas, so another store is no less full.
@@ -189,21 +201,29 @@ func (c cancelOnClose) Close() error {
 func (c *Client) watch(ctx context.Context, tried []*store, r *request) (<-chan struct{}, func() bool) {
 	s, start := tried[len(tried)-1], time.Now()
 	_, latency := s.pace()
+	trusted := !s.shunned.Load()
 	// A process hears from each store of a large network seldom, so silence says less.
 	crowd := time.Duration(max(1, len(*c.stores.Load())/10))
 	patience := min(max(2*latency, minPatience*crowd*crowd), maxPatience*crowd)
-	stuck := stuckAfter + 4*latency + time.Duration(len(r.body))*time.Microsecond
 	signal := make(chan struct{})
 	timer := time.AfterFunc(patience, func() {
+		var passed time.Time // when it last passed a probe
 		for other := c.pick(tried); other != nil; patience = min(2*patience, maxPatience*crowd) {
 			answered, _ := s.pace()
 			quiet := min(time.Since(answered), time.Since(start), r.progress.idle())
-			if quiet >= stuck || quiet >= patience && c.silent(ctx, s, other, min(2*latency, maxGrace), stuck-quiet) {
+			slack, stuck := allowance(s, r)
+			if trusted && s.shunned.Load() {
+				slack = min(slack, coldPatience) // another call has found it out
+			}
+			due := min(quiet, time.Since(passed)) >= patience+slack
+			if quiet >= stuck || due && c.silent(ctx, s, other, min(2*latency, maxGrace)+slack/4, stuck-quiet) {
 				if ctx.Err() == nil {
 					s.shun()
 					close(signal)
 				}
 				return
+			} else if due {
+				passed = time.Now().Add(-patience)
 			}
 			if !host.Sleep(ctx, patience) {
 				return
@@ -211,6 +231,21 @@ func (c *Client) watch(ctx context.Context, tried []*store, r *request) (<-chan 
 		}
 	})
 	return signal, timer.Stop
+}
+
+// allowance returns how much longer than usual a store may be quiet about a call
+// before it is probed, and how long in all before it is passed over regardless.
+func allowance(s *store, r *request) (slack, stuck time.Duration) {
+	answered, latency := s.pace()
+	slack = roundTrips * time.Duration(s.roundTrip.Load())
+	stuck = stuckAfter + slack + 4*latency + time.Duration(len(r.body))*time.Microsecond
+	switch {
+	case r.progress.upload:
+		slack, stuck = slack+uploadPatience, max(stuck, uploadStuck)
+	case r.progress.hasDialled() && time.Since(answered) > coldAfter:
+		slack += coldPatience
+	}
+	return slack, stuck
 }
 
 // silent probes two stores at once, and reports whether s is far behind the other.
@@ -222,7 +257,8 @@ func (c *Client) silent(ctx context.Context, s, other *store, grace, limit time.
 	for controlDone := control.done; ; {
 		select {
 		case <-suspect.done:
-			return !suspect.ready
+			// If neither answers, the fault is in the link.
+			return !suspect.ready && (!suspect.late || control.ended())
 		case <-controlDone:
 			if controlDone = nil; control.ready {
 				timer.Reset(minPatience + grace + 2*time.Since(control.start))

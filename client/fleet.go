@@ -25,9 +25,10 @@ type fleet struct {
 
 // A store is one store's address and health.
 type store struct {
-	url     *url.URL
-	salt    uint64
-	shunned atomic.Bool // failed, and has not passed a probe since
+	url       *url.URL
+	salt      uint64
+	shunned   atomic.Bool  // failed, and has not passed a probe since
+	roundTrip atomic.Int64 // how long the last connection to it took to open
 
 	mu       sync.Mutex
 	answered time.Time     // when it last finished a call, for anyone
@@ -42,6 +43,17 @@ type probe struct {
 	start time.Time
 	done  chan struct{}
 	ready bool
+	late  bool // there was no answer of any kind
+}
+
+// ended reports whether the probe has had an answer, even a refused connection.
+func (p *probe) ended() bool {
+	select {
+	case <-p.done:
+		return !p.late
+	default:
+		return false
+	}
 }
 
 const (
@@ -125,6 +137,7 @@ func (f *fleet) probe(s *store) *probe {
 		s.probing = p
 		go func() {
 			p.ready = f.ready(s)
+			p.late = !p.ready && time.Since(p.start) >= probeTimeout
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			if s.probing = nil; p.ready {

@@ -373,6 +373,26 @@ func (s site) codes(t *testing.T) {
 	if won := winners(t, func(i int) error { return redeem(codes[2].Code, i) }); won > 1 {
 		t.Errorf("one code enrolled %d devices", won)
 	}
+
+	// Callers that loop on a wrong code, from the same address, keep no good one out.
+	try := func(code string) int {
+		status, _ := s.call(t, "POST /v1/codes/redeem", "", fmt.Sprintf(`{"code":%q,"secret":"%020d"}`, code, 1))
+		return status
+	}
+	var loops sync.WaitGroup
+	for range 8 {
+		loops.Go(func() {
+			for range 150 {
+				try("AAAA-AAAA-AAAA-AAAA")
+			}
+		})
+	}
+	for range 100 {
+		if status := try(codes[0].Code); status != http.StatusOK {
+			t.Errorf("beside wrong codes, a good one got %d", status)
+		}
+	}
+	loops.Wait()
 }
 
 func (s site) failover(t *testing.T) {
