@@ -16,7 +16,7 @@ type Status struct {
 // A Page is part of a list of facts, such as the contested queue.
 type Page struct {
 	Facts    []Summary `json:"facts"`
-	Total    int64     `json:"total" doc:"How many facts the whole list has."`
+	Total    int64     `json:"total" doc:"How many facts the whole list has. A list by name is counted only for its first page."`
 	Warnings []string  `json:"warnings,omitempty" doc:"On the first page, each part of the filter that no fact at all passes."`
 	Next     string    `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
 	Freshness

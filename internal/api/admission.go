@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"runtime"
 
 	"entente/internal/intake"
 	"entente/internal/platform/admission"
@@ -31,7 +32,7 @@ func newPools(b *budget.Budget) pools {
 		calls:   admission.New(1024 * callBytes),
 		uploads: newGate(b.Scale(maxWindow)),
 		bodies:  admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
-		scans:   admission.New(max(b.Scale(8), 4)),
+		scans:   admission.New(max(4, min(int64(runtime.GOMAXPROCS(0)/2), b.Scale(16)))),
 		streams: admission.New(b.Scale(64)),
 		codes:   admission.New(64),
 	}

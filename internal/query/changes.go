@@ -55,12 +55,13 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	stretches := slices.Concat(parts...)
 	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
 	changes = answer.Changes{Facts: []answer.Summary{}, More: len(stretches) < record.Partitions, Freshness: fresh}
-	next := ask.feed
+	next, bytes := ask.feed, maxPageBytes
 	for _, s := range stretches {
-		if len(changes.Facts)+len(s.Facts) > ask.Limit {
+		if len(changes.Facts)+len(s.Facts) > ask.Limit || bytes <= 0 {
 			changes.More = true
 			break
 		}
+		_, bytes = fitting(s.Facts, bytes, summarySize)
 		changes.Facts, changes.More = append(changes.Facts, s.Facts...), changes.More || s.More
 		next.Marks[s.Partition], next.Stores[s.Partition] = s.Mark, s.Store
 		if len(s.Facts) > 0 {
@@ -165,15 +166,19 @@ var changesQuery = store.Query[changesAsk, []stretch]{
 	Name: "changes",
 	Run: func(ctx context.Context, shards []store.Shard, ask changesAsk) ([]stretch, error) {
 		var stretches []stretch
-		room := ask.Limit
+		room, bytes := ask.Limit, maxPageBytes
 		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {
-			if room == 0 || ctx.Err() != nil {
+			if room == 0 || bytes <= 0 || ctx.Err() != nil {
 				break
 			}
 			s := stretch{Partition: shard.Partition, Store: shard.Store}
 			shard.Picture.Read(func(v picture.View) {
 				if s.Mark = v.Now(); !ask.FromNow {
 					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], room)
+				}
+				var n int
+				if n, bytes = fitting(s.Facts, bytes, summarySize); n < len(s.Facts) {
+					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], n)
 				}
 			})
 			stretches, room = append(stretches, s), room-len(s.Facts)

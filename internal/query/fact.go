@@ -107,10 +107,10 @@ var factQuery = store.Query[factAsk, []answer.Verdict]{
 			return nil, err
 		}
 		if ask.Following > 0 {
-			return p.Thing(policy, ask.Key.Thing, ask.Key.Attribute, ask.Following, ask.Inputs), nil
+			return cutInputs(p.Thing(policy, ask.Key.Thing, ask.Key.Attribute, ask.Following, ask.Inputs), 0), nil
 		}
 		if v, ok := p.Fact(policy, ask.Key, ask.Inputs); ok {
-			return []answer.Verdict{v}, nil
+			return cutInputs([]answer.Verdict{v}, ask.Inputs.Offset), nil
 		}
 		return nil, nil
 	},

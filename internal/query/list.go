@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"strconv"
+	"strings"
 
 	"entente/internal/answer"
 	"entente/internal/least"
@@ -86,18 +88,19 @@ type listAsk struct {
 	Filter    picture.Filter
 	After     *position
 	Limit     int
+	Counted   bool // the total is known, so a list by name need read only this page's rows
 	Shapes    bool
 	Shareable bool // see picture.Row.Shareable
 }
-
-// maxShapeBytes bounds the shapes of a page, since each of its facts may have a long one.
-const maxShapeBytes = 8 << 20
 
 type listPart struct {
 	Facts []answer.Summary // the first, in order
 	End   *position        // of Facts, if more follow
 	Total int64
 }
+
+// totalMark parts a cursor from the total of its list's first page. To count again for each would make a walk quadratic.
+const totalMark = "."
 
 func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page answer.Page, err error) {
 	ask, format := listAsk{Kind: kind, Shapes: req.Shapes}, byte(nameCursor)
@@ -120,13 +123,24 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	if ask.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
 		return page, err
 	}
-	if ask.After, err = decodeCursor[position](format, req.Cursor); err != nil {
+	cursor, counted, _ := strings.Cut(req.Cursor, totalMark)
+	if ask.After, err = decodeCursor[position](format, cursor); err != nil {
 		return page, err
 	}
+	total, err := strconv.ParseUint(counted, 10, 63)
+	if ask.Counted = err == nil && ask.After != nil && kind != listOfEscalated; !ask.Counted && cursor != req.Cursor {
+		return page, errBadCursor
+	}
 	part, fresh, err := listQuery.ask(ctx, r, req.Partitions, req.Stale, ask)
+	if ask.Counted {
+		part.Total = int64(total)
+	}
 	page = answer.Page{Facts: filled(part.Facts), Total: part.Total, Freshness: fresh}
 	if part.End != nil {
 		page.Next = encodeCursor(format, part.End)
+		if kind != listOfEscalated {
+			page.Next += totalMark + strconv.FormatInt(page.Total, 10)
+		}
 	}
 	if err == nil && doubt {
 		page.Warnings, err = r.warnings(ctx, ask.Filter, page.Total > 0, req.Stale)
@@ -145,11 +159,11 @@ func (ask listAsk) partOf(page *least.Set[*answer.Summary], end *position, total
 	sorted := page.Sorted()
 	part, size := listPart{Facts: make([]answer.Summary, 0, len(sorted)), End: end, Total: total}, 0
 	for i, s := range sorted {
-		if i == ask.Limit || size >= maxShapeBytes || end != nil && ask.positionOf(s).compare(*end) > 0 {
+		if i == ask.Limit || size >= maxPageBytes || end != nil && ask.positionOf(s).compare(*end) > 0 {
 			part.End = new(ask.positionOf(sorted[i-1]))
 			break
 		}
-		part.Facts, size = append(part.Facts, *s), size+len(s.Geometry)
+		part.Facts, size = append(part.Facts, *s), size+summarySize(s)
 	}
 	return part
 }
@@ -175,12 +189,18 @@ var listQuery = newSurvey("list",
 		case listOfEscalated:
 			rows = picture.View.Escalated
 		}
+		if ask.Counted {
+			ask.Filter.From = ask.After.Thing
+		}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for row := range rows(v, ask.Filter) {
 					total++
 					at := ask.Kind.position(row.Rank(), row.Key())
 					if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
+						if ask.Counted {
+							break
+						}
 						continue
 					}
 					if ask.After != nil && at.compare(*ask.After) <= 0 {

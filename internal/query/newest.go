@@ -63,6 +63,8 @@ var newestQuery = store.Query[NewestRequest, answer.History]{
 			o.Hazard = rule.Sense(r.Value) == treaty.Hazard
 			h.Observations = append(h.Observations, o)
 		}
+		n, _ := fitting(h.Observations, maxPageBytes, observationSize)
+		h.Observations = h.Observations[:n]
 		return h, err
 	},
 }

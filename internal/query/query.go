@@ -62,20 +62,28 @@ type survey[Req, Part any] struct {
 	join func(Req, []Part) Part
 }
 
+// surveyors counts the workers of all surveys. While they are too many, each survey keeps only its first.
+var surveyors atomic.Int64
+
 func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard]) (Part, error), join func(Req, []Part) Part) survey[Req, Part] {
 	run := func(ctx context.Context, shards []store.Shard, req Req) (Part, error) {
 		var taken atomic.Int64
-		untaken := func(yield func(store.Shard) bool) {
-			for i := taken.Add(1); i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1]); {
-				i = taken.Add(1)
-			}
-		}
 		// Half the cores, and no more than 8, so that writes and short reads go on.
-		parts := make([]Part, max(1, min(runtime.GOMAXPROCS(0)/2, 8, len(shards))))
+		cores := max(1, min(runtime.GOMAXPROCS(0)/2, 8))
+		parts := make([]Part, max(1, min(cores, len(shards))))
 		var workers errgroup.Group
-		for i := range parts {
+		for worker := range parts {
+			untaken := func(yield func(store.Shard) bool) {
+				for worker == 0 || surveyors.Load() <= int64(cores) {
+					if i := taken.Add(1); i > int64(len(shards)) || ctx.Err() != nil || !yield(shards[i-1]) {
+						return
+					}
+				}
+			}
 			workers.Go(func() (err error) {
-				parts[i], err = scan(req, untaken)
+				surveyors.Add(1)
+				defer surveyors.Add(-1)
+				parts[worker], err = scan(req, untaken)
 				return err
 			})
 		}

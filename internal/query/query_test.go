@@ -72,7 +72,7 @@ func TestPagesListEachFactOnceDuringWrites(t *testing.T) {
 			for _, f := range page.Facts {
 				listed = append(listed, f.Thing)
 			}
-			if page.Total != int64(150+i) {
+			if page.Total != 150 {
 				n.Errorf("page %d counts %d", i, page.Total)
 			}
 			if req.Cursor = page.Next; page.Next == "" {
@@ -323,4 +323,49 @@ func TestBadRequestsAreRefusedByField(t *testing.T) {
 
 func observations(ctx context.Context, r *query.Reader, req query.ObservationsRequest, begin func(answer.Freshness), yield func(*answer.Observation) error) error {
 	return r.Records(ctx, req, begin, func(run []record.Record) error { return query.EachObservation(run, yield) })
+}
+
+func TestPagesOfLongValuesEndEarlyAndMissNothing(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		const count, most = 300, 16<<20 + 1<<20
+		long := strings.Repeat("x", 60_000)
+		var records []record.Record
+		for i := range count {
+			records = append(records, n.report("crew", 2, thingName(i), long), n.report(fmt.Sprint("crew ", i), 2, "shelter/1", fmt.Sprint(long, i)))
+		}
+		n.save(records...)
+		r, ctx := n.reader(0), n.Context()
+		walk := func(name string, want int, page func() (answer any, entries int, more bool)) {
+			seen := 0
+			for more := true; more; {
+				got, entries, goesOn := page()
+				if size := len(must(json.Marshal(got))(n)); size > most {
+					n.Errorf("a page of %s has %d bytes", name, size)
+				}
+				seen, more = seen+entries, goesOn
+			}
+			if seen != want {
+				n.Errorf("the pages of %s have %d entries, want %d", name, seen, want)
+			}
+		}
+		var list answer.Page
+		walk("facts", count+1, func() (any, int, bool) {
+			list = must(r.Facts(ctx, query.ListRequest{Cursor: list.Next, Limit: query.MaxLimit}))(n)
+			return list, len(list.Facts), list.Next != ""
+		})
+		var changes answer.Changes
+		walk("changes", count+1, func() (any, int, bool) {
+			changes = must(r.Changes(ctx, query.ChangesRequest{Cursor: changes.Cursor}))(n)
+			return changes, len(changes.Facts), changes.More
+		})
+		var fact answer.Fact
+		walk("inputs", count, func() (any, int, bool) {
+			fact = must(r.Fact(ctx, query.FactRequest{Thing: "shelter/1", Attribute: "status", Offset: fact.NextOffset, Limit: query.MaxLimit}))(n)
+			return fact, len(fact.Inputs), fact.NextOffset != 0
+		})
+		history := must(r.Newest(ctx, query.NewestRequest{Key: fact.Key, Limit: query.MaxLimit}))(n)
+		if shown := len(history.Observations); history.Total != count || shown < 100 || shown*len(long) > most {
+			n.Errorf("the history shows %d of %d", shown, history.Total)
+		}
+	})
 }

@@ -9,7 +9,6 @@
 package roster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,17 +34,18 @@ var ErrTaken = errors.New("already taken")
 type Roster struct {
 	store  *store.Store
 	teller *record.Teller
+	rolls  [record.Partitions]roll
 }
 
 // New returns the roster of a store's network.
 func New(s *store.Store, network string) *Roster {
-	return &Roster{s, record.Intern(network, "roster", "1", "", "")}
+	return &Roster{store: s, teller: record.Intern(network, "roster", "1", "", "")}
 }
 
 // Register adds the roster's queries to a store's home calls.
 func (r *Roster) Register(home *http.ServeMux) {
 	lookUp.Register(r.store, home)
-	list.Register(r.store, home)
+	r.list().Register(r.store, home)
 }
 
 func standingOf(c trust.Claims) string {
@@ -105,45 +105,7 @@ func (r *Roster) Find(ctx context.Context, name string) (Enrolment, bool, error)
 	return e, found, err
 }
 
-type listing struct {
-	After string
-	Limit int
-}
-
 // scan yields the history of each thing with a prefix, from after the name that follows it.
 func scan(shard store.Shard, prefix, after string, yield func([]record.Record) bool) error {
 	return shard.Scan(prefix+after, func(run []record.Record) bool { return strings.HasPrefix(run[0].Thing, prefix) && yield(run) })
-}
-
-var list = store.Query[listing, []Enrolment]{
-	Name: "roster/list",
-	Run: func(_ context.Context, shards []store.Shard, req listing) (page []Enrolment, err error) {
-		for _, shard := range shards {
-			taken := 0
-			err = scan(shard, sourcePrefix, req.After, func(history []record.Record) bool {
-				if e, ok := enrolmentOf(entriesOf(history)); ok {
-					page, taken = append(page, e), taken+1
-				}
-				return taken < req.Limit
-			})
-			if err != nil {
-				return nil, err
-			}
-		}
-		return first(page, req.Limit), nil
-	},
-}
-
-func first(all []Enrolment, limit int) []Enrolment {
-	slices.SortFunc(all, func(a, b Enrolment) int { return cmp.Compare(a.Name, b.Name) })
-	return all[:min(limit, len(all))]
-}
-
-// List returns up to limit enrolments whose names come after the one given, in order.
-func (r *Roster) List(ctx context.Context, after string, limit int) ([]Enrolment, error) {
-	pages, _, err := list.Ask(ctx, r.store, nil, false, listing{after, limit})
-	if err != nil {
-		return nil, fmt.Errorf("list enrolments: %w", err)
-	}
-	return first(slices.Concat(pages...), limit), nil
 }

@@ -15,6 +15,7 @@ import (
 type Filter struct {
 	Key       answer.Key       // exactly this thing and, if it is given, this attribute
 	Thing     string           // the thing's whole name, in its own letter case
+	From      string           // the thing's name is this or later, in byte order
 	Text      string           // occurs in the thing's name, in any letter case
 	Kind      string           // the thing's kind; see record.KindOf
 	Attribute string           // the fact's attribute

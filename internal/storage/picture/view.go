@@ -132,7 +132,7 @@ func (v View) facts(filter Filter, marks uint8) iter.Seq[Row] {
 // rows yields the facts that have some marks, of the things that pass a sieve.
 func (v View) rows(s *sieve, marks uint8) iter.Seq[*listed] {
 	return func(yield func(*listed) bool) {
-		r := &listed{view: v, key: run.Key{Thing: s.Key.Thing}}
+		r := &listed{view: v, key: run.Key{Thing: max(s.Key.Thing, s.From)}}
 		for {
 			if err := v.scan(s, marks, r, yield); err == nil || !v.reopen(err) {
 				return
