@@ -24,9 +24,7 @@ type bench struct {
 	cold    *cold // what the entry leaves out, if the fact is busy
 	receded bool  // some of that may not be frozen, so what was found does not count
 
-	authorities []string          // of the last finding
-	met         map[string]uint64 // by authority: the last finding that had it
-	findings    uint64
+	authorities authorities // of the last finding
 }
 
 // A detail is what weighing notes of a claim.
@@ -35,9 +33,11 @@ type detail struct {
 	billing uint32 // see billingOf
 }
 
-func newBench() *bench {
-	b := &bench{met: map[string]uint64{}}
-	b.idOf = b.id
+func takeBench() *bench {
+	b := benches.Take()
+	if b.idOf == nil {
+		b.idOf = b.id
+	}
 	return b
 }
 
@@ -95,16 +95,10 @@ func (b *bench) decide(policy *verdict.Policy) verdict.Verdict {
 	return b.judge.Decide(policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.lay(), b.idOf)
 }
 
-func (b *bench) meet(authority string) {
-	if b.met[authority] != b.findings {
-		b.met[authority], b.authorities = b.findings, append(b.authorities, authority)
-	}
-}
-
 // fill judges the fact, and writes all of a row but its count of changes.
 func (b *bench) fill(r *row, policy *verdict.Policy) {
 	f, key := b.weigh(policy), b.key()
-	r.authorities = append(r.authorities[:0], b.authorities...)
+	r.authorities = append(r.authorities[:0], b.authorities.names...)
 	r.outcome = f.outcome()
 	r.concern = concernOf(policy, key, &f.Verdict)
 	r.marks |= mark(isClear(policy.Rule(key.Thing, key.Attribute), &f.Verdict), showsClear)

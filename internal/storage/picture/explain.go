@@ -36,8 +36,8 @@ var errLarge = errors.New("the fact has many claims, and is not kept as a busy o
 
 // fact returns one verdict or none. Unless it may judge a large fact whole, it fails for one with errLarge.
 func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, whole bool) (verdicts []answer.Verdict, err error) {
-	b := benches.Get().(*bench)
-	defer benches.Put(b)
+	b := takeBench()
+	defer benches.GiveBack(b)
 	err = p.attempt(func() error {
 		s, err := p.at(keyOf(key))
 		if err != nil {
@@ -63,8 +63,8 @@ func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, wh
 // Thing is Fact for a thing's first n facts, in order of attribute, that come
 // after the given attribute.
 func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inputs Span) []answer.Verdict {
-	b := benches.Get().(*bench)
-	defer benches.Put(b)
+	b := takeBench()
+	defer benches.GiveBack(b)
 	verdicts := []answer.Verdict{}
 	err := p.facts(&b.entry, thingFrom(name, after), func() bool {
 		if after == "" || b.entry.Key.Attribute != after {
@@ -176,8 +176,8 @@ func (b *bench) outcome(policy *verdict.Policy) answer.Outcome {
 // Compare judges every fact under two policies, and calls differs for each whose
 // outcomes differ in more than the rule that decided. It returns how many it judged.
 func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Difference)) (judged int) {
-	b := benches.Get().(*bench)
-	defer benches.Put(b)
+	b := takeBench()
+	defer benches.GiveBack(b)
 	p.note(p.facts(&b.entry, walk{leads: everyLayer}, func() bool {
 		if x, y := b.outcome(now), b.outcome(draft); x.Differs(y) {
 			differs(answer.Difference{Key: b.key(), Now: x, Draft: y})

@@ -44,7 +44,7 @@ func (f *finding) outcome() outcome {
 // weigh judges the fact. The finding's Inputs are valid until the bench judges again.
 func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	claims, key := b.entry.Claims, b.key()
-	if b.findings, b.authorities = b.findings+1, b.authorities[:0]; len(claims) == 0 {
+	if b.authorities.clear(); len(claims) == 0 {
 		f.Value.Kind = record.Withdrawn
 		b.receded = b.receded || b.cold != nil && b.cold.claims > 0
 		return f
@@ -71,13 +71,13 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 		}
 		f.inputs++
 		f.reveals = f.reveals || claims[i].HomeOnly
-		b.meet(claims[i].Teller.Authority)
+		b.authorities.addTeller(claims[i].Teller)
 	}
 	if c := b.cold; c != nil && c.claims > 0 {
 		b.receded = b.receded || !b.judge.Frost(b.claims, nil).Covers(c.frost)
 		sum, f.inputs = sum+c.sum, f.inputs+c.inputs
 		for authority := range c.authorities {
-			b.meet(authority)
+			b.authorities.add(b.authorities.number(authority))
 		}
 	}
 	lead := int(uint32(first))

@@ -26,7 +26,7 @@ type Maker struct {
 
 // NewMaker returns a Maker of one body for each of some tiers or, for summary.All, of one for them all.
 func NewMaker(policy *verdict.Policy, tiers summary.Tiers) *Maker {
-	m := &Maker{policy: policy, writers: map[summary.Tiers]*summary.Writer{}, bench: newBench()}
+	m := &Maker{policy: policy, writers: map[summary.Tiers]*summary.Writer{}, bench: takeBench()}
 	for _, tier := range []summary.Tiers{summary.All, summary.Urgent, summary.Hazards, summary.Rest} {
 		if tiers&tier == tier {
 			m.writers[tier], tiers = summary.NewWriter(policy), tiers&^tier

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 
 	"entente/internal/frontier"
@@ -73,7 +72,7 @@ type Picture struct {
 }
 
 var (
-	benches  = sync.Pool{New: func() any { return newBench() }}
+	benches  spare.List[bench]
 	builders spare.List[run.Builder]
 	writers  spare.List[run.Writer]
 )

@@ -82,9 +82,9 @@ func (p *partition) install(generation uint64, d *docket) error {
 
 // judge returns a docket brought up to date. It takes over the hold on the docket's sheets, even if it fails.
 func (p *partition) judge(generation uint64, from *docket, h *hearing, offer *Offer) (*docket, error) {
-	h.writer, h.bench = writers.Take(), benches.Get().(*bench)
+	h.writer, h.bench = writers.Take(), takeBench()
 	defer writers.GiveBack(h.writer)
-	defer benches.Put(h.bench)
+	defer benches.GiveBack(h.bench)
 	h.partition, h.from, h.standing, h.shift = p, from, from.standing, shiftBetween(from.Stance, h.edition.stance)
 	h.shift.crossings = h.shift.crossings && from.Spanning > 0
 	h.sheets = cursorsOf(from.sheets)

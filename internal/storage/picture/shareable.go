@@ -14,8 +14,8 @@ func (r Row) Shared() bool { return r.marks&revealsHome == 0 && r.place.shown ==
 func (r Row) Shareable(box geometry.Box) (answer.Summary, bool) {
 	s := r.Summary()
 	if r.marks&revealsHome != 0 {
-		b, policy := benches.Get().(*bench), r.view.edition.policy
-		defer benches.Put(b)
+		b, policy := takeBench(), r.view.edition.policy
+		defer benches.GiveBack(b)
 		found, err := r.view.read.entry(&b.entry, r.key)
 		r.view.read.note(err)
 		if b.keepShareable(); !found || len(b.entry.Claims) == 0 {

@@ -232,8 +232,8 @@ func (w *rowWriter) place(key run.Key, sightings []summary.Sighting) {
 // Wanting returns what must be asked of an origin, in order of thing, because rulings and repeats that
 // are held here may name its claims. Before it has any rows, that takes a pass through all the claims.
 func (p *Partition) Wanting(origin string) (asks []summary.Ask, _ error) {
-	b, policy := benches.Get().(*bench), p.Policy()
-	defer benches.Put(b)
+	b, policy := takeBench(), p.Policy()
+	defer benches.GiveBack(b)
 	ask := func() bool {
 		if !slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling || c.Lineage == verdict.Repeat }) {
 			return true

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"entente/internal/model/geometry"
 	"entente/internal/record"
 	"entente/internal/verdict"
@@ -39,7 +41,7 @@ func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {
 	for i := range records {
 		r := &records[i]
 		if speaksOfPlace(r) {
-			e.Label, e.Sightings, placed = e.Label+r.Sum().Lo, d.appendSighting(e.Sightings, r), true
+			e.Label, e.Sightings, placed = e.Label+labelOf(r), d.appendSighting(e.Sightings, r), true
 		}
 		sorted = sorted && (i == 0 || records[i-1].Attribute == r.Attribute || records[i-1].Attribute < r.Attribute)
 	}
@@ -54,7 +56,7 @@ func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {
 		e.Key.Attribute, e.Label, e.Claims = records[at].Attribute, 0, e.Claims[:0]
 		for ; at < len(records) && records[at].Attribute == e.Key.Attribute; at++ {
 			r := &records[at]
-			if e.Label += r.Sum().Lo; at+1 == len(records) || !plainlySupersedes(&records[at+1], r) {
+			if e.Label += labelOf(r); at+1 == len(records) || !plainlySupersedes(&records[at+1], r) {
 				e.Claims = append(e.Claims, Claim{})
 				e.Claims[len(e.Claims)-1].set(r)
 			}
@@ -63,12 +65,38 @@ func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {
 	}
 }
 
+// labelOf hashes all of a record but its key. It takes a quarter of the time of record.Sum.
+func labelOf(r *record.Record) uint64 {
+	if r.Extra != nil {
+		return r.Sum().Lo
+	}
+	h := r.Teller.Hash + uint64(r.Value.Mant)
+	if r.Value.Text != "" {
+		h ^= xxh3.HashString(r.Value.Text)
+	}
+	for _, n := range [...]uint64{
+		0, r.Seq, uint64(r.ObservedAt), uint64(r.Stamp.Era), uint64(uint32(r.Stamp.Earliest))<<32 | uint64(uint32(r.Stamp.Latest)),
+		uint64(uint16(r.Value.Exp))<<24 | uint64(r.Value.Kind)<<16 | uint64(r.Confidence)<<8 | uint64(bit(r.HomeOnly, 1)),
+	} {
+		h = (h ^ n) * 0x9e3779b97f4a7c15
+		h ^= h >> 32
+	}
+	return h
+}
+
 // plainlySupersedes spares two records in three from being made into claims.
 func plainlySupersedes(y, x *record.Record) bool {
 	if y.Teller != x.Teller || y.Seq <= x.Seq || y.HomeOnly != x.HomeOnly || y.Attribute != x.Attribute {
 		return false
 	}
-	later, earlier := verdict.ClaimOf(y), verdict.ClaimOf(x)
+	var later, earlier verdict.Claim
+	later.Lineage, _ = verdict.LineageOf(y)
+	if earlier.Lineage, _ = verdict.LineageOf(x); later.Lineage != verdict.FirstHand {
+		return false
+	}
+	// Between first-hand claims only these fields count.
+	later.Teller, later.Seq, later.Stamp, later.Reading, later.Confidence = y.Teller, y.Seq, y.Stamp, y.ObservedAt, y.Confidence
+	earlier.Teller, earlier.Seq, earlier.Stamp, earlier.Reading, earlier.Confidence = x.Teller, x.Seq, x.Stamp, x.ObservedAt, x.Confidence
 	return verdict.Supersedes(&later, &earlier)
 }
 

@@ -87,7 +87,8 @@ var judges = sync.Pool{New: func() any { return new(verdict.Judge) }}
 func pruneLarge(session []Claim) []Claim {
 	judge := judges.Get().(*verdict.Judge)
 	defer judges.Put(judge)
-	spent, seen := make([]bool, len(session)), make(map[identity]bool, len(session))
+	slices.SortFunc(session, func(a, b Claim) int { return cmp.Compare(a.Seq, b.Seq) })
+	spent, seen := make([]bool, len(session)), map[identity]bool{}
 	for _, homeOnly := range [...]bool{false, true} {
 		var claims []verdict.Claim
 		var places []int
@@ -97,8 +98,10 @@ func pruneLarge(session []Claim) []Claim {
 			if c.HomeOnly != homeOnly {
 				continue
 			}
-			id := c.identity()
-			spent[i], seen[id] = seen[id], true
+			if i > 0 && session[i-1].Seq == c.Seq || i+1 < len(session) && session[i+1].Seq == c.Seq {
+				id := c.identity()
+				spent[i], seen[id] = seen[id], true
+			}
 			claims, places = append(claims, c.Claim), append(places, i)
 			if c.Lineage == verdict.Bulletin {
 				last[messageOf(c)] = max(last[messageOf(c)], c.Seq)
