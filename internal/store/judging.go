@@ -109,8 +109,8 @@ func (s *Store) runJudging() {
 	}
 }
 
-// sweepVerdicts takes in what single writes have changed. A busy fact is judged
-// whole each time, so this rests for far longer than it works.
+// sweepVerdicts takes in what single writes have changed. Under many writes a pass
+// reads every run, so this rests for far longer than it works.
 func (s *Store) sweepVerdicts() {
 	for rest := time.Second; pause(s.ctx, rest, nil); {
 		start := time.Now()
@@ -119,6 +119,6 @@ func (s *Store) sweepVerdicts() {
 				s.picture.Partition(p).Settle()
 			}
 		}
-		rest = min(max(time.Second, 10*time.Since(start)), 20*time.Second)
+		rest = min(max(time.Second, 40*time.Since(start)), 2*time.Minute)
 	}
 }

@@ -82,9 +82,9 @@ func (s *Store) serveVerdicts(ctx context.Context, spans []frontier.Span) (pictu
 // tendPicture keeps the picture's runs few, and saves them. It tidies when writes
 // have paused, and otherwise once in a while.
 func (s *Store) tendPicture() {
-	const quiet, tidyEvery = 2 * time.Second, 5 * time.Minute
+	const quiet, inAMerge, tidyEvery = 2 * time.Second, 20 * time.Second, 5 * time.Minute
 	var arrived int64
-	lastArrival, tidied, due := time.Now(), time.Now(), true
+	lastArrival, tended, tidied, due := time.Now(), time.Now(), time.Now(), true
 	for rest := time.Duration(0); pause(s.ctx, rest, nil); {
 		if n := s.activity.appended.Load() + s.activity.imported.Load(); n != arrived || s.activity.merging() {
 			arrived, lastArrival, due = n, time.Now(), true
@@ -95,6 +95,10 @@ func (s *Store) tendPicture() {
 		} else if !due {
 			rest = 2 * quiet
 		}
+		if s.activity.merging() && time.Since(tended) < inAMerge {
+			continue
+		}
+		tended = time.Now()
 		var g errgroup.Group
 		g.SetLimit(s.packCores())
 		for _, p := range allPartitions() {

@@ -89,6 +89,7 @@ func (p *Partition) Consult() {
 func (p *partition) openOffer(h *hearing, offer *Offer) (done func()) {
 	var runs []*run.Run
 	if offer != nil && !h.again && new(shiftBetween(offer.Stance, h.edition.stance)).none() {
+		h.sampled = p.picture.offers.Add(1)%sampleEvery == 1
 		for _, b := range offer.Sheets {
 			if r, err := p.picture.dir.Load(b); err == nil {
 				runs, h.offers = append(runs, r), append(h.offers, r.Scan())

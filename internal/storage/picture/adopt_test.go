@@ -70,7 +70,7 @@ func TestAReplicaJudgesOnlyASampleAndWhatItHoldsOtherwise(t *testing.T) {
 	r.adopt(imported)
 	r.hold(piece{frontier.Span{Log: frontier.Log{Origin: networks[0], Life: 9}, Range: frontier.Range{To: 1}}, []record.Record{write}})
 	r.check(t)
-	if judged, adopted := r.Work(); adopted < 100 || judged-before != 1+(adopted+sampleEvery-1)/(sampleEvery-1) {
+	if judged, adopted := r.Work(); adopted < 100 || judged-before != 1+(adopted+sampleEvery-2)/(sampleEvery-1) {
 		t.Errorf("judged %d facts and adopted %d", judged-before, adopted)
 	}
 }

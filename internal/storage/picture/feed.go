@@ -54,10 +54,11 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	page := least.New(limit+1, func(a, b change) int { return cmp.Compare(a.count, b.count) })
 	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= after.Count }))
 	cursors.Seek(run.Key{})
+	r := listed{view: v}
 	for c := cursors.Least(); c != nil; c = cursors.Least() {
 		if c.Key.Fact {
-			if _, count := glance(c); count > after.Count {
-				page.Add(change{c.Key, count})
+			if r.glance(c); r.changed > after.Count {
+				page.Add(change{c.Key, r.changed})
 			}
 		}
 		cursors.Pass(c.Key)
@@ -68,7 +69,7 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	}
 	byKey, summaries := slices.Clone(changed), make(map[uint64]answer.Summary, len(changed))
 	slices.SortFunc(byKey, func(a, b change) int { return a.key.Compare(b.key) })
-	all, r := cursorsOf(v.docket.sheets), listed{view: v}
+	all := cursorsOf(v.docket.sheets)
 	for i, change := range byKey {
 		if place := (run.Key{Thing: change.key.Thing}); i == 0 || byKey[i-1].key.Thing != place.Thing {
 			all.Seek(place)

@@ -83,7 +83,7 @@ func (p *partition) flush() {
 	defer builders.GiveBack(b)
 	for origin, t := range p.recent {
 		b.PutTable(&t.Table)
-		l := &layer{p.picture.load(b.Close()), contents{Origin: origin, Spans: t.spans.spans(), Serial: t.serial}}
+		l := &layer{b.Finish(p.picture.dir), contents{Origin: origin, Spans: t.spans.spans(), Serial: t.serial}}
 		p.layers, p.unsaved = append(slices.Clip(p.layers), l), true
 	}
 	clear(p.recent)
@@ -230,7 +230,7 @@ func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error
 	b := builders.Take()
 	defer builders.GiveBack(b)
 	finish := func(spans []frontier.Span) error {
-		return yield(&layer{p.spill(p.picture.load(b.Close())), contents{Origin: spans[0].Log.Origin, Spans: spans}})
+		return yield(&layer{p.spill(b.Finish(p.picture.dir)), contents{Origin: spans[0].Log.Origin, Spans: spans}})
 	}
 	small, built := table{spans: coverage{}}, coverage{}
 	finishSmall := func() error {

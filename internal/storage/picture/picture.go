@@ -63,6 +63,7 @@ type Picture struct {
 	dir             *run.Dir
 	edition         atomic.Pointer[edition]
 	partitions      [record.Partitions]atomic.Pointer[partition]
+	offers          atomic.Uint64 // taken so far
 	files           atomic.Uint64 // named so far
 	refused         atomic.Bool   // the last run to be saved was
 	leftovers       leftovers

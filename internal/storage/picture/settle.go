@@ -97,16 +97,16 @@ func (p *partition) judge(generation uint64, from *docket, h *hearing, offer *Of
 	}
 	p.picture.judged.Add(h.judged)
 	p.picture.adopted.Add(h.adopted)
-	empty, b := h.writer.Empty(), h.writer.Close()
 	if err != nil {
+		h.writer.Close()
 		release(from.sheets)
 		return nil, err
 	}
 	h.Stance, h.Serial, h.Adopted = h.edition.stance, h.claims.serial, h.Adopted && !h.again
 	h.Overlaid = slices.ContainsFunc(h.claims.overlays, func(o overlay) bool { return o.use != hasGone })
 	d := &docket{from.sheets, h.edition.number, h.standing}
-	if !empty {
-		d.sheets = append(slices.Clip(d.sheets), &sheet{p.spill(p.picture.load(b)), extent{h.Serial, h.Changes}})
+	if !h.writer.Empty() {
+		d.sheets = append(slices.Clip(d.sheets), &sheet{p.spill(h.writer.Finish(p.picture.dir)), extent{h.Serial, h.Changes}})
 	}
 	return d, nil
 }
@@ -128,6 +128,7 @@ type hearing struct {
 
 	moved                    string // the last thing whose place changed
 	hasMoved                 bool
+	sampled                  bool
 	judged, adopted, offered int64
 	was, now                 row
 	theirs                   row
@@ -232,14 +233,15 @@ func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras 
 func (h *hearing) hearFact(key run.Key) error {
 	label, old := h.claims.label(key), h.sheets.Last(key)
 	if h.was.outcome = (outcome{}); old != nil {
-		h.was.read(old)
+		h.was.glance(old)
 	} else if label == 0 {
 		return nil // only an overlay that does not count has it
 	}
 	moved := h.hasMoved && key.Thing == h.moved
 	current, err := h.current(old, key, label, h.was.marks&spansEras != 0)
 	if err != nil || current && !h.again {
-		if moved {
+		if moved && err == nil {
+			h.was.read(old)
 			h.emit(key, label, &h.was, true)
 		}
 		return err
@@ -247,7 +249,11 @@ func (h *hearing) hearFact(key run.Key) error {
 	if label, err = h.decide(key, label); err != nil {
 		return err
 	}
-	same := old != nil && old.Label == label && h.now.agrees(&h.was)
+	same := old != nil && old.Label == label
+	if same {
+		h.was.read(old)
+		same = h.now.agrees(&h.was)
+	}
 	if current && !same {
 		return fmt.Errorf("%w: the verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
 	}
@@ -261,8 +267,9 @@ func (h *hearing) hearFact(key run.Key) error {
 	return nil
 }
 
-// sampleEvery is how many offered verdicts go to each that is checked at once.
-const sampleEvery = 64
+// Of the offers, and of the verdicts in those, one in sampleEvery is checked at once. Judging
+// a few facts of every offer would cost a third as much as judging all, in tables of tellers.
+const sampleEvery = 8
 
 // decide fills h.now: from the offer if that judged the same records, and otherwise from
 // the claims. It returns the label of those that the verdict rests on.
@@ -270,7 +277,7 @@ func (h *hearing) decide(key run.Key, label uint64) (_ uint64, err error) {
 	var f *busy
 	offered, policy := h.offer(key, label), h.edition.policy
 	if offered != nil {
-		if h.offered++; h.offered%sampleEvery != 1 {
+		if h.offered++; !h.sampled || h.offered%sampleEvery != 1 {
 			h.adopted++
 			h.now.read(offered)
 			return label, nil

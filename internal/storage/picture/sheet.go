@@ -94,13 +94,13 @@ func mark(set bool, mark uint8) uint8 {
 func (r *row) write(w *run.Writer) {
 	w.Byte(r.marks)
 	w.Number(r.changed)
+	if w.Bits(r.hash); r.marks&hasOwnNews != 0 {
+		w.Bits(r.news)
+	}
 	w.Byte(uint8(r.rule)<<3 | uint8(r.concern))
 	if w.Value(r.value); r.marks&isEscalated != 0 {
 		w.Number(uint64(r.rank))
 		w.Number(uint64(r.reasons))
-	}
-	if w.Bits(r.hash); r.marks&hasOwnNews != 0 {
-		w.Bits(r.news)
 	}
 	w.Number(uint64(r.inputs))
 	w.Teller(r.lead)
@@ -112,29 +112,28 @@ func (r *row) write(w *run.Writer) {
 	}
 }
 
+// glance reads only what a row adds to its docket's standing, which needs no table of tellers.
+func (r *row) glance(c *run.Cursor) (rest run.Reader) {
+	in := c.Body()
+	r.marks, r.changed, r.hash = in.Byte(), in.Number(), in.Bits()
+	if r.news = r.hash; r.marks&hasOwnNews != 0 {
+		r.news = in.Bits()
+	}
+	return in
+}
+
 // read reuses the row's list of authorities.
 func (r *row) read(c *run.Cursor) {
-	in := c.Body()
-	r.marks, r.changed = in.Byte(), in.Number()
+	in := r.glance(c)
 	both := in.Byte()
 	r.rule, r.concern, r.value, r.rank, r.reasons = verdict.Rule(both>>3), verdict.Concern(both&7), in.Value(), 0, 0
 	if r.marks&isEscalated != 0 {
 		r.rank, r.reasons = uint16(in.Number()), verdict.Reasons(in.Number())
 	}
-	r.hash = in.Bits()
-	if r.news = r.hash; r.marks&hasOwnNews != 0 {
-		r.news = in.Bits()
-	}
 	r.inputs, r.lead, r.leadSeq, r.leadEra, r.reportedBy = uint32(in.Number()), in.Teller(), in.Number(), in.Era(), uint32(in.Number())
 	for r.authorities = r.authorities[:0]; in.More(); {
 		r.authorities = append(r.authorities, in.Word())
 	}
-}
-
-// glance returns a row's marks and its count of changes, without reading the rest.
-func glance(c *run.Cursor) (marks uint8, changed uint64) {
-	in := c.Body()
-	return in.Byte(), in.Number()
 }
 
 // agrees reports whether two rows give the same verdict. It sorts their authorities.
@@ -192,11 +191,12 @@ func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
 		w.End(key, c.Label)
 		cursors.Pass(key)
 	}
-	b := w.Close()
+	joined := w.Finish(p.picture.dir)
 	if err := cursors.Err(); err != nil {
+		joined.Release()
 		return nil, err
 	}
-	return &sheet{p.spill(p.picture.load(b)), sheets[len(sheets)-1].extent}, nil
+	return &sheet{p.spill(joined), sheets[len(sheets)-1].extent}, nil
 }
 
 // tidied returns the docket with its newest sheets joined while they are of about one size,

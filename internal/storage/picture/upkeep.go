@@ -112,13 +112,14 @@ func (p *partition) merge(generation uint64, layers []*layer) error {
 	b := builders.Take()
 	defer builders.GiveBack(b)
 	err := b.Merge(runsOf(layers))
-	merged := b.Close()
+	merged := b.Finish(p.picture.dir)
 	if err != nil {
+		merged.Release()
 		return err
 	}
 	unchecked := slices.ContainsFunc(layers, func(l *layer) bool { return l.Unchecked })
 	return p.replace(generation, layers, []*layer{{
-		p.spill(p.picture.load(merged)), contents{layers[0].Origin, coverageOf(layers).spans(), lastSerial(layers), unchecked},
+		p.spill(merged), contents{layers[0].Origin, coverageOf(layers).spans(), lastSerial(layers), unchecked},
 	}})
 }
 

@@ -124,6 +124,12 @@ func (b *Builder) Close() []byte {
 	return b.writer.Close()
 }
 
+// Finish is Close, for a run that is used here.
+func (b *Builder) Finish(d *Dir) *Run {
+	b.reducer = Reducer{}
+	return b.writer.Finish(d)
+}
+
 // Gather adds to an entry what the cursors that are at its key hold, and returns how many are.
 func (e *Entry) Gather(cursors Cursors) (n int) {
 	for _, c := range cursors {

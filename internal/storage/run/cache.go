@@ -24,6 +24,9 @@ const (
 	sourcesPart
 )
 
+// partBytes is about what the cache itself takes for a part.
+const partBytes = 200
+
 type part struct {
 	key   partKey
 	value any
@@ -39,7 +42,7 @@ func cached[T any](r *Run, which int, load func() (value T, size int, err error)
 	}
 	value, size, err := load()
 	if err == nil {
-		c.put(&part{key, value, size + 200})
+		c.put(&part{key, value, partBytes + size})
 	}
 	return value, err
 }

@@ -23,6 +23,10 @@ type Cursor struct {
 	page    int
 	rest    Reader // of that page
 	err     error
+
+	streak  int    // pages that were read in turn
+	ahead   []byte // read with an earlier page
+	aheadAt int
 }
 
 // Scan returns a cursor that leaves no page in the cache.
@@ -73,6 +77,9 @@ func (c *Cursor) Seek(key Key) {
 }
 
 func (c *Cursor) turnTo(page int) {
+	if c.streak++; page != c.page+1 {
+		c.streak = 0
+	}
 	if c.page, c.rest = page, (Reader{cursor: c}); page >= len(c.head.pages) {
 		return
 	}
@@ -84,11 +91,24 @@ func (c *Cursor) turnTo(page int) {
 			return b, len(b), err
 		})
 	} else {
-		c.rest.rest, err = c.run.read(at)
+		c.rest.rest, err = c.readAhead(at)
 	}
 	if err != nil {
 		c.fail(err)
 	}
+}
+
+// readAhead returns a page. The more that have been read in turn, the more it reads at once.
+func (c *Cursor) readAhead(page extent) (_ []byte, err error) {
+	const mostPages = 16
+	if page.At+page.Size > c.aheadAt+len(c.ahead) {
+		size := max(page.Size, min(min(c.streak, mostPages)*pageSize, c.head.tellers.At-page.At))
+		c.aheadAt = page.At
+		if c.ahead, err = c.run.readAt(page.At, size); err != nil {
+			return nil, err
+		}
+	}
+	return c.run.checked(page, c.ahead[page.At-c.aheadAt:][:page.Size])
 }
 
 // Next moves to the next entry. The cursor must have been placed by Seek.

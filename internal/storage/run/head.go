@@ -23,7 +23,7 @@ type head struct {
 
 type era struct {
 	record.Era
-	zeroMS int64 // its label at zero
+	zeroMS int64 // what the first device clock in the run read at its zero
 }
 
 type page struct {
@@ -40,7 +40,9 @@ func readTrailer(b []byte) (extent, error) {
 	return extent{At: end - size, Size: size, Sum: binary.LittleEndian.Uint64(b[end+5:])}, nil
 }
 
-func (r *Reader) extent(at int) extent { return extent{At: at, Size: int(r.Number()), Sum: r.Bits()} }
+func (r *Reader) extent(at int) extent {
+	return extent{At: at, Size: int(uint32(r.Number())), Sum: r.Bits()}
+}
 
 func (r *Run) readHead() (*head, error) {
 	return cached(r, headPart, func() (*head, int, error) {
@@ -54,8 +56,7 @@ func (r *Run) readHead() (*head, error) {
 			h.words = append(h.words, in.Text())
 		}
 		for n := in.Number(); n > 0 && in.More(); n-- {
-			e := record.Era(in.Bits())
-			h.eras = append(h.eras, era{e, e.Label(0).UnixMilli()})
+			h.eras = append(h.eras, era{record.Era(in.Bits()), in.Signed()})
 		}
 		for at := 0; in.More(); at += h.pages[len(h.pages)-1].Size {
 			h.pages = append(h.pages, page{Key{in.Text(), in.Text(), in.Byte() == 1}, in.extent(at)})

@@ -164,10 +164,17 @@ func (r *Run) Bytes() ([]byte, error) { return r.readAt(0, r.size) }
 
 func (r *Run) read(e extent) ([]byte, error) {
 	b, err := r.readAt(e.At, e.Size)
-	if err == nil && xxh3.Hash(b) != e.Sum {
-		err = r.damaged(errors.New("wrong checksum"))
+	if err != nil {
+		return nil, err
 	}
-	return b, err
+	return r.checked(e, b)
+}
+
+func (r *Run) checked(e extent, b []byte) ([]byte, error) {
+	if xxh3.Hash(b) != e.Sum {
+		return nil, r.damaged(errors.New("wrong checksum"))
+	}
+	return b, nil
 }
 
 func (r *Run) readAt(at, size int) ([]byte, error) {

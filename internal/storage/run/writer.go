@@ -3,6 +3,7 @@ package run
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -13,10 +14,10 @@ import (
 
 // Format is the version of a run's bytes. It rises with any change to them, to a
 // label, or to which claims a run keeps. A run of another version is built again.
-const Format = 1
+const Format = 2
 
 const (
-	pageSize     = 16 << 10 // a page ends with the entry that takes it past this
+	pageSize     = 4 << 10 // a page ends with the entry that takes it past this
 	mostWords    = 2048
 	longestWord  = 64
 	trailerBytes = 1 + 4 + 8
@@ -59,7 +60,7 @@ type Writer struct {
 
 	words   []string
 	wordIDs map[string]int
-	eras    []record.Era
+	eras    []era
 	eraIDs  map[record.Era]int
 	tellers []*record.Teller
 	numbers []uint32 // by a teller's Index: one more than its place among tellers, or 0
@@ -139,17 +140,19 @@ func HasText(k record.Kind) bool { return k == record.Text || k > record.Withdra
 // Era writes an era.
 func (w *Writer) Era(era record.Era) { w.Number(uint64(w.eraID(era))) }
 
-func (w *Writer) eraID(era record.Era) int {
-	if len(w.eras) > 0 && w.eras[0] == era {
-		return 0
+func (w *Writer) eraID(e record.Era) int {
+	for id := range w.eras[:min(len(w.eras), 4)] {
+		if w.eras[id].Era == e {
+			return id
+		}
 	}
-	id, known := w.eraIDs[era]
+	id, known := w.eraIDs[e]
 	if !known {
 		if w.eraIDs == nil {
 			w.eraIDs = map[record.Era]int{}
 		}
 		id = len(w.eras)
-		w.eraIDs[era], w.eras = id, append(w.eras, era)
+		w.eraIDs[e], w.eras = id, append(w.eras, era{Era: e})
 	}
 	return id
 }
@@ -210,13 +213,21 @@ func (w *Writer) Close() []byte {
 	}
 	head = binary.AppendUvarint(head, uint64(len(w.eras)))
 	for _, era := range w.eras {
-		head = binary.LittleEndian.AppendUint64(head, uint64(era))
+		head = binary.AppendVarint(binary.LittleEndian.AppendUint64(head, uint64(era.Era)), era.zeroMS)
 	}
 	head = append(head, w.index...)
 	trailer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{Format}, uint32(len(head))), xxh3.Hash(head))
 	b := bytes.Join([][]byte{w.out, tellers, head, trailer}, nil)
 	w.reset()
 	return b
+}
+
+// Finish is Close and Load. It leaves the tellers in the cache, as finding them by name is dear.
+func (w *Writer) Finish(d *Dir) *Run {
+	tellers := slices.Clone(w.tellers)
+	r, _ := d.Load(w.Close()) // only another format fails
+	d.cache.put(&part{partKey{r.serial, tellersPart}, tellers, partBytes + 8*len(tellers)})
+	return r
 }
 
 func (w *Writer) reset() {
