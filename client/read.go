@@ -59,6 +59,9 @@ func Cursor(next string) ReadOption { return Param("cursor", next) }
 // Partition keeps a list of facts or observations to one of the 256 partitions.
 func Partition(p int) ReadOption { return Param("partition", strconv.Itoa(p)) }
 
+// Records has a fact or thing read from a partner's records, if they can be fetched, and not from its summary.
+func Records() ReadOption { return Param("records", "true") }
+
 // About keeps a list of observations to one thing.
 func About(thing string) ReadOption { return Param("thing", thing) }
 

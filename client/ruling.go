@@ -42,6 +42,7 @@ type Ruled struct {
 	Rule     string    `json:"rule"`
 	Sentence string    `json:"sentence" doc:"What the fact now is and why, in plain words."`
 	Shares   string    `json:"shares" enum:"all,value,nothing" doc:"What other networks learn: all of the ruling, its value without its reason, or nothing."`
+	Warning  string    `json:"warning,omitempty" doc:"Why the ruling may not hold. Show it to the author."`
 }
 
 // Rule saves a ruling. The client's token must be that of a source whom the treaty empowers.

@@ -76,6 +76,9 @@ func (c *ruleCmd) Run(ctx context.Context) error {
 	if c.DryRun {
 		done = "not saved; with it, the fact would be:"
 	}
+	if ruled.Warning != "" {
+		ruled.Sentence += " WARNING: " + ruled.Warning
+	}
 	_, err = fmt.Printf("%s\n%s\n%s", done, terminal.Text(ruled.Sentence), c.sharing(ruled))
 	return err
 }

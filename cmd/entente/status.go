@@ -96,6 +96,19 @@ func printAlarms(w io.Writer, alarms *client.Alarms) {
 	_ = t.Flush() // there is nowhere else to say it
 }
 
+func summaryOf(p *answer.Import) string {
+	reach := "not yet known to be complete"
+	if p.PictureAsOf != nil {
+		reach = "the picture is complete up to " + p.PictureAsOf.UTC().Format(timeLayout)
+	} else if p.UrgentAsOf != nil {
+		reach = "the rest may lack anything"
+	}
+	if p.UrgentAsOf != nil && (p.PictureAsOf == nil || p.UrgentAsOf.After(*p.PictureAsOf)) {
+		reach = "urgent things are complete up to " + p.UrgentAsOf.UTC().Format(timeLayout) + "; " + reach
+	}
+	return fmt.Sprintf("%s; %d records of history are still to come", reach, p.HistoryToCome)
+}
+
 func printFreshness(t terminal.Table, f answer.Freshness) {
 	t.Row("policy version", f.PolicyVersion)
 	for _, network := range slices.Sorted(maps.Keys(f.Imports)) {
@@ -107,6 +120,9 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 			point += " (carried by hand, so order across networks rests on older crossings)"
 		}
 		t.Row("import from "+network, point+", link "+f.Imports[network].Link)
+		if p := f.Imports[network]; p.Summary {
+			t.Row("SUMMARY from "+network, summaryOf(&p))
+		}
 	}
 	if f.Loss != nil {
 		what := "lost its disks"

@@ -14,7 +14,7 @@ type Links struct {
 // A Partner is another network, as one store sees it.
 type Partner struct {
 	Import
-	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove, in the era of as_of. Subtract as_of from it for the age of its data. Null when that age is unknown: before any crossing or import, or when the stores have restarted together since the last crossing."`
+	Now           *time.Time `json:"now" doc:"That network's timeline has reached at least this, as the crossings prove, in the era of as_of, or failing that of picture_as_of. Subtract as_of from it for the age of its data. Null when that age is unknown: before any crossing or import, or when the stores have restarted together since the last crossing."`
 	LeastAge      *float64   `json:"age_at_least_seconds" doc:"Its data is provably this old. While now is null, it may be older by any amount."`
 	Backlog       int64      `json:"backlog" doc:"Records that it has offered this store, and that are still to fetch."`
 	UrgentBacklog int64      `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`

@@ -25,6 +25,7 @@ type dossier struct {
 
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
 	changed     bool           // the inputs are not those that Seen stands for
+	onSummary   bool
 }
 
 func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.Claims) (*dossier, error) {
@@ -38,6 +39,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 			return nil, err
 		}
 		f.changed = f.changed || d.Seen != "" && d.Seen != fact.InputsDigest
+		f.onSummary = f.onSummary || fact.OnSummary()
 		for _, in := range fact.Inputs {
 			if in.Ruling != nil && in.Network == f.network && in.Source == author.Name && in.Witness == "" {
 				f.own = append(f.own, in)

@@ -69,13 +69,14 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 	if err := intake.CheckThing(in.Thing); err != nil {
 		return err
 	}
+	s.Store.AwaitRecords(ctx, in.Thing)
 	file, err := func() ([]byte, error) {
 		if err := s.cases.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer s.cases.Release(1)
 		receipts, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
-		if err != nil {
+		if fresh = fresh.Unpictured(); err != nil {
 			return nil, missing(err, fresh)
 		}
 		c, err := evidence.Judge(s.Board.State(), in.Thing, true, receipts)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"time"
@@ -26,11 +27,13 @@ func (s *Server) Links() answer.Links {
 	}
 	for network, point := range stats.Imports {
 		p := answer.Partner{Import: point, Backlog: stats.Backlog[network], UrgentBacklog: stats.UrgentBacklog[network]}
-		if era, err := strconv.ParseUint(point.Era, 10, 64); timed && err == nil {
+		if era, err := strconv.ParseUint(cmp.Or(point.Era, point.PictureEra), 10, 64); timed && err == nil {
 			theirs := timeline.EraKey{Network: network, Era: record.Era(era)}
 			ours := timeline.EraKey{Network: s.Identity.Network, Era: now.Era}
-			if ms, ok := order.Floor(ours, now.Earliest, theirs); ok && point.AsOf != nil {
-				p.LeastAge = new(max(0, label(theirs.Era, ms).Sub(*point.AsOf).Seconds()))
+			if ms, ok := order.Floor(ours, now.Earliest, theirs); ok {
+				if point.AsOf != nil {
+					p.LeastAge = new(max(0, label(theirs.Era, ms).Sub(*point.AsOf).Seconds()))
+				}
 				// A gap that no clock survived is crossed one way only, and may have been of any length.
 				if order.Relation(theirs, ours) != nil {
 					p.Now = label(theirs.Era, ms)

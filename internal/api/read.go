@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"entente/internal/answer"
 	"entente/internal/intake"
@@ -87,6 +88,7 @@ type factQuery struct {
 	Offset    int    `query:"offset" minimum:"0" doc:"The next_offset of the page before."`
 	Limit     int    `query:"limit" minimum:"0" doc:"Inputs to return. The default is 100."`
 	ExactParam
+	RecordsParam
 	TreatyParam
 	StaleParam
 }
@@ -97,10 +99,13 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 		return answer.Fact{}, err
 	}
 	at := s.landing(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact)
+	s.awaitRecords(ctx, in.RecordsParam, at.Thing)
 	fact, err := s.reader.Fact(ctx, query.FactRequest{
 		Thing: at.Thing, Attribute: at.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
 	})
-	fact.Twins = at.Twins
+	if fact.Twins = at.Twins; text != nil || awaitsHistory(fact.Verdict) {
+		fact.Freshness = fact.Unpictured()
+	}
 	tellOfTwins(&fact.Verdict, at.Twins)
 	return fact, missing(err, fact.Freshness)
 }
@@ -110,6 +115,7 @@ type thingQuery struct {
 	After string `query:"after" doc:"The next of the page before."`
 	Limit int    `query:"limit" minimum:"0" doc:"Inputs to return of each fact. The default is 100."`
 	ExactParam
+	RecordsParam
 	TreatyParam
 	StaleParam
 }
@@ -120,8 +126,11 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 		return answer.Thing{}, err
 	}
 	at := s.landing(ctx, answer.Key{Thing: in.Thing}, in.Exact)
+	s.awaitRecords(ctx, in.RecordsParam, at.Thing)
 	thing, err := s.reader.Thing(ctx, query.ThingRequest{Thing: at.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
-	thing.Twins = at.Twins
+	if thing.Twins = at.Twins; text != nil || slices.ContainsFunc(thing.Facts, awaitsHistory) {
+		thing.Freshness = thing.Unpictured()
+	}
 	for i := range thing.Facts {
 		tellOfTwins(&thing.Facts[i], at.Twins)
 	}

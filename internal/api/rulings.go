@@ -33,7 +33,7 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	// The ruling goes on the fact that a read of these names shows, under that thing's mandate.
 	at := s.landing(ctx, answer.Key{Thing: d.Thing, Attribute: d.Attribute}, false)
 	d.Thing, d.Attribute = at.Thing, at.Attribute
-	dossier, err := s.dossier(ctx, d, author)
+	dossier, warning, err := s.recordedDossier(ctx, d, author)
 	if err != nil {
 		return out, err
 	}
@@ -57,7 +57,7 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	}
 	v, err := s.carryOut(ctx, d, plan.records)
 	return client.Ruled{
-		ID: plan.id, Shares: plan.shares,
+		ID: plan.id, Shares: plan.shares, Warning: warning,
 		Status: v.Status, Value: v.Value, Hazard: v.Hazard, Clear: v.Clear, Rule: v.Rule, Sentence: v.Sentence,
 	}, err
 }

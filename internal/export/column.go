@@ -151,7 +151,11 @@ func rowOf(f answer.Freshness) row {
 	var points []string
 	for _, network := range slices.Sorted(maps.Keys(f.Imports)) {
 		point := f.Imports[network]
-		points = append(points, network+" as of "+instant(point.AsOf, "never")+" (link "+point.Link+")")
+		text := network + " as of " + instant(point.AsOf, "never") + " (link " + point.Link + ")"
+		if point.Summary {
+			text += " and by its summary as of " + instant(point.PictureAsOf, "never") + " (" + strconv.FormatInt(point.HistoryToCome, 10) + " records to come)"
+		}
+		points = append(points, text)
 	}
 	// A semicolon would split the cell in spreadsheets that take it for the separator.
 	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale)}

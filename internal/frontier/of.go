@@ -27,3 +27,20 @@ func (f Frontier) Lacks(spans ...Span) (out []Span) {
 	}
 	return out
 }
+
+// Divide splits a span at the ends of others.
+func (s Span) Divide(by []Span) (parts []Span) {
+	edges := []uint64{s.Range.To}
+	for _, other := range by {
+		if other.Log == s.Log {
+			edges = append(edges, other.Range.From, other.Range.To)
+		}
+	}
+	slices.Sort(edges)
+	for _, edge := range edges {
+		if s.Range.From < edge && edge <= s.Range.To {
+			parts, s.Range.From = append(parts, Span{Log: s.Log, Range: Range{From: s.Range.From, To: edge}}), edge
+		}
+	}
+	return parts
+}

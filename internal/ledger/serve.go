@@ -86,8 +86,9 @@ func (p part) sendWhole(want frontier.Range, export, alone bool) bool {
 	case want == p.Range:
 		return alone || p.Len() >= SmallBlock || p.piece.plain >= heavyBlock
 	default:
-		// Repacking would keep the link waiting, to save under 2% of the block.
-		return export && 50*(p.Len()-want.Len()) < p.Len()
+		// Repacking would keep the link waiting, to save under 2% of the block. What lies
+		// after the span is never sent with it, since a summary may end there.
+		return export && want.To == p.To && 50*(p.Len()-want.Len()) < p.Len()
 	}
 }
 

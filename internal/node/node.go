@@ -16,11 +16,13 @@ import (
 	"entente/internal/board"
 	"entente/internal/charter"
 	"entente/internal/console"
+	"entente/internal/federation/summary"
 	"entente/internal/gateway"
 	"entente/internal/host"
 	"entente/internal/placement"
 	"entente/internal/platform/alarm"
 	"entente/internal/platform/budget"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 	"entente/internal/timekeeper"
 	"entente/internal/trust"
@@ -42,6 +44,9 @@ type Config struct {
 	Console console.Config
 	DataDir string            // where Disk is, if on a file system
 	Outside http.RoundTripper // to the receivers of webhooks; nil sends none
+	// These let tests bring about at a small size what a storm does.
+	Summaries     summary.Limits
+	PictureLimits picture.Limits
 
 	// For a gateway; see gateway.Config.
 	Listener net.Listener

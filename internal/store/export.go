@@ -163,6 +163,9 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 	if len(e.opening) > 0 {
 		return e.openingPage(b), nil
 	}
+	if e.prompt == nil {
+		s.freshenFloor(ctx)
+	}
 	// The order is the proof: read the clock, then meet a majority, then look.
 	if now, ok := s.Keeper.Floor(); ok {
 		if except, ok := s.confirm(ctx, l, parts); ok {
@@ -205,6 +208,14 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 	e.opening = s.ledger.Split(b.Offers)
 	slices.SortStableFunc(e.opening, byLane)
 	return e.openingPage(b), nil
+}
+
+// freshenFloor has the time confirmed, which an idle store last did seconds ago. A summary
+// is asked for with a watch's first point, and has no other until all of it has crossed.
+func (s *Store) freshenFloor(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	_, _ = s.Keeper.Now(ctx) // the old floor is still true
 }
 
 func byLane(x, y frontier.Span) int { return cmp.Compare(x.Log.Lane, y.Log.Lane) }

@@ -11,6 +11,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/column"
+	"entente/internal/federation/summary"
 	"entente/internal/frontier"
 	"entente/internal/route"
 	"entente/internal/rpc"
@@ -24,12 +25,17 @@ const callFetch rpc.Stream[fetchRequest] = route.BacklogCall
 // callFetchUrgent is callFetch for the urgent lane, which a gateway sends first.
 const callFetchUrgent rpc.Stream[fetchRequest] = route.UrgentCall
 
+// fetchStall is how long a fetch waits for its next byte.
+const fetchStall = 30 * time.Second
+
 // pageBytes is the size past which no more blocks or documents are gathered to be handled together.
 const pageBytes = 4 << 20
 
 type fetchRequest struct {
 	Spans  []frontier.Span
 	Resume map[uint64]int `cbor:",omitempty"` // how much the caller has of the body with each hash
+	// Pieces of a summary are asked for in place of spans, and come in a form of their own.
+	Pieces []summary.Request `cbor:",omitempty"`
 }
 
 type fetchHeader struct {
@@ -48,6 +54,9 @@ func (s *Store) serveHomeFetch(ctx context.Context, req fetchRequest, w io.Write
 }
 
 func (s *Store) servePartnerFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
+	if len(req.Pieces) > 0 {
+		return s.servePieces(ctx, req, w)
+	}
 	if err := checkExportable(req.Spans); err != nil {
 		return err
 	}
@@ -105,8 +114,8 @@ func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from
 	count func(bytes int), deliver func([]block.Block) error,
 ) error {
 	// On a slow link, blocks wait no longer than gather for others to be stored with.
-	const stall, gather = 30 * time.Second, 2 * time.Second
-	ctx, watchdog := newWatchdog(ctx, stall)
+	const gather = 2 * time.Second
+	ctx, watchdog := newWatchdog(ctx, fetchStall)
 	defer watchdog.stop()
 	watchdog.count = count
 	resume := s.partials.of(spans)

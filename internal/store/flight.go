@@ -41,7 +41,11 @@ func (im *importer) step(ctx context.Context) {
 	for _, f := range start {
 		ctx, stop := context.WithCancel(ctx)
 		im.flights[f] = stop
-		im.tasks.Go(func() { im.fly(ctx, f) })
+		if f.Job[0].Kind == schedule.Records {
+			im.tasks.Go(func() { im.fly(ctx, f) })
+		} else {
+			im.tasks.Go(func() { im.flyCommissions(ctx, f) })
+		}
 	}
 	im.recall(recall)
 }
@@ -107,13 +111,7 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 		return nil
 	})
 	recalled := ctx.Err() != nil
-	if err != nil && !recalled {
-		s.Log.Debug("fetch", "partner", im.partner, "gateway", f.Link, "error", err)
-	}
-	im.mu.Lock()
-	im.scheduler.Land(time.Now(), f, err != nil && !errors.Is(err, rpc.ErrRefused))
-	im.mu.Unlock()
-	im.wake.Raise()
+	im.land(f, err, recalled)
 
 	storing.Wait()
 	s.claims.release(spans)
@@ -130,6 +128,17 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 	im.wake.Raise()
 }
 
+// land frees a flight's stream, though what it brought may not be stored yet.
+func (im *importer) land(f *schedule.Flight, err error, recalled bool) {
+	if err != nil && !recalled {
+		im.store.Log.Debug("fetch", "partner", im.partner, "gateway", f.Link, "error", err)
+	}
+	im.mu.Lock()
+	im.scheduler.Land(time.Now(), f, err != nil && !errors.Is(err, rpc.ErrRefused))
+	im.mu.Unlock()
+	im.wake.Raise()
+}
+
 var errWithheld = errors.New("it did not send all that it offered")
 
 // putBack queues what a flight has left lacking. What the partner spoilt, or this network could
@@ -143,7 +152,7 @@ func (im *importer) putBack(f *schedule.Flight, unfetched, unstored error, recal
 		why = errWithheld
 	}
 	for _, whole := range f.Job {
-		for _, span := range s.ledger.Lacks(whole.Span) {
+		for _, span := range im.divide(s.ledger.Lacks(whole.Span)) {
 			w := whole.Part(span)
 			if empty {
 				w.Mishaps++

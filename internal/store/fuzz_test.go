@@ -16,6 +16,7 @@ import (
 	"entente/internal/board"
 	"entente/internal/federation/attest"
 	"entente/internal/federation/schedule"
+	"entente/internal/federation/summary"
 	"entente/internal/found"
 	"entente/internal/frontier"
 	"entente/internal/host"
@@ -130,13 +131,16 @@ func (h hangingUp) Write(p []byte) (int, error) {
 // FuzzPartnerCalls makes each call that a partner may, with any request.
 func FuzzPartnerCalls(f *testing.F) {
 	t := newTarget(f)
-	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(callInventory)}
+	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(callInventory), string(callFetchSummary)}
 	for _, span := range []frontier.Span{t.own, t.secret} {
 		for i, req := range []any{
 			watchRequest{t.holding([]record.Partition{span.Log.Partition}, isShared), []string{"ostia"}, mostRoom, attest.NewChallenge().Bytes()},
-			fetchRequest{[]frontier.Span{span}, map[uint64]int{1: 1}},
+			fetchRequest{Spans: []frontier.Span{span}, Resume: map[uint64]int{1: 1}},
 			sealRequest{[]frontier.Span{span}, 1},
 			inventoryRequest{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}},
+			fetchRequest{Pieces: []summary.Request{{
+				Scope: summary.Opening(summary.Key{Origin: t.home, Partition: span.Log.Partition}, nil, []frontier.Span{span}), Tiers: summary.All, Most: 1 << 20,
+			}}},
 		} {
 			f.Add(uint8(i), wire.MustMarshal(req))
 		}

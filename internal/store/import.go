@@ -66,6 +66,7 @@ type importer struct {
 	scheduler schedule.Scheduler
 	flights   map[*schedule.Flight]context.CancelFunc // until stored or put back
 	health
+	summarising
 }
 
 func (s *Store) newImporter(partner string) *importer {
@@ -83,6 +84,7 @@ type share struct {
 	losses int    // the standing's count when the debt was begun
 	debt   debt   // of the partner's own logs; for relayed ones see relay.go
 	progress
+	commissions
 }
 
 func (im *importer) run(ctx context.Context) {
@@ -130,12 +132,13 @@ func (im *importer) arrange(ctx context.Context) {
 			sh.led, sh.progress = led, progress{told: im.linkTime, shunned: sh.shunned}
 		}
 		if from != sh.from || losses[p] != sh.losses {
-			sh.from, sh.losses, sh.debt, moved = from, losses[p], debt{}, true
+			sh.from, sh.losses, sh.debt, sh.commissions, moved = from, losses[p], debt{}, commissions{}, true
 		}
 	}
 	if moved {
 		im.recall(im.scheduler.Drop(func(w schedule.Want) bool { return !im.wants(w) }))
 	}
+	im.summarise()
 	for from, old := range im.sessions {
 		if !old.plan.equal(plans[from]) {
 			old.stop()
@@ -152,9 +155,10 @@ func (im *importer) arrange(ctx context.Context) {
 	}
 }
 
-// wants reports whether a want is of the store that its partition is taken from. The caller holds im.mu.
+// wants reports whether a want is of the store that its partition is taken from, and of its commission if of any. The caller holds im.mu.
 func (im *importer) wants(w schedule.Want) bool {
-	return im.shares[w.Span.Log.Partition].from == w.From
+	sh := &im.shares[w.Span.Log.Partition]
+	return sh.from == w.From && (w.Kind == schedule.Records || w.Commission == sh.commission)
 }
 
 // distances orders the partner's stores for this one. Each home store starts from a

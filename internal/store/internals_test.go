@@ -3,9 +3,12 @@ package store
 import (
 	"context"
 	"io"
+	"slices"
 
 	"entente/internal/block"
 	"entente/internal/federation/attest"
+	"entente/internal/frontier"
+	"entente/internal/ledger"
 	"entente/internal/placement"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -56,4 +59,26 @@ func (s *Store) RefillAndPack(p record.Partition) error {
 	s.saveNotes()
 	s.hear(s.layout(), p, s.standing.lossCounts()[p], "", witness{})
 	return s.ledger.Flush()
+}
+
+// Falsify has the store's summaries made from altered records.
+func (s *Store) Falsify(alter func(*record.Record)) { s.author.Logs = falseLogs{s.ledger, alter} }
+
+type falseLogs struct {
+	*ledger.Ledger
+	alter func(*record.Record)
+}
+
+func (l falseLogs) Replay(span frontier.Span, yield func(frontier.Span, ledger.Things) error) error {
+	return l.Ledger.Replay(span, func(span frontier.Span, things ledger.Things) error {
+		return yield(span, func(each func([]record.Record) bool) error {
+			return things(func(run []record.Record) bool {
+				run = slices.Clone(run)
+				for i := range run {
+					l.alter(&run[i])
+				}
+				return each(run)
+			})
+		})
+	})
 }

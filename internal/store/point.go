@@ -1,85 +1,26 @@
 package store
 
 import (
-	"math"
-	"strconv"
-	"time"
-
+	"entente/internal/model/watermark"
 	"entente/internal/record"
-	"entente/internal/timeline"
 )
 
-// A point is an instant on an origin's timeline. As an import point it says that
-// every shareable record which the origin saved before then is held here, and
-// on a majority of replicas. The zero point says nothing.
-type point struct {
-	_   struct{} `cbor:",toarray"`
-	Era record.Era
-	MS  int64
-	// Carried means that the point came in an archive, and so with no crossing.
-	Carried bool
+// A point, as an import point, says that every shareable record which the origin
+// saved before then is held here, and on a majority of replicas.
+type point = watermark.Point
+
+// pointOf undoes the labelling of an import point for a reader.
+func pointOf(shown Import) (point, error) { return watermark.Parse(shown.AsOf, shown.Era) }
+
+func (s *Store) line(origin string) watermark.Line {
+	return watermark.Line{Order: s.Keeper.Order(), Origin: origin}
 }
 
-// label never says more than the point, though a partner may give one that no Duration holds.
-func (p point) label() *time.Time {
-	const mostMS = int64(math.MaxInt64 / time.Millisecond)
-	if p == (point{}) || p.MS < -mostMS {
-		return nil
-	}
-	return new(p.Era.Label(time.Duration(min(p.MS, mostMS)) * time.Millisecond))
-}
-
-// pointOf undoes the labelling of a point for a reader.
-func pointOf(shown Import) (point, error) {
-	if shown.AsOf == nil {
-		return point{}, nil
-	}
-	era, err := strconv.ParseUint(shown.Era, 10, 64)
-	return point{Era: record.Era(era), MS: shown.AsOf.Sub(record.Era(era).Label(0)).Milliseconds()}, err
-}
-
-// within returns the least that another era of the origin can have read at p.
-func (s *Store) within(origin string, p point, era record.Era) (ms int64, related bool) {
-	return s.Keeper.Order().Floor(timeline.EraKey{Network: origin, Era: p.Era}, p.MS, timeline.EraKey{Network: origin, Era: era})
-}
-
-// covers reports whether a is provably no earlier than b, and so says all that b does.
-func (s *Store) covers(origin string, a, b point) bool {
-	switch {
-	case a == point{} || b == point{}:
-		return b == point{}
-	case a.Era == b.Era:
-		return a.MS >= b.MS
-	}
-	ms, related := s.within(origin, a, b.Era)
-	return related && ms >= b.MS
-}
+func (s *Store) covers(origin string, a, b point) bool { return s.line(origin).Covers(a, b) }
 
 // later reports whether a should replace b. Both are true, so this may guess.
 func (s *Store) later(origin string, a, b point) bool {
 	return !s.covers(origin, b, a) && (s.covers(origin, a, b) || s.successionOf(origin).follows(a.Era, b.Era))
-}
-
-// shared returns a point that both a and b cover. Between eras that no crossing
-// relates, that is the zero point.
-func (s *Store) shared(origin string, a, b point) point {
-	if s.covers(origin, b, a) {
-		return a
-	}
-	if s.covers(origin, a, b) {
-		return b
-	}
-	if a.Era > b.Era {
-		a, b = b, a
-	}
-	for _, pair := range [][2]point{{a, b}, {b, a}} {
-		kept, other := pair[0], pair[1]
-		if ms, related := s.within(origin, other, kept.Era); related {
-			kept.MS = min(kept.MS, ms)
-			return kept
-		}
-	}
-	return point{}
 }
 
 // advance moves a partition's import point, unless its holdings have been put in
@@ -116,7 +57,7 @@ func (s *Store) importPoints(parts []record.Partition) map[string]point {
 		if all := s.standing.Imports[origin]; all != nil && len(parts) > 0 {
 			oldest = all[parts[0]]
 			for _, p := range parts[1:] {
-				oldest = s.shared(origin, oldest, all[p])
+				oldest = s.line(origin).Shared(oldest, all[p])
 			}
 		}
 		points[origin] = oldest

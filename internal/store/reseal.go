@@ -97,7 +97,7 @@ func (s *Store) runJoinImports() {
 		}
 		byOrigin := map[string][]frontier.Span{}
 		for _, span := range s.ledger.Joins(noJoins, ledger.Thrift{Growth: 2, Pieces: 32}) {
-			if !s.forked(span.Log) {
+			if !s.forked(span.Log) && !s.summarised(span.Log) {
 				byOrigin[span.Log.Origin] = append(byOrigin[span.Log.Origin], span)
 			}
 		}

@@ -117,7 +117,7 @@ func (se *session) fail(why error, shun bool) {
 }
 
 func (se *session) watch(gateway string) error {
-	const chokedAfter, crampedFor = 4 * time.Second, 10 * time.Minute
+	const farAway, chokedAfter, crampedFor = 450 * time.Millisecond, 4 * time.Second, 10 * time.Minute
 	im, s := se.importer, se.importer.store
 	from, began := s.Routes.Endpoint(gateway, im.partner, se.from), time.Now()
 	ctx, watchdog := newWatchdog(se.ctx, 6*heartbeat<<min(se.slow, 2))
@@ -144,6 +144,7 @@ func (se *session) watch(gateway string) error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer stream.Close()
+	answered := time.Since(began)
 	var signer trust.KeyID
 	attested, err := challenge.Open(watchdog.watch(stream), req.attested(s.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
 		signer = key
@@ -152,6 +153,9 @@ func (se *session) watch(gateway string) error {
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	im.mu.Lock()
+	im.far = answered > farAway
+	im.mu.Unlock()
 	in, err := zstd.NewReader(attested, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(watchWindow), zstd.WithDecoderLowmem(true))
 	if err != nil {
 		return err
@@ -220,15 +224,13 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 		return err
 	}
 	if first {
-		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return watched[w.Span.Log.Partition] })
+		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return watched[w.Span.Log.Partition] && w.Kind == schedule.Records })
 		for _, p := range se.plan.parts {
 			im.shares[p].debt = debt{}
 		}
 		se.overflowed = false
 	}
-	if se.queue(d.wants) {
-		im.wake.Raise()
-	}
+	lacking := se.queue(d.wants, d.opening)
 	except := setOf(d.except)
 	for _, p := range se.plan.parts {
 		switch sh := &im.shares[p]; {
@@ -246,6 +248,10 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 	if d.at != (point{}) || len(d.blocks) > 0 {
 		im.advance(se.plan.parts)
 	}
+	if lacking || im.awaitsPoint {
+		im.summarise()
+		im.wake.Raise()
+	}
 	if se.overflowed && im.scheduler.Len() < mostWants/2 {
 		return errRenew
 	}
@@ -253,7 +259,7 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 }
 
 // queue adds what is lacking of some offers to the backlog, and reports whether anything was. The caller holds im.mu.
-func (se *session) queue(offers []schedule.Want) (lacking bool) {
+func (se *session) queue(offers []schedule.Want, opening bool) (lacking bool) {
 	// A network's own records and those that it gets directly are taken from
 	// a third party only if they stay lacking.
 	const detour = 15 * time.Second
@@ -261,13 +267,16 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 	const homeDetour = 3 * time.Second
 	im, s, now := se.importer, se.importer.store, time.Now()
 	for _, offer := range offers {
-		for _, span := range s.ledger.Lacks(offer.Span) {
+		for _, span := range im.divide(s.ledger.Lacks(offer.Span)) {
 			if im.scheduler.Len() >= mostWants {
 				se.overflowed = true
 				return true
 			}
 			w := offer.Part(span)
 			w.From, w.After, lacking = se.from, now, true
+			if opening && s.Summaries.Always {
+				w.News = false
+			}
 			switch origin := span.Log.Origin; {
 			case origin == im.partner:
 				d := &im.shares[span.Log.Partition].debt

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/federation/summary"
 	"entente/internal/found"
 	"entente/internal/gateway"
 	"entente/internal/host"
@@ -31,10 +32,11 @@ import (
 // A world is networks of real nodes, in memory and in simulated time.
 type world struct {
 	*testing.T
-	net      *memnet.Net
-	between  memnet.Path // the gateways
-	networks []*network
-	running  sync.WaitGroup
+	net       *memnet.Net
+	between   memnet.Path // the gateways
+	summaries summary.Limits
+	networks  []*network
+	running   sync.WaitGroup
 }
 
 type network struct {
@@ -160,7 +162,7 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	h := n.net.Start(m.name, identity.Proof.Peer())
 	c := node.Config{
 		Identity: identity, Documents: documents, Transport: h, Log: slog.New(slog.DiscardHandler),
-		Clock: host.SystemClock(), Dial: h.Dial, Targets: m.targets, Pool: 3,
+		Clock: host.SystemClock(), Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries,
 	}
 	if m == n.gateway {
 		c.Listener = h.Listen()

@@ -113,4 +113,6 @@ func (l Line) Throughout(before, after Picture) Picture {
 }
 
 // Reaches reports whether a says all that b does.
-func (l Line) Reaches(a, b Picture) bool { return l.Covers(a.All, b.All) && l.Covers(a.Urgent, b.Urgent) }
+func (l Line) Reaches(a, b Picture) bool {
+	return l.Covers(a.All, b.All) && l.Covers(a.Urgent, b.Urgent)
+}

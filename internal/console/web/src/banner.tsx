@@ -5,7 +5,7 @@ import { refresh, useAction, useLive } from "./live";
 import { Icon, Problem } from "./marks";
 import { own } from "./meaning";
 import { ageOn, isAlone, isBehind, useSituation } from "./situation";
-import type { Alarm, Loss, Partner } from "./types";
+import type { Alarm, Import, Loss, Partner } from "./types";
 
 /** Says on every page how far the picture can be trusted to be current. */
 export function Banner() {
@@ -73,14 +73,14 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const peak = useRef(0);
   const { merging } = p;
   peak.current = merging ? Math.max(peak.current, p.backlog) : 0;
-  const arrived = useArrivals(behind || isBehind(p, own(overview?.imports, name)?.as_of), p.link === "up", own(overview?.observations, name));
+  const arrived = useArrivals(behind || merging || isBehind(p, own(overview?.imports, name)), p.link === "up", own(overview?.observations, name));
   const state = p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging ? "Merging" : behind ? "Link up, catching up" : "Link up";
   return (
     <div class={`partner ${behind || doubtful ? "hatched" : ""}`} data-partner={name}>
       {behind || doubtful ? <Icon name="stale" /> : <span class="pulse" />}
       <b>{name}</b>
       <b role="status">{state}</b>
-      {p.as_of ? (
+      {p.summary ? <Summarised point={own(overview?.imports, name)?.summary ? own(overview?.imports, name) : p} /> : p.as_of ? (
         <span title={`Everything that ${name} saved before this time, on its own timeline, is here.`}>
           Complete up to {moment(p.as_of)} {zone}{ago}.{behind && " Anything since may be missing."}
         </span>
@@ -94,6 +94,20 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
       {p.stalls.map((stall) => <span key={stall} class="stall">{stall}</span>)}
       {arrived !== undefined && <span class="merged">Merged: {plural(arrived, "report")} arrived since the link returned.</span>}
     </div>
+  );
+}
+
+/** Says how far a partner's summary has brought the picture, while its history crosses. */
+function Summarised({ point }: { point?: Import }) {
+  if (!point) return null;
+  const { picture_as_of: all, urgent_as_of: urgent } = point;
+  return (
+    <span class="summarised" title="The verdicts rest on that network's signed summary, and are compared with its records when those arrive.">
+      By its summary,{" "}
+      {urgent && urgent !== all && `urgent things are complete up to ${moment(urgent)} ${zone}, and `}
+      {all ? `the picture is complete up to ${moment(all)} ${zone}.` : "the picture is not yet complete."}{" "}
+      {plural(point.history_to_come ?? 0, "report")} of history still to come.
+    </span>
   );
 }
 

@@ -2,7 +2,7 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { useLive, type Live } from "./live";
 import { own } from "./meaning";
-import type { Features, Glossary, Imports, Links, Member, Overview, Partner, Terms } from "./types";
+import type { Features, Glossary, Import, Imports, Links, Member, Overview, Partner, Terms } from "./types";
 
 /** What every page knows: who is signed in, and how the network stands. */
 export type Situation = { me: Member; links: Live<Links>; overview: Live<Overview>; terms?: Terms; features?: Features; glossary?: Glossary };
@@ -39,14 +39,16 @@ export function ageOn(situation: Situation, network: string, at: string | null |
 /** How old an import point may be before the partner's reports are marked stale. */
 export const staleAfter = 120_000;
 
-/** Reports whether a partner may know things that an answer with this import point lacks. */
-export function isBehind(p: Partner, asOf = p.as_of) {
-  if (p.link !== "up" || p.merging || !asOf) return true;
+/** Reports whether a partner may know things that the verdicts of an answer with these points lack. */
+export function isBehind(p: Partner, point: Import = p) {
+  const asOf = point.picture_as_of;
+  const vouched = point.summary && p.now !== null && point.picture_era === (p.era ?? p.picture_era);
+  if (p.link !== "up" || !asOf || ((p.merging || point.summary) && !vouched)) return true;
   const before = (at: string | null, slack = 0) => at !== null && Date.parse(asOf) + slack < Date.parse(at);
   return before(p.linked_at) || before(p.now, staleAfter);
 }
 
 /** Returns the partners whose reports may be missing: now, or from an answer that is on the page. */
 export function staleNetworks({ links }: Pick<Situation, "links">, imports?: Imports) {
-  return Object.entries(links.data?.partners ?? {}).filter(([name, p]) => isBehind(p, own(imports, name)?.as_of)).map(([name]) => name);
+  return Object.entries(links.data?.partners ?? {}).filter(([name, p]) => isBehind(p, own(imports, name))).map(([name]) => name);
 }

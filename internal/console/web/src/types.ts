@@ -12,7 +12,16 @@ export type Value = string | boolean | Decimal;
 export type Status = "settled" | "contested" | "hearsay" | "unknown";
 export type Point = { lon: number; lat: number };
 export type Key = { thing: string; attribute: string };
-export type Import = { as_of: string | null; era?: string; link: "up" | "down" | "paused" };
+export type Import = {
+  as_of: string | null;
+  era?: string;
+  link: "up" | "down" | "paused";
+  picture_as_of: string | null;
+  urgent_as_of: string | null;
+  picture_era?: string;
+  summary?: boolean;
+  history_to_come?: number;
+};
 export type Imports = Record<string, Import>;
 export type Loss = { at: string; rolled_back?: boolean; ended?: "restored" | "accepted" };
 export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; loss?: Loss };
@@ -54,7 +63,7 @@ export type Report = Interval & {
   note?: string;
 };
 
-export type Input = Report & { class: string; weight: number; role: string; aligned?: Interval };
+export type Input = Report & { class: string; weight: number; role: string; aligned?: Interval; from_summary?: boolean };
 export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number };
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
 export type Page = Freshness & { facts: Summary[]; total: number; next?: string; warnings?: string[] };
@@ -67,7 +76,7 @@ export type Links = { store: string; now: string | null; era?: string; partners:
 export type Member = { network: string; name: string; role: "source" | "officer" | "reader" | "operator"; authority?: string; level?: string };
 export type Alarm = { node: string; kind: string; severity: "page" | "ticket"; subject: string; message: string };
 export type Glossary = Record<"reasons" | "roles" | "flags", Record<string, string>>;
-export type Ruled = Outcome & { id: string; sentence: string; shares: "all" | "value" | "nothing" };
+export type Ruled = Outcome & { id: string; sentence: string; shares: "all" | "value" | "nothing"; warning?: string };
 export type Features = { basemap: boolean; lab: boolean };
 
 export type Standing = { digest: string; version: number; status: string; signed?: string[]; unsigned?: string[]; refusals?: Record<string, string> };

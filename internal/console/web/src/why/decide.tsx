@@ -4,7 +4,7 @@ import { useAction } from "../live";
 import { Problem } from "../marks";
 import { describeMandate, mandateOf, rulingLevels } from "../meaning";
 import { useSituation } from "../situation";
-import type { Member, Verdict } from "../types";
+import type { Freshness, Member, Verdict } from "../types";
 import { Ruling, type Author } from "./ruling";
 
 /**
@@ -19,7 +19,7 @@ async function authorFor(me: Member, level: string): Promise<Author> {
 }
 
 /** Offers a ruling to those whom the treaty empowers, and tells others who may rule. */
-export function Decide({ fact }: { fact: Verdict }) {
+export function Decide({ fact }: { fact: Verdict & Freshness }) {
   const { me, terms } = useSituation();
   // The dialog keeps the inputs as they were when it opened: a ruling must not claim to have weighed what came after.
   const [opened, setOpened] = useState<{ seen: Verdict; author: Author }>();
@@ -28,13 +28,14 @@ export function Decide({ fact }: { fact: Verdict }) {
   const levels = rulingLevels(terms, me.network, fact.thing);
   const level = me.role === "operator" ? levels[0] : me.role === "officer" ? levels.find((l) => l === me.level) : undefined;
   const open = (at: string) => action.run(async () => {
-    const whole = fact.inputs.length === fact.input_count;
-    const seen = whole ? fact : await call<Verdict>("/v1/fact", { params: { thing: fact.thing, attribute: fact.attribute, limit: 10_000 } });
+    // A ruling names reports, so it needs those that a summary stands in for.
+    const whole = fact.inputs.length === fact.input_count && !Object.values(fact.imports).some((point) => point.summary);
+    const seen = whole ? fact : await call<Verdict>("/v1/fact", { params: { thing: fact.thing, attribute: fact.attribute, limit: 10_000, records: true }, patience: 40_000 });
     setOpened({ seen, author: await authorFor(me, at) });
   });
   return terms ? (
     <div class="decide">
-      {level && <button class={fact.rank ? "primary" : ""} data-key="r" onClick={() => open(level)}>Rule on this…</button>}
+      {level && <button class={fact.rank ? "primary" : ""} data-key="r" onClick={() => open(level)}>{action.busy ? "Fetching its reports…" : "Rule on this…"}</button>}
       <p class="quiet small">{mandate ? `Who may rule: ${describeMandate(terms, mandate)}.` : "The treaty lets nobody rule on this."}</p>
       <Problem error={action.error} />
       {opened && <Ruling {...opened} now={fact} closed={() => setOpened(undefined)} />}

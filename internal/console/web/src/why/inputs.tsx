@@ -43,7 +43,7 @@ export function Inputs({ fact, offset, notes }: { fact: Verdict & Freshness; off
                   </th>
                   <td><Axis window={lane} /></td>
                 </tr>
-                {fact.inputs.filter((i) => i.network === network).map((i) => <Row key={i.id} fact={fact} input={i} note={own(notes, i.id)} lane={lane} heaviest={heaviest} />)}
+                {fact.inputs.filter((i) => i.network === network).map((i, n) => <Row key={`${i.id} ${i.from_summary ? n : ""}`} fact={fact} input={i} note={own(notes, i.id)} lane={lane} heaviest={heaviest} />)}
               </tbody>
             );
           })}
@@ -83,7 +83,7 @@ function Row({ fact, input: i, note, lane, heaviest }: { fact: Verdict; input: I
         <td><Says report={i} /></td>
         <td title={meaning}><span class="role">{i.role.replace("-", " ")}</span>{remark && <div class="quiet small">{remark}</div>}</td>
         <td class="weight">{i.weight > 0 ? <>{count(i.weight)}<b style={{ width: `${(100 * i.weight) / heaviest}%` }} /></> : <span class="quiet">none</span>}</td>
-        <td title={`Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><bdi>{i.authority}</bdi></div></td>
+        <td title={i.from_summary ? "From its network's summary" : `Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><bdi>{i.authority}</bdi></div></td>
         <td><bdi>{i.level}</bdi><div class="quiet small">{i.class ? `counts as ${i.class}` : "has no class"}</div></td>
         <td>
           <Bar report={i} window={lane} />

@@ -87,14 +87,20 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
   );
 }
 
-/** Names the networks whose newest reports this verdict may lack. */
+/** Names the networks whose newest reports this verdict may lack, and those whose summaries it rests on. */
 function Gaps({ imports }: Partial<Freshness>) {
   const situation = useSituation();
   const gaps = staleNetworks(situation, imports).map((name) => {
-    const point = own(imports ?? situation.links.data?.partners, name)?.as_of;
+    const point = own(imports ?? situation.links.data?.partners, name)?.picture_as_of;
     return point ? `${name} since ${moment(point)}` : name;
   });
-  return gaps.length ? <p><Tag name="stale" /> Reports from {listed(gaps)} may be missing.</p> : null;
+  const summarised = Object.entries(imports ?? {}).filter(([, point]) => point.summary).map(([name]) => name);
+  return (
+    <>
+      {gaps.length > 0 && <p><Tag name="stale" /> Reports from {listed(gaps)} may be missing.</p>}
+      {summarised.length > 0 && <p class="quiet">This rests on a signed summary from {listed(summarised)}. The reports behind it, with their notes, are still crossing.</p>}
+    </>
+  );
 }
 
 function Under({ treaty }: { treaty?: string }) {

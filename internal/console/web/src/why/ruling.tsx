@@ -136,7 +136,7 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
         </div>
         <div class="result notice" role="status">
           {!what ? <span class="quiet">Choose a value to see what it would do.</span> : !trial && <span class="quiet">Working out the result…</span>}
-          {trial?.ruled && <><span><Shown outcome={seen} /> becomes <Shown outcome={trial.ruled} /></span><span>{trial.ruled.sentence} {sharing[trial.ruled.shares]}</span></>}
+          {trial?.ruled && <><span><Shown outcome={seen} /> becomes <Shown outcome={trial.ruled} /></span><span>{trial.ruled.sentence} {sharing[trial.ruled.shares]} {trial.ruled.warning}</span></>}
           {questioned ? (
             <>
               <span>The treaty does not list this value, so it would be shown as neither a hazard nor all clear. Is it spelt as you mean?</span>

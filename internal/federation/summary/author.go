@@ -1,0 +1,93 @@
+package summary
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/block"
+	format "entente/internal/format/summary"
+	"entente/internal/storage/picture"
+	"entente/internal/verdict"
+)
+
+// A Request asks an origin for a piece.
+type Request struct {
+	_     struct{} `cbor:",toarray"`
+	Scope Scope
+	Tiers Tiers // one, or All
+	Basis Basis // unless zero, the only one that is of use
+	Most  int64 // the bytes past which the history would do as well
+}
+
+// Check says why a request makes no sense.
+func (r *Request) Check() error {
+	if !slices.Contains([]Tiers{Urgent, Hazards, Rest, All}, r.Tiers) || r.Scope.IsPatch() && (r.Tiers != All || r.Basis == Basis{}) {
+		return errors.New("a piece is of one tier or of all, and a patch is of all under a stated basis")
+	}
+	return r.Scope.Check()
+}
+
+// MostBody bounds a piece.
+const MostBody = 32 << 20
+
+// An Author makes the pieces of a store's own network. It is safe for concurrent use.
+type Author struct {
+	Logs   picture.Logs
+	Signer block.Signer
+
+	mu    sync.Mutex
+	spare map[digest][]byte // bodies that were made along with another, until they are asked for
+	bytes int
+}
+
+// Make returns a piece, or why it cannot be had from this store.
+func (a *Author) Make(policy *verdict.Policy, req *Request) (Signed, error) {
+	p := Piece{Scope: req.Scope, Tiers: req.Tiers, Signed: Signed{Basis: format.Basis(policy, req.Scope.Key.Origin), Signer: a.Signer.KeyID()}}
+	if req.Basis != (Basis{}) && req.Basis != p.Signed.Basis {
+		return Signed{}, errors.New("the two networks' policies differ")
+	}
+	name := func(tier Tiers) digest { return digestOf(req.Scope, tier, p.Signed.Basis) }
+	if p.Signed.Body = a.take(name(req.Tiers)); p.Signed.Body == nil {
+		made, err := bodies(a.Logs, policy, &req.Scope, req.Tiers)
+		if err != nil {
+			return Signed{}, err
+		}
+		size := 0
+		for _, body := range made {
+			size += len(body)
+		}
+		if int64(size) > min(req.Most, MostBody) {
+			return Signed{}, fmt.Errorf("at %d bytes it would save too little", size)
+		}
+		if p.Signed.Body = made[req.Tiers]; req.Tiers == Hazards {
+			a.keep(name(Rest), made[Rest])
+		}
+	}
+	p.Signed.Signature = a.Signer.Sign(purpose, p.message())
+	return p.Signed, nil
+}
+
+func (a *Author) keep(name digest, body []byte) {
+	const mostBytes, longest = 32 << 20, 10 * time.Minute
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.spare == nil {
+		a.spare = map[digest][]byte{}
+	}
+	if a.spare[name] == nil && a.bytes+len(body) <= mostBytes {
+		a.spare[name], a.bytes = body, a.bytes+len(body)
+		time.AfterFunc(longest, func() { a.take(name) })
+	}
+}
+
+func (a *Author) take(name digest) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	body := a.spare[name]
+	delete(a.spare, name)
+	a.bytes -= len(body)
+	return body
+}

@@ -1,0 +1,121 @@
+package summary
+
+import (
+	"bytes"
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"entente/internal/frontier"
+	"entente/internal/model/watermark"
+	"entente/internal/trust"
+)
+
+// A Chain is one summary of one partition: the tiers of its opening scope, in any order,
+// and once it has them all, its patches. It is never changed once built. Nil is the empty chain.
+type Chain struct {
+	Opening Scope
+	Tiers   Tiers
+	Basis   Basis           // zero if its tiers were made under different ones
+	At      watermark.Point // the cut has all that the origin saved before this
+	By      string          // the store that fetched its first piece
+
+	cut     frontier.Frontier
+	owed    []frontier.Span // what was lacking of each piece's New when last seen, not joined
+	signers []trust.KeyID
+	links   []link
+}
+
+// A link is one piece of a chain, on disk.
+type link struct {
+	place place
+	state digest // of the chain, with this piece
+}
+
+func (c *Chain) state() digest { return c.links[len(c.links)-1].state }
+
+// with returns the chain with one more piece, or itself if it has that tier, or nil if the piece is of another.
+func (c *Chain) with(p *Piece, at place) *Chain {
+	var next Chain
+	switch {
+	case c == nil && !p.Scope.IsPatch():
+		next = Chain{Opening: p.Scope, Basis: p.Signed.Basis, At: p.At, By: p.By, cut: p.Scope.Cut(), owed: p.Scope.New}
+	case c == nil:
+		return nil
+	case p.Scope.IsPatch():
+		if p.Follows != c.state() || p.Signed.Basis != c.Basis {
+			return nil
+		}
+		next = *c
+		next.At, next.cut, next.owed = p.At, p.Scope.Cut(), slices.Concat(c.owed, p.Scope.New)
+	case digestOf(p.Scope) != digestOf(c.Opening) || p.Tiers == All && p.Signed.Basis != c.Basis:
+		return nil
+	case c.Tiers&p.Tiers == p.Tiers:
+		return c
+	case p.Tiers == All:
+		return nil
+	default:
+		if next = *c; p.Signed.Basis != c.Basis {
+			next.Basis = Basis{}
+		}
+	}
+	next.Tiers |= p.Tiers
+	state := digestOf(next.Opening, next.Tiers, next.Basis)
+	if p.Scope.IsPatch() {
+		state = digestOf(p.Follows, p.Scope)
+	}
+	next.links = append(slices.Clip(next.links), link{at, state})
+	if !slices.Contains(next.signers, p.Signed.Signer) {
+		next.signers = append(slices.Clip(next.signers), p.Signed.Signer)
+	}
+	return &next
+}
+
+// Patch returns a piece, with nothing signed yet, that would extend a whole chain to
+// all that is held or offered. Those have everything saved before a point.
+func (c *Chain) Patch(held frontier.Frontier, offered []frontier.Span, at watermark.Point) Piece {
+	base := frontier.Of(c.Opening.Base)
+	scope := Scope{Key: c.Opening.Key, Base: c.Opening.Base, Earlier: c.cut.Minus(base), New: frontier.Of(held.Spans(), offered).Minus(c.cut)}
+	return Piece{Scope: scope, Tiers: All, At: at, Follows: c.state()}
+}
+
+// Owed returns spans that end wherever one of the chain's pieces does, among the records that are still to come.
+func (c *Chain) Owed() []frontier.Span {
+	if c == nil {
+		return nil
+	}
+	return slices.Clip(c.owed)
+}
+
+// A Tip describes a chain to another replica.
+type Tip struct {
+	_      struct{} `cbor:",toarray"`
+	Key    Key
+	State  digest
+	Tiers  Tiers
+	Basis  Basis
+	At     watermark.Point
+	Length int
+}
+
+func (c *Chain) tip() Tip {
+	return Tip{Key: c.Opening.Key, State: c.state(), Tiers: c.Tiers, Basis: c.Basis, At: c.At, Length: len(c.links)}
+}
+
+// beats reports whether a chain should replace another. Both are true, so this
+// only has to be the same at each replica, and never to give up what is known.
+func (t Tip) beats(u Tip, current Basis, later func(a, b watermark.Point) bool) bool {
+	count := func(b bool) int {
+		if b {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(
+		cmp.Compare(bits.OnesCount8(uint8(t.Tiers)), bits.OnesCount8(uint8(u.Tiers))),
+		count(t.Basis == current)-count(u.Basis == current),
+		count(later(t.At, u.At))-count(later(u.At, t.At)),
+		cmp.Compare(t.Length, u.Length),
+		bytes.Compare(t.State[:], u.State[:]),
+	) > 0
+}

@@ -1,0 +1,73 @@
+package summary
+
+import "time"
+
+// Limits say when a summary is worth its cost. The zero value is right for a real network.
+type Limits struct {
+	// Always has every backlog summarised, however small, and Linger keeps its history
+	// back for so long. They are for tests, whose backlogs would never need one.
+	Always bool
+	Linger time.Duration
+}
+
+// longWait is the time on the wire past which a backlog is summarised.
+const longWait = 30 * time.Second
+
+// A Forecast is what an importer knows of its backlog and its links.
+type Forecast struct {
+	Bytes    int64
+	Rate     float64       // bytes a second
+	Measured time.Duration // for how long
+	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
+	FarLinks float64
+}
+
+func (f Forecast) wait() time.Duration {
+	return time.Duration(min(float64(f.Bytes)/max(f.Rate, 1), 1e6) * float64(time.Second))
+}
+
+// settled is how long it takes to measure a rate well.
+const settled = 2 * time.Second
+
+// Worth reports whether a backlog should be summarised. No link says its rate, so it is found by
+// fetching history. The less sure it is, the longer the wait has to seem.
+func (l Limits) Worth(f Forecast) bool {
+	const glimpse, dishRate = 400 * time.Millisecond, 5e6 / 8
+	switch {
+	case l.Always:
+		return f.Bytes > 0
+	case f.Measured >= settled:
+		return f.wait() > longWait
+	case f.FarLinks > 0:
+		// Measuring would take several long round trips.
+		f.Rate = f.FarLinks * dishRate
+		return f.wait() > longWait
+	}
+	return f.Measured >= glimpse && f.wait() > 2*longWait
+}
+
+// Needless reports whether links have turned out so fast that a summary under way should be given up.
+func (l Limits) Needless(f Forecast) bool {
+	return !l.Always && f.Measured >= settled && f.wait() < longWait/2
+}
+
+// Most returns the bytes past which a piece saves too little of a history, or 0 if any would.
+func (l Limits) Most(history int64) int64 {
+	const least = 4 << 10
+	switch {
+	case l.Always:
+		return MostBody
+	case history < least:
+		return 0
+	}
+	return history / 2
+}
+
+// PatchEvery returns the wait after a round of patches, so that they take a tenth of the links at most.
+func (l Limits) PatchEvery(bytes int64, rate float64) time.Duration {
+	const soonest, latest = 15 * time.Second, 2 * time.Minute
+	if l.Always {
+		return 2 * time.Second
+	}
+	return min(max(soonest, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latest)
+}

@@ -1,0 +1,173 @@
+package summary
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	format "entente/internal/format/summary"
+	"entente/internal/frontier"
+	"entente/internal/model/watermark"
+	"entente/internal/record"
+	"entente/internal/trust"
+	"entente/internal/verdict"
+)
+
+// standing is what the picture has been told of a slot's chain.
+type standing struct {
+	losses  int
+	reached watermark.Point // by the records alone, as a retired chain showed
+
+	inPicture bool
+	links     int               // of the chain, that have been stood in
+	beside    frontier.Frontier // the chain's cut, and what has been put beside it
+	muddled   bool              // some records of the cut are beside it too, being in a block that reaches beyond
+	policy    *verdict.Policy   // one under which the chain was made, if any has been in force here
+	turns     int
+}
+
+// A Standing is what a store knows of a partition by itself.
+type Standing struct {
+	Imported watermark.Point // read before the call
+	Losses   int             // rises whenever the logs may have shrunk
+}
+
+// mostBeside bounds the records that wait for a patch, in one partition.
+const mostBeside = 1 << 16
+
+// Look brings the picture of a partition up to date with its chain and its logs, and says how far it then reflects
+// the origin. Turns rises when rows are taken away with no records to replace them, which spoils any read under way.
+func (h *Holder) Look(key Key, st Standing) (_ watermark.Picture, turns int) {
+	s := h.slot(key)
+	if s == nil {
+		return watermark.Imported(st.Imported), 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if st.Losses > s.losses {
+		s.losses, s.reached, s.links = st.Losses, watermark.Point{}, 0
+		s.ended.Store(nil)
+	}
+	floor := func() watermark.Point {
+		if h.Later(key.Origin, s.reached, st.Imported) {
+			return s.reached
+		}
+		return st.Imported
+	}
+	c := s.chain.Load()
+	if c == nil {
+		return watermark.Imported(floor()), s.turns
+	}
+	held, now := h.Logs.Frontier(key.Partition).Only(key.Owns), h.basis(key.Origin)
+	lacking := c.cut.Minus(held)
+	if c.Basis == now.basis {
+		s.policy = now.policy
+	}
+	stolen := slices.ContainsFunc(c.signers, func(signer trust.KeyID) bool { return h.Stolen(key.Origin, signer) })
+	switch {
+	case len(lacking) == 0:
+		if st.Losses == s.losses && h.Later(key.Origin, c.At, s.reached) {
+			s.reached = c.At
+		}
+	// An origin that has lost records will never send all of the cut.
+	case stolen || !h.Later(key.Origin, c.At, floor()) || h.stand(key, s, c, held) != nil:
+		s.turns++
+	default:
+		p := watermark.Imported(floor())
+		if c.Basis != now.basis || s.muddled {
+			p = watermark.Picture{}
+		} else if len(held.Lacks(c.Opening.Base...)) == 0 && c.Tiers&Urgent != 0 {
+			if p.Urgent = c.At; c.Tiers == All {
+				p.All = c.At
+			}
+		}
+		p.Summary, p.ToCome = true, int64(frontier.Count(lacking))
+		return p, s.turns
+	}
+	h.Picture.Partition(key.Partition).Retire(key.Origin)
+	s.inPicture = false
+	s.ended.Store(c)
+	h.setAside(s)
+	return watermark.Imported(floor()), s.turns
+}
+
+var errCrowded = errors.New("too many records lie beyond the cut")
+
+// stand tells the picture of the pieces and records that are new to it.
+func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error {
+	part := h.Picture.Partition(key.Partition)
+	if s.links == 0 && s.inPicture {
+		part.Retire(key.Origin)
+		s.turns++
+	}
+	if frontier.Count(held.Minus(c.cut)) > mostBeside {
+		return errCrowded
+	}
+	anew := s.links < len(c.links)
+	if anew {
+		s.beside, s.muddled = c.cut, false
+	}
+	spans := held.Minus(s.beside)
+	if !anew && len(spans) == 0 {
+		return nil
+	}
+	beside, err := h.recordsOf(s, c, spans)
+	if err != nil {
+		return err
+	}
+	if s.beside, s.inPicture = frontier.Of(s.beside.Spans(), spans), true; !anew {
+		return part.StandIn(key.Origin, nil, beside, false)
+	}
+	for ; s.links < len(c.links); s.links++ {
+		var rows *format.Rows
+		p, err := h.files.read(c.links[s.links].place)
+		if err == nil {
+			rows, err = p.rows()
+		}
+		if err == nil {
+			err = part.StandIn(key.Origin, rows, beside, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordsOf returns the records of some spans that lie beyond a chain's cut.
+func (h *Holder) recordsOf(s *slot, c *Chain, spans []frontier.Span) (records []record.Record, err error) {
+	for _, span := range spans {
+		err = cmp.Or(err, h.Logs.Replay(span, func(got frontier.Span, things func(func([]record.Record) bool) error) error {
+			if got.Len() > mostBeside {
+				return errCrowded
+			}
+			s.muddled = s.muddled || frontier.Count(c.cut.Lacks(got)) < got.Len()
+			return things(func(run []record.Record) bool { records = append(records, run...); return true })
+		}))
+	}
+	return records, err
+}
+
+// Forget gives up the chain of a partition that the store no longer holds.
+func (h *Holder) Forget(key Key) {
+	s := h.slot(key)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.Picture.Partition(key.Partition).Retire(key.Origin)
+	s.inPicture, s.turns = false, s.turns+1
+	h.setAside(s)
+}
+
+// setAside ends a slot's chain, and leaves it to be compared with the records.
+func (h *Holder) setAside(s *slot) {
+	const mostDue = 4
+	if c := s.chain.Swap(nil); c != nil {
+		s.due = append(s.due, Due{Chain: c, policy: s.policy, since: time.Now()})
+	}
+	if len(s.due) > mostDue {
+		h.release(s, 1) // the first is the likeliest to be held soon
+	}
+	s.waiting.Store(int32(len(s.due)))
+	s.links, s.policy = 0, nil
+}

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"entente/internal/federation/schedule"
+	"entente/internal/federation/summary"
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/record"
+)
+
+// A commission is the pieces of one scope that are to be fetched. It outlasts a link, so that they resume at the byte.
+type commission struct {
+	piece   summary.Piece // lacks only the asks, the tiers and the origin's answer
+	basis   summary.Basis // see summary.Request
+	most    int64
+	missing summary.Tiers // im.mu guards it
+	opening bool          // it fetches a tier at a time
+
+	ask    sync.Once // fills in the asks, which takes too long for im.mu
+	askErr error
+}
+
+// commissions is an importer's business with one partition's summary.
+type commissions struct {
+	commission *commission
+	declines   int       // in a row
+	retryAt    time.Time // after one
+	since      time.Time // when its history began to wait for a summary
+	hastened   time.Time // until when somebody waits for its history
+}
+
+// summarising is an importer's business with the partner's summary as a whole.
+type summarising struct {
+	far         bool // the last watch took as long to answer as by satellite
+	awaitsPoint bool // some partition's summary can be asked for as soon as it has one
+	abandoned   bool // some queued wants are of commissions that have been given up
+	patching    patching
+}
+
+// patching paces an importer's rounds of patches.
+type patching struct {
+	began time.Time
+	bytes int64 // both ways, since then
+}
+
+// summarise decides which pieces of summaries to fetch, and which history can therefore wait. The caller holds im.mu.
+func (im *importer) summarise() {
+	s, now := im.store, time.Now()
+	backlogs := im.scheduler.Backlogs()
+	var forecast summary.Forecast
+	opening := false
+	for p := range im.shares {
+		forecast.Bytes += backlogs[p].All
+		opening = opening || im.shares[p].commission != nil && im.shares[p].commission.opening
+	}
+	if forecast.Rate, forecast.Measured = im.scheduler.Rate(); im.far {
+		forecast.FarLinks = float64(len(s.Routes.Gateways(im.partner))) / float64(max(1, len(s.layout().now.Stores)))
+	}
+	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast)}
+	if !opening && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
+		r.patch, im.patching = true, patching{began: now}
+	}
+	var places schedule.Places
+	im.awaitsPoint = false
+	for p := range im.shares {
+		if im.shares[p].from != "" {
+			places[p] = im.plan(record.Partition(p), backlogs[p], r)
+		}
+	}
+	if im.abandoned {
+		im.abandoned = false
+		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return w.Kind != schedule.Records && !im.wants(w) })
+	}
+	im.recall(im.scheduler.Place(im.partner, &places))
+}
+
+// A planning is what one call of summarise has found of all partitions.
+type planning struct {
+	now             time.Time
+	worth, needless bool
+	patch           bool // a round of patches is due
+}
+
+func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r planning) schedule.Place {
+	// A watch's first point comes just after its first offers, unless the partner has no majority.
+	const pointPatience = 3 * time.Second
+	s, sh, key := im.store, &im.shares[p], summary.Key{Origin: im.partner, Partition: p}
+	chain := s.summaries.Chain(key)
+	if sh.commission != nil && sh.commission.opening && r.needless {
+		sh.commission, im.abandoned = nil, true
+	}
+	free := sh.commission == nil && r.now.After(sh.retryAt)
+	wanted := free && chain == nil && r.worth && s.Summaries.Most(backlog.All) > 0 && len(sh.debt.lacking) > 0
+	if wanted || free && chain != nil {
+		im.assign(key, chain, backlog, r)
+	}
+	deferred := sh.commission != nil || chain != nil && chain.Tiers == summary.All
+	if !deferred && !wanted {
+		sh.since = time.Time{}
+	} else if sh.since.IsZero() {
+		sh.since = r.now
+	}
+	switch waited := r.now.Sub(sh.since); {
+	case r.now.Before(sh.hastened):
+		return schedule.Hastened
+	case deferred && waited >= s.Summaries.Linger:
+		return schedule.Deferred
+	case deferred, wanted && waited < pointPatience:
+		im.awaitsPoint = im.awaitsPoint || !deferred
+		return schedule.Withheld
+	}
+	return schedule.Usual
+}
+
+// assign gives a partition its next commission, if one is due.
+func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedule.Backlog, r planning) {
+	// After so many, it is not that the partner's store is behind. It has lost some of the cut.
+	const hopeless = 3
+	s, sh := im.store, &im.shares[key.Partition]
+	most := s.Summaries.Most(backlog.All)
+	if chain != nil && chain.Tiers != summary.All && sh.declines < hopeless {
+		if !r.needless {
+			c := &commission{piece: summary.Piece{Scope: chain.Opening, At: chain.At}, most: most, missing: summary.All &^ chain.Tiers, opening: true}
+			c.ask.Do(func() {})
+			im.send(c, backlog)
+		}
+		return
+	}
+	// The goal's proof carries over: all that was saved before its point is held or offered, unless something has been lost since.
+	at, held := cmp.Or(sh.debt.newest.at, sh.debt.oldest.at), s.frontier(key.Partition, key.Owns)
+	if at == (point{}) || s.standing.lossCounts()[key.Partition] != sh.losses || !s.later(key.Origin, at, s.importPoint(key).Imported) {
+		return
+	}
+	basis := s.summaries.Basis(key.Origin)
+	c := &commission{piece: summary.Piece{At: at}, most: most, missing: summary.All}
+	switch {
+	case chain == nil:
+		c.piece.Scope, c.opening = summary.Opening(key, held, sh.debt.lacking), true
+	case chain.Basis == basis && sh.declines < hopeless:
+		c.piece, c.basis, c.most = chain.Patch(held, sh.debt.lacking, at), basis, summary.MostBody
+		size := frontier.Count(c.piece.Scope.New)
+		if backlog = (schedule.Backlog{All: usualBytes(frontier.Span{Range: frontier.Range{To: uint64(size)}})}); !r.patch && size < ledger.SmallBlock {
+			return
+		}
+	case r.patch:
+		// It comes in one piece, so that the old one stands until then.
+		c.piece.Scope, c.basis = summary.Opening(key, held, sh.debt.lacking), basis
+	default:
+		return
+	}
+	if c.most > 0 && (len(c.piece.Scope.New) > 0 || c.piece.Scope.IsPatch()) {
+		im.send(c, backlog)
+	}
+}
+
+// tiersOf gives the tiers that each kind of want is for.
+var tiersOf = [...]summary.Tiers{
+	schedule.UrgentRows: summary.Urgent, schedule.HazardRows: summary.Hazards, schedule.OtherRows: summary.Rest, schedule.Patch: summary.All,
+}
+
+// send queues a commission's wants, sized by the history that they stand in for.
+func (im *importer) send(c *commission, history schedule.Backlog) {
+	const smaller, overhead = 8, 512
+	key, other := c.piece.Scope.Key, history.All-history.Urgent
+	sh := &im.shares[key.Partition]
+	sh.commission = c
+	for kind, bytes := range [...]int64{schedule.UrgentRows: history.Urgent, schedule.HazardRows: other / 2, schedule.OtherRows: other / 2, schedule.Patch: history.All} {
+		if tiers := tiersOf[kind]; c.missing&tiers != 0 && c.opening == (tiers != summary.All) {
+			// No log has a life so low, and a broken piece is kept under this name.
+			name := frontier.Span{Log: frontier.Log{Origin: key.Origin, Life: frontier.Life(kind), Partition: key.Partition}, Range: frontier.Range{To: 1}}
+			im.scheduler.Put(schedule.Want{Span: name, From: sh.from, Bytes: overhead + bytes/smaller, After: time.Now(), Kind: schedule.Kind(kind), Commission: c})
+		}
+	}
+}
+
+// decline gives up a partition's commission for a while, and so lets its history cross. The caller holds im.mu.
+func (im *importer) decline(c *commission, why error) {
+	const mostDoublings = 7
+	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c {
+		im.store.Log.Debug("summary", "partner", im.partner, "partition", c.piece.Scope.Key.Partition, "error", why)
+		sh.retryAt = time.Now().Add(5 * time.Second << min(sh.declines, mostDoublings))
+		sh.commission, sh.declines, im.abandoned = nil, sh.declines+1, true
+	}
+}
+
+// finish notes that some tiers of a commission are kept. The caller holds im.mu.
+func (im *importer) finish(c *commission, tiers summary.Tiers) {
+	c.missing &^= tiers
+	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c && c.missing == 0 {
+		sh.commission, sh.declines = nil, 0
+	}
+}
+
+// divide splits offered spans where the pieces of its summary end, so that each can be compared with exactly its records. The caller holds im.mu.
+func (im *importer) divide(spans []frontier.Span) (parts []frontier.Span) {
+	for _, span := range spans {
+		edges := im.store.summaries.Chain(summary.Key{Origin: span.Log.Origin, Partition: span.Log.Partition}).Owed()
+		if c := im.shares[span.Log.Partition].commission; c != nil {
+			edges = append(edges, c.piece.Scope.New...)
+		}
+		parts = append(parts, span.Divide(edges)...)
+	}
+	return parts
+}
+
+// summarised reports whether a log's blocks are to be compared with a summary, and so must stay as they came.
+func (s *Store) summarised(log frontier.Log) bool {
+	if v, ok := s.importers.Load(log.Origin); ok {
+		im := v.(*importer)
+		im.mu.Lock()
+		defer im.mu.Unlock()
+		if im.shares[log.Partition].commission != nil {
+			return true
+		}
+	}
+	return s.summaries.InUse(summary.Key{Origin: log.Origin, Partition: log.Partition})
+}

@@ -1,0 +1,309 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/block"
+	"entente/internal/federation/schedule"
+	"entente/internal/federation/summary"
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/route"
+	"entente/internal/rpc"
+	"entente/internal/wire"
+)
+
+// callFetchSummary is callFetch at the rank of a summary. Any of the three fetches
+// may ask for pieces in place of spans. Each then comes as a pieceHeader and its body.
+const callFetchSummary rpc.Stream[fetchRequest] = route.SummaryCall
+
+type pieceHeader struct {
+	_        struct{}       `cbor:",toarray"`
+	Declined string         // why nothing follows
+	Signed   summary.Signed // without its body
+	Extent   extent
+}
+
+func laneOf(tiers summary.Tiers) frontier.Lane {
+	if tiers == summary.Urgent {
+		return frontier.Urgent
+	}
+	return frontier.Bulk
+}
+
+// servePieces makes pieces a few ahead of the one that it is sending.
+func (s *Store) servePieces(ctx context.Context, req fetchRequest, w io.Writer) error {
+	const mostPieces = 1024
+	for i := range req.Pieces {
+		if err := req.Pieces[i].Check(); err != nil || i == mostPieces || req.Pieces[i].Scope.Key.Origin != s.home {
+			return errors.Join(err, fmt.Errorf("%w: at most %d pieces, all of this network's own records", rpc.ErrRefused, mostPieces))
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	made := make(chan chan pieceHeader, s.bulkCores()/2)
+	go func() {
+		defer close(made)
+		for i := range req.Pieces {
+			one := make(chan pieceHeader, 1)
+			select {
+			case made <- one:
+				go func() { one <- s.makePiece(ctx, &req.Pieces[i]) }()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	out := bufio.NewWriterSize(w, 32<<10)
+	for one := range made {
+		if len(one) == 0 && out.Flush() != nil {
+			break
+		}
+		h := <-one
+		if err := s.unlessPaused(rpc.Caller(ctx).Network); err != nil {
+			return err
+		}
+		body := h.Signed.Body
+		h.Signed.Body, h.Extent = nil, extent{Size: len(body), Hash: xxh3.Hash(body)}
+		h.Extent.Offset = min(max(req.Resume[h.Extent.Hash], 0), len(body))
+		if err := rpc.Send(out, h); err != nil {
+			return err
+		}
+		if _, err := out.Write(body[h.Extent.Offset:]); err != nil {
+			return err
+		}
+	}
+	return errors.Join(out.Flush(), ctx.Err())
+}
+
+func (s *Store) makePiece(ctx context.Context, req *summary.Request) pieceHeader {
+	defer s.cores.take(laneOf(req.Tiers))()
+	if ctx.Err() != nil {
+		return pieceHeader{Declined: "the call has ended"}
+	}
+	s.activity.bulk(frontier.Count(req.Scope.New))
+	signed, err := s.author.Make(s.Policy(), req)
+	if err != nil {
+		return pieceHeader{Declined: err.Error()}
+	}
+	return pieceHeader{Signed: signed}
+}
+
+// A fetched is a piece that has crossed, and the commission that it is for.
+type fetched struct {
+	*summary.Piece
+	commission *commission
+}
+
+// flyCommissions fetches a job of pieces. They are checked and stored while the link moves on.
+func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
+	s := im.store
+	from := s.Routes.Endpoint(f.Link, im.partner, f.Job[0].From)
+	arrivals := make(chan fetched, len(f.Job))
+	var storing errgroup.Group
+	storing.Go(func() (err error) {
+		for first := range arrivals {
+			some := []fetched{first}
+			for range len(arrivals) {
+				some = append(some, <-arrivals)
+			}
+			err = errors.Join(err, im.admitPieces(from, some))
+		}
+		return err
+	})
+	err := im.fetchPieces(ctx, f, from, arrivals)
+	close(arrivals)
+	recalled := ctx.Err() != nil
+	im.land(f, err, recalled)
+
+	unstored := storing.Wait()
+	im.mu.Lock()
+	defer im.wake.Raise()
+	defer im.mu.Unlock()
+	for _, w := range f.Job {
+		const fruitless = 3
+		c := w.Commission.(*commission)
+		if !im.wants(w) || c.missing&tiersOf[w.Kind] == 0 {
+			continue
+		}
+		if !recalled && f.Bytes() == 0 {
+			w.Mishaps++
+		}
+		if unstored != nil || errors.Is(err, rpc.ErrRefused) || w.Mishaps > fruitless {
+			im.decline(c, errors.Join(err, unstored))
+		} else {
+			im.scheduler.Put(w)
+		}
+	}
+	im.flights[f]()
+	delete(im.flights, f)
+	im.summarise()
+}
+
+// requests returns what a job's commissions ask for. A patch that would change nothing needs no call.
+func (im *importer) requests(job schedule.Job) (wants []schedule.Want, requests []summary.Request) {
+	s := im.store
+	var asking errgroup.Group
+	asking.SetLimit(s.bulkCores())
+	for _, w := range job {
+		c := w.Commission.(*commission)
+		asking.Go(func() error {
+			c.ask.Do(func() { c.piece.Scope.Asks, c.askErr = s.picture.Partition(w.Span.Log.Partition).Wanting(im.partner) })
+			return nil
+		})
+	}
+	_ = asking.Wait()
+	for _, w := range job {
+		c := w.Commission.(*commission)
+		req := summary.Request{Scope: c.piece.Scope, Tiers: tiersOf[w.Kind], Basis: c.basis, Most: c.most}
+		idle := len(req.Scope.New)+len(req.Scope.Asks) == 0
+		if idle {
+			s.summaries.Renew(req.Scope.Key, c.piece.Follows, c.piece.At)
+		}
+		im.mu.Lock()
+		switch err := errors.Join(c.askErr, req.Check()); {
+		case err != nil:
+			im.decline(c, err)
+		case idle:
+			im.finish(c, req.Tiers)
+		case im.wants(w):
+			wants, requests = append(wants, w), append(requests, req)
+		}
+		im.mu.Unlock()
+	}
+	return wants, requests
+}
+
+func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rpc.Endpoint, arrivals chan<- fetched) error {
+	s, call := im.store, callFetchSummary
+	if f.Urgent() {
+		call = callFetchUrgent
+	}
+	wants, requests := im.requests(f.Job)
+	if len(wants) == 0 {
+		return nil
+	}
+	ctx, watchdog := newWatchdog(ctx, fetchStall)
+	defer watchdog.stop()
+	watchdog.count = func(n int) { f.Received(n); s.activity.summaryBytes.Add(int64(n)) }
+	resume := s.partials.of(f.Job.Spans())
+	req := fetchRequest{Pieces: requests, Resume: resume.offsets()}
+	if f.Job[0].Kind == schedule.Patch {
+		defer func() {
+			im.mu.Lock()
+			defer im.mu.Unlock()
+			im.patching.bytes += f.Bytes() + int64(len(wire.MustMarshal(req)))
+		}()
+	}
+	stream, err := call.Open(ctx, from, req)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
+	for i, w := range wants {
+		var h pieceHeader
+		c := w.Commission.(*commission)
+		if err := rpc.Receive(in, &h); errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: %w", rpc.ErrRefused, errWithheld)
+		} else if err != nil {
+			return err
+		}
+		if h.Declined != "" {
+			im.mu.Lock()
+			im.decline(c, fmt.Errorf("%s declines: %.200q", w.From, h.Declined))
+			im.mu.Unlock()
+			continue
+		}
+		p := c.piece
+		p.Tiers, p.Signed, p.By = requests[i].Tiers, h.Signed, s.name
+		if p.Signed.Body, err = s.partials.finish(in, w.Span, h.Extent, int(min(c.most, summary.MostBody)), resume); err != nil {
+			return err
+		}
+		if err := im.room.Acquire(s.ctx, roomFor(&p)); err != nil {
+			return err
+		}
+		arrivals <- fetched{&p, c}
+	}
+	_, err = io.CopyN(io.Discard, in, 1) // so that the connection is used again
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func roomFor(p *summary.Piece) int64 { return min(int64(len(p.Signed.Body)), importRoom) }
+
+// admitPieces checks pieces from the partner, and stores the good ones on a majority.
+func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
+	s := im.store
+	var vetting errgroup.Group
+	for i, p := range some {
+		defer im.room.Release(roomFor(p.Piece))
+		vetting.Go(func() error {
+			if err := s.vetPiece(from, p.Piece); err != nil {
+				im.mu.Lock()
+				defer im.mu.Unlock()
+				im.decline(p.commission, err)
+				some[i].Piece = nil
+			}
+			return nil
+		})
+	}
+	_ = vetting.Wait()
+	some = slices.DeleteFunc(some, func(p fetched) bool { return p.Piece == nil })
+	var pieces []*summary.Piece
+	for _, p := range some {
+		pieces = append(pieces, p.Piece)
+	}
+	if err := s.linkOpen(im.partner); err != nil {
+		return err
+	}
+	if err := s.putPieces(pieces); err != nil {
+		return err
+	}
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	for _, p := range some {
+		im.finish(p.commission, p.Tiers)
+	}
+	return nil
+}
+
+// vetPiece checks that a piece is what its origin signed, can be read, and is not post-dated.
+func (s *Store) vetPiece(from rpc.Endpoint, p *summary.Piece) error {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+	defer cancel()
+	origin := p.Scope.Key.Origin
+	if err := s.accountOpen(origin); err != nil {
+		return err
+	}
+	if err := p.Verify(func(purpose string, msg, sig []byte) error {
+		return s.verifyPartner(ctx, from, origin, p.Signed.Signer, purpose, msg, sig)
+	}); err != nil {
+		return err
+	}
+	if s.isStolen(origin, p.Signed.Signer) {
+		return errors.New("it is signed by a stolen key")
+	}
+	done := func() {}
+	if frontier.Count(p.Scope.New) >= ledger.SmallBlock {
+		done = s.cores.take(laneOf(p.Tiers))
+	}
+	newest, err := p.Check()
+	if done(); err != nil {
+		s.notePartnerFault(origin, fmt.Errorf("the summary of partition %d cannot be read: %w", p.Scope.Key.Partition, err))
+		return err
+	}
+	// With no records to show, a stamp that is ahead gets a ceiling.
+	return s.Keeper.Admit(ctx, &block.Block{Span: frontier.Span{Log: frontier.Log{Origin: origin}}}, newest)
+}

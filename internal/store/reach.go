@@ -1,0 +1,128 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"entente/internal/federation/summary"
+	"entente/internal/model/watermark"
+	"entente/internal/record"
+)
+
+// importPoint returns what the standing knows of one partition of an origin.
+func (s *Store) importPoint(key summary.Key) summary.Standing {
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	st := summary.Standing{Losses: s.standing.losses[key.Partition]}
+	if all := s.standing.Imports[key.Origin]; all != nil {
+		st.Imported = all[key.Partition]
+	}
+	return st
+}
+
+func (s *Store) look(key summary.Key) watermark.Picture {
+	reached, _ := s.summaries.Look(key, s.importPoint(key))
+	return reached
+}
+
+// pictures says how far the verdicts of some partitions reflect each origin that has ever sent this
+// store a summary. Call it after reading their import points: it retires the summaries that those have passed.
+// A read during which turns changes may have seen neither a summary nor its records.
+func (s *Store) pictures(parts []record.Partition) (reached map[string]watermark.Picture, turns int) {
+	for origin := range s.summaries.Origins {
+		if reached == nil {
+			reached = map[string]watermark.Picture{}
+		}
+		line := s.line(origin)
+		for i, p := range parts {
+			key := summary.Key{Origin: origin, Partition: p}
+			one, n := s.summaries.Look(key, s.importPoint(key))
+			if turns += n; i > 0 {
+				one = line.Together(reached[origin], one)
+			}
+			reached[origin] = one
+		}
+	}
+	return reached, turns
+}
+
+// A reach is how far some partitions have come with each other network.
+type reach struct {
+	Imports  map[string]point
+	Pictures map[string]watermark.Picture `cbor:",omitempty"` // where they may differ from the import points
+}
+
+func (s *Store) reachOf(parts []record.Partition) (r reach, turns int) {
+	r.Imports = s.importPoints(parts)
+	r.Pictures, turns = s.pictures(parts)
+	return r, turns
+}
+
+func (r reach) picture(origin string) watermark.Picture {
+	if p, ok := r.Pictures[origin]; ok {
+		return p
+	}
+	return watermark.Imported(r.Imports[origin])
+}
+
+// throughout lowers the reach with which a read began to what has held until now, and reports whether the read stands.
+func (s *Store) throughout(r *reach, turns int, parts []record.Partition) bool {
+	after, turnsAfter := s.pictures(parts)
+	for origin, now := range after {
+		after[origin] = s.line(origin).Throughout(r.picture(origin), now)
+	}
+	r.Pictures = after
+	return turns == turnsAfter
+}
+
+// reaches reports whether a reach bears out the picture points with which an answer began.
+func (s *Store) reaches(r reach, least map[string]watermark.Picture) bool {
+	for origin, began := range least {
+		if !s.line(origin).Reaches(r.picture(origin), began) {
+			return false
+		}
+	}
+	return true
+}
+
+// together returns the reach of two disjoint sets of partitions.
+func (s *Store) together(a, b reach) reach {
+	both := reach{Imports: map[string]point{}, Pictures: map[string]watermark.Picture{}}
+	for _, origin := range slices.AppendSeq(slices.Collect(maps.Keys(a.Imports)), maps.Keys(b.Imports)) {
+		line := s.line(origin)
+		both.Imports[origin], both.Pictures[origin] = line.Shared(a.Imports[origin], b.Imports[origin]), line.Together(a.picture(origin), b.picture(origin))
+	}
+	return both
+}
+
+// imports labels a reach for a reader, with an entry for every partner.
+func (s *Store) imports(r reach) map[string]Import {
+	out := map[string]Import{}
+	// The replicas that answered may already know of a partner that this store does not.
+	for _, partner := range slices.AppendSeq(slices.Clip(s.Board.State().Partners()), maps.Keys(r.Imports)) {
+		at, picture := r.Imports[partner], r.picture(partner)
+		if picture.All != (point{}) && picture.Urgent.Era != picture.All.Era {
+			picture.Urgent = picture.All
+		}
+		shown := Import{
+			AsOf: at.Label(), Link: s.Routes.Link(partner), Carried: at.Carried,
+			PictureAsOf: picture.All.Label(), UrgentAsOf: picture.Urgent.Label(), Summary: picture.Summary, HistoryToCome: picture.ToCome,
+		}
+		if shown.AsOf != nil {
+			shown.Era = at.Era.Name()
+		}
+		if shown.UrgentAsOf != nil {
+			shown.PictureEra = picture.Urgent.Era.Name()
+		}
+		out[partner] = shown
+	}
+	return out
+}
+
+// pictureOf undoes the labelling of picture points for a reader.
+func pictureOf(shown Import) (p watermark.Picture, err error) {
+	if p.All, err = watermark.Parse(shown.PictureAsOf, shown.PictureEra); err == nil {
+		p.Urgent, err = watermark.Parse(shown.UrgentAsOf, shown.PictureEra)
+	}
+	return p, err
+}

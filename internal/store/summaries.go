@@ -1,0 +1,246 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/federation/summary"
+	"entente/internal/frontier"
+	"entente/internal/placement"
+	"entente/internal/platform/alarm"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/trust"
+)
+
+var alarmSummaryFalse = alarm.Declare("summary_false", alarm.Page)
+
+func (s *Store) openSummaries() (err error) {
+	s.author = &summary.Author{Logs: s.ledger, Signer: s.Identity}
+	s.summaries, err = summary.Open(summary.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen})
+	return err
+}
+
+func (s *Store) isStolen(origin string, id trust.KeyID) bool {
+	key, _ := s.Board.State().Key(origin, id)
+	return key.Stolen
+}
+
+// callKeepPieces gives a replica pieces that a home store has checked.
+const callKeepPieces rpc.Method[piecesRequest, receipt] = "store/keep-pieces"
+
+type piecesRequest struct {
+	Map    placement.ID
+	Pieces []*summary.Piece
+}
+
+// namesOf returns a span of each piece's partition.
+func namesOf(pieces []*summary.Piece) (spans []frontier.Span) {
+	for _, p := range pieces {
+		spans = append(spans, frontier.Span{Log: frontier.Log{Partition: p.Scope.Key.Partition}})
+	}
+	return spans
+}
+
+// putPieces stores pieces on a majority of replicas, this one last.
+func (s *Store) putPieces(pieces []*summary.Piece) error {
+	if len(pieces) == 0 {
+		return nil
+	}
+	l := s.layout()
+	_, err := s.quorum(l, namesOf(pieces), func() error { return s.keepPieces(pieces) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+		req := piecesRequest{Map: l.id()}
+		for _, i := range share {
+			req.Pieces = append(req.Pieces, pieces[i])
+		}
+		if to.storesNothing() {
+			return receipt{}, errNoMajority
+		}
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		return ask(ctx, to, (*peer).storesNothing, callKeepPieces, nil, req)
+	})
+	return err
+}
+
+func (s *Store) serveKeepPieces(_ context.Context, req piecesRequest) (receipt, error) {
+	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepPieces(req.Pieces) })
+}
+
+func (s *Store) keepPieces(pieces []*summary.Piece) error {
+	for _, p := range pieces {
+		s.activity.bulk(frontier.Count(p.Scope.New))
+	}
+	err := s.summaries.Keep(pieces)
+	for _, p := range pieces {
+		s.look(p.Scope.Key)
+		s.judging.due[p.Scope.Key.Partition].Store(true)
+	}
+	s.judging.wake.Raise()
+	return err
+}
+
+// callPieces asks a replica for what a store with some tip lacks of its chain.
+const callPieces rpc.Method[summary.Tip, []*summary.Piece] = "store/pieces"
+
+func (s *Store) servePiecesAfter(_ context.Context, tip summary.Tip) ([]*summary.Piece, error) {
+	return s.summaries.After(tip)
+}
+
+// hearSummaries copies, aside, the chains that a peer has had for a while and that are better than this store's.
+func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips []summary.Tip) {
+	const onItsWay, atOnce = time.Second, 4
+	s, l := r.store, r.store.layout()
+	var wanted []summary.Tip
+	lacked := map[summary.Key]time.Time{}
+	for _, theirs := range tips {
+		if !l.holds(s.name, theirs.Key.Partition) {
+			continue
+		}
+		if own, better := s.summaries.Hear(theirs, s.importPoint(theirs.Key).Imported); better {
+			since, known := r.lacked[own.Key]
+			if !known {
+				since = time.Now()
+			}
+			if lacked[own.Key] = since; time.Since(since) > onItsWay {
+				wanted = append(wanted, own)
+			}
+		}
+	}
+	if r.lacked = lacked; len(wanted) == 0 || s.copyingPieces.Swap(true) {
+		return
+	}
+	r.lacked = nil
+	aside(func() {
+		defer s.copyingPieces.Store(false)
+		var g errgroup.Group
+		g.SetLimit(atOnce)
+		for _, own := range wanted {
+			g.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
+				pieces, err := ask(ctx, r.peer, (*peer).dead, callPieces, nil, own)
+				if err != nil {
+					return err
+				}
+				return s.keepPieces(pieces)
+			})
+		}
+		if err := g.Wait(); err != nil {
+			s.Log.Debug("copy a summary", "peer", r.peer.name, "error", err)
+		}
+	})
+}
+
+// runSummaries keeps the picture up with the chains, so that reads have little to do.
+func (s *Store) runSummaries() {
+	for pause(s.ctx, 500*time.Millisecond, nil) {
+		l := s.layout()
+		for _, tip := range s.summaries.Tips() {
+			if p := tip.Key.Partition; !l.holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 {
+				s.summaries.Forget(tip.Key)
+			} else if !s.look(tip.Key).Summary {
+				s.judging.due[p].Store(true)
+				s.judging.wake.Raise()
+			}
+		}
+	}
+}
+
+// runComparisons compares retired summaries with the records that they stood in for.
+func (s *Store) runComparisons() {
+	for pause(s.ctx, time.Second, nil) {
+		for _, d := range s.summaries.Due() {
+			l, key := s.layout(), d.Opening.Key
+			switch {
+			case s.ctx.Err() != nil || s.activity.merging() || l.holds(s.name, key.Partition) && !s.ready(l, key.Partition):
+				continue
+			case d.By == s.name || !s.keeps(l, d.By, key.Partition) && s.leaderOf(l, key.Partition, nil) == s.name:
+				s.compareSummary(d)
+			}
+			if s.ctx.Err() == nil {
+				s.summaries.Release(d)
+			}
+		}
+		if err := s.summaries.Tidy(); err != nil {
+			s.noteRefusal(err)
+		}
+	}
+}
+
+func (s *Store) compareSummary(d summary.Due) {
+	defer s.busy()()
+	key := d.Opening.Key
+	lie, err := s.summaries.Compare(s.ctx, d)
+	if err != nil {
+		s.Log.Warn("a summary could not be compared with its records", "origin", key.Origin, "partition", key.Partition, "error", err)
+	} else {
+		s.activity.compared.Add(1)
+	}
+	if lie == nil {
+		return
+	}
+	var shown string
+	for _, diff := range lie.Differences {
+		shown += fmt.Sprintf("Of %.80q %.40q it said %.200q, and the records say %.200q. ", diff.Thing, diff.Attribute, diff.Said, diff.Recorded)
+	}
+	s.Log.Error("a summary was false", "origin", key.Origin, "partition", key.Partition, "file", lie.File, "differences", shown)
+	s.Alarms.Note(alarmSummaryFalse, "partner "+key.Origin, "%s signed a summary that its own records contradict. %s"+
+		"It no longer counts. Review what was decided on its word, and tell the operator of %s. %s keeps it in %s, and logs any others.",
+		key.Origin, shown, key.Origin, s.name, lie.File)
+}
+
+// callHasten has a replica put a partition's history first, and answers once no summary stands there.
+const callHasten rpc.Method[record.Partition, bool] = "store/hasten"
+
+const (
+	// longestHaste is about what a partition's history takes on a link of 1 Mbit/s, and is within a client's patience.
+	longestHaste = 20 * time.Second
+	// hasteLasts leaves the fetch going for whoever asks again.
+	hasteLasts = 5 * time.Minute
+)
+
+// AwaitRecords fetches the records that a summary stands in for, of a thing's partition, ahead of
+// all other history. It returns when they have come, or when they cannot be had in good time.
+func (s *Store) AwaitRecords(ctx context.Context, thing string) {
+	p := record.PartitionOf(thing)
+	var replicas errgroup.Group
+	for _, name := range s.layout().now.Replicas(p) {
+		replicas.Go(func() error {
+			_, err := ask(ctx, s.peer(name), (*peer).stalled, callHasten, s.serveHasten, p)
+			return err
+		})
+	}
+	_ = replicas.Wait() // the answer says what it rests on
+}
+
+func (s *Store) serveHasten(ctx context.Context, p record.Partition) (done bool, _ error) {
+	const poll = 100 * time.Millisecond
+	for start := time.Now(); ; {
+		awaited := slices.DeleteFunc(slices.Clone(s.Board.State().Partners()), func(partner string) bool {
+			return !s.look(summary.Key{Origin: partner, Partition: p}).Summary || len(s.Routes.Gateways(partner)) == 0
+		})
+		for _, partner := range awaited {
+			if im, ok := s.importers.Load(partner); ok {
+				im.(*importer).hasten(p)
+			}
+		}
+		if len(awaited) == 0 || time.Since(start) > longestHaste || !pause(ctx, poll, nil) {
+			return len(awaited) == 0, nil
+		}
+	}
+}
+
+func (im *importer) hasten(p record.Partition) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	if now := time.Now(); now.After(im.shares[p].hastened) {
+		im.shares[p].hastened = now.Add(hasteLasts)
+		im.summarise()
+		im.wake.Raise()
+	}
+}
