@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -39,6 +40,10 @@ type summarising struct {
 	awaitsPoint bool // some partition's summary can be asked for as soon as it has one
 	abandoned   bool // some queued wants are of commissions that have been given up
 	patching    patching
+
+	awaited  summary.Tiers // of first pieces, as last logged
+	began    time.Time
+	declined int
 }
 
 // patching paces an importer's rounds of patches.
@@ -52,16 +57,19 @@ func (im *importer) summarise() {
 	s, now := im.store, time.Now()
 	backlogs := im.scheduler.Backlogs()
 	var forecast summary.Forecast
-	opening := false
+	var awaited summary.Tiers
 	for p := range im.shares {
 		forecast.Bytes += backlogs[p].All
-		opening = opening || im.shares[p].commission != nil && im.shares[p].commission.opening
+		if c := im.shares[p].commission; c != nil && c.opening {
+			awaited |= c.missing
+		}
 	}
 	if forecast.Rate, forecast.Measured = im.scheduler.Rate(); im.far {
 		forecast.FarLinks = float64(len(s.Routes.Gateways(im.partner))) / float64(max(1, len(s.layout().now.Stores)))
 	}
 	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast)}
-	if !opening && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
+	im.tell(awaited, forecast)
+	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
 		r.patch, im.patching = true, patching{began: now}
 	}
 	var places schedule.Places
@@ -76,6 +84,19 @@ func (im *importer) summarise() {
 		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return w.Kind != schedule.Records && !im.wants(w) })
 	}
 	im.recall(im.scheduler.Place(im.partner, &places))
+}
+
+// tell logs a summary's beginning, and the end of each tier.
+func (im *importer) tell(awaited summary.Tiers, f summary.Forecast) {
+	if awaited == im.awaited {
+		return
+	}
+	if im.awaited == 0 {
+		im.began, im.declined = time.Now(), 0
+	}
+	im.awaited = awaited
+	im.store.Log.Info("summary", "partner", im.partner, "tiers_to_come", bits.OnesCount8(uint8(awaited)), "after", time.Since(im.began).Round(time.Millisecond),
+		"partitions_without", im.declined, "history_bytes", f.Bytes, "bytes_a_second", int64(f.Rate))
 }
 
 // A planning is what one call of summarise has found of all partitions.
@@ -182,6 +203,7 @@ func (im *importer) decline(c *commission, why error) {
 	const mostDoublings = 7
 	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c {
 		im.store.Log.Debug("summary", "partner", im.partner, "partition", c.piece.Scope.Key.Partition, "error", why)
+		im.declined++
 		sh.retryAt = time.Now().Add(5 * time.Second << min(sh.declines, mostDoublings))
 		sh.commission, sh.declines, im.abandoned = nil, sh.declines+1, true
 	}

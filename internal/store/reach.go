@@ -25,10 +25,13 @@ func (s *Store) look(key summary.Key) watermark.Picture {
 	return reached
 }
 
+// A looking is summary.Holder's Look or Glance.
+type looking func(summary.Key, summary.Standing) (_ watermark.Picture, turns int)
+
 // pictures says how far the verdicts of some partitions reflect each origin that has ever sent this
 // store a summary. Call it after reading their import points: it retires the summaries that those have passed.
 // A read during which turns changes may have seen neither a summary nor its records.
-func (s *Store) pictures(parts []record.Partition) (reached map[string]watermark.Picture, turns int) {
+func (s *Store) pictures(parts []record.Partition, look looking) (reached map[string]watermark.Picture, turns int) {
 	for origin := range s.summaries.Origins {
 		if reached == nil {
 			reached = map[string]watermark.Picture{}
@@ -36,7 +39,7 @@ func (s *Store) pictures(parts []record.Partition) (reached map[string]watermark
 		line := s.line(origin)
 		for i, p := range parts {
 			key := summary.Key{Origin: origin, Partition: p}
-			one, n := s.summaries.Look(key, s.importPoint(key))
+			one, n := look(key, s.importPoint(key))
 			if turns += n; i > 0 {
 				one = line.Together(reached[origin], one)
 			}
@@ -52,9 +55,9 @@ type reach struct {
 	Pictures map[string]watermark.Picture `cbor:",omitempty"` // where they may differ from the import points
 }
 
-func (s *Store) reachOf(parts []record.Partition) (r reach, turns int) {
+func (s *Store) reachOf(parts []record.Partition, look looking) (r reach, turns int) {
 	r.Imports = s.importPoints(parts)
-	r.Pictures, turns = s.pictures(parts)
+	r.Pictures, turns = s.pictures(parts, look)
 	return r, turns
 }
 
@@ -67,7 +70,7 @@ func (r reach) picture(origin string) watermark.Picture {
 
 // throughout lowers the reach with which a read began to what has held until now, and reports whether the read stands.
 func (s *Store) throughout(r *reach, turns int, parts []record.Partition) bool {
-	after, turnsAfter := s.pictures(parts)
+	after, turnsAfter := s.pictures(parts, s.summaries.Look)
 	for origin, now := range after {
 		after[origin] = s.line(origin).Throughout(r.picture(origin), now)
 	}

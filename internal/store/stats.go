@@ -57,7 +57,7 @@ func (s *Store) Stats() Stats {
 	l := s.layout()
 	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
 	tail, _ := s.ledger.Tail()
-	reached, _ := s.reachOf(held)
+	reached, _ := s.reachOf(held, s.summaries.Glance)
 	st := Stats{
 		Name: s.name, MapVersion: l.now.Version, MapSettled: l.settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),

@@ -32,7 +32,7 @@ func (h *Holder) Due() (ready []Due) {
 		if s.waiting.Load() == 0 {
 			continue
 		}
-		s.mu.Lock()
+		release := s.take()
 		for i, d := range slices.Backward(s.due) {
 			if len(d.cut.Minus(h.Logs.Frontier(key.Partition))) == 0 {
 				ready = append(ready, d)
@@ -42,7 +42,7 @@ func (h *Holder) Due() (ready []Due) {
 				h.release(s, i)
 			}
 		}
-		s.mu.Unlock()
+		release()
 	}
 	return ready
 }
@@ -50,8 +50,7 @@ func (h *Holder) Due() (ready []Due) {
 // Release says that a chain has been compared, here or at another replica.
 func (h *Holder) Release(d Due) {
 	s := h.slot(d.Opening.Key)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.take()()
 	if i := slices.IndexFunc(s.due, func(other Due) bool { return other.Chain == d.Chain }); i >= 0 {
 		h.release(s, i)
 	}

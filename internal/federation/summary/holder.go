@@ -192,11 +192,14 @@ func (h *Holder) beats(t Tip, old *Chain) bool {
 func (h *Holder) add(pieces []*Piece, places []place) {
 	key := pieces[0].Scope.Key
 	if h.slot(key) == nil {
-		h.origins.LoadOrStore(key.Origin, new([record.Partitions]slot))
+		all := new([record.Partitions]slot)
+		for p := range all {
+			all[p].turn = make(chan struct{}, 1)
+		}
+		h.origins.LoadOrStore(key.Origin, all)
 	}
 	s := h.slot(key)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.take()()
 	old := s.chain.Load()
 	next, rival := h.next(old, pieces, places)
 	if next == old {
@@ -221,8 +224,7 @@ func (h *Holder) Renew(key Key, state digest, at watermark.Point) {
 	if s == nil {
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.take()()
 	if c := s.chain.Load(); c != nil && c.state() == state && h.Later(key.Origin, at, c.At) {
 		renewed := *c
 		renewed.At = at
@@ -265,13 +267,26 @@ func (h *Holder) After(theirs Tip) (pieces []*Piece, err error) {
 	return pieces, nil
 }
 
+// A sight is what Look said.
+type sight struct {
+	watermark.Picture
+	losses int
+}
+
 // A slot is a Holder's business with one partition of one origin.
 type slot struct {
-	chain   atomic.Pointer[Chain] // the one that stands; changed under mu
+	chain   atomic.Pointer[Chain] // the one that stands; changed in a turn
 	ended   atomic.Pointer[Chain] // the last that was retired
 	waiting atomic.Int32          // the length of due
 
-	mu sync.Mutex
+	last atomic.Pointer[sight]
+
+	turn chan struct{} // guards the rest, and is held across calls to the disk
 	standing
 	due []Due
+}
+
+func (s *slot) take() (release func()) {
+	s.turn <- struct{}{}
+	return func() { <-s.turn }
 }

@@ -43,8 +43,23 @@ func (h *Holder) Look(key Key, st Standing) (_ watermark.Picture, turns int) {
 	if s == nil {
 		return watermark.Imported(st.Imported), 0
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.take()()
+	p := h.look(key, s, st)
+	s.last.Store(&sight{p, st.Losses})
+	return p, s.turns
+}
+
+// Glance is what Look last said, or the import point if that says more. It never waits, and is for reports that show no verdict.
+func (h *Holder) Glance(key Key, st Standing) (watermark.Picture, int) {
+	if s := h.slot(key); s != nil {
+		if last := s.last.Load(); last != nil && last.losses == st.Losses && (last.Summary || h.Later(key.Origin, last.All, st.Imported)) {
+			return last.Picture, 0
+		}
+	}
+	return watermark.Imported(st.Imported), 0
+}
+
+func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	if st.Losses > s.losses {
 		s.losses, s.reached, s.links = st.Losses, watermark.Point{}, 0
 		s.ended.Store(nil)
@@ -57,7 +72,7 @@ func (h *Holder) Look(key Key, st Standing) (_ watermark.Picture, turns int) {
 	}
 	c := s.chain.Load()
 	if c == nil {
-		return watermark.Imported(floor()), s.turns
+		return watermark.Imported(floor())
 	}
 	held, now := h.Logs.Frontier(key.Partition).Only(key.Owns), h.basis(key.Origin)
 	lacking := c.cut.Minus(held)
@@ -83,13 +98,13 @@ func (h *Holder) Look(key Key, st Standing) (_ watermark.Picture, turns int) {
 			}
 		}
 		p.Summary, p.ToCome = true, int64(frontier.Count(lacking))
-		return p, s.turns
+		return p
 	}
 	h.Picture.Partition(key.Partition).Retire(key.Origin)
 	s.inPicture = false
 	s.ended.Store(c)
 	h.setAside(s)
-	return watermark.Imported(floor()), s.turns
+	return watermark.Imported(floor())
 }
 
 var errCrowded = errors.New("too many records lie beyond the cut")
@@ -152,10 +167,10 @@ func (h *Holder) recordsOf(s *slot, c *Chain, spans []frontier.Span) (records []
 // Forget gives up the chain of a partition that the store no longer holds.
 func (h *Holder) Forget(key Key) {
 	s := h.slot(key)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.take()()
 	h.Picture.Partition(key.Partition).Retire(key.Origin)
 	s.inPicture, s.turns = false, s.turns+1
+	s.last.Store(nil)
 	h.setAside(s)
 }
 
