@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -209,10 +208,11 @@ func (c *fieldRunCmd) Run(ctx context.Context) error {
 			broker.Topics = append(broker.Topics, field.Topic{Filter: filter, Mapping: m})
 		}
 		if len(c.CA) > 0 {
-			broker.TLS = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool()}
-			if !broker.TLS.RootCAs.AppendCertsFromPEM(c.CA) || c.MQTT.Scheme != "mqtts" {
+			authority := x509.NewCertPool()
+			if !authority.AppendCertsFromPEM(c.CA) || c.MQTT.Scheme != "mqtts" {
 				return errors.New("--mqtt-ca: needs a PEM certificate, and an mqtts:// broker")
 			}
+			broker.TLS = field.PinnedTLS(authority, c.MQTT.Hostname())
 		}
 		return sending(ctx, agent, func() error { return agent.Listen(ctx, broker) })
 	})

@@ -202,6 +202,9 @@ func TestWaitingReportsCannotChangeHands(t *testing.T) {
 			t.Errorf("enrol again as %s: %v", token, err)
 		}
 	}
+	if _, err := Enrol(t.Context(), dir, client.Config{URLs: []string{store.url}}, "ANOTHER-CODE"); err == nil || !strings.Contains(err.Error(), "still holds reports") {
+		t.Errorf("a code was spent, or not refused: %v", err)
+	}
 	if _, err := Open(t.TempDir(), quiet); err == nil || !strings.Contains(err.Error(), "field enrol") {
 		t.Errorf("an empty folder: %v", err)
 	}

@@ -21,6 +21,7 @@ type membership struct {
 	CA      []byte   `json:"ca"`
 	Token   string   `json:"token"`
 	Secret  string   `json:"secret"` // proves that a code was redeemed by this folder
+	Code    string   `json:"code"`   // that it redeemed, and may again
 	First   uint64   `json:"first"`  // entries with lower numbers were another source's
 }
 
@@ -59,8 +60,12 @@ func Enrol(ctx context.Context, dir string, config client.Config, code string) (
 	}
 	// The secret is on the disk before the code is spent, so a lost answer can be asked for again.
 	var m membership
-	if err := f.update(func(t *tables) error {
-		if m = t.membership(); m.Secret == "" {
+	if err := f.change(func(t *txn) error {
+		// Whose code it is shows only once it is spent.
+		if m = t.membership(); code != "" && t.Waiting > 0 && code != m.Code {
+			return fmt.Errorf("%s still holds reports of %q; send them first, enrol it again by that source's token, or enrol in another folder", dir, m.Source)
+		}
+		if m.Secret == "" {
 			m.Secret = rand.Text()
 			t.putJSON(metaTable, membershipKey, m)
 		}
@@ -98,7 +103,7 @@ func Enrol(ctx context.Context, dir string, config client.Config, code string) (
 			}
 			t.Witness, m.First = "", t.Last+1
 		}
-		m = membership{Network: me.Network, Source: me.Name, Seeds: config.URLs, CA: config.CA, Token: config.Token, Secret: m.Secret, First: m.First}
+		m = membership{Network: me.Network, Source: me.Name, Seeds: config.URLs, CA: config.CA, Token: config.Token, Secret: m.Secret, Code: code, First: m.First}
 		t.putJSON(metaTable, membershipKey, m)
 		t.remove(metaTable, []byte(discoveredKey))
 		return nil

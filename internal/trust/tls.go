@@ -23,7 +23,7 @@ var proofExtension = asn1.ObjectIdentifier{2, 999, 3683, 1}
 // X.509 demands dates. These hold on a clock that has been reset, and RFC 5280,
 // section 4.1.2.5, reads the second as "never".
 var (
-	always = time.Date(1950, 1, 1, 0, 0, 0, 0, time.UTC)
+	always = time.Unix(0, 0) // Firefox and rustls refuse an earlier date
 	never  = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 )
 
