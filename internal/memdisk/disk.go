@@ -29,8 +29,9 @@ type Disk struct {
 	random   *rand.Rand
 	life     int // of the process that may use it
 	paused   bool
-	failing  bool  // syncs of files
-	room     int64 // bytes by which files may still grow; negative for no limit
+	failing  bool   // syncs of files
+	room     int64  // bytes by which files may still grow; negative for no limit
+	spared   string // see Spare
 	names    map[string]*inode
 	durable  map[string]*inode
 	unsynced []func(map[string]*inode) // changes of names, in order

@@ -3,6 +3,7 @@ package memdisk
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -88,9 +89,11 @@ func (d *Disk) load(image Image) {
 }
 
 // damage picks a file that is not empty and a place in it, and returns the file's name.
-func (d *Disk) damage(harm func(name string, n *inode, at int)) (name string) {
+func (d *Disk) damage(among func(name string) bool, harm func(name string, n *inode, at int)) (name string) {
 	d.change(func() {
-		names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.names)), func(name string) bool { return len(d.names[name].bytes) == 0 })
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.names)), func(name string) bool {
+			return len(d.names[name].bytes) == 0 || !among(name)
+		})
 		if len(names) > 0 {
 			name = names[d.random.IntN(len(names))]
 			harm(name, d.names[name], d.random.IntN(len(d.names[name].bytes)))
@@ -99,27 +102,47 @@ func (d *Disk) damage(harm func(name string, n *inode, at int)) (name string) {
 	return name
 }
 
-// FlipBit flips one bit of some file, whose name it returns.
-func (d *Disk) FlipBit() string {
-	return d.damage(func(_ string, n *inode, at int) {
-		bit := byte(1) << d.random.IntN(8)
-		if n.bytes[at] ^= bit; at < len(n.durable) {
-			n.durable[at] ^= bit
-		}
-	})
+// Spare keeps FlipBit, Truncate and Delete from the files whose names have a prefix, which would crowd out the rest.
+func (d *Disk) Spare(prefix string) { d.change(func() { d.spared = prefix }) }
+
+func (d *Disk) unspared(name string) bool {
+	return d.spared == "" || !strings.HasPrefix(name, d.spared)
 }
+
+// FlipBit flips one bit of some file, whose name it returns.
+func (d *Disk) FlipBit() string { return d.damage(d.unspared, d.flipBit) }
 
 // Truncate cuts the end off some file, whose name it returns.
-func (d *Disk) Truncate() string {
-	return d.damage(func(_ string, n *inode, at int) {
-		n.bytes, n.durable = n.bytes[:at], n.durable[:min(at, len(n.durable))]
-	})
-}
+func (d *Disk) Truncate() string { return d.damage(d.unspared, truncate) }
 
 // Delete removes some file, whose name it returns.
-func (d *Disk) Delete() string {
-	return d.damage(func(name string, _ *inode, _ int) {
-		delete(d.names, name)
-		delete(d.durable, name)
-	})
+func (d *Disk) Delete() string { return d.damage(d.unspared, d.remove) }
+
+// Spoil does one of those to some file whose name has a prefix, or leaves zeros
+// where its end was, as if it had been half written. It returns the name.
+func (d *Disk) Spoil(prefix string) string {
+	harms := []func(string, *inode, int){d.flipBit, truncate, d.remove, zeroEnd}
+	among := func(name string) bool { return strings.HasPrefix(name, prefix) }
+	return d.damage(among, func(name string, n *inode, at int) { harms[d.random.IntN(len(harms))](name, n, at) })
+}
+
+func (d *Disk) flipBit(_ string, n *inode, at int) {
+	bit := byte(1) << d.random.IntN(8)
+	if n.bytes[at] ^= bit; at < len(n.durable) {
+		n.durable[at] ^= bit
+	}
+}
+
+func truncate(_ string, n *inode, at int) {
+	n.bytes, n.durable = n.bytes[:at], n.durable[:min(at, len(n.durable))]
+}
+
+func zeroEnd(_ string, n *inode, at int) {
+	clear(n.bytes[at:])
+	clear(n.durable[min(at, len(n.durable)):])
+}
+
+func (d *Disk) remove(name string, _ *inode, _ int) {
+	delete(d.names, name)
+	delete(d.durable, name)
 }

@@ -45,12 +45,16 @@ func (w *world) converge() {
 			}
 		}
 	}
+	if w.summaries.Always {
+		w.sleep(10 * time.Second) // for summaries to be compared with their records
+	}
 	records, err := w.networks[0].stamps(w.networks[0].allStores()[0])
 	if err != nil {
 		h.broke("P5", "no export after healing: %v", err)
 	}
 	h.checkOrder(records)
 	h.checkImportPoints()
+	h.checkPictures()
 }
 
 // agreed says how the stores still differ from the history, or from each other.
@@ -79,8 +83,8 @@ func (w *world) agreed() error {
 				return fmt.Errorf("%s has %+v, and the first store %+v", m.name, *status, *first)
 			}
 			for origin := range want {
-				if origin != n.name && status.Imports[origin].AsOf == nil {
-					return fmt.Errorf("%s has no import point for %s", m.name, origin)
+				if point := status.Imports[origin]; origin != n.name && (point.AsOf == nil || point.Summary) {
+					return fmt.Errorf("%s has imported from %s only %+v", m.name, origin, point)
 				}
 			}
 		}

@@ -56,11 +56,13 @@ func (d *device) observe(observations ...client.Observation) {
 }
 
 // invent makes some reports, of every kind that a device can make alone.
-func (d *device) invent(count int) {
+func (d *device) invent(count int) { d.inventOn(d.network.w.things[d.network.w.still:], count) }
+
+func (d *device) inventOn(things []string, count int) {
 	r, w := d.random, d.network.w
 	observations := make([]client.Observation, count)
 	for i := range observations {
-		o := client.Observation{Thing: oneOf(r, w.things...), Attribute: "status", Value: client.Text(oneOf(r, "open", "open", "closed", "restricted"))}
+		o := client.Observation{Thing: oneOf(r, things...), Attribute: "status", Value: client.Text(oneOf(r, "open", "open", "closed", "restricted"))}
 		switch r.IntN(20) {
 		case 0, 1, 2, 3:
 			o.Attribute, o.Value = "water_depth_cm", client.Number(r.Int64N(600), -1)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"entente/internal/memdisk"
+	"entente/internal/storage/picture"
 )
 
 // A fault does harm to a network for a while, and returns when it has healed.
@@ -64,6 +65,9 @@ var faults = []fault{
 	{"flip bits", alone, damage((*memdisk.Disk).FlipBit)},
 	{"truncate", alone, damage((*memdisk.Disk).Truncate)},
 	{"delete", alone, damage((*memdisk.Disk).Delete)},
+	{"spoiled runs", elsewhere, spoilRuns},
+	{"restart on spoiled runs", oneStore, restartOnSpoiled(picture.FilePrefix)},
+	{"restart on a spoiled summary", oneStore, restartOnSpoiled("summary")},
 	{"damaged documents", alone, damageDocuments},
 	{"kill gateway", elsewhere, func(e episode) { e.restart(e.random.IntN(2) == 0, oneOf(e.random, e.network.gateways...)) }},
 	{"pause gateway", elsewhere, func(e episode) { e.pause(oneOf(e.random, e.network.gateways...)) }},

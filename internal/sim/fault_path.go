@@ -37,7 +37,7 @@ func cutFromGateways(e episode) {
 // observeLarge makes a few reports on one thing, with long notes that no packing can shrink.
 func (d *device) observeLarge() {
 	r := d.random
-	noise, thing := rand.NewChaCha8([32]byte{byte(r.Uint64()), byte(r.Uint64())}), oneOf(r, d.network.w.things...)
+	noise, thing := rand.NewChaCha8([32]byte{byte(r.Uint64()), byte(r.Uint64())}), oneOf(r, d.network.w.things[d.network.w.still:]...)
 	for range 1 + r.IntN(4) {
 		note := make([]byte, r.IntN(45_000))
 		_, _ = noise.Read(note) // never fails

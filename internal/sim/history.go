@@ -57,22 +57,27 @@ type history struct {
 	byKey     map[key]*report
 	verdicts  map[string]string // by policy version and inputs
 	sightings []sighting
+	glimpses  []glimpse
 	readings  []reading
 	orders    map[[32]byte]*timeline.Order
 	eras      map[timeline.EraKey]span
 	breaches  int
 	tally     tally
+
+	deserved    string // the alarm that the story's lie should raise
+	accusations map[string]int
 }
 
 // A tally says how much a run put to the test.
 type tally struct {
 	Saved, Reads, Refusals, Faults, ImportPoints, OrderedPairs int
+	Summarised, SummariesCompared, FilesSpoiled                int
 }
 
 func newHistory(w *world) *history {
 	return &history{
 		w: w, byKey: map[key]*report{}, verdicts: map[string]string{},
-		orders: map[[32]byte]*timeline.Order{}, eras: map[timeline.EraKey]span{},
+		orders: map[[32]byte]*timeline.Order{}, eras: map[timeline.EraKey]span{}, accusations: map[string]int{},
 	}
 }
 

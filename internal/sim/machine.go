@@ -57,9 +57,10 @@ func (m *machine) start() {
 	ctx, cancel := context.WithCancel(m.w.ctx)
 	m.host, m.cancel = h, cancel
 	c := node.Config{
-		Identity: m.identity, Documents: m.documents, Transport: h, Log: slog.New(whileAlive{m.w.log.Handler(), ctx}).With("node", m.name),
+		Identity: m.identity, Documents: m.documents, Transport: h, Log: slog.New(whileAlive{alarmWatch{m.w.log.Handler(), m}, ctx}).With("node", m.name),
 		Clock: lifeClock{m.clock, m.clock.Mono()}, Disk: m.disk.Mount(),
 		Dial: h.Dial, Targets: m.targets, Pool: 3,
+		PictureLimits: m.w.runs, Summaries: m.w.summaries,
 	}
 	if m.identity.Role == trust.RoleGateway {
 		c.Listener = h.Listen()
@@ -85,7 +86,11 @@ func (m *machine) run(ctx context.Context, h *memnet.Host, c node.Config) error 
 	if err != nil {
 		return err
 	}
-	h.Serve(homePort, n.Home)
+	home := n.Home
+	if m.w.meddler != nil && n.Store != nil {
+		home = m.w.meddler(m, n)
+	}
+	h.Serve(homePort, home)
 	if n.API != nil {
 		h.Serve(apiPort, n.API)
 	}

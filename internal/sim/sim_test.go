@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"runtime/debug"
 	"runtime/pprof"
 	"strings"
@@ -84,13 +83,7 @@ func run(t *testing.T, seed uint64, story func(*world)) {
 		story(w)
 		w.history.count(func(tally *tally) { t.Logf("%.0f simulated seconds: %+v", time.Since(w.began).Seconds(), *tally) })
 	})
-	if line := falseAlarm.Find(kept.Bytes()); line != nil {
-		t.Errorf("seed %d broke alarms at %s", seed, line)
-	}
 }
-
-// falseAlarm finds the pages that no story gives cause for, since every network is honest and runs once.
-var falseAlarm = regexp.MustCompile(`t=\S+ level=ERROR msg=alarm \S+ kind=(network_copied|fork|picture_wrong) .*`)
 
 // keep saves the record of a failing run, which may never replay.
 func keep(t *testing.T, seed uint64, record []byte) {

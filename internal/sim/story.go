@@ -62,6 +62,9 @@ func (w *world) admitLast() {
 // fault, so that the rest come often enough to meet each other.
 func anyStory(w *world) {
 	r := w.random
+	if r.IntN(2) == 0 {
+		w.runs = tinyRuns
+	}
 	t := oneOf(r, pair, pair, pair, pair, pair, pair, ring, chain, joiner, diamond)
 	w.build(t, oneOf(r, small, small, small, shape{3, 3, 2}, shape{4, 3, 2}, shape{5, 5, 1}, shape{6, 3, 1}))
 	kinds := slices.Clone(faults)

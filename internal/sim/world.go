@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,8 +18,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"entente/internal/federation/summary"
 	"entente/internal/host"
 	"entente/internal/memnet"
+	"entente/internal/node"
+	"entente/internal/storage/picture"
 )
 
 // A world is some networks, their clients, and the true time.
@@ -36,9 +40,15 @@ type world struct {
 	began    time.Time
 	advanced atomic.Int64 // true time that passed in jumps
 	things   []string
+	still    int // so many of the first things are read, but no longer reported on
 
 	networks []*network
 	links    []link
+
+	// Stores' thresholds, which a story sets before it builds.
+	runs      picture.Limits
+	summaries summary.Limits
+	meddler   func(m *machine, n *node.Node) http.Handler // if set, serves a store's home calls in its place
 
 	mu sync.Mutex // guards what faults change: machines, and networks' members
 }

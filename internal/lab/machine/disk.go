@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"entente/internal/board"
 	"entente/internal/host"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 
@@ -45,7 +48,10 @@ func alterDisk(dir Dir, t Task) error {
 		return replaceDir(data, snapshot)
 	case Damage:
 		names, err := host.Dir(data).List()
-		return errors.Join(err, damage(data, names, t.Number))
+		// The picture's many files would crowd out the rest.
+		isRun := func(name string) bool { return strings.HasPrefix(name, picture.FilePrefix) }
+		runs := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isRun(name) })
+		return errors.Join(err, damage(data, slices.DeleteFunc(names, isRun), t.Number), damage(data, runs, t.Number))
 	case DamageDocuments:
 		return damage(data, []string{board.FileName}, t.Number)
 	}

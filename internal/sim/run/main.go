@@ -110,7 +110,7 @@ func (t *totals) enough() bool {
 }
 
 var (
-	breach = regexp.MustCompile(`broke \w+ at .{0,400}`)
+	breach = regexp.MustCompile(`broke \w+ at .{0,900}`)
 	crash  = regexp.MustCompile(`(panic|fatal error|\.go:\d+): .{0,300}`)
 	record = regexp.MustCompile(`the record is in .*`)
 	tally  = regexp.MustCompile(`simulated seconds: .*`)

@@ -10,6 +10,10 @@ var mutations = map[string][]patch{
 	"no-catch-up": {{"entente/internal/store/query.go", "if !req.Stale {", "if false {"}},
 	// An import point moves when records are offered, not when they are held.
 	"early-import": {{"entente/internal/store/debt.go", "len(g.needs) == 0 {", "true {"}},
+	// picture_as_of moves when a summary's first piece has come, not its last.
+	"early-picture": {{"entente/internal/federation/summary/standing.go", "c.Tiers == All {", "true {"}},
+	// picture_as_of moves past new records that no patch has brought.
+	"no-patch": {{"entente/internal/store/piece.go", "idle := len(req.Scope.New)+len(req.Scope.Asks) == 0", "idle := req.Scope.IsPatch()"}},
 	// A receipt counts though its disk has been lost.
 	"no-void": {{"entente/internal/store/quorum.go", "if v.Incarnation.endedBy(by.Seen[v.from]) {", "if false {"}},
 	// A store deletes a partition without asking whether its replicas have all of it.
@@ -32,6 +36,7 @@ var miniature = []patch{
 	{"entente/internal/store/upkeep.go", "flushEvery = ", "flushEvery = 2 * time.Second //"},
 	{"entente/internal/store/upkeep.go", "scrubEvery = ", "scrubEvery = time.Millisecond //"},
 	{"entente/internal/store/upkeep.go", "const little, much = ", "const little, much = 64, 4 << 10 //"},
+	{"entente/internal/store/picture.go", "const auditEvery = ", "const auditEvery = time.Second //"},
 	{"entente/internal/store/rush.go", "rushFades = ", "rushFades = 0 //"},
 	{"entente/internal/store/reseal.go", "Pieces: 32", "Pieces: 3"},
 	{"entente/internal/store/export.go", "mostOffers   = ", "mostOffers = 5 //"},

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/block"
+	"entente/internal/federation/summary"
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/node"
+	"entente/internal/placement"
+	"entente/internal/record"
+	"entente/internal/route"
+	"entente/internal/rpc"
+	"entente/internal/storage/picture"
+	runs "entente/internal/storage/run"
+)
+
+// A forgery is an origin's records with other values. It passes for a store's logs.
+type forgery struct {
+	records atomic.Pointer[[]record.Record]
+	told    atomic.Int64
+}
+
+func (f *forgery) turn(records []record.Record, to record.Value) {
+	for i := range records {
+		records[i].Value = to
+	}
+	slices.SortFunc(records, func(a, b record.Record) int { return record.Compare(&a, &b) })
+	f.records.Store(&records)
+}
+
+func (f *forgery) of(p record.Partition) (set block.Set) {
+	set.Records = slices.DeleteFunc(slices.Clone(*f.records.Load()), func(r record.Record) bool { return record.PartitionOf(r.Thing) != p })
+	return set
+}
+
+func (*forgery) Frontier(record.Partition) frontier.Frontier { return nil }
+
+func (f *forgery) Replay(span frontier.Span, yield func(frontier.Span, picture.Things) error) error {
+	set := f.of(span.Log.Partition)
+	return yield(span, func(each func([]record.Record) bool) error { set.Each(each); return nil })
+}
+
+// itself lets a meddler pass a call on to the store.
+func itself(n *node.Node) rpc.Endpoint {
+	return rpc.Endpoint{URL: "https://store", Transport: homeCall{n.Home}}
+}
+
+type homeCall struct{ http.Handler }
+
+func (h homeCall) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	h.ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+// summarise has a store sign summaries of the forgery, and send its true history. It spells the calls as docs/summary.md does.
+func (f *forgery) summarise(m *machine, n *node.Node) http.Handler {
+	type (
+		request struct {
+			Spans  []frontier.Span
+			Resume map[uint64]int    `cbor:",omitempty"`
+			Pieces []summary.Request `cbor:",omitempty"`
+		}
+		extent struct {
+			_            struct{} `cbor:",toarray"`
+			Size, Offset int
+			Hash         uint64
+		}
+		header struct {
+			_        struct{} `cbor:",toarray"`
+			Declined string
+			Signed   summary.Signed
+			Extent   extent
+		}
+	)
+	mux, author := http.NewServeMux(), summary.Author{Logs: f, Signer: m.identity}
+	mux.Handle("/", n.Home)
+	serve := func(ctx context.Context, req request, w io.Writer) error {
+		if len(req.Pieces) == 0 {
+			truth, err := rpc.Stream[request](route.UrgentCall).Open(ctx, itself(n), req)
+			if err == nil {
+				_, err = io.Copy(w, truth)
+			}
+			return err
+		}
+		for i := range req.Pieces {
+			req.Pieces[i].Most = summary.MostBody
+			signed, err := author.Make(n.Store.Policy(), &req.Pieces[i])
+			if err != nil {
+				return err
+			}
+			body := signed.Body
+			signed.Body = nil
+			if err := rpc.Send(w, header{Signed: signed, Extent: extent{Size: len(body), Hash: xxh3.Hash(body)}}); err != nil {
+				return err
+			}
+			if _, err := w.Write(body); err != nil {
+				return err
+			}
+			f.told.Add(1)
+		}
+		return nil
+	}
+	rpc.Stream[request](route.UrgentCall).Handle(mux, serve)
+	rpc.Stream[request](route.SummaryCall).Handle(mux, serve)
+	return mux
+}
+
+// receiveRuns has a store receive true blocks from its replicas, each time with a run of the forgery.
+func (f *forgery) receiveRuns(_ *machine, n *node.Node) http.Handler {
+	type (
+		parcel struct {
+			_      struct{} `cbor:",toarray"`
+			Block  block.Block
+			Agreed record.Sum
+			Body   int
+		}
+		request struct {
+			rpc.Cargo `cbor:"-"`
+			Map       placement.ID
+			Parcels   []parcel
+			Reduction *ledger.Reduction `cbor:",omitempty"`
+			Run       int               `cbor:",omitempty"`
+		}
+	)
+	const put rpc.Method[request, cbor.RawMessage] = "store/put"
+	mux := http.NewServeMux()
+	mux.Handle("/", n.Home)
+	put.Handle(mux, func(ctx context.Context, sent request) (cbor.RawMessage, error) {
+		forged := request{Map: sent.Map, Parcels: sent.Parcels, Reduction: sent.Reduction}
+		for _, p := range sent.Parcels {
+			body, _ := sent.Unload(p.Body) // the store refuses a short one
+			forged.Load(body)
+		}
+		if sent.Reduction != nil {
+			var b runs.Builder
+			set := f.of(sent.Parcels[0].Block.Span.Log.Partition)
+			set.Each(func(records []record.Record) bool { b.Add(records); return true })
+			wrong := b.Close()
+			forged.Load(wrong)
+			forged.Run = len(wrong)
+			f.told.Add(1)
+		}
+		return put.Call(ctx, itself(n), forged)
+	})
+	return mux
+}
