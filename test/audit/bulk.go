@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -38,6 +39,7 @@ type haulier struct {
 	api   *api
 	rng   *rand.Rand
 	token string
+	made  int // reports so far
 }
 
 func (r *run) enrolHauliers(ctx context.Context) ([]*haulier, error) {
@@ -52,26 +54,55 @@ func (r *run) enrolHauliers(ctx context.Context) ([]*haulier, error) {
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, &haulier{teller, r, a, r.random(), token})
+			all = append(all, &haulier{teller, r, a, r.random(), token, 0})
 		}
 	}
 	return all, nil
+}
+
+// pileUp saves the backlog, if there is to be one, behind a cut.
+func (r *run) pileUp(ctx context.Context, l *lab, bulk []*haulier) error {
+	const batch = 5000
+	if r.backlog == 0 {
+		return nil
+	}
+	if err := l.fault("cut"); err != nil {
+		return err
+	}
+	var all sync.WaitGroup
+	for _, h := range bulk {
+		all.Go(func() {
+			for h.made < r.backlog/hauliers && ctx.Err() == nil {
+				h.upload(ctx, batch)
+			}
+		})
+	}
+	all.Wait()
+	sleep(ctx, 15*time.Second) // until it has been packed, and is no longer news
+	return l.fault("heal")
+}
+
+// upload saves the next reports, and returns them with the store that was tried last.
+func (h *haulier) upload(ctx context.Context, count int) (u *Upload, store int) {
+	r := h.run
+	u = &Upload{Teller: h.Teller, First: h.made + 1, Count: count, Made: r.clock.now()}
+	h.made += count
+	r.locked(func() { r.record.Uploads = append(r.record.Uploads, u) })
+	store = h.rng.IntN(len(h.api.URLs))
+	await(ctx, 3*r.patience, func() bool {
+		store++
+		return h.try(ctx, u, store)
+	})
+	return u, store
 }
 
 // work uploads until writing ends, and sends one batch in four again to another store.
 func (h *haulier) work(ctx, writing context.Context) {
 	r := h.run
 	var sent []*Upload
-	for next := 1; writing.Err() == nil; {
+	for writing.Err() == nil {
 		pause := time.Duration(h.rng.IntN(2000)) * time.Millisecond
-		u := &Upload{Teller: h.Teller, First: next, Count: 1 + int(pause.Seconds()*float64(r.bulk))/hauliers, Made: r.clock.now()}
-		next += u.Count
-		r.locked(func() { r.record.Uploads = append(r.record.Uploads, u) })
-		store := h.rng.IntN(len(h.api.URLs))
-		await(ctx, 3*r.patience, func() bool {
-			store++
-			return h.try(ctx, u, store)
-		})
+		u, store := h.upload(ctx, 1+int(pause.Seconds()*float64(r.bulk))/hauliers)
 		if sent = append(sent, u); h.rng.IntN(4) == 0 {
 			h.try(ctx, pick(h.rng, sent[max(0, len(sent)-20):]), store+1)
 		}

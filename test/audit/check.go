@@ -11,20 +11,21 @@ import (
 type promise string
 
 const (
-	neverLost  promise = "P1 saved is never lost"
-	freshReads promise = "P1 a read reflects all saved at home"
-	arrives    promise = "P2 it arrives in every network"
-	unchanged  promise = "P2 it is unchanged"
-	staysHome  promise = "P2 home-only never crosses"
-	once       promise = "P3 it counts once"
-	noEchoes   promise = "P3 echoes add no weight"
-	sameAnswer promise = "P4 equal holdings give equal verdicts"
-	goesOn     promise = "P5 writes and reads go on"
-	honestAsOf promise = "P5 import points claim only what is held"
-	converges  promise = "P5 all comes to rest by itself"
-	escalated  promise = "P6 conflicts are contested and queued"
-	trueStamps promise = "P7 intervals hold the true time"
-	trueOrder  promise = "P7 only what is later counts as later"
+	neverLost     promise = "P1 saved is never lost"
+	freshReads    promise = "P1 a read reflects all saved at home"
+	arrives       promise = "P2 it arrives in every network"
+	unchanged     promise = "P2 it is unchanged"
+	staysHome     promise = "P2 home-only never crosses"
+	once          promise = "P3 it counts once"
+	noEchoes      promise = "P3 echoes add no weight"
+	sameAnswer    promise = "P4 equal holdings give equal verdicts"
+	goesOn        promise = "P5 writes and reads go on"
+	honestAsOf    promise = "P5 import points claim only what is held"
+	honestPicture promise = "P5 picture points claim only what is shown"
+	converges     promise = "P5 all comes to rest by itself"
+	escalated     promise = "P6 conflicts are contested and queued"
+	trueStamps    promise = "P7 intervals hold the true time"
+	trueOrder     promise = "P7 only what is later counts as later"
 
 	followed    promise = "a follower ends equal to a fresh list"
 	revoked     promise = "a revocation holds everywhere"
@@ -32,13 +33,14 @@ const (
 )
 
 var promises = []promise{neverLost, freshReads, arrives, unchanged, staysHome, once, noEchoes,
-	sameAnswer, goesOn, honestAsOf, converges, escalated, trueStamps, trueOrder, followed, revoked, failsOpenly}
+	sameAnswer, goesOn, honestAsOf, honestPicture, converges, escalated, trueStamps, trueOrder, followed, revoked, failsOpenly}
 
 // Findings are how often each promise was put to the test, and where it broke.
 type findings struct {
-	tested map[promise]int
-	broken map[promise][]string
-	rivals int // eras that were never read, whose import points were placed by a change of era
+	tested     map[promise]int
+	broken     map[promise][]string
+	rivals     int // eras that were never read, whose import points were placed by a change of era
+	summarised int // inputs that came from a summary
 }
 
 // expect tests a promise once.
@@ -54,7 +56,7 @@ func (f *findings) print(out io.Writer) error {
 	var err error
 	for _, p := range promises {
 		broken := f.broken[p]
-		fmt.Fprintf(out, "  %-42s %9d checks, %d failed\n", p, f.tested[p], len(broken))
+		fmt.Fprintf(out, "  %-44s %9d checks, %d failed\n", p, f.tested[p], len(broken))
 		for _, example := range broken[:min(len(broken), 4)] {
 			fmt.Fprintf(out, "      %s\n", example)
 		}
@@ -63,6 +65,9 @@ func (f *findings) print(out io.Writer) error {
 		} else if f.tested[p] == 0 && err == nil {
 			err = fmt.Errorf("nothing tested %q", p)
 		}
+	}
+	if f.summarised > 0 {
+		fmt.Fprintf(out, "  %d inputs came from summaries\n", f.summarised)
 	}
 	if f.rivals > 0 {
 		fmt.Fprintf(out, "  import points named %d eras that were too brief to be read\n", f.rivals)

@@ -51,6 +51,9 @@ func (c *checker) duties(read *Read) map[string]duty {
 			c.expect(honestAsOf, point.Era != "", "%v names no era for %s", read, other)
 			duties[other] = duty{honestAsOf, when}
 		}
+		if d := c.pictureDuty(read, other, duties[other]); d != (duty{}) {
+			duties[other] = d
+		}
 		if read.Final {
 			duties[other] = duty{arrives, math.MaxInt64}
 		}
@@ -132,6 +135,10 @@ func (c *checker) checkRows(read *Read) {
 	}
 	seen := map[Name]bool{}
 	for _, row := range read.Answer.Rows {
+		if row.FromSummary {
+			c.checkSummarised(read, row)
+			continue
+		}
 		name := row.name(row.Seq)
 		report := c.byName[name]
 		if report == nil || !sentBy(report, read.End) {
@@ -185,7 +192,7 @@ func (c *checker) checkComplete(read *Read, duties map[string]duty) {
 		found := held[report.name(report.Seq)]
 		if read.Kind == fact {
 			seq := newest[voice{report.Teller, report.Repeats != nil, report.Bulletin}]
-			found = seq >= report.Seq || seq > 0 && report.Bulletin != ""
+			found = seq >= report.Seq || seq > 0 && report.Bulletin != "" || c.inSummary(read, report)
 		}
 		at, _ := report.saved()
 		c.expect(d.promise, found, "%v lacks %v, saved at %v (it owes all before %v; as of %v)",

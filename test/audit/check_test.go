@@ -17,9 +17,9 @@ import (
 // bulk, and b revokes its desk. The clocks of b are 40 minutes ahead.
 type story struct {
 	Record
-	closed, open, repeat, secret              *Report
-	early, earlyStatus, verdictA, verdictB    *Read
-	exportA, exportB, statusA, statusB, queue *Read
+	closed, open, repeat, secret                     *Report
+	early, earlyStatus, pictured, verdictA, verdictB *Read
+	exportA, exportB, statusA, statusB, queue        *Read
 }
 
 func at(seconds float64) Moment {
@@ -62,7 +62,8 @@ func (s *story) read(kind, network, thing string, when float64, a Answer) *Read 
 	if when == 20 {
 		asOf = 19
 	}
-	a.Policy, a.Imports = "policy", map[string]Import{other: {AsOf: label(other, asOf), Era: "era"}}
+	point := label(other, asOf)
+	a.Policy, a.Imports = "policy", map[string]Import{other: {AsOf: point, Era: "era", PictureAsOf: point, UrgentAsOf: point, PictureEra: "era"}}
 	r := &Read{Span: during(when, when+0.1), Kind: kind, Network: network, Thing: thing, Attribute: "status", Final: when == 20, Answer: a}
 	s.Reads = append(s.Reads, r)
 	return r
@@ -93,6 +94,11 @@ func newStory() *story {
 	verdict := func() Answer {
 		return Answer{Status: "contested", Value: "closed", Rows: []Row{input(s.closed, "supports", 8000), input(s.open, "opposes", 8000), input(s.repeat, "revoked", 0)}}
 	}
+	s.pictured = s.read(fact, "a", "bridge/1", 9, Answer{Status: "contested", Value: "closed", FromSummary: true, Rows: []Row{
+		input(s.closed, "supports", 8000),
+		{Teller: Teller{"b", "crew", "", "roads", "top"}, Content: Content{Value: "open"}, Class: "authoritative", Role: "opposes", Weight: 8000, FromSummary: true},
+	}})
+	s.pictured.Answer.Imports["b"] = Import{AsOf: label("b", 0.5), Era: "era", UrgentAsOf: label("b", 8), PictureEra: "era", Summary: true}
 	merged := func() Answer {
 		return Answer{Counts: map[string]int{"a": 4, "b": 2}, Holdings: "all", Picture: "all"}
 	}
@@ -214,6 +220,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{honestAsOf, "counts 0 of b", func(s *story) { s.earlyStatus.Answer.Imports["b"] = Import{AsOf: label("b", 3.6)} }},
 		{honestAsOf, "had not read", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 9)} }},
 		{honestAsOf, "no import point", func(s *story) { s.early.Answer.Imports = nil }},
+		{honestPicture, "lacks {b crew", func(s *story) { s.pictured.drop(1) }},
+		{honestPicture, "lacks {b crew", func(s *story) { s.pictured.Answer.Rows[1].Value = "closed" }},
+		{honestPicture, "had not read", func(s *story) { *s.pictured.Answer.Imports["b"].UrgentAsOf = *label("b", 12) }},
+		{honestPicture, "before its import point", func(s *story) { *s.pictured.Answer.Imports["b"].UrgentAsOf = *label("b", 0.2) }},
+		{unchanged, "by a summary", func(s *story) { s.pictured.Answer.Rows[1].Source = "nobody" }},
+		{converges, "rests on a summary", func(s *story) { s.verdictA.Answer.FromSummary = true }},
 		{converges, "never read at rest", func(s *story) { s.statusB.Final = false }},
 		{converges, "crashed", func(s *story) { s.Troubles = []string{"a store crashed"} }},
 		{escalated, "two of the highest", func(s *story) { s.verdictB.Answer.Status = "settled" }},

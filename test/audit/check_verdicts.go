@@ -24,7 +24,9 @@ func (c *checker) checkVerdicts() {
 		if read.Kind == fact && len(read.Answer.Rows) > 0 {
 			c.checkWeights(read)
 			c.checkConflict(read)
-			c.checkOrder(read)
+			if !read.Answer.FromSummary { // whose inputs cannot be dated
+				c.checkOrder(read)
+			}
 		}
 	}
 }
@@ -42,7 +44,7 @@ func (c *checker) checkWeights(read *Read) {
 	witnesses := map[string]bool{}
 	onlyRepeats := true
 	for _, row := range read.Answer.Rows {
-		if row.Repeats != nil {
+		if row.Repeats != nil || row.FromSummary && row.Role == "repeat" {
 			c.expect(noEchoes, row.Weight == 0 && !row.counted(), "%v gives the repeat %s the role %s and weight %d", read, row.ID, row.Role, row.Weight)
 			continue
 		}
@@ -77,7 +79,7 @@ func (c *checker) checkConflict(read *Read) {
 			c.expect(escalated, a.Value == "closed", "%v is %v as %v over the hazard %s", read, a.Status, a.Value, row.ID)
 		}
 	}
-	if len(witnesses) != 2 || slices.ContainsFunc(a.Rows, func(row Row) bool { return row.Bulletin != "" }) {
+	if len(witnesses) != 2 || a.FromSummary || slices.ContainsFunc(a.Rows, func(row Row) bool { return row.Bulletin != "" }) {
 		return
 	}
 	x, y := witnesses[0], witnesses[1]
@@ -91,9 +93,12 @@ func (c *checker) checkConflict(read *Read) {
 // answered reports whether a hazard on a road may have been answered: any credible class can do that, after the window.
 func (c *checker) answered(read *Read, hazard *Report) bool {
 	return strings.HasPrefix(read.Thing, "road/") && slices.ContainsFunc(read.Answer.Rows, func(row Row) bool {
-		report := c.byName[row.name(row.Seq)]
-		if report == nil || !row.counted() || !slices.Contains(credible, row.Class) || row.Confidence != 0 && row.Confidence < 50 {
+		if !row.counted() || !slices.Contains(credible, row.Class) || row.Confidence != 0 && row.Confidence < 50 {
 			return false
+		}
+		report := c.byName[row.name(row.Seq)]
+		if report == nil {
+			return row.FromSummary
 		}
 		later := report.Made.True - hazard.Made.True
 		return later+drift(later) > window
@@ -178,6 +183,10 @@ func (c *checker) checkAgreement() {
 	}
 	for _, read := range c.Reads {
 		a := read.Answer
+		if a.FromSummary || read.Kind == status && a.onSummary() {
+			c.expect(converges, !read.Final, "%v still rests on a summary", read)
+			continue
+		}
 		switch read.Kind {
 		case status:
 			compare(read, []any{a.Holdings, a.Policy}, []any{a.Counts, a.Picture})

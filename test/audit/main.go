@@ -28,6 +28,7 @@ type options struct {
 	seed                 uint64
 	networks, stores     int
 	port, bulk           int
+	backlog              int
 	alone                bool
 	length, patience     time.Duration
 }
@@ -38,6 +39,7 @@ func main() {
 	flag.StringVar(&o.cluster, "cluster", "", "audit the running networks of this cluster.json, and inject no faults")
 	flag.BoolVar(&o.alone, "alone", false, "with -cluster: nobody else has written, and every store is back by the end")
 	flag.IntVar(&o.bulk, "bulk", 1000, "observations a second that each network is also sent, in large batches")
+	flag.IntVar(&o.backlog, "backlog", 0, "begin with this many observations in each network, behind one thin link, so that summaries cross")
 	flag.StringVar(&o.dir, "dir", "", "where to keep each seed's files, which stay if it fails or has -cluster (default: a temporary folder)")
 	flag.Uint64Var(&o.seed, "seed", 1, "the first seed")
 	flag.IntVar(&o.networks, "networks", 0, "2 or 3 (default: 2 on odd seeds, 3 on even ones)")
@@ -80,8 +82,11 @@ func judgeFile(path, diary string, out io.Writer) error {
 
 // auditSeeds runs every seed, even after one fails.
 func auditSeeds(ctx context.Context, o options, seeds int, out io.Writer) error {
-	if o.networks != 0 && o.networks != 2 && o.networks != 3 || o.stores < 3 || seeds < 1 || o.bulk < 0 {
-		return errors.New("-networks must be 2 or 3, -stores at least 3, -seeds at least 1, and -bulk at least 0")
+	if o.networks != 0 && o.networks != 2 && o.networks != 3 || o.stores < 3 || seeds < 1 || o.bulk < 0 || o.backlog < 0 {
+		return errors.New("-networks must be 2 or 3, -stores at least 3, -seeds at least 1, and -bulk and -backlog at least 0")
+	}
+	if o.backlog > 0 && (o.bulk == 0 || o.cluster != "") {
+		return errors.New("-backlog needs -bulk, and does not go with -cluster")
 	}
 	root, err := os.MkdirTemp(o.dir, "entente-audit-")
 	if err != nil {

@@ -115,6 +115,8 @@ type Row struct {
 	Class    string     `json:"class,omitempty"`
 	Weight   int64      `json:"weight,omitempty"`
 	Role     string     `json:"role,omitempty"`
+
+	FromSummary bool `json:"from_summary,omitempty"`
 }
 
 func (r Row) counted() bool { return r.Role == "supports" || r.Role == "opposes" }
@@ -157,6 +159,8 @@ type Answer struct {
 	HomeOnly bool              `json:"home_only,omitempty"`
 	Stale    bool              `json:"stale,omitempty"`
 	Tallies  map[string]*Tally `json:"tallies,omitempty"` // an export's bulk rows, by teller
+
+	FromSummary bool `json:"from_summary,omitempty"`
 }
 
 // A Copy is the facts that a follower of the change feed ended with, and a fresh list of them.
@@ -182,6 +186,11 @@ type Import struct {
 	AsOf *time.Time `json:"as_of"`
 	Era  string     `json:"era,omitempty"`
 	Link string     `json:"link"`
+
+	PictureAsOf *time.Time `json:"picture_as_of"`
+	UrgentAsOf  *time.Time `json:"urgent_as_of"`
+	PictureEra  string     `json:"picture_era,omitempty"`
+	Summary     bool       `json:"summary,omitempty"`
 }
 
 // A Fact is an attribute of a thing.

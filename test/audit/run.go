@@ -103,7 +103,11 @@ func (o options) upFlags() []string {
 		networks = 3 - int(o.seed%2)
 	}
 	names := []string{"norvale", "tessaly", "ostia"}[:networks]
-	return []string{"--empty", "--networks", strings.Join(names, ","), "--stores", fmt.Sprint(o.stores), "--port", fmt.Sprint(o.port)}
+	flags := []string{"--empty", "--networks", strings.Join(names, ","), "--stores", fmt.Sprint(o.stores), "--port", fmt.Sprint(o.port)}
+	if o.backlog > 0 {
+		flags = append(flags, "--link", "thin", "--gateways", "1")
+	}
+	return flags
 }
 
 // exercise runs the clients, and the faults if there is a lab.
@@ -129,6 +133,9 @@ func (r *run) exercise(ctx context.Context, l *lab) error {
 		}
 	}
 	if r.doomed, err = r.enrolNamesakes(ctx); err != nil {
+		return err
+	}
+	if err := r.pileUp(ctx, l, bulk); err != nil {
 		return err
 	}
 	writing, stopWriting := context.WithCancel(ctx)
