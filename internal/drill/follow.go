@@ -55,6 +55,7 @@ func sum(byPartner map[string]int64) (n int64) {
 // A course is one store's way through a merge.
 type course struct {
 	importedBefore, imported, backlog int64
+	summaryBytes                      int64
 	urgentOwed                        bool
 	claimed                           [stages]bool
 	policy                            string
@@ -86,8 +87,9 @@ func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 		m.mu.Lock()
 		c.claimed, c.policy = claimed, s.Store.PolicyVersion
 		if c.importedBefore < 0 {
-			c.importedBefore = s.Store.Imported
+			c.importedBefore, c.summaryBytes = s.Store.Imported, s.Store.SummaryBytes
 		}
+		m.SummaryBytes, c.summaryBytes = m.SummaryBytes+max(0, s.Store.SummaryBytes-c.summaryBytes), s.Store.SummaryBytes
 		c.imported, c.backlog = max(0, s.Store.Imported-c.importedBefore), sum(s.Store.Backlog)
 		if c.urgentOwed {
 			m.UrgentSeconds = time.Since(m.linkUp).Seconds()
@@ -157,6 +159,11 @@ func (m *merge) isDown(n lab.Node) bool {
 func (m *merge) show(during context.Context) {
 	for m.chaos == nil && host.Sleep(during, 5*time.Second) {
 		imported, backlog := m.tally()
-		m.say("merge: %s of %s observations imported; stores know of %s more copies to fetch", count(imported), count(m.owed()), count(backlog))
+		bytes, _ := m.linkBytes(during) // a machine that is away is left out
+		m.mu.Lock()
+		summaries := m.SummaryBytes
+		m.mu.Unlock()
+		m.say("merge: %s of %s observations imported; stores know of %s more copies to fetch; %s link bytes, %s of summaries",
+			count(imported), count(m.owed()), count(backlog), count(bytes), count(summaries))
 	}
 }

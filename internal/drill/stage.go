@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +28,7 @@ const (
 func (s stage) String() string { return [...]string{"urgent picture", "picture", "history"}[s] }
 
 func (s stage) watermark(i answer.Import) *time.Time {
-	return cmp.Or([...]*time.Time{i.UrgentAsOf, i.PictureAsOf, i.AsOf}[s], i.AsOf)
+	return [...]*time.Time{i.UrgentAsOf, i.PictureAsOf, i.AsOf}[s]
 }
 
 // mark finds the latest that each network's timeline can have read at m.marked.
@@ -114,6 +113,7 @@ func (m *merge) awaitPicture(ctx context.Context, at stage, things []string) err
 	}); err != nil {
 		return err
 	}
+	m.say("%v claimed in %.2f s", at, time.Since(m.linkUp).Seconds())
 	var err error
 	if at == urgentPicture {
 		// A status would first settle every other verdict too.

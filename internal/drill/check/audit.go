@@ -106,6 +106,8 @@ const maxModelled = 400_000
 type Audit struct {
 	Model Model
 	Truth Truth
+	// NoFigures spares the measuring of the storm, which every network would give alike. All is still checked.
+	NoFigures bool
 	// Ask returns the network's own verdict.
 	Ask func(ctx context.Context, thing, attribute string) (*answer.Fact, error)
 
@@ -149,7 +151,7 @@ func (a *Audit) Take(h *Held, id func() record.ID) {
 	f, when := a.last, a.Truth.When(&h.Observation)
 	a.findings.Held.of(h.Network)[f.partition].add(h.sum())
 	addEdges(a.minutes, when.TrueMS/sliceMS, edgesOf(h.Stamp, when.TrueMS))
-	if when.Storm {
+	if when.Storm && !a.NoFigures {
 		f.readings = append(f.readings, reading{when.TrueMS, h.ObservedAt})
 		a.findings.addWidth(h.Stamp, when.Covered)
 	}
@@ -179,12 +181,13 @@ func (a *Audit) Finish(ctx context.Context) (*Findings, error) {
 			return nil, err
 		}
 		found.Modelled++
-		if how := a.Model.Decide(f.held).differs(&got.Verdict); how != "" && len(found.Problems) < maxProblems {
+		v := a.Model.Decide(f.held)
+		if how := v.differs(&got.Verdict); how != "" && len(found.Problems) < maxProblems {
 			found.Problems = append(found.Problems, fmt.Sprintf("%s %s %s", f.Thing, f.Attribute, how))
 		}
 		a.reviewGlimpses(f, got, found)
 		if f.sample == Scored && len(f.readings) > 0 {
-			a.score(f, &found.Figures)
+			a.score(f, v, &found.Figures)
 		}
 	}
 	found.Premature = firstFew(found.Premature, a.invented())
@@ -204,9 +207,11 @@ func (f *Figures) addWidth(s record.Stamp, covered bool) {
 
 // score sets the rule against newest-timestamp-wins, by the truth at the last
 // report. It leaves out the traffic of the merge, whose fresh reports would flatter both.
-func (a *Audit) score(f *fact, into *Figures) {
+func (a *Audit) score(f *fact, v Verdict, into *Figures) {
 	storm := slices.DeleteFunc(f.held, func(h Held) bool { return !a.Truth.When(&h.Observation).Storm })
-	v := a.Model.Decide(storm)
+	if len(storm) < len(f.held) {
+		v = a.Model.Decide(storm)
+	}
 	tally := func(n *int64, counts bool) {
 		if counts {
 			*n++

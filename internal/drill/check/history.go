@@ -192,25 +192,58 @@ func (r *review) fact(read *Read) {
 	seen, newest := map[*Write]bool{}, map[reportKey]uint64{}
 	for i := range read.Fact.Inputs {
 		in := &read.Fact.Inputs[i]
-		if w := r.shown(read, &in.Provenance, in.Value, seen); w != nil && firstHand(w) {
+		if in.FromSummary {
+			source := reportKey{network: in.Network, source: in.Source}
+			newest[source] = max(newest[source], r.summarised(read, in))
+		} else if w := r.shown(read, &in.Provenance, in.Value, seen); w != nil && firstHand(w) {
 			source := reportKey{network: w.Network, source: w.Source}
 			newest[source] = max(newest[source], w.Seq)
 		}
 	}
-	if horizons := r.horizons(read, read.Fact.Imports); read.Fact.NextOffset == 0 {
+	horizons := r.horizons(read, read.Fact.Imports)
+	for partner, point := range read.Fact.Imports {
+		if point.PictureAsOf != nil {
+			horizons[partner] = max(horizons[partner], r.before(partner, *point.PictureAsOf))
+		}
+	}
+	if read.Fact.NextOffset == 0 {
 		r.owed(read, horizons, func(w *Write) bool {
-			return w.Attribute != read.Attribute || !firstHand(w) || newest[reportKey{network: w.Network, source: w.Source}] >= w.Seq
+			return w.Attribute != read.Attribute || !firstHand(w) || newest[reportKey{network: w.Network, source: w.Source}] >= w.Seq ||
+				read.Fact.FromSummary && w.Network != read.Network && r.mayBeCold(w, read)
 		})
 	}
 }
 
+// summarised tests an input that has no number, and returns the highest that it may have.
+func (r *review) summarised(read *Read, in *answer.Input) (seq uint64) {
+	for _, w := range r.byThing[read.Thing] {
+		if w.Network == in.Network && w.Source == in.Source && w.Attribute == read.Attribute && w.Began <= read.Ended && !w.HomeOnly &&
+			(in.Value == nil && w.Value.Kind == record.Withdrawn || in.Value != nil && *in.Value == w.Value) {
+			seq = max(seq, w.Seq)
+		}
+	}
+	if seq == 0 || in.Network == read.Network {
+		r.fail("P2", read, "showed %v from %s's %s by a summary, which it had not sent", in.Value, in.Network, in.Source)
+	}
+	return seq
+}
+
+// mayBeCold reports whether a write's own network may have set it aside, so that a summary leaves it out.
+// A write may have waited in an outbox, so half of the example treaty's window is enough.
+func (r *review) mayBeCold(w *Write, read *Read) bool {
+	return slices.ContainsFunc(r.byThing[w.Thing], func(later *Write) bool {
+		return later.Network == w.Network && later.Attribute == w.Attribute && later.Began <= read.Ended && later.Ended-w.Began > 5*time.Minute
+	})
+}
+
 func (r *review) status(read *Read) {
 	s := read.Status
-	key := [2]string{s.HoldingsDigest, s.PolicyVersion}
-	if other, ok := r.pictures[key]; ok && other != s.PictureDigest {
-		r.fail("P4", read, "showed picture %s for holdings %s, which under the same policy had given %s", s.PictureDigest, s.HoldingsDigest, other)
+	if key := [2]string{s.HoldingsDigest, s.PolicyVersion}; !s.OnSummary() { // which the holdings digest leaves out
+		if other, ok := r.pictures[key]; ok && other != s.PictureDigest {
+			r.fail("P4", read, "showed picture %s for holdings %s, which under the same policy had given %s", s.PictureDigest, s.HoldingsDigest, other)
+		}
+		r.pictures[key] = s.PictureDigest
 	}
-	r.pictures[key] = s.PictureDigest
 	for origin, horizon := range r.horizons(read, s.Imports) {
 		saved, _ := slices.BinarySearch(r.savedAt[origin], horizon)
 		least := int64(saved)

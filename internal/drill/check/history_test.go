@@ -23,6 +23,16 @@ func TestHistory(t *testing.T) {
 			Verdict: answer.Verdict{Inputs: inputs}, Freshness: answer.Freshness{Imports: map[string]answer.Import{partner: {AsOf: asOf}}},
 		}}
 	}
+	pictured := func(asOf *time.Time, values ...string) Read {
+		read := fact("tessaly", "norvale", 50, label(9))
+		read.Fact.FromSummary, read.Fact.Imports["norvale"] = true, answer.Import{AsOf: label(9), PictureAsOf: asOf, Summary: true}
+		for _, value := range values {
+			read.Fact.Inputs = append(read.Fact.Inputs, answer.Input{
+				Provenance: answer.Provenance{Network: o.Network, Source: o.Source}, Value: new(record.TextValue(value)), FromSummary: true,
+			})
+		}
+		return read
+	}
 	status := func(picture string) Read {
 		return Read{Span: at(1), Network: "norvale", Status: &answer.Status{HoldingsDigest: "h", PictureDigest: picture}}
 	}
@@ -40,6 +50,9 @@ func TestHistory(t *testing.T) {
 		"shown twice":               {reads: []Read{fact("norvale", "tessaly", 20, nil, input, input)}, want: "twice"},
 		"shown altered":             {reads: []Read{fact("norvale", "tessaly", 20, nil, answer.Input{Provenance: shown, Value: new(record.TextValue("open"))})}, want: "altered"},
 		"import point claims more":  {reads: []Read{fact("tessaly", "norvale", 50, label(30))}, want: "import point"},
+		"shown by a summary":        {reads: []Read{pictured(label(30), "closed")}},
+		"picture point claims more": {reads: []Read{pictured(label(30))}, want: "left out"},
+		"a false summary":           {reads: []Read{pictured(label(9), "open")}, want: "had not sent"},
 		"no import point":           {reads: []Read{fact("tessaly", "ormond", 50, nil)}, want: "no import point"},
 		"home-only report strays":   {reads: []Read{fact("tessaly", "norvale", 50, nil, input)}, homeOnly: true, want: "home-only"},
 		"two pictures of one state": {reads: []Read{status("a"), status("b")}, want: "P4"},

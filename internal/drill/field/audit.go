@@ -92,7 +92,7 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 			defer reader.Close()
 			var part *check.Findings
 			if err := Persist(ctx, func() (err error) {
-				part, err = export(ctx, reader, network.Name, p, check.Audit{Model: model, Truth: truth, Glimpses: glimpses[p]})
+				part, err = export(ctx, reader, network.Name, p, check.Audit{Model: model, Truth: truth, NoFigures: a.Network > 0, Glimpses: glimpses[p]})
 				return err
 			}); err != nil {
 				return fmt.Errorf("export partition %d of %s: %w", p, network.Name, err)
