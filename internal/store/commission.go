@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -220,13 +221,23 @@ func (im *importer) finish(c *commission, tiers summary.Tiers) {
 // divide splits offered spans where the pieces of its summary end, so that each can be compared with exactly its records. The caller holds im.mu.
 func (im *importer) divide(spans []frontier.Span) (parts []frontier.Span) {
 	for _, span := range spans {
-		edges := im.store.summaries.Chain(summary.Key{Origin: span.Log.Origin, Partition: span.Log.Partition}).Owed()
-		if c := im.shares[span.Log.Partition].commission; c != nil {
-			edges = append(edges, c.piece.Scope.New...)
-		}
-		parts = append(parts, span.Divide(edges)...)
+		parts = append(parts, span.Divide(im.summarisedSpans(span.Log))...)
 	}
 	return parts
+}
+
+// beyondSummary reports whether a partition has a summary, or soon will, that says nothing of a span that is lacking. The caller holds im.mu.
+func (im *importer) beyondSummary(span frontier.Span) bool {
+	spans := im.summarisedSpans(span.Log)
+	return len(spans) > 0 && !slices.ContainsFunc(spans, func(other frontier.Span) bool { return overlap(other, span) })
+}
+
+func (im *importer) summarisedSpans(log frontier.Log) []frontier.Span {
+	spans := im.store.summaries.Chain(summary.Key{Origin: log.Origin, Partition: log.Partition}).Owed()
+	if c := im.shares[log.Partition].commission; c != nil {
+		spans = append(spans, c.piece.Scope.New...)
+	}
+	return spans
 }
 
 // summarised reports whether a log's blocks are to be compared with a summary, and so must stay as they came.

@@ -29,7 +29,7 @@ func (b *bulletin) open() (delivery, error) {
 	tied, err := b.Bundle.Untie()
 	d := delivery{blocks: append(b.Blocks, tied...), at: b.At, except: b.Except, opening: b.Opening && len(b.Offers) > 0}
 	for i, span := range b.Offers {
-		w := schedule.Want{Span: span, Bytes: usualBytes(span)}
+		w := schedule.Want{Span: span, Bytes: usualBytes(span), Old: b.Opening}
 		if i < len(b.Sizes) {
 			w.Bytes = int64(b.Sizes[i]) * sizeUnit
 		}

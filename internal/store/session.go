@@ -230,7 +230,7 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 		}
 		se.overflowed = false
 	}
-	lacking := se.queue(d.wants, d.opening)
+	lacking := se.queue(d.wants)
 	except := setOf(d.except)
 	for _, p := range se.plan.parts {
 		switch sh := &im.shares[p]; {
@@ -259,7 +259,7 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 }
 
 // queue adds what is lacking of some offers to the backlog, and reports whether anything was. The caller holds im.mu.
-func (se *session) queue(offers []schedule.Want, opening bool) (lacking bool) {
+func (se *session) queue(offers []schedule.Want) (lacking bool) {
 	// A network's own records and those that it gets directly are taken from
 	// a third party only if they stay lacking.
 	const detour = 15 * time.Second
@@ -274,9 +274,7 @@ func (se *session) queue(offers []schedule.Want, opening bool) (lacking bool) {
 			}
 			w := offer.Part(span)
 			w.From, w.After, lacking = se.from, now, true
-			if opening && s.Summaries.Always {
-				w.News = false
-			}
+			w.Old = w.Old && !im.beyondSummary(span)
 			switch origin := span.Log.Origin; {
 			case origin == im.partner:
 				d := &im.shares[span.Log.Partition].debt

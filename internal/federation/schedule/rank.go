@@ -75,7 +75,7 @@ func (q *Queue) rank(w Want) rank {
 		return rankOfRows[w.Kind]
 	case place == Hastened:
 		return hastened
-	case w.News:
+	case w.News && (!w.Old || place == Usual):
 		return byLane(urgentNews, otherNews)
 	case place == Deferred:
 		return byLane(deferredUrgent, deferred)
@@ -115,7 +115,7 @@ func (s *Scheduler) Place(origin string, places *Places) (recall []*Flight) {
 type Backlog struct{ Urgent, All int64 }
 
 func (b *Backlog) add(w Want, bytes int64) {
-	if w.Kind != Records || w.News {
+	if w.Kind != Records || w.News && !w.Old {
 		return
 	}
 	if b.All += bytes; w.Span.Log.Lane == frontier.Urgent {
