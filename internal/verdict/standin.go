@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"entente/internal/record"
@@ -52,63 +53,73 @@ func (j *Judge) incomplete(v *Verdict) bool {
 	})
 }
 
-func (j *Judge) isBeside(i int, origin string) bool {
-	return j.claims[i].Marks == 0 && j.claims[i].Teller.Network == origin && j.inputs[i].Role.IsInput()
-}
-
-func (j *Judge) anyBeside(origin string) bool {
-	for i := range j.claims {
-		if j.isBeside(i, origin) {
-			return true
-		}
-	}
-	return false
-}
-
 // mayFreeHazard reports whether the claims beside a network's row might show a hazard, if they
 // could replace its entries, or be replaced by what it has left out.
 func (j *Judge) mayFreeHazard(origin string) bool {
-	if !j.anyBeside(origin) {
+	var beside []int32
+	for i := range j.claims {
+		if c := &j.claims[i]; c.Marks == 0 && c.Teller.Network == origin && j.inputs[i].Role.IsInput() {
+			beside = append(beside, int32(i))
+		}
+	}
+	if len(beside) == 0 {
 		return false
 	}
-	byWitness, newest := map[uint32][]int32{}, record.Stamp{Earliest: record.NoEarliest}
-	for _, i := range j.summarized {
-		if c := &j.claims[i]; c.Teller.Network == origin && !c.Marks.IsAnswer() {
-			byWitness[c.Teller.Witness] = append(byWitness[c.Teller.Witness], i)
-			if c.Stamp.Era > newest.Era || c.Stamp.Era == newest.Era && c.Stamp.Earliest > newest.Earliest {
-				newest = c.Stamp
-			}
-		}
-	}
-	// A warning in sight can be freed by a mere change of weights. One that the origin has
+	// A hazard in sight can be freed by a mere change of weights. One that the origin has
 	// set aside is freed only if a credible report goes, and none takes its place.
-	warned := slices.ContainsFunc(j.live, func(i int32) bool { return j.now.values[i].Sense == treaty.Hazard })
-	for b := range j.claims {
-		c := &j.claims[b]
-		if !j.isBeside(b, origin) || c.Lineage == Bulletin || c.Lineage == Unreadable {
-			continue
-		}
-		isNew := c.Stamp.Era == newest.Era && c.Stamp.Earliest != record.NoEarliest &&
-			int64(c.Stamp.Earliest) >= int64(newest.Earliest)-int64(j.rule.Window/record.Tick)
-		if c.Lineage == Ruling || warned && !isNew {
+	isHazard := func(i int32) bool { return j.rule.Sense(j.claims[i].Value) == treaty.Hazard }
+	inSight, row := slices.ContainsFunc(j.live, isHazard) || slices.ContainsFunc(beside, isHazard), j.indexOf(origin)
+	return slices.ContainsFunc(beside, func(b int32) bool {
+		switch c := &j.claims[b]; {
+		case c.Lineage == Unreadable:
+			return false
+		case c.Lineage == Bulletin:
+			return inSight && row.told[c.Ref] // it may be a copy, which another stamp times
+		case c.Lineage == Ruling || inSight && !j.afterCold(c.Stamp, row.newest):
 			return true
+		default:
+			return slices.ContainsFunc(row.byWitness[c.Teller.Witness], func(e int32) bool {
+				return j.claims[e].Lineage == c.Lineage && !j.succeeds(b, e, inSight)
+			})
 		}
-		for _, e := range byWitness[c.Teller.Witness] {
-			if j.claims[e].Lineage == c.Lineage && !j.succeeds(int32(b), e, warned) {
-				return true
-			}
-		}
-	}
-	return false
+	})
 }
 
-// succeeds reports whether a claim beside a row leaves nothing undone that an entry of its witness does.
-func (j *Judge) succeeds(beside, entry int32, warned bool) bool {
-	b, e := &j.claims[beside], &j.claims[entry]
-	if !warned && (j.entries[entry].kind != report || !j.now.notes[entry].credible) {
+type rowIndex struct {
+	byWitness map[uint32][]int32
+	told      map[string]bool // the names of its bulletins
+	newest    record.Stamp    // the one that begins last, in its highest era
+}
+
+func (j *Judge) indexOf(origin string) rowIndex {
+	row := rowIndex{map[uint32][]int32{}, map[string]bool{}, record.Stamp{Earliest: record.NoEarliest}}
+	for _, i := range j.summarized {
+		c := &j.claims[i]
+		if c.Teller.Network != origin || c.Marks.IsAnswer() {
+			continue
+		}
+		if row.byWitness[c.Teller.Witness] = append(row.byWitness[c.Teller.Witness], i); c.Lineage == Bulletin {
+			row.told[c.Ref] = true
+		}
+		if cmp.Or(cmp.Compare(c.Stamp.Era, row.newest.Era), cmp.Compare(c.Stamp.Earliest, row.newest.Earliest)) > 0 {
+			row.newest = c.Stamp
+		}
+	}
+	return row
+}
+
+// afterCold reports whether a stamp is later than any that a row's newest can have made cold.
+func (j *Judge) afterCold(s, newest record.Stamp) bool {
+	return s.Era == newest.Era && s.Earliest != record.NoEarliest && int64(s.Earliest) >= int64(newest.Earliest)-int64(j.rule.Window/record.Tick)
+}
+
+// succeeds reports whether a claim beside a row does all that an entry of its witness does to keep a hazard down.
+func (j *Judge) succeeds(beside, entry int32, inSight bool) bool {
+	b, e := &j.entries[beside], &j.entries[entry]
+	if !inSight && (e.kind != report || !j.now.notes[entry].credible) {
 		return true
 	}
-	return j.entries[beside].kind == j.entries[entry].kind && j.inputs[beside].Class >= j.inputs[entry].Class &&
-		j.entries[beside].era == j.entries[entry].era && j.entries[beside].earliest > j.entries[entry].latest &&
-		(!warned && j.now.isCredible(j.inputs[beside].Class, b.confidence()) || b.Value == e.Value && b.confidence() >= e.confidence())
+	class, restates := j.inputs[beside].Class, j.claims[beside].Value == j.claims[entry].Value && b.confidence >= e.confidence
+	return b.kind == e.kind && class >= j.inputs[entry].Class && b.era == e.era && b.earliest > e.latest &&
+		(restates || !inSight && j.now.isCredible(class, b.confidence))
 }

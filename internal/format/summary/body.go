@@ -33,10 +33,11 @@ var (
 // A body is the state of one encoding or decoding. Each of its methods codes one part of the format.
 type body struct {
 	coder
-	origin string
-	policy *verdict.Policy // an encoder's
-	err    error
-	meter  func(column string) // if it is not nil, it is told whenever a column's bits end
+	origin   string
+	policy   *verdict.Policy // an encoder's
+	nameless bool            // a decoder gives no tellers, which the process would keep for good
+	err      error
+	meter    func(column string) // if it is not nil, it is told whenever a column's bits end
 
 	plain, mostPlain int64
 	thingPlain, kept int64
@@ -49,8 +50,7 @@ type body struct {
 	kinds              map[string]int
 	attributes         lexicon
 	placed             [mostKinds][2]cell
-	moreRows           [mostKinds][mostAttributes][paces]cell
-	anyMoreRows        [mostAttributes]cell
+	moreRows           [mostKinds][mostAttributes]cell
 	attribute          [mostKinds][mostAttributes]*ladder
 	isPatch            cell
 	patchCount, places ladder
@@ -101,7 +101,7 @@ func (b *body) ends(column string) {
 
 func (b *body) head(grain int64) {
 	var s scale
-	b.grain, b.kinds = 1+int64(min(b.number(&s, &s, uint64(grain-1)), 1<<30)), map[string]int{}
+	b.grain, b.kinds = 1+int64(min(b.number(&s, uint64(grain-1)), 1<<30)), map[string]int{}
 }
 
 // next codes a thing, or the body's end for nil. A decoder leaves the thing in b.thing.
@@ -123,9 +123,9 @@ func (b *body) next(in *Thing) bool {
 		}
 	}
 	b.ends("things")
-	b.cast, b.pace, b.entries, t.Rows = b.cast[:0], 0, b.entries[:0], t.Rows[:0]
+	b.cast, b.entries, t.Rows = b.cast[:0], b.entries[:0], t.Rows[:0]
 	for i, attribute := 0, 0; b.spend(0); i++ {
-		if !b.flagLike(&b.moreRows[kind][attribute][b.pace], &b.anyMoreRows[attribute], i < len(in.Rows)) {
+		if !b.flag(&b.moreRows[kind][attribute], i < len(in.Rows)) {
 			break
 		}
 		r := at(in.Rows, i)
@@ -273,6 +273,7 @@ type Contents struct {
 // Check reads the whole body.
 func (r *Rows) Check() (Contents, error) {
 	c, reader := Contents{Newest: map[record.Era]int32{}}, r.Read()
+	reader.body.nameless = true
 	for t := reader.Next(); t != nil; t = reader.Next() {
 		ask := Ask{Thing: t.Name}
 		for _, row := range t.Rows {

@@ -58,10 +58,10 @@ type cell struct {
 	n    uint8
 }
 
-// rates are the shares, in 65,536ths, of the way to its target that a cell moves: 1/(n+1.5).
+// rates are the shares, in 65,536ths, of the way to its target that a cell moves: 1/(n+2).
 var rates = func() (r [256]int32) {
 	for n := range r {
-		r[n] = 1 << 17 / int32(2*n+3)
+		r[n] = 1 << 16 / int32(n+2)
 	}
 	return r
 }()
@@ -91,23 +91,7 @@ func (c *coder) bit(s *cell, bit int) int {
 	return bit
 }
 
-// bitLike is bit for a cell that starts from what a broader one has learnt, and teaches it while young.
-func (c *coder) bitLike(s, like *cell, bit int) int {
-	const young, trust = 24, 4
-	if s.n >= young {
-		return c.bit(s, bit)
-	}
-	if s.n == 0 {
-		*s = cell{like.lean, min(like.n, trust)}
-	}
-	bit = c.bit(s, bit)
-	like.learn(bit)
-	return bit
-}
-
 func (c *coder) flag(s *cell, set bool) bool { return c.bit(s, one(set)) == 1 }
-
-func (c *coder) flagLike(s, like *cell, set bool) bool { return c.bitLike(s, like, one(set)) == 1 }
 
 // even codes one of n values that are equally likely. n is from 1 to 65,536.
 func (c *coder) even(v, n uint64) uint64 {
@@ -157,11 +141,11 @@ type scale struct {
 	lead   [24][4]cell
 }
 
-// number codes v. like may be s itself.
-func (c *coder) number(s, like *scale, v uint64) uint64 {
+// number codes v.
+func (c *coder) number(s *scale, v uint64) uint64 {
 	length, node := bits.Len64(v), 1
 	for shift, short := 3, min(length, 15); shift >= 0; shift-- {
-		node = 2*node + c.bitLike(&s.length[node], &like.length[node], short>>shift&1)
+		node = 2*node + c.bit(&s.length[node], short>>shift&1)
 	}
 	if node == 31 {
 		node += int(c.below(s.longer[:], uint64(length-15), 50))
@@ -171,13 +155,13 @@ func (c *coder) number(s, like *scale, v uint64) uint64 {
 	}
 	rest, row, out := length-1, min(length, len(s.lead)-1), uint64(1)
 	for ; rest > 0 && out < 4; rest-- {
-		out = 2*out + uint64(c.bitLike(&s.lead[row][out], &like.lead[row][out], int(v>>(rest-1)&1)))
+		out = 2*out + uint64(c.bit(&s.lead[row][out], int(v>>(rest-1)&1)))
 	}
 	return out<<rest | c.raw(v, rest)
 }
 
-func (c *coder) signed(s, like *scale, v int64) int64 {
-	u := c.number(s, like, uint64(v<<1^v>>63))
+func (c *coder) signed(s *scale, v int64) int64 {
+	u := c.number(s, uint64(v<<1^v>>63))
 	return int64(u>>1) ^ -int64(u&1)
 }
 
@@ -194,7 +178,7 @@ func (c *coder) small(l *ladder, v int) int {
 			return rung
 		}
 	}
-	return len(l.rungs) + int(min(c.number(&l.above, &l.above, uint64(v-len(l.rungs))), 1<<30))
+	return len(l.rungs) + int(min(c.number(&l.above, uint64(v-len(l.rungs))), 1<<30))
 }
 
 // one is 1 for true, and compiles without a branch.

@@ -1,11 +1,9 @@
 package summary
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"strings"
-	"time"
 
 	"entente/internal/record"
 	"entente/internal/treaty"
@@ -34,28 +32,23 @@ func (f form) kind() record.Kind        { return record.Kind(f >> 11) }
 func (f form) where(set bool) form { return f & -form(one(set)) }
 
 const (
-	paces      = 12 // see entryModel.pace
-	mostLevels = 6  // classes past these share contexts
-	stages     = 4  // quarters of an era
+	mostLevels = 6 // classes past these share contexts
+	stages     = 4 // quarters of an era
 	mostForms  = 255
 )
 
 type entryModel struct {
 	entries []verdict.Entry // a decoder's, of the thing in hand
-	pace    int             // about the length in bits of the gaps between the thing's entries, from 1; 0 if unknown
 	era     int             // a place among eras
 	eras    []era
 	eraAt   map[record.Era]int
 	forms   []form
 
-	goesOn    [5][mostLevels + 1][paces / 2][stages + 1]cell
-	anyGoesOn [5]cell
-	usual     [3][mostLevels + 1][paces / 2]cell
-	anyUsual  [3]cell
+	goesOn    [5][mostLevels + 1][stages + 1]cell
+	usual     [3][mostLevels + 1]cell
 	form      [3]ladder
 	whichEra  ladder
-	gap       [paces][mostLevels + 1][3][stages + 1]*scale
-	gapByPace [paces]scale
+	gap       [mostLevels + 1][3][stages + 1]*scale
 	leap      scale
 	widths    [2][3]scale
 	narrow    [3][2]cell
@@ -80,23 +73,6 @@ type course struct {
 	at     int64 // the last entry's latest bound, in grains
 	top    int   // one more than the highest class that has been credible, or 0
 	recent int   // 0 after a usual entry, 1 after a telling, or else 2
-	// ended[c] is the latest bound at and below which an entry of class c would have been cold.
-	ended [mostLevels]int64
-}
-
-func (c *course) restart(at int64) {
-	c.at = at
-	for class := range c.ended {
-		c.ended[class] = math.MinInt64
-	}
-}
-
-// coldClasses returns how many of the lowest classes could have no live entry here.
-func (c *course) coldClasses() (n int) {
-	for _, end := range c.ended {
-		n += one(c.at <= end)
-	}
-	return n
 }
 
 func (b *body) stage(c *course) int {
@@ -108,16 +84,14 @@ func (b *body) stage(c *course) int {
 
 // rowEntries codes a row's entries. A decoder appends them to b.entries.
 func (b *body) rowEntries(in []verdict.Entry, rule *rule) {
-	var c course
-	var v lastValue
-	c.restart(at(b.eras, b.era).newest)
+	c, v := course{at: at(b.eras, b.era).newest}, lastValue{}
 	b.beginRow()
 	if b.ids = b.ids[:0]; len(b.names) > 0 {
 		b.names = nil
 	}
 	for i := 0; ; i++ {
 		place, stage := min(i, 4), b.stage(&c)
-		goesOn := b.flagLike(&b.goesOn[place][c.top][b.pace/2][stage], &b.anyGoesOn[place], i < len(in))
+		goesOn := b.flag(&b.goesOn[place][c.top][stage], i < len(in))
 		if b.ends("counts"); !goesOn || !b.spend(itemSize) {
 			break
 		}
@@ -158,7 +132,7 @@ func (b *body) entry(e *verdict.Entry, rule *rule, c *course, v *lastValue, plac
 	if !b.decoding {
 		f = b.formOf(e, c)
 	}
-	if b.flagLike(&b.usual[c.recent][c.top][b.pace/2], &b.anyUsual[c.recent], f == rule.usual) {
+	if b.flag(&b.usual[c.recent][c.top], f == rule.usual) {
 		f = rule.usual
 	} else {
 		f = b.unusual(f, c.recent)
@@ -170,11 +144,7 @@ func (b *body) entry(e *verdict.Entry, rule *rule, c *course, v *lastValue, plac
 	}
 	b.ends("forms")
 	gap := b.stamp(&e.Stamp, f, c, place, stage)
-	cold := 0
-	if e.Lineage == verdict.FirstHand {
-		cold = c.coldClasses()
-	}
-	source := b.source(e.Teller, cold, c.recent)
+	source := b.source(e.Teller, c.top*one(e.Lineage == verdict.FirstHand), c.recent)
 	e.Teller = source.teller
 	b.ends("sources")
 	if f&hasConfidence != 0 {
@@ -184,9 +154,6 @@ func (b *body) entry(e *verdict.Entry, rule *rule, c *course, v *lastValue, plac
 	b.value(&e.Value, rule, v, gap, source.class)
 	if isReport && source.class >= rule.credible && e.Confidence-1 >= rule.sure-1 && f&noEarliest == 0 {
 		c.top = max(c.top, source.class+1)
-		for class, end := 0, int64(e.Stamp.Earliest)/b.grain-rule.window; class <= source.class; class++ {
-			c.ended[class] = max(c.ended[class], end)
-		}
 	}
 	if f&hasID != 0 {
 		e.ID = b.id(e.ID, 0)
@@ -213,7 +180,7 @@ func (b *body) unusual(f form, recent int) form {
 func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapBits int) {
 	if f&otherEra != 0 {
 		b.changeEra(s.Era)
-		c.restart(at(b.eras, b.era).newest)
+		c.at = at(b.eras, b.era).newest
 	}
 	if b.era >= len(b.eras) {
 		b.fail("no such era")
@@ -226,13 +193,12 @@ func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapB
 	latest := c.at * b.grain
 	if s.Era = era.Era; f&noLatest == 0 {
 		if grains := b.grainsUp(s.Latest); f&newer != 0 {
-			c.at += int64(b.number(&b.leap, &b.leap, uint64(grains-c.at)) & (1<<33 - 1))
+			c.at += int64(b.number(&b.leap, uint64(grains-c.at)) & (1<<33 - 1))
 			era.newest = max(era.newest, c.at)
 		} else {
-			model := made(&b.gap[b.pace][c.top][place][stage])
-			gap := b.number(model, &b.gapByPace[b.pace], uint64(c.at-grains)) & (1<<33 - 1)
+			model := made(&b.gap[c.top][place][stage])
+			gap := b.number(model, uint64(c.at-grains)) & (1<<33 - 1)
 			c.at, gapBits = c.at-int64(gap), bits.Len64(gap)
-			b.pace = min(paces-1, (b.pace+2+gapBits<<one(b.pace == 0))/2)
 		}
 		if latest = c.at * b.grain; f&offGrain != 0 {
 			latest -= int64(b.below(nil, uint64(latest-int64(s.Latest)), uint64(b.grain)))
@@ -248,7 +214,7 @@ func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapB
 		earliest = latest - unit
 	default:
 		model := &b.widths[one(f&offGrain != 0)][min(gapBits, 2)]
-		earliest = latest - unit*int64(b.number(model, model, uint64(width))&(1<<32-1))
+		earliest = latest - unit*int64(b.number(model, uint64(width))&(1<<32-1))
 	}
 	if f&noLatest != 0 {
 		latest = record.NoLatest
@@ -317,8 +283,7 @@ func (b *body) ref(e *verdict.Entry) {
 // A rule is the contexts of one attribute of one kind of thing, and what the treaty says of it.
 type rule struct {
 	usual    form  // that of the last report with nothing odd
-	window   int64 // the least gap at which one entry sets another aside, in grains
-	credible int   // the least class that can
+	credible int   // the least class that can set an entry aside
 	sure     uint8 // and the least confidence
 	valueRule
 }
@@ -330,16 +295,12 @@ func (b *body) ruleOf(kind, attribute int, name string) *rule {
 	}
 	var in rule
 	if !b.decoding {
-		t := b.policy.Rule(b.thing.Name, name)
-		in = rule{window: int64(min(t.Window, 1000*time.Hour)/record.Tick)/b.grain + 1, credible: t.CredibleClass}
+		in.credible = b.policy.Rule(b.thing.Name, name).CredibleClass
 		if b.policy.Treaty != nil {
 			in.sure = uint8(b.policy.Treaty.CredibleConfidence)
 		}
 	}
-	r = &rule{
-		window: int64(b.small(&b.windows, int(in.window))), credible: int(b.even(uint64(in.credible), treaty.MaxClasses+1)),
-		sure: max(1, uint8(b.even(uint64(in.sure), 101))),
-	}
+	r = &rule{credible: int(b.even(uint64(in.credible), treaty.MaxClasses+1)), sure: max(1, uint8(b.even(uint64(in.sure), 101)))}
 	b.rules[kind][attribute] = r
 	return r
 }

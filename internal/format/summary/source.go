@@ -19,6 +19,12 @@ type sourceKey struct {
 	authority, level string
 }
 
+// What a decoder passes in the place of an encoder's input. Neither is ever written to.
+var (
+	nobody record.Teller
+	unread source
+)
+
 const mostCast, mostHere = 24, 16
 
 type sourceModel struct {
@@ -33,7 +39,6 @@ type sourceModel struct {
 	sinceNew [mostLevels]int // rises with each source that was known, and halves with each new one
 
 	inCast     [7][mostLevels + 1][4]cell
-	anyInCast  cell
 	castPlace  [7][4]cell
 	again      [4][3]cell
 	class      [mostLevels + 1][3][8]cell
@@ -74,15 +79,15 @@ func (b *body) find(t *record.Teller) *source {
 }
 
 // source codes one of the thing's other rows, or else of this row, or else of the body, or else a new one.
-// Its class is seldom among the lowest that are cold.
-func (b *body) source(t *record.Teller, cold, odd int) *source {
+// top and odd are those of its course. An entry of no higher class than a credible one before it is seldom live.
+func (b *body) source(t *record.Teller, top, odd int) *source {
 	var s *source
 	if !b.decoding {
 		s = b.find(t)
 	}
-	if s = b.choose(s, cold, odd); s == nil {
+	if s = b.choose(s, top, odd); s == nil {
 		b.fail("no such source")
-		return &source{teller: record.Intern(b.origin, "", "", "", "")}
+		return &unread
 	}
 	if s.row != b.rows && len(b.here) < mostHere {
 		s.row, b.here = b.rows, append(b.here, s)
@@ -90,24 +95,24 @@ func (b *body) source(t *record.Teller, cold, odd int) *source {
 	return s
 }
 
-func (b *body) choose(s *source, cold, odd int) *source {
+func (b *body) choose(s *source, top, odd int) *source {
 	likely, before := b.likely[:0], min(len(b.here), 3)
 	for _, c := range b.cast {
-		if c.class >= cold && c.row != b.rows {
+		if c.row != b.rows {
 			likely = append(likely, c)
 		}
 	}
 	b.likely = likely
-	if i, n := slices.Index(likely, s), min(len(likely), 6); n > 0 && b.flagLike(&b.inCast[n][cold][before], &b.anyInCast, i >= 0) {
+	if i, n := slices.Index(likely, s), min(len(likely), 6); n > 0 && b.flag(&b.inCast[n][top][before], i >= 0) {
 		return likely[b.below(b.castPlace[n][:], uint64(i), uint64(len(likely)))]
 	}
 	if i := slices.Index(b.here, s); before > 0 && b.flag(&b.again[before][odd], i >= 0) {
 		return b.here[b.even(uint64(i), uint64(len(b.here)))]
 	}
 	if b.decoding {
-		s = &source{}
+		s = &unread
 	}
-	class := int(b.below(b.class[cold][min(before, 2)][:], uint64(s.class), mostLevels))
+	class := int(b.below(b.class[top][min(before, 2)][:], uint64(s.class), mostLevels))
 	known := b.byClass[class]
 	if len(known) > 0 && !b.flag(&b.isNew[class][b.sinceNew[class]], s.place < 0) {
 		b.sinceNew[class] = min(b.sinceNew[class]+1, 15)
@@ -120,7 +125,7 @@ func (b *body) choose(s *source, cold, odd int) *source {
 func (b *body) introduce(in *source, class int) *source {
 	t := in.teller
 	if b.decoding {
-		t, in = new(record.Teller), new(source)
+		t, in = &nobody, new(source)
 	}
 	name, witness := b.text(made(&b.sourceNames[class]), t.Source), ""
 	if b.flag(&b.hasWitness, t.WitnessName != "") {
@@ -131,7 +136,7 @@ func (b *body) introduce(in *source, class int) *source {
 	if !b.keep(itemSize + len(name) + len(witness) + len(authority) + len(level)) {
 		return nil
 	}
-	if b.decoding {
+	if b.decoding && !b.nameless {
 		in.teller = record.Intern(b.origin, name, record.JoinBoot("", witness), authority, level)
 	}
 	in.class, in.place, b.byClass[class] = class, len(b.byClass[class]), append(b.byClass[class], in)

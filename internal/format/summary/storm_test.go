@@ -1,6 +1,7 @@
 package summary_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -52,6 +53,7 @@ func examplePolicy(tb testing.TB, w storm.Workload) *verdict.Policy {
 var era = record.NewEra(time.UnixMilli(storm.Start), 1)
 
 // draw returns the first few partitions of a storm, by thing. A source uploads about every half hour, as in the drill.
+// A thing's records are in the order of a dozen blocks: three stores', of nine hours each.
 func draw(w storm.Workload, partitions int) (things [][][]record.Record) {
 	const uploadMS, tickMS = 30 * 60 * 1000, 250
 	names, byThing := make([]string, w.Things), map[string][]record.Record{}
@@ -84,7 +86,8 @@ func draw(w storm.Workload, partitions int) (things [][][]record.Record) {
 	things = make([][][]record.Record, partitions)
 	for _, name := range slices.Sorted(maps.Keys(byThing)) {
 		records, p := byThing[name], record.PartitionOf(name)
-		slices.SortFunc(records, func(a, b record.Record) int { return record.Compare(&a, &b) })
+		block := func(r *record.Record) int { return 4*int(r.Teller.Hash%3) + int(r.Stamp.Latest/(storm.Span/tickMS/4)) }
+		slices.SortFunc(records, func(a, b record.Record) int { return cmp.Or(block(&a)-block(&b), record.Compare(&a, &b)) })
 		things[p] = append(things[p], records)
 	}
 	return things

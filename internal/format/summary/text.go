@@ -14,9 +14,7 @@ type speller struct {
 	numbers  [mostNumbers][mostDigits + 1]*numberModel
 
 	shared  scale
-	anyEnd  cell
 	ends    [places][sorts]cell
-	after   [256]*[256]cell // by the byte before, with all digits as one
 	inPlace [places][sorts]*[256]cell
 }
 
@@ -119,7 +117,7 @@ func (b *body) fill(m *speller, p *pattern, numbers []numeral, s string) string 
 			continue
 		}
 		if b.flag(&model.near[changed], v > n.value && v-n.value <= limit/16) {
-			n.value = (n.value + 1 + b.number(&model.step, &model.step, v-n.value-1)) % limit
+			n.value = (n.value + 1 + b.number(&model.step, v-n.value-1)) % limit
 		} else {
 			n.value = b.below(model.value[:], v, limit)
 		}
@@ -144,23 +142,20 @@ func (b *body) spell(m *speller, s string) string {
 	for shared < min(len(s), len(m.last)) && s[shared] == m.last[shared] {
 		shared++
 	}
-	out := []byte(m.last[:min(b.number(&m.shared, &m.shared, uint64(shared)), uint64(len(m.last)))])
+	out := []byte(m.last[:min(b.number(&m.shared, uint64(shared)), uint64(len(m.last)))])
 	for b.spend(len(out)); b.spend(1); {
 		before, place := at(out, len(out)-1), min(len(out), places-1)
 		sort := one(isDigit(before) || before-'a' < 6) + 2*one(before >= 0x80)
-		if b.flagLike(&m.ends[place][sort], &m.anyEnd, len(out) == len(s)) {
+		if b.flag(&m.ends[place][sort], len(out) == len(s)) {
 			break
-		}
-		if isDigit(before) {
-			before = '0'
 		}
 		var next int
 		if !b.decoding {
 			next = int(s[len(out)])
 		}
-		tree, like, node := made(&m.inPlace[place][sort]), made(&m.after[before]), 1
+		tree, node := made(&m.inPlace[place][sort]), 1
 		for shift := 7; shift >= 0; shift-- {
-			node = 2*node + b.bitLike(&tree[node], &like[node], next>>shift&1)
+			node = 2*node + b.bit(&tree[node], next>>shift&1)
 		}
 		out = append(out, byte(node))
 	}

@@ -7,12 +7,11 @@ import (
 )
 
 type valueModel struct {
-	rules   [mostKinds][mostAttributes]*rule
-	windows ladder
-	truth   cell
-	others  lexicon // the texts of values of later kinds
-	other   ladder
-	whole   scale
+	rules  [mostKinds][mostAttributes]*rule
+	truth  cell
+	others lexicon // the texts of values of later kinds
+	other  ladder
+	whole  scale
 }
 
 const (
@@ -25,16 +24,14 @@ const (
 type valueRule struct {
 	words    lexicon
 	sameWord [mostWords][distances][3]cell
-	anySame  cell
 	word     [mostWords]ladder
 
 	// A number is coded as a whole number of units, and then any finer digits.
-	unit        int // a power of ten
-	tooFine     int // how many numbers in a row have had a coarser unit, or if negative a finer one
-	finer       ladder
-	first       scale
-	step        [sizes][distances]*scale
-	stepsBySize [sizes]scale
+	unit    int // a power of ten
+	tooFine int // how many numbers in a row have had a coarser unit, or if negative a finer one
+	finer   ladder
+	first   scale
+	step    [sizes][distances]*scale
 }
 
 // A lastValue is what a row's earlier entries have said.
@@ -51,7 +48,7 @@ func (b *body) value(v *record.Value, r *rule, last *lastValue, gapBits, class i
 	switch v.Kind {
 	case record.Text:
 		was := min(last.word, mostWords-1)
-		if last.word > 0 && b.flagLike(&r.sameWord[was][far][min(class, 2)], &r.anySame, v.Text == last.text) {
+		if last.word > 0 && b.flag(&r.sameWord[was][far][min(class, 2)], v.Text == last.text) {
 			b.spend(len(last.text))
 		} else {
 			last.text, last.word = b.word(&r.words, &r.word[was], v.Text)
@@ -86,7 +83,7 @@ func inUnits(size uint64, exp, unit int) (units uint64, finer int, rest uint64) 
 func (b *body) decimal(v *record.Value, r *valueRule, last *lastValue, far int) {
 	size, finer, rest := inUnits(uint64(max(v.Mant, -v.Mant)), int(v.Exp), r.unit)
 	if finer = b.small(&r.finer, (finer+mostDigits+2)%(mostDigits+2)); finer > mostDigits {
-		v.Mant, v.Exp = b.signed(&b.whole, &b.whole, v.Mant), int16(b.signed(&b.whole, &b.whole, int64(v.Exp)))
+		v.Mant, v.Exp = b.signed(&b.whole, v.Mant), int16(b.signed(&b.whole, int64(v.Exp)))
 		r.unit = int(v.Exp)
 		return
 	}
@@ -94,9 +91,9 @@ func (b *body) decimal(v *record.Value, r *valueRule, last *lastValue, far int) 
 	units := int64(size) ^ -int64(one(v.Mant < 0))
 	if guess := last.units; last.numbers > 0 && last.unit == r.unit {
 		length := min(bits.Len64(uint64(max(guess, -guess))), sizes-1)
-		units = guess + b.signed(made(&r.step[length][far]), &r.stepsBySize[length], units-guess)
+		units = guess + b.signed(made(&r.step[length][far]), units-guess)
 	} else {
-		units = b.signed(&r.first, &r.first, units)
+		units = b.signed(&r.first, units)
 	}
 	last.units, last.unit, last.numbers = units, r.unit, last.numbers+1
 	size = uint64(units ^ units>>63)

@@ -3,6 +3,7 @@ package run
 import (
 	"hash/maphash"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -28,40 +29,54 @@ func (k Key) IsOdd() bool {
 
 // A Reducer turns records into entries, in buffers that it reuses.
 type Reducer struct {
-	entry    Entry
-	location string // the last that was parsed, since a source tends to repeat its own
-	place    geometry.Place
+	entry     Entry
+	stretches [][]record.Record // of one attribute each
+	location  string            // the last that was parsed, since a source tends to repeat its own
+	place     geometry.Place
 }
 
 // Reduce takes records of one thing and one network, and yields entries in order of key.
 func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {
-	e, placed, sorted := &d.entry, false, true
-	d.location = ""
+	e, placed, from := &d.entry, false, 0
+	d.location, d.stretches = "", d.stretches[:0]
 	e.Key, e.Label, e.Claims, e.Sightings = Key{Thing: records[0].Thing}, 0, e.Claims[:0], e.Sightings[:0]
 	for i := range records {
 		r := &records[i]
 		if speaksOfPlace(r) {
 			e.Label, e.Sightings, placed = e.Label+labelOf(r), d.appendSighting(e.Sightings, r), true
 		}
-		sorted = sorted && (i == 0 || records[i-1].Attribute == r.Attribute || records[i-1].Attribute < r.Attribute)
+		if i+1 == len(records) || records[i+1].Attribute != r.Attribute {
+			d.stretches, from = append(d.stretches, records[from:i+1]), i+1
+		}
 	}
 	if e.Sightings = PruneSightings(e.Sightings); placed {
 		yield(e)
 	}
-	if !sorted {
-		records = slices.SortedFunc(slices.Values(records), func(a, b record.Record) int { return record.Compare(&a, &b) })
-	}
+	// Records that come from several blocks are many sorted stretches, which are far fewer to sort.
+	slices.SortStableFunc(d.stretches, func(a, b []record.Record) int { return strings.Compare(a[0].Attribute, b[0].Attribute) })
 	e.Key.Fact, e.Sightings = true, e.Sightings[:0]
-	for at := 0; at < len(records); yield(e) {
-		e.Key.Attribute, e.Label, e.Claims = records[at].Attribute, 0, e.Claims[:0]
-		for ; at < len(records) && records[at].Attribute == e.Key.Attribute; at++ {
-			r := &records[at]
-			if e.Label += labelOf(r); at+1 == len(records) || !plainlySupersedes(&records[at+1], r) {
-				e.Claims = append(e.Claims, Claim{})
-				e.Claims[len(e.Claims)-1].set(r)
-			}
+	for rest := d.stretches; len(rest) > 0; yield(e) {
+		e.Key.Attribute, e.Label, e.Claims = rest[0][0].Attribute, 0, e.Claims[:0]
+		n := 0
+		for ; n < len(rest) && rest[n][0].Attribute == e.Key.Attribute; n++ {
+			e.add(rest[n])
 		}
-		e.Claims = pruneSessions(e.Claims)
+		if rest = rest[n:]; n > 1 {
+			e.Claims = PruneClaims(e.Claims)
+		} else {
+			e.Claims = pruneSessions(e.Claims)
+		}
+	}
+	clear(d.stretches)
+}
+
+func (e *Entry) add(records []record.Record) {
+	for at := range records {
+		r := &records[at]
+		if e.Label += labelOf(r); at+1 == len(records) || !plainlySupersedes(&records[at+1], r) {
+			e.Claims = append(e.Claims, Claim{})
+			e.Claims[len(e.Claims)-1].set(r)
+		}
 	}
 }
 
@@ -112,7 +127,7 @@ func (b *Builder) Add(records []record.Record) { b.reducer.Reduce(records, b.Put
 // Put takes the next entry as it is.
 func (b *Builder) Put(e *Entry) {
 	w := &b.writer
-	w.odd = w.odd || e.Key.Fact && e.Key.IsOdd()
+	w.traits |= bit(e.Key.Fact && e.Key.IsOdd(), hasOddNames)
 	w.Claims(e.Claims)
 	w.Sightings(e.Sightings)
 	w.End(e.Key, e.Label)

@@ -15,11 +15,17 @@ import (
 // A head is a run's index of pages, and the tables that its entries refer to.
 type head struct {
 	tellers extent
-	odd     bool
+	traits  uint8
 	words   []string
 	eras    []era
 	pages   []page
 }
+
+// The traits of a run.
+const (
+	hasOddNames = 1 << iota
+	refersToClaims
+)
 
 type era struct {
 	record.Era
@@ -51,7 +57,7 @@ func (r *Run) readHead() (*head, error) {
 			return nil, 0, err
 		}
 		in := Reader{bytes.Clone(b), &Cursor{run: r}} // b may be part of the whole run
-		h := &head{tellers: in.extent(int(in.Number())), odd: in.Byte() == 1}
+		h := &head{tellers: in.extent(int(in.Number())), traits: in.Byte()}
 		for n := in.Number(); n > 0 && in.More(); n-- {
 			h.words = append(h.words, in.Text())
 		}
@@ -131,5 +137,11 @@ func (r *Run) HasEra(wanted func(record.Era) bool) (bool, error) {
 // HasOddNames reports whether a run of claims has a key that IsOdd.
 func (r *Run) HasOddNames() (bool, error) {
 	h, err := r.readHead()
-	return err == nil && h.odd, err
+	return err == nil && h.traits&hasOddNames != 0, err
+}
+
+// RefersToClaims reports whether a run of claims has a ruling or a repeat.
+func (r *Run) RefersToClaims() (bool, error) {
+	h, err := r.readHead()
+	return err == nil && h.traits&refersToClaims != 0, err
 }

@@ -56,7 +56,7 @@ type Writer struct {
 	index     []byte // of the pages so far
 	page      int    // where the open page begins
 	thing     string // of its last entry
-	odd       bool
+	traits    uint8
 
 	words   []string
 	wordIDs map[string]int
@@ -206,7 +206,7 @@ func (w *Writer) Empty() bool { return len(w.out) == 0 }
 func (w *Writer) Close() []byte {
 	w.endPage()
 	tellers := s2.Encode(nil, w.spellTellers())
-	head := append(appendExtent(binary.AppendUvarint(nil, uint64(len(w.out))), tellers), bit(w.odd, 1))
+	head := append(appendExtent(binary.AppendUvarint(nil, uint64(len(w.out))), tellers), w.traits)
 	head = binary.AppendUvarint(head, uint64(len(w.words)))
 	for _, word := range w.words {
 		head = appendText(head, word)

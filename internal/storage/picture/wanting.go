@@ -1,0 +1,73 @@
+package picture
+
+import (
+	"slices"
+	"strings"
+
+	"entente/internal/format/summary"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// Wanting returns what must be asked of an origin, in order of thing, because rulings and repeats that
+// are held here may name its claims. Before it has any rows, that takes a pass through the other claims.
+func (p *Partition) Wanting(origin string) ([]summary.Ask, error) {
+	a := asker{bench: takeBench(), policy: p.Policy(), origin: origin}
+	defer benches.GiveBack(a.bench)
+	held := p.overlaysOf(origin, standsIn)
+	if release(held); len(held) > 0 {
+		p.Read(a.aboutQueued)
+		return a.asks, p.Err()
+	}
+	leads := func(l *layer) (bool, error) {
+		if l.Origin == origin {
+			return false, nil
+		}
+		return l.RefersToClaims()
+	}
+	p.note(p.facts(&a.entry, walk{leads: leads}, func() bool {
+		a.entry.Claims = slices.DeleteFunc(a.entry.Claims, func(c run.Claim) bool { return c.Teller.Network == origin }) // a row will take their place
+		a.ask()
+		return true
+	}))
+	return a.asks, p.Err()
+}
+
+type asker struct {
+	*bench
+	policy *verdict.Policy
+	origin string
+	asks   []summary.Ask
+}
+
+func (a *asker) aboutQueued(v View) {
+	for row := range v.Escalated(Filter{}) {
+		if row.reasons&verdict.ReasonIncompleteSummary != 0 {
+			found, err := v.read.entry(&a.entry, row.key)
+			if v.read.note(err); found {
+				a.ask()
+			}
+		}
+	}
+}
+
+// ask adds the question on the fact in hand, if there is one.
+func (a *asker) ask() {
+	if !slices.ContainsFunc(a.entry.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling || c.Lineage == verdict.Repeat }) {
+		return
+	}
+	a.keepShareable() // a question tells the origin what has been said here
+	key := a.entry.Key
+	q := a.judge.Ask(a.policy, key.Thing, key.Attribute, a.lay(), a.idOf, a.origin)
+	if q.Empty() {
+		return
+	}
+	for i := range q.Originals {
+		q.Originals[i] = strings.Clone(q.Originals[i])
+	}
+	if len(a.asks) == 0 || a.asks[len(a.asks)-1].Thing != key.Thing {
+		a.asks = append(a.asks, summary.Ask{Thing: strings.Clone(key.Thing)})
+	}
+	last := &a.asks[len(a.asks)-1]
+	last.Facts = append(last.Facts, summary.Question{Attribute: strings.Clone(key.Attribute), Question: q})
+}
