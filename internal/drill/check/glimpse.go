@@ -48,8 +48,11 @@ func OutlineOf(v *answer.Verdict) Outline {
 			o.Votes = append(o.Votes, Vote{in.Network, in.Authority, in.Level, in.Source, in.Role, in.Weight})
 		}
 	}
-	// Inputs come by weight, so a page that ends without weight has every vote.
-	o.MorePages = v.NextOffset > 0 && len(o.Votes) == len(v.Inputs)
+	if v.NextOffset > 0 {
+		// Counted inputs come first, so a page that ends in another role has every vote.
+		last := v.Inputs[len(v.Inputs)-1].Role
+		o.MorePages = last == "supports" || last == "opposes"
+	}
 	return o
 }
 
