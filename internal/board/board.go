@@ -40,6 +40,7 @@ type Board struct {
 	tokens   trust.TokenChecker
 	damage   string // what Open found wrong with the file
 	gather   func(context.Context) error
+	arrived  func(partner, gateway string, added []charter.Held)
 	declined declined
 
 	writing chan struct{} // held while documents are added; a channel, as it spans disk calls
@@ -91,6 +92,9 @@ func (b *Board) Mended() error {
 	defer func() { <-b.writing }()
 	return b.file.mended()
 }
+
+// TellArrivals has the board say what it takes from partners. Call it before Run.
+func (b *Board) TellArrivals(to func(partner, gateway string, added []charter.Held)) { b.arrived = to }
 
 // GatherWith gives the board its store's way to get every document that was
 // published at home. Call it before Register and Run.
@@ -217,7 +221,7 @@ func (b *Board) Register(home, partner *http.ServeMux) {
 			if !slices.Contains(b.State().Partners(), caller) {
 				return message{}, fmt.Errorf("%w: %s has no treaty in force with %q", rpc.ErrForbidden, b.State().Home(), caller)
 			}
-			return b.serve(ctx, m, peer{partner: caller})
+			return b.serve(ctx, m, peer{partner: caller, through: rpc.Caller(ctx).Gateway})
 		})
 	}
 }

@@ -30,7 +30,8 @@ const (
 // A peer is the other end of an exchange. The zero peer is a home store.
 type peer struct {
 	partner string
-	gateway bool // of home; it faces other networks, so it vouches for nothing
+	through string // the gateway of home by which a partner is met
+	gateway bool   // of home; it faces other networks, so it vouches for nothing
 }
 
 func homeCaller(ctx context.Context) peer {
@@ -90,6 +91,9 @@ func (b *Board) receive(ctx context.Context, docs []charter.Document, from peer)
 		b.c.Alarms.Note(alarmRivalRotation, "link to "+from.partner, "%s holds a root that this network does not: %v. %s", from.partner, in.refused, rivalAdvice)
 	}
 	others := slices.DeleteFunc(slices.Clone(b.State().Partners()), func(p string) bool { return p == from.partner })
+	if b.arrived != nil {
+		b.arrived(from.partner, from.through, in.added)
+	}
 	b.post(in.added, append(others, "")...)
 	declined := in.refused != nil && b.declined.note(b.State(), from.partner, docs)
 	return len(in.added) > 0 || declined, nil
@@ -116,7 +120,7 @@ type manner struct {
 // exchange brings this node and a peer to the same documents.
 func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how manner) error {
 	timeout := callTimeout
-	if with.partner == "" {
+	if with.through = route.GatewayOf(to); with.partner == "" {
 		timeout = homeTimeout
 	}
 	var sent []charter.Document

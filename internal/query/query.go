@@ -49,7 +49,7 @@ func Register(s *store.Store, home *http.ServeMux) {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, pingQuery,
-		receiptsQuery, openCasesQuery, casesQuery, keepQuery, citedQuery, trialQuery, matchedQuery, leftOutQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, keepQuery, citedQuery, trialQuery, matchedQuery, leftOutQuery,
 	} {
 		q.Register(s, home)
 	}

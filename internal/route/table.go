@@ -102,6 +102,12 @@ func (t *Table) Endpoint(gateway, partner, store string) rpc.Endpoint {
 	}
 }
 
+// GatewayOf returns the gateway of what Endpoint returned, and "" for any other.
+func GatewayOf(e rpc.Endpoint) string {
+	th, _ := e.Transport.(through)
+	return th.gateway
+}
+
 type through struct {
 	table   *Table
 	gateway string

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"entente/internal/block"
 	"entente/internal/charter"
+	"entente/internal/format/arrival"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
 	"entente/internal/record"
@@ -84,7 +86,12 @@ func (s *Store) admitChecked(partner string, from rpc.Endpoint, checks []*block.
 		if len(good) == len(checks) {
 			c.reduction = r
 		}
-		return errors.Join(err, s.put(c, users))
+		fresh := s.ledger.Lacks(spansOf(c.blocks)...)
+		if why := s.put(c, users); why != nil {
+			return errors.Join(err, why)
+		}
+		s.arrived(wayOf(partner, from), arrival.Goods{Spans: slices.DeleteFunc(fresh, func(span frontier.Span) bool { return partner == "" && s.isHome(span.Log) })})
+		return err
 	}))
 }
 

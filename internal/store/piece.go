@@ -15,6 +15,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/federation/schedule"
 	"entente/internal/federation/summary"
+	"entente/internal/format/arrival"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
 	"entente/internal/route"
@@ -270,6 +271,9 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	}
 	if err := s.putPieces(pieces); err != nil {
 		return err
+	}
+	for _, p := range pieces {
+		s.arrived(wayOf(im.partner, from), arrival.Goods{Summaries: p.Scope.New})
 	}
 	im.mu.Lock()
 	defer im.mu.Unlock()

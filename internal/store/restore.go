@@ -93,12 +93,17 @@ func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 	if refused != nil {
 		u.store.Log.Warn("left out some documents of an archive", "error", refused)
 	}
+	added := next.Since(state)
 	docs = nil
-	for _, h := range next.Since(state) {
+	for _, h := range added {
 		docs = append(docs, h.Document)
 	}
 	u.result.Documents += len(docs)
-	return u.store.Board.Publish(ctx, docs...)
+	err := u.store.Board.Publish(ctx, docs...)
+	if err == nil {
+		u.store.documentsArrived("", "", added)
+	}
+	return err
 }
 
 func (u *unloader) block(ctx context.Context, b *block.Block) error {
