@@ -25,8 +25,8 @@ type ExportRequest struct {
 
 // Export streams facts in bounded memory, by partition and then by name, which is
 // far cheaper than paging through Facts. It calls begin once, before any yield,
-// and stops at yield's first error. If the policy changes on the way it fails
-// with rpc.ErrOutdated, rather than mix two.
+// and stops at yield's first error. It finishes under the policy that it began with. If that
+// has changed and a store has forgotten it, it fails with rpc.ErrOutdated, rather than mix two.
 //
 // Without HomeOnly the facts are fit for another network. Each is as it would be
 // without home-only reports, and is left out if that is not what readers here see.

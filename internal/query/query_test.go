@@ -178,6 +178,27 @@ func TestAnExportThatLosesItsMajorityFails(t *testing.T) {
 	})
 }
 
+func TestAnExportFinishesUnderThePolicyThatItBeganWith(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.populate(300)
+		before, got := n.export(0), map[answer.Key]answer.Summary{}
+		n.check(n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {
+			n.adopt(n.lenientDraft())
+			if reflect.DeepEqual(n.export(1), before) {
+				n.Error("the new treaty changes no verdict")
+			}
+		}, func(facts []answer.Summary) error {
+			for _, f := range facts {
+				got[f.Key] = f
+			}
+			return nil
+		}))
+		if !reflect.DeepEqual(got, before) {
+			n.Error("the export differs from one under the first treaty")
+		}
+	})
+}
+
 func TestTilesShowEachThingOnce(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		const things = 3000

@@ -44,14 +44,14 @@ func (j *judging) arriving(span frontier.Span) (arrived func()) {
 
 func (j *judging) sentBy(p record.Partition, store string) { j.senders[p].Store(&store) }
 
-// pin has some shards answer under the policy that is in force now, and returns it.
-func (s *Store) pin(shards []Shard) *verdict.Policy {
+// pin is picture.Picture.Pin for some shards.
+func (s *Store) pin(version string, shards []Shard) *verdict.Policy {
 	s.Policy()
 	reads := make([]*picture.Partition, len(shards))
 	for i := range shards {
 		reads[i] = shards[i].Picture
 	}
-	return s.picture.Pin(reads...)
+	return s.picture.Pin(version, reads...)
 }
 
 // Policy returns the policy under which a read that begins now is answered.

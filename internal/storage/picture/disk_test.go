@@ -166,7 +166,7 @@ func TestAReadFinishesUnderThePolicyThatItBeganWith(t *testing.T) {
 		first, second := pick(rng, all...), pick(rng, all...)
 		p := filled(first, records...)
 		read := p.picture.Partition(0)
-		p.picture.Pin(read)
+		p.picture.Pin("", read)
 		p.picture.SetPolicy(second)
 		p.Settle()
 		got, want := look(read), look(filled(first, records...))

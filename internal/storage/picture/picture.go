@@ -62,6 +62,7 @@ type Picture struct {
 	life            uint64
 	dir             *run.Dir
 	edition         atomic.Pointer[edition]
+	former          formerEditions
 	partitions      [record.Partitions]atomic.Pointer[partition]
 	offers          atomic.Uint64 // taken so far
 	files           atomic.Uint64 // named so far
@@ -98,6 +99,7 @@ func (p *Picture) Policy() *verdict.Policy { return p.edition.Load().policy }
 // SetPolicy changes the policy, and returns at once. Each partition redoes the verdicts
 // that the change touches when it next settles. One caller at a time may change it.
 func (p *Picture) SetPolicy(policy *verdict.Policy) {
+	p.former.add(p.edition.Load())
 	p.edition.Store(newEdition(policy, p.edition.Load().number+1))
 }
 
@@ -114,9 +116,13 @@ func (p *Picture) Partition(n record.Partition) *Partition {
 	return &Partition{partition: part, dropsBefore: part.drops.Load()}
 }
 
-// Pin has some reads of this picture finish under the policy that is in force now, and returns it.
-func (p *Picture) Pin(reads ...*Partition) *verdict.Policy {
+// Pin has some reads of this picture finish under one policy, and returns it: that with
+// a version, if it has lately been in force, and otherwise the one that is now.
+func (p *Picture) Pin(version string, reads ...*Partition) *verdict.Policy {
 	e := p.edition.Load()
+	if version != "" && version != e.policy.Version {
+		e = cmp.Or(p.former.find(version), e)
+	}
 	for _, read := range reads {
 		read.pinned = e
 	}
