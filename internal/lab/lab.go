@@ -10,9 +10,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -202,7 +204,11 @@ func (l *Lab) awaitReady(ctx context.Context, n Node) error {
 	defer c.Close()
 	for {
 		var state struct{ Ready bool }
-		if err = c.Node(ctx, &state); err == nil && state.Ready {
+		// A client that is refused a connection waits a second or two, which would pass for the store's own time.
+		if err = listening(ctx, n); err == nil {
+			err = c.Node(ctx, &state)
+		}
+		if err == nil && state.Ready {
 			// A store may hold its data before its network agrees on the time.
 			if _, err = c.Time(ctx); err == nil {
 				return nil
@@ -212,6 +218,15 @@ func (l *Lab) awaitReady(ctx context.Context, n Node) error {
 			return fmt.Errorf("%s is not ready (see %s): %w", n.Name, machine.Dir(l.Dir).Log(n.Name), cmp.Or(err, ctx.Err()))
 		}
 	}
+}
+
+func listening(ctx context.Context, n Node) error {
+	_, address, _ := strings.Cut(n.URL, "://")
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 // On gives nodes the same task, all at once.
