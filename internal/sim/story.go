@@ -65,6 +65,9 @@ func anyStory(w *world) {
 	if r.IntN(2) == 0 {
 		w.runs = tinyRuns
 	}
+	if r.IntN(3) == 0 {
+		w.summariseAlways(between(r, 0, 15*time.Second))
+	}
 	t := oneOf(r, pair, pair, pair, pair, pair, pair, ring, chain, joiner, diamond)
 	w.build(t, oneOf(r, small, small, small, shape{3, 3, 2}, shape{4, 3, 2}, shape{5, 5, 1}, shape{6, 3, 1}))
 	kinds := slices.Clone(faults)
