@@ -121,7 +121,7 @@ func (m *merge) run(ctx context.Context) (err error) {
 			}
 			m.meter(before, meter)
 			end()
-			return errors.Join(m.glimpsing.Wait(), m.uncap(ctx))
+			return errors.Join(m.glimpsing.Wait(), m.profile(ctx, ""), m.uncap(ctx))
 		})
 	}
 	if err != nil {
