@@ -61,6 +61,7 @@ func (im *importer) summarise() {
 	var awaited summary.Tiers
 	for p := range im.shares {
 		forecast.Bytes += backlogs[p].All
+		forecast.Begun = forecast.Begun || s.summaries.Chain(summary.Key{Origin: im.partner, Partition: record.Partition(p)}) != nil
 		if c := im.shares[p].commission; c != nil && c.opening {
 			awaited |= c.missing
 		}

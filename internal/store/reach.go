@@ -103,10 +103,7 @@ func (s *Store) imports(r reach) map[string]Import {
 	out := map[string]Import{}
 	// The replicas that answered may already know of a partner that this store does not.
 	for _, partner := range slices.AppendSeq(slices.Clip(s.Board.State().Partners()), maps.Keys(r.Imports)) {
-		at, picture := r.Imports[partner], r.picture(partner)
-		if picture.All != (point{}) && picture.Urgent.Era != picture.All.Era {
-			picture.Urgent = picture.All
-		}
+		at, picture := r.Imports[partner], s.line(partner).InOneEra(r.picture(partner))
 		shown := Import{
 			AsOf: at.Label(), Link: s.Routes.Link(partner), Carried: at.Carried,
 			PictureAsOf: picture.All.Label(), UrgentAsOf: picture.Urgent.Label(), Summary: picture.Summary, HistoryToCome: picture.ToCome,

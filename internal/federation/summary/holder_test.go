@@ -367,6 +367,7 @@ func TestWhenASummaryIsWorthIt(t *testing.T) {
 		"nothing is known":           {Forecast{Bytes: storm}, false},
 		"by satellite":               {Forecast{Bytes: storm, FarLinks: 1}, true},
 		"a little by satellite":      {Forecast{Bytes: 1 << 20, FarLinks: 1}, false},
+		"begun by another store":     {Forecast{Bytes: storm / 8, Rate: 1e6, Measured: 3 * time.Second, Begun: true}, true},
 		"plainly slow":               {Forecast{Bytes: storm, Rate: 1.8e6, Measured: time.Second / 2}, true},
 		"perhaps only starting":      {Forecast{Bytes: storm, Rate: 3e6, Measured: time.Second / 2}, false},
 		"slow after all":             {Forecast{Bytes: storm, Rate: 3e6, Measured: 3 * time.Second}, true},

@@ -20,6 +20,8 @@ type Forecast struct {
 	Measured time.Duration // for how long
 	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
 	FarLinks float64
+	// Begun means that some summary of the origin stands already. The picture waits for its last partition, so the rest should follow.
+	Begun bool
 }
 
 func (f Forecast) wait() time.Duration {
@@ -36,6 +38,8 @@ func (l Limits) Worth(f Forecast) bool {
 	switch {
 	case l.Always:
 		return f.Bytes > 0
+	case f.Begun:
+		return !l.Needless(f)
 	case f.Measured >= settled:
 		return f.wait() > longWait
 	case f.FarLinks > 0:

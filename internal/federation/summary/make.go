@@ -26,18 +26,28 @@ func bodies(logs picture.Logs, policy *verdict.Policy, scope *Scope, tiers Tiers
 		made, together = []Tiers{Hazards, Rest}, Hazards|Rest
 	}
 	m := picture.NewMaker(policy, together)
-	err := eachThing(logs, scope, m.Wants, func(records []record.Record, base, earlier int) {
+	var records []record.Record
+	err := eachThing(logs, scope, func(thing string, runs *lists) {
 		var ask format.Ask
-		i, asked := slices.BinarySearchFunc(scope.Asks, records[0].Thing, func(a format.Ask, thing string) int { return strings.Compare(a.Thing, thing) })
+		i, asked := slices.BinarySearchFunc(scope.Asks, thing, func(a format.Ask, thing string) int { return strings.Compare(a.Thing, thing) })
 		if asked {
 			ask = scope.Asks[i]
 		}
-		switch before, touched := base+earlier, len(records) > base+earlier; {
-		case earlier > 0 && (touched || asked):
-			m.Change(records[:before], records, ask)
-		case touched:
-			m.Add(records, ask)
+		hasRow, touched := len(runs[inEarlier]) > 0, len(runs[inNew]) > 0
+		if !m.Wants(thing) || !touched && (!hasRow || !asked) {
+			return
 		}
+		records = records[:0]
+		before := 0
+		for list := range runs {
+			if list == inNew && hasRow {
+				before = len(records)
+			}
+			for _, run := range runs[list] {
+				records = append(records, run...)
+			}
+		}
+		m.Change(records[:before], records, ask)
 	})
 	if err != nil {
 		return nil, err
@@ -51,6 +61,15 @@ func bodies(logs picture.Logs, policy *verdict.Policy, scope *Scope, tiers Tiers
 	return out, nil
 }
 
+// lists is one thing's records in each of a scope's lists, as they lie in their blocks.
+type lists [3][][]record.Record
+
+const (
+	inBase = iota
+	inEarlier
+	inNew
+)
+
 // A cursor is a place in some records that are in order of thing.
 type cursor struct {
 	list int // of the scope's three
@@ -58,12 +77,11 @@ type cursor struct {
 	next func() ([]record.Record, bool)
 }
 
-// eachThing yields the records of each wanted thing in a scope, in order of name: so many
-// of Base, so many of Earlier, and then those of New.
-func eachThing(logs picture.Logs, scope *Scope, wanted func(thing string) bool, yield func(records []record.Record, base, earlier int)) error {
+// eachThing yields the records of each thing in a scope, in order of name.
+func eachThing(logs picture.Logs, scope *Scope, yield func(thing string, runs *lists)) error {
 	var cursors []*cursor
 	var unreadable error
-	for list, spans := range [][]frontier.Span{scope.Base, scope.Earlier, scope.New} {
+	for list, spans := range [][]frontier.Span{inBase: scope.Base, inEarlier: scope.Earlier, inNew: scope.New} {
 		sources, err := sourcesOf(logs, spans)
 		if err != nil {
 			return err
@@ -80,24 +98,22 @@ func eachThing(logs picture.Logs, scope *Scope, wanted func(thing string) bool, 
 			}
 		}
 	}
-	var records []record.Record
+	var runs lists
 	for len(cursors) > 0 {
 		thing := slices.MinFunc(cursors, func(a, b *cursor) int { return strings.Compare(a.run[0].Thing, b.run[0].Thing) }).run[0].Thing
-		var counts [3]int
-		take := wanted(thing)
-		records = records[:0]
+		runs = lists{runs[0][:0], runs[1][:0], runs[2][:0]}
+		for _, c := range cursors {
+			if c.run[0].Thing == thing {
+				runs[c.list] = append(runs[c.list], c.run)
+			}
+		}
+		yield(thing, &runs)
 		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool {
 			if c.run[0].Thing == thing {
-				if take {
-					records, counts[c.list] = append(records, c.run...), counts[c.list]+len(c.run)
-				}
 				c.run, _ = c.next()
 			}
 			return c.run == nil
 		})
-		if take {
-			yield(records, counts[0], counts[1])
-		}
 	}
 	return unreadable
 }

@@ -97,6 +97,19 @@ type Picture struct {
 	ToCome  int64 // how many of those are not yet held
 }
 
+// InOneEra returns no more than a picture says, with both its points in the era of the urgent one.
+func (l Line) InOneEra(p Picture) Picture {
+	if p.Urgent == (Point{}) {
+		p.Urgent = p.All
+	} else if p.All != (Point{}) && p.All.Era != p.Urgent.Era {
+		ms, related := l.within(p.All, p.Urgent.Era)
+		if p.All = (Point{}); related {
+			p.All = Point{Era: p.Urgent.Era, MS: min(ms, p.Urgent.MS)}
+		}
+	}
+	return p
+}
+
 // Imported returns the picture that an import point gives by itself.
 func Imported(at Point) Picture { return Picture{All: at, Urgent: at} }
 
