@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"fmt"
 	"slices"
 
 	"entente/internal/frontier"
@@ -85,16 +86,51 @@ func (p *Partition) Consult() {
 	}
 }
 
-// openOffer gives a hearing an offer that was judged under its own policy.
-func (p *partition) openOffer(h *hearing, offer *Offer) (done func()) {
-	var runs []*run.Run
-	if offer != nil && !h.again && new(shiftBetween(offer.Stance, h.edition.stance)).none() {
-		h.sampled = p.picture.offers.Add(1)%sampleEvery == 1
-		for _, b := range offer.Sheets {
-			if r, err := p.picture.dir.Load(b); err == nil {
-				runs, h.offers = append(runs, r), append(h.offers, r.Scan())
-			}
-		}
+// Of the offers, and of the verdicts in those, one in sampleEvery is checked at once. Judging
+// a few facts of every offer would cost more, in tables of tellers.
+const sampleEvery = 8
+
+// openOffer gives a hearing an offer that was judged under its own policy. It returns the
+// sheets, which will lie as they are under the one that the hearing writes.
+func (p *partition) openOffer(h *hearing, offer *Offer) (sheets []*sheet) {
+	if offer == nil || h.again || !new(shiftBetween(offer.Stance, h.edition.stance)).none() {
+		return nil
 	}
-	return func() { release(runs) }
+	for _, b := range offer.Sheets {
+		r, err := p.picture.dir.Load(b)
+		if err != nil {
+			release(sheets) // an older one may have rows that this one replaced
+			return nil
+		}
+		sheets = append(sheets, &sheet{Run: r})
+	}
+	for _, s := range sheets {
+		s.Base, s.Changes = h.Changes+1, h.Changes+1+uint64(s.Size())
+		h.Changes = s.Changes
+	}
+	h.offers, h.sampled = cursorsOf(sheets), p.picture.offers.Add(1)%sampleEvery == 1
+	return sheets
+}
+
+// adopt takes an offered row in the place of h.was.
+func (h *hearing) adopt(key run.Key, offered *run.Cursor, moved bool) error {
+	if h.sampled && (h.judged+h.adopted)%sampleEvery == 0 {
+		if _, err := h.decide(key, false); err != nil {
+			return err
+		}
+		var theirs row
+		if theirs.read(offered); !h.now.agrees(&theirs) {
+			return fmt.Errorf("%w: a replica's verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
+		}
+	} else {
+		h.adopted++
+		h.now.glance(offered)
+	}
+	// Every row of an adopted sheet is news to the change feed, so one that is none here is copied.
+	if !h.replace() && !moved {
+		h.now.read(offered)
+		h.now.changed = h.was.changed
+		h.emit(key, offered.Label, &h.now, false)
+	}
+	return nil
 }

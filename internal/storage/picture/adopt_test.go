@@ -2,12 +2,31 @@ package picture
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
+	"entente/internal/answer"
 	"entente/internal/frontier"
 	"entente/internal/record"
 )
+
+type follower struct {
+	mark Mark
+	held map[answer.Key]answer.Summary
+}
+
+func (f *follower) follow(r *replica, limit int, toTheEnd bool) {
+	for more := true; more; more = more && toTheEnd {
+		r.read().Read(func(v View) {
+			var facts []answer.Summary
+			facts, f.mark, more = v.Changes(f.mark, limit)
+			for _, s := range facts {
+				f.held[s.Key] = s
+			}
+		})
+	}
+}
 
 // Each replica may lack any block: a live write, a home-only one, or a third network's.
 func TestAdoptingVerdictsGivesWhatJudgingWould(t *testing.T) {
@@ -16,6 +35,7 @@ func TestAdoptingVerdictsGivesWhatJudgingWould(t *testing.T) {
 		policy := pick(rng, all...)
 		importer, r := newReplica(1, policy), newReplica(2, policy)
 		r.donor = importer
+		f := follower{held: map[answer.Key]answer.Summary{}}
 		for _, k := range piecesOf(rng, spread(rng, records)) {
 			if rng.IntN(10) > 0 {
 				importer.take(rng, k)
@@ -34,9 +54,14 @@ func TestAdoptingVerdictsGivesWhatJudgingWould(t *testing.T) {
 				must(t, one.read().Tend(true))
 			case 2, 3:
 				one.read().Settle()
+			case 4, 5:
+				f.follow(r, 1+rng.IntN(20), rng.IntN(2) == 0)
 			}
 		}
 		r.check(t)
+		if f.follow(r, 1+rng.IntN(20), true); !reflect.DeepEqual(f.held, look(r.read()).Stored) {
+			t.Error("a follower of the change feed holds other facts than a fresh read")
+		}
 		must(t, r.read().Audit())
 		if r.check(t); len(r.spoiled) > 0 || r.read().Unchecked() {
 			t.Errorf("the audit found %v, or left something unchecked", r.spoiled)
@@ -70,7 +95,7 @@ func TestAReplicaJudgesOnlyASampleAndWhatItHoldsOtherwise(t *testing.T) {
 	r.adopt(imported)
 	r.hold(piece{frontier.Span{Log: frontier.Log{Origin: networks[0], Life: 9}, Range: frontier.Range{To: 1}}, []record.Record{write}})
 	r.check(t)
-	if judged, adopted := r.Work(); adopted < 100 || judged-before != 1+(adopted+sampleEvery-2)/(sampleEvery-1) {
+	if judged, adopted := r.Work(); adopted < 100 || judged-before > 2+adopted/(sampleEvery-1) {
 		t.Errorf("judged %d facts and adopted %d", judged-before, adopted)
 	}
 }

@@ -56,7 +56,7 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	cursors.Seek(run.Key{})
 	r := listed{view: v}
 	for c := cursors.Least(); c != nil; c = cursors.Least() {
-		if c.Key.Fact {
+		if c.Key.Fact && c.Size() > 0 {
 			if r.glance(c); r.changed > after.Count {
 				page.Add(change{c.Key, r.changed})
 			}
@@ -73,7 +73,7 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	for i, change := range byKey {
 		if place := (run.Key{Thing: change.key.Thing}); i == 0 || byKey[i-1].key.Thing != place.Thing {
 			all.Seek(place)
-			r.place = choiceAt(all.Last(place))
+			r.place = choiceAt(rowAt(all, place))
 		}
 		if all.Seek(change.key); all.Err() == nil {
 			r.key = change.key

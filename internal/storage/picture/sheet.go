@@ -10,7 +10,7 @@ import (
 
 // sheetFormat is the version of a sheet's rows. It rises with any change to them, or
 // to what a finding makes of a verdict. Sheets of another are judged again.
-const sheetFormat = 1
+const sheetFormat = 2
 
 // A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type sheet struct {
@@ -21,6 +21,8 @@ type sheet struct {
 type extent struct {
 	Serial  uint64 // no row rests on a later claim
 	Changes uint64 // nor changed later
+	// Base is zero unless another replica wrote the sheet. Its rows then changed at this count, plus their offsets.
+	Base uint64
 }
 
 // A docket is a partition's verdicts. It never changes.
@@ -44,9 +46,18 @@ type standing struct {
 
 func cursorsOf(sheets []*sheet) (cursors run.Cursors) {
 	for _, s := range sheets {
-		cursors = append(cursors, s.Scan())
+		c := s.Scan()
+		c.Base, cursors = s.Base, append(cursors, c)
 	}
 	return cursors
+}
+
+// rowAt returns the cursor at a key's newest row, or nil. An empty row says that the key has none.
+func rowAt(cursors run.Cursors, key run.Key) *run.Cursor {
+	if c := cursors.Last(key); c != nil && c.Size() > 0 {
+		return c
+	}
+	return nil
 }
 
 // A row is the last verdict on a fact.
@@ -119,6 +130,9 @@ func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 	if r.news = r.hash; r.marks&hasOwnNews != 0 {
 		r.news = in.Bits()
 	}
+	if c.Base != 0 {
+		r.changed = c.Base + uint64(c.Offset())
+	}
 	return in
 }
 
@@ -182,21 +196,23 @@ func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
 	var r row
 	for c := cursors.Least(); c != nil; c = cursors.Least() {
 		key := c.Key
-		if key.Fact {
+		switch {
+		case c.Size() == 0:
+		case key.Fact:
 			r.read(c)
 			r.write(w)
-		} else {
+		default:
 			new(choiceAt(c)).write(w)
 		}
 		w.End(key, c.Label)
 		cursors.Pass(key)
 	}
-	joined := w.Finish(p.picture.dir)
+	joined, last := w.Finish(p.picture.dir), sheets[len(sheets)-1]
 	if err := cursors.Err(); err != nil {
 		joined.Release()
 		return nil, err
 	}
-	return &sheet{p.spill(joined), sheets[len(sheets)-1].extent}, nil
+	return &sheet{p.spill(joined), extent{Serial: last.Serial, Changes: last.Changes}}, nil
 }
 
 // tidied returns the docket with its newest sheets joined while they are of about one size,

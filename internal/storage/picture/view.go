@@ -159,6 +159,7 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 			}
 		}
 		switch {
+		case c.Size() == 0:
 		case !key.Fact:
 			place = *c
 		case sifted && !passes, marks != 0 && !has(c, marks), after.Fact && key.Compare(after) <= 0:

@@ -80,7 +80,7 @@ func (e *Entry) add(records []record.Record) {
 	}
 }
 
-// labelOf hashes all of a record but its key. It takes a quarter of the time of record.Sum.
+// labelOf hashes all of a record but its key. For most it is much quicker than record.Sum.
 func labelOf(r *record.Record) uint64 {
 	if r.Extra != nil {
 		return r.Sum().Lo
@@ -89,14 +89,14 @@ func labelOf(r *record.Record) uint64 {
 	if r.Value.Text != "" {
 		h ^= xxh3.HashString(r.Value.Text)
 	}
-	for _, n := range [...]uint64{
-		0, r.Seq, uint64(r.ObservedAt), uint64(r.Stamp.Era), uint64(uint32(r.Stamp.Earliest))<<32 | uint64(uint32(r.Stamp.Latest)),
-		uint64(uint16(r.Value.Exp))<<24 | uint64(r.Value.Kind)<<16 | uint64(r.Confidence)<<8 | uint64(bit(r.HomeOnly, 1)),
-	} {
-		h = (h ^ n) * 0x9e3779b97f4a7c15
-		h ^= h >> 32
-	}
-	return h
+	h = mix(mix(mix(mix(h, 0), r.Seq), uint64(r.ObservedAt)), uint64(r.Stamp.Era))
+	h = mix(h, uint64(uint32(r.Stamp.Earliest))<<32|uint64(uint32(r.Stamp.Latest)))
+	return mix(h, uint64(uint16(r.Value.Exp))<<24|uint64(r.Value.Kind)<<16|uint64(r.Confidence)<<8|uint64(bit(r.HomeOnly, 1)))
+}
+
+func mix(h, n uint64) uint64 {
+	h = (h ^ n) * 0x9e3779b97f4a7c15
+	return h ^ h>>32
 }
 
 // plainlySupersedes spares two records in three from being made into claims.

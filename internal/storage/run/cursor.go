@@ -16,6 +16,9 @@ type Cursor struct {
 	Valid bool
 	body  []byte
 
+	// Base is for its user, to tell it from the cursors of other runs.
+	Base uint64
+
 	run     *Run
 	keep    bool
 	head    *head // nil until it first moves
@@ -40,6 +43,12 @@ func (c *Cursor) Body() Reader { return Reader{c.body, c} }
 
 // Size returns the bytes of the entry's body.
 func (c *Cursor) Size() int { return len(c.body) }
+
+// Offset returns where in the run the entry ends.
+func (c *Cursor) Offset() int {
+	page := &c.head.pages[c.page]
+	return page.At + page.Size - len(c.rest.rest)
+}
 
 // At reports whether the cursor is at an entry with this key.
 func (c *Cursor) At(key Key) bool { return c.Valid && c.Key == key }

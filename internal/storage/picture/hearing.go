@@ -1,0 +1,236 @@
+package picture
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"entente/internal/storage/run"
+)
+
+// A hearing goes once through the keys whose rows may be out of date, and writes a sheet of those that are.
+type hearing struct {
+	edition *edition
+	again   bool // judge every fact, and fail with ErrWrong if a row that was up to date differs
+
+	partition *partition
+	from      *docket
+	shift     shift
+	claims    *snapshot
+	sheets    run.Cursors
+	offers    run.Cursors
+	bench     *bench
+	writer    *run.Writer
+	standing
+
+	moved           string // the last thing whose place changed
+	hasMoved        bool
+	sampled         bool // the offer is one of those that are checked at once
+	judged, adopted int64
+	was, now        row
+}
+
+func (h *hearing) everything() bool { return h.again || h.shift.all || h.shift.crossings }
+
+// chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
+func (h *hearing) chooseRecent() []run.Row {
+	p := h.partition
+	all := h.everything() || h.shift.readsClaims() || len(h.offers) > 0 ||
+		slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
+	return p.recentWhere(func(row *run.Row) bool {
+		if all || row.Serial > h.from.Serial {
+			return true
+		}
+		for _, t := range p.recent {
+			if other := t.Get(row.Key); other != nil && other.Serial > h.from.Serial {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (h *hearing) isNew(l *layer) bool { return l.Serial > h.from.Serial }
+
+func (h *hearing) hear() error {
+	err := h.claims.lead(run.Key{}, func(l *layer) (bool, error) {
+		if h.everything() || h.isNew(l) {
+			return true, nil
+		}
+		return h.shift.reaches(l)
+	})
+	if err != nil {
+		return err
+	}
+	h.offers.Seek(run.Key{})
+	if h.claims.leading = append(h.claims.leading, h.offers...); len(h.claims.leading) == 0 {
+		h.dropSpared()
+	}
+	for err == nil {
+		key, ok := h.claims.next()
+		// The change feed tells of every fact of a thing that has moved.
+		if c := h.movedRow(); c != nil && (!ok || c.Key.Compare(key) < 0) {
+			if key = c.Key; c.Size() > 0 {
+				h.was.read(c)
+				h.emit(key, c.Label, &h.was, true)
+			}
+		} else if !ok {
+			break
+		} else if h.sheets.Seek(key); key.Fact {
+			err = h.hearFact(key)
+		} else {
+			err = h.hearPlace(key)
+		}
+		h.claims.pass(key)
+		h.sheets.Pass(key)
+	}
+	if h.offers.Err() != nil {
+		err = errReset // nothing here is at fault, and the next try has no offer
+	}
+	return cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), err)
+}
+
+// dropSpared leaves only the recent keys that are new or touched, so that a revocation
+// of a source that never reported reads no page.
+func (h *hearing) dropSpared() {
+	if h.everything() || !h.shift.readsClaims() {
+		return
+	}
+	due := map[run.Key]bool{}
+	for _, row := range h.claims.recent {
+		if row.Serial > h.from.Serial || h.shift.touches(row.Claims, row.Sightings) {
+			due[row.Key] = true
+		}
+	}
+	h.claims.recent = slices.DeleteFunc(h.claims.recent, func(row run.Row) bool { return !due[row.Key] })
+}
+
+func (h *hearing) movedRow() *run.Cursor {
+	if !h.hasMoved {
+		return nil
+	}
+	c := h.sheets.Least()
+	if c == nil || c.Key.Thing != h.moved {
+		return nil
+	}
+	return c
+}
+
+// current reports whether the row that a cursor is at still stands.
+func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras bool) (bool, error) {
+	switch {
+	case old == nil || old.Label != label || h.shift.all || h.shift.crossings && spansEras:
+		return false, nil
+	case !h.shift.readsClaims():
+		return true, nil
+	}
+	e := &h.bench.entry
+	_, err := h.claims.gather(e, key)
+	return !h.shift.touches(e.Claims, e.Sightings), err
+}
+
+// rows returns the cursors at a key's row here and in the offer, or nil. The offer's counts only if
+// it was judged on the same records. If it lies over this replica's, some row must be written.
+func (h *hearing) rows(key run.Key, label uint64) (old, offered *run.Cursor, covered bool) {
+	if offered = rowAt(h.offers, key); offered != nil && offered.Label != label {
+		offered = nil
+	}
+	return rowAt(h.sheets, key), offered, h.offers.Last(key) != nil
+}
+
+func (h *hearing) hearFact(key run.Key) error {
+	label := h.claims.label(key)
+	old, offered, covered := h.rows(key, label)
+	if h.was.outcome = (outcome{}); old != nil {
+		h.was.glance(old)
+	} else if label == 0 { // only the offer has it, or an overlay that does not count
+		if covered {
+			h.writer.End(key, 0)
+		}
+		return nil
+	}
+	moved := h.hasMoved && key.Thing == h.moved
+	current, err := h.current(old, key, label, h.was.marks&spansEras != 0)
+	switch {
+	case err != nil:
+		return err
+	case current && !h.again:
+		if moved || covered {
+			h.was.read(old)
+			h.emit(key, label, &h.was, moved)
+		}
+		return nil
+	case offered != nil:
+		return h.adopt(key, offered, moved)
+	}
+	if label, err = h.decide(key, !h.again); err != nil {
+		return err
+	}
+	same := old != nil && old.Label == label
+	if same {
+		h.was.read(old)
+		same = h.now.agrees(&h.was)
+	}
+	if current && !same {
+		return fmt.Errorf("%w: the verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
+	}
+	if !same || moved || covered {
+		h.emit(key, label, &h.now, h.replace() || moved)
+	}
+	return nil
+}
+
+// replace puts h.now in the place of h.was in the standing, and reports whether that is news.
+func (h *hearing) replace() bool {
+	h.Totals, h.News = h.Totals.minus(h.was.totals()).Plus(h.now.totals()), h.News+h.now.news-h.was.news
+	h.Spanning += int64(h.now.marks&spansEras)/spansEras - int64(h.was.marks&spansEras)/spansEras
+	h.now.changed = h.was.changed
+	return h.now.news != h.was.news
+}
+
+// decide fills h.now from the claims, and returns their label. Only if it may use a busy fact can that be a later one.
+func (h *hearing) decide(key run.Key, mayBeBusy bool) (label uint64, _ error) {
+	var f *busy
+	policy := h.edition.policy
+	if h.judged++; mayBeBusy {
+		// A fact that a few writes have changed will be written to again. One in a merge need not be.
+		f = h.partition.busy(h.claims, key, policy, len(h.claims.leading) == 0)
+	}
+	return f.seat(h.bench, h.claims, key, policy, func() { h.bench.fill(&h.now, policy) })
+}
+
+func (h *hearing) emit(key run.Key, label uint64, r *row, isNews bool) {
+	if isNews {
+		h.Changes++
+		r.changed = h.Changes
+	}
+	r.write(h.writer)
+	h.writer.End(key, label)
+}
+
+func (h *hearing) hearPlace(key run.Key) error {
+	label := h.claims.label(key)
+	old, offered, covered := h.rows(key, label)
+	current, err := h.current(old, key, label, false)
+	if err != nil || current && !h.again && !covered {
+		return err
+	}
+	was, now := choiceAt(old), choiceAt(offered)
+	if offered == nil {
+		if _, err := h.claims.gather(&h.bench.entry, key); err != nil {
+			return err
+		}
+		now = choose(h.edition.policy, h.bench.entry.Sightings)
+	}
+	if current && now != was {
+		return fmt.Errorf("%w: the place of %.80q", ErrWrong, key.Thing)
+	}
+	if before, after := was.hash(key.Thing), now.hash(key.Thing); before != after {
+		h.News, h.moved, h.hasMoved = h.News+after-before, key.Thing, true
+	}
+	if offered == nil && (covered || old == nil || old.Label != label || now != was) {
+		now.write(h.writer)
+		h.writer.End(key, label)
+	}
+	return nil
+}
