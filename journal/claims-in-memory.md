@@ -1,5 +1,7 @@
 # Claims live in memory, in small flat arrays
 
+This was release 0.1.0's layout. [The picture on disk](picture-on-disk.md) replaced it, so the experiment's "arrays" are now today's picture, with no disk.
+
 ## The problem
 
 A merged storm is 120 million observations. About 42 million of them can still matter to a verdict, on 4 million

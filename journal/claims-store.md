@@ -1,5 +1,7 @@
 # Claims: flat arrays, not Pebble
 
+The arrays were release 0.1.0's. [The picture on disk](picture-on-disk.md) replaced them, and the experiment now runs that in their place.
+
 ## Problem
 
 A verdict needs each source's latest claim on a fact: 40 million claims after the storm. Every record of a merge updates them at

@@ -16,8 +16,8 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/block"
-	"entente/internal/storage/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/storm"
 	"entente/internal/verdict"
 	"entente/journal/experiments/trial"

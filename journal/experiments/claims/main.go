@@ -22,8 +22,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"entente/internal/column"
-	"entente/internal/storage/picture"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/storm"
 	"entente/internal/treaty"
 	"entente/internal/verdict"
