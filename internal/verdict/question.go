@@ -13,7 +13,6 @@ import (
 type Question struct {
 	Names     []Prefix `cbor:"1,keyasint,omitempty"` // give its id to each entry whose id begins so
 	Originals []string `cbor:"2,keyasint,omitempty"` // say which of these repeats are echoes
-	Whole     bool     `cbor:"3,keyasint,omitempty"` // give every entry its id
 }
 
 // A Prefix is the beginning of an id. The answer holds whole ids, so a chance match only costs bytes.
@@ -24,7 +23,7 @@ const prefixSize = 4
 func prefixOf(id record.ID) Prefix { return Prefix(binary.BigEndian.Uint32(id[:])) }
 
 // Empty reports whether the question asks nothing.
-func (q *Question) Empty() bool { return len(q.Names) == 0 && len(q.Originals) == 0 && !q.Whole }
+func (q *Question) Empty() bool { return len(q.Names) == 0 && len(q.Originals) == 0 }
 
 // Add adds what a claim answers, if it is an answer.
 func (q *Question) Add(c *Claim) {

@@ -182,7 +182,7 @@ func toGrain(s record.Stamp, grain int64) record.Stamp {
 
 // giveIDs gives theirs to the entries that the row's own rulings name, and to those asked for.
 func (j *Judge) giveIDs(q Question) {
-	if len(j.now.rulings) == 0 && len(q.Names) == 0 && !q.Whole {
+	if len(j.now.rulings) == 0 && len(q.Names) == 0 {
 		return
 	}
 	wanted := map[Prefix]bool{}
@@ -196,7 +196,7 @@ func (j *Judge) giveIDs(q Question) {
 		}
 	}
 	for k, i := range j.row.Of {
-		if id := j.idOf(int(i)); q.Whole || wanted[prefixOf(id)] {
+		if id := j.idOf(int(i)); wanted[prefixOf(id)] {
 			j.row.Entries[k].ID = id
 		}
 	}

@@ -248,31 +248,29 @@ func TestEarlyPictureFollowsLaterReportsAndRulings(t *testing.T) {
 	})
 }
 
-// An officer rules on rows that have all their ids, and the ruling holds when the history comes.
-func TestRulingOnASummaryHoldsInTheWhole(t *testing.T) {
+// An officer rules on the records, and the ruling holds wherever rows stand in for them.
+func TestRulingAfterTheSummaryHolds(t *testing.T) {
 	ruled := 0
 	eachFederation(t, func(m *merge, records []record.Record) error {
-		err := m.fetch(records)
-		for _, network := range m.partners() {
-			err = errors.Join(err, m.patch(network, records, records, verdict.Question{Whole: true}))
-		}
-		err = errors.Join(err, m.ask(records))
 		var weighed []record.ID
-		claims, idOf := m.held()
-		for i, in := range m.early().Inputs {
-			if in.Role.Counted() || in.Flags&verdict.Unanswered != 0 || claims[i].Lineage == verdict.Ruling {
-				weighed = append(weighed, idOf(i))
+		for i, in := range m.decide(records).Inputs {
+			if in.Role.Counted() || in.Flags&verdict.Unanswered != 0 || lineage(&records[i]) == verdict.Ruling {
+				weighed = append(weighed, records[i].ID())
 			}
 		}
-		ruling := record.Record{
-			Thing: m.thing, Attribute: m.attribute, Teller: record.Intern(m.home, "officer", "a", "test", treaty.ExampleLevel(m.home, 4)),
+		author := pick(m.world, m.networks...)
+		after := append(slices.Clip(records), record.Record{
+			Thing: m.thing, Attribute: m.attribute, Teller: record.Intern(author, "officer", "a", "test", treaty.ExampleLevel(author, 4)),
 			Value: m.value(), Stamp: m.stamp(), ObservedAt: record.NoReading, Extra: &record.Extra{Ruling: record.NewTimedRuling(weighed, 0)},
+		})
+		err := m.fetch(records)
+		if m.beside = from(m.home, after); author != m.home {
+			err = errors.Join(err, m.patch(author, records, after, verdict.Question{}))
 		}
-		records, m.beside = append(records, ruling), append(m.beside, ruling)
-		if m.early().Rule == verdict.Ruled {
+		if err = errors.Join(err, m.ask(after)); m.early().Rule == verdict.Ruled {
 			ruled++
 		}
-		return errors.Join(err, m.equalsWhole(records))
+		return errors.Join(err, m.equalsWhole(after))
 	})
 	if ruled == 0 {
 		t.Error("no ruling settled a fact")

@@ -78,7 +78,9 @@ func (j *Judge) mayFreeHazard(origin string) bool {
 		case c.Lineage == Ruling || inSight && !j.afterCold(c.Stamp, row.newest):
 			return true
 		default:
-			return slices.ContainsFunc(row.byWitness[c.Teller.Witness], func(e int32) bool {
+			const mostCompared = 256 // so that no row makes this quadratic
+			own := row.byWitness[c.Teller.Witness]
+			return len(own) > mostCompared || slices.ContainsFunc(own, func(e int32) bool {
 				return j.claims[e].Lineage == c.Lineage && !j.succeeds(b, e, inSight)
 			})
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/block"
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
@@ -14,9 +13,9 @@ import (
 // The limits of a body, in plain bytes: the length of each text every time that it is used, and
 // itemSize for each thing, row, entry, sighting and source.
 const (
-	// MaxPlain limits one thing, together with the sources and words of the body so far.
-	MaxPlain = 128 << 20
-	// Expansion limits a whole body, for each of its own bytes. A writer pads one that packs better.
+	// MaxPlain limits any body. The full storm's largest has under 10 MB.
+	MaxPlain = 256 << 20
+	// Expansion limits a body for each of its own bytes. A writer pads one that packs better.
 	Expansion = 256
 
 	itemSize  = 128
@@ -26,8 +25,8 @@ const (
 var (
 	// ErrMalformed means that bytes are not a body of that partition. They are damaged, or of a later format.
 	ErrMalformed = errors.New("malformed summary")
-	// ErrTooLarge means that a thing passes MaxPlain. Its partition can have no summary.
-	ErrTooLarge = errors.New("a thing is too large for a summary")
+	// ErrTooLarge means that a body would pass MaxPlain. Its partition can have no summary.
+	ErrTooLarge = errors.New("too much for one summary")
 )
 
 // A body is the state of one encoding or decoding. Each of its methods codes one part of the format.
@@ -40,7 +39,6 @@ type body struct {
 	meter    func(column string) // if it is not nil, it is told whenever a column's bits end
 
 	plain, mostPlain int64
-	thingPlain, kept int64
 
 	grain int64 // in ticks
 	thing Thing // a decoder's; the last of an encoder's has only its name
@@ -56,6 +54,7 @@ type body struct {
 	patchCount, places ladder
 
 	entryModel
+	referenceModel
 	sourceModel
 	valueModel
 	sightingModel
@@ -72,8 +71,7 @@ func (b *body) fail(why string) {
 
 // spend counts some plain bytes, and reports whether all is well. Every loop of a decoder calls it.
 func (b *body) spend(plain int) bool {
-	b.plain, b.thingPlain = b.plain+int64(plain), b.thingPlain+int64(plain)
-	if b.plain > b.mostPlain || b.thingPlain > MaxPlain || b.overrun > spareWords {
+	if b.plain += int64(plain); b.plain > b.mostPlain || b.overrun > spareWords {
 		b.overspend()
 	}
 	return b.err == nil
@@ -85,12 +83,6 @@ func (b *body) overspend() {
 	} else {
 		b.err = ErrTooLarge
 	}
-}
-
-// keep is spend for what lasts as long as the body.
-func (b *body) keep(plain int) bool {
-	b.kept += int64(plain)
-	return b.spend(plain)
 }
 
 func (b *body) ends(column string) {
@@ -106,7 +98,7 @@ func (b *body) head(grain int64) {
 
 // next codes a thing, or the body's end for nil. A decoder leaves the thing in b.thing.
 func (b *body) next(in *Thing) bool {
-	if b.thingPlain = b.kept; !b.flag(&b.more, in != nil) || !b.spend(itemSize) {
+	if !b.flag(&b.more, in != nil) || !b.spend(itemSize) {
 		return false
 	}
 	if b.decoding {
@@ -185,7 +177,8 @@ type Writer struct{ body body }
 
 // NewWriter returns a Writer. It reads the policy only to guess what comes next.
 func NewWriter(p *verdict.Policy) *Writer {
-	w := &Writer{body{policy: p, mostPlain: 1 << 62}}
+	w := &Writer{body{policy: p, mostPlain: MaxPlain}}
+	w.body.byWitness, w.body.eraAt = map[uint32]*source{}, map[record.Era]int{}
 	w.body.start([]byte{Format}, false)
 	w.body.head(p.GrainTicks())
 	return w
@@ -206,99 +199,4 @@ func (w *Writer) Close() ([]byte, error) {
 	}
 	data := b.finish()
 	return append(data, make([]byte, max(0, int((b.plain-freePlain)/Expansion)+1-len(data)))...), nil
-}
-
-// Rows are a body, of one origin and partition. They are decoded whenever they are read.
-type Rows struct {
-	origin    string
-	partition record.Partition
-	data      []byte
-}
-
-// Open returns the rows of a body, which must never change. It reads only the format.
-func Open(origin string, partition record.Partition, data []byte) (*Rows, error) {
-	if len(data) == 0 || data[0] != Format {
-		return nil, fmt.Errorf("%w: it is not in format %d", ErrMalformed, Format)
-	}
-	return &Rows{origin, partition, data}, nil
-}
-
-// Size returns the bytes of the body.
-func (r *Rows) Size() int { return len(r.data) }
-
-// A Reader goes through the things of a body, which may come from anyone. All that it gives is sound.
-type Reader struct {
-	body      body
-	partition record.Partition
-	done      bool
-}
-
-// Read returns a reader that is before the first thing.
-func (r *Rows) Read() *Reader {
-	reader := &Reader{body: body{origin: r.origin, mostPlain: freePlain + Expansion*int64(len(r.data))}, partition: r.partition}
-	reader.body.start(r.data[1:], true)
-	reader.body.head(0)
-	return reader
-}
-
-// Next returns the next thing, or nil at the end or after an error. The thing's lists last until the next call.
-func (r *Reader) Next() *Thing {
-	b := &r.body
-	if r.done = r.done || !b.next(nil); r.done {
-		if b.spend(0); slices.ContainsFunc(b.data, func(x byte) bool { return x != 0 }) {
-			b.fail("bytes follow its end")
-		}
-		return nil
-	}
-	if name := b.thing.Name; record.PartitionOf(name) != r.partition || strings.HasPrefix(name, block.PrivatePrefix) {
-		b.fail(fmt.Sprintf("%.80q does not belong in it", name))
-		r.done = true
-		return nil
-	}
-	return &b.thing
-}
-
-// Err returns why the things ended early, if they did. It wraps ErrMalformed.
-func (r *Reader) Err() error { return r.body.err }
-
-// Contents tell what a body holds.
-type Contents struct {
-	Things, Entries int
-	// Newest is the greatest lower bound that any entry claims in each era.
-	Newest map[record.Era]int32
-	// Asks are those that it answers, in order of thing. With them, the same records make the same body.
-	Asks []Ask
-}
-
-// Check reads the whole body.
-func (r *Rows) Check() (Contents, error) {
-	c, reader := Contents{Newest: map[record.Era]int32{}}, r.Read()
-	reader.body.nameless = true
-	for t := reader.Next(); t != nil; t = reader.Next() {
-		ask := Ask{Thing: t.Name}
-		for _, row := range t.Rows {
-			if q := c.add(row.Entries); !q.Empty() {
-				ask.Facts = append(ask.Facts, Question{Attribute: row.Attribute, Question: q})
-			}
-		}
-		if c.Things++; ask.Facts != nil {
-			c.Asks = append(c.Asks, ask)
-		}
-	}
-	return c, reader.Err()
-}
-
-func (c *Contents) add(entries []verdict.Entry) (q verdict.Question) {
-	c.Entries += len(entries)
-	era, top := record.Era(0), int32(record.NoEarliest)
-	for i := range entries {
-		e := &entries[i]
-		if q.Add(&e.Claim); i == 0 || e.Stamp.Era != era || e.Stamp.Earliest > top {
-			era, top = e.Stamp.Era, e.Stamp.Earliest
-			if known, ok := c.Newest[era]; !ok || top > known {
-				c.Newest[era] = top
-			}
-		}
-	}
-	return q
 }

@@ -31,7 +31,8 @@ func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))]
 
 // inPartition0 returns the first name of that partition to follow a pattern, from a number on.
 func inPartition0(pattern string, n int) string {
-	for ; record.PartitionOf(fmt.Sprintf(pattern, n)) != 0; n++ {
+	for record.PartitionOf(fmt.Sprintf(pattern, n)) != 0 {
+		n++
 	}
 	return fmt.Sprintf(pattern, n)
 }
@@ -222,7 +223,7 @@ func TestASmallBodyCannotUnpackToMuch(t *testing.T) {
 	w := summary.NewWriter(policy)
 	w.Add(&repetitive(summary.MaxPlain / 1000)[0])
 	if _, err := w.Close(); !errors.Is(err, summary.ErrTooLarge) {
-		t.Errorf("a thing past the limit gave %v", err)
+		t.Errorf("a body past the limit gave %v", err)
 	}
 }
 

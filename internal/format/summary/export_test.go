@@ -10,6 +10,7 @@ func (r *Rows) AddColumns(bytes map[string]float64) {
 		at := float64(len(r.data)-len(b.data)+2*b.overrun) - math.Log2(float64(b.width))/8
 		bytes[column], last = bytes[column]+at-last, at
 	}
-	for reader.Next() != nil {
+	for t := reader.Next(); t != nil; {
+		t = reader.Next()
 	}
 }

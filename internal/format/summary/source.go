@@ -12,11 +12,7 @@ type source struct {
 	class  int            // from 0 to mostLevels-1; only a guess at what comes next
 	place  int            // among those of its class
 	row    int            // the last row that had it
-}
-
-type sourceKey struct {
-	witness          uint32
-	authority, level string
+	other  *source        // an encoder's next of the same witness, with another authority or level
 }
 
 // What a decoder passes in the place of an encoder's input. Neither is ever written to.
@@ -28,15 +24,13 @@ var (
 const mostCast, mostHere = 24, 16
 
 type sourceModel struct {
-	byClass [mostLevels][]*source
-	byKey   map[sourceKey]*source      // an encoder's
-	met     map[*record.Teller]*source // likewise
-
-	rows     int
-	cast     []*source // of the thing's earlier rows
-	here     []*source // of this row, lately
-	likely   []*source
-	sinceNew [mostLevels]int // rises with each source that was known, and halves with each new one
+	byClass   [mostLevels][]*source
+	byWitness map[uint32]*source // an encoder's
+	rows      int
+	cast      []*source // of the thing's earlier rows
+	here      []*source // of this row, lately
+	likely    []*source
+	sinceNew  [mostLevels]int // rises with each source that was known, and halves with each new one
 
 	inCast     [7][mostLevels + 1][4]cell
 	castPlace  [7][4]cell
@@ -63,19 +57,16 @@ func (b *body) endRow() {
 
 // find returns an encoder's source for a teller. A new one has no place yet.
 func (b *body) find(t *record.Teller) *source {
-	if s := b.met[t]; s != nil {
-		return s
+	first := b.byWitness[t.Witness]
+	for s := first; s != nil; s = s.other {
+		if s.teller == t || s.teller.Level == t.Level && s.teller.Authority == t.Authority {
+			return s
+		}
 	}
-	if b.met == nil {
-		b.met, b.byKey = map[*record.Teller]*source{}, map[sourceKey]*source{}
-	}
-	key := sourceKey{t.Witness, t.Authority, t.Level}
-	if b.byKey[key] == nil {
-		class, _ := b.policy.Counts(t)
-		b.byKey[key] = &source{teller: t, class: min(max(int(class), 0), mostLevels-1), place: -1}
-	}
-	b.met[t] = b.byKey[key]
-	return b.met[t]
+	class, _ := b.policy.Counts(t)
+	s := &source{teller: t, class: min(max(int(class), 0), mostLevels-1), place: -1, other: first}
+	b.byWitness[t.Witness] = s
+	return s
 }
 
 // source codes one of the thing's other rows, or else of this row, or else of the body, or else a new one.
@@ -133,7 +124,7 @@ func (b *body) introduce(in *source, class int) *source {
 	}
 	authority, _ := b.word(&b.authorities, &b.authority[class], t.Authority)
 	level, _ := b.word(&b.levelNames, &b.level[class], t.Level)
-	if !b.keep(itemSize + len(name) + len(witness) + len(authority) + len(level)) {
+	if !b.spend(itemSize + len(name) + len(witness) + len(authority) + len(level)) {
 		return nil
 	}
 	if b.decoding && !b.nameless {

@@ -136,7 +136,7 @@ func (c *crossing) timed(step string, work func() error) {
 }
 
 func (c *crossing) holding(sides ...[][]record.Record) *picture.Partition {
-	part := picture.Open(picture.Config{Limits: picture.Limits{RecentBytes: 1 << 30}}, c.policy).Partition(0)
+	part := picture.New(c.policy).Partition(0)
 	for _, records := range slices.Concat(sides...) {
 		part.Apply(records)
 	}

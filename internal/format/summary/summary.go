@@ -6,6 +6,7 @@ package summary
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"entente/internal/model/geometry"
 	"entente/internal/record"
@@ -55,16 +56,18 @@ const (
 
 // An Ask is what an importer must know of a thing beyond its rows. The zero Ask asks nothing.
 type Ask struct {
-	Thing string     `cbor:"1,keyasint"`
-	Whole bool       `cbor:"2,keyasint,omitempty"` // give every entry its id, so that a ruling can name it
-	Facts []Question `cbor:"3,keyasint,omitempty"`
+	_     struct{} `cbor:",toarray"`
+	Thing string
+	Facts []Question // in order of attribute
 }
 
 // About returns the question on one of the thing's facts.
 func (a *Ask) About(attribute string) verdict.Question {
-	q := at(a.Facts, slices.IndexFunc(a.Facts, func(q Question) bool { return q.Attribute == attribute })).Question
-	q.Whole = q.Whole || a.Whole
-	return q
+	i, asked := slices.BinarySearchFunc(a.Facts, attribute, func(q Question, attribute string) int { return strings.Compare(q.Attribute, attribute) })
+	if !asked {
+		return verdict.Question{}
+	}
+	return a.Facts[i].Question
 }
 
 // A Question is the part of an Ask that is about one fact.

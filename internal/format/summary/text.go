@@ -177,7 +177,7 @@ func (b *body) word(l *lexicon, choice *ladder, s string) (string, int) {
 	}
 	if n == 0 {
 		l.words = append(l.words, b.text(&b.words, strings.Clone(s)))
-		b.keep(itemSize + len(l.words[len(l.words)-1]))
+		b.spend(itemSize + len(l.words[len(l.words)-1]))
 		if n = len(l.words); !b.decoding {
 			if l.numbers == nil {
 				l.numbers = map[string]int{}

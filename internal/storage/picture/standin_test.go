@@ -103,7 +103,7 @@ func gists(t *testing.T, p *Partition) map[answer.Key]string {
 		if stored := s.Stored[key]; stored.Rule != v.Rule || stored.Rank != v.Rank || stored.FromSummary != v.FromSummary || !reflect.DeepEqual(stored.Position, v.Position) {
 			t.Fatalf("%v is stored as %+v, and judged as %+v", key, stored, v.Summary)
 		}
-		all[key] = fmt.Sprint(v.Rule, v.Value, v.Rank, v.Reasons, v.Support, v.Opposition, v.Position, []byte(v.Geometry))
+		all[key] = fmt.Sprint(v.Rule, v.Value, v.Rank, v.Reasons, v.Support, v.Opposition, v.Position, string(v.Geometry))
 	}
 	return all
 }
@@ -185,9 +185,16 @@ func TestInputsOfASummarySayWhoSaidSo(t *testing.T) {
 		theirs.Network != partner || theirs.Source != "source-7" || theirs.Authority != "roads" || theirs.Level != closed.Teller.Level {
 		t.Errorf("got %+v", v)
 	}
-	summarize(t, p, summary.All, []record.Record{closed}, []record.Record{closed}, []summary.Ask{{Thing: bridge.Thing, Whole: true}})
-	if v, _ = p.Fact(p.Policy(), bridge, allOf); v.Inputs[0].ID != closed.ID() {
-		t.Errorf("asked for its id, the entry has %v", v.Inputs[0].ID)
+	ruling := report(tellerOf(0, 2, 4), 1, 11, "open")
+	ruling.Extra = &record.Extra{Ruling: record.NewTimedRuling([]record.ID{closed.ID()}, 0)}
+	p.Apply([]record.Record{ruling})
+	if v, _ = p.Fact(p.Policy(), bridge, allOf); !slices.Contains(v.Reasons, "incomplete-summary") {
+		t.Errorf("with a ruling that may name an entry: %+v", v.Summary)
+	}
+	summarize(t, p, summary.All, []record.Record{closed}, []record.Record{closed}, wanting(t, p))
+	if v, _ = p.Fact(p.Policy(), bridge, allOf); slices.Contains(v.Reasons, "incomplete-summary") ||
+		!slices.ContainsFunc(v.Inputs, func(in answer.Input) bool { return in.FromSummary && in.ID == closed.ID() }) {
+		t.Errorf("with the answer: %+v", v)
 	}
 }
 

@@ -1,0 +1,106 @@
+package summary
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"entente/internal/block"
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// Rows are a body, of one origin and partition. They are decoded whenever they are read.
+type Rows struct {
+	origin    string
+	partition record.Partition
+	data      []byte
+}
+
+// Open returns the rows of a body, which must never change. It reads only the format.
+func Open(origin string, partition record.Partition, data []byte) (*Rows, error) {
+	if len(data) == 0 || data[0] != Format {
+		return nil, fmt.Errorf("%w: it is not in format %d", ErrMalformed, Format)
+	}
+	return &Rows{origin, partition, data}, nil
+}
+
+// Size returns the bytes of the body.
+func (r *Rows) Size() int { return len(r.data) }
+
+// A Reader goes through the things of a body, which may come from anyone. All that it gives is sound.
+type Reader struct {
+	body      body
+	partition record.Partition
+	done      bool
+}
+
+// Read returns a reader that is before the first thing.
+func (r *Rows) Read() *Reader {
+	reader := &Reader{body: body{origin: r.origin, mostPlain: min(MaxPlain, freePlain+Expansion*int64(len(r.data)))}, partition: r.partition}
+	reader.body.start(r.data[1:], true)
+	reader.body.head(0)
+	return reader
+}
+
+// Next returns the next thing, or nil at the end or after an error. The thing's lists last until the next call.
+func (r *Reader) Next() *Thing {
+	b := &r.body
+	if r.done = r.done || !b.next(nil); r.done {
+		if b.spend(0); slices.ContainsFunc(b.data, func(x byte) bool { return x != 0 }) {
+			b.fail("bytes follow its end")
+		}
+		return nil
+	}
+	if name := b.thing.Name; record.PartitionOf(name) != r.partition || strings.HasPrefix(name, block.PrivatePrefix) {
+		b.fail(fmt.Sprintf("%.80q does not belong in it", name))
+		r.done = true
+		return nil
+	}
+	return &b.thing
+}
+
+// Err returns why the things ended early, if they did. It wraps ErrMalformed.
+func (r *Reader) Err() error { return r.body.err }
+
+// Contents tell what a body holds.
+type Contents struct {
+	Things, Entries int
+	// Newest is the greatest lower bound that any entry claims in each era.
+	Newest map[record.Era]int32
+	// Asks are those that it answers, in order of thing. With them, the same records make the same body.
+	Asks []Ask
+}
+
+// Check reads the whole body.
+func (r *Rows) Check() (Contents, error) {
+	c, reader := Contents{Newest: map[record.Era]int32{}}, r.Read()
+	reader.body.nameless = true
+	for t := reader.Next(); t != nil; t = reader.Next() {
+		ask := Ask{Thing: t.Name}
+		for _, row := range t.Rows {
+			if q := c.add(row.Entries); !q.Empty() {
+				ask.Facts = append(ask.Facts, Question{Attribute: row.Attribute, Question: q})
+			}
+		}
+		if c.Things++; ask.Facts != nil {
+			c.Asks = append(c.Asks, ask)
+		}
+	}
+	return c, reader.Err()
+}
+
+func (c *Contents) add(entries []verdict.Entry) (q verdict.Question) {
+	c.Entries += len(entries)
+	era, top := record.Era(0), int32(record.NoEarliest)
+	for i := range entries {
+		e := &entries[i]
+		if q.Add(&e.Claim); i == 0 || e.Stamp.Era != era || e.Stamp.Earliest > top {
+			era, top = e.Stamp.Era, e.Stamp.Earliest
+			if known, ok := c.Newest[era]; !ok || top > known {
+				c.Newest[era] = top
+			}
+		}
+	}
+	return q
+}
