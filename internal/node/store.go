@@ -54,7 +54,7 @@ func (n *Node) openStore(c Config) (err error) {
 	}
 	if n.Store, err = store.Open(store.Config{
 		Identity: c.Identity, Disk: c.Disk,
-		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores,
+		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores, Budget: c.Budget,
 		Summaries: c.Summaries, PictureLimits: c.PictureLimits,
 		Capacity: func() int64 { _, size := host.Dir(c.DataDir).Space(); return size },
 	}); err != nil {

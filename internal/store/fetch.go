@@ -12,6 +12,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/column"
 	"entente/internal/federation/summary"
+	"entente/internal/federation/tables"
 	"entente/internal/frontier"
 	"entente/internal/route"
 	"entente/internal/rpc"
@@ -36,6 +37,9 @@ type fetchRequest struct {
 	Resume map[uint64]int `cbor:",omitempty"` // how much the caller has of the body with each hash
 	// Pieces of a summary are asked for in place of spans, and come in a form of their own.
 	Pieces []summary.Request `cbor:",omitempty"`
+	// Table is one against which blocks may be recoded. Some of its parts may be asked for in place of spans.
+	Table      *tables.Name `cbor:",omitempty"`
+	TableParts []int        `cbor:",omitempty"`
 }
 
 type fetchHeader struct {
@@ -57,6 +61,9 @@ func (s *Store) servePartnerFetch(ctx context.Context, req fetchRequest, w io.Wr
 	if len(req.Pieces) > 0 {
 		return s.servePieces(ctx, req, w)
 	}
+	if req.Table != nil && len(req.TableParts) > 0 {
+		return s.serveTableParts(ctx, req, w)
+	}
 	if err := checkExportable(req.Spans); err != nil {
 		return err
 	}
@@ -71,8 +78,11 @@ func checkExportable(spans []frontier.Span) error {
 	return nil
 }
 
-func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, export bool) error {
+func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, export bool) (err error) {
 	out := &fetchWriter{Writer: bufio.NewWriterSize(w, 32<<10), resume: req.Resume, small: map[string][]block.Block{}}
+	if out.recode, err = s.recoder(ctx, req); err != nil {
+		return err
+	}
 	for _, asked := range req.Spans {
 		for _, span := range s.ledger.Split([]frontier.Span{asked}) {
 			if err := ctx.Err(); err != nil {
@@ -106,12 +116,12 @@ func forLink(b block.Block) block.Block {
 // fetch asks for spans, and hands over their blocks a few at a time. If the
 // stream breaks, whole blocks are still handed over and the rest can be resumed.
 func (s *Store) fetch(ctx context.Context, from rpc.Endpoint, spans []frontier.Span, deliver func([]block.Block) error) error {
-	return s.fetchBy(ctx, callFetch, from, spans, nil, deliver)
+	return s.fetchBy(ctx, callFetch, from, spans, nil, nil, deliver)
 }
 
-// fetchBy is fetch by a given call. It tells count of the bytes as they come.
+// fetchBy is fetch by a given call. It tells count of the bytes as they come. Given a table, blocks may come recoded.
 func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from rpc.Endpoint, spans []frontier.Span,
-	count func(bytes int), deliver func([]block.Block) error,
+	table *tables.Table, count func(bytes int), deliver func([]block.Block) error,
 ) error {
 	// On a slow link, blocks wait no longer than gather for others to be stored with.
 	const gather = 2 * time.Second
@@ -119,7 +129,11 @@ func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from
 	defer watchdog.stop()
 	watchdog.count = count
 	resume := s.partials.of(spans)
-	stream, err := call.Open(ctx, from, fetchRequest{Spans: spans, Resume: resume.offsets()})
+	req := fetchRequest{Spans: spans, Resume: resume.offsets()}
+	if table != nil {
+		req.Table = &table.Name
+	}
+	stream, err := call.Open(ctx, from, req)
 	if err != nil {
 		return err
 	}

@@ -30,12 +30,16 @@ type fetchWriter struct {
 	*bufio.Writer
 	resume map[uint64]int
 	small  map[string][]block.Block // by origin, waiting for a bundle
+	recode func(*block.Block) error // for a partner
 	sent   int                      // bytes of bodies
 }
 
 // export sends a block to a partner, now or with others.
 func (w *fetchWriter) export(b block.Block) error {
 	if b.Span.Len() >= tinyBlock || len(b.Body) >= heavyBody {
+		if err := w.recode(&b); err != nil {
+			return err
+		}
 		return w.send(b, false)
 	}
 	origin, records, size := b.Span.Log.Origin, 0, 0

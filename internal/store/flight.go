@@ -37,13 +37,17 @@ func (im *importer) step(ctx context.Context) {
 	limits := schedule.Limits{Links: slices.Concat(gateways[first:], gateways[:first]), Streams: streams, Records: largestJob}
 	im.mu.Lock()
 	defer im.mu.Unlock()
+	limits.AwaitTable = im.awaitTable
 	start, recall := im.scheduler.Step(time.Now(), limits, im.claim)
 	for _, f := range start {
 		ctx, stop := context.WithCancel(ctx)
 		im.flights[f] = stop
-		if f.Job[0].Kind == schedule.Records {
+		switch f.Job[0].Kind {
+		case schedule.Records:
 			im.tasks.Go(func() { im.fly(ctx, f) })
-		} else {
+		case schedule.TablePart:
+			im.tasks.Go(func() { im.flyTable(ctx, f) })
+		default:
 			im.tasks.Go(func() { im.flyCommissions(ctx, f) })
 		}
 	}
@@ -93,7 +97,8 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 	var storing sync.WaitGroup
 	var mu sync.Mutex
 	var unstored error
-	err := s.fetchBy(ctx, call, from, spans, f.Received, func(blocks []block.Block) error {
+	table := im.table()
+	err := s.fetchBy(ctx, call, from, spans, table, f.Received, func(blocks []block.Block) error {
 		const overhead = 256 << 10
 		size := int64(overhead)
 		for _, b := range blocks {
@@ -103,7 +108,7 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 			return err
 		}
 		storing.Go(func() {
-			err := s.admit(im.partner, from, blocks, func() { im.room.Release(size) })
+			err := im.admitRecoded(table, from, blocks, func() { im.room.Release(size) })
 			mu.Lock()
 			defer mu.Unlock()
 			unstored = errors.Join(unstored, err)
@@ -116,6 +121,7 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 	storing.Wait()
 	s.claims.release(spans)
 	im.mu.Lock()
+	im.blame(table, errors.Join(err, unstored))
 	im.putBack(f, err, unstored, recalled)
 	im.flights[f]()
 	delete(im.flights, f)

@@ -67,6 +67,7 @@ type importer struct {
 	flights   map[*schedule.Flight]context.CancelFunc // until stored or put back
 	health
 	summarising
+	tabling
 }
 
 func (s *Store) newImporter(partner string) *importer {
@@ -91,6 +92,8 @@ func (im *importer) run(ctx context.Context) {
 	defer im.tasks.Wait()
 	s := im.store
 	im.tasks.Go(func() { im.dispatch(ctx) })
+	im.tasks.Go(func() { im.seekTables(ctx) })
+	im.tasks.Go(func() { im.fillOrders(ctx) })
 	for {
 		routes, board, standing := s.Routes.Changed(), s.Board.Changed(), s.standing.changed.Wait()
 		im.arrange(ctx)
@@ -158,7 +161,7 @@ func (im *importer) arrange(ctx context.Context) {
 // wants reports whether a want is of the store that its partition is taken from, and of its commission if of any. The caller holds im.mu.
 func (im *importer) wants(w schedule.Want) bool {
 	sh := &im.shares[w.Span.Log.Partition]
-	return sh.from == w.From && (w.Kind == schedule.Records || w.Commission == sh.commission)
+	return w.Kind == schedule.TablePart || sh.from == w.From && (w.Kind == schedule.Records || w.Commission == sh.commission)
 }
 
 // distances orders the partner's stores for this one. Each home store starts from a

@@ -18,6 +18,7 @@ type activity struct {
 	packTime               atomic.Int64 // nanoseconds, summed over workers
 	news                   atomic.Int64 // rises when the peers should hear of new import points
 	summaryBytes, compared atomic.Int64
+	recoded                atomic.Int64
 	sealCalls              atomic.Int64
 	forkReports            atomic.Int64
 
@@ -38,6 +39,7 @@ type Stats struct {
 	NotReady          int                      `json:"not_ready" doc:"Of those, how many it is still catching up on."`
 	Appended          int64                    `json:"appended" doc:"Home records received since this store started."`
 	Imported          int64                    `json:"imported" doc:"Records that this store has fetched from other networks since it started."`
+	Recoded           int64                    `json:"recoded" doc:"Of those, how many crossed in fewer bytes, against a table of sources."`
 	SummaryBytes      int64                    `json:"summary_bytes" doc:"Bytes of other networks' summaries that this store has fetched since it started."`
 	SummariesCompared int64                    `json:"summaries_compared" doc:"Partitions whose summary it has since compared with their records."`
 	Unpacked          int64                    `json:"unpacked" doc:"Records that packing has yet to deal with."`
@@ -61,7 +63,7 @@ func (s *Store) Stats() Stats {
 	st := Stats{
 		Name: s.name, MapVersion: l.now.Version, MapSettled: l.settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
-		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(),
+		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
 		Unpacked:     tail + int64(s.uncounted()) + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
 		SummaryBytes: s.activity.summaryBytes.Load(), SummariesCompared: s.activity.compared.Load(),
 		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.ledger.Failing(),

@@ -1,0 +1,257 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/federation/schedule"
+	"entente/internal/federation/tables"
+	"entente/internal/frontier"
+	"entente/internal/host"
+	"entente/internal/rpc"
+)
+
+// callNeedTable tells the store that orders a network's tables that a peer needs one, and asks how that stands.
+const callNeedTable rpc.Method[tableNeed, tableProgress] = "store/need-table"
+
+type tableNeed struct {
+	Partner, From string      // From is one of the partner's stores that answers
+	Unlike        tables.Name // one that has failed the caller
+}
+
+type tableProgress struct {
+	Crossing bool        // so history should wait
+	Name     tables.Name // once it has crossed
+}
+
+// callUntabled asks a store what it lacks of a partner's own logs, unless it has a table for that.
+const callUntabled rpc.Method[string, []frontier.Span] = "store/untabled"
+
+// An order is a table that this store is getting for its network. im.mu guards it.
+type order struct {
+	from    string
+	name    tables.Name // once it is made
+	packed  []byte      // while it crosses
+	missing int         // parts
+	ended   chan struct{}
+	err     error
+	endedAt time.Time // once the table is kept, or given up
+}
+
+func (im *importer) tableKey(name tables.Name) tables.Key {
+	return tables.Key{Origin: im.partner, Importer: im.store.home, Name: name}
+}
+
+func (s *Store) serveNeedTable(_ context.Context, need tableNeed) (progress tableProgress, _ error) {
+	// A table is handed out for fresh after it has crossed. A later caller has another backlog.
+	const fresh, rest, mostDoublings = time.Minute, 5 * time.Second, 7
+	v, ok := s.importers.Load(need.Partner)
+	if !ok {
+		return progress, fmt.Errorf("%w: %s imports nothing from %s", rpc.ErrUnavailable, s.name, need.Partner)
+	}
+	im := v.(*importer)
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	switch o := im.order; {
+	case o == nil:
+	case o.endedAt.IsZero():
+		_, trickles := im.scheduler.Trickle()
+		return tableProgress{Crossing: o.packed != nil && im.linked && !trickles}, nil
+	case o.err == nil && o.name != need.Unlike && time.Since(o.endedAt) < fresh:
+		return tableProgress{Name: o.name}, nil
+	case time.Since(o.endedAt) < rest<<min(im.orders, mostDoublings):
+		return progress, nil
+	case time.Since(o.endedAt) > 2*rest<<min(im.orders, mostDoublings):
+		im.orders = 0
+	}
+	im.order, im.orders = &order{from: need.From, ended: make(chan struct{})}, im.orders+1
+	im.ordered.Raise()
+	return progress, nil
+}
+
+func (s *Store) serveUntabled(_ context.Context, partner string) ([]frontier.Span, error) {
+	if v, ok := s.importers.Load(partner); ok {
+		if im := v.(*importer); im.table() == nil {
+			return im.owed(), nil
+		}
+	}
+	return nil, nil
+}
+
+// fillOrders gets each table that is ordered from this store.
+func (im *importer) fillOrders(ctx context.Context) {
+	for {
+		ordered := im.ordered.Wait()
+		im.mu.Lock()
+		o := im.order
+		due := o != nil && o.endedAt.IsZero()
+		im.mu.Unlock()
+		if due {
+			err := im.fill(ctx, o)
+			im.store.Log.Info("table of sources", "partner", im.partner, "bytes", o.name.Size, "error", err)
+			im.mu.Lock()
+			o.packed, o.err, o.endedAt = nil, err, time.Now()
+			im.recall(im.scheduler.Drop(func(w schedule.Want) bool { return w.Commission == o }))
+			im.mu.Unlock()
+		}
+		if !pause(ctx, time.Hour, ordered) {
+			return
+		}
+	}
+}
+
+func (im *importer) fill(ctx context.Context, o *order) error {
+	s := im.store
+	req := tableRequest{Spans: s.survey(ctx, im.partner), Memory: s.recoding.cache.Limit}
+	news, err := im.awaitMaking(ctx, o.from, req)
+	if err != nil {
+		return err
+	}
+	if left := frontier.Count(s.survey(ctx, im.partner)); left < news.PaysFrom {
+		return fmt.Errorf("%w: only %d records are left to cross", tables.ErrNoGain, left)
+	}
+	name := news.Name
+	if name.Size <= 0 || name.Size > req.Memory/4 {
+		return fmt.Errorf("%w: it has %d bytes", tables.ErrNoRoom, name.Size)
+	}
+	im.mu.Lock()
+	o.name, o.packed, o.missing = name, make([]byte, name.Size), name.Parts()
+	for i := range uint64(name.Parts()) {
+		part := frontier.Span{Range: frontier.Range{From: i, To: i + 1}}
+		im.scheduler.Put(schedule.Want{Span: part, From: o.from, Bytes: tables.PartSize, After: time.Now(), Kind: schedule.TablePart, Commission: o})
+	}
+	im.mu.Unlock()
+	im.wake.Raise()
+	select {
+	case <-o.ended:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if o.err != nil {
+		return o.err
+	}
+	_, err = s.keepTable(im.tableKey(name), o.packed)
+	return err
+}
+
+// survey returns what this network's stores lack of a partner's logs, or the most of that.
+func (s *Store) survey(ctx context.Context, partner string) []frontier.Span {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stores := s.layout().now.Stores
+	lists := make([][]frontier.Span, len(stores))
+	var wg sync.WaitGroup
+	for i, node := range stores {
+		wg.Go(func() {
+			lists[i], _ = ask(ctx, s.peer(node.Name), (*peer).dead, callUntabled, s.serveUntabled, partner)
+		})
+	}
+	wg.Wait()
+	spans := frontier.Of(lists...).Spans()
+	slices.SortStableFunc(spans, func(a, b frontier.Span) int { return b.Len() - a.Len() })
+	return spans[:min(len(spans), mostTableSpans)]
+}
+
+// awaitMaking asks for a table to be made, over one link after another while they break.
+func (im *importer) awaitMaking(ctx context.Context, from string, req tableRequest) (news tableNews, err error) {
+	const tries = 6
+	for try := 0; try < tries && host.Sleep(ctx, min(time.Duration(try)*time.Second, time.Second)); {
+		changed := im.store.Routes.Changed()
+		im.mu.Lock()
+		gateways := im.scheduler.Fast(im.store.Routes.Gateways(im.partner))
+		im.mu.Unlock()
+		if len(gateways) == 0 {
+			pause(ctx, time.Minute, changed)
+			continue
+		}
+		to := im.store.Routes.Endpoint(gateways[try%len(gateways)], im.partner, from)
+		if news, err = askToMake(ctx, to, req); err == nil || errors.Is(err, rpc.ErrRefused) {
+			break
+		}
+		try++
+	}
+	return news, errors.Join(err, ctx.Err())
+}
+
+func askToMake(ctx context.Context, to rpc.Endpoint, req tableRequest) (news tableNews, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*longestMaking)
+	defer cancel()
+	ctx, watchdog := newWatchdog(ctx, fetchStall)
+	defer watchdog.stop()
+	stream, err := callMakeTable.Open(ctx, to, req)
+	if err != nil {
+		return news, err
+	}
+	defer stream.Close()
+	for err == nil && news == (tableNews{}) {
+		err = rpc.Receive(watchdog.watch(stream), &news)
+	}
+	if news.Declined != "" {
+		err = fmt.Errorf("%w: %.200q", rpc.ErrRefused, news.Declined)
+	}
+	return news, err
+}
+
+// flyTable fetches a job of parts of a table, and queues again those that do not come.
+func (im *importer) flyTable(ctx context.Context, f *schedule.Flight) {
+	const fruitless = 3
+	o := f.Job[0].Commission.(*order)
+	parts, err := im.fetchParts(ctx, f, o.name)
+	recalled := ctx.Err() != nil
+	im.land(f, err, recalled)
+	im.mu.Lock()
+	defer im.wake.Raise()
+	defer im.mu.Unlock()
+	im.flights[f]()
+	delete(im.flights, f)
+	for i, w := range f.Job {
+		if o.missing == 0 || o.err != nil || o.packed == nil {
+			return
+		}
+		if len(parts) == 0 && !recalled {
+			w.Mishaps++
+		}
+		switch {
+		case i < len(parts):
+			copy(tables.Part(o.packed, int(w.Span.Range.From)), parts[i])
+			o.missing--
+		case w.Mishaps <= fruitless && !errors.Is(err, rpc.ErrRefused):
+			im.scheduler.Put(w)
+		default:
+			o.err = fmt.Errorf("fetch the table from %s: %w", w.From, err)
+		}
+		if o.missing == 0 || o.err != nil {
+			close(o.ended)
+		}
+	}
+}
+
+func (im *importer) fetchParts(ctx context.Context, f *schedule.Flight, name tables.Name) (parts [][]byte, _ error) {
+	ctx, watchdog := newWatchdog(ctx, fetchStall)
+	defer watchdog.stop()
+	watchdog.count = f.Received
+	req := fetchRequest{Table: &name}
+	for _, w := range f.Job {
+		req.TableParts = append(req.TableParts, int(w.Span.Range.From))
+	}
+	stream, err := callFetch.Open(ctx, im.store.Routes.Endpoint(f.Link, im.partner, f.Job[0].From), req)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	in := watchdog.watch(stream)
+	for _, i := range req.TableParts {
+		part := make([]byte, min(tables.PartSize, name.Size-i*tables.PartSize))
+		if _, err := io.ReadFull(in, part); err != nil {
+			return parts, err
+		}
+		parts = append(parts, part)
+	}
+	_, _ = io.CopyN(io.Discard, in, 1) // so that the connection is used again
+	return parts, nil
+}
