@@ -8,6 +8,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/federation/schedule"
+	"entente/internal/frontier"
 	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -17,6 +18,7 @@ import (
 type delivery struct {
 	blocks  []block.Block
 	wants   []schedule.Want // for the blocks too, in case they cannot be stored
+	coming  []frontier.Span
 	at      point
 	except  []record.Partition
 	opening bool // it has some of the first offers, which come before any point
@@ -27,7 +29,7 @@ func (b *bulletin) open() (delivery, error) {
 	// Up to these sizes a span is news: one that was written since the watch began, and any other.
 	const freshBytes, lightBytes = 256 << 10, 64 << 10
 	tied, err := b.Bundle.Untie()
-	d := delivery{blocks: append(b.Blocks, tied...), at: b.At, except: b.Except, opening: b.Opening && len(b.Offers) > 0}
+	d := delivery{blocks: append(b.Blocks, tied...), coming: b.Coming, at: b.At, except: b.Except, opening: b.Opening && len(b.Offers) > 0}
 	for i, span := range b.Offers {
 		w := schedule.Want{Span: span, Bytes: usualBytes(span), Old: b.Opening}
 		if i < len(b.Sizes) {
@@ -45,6 +47,7 @@ func (b *bulletin) open() (delivery, error) {
 // absorb adds the delivery that came next.
 func (d *delivery) absorb(next delivery) {
 	d.blocks, d.wants = append(d.blocks, next.blocks...), append(d.wants, next.wants...)
+	d.coming = append(d.coming, next.coming...)
 	if next.at != (point{}) {
 		d.at, d.except = next.at, next.except
 	}

@@ -47,9 +47,11 @@ type bulletin struct {
 	Sizes  []uint32 // about what each offer takes on a link, in sizeUnit
 	// Opening means that the offers are of what was held when the watch began.
 	Opening bool
-	GapMS   uint32 // since the last bulletin was sent
+	// Coming is what the next bulletin will bring or offer. It saves the first point a round trip.
+	Coming []frontier.Span
+	GapMS  uint32 // since the last bulletin was sent
 	// At, unless zero, is a time before which all that the sender's network saved
-	// in these partitions has been sent or offered.
+	// in these partitions has been sent or offered, or is coming.
 	At     point
 	Except []record.Partition // of which At says nothing, since they have no majority
 }
@@ -240,8 +242,10 @@ func (s *Store) confirm(ctx context.Context, l layout, parts []record.Partition)
 func (e *export) openingPage(b bulletin) bulletin {
 	n := min(len(e.opening), mostOffers)
 	b, e.opening = e.offer(b, e.opening[:n]), e.opening[n:]
-	if b.Opening = true; len(e.opening)+len(e.recent) > 0 {
+	if b.Opening = true; len(e.opening) > 0 {
 		b.At, b.Except = point{}, nil
+	} else if b.At != (point{}) {
+		b.Coming = e.recent
 	}
 	return b
 }

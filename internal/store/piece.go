@@ -34,11 +34,13 @@ type pieceHeader struct {
 	Extent   extent
 }
 
-func laneOf(tiers summary.Tiers) frontier.Lane {
-	if tiers == summary.Urgent {
-		return frontier.Urgent
+// coreFor waits for a core on which to make or check a piece. A link waits for the first
+// pieces, so they go ahead of judging, of which a link's return brings a great deal.
+func (s *Store) coreFor(scope *summary.Scope) (done func()) {
+	if scope.IsPatch() {
+		return s.busy()
 	}
-	return frontier.Bulk
+	return s.cores.take(frontier.Urgent)
 }
 
 // servePieces makes pieces a few ahead of the one that it is sending.
@@ -87,7 +89,7 @@ func (s *Store) servePieces(ctx context.Context, req fetchRequest, w io.Writer) 
 }
 
 func (s *Store) makePiece(ctx context.Context, req *summary.Request) pieceHeader {
-	defer s.cores.take(laneOf(req.Tiers))()
+	defer s.coreFor(&req.Scope)()
 	if ctx.Err() != nil {
 		return pieceHeader{Declined: "the call has ended"}
 	}
@@ -301,7 +303,7 @@ func (s *Store) vetPiece(from rpc.Endpoint, p *summary.Piece) error {
 	}
 	done := func() {}
 	if frontier.Count(p.Scope.New) >= ledger.SmallBlock {
-		done = s.cores.take(laneOf(p.Tiers))
+		done = s.coreFor(&p.Scope)
 	}
 	newest, err := p.Check()
 	if done(); err != nil {

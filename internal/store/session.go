@@ -42,6 +42,7 @@ type session struct {
 	room       int64 // see watchRequest; it shrinks when a watch falls behind
 	slow       int   // watches in a row that the link was too slow for; each doubles the patience with the next
 	overflowed bool  // the present watch has offered more than could be queued, so it earns no import point
+	foretold   bool  // it has said what is coming
 }
 
 var (
@@ -207,9 +208,9 @@ const mostWants = 1 << 20
 func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 	im, s := se.importer, se.importer.store
 	watched := setOf(se.plan.parts)
-	for _, w := range d.wants {
-		if !w.Span.Valid() || !isShared(w.Span.Log) || !watched[w.Span.Log.Partition] {
-			err := fmt.Errorf("%s offers %.120q, which is not what was asked for", se.from, w.Span)
+	for _, span := range append(schedule.Job(d.wants).Spans(), d.coming...) {
+		if !span.Valid() || !isShared(span.Log) || !watched[span.Log.Partition] {
+			err := fmt.Errorf("%s offers %.120q, which is not what was asked for", se.from, span)
 			s.notePartnerFault(im.partner, err)
 			return err
 		}
@@ -228,9 +229,18 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 		for _, p := range se.plan.parts {
 			im.shares[p].debt = debt{}
 		}
-		se.overflowed = false
+		se.overflowed, se.foretold = false, false
 	}
 	lacking := se.queue(d.wants)
+	// It is said once in a watch, so it cannot pile up.
+	if len(d.coming) > 0 && !se.foretold {
+		se.foretold = true
+		for _, span := range s.ledger.Lacks(d.coming...) {
+			if debt := &im.shares[span.Log.Partition].debt; span.Log.Origin == im.partner {
+				debt.lacking = append(debt.lacking, span)
+			}
+		}
+	}
 	except := setOf(d.except)
 	for _, p := range se.plan.parts {
 		switch sh := &im.shares[p]; {
