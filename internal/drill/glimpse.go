@@ -95,22 +95,47 @@ func (m *merge) readThing(ctx context.Context, reader *client.Client, network, t
 		} else if err != nil {
 			return g, err
 		}
-		if !m.reached(at, network, said.Imports) {
+		claimed := m.reached(at, network, said.Imports)
+		if !claimed && !awaitsPatch(network, said) {
 			if !host.Sleep(ctx, 100*time.Millisecond) {
 				return g, ctx.Err()
 			}
-			m.arrive(at)
+			m.delay(at, thing)
 			continue
 		}
 		g.PolicyVersion = said.PolicyVersion
 		for partner, point := range said.Imports {
-			g.OwedMS[partner], g.Summarised = m.trueMS(partner, *at.watermark(point)), g.Summarised || point.Summary
+			if g.Summarised = g.Summarised || point.Summary; claimed {
+				g.OwedMS[partner] = m.trueMS(partner, *at.watermark(point))
+			}
 		}
 		for i := range said.Facts {
 			g.Facts[said.Facts[i].Attribute] = check.OutlineOf(&said.Facts[i])
 		}
 		return g, nil
 	}
+}
+
+// awaitsPatch reports whether a thing makes no claim only because of reports that came after the
+// summary. The storm is owed all the same, and the check leaves out just the facts with such reports.
+func awaitsPatch(network string, said *client.Thing) (awaits bool) {
+	isNews := func(in client.Input) bool { return in.Network != network && !in.FromSummary && field.IsLive(in.Source) }
+	for _, f := range said.Facts {
+		if slices.Contains(f.Reasons, "incomplete-summary") {
+			if awaits = f.NextOffset > 0 || slices.ContainsFunc(f.Inputs, isNews); !awaits {
+				return false
+			}
+		}
+	}
+	return awaits
+}
+
+// delay notes that a stage has not been reached until now, since one thing's answer does not claim it.
+func (m *merge) delay(at stage, thing string) {
+	m.arrive(at)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.LastThing = thing
 }
 
 // allowForSaving turns the times by which reports had to be saved into times by which they had to be made.

@@ -63,6 +63,9 @@ func (r *Report) printMerge(m *Merge, line lineFunc) {
 		line(label, "%s", text)
 	}
 	line("picture time", "%.2f s (urgent things in %.2f s)", m.PictureSeconds, m.UrgentPictureSeconds)
+	if m.LastThing != "" {
+		line("held back by", "%s", m.LastThing)
+	}
 	if m.Seconds == 0 || m.SummaryBytes > 0 {
 		bytes("link bytes until then", m.PictureBytes, m.PictureWireSeconds, m.PictureSeconds)
 	}

@@ -76,8 +76,9 @@ type Merge struct {
 
 	UrgentPictureSeconds float64 `json:"urgent_picture_seconds"`
 	PictureSeconds       float64 `json:"picture_seconds"`
-	PictureBytes         int64   `json:"picture_link_bytes"` // the part of LinkBytes until then
-	SummaryBytes         int64   `json:"summary_bytes"`      // the part that stores fetched as summaries and patches
+	PictureBytes         int64   `json:"picture_link_bytes"`   // the part of LinkBytes until then
+	SummaryBytes         int64   `json:"summary_bytes"`        // the part that stores fetched as summaries and patches
+	LastThing            string  `json:"last_thing,omitempty"` // whose answer held a picture's time back
 	PictureWireSeconds   float64 `json:"picture_wire_seconds,omitempty"`
 
 	Write     Latency  `json:"write"`

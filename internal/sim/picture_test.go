@@ -54,9 +54,11 @@ func TestThePictureCrossesFirst(t *testing.T) {
 		w.build(pair, small)
 		w.storm()
 		stop := w.load()
+		w.links[0].set(memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 20 << 10})
 		w.cutLinks(memnet.Whole)
-		for range 25 {
-			w.sleep(time.Second)
+		// The pieces come one by one in the first seconds, and patches after that.
+		for _, pause := range slices.Concat(slices.Repeat([]time.Duration{150 * time.Millisecond}, 50), slices.Repeat([]time.Duration{time.Second}, 12)) {
+			w.sleep(pause)
 			w.readEverything()
 		}
 		stop()

@@ -58,6 +58,9 @@ const (
 	ErraticPrefix = "erratic-" // its clock is anything, and its sequence number is true time
 )
 
+// IsLive reports whether a source belongs to the traffic around a merge.
+func IsLive(source string) bool { return strings.HasPrefix(source, livePrefix) }
+
 // WatchedSuffix ends the name of a thing whose verdicts are always compared with the model's.
 const WatchedSuffix = "-watched"
 
@@ -124,7 +127,7 @@ func (t *truth) When(o *check.Observation) check.Moment {
 	source, err := strconv.Atoi(o.Source[strings.LastIndexByte(o.Source, '-')+1:])
 	for i := range t.Networks {
 		n := &t.Networks[i]
-		if n.Name == o.Network && !strings.HasPrefix(o.Source, livePrefix) && err == nil && source < len(t.clocks[i]) {
+		if n.Name == o.Network && !IsLive(o.Source) && err == nil && source < len(t.clocks[i]) {
 			clock := t.clocks[i][source]
 			trueMS := int64((float64(reading-n.Storm.ClockStep(source, o.Boot, o.Seq)) - clock.atZero) / clock.rate)
 			return check.Moment{TrueMS: trueMS, Storm: true, Covered: n.Storm.Covered(source, t.stormMS(trueMS)), Revoked: n.Storm.Revoked(source)}
