@@ -28,6 +28,15 @@ must agree, wherever and whenever they were read. That compares a summary with i
 In its first 44 seeds under faults, the strong test found a point that claimed too much, in two. A fact ranked 4051 on the summary and 0 on the records,
 and the answer claimed to reflect every report. Five more hung, on a mutex that was held across a wait. Every single test of the summary had passed.
 
+The mutation that claims the picture at a summary's first piece went unnoticed at first. On a fast link all three pieces came between two readings, a second apart.
+The story now has a slow link, and reads every 150 ms. A second mutation, which renewed the point without fetching patches, only made the importer spin, and was dropped.
+
+## Two faults of the drill's own check
+
+- It took a first page of inputs that ended without weight for the end of the votes. Inputs are listed by role first, so a busy fact failed with "98 of the model's 104 votes".
+- An answer that makes no claim is asked for again, and holds the picture time back. But a fact with a report beside its row makes none until the patch, and a busy one
+  soon has another. That turned 48.7 s into 80.3 s. Such an answer now still owes the storm, and only its facts with reports in flight are left out.
+
 ## The cost of the check
 
 At 3% of the storm the checkers used 67 core-seconds. The model took 35% of that, reading the export 16%, and asking for verdicts 9%. Nearly half of the model's share was scoring the rule against

@@ -12,8 +12,6 @@ var mutations = map[string][]patch{
 	"early-import": {{"entente/internal/store/debt.go", "len(g.needs) == 0 {", "true {"}},
 	// picture_as_of moves when a summary's first piece has come, not its last.
 	"early-picture": {{"entente/internal/federation/summary/standing.go", "c.Tiers == All {", "true {"}},
-	// picture_as_of moves past new records that no patch has brought.
-	"no-patch": {{"entente/internal/store/piece.go", "idle := len(req.Scope.New)+len(req.Scope.Asks) == 0", "idle := req.Scope.IsPatch()"}},
 	// A receipt counts though its disk has been lost.
 	"no-void": {{"entente/internal/store/quorum.go", "if v.Incarnation.endedBy(by.Seen[v.from]) {", "if false {"}},
 	// A store deletes a partition without asking whether its replicas have all of it.
