@@ -2,9 +2,9 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math/bits"
 	"slices"
-	"sync"
 	"time"
 
 	"entente/internal/federation/schedule"
@@ -22,8 +22,9 @@ type commission struct {
 	missing summary.Tiers // im.mu guards it
 	opening bool          // it fetches a tier at a time
 
-	ask    sync.Once // fills in the asks, which takes too long for im.mu
-	askErr error
+	// Finding the asks takes too long for im.mu, so the first flight does it, in this turn.
+	asking chan struct{}
+	asked  bool
 }
 
 // commissions is an importer's business with one partition's summary.
@@ -147,15 +148,17 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 	most := s.Summaries.Most(backlog.All)
 	if chain != nil && chain.Tiers != summary.All && sh.declines < hopeless {
 		if !r.needless {
-			c := &commission{piece: summary.Piece{Scope: chain.Opening, At: chain.At}, most: most, missing: summary.All &^ chain.Tiers, opening: true}
-			c.ask.Do(func() {})
+			c := &commission{piece: summary.Piece{Scope: chain.Opening, At: chain.At}, most: most, missing: summary.All &^ chain.Tiers, opening: true, asked: true}
 			im.send(c, backlog)
 		}
 		return
 	}
 	// The goal's proof carries over: all that was saved before its point is held or offered, unless something has been lost since.
 	at, held := cmp.Or(sh.debt.newest.at, sh.debt.oldest.at), s.frontier(key.Partition, key.Owns)
-	if at == (point{}) || s.standing.lossCounts()[key.Partition] != sh.losses || !s.later(key.Origin, at, s.importPoint(key).Imported) {
+	if at == (point{}) || s.standing.lossCounts()[key.Partition] != sh.losses {
+		return
+	}
+	if s.successionOf(key.Origin).hear(at, true); !s.later(key.Origin, at, s.importPoint(key).Imported) {
 		return
 	}
 	basis := s.summaries.Basis(key.Origin)
@@ -190,7 +193,7 @@ func (im *importer) send(c *commission, history schedule.Backlog) {
 	const smaller, overhead = 8, 512
 	key, other := c.piece.Scope.Key, history.All-history.Urgent
 	sh := &im.shares[key.Partition]
-	sh.commission = c
+	sh.commission, c.asking = c, make(chan struct{}, 1)
 	for kind, bytes := range [...]int64{schedule.UrgentRows: history.Urgent, schedule.HazardRows: other / 2, schedule.OtherRows: other / 2, schedule.Patch: history.All} {
 		if tiers := tiersOf[kind]; c.missing&tiers != 0 && c.opening == (tiers != summary.All) {
 			// No log has a life so low, and a broken piece is kept under this name.
@@ -206,7 +209,11 @@ func (im *importer) decline(c *commission, why error) {
 	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c {
 		im.store.Log.Debug("summary", "partner", im.partner, "partition", c.piece.Scope.Key.Partition, "error", why)
 		im.declined++
-		sh.retryAt = time.Now().Add(5 * time.Second << min(sh.declines, mostDoublings))
+		doublings := min(sh.declines, mostDoublings)
+		if errors.Is(why, summary.ErrBulky) {
+			doublings = mostDoublings
+		}
+		sh.retryAt = time.Now().Add(5 * time.Second << doublings)
 		sh.commission, sh.declines, im.abandoned = nil, sh.declines+1, true
 	}
 }

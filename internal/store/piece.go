@@ -89,6 +89,9 @@ func (s *Store) servePieces(ctx context.Context, req fetchRequest, w io.Writer) 
 }
 
 func (s *Store) makePiece(ctx context.Context, req *summary.Request) pieceHeader {
+	authors := s.rationOf(ctx).authors
+	authors <- struct{}{}
+	defer func() { <-authors }()
 	defer s.coreFor(&req.Scope)()
 	if ctx.Err() != nil {
 		return pieceHeader{Declined: "the call has ended"}
@@ -157,23 +160,20 @@ func (im *importer) requests(job schedule.Job) (wants []schedule.Want, requests 
 	s := im.store
 	var asking errgroup.Group
 	asking.SetLimit(s.bulkCores())
-	for _, w := range job {
-		c := w.Commission.(*commission)
-		asking.Go(func() error {
-			c.ask.Do(func() { c.piece.Scope.Asks, c.askErr = s.picture.Partition(w.Span.Log.Partition).Wanting(im.partner) })
-			return nil
-		})
+	unasked := make([]error, len(job))
+	for i, w := range job {
+		asking.Go(func() error { unasked[i] = s.fillAsks(w.Commission.(*commission)); return nil })
 	}
 	_ = asking.Wait()
-	for _, w := range job {
+	for i, w := range job {
 		c := w.Commission.(*commission)
 		req := summary.Request{Scope: c.piece.Scope, Tiers: tiersOf[w.Kind], Basis: c.basis, Most: c.most}
 		idle := len(req.Scope.New)+len(req.Scope.Asks) == 0
-		if idle {
+		if idle && unasked[i] == nil {
 			s.summaries.Renew(req.Scope.Key, c.piece.Follows, c.piece.At)
 		}
 		im.mu.Lock()
-		switch err := errors.Join(c.askErr, req.Check()); {
+		switch err := errors.Join(unasked[i], req.Check()); {
 		case err != nil:
 			im.decline(c, err)
 		case idle:
@@ -184,6 +184,16 @@ func (im *importer) requests(job schedule.Job) (wants []schedule.Want, requests 
 		im.mu.Unlock()
 	}
 	return wants, requests
+}
+
+func (s *Store) fillAsks(c *commission) (err error) {
+	c.asking <- struct{}{}
+	defer func() { <-c.asking }()
+	if scope := &c.piece.Scope; !c.asked {
+		c.asked = true
+		scope.Asks, err = s.picture.Partition(scope.Key.Partition).Wanting(scope.Key.Origin)
+	}
+	return err
 }
 
 func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rpc.Endpoint, arrivals chan<- fetched) error {
@@ -222,8 +232,12 @@ func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rp
 			return err
 		}
 		if h.Declined != "" {
+			why := fmt.Errorf("%s declines: %.200q", w.From, h.Declined)
+			if h.Declined == summary.ErrBulky.Error() {
+				why = summary.ErrBulky
+			}
 			im.mu.Lock()
-			im.decline(c, fmt.Errorf("%s declines: %.200q", w.From, h.Declined))
+			im.decline(c, why)
 			im.mu.Unlock()
 			continue
 		}
@@ -265,8 +279,9 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	_ = vetting.Wait()
 	some = slices.DeleteFunc(some, func(p fetched) bool { return p.Piece == nil })
 	var pieces []*summary.Piece
+	var goods arrival.Goods
 	for _, p := range some {
-		pieces = append(pieces, p.Piece)
+		pieces, goods.Summaries = append(pieces, p.Piece), append(goods.Summaries, p.Scope.New...)
 	}
 	if err := s.linkOpen(im.partner); err != nil {
 		return err
@@ -274,6 +289,7 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	if err := s.putPieces(pieces); err != nil {
 		return err
 	}
+	s.arrived(wayOf(im.partner, from), goods)
 	for _, p := range pieces {
 		s.arrived(wayOf(im.partner, from), arrival.Goods{Summaries: p.Scope.New})
 	}

@@ -17,12 +17,13 @@ import (
 const mostStreams = 512
 
 // A ration is what one partner may use of this store at once.
-type ration struct{ streams, packers chan struct{} }
+type ration struct{ streams, packers, authors chan struct{} }
 
 func (s *Store) rationOf(ctx context.Context) *ration {
 	r, _ := s.rations.LoadOrStore(rpc.Caller(ctx).Network, &ration{
 		streams: make(chan struct{}, mostStreams),
 		packers: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)),
+		authors: make(chan struct{}, max(1, s.bulkCores()-1)),
 	})
 	return r.(*ration)
 }

@@ -68,6 +68,9 @@ func (s *Store) putPieces(pieces []*summary.Piece) error {
 }
 
 func (s *Store) serveKeepPieces(_ context.Context, req piecesRequest) (receipt, error) {
+	for _, p := range req.Pieces {
+		s.successionOf(p.Scope.Key.Origin).hear(p.At, true)
+	}
 	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepPieces(req.Pieces) })
 }
 
@@ -101,6 +104,7 @@ func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips [
 		if !l.holds(s.name, theirs.Key.Partition) {
 			continue
 		}
+		s.successionOf(theirs.Key.Origin).hear(theirs.At, false)
 		if own, better := s.summaries.Hear(theirs, s.importPoint(theirs.Key).Imported); better {
 			since, known := r.lacked[own.Key]
 			if !known {
@@ -222,7 +226,7 @@ func (s *Store) serveHasten(ctx context.Context, p record.Partition) (done bool,
 	const poll = 100 * time.Millisecond
 	for start := time.Now(); ; {
 		awaited := slices.DeleteFunc(slices.Clone(s.Board.State().Partners()), func(partner string) bool {
-			return !s.look(summary.Key{Origin: partner, Partition: p}).Summary || len(s.Routes.Gateways(partner)) == 0
+			return s.summaries.Chain(summary.Key{Origin: partner, Partition: p}) == nil || len(s.Routes.Gateways(partner)) == 0
 		})
 		for _, partner := range awaited {
 			if im, ok := s.importers.Load(partner); ok {

@@ -15,6 +15,7 @@ import (
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
 	"entente/internal/record"
+	"entente/internal/store"
 	"entente/internal/treaty"
 	"entente/internal/trust"
 )
@@ -253,6 +254,48 @@ func TestASummaryStandsAgainAfterEveryStoreRestarts(t *testing.T) {
 		w.cut(origin, n, memnet.Whole)
 		n.merges(origin, 3*time.Minute)
 		n.findsHonest()
+	})
+}
+
+// No crossing relates the origin's new era to the one of its import point.
+func TestAnOriginThatStartedAfreshIsSummarised(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lingering(30 * time.Second)
+		origin, n := w.apart(10, 100)
+		for _, m := range n.stores {
+			for p := range record.Partitions {
+				m.Store.Advance(origin.name, record.Partition(p), store.Point{Era: record.NewEra(time.Now().Add(time.Hour), 0), MS: 1}, true)
+			}
+		}
+		w.cut(origin, n, memnet.Whole)
+		time.Sleep(10 * time.Second)
+		if point := n.status().Imports[origin.name]; !point.Summary || point.PictureAsOf == nil || point.PictureAsOf.After(origin.now()) {
+			w.Errorf("%+v", point)
+		}
+		n.merges(origin, time.Minute)
+	})
+}
+
+func TestASummaryThatSavesLittleIsDeclined(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true}
+		origin, n := w.apart(1, 0)
+		random, records := rand.New(rand.NewPCG(1, 1)), slices.Repeat([]record.Record{origin.report("crew", 2, "road/1", "")}, 5000)
+		for i := range records {
+			records[i].Attribute, records[i].Seq = fmt.Sprint("gauge-", i), uint64(1000+i)
+			records[i].Value = record.TextValue(fmt.Sprint(random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64()))
+		}
+		origin.save(records...)
+		time.Sleep(10 * time.Second)
+		w.cut(origin, n, memnet.Whole)
+		n.merges(origin, 2*time.Minute)
+		var fetched int64
+		for _, m := range n.stores {
+			fetched += m.Store.Stats().SummaryBytes
+		}
+		if fetched == 0 || fetched > 2000 {
+			w.Errorf("%d bytes of summary were fetched, for what should be an empty tier and a refusal", fetched)
+		}
 	})
 }
 

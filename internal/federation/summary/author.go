@@ -2,7 +2,6 @@ package summary
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +32,9 @@ func (r *Request) Check() error {
 // MostBody bounds a piece.
 const MostBody = 32 << 20
 
+// ErrBulky means that a piece would be over the Most that was asked for. Asking again soon is no use.
+var ErrBulky = errors.New("the summary would save too little")
+
 // An Author makes the pieces of a store's own network. It is safe for concurrent use.
 type Author struct {
 	Logs   picture.Logs
@@ -60,7 +62,7 @@ func (a *Author) Make(policy *verdict.Policy, req *Request) (Signed, error) {
 			size += len(body)
 		}
 		if int64(size) > min(req.Most, MostBody) {
-			return Signed{}, fmt.Errorf("at %d bytes it would save too little", size)
+			return Signed{}, ErrBulky
 		}
 		if p.Signed.Body = made[req.Tiers]; req.Tiers == Hazards {
 			a.keep(name(Rest), made[Rest])
