@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
 // Marks say what steps 1 to 3 made of a claim at its origin. A claim that has any is an
@@ -53,9 +54,9 @@ func (e *Entry) Sound() bool {
 		_, readable := record.Weighed(e.Ref)
 		return readable && m&^wasReplaced == 0
 	case e.Lineage == FirstHand:
-		return m == 0 || m&^wasReplaced == didReadLater || m&^wasReplaced == didArriveLater
+		return m&^(wasReplaced|didReadLater) == 0 || m&^wasReplaced == didArriveLater
 	default:
-		return m == 0 || m == isEcho && e.Lineage == Repeat
+		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced)
 	}
 }
 
@@ -96,12 +97,45 @@ func (j *Judge) worthSending(live []int32) []int32 {
 			}
 		}
 	}
+	live = j.appendLurking(live)
 	slices.SortFunc(live, j.newestFirst)
 	if !slices.ContainsFunc(live, func(i int32) bool { return j.entries[i].kind == repeat || j.entries[i].kind == telling }) {
 		return live
 	}
 	hearsay, retold := j.row.Verdict.Rule == OnlyRepeats, j.retellings(live)
 	return slices.DeleteFunc(live, func(i int32) bool { return retold[i] || j.entries[i].echo && !hearsay })
+}
+
+// appendLurking appends the hazards that were replaced by their number alone. They change
+// no verdict, but the next claim of their witness could bring them back.
+func (j *Judge) appendLurking(list []int32) []int32 {
+	from := len(list)
+	for _, i := range j.odd {
+		if j.entries[i].kind == noEntry && j.inputs[i].Role == RoleReplaced && j.claims[i].Lineage != Ruling && j.rule.Sense(j.claims[i].Value) == treaty.Hazard {
+			list = append(list, i)
+		}
+	}
+	if len(list) == from {
+		return list
+	}
+	type stream struct {
+		witness uint32
+		era     int32
+		lineage Lineage
+	}
+	of := func(i int32) stream { return stream{j.now.witnesses[i], j.entries[i].era, j.claims[i].Lineage} }
+	newest := make(map[stream]int64, 8)
+	for _, i := range list[from:] {
+		newest[of(i)] = noEarliest
+	}
+	for _, i := range j.odd {
+		if e := &j.entries[i]; e.kind != noEntry {
+			if earliest, wanted := newest[of(i)]; wanted {
+				newest[of(i)] = max(earliest, e.earliest)
+			}
+		}
+	}
+	return list[:from+len(slices.DeleteFunc(list[from:], func(i int32) bool { return newest[of(i)] > j.entries[i].latest }))]
 }
 
 // newestFirst leaves equal stamps in order of name, which step 4.1 needs and a row does not carry.
@@ -146,7 +180,7 @@ func (j *Judge) retellings(live []int32) (retold map[int32]bool) {
 
 func (j *Judge) entryOf(i int32) Claim {
 	c, e := j.claims[i], &j.entries[i]
-	c.Marks = IsEntry | when(e.kind == unheard || e.replaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
+	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho)
 	if e.kind == unheard {
 		c.Stamp = j.claims[j.narrowest(i)].Stamp

@@ -68,7 +68,8 @@ func (j *Judge) mayFreeHazard(origin string) bool {
 	// A hazard in sight can be freed by a mere change of weights. One that the origin has
 	// set aside is freed only if a credible report goes, and none takes its place.
 	isHazard := func(i int32) bool { return j.rule.Sense(j.claims[i].Value) == treaty.Hazard }
-	inSight, row := slices.ContainsFunc(j.live, isHazard) || slices.ContainsFunc(beside, isHazard), j.indexOf(origin)
+	inSight := slices.ContainsFunc(j.live, isHazard) || slices.ContainsFunc(j.summarized, isHazard) || slices.ContainsFunc(beside, isHazard)
+	row := j.indexOf(origin)
 	return slices.ContainsFunc(beside, func(b int32) bool {
 		switch c := &j.claims[b]; {
 		case c.Lineage == Unreadable:
@@ -118,10 +119,12 @@ func (j *Judge) afterCold(s, newest record.Stamp) bool {
 // succeeds reports whether a claim beside a row does all that an entry of its witness does to keep a hazard down.
 func (j *Judge) succeeds(beside, entry int32, inSight bool) bool {
 	b, e := &j.entries[beside], &j.entries[entry]
+	if b.era != e.era || b.earliest <= e.latest {
+		return false
+	}
 	if !inSight && (e.kind != report || !j.now.notes[entry].credible) {
 		return true
 	}
 	class, restates := j.inputs[beside].Class, j.claims[beside].Value == j.claims[entry].Value && b.confidence >= e.confidence
-	return b.kind == e.kind && class >= j.inputs[entry].Class && b.era == e.era && b.earliest > e.latest &&
-		(restates || !inSight && j.now.isCredible(class, b.confidence))
+	return b.kind == e.kind && class >= j.inputs[entry].Class && (restates || !inSight && j.now.isCredible(class, b.confidence))
 }

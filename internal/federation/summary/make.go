@@ -47,7 +47,7 @@ func bodies(logs picture.Logs, policy *verdict.Policy, scope *Scope, tiers Tiers
 				records = append(records, run...)
 			}
 		}
-		m.Change(records[:before], records, ask)
+		m.Change(records[:before], records[before:], ask)
 	})
 	if err != nil {
 		return nil, err

@@ -58,41 +58,75 @@ func (m *Maker) Wants(thing string) bool {
 // Things must rise. It keeps nothing of the records.
 func (m *Maker) Add(records []record.Record, ask summary.Ask) { m.Change(nil, records, ask) }
 
-// Change is Add for an importer that holds the rows of an earlier part of the records. It writes
-// only the difference, and the answers to the ask.
-func (m *Maker) Change(before, after []record.Record, ask summary.Ask) {
-	if before, after = shareable(before), shareable(after); len(after) == 0 || !m.Wants(after[0].Thing) {
+// Change is Add for an importer that holds the rows of some of the records already. It writes
+// only what the others change, and the answers to the ask.
+func (m *Maker) Change(before, added []record.Record, ask summary.Ask) {
+	before, added = shareable(before), shareable(added)
+	some := added
+	if len(some) == 0 {
+		some = before
+	}
+	if len(some) == 0 || !m.Wants(some[0].Thing) {
 		return
 	}
-	var held map[run.Key]run.Entry
-	if len(before) > 0 {
-		held = map[run.Key]run.Entry{}
-		m.reducer.Reduce(before, func(e *run.Entry) {
-			held[e.Key] = run.Entry{Key: e.Key, Label: e.Label, Claims: slices.Clone(e.Claims), Sightings: slices.Clone(e.Sightings)}
-		})
-	}
 	t := &m.thing
-	*t, m.entries, m.tier = summary.Thing{Name: after[0].Thing, Rows: t.Rows[:0]}, m.entries[:0], summary.Rest
-	m.reducer.Reduce(after, func(e *run.Entry) {
-		switch was, known := held[e.Key]; {
-		case !e.Key.Fact:
-			old, wasPlaced := placing(m.policy, was.Sightings)
-			now, isPlaced := placing(m.policy, e.Sightings)
-			t.Sightings, t.Placed = now, isPlaced != wasPlaced || !slices.Equal(old, now)
-		case known:
-			m.patch(&was, e, ask.About(e.Key.Attribute))
-		default:
-			from := len(m.entries)
-			m.entries = append(m.entries, m.row(e, ask.About(e.Key.Attribute)).Entries...)
-			t.Rows = append(t.Rows, summary.Row{Attribute: e.Key.Attribute, Entries: m.entries[from:]})
-		}
-	})
+	*t, m.entries, m.tier = summary.Thing{Name: some[0].Thing, Rows: t.Rows[:0]}, m.entries[:0], summary.Rest
+	if len(before) == 0 {
+		m.reducer.Reduce(added, func(e *run.Entry) { m.first(e, &ask) })
+	} else {
+		m.follow(before, added, &ask)
+	}
 	if m.isUrgent(t.Name) {
 		m.tier = summary.Urgent
 	}
 	if w := m.writer(m.tier); w != nil && (t.Placed || len(t.Rows) > 0) {
 		w.Add(t)
 	}
+}
+
+// first takes a key of which the importer has nothing.
+func (m *Maker) first(e *run.Entry, ask *summary.Ask) {
+	if !e.Key.Fact {
+		m.thing.Sightings, m.thing.Placed = placing(m.policy, e.Sightings)
+		return
+	}
+	from := len(m.entries)
+	m.entries = append(m.entries, m.row(e, ask.About(e.Key.Attribute)).Entries...)
+	m.thing.Rows = append(m.thing.Rows, summary.Row{Attribute: e.Key.Attribute, Entries: m.entries[from:]})
+}
+
+// follow goes once through a thing's history, which may be long, with the few keys that are added to.
+func (m *Maker) follow(before, added []record.Record, ask *summary.Ask) {
+	var news []run.Entry
+	if len(added) > 0 {
+		m.reducer.Reduce(added, func(e *run.Entry) {
+			news = append(news, run.Entry{Key: e.Key, Claims: slices.Clone(e.Claims), Sightings: slices.Clone(e.Sightings)})
+		})
+	}
+	m.reducer.Reduce(before, func(e *run.Entry) {
+		for ; len(news) > 0 && news[0].Key.Compare(e.Key) < 0; news = news[1:] {
+			m.first(&news[0], ask)
+		}
+		var more run.Entry
+		if len(news) > 0 && news[0].Key == e.Key {
+			more, news = news[0], news[1:]
+		}
+		if e.Key.Fact {
+			m.patch(e, more.Claims, ask.About(e.Key.Attribute))
+		} else if len(more.Sightings) > 0 {
+			m.move(e.Sightings, more.Sightings)
+		}
+	})
+	for i := range news {
+		m.first(&news[i], ask)
+	}
+}
+
+func (m *Maker) move(before, added []run.Sighting) {
+	after := slices.Concat(before, added)
+	old, wasPlaced := placing(m.policy, before)
+	now, isPlaced := placing(m.policy, after)
+	m.thing.Sightings, m.thing.Placed = now, isPlaced != wasPlaced || !slices.Equal(old, now)
 }
 
 func shareable(records []record.Record) []record.Record {
@@ -114,21 +148,13 @@ func (m *Maker) row(e *run.Entry, q verdict.Question) verdict.Row {
 	return r
 }
 
-func (m *Maker) patch(before, after *run.Entry, q verdict.Question) {
-	if q.Empty() && (before.Label == after.Label || sumOf(before) == sumOf(after)) {
+func (m *Maker) patch(e *run.Entry, added []run.Claim, q verdict.Question) {
+	if len(added) == 0 && q.Empty() {
 		return
 	}
-	was := summary.DraftOf(m.row(before, verdict.Question{}), m.bench.idOf)
-	m.thing.Rows = append(m.thing.Rows, summary.Diff(after.Key.Attribute, was, summary.DraftOf(m.row(after, q), m.bench.idOf)))
-}
-
-// sumOf stands for the claims of a fact that can matter. Unlike a label, it is blind to copies.
-func sumOf(e *run.Entry) (sum uint64) {
-	e.Prune()
-	for i := range e.Claims {
-		sum += hashInput(&e.Claims[i], new(verdict.Input))
-	}
-	return sum
+	was := summary.DraftOf(m.row(e, verdict.Question{}), m.bench.idOf)
+	e.Claims = append(e.Claims, added...)
+	m.thing.Rows = append(m.thing.Rows, summary.Diff(e.Key.Attribute, was, summary.DraftOf(m.row(e, q), m.bench.idOf)))
 }
 
 // Body ends and returns the body of one of the tiers, or of summary.All.

@@ -61,7 +61,7 @@ func bodyOf(t testing.TB, policy *verdict.Policy, tier summary.Tiers, before, af
 		if i := slices.IndexFunc(asks, func(a summary.Ask) bool { return a.Thing == thing }); i >= 0 {
 			ask = asks[i]
 		}
-		m.Change(on(thing, of(partner, before)), on(thing, of(partner, after)), ask)
+		m.Change(on(thing, of(partner, before)), on(thing, of(partner, after[len(before):])), ask)
 	}
 	body, err := m.Body(tier)
 	if err != nil {
