@@ -260,14 +260,20 @@ func TestAnotherReleaseIsRefusedAndNamed(t *testing.T) {
 			s.gateway.Targets, s.gateway.Listener = nil, nil
 		}, func(p pair) {
 			s, stays := p.sides()[gone], p.sides()[1-gone]
-			var secure *tls.Conn
-			if s == p.a {
-				secure = tls.Client(must(s.gatewayHost.Dial(p.Context(), "b-gateway:2")), old(s.gateway))
-			} else {
-				secure = tls.Server(must(s.gatewayHost.Listen().Accept()), old(s.gateway))
+			refuse := func(secure *tls.Conn) {
+				if err := secure.Handshake(); err == nil {
+					p.Error("the handshake succeeded")
+				}
 			}
-			if err := secure.Handshake(); err == nil {
-				p.Error("the handshake succeeded")
+			if s == p.a {
+				refuse(tls.Client(must(s.gatewayHost.Dial(p.Context(), "b-gateway:2")), old(s.gateway)))
+			} else {
+				listener := s.gatewayHost.Listen()
+				go func() { // dials overlap, so every one needs its answer
+					for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+						refuse(tls.Server(conn, old(s.gateway)))
+					}
+				}()
 			}
 			p.within(time.Second, "the store is told", func() bool {
 				return strings.Contains(fmt.Sprint(stays.routes.Faults(s.name)), "until both networks run the same release")
