@@ -37,26 +37,23 @@ func (r *Reader) Newest(ctx context.Context, req NewestRequest) (h answer.Histor
 
 var newestQuery = store.Query[NewestRequest, answer.History]{
 	Name: "newest",
-	Run: func(_ context.Context, shards []store.Shard, req NewestRequest) (answer.History, error) {
+	Run: func(ctx context.Context, shards []store.Shard, req NewestRequest) (answer.History, error) {
 		h, wanted := answer.History{Notes: map[string]string{}}, map[string]bool{}
 		for _, id := range req.NotesOf {
 			wanted[id] = true
 		}
-		records, err := shards[0].History(req.Thing)
 		page := least.New(req.Limit, newestFirst)
-		for i := range records {
-			r := &records[i]
-			if r.Attribute != req.Attribute {
-				continue
-			}
+		err := shards[0].EachOf(ctx, req.Key, func(r *record.Record) {
 			h.Total++
-			page.Add(dated{labelMS(r.Stamp.Era, r.Stamp.Latest), r})
+			if latestMS, bound := labelMS(r.Stamp.Era, r.Stamp.Latest), page.Bound(); bound == nil || newestFirst(dated{latestMS, r}, *bound) < 0 {
+				page.Add(dated{latestMS, new(*r)})
+			}
 			if len(wanted) > 0 && r.Extra != nil && r.Extra.Note != "" {
 				if id := r.ID().String(); wanted[id] {
 					h.Notes[id] = r.Extra.Note
 				}
 			}
-		}
+		})
 		rule := shards[0].Picture.Policy().Rule(req.Thing, req.Attribute)
 		for _, r := range page.Sorted() {
 			o := answer.ObservationOf(r.Record)

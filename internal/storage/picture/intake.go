@@ -226,7 +226,7 @@ func (p *partition) pullFew(generation uint64, spans []frontier.Span) (left []fr
 
 // build makes layers from the logs: one of each large block, and one of many small ones.
 func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error {
-	const largeBlock, largeTable = 16 << 10, 16 << 20
+	largeBlock, largeTable := 16*p.picture.FewRecords, p.picture.CacheBytes/6
 	b := builders.Take()
 	defer builders.GiveBack(b)
 	finish := func(spans []frontier.Span) error {

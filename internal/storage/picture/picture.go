@@ -48,12 +48,28 @@ type Config struct {
 
 // Limits are a picture's thresholds. Zero stands for the default.
 type Limits struct {
-	CacheBytes   int // of pages and tables, and half as much again of busy facts
+	CacheBytes   int // of pages and tables, and half as much again of busy facts, and of each merge
 	RecentBytes  int // of one partition's recent claims
 	UnsavedBytes int // of runs that the disk will not take, past which reads fail
 	FewRecords   int // the number from which records make a run of their own
 	BusyClaims   int // the size of fact from which judging costs more than the rest of a read
 	SmallRun     int // the bytes under which a run waits in memory for the next checkpoint
+}
+
+func (l Limits) orDefaults() Limits {
+	return Limits{
+		CacheBytes: cmp.Or(l.CacheBytes, 96<<20), RecentBytes: cmp.Or(l.RecentBytes, 256<<10), UnsavedBytes: cmp.Or(l.UnsavedBytes, 256<<20),
+		SmallRun: cmp.Or(l.SmallRun, 64<<10), FewRecords: cmp.Or(l.FewRecords, 1024), BusyClaims: cmp.Or(l.BusyClaims, 512),
+	}
+}
+
+// Scaled returns the limits with each that bounds memory passed through scale.
+func (l Limits) Scaled(scale func(bytes int64) int64) Limits {
+	l = l.orDefaults()
+	for _, bytes := range []*int{&l.CacheBytes, &l.RecentBytes, &l.UnsavedBytes, &l.SmallRun} {
+		*bytes = int(scale(int64(*bytes)))
+	}
+	return l
 }
 
 // A Picture is one store's partitions. It is safe for concurrent use.
@@ -84,9 +100,7 @@ func New(policy *verdict.Policy) *Picture { return Open(Config{}, policy) }
 
 // Open returns the picture of some logs. It reads nothing until a partition is used.
 func Open(c Config, policy *verdict.Policy) *Picture {
-	c.CacheBytes, c.RecentBytes = cmp.Or(c.CacheBytes, 96<<20), cmp.Or(c.RecentBytes, 256<<10)
-	c.UnsavedBytes, c.SmallRun = cmp.Or(c.UnsavedBytes, 256<<20), cmp.Or(c.SmallRun, 64<<10)
-	c.FewRecords, c.BusyClaims = cmp.Or(c.FewRecords, 1024), cmp.Or(c.BusyClaims, 512)
+	c.Limits = c.orDefaults()
 	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
 	p.crowd.limit, p.crowd.facts = c.CacheBytes/2, map[run.Key]*busy{}
 	p.edition.Store(newEdition(policy, 1))

@@ -7,10 +7,11 @@ import (
 	"entente/internal/frontier"
 )
 
-const (
-	mostMerged = 48 << 20 // bounds a merge, which is made in memory
-	manyRuns   = 6        // are merged even in a rush
-)
+// manyRuns are merged even in a rush.
+const manyRuns = 6
+
+// mostMerged bounds a merge, which is made in memory.
+func (p *partition) mostMerged() int { return p.picture.CacheBytes / 2 }
 
 // Tend keeps a partition's runs few and its restart short. With tidy it spends more, for a
 // store that has time: it leaves nothing to replay, and little on the disk that is spent.
@@ -89,7 +90,7 @@ func (p *partition) mergeLayers(generation uint64, tidy bool) (err error) {
 	for _, layers := range p.byOrigin() {
 		for from, to := 0, 0; from < len(layers) && err == nil; from = to {
 			size := layers[from].Size()
-			for to = from + 1; to < len(layers) && layers[to].Size() <= max(ratio*size, p.picture.SmallRun) && size+layers[to].Size() <= mostMerged; to++ {
+			for to = from + 1; to < len(layers) && layers[to].Size() <= max(ratio*size, p.picture.SmallRun) && size+layers[to].Size() <= p.mostMerged(); to++ {
 				size += layers[to].Size()
 			}
 			if to-from >= least {
@@ -150,7 +151,7 @@ func (p *partition) mergeSheets(generation uint64, tidy bool) error {
 	before := p.docket
 	hold(before.sheets)
 	p.mu.Unlock()
-	d, err := p.tidied(before, mostMerged)
+	d, err := p.tidied(before, p.mostMerged())
 	if err == nil && d != before {
 		err = p.install(generation, d)
 	}
