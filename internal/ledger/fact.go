@@ -47,14 +47,18 @@ func (l *Ledger) EachOf(ctx context.Context, thing, attribute string, yield func
 		return nil
 	}
 	distinct := func(records []record.Record) {
-		for _, r := range record.Distinct(records) {
-			yield(&r)
+		records = record.Distinct(records)
+		for i := range records {
+			yield(&records[i])
 		}
 	}
 
 	var first []record.Record
 	var numbers []uint64
 	err := each(func(r *record.Record) {
+		if len(numbers) == cap(numbers) {
+			numbers = slices.Grow(numbers, len(numbers)) // append alone would leave four times as much garbage
+		}
 		if numbers = append(numbers, numberOf(r)); len(numbers) <= few {
 			first = append(first, *r)
 		}

@@ -45,9 +45,7 @@ var newestQuery = store.Query[NewestRequest, answer.History]{
 		page := least.New(req.Limit, newestFirst)
 		err := shards[0].EachOf(ctx, req.Key, func(r *record.Record) {
 			h.Total++
-			if latestMS, bound := labelMS(r.Stamp.Era, r.Stamp.Latest), page.Bound(); bound == nil || newestFirst(dated{latestMS, r}, *bound) < 0 {
-				page.Add(dated{latestMS, new(*r)})
-			}
+			page.Add(dated{labelMS(r.Stamp.Era, r.Stamp.Latest), *r})
 			if len(wanted) > 0 && r.Extra != nil && r.Extra.Note != "" {
 				if id := r.ID().String(); wanted[id] {
 					h.Notes[id] = r.Extra.Note
@@ -56,7 +54,7 @@ var newestQuery = store.Query[NewestRequest, answer.History]{
 		})
 		rule := shards[0].Picture.Policy().Rule(req.Thing, req.Attribute)
 		for _, r := range page.Sorted() {
-			o := answer.ObservationOf(r.Record)
+			o := answer.ObservationOf(&r.Record)
 			o.Hazard = rule.Sense(r.Value) == treaty.Hazard
 			h.Observations = append(h.Observations, o)
 		}
@@ -68,7 +66,7 @@ var newestQuery = store.Query[NewestRequest, answer.History]{
 
 type dated struct {
 	latestMS int64
-	*record.Record
+	record.Record
 }
 
 func newestFirst(a, b dated) int {

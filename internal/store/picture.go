@@ -19,7 +19,7 @@ var alarmPictureWrong = alarm.Declare("picture_wrong", alarm.Page)
 
 func (s *Store) openPicture() {
 	s.picture = picture.Open(picture.Config{
-		Disk: s.Disk, Logs: pictureLogs{s}, Consult: s.consult, Spoiled: s.noteSpoiled, Limits: s.PictureLimits,
+		Disk: s.Disk, Logs: pictureLogs{s}, Consult: s.consult, Spoiled: s.noteSpoiled, Limits: s.PictureLimits.Scaled(s.Budget.Scale),
 	}, s.Board.State().Policy(s.Keeper.Order()))
 }
 

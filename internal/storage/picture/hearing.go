@@ -37,7 +37,7 @@ func (h *hearing) chooseRecent() []run.Row {
 	p := h.partition
 	all := h.everything() || h.shift.readsClaims() || len(h.offers) > 0 ||
 		slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
-	return p.recentWhere(func(row *run.Row) bool {
+	return p.recentWhere((*run.Table).Rows, func(row *run.Row) bool {
 		if all || row.Serial > h.from.Serial {
 			return true
 		}

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"iter"
 	"slices"
 
 	"entente/internal/storage/run"
@@ -46,9 +47,9 @@ func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cur
 func (s *snapshot) close() { release(s.layers) }
 
 // recentWhere copies some recent rows. The caller holds the lock.
-func (p *partition) recentWhere(wanted func(*run.Row) bool) (rows []run.Row) {
+func (p *partition) recentWhere(among func(*run.Table) iter.Seq[*run.Row], wanted func(*run.Row) bool) (rows []run.Row) {
 	for _, t := range p.recent {
-		for row := range t.Rows {
+		for row := range among(&t.Table) {
 			if wanted(row) {
 				rows = append(rows, *row)
 			}
@@ -183,24 +184,24 @@ func (p *partition) entry(e *run.Entry, key run.Key) (found bool, err error) {
 	return found && err == nil, err
 }
 
-// A walk visits the facts from a key on, while they are within it.
+// A walk visits the facts from a key on.
 type walk struct {
 	from     run.Key
-	within   func(run.Key) bool         // nil for all that follow
+	oneThing bool                       // it ends with the thing of that key
 	leads    func(*layer) (bool, error) // facts that only other layers have are passed over
 	logsOnly bool                       // no summary stands in
 }
 
 // thingFrom returns the walk of one thing's facts, from an attribute on.
 func thingFrom(thing, attribute string) walk {
-	return walk{from: run.Key{Thing: thing, Attribute: attribute, Fact: true}, within: func(k run.Key) bool { return k.Thing == thing }, leads: everyLayer}
+	return walk{from: run.Key{Thing: thing, Attribute: attribute, Fact: true}, oneThing: true, leads: everyLayer}
 }
 
 // facts fills e with each fact of a walk once, until visit returns false.
 func (p *partition) facts(e *run.Entry, w walk, visit func() bool) error {
-	cursor := (*run.Run).Lookup
-	if w.within == nil {
-		cursor, w.within = (*run.Run).Scan, func(run.Key) bool { return true }
+	cursor, among := (*run.Run).Scan, (*run.Table).Rows
+	if w.oneThing {
+		cursor, among = (*run.Run).Lookup, func(t *run.Table) iter.Seq[*run.Row] { return t.RowsOf(w.from.Thing) }
 	}
 	var last *run.Key
 	return p.attempt(func() error {
@@ -208,7 +209,7 @@ func (p *partition) facts(e *run.Entry, w walk, visit func() bool) error {
 			w.from = last.Next()
 		}
 		s, err := p.snapshot(cursor, func() []run.Row {
-			return p.recentWhere(func(row *run.Row) bool { return w.within(row.Key) && row.Key.Compare(w.from) >= 0 })
+			return p.recentWhere(among, func(row *run.Row) bool { return row.Key.Compare(w.from) >= 0 })
 		})
 		if err != nil {
 			return err
@@ -221,7 +222,7 @@ func (p *partition) facts(e *run.Entry, w walk, visit func() bool) error {
 			return err
 		}
 		var visited run.Key
-		for key, ok := s.next(); ok && w.within(key); key, ok = s.next() {
+		for key, ok := s.next(); ok && (!w.oneThing || key.Thing == w.from.Thing); key, ok = s.next() {
 			if key.Fact {
 				found, err := s.gather(e, key)
 				if err != nil {

@@ -33,8 +33,8 @@ func (p *Partition) OddNames(from Bookmark) (things, attributes []string, next B
 	p.note(p.attempt(func() error {
 		things, attributes, next = nil, nil, from
 		s, err := p.snapshotOf(p.generation.Load(), (*run.Run).Scan, func() []run.Row {
-			return p.recentWhere(func(row *run.Row) bool {
-				return row.Serial > from.Serial && row.Key.Thing >= from.Thing && row.Key.IsOdd()
+			return p.recentWhere((*run.Table).OddRows, func(row *run.Row) bool {
+				return row.Serial > from.Serial && row.Key.Thing >= from.Thing
 			})
 		})
 		if err != nil {

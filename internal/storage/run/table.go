@@ -1,6 +1,8 @@
 package run
 
 import (
+	"hash/maphash"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,9 @@ import (
 type Table struct {
 	rows map[Key]*Row
 	size int
+
+	all, odd []*Row   // in order of arrival; see Key.IsOdd
+	things   []uint32 // a hash of the thing of each of all
 }
 
 // A Row is an entry of a Table, with the serial number of its last change.
@@ -42,6 +47,9 @@ func (t *Table) Add(records []record.Record, serial uint64) {
 			own(&row.Key.Thing)
 			own(&row.Key.Attribute)
 			t.rows[row.Key], t.size = row, t.size+rowBytes
+			if t.all, t.things = append(t.all, row), append(t.things, hashThing(row.Key.Thing)); row.Key.IsOdd() {
+				t.odd = append(t.odd, row)
+			}
 		}
 		row.Label, row.Serial, t.size = row.Label+e.Label, serial, t.size+claimBytes*(len(e.Claims)+len(e.Sightings))
 		for i := range e.Claims {
@@ -67,18 +75,29 @@ func (t *Table) Add(records []record.Record, serial uint64) {
 func (t *Table) Get(key Key) *Row { return t.rows[key] }
 
 // Rows yields the rows, in no order.
-func (t *Table) Rows(yield func(*Row) bool) {
-	for _, row := range t.rows {
-		if !yield(row) {
-			return
+func (t *Table) Rows() iter.Seq[*Row] { return slices.Values(t.all) }
+
+// OddRows yields the rows whose keys are odd.
+func (t *Table) OddRows() iter.Seq[*Row] { return slices.Values(t.odd) }
+
+// RowsOf yields the rows of one thing.
+func (t *Table) RowsOf(thing string) iter.Seq[*Row] {
+	return func(yield func(*Row) bool) {
+		hash := hashThing(thing)
+		for i, h := range t.things {
+			if h == hash && t.all[i].Key.Thing == thing && !yield(t.all[i]) {
+				return
+			}
 		}
 	}
 }
 
+func hashThing(name string) uint32 { return uint32(maphash.String(digestSeed, name)) }
+
 // PutTable adds all that a table holds.
 func (b *Builder) PutTable(t *Table) {
 	var e Entry
-	for _, row := range slices.SortedFunc(t.Rows, func(a, b *Row) int { return a.Key.Compare(b.Key) }) {
+	for _, row := range slices.SortedFunc(t.Rows(), func(a, b *Row) int { return a.Key.Compare(b.Key) }) {
 		e.Reset(row.Key)
 		e.Label, e.Claims, e.Sightings = row.Label, append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...)
 		e.Prune()
