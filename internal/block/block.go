@@ -47,6 +47,11 @@ func (b *Block) Select(things []string, yield func(run []record.Record) bool) er
 	return column.Select(b.Span.Log.Origin, b.Body, b.Span.Len(), things, yield)
 }
 
+// Resume is Each for a reader that needs nothing before the things that it has reached.
+func (b *Block) Resume(reached func(thing string) bool, yield func(run []record.Record) bool) error {
+	return column.Resume(b.Span.Log.Origin, b.Body, b.Span.Len(), reached, yield)
+}
+
 // Open unpacks the block.
 func (b *Block) Open() (Set, error) {
 	s := Set{Span: b.Span, Records: make([]record.Record, 0, min(b.Span.Len(), column.MaxRecords))}

@@ -88,7 +88,7 @@ func inOrder(records []record.Record) bool {
 // On any input, Decode yields exactly n sorted records that Fit and whose values
 // are canonical, or returns an error. The error may come after some yields.
 func Decode(network string, body []byte, n int, yield func(run []record.Record) bool) error {
-	return decode(network, body, n, nil, yield)
+	return decode(network, body, n, nil, nil, yield)
 }
 
 // Select is Decode for some things, given in order. It unpacks only the pages that hold them.
@@ -96,12 +96,18 @@ func Select(network string, body []byte, n int, things []string, yield func(run 
 	if len(things) == 0 {
 		return nil
 	}
-	return decode(network, body, n, things, func(run []record.Record) bool {
+	return decode(network, body, n, things, nil, func(run []record.Record) bool {
 		if selection(things).has(run[0].Thing) {
 			return yield(run)
 		}
 		return true
 	})
+}
+
+// Resume is Decode for a reader that has reached some things already, and needs none that
+// sort before those. It may yield a few of them, from the page at which it starts.
+func Resume(network string, body []byte, n int, reached func(thing string) bool, yield func(run []record.Record) bool) error {
+	return decode(network, body, n, nil, reached, yield)
 }
 
 // A selection is things in order, or nil for all.
@@ -113,7 +119,7 @@ func (s selection) has(thing string) bool {
 }
 
 // decode may skip things that are not selected.
-func decode(network string, body []byte, n int, only selection, yield func([]record.Record) bool) error {
+func decode(network string, body []byte, n int, only selection, reached func(string) bool, yield func([]record.Record) bool) error {
 	switch {
 	case len(body) == 0:
 		return fmt.Errorf("%w: empty", ErrMalformed)
@@ -122,7 +128,7 @@ func decode(network string, body []byte, n int, only selection, yield func([]rec
 	case body[0] == formatRows:
 		return decodeRows(network, body[1:], n, yield)
 	case body[0] == formatColumns:
-		return decodeColumns(network, body[1:], n, only, yield)
+		return decodeColumns(network, body[1:], n, only, reached, yield)
 	}
 	return fmt.Errorf("%w: format %d is unknown to this version", ErrMalformed, body[0])
 }

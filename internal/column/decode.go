@@ -42,7 +42,7 @@ func (d *decoder) giveBack() {
 	decoders.GiveBack(d)
 }
 
-func decodeColumns(network string, body []byte, n int, only selection, yield func([]record.Record) bool) error {
+func decodeColumns(network string, body []byte, n int, only selection, reached func(string) bool, yield func([]record.Record) bool) error {
 	d := decoders.Take()
 	defer d.giveBack()
 	d.network, d.plain, d.budget, d.err = network, 0, MaxPlain, nil
@@ -60,7 +60,8 @@ func decodeColumns(network string, body []byte, n int, only selection, yield fun
 		if section, body = d.section(body); i == len(d.pages)-1 && len(body) > 0 {
 			d.fail(errLeftOver)
 		}
-		if d.selects(i, only) && d.readCells(i, section) {
+		behind := reached != nil && i+1 < len(d.pages) && reached(d.pages[i+1].thing)
+		if !behind && d.selects(i, only) && d.readCells(i, section) {
 			more = d.yieldThings(only, yield)
 		}
 		if d.err != nil {

@@ -50,7 +50,7 @@ func (l *Ledger) fill(w *window, p record.Partition, thing string) error {
 			return err
 		}
 		if thing == "" {
-			err = b.Each(w.take)
+			err = b.Resume(w.reached, w.take)
 		} else {
 			err = b.Select([]string{thing}, w.take)
 		}
@@ -83,6 +83,11 @@ type window struct {
 	count   int
 	samples []record.Record
 	last    *record.Record // nothing past it is wanted; nil until the limit is reached
+}
+
+// reached reports whether the window starts at or after a thing, by asking about the least record that it could have.
+func (w *window) reached(thing string) bool {
+	return w.passed(&record.Record{Thing: thing, Teller: new(record.Teller)})
 }
 
 // take adds what is wanted of some sorted records, and reports whether later ones may be.
