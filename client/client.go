@@ -197,6 +197,7 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	if err != nil {
 		return reply{}, fmt.Errorf("reach %s: %w", s.url, err)
 	}
+	s.note(resp)
 	// No call is answered with a page, but a parked address or a captive portal sends one.
 	ok := resp.StatusCode/100 == 2 && !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
 	if ok && r.streamed {

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"entente/internal/answer"
 )
 
 // A fleet is what the clients of one process know about a network's stores.
@@ -28,6 +30,7 @@ type store struct {
 	url       *url.URL
 	salt      uint64
 	shunned   atomic.Bool  // failed, and has not passed a probe since
+	slow      atomic.Bool  // as its last answer said
 	roundTrip atomic.Int64 // how long the last connection to it took to open
 
 	mu       sync.Mutex
@@ -95,17 +98,21 @@ var rankSeed = maphash.MakeSeed()
 
 // pick returns the client's favourite among the stores not yet tried, or nil.
 // Ranking by hash keeps a client on one connection, and spreads the clients of
-// a failed store evenly over the rest. Shunned stores come last.
+// a failed store evenly over the rest. Slow stores come later, and shunned ones last.
 func (c *Client) pick(tried []*store) (best *store) {
 	var bestRank uint64
 	for _, s := range *c.stores.Load() {
 		if slices.Contains(tried, s) {
 			continue
 		}
-		rank := maphash.Comparable(rankSeed, c.taste^s.salt) >> 1
-		if s.shunned.Load() {
+		rank := maphash.Comparable(rankSeed, c.taste^s.salt) >> 2
+		switch {
+		case s.shunned.Load():
 			c.reconsider(s)
-		} else {
+		case s.slow.Load():
+			c.reconsider(s)
+			rank |= 1 << 62
+		default:
 			rank |= 1 << 63
 		}
 		if best == nil || rank > bestRank {
@@ -115,7 +122,7 @@ func (c *Client) pick(tried []*store) (best *store) {
 	return best
 }
 
-// reconsider probes a shunned store in the background, once it has served its time.
+// reconsider probes a shunned or slow store in the background, once it has served its time.
 func (f *fleet) reconsider(s *store) {
 	s.mu.Lock()
 	now := time.Now()
@@ -161,9 +168,12 @@ func (f *fleet) ready(s *store) bool {
 		return false
 	}
 	defer resp.Body.Close()
+	s.note(resp)
 	_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection is kept
 	return resp.StatusCode == http.StatusOK
 }
+
+func (s *store) note(resp *http.Response) { s.slow.Store(resp.Header.Get(answer.SlowHeader) != "") }
 
 func (s *store) succeeded(took time.Duration) {
 	s.mu.Lock()

@@ -5,3 +5,6 @@ const SeenHeader = "Entente-Seen"
 
 // ImportPoints lets a client take the imports of any answer that has a Freshness.
 func (f *Freshness) ImportPoints() map[string]Import { return f.Imports }
+
+// SlowHeader marks the answers of a store that its peers find far slower than the rest. Another would serve sooner.
+const SlowHeader = "Entente-Slow"

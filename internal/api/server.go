@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"entente/internal/answer"
 	"entente/internal/board"
 	"entente/internal/host"
 	"entente/internal/platform/budget"
@@ -125,6 +126,9 @@ var noSniff = []string{"nosniff"}
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header()["X-Content-Type-Options"] = noSniff
+	if s.Store.PassedOver() {
+		w.Header().Set(answer.SlowHeader, "1")
+	}
 	start := time.Now()
 	s.Mux.ServeHTTP(w, r)
 	s.meters.answered(r.Pattern, start)

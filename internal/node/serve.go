@@ -20,6 +20,7 @@ import (
 	"entente/internal/gateway"
 	"entente/internal/host"
 	"entente/internal/platform/budget"
+	"entente/internal/platform/strain"
 	"entente/internal/trunk"
 	"entente/internal/trust"
 	"entente/internal/uptime"
@@ -93,6 +94,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 		return err
 	}
 	c.Budget.Start(ctx)
+	go strain.Watch(ctx)
 	// A store listens only once it is open, so that callers meanwhile fail over at once.
 	if n, err = New(c); err != nil {
 		return err

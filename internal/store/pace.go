@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"entente/internal/platform/strain"
+)
 
 // fewStores is the size of network up to which writes arrive in few, large calls.
 const fewStores = 5
@@ -16,6 +20,15 @@ type pace struct {
 }
 
 func (p *peer) pace() pace {
+	pace := p.usualPace()
+	// A slow store can afford fewer calls, and each record takes it longer anyway.
+	if strain.High() {
+		pace.beat += 10 * strain.Late()
+	}
+	return pace
+}
+
+func (p *peer) usualPace() pace {
 	stores := len(p.store.layout().now.Stores)
 	switch {
 	case stores <= fewStores && p.store.bulkCores() > 1:

@@ -17,7 +17,8 @@ const (
 	rushEnds = time.Minute
 )
 
-// A rush is a spell of large blocks. Its times are compared by the monotonic clock.
+// A rush is a spell of large blocks, or of writes to a store that is short of processor time.
+// Its times are compared by the monotonic clock.
 type rush struct {
 	mu          sync.Mutex
 	began, last time.Time
@@ -25,9 +26,12 @@ type rush struct {
 
 // bulk notes a block that has come or gone.
 func (r *rush) bulk(records int) {
-	if records < ledger.SmallBlock {
-		return
+	if records >= ledger.SmallBlock {
+		r.prolong()
 	}
+}
+
+func (r *rush) prolong() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -37,7 +41,7 @@ func (r *rush) bulk(records int) {
 	r.last = now
 }
 
-// merging reports whether large blocks are moving, so that work which can wait should.
+// merging reports whether there is a rush, so that work which can wait should.
 func (r *rush) merging() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -69,7 +69,7 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 	if f.troubled.IsZero() {
 		f.troubled = time.Now()
 	}
-	if time.Now().Before(f.retry) || time.Since(f.troubled) < troubles[h].grace*k.crowd()+time.Duration(turn)*foundingTurn ||
+	if time.Now().Before(f.retry) || time.Since(f.troubled) < stretch(troubles[h].grace*k.crowd())+time.Duration(turn)*foundingTurn ||
 		h == split && time.Since(f.founded) < f.rest || h == cutOff && time.Since(f.founded) < min(f.rest, time.Minute) {
 		return false
 	}

@@ -48,7 +48,7 @@ type batch struct {
 // return. It waits for no minority. Without a majority, the error wraps
 // rpc.ErrUnavailable.
 func (k *Keeper) Now(ctx context.Context) (timeline.Reading, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, nowTimeout, errNoTime)
+	ctx, cancel := context.WithTimeoutCause(ctx, stretch(nowTimeout), errNoTime)
 	defer cancel()
 	for {
 		tended := k.tended.Wait()
@@ -126,7 +126,7 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	if !ok {
 		return timeline.Reading{}, false
 	}
-	r, enough := c.byWitnesses(ctx, e), tight*k.crowd()
+	r, enough := c.byWitnesses(ctx, e), stretch(tight*k.crowd())
 	// A second try gets past time that jumped in mid-round.
 	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > enough); try++ {
 		r = k.read(ctx, e.ID, e.Members, style{patience: straggle})
@@ -157,7 +157,7 @@ func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
 		c.of, c.witnesses = m, witnesses(m, c.k.c.Identity.Node)
 	}
 	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, patience: 4 * straggle * c.k.crowd()})
-	if r.ok() && r.agreed().width() <= tight*c.k.crowd() {
+	if r.ok() && r.agreed().width() <= stretch(tight*c.k.crowd()) {
 		return r
 	}
 	c.shunned = time.Now().Add(shunWitnesses)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"entente/internal/host"
+	"entente/internal/platform/strain"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -21,6 +22,15 @@ const (
 	// tight is the width at which a round need not wait for more answers.
 	tight = 100 * time.Millisecond
 )
+
+// stretch lengthens a wait while this store is busy, as the others then are too. To give
+// up on them would refuse writes, and a new era would have every fact judged again.
+func stretch(wait time.Duration) time.Duration {
+	if !strain.High() {
+		return wait
+	}
+	return wait * min(strain.Late()/(10*time.Millisecond), 8)
+}
 
 // A reply is one store's answer, and this store's counter when it came.
 type reply[Resp any] struct {
@@ -51,7 +61,7 @@ func ask[Req, Resp any](ctx context.Context, k *Keeper, stop <-chan struct{}, st
 			case <-stop:
 				return
 			}
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			ctx, cancel := context.WithTimeout(ctx, stretch(callTimeout))
 			defer cancel()
 			r := reply[Resp]{store: store}
 			var to rpc.Endpoint
@@ -70,7 +80,7 @@ func ask[Req, Resp any](ctx context.Context, k *Keeper, stop <-chan struct{}, st
 func gather[Resp any](ctx context.Context, replies <-chan reply[Resp], patience time.Duration,
 	take func(reply[Resp]) (enough, done bool),
 ) {
-	deadline := time.NewTimer(callTimeout)
+	deadline := time.NewTimer(stretch(callTimeout))
 	defer deadline.Stop()
 	for left, waiting := cap(replies), false; left > 0; left-- {
 		select {
@@ -81,7 +91,7 @@ func gather[Resp any](ctx context.Context, replies <-chan reply[Resp], patience 
 			}
 			if enough && !waiting {
 				waiting = true
-				deadline.Reset(patience)
+				deadline.Reset(stretch(patience))
 			}
 		case <-deadline.C:
 			return

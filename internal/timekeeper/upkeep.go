@@ -82,7 +82,7 @@ func (k *Keeper) upkeep(ctx context.Context) {
 		} else {
 			period, retry = retry, min(retry+retry/8, memberPeriod/2)
 		}
-		if gap := pollGap * k.crowd(); !host.Sleep(ctx, gap) || period > gap && !await(ctx, period-gap, k.wantTend, nil) {
+		if gap := stretch(pollGap * k.crowd()); !host.Sleep(ctx, gap) || period > gap && !await(ctx, period-gap, k.wantTend, nil) {
 			return
 		}
 	}
