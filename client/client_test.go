@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"entente/internal/answer"
 	"entente/internal/host"
 	"entente/internal/intake"
 )
@@ -31,7 +32,8 @@ const (
 	stuck    // answers probes, and never calls
 	minority // says "unavailable"
 	full
-	parked // a proxy answers 404 for it
+	lagging // answers, and says that its peers find it slow
+	parked  // a proxy answers 404 for it
 )
 
 // A pretendNetwork is three stores behind an http.RoundTripper.
@@ -93,6 +95,9 @@ func (n *pretendNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	}
 	w := httptest.NewRecorder()
+	if is == lagging {
+		w.Header().Set(answer.SlowHeader, "1")
+	}
 	switch {
 	case is == dead:
 		return nil, errors.New("connection refused")
@@ -152,7 +157,7 @@ func timedReport(c *Client) (time.Duration, error) {
 }
 
 func TestAFailedStoreIsPassedOverOnceAndUsedAgainLater(t *testing.T) {
-	for is, limit := range map[condition]time.Duration{dead: 0, minority: 0, parked: 0, paused: 50 * time.Millisecond, stuck: stuckAfter + time.Second} {
+	for is, limit := range map[condition]time.Duration{dead: 0, lagging: 0, minority: 0, parked: 0, paused: 50 * time.Millisecond, stuck: stuckAfter + time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			n, c := newNetwork(t)
 			favourite := c.pick(nil).url.Host
@@ -161,6 +166,9 @@ func TestAFailedStoreIsPassedOverOnceAndUsedAgainLater(t *testing.T) {
 				if took, err := timedReport(c); err != nil || took > limit {
 					t.Errorf("condition %d: took %v, want at most %v: %v", is, took, limit, err)
 				}
+			}
+			if c.pick(nil).url.Host == favourite && is == lagging {
+				t.Error("a store that says that it is slow is still chosen")
 			}
 			n.set(well, favourite)
 			for range 3 {

@@ -313,6 +313,11 @@ func (s site) enrolment(t *testing.T) {
 	if len(listed) != len(many) || listed[7] != me.Source || me.Name != many[7].Name {
 		t.Errorf("%d of %d are listed; the token of %s is for %+v", len(listed), len(many), many[7].Name, me)
 	}
+	_, err = s.operator.Enrol(t.Context(), s.enrolmentOf("sensor/late"))
+	listed, err2 = s.operator.Sources(t.Context())
+	if must(t, err, err2); !slices.ContainsFunc(listed, func(s client.Source) bool { return s.Name == "sensor/late" }) {
+		t.Error("a list lacks an enrolment that was made since the last")
+	}
 	if after := s.Settle(); after.HoldingsDigest != before.HoldingsDigest || after.Facts != before.Facts {
 		t.Errorf("enrolments changed the status from %+v to %+v", before, after)
 	}

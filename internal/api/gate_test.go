@@ -91,8 +91,8 @@ func TestSlowUploadsLeaveRoomForOthers(t *testing.T) {
 		// Three sources have sent a little of what they promised, and a fourth has many uploads open.
 		for _, source := range append([]string{"a", "b", "c"}, slices.Repeat([]string{"greedy"}, 20)...) {
 			rest, sender := io.Pipe()
-			defer sender.Close()
-			go read(source, io.MultiReader(strings.NewReader(strings.Repeat("x", size)), rest))
+			defer func() { _ = sender.Close() }()
+			go func() { _ = read(source, io.MultiReader(strings.NewReader(strings.Repeat("x", size)), rest)) }()
 			synctest.Wait()
 		}
 		if err := read("crew", strings.NewReader(strings.Repeat("x", size))); err != nil {

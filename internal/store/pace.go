@@ -19,16 +19,16 @@ type pace struct {
 	beat     time.Duration // zero for none
 }
 
-func (p *peer) pace() pace {
-	pace := p.usualPace()
+func (o *outbox) pace(to *peer) pace {
+	p := to.pace()
 	// A slow store can afford fewer calls, and each record takes it longer anyway.
-	if strain.High() {
-		pace.beat += 10 * strain.Late()
+	if !o.brief && strain.High() {
+		p.beat += 10 * strain.Late()
 	}
-	return pace
+	return p
 }
 
-func (p *peer) usualPace() pace {
+func (p *peer) pace() pace {
 	stores := len(p.store.layout().now.Stores)
 	switch {
 	case stores <= fewStores && p.store.bulkCores() > 1:

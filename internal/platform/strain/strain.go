@@ -1,9 +1,11 @@
-// Package strain measures how far this process is from getting the processor time that it asks for.
+// Package strain measures how long the machine keeps this process from running, as a crowded host or
+// a cgroup's quota does. The process's own work hardly shows, since Go runs a woken goroutine first.
 // What its own delay explains is no fault of its peers', so timeouts stretch with it.
 package strain
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -17,14 +19,22 @@ var late atomic.Int64
 func Late() time.Duration { return time.Duration(late.Load()) }
 
 // High reports whether the process is so late that work which can wait should.
-func High() bool { return Late() > 40*time.Millisecond }
+func High() bool { return Late() > 30*time.Millisecond }
 
 // Watch measures until ctx ends.
 func Watch(ctx context.Context) {
-	// One long pause counts for little: it says nothing of the next.
-	const every, most = 100 * time.Millisecond, 250 * time.Millisecond
 	defer late.Store(0)
-	for start := time.Now(); host.Sleep(ctx, every); start = time.Now() {
-		late.Add(int64(min(time.Since(start)-every, most)-Late()) / 8)
+	for {
+		// A fixed wait would fall into step with a cgroup's quota, and always end on time.
+		wait, start := 50*time.Millisecond+rand.N(100*time.Millisecond), time.Now()
+		if !host.Sleep(ctx, wait) {
+			return
+		}
+		note(time.Since(start) - wait)
 	}
+}
+
+func note(lateness time.Duration) {
+	const most = 200 * time.Millisecond // one long pause says nothing of the next
+	late.Add(int64(min(lateness, most)-Late()) / 8)
 }
