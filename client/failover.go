@@ -29,7 +29,6 @@ const (
 	// A busy store keeps an upload waiting for up to 3 s before it takes or refuses it.
 	// To probe it sooner, or send the upload elsewhere, only makes the network busier.
 	uploadPatience = 5 * time.Second
-	uploadStuck    = 20 * time.Second
 	// coldPatience is allowed to a call that opens a connection to a store that has not been heard
 	// for coldAfter. Its probes would cost two more handshakes, just when every device is returning.
 	coldPatience, coldAfter = time.Second, 10 * time.Second
@@ -211,7 +210,7 @@ func (c *Client) watch(ctx context.Context, tried []*store, r *request) (<-chan 
 		for other := c.pick(tried); other != nil; patience = min(2*patience, maxPatience*crowd) {
 			answered, _ := s.pace()
 			quiet := min(time.Since(answered), time.Since(start), r.progress.idle())
-			slack, stuck := allowance(s, r)
+			slack, stuck := c.allowance(s, r)
 			if trusted && s.shunned.Load() {
 				slack = min(slack, coldPatience) // another call has found it out
 			}
@@ -235,13 +234,13 @@ func (c *Client) watch(ctx context.Context, tried []*store, r *request) (<-chan 
 
 // allowance returns how much longer than usual a store may be quiet about a call
 // before it is probed, and how long in all before it is passed over regardless.
-func allowance(s *store, r *request) (slack, stuck time.Duration) {
+func (c *Client) allowance(s *store, r *request) (slack, stuck time.Duration) {
 	answered, latency := s.pace()
 	slack = roundTrips * time.Duration(s.roundTrip.Load())
 	stuck = stuckAfter + slack + 4*latency + time.Duration(len(r.body))*time.Microsecond
 	switch {
 	case r.progress.upload:
-		slack, stuck = slack+uploadPatience, max(stuck, uploadStuck)
+		slack, stuck = slack+uploadPatience, max(stuck, c.timeout*2/3)
 	case r.progress.hasDialled() && time.Since(answered) > coldAfter:
 		slack += coldPatience
 	}

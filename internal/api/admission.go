@@ -69,7 +69,7 @@ func admit(ctx context.Context, pool *admission.Pool, weight int64) (leave func(
 
 // admitWrite waits for room for a source's batch of so many bytes.
 func (s *Server) admitWrite(ctx context.Context, source string, bytes int) (leave func(), _ error) {
-	if err := s.Budget.Room(); err != nil {
+	if err := s.Store.Budget.Room(); err != nil {
 		return nil, err
 	}
 	if bytes <= briefWrite {

@@ -17,7 +17,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/board"
 	"entente/internal/host"
-	"entente/internal/platform/budget"
 	"entente/internal/query"
 	"entente/internal/roster"
 	"entente/internal/service/snapshots"
@@ -35,7 +34,6 @@ type Config struct {
 	Board    *board.Board
 	Identity *trust.Identity
 	Webhooks *webhook.Service
-	Budget   *budget.Budget
 	Log      *slog.Logger
 }
 
@@ -66,7 +64,7 @@ func New(c Config) *Server {
 		Mux: http.NewServeMux(), Config: c,
 		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
 		speller: spelling.New(c.Store), loads: snapshots.New(c.Store),
-		connections: newConnections(host.OpenFiles()), pools: newPools(c.Budget), gatherings: rate.NewLimiter(4, 1),
+		connections: newConnections(host.OpenFiles()), pools: newPools(c.Store.Budget), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}

@@ -62,7 +62,7 @@ func (n *Node) openStore(c Config) (err error) {
 	}
 	n.Board.GatherWith(n.Store.GatherDocuments)
 	hooks := webhook.New(n.Store, c.Outside)
-	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Webhooks: hooks, Budget: c.Budget, Log: c.Log})
+	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Webhooks: hooks, Log: c.Log})
 	console.Mount(n.API, c.Console)
 	ogc.Mount(n.API)
 	metrics.Mount(n.API, c.DataDir)

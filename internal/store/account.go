@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"entente/internal/control/account"
 	"entente/internal/platform/alarm"
 )
@@ -27,7 +29,7 @@ func (s *Store) accountOpen(origin string) error {
 	if origin == s.home {
 		return nil
 	}
-	return s.Account(origin).Check()
+	return cmp.Or(s.Account(origin).Check(), s.Budget.Room())
 }
 
 // measure brings the accounts up to date.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"entente/internal/frontier"
+	"entente/internal/platform/strain"
 	"entente/internal/record"
 )
 
@@ -131,8 +132,14 @@ func (s *Store) savedBefore(l layout, records []record.Record, parts []record.Pa
 	if saved == nil {
 		return nil
 	}
+	// An attempt that has lost one receipt waits for this store's own disk, which may have hung.
+	patience, cancel := context.WithTimeout(s.ctx, 2*time.Second+30*strain.Late())
+	defer cancel()
 	for _, a := range pending {
-		<-a.done
+		select {
+		case <-a.done:
+		case <-patience.Done():
+		}
 	}
 	short := setOf(s.unconfirmed(l, frontier.Union(copies)))
 	for i, p := range parts {
