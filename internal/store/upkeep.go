@@ -20,18 +20,19 @@ const (
 )
 
 func (s *Store) checkTail(limit int64) error {
-	if _, size := s.ledger.Tail(); size > limit {
+	if _, size := s.ledger.Tail(); size > s.Budget.Scale(limit) {
 		return fmt.Errorf("%w: %s takes writes faster than it can pack them", rpc.ErrOverloaded, s.name)
 	}
-	return nil
+	return s.Budget.Room()
 }
 
 // brake delays a write by more the further packing has fallen behind. Senders then
 // slow to this store's pace, and none has to be turned away and send again.
 func (s *Store) brake() {
-	const from, most = 3 * flushTail / 2, 3 * time.Second
-	if _, size := s.ledger.Tail(); size > from && size <= writerTailLimit {
-		share := float64(size-from) / (writerTailLimit - from)
+	const most = 3 * time.Second
+	from, limit := s.Budget.Scale(3*flushTail/2), s.Budget.Scale(writerTailLimit)
+	if _, size := s.ledger.Tail(); size > from && size <= limit {
+		share := float64(size-from) / float64(limit-from)
 		pause(s.ctx, time.Duration(share*share*float64(most)), nil)
 	}
 }
@@ -107,7 +108,7 @@ func (u *upkeep) step() (worked bool, err error) {
 
 	records, size := s.ledger.Tail()
 	merging := s.activity.merging()
-	if size > flushTail || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
+	if size > s.Budget.Scale(flushTail) || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
 		defer s.activity.packing()()
 		u.flushed = now
 		return true, errors.Join(s.ledger.Flush(), u.list(now, false))
@@ -205,7 +206,7 @@ func (u *upkeep) join(thrift ledger.Thrift) (bool, error) {
 	g.SetLimit(s.packCores())
 	for i, span := range spans {
 		// A share is done whatever happens, or a long rush would leave nothing but small blocks.
-		if _, size := s.ledger.Tail(); s.ctx.Err() != nil || s.activity.merging() || size > flushTail && i > len(spans)/4 {
+		if _, size := s.ledger.Tail(); s.ctx.Err() != nil || s.activity.merging() || size > s.Budget.Scale(flushTail) && i > len(spans)/4 {
 			break
 		}
 		g.Go(func() error {
