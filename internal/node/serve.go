@@ -46,6 +46,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	if err != nil {
 		return err
 	}
+	setup.Listen, setup.API, setup.Link = reachable(setup.Listen), reachable(setup.API), reachable(setup.Link)
 	var n *Node
 	gate, err := trust.NewGate(setup.Identity, func(p *trust.Proof) error { return n.Board.AdmitHome(p) })
 	if err != nil {

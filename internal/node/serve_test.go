@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -149,6 +150,19 @@ func TestOnlyAGatewayCallsForAPartner(t *testing.T) {
 		}
 		if divide(mux("home"), mux("partner")).ServeHTTP(w, r); w.Header().Get("Served") != c.want {
 			t.Errorf("a %s naming %q was served by %q", c.role, c.header, w.Header().Get("Served"))
+		}
+	}
+}
+
+func TestAMachinesOwnNameIsReachableFromOthers(t *testing.T) {
+	hosts := func(name string) ([]net.IP, error) {
+		return []net.IP{net.ParseIP(map[string]string{"own.example": "127.0.1.1", "localhost": "127.0.0.1", "real.example": "192.0.2.7"}[name])}, nil
+	}
+	for address, want := range map[string]string{
+		"own.example:7401": ":7401", "localhost:7400": "localhost:7400", "127.0.0.1:7400": "127.0.0.1:7400", "real.example:7401": "real.example:7401", "": "",
+	} {
+		if got := reachableBy(hosts, address); got != want {
+			t.Errorf("%q is served at %q, want %q", address, got, want)
 		}
 	}
 }
