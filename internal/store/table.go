@@ -15,8 +15,8 @@ import (
 
 // On a slow link a backlog is recoded against one table of its sources, which crosses
 // once. One of the exporter's stores makes it (tableexport.go), one of the importer's
-// orders and fetches it (tableorder.go), and each passes it on to its peers (here).
-// tableimport.go decides when it is worth having, and uses it.
+// orders and fetches it (tableorder.go, tableflight.go), and each passes it on to its
+// peers (here). tableimport.go decides when it is worth having, and uses it.
 
 // tableMemory is what a store may spend on keeping tables, and as much again on making one.
 const tableMemory = 384 << 20
@@ -25,7 +25,7 @@ const tableMemory = 384 << 20
 type recoding struct {
 	cache   tables.Cache
 	copying singleflight.Group
-	orders  sync.Map // partner -> *making
+	makings sync.Map // partner -> *making
 	making  sync.Mutex
 }
 
@@ -95,6 +95,24 @@ func (s *Store) keepTable(key tables.Key, packed []byte) (*tables.Table, error) 
 		return nil, fmt.Errorf("read the table of sources of %s: %w", key.Origin, err)
 	}
 	return t, s.recoding.cache.Put(key, t)
+}
+
+// callCopyTable has a store copy a table from its maker now, and not when a fetch is waiting for it.
+const callCopyTable rpc.Method[tables.Key, struct{}] = "store/copy-table"
+
+func (s *Store) serveCopyTable(_ context.Context, key tables.Key) (struct{}, error) {
+	_, err := s.table(key, key.Name.Maker)
+	return struct{}{}, err
+}
+
+func (s *Store) announceTable(key tables.Key) {
+	for _, node := range s.layout().now.Stores {
+		go func() {
+			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+			defer cancel()
+			_, _ = ask(ctx, s.peer(node.Name), (*peer).dead, callCopyTable, s.serveCopyTable, key) // or its first fetch will
+		}()
+	}
 }
 
 func (s *Store) runTables() {

@@ -95,13 +95,13 @@ func (s *Store) serveMakeTable(ctx context.Context, req tableRequest, w io.Write
 // startTable begins to make a table, unless it is the one last asked for. A store makes one at a time.
 func (s *Store) startTable(key tables.Key, req tableRequest) (*making, error) {
 	m := &making{request: xxh3.Hash(wire.MustMarshal(req)), began: time.Now(), done: make(chan struct{})}
-	if last, ok := s.recoding.orders.Load(key.Importer); ok && last.(*making).answers(m.request) {
+	if last, ok := s.recoding.makings.Load(key.Importer); ok && last.(*making).answers(m.request) {
 		return last.(*making), nil
 	}
 	if !s.recoding.making.TryLock() {
 		return nil, fmt.Errorf("%w: %s is making another table", rpc.ErrOverloaded, s.name)
 	}
-	s.recoding.orders.Store(key.Importer, m)
+	s.recoding.makings.Store(key.Importer, m)
 	go func() {
 		defer close(m.done)
 		defer s.recoding.making.Unlock()
@@ -112,7 +112,9 @@ func (s *Store) startTable(key tables.Key, req tableRequest) (*making, error) {
 		}
 		if err != nil {
 			m.news = tableNews{Declined: err.Error()}
+			return
 		}
+		s.announceTable(key)
 	}()
 	return m, nil
 }
@@ -127,15 +129,14 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 	maker := tables.NewMaker(s.home, min(req.Memory, s.recoding.cache.Limit))
 	add := func(blocks []block.Block) error {
 		for _, b := range blocks {
-			done := s.busyWith(b.Span)
-			err := maker.Add(b)
-			if done(); err != nil {
+			if err := maker.Add(b); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	// The other cores are left to the summary, which is more pressing.
+	// A few readers work beside the pool of cores. In it they would wait behind the
+	// summary, and the table would be late by as long as it then took to make.
 	var readers errgroup.Group
 	readers.SetLimit((s.bulkCores() + 1) / 2)
 	l := s.layout()
@@ -210,7 +211,8 @@ func (s *Store) recoder(ctx context.Context, req fetchRequest) (func(*block.Bloc
 		if b.Span.Len() < tinyBlock || req.Resume[xxh3.Hash(b.Body)] > len(b.Body)/4 {
 			return nil
 		}
-		defer s.busyWith(b.Span)()
+		// The link waits for this, so it goes ahead of work that does not hold the link up.
+		defer s.cores.take(frontier.Urgent)()
 		return t.Recode(b)
 	}, nil
 }

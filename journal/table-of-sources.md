@@ -1,0 +1,89 @@
+# Fewer bytes for the history: a table of sources, on the link only
+
+## Problem
+
+On three satellite links the merge waits for bytes. A stored body takes 6.5 bytes an observation on the reference storm, whose entropy is
+3.98 without its intervals. A block holds one partition, so it sees one report in 256 of each source. It pays to say when that report
+was made, again to say its number, and again for its stamp, though over all partitions the last two follow from the first.
+
+## What was measured
+
+Unless a row says otherwise, sizes are bytes for each distinct observation, on one store's real blocks from `drill --scale 0.1 --sources 400`,
+seed 1. That has the full storm's 15,000 reports a source, in blocks a tenth as large. `field` was saved before retries were
+recognised, so 31% of its records are copies. `experiments/table-of-sources/columns.patch` prints these figures. `source-order.patch`
+beside it is the prototype, with the stream that lost; it applies to `a58d540`. Times are of one core, on a machine that was running a drill.
+
+| | Reference | `field` | Cost |
+| --- | --- | --- | --- |
+| Stored body | 6.58 | 13.03 | 0.47 µs to encode, 0.15 to decode |
+| Prototype: blocks against a table, with the stored body's entropy coder | 4.90 | 11.07 | Its encoder needs every record's rank: 32 bytes each, 2 GB for the full storm |
+| Prototype: a stream in source order | 4.73 | not run | No block is whole until all are, and the importer sorts everything again |
+| **Chosen: a table of guesses, and a range coder** | **4.63** | **6.58** | 1.5 µs each way, and 0.55 to build; 112 MB for the full storm by scaling |
+
+The prototype's table had to be exact, so a record that it had not seen spoilt the block. The chosen one is keyed by sequence number and only
+guesses. It can be built in one pass over blocks in any order, within any memory, and used by a store that has only its bytes.
+
+A range coder decodes ten times as slowly as the stored body. That lost it the contest for storage, and matters little here: a satellite link brings
+each of three stores 130,000 records a second. I had guessed 0.6 µs. The profile is flat, with a quarter in the coder itself.
+
+Each change's own gain, by taking it out:
+
+| Without | Reference | `field` | |
+| --- | --- | --- | --- |
+| Values in order of time (and not of source) | +0.08 | | |
+| Lines, which hide a source's boots | | +0.09 | |
+| The primer | +0.03 | +0.07 | I had expected 0.1 or more; it matters for small blocks and for text |
+| One table for all (a table for a third of the partitions) | +0.33 | | |
+| The same for a 32nd, which is one store of 100 | +1.87 | | No gain is left |
+| Anchors every 16 (every 32) | +0.06 | | |
+| Anchors every 16 (every 8) | -0.06 | | Not taken: the table, which history waits for, grows by 56% |
+| The copies of retries | | -0.64 | They cost the stored body 1.63 |
+
+## Column by column
+
+| Column | Reference | Its floor | Prototype | `field` | Prototype on `field` |
+| --- | --- | --- | --- | --- | --- |
+| Position and clock, with the table's anchors | 3.23 | about 2.9 | 3.36 | 3.23 | 4.93 |
+| Stamps, with the table's uploads | 0.07 | not in the floor | 0.07 | 0.21 | 0.14 |
+| Thing, who told, how often, attribute | 0.52 | | 0.52 | 0.77 | 1.49 |
+| Values | 0.44 | | 0.55 | 0.92 | 3.11 |
+| Confidence, and whether there is a rare part | 0.158 | 0.157 | 0.16 | 0.29 | 0.44 |
+| Notes, places, bulletins, repeats, rulings | 0.19 | 0.163, for notes | 0.24 | 0.54 | 0.97 |
+| Copies | | | | 0.60 | in every row |
+| Primer | 0.01 | | | 0.01 | |
+
+The floors that are given follow from the generator; those of the third and fourth rows were not worked out. Of the 0.3 above the floor in the first row,
+0.14 is the price of not knowing a report's neighbours, which a stride of 1 would save. The rest, 1.44 bits, is the price of saying a number at all, which only sorting the whole
+backlog would save. Against the full storm's 3.98, the link's 5.00 below is 26% over, with intervals, signatures, TLS and live traffic.
+
+On `field` the guess was that boots, places and notes would matter most. They were copies and floats: one source in five sends 17 digits,
+which made the stored body code every reading of that fact to 17 digits. Digits past an attribute's usual scale now go apart, at 0.45, which is their entropy.
+The stored body was left alone: a second format would have to be read for ever, and the gain matters only on slow links.
+
+## The protocol, broken on paper first
+
+| First idea | What broke | What was built |
+| --- | --- | --- |
+| A table for each pair of stores | 4.96 at 3 stores, and nothing at 100 | One for the network. One store asks all its peers what they lack, and orders it; the maker reads other stores' blocks at home |
+| Fetch it as one more stream | One stream of 18 would bring it after half the history | It crosses in parts of 16 KiB through the scheduler, after the summary, while history waits |
+| Hold history from the moment of ordering | With no summary to carry, the link idles while the table is made | Hold only once it is made |
+| Slow means a low measured rate | A store short of processor time measures one on fibre, and recoding would slow it further | Also require that its fetched blocks are not piling up |
+| Keep the last table | Two stores that each think themselves first displace each other's tables for ever | Tables are kept by name, and one in use gives way to none |
+| A relay recodes what it passes on | It would need a table for each origin | Relayed blocks cross as stored |
+| Resume by the body's hash | A half-fetched stored body would be thrown away when the table came | It goes on as stored, if a quarter has crossed. Every store recodes a block to the same bytes |
+| Bound a body by the text that it spells | 262,144 records can share one 30 MB note for a bit each, and sorting them reads it | Each record's size is counted before the sort |
+
+And what broke only when it ran:
+
+- The importer was to notice a lost table by 16 large blocks in a row that came as stored. A store's whole backlog in the test had
+  fewer, so nothing was recoded after the exporter restarted. The exporter now refuses a fetch that names a table that it cannot get.
+- The importer dropped its table when its backlog was empty, as it is for a moment whenever another exporting store is chosen. It now waits 30 s.
+- A table made on a starved machine came 27 s into a merge of 35. The maker now says how many records must be left for it to pay.
+- The first test of odd records tested little: a few wild sequence numbers made every track too sparse to keep, so nearly all records went along as a stored
+  body. A golden table of 379 bytes gave it away.
+
+## On real links
+
+The full storm on three satellite links, on real machines, one run of the first version: history, live traffic and TLS took 5.00 bytes an observation,
+against 6.7, and the merge 276 s, against a target of 235. The table had 8.6 MB. It was complete 20 to 27 s after the summary, so 5 million records crossed
+as stored, and for 25 s the links ran under half full. Its readers had queued for cores behind the summary. Recoding took 91 of one store's 1,170 core-seconds, and making the table 77.
