@@ -1,13 +1,24 @@
 package column
 
 import (
+	"sync"
+
 	"entente/internal/record"
 )
+
+// largeRuns have room for a thing that fills most of a block. A decoder does not keep
+// one, but a long history is many such blocks in a row, at 30 MB each.
+var largeRuns = sync.Pool{New: func() any { return new([]record.Record) }}
 
 // yieldThings turns the page's cells into records, and reports whether to go
 // on. If only is not nil, it makes records of that thing alone.
 func (d *decoder) yieldThings(only selection, yield func([]record.Record) bool) bool {
 	start := 0
+	if len(d.cells) > MaxRecords/4 {
+		own, large := d.run, largeRuns.Get().(*[]record.Record)
+		d.run = *large
+		defer func() { *large, d.run = d.run, own; largeRuns.Put(large) }()
+	}
 	d.run = d.run[:0]
 	for i := range d.facts {
 		f := &d.facts[i]

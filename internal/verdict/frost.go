@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"encoding/json"
 	"slices"
 
 	"entente/internal/timeline"
@@ -76,9 +75,9 @@ func (h *hearing) frost(f Frost, frozen []bool) {
 
 // RepeatedSource returns the name of the source whose report a repeat retells, or "".
 func RepeatedSource(c *Claim) string {
-	var o original
-	if c.Lineage != Repeat || json.Unmarshal([]byte(c.Ref), &o) != nil {
+	if c.Lineage != Repeat {
 		return ""
 	}
+	o, _ := parseOriginal(c.Ref)
 	return o.Source
 }

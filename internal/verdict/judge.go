@@ -23,6 +23,7 @@ type Judge struct {
 	told    []int32 // the inputs of the witness in hand
 	doubted []doubted
 	copies  []identified
+	parsed  parsedOriginals
 
 	summarized []int32 // the entries and answers of rows
 	row        Row

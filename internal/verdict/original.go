@@ -1,6 +1,9 @@
 package verdict
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"strings"
+)
 
 // An original is how a repeat names the observation that it retells.
 type original struct {
@@ -17,12 +20,36 @@ func parseOriginal(ref string) (o original, ok bool) {
 	return o, true
 }
 
+// parsedOriginals remembers parseOriginal, since a busy fact's repeats are read at each judgement.
+type parsedOriginals map[string]*original
+
+func (all *parsedOriginals) original(ref string) (original, bool) {
+	const most, longest = 4096, 512
+	if len(ref) > longest {
+		return parseOriginal(ref)
+	}
+	known, seen := (*all)[ref]
+	if !seen {
+		if *all == nil || len(*all) == most {
+			*all = parsedOriginals{}
+		}
+		if o, ok := parseOriginal(ref); ok {
+			known = &o
+		}
+		(*all)[strings.Clone(ref)] = known
+	}
+	if known == nil {
+		return original{}, false
+	}
+	return *known, true
+}
+
 // originalOf returns the original of a repeat that is not known to be an echo, if it names one.
 func (j *Judge) originalOf(i int32) (o original, sought bool) {
 	if e := &j.entries[i]; e.kind != repeat || e.echo {
 		return o, false
 	}
-	o, ok := parseOriginal(j.claims[i].Ref)
+	o, ok := j.parsed.original(j.claims[i].Ref)
 	return o, ok && (j.claims[i].Marks != 0 || o != j.nameOf(i))
 }
 

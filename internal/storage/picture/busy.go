@@ -19,6 +19,7 @@ type busy struct {
 	// What it holds: every claim up to a serial, of a generation.
 	generation, serial, label uint64
 
+	taken    map[uint64]int // how many claims of each recent row, by its birth
 	warm     []run.Claim
 	freezeAt int // the number of warm claims at which it is worth freezing more
 	cold     cold
@@ -106,11 +107,25 @@ func (f *busy) take(claims []run.Claim) {
 			f.thaw(verdict.RepeatedSource(&claims[i].Claim))
 		}
 	}
-	f.warm = run.PruneClaims(append(f.warm, claims...))
+	f.warm = append(f.warm, claims...)
+}
+
+// takeRecent adds the claims of recent rows that it has not had.
+func (f *busy) takeRecent(rows []run.Row) {
+	taken := make(map[uint64]int, len(rows))
+	for i := range rows {
+		row := &rows[i]
+		f.take(row.Claims[f.taken[row.Born]:])
+		taken[row.Born] = len(row.Claims)
+	}
+	f.taken = taken
 }
 
 // freeze sets apart each source whose claims are all frozen, with home-only claims and without.
 func (f *busy) freeze(b *bench) {
+	const slack = 64
+	f.warm = run.PruneClaims(f.warm)
+	f.freezeAt = len(f.warm) + slack
 	stays, marks := map[string]bool{}, make([]bool, len(f.warm))
 	look := func() verdict.Frost {
 		b.weigh(f.policy)
@@ -155,7 +170,6 @@ func (f *busy) freeze(b *bench) {
 			c.add(&frozen{Claim: claim, input: b.inputs[i], detail: b.details[i]})
 		}
 	}
-	const slack = 64
 	if f.freezeAt = len(f.warm)*5/4 + slack; len(c.listed)-c.sorted > c.sorted/16 {
 		c.listed = slices.DeleteFunc(c.listed, func(x *frozen) bool { return x.thawed })
 		slices.SortFunc(c.listed, func(x, y *frozen) int { return x.listing().compare(y.listing()) })
@@ -254,16 +268,16 @@ func (f *busy) seat(b *bench, s *snapshot, key run.Key, policy *verdict.Policy, 
 		}
 		defer f.mu.Unlock()
 		if generation < s.generation {
-			f.generation, f.serial, f.warm, f.cold, f.freezeAt = s.generation, 0, nil, cold{}, 0
+			f.generation, f.serial, f.taken, f.warm, f.cold, f.freezeAt = s.generation, 0, nil, nil, cold{}, 0
 		}
 		if f.policy != policy {
 			f.policy = policy
 			f.thawAll()
 		}
 		if s.serial >= f.serial {
-			if f.serial, f.label = s.serial, s.label(key); len(b.entry.Claims) > 0 {
-				f.take(b.entry.Claims)
-			}
+			f.serial, f.label = s.serial, s.label(key)
+			f.take(b.entry.Claims)
+			f.takeRecent(s.rowsAt(key))
 		}
 		f.judge(b, key, use)
 		return f.label, nil

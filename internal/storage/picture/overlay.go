@@ -29,20 +29,16 @@ func layersOf(overlays []overlay) (layers []*layer) {
 
 // parts yields the cursors at a key that count, and whether each is at a row. It returns the recent rows that do.
 func (s *snapshot) parts(key run.Key, yield func(c *run.Cursor, isRow bool)) []run.Row {
-	s.cursors.Seek(key)
-	plain, replaced := len(s.cursors)-len(s.overlays), s.replaced[:0]
+	here, plain, replaced := s.seek(key), len(s.cursors)-len(s.overlays), s.replaced[:0]
 	for i, o := range slices.Backward(s.overlays) {
 		if c := s.cursors[plain+i]; o.use == standsIn && c.At(key) && !slices.Contains(replaced, o.Origin) {
 			replaced = append(replaced, o.Origin)
 			yield(c, true)
 		}
 	}
-	for i, c := range s.cursors {
-		if !c.At(key) {
-			continue
-		}
+	for _, i := range here {
 		if hasRow := slices.Contains(replaced, s.layers[i].Origin); i < plain && !hasRow || i >= plain && hasRow && s.overlays[i-plain].use == standsNext {
-			yield(c, false)
+			yield(s.cursors[i], false)
 		}
 	}
 	if s.replaced = replaced; len(replaced) == 0 {

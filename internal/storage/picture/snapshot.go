@@ -17,6 +17,10 @@ type snapshot struct {
 	recent     []run.Row   // in order, from the key in hand; a key has one for each origin
 	serial     uint64
 	generation uint64
+
+	key    run.Key // the last that was sought, if any was
+	sought bool
+	here   []int
 }
 
 // snapshot catches up with the logs. Under the lock it then calls choose, which picks
@@ -87,6 +91,20 @@ func (s *snapshot) next() (key run.Key, ok bool) {
 	return c.Key, true
 }
 
+// seek moves every cursor to a key, and returns the places of those that are at it.
+func (s *snapshot) seek(key run.Key) []int {
+	if s.sought && s.key == key {
+		return s.here
+	}
+	s.key, s.sought, s.here = key, true, s.here[:0]
+	for i, c := range s.cursors {
+		if c.Seek(key) {
+			s.here = append(s.here, i)
+		}
+	}
+	return s.here
+}
+
 // rowsAt returns the recent rows of the key in hand.
 func (s *snapshot) rowsAt(key run.Key) []run.Row {
 	n := 0
@@ -120,18 +138,12 @@ func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 	return found, s.cursors.Err()
 }
 
-// gatherSince is gather for a fact, but may leave out the claims that arrived up to a serial.
+// gatherSince fills an entry with the claims of a fact in those layers that have any later than a serial.
 func (s *snapshot) gatherSince(e *run.Entry, key run.Key, serial uint64) error {
 	e.Reset(key)
-	s.cursors.Seek(key)
-	for i, l := range s.layers {
-		if l.Serial > serial {
+	for _, i := range s.seek(key) {
+		if s.layers[i].Serial > serial {
 			e.Gather(s.cursors[i : i+1])
-		}
-	}
-	for _, row := range s.rowsAt(key) {
-		if row.Serial > serial {
-			e.Claims = append(e.Claims, row.Claims...)
 		}
 	}
 	return s.cursors.Err()
@@ -140,11 +152,8 @@ func (s *snapshot) gatherSince(e *run.Entry, key run.Key, serial uint64) error {
 // size returns about how many claims a fact has.
 func (s *snapshot) size(key run.Key) (claims int) {
 	const claimBytes = 14
-	s.cursors.Seek(key)
-	for _, c := range s.cursors {
-		if c.At(key) {
-			claims += 1 + c.Size()/claimBytes
-		}
+	for _, i := range s.seek(key) {
+		claims += 1 + s.cursors[i].Size()/claimBytes
 	}
 	for _, row := range s.rowsAt(key) {
 		claims += len(row.Claims)

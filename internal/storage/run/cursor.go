@@ -66,23 +66,29 @@ func (c *Cursor) LoadTellers() {
 	}
 }
 
-// Seek moves to the first entry whose key is at least this, unless the cursor is there or beyond.
-func (c *Cursor) Seek(key Key) {
+// Seek moves to the first entry whose key is at least this, unless the cursor is there or
+// beyond. It reports whether the cursor is then at the key.
+func (c *Cursor) Seek(key Key) bool {
 	if c.head == nil && c.err == nil {
 		c.head, c.err = c.run.readHead()
 		c.page = -1
-	} else if !c.Valid || c.Key.Compare(key) >= 0 {
-		return
+	} else if !c.Valid {
+		return false
+	} else if order := c.Key.Compare(key); order >= 0 {
+		return order == 0
 	}
 	if c.err != nil {
-		return
+		return false
 	}
 	if later := c.head.pages[c.page+1:]; c.page < 0 || len(later) > 0 && later[0].first.Compare(key) <= 0 {
 		c.turnTo(c.page + max(1, sort.Search(len(later), func(i int) bool { return later[i].first.Compare(key) > 0 })))
 	}
-	for c.Next(); c.Valid && c.Key.Compare(key) < 0; {
-		c.Next()
+	for c.Next(); c.Valid; c.Next() {
+		if order := c.Key.Compare(key); order >= 0 {
+			return order == 0
+		}
 	}
+	return false
 }
 
 func (c *Cursor) turnTo(page int) {

@@ -3,6 +3,7 @@ package run
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"unsafe"
 
 	"entente/internal/record"
@@ -39,9 +40,14 @@ func (r *Reader) Byte() uint8 {
 // Number reads a number that is mostly small.
 func (r *Reader) Number() uint64 {
 	b := r.rest
-	if len(b) > 0 && b[0] < 0x80 {
-		r.rest = b[1:]
-		return uint64(b[0])
+	// Nearly all fit four bytes, and a loop would guess wrong at how many.
+	if cap(b) >= 4 {
+		word := binary.LittleEndian.Uint32(b[:4])
+		if size := bits.TrailingZeros32(^word&0x80808080)/8 + 1; size <= min(4, len(b)) {
+			word &= 1<<(8*size) - 1
+			r.rest = b[size:]
+			return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
+		}
 	}
 	n, size := binary.Uvarint(b)
 	if size <= 0 {

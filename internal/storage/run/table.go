@@ -20,10 +20,10 @@ type Table struct {
 	things   []uint32 // a hash of the thing of each of all
 }
 
-// A Row is an entry of a Table, with the serial number of its last change.
+// A Row is an entry of a Table, with the serial numbers of its first and last change. Its claims only grow.
 type Row struct {
 	Entry
-	Serial uint64
+	Born, Serial uint64
 }
 
 var reducers = sync.Pool{New: func() any { return new(Reducer) }}
@@ -43,7 +43,7 @@ func (t *Table) Add(records []record.Record, serial uint64) {
 			if t.rows == nil {
 				t.rows = map[Key]*Row{}
 			}
-			row = &Row{Entry: Entry{Key: e.Key}}
+			row = &Row{Entry: Entry{Key: e.Key}, Born: serial}
 			own(&row.Key.Thing)
 			own(&row.Key.Attribute)
 			t.rows[row.Key], t.size = row, t.size+rowBytes
