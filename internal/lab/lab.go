@@ -10,16 +10,15 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"entente/client"
 	"entente/internal/faultclock"
 	"entente/internal/host"
 	"entente/internal/lab/machine"
@@ -197,18 +196,17 @@ func (l *Lab) awaitReady(ctx context.Context, n Node) error {
 	if n.Role != Store {
 		return nil
 	}
-	c, err := l.Client(n)
+	// A starting store says to try again in a second. A client with time for that would wait one or two.
+	access := l.Networks[n.Network].Access()
+	access.URLs, access.Timeout = []string{n.URL}, 900*time.Millisecond
+	c, err := client.New(access)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	for {
 		var state struct{ Ready bool }
-		// A client that is refused a connection waits a second or two, which would pass for the store's own time.
-		if err = listening(ctx, n); err == nil {
-			err = c.Node(ctx, &state)
-		}
-		if err == nil && state.Ready {
+		if err = c.Node(ctx, &state); err == nil && state.Ready {
 			// A store may hold its data before its network agrees on the time.
 			if _, err = c.Time(ctx); err == nil {
 				return nil
@@ -218,15 +216,6 @@ func (l *Lab) awaitReady(ctx context.Context, n Node) error {
 			return fmt.Errorf("%s is not ready (see %s): %w", n.Name, machine.Dir(l.Dir).Log(n.Name), cmp.Or(err, ctx.Err()))
 		}
 	}
-}
-
-func listening(ctx context.Context, n Node) error {
-	_, address, _ := strings.Cut(n.URL, "://")
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	return conn.Close()
 }
 
 // On gives nodes the same task, all at once.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"entente/internal/block"
 	"entente/internal/frontier"
@@ -120,6 +121,9 @@ func (l *Ledger) Edits() int64 { return l.edits.Load() }
 
 // Failing reports whether the disk has hung, or has just refused a write.
 func (l *Ledger) Failing() bool { return l.wal.Failing() || l.packs.Failing() }
+
+// Stuck reports whether a write that is under way has taken longer than d.
+func (l *Ledger) Stuck(d time.Duration) bool { return l.wal.Stuck(d) || l.packs.Stuck(d) }
 
 // Changed returns a channel that is closed when more is next held.
 func (l *Ledger) Changed() <-chan struct{} { return l.changed.Wait() }

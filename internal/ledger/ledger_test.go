@@ -28,7 +28,7 @@ func (signer) Verify(string, trust.KeyID, string, []byte, []byte) error { return
 
 type fixture struct {
 	*Ledger
-	t     *testing.T
+	t     testing.TB
 	disk  *memdisk.Disk
 	home  string
 	lives int
@@ -39,7 +39,7 @@ type fixture struct {
 	follower *fixture // another replica, which is sent this one's reductions
 }
 
-func newFixture(t *testing.T, home string, seed uint64) *fixture {
+func newFixture(t testing.TB, home string, seed uint64) *fixture {
 	f := &fixture{t: t, disk: memdisk.New(seed, 0), home: home}
 	f.must(Create(f.disk.Mount(), nil))
 	f.reopen()

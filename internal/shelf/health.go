@@ -29,7 +29,16 @@ func (h *health) end(err error) {
 	}
 }
 
-func (h *health) hung() bool { return !h.began.IsZero() && time.Since(h.began) > hungAfter }
+func (h *health) hung() bool { return h.busyFor(hungAfter) }
+
+func (h *health) busyFor(d time.Duration) bool { return !h.began.IsZero() && time.Since(h.began) > d }
+
+// Stuck reports whether the write that is under way has taken longer than d.
+func (s *Shelf) Stuck(d time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.health.busyFor(d)
+}
 
 // Failing reports whether the disk has hung, or has just refused a write.
 func (s *Shelf) Failing() bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -89,6 +90,32 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 
 var errCannotKeep = fmt.Errorf("%w: its disk cannot take reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
 
+var errStuck = errors.New("a write has yet to finish")
+
+// keepUnlessStuck is keep for a caller that another replica could serve. A disk counts
+// as hung only after longer than a client waits, and a write may be waiting for this read.
+func (s *Store) keepUnlessStuck(l layout, blocks []block.Block) error {
+	const patience = 2 * time.Second
+	kept := make(chan error, 1)
+	go func() {
+		err := s.keep(blocks)
+		if err != nil {
+			s.noteRefusal(err)
+		}
+		kept <- err
+	}()
+	for {
+		select {
+		case err := <-kept:
+			return err
+		case <-time.After(patience / 4):
+		}
+		if s.ledger.Stuck(patience) && s.othersKeep(l, blocks[0].Span.Log.Partition) {
+			return errStuck
+		}
+	}
+}
+
 // meet catches up with one replica's home logs.
 func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition) error {
 	reply, err := p.compareHome(ctx, parts)
@@ -111,8 +138,7 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 		return nil
 	}
 	if err := s.fetch(ctx, p.endpoint(), lacking, func(blocks []block.Block) error {
-		if err := s.keep(blocks); err != nil {
-			s.noteRefusal(err)
+		if err := s.keepUnlessStuck(l, blocks); err != nil {
 			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)
 		}
 		return nil

@@ -166,7 +166,11 @@ func (s *Store) leads(p record.Partition) (led bool) {
 // leavesToOthers reports whether this store should pass on reads of a partition. With
 // a disk that takes no writes it falls behind on imports, which no barrier makes up for.
 func (s *Store) leavesToOthers(l layout, p record.Partition) bool {
-	return s.ledger.Failing() && slices.ContainsFunc(l.now.Replicas(p), func(name string) bool { return name != s.name && s.keeps(l, name, p) })
+	return s.ledger.Failing() && s.othersKeep(l, p)
+}
+
+func (s *Store) othersKeep(l layout, p record.Partition) bool {
+	return slices.ContainsFunc(l.now.Replicas(p), func(name string) bool { return name != s.name && s.keeps(l, name, p) })
 }
 
 // keeps reports whether a replica is live, has caught up with a partition, and can write.
