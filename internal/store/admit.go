@@ -83,8 +83,8 @@ func (s *Store) admitChecked(partner string, from rpc.Endpoint, checks []*block.
 	return errors.Join(err, s.apart(vetted, func(some []*block.Check) error {
 		good, err := sift(s, partner, some, func(c *block.Check) error { return s.checkHistory(c.Block) })
 		c := consignment{blocks: blocksOf(good)}
-		if r != nil && len(good) == len(checks) {
-			c.reduction, c.more = r, s.owesMore(partner, spansOf(c.blocks))
+		if len(good) == len(checks) {
+			c.reduction = r
 		}
 		fresh := s.ledger.Lacks(spansOf(c.blocks)...)
 		if why := s.put(c, users); why != nil {

@@ -1,10 +1,7 @@
 package store
 
 import (
-	"slices"
-
 	"entente/internal/frontier"
-	"entente/internal/ledger"
 	"entente/internal/record"
 )
 
@@ -40,19 +37,6 @@ func (im *importer) advance(parts []record.Partition) {
 		sh := &im.shares[p]
 		im.store.settle(&sh.debt, im.partner, p, sh.losses, true)
 	}
-}
-
-// owesMore reports whether a partner has offered much more of some spans' partition and lane than those.
-func (s *Store) owesMore(partner string, spans []frontier.Span) bool {
-	found, ok := s.importers.Load(partner)
-	if !ok {
-		return false
-	}
-	im, log := found.(*importer), spans[0].Log
-	im.mu.Lock()
-	owed := slices.DeleteFunc(slices.Clone(im.shares[log.Partition].debt.lacking), func(span frontier.Span) bool { return span.Log.Lane != log.Lane })
-	im.mu.Unlock()
-	return frontier.Count(frontier.Of(spans).Lacks(s.ledger.Lacks(owed...)...)) >= ledger.SmallBlock
 }
 
 // owed returns the partner's own spans that have been offered and are not yet held.

@@ -19,7 +19,6 @@ import (
 // it, as each settles what it needs; it only keeps them from having much to do.
 type judging struct {
 	arrivals [record.Partitions]atomic.Int32 // large blocks on their way in
-	awaited  [record.Partitions]atomic.Bool  // more of the last pass's lane is to come
 	due      [record.Partitions]atomic.Bool
 	senders  [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
 	wake     host.Signal
@@ -37,10 +36,7 @@ func (j *judging) arriving(span frontier.Span) (arrived func()) {
 	p := span.Log.Partition
 	j.arrivals[p].Add(1)
 	return func() {
-		// A busy thing is in every block of its partition, and would be judged again for each.
-		if !j.awaited[p].Load() {
-			j.due[p].Store(true)
-		}
+		j.due[p].Store(true)
 		j.arrivals[p].Add(-1)
 		j.wake.Raise()
 	}

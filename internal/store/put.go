@@ -19,14 +19,6 @@ import (
 type consignment struct {
 	blocks    []block.Block
 	reduction *ledger.Reduction // of exactly those blocks, which are then of one partition; or nil
-	more      bool              // another reduction of that partition and lane will follow
-}
-
-// expect has a partition's verdicts wait for its last pass. A read, or the next sweep, does not wait.
-func (s *Store) expect(c consignment) {
-	if c.reduction != nil {
-		s.judging.awaited[c.blocks[0].Span.Log.Partition].Store(c.more)
-	}
 }
 
 // put stores good blocks on a majority of replicas, this one last. So whatever an
@@ -36,7 +28,6 @@ func (s *Store) put(c consignment, users *sync.WaitGroup) error {
 	if len(c.blocks) == 0 {
 		return nil
 	}
-	s.expect(c)
 	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.
 	const tries = 5
 	for try, kept := 1, false; ; try++ {
@@ -65,7 +56,7 @@ func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error)
 		}
 		if req.Reduction = c.reduction; c.reduction != nil {
 			req.Load(c.reduction.Run)
-			req.Run, req.More = len(c.reduction.Run), c.more
+			req.Run = len(c.reduction.Run)
 		}
 		return to.put(ctx, req)
 	})
@@ -98,7 +89,6 @@ type putRequest struct {
 	Parcels   []parcel
 	Reduction *ledger.Reduction `cbor:",omitempty"`
 	Run       int               `cbor:",omitempty"` // its size
-	More      bool              `cbor:",omitempty"`
 }
 
 // A parcel is a block without its body.
@@ -130,8 +120,7 @@ func (req *putRequest) consignment() (c consignment, _ error) {
 	if c.reduction = req.Reduction; c.reduction != nil {
 		// A small run may stay in memory, and must not keep the bodies there.
 		c.reduction.Run, c.reduction.Adopted = bytes.Clone(unload(req.Run)), true
-		c.more = req.More
-		whole = whole && len(c.reduction.Outlines) == len(c.blocks) && len(c.blocks) > 0
+		whole = whole && len(c.reduction.Outlines) == len(c.blocks)
 	}
 	if !whole {
 		return c, fmt.Errorf("%w: a put is cut short", rpc.ErrRefused)
@@ -154,6 +143,5 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
 	}
-	s.expect(c)
 	return s.accept(req.Map, spansOf(c.blocks), func() error { return s.unload(c) })
 }
