@@ -13,7 +13,7 @@ import (
 	"entente/internal/rpc"
 )
 
-// A pass is blocks of one partition and origin that are verified, counted and reduced together.
+// A pass is blocks of one partition, origin and lane that are verified, counted and reduced together.
 // One begins when the last has been stored, so that its tally covers that too. Until then, and
 // until it has a core, it takes in whatever else arrives for the partition.
 type pass struct {
@@ -25,10 +25,12 @@ type pass struct {
 	users  sync.WaitGroup // see put
 }
 
-// A passKey names the partner too, since checking blocks can wait for whoever sent them.
+// A passKey names the partner too, since checking blocks can wait for whoever sent
+// them; and the lane, since an urgent block must not wait for a bulk one's core.
 type passKey struct {
 	partner, origin string
 	partition       record.Partition
+	lane            frontier.Lane
 }
 
 // passes has the latest pass of each key, until it has been stored.
@@ -76,7 +78,7 @@ func divideIntoPasses(blocks []block.Block) (groups [][]block.Block, rest []bloc
 }
 
 func keyOf(partner string, b block.Block) passKey {
-	return passKey{partner, b.Span.Log.Origin, b.Span.Log.Partition}
+	return passKey{partner, b.Span.Log.Origin, b.Span.Log.Partition, b.Span.Log.Lane}
 }
 
 // join adds blocks to the pass that has yet to begin. If it has to make one, the caller leads it, after before.
