@@ -97,16 +97,21 @@ func (h *history) checkPictures() {
 }
 
 // summarised checks an input that has no number, since it comes from a summary. It returns the
-// latest report that it may stand for. The caller holds h.mu.
+// latest first-hand report that it may stand for. The caller holds h.mu.
 func (h *history) summarised(what string, n *network, thing string, in answer.Input) (latest *report) {
+	made := false
 	for _, r := range h.reports {
 		if r.network == in.Network && r.source == in.Source && r.Thing == thing && r.Attribute == "status" && !r.HomeOnly &&
 			r.authority == in.Authority && r.level == in.Level && r.Bulletin == in.Bulletin && r.Withdrawn == in.Withdrawn &&
-			(r.Withdrawn || *in.Value == r.Value) && (r.Repeats == nil) == (in.Role != "repeat") {
-			latest = r
+			(r.Withdrawn || *in.Value == r.Value) &&
+			// A summary does not say what a repeat repeats, so only its role tells one, until it is replaced.
+			(in.Role == "replaced" || (r.Repeats == nil) == (in.Role != "repeat")) {
+			if made = true; firstHand(r) {
+				latest = r
+			}
 		}
 	}
-	if latest == nil || in.Network == n.name {
+	if !made || in.Network == n.name {
 		h.breach("P2", "%s: no partner made %+v %v", what, in, in.Value)
 	}
 	return latest
