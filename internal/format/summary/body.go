@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"entente/internal/format/arith"
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
@@ -43,14 +44,14 @@ type body struct {
 	grain int64 // in ticks
 	thing Thing // a decoder's; the last of an encoder's has only its name
 
-	more               cell
+	more               arith.Bit
 	things, words      speller
 	kinds              map[string]int
 	attributes         lexicon
-	placed             [mostKinds][2]cell
-	moreRows           [mostKinds][mostAttributes]cell
+	placed             [mostKinds][2]arith.Bit
+	moreRows           [mostKinds][mostAttributes]arith.Bit
 	attribute          [mostKinds][mostAttributes]*ladder
-	isPatch            cell
+	isPatch            arith.Bit
 	patchCount, places ladder
 
 	entryModel
@@ -71,7 +72,7 @@ func (b *body) fail(why string) {
 
 // spend counts some plain bytes, and reports whether all is well. Every loop of a decoder calls it.
 func (b *body) spend(plain int) bool {
-	if b.plain += int64(plain); b.plain > b.mostPlain || b.overrun > spareWords {
+	if b.plain += int64(plain); b.plain > b.mostPlain || b.decoding && b.Left() < 0 {
 		b.overspend()
 	}
 	return b.err == nil
@@ -98,7 +99,7 @@ func (b *body) head(grain int64) {
 
 // next codes a thing, or the body's end for nil. A decoder leaves the thing in b.thing.
 func (b *body) next(in *Thing) bool {
-	if !b.flag(&b.more, in != nil) || !b.spend(itemSize) {
+	if !b.Bit(&b.more, in != nil) || !b.spend(itemSize) {
 		return false
 	}
 	if b.decoding {
@@ -117,7 +118,7 @@ func (b *body) next(in *Thing) bool {
 	b.ends("things")
 	b.cast, b.entries, t.Rows = b.cast[:0], b.entries[:0], t.Rows[:0]
 	for i, attribute := 0, 0; b.spend(0); i++ {
-		if !b.flag(&b.moreRows[kind][attribute], i < len(in.Rows)) {
+		if !b.Bit(&b.moreRows[kind][attribute], i < len(in.Rows)) {
 			break
 		}
 		r := at(in.Rows, i)
@@ -132,7 +133,7 @@ func (b *body) next(in *Thing) bool {
 		}
 	}
 	t.Sightings = t.Sightings[:0]
-	if t.Placed = b.flag(&b.placed[kind][one(len(b.cast) > 2)], in.Placed); t.Placed {
+	if t.Placed = b.Bit(&b.placed[kind][one(len(b.cast) > 2)], in.Placed); t.Placed {
 		b.sightings(in.Sightings)
 	}
 	b.ends("places")
@@ -141,7 +142,7 @@ func (b *body) next(in *Thing) bool {
 
 func (b *body) row(r *Row, rule *rule) {
 	b.spend(itemSize)
-	if b.flag(&b.isPatch, r.Patch != nil) {
+	if b.Bit(&b.isPatch, r.Patch != nil) {
 		var in Patch
 		if !b.decoding {
 			in = *r.Patch
@@ -177,9 +178,8 @@ type Writer struct{ body body }
 
 // NewWriter returns a Writer. It reads the policy only to guess what comes next.
 func NewWriter(p *verdict.Policy) *Writer {
-	w := &Writer{body{policy: p, mostPlain: MaxPlain}}
+	w := &Writer{body{coder: coder{Coder: arith.NewWriter()}, policy: p, mostPlain: MaxPlain}}
 	w.body.byWitness, w.body.eraAt = map[uint32]*source{}, map[record.Era]int{}
-	w.body.start([]byte{Format}, false)
 	w.body.head(p.GrainTicks())
 	return w
 }
@@ -197,6 +197,6 @@ func (w *Writer) Close() ([]byte, error) {
 	if b.next(nil); b.err != nil {
 		return nil, b.err
 	}
-	data := b.finish()
+	data := append([]byte{Format}, b.Finish()...)
 	return append(data, make([]byte, max(0, int((b.plain-freePlain)/Expansion)+1-len(data)))...), nil
 }

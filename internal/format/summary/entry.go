@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"entente/internal/format/arith"
 	"entente/internal/record"
 	"entente/internal/treaty"
 	"entente/internal/verdict"
@@ -43,15 +44,15 @@ type entryModel struct {
 	eraAt   map[record.Era]int
 	forms   []form
 
-	goesOn    [5][mostLevels + 1][stages + 1]cell
-	usual     [3][mostLevels + 1]cell
+	goesOn    [5][mostLevels + 1][stages + 1]arith.Bit
+	usual     [3][mostLevels + 1]arith.Bit
 	form      [3]ladder
 	whichEra  ladder
 	gap       [mostLevels + 1][3][stages + 1]*scale
 	leap      scale
 	widths    [2][3]scale
-	narrow    [3][2]cell
-	certainty [128]cell
+	narrow    [3][2]arith.Bit
+	certainty [128]arith.Bit
 }
 
 type era struct {
@@ -82,7 +83,7 @@ func (b *body) rowEntries(in []verdict.Entry, rule *rule) {
 	}
 	for i := 0; ; i++ {
 		place, stage := min(i, 4), b.stage(&c)
-		goesOn := b.flag(&b.goesOn[place][c.top][stage], i < len(in))
+		goesOn := b.Bit(&b.goesOn[place][c.top][stage], i < len(in))
 		if b.ends("counts"); !goesOn || !b.spend(itemSize) {
 			break
 		}
@@ -123,7 +124,7 @@ func (b *body) entry(e *verdict.Entry, rule *rule, c *course, v *lastValue, plac
 	if !b.decoding {
 		f = b.formOf(e, c)
 	}
-	if b.flag(&b.usual[c.recent][c.top], f == rule.usual) {
+	if b.Bit(&b.usual[c.recent][c.top], f == rule.usual) {
 		f = rule.usual
 	} else {
 		f = b.unusual(f, c.recent)
@@ -192,7 +193,7 @@ func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapB
 			c.at, gapBits = c.at-int64(gap), bits.Len64(gap)
 		}
 		if latest = c.at * b.grain; f&offGrain != 0 {
-			latest -= int64(b.below(nil, uint64(latest-int64(s.Latest)), uint64(b.grain)))
+			latest -= int64(b.Uniform(uint64(latest-int64(s.Latest)), uint64(b.grain)))
 		}
 	}
 	b.ends("times")
@@ -201,7 +202,7 @@ func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapB
 	case f&noEarliest != 0:
 	case f&noLatest != 0:
 		earliest = int64(int32(b.raw(uint64(s.Earliest), 32)))
-	case f&offGrain == 0 && b.flag(&b.narrow[min(gapBits, 2)][one(place == 0)], width == 1):
+	case f&offGrain == 0 && b.Bit(&b.narrow[min(gapBits, 2)][one(place == 0)], width == 1):
 		earliest = latest - unit
 	default:
 		model := &b.widths[one(f&offGrain != 0)][min(gapBits, 2)]
@@ -247,7 +248,7 @@ func (b *body) ruleOf(kind, attribute int, name string) *rule {
 			in.sure = uint8(b.policy.Treaty.CredibleConfidence)
 		}
 	}
-	r = &rule{credible: int(b.even(uint64(in.credible), treaty.MaxClasses+1)), sure: max(1, uint8(b.even(uint64(in.sure), 101)))}
+	r = &rule{credible: int(b.Uniform(uint64(in.credible), treaty.MaxClasses+1)), sure: max(1, uint8(b.Uniform(uint64(in.sure), 101)))}
 	b.rules[kind][attribute] = r
 	return r
 }

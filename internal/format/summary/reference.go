@@ -3,6 +3,7 @@ package summary
 import (
 	"strings"
 
+	"entente/internal/format/arith"
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
@@ -11,20 +12,20 @@ import (
 type referenceModel struct {
 	names    map[record.ID]int // an encoder's: the place of each id in the row so far
 	ids      []record.ID
-	knownID  [2]cell
+	knownID  [2]arith.Bit
 	idBack   ladder
 	idCount  ladder
-	headByte [5][256]cell
+	headByte [5][256]arith.Bit
 	refs     [verdict.Unreadable + 1]*speller
 }
 
 // id codes an id, or where the row has had it before: a ruling is followed by the entries that it names.
 func (b *body) id(id record.ID, inRuling int) record.ID {
-	if place, known := b.names[id]; len(b.ids) > 0 && b.flag(&b.knownID[inRuling], known) {
+	if place, known := b.names[id]; len(b.ids) > 0 && b.Bit(&b.knownID[inRuling], known) {
 		return at(b.ids, len(b.ids)-1-b.small(&b.idBack, len(b.ids)-1-place))
 	}
 	for i, x := range id {
-		id[i] = byte(b.even(uint64(x), 256))
+		id[i] = byte(b.Uniform(uint64(x), 256))
 	}
 	if !b.decoding {
 		if b.names == nil {

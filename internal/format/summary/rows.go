@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"entente/internal/block"
+	"entente/internal/format/arith"
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
@@ -30,15 +31,15 @@ func (r *Rows) Size() int { return len(r.data) }
 
 // A Reader goes through the things of a body, which may come from anyone. All that it gives is sound.
 type Reader struct {
-	body      body
-	partition record.Partition
-	done      bool
+	body body
+	rows *Rows
+	done bool
 }
 
 // Read returns a reader that is before the first thing.
 func (r *Rows) Read() *Reader {
-	reader := &Reader{body: body{origin: r.origin, mostPlain: min(MaxPlain, freePlain+Expansion*int64(len(r.data)))}, partition: r.partition}
-	reader.body.start(r.data[1:], true)
+	reader := &Reader{body: body{origin: r.origin, mostPlain: min(MaxPlain, freePlain+Expansion*int64(len(r.data)))}, rows: r}
+	reader.body.coder = coder{arith.NewReader(r.data[1:]), true}
 	reader.body.head(0)
 	return reader
 }
@@ -47,12 +48,12 @@ func (r *Rows) Read() *Reader {
 func (r *Reader) Next() *Thing {
 	b := &r.body
 	if r.done = r.done || !b.next(nil); r.done {
-		if b.spend(0); slices.ContainsFunc(b.data, func(x byte) bool { return x != 0 }) {
+		if b.spend(0) && slices.ContainsFunc(r.rows.data[len(r.rows.data)-b.Left():], func(x byte) bool { return x != 0 }) {
 			b.fail("bytes follow its end")
 		}
 		return nil
 	}
-	if name := b.thing.Name; record.PartitionOf(name) != r.partition || strings.HasPrefix(name, block.PrivatePrefix) {
+	if name := b.thing.Name; record.PartitionOf(name) != r.rows.partition || strings.HasPrefix(name, block.PrivatePrefix) {
 		b.fail(fmt.Sprintf("%.80q does not belong in it", name))
 		r.done = true
 		return nil

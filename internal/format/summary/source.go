@@ -3,6 +3,7 @@ package summary
 import (
 	"slices"
 
+	"entente/internal/format/arith"
 	"entente/internal/record"
 )
 
@@ -32,15 +33,15 @@ type sourceModel struct {
 	likely    []*source
 	sinceNew  [mostLevels]int // rises with each source that was known, and halves with each new one
 
-	inCast     [7][mostLevels + 1][4]cell
-	castPlace  [7][4]cell
-	again      [4][3]cell
-	class      [mostLevels + 1][3][8]cell
-	isNew      [mostLevels][16]cell
-	classPlace [mostLevels][16]cell
+	inCast     [7][mostLevels + 1][4]arith.Bit
+	castPlace  [7][4]arith.Bit
+	again      [4][3]arith.Bit
+	class      [mostLevels + 1][3][8]arith.Bit
+	isNew      [mostLevels][16]arith.Bit
+	classPlace [mostLevels][16]arith.Bit
 
 	sourceNames, witnessNames [mostLevels]*speller
-	hasWitness                cell
+	hasWitness                arith.Bit
 	levelNames, authorities   lexicon
 	level, authority          [mostLevels]ladder
 }
@@ -94,18 +95,18 @@ func (b *body) choose(s *source, top, odd int) *source {
 		}
 	}
 	b.likely = likely
-	if i, n := slices.Index(likely, s), min(len(likely), 6); n > 0 && b.flag(&b.inCast[n][top][before], i >= 0) {
+	if i, n := slices.Index(likely, s), min(len(likely), 6); n > 0 && b.Bit(&b.inCast[n][top][before], i >= 0) {
 		return likely[b.below(b.castPlace[n][:], uint64(i), uint64(len(likely)))]
 	}
-	if i := slices.Index(b.here, s); before > 0 && b.flag(&b.again[before][odd], i >= 0) {
-		return b.here[b.even(uint64(i), uint64(len(b.here)))]
+	if i := slices.Index(b.here, s); before > 0 && b.Bit(&b.again[before][odd], i >= 0) {
+		return b.here[b.Uniform(uint64(i), uint64(len(b.here)))]
 	}
 	if b.decoding {
 		s = &unread
 	}
 	class := int(b.below(b.class[top][min(before, 2)][:], uint64(s.class), mostLevels))
 	known := b.byClass[class]
-	if len(known) > 0 && !b.flag(&b.isNew[class][b.sinceNew[class]], s.place < 0) {
+	if len(known) > 0 && !b.Bit(&b.isNew[class][b.sinceNew[class]], s.place < 0) {
 		b.sinceNew[class] = min(b.sinceNew[class]+1, 15)
 		return known[b.below(b.classPlace[class][:], uint64(s.place), uint64(len(known)))]
 	}
@@ -119,7 +120,7 @@ func (b *body) introduce(in *source, class int) *source {
 		t, in = &nobody, new(source)
 	}
 	name, witness := b.text(made(&b.sourceNames[class]), t.Source), ""
-	if b.flag(&b.hasWitness, t.WitnessName != "") {
+	if b.Bit(&b.hasWitness, t.WitnessName != "") {
 		witness = b.text(made(&b.witnessNames[class]), t.WitnessName)
 	}
 	authority, _ := b.word(&b.authorities, &b.authority[class], t.Authority)

@@ -3,6 +3,8 @@ package summary
 import (
 	"slices"
 	"strings"
+
+	"entente/internal/format/arith"
 )
 
 // A speller codes texts of one sort, such as the names of things. Most are a pattern that has come
@@ -14,8 +16,8 @@ type speller struct {
 	numbers  [mostNumbers][mostDigits + 1]*numberModel
 
 	shared  scale
-	ends    [places][sorts]cell
-	inPlace [places][sorts]*[256]cell
+	ends    [places][sorts]arith.Bit
+	inPlace [places][sorts]*[256]arith.Bit
 }
 
 const (
@@ -39,9 +41,9 @@ type numeral struct {
 }
 
 type numberModel struct {
-	same, near [2]cell // by whether the number before it in the text changed
+	same, near [2]arith.Bit // by whether the number before it in the text changed
 	step       scale
-	value      [64]cell
+	value      [64]arith.Bit
 }
 
 var powers = func() (p [mostDigits + 1]uint64) {
@@ -113,10 +115,10 @@ func (b *body) fill(m *speller, p *pattern, numbers []numeral, s string) string 
 	for k := range p.numbers {
 		n, v := &p.numbers[k], at(numbers, k).value
 		model, limit := made(&m.numbers[k][n.digits]), powers[n.digits]
-		if b.flag(&model.same[changed], v == n.value) {
+		if b.Bit(&model.same[changed], v == n.value) {
 			continue
 		}
-		if b.flag(&model.near[changed], v > n.value && v-n.value <= limit/16) {
+		if b.Bit(&model.near[changed], v > n.value && v-n.value <= limit/16) {
 			n.value = (n.value + 1 + b.number(&model.step, v-n.value-1)) % limit
 		} else {
 			n.value = b.below(model.value[:], v, limit)
@@ -146,7 +148,7 @@ func (b *body) spell(m *speller, s string) string {
 	for b.spend(len(out)); b.spend(1); {
 		before, place := at(out, len(out)-1), min(len(out), places-1)
 		sort := one(isDigit(before) || before-'a' < 6) + 2*one(before >= 0x80)
-		if b.flag(&m.ends[place][sort], len(out) == len(s)) {
+		if b.Bit(&m.ends[place][sort], len(out) == len(s)) {
 			break
 		}
 		var next int

@@ -3,12 +3,13 @@ package summary
 import (
 	"math/bits"
 
+	"entente/internal/format/arith"
 	"entente/internal/record"
 )
 
 type valueModel struct {
 	rules  [mostKinds][mostAttributes]*rule
-	truth  cell
+	truth  arith.Bit
 	others lexicon // the texts of values of later kinds
 	other  ladder
 	whole  scale
@@ -23,7 +24,7 @@ const (
 // A valueRule is what one attribute's values have been like.
 type valueRule struct {
 	words    lexicon
-	sameWord [mostWords][distances][3]cell
+	sameWord [mostWords][distances][3]arith.Bit
 	word     [mostWords]ladder
 
 	// A number is coded as a whole number of units, and then any finer digits.
@@ -48,7 +49,7 @@ func (b *body) value(v *record.Value, r *rule, last *lastValue, gapBits, class i
 	switch v.Kind {
 	case record.Text:
 		was := min(last.word, mostWords-1)
-		if last.word > 0 && b.flag(&r.sameWord[was][far][min(class, 2)], v.Text == last.text) {
+		if last.word > 0 && b.Bit(&r.sameWord[was][far][min(class, 2)], v.Text == last.text) {
 			b.spend(len(last.text))
 		} else {
 			last.text, last.word = b.word(&r.words, &r.word[was], v.Text)
@@ -59,7 +60,7 @@ func (b *body) value(v *record.Value, r *rule, last *lastValue, gapBits, class i
 		b.decimal(v, &r.valueRule, last, far)
 		b.ends("numbers")
 	case record.Bool:
-		v.Mant = int64(one(b.flag(&b.truth, v.Mant == 1)))
+		v.Mant = int64(one(b.Bit(&b.truth, v.Mant == 1)))
 	case record.Withdrawn:
 	default:
 		v.Text, _ = b.word(&b.others, &b.other, v.Text)
@@ -97,7 +98,7 @@ func (b *body) decimal(v *record.Value, r *valueRule, last *lastValue, far int) 
 	}
 	last.units, last.unit, last.numbers = units, r.unit, last.numbers+1
 	size = uint64(units ^ units>>63)
-	mant := int64(size*powers[finer] + b.below(nil, rest, powers[finer]))
+	mant := int64(size*powers[finer] + b.Uniform(rest, powers[finer]))
 	*v = record.NumberValue(mant*(1|units>>63), int16(r.unit-finer))
 	r.adapt(size, finer)
 }
