@@ -93,8 +93,8 @@ func (b *body) ends(column string) {
 }
 
 func (b *body) head(grain int64) {
-	var s scale
-	b.grain, b.kinds = 1+int64(min(b.number(&s, uint64(grain-1)), 1<<30)), map[string]int{}
+	var s arith.Number
+	b.grain, b.kinds = 1+int64(min(b.Number(&s, uint64(grain-1)), 1<<30)), map[string]int{}
 }
 
 // next codes a thing, or the body's end for nil. A decoder leaves the thing in b.thing.

@@ -1,8 +1,6 @@
 package summary
 
 import (
-	"math/bits"
-
 	"entente/internal/format/arith"
 )
 
@@ -34,41 +32,10 @@ func (c *coder) below(tree []arith.Bit, v, n uint64) uint64 {
 	return from + c.Uniform(v-from, n)
 }
 
-// A scale learns numbers of any size: their length in bits, and their first two bits after the leading one.
-type scale struct {
-	length [16]arith.Bit // a tree, whose last leaf stands for all that are longer
-	longer [8]arith.Bit
-	lead   [24][4]arith.Bit
-}
-
-// number codes v.
-func (c *coder) number(s *scale, v uint64) uint64 {
-	length, node := bits.Len64(v), 1
-	for shift, short := 3, min(length, 15); shift >= 0; shift-- {
-		node = 2*node + c.bit(&s.length[node], short>>shift&1)
-	}
-	if node == 31 {
-		node += int(c.below(s.longer[:], uint64(length-15), 50))
-	}
-	if length = node - 16; length < 2 {
-		return uint64(length)
-	}
-	rest, row, out := length-1, min(length, len(s.lead)-1), uint64(1)
-	for ; rest > 0 && out < 4; rest-- {
-		out = 2*out + uint64(c.bit(&s.lead[row][out], int(v>>(rest-1)&1)))
-	}
-	return out<<rest | c.raw(v, rest)
-}
-
-func (c *coder) signed(s *scale, v int64) int64 {
-	u := c.number(s, uint64(v<<1^v>>63))
-	return int64(u>>1) ^ -int64(u&1)
-}
-
 // A ladder learns numbers that are nearly always very small, in fewer steps than a scale.
 type ladder struct {
 	rungs [6]arith.Bit
-	above scale
+	above arith.Number
 }
 
 // small codes v, which a decoder limits so that it cannot overflow a sum.
@@ -78,7 +45,7 @@ func (c *coder) small(l *ladder, v int) int {
 			return rung
 		}
 	}
-	return len(l.rungs) + int(min(c.number(&l.above, uint64(v-len(l.rungs))), 1<<30))
+	return len(l.rungs) + int(min(c.Number(&l.above, uint64(v-len(l.rungs))), 1<<30))
 }
 
 // one is 1 for true, and compiles without a branch.

@@ -48,9 +48,9 @@ type entryModel struct {
 	usual     [3][mostLevels + 1]arith.Bit
 	form      [3]ladder
 	whichEra  ladder
-	gap       [mostLevels + 1][3][stages + 1]*scale
-	leap      scale
-	widths    [2][3]scale
+	gap       [mostLevels + 1][3][stages + 1]*arith.Number
+	leap      arith.Number
+	widths    [2][3]arith.Number
 	narrow    [3][2]arith.Bit
 	certainty [128]arith.Bit
 }
@@ -185,11 +185,11 @@ func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapB
 	latest := c.at * b.grain
 	if s.Era = era.Era; f&noLatest == 0 {
 		if grains := b.grainsUp(s.Latest); f&newer != 0 {
-			c.at += int64(b.number(&b.leap, uint64(grains-c.at)) & (1<<33 - 1))
+			c.at += int64(b.Number(&b.leap, uint64(grains-c.at)) & (1<<33 - 1))
 			era.newest = max(era.newest, c.at)
 		} else {
 			model := made(&b.gap[c.top][place][stage])
-			gap := b.number(model, uint64(c.at-grains)) & (1<<33 - 1)
+			gap := b.Number(model, uint64(c.at-grains)) & (1<<33 - 1)
 			c.at, gapBits = c.at-int64(gap), bits.Len64(gap)
 		}
 		if latest = c.at * b.grain; f&offGrain != 0 {
@@ -206,7 +206,7 @@ func (b *body) stamp(s *record.Stamp, f form, c *course, place, stage int) (gapB
 		earliest = latest - unit
 	default:
 		model := &b.widths[one(f&offGrain != 0)][min(gapBits, 2)]
-		earliest = latest - unit*int64(b.number(model, uint64(width))&(1<<32-1))
+		earliest = latest - unit*int64(b.Number(model, uint64(width))&(1<<32-1))
 	}
 	if f&noLatest != 0 {
 		latest = record.NoLatest

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 
+	"entente/internal/format/arith"
 	"entente/internal/model/geometry"
 	"entente/internal/record"
 	"entente/internal/verdict"
@@ -13,11 +14,11 @@ type sightingModel struct {
 	sightingCount, sightingAttribute, lineage, sort ladder
 
 	lastAt   int64 // in ticks
-	atStep   scale
+	atStep   arith.Signed
 	atRest   ladder
 	lastSpot [2]int64 // in billionths of a degree
 	decimals ladder
-	spotStep [2][mostDecimals + 1]*scale
+	spotStep [2][mostDecimals + 1]*arith.Signed
 	shapes   *speller
 }
 
@@ -41,7 +42,7 @@ func (b *body) sightings(in []Sighting) {
 		if s.Lineage = verdict.Lineage(min(b.small(&b.lineage, int(s.Lineage)), int(verdict.Unreadable))); s.Lineage == verdict.Bulletin {
 			s.Bulletin = b.text(made(&b.refs[verdict.Bulletin]), strings.Clone(s.Bulletin))
 		}
-		b.lastAt += b.signed(&b.atStep, s.At/tickMS-b.lastAt)
+		b.lastAt += b.Signed(&b.atStep, s.At/tickMS-b.lastAt)
 		s.At = max(0, b.lastAt*tickMS+int64(b.small(&b.atRest, int(s.At%tickMS))))
 		if s.Place = b.place(s.Place); b.decoding {
 			b.thing.Sightings = append(b.thing.Sightings, s)
@@ -77,7 +78,7 @@ func (b *body) place(p geometry.Place) geometry.Place {
 		for axis, degrees := range p.Point {
 			scale, unit, model := float64(powers[decimals]), int64(powers[mostDecimals-decimals]), made(&b.spotStep[axis][decimals])
 			n := b.lastSpot[axis] / unit
-			n += b.signed(model, int64(math.Round(degrees*scale))-n)
+			n += b.Signed(model, int64(math.Round(degrees*scale))-n)
 			p.Point[axis], b.lastSpot[axis] = float64(n)/scale, n*unit
 		}
 	case floatPoint:

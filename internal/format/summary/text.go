@@ -15,7 +15,7 @@ type speller struct {
 	rank     ladder     // one more than a place among them, or 0 for none
 	numbers  [mostNumbers][mostDigits + 1]*numberModel
 
-	shared  scale
+	shared  arith.Number
 	ends    [places][sorts]arith.Bit
 	inPlace [places][sorts]*[256]arith.Bit
 }
@@ -42,7 +42,7 @@ type numeral struct {
 
 type numberModel struct {
 	same, near [2]arith.Bit // by whether the number before it in the text changed
-	step       scale
+	step       arith.Number
 	value      [64]arith.Bit
 }
 
@@ -119,7 +119,7 @@ func (b *body) fill(m *speller, p *pattern, numbers []numeral, s string) string 
 			continue
 		}
 		if b.Bit(&model.near[changed], v > n.value && v-n.value <= limit/16) {
-			n.value = (n.value + 1 + b.number(&model.step, v-n.value-1)) % limit
+			n.value = (n.value + 1 + b.Number(&model.step, v-n.value-1)) % limit
 		} else {
 			n.value = b.below(model.value[:], v, limit)
 		}
@@ -144,7 +144,7 @@ func (b *body) spell(m *speller, s string) string {
 	for shared < min(len(s), len(m.last)) && s[shared] == m.last[shared] {
 		shared++
 	}
-	out := []byte(m.last[:min(b.number(&m.shared, uint64(shared)), uint64(len(m.last)))])
+	out := []byte(m.last[:min(b.Number(&m.shared, uint64(shared)), uint64(len(m.last)))])
 	for b.spend(len(out)); b.spend(1); {
 		before, place := at(out, len(out)-1), min(len(out), places-1)
 		sort := one(isDigit(before) || before-'a' < 6) + 2*one(before >= 0x80)

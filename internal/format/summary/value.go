@@ -12,7 +12,7 @@ type valueModel struct {
 	truth  arith.Bit
 	others lexicon // the texts of values of later kinds
 	other  ladder
-	whole  scale
+	whole  arith.Signed
 }
 
 const (
@@ -31,8 +31,8 @@ type valueRule struct {
 	unit    int // a power of ten
 	tooFine int // how many numbers in a row have had a coarser unit, or if negative a finer one
 	finer   ladder
-	first   scale
-	step    [sizes][distances]*scale
+	first   arith.Signed
+	step    [sizes][distances]*arith.Signed
 }
 
 // A lastValue is what a row's earlier entries have said.
@@ -84,7 +84,7 @@ func inUnits(size uint64, exp, unit int) (units uint64, finer int, rest uint64) 
 func (b *body) decimal(v *record.Value, r *valueRule, last *lastValue, far int) {
 	size, finer, rest := inUnits(uint64(max(v.Mant, -v.Mant)), int(v.Exp), r.unit)
 	if finer = b.small(&r.finer, (finer+mostDigits+2)%(mostDigits+2)); finer > mostDigits {
-		v.Mant, v.Exp = b.signed(&b.whole, v.Mant), int16(b.signed(&b.whole, int64(v.Exp)))
+		v.Mant, v.Exp = b.Signed(&b.whole, v.Mant), int16(b.Signed(&b.whole, int64(v.Exp)))
 		r.unit = int(v.Exp)
 		return
 	}
@@ -92,9 +92,9 @@ func (b *body) decimal(v *record.Value, r *valueRule, last *lastValue, far int) 
 	units := int64(size) ^ -int64(one(v.Mant < 0))
 	if guess := last.units; last.numbers > 0 && last.unit == r.unit {
 		length := min(bits.Len64(uint64(max(guess, -guess))), sizes-1)
-		units = guess + b.signed(made(&r.step[length][far]), units-guess)
+		units = guess + b.Signed(made(&r.step[length][far]), units-guess)
 	} else {
-		units = b.signed(&r.first, units)
+		units = b.Signed(&r.first, units)
 	}
 	last.units, last.unit, last.numbers = units, r.unit, last.numbers+1
 	size = uint64(units ^ units>>63)
