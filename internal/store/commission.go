@@ -45,6 +45,7 @@ type summarising struct {
 
 	awaited  summary.Tiers // of first pieces, as last logged
 	began    time.Time
+	took     time.Duration // until it had them all
 	declined int
 }
 
@@ -97,9 +98,32 @@ func (im *importer) tell(awaited summary.Tiers, f summary.Forecast) {
 	if im.awaited == 0 {
 		im.began, im.declined = time.Now(), 0
 	}
-	im.awaited = awaited
+	if im.awaited = awaited; awaited == 0 {
+		im.took = time.Since(im.began)
+	}
 	im.store.Log.Info("summary", "partner", im.partner, "tiers_to_come", bits.OnesCount8(uint8(awaited)), "after", time.Since(im.began).Round(time.Millisecond),
 		"partitions_without", im.declined, "history_bytes", f.Bytes, "bytes_a_second", int64(f.Rate))
+}
+
+// awaitSummary reports whether history should wait, because this store or a peer is fetching first pieces. The
+// picture is as late as the last of them, so it gets the streams of the idle peers that have finished. The caller holds im.mu.
+func (im *importer) awaitSummary() (await bool, idle int) {
+	// A peer that is far slower than this store was is held up by something else.
+	const leastPatience = 30 * time.Second
+	if im.began.IsZero() || im.awaited == 0 && time.Since(im.began) > im.took+max(im.took, leastPatience) {
+		return false, 0
+	}
+	for _, report := range im.heard() {
+		if !report.Summarising {
+			idle++
+		} else if report.Fitness == fit && report.Stall == "" {
+			await = true
+		}
+	}
+	if im.awaited == 0 {
+		return await, 0
+	}
+	return im.stall == "", idle
 }
 
 // A planning is what one call of summarise has found of all partitions.

@@ -32,12 +32,13 @@ func (im *importer) dispatch(ctx context.Context) {
 func (im *importer) step(ctx context.Context) {
 	s := im.store
 	gateways, l := s.Routes.Gateways(im.partner), s.layout()
-	streams := max(2, streamsPerLink*len(gateways)/max(1, len(l.now.Stores)))
-	first := s.index(l) * streams % max(1, len(gateways))
-	limits := schedule.Limits{Links: slices.Concat(gateways[first:], gateways[:first]), Streams: streams, Records: largestJob}
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	limits.AwaitTable = im.awaitTable
+	await, idle := im.awaitSummary()
+	streams := max(2, streamsPerLink*len(gateways)/max(1, len(l.now.Stores)-idle))
+	first := s.index(l) * streams % max(1, len(gateways))
+	limits := schedule.Limits{Links: slices.Concat(gateways[first:], gateways[:first]), Streams: streams, Records: largestJob}
+	limits.AwaitSummary, limits.AwaitTable = await, im.awaitTable
 	start, recall := im.scheduler.Step(time.Now(), limits, im.claim)
 	for _, f := range start {
 		ctx, stop := context.WithCancel(ctx)

@@ -22,6 +22,8 @@ type importReport struct {
 	_       struct{} `cbor:",toarray"`
 	Fitness fitness
 	Stall   string // where and why its backlog stands still
+	// Summarising means that it is fetching the first pieces of a summary.
+	Summarising bool
 }
 
 // A hearsay is a peer's last importReport.
@@ -39,7 +41,7 @@ func (im *importer) report() importReport {
 	if !im.linked {
 		return importReport{Fitness: unlinked}
 	}
-	return importReport{Fitness: im.ownFitness(), Stall: im.stall}
+	return importReport{Fitness: im.ownFitness(), Stall: im.stall, Summarising: im.awaited != 0}
 }
 
 func (im *importer) ownFitness() fitness {

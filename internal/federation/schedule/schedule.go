@@ -57,6 +57,8 @@ type Limits struct {
 	Links   []string // those that are up, in order of preference
 	Streams int      // at most, on fast links
 	Records int64    // at most in one job, unless a single want has more
+	// AwaitSummary keeps back all that the picture can do without, since some store is still fetching first pieces.
+	AwaitSummary bool
 	// AwaitTable keeps back what ranks after a table, which would slow the table and cross in more bytes without it.
 	AwaitTable bool
 }
@@ -232,7 +234,7 @@ func (s *Scheduler) lastRank() rank {
 
 // launch starts a job of a rank on the first of some links that can take one.
 func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, claim Claim) *Flight {
-	if limits.AwaitTable && r > tableParts {
+	if limits.AwaitTable && r > tableParts || limits.AwaitSummary && r > otherRows && r != otherBacklog {
 		return nil
 	}
 	for _, l := range links {
