@@ -58,6 +58,40 @@ func TestASlowMergeAfterAShortCutIsShownAsOne(t *testing.T) {
 	b.until(`document.querySelectorAll(".rows tr:has(.icon.hazard):not(:has(.tag.stale))").length === 20`)
 }
 
+func TestASummaryIsShownAndRuledOn(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
+	patrol := l.Reporter("tessaly", "patrol", "Police")
+	l.Settle()
+	if err := l.Rewire(t.Context(), linksim.Profile{Name: "thin", BitsPerSecond: 200_000}); err != nil {
+		t.Fatal(err)
+	}
+	b := signedIn(t, l, "norvale", l.Networks["norvale"].OperatorToken)
+	b.fill("[name=kind]", "road\r")
+	l.Do("cut")
+	b.see(".partner", "Link down")
+	var backlog []client.Observation
+	for i := range 10_000 {
+		o := status(fmt.Sprint("road/", i%40), []string{"open", "closed"}[i/9_000])
+		for range 20 {
+			o.Note += rand.Text()
+		}
+		backlog = append(backlog, o)
+	}
+	patrol.Say(backlog...)
+	l.Do("heal")
+	b.step("on the summary", func() {
+		b.see(".summarised", "the picture is complete up to", "of history still to come")
+		b.until(`document.querySelectorAll(".rows tr:has(.icon.hazard):not(:has(.tag.stale))").length === 40`)
+	})
+	b.step("a ruling fetches its records", func() {
+		b.click(".rows a", "road/17")
+		b.see(".verdict", "closed")
+		b.rule("closed", "inspected")
+		b.see("footer", "Rule ruled")
+	})
+}
+
 func TestMarksAreTheStores(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale", "tessaly")

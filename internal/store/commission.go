@@ -57,13 +57,22 @@ type patching struct {
 
 // summarise decides which pieces of summaries to fetch, and which history can therefore wait. The caller holds im.mu.
 func (im *importer) summarise() {
+	const staleNews = 5 * time.Second
 	s, now := im.store, time.Now()
+	if im.linked && now.Sub(im.flipped) > staleNews {
+		im.scheduler.Age(now.Add(-staleNews))
+	}
 	backlogs := im.scheduler.Backlogs()
 	var forecast summary.Forecast
 	var awaited summary.Tiers
+	records := 0
 	for p := range im.shares {
 		forecast.Bytes += backlogs[p].All
-		forecast.Begun = forecast.Begun || s.summaries.Chain(summary.Key{Origin: im.partner, Partition: record.Partition(p)}) != nil
+		if chain := s.summaries.Chain(summary.Key{Origin: im.partner, Partition: record.Partition(p)}); chain != nil {
+			if forecast.Begun = true; im.shares[p].from != "" {
+				records += chain.Records()
+			}
+		}
 		if c := im.shares[p].commission; c != nil && c.opening {
 			awaited |= c.missing
 		}
@@ -73,7 +82,7 @@ func (im *importer) summarise() {
 	}
 	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast)}
 	im.tell(awaited, forecast)
-	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
+	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(records, im.patching.bytes, forecast.Rate) {
 		r.patch, im.patching = true, patching{began: now}
 	}
 	var places schedule.Places

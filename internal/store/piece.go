@@ -200,6 +200,8 @@ func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rp
 	s, call := im.store, callFetchSummary
 	if f.Urgent() {
 		call = callFetchUrgent
+	} else if f.Job[0].Kind == schedule.Patch {
+		call = callFetch // it is long in the making and light, so no history should wait for it
 	}
 	wants, requests := im.requests(f.Job)
 	if len(wants) == 0 {

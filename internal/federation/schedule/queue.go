@@ -15,7 +15,7 @@ type Want struct {
 	From  string    // the store that offered it
 	Bytes int64     // about what it takes on a link
 	News  bool      // light, so it goes ahead of its lane's backlog
-	Old   bool      // it was there before the watch, so it is history and a summary speaks for it, however light
+	Old   bool      // it was there before the watch, or has waited long, so a summary may speak for it however light it is
 	After time.Time // it is not asked for before this
 
 	// A want of any Kind but Records is for a piece of a summary. Its Span then only names it, and is never claimed.

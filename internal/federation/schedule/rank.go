@@ -111,6 +111,26 @@ func (s *Scheduler) Place(origin string, places *Places) (recall []*Flight) {
 	return recall
 }
 
+// Age makes Old the news that has been due since before some time. A flood of it is a backlog like any other.
+func (q *Queue) Age(before time.Time) {
+	var aged []Want
+	for _, r := range []rank{urgentNews, otherNews} {
+		l := &q.lines[r]
+		l.wants = slices.DeleteFunc(l.wants, func(w Want) bool {
+			stale := !w.Old && w.After.Before(before)
+			if stale {
+				q.count(l, w, -1)
+				aged = append(aged, w)
+			}
+			return stale
+		})
+	}
+	for _, w := range aged {
+		w.Old = true
+		q.Put(w)
+	}
+}
+
 // A Backlog is about how many bytes of a partition's history are still to come, news aside.
 type Backlog struct{ Urgent, All int64 }
 
