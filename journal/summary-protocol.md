@@ -23,3 +23,52 @@ fetch a partition again whenever its exporter changed. Each fault below was thou
 | Every thing has one report | The summary is as large as the history. | The request says how many bytes are too many. |
 
 Once the importer chose the cut, the origin needed no state at all, and the check for lies became "make it again and compare".
+
+## What running it broke
+
+| Found by | What was wrong | What was done |
+| --- | --- | --- |
+| A test in simulated time | An idle exporter's first point was a second old, so it lay before the link's return. An import point soon has a successor; a summary has none until all of it has crossed. | The first bulletin of a watch waits for a round of time. |
+| A drill at a seventh of the storm | 840,000 records of history crossed ahead of the urgent tier. Most logs of the urgent lane are small enough to pass for news. | Whatever was there before the watch is history, however light. |
+| The same, from a snapshot | The urgent tier was in after 5 s, and its point showed after 29 s. The origin had restarted, and one era was shown for both points: the old one. | The older point is carried into the newer era. |
+| Reading that code again | With no crossing between those eras, the new point did not count as later, so no summary was asked for at all. | The point is heard before it is compared. |
+| 3 runs in 18 of a test on one core | One store's share was under 30 s, so it fetched history, and that set the picture's time. | Once any summary stands, every store asks for its own. Then 18 of 18 passed, in 6 to 11 s. |
+| The simulation, 1 stalled seed in 5 | A mutex was held across the disk. A hung disk would have held up a store's figures. | It is a turn, and the figures read the last look. |
+| The simulation, 2 seeds in 60 | A fact was queued for a repeat whose original the origin had yet to be asked about, under a point that covered all its reports. | Such a fact is read with no point. Holding back the whole partition's point would leave none under live traffic. |
+| Writing the console's test | A backlog that is uploaded as the link returns is all offered as news, and would never be summarised. | News that has waited 5 s counts as backlog. |
+
+## When to summarise
+
+No link says its rate, and the rate before the cut is no guide to the link that comes back. The full storm's history takes about 11 s on
+three links of fibre and 72 s on three of 15 Mbit/s, so 30 s lies well between them. The trouble is deciding in time: measuring takes
+several round trips, and a dish has only 8 s for the urgent tier. So a partner that takes over 450 ms to answer is taken to be behind a dish of 5 Mbit/s. On
+any other link, history is fetched for 0.4 s, and a summary begins if the wait seems over 60 s, or after 2 s if it seems over 30.
+
+## On real links
+
+The full storm, three stores of eight cores a side, real loss, 500 writes a second a side. One run each, so a second or two means little.
+Summaries took 0.78 bytes an observation, and 0.83 with their patches.
+
+| Three satellite links | Urgent things | The picture is claimed | And every verdict is settled |
+| --- | --- | --- | --- |
+| 0.1.0 | 33 s | | 286 s |
+| Wire time alone | 2 s | 25 s | |
+| As first built | 10.2 s | | 68.8 s |
+| The same, with the logs' new one-pass import | 11.3 s | 45.6 s | 48.7 s |
+| Light history deferred, large first jobs, cores for pieces first, a round trip less | 10.05 s | 43.7 s | 46.9 s |
+
+The last row's changes were not timed apart. They doubled what had crossed by 15 s, from 14 to 25 MB of both directions, and gained only 2 s at the end: I had expected
+more, and had not counted on the tail, where the last megabyte takes 4 s. Of the urgent tier's 10 s, about 3 go before the first request can be made, and 7 on 1 MB a link through cold connections.
+
+On three links of 15 Mbit/s, 79 of 94 MB had crossed by 15 s, yet the picture took 37 s. The six importers finished after 12, 14, 17, 18, 25 and 35 s. Those that
+finished began on history, and left the last a fifth of the links. I had relied on the gateway, which holds history back for a summary, but for 8 s at most.
+
+Patches are dear at the origin, which reads all of a partition to change twenty things: 174 core-seconds a store in a merge of 276 s, at one round in 15 s. They are now paced by that
+cost, and no longer rank above history at the gateway, where they held it back for as long as they took to make.
+
+## Not built
+
+- **Summaries through a relay.** Only an origin can make one, and the importer names the cut from its own watch. A relay could pass the request on, with the cut from the
+  origin's inventory. A network that is reached only so gets its picture with its history.
+- **Patches from a cache of rows,** which would spare the origin its reading, and give it state to lose.
+- **Ids for one thing,** in place of its partition's history, before a ruling. The codec can give them, but only in a patch, and a thin link has no patches for its first minutes.
