@@ -93,7 +93,10 @@ func (s *Store) runJudging() {
 					part := s.picture.Partition(p)
 					part.Consult()
 					defer s.busy()()
-					if s.ctx.Err() == nil {
+					if part.WorthConsulting() { // another run came while this waited for a core
+						j.due[p].Store(true)
+						j.wake.Raise()
+					} else if s.ctx.Err() == nil {
 						part.Settle()
 					}
 				})

@@ -55,6 +55,23 @@ func (p *partition) arrival(spans []frontier.Span) uint64 {
 	return since
 }
 
+// unasked returns the spans of the runs from another replica that are neither judged nor asked about. The caller holds the lock.
+func (p *partition) unasked() (spans []frontier.Span) {
+	for _, l := range p.layers {
+		if l.Unchecked && l.Serial > max(p.docket.Serial, p.asked) {
+			spans = append(spans, l.Spans...)
+		}
+	}
+	return spans
+}
+
+// WorthConsulting reports whether a read that began now would ask a replica for verdicts.
+func (p *Partition) WorthConsulting() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.picture.Consult != nil && len(p.unasked()) > 0
+}
+
 // Consult fetches an offer for the next Settle, if runs from another replica await judgement.
 // It does so once in a read, and Settle and Read call it. Call it before taking a core or
 // a lock that they run under: the other replica may be waiting for the like.
@@ -63,13 +80,8 @@ func (p *Partition) Consult() {
 		return
 	}
 	defer p.consulting.take()()
-	var spans []frontier.Span
 	p.mu.Lock()
-	for _, l := range p.layers {
-		if l.Unchecked && l.Serial > max(p.docket.Serial, p.asked) {
-			spans = append(spans, l.Spans...)
-		}
-	}
+	spans := p.unasked()
 	p.asked = p.serial
 	p.mu.Unlock()
 	if len(spans) == 0 {

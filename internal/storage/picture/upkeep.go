@@ -14,8 +14,11 @@ const manyRuns = 6
 func (p *partition) mostMerged() int { return p.picture.CacheBytes / 2 }
 
 // Tend keeps a partition's runs few and its restart short. With tidy it spends more, for a
-// store that has time: it leaves nothing to replay, and little on the disk that is spent.
+// store that has time: it leaves nothing to replay or judge, and little on the disk that is spent.
 func (p *Partition) Tend(tidy bool) error {
+	if tidy {
+		p.Settle()
+	}
 	defer p.tending.take()()
 	return p.attempt(func() error {
 		p.open()

@@ -1,0 +1,54 @@
+# An import is judged once
+
+## The problem
+
+Each of three replicas filed and judged every imported record. Runs alone do not save that: [they cost more to judge](picture-on-disk.md#what-it-costs) than arrays did.
+
+## Ranges, and how they broke
+
+The plan was to send the importer's verdicts with its blocks, labelled with the log ranges that they cover. A replica that holds those ranges would adopt them, and
+judge the facts touched since. It failed on paper, in five ways.
+
+| Case | What goes wrong |
+| --- | --- |
+| The importer has a live write that the replica lacks | Under traffic that is nearly always so in a busy partition. The replica does not hold the ranges, and cannot tell which facts they touch, so it adopts nothing. |
+| The importer judges while writes go on | No one set of ranges describes its verdicts, unless writes wait. |
+| Home-only claims | The ranges must include a lane that the import has nothing to do with. |
+| Three networks, or two passes of one | Each put's verdicts lack the other's records, and arrive in either order. |
+| Verdicts in the put | The put, and so the import point, waits for judging. A crossing made meanwhile voids the lot. |
+
+## Labels
+
+Each fact's row carries the sum of the hashes of all its records, spent ones included. Sums add up across runs, so the label does not depend on how a replica's
+records are divided. A replica asks for verdicts when it needs them, and takes each row whose label is its own. Every case above is then a few facts with another label, which it judges itself.
+With another policy it takes none. It costs 8 bytes for each fact in each run.
+
+A block that overlaps what is held counts some records twice. That only makes labels differ. The audit rebuilds such layers, which gives all replicas the same labels again.
+
+`TestAdoptingVerdictsGivesWhatJudgingWould` withholds random blocks from either side, with three networks, home-only claims and changes of policy. It found no wrong answer.
+
+## What broke
+
+**A deadlock, which no test of one picture could show.** A replica asked for verdicts while it held one of its store's few cores, and the importer needed a core to answer. With one bulk core
+each, two stores waited for each other until the call timed out, partition after partition. A merge of 240,000 observations had not ended after 100 s. The stacks showed 228 goroutines
+waiting for a core behind one that was asking. A read now asks once, before it takes anything.
+
+**Copying the adopted rows** took two thirds of the time of adopting, half of that in tellers. The sheet is now kept as it came, under a small one of this replica's own rows.
+Its rows are numbered for the change feed by their offsets. A row that is no news here is still copied, or an import could wake a follower that writes back what it reads.
+
+**Sampling every offer** loads the tellers of every layer for a few facts. One offer in eight is sampled, at one fact in eight.
+
+**An offer that is overtaken.** A replica asked for the urgent lane's verdicts, got the bulk lane's run while it waited for a core, and judged that itself: a tenth of all that was judged. It now asks again.
+
+## What it gains
+
+On `BenchmarkMerge`, in ns for each record held, on a shared and busy machine:
+
+| | Judge | Adopt |
+| --- | --- | --- |
+| Rows copied | 227 | 56 |
+| Sheets kept | 219 | 20 |
+
+In a drill at a tenth of the storm, each store judged about 130,000 facts in the merge, and adopted 242,000.
+
+The audit gives the saving back within the hour, and more: each replica unpacks and judges what it adopted, and compares. The gain is in the merge's time, and not in the total.
