@@ -110,12 +110,13 @@ func (j *Judge) unanswered(origin string, unknown map[record.ID][]int32) (q, ans
 	return q, answered
 }
 
-func setOf(texts []string) (set map[string]bool) {
-	if len(texts) > 0 {
-		set = make(map[string]bool, len(texts))
+// setOf returns nil for no members.
+func setOf[T comparable](members []T) (set map[T]bool) {
+	if len(members) > 0 {
+		set = make(map[T]bool, len(members))
 	}
-	for _, text := range texts {
-		set[text] = true
+	for _, member := range members {
+		set[member] = true
 	}
 	return set
 }

@@ -216,18 +216,18 @@ func toGrain(s record.Stamp, grain int64) record.Stamp {
 
 // giveIDs gives theirs to the entries that the row's own rulings name, and to those asked for.
 func (j *Judge) giveIDs(q Question) {
-	if len(j.now.rulings) == 0 && len(q.Names) == 0 {
-		return
-	}
-	wanted := map[Prefix]bool{}
-	for _, name := range q.Names {
-		wanted[name] = true
-	}
-	for _, i := range j.now.rulings {
-		weighed, _ := record.Weighed(j.claims[i].Ref)
-		for _, id := range weighed {
-			wanted[prefixOf(id)] = true
+	names := slices.Clip(q.Names)
+	for _, i := range j.odd {
+		if j.entries[i].kind == ruling { // even one that only an earlier treaty would hear
+			weighed, _ := record.Weighed(j.claims[i].Ref)
+			for _, id := range weighed {
+				names = append(names, prefixOf(id))
+			}
 		}
+	}
+	wanted := setOf(names)
+	if wanted == nil {
+		return
 	}
 	for k, i := range j.row.Of {
 		if id := j.idOf(int(i)); wanted[prefixOf(id)] {
