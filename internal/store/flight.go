@@ -38,7 +38,8 @@ func (im *importer) step(ctx context.Context) {
 	streams := max(2, streamsPerLink*len(gateways)/max(1, len(l.now.Stores)-idle))
 	first := s.index(l) * streams % max(1, len(gateways))
 	limits := schedule.Limits{Links: slices.Concat(gateways[first:], gateways[:first]), Streams: streams, Records: largestJob}
-	limits.AwaitSummary, limits.AwaitTable = await, im.awaitTable
+	limits.AwaitSummary = await
+	im.allowForTables(&limits)
 	start, recall := im.scheduler.Step(time.Now(), limits, im.claim)
 	for _, f := range start {
 		ctx, stop := context.WithCancel(ctx)

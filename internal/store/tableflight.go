@@ -15,6 +15,10 @@ import (
 func (im *importer) flyTable(ctx context.Context, f *schedule.Flight) {
 	const fruitless = 3
 	o := f.Job[0].Commission.(*order)
+	im.mu.Lock()
+	o.begun = true
+	im.mu.Unlock()
+	im.wake.Raise()
 	parts, err := im.fetchParts(ctx, f, o.name)
 	recalled := ctx.Err() != nil
 	im.land(f, err, recalled)

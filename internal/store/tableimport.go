@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"entente/internal/block"
+	"entente/internal/federation/schedule"
 	"entente/internal/federation/tables"
 	"entente/internal/format/recode"
 	"entente/internal/host"
@@ -111,6 +112,17 @@ func (im *importer) seekTable(ctx context.Context, need tableNeed) tableProgress
 		return tableProgress{}
 	}
 	return progress
+}
+
+// allowForTables changes what the scheduler may do while a table crosses, or is in use. The caller holds im.mu.
+func (im *importer) allowForTables(limits *schedule.Limits) {
+	limits.AwaitTable = im.awaitTable
+	switch {
+	case im.order != nil && im.order.begun && im.order.packed != nil:
+		limits.Streams = streamsPerLink * len(limits.Links) // those of the peers, who wait
+	case im.tableName != tables.Name{}:
+		limits.Streams += limits.Streams / 3 // as each is idle while its blocks are recoded
+	}
 }
 
 // table returns the table to fetch with, or nil if there is none or no time to spare for it.

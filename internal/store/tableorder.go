@@ -36,6 +36,7 @@ type order struct {
 	from    string
 	name    tables.Name // once it is made
 	packed  []byte      // while it crosses
+	begun   bool        // its parts have had their turn, after the summary's
 	missing int         // parts
 	ended   chan struct{}
 	err     error
