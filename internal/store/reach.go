@@ -119,6 +119,20 @@ func (s *Store) imports(r reach) map[string]Import {
 	return out
 }
 
+// reachShown undoes imports.
+func reachShown(imports map[string]Import) (r reach, err error) {
+	r = reach{Imports: map[string]point{}, Pictures: map[string]watermark.Picture{}}
+	for origin, shown := range imports {
+		if r.Imports[origin], err = pointOf(shown); err == nil && shown.Summary {
+			r.Pictures[origin], err = pictureOf(shown)
+		}
+		if err != nil {
+			return reach{}, err
+		}
+	}
+	return r, nil
+}
+
 // pictureOf undoes the labelling of picture points for a reader.
 func pictureOf(shown Import) (p watermark.Picture, err error) {
 	if p.All, err = watermark.Parse(shown.PictureAsOf, shown.PictureEra); err == nil {

@@ -17,19 +17,17 @@ type seenKey struct{}
 
 // HavingSeen returns a context for the queries of a reader who has had an answer with
 // these import points from another store, and is not to be shown less of the partners' reports.
-func HavingSeen(ctx context.Context, imports map[string]Import) (_ context.Context, err error) {
-	points := map[string]point{}
-	for origin, shown := range imports {
-		if points[origin], err = pointOf(shown); err != nil {
-			return ctx, err
-		}
+func HavingSeen(ctx context.Context, imports map[string]Import) (context.Context, error) {
+	seen, err := reachShown(imports)
+	if err != nil || len(imports) == 0 {
+		return ctx, err
 	}
-	return context.WithValue(ctx, seenKey{}, points), nil
+	return context.WithValue(ctx, seenKey{}, &seen), nil
 }
 
-func seenBy(ctx context.Context) map[string]point {
-	points, _ := ctx.Value(seenKey{}).(map[string]point)
-	return points
+func seenBy(ctx context.Context) *reach {
+	seen, _ := ctx.Value(seenKey{}).(*reach)
+	return seen
 }
 
 const (
@@ -42,9 +40,9 @@ const (
 // catchUpWithImports is a barrier for partners' logs. An import point alone would not do:
 // a live report is shown seconds before any point covers it. Nor can the points be insisted
 // on, since each partition has its own, and they stand still while the link is down. So the
-// read is passed on only if another replica has reached a point that this one has not.
-func (s *Store) catchUpWithImports(ctx context.Context, l layout, parts []record.Partition, seen map[string]point) error {
-	if len(seen) == 0 {
+// read is passed on only if another replica has reached a point that this one has not, by records or by a summary.
+func (s *Store) catchUpWithImports(ctx context.Context, l layout, parts []record.Partition, seen *reach) error {
+	if seen == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, seenPatience)
@@ -60,10 +58,15 @@ func (s *Store) catchUpWithImports(ctx context.Context, l layout, parts []record
 }
 
 // meetOverImports fails only if the peer should answer in this store's place.
-func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Partition, seen map[string]point) error {
+func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Partition, seen *reach) error {
 	reply, err := ask(ctx, p, (*peer).suspect, callImported, nil, s.holding(parts, s.isImported))
 	if err != nil {
 		return nil //nolint:nilerr // what it alone holds was never on a majority
+	}
+	if s.reaches(reply.Reach, seen.Pictures) {
+		if own, _ := s.reachOf(parts, s.summaries.Glance); !s.reaches(own, seen.Pictures) {
+			return errNotReady(s.name)
+		}
 	}
 	lacking := s.ledger.Lacks(reply.Offers...)
 	slices.SortFunc(lacking, func(a, b frontier.Span) int {
@@ -83,8 +86,8 @@ func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Par
 		return nil
 	}
 	own := s.importPoints(parts)
-	for origin, at := range seen {
-		if !s.covers(origin, own[origin], at) && s.covers(origin, reply.Points[origin], at) {
+	for origin, at := range seen.Imports {
+		if !s.covers(origin, own[origin], at) && s.covers(origin, reply.Reach.Imports[origin], at) {
 			return errNotReady(s.name)
 		}
 	}
@@ -96,7 +99,7 @@ func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
 const callImported rpc.Method[holding, importedReply] = "store/imported"
 
 type importedReply struct {
-	Points map[string]point
+	Reach  reach
 	Offers []frontier.Span
 }
 
@@ -104,7 +107,8 @@ func (s *Store) serveImported(_ context.Context, h holding) (importedReply, erro
 	if err := h.check(); err != nil {
 		return importedReply{}, err
 	}
-	reply := importedReply{Points: s.importPoints(h.Partitions)}
+	var reply importedReply
+	reply.Reach, _ = s.reachOf(h.Partitions, s.summaries.Glance)
 	for i, p := range h.Partitions {
 		reply.Offers = append(reply.Offers, s.frontier(p, s.isImported).Beyond(h.Summaries[i])...)
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"entente/client"
+	"entente/internal/memdisk"
 	"entente/internal/memnet"
 )
 
@@ -34,4 +36,66 @@ func TestAPartnersClosureSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
 		a.net.Cut(a.name+"-clients", behind.name, memnet.Whole)
 		w.must(closed())
 	})
+}
+
+// closedInABacklog has the origin close a bridge that the importer knows as open. Only a summary will say so, for a minute.
+func (w *world) closedInABacklog() (origin, importer *network) {
+	w.lingering(time.Minute)
+	importer, origin = w.pair(3)
+	origin.save(origin.report("engineer", 3, "bridge/a", "open"))
+	w.await(time.Minute, importer.holds(counts{origin.name: 1}))
+	w.cut(origin, importer, memnet.Reset)
+	origin.save(origin.report("engineer", 3, "bridge/a", "closed"))
+	time.Sleep(10 * time.Second)
+	return origin, importer
+}
+
+func (w *world) closedBySummary(reader *client.Client) error {
+	fact, err := reader.Fact(w.Context(), "bridge/a", "status")
+	if err == nil && (fact.Value.Text != "closed" || !fact.OnSummary()) {
+		err = fmt.Errorf("it shows %s, with %+v", fact.Value, fact.Imports)
+	}
+	return err
+}
+
+func TestASummarysClosureSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.closedInABacklog()
+		behind := n.stores[2]
+		n.isolate(behind, memnet.Reset)
+		n.net.Cut(n.name+"-clients", behind.name, memnet.Reset)
+		reader := n.client(n.operator.OperatorToken(), n.stores[0], behind)
+		w.cut(origin, n, memnet.Whole)
+		time.Sleep(20 * time.Second)
+		w.must(w.closedBySummary(reader))
+
+		n.isolate(behind, memnet.Whole)
+		n.net.Cut(n.name+"-clients", n.stores[0].name, memnet.Reset)
+		n.net.Cut(n.name+"-clients", behind.name, memnet.Whole)
+		w.must(w.closedBySummary(reader))
+	})
+}
+
+func TestAStoreThatComesBackHasTheSummaryBeforeItAnswers(t *testing.T) {
+	for _, disk := range []string{"kept", "lost"} {
+		t.Run(disk, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, n := w.closedInABacklog()
+				away := n.stores[2]
+				if away.stop(); disk == "lost" {
+					away.disk = memdisk.New(2, time.Millisecond)
+				}
+				w.cut(origin, n, memnet.Whole)
+				time.Sleep(20 * time.Second)
+				n.launch(away, n.operator.State.Documents())
+				for !away.Store.Ready() {
+					time.Sleep(10 * time.Millisecond)
+				}
+				for range 20 {
+					w.must(w.closedBySummary(n.client(n.operator.OperatorToken(), away)))
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		})
+	}
 }

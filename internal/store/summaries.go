@@ -94,18 +94,22 @@ func (s *Store) servePiecesAfter(_ context.Context, tip summary.Tip) ([]*summary
 	return s.summaries.After(tip)
 }
 
-// hearSummaries copies, aside, the chains that a peer has had for a while and that are better than this store's.
+// hearSummaries copies the chains that a peer has and that are better than this store's. Those of partitions
+// that are about to become ready are copied first, as their records are. The others may be on their way, so they wait, and go aside.
 func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips []summary.Tip) {
-	const onItsWay, atOnce = time.Second, 4
+	const onItsWay = time.Second
 	s, l := r.store, r.store.layout()
-	var wanted []summary.Tip
+	var first, wanted []summary.Tip
 	lacked := map[summary.Key]time.Time{}
 	for _, theirs := range tips {
 		if !l.holds(s.name, theirs.Key.Partition) {
 			continue
 		}
 		s.successionOf(theirs.Key.Origin).hear(theirs.At, false)
-		if own, better := s.summaries.Hear(theirs, s.importPoint(theirs.Key).Imported); better {
+		own, better := s.summaries.Hear(theirs, s.importPoint(theirs.Key).Imported)
+		if better && !s.ready(l, theirs.Key.Partition) {
+			first = append(first, own)
+		} else if better {
 			since, known := r.lacked[own.Key]
 			if !known {
 				since = time.Now()
@@ -115,29 +119,36 @@ func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips [
 			}
 		}
 	}
+	r.copyPieces(ctx, first)
 	if r.lacked = lacked; len(wanted) == 0 || s.copyingPieces.Swap(true) {
 		return
 	}
 	r.lacked = nil
 	aside(func() {
 		defer s.copyingPieces.Store(false)
-		var g errgroup.Group
-		g.SetLimit(atOnce)
-		for _, own := range wanted {
-			g.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, time.Minute)
-				defer cancel()
-				pieces, err := ask(ctx, r.peer, (*peer).dead, callPieces, nil, own)
-				if err != nil {
-					return err
-				}
-				return s.keepPieces(pieces)
-			})
-		}
-		if err := g.Wait(); err != nil {
-			s.Log.Debug("copy a summary", "peer", r.peer.name, "error", err)
-		}
+		r.copyPieces(ctx, wanted)
 	})
+}
+
+// copyPieces takes from the peer what comes after some tips.
+func (r *repairer) copyPieces(ctx context.Context, tips []summary.Tip) {
+	const atOnce = 4
+	var g errgroup.Group
+	g.SetLimit(atOnce)
+	for _, own := range tips {
+		g.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			pieces, err := ask(ctx, r.peer, (*peer).dead, callPieces, nil, own)
+			if err != nil {
+				return err
+			}
+			return r.store.keepPieces(pieces)
+		})
+	}
+	if err := g.Wait(); err != nil {
+		r.store.Log.Debug("copy a summary", "peer", r.peer.name, "error", err)
+	}
 }
 
 // runSummaries keeps the picture up with the chains, so that reads have little to do.
