@@ -68,17 +68,24 @@ func (f *dossier) accountsFor(later *dossier) bool {
 		}
 		return s
 	}
-	ids, entries := idSet(idsOf(slices.Concat(f.own, f.others), true)), map[said]bool{}
+	ids, entries := idSet(idsOf(slices.Concat(f.own, f.others), true)), map[said][]answer.Input{}
 	for _, in := range f.others {
 		if unnamed(in) {
-			entries[saidBy(&in)] = true
+			entries[saidBy(&in)] = append(entries[saidBy(&in)], in)
 		}
 	}
-	unseen := func(in answer.Input) bool { return (unnamed(in) || !ids[in.ID]) && !entries[saidBy(&in)] }
+	unseen := func(in answer.Input) bool {
+		return (unnamed(in) || !ids[in.ID]) && !slices.ContainsFunc(entries[saidBy(&in)], func(entry answer.Input) bool { return noLater(&in, &entry) })
+	}
 	// A summary leaves out what its network has set aside. The ruling leaves that unnamed, too.
 	if slices.ContainsFunc(later.own, unseen) || slices.ContainsFunc(later.others, func(in answer.Input) bool { return unseen(in) && later.presses(&in) }) {
 		return false
 	}
 	later.others = slices.DeleteFunc(later.others, unseen)
 	return true
+}
+
+// noLater reports whether an input may be the report that a summary's entry stood for. If it is later, its source has said so again since.
+func noLater(in, entry *answer.Input) bool {
+	return in.Era == entry.Era && (entry.Latest == nil || in.Latest != nil && !in.Latest.After(*entry.Latest))
 }
