@@ -52,6 +52,11 @@ func (b *Block) Resume(reached func(thing string) bool, yield func(run []record.
 	return column.Resume(b.Span.Log.Origin, b.Body, b.Span.Len(), reached, yield)
 }
 
+// SelectInParts is Select for one thing, whose records may come in several runs.
+func (b *Block) SelectInParts(thing string, yield func(run []record.Record) bool) error {
+	return column.SelectInParts(b.Span.Log.Origin, b.Body, b.Span.Len(), thing, yield)
+}
+
 // Open unpacks the block.
 func (b *Block) Open() (Set, error) {
 	s := Set{Span: b.Span, Records: make([]record.Record, 0, min(b.Span.Len(), column.MaxRecords))}

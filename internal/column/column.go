@@ -88,7 +88,7 @@ func inOrder(records []record.Record) bool {
 // On any input, Decode yields exactly n sorted records that Fit and whose values
 // are canonical, or returns an error. The error may come after some yields.
 func Decode(network string, body []byte, n int, yield func(run []record.Record) bool) error {
-	return decode(network, body, n, nil, nil, yield)
+	return decode(network, body, n, selection{}, nil, yield)
 }
 
 // Select is Decode for some things, given in order. It unpacks only the pages that hold them.
@@ -96,8 +96,17 @@ func Select(network string, body []byte, n int, things []string, yield func(run 
 	if len(things) == 0 {
 		return nil
 	}
-	return decode(network, body, n, things, nil, func(run []record.Record) bool {
-		if selection(things).has(run[0].Thing) {
+	return selection{things: things}.decode(network, body, n, yield)
+}
+
+// SelectInParts is Select for one thing, whose records may come in several runs. A thing that fills a body would otherwise take 30 MB.
+func SelectInParts(network string, body []byte, n int, thing string, yield func(run []record.Record) bool) error {
+	return selection{things: []string{thing}, inParts: true}.decode(network, body, n, yield)
+}
+
+func (s selection) decode(network string, body []byte, n int, yield func([]record.Record) bool) error {
+	return decode(network, body, n, s, nil, func(run []record.Record) bool {
+		if s.has(run[0].Thing) {
 			return yield(run)
 		}
 		return true
@@ -107,15 +116,17 @@ func Select(network string, body []byte, n int, things []string, yield func(run 
 // Resume is Decode for a reader that has reached some things already, and needs none that
 // sort before those. It may yield a few of them, from the page at which it starts.
 func Resume(network string, body []byte, n int, reached func(thing string) bool, yield func(run []record.Record) bool) error {
-	return decode(network, body, n, nil, reached, yield)
+	return decode(network, body, n, selection{}, reached, yield)
 }
 
-// A selection is things in order, or nil for all.
-type selection []string
+type selection struct {
+	things  []string // in order, or nil for all
+	inParts bool
+}
 
 func (s selection) has(thing string) bool {
-	_, ok := slices.BinarySearch(s, thing)
-	return ok || s == nil
+	_, ok := slices.BinarySearch(s.things, thing)
+	return ok || s.things == nil
 }
 
 // decode may skip things that are not selected.

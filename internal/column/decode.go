@@ -53,7 +53,7 @@ func decodeColumns(network string, body []byte, n int, only selection, reached f
 	if d.close(); d.err != nil {
 		return fmt.Errorf("%w: head: %w", ErrMalformed, d.err)
 	}
-	if d.interned = d.interned[:0]; only == nil {
+	if d.interned = d.interned[:0]; only.things == nil {
 		d.internAll()
 	}
 	for i, more := 0, true; i < len(d.pages) && more; i++ {
@@ -61,7 +61,7 @@ func decodeColumns(network string, body []byte, n int, only selection, reached f
 			d.fail(errLeftOver)
 		}
 		behind := reached != nil && i+1 < len(d.pages) && reached(d.pages[i+1].thing)
-		if !behind && d.selects(i, only) && d.readCells(i, section) {
+		if !behind && d.selects(i, only.things) && d.readCells(i, section) {
 			more = d.yieldThings(only, yield)
 		}
 		if d.err != nil {
@@ -72,7 +72,7 @@ func decodeColumns(network string, body []byte, n int, only selection, reached f
 }
 
 // selects reports whether page n may hold a selected thing.
-func (d *decoder) selects(n int, only selection) bool {
+func (d *decoder) selects(n int, only []string) bool {
 	i, _ := slices.BinarySearch(only, d.pages[n].thing)
 	return only == nil || i < len(only) && (n+1 == len(d.pages) || only[i] < d.pages[n+1].thing)
 }

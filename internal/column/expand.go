@@ -1,24 +1,18 @@
 package column
 
 import (
-	"sync"
+	"slices"
 
 	"entente/internal/record"
 )
 
-// largeRuns have room for a thing that fills most of a block. A decoder does not keep
-// one, but a long history is many such blocks in a row, at 30 MB each.
-var largeRuns = sync.Pool{New: func() any { return new([]record.Record) }}
+// partSize is how many records of a large fact are made at a time, if it is wanted in parts.
+const partSize = 1024
 
 // yieldThings turns the page's cells into records, and reports whether to go
-// on. If only is not nil, it makes records of that thing alone.
+// on. It makes records only of the things that are selected.
 func (d *decoder) yieldThings(only selection, yield func([]record.Record) bool) bool {
 	start := 0
-	if len(d.cells) > MaxRecords/4 {
-		own, large := d.run, largeRuns.Get().(*[]record.Record)
-		d.run = *large
-		defer func() { *large, d.run = d.run, own; largeRuns.Put(large) }()
-	}
 	d.run = d.run[:0]
 	for i := range d.facts {
 		f := &d.facts[i]
@@ -27,7 +21,18 @@ func (d *decoder) yieldThings(only selection, yield func([]record.Record) bool) 
 			d.skip(cells)
 			continue
 		}
-		if len(d.run) == 0 {
+		for ; only.inParts && len(cells) > partSize; cells = cells[partSize:] {
+			if len(d.run) > 0 && !yield(d.run) {
+				return false
+			}
+			d.run = resize(d.run, partSize)
+			if d.expand(f, cells[:partSize], d.run); d.err != nil {
+				return false
+			}
+		}
+		if only.inParts {
+			d.run = slices.Grow(d.run, len(cells))
+		} else if len(d.run) == 0 {
 			d.run = resize(d.run, len(cells)+moreOfThing(d.facts[i:]))[:0]
 		}
 		d.run = d.run[:len(d.run)+len(cells)]

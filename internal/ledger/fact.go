@@ -35,7 +35,7 @@ func (l *Ledger) EachOf(ctx context.Context, thing, attribute string, yield func
 		for _, p := range pieces {
 			b, err := l.read(p)
 			if err == nil {
-				err = b.Select([]string{thing}, take)
+				err = b.SelectInParts(thing, take)
 			}
 			if err != nil || ctx.Err() != nil {
 				return cmp.Or(err, ctx.Err())
