@@ -35,7 +35,8 @@ Once the importer chose the cut, the origin needed no state at all, and the chec
 | 3 runs in 18 of a test on one core | One store's share was under 30 s, so it fetched history, and that set the picture's time. | Once any summary stands, every store asks for its own. Then 18 of 18 passed, in 6 to 11 s. |
 | The simulation, 1 stalled seed in 5 | A mutex was held across the disk. A hung disk would have held up a store's figures. | It is a turn, and the figures read the last look. |
 | The simulation, 2 seeds in 60 | A fact was queued for a repeat whose original the origin had yet to be asked about, under a point that covered all its reports. | Such a fact is read with no point. Holding back the whole partition's point would leave none under live traffic. |
-| Writing the console's test | A backlog that is uploaded as the link returns is all offered as news, and would never be summarised. | News that has waited 5 s counts as backlog. |
+| Writing the console's test | A backlog that is uploaded as the link returns is all offered as news, and would never be summarised. | Over 15 s of news counts as backlog. |
+| A drill with the link cut for 10 s in every 60 | New reports took 89 s at the 99th percentile. Those saved during a cut come in one offer with the history before them, and waited with it. | Whatever is light, and lies beyond the summary's first cut, is news. |
 
 ## When to summarise
 

@@ -57,11 +57,8 @@ type patching struct {
 
 // summarise decides which pieces of summaries to fetch, and which history can therefore wait. The caller holds im.mu.
 func (im *importer) summarise() {
-	const staleNews = 5 * time.Second
 	s, now := im.store, time.Now()
-	if im.linked && now.Sub(im.flipped) > staleNews {
-		im.scheduler.Age(now.Add(-staleNews))
-	}
+	im.scheduler.Age(now)
 	backlogs := im.scheduler.Backlogs()
 	var forecast summary.Forecast
 	var awaited summary.Tiers
@@ -262,23 +259,24 @@ func (im *importer) finish(c *commission, tiers summary.Tiers) {
 // divide splits offered spans where the pieces of its summary end, so that each can be compared with exactly its records. The caller holds im.mu.
 func (im *importer) divide(spans []frontier.Span) (parts []frontier.Span) {
 	for _, span := range spans {
-		parts = append(parts, span.Divide(im.summarisedSpans(span.Log))...)
+		edges := im.store.summaries.Chain(summary.Key{Origin: span.Log.Origin, Partition: span.Log.Partition}).Owed()
+		if c := im.shares[span.Log.Partition].commission; c != nil {
+			edges = append(edges, c.piece.Scope.New...)
+		}
+		parts = append(parts, span.Divide(edges)...)
 	}
 	return parts
 }
 
-// beyondSummary reports whether a partition has a summary, or soon will, that says nothing of a span that is lacking. The caller holds im.mu.
-func (im *importer) beyondSummary(span frontier.Span) bool {
-	spans := im.summarisedSpans(span.Log)
-	return len(spans) > 0 && !slices.ContainsFunc(spans, func(other frontier.Span) bool { return overlap(other, span) })
-}
-
-func (im *importer) summarisedSpans(log frontier.Log) []frontier.Span {
-	spans := im.store.summaries.Chain(summary.Key{Origin: log.Origin, Partition: log.Partition}).Owed()
-	if c := im.shares[log.Partition].commission; c != nil {
-		spans = append(spans, c.piece.Scope.New...)
+// afterSummary reports whether a span that is lacking was saved after the cut at which its partition's summary began. The caller holds im.mu.
+func (im *importer) afterSummary(span frontier.Span) bool {
+	var first []frontier.Span
+	if chain := im.store.summaries.Chain(summary.Key{Origin: span.Log.Origin, Partition: span.Log.Partition}); chain != nil {
+		first = chain.Opening.New
+	} else if c := im.shares[span.Log.Partition].commission; c != nil && span.Log.Origin == im.partner {
+		first = c.piece.Scope.New
 	}
-	return spans
+	return len(first) > 0 && !slices.ContainsFunc(first, func(other frontier.Span) bool { return overlap(other, span) })
 }
 
 // summarised reports whether a log's blocks are to be compared with a summary, and so must stay as they came.

@@ -24,10 +24,11 @@ type delivery struct {
 	opening bool // it has some of the first offers, which come before any point
 }
 
+// Up to these sizes a span is news: one that was written since the watch began, and any other.
+const freshBytes, lightBytes = 256 << 10, 64 << 10
+
 // open unpacks a bulletin.
 func (b *bulletin) open() (delivery, error) {
-	// Up to these sizes a span is news: one that was written since the watch began, and any other.
-	const freshBytes, lightBytes = 256 << 10, 64 << 10
 	tied, err := b.Bundle.Untie()
 	d := delivery{blocks: append(b.Blocks, tied...), coming: b.Coming, at: b.At, except: b.Except, opening: b.Opening && len(b.Offers) > 0}
 	for i, span := range b.Offers {

@@ -284,7 +284,10 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 			}
 			w := offer.Part(span)
 			w.From, w.After, lacking = se.from, now, true
-			w.Old = w.Old && !im.beyondSummary(span)
+			// What was saved while the link was briefly down comes in one offer with the history before it.
+			if w.Old && im.afterSummary(span) {
+				w.Old, w.News = false, w.Bytes <= lightBytes
+			}
 			switch origin := span.Log.Origin; {
 			case origin == im.partner:
 				d := &im.shares[span.Log.Partition].debt

@@ -12,6 +12,7 @@ import (
 	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/federation/summary"
+	"entente/internal/ledger"
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
 	"entente/internal/record"
@@ -187,6 +188,20 @@ func TestNewReportsReachASummary(t *testing.T) {
 		}
 		n.merges(origin, 2*time.Minute)
 		n.findsHonest()
+	})
+}
+
+func TestReportsSavedDuringABriefCutDoNotWaitForTheHistory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lingering(2 * time.Minute)
+		origin, n := w.apart(1, 3*ledger.SmallBlock)
+		w.cut(origin, n, memnet.Whole)
+		w.await(10*time.Second, n.pictured(origin))
+		w.cut(origin, n, memnet.Reset)
+		origin.storm(1, 5)
+		time.Sleep(10 * time.Second)
+		w.cut(origin, n, memnet.Whole)
+		w.await(5*time.Second, n.holds(counts{origin.name: 5}))
 	})
 }
 

@@ -111,8 +111,14 @@ func (s *Scheduler) Place(origin string, places *Places) (recall []*Flight) {
 	return recall
 }
 
-// Age makes Old the news that has been due since before some time. A flood of it is a backlog like any other.
-func (q *Queue) Age(before time.Time) {
+// Age makes Old the news that has waited, if there is more than the links would soon carry. A flood of it is a backlog like any other.
+func (s *Scheduler) Age(now time.Time) {
+	const flood, waited = 15 * time.Second, 2 * time.Second
+	rate, measured := s.Rate()
+	q, before := &s.Queue, now.Add(-waited)
+	if measured < linkMemory/2 || float64(q.lines[urgentNews].bytes+q.lines[otherNews].bytes) < rate*flood.Seconds() {
+		return
+	}
 	var aged []Want
 	for _, r := range []rank{urgentNews, otherNews} {
 		l := &q.lines[r]
