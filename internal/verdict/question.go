@@ -25,8 +25,8 @@ func prefixOf(id record.ID) Prefix { return Prefix(binary.BigEndian.Uint32(id[:]
 // Empty reports whether the question asks nothing.
 func (q *Question) Empty() bool { return len(q.Names) == 0 && len(q.Originals) == 0 }
 
-// Add adds what a claim answers, if it is an answer.
-func (q *Question) Add(c *Claim) {
+// add adds what a claim answers, if it is an answer.
+func (q *Question) add(c *Claim) {
 	if c.Marks&answersOriginal != 0 {
 		q.Originals = append(q.Originals, c.Ref)
 	}
@@ -83,7 +83,7 @@ func (j *Judge) unanswered(origin string, unknown map[record.ID][]int32) (q, ans
 		if !inRow(i) {
 			continue
 		}
-		if answered.Add(&j.claims[i]); len(unknown) > 0 && !j.claims[i].Marks.IsAnswer() {
+		if answered.add(&j.claims[i]); len(unknown) > 0 && !j.claims[i].Marks.IsAnswer() {
 			entries, nameless = entries+1, nameless+count(j.idOf(int(i)) == record.ID{})
 		}
 	}

@@ -304,7 +304,8 @@ func plainMerge(t *testing.T) *merge {
 	return &merge{world: w, home: "tessaly", homes: map[string]*verdict.Policy{}, rows: map[string][]verdict.Entry{}}
 }
 
-func (m *merge) says(network, source, boot string, grade int, value string, minute int32, extra *record.Extra) record.Record {
+func (m *merge) says(source, boot string, grade int, value string, minute int32, extra *record.Extra) record.Record {
+	const network = "norvale"
 	return record.Record{
 		Thing: m.thing, Attribute: m.attribute, Teller: record.Intern(network, source, boot, "test", treaty.ExampleLevel(network, grade)), Value: record.TextValue(value),
 		Stamp: record.Stamp{Era: 1, Earliest: minute * ticksPerMinute, Latest: minute*ticksPerMinute + 4}, ObservedAt: record.NoReading, Extra: extra,
@@ -314,7 +315,7 @@ func (m *merge) says(network, source, boot string, grade int, value string, minu
 // The row leaves out the second telling. Once the first's lowly source is revoked, no other reason would queue the fact.
 func TestRevokedTellerMayHaveHiddenARetelling(t *testing.T) {
 	m, bulletin := plainMerge(t), &record.Extra{Bulletin: "urn:bulletin:1"}
-	records := []record.Record{m.says("norvale", "s1", "a", 0, "closed", 1, bulletin), m.says("norvale", "s2", "a", 0, "closed", 2, bulletin)}
+	records := []record.Record{m.says("s1", "a", 0, "closed", 1, bulletin), m.says("s2", "a", 0, "closed", 2, bulletin)}
 	if err := m.fetch(records); err != nil || len(m.rows["norvale"]) != 1 {
 		t.Fatal(err, m.rows)
 	}
@@ -328,8 +329,8 @@ func TestRevokedTellerMayHaveHiddenARetelling(t *testing.T) {
 func TestRowKeepsTheOrderOfBoots(t *testing.T) {
 	for _, grades := range [][2]int{{1, 3}, {3, 1}} {
 		m, bulletin := plainMerge(t), &record.Extra{Bulletin: "urn:bulletin:1"}
-		records := []record.Record{m.says("norvale", "s1", "a", grades[0], "closed", 1, bulletin), m.says("norvale", "s1", "b", grades[1], "closed", 1, bulletin)}
-		records = append(records, m.says("norvale", "officer", "a", 4, "open", 2, &record.Extra{Ruling: record.NewTimedRuling([]record.ID{records[0].ID()}, 0)}))
+		records := []record.Record{m.says("s1", "a", grades[0], "closed", 1, bulletin), m.says("s1", "b", grades[1], "closed", 1, bulletin)}
+		records = append(records, m.says("officer", "a", 4, "open", 2, &record.Extra{Ruling: record.NewTimedRuling([]record.ID{records[0].ID()}, 0)}))
 		if err := errors.Join(m.fetch(records), m.equalsWhole(records)); err != nil || m.early().Rule != verdict.Ruled {
 			t.Error(grades, err, gist(m.early()))
 		}

@@ -168,6 +168,23 @@ func TestFormatIsPinned(t *testing.T) {
 	}
 }
 
+func TestCheckFindsTheNewestStampOfEachEra(t *testing.T) {
+	things, want := oddThings(3), map[record.Era]int32{}
+	for _, thing := range things {
+		for _, row := range thing.Rows {
+			for _, e := range row.Entries {
+				if known, ok := want[e.Stamp.Era]; !ok || e.Stamp.Earliest > known {
+					want[e.Stamp.Era] = e.Stamp.Earliest
+				}
+			}
+		}
+	}
+	rows, _ := summary.Open(origin, 0, encode(t, examplePolicy(t, storm.Workload{}), things))
+	if got, err := rows.Check(); err != nil || got.Things != len(things) || !reflect.DeepEqual(got.Newest, want) {
+		t.Errorf("got %+v and %v, want %v", got, err, want)
+	}
+}
+
 func TestBadBodiesAreRefused(t *testing.T) {
 	policy, good := examplePolicy(t, storm.Workload{}), oddEntry(rand.New(rand.NewPCG(1, 1)))
 	road := inPartition0("road/%d", 0)

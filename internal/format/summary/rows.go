@@ -69,8 +69,6 @@ type Contents struct {
 	Things, Entries int
 	// Newest is the greatest lower bound that any entry claims in each era.
 	Newest map[record.Era]int32
-	// Asks are those that it answers, in order of thing. With them, the same records make the same body.
-	Asks []Ask
 }
 
 // Check reads the whole body.
@@ -78,30 +76,24 @@ func (r *Rows) Check() (Contents, error) {
 	c, reader := Contents{Newest: map[record.Era]int32{}}, r.Read()
 	reader.body.nameless = true
 	for t := reader.Next(); t != nil; t = reader.Next() {
-		ask := Ask{Thing: t.Name}
+		c.Things++
 		for _, row := range t.Rows {
-			if q := c.add(row.Entries); !q.Empty() {
-				ask.Facts = append(ask.Facts, Question{Attribute: row.Attribute, Question: q})
-			}
-		}
-		if c.Things++; ask.Facts != nil {
-			c.Asks = append(c.Asks, ask)
+			c.add(row.Entries)
 		}
 	}
 	return c, reader.Err()
 }
 
-func (c *Contents) add(entries []verdict.Entry) (q verdict.Question) {
+func (c *Contents) add(entries []verdict.Entry) {
 	c.Entries += len(entries)
 	era, top := record.Era(0), int32(record.NoEarliest)
 	for i := range entries {
 		e := &entries[i]
-		if q.Add(&e.Claim); i == 0 || e.Stamp.Era != era || e.Stamp.Earliest > top {
+		if i == 0 || e.Stamp.Era != era || e.Stamp.Earliest > top {
 			era, top = e.Stamp.Era, e.Stamp.Earliest
 			if known, ok := c.Newest[era]; !ok || top > known {
 				c.Newest[era] = top
 			}
 		}
 	}
-	return q
 }

@@ -163,13 +163,9 @@ func TestSummaryFollowsFromTheSetOfShareableRecords(t *testing.T) {
 		records := storyOf(rng)
 		asks := wanting(t, filled(policy, of(networks[0], records)...))
 		body := bodyOf(t, policy, summary.All, nil, records, asks)
-		contents, err := rowsOf(t, body).Check()
-		if err != nil {
-			t.Fatal(err)
-		}
 		again := slices.Concat(shareable(records), shareable(records[len(records)/2:]))
 		rng.Shuffle(len(again), func(i, j int) { again[i], again[j] = again[j], again[i] })
-		if made := bodyOf(t, policy, summary.All, nil, again, contents.Asks); !bytes.Equal(made, body) {
+		if made := bodyOf(t, policy, summary.All, nil, again, asks); !bytes.Equal(made, body) {
 			t.Fatalf("seed %d: %+v", seed, summary.Differences(rowsOf(t, body), rowsOf(t, made), 3))
 		}
 	}
