@@ -108,6 +108,7 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	defer context.AfterFunc(s.ctx, cancel)()
 	room := min(max(req.Room, 0), mostRoom)
 	e := &export{store: s, watchRequest: req, room: rate.NewLimiter(rate.Limit(room), int(min(room, mostEnclosed)))}
+	var crowd crowding
 	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
 		if err = cmp.Or(err, s.unlessPaused(rpc.Caller(ctx).Network)); err != nil {
@@ -128,6 +129,8 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 		limit := heartbeat
 		if n == 0 || b.At == (point{}) {
 			limit = 200 * time.Millisecond
+		} else if crowd.note(&b, &s.rationOf(ctx).summary) {
+			gap = heartbeat
 		} else if stores := len(s.layout().now.Stores); stores > fewStores {
 			// A large network has so many watches that each report would get a
 			// bulletin, and so a barrier and three syncs, of its own.

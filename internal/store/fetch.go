@@ -59,6 +59,11 @@ func (s *Store) serveHomeFetch(ctx context.Context, req fetchRequest, w io.Write
 
 func (s *Store) servePartnerFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
 	if len(req.Pieces) > 0 {
+		if !req.Pieces[0].Scope.IsPatch() {
+			var done func()
+			w, done = s.rationOf(ctx).summary.metered(w)
+			defer done()
+		}
 		return s.servePieces(ctx, req, w)
 	}
 	if req.Table != nil && len(req.TableParts) > 0 {

@@ -17,7 +17,10 @@ import (
 const mostStreams = 512
 
 // A ration is what one partner may use of this store at once.
-type ration struct{ streams, packers, authors chan struct{} }
+type ration struct {
+	streams, packers, authors chan struct{}
+	summary                   summaryMeter
+}
 
 func (s *Store) rationOf(ctx context.Context) *ration {
 	r, _ := s.rations.LoadOrStore(rpc.Caller(ctx).Network, &ration{
