@@ -35,6 +35,7 @@ func (s *Store) settle(d *debt, origin string, p record.Partition, losses int, f
 func (im *importer) advance(parts []record.Partition) {
 	for _, p := range parts {
 		sh := &im.shares[p]
+		im.forgetUnowed(sh)
 		im.store.settle(&sh.debt, im.partner, p, sh.losses, true)
 	}
 }

@@ -72,6 +72,14 @@ func (im *importer) setBack(span frontier.Span, why error) {
 	sh.why = why
 }
 
+// forgetUnowed ends the wait for a stuck span that the partner no longer offers, as after it has lost data. The caller holds im.mu.
+func (im *importer) forgetUnowed(sh *share) {
+	if sh.why != nil && sh.debt.newest.at != (point{}) && sh.stuck.Log.Origin == im.partner &&
+		!slices.ContainsFunc(sh.debt.lacking, func(owed frontier.Span) bool { return overlap(owed, sh.stuck) }) {
+		sh.why = nil
+	}
+}
+
 var (
 	errUntold     = errors.New("the partner has sent no import point")
 	errUnstorable = errors.New("too few of this network's replicas are up and can write")

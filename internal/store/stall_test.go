@@ -329,3 +329,23 @@ func TestASpanThatItsSenderCannotReadHoldsUpNoOther(t *testing.T) {
 		w.await(time.Minute, victim.alarmed("input/output error"))
 	})
 }
+
+func TestASpanThatItsOriginHasLostStopsPaging(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 20 * time.Millisecond, BytesPerSecond: 12 << 10, Fair: true}
+		a, b := w.pair(3)
+		a.populate(5)
+		w.await(time.Minute, b.imported(a, a.now()))
+		file := a.backup()
+		a.notes(400, 2000, 100, "road/%d")
+		time.Sleep(15 * time.Second)
+		w.cut(a, b, memnet.Reset)
+		a.loseEveryDisk()
+		a.refusesAsLost("may have lost")
+		a.restore(file)
+		w.cut(a, b, memnet.Whole)
+		time.Sleep(3 * time.Minute)
+		w.await(time.Minute, b.imported(a, a.now()))
+		w.must(b.quiet("gets no further")())
+	})
+}
