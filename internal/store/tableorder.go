@@ -106,7 +106,7 @@ func (im *importer) fillOrders(ctx context.Context) {
 }
 
 func (im *importer) fill(ctx context.Context, o *order) error {
-	s := im.store
+	s, began := im.store, time.Now()
 	req := tableRequest{Spans: s.survey(ctx, im.partner), Memory: s.recoding.cache.Limit}
 	news, err := im.awaitMaking(ctx, o.from, req)
 	if err != nil {
@@ -116,7 +116,7 @@ func (im *importer) fill(ctx context.Context, o *order) error {
 		return fmt.Errorf("%w: only %d records are left to cross", tables.ErrNoGain, left)
 	}
 	name := news.Name
-	s.Log.Info("table of sources made", "partner", im.partner, "by", o.from)
+	s.Log.Info("table of sources made", "partner", im.partner, "by", o.from, "took", time.Since(began))
 	if name.Size <= 0 || name.Size > req.Memory/4 {
 		return fmt.Errorf("%w: it has %d bytes", tables.ErrNoRoom, name.Size)
 	}
