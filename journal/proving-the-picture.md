@@ -31,9 +31,12 @@ and the answer claimed to reflect every report. Five more hung, on a mutex that 
 The mutation that claims the picture at a summary's first piece went unnoticed at first. On a fast link all three pieces came between two readings, a second apart.
 The story now has a slow link, and reads every 150 ms. A second mutation, which renewed the point without fetching patches, only made the importer spin, and was dropped.
 
-## Two faults of the drill's own check
+## Faults of the checks themselves
 
-- It took a first page of inputs that ended without weight for the end of the votes. Inputs are listed by role first, so a busy fact failed with "98 of the model's 104 votes".
+- Seed 157 seemed to show a picture point that claimed too much. The simulation placed a label in any era that could have shown it, which had always been safe for import points.
+  But while urgent things are an era ahead, `picture_as_of` is an old point put in the new era's labels. It is now placed in the era that the answer names.
+- A summary's `replaced` input may be a repeat, and does not say so. Two seeds of a hundred called it invented.
+- The drill took a first page of inputs that ended without weight for the end of the votes. Inputs are listed by role first, so a busy fact failed with "98 of the model's 104 votes".
 - An answer that makes no claim is asked for again, and holds the picture time back. But a fact with a report beside its row makes none until the patch, and a busy one
   soon has another. That turned 48.7 s into 80.3 s. Such an answer now still owes the storm, and only its facts with reports in flight are left out.
 

@@ -33,12 +33,18 @@ type report struct {
 	hiddenUntil      time.Duration // see hide
 }
 
+// A point is a time before which an answer claims to reflect an origin. With no era, any may have shown its label.
+type point struct {
+	origin, era string
+	label       time.Time
+}
+
 // A sighting is an answer. Omits is the earliest time at which anything that it lacks was saved, by origin.
 type sighting struct {
-	what    string
-	at      time.Duration
-	imports map[string]time.Time
-	omits   map[string]time.Duration
+	what   string
+	at     time.Duration
+	points []point
+	omits  map[string]time.Duration
 }
 
 // A reading is a network's time, taken between two true times.
@@ -210,6 +216,6 @@ func (h *history) write(w io.Writer) {
 		fmt.Fprintf(w, "report %v thing=%q home_only=%t made=%v saved=%s\n", r.key, r.Thing, r.HomeOnly, r.made, r.saved)
 	}
 	for _, s := range h.sightings {
-		fmt.Fprintf(w, "answer %s at=%s imports=%v omits=%v\n", s.what, s.at, s.imports, s.omits)
+		fmt.Fprintf(w, "answer %s at=%s points=%v omits=%v\n", s.what, s.at, s.points, s.omits)
 	}
 }

@@ -78,13 +78,13 @@ func (h *history) checkImportPoints() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, s := range h.sightings {
-		for origin, asOf := range s.imports {
-			after, known := h.surelyBefore(origin, asOf, s.at)
+		for _, p := range s.points {
+			after, known := h.surelyBefore(p, s.at)
 			if !known {
 				continue // of an era too brief to have been seen
 			}
-			if h.tally.ImportPoints++; s.omits[origin] < after {
-				h.breach("P5", "%s: the import point of %s is after true time %s, but something saved at %s is missing", s.what, origin, after, s.omits[origin])
+			if h.tally.ImportPoints++; s.omits[p.origin] < after {
+				h.breach("P5", "%s: the import point of %s is after true time %s, but something saved at %s is missing", s.what, p.origin, after, s.omits[p.origin])
 			}
 		}
 	}
@@ -119,13 +119,12 @@ func (w *world) followEras() {
 }
 
 // surelyBefore returns a true time that came before a network's timeline showed
-// label, which it had by the true time seen. A label does not name its era, so
-// each that may have shown it counts.
-func (h *history) surelyBefore(network string, label time.Time, seen time.Duration) (time.Duration, bool) {
+// a point, which it had by the true time seen.
+func (h *history) surelyBefore(p point, seen time.Duration) (time.Duration, bool) {
 	least := never
 	for era, in := range h.eras {
-		shown := label.Sub(era.Era.Label(0))
-		if lasted := in.to - in.from; era.Network != network || in.from > seen || shown < -time.Second || shown > lasted+lasted/100+5*time.Second {
+		shown, other := p.label.Sub(era.Era.Label(0)), era.Network != p.origin || p.era != "" && p.era != era.Era.Name()
+		if lasted := in.to - in.from; other || in.from > seen || shown < -time.Second || shown > lasted+lasted/100+5*time.Second {
 			continue
 		}
 		before := in.from - time.Second

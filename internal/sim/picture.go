@@ -14,21 +14,21 @@ import (
 type glimpse struct {
 	what, thing, network string
 	call                 span
-	points               map[string]time.Time // the picture's, by origin
+	points               []point
 	policy, outline      string
 	homeOnly, summarised bool
 }
 
-// picturePoints returns the times before which a fact claims to reflect each origin.
-func picturePoints(thing string, imports map[string]answer.Import) map[string]time.Time {
-	points := map[string]time.Time{}
-	for origin, point := range imports {
-		at := point.PictureAsOf
+// picturePoints returns every point of a fact. The picture's may be one of an earlier era, put in the labels of a later.
+func picturePoints(thing string, imports map[string]answer.Import) []point {
+	points := importPoints(imports)
+	for origin, p := range imports {
+		at := p.PictureAsOf
 		if strings.HasPrefix(thing, "bridge/") {
-			at = point.UrgentAsOf
+			at = p.UrgentAsOf
 		}
 		if at != nil {
-			points[origin] = *at
+			points = append(points, point{origin, p.PictureEra, *at})
 		}
 	}
 	return points
@@ -69,9 +69,9 @@ func (h *history) checkPictures() {
 	first := map[basis]glimpse{}
 	for _, g := range h.glimpses {
 		owed := map[string]time.Duration{g.network: g.call.from}
-		for origin, at := range g.points {
-			if before, known := h.surelyBefore(origin, at, g.call.to); known {
-				owed[origin] = before
+		for _, p := range g.points {
+			if before, known := h.surelyBefore(p, g.call.to); known {
+				owed[p.origin] = max(owed[p.origin], before)
 			}
 		}
 		b, unsure := basis{thing: g.thing, policy: g.policy}, false

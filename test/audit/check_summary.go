@@ -18,7 +18,8 @@ func (i Import) picturePoint(thing string) *time.Time {
 func (c *checker) pictureDuty(read *Read, other string, d duty) duty {
 	point := read.Answer.Imports[other]
 	at := point.picturePoint(read.Thing)
-	if read.Kind != fact || at == nil {
+	// While urgent things are an era ahead, the other point is put in that era's labels, perhaps from before it began.
+	if read.Kind != fact || at == nil || point.PictureEra != point.Era && !at.Equal(*point.UrgentAsOf) {
 		return d
 	}
 	when, placed := c.timelines[other].notBefore(point.PictureEra, *at, read.End)

@@ -202,7 +202,8 @@ func (r *review) fact(read *Read) {
 	}
 	horizons := r.horizons(read, read.Fact.Imports)
 	for partner, point := range read.Fact.Imports {
-		if point.PictureAsOf != nil {
+		// While urgent things are an era ahead, the other point is put in that era's labels, which no reading can place.
+		if point.PictureAsOf != nil && (point.PictureEra == point.Era || point.PictureAsOf.Equal(*point.UrgentAsOf)) {
 			horizons[partner] = max(horizons[partner], r.before(partner, *point.PictureAsOf))
 		}
 	}
