@@ -60,11 +60,11 @@ func (im *importer) summarise() {
 	s, now := im.store, time.Now()
 	im.scheduler.Age(now)
 	backlogs := im.scheduler.Backlogs()
-	var forecast summary.Forecast
+	forecast := summary.Forecast{Stores: max(1, len(s.layout().now.Stores))}
 	var awaited summary.Tiers
 	records := 0
 	for p := range im.shares {
-		forecast.Bytes += backlogs[p].All
+		forecast.Bytes, forecast.Urgent = forecast.Bytes+backlogs[p].All, forecast.Urgent+backlogs[p].Urgent
 		if chain := s.summaries.Chain(summary.Key{Origin: im.partner, Partition: record.Partition(p)}); chain != nil {
 			if forecast.Begun = true; im.shares[p].from != "" {
 				records += chain.Records()
@@ -75,9 +75,9 @@ func (im *importer) summarise() {
 		}
 	}
 	if forecast.Rate, forecast.Measured = im.scheduler.Rate(); im.far {
-		forecast.FarLinks = float64(len(s.Routes.Gateways(im.partner))) / float64(max(1, len(s.layout().now.Stores)))
+		forecast.FarLinks = float64(len(s.Routes.Gateways(im.partner))) / float64(forecast.Stores)
 	}
-	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast)}
+	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast), slight: s.Summaries.Slight(forecast)}
 	im.tell(awaited, forecast)
 	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(records, im.patching.bytes, forecast.Rate) {
 		r.patch, im.patching = true, patching{began: now}
@@ -134,9 +134,9 @@ func (im *importer) awaitSummary() (await bool, idle int) {
 
 // A planning is what one call of summarise has found of all partitions.
 type planning struct {
-	now             time.Time
-	worth, needless bool
-	patch           bool // a round of patches is due
+	now                     time.Time
+	worth, needless, slight bool
+	patch                   bool // a round of patches is due
 }
 
 func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r planning) schedule.Place {
@@ -161,6 +161,8 @@ func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r plannin
 	switch waited := r.now.Sub(sh.since); {
 	case r.now.Before(sh.hastened):
 		return schedule.Hastened
+	case deferred && r.slight:
+		return schedule.Halved
 	case deferred && waited >= s.Summaries.Linger:
 		return schedule.Deferred
 	case deferred, wanted && waited < pointPatience:

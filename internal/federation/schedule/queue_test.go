@@ -74,3 +74,23 @@ func TestAClaimedWantWaitsUntilItIsOverdue(t *testing.T) {
 		t.Errorf("got %v, and %v is left", j, q.size)
 	}
 }
+
+func TestPlaces(t *testing.T) {
+	var s Scheduler
+	old := want(0, frontier.Bulk, 1, 10)
+	old.News, old.Old = true, true
+	news, rows := old, old
+	news.Old, news.Span.Log.Partition = false, 1
+	rows.Kind, rows.Span.Log.Partition = OtherRows, 2
+	for _, w := range []Want{old, news, rows, want(3, frontier.Bulk, 1, 10), want(4, frontier.Bulk, 1, 10), want(5, frontier.Urgent, 1, 10), want(6, frontier.Urgent, 1, 10)} {
+		s.Put(w)
+	}
+	s.Place("", &Places{0: Deferred, 1: Deferred, 2: Deferred, 3: Withheld, 4: Hastened, 5: Halved, 6: Deferred})
+	var got []record.Partition
+	for j := s.Take(time.Time{}, Size{1, 1}, free); j != nil; j = s.Take(time.Time{}, Size{1, 1}, free) {
+		got = append(got, j[0].Span.Log.Partition)
+	}
+	if want := []record.Partition{4, 5, 1, 2, 6, 0}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

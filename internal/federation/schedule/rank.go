@@ -30,6 +30,7 @@ const (
 	Usual    Place = iota
 	Hastened       // somebody is waiting for it
 	Deferred       // a summary stands in for it, or soon will
+	Halved         // its urgent lane is Usual, and the other Deferred
 	Withheld       // it is not to be fetched yet
 )
 
@@ -69,6 +70,11 @@ func (q *Queue) rank(w Want) rank {
 	place := Usual
 	if w.Span.Log.Origin == q.origin {
 		place = q.places[w.Span.Log.Partition]
+	}
+	if place == Halved {
+		if place = Deferred; w.Span.Log.Lane == frontier.Urgent {
+			place = Usual
+		}
 	}
 	switch {
 	case w.Kind != Records:

@@ -16,6 +16,8 @@ const longWait = 30 * time.Second
 // A Forecast is what an importer knows of its backlog and its links.
 type Forecast struct {
 	Bytes    int64
+	Urgent   int64         // of those
+	Stores   int           // that have a share like it
 	Rate     float64       // bytes a second
 	Measured time.Duration // for how long
 	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
@@ -53,6 +55,13 @@ func (l Limits) Worth(f Forecast) bool {
 // Needless reports whether links have turned out so fast that a summary under way should be given up.
 func (l Limits) Needless(f Forecast) bool {
 	return !l.Always && f.Measured >= settled && f.wait() < longWait/2
+}
+
+// Slight reports whether the urgent lane's history is so little that it need not wait for the rest of a summary.
+func (l Limits) Slight(f Forecast) bool {
+	const mostBytes, longest = 1 << 20, 10 * time.Second
+	f.Bytes = f.Urgent
+	return !l.Always && f.Urgent*int64(f.Stores) <= mostBytes && (f.Measured < settled || f.wait() < longest)
 }
 
 // Most returns the bytes past which a piece saves too little of a history, or 0 if any would.
