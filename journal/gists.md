@@ -1,5 +1,7 @@
 # Unpacking a block once
 
+This is how release 0.1.0 did it. [One pass](one-pass.md) has replaced it.
+
 ## The problem
 
 The merge missed its times because six stores ran out of processor. Each imported block was unpacked four times: once to

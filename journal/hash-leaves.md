@@ -21,7 +21,7 @@ Times are the best of three on one core of a shared and busy EPYC.
 
 A second run gave 423, 110, 85 and 107 ns, so the last three are within noise of each other. Package `block` took 116 ns for the same tree, as it keeps every node for proofs and goes through `tlog`.
 
-Where to verify, in nanoseconds a record, from the same run. At that time every replica decoded anyway, to build its picture; [now only the importer does](gists.md).
+Where to verify, in nanoseconds a record, from the same run. At that time every replica decoded anyway, to build its picture; [now only the importer does](one-pass.md).
 
 | | The importer | Each other replica | Three replicas |
 | --- | --- | --- | --- |

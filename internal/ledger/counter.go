@@ -230,7 +230,7 @@ var (
 	seeds    = [...]uint64{maphash.String(textSeed, "a"), maphash.String(textSeed, "b"), maphash.String(textSeed, "c"), maphash.String(textSeed, "d")}
 )
 
-// identityOf stands for the record.ID among records of one thing and one number, at a tenth of its cost.
+// identityOf stands for the record.ID among records of one thing and one number, and costs far less.
 func identityOf(r *record.Record) uint64 {
 	small := uint64(r.Teller.Session)<<32 | uint64(uint16(r.Value.Exp))<<16 | uint64(r.Value.Kind)<<8 | uint64(r.Confidence)
 	h := fold(fold(r.Seq^seeds[0], small^seeds[1]), fold(uint64(r.Value.Mant)^seeds[2], uint64(r.ObservedAt)^seeds[3]))

@@ -33,7 +33,7 @@ type written struct {
 	lane     frontier.Lane
 }
 
-// mostBuckets take 48 MiB, and hold the last million records.
+// mostBuckets take 48 MiB, and hold the last million records. A small memory budget allows fewer.
 const mostBuckets = 1 << 18
 
 // An attempt is a write that has its positions, and has yet to end.
@@ -53,11 +53,11 @@ func (r *retries) add(w written) {
 }
 
 // begin remembers records, given in the order of their spans, and notes that they are under way until end.
-func (r *retries) begin(spans []frontier.Span, records []record.Record, ids []record.ID) (end func()) {
+func (r *retries) begin(spans []frontier.Span, records []record.Record, ids []record.ID, most int64) (end func()) {
 	a := &attempt{setOf(partitionsOf(spans)), make(chan struct{})}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.makeRoom(len(records))
+	r.makeRoom(len(records), int(most))
 	i := 0
 	for _, span := range spans {
 		for at := span.Range.From; at < span.Range.To; at, i = at+1, i+1 {
@@ -73,14 +73,14 @@ func (r *retries) begin(spans []frontier.Span, records []record.Record, ids []re
 	}
 }
 
-// makeRoom keeps a bucket for each record, so that hardly any is forgotten, until there are mostBuckets.
-func (r *retries) makeRoom(records int) {
+// makeRoom keeps a bucket for each record, so that hardly any is forgotten, up to a number of buckets.
+func (r *retries) makeRoom(records, most int) {
 	if r.underWay == nil {
 		r.underWay = map[*attempt]bool{}
 	}
 	size := max(len(r.buckets), 1)
-	for r.added += records; size < min(r.added, mostBuckets); {
-		size *= 4
+	for r.added += records; size < r.added && 2*size <= most; {
+		size *= 2
 	}
 	if size == len(r.buckets) {
 		return
