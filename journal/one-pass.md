@@ -84,8 +84,6 @@ and the first round of scrubbing starts at once.
 
 With a fifth of the storm a store answers 0.44 s after it is killed, against 5.2 s.
 
-STORMS
-
 ## What failed, and wrong guesses
 
 - **We hunted the 1.4 to 2 s that an empty store took to restart, and it took 0.2.** The rest was the drill's own client, which was told to try again in a second and did. Release 0.1.0's figures include up to 2 s of that.

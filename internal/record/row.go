@@ -102,7 +102,7 @@ func ReadRows(network string, rows []byte, n int) ([]Record, error) {
 	return records, nil
 }
 
-// A RowReader reads one network's rows, and any numbers between them.
+// A RowReader reads one network's rows.
 type RowReader struct {
 	reader
 	network string
@@ -115,9 +115,6 @@ func NewRowReader(network string, rows []byte) *RowReader {
 
 // More reports whether any bytes are left.
 func (r *RowReader) More() bool { return r.rest != "" }
-
-// Number reads a number that binary.AppendUvarint wrote.
-func (r *RowReader) Number() uint64 { return r.uvarint() }
 
 // Next turns the record before into the next, and reports whether all is well so far.
 func (r *RowReader) Next(record *Record) bool {
