@@ -15,7 +15,8 @@ const (
 	// A caller that is expected to wait longer than worthWaiting is refused at once.
 	worthWaiting = 2 * time.Second
 
-	shortestRetry, longestRetry = time.Second, 12 * time.Second
+	// A longer wait would spare more refusals, and leave callers away long after there is room again.
+	shortestRetry, longestRetry = time.Second, 4 * time.Second
 )
 
 // Full is the error of a caller that was refused.

@@ -91,7 +91,7 @@ func TestACrowdKeepsThePoolFullAndIsRefusedAtOnce(t *testing.T) {
 				}
 			})
 		}
-		if all.Wait(); done.Load() < 5900 || refused.Load() > 3*done.Load() || quick.Load() < 80 {
+		if all.Wait(); done.Load() < 5900 || refused.Load() > 5*done.Load() || quick.Load() < 80 {
 			t.Errorf("did %d of a possible 6000, with %d refusals; %d of 100 latecomers were refused at once", done.Load(), refused.Load(), quick.Load())
 		}
 	})
