@@ -18,8 +18,12 @@ Uploads, as a share of their rate just before. One run each, on eight cores:
 | A lease that passes over a slow writer; a retry joins its first attempt | 88% | 1.3% | 0.3% |
 | A peer's allowance grows with its mean ping; the patient client; `Entente-Slow` | 94% | | 0.8% |
 | `strain`: waits for the time stretch, background work gives way, beats lengthen | | 19% | 14% |
+| A writer must be slow for a second; single writes go apart | 93% | 15% | 18% |
 
-The three parts of the last step were not measured apart.
+The parts of a step were not measured apart. In the end at most 0.01% of records crossed the link twice with one store slow or three, against 1.4% for three with the lease alone.
+
+The lease first began with one slow call. On a crowded machine the drill then sent 1 to 2% more bytes over the link than without it, in two runs of two, probably because hiccups spread
+partitions over more logs. Hence the second of slowness. The drill has not been compared again since.
 
 ## The wrong guess
 

@@ -22,7 +22,8 @@ sources and no weights, and always leaves room for a newcomer. Sources that wait
 - **`x/sync/semaphore`** has one queue, and cannot be resized.
 
 A caller is refused at once if Little's law says that it would wait over 2 s. Each refusal books the next free moment as its `Retry-After`, so a crowd returns at about the pace at which work ends.
-An upload is weighed by its bytes, so that it is refused before it is parsed.
+That wait was at first up to 12 s, to which the client adds as much again at random. After [a slow spell](busy-is-not-dead.md) uploads then came back to only 64% of their rate. With at most 4 s they came back to 101%.
+The tables below were measured with 12 s. An upload is weighed by its bytes, so that it is refused before it is parsed.
 
 ## The client
 
@@ -59,8 +60,14 @@ Throughput holds for the heavy kinds, and refusals are quick. The aim of 100 ms 
 waited for the processor, but two thirds of the median was the outbox: they waited for the beat of a rush, once to be handed on and once to be appended. An outbox of their own gave the figures above.
 What is left is probably Go's run queue and the shared sync. A narrower window would shorten both, at a price in throughput wherever a disk or a network is slow. That has not been tried.
 
+## The drill still holds uploads back
+
+Its swarms let only 24,000 reports for each store be under way. Without that limit every run passed its check, but the drill was slower in both seeds tried
+(`--scale 0.03 --step 2h --link fibre`, everything on eight cores): uploads took 19.7 and 21.2 s against 18.1 and 19.3, and the merge 5.3 and 6.4 s against 3.5 and 4.8. Why the merge suffers is not known. The limit stays.
+
 ## Pages
 
 A list counted its total for every page, so a walk was quadratic. Counts cached for each partition would be useless under steady writes, so the cursor carries the first page's total, and later
 pages seek. Enrolments are in the logs and not in the picture; a store keeps each partition's for a minute, for as long as its private logs stay the same.
+Ten times the facts now cost 15 times as much to walk, and ten times the enrolments 14 times. A page of 1,000 facts still takes 47 ms, since it opens all 256 partitions.
 An export's window starts at its page of each block. It still reads every block and its head, so a small quadratic term remains.
