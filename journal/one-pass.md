@@ -84,6 +84,14 @@ and the first round of scrubbing starts at once.
 
 With a fifth of the storm a store answers 0.44 s after it is killed, against 5.2 s.
 
+| Storms of 3% on the same stores, one run each | The first | The fourth |
+| --- | --- | --- |
+| Restart, seconds | 0.39 | 0.28 |
+| Peak memory, MiB | 990 | 1,094 |
+| Merge, seconds; core-seconds | 3.3; 20 | 6.8; 46 |
+
+The fourth merge **misses** its aim of 1.4 times the first. It was not profiled.
+
 ## What failed, and wrong guesses
 
 - **We hunted the 1.4 to 2 s that an empty store took to restart, and it took 0.2.** The rest was the drill's own client, which was told to try again in a second and did. Release 0.1.0's figures include up to 2 s of that.
