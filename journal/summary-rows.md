@@ -117,6 +117,7 @@ Four properties draw facts of three networks, with every lineage, witnesses, sev
 | 1,000,000 | A ruling that only an earlier treaty hears did not bring the ids that it names | Every ruling does |
 
 One kind was not mended: a retry whose stamp begins after its first copy's ends looks like a new report, and may answer a hazard until the patch. One of its stamps is false, and the property leaves it out.
+With those mends, each property passed the first 1,050,000 seeds, and then a million new ones. One fact in eight goes through the codec. The reader took 900,000 fuzzed bodies without fault.
 
 Twelve smaller rules were tried against the properties. Nine failed within 30,000 seeds: no revoked, flagged or withdrawn entries, no old tellings, tellings to the grain, no ids, no questions of either kind,
 and no queueing beside a row. Two needed tests of their own: the order of boots, and a revocation after the row. Nothing yet fails if an importer lets a row's entries go cold, which takes five eras.
