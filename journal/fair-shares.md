@@ -41,6 +41,7 @@ let it give up a paused store sooner. That was not built, because some clients a
 | Saved within 70 s | 76% | all, in 32 s |
 
 Tests ran beside the first column, and the store's write path changed between the two, so compare within a column: 2.8 times, against 1.16.
+With the shorter wait, 8,000 devices of 150 reports cost 39 µs a report at once, and 42 µs 30 at a time. No merge was running.
 At 32 kbit/s the field agent now saves 6,000 reports in 90 s, at 35 bytes each. At 64 kbit/s it saves 320 long ones, of the 353 that its bytes could have carried.
 
 ## Ten times too much
