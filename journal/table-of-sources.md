@@ -87,3 +87,34 @@ And what broke only when it ran:
 The full storm on three satellite links, on real machines, one run of the first version: history, live traffic and TLS took 5.00 bytes an observation,
 against 6.7, and the merge 276 s, against a target of 235. The table had 8.6 MB. It was complete 20 to 27 s after the summary, so 5 million records crossed
 as stored, and for 25 s the links ran under half full. Its readers had queued for cores behind the summary. Recoding took 91 of one store's 1,170 core-seconds, and making the table 77.
+
+Since then the readers work beside the pool of cores, the exporter's other stores copy the table as soon as it is made, its parts get the waiting stores' streams, and recoding
+goes ahead of other work. Their gains were not measured apart. Together, on a tenth of the storm over one simulated satellite link, the table was made in 8.5 s, before the
+summary had crossed, and the link stayed full: the merge took 64 s, 1.15 times its wire time, against 79 s and 1.34 on a busier machine before.
+
+## Each workload
+
+Whole drills on seed 41, at a scale of 0.02 with 80 sources, five at a time on one overloaded machine. The first column is the link's bytes for each observation on `fibre`, where no table is made.
+The second is all but the summary on one `thin` link. Both include TLS and live traffic, of which the second has ten times as much, and its first seconds cross as stored.
+
+| Workload | As stored | Recoded | |
+| --- | --- | --- | --- |
+| reference | 7.11 | 5.78 | 5.00 at a scale of 0.1 on `satellite`, seed 1 |
+| reference, 4,000 sparse sources | 8.32 | 6.79 | |
+| `uuid` | 7.74 | 6.26 | |
+| `floats` | 9.44 | 8.13 | |
+| `notes`, at a scale of 0.005 | 48.13 | 35.09 | |
+| `lopsided` | 6.68 | 5.42 | |
+| `loud` | 7.04 | 5.61 | |
+| `field` | 11.83 | 8.31 | 0.1.0 takes 13.67 on `fibre`, so this is 61% |
+| `field` with its copies, at 0.1, on `satellite` cut for 10 s in 60 | 13.03, bodies alone | 8.15 | 6.58 if every block were recoded; the table was late |
+
+Another run of `field` at 0.1 had three links and 500 writes a second, with six stores on eight cores. It was short of processor time, and took 14.9. A store in that state stops recoding.
+
+A drill with 100 stores a side did not fit one machine. The table and the bodies do not depend on the number of stores, but that has not been run.
+
+## Left undone
+
+- Stored blocks are not coded against a table. That would spare the merge 4 µs a record, but make saved data depend on something that all stores share.
+- Blocks under 512 records, records with no clock reading, and relayed blocks gain nothing.
+- The simulation's backlogs are too small to get a table. Deaths, restarts and a flapping link are tried in the store's own tests.
