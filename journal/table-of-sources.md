@@ -89,13 +89,13 @@ against 6.7, and the merge 276 s, against a target of 235. The table had 8.6 MB.
 as stored, and for 25 s the links ran under half full. Its readers had queued for cores behind the summary. Recoding took 91 of one store's 1,170 core-seconds, and making the table 77.
 
 Since then the readers work beside the pool of cores, the exporter's other stores copy the table as soon as it is made, its parts get the waiting stores' streams, and recoding
-goes ahead of other work. Their gains were not measured apart. Together, on a tenth of the storm over one simulated satellite link, the table was made in 8.5 s, before the
-summary had crossed, and the link stayed full: the merge took 64 s, 1.15 times its wire time, against 79 s and 1.34 on a busier machine before.
+goes ahead of other work. Their gains were not measured apart. Together, on a tenth of the storm over one simulated satellite link, the table was made in 8.5 s, while the
+summary crossed, and the link stayed full: the merge took 64 s, 1.15 times its wire time, against 79 s and 1.34 on a busier machine before.
 
 ## Each workload
 
 Whole drills on seed 41, at a scale of 0.02 with 80 sources, five at a time on one overloaded machine. The first column is the link's bytes for each observation on `fibre`, where no table is made.
-The second is all but the summary on one `thin` link. Both include TLS and live traffic, of which the second has ten times as much, and its first seconds cross as stored.
+The second is all but the summary on one `thin` link. Both include TLS and live traffic, of which the second has several times as much, and its first seconds cross as stored.
 
 | Workload | As stored | Recoded | |
 | --- | --- | --- | --- |
