@@ -17,15 +17,13 @@ type timing struct {
 // timingLasts is how long a mean speaks for the present.
 const timingLasts = 5 * time.Second
 
-// add returns the new mean.
-func (t *timing) add(took time.Duration) time.Duration {
+func (t *timing) add(took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.at) > timingLasts+took {
 		t.mean = took
 	}
 	t.mean, t.at = t.mean+(took-t.mean)/4, time.Now()
-	return t.mean
 }
 
 // begin times one more, which counts in recent even before it is done.
