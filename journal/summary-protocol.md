@@ -43,7 +43,11 @@ Once the importer chose the cut, the origin needed no state at all, and the chec
 No link says its rate, and the rate before the cut is no guide to the link that comes back. The full storm's history takes about 11 s on
 three links of fibre and 72 s on three of 15 Mbit/s, so 30 s lies well between them. The trouble is deciding in time: measuring takes
 several round trips, and a dish has only 8 s for the urgent tier. So a partner that takes over 450 ms to answer is taken to be behind a dish of 5 Mbit/s. On
-any other link, history is fetched for 0.4 s, and a summary begins if the wait seems over 60 s, or after 2 s if it seems over 30.
+any other link, history is fetched for 0.9 s, and a summary begins if the wait seems over 60 s, or after 2 s if it seems over 30.
+
+That first look was 0.4 s, until four stores' readings were logged on simulated fibre, sharing eight cores with their partner. At half a second three read 5 to 12 MB/s,
+and one 1.2, which for the full storm would have begun a summary at every store. It read 2.0 at 0.67 s, 3.6 at 0.84 s and 6.0 at 1 s. The longer look costs slower links half a second.
+The full storm has not been run on fibre since summaries were built.
 
 ## On real links
 
@@ -67,8 +71,14 @@ finished began on history, and left the last a fifth of the links. I had relied 
 Patches are dear at the origin, which reads all of a partition to change twenty things: 174 core-seconds a store in a merge of 276 s, at one round in 15 s. They are now paced by that
 cost, and no longer rank above history at the gateway, where they held it back for as long as they took to make.
 
+On one link of 1 Mbit/s, urgent things took 72 s and the picture about 730. New reports cost 85 bytes each, nearly all with a signature of their own, and took 40% of the link. They are now
+gathered for 2.5 s while they crowd a summary, which should bring that to about 16%. That is arithmetic: it has not been timed. Nor had holding history back for the last store, when this was written.
+
+A summary defers the urgent lane's records, which on a lossy 1 Mbit/s link then came after 16 s of a merge of 38. With so slight a backlog let through, they come after 8 s of 34; with no summary, 6 of 32.
+
 ## Not built
 
+- **Patches before the last tier.** Until a partition has all three, a new report only stands beside its row, and a fact that it leaves in doubt stays queued. On a thin link that can be minutes.
 - **Summaries through a relay.** Only an origin can make one, and the importer names the cut from its own watch. A relay could pass the request on, with the cut from the
   origin's inventory. A network that is reached only so gets its picture with its history.
 - **Patches from a cache of rows,** which would spare the origin its reading, and give it state to lose.

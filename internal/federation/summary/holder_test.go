@@ -368,8 +368,9 @@ func TestWhenASummaryIsWorthIt(t *testing.T) {
 		"by satellite":               {Forecast{Bytes: storm, FarLinks: 1}, true},
 		"a little by satellite":      {Forecast{Bytes: 1 << 20, FarLinks: 1}, false},
 		"begun by another store":     {Forecast{Bytes: storm / 8, Rate: 1e6, Measured: 3 * time.Second, Begun: true}, true},
-		"plainly slow":               {Forecast{Bytes: storm, Rate: 1.8e6, Measured: time.Second / 2}, true},
-		"perhaps only starting":      {Forecast{Bytes: storm, Rate: 3e6, Measured: time.Second / 2}, false},
+		"plainly slow":               {Forecast{Bytes: storm, Rate: 1.8e6, Measured: time.Second}, true},
+		"perhaps only starting":      {Forecast{Bytes: storm, Rate: 3e6, Measured: time.Second}, false},
+		"fibre, with a busy partner": {Forecast{Bytes: storm, Rate: 1.2e6, Measured: time.Second / 2}, false},
 		"slow after all":             {Forecast{Bytes: storm, Rate: 3e6, Measured: 3 * time.Second}, true},
 		"far, but found to be quick": {Forecast{Bytes: storm, Rate: 12e6, Measured: 3 * time.Second, FarLinks: 1}, false},
 	} {

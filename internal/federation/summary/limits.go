@@ -30,13 +30,13 @@ func (f Forecast) wait() time.Duration {
 	return time.Duration(min(float64(f.Bytes)/max(f.Rate, 1), 1e6) * float64(time.Second))
 }
 
-// settled is how long it takes to measure a rate well.
-const settled = 2 * time.Second
+// A rate is roughly known after a glimpse, and well once it has settled. Until then it is too low.
+const glimpse, settled = 900 * time.Millisecond, 2 * time.Second
 
 // Worth reports whether a backlog should be summarised. No link says its rate, so it is found by
 // fetching history. The less sure it is, the longer the wait has to seem.
 func (l Limits) Worth(f Forecast) bool {
-	const glimpse, dishRate = 400 * time.Millisecond, 5e6 / 8
+	const dishRate = 5e6 / 8
 	switch {
 	case l.Always:
 		return f.Bytes > 0
@@ -54,7 +54,7 @@ func (l Limits) Worth(f Forecast) bool {
 
 // Needless reports whether links have turned out so fast that a summary under way should be given up.
 func (l Limits) Needless(f Forecast) bool {
-	return !l.Always && f.Measured >= settled && f.wait() < longWait/2
+	return !l.Always && f.Measured >= glimpse && f.wait() < longWait/2
 }
 
 // Slight reports whether the urgent lane's history is so little that it need not wait for the rest of a summary.
