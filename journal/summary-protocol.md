@@ -71,7 +71,8 @@ finished began on history, and left the last a fifth of the links. I had relied 
 Patches are dear at the origin, which reads all of a partition to change twenty things: 174 core-seconds a store in a merge of 276 s, at one round in 15 s. They are now paced by that
 cost, and no longer rank above history at the gateway, where they held it back for as long as they took to make.
 
-On one link of 1 Mbit/s, urgent things took 72 s and the picture about 730. New reports cost 85 bytes each, nearly all with a signature of their own, and took 40% of the link. They are now
+On one link of 1 Mbit/s, urgent things took 72 s, and the picture had not come when the run was stopped at 860 s. Five stores had finished by 768 s, and their patches seem to have
+starved the sixth. Patches now wait for the last store, as history does. New reports cost 85 bytes each, nearly all with a signature of their own, and took 40% of the link. They are now
 gathered for 2.5 s while they crowd a summary, which should bring that to about 16%. That is arithmetic: it has not been timed. Nor had holding history back for the last store, when this was written.
 
 A summary defers the urgent lane's records, which on a lossy 1 Mbit/s link then came after 16 s of a merge of 38. With so slight a backlog let through, they come after 8 s of 34; with no summary, 6 of 32.
