@@ -111,7 +111,8 @@ The second is all but the summary on one `thin` link. Both include TLS and live 
 
 Another run of `field` at 0.1 had three links and 500 writes a second, with six stores on eight cores. It was short of processor time, and took 14.9. A store in that state stops recoding.
 
-A drill with 100 stores a side did not fit one machine. The table and the bodies do not depend on the number of stores, but that has not been run.
+With 12 stores a side, at a scale of 0.05 with uploads every 30 minutes, on one `satellite` link (seed 43), one table crossed each way and all but the summary took 5.44.
+A drill with 100 stores a side did not fit one machine, so that figure is not known.
 
 ## Left undone
 
