@@ -27,7 +27,7 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 				return
 			}
 			thing, unsafe = r.key.Thing, unsafe || r.concern == verdict.Unread || r.concern > verdict.AllClear
-			if n := attention(r.concern, r.rank > 0); s.fact(r.key.Attribute, &r.row) && (n > most || n == most && r.before(&best)) {
+			if n := attention(r.concern, r.rank > 0); s.fact(r) && (n > most || n == most && r.before(&best)) {
 				best, most = *r, n
 			}
 		}

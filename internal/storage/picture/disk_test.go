@@ -104,6 +104,25 @@ func TestAListGoesOnWhereDamageStoppedIt(t *testing.T) {
 	}
 }
 
+func TestVerdictsKeepUpWithNewFactsButNotWithEveryRepeat(t *testing.T) {
+	const rounds, batch = 40, 100
+	for things, most := range map[int]int64{rounds * batch: rounds * batch, batch: rounds * batch / 4} {
+		r := newReplica(1, policyWith(t, "1", inStep()))
+		for round := range rounds {
+			k := piece{span: frontier.Span{Log: frontier.Log{Origin: networks[0], Life: frontier.Life(round)}, Range: frontier.Range{To: batch}}}
+			for i := range batch {
+				k.records = append(k.records, report(tellerOf(0, round, 3), 1, 0, "open"))
+				k.records[i].Thing = fmt.Sprintf("road/%04d", (round*batch+i)%things)
+			}
+			r.hold(k)
+			must(t, r.read().Tend(false))
+		}
+		if judged, _ := r.Work(); r.read().LastTotals().Facts != int64(things) || judged > most {
+			t.Errorf("%d of %d facts have verdicts, after %d judgements", r.read().LastTotals().Facts, things, judged)
+		}
+	}
+}
+
 func TestAFullDiskStopsNoRead(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
 	r := newReplica(1, policyWith(t, "1", inStep()))

@@ -101,13 +101,13 @@ func (s *sieve) thing(name string, place geometry.Place) bool {
 		(s.Box == nil || s.Unplaced && !place.Known() || s.Box.Touches(place))
 }
 
-func (s *sieve) fact(attribute string, r *row) bool {
-	return (s.Key.Attribute == "" || attribute == s.Key.Attribute) &&
-		(s.attributes == nil || s.attributes.has(attribute)) &&
+func (s *sieve) fact(r *listed) bool {
+	return (s.Key.Attribute == "" || r.key.Attribute == s.Key.Attribute) &&
+		(s.attributes == nil || s.attributes.has(r.key.Attribute)) &&
 		(len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
 		(!s.Numbers || r.value.Kind == record.Number) &&
 		(s.values == nil || s.hasValue(r.value)) &&
-		(s.authorities == nil || slices.ContainsFunc(r.authorities, s.authorities.has))
+		(s.authorities == nil || slices.ContainsFunc(r.whole().authorities, s.authorities.has))
 }
 
 func (s *sieve) hasValue(v record.Value) bool {

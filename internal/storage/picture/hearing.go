@@ -22,6 +22,7 @@ type hearing struct {
 	bench     *bench
 	writer    *run.Writer
 	standing
+	cost int // the claims judged
 
 	moved           string // the last thing whose place changed
 	hasMoved        bool
@@ -196,7 +197,10 @@ func (h *hearing) decide(key run.Key, mayBeBusy bool) (label uint64, _ error) {
 		// A fact that a few writes have changed will be written to again. One in a merge need not be.
 		f = h.partition.busy(h.claims, key, policy, len(h.claims.leading) == 0)
 	}
-	return f.seat(h.bench, h.claims, key, policy, func() { h.bench.fill(&h.now, policy) })
+	return f.seat(h.bench, h.claims, key, policy, func() {
+		h.cost += len(h.bench.entry.Claims)
+		h.bench.fill(&h.now, policy)
+	})
 }
 
 func (h *hearing) emit(key run.Key, label uint64, r *row, isNews bool) {

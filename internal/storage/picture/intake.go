@@ -37,6 +37,7 @@ func (p *partition) remember(span frontier.Span, records []record.Record) bool {
 	}
 	p.add(span.Log.Origin, records).spans.add(span)
 	p.seen.add(span)
+	p.unjudged += span.Len()
 	return true
 }
 
@@ -125,6 +126,7 @@ func (p *partition) addLayer(generation uint64, l *layer) error {
 		l.Serial, l.Unchecked = p.serial, l.Unchecked || fresh < frontier.Count(l.Spans)
 		p.layers, p.unsaved = append(slices.Clip(p.layers), l), true
 		p.seen.add(l.Spans...)
+		p.unjudged += fresh
 		p.mu.Unlock()
 		return nil
 	}

@@ -36,7 +36,11 @@ func (p *partition) settle(e *edition, again bool) (d *docket, err error) {
 		}
 		hold(from.sheets)
 		p.mu.Unlock()
-		if d, err = p.judge(generation, from, &hearing{edition: e, again: again}, offer); err == nil {
+		h := &hearing{edition: e, again: again}
+		if d, err = p.judge(generation, from, h, offer); err == nil {
+			p.mu.Lock()
+			p.unjudged, p.lastCost = 0, h.cost
+			p.mu.Unlock()
 			d, err = p.tidied(d, p.picture.SmallRun)
 		}
 		if err != nil {

@@ -137,14 +137,22 @@ func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 }
 
 // read reuses the row's list of authorities.
-func (r *row) read(c *run.Cursor) {
+func (r *row) read(c *run.Cursor) { r.readInputs(r.readVerdict(c)) }
+
+// readVerdict reads what a list needs of every row.
+func (r *row) readVerdict(c *run.Cursor) (rest run.Reader) {
 	in := r.glance(c)
 	both := in.Byte()
 	r.rule, r.concern, r.value, r.rank, r.reasons = verdict.Rule(both>>3), verdict.Concern(both&7), in.Value(), 0, 0
 	if r.marks&isEscalated != 0 {
 		r.rank, r.reasons = uint16(in.Number()), verdict.Reasons(in.Number())
 	}
-	r.inputs, r.lead, r.leadSeq, r.leadEra, r.reportedBy = uint32(in.Number()), in.Teller(), in.Number(), in.Era(), uint32(in.Number())
+	r.inputs = uint32(in.Number())
+	return in
+}
+
+func (r *row) readInputs(in run.Reader) {
+	r.lead, r.leadSeq, r.leadEra, r.reportedBy = in.Teller(), in.Number(), in.Era(), uint32(in.Number())
 	for r.authorities = r.authorities[:0]; in.More(); {
 		r.authorities = append(r.authorities, in.Word())
 	}

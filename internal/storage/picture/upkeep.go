@@ -16,14 +16,13 @@ func (p *partition) mostMerged() int { return p.picture.CacheBytes / 2 }
 // Tend keeps a partition's runs few and its restart short. With tidy it spends more, for a
 // store that has time: it leaves nothing to replay or judge, and little on the disk that is spent.
 func (p *Partition) Tend(tidy bool) error {
-	if tidy {
+	if p.open(); tidy || p.worthJudging() {
 		p.Settle()
 	}
 	defer p.tending.take()()
 	return p.attempt(func() error {
-		p.open()
 		generation := p.generation.Load()
-		if p.worthPulling(tidy) {
+		if tidy || p.worthPulling() {
 			if _, err := p.catchUp(); err != nil {
 				return err
 			}
@@ -38,18 +37,29 @@ func (p *Partition) Tend(tidy bool) error {
 	})
 }
 
-func (p *partition) worthPulling(tidy bool) bool {
-	const many = 32 << 10
+// backlog returns how many records the logs hold that the partition has not seen.
+func (p *partition) backlog() int {
 	if p.picture.Logs == nil {
-		return false
+		return 0
 	}
 	lacking, _ := p.behind(p.picture.Logs.Frontier(p.number))
-	return tidy && len(lacking) > 0 || frontier.Count(lacking) >= many
+	return frontier.Count(lacking)
+}
+
+func (p *partition) worthPulling() bool { return p.backlog() >= 32*p.picture.FewRecords }
+
+// worthJudging reports whether as many records have come as the last settle judged claims. Then
+// verdicts keep up with a rush of new facts, and a rush on the same facts is not judged over and over.
+func (p *partition) worthJudging() bool {
+	backlog := p.backlog()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return backlog+p.unjudged >= max(p.lastCost, 2*p.picture.FewRecords)
 }
 
 // Untended reports whether Tend may have something to do. It touches no disk.
 func (p *Partition) Untended(tidy bool) bool {
-	if !p.opened.Load() || p.worthPulling(tidy) {
+	if !p.opened.Load() || tidy && p.backlog() > 0 || p.worthPulling() || p.worthJudging() {
 		return true
 	}
 	p.mu.Lock()

@@ -80,8 +80,17 @@ type listed struct {
 	key   run.Key
 	place choice
 	row
+	unread run.Reader // its inputs, until whole is called
 	// unsafe says that the row stands for a thing, and some fact of it is no all-clear.
 	unsafe bool
+}
+
+func (l *listed) whole() *row {
+	if l.unread.More() {
+		l.readInputs(l.unread)
+		l.unread = run.Reader{}
+	}
+	return &l.row
 }
 
 // Key returns the fact's name.
@@ -106,7 +115,7 @@ func detached(p geometry.Place) geometry.Place {
 
 // Summary returns the verdict. It outlives the view.
 func (r Row) Summary() answer.Summary {
-	s := summaryOf(r.Key(), &r.outcome)
+	s := summaryOf(r.Key(), &r.whole().outcome)
 	s.HomeOnly, s.Hazard, s.Clear = r.marks&revealsHome != 0, r.Hazard(), r.marks&showsClear != 0 && !r.unsafe
 	r.place.situate(&s)
 	return s
@@ -122,7 +131,7 @@ func (v View) facts(filter Filter, marks uint8) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		s := sieveOf(filter)
 		for r := range v.rows(s, marks) {
-			if s.fact(r.key.Attribute, &r.row) && !yield(Row{r}) {
+			if s.fact(r) && !yield(Row{r}) {
 				return
 			}
 		}
@@ -172,7 +181,7 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 			}
 			if passes { // a row with no inputs is left by a fact that only a summary had
 				r.key = key
-				if r.read(c); r.inputs > 0 && !yield(r) {
+				if r.unread = r.readVerdict(c); r.inputs > 0 && !yield(r) {
 					return nil
 				}
 			}

@@ -40,6 +40,10 @@ func (r *Reader) Byte() uint8 {
 // Number reads a number that is mostly small.
 func (r *Reader) Number() uint64 {
 	b := r.rest
+	if len(b) > 0 && b[0] < 0x80 {
+		r.rest = b[1:]
+		return uint64(b[0])
+	}
 	// Nearly all fit four bytes, and a loop would guess wrong at how many.
 	if cap(b) >= 4 {
 		word := binary.LittleEndian.Uint32(b[:4])
