@@ -51,4 +51,16 @@ On `BenchmarkMerge`, in ns for each record held, on a shared and busy machine:
 
 In a drill at a tenth of the storm, each store judged about 130,000 facts in the merge, and adopted 242,000.
 
+The contest was run from one snapshot at a tenth of the storm, alternately, with six stores on one machine of 8 cores. The other side is the same program with nobody to ask. Both were sent the importer's run.
+The machine's speed varied by a third between runs, so the profiles of the last two pairs say more than the totals do.
+
+| Core-seconds in the merge | Each replica judges | Adopted |
+| --- | --- | --- |
+| All of the stores' | 62, 46, 44, 67, 53 | 56, 49, 59, 39, 49 |
+| Of that, bringing verdicts up to date | 23.3, 20.7 | 8.9, 13.3 |
+
+So adopting takes about half off judging, where two thirds is the limit, and a fifth off the merge. 0.1.0 took 44 core-seconds in one run on that machine, so the aim of half is missed:
+what adopting saves, the dearer rule and the runs' decoding spend. It has not been run on separate machines. An offer is thrown away if the two policies differ, and the verdicts
+that a summary or a new treaty calls for are still judged by every replica.
+
 The audit gives the saving back within the hour, and more: each replica unpacks and judges what it adopted, and compares. The gain is in the merge's time, and not in the total.

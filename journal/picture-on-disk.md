@@ -35,7 +35,10 @@ each comparison below is of programs that ran at the same time.
 
 So runs by themselves are a loss in time. They are decoded for each judgement, and each row is encoded. The roofline is the rule itself, 300 ms of that.
 Later came a table in place of a map for authorities, which had been a seventh of the profile, one seek for each key, and numbers read with no loop.
-The last run gave 675 ms, but the machine's load moved the figure as much as any one of them.
+The last run gave 635 ms, but the machine's load moved the figure as much as any one of them.
+
+Lists lost too. Side by side, a page of the contested list took 117 ms from the arrays and 330 from sheets, and a page of facts 240 and 890. Leaving a row's inputs unread
+until it is shown brought the second to 525. The queue could have a sheet of its own, and a page of facts could stop early but for its total.
 
 They also cost disk. The sample takes 8.6 bytes a record for claims and 1.8 for verdicts, and the full storm's runs took 1,350 MB beside 1,100 MB of blocks. That
 is 21 bytes an observation, where the aim was 14. A claim takes about 16 bytes, and keys, labels, tellers and the digests of notes add the rest.
@@ -46,8 +49,9 @@ A dictionary of claims' shapes, and a clock offset for each teller, might save a
 - **Each run names its own tellers,** so that it can be sent to another replica. That looked free, and is at full size. At a tenth of the storm a run has one teller for three
   claims, and finding them by name was a seventh of the picture's time. A run that is built here now leaves its table in the cache, and an old row is read without it.
 - **A device's clock was stored against its stamp's label.** The two can be years apart. Against the first clock in the run, claims went from 9.5 to 8.6 bytes a record.
-- **Sweeping verdicts a tenth of the time** was cheap with arrays. With runs each sweep pulls, and reads nearly every page: 16% of the stores' time in an upload. It now
-  rests forty times as long as it works, and a store that has gone quiet catches up at once.
+- **Sweeping verdicts a tenth of the time** was cheap with arrays. With runs each sweep pulls, and reads nearly every page: 16% of the stores' time in an upload. Resting forty times
+  as long as it worked was cheap, but after 4 million new facts no status was answered for 30 s. A partition is now also judged once as many records have come as its last pass judged
+  claims. That keeps up with new facts, and backs off where the same facts are reported again and again.
 - **Scanning the recent table** seemed harmless at a thousand rows. The check for home-only sources does it for each thing written, and it was 4% of the field workload's upload.
 - **Counting once through the picture** could not stay, as it would read the disk on each write. A stopgap that doubted every number below a session's highest took a third of
   the stores' time on the field workload, until the ledger came to count by itself.
@@ -62,5 +66,7 @@ the one that makes another cold. Within one era that cannot happen, and it is en
 and without home-only claims, since the digest is of the second verdict. `TestJudgingTheLiveClaimsEqualsJudgingAll` compares every page of inputs after every arrival. It passed on 200 seeds at its first run.
 
 A fact is not admitted when the room is taken by others in use. Freezing costs more than judging once, so evicting would make a large set of busy facts slower than before.
+
+On a fact with 30,000 sources, a read of 1,000 inputs went from 17 ms to 2.9, and a write with its verdict from 2.0 ms to 0.9.
 
 Not built: freezing in a merge, where each fact is judged only once; and a busy thing's place, which is still chosen from all its sightings for each read.
