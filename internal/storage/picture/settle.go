@@ -39,7 +39,10 @@ func (p *partition) settle(e *edition, again bool) (d *docket, err error) {
 		h := &hearing{edition: e, again: again}
 		if d, err = p.judge(generation, from, h, offer); err == nil {
 			p.mu.Lock()
-			p.unjudged, p.lastCost = 0, h.cost
+			if p.lastCost = h.cost; h.cost <= p.unjudged {
+				p.lastCost = 0
+			}
+			p.unjudged = 0
 			p.mu.Unlock()
 			d, err = p.tidied(d, p.picture.SmallRun)
 		}
