@@ -100,7 +100,7 @@ func (s *Store) tendPicture() {
 		}
 		tended = time.Now()
 		var g errgroup.Group
-		g.SetLimit(s.packCores())
+		g.SetLimit(max(1, int(s.Budget.Scale(int64(s.packCores()))))) // each makes its runs in memory
 		for _, p := range allPartitions() {
 			if part := s.picture.Partition(p); part.Untended(tidy) && s.ctx.Err() == nil {
 				g.Go(func() error {
