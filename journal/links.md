@@ -44,8 +44,8 @@ of no later pause. Without this, restarting a gateway would open a paused link f
 
 ## On real machines
 
-The full storm under 5,000 writes and 1,000 reads a second a side, with real loss at an MTU of 1,500. [Sizing](../docs/sizing.md#real-links)
-has the command. The first three had a 6-core machine for each store. The others had four such machines for six stores and
+The full storm under 5,000 writes and 1,000 reads a second a side, with real loss at an MTU of 1,500. [The figures](figures-of-0.1.0.md#real-links)
+have the command. The first three had a 6-core machine for each store. The others had four such machines for six stores and
 the swarms, since no more could be had, and share one storm. Processors differ between machines by up to a factor of two.
 
 | Links | Commit | Imported, merged | Urgent things | New reports: median, 99%, slowest | Writes, 99% | Check |
@@ -67,7 +67,7 @@ Four now send at once, which [the rig](link-transport.md#a-queue-of-50-ms) puts 
 
 ## Smaller cases, run by run
 
-[Performance](../docs/performance.md) has the commands. These had four cores of a busy machine and simulated links, and all passed their check.
+[The figures](figures-of-0.1.0.md#smaller-cases) have the commands. These had four cores of a busy machine and simulated links, and all passed their check.
 In the second round the packet rig ran on the same cores at a higher priority, and `loud` missed its goal of 1.25 times the wire's time.
 
 | | `45e5b42`, seed 7101 | `52799d2`, seed 7103 | `e7e8522`, seed 7104 |

@@ -6,7 +6,7 @@ All runs here are the full storm on one 32-thread virtual machine, with six stor
 sharing it, and 5,000 writes and 1,000 reads a second on each side unless stated. The machine was shared with other
 work, and **its speed varied by a factor of 1.6 between runs**: verifying the same 120 million records took 40
 core-seconds in one run and 67 in another. So the profile shares below are better evidence than the times.
-`docs/performance.md` has the alternating runs on a machine of their own.
+[The figures of 0.1.0](figures-of-0.1.0.md) have the alternating runs on a machine of their own.
 
 | Step | What the profile showed | Change | After |
 | --- | --- | --- | --- |
@@ -24,7 +24,7 @@ Steps 8 and 9 were timed on a machine of their own, with the drill's check left 
 
 ## Checked runs before the last
 
-`docs/performance.md` has the last round. These came before it, on an idle 32-core EPYC, with the standard traffic.
+[The figures of 0.1.0](figures-of-0.1.0.md) have the last round. These came before it, on an idle 32-core EPYC, with the standard traffic.
 Every one passed the drill's check. Figures after a semicolon are of the merge that followed the storm directly; the
 others started from its snapshot.
 

@@ -2,7 +2,7 @@
 
 During a merge each side takes 5,000 single writes and 1,000 reads a second. That traffic took 8 to 18 of 32 cores, and its
 99th percentile was two or three times the target of 50 ms. The aim was under 4 cores. **It was not reached**: the cost
-fell by about a quarter, to 3.4 to 3.9 cores for one side. `docs/performance.md` has the latency on a machine of its own.
+fell by about a quarter, to 3.4 to 3.9 cores for one side. [The figures of 0.1.0](figures-of-0.1.0.md) have the latency on a machine of its own.
 
 All runs here were on a 32-thread virtual machine whose other cores were busy, and whose speed varied by 1.3 times between runs.
 

@@ -1,0 +1,41 @@
+# Timing the picture on real links
+
+[Performance](../docs/performance.md) has the method. Every run is here, in order. All are of the full reference storm, on the same 17 machines, under 500 writes a second a side.
+The first had a storm of its own (seed 9201), and the rest share one (seed 9202).
+
+| Links | Build | Urgent things | Picture | Merge | Bytes an observation: summary, all else | Stores' core-seconds | Writes, 99% | Check |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 x `satellite` | The first summary, before `8252293` | 10.2 s | 68.8 s | 365 s | 8.03 together | 7,519 | 451 ms | held |
+| 3 x `satellite`, opened after 75 s | `8252293` and the drill's edits | 11.3 s | 48.7 s | | 0.80, 7.08 | 3,448 | 459 ms | not run |
+| 3 x `storm`, a gateway killed at 67 s | `0762330` | 6.5 s | 44.1 s | stopped near its end, after 140 s | 0.80 | | | not run |
+| 3 x `satellite` | `8e5f751` | 10.1 s | 46.9 s | 276 s | 0.83, 5.00 | 5,509 | 406 ms | held |
+| 1 x `thin` | `f7c16fe` | 71.8 s | stopped at 868 s | | | | | not run |
+| 3 x `storm`, a gateway killed at 69 s | `d8f6fba` | 15.0 s | 37.8 s | 117 s | 0.79, 5.69 | 2,627 | 721 ms | held |
+
+Another storm was being saved on the same machines during the last minute of the first run, and during its check.
+
+## What each showed
+
+- **The ramp.** On `satellite` the summary moved 14 MB in its first 15 s, and then 3.0 MB a second, of the 3.75 that the links could carry. With larger first jobs and one round trip less, it was 25 MB.
+  The picture gained under 2 s by that, since the last megabyte took 4 s and the status 3 more.
+- **History overtook the summary.** On `storm`, 79 of 94 MB had crossed by 15 s, and the rest took 22 s. The six stores had their shares after 12, 14, 17, 18, 25 and 35 s, and each began on the history as soon as it had its own.
+  That took the link, and the exporters' cores, from the others. History now waits for the whole network.
+- **The table of sources came late,** 20 to 27 s after the summary, and for 25 s the links carried under half of their rate. After that a record took 4.3 bytes, at 74% of the rate.
+- **Processor time.** The wire was expected to be the only limit. But a store used 3 to 4 cores for as long as a summary stood. Of one store's 1,170 core-seconds, patches took 174,
+  the collector 173, busy facts 103, recoding 91, and the table 77. Each patch reads the whole history of every partition that it touches.
+- **New reports fill a thin link.** 500 a second cost about 85 bytes each, as small sealed blocks, which is 40% of what crossed. The link was 88% used, and the summary got 135 KB a second, both ways together.
+- **One store never finished on `thin`.** Five had their summaries after 659 to 768 s. The sixth waited for its last tier from 573 s on, while 107 MB of pieces crossed, against 94 for a whole summary.
+  The others' patches, for twelve minutes of reports, probably starved it. That was not confirmed.
+- **Holding the history back** brought the claim on `storm` from 36.9 to 24.8 s. But the first status then took 13 s, in the rush of the history. Urgent things took 15 s, not 6.5: five stores had theirs
+  within 6 s and one after 13. That store had been the slowest in the run before too. With one run each, the machine cannot be told from the change.
+
+## The field workload
+
+**Release 0.1.0 could not save a tenth of it** on one machine of 8 cores, in uploads every half hour (seed 9101). It began at 30,000 observations a second, had 7.9 of 12 million after 15 minutes,
+and then made under 1,500 a second. It was stopped at 8.2 million, after 20 minutes, the last three of them beside other work. In a profile of the same write path, 60% of a store's time went on decoding blocks to find the copies of retries.
+At `7b5a9b0` the same storm was saved in 427 s. So the two are compared at a fiftieth, and the full storm was not tried.
+
+At a tenth, at `7b5a9b0`, over three simulated `satellite` links cut for 10 s in every 60, with all six stores on those 8 cores, the picture took 199 s and the merge 214 s. The wire needed 53 s, so
+the processors were the limit. Urgent things were claimed at 12 s, but one's answer made no claim until 112 s. The summary took 1.94 bytes an observation, and all else 14.9. The check held.
+New reports took 89 s to cross at the 99th percentile: those saved during a cut counted as history, and waited behind the summary.
+With that mended, and patches made less often, the same snapshot gave 31 s for urgent things, 62 s for the picture, 115 s for the merge, and 16 s for new reports (`3946d4a`).
