@@ -128,3 +128,15 @@ their 5 s; see [the cause](links.md#on-real-machines). Gateways have since been 
 The stores were short of processors, which shows in the writes,
 and in the 12 to 17 s that each merge took after its last import.
 
+
+## What a store needed
+
+On one-core machines of 4 GiB.
+Memory is the largest store's peak, and disk its files after the merge (`84eb539`). A gateway took at most 231 MiB.
+
+| Observations, both networks | Field nodes | Stores a side | Memory | Disk | Saved a second in one network, batched |
+| --- | --- | --- | --- | --- | --- |
+| 12 million | 8,000 | 3 | 1.1 GiB | 112 MiB | 73,000 |
+| 120 million | 8,000 | 3 | 2.6 GiB | 1,061 MiB | 107,000 |
+| 120 million | 8,000 | 12 | 1.3 GiB | 286 MiB | 272,000 |
+| 1,200 million | 1 million | 100 | 2.8 GiB | 439 MiB | 835,000 |
