@@ -307,14 +307,18 @@ func TestHundredStores(t *testing.T) {
 		}
 
 		// The whole committee dies. The other stores carry its time to the next era.
-		old := site.stores[50].now()
-		stop = load(200*time.Millisecond, site.stores[5:]...)
-		for _, s := range site.stores[:5] {
-			s.kill()
+		first, _ := site.stores[0].keeper.currentEra()
+		others := slices.DeleteFunc(slices.Clone(site.stores), func(s *store) bool { return slices.Contains(first.Members, s.node) })
+		old := others[45].now()
+		stop = load(200*time.Millisecond, others...)
+		for _, s := range site.stores {
+			if !slices.Contains(others, s) {
+				s.kill()
+			}
 		}
 		time.Sleep(15 * time.Second)
 		stop() // a store that lost its witnesses too fails until the next era
-		o := site.stores[50].now()
+		o := others[45].now()
 		if floor, ok := w.order().Floor(old.era, old.Earliest, o.era); !ok || o.Earliest-floor > 16_000 {
 			w.t.Errorf("the old era's reading is %d in the new one, %t, which reads %d", floor, ok, o.Earliest)
 		}
