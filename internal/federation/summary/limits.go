@@ -1,6 +1,10 @@
 package summary
 
-import "time"
+import (
+	"time"
+
+	"entente/internal/record"
+)
 
 // Limits say when a summary is worth its cost. The zero value is right for a real network.
 type Limits struct {
@@ -12,6 +16,9 @@ type Limits struct {
 
 // longWait is the time on the wire past which a backlog is summarised.
 const longWait = 30 * time.Second
+
+// leastHistory is the bytes of a partition's backlog below which no piece is worth its signature and its call.
+const leastHistory = 4 << 10
 
 // A Forecast is what an importer knows of its backlog and its links.
 type Forecast struct {
@@ -37,11 +44,15 @@ const glimpse, settled = 900 * time.Millisecond, 2 * time.Second
 // fetching history. The less sure it is, the longer the wait has to seem.
 func (l Limits) Worth(f Forecast) bool {
 	const dishRate = 5e6 / 8
+	// Below this many partitions have too little for a piece, and the picture waits for their history anyway.
+	const leastBacklog = 2 * leastHistory * record.Partitions
 	switch {
 	case l.Always:
 		return f.Bytes > 0
 	case f.Begun:
 		return !l.Needless(f)
+	case f.Bytes*int64(max(f.Stores, 1)) < leastBacklog:
+		return false
 	case f.Measured >= settled:
 		return f.wait() > longWait
 	case f.FarLinks > 0:
@@ -66,11 +77,10 @@ func (l Limits) Slight(f Forecast) bool {
 
 // Most returns the bytes past which a piece saves too little of a history, or 0 if any would.
 func (l Limits) Most(history int64) int64 {
-	const least = 4 << 10
 	switch {
 	case l.Always:
 		return MostBody
-	case history < least:
+	case history < leastHistory:
 		return 0
 	}
 	return history / 2
