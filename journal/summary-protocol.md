@@ -47,7 +47,10 @@ any other link, history is fetched for 0.9 s, and a summary begins if the wait s
 
 That first look was 0.4 s, until four stores' readings were logged on simulated fibre, sharing eight cores with their partner. At half a second three read 5 to 12 MB/s,
 and one 1.2, which for the full storm would have begun a summary at every store. It read 2.0 at 0.67 s, 3.6 at 0.84 s and 6.0 at 1 s. The longer look costs slower links half a second.
-The full storm has not been run on fibre since summaries were built.
+
+A wait of 30 s is not enough by itself. Half a megabyte on 50 kbit/s passes that test, but only a few partitions had enough for a piece, and the picture waited for the others' history anyway.
+The pieces' calls also filled a queue that heartbeats share, so the link was dropped for silence, and 4 runs of the simulation's slow flapping link lost a whole round or the link. With no summary
+under 2 MiB, 32 of 32 passed. A larger backlog on such a link has not been tried.
 
 ## On real links
 
@@ -76,6 +79,11 @@ starved the sixth. Patches now wait for the last store, as history does. New rep
 gathered for 2.5 s while they crowd a summary, which should bring that to about 16%. That is arithmetic: it has not been timed. Nor had holding history back for the last store, when this was written.
 
 A summary defers the urgent lane's records, which on a lossy 1 Mbit/s link then came after 16 s of a merge of 38. With so slight a backlog let through, they come after 8 s of 34; with no summary, 6 of 32.
+
+## Found, and not mended
+
+Simulation seed 91032 breaks P4, every time. While a summary stands, the two networks agree on a fact's status, value, rank and weights, but credit one vote to different sources of the
+same network. The likely cause, which is unconfirmed, is which telling stands for a bulletin: that goes by stamps, and a row's are rounded. It was one seed of 340.
 
 ## Not built
 
