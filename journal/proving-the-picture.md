@@ -27,9 +27,13 @@ must agree, wherever and whenever they were read. That compares a summary with i
 
 In its first 44 seeds under faults, the strong test found a point that claimed too much, in two. A fact ranked 4051 on the summary and 0 on the records,
 and the answer claimed to reflect every report. Five more hung, on a mutex that was held across a wait. Every single test of the summary had passed.
+One more seed of 64 hung after that was mended. It did not hang when replayed, and its stacks were not kept.
 
 The mutation that claims the picture at a summary's first piece went unnoticed at first. On a fast link all three pieces came between two readings, a second apart.
 The story now has a slow link, and reads every 150 ms. A second mutation, which renewed the point without fetching patches, only made the importer spin, and was dropped.
+
+**Still open.** At `d8f6fba`, seeds 6 and 50 of `TestSummariesUnderFaults` fail, of 64. Status, value, rank and weights agree. But one vote, by its weight a bulletin's, is credited to
+another source of the same network by the summary than by the origin's records. In both the summary names the lower of the two. The cause has not been found.
 
 ## Faults of the checks themselves
 

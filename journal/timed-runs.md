@@ -11,6 +11,7 @@ The first had a storm of its own (seed 9201), and the rest share one (seed 9202)
 | 3 x `satellite` | `8e5f751` | 10.1 s | 46.9 s | 276 s | 0.83, 5.00 | 5,509 | 406 ms | held |
 | 1 x `thin` | `f7c16fe` | 71.8 s | stopped at 868 s | | | | | not run |
 | 3 x `storm`, a gateway killed at 69 s | `d8f6fba` | 15.0 s | 37.8 s | 117 s | 0.79, 5.69 | 2,627 | 721 ms | held |
+| 3 x `satellite` | `4b6849a` | 10.5 s | 59.1 s | 253 s | 0.82, 4.83 | 4,719 | 975 ms | held |
 
 Another storm was being saved on the same machines during the last minute of the first run, and during its check.
 
@@ -28,6 +29,8 @@ Another storm was being saved on the same machines during the last minute of the
   The others' patches, for twelve minutes of reports, probably starved it. That was not confirmed.
 - **Holding the history back** brought the claim on `storm` from 36.9 to 24.8 s. But the first status then took 13 s, in the rush of the history. Urgent things took 15 s, not 6.5: five stores had theirs
   within 6 s and one after 13. That store had been the slowest in the run before too. With one run each, the machine cannot be told from the change.
+- **The last `satellite` run** merged 23 s sooner than the one before, and its picture was 12 s later. The claim came at the same time, 44.5 s against 43.7, but the status took 15 s and not 3.
+  Writes were over twice as slow. Why was not found: that run had no profile, and other machines on the same hosts may have been busier.
 
 ## The field workload
 
