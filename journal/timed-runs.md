@@ -30,7 +30,8 @@ Another storm was being saved on the same machines during the last minute of the
 - **Holding the history back** brought the claim on `storm` from 36.9 to 24.8 s. But the first status then took 13 s, in the rush of the history. Urgent things took 15 s, not 6.5: five stores had theirs
   within 6 s and one after 13. That store had been the slowest in the run before too. With one run each, the machine cannot be told from the change.
 - **The last `satellite` run** merged 23 s sooner than the one before, and its picture was 12 s later. The claim came at the same time, 44.5 s against 43.7, but the status took 15 s and not 3.
-  Writes were over twice as slow. Why was not found: that run had no profile, and other machines on the same hosts may have been busier.
+  Writes were over twice as slow. That run had no profile. But the hosts had become busy: two stores' machines, which had lost 90 and 270 core-seconds to other guests before the fourth run,
+  had lost 2,700 and 2,400 by the end of this one. When they lost them is not known, so the later runs may understate the code.
 
 ## The field workload
 
