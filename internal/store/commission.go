@@ -65,6 +65,9 @@ func (im *importer) summarise() {
 	records := 0
 	for p := range im.shares {
 		forecast.Bytes, forecast.Urgent = forecast.Bytes+backlogs[p].All, forecast.Urgent+backlogs[p].Urgent
+		if backlogs[p].All > 0 {
+			forecast.Partitions++
+		}
 		if chain := s.summaries.Chain(summary.Key{Origin: im.partner, Partition: record.Partition(p)}); chain != nil {
 			if forecast.Begun = true; im.shares[p].from != "" {
 				records += chain.Records()

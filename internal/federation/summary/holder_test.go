@@ -367,7 +367,7 @@ func TestWhenASummaryIsWorthIt(t *testing.T) {
 		"nothing is known":           {Forecast{Bytes: storm}, false},
 		"by satellite":               {Forecast{Bytes: storm, FarLinks: 1}, true},
 		"a little by satellite":      {Forecast{Bytes: 1 << 20, FarLinks: 1}, false},
-		"a little on a trickle":      {Forecast{Bytes: 240 << 10, Stores: 3, Rate: 2e3, Measured: 3 * time.Second}, false},
+		"a little on a trickle":      {Forecast{Bytes: 240 << 10, Partitions: 85, Rate: 2e3, Measured: 3 * time.Second}, false},
 		"begun by another store":     {Forecast{Bytes: storm / 8, Rate: 1e6, Measured: 3 * time.Second, Begun: true}, true},
 		"plainly slow":               {Forecast{Bytes: storm, Rate: 1.8e6, Measured: time.Second}, true},
 		"perhaps only starting":      {Forecast{Bytes: storm, Rate: 3e6, Measured: time.Second}, false},

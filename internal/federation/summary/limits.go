@@ -1,10 +1,6 @@
 package summary
 
-import (
-	"time"
-
-	"entente/internal/record"
-)
+import "time"
 
 // Limits say when a summary is worth its cost. The zero value is right for a real network.
 type Limits struct {
@@ -22,11 +18,12 @@ const leastHistory = 4 << 10
 
 // A Forecast is what an importer knows of its backlog and its links.
 type Forecast struct {
-	Bytes    int64
-	Urgent   int64         // of those
-	Stores   int           // that have a share like it
-	Rate     float64       // bytes a second
-	Measured time.Duration // for how long
+	Bytes      int64
+	Urgent     int64         // of those
+	Partitions int           // that they are spread over
+	Stores     int           // that have a share like it
+	Rate       float64       // bytes a second
+	Measured   time.Duration // for how long
 	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
 	FarLinks float64
 	// Begun means that some summary of the origin stands already. The picture waits for its last partition, so the rest should follow.
@@ -44,14 +41,13 @@ const glimpse, settled = 900 * time.Millisecond, 2 * time.Second
 // fetching history. The less sure it is, the longer the wait has to seem.
 func (l Limits) Worth(f Forecast) bool {
 	const dishRate = 5e6 / 8
-	// Below this many partitions have too little for a piece, and the picture waits for their history anyway.
-	const leastBacklog = 2 * leastHistory * record.Partitions
 	switch {
 	case l.Always:
 		return f.Bytes > 0
 	case f.Begun:
 		return !l.Needless(f)
-	case f.Bytes*int64(max(f.Stores, 1)) < leastBacklog:
+	case f.Bytes < 2*leastHistory*int64(f.Partitions):
+		// Many of them have too little for a piece, and the picture waits for their history anyway.
 		return false
 	case f.Measured >= settled:
 		return f.wait() > longWait
