@@ -46,8 +46,8 @@ func (l Limits) Worth(f Forecast) bool {
 		return f.Bytes > 0
 	case f.Begun:
 		return !l.Needless(f)
-	case f.Bytes < 2*leastHistory*int64(f.Partitions):
-		// Many of them have too little for a piece, and the picture waits for their history anyway.
+	case f.Bytes < 8*leastHistory*int64(f.Partitions):
+		// Many of them would gain little or nothing, and the picture waits for the last.
 		return false
 	case f.Measured >= settled:
 		return f.wait() > longWait
