@@ -44,6 +44,23 @@ They also cost disk. The sample takes 8.6 bytes a record for claims and 1.8 for 
 is 21 bytes an observation, where the aim was 14. A claim takes about 16 bytes, and keys, labels, tellers and the digests of notes add the rest.
 A dictionary of claims' shapes, and a clock offset for each teller, might save a fifth. Neither was built, since they would not reach the aim.
 
+## Under traffic
+
+All the tuning above was done on quiet merges, and at a fifth of the storm or less, where the whole cost 1.06 times 0.1.0's core-seconds. That hid the worst case. The full storm on `fibre`
+under 5,000 writes and 1,000 reads a second a side took [25 to 37 s against 14 to 18](../docs/performance.md#on-one-machine-beside-release-010).
+
+One profile of it (seed 9047, on a machine that had other work), of 549 core-seconds:
+
+| | Share |
+| --- | --- |
+| Settling partitions | 25% |
+| Collecting garbage | 16% |
+| Reading facts | 13%, of which 8 are large facts judged whole |
+| The importer's pass | 10% |
+
+Large facts are judged whole when the room for busy facts is full. It holds about 180,000 claims, whatever the budget above 2 GiB. More room, fewer allocations in
+gathering claims, and not settling a partition for each status are the things to try. None has been.
+
 ## Wrong guesses
 
 - **Each run names its own tellers,** so that it can be sent to another replica. That looked free, and is at full size. At a tenth of the storm a run has one teller for three
