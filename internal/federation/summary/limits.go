@@ -89,5 +89,5 @@ func (l Limits) PatchEvery(records int, bytes int64, rate float64) time.Duration
 	if l.Always {
 		return 2 * time.Second
 	}
-	return min(max(soonest, time.Duration(min(records, 1<<40))*eachRecord, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latest)
+	return min(max(soonest, min(time.Duration(records), 1<<40)*eachRecord, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latest)
 }
