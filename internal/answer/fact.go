@@ -45,6 +45,9 @@ type Point struct {
 	Lat float64 `json:"lat"`
 }
 
+// ReasonTwin queues a fact while another, whose name is spelt alike, shows more danger.
+const ReasonTwin = "twin"
+
 // A Summary is a fact's verdict without its inputs.
 type Summary struct {
 	Key
@@ -54,7 +57,7 @@ type Summary struct {
 	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
-	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty or incomplete-summary."`
+	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary or twin."`
 	Case        string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
 	Network     string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
 	Authority   string         `json:"authority,omitempty" doc:"The authority of the leading input."`

@@ -26,6 +26,7 @@ var Words = Glossary{
 		"unknown-age":        "It may be much older than a report of danger",
 		"earlier-treaty":     "An earlier treaty would not have let it pass",
 		"incomplete-summary": "It rests on a summary, and more of the history could change it",
+		ReasonTwin:           "A name that differs only in spelling shows more danger",
 	},
 	Roles: map[string]string{
 		"supports":     "Counted, and agrees with the value shown.",

@@ -92,6 +92,7 @@ func (d *draft) land(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.speller.Announce(ctx, landings)
 	for i, at := range d.doubtful {
 		l, r := landings[keys[i]], &d.records[at.record]
 		r.Thing, r.Attribute = l.Thing, l.Attribute

@@ -33,6 +33,7 @@ type Config struct {
 	Keeper   *timekeeper.Keeper
 	Board    *board.Board
 	Identity *trust.Identity
+	Reader   *query.Reader
 	Webhooks *webhook.Service
 	Log      *slog.Logger
 }
@@ -62,8 +63,8 @@ type Server struct {
 func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c,
-		reader: query.New(c.Store), roster: roster.New(c.Store, c.Identity.Network),
-		speller: spelling.New(c.Store), loads: snapshots.New(c.Store),
+		reader: c.Reader, roster: roster.New(c.Store, c.Identity.Network),
+		speller: c.Reader.Speller, loads: snapshots.New(c.Store),
 		connections: newConnections(host.OpenFiles()), pools: newPools(c.Store.Budget), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),

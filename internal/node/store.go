@@ -61,8 +61,9 @@ func (n *Node) openStore(c Config) (err error) {
 		return err
 	}
 	n.Board.GatherWith(n.Store.GatherDocuments)
-	hooks := webhook.New(n.Store, c.Outside)
-	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Webhooks: hooks, Log: c.Log})
+	reader := query.New(n.Store)
+	hooks := webhook.New(n.Store, reader, c.Outside)
+	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Log: c.Log})
 	console.Mount(n.API, c.Console)
 	ogc.Mount(n.API)
 	metrics.Mount(n.API, c.DataDir)

@@ -79,7 +79,6 @@ func resources() []resource {
 
 // Mount adds /ogc to a store's API, for readers.
 func Mount(s *api.Server) {
-	reader := query.New(s.Store)
 	for _, res := range resources() {
 		h := tokenAsPassword(s.Guard(api.Readers, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, err := func() (any, error) {
@@ -88,7 +87,7 @@ func Mount(s *api.Server) {
 					return nil, err
 				}
 				defer leave()
-				return res.answer(call{Request: r, reader: reader, base: origin(r) + root})
+				return res.answer(call{Request: r, reader: s.Reader, base: origin(r) + root})
 			}()
 			if err != nil {
 				s.WriteError(w, err)

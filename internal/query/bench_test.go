@@ -70,6 +70,6 @@ func BenchmarkReads(b *testing.B) {
 		measure(b, fmt.Sprint("tile ", z), shards, tileQuery.Query, tileAsk{Tile: maptile.At(orb.Point{10, 59.5}, z)})
 	}
 	measure(b, "export one partition", shards[:1], listQuery.Query, listAsk{Limit: 2 * MaxLimit})
-	measure(b, "a closed case", shards, casesQuery.Query, CasesRequest{Closed: map[answer.CaseID]bool{1: true}})
+	measure(b, "a closed case", shards, casesQuery.Query, casesAsk{CasesRequest: CasesRequest{Closed: map[answer.CaseID]bool{1: true}}})
 	measure(b, "changes", shards, changesQuery, changesAsk{Limit: MaxLimit})
 }

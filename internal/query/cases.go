@@ -21,7 +21,11 @@ type OpenCase struct {
 // OpenCases returns every escalated fact, in no order. Without homeOnly, each is
 // as picture.Row.Shareable gives it.
 func (r *Reader) OpenCases(ctx context.Context, homeOnly bool) ([]OpenCase, error) {
-	parts, _, err := openCasesQuery.ask(ctx, r, nil, false, homeOnly)
+	ask, err := r.queueAsk(ctx, homeOnly)
+	if err != nil {
+		return nil, err
+	}
+	parts, _, err := openCasesQuery.ask(ctx, r, nil, false, ask)
 	return slices.Concat(parts...), err
 }
 
@@ -36,14 +40,31 @@ type CasesRequest struct {
 
 // Cases returns the facts of some cases, in no order.
 func (r *Reader) Cases(ctx context.Context, req CasesRequest) ([]answer.Summary, answer.Freshness, error) {
-	return casesQuery.ask(ctx, r, nil, false, req)
+	ask, err := r.queueAsk(ctx, req.HomeOnly)
+	if err != nil {
+		return nil, answer.Freshness{}, err
+	}
+	if len(req.Closed) > 0 {
+		ask.Kind = listOfFacts
+	}
+	return casesQuery.ask(ctx, r, nil, false, casesAsk{req, ask})
 }
 
-func eachRow(shards iter.Seq[store.Shard], rows func(picture.View, picture.Filter) iter.Seq[picture.Row], visit func(picture.Row)) {
+func (r *Reader) queueAsk(ctx context.Context, homeOnly bool) (listAsk, error) {
+	doubts, err := r.allDoubts(ctx, new(answer.Freshness))
+	return listAsk{Kind: listOfEscalated, Shareable: !homeOnly, Doubts: doubts}, err
+}
+
+type casesAsk struct {
+	CasesRequest
+	List listAsk
+}
+
+func (ask listAsk) eachRow(shards iter.Seq[store.Shard], visit func(row picture.Row, rank int)) {
 	for shard := range shards {
 		shard.Picture.Read(func(v picture.View) {
-			for row := range rows(v, picture.Filter{}) {
-				visit(row)
+			for row, rank := range ask.rows(shard, v) {
+				visit(row, rank)
 			}
 		})
 	}
@@ -53,12 +74,12 @@ func concat[Req, T any](_ Req, parts [][]T) []T { return slices.Concat(parts...)
 
 // openCasesQuery answers in chunks, since a message bounds the length of a list.
 var openCasesQuery = newSurvey("open-cases",
-	func(homeOnly bool, shards iter.Seq[store.Shard]) ([][]OpenCase, error) {
+	func(ask listAsk, shards iter.Seq[store.Shard]) ([][]OpenCase, error) {
 		var open []OpenCase
-		eachRow(shards, picture.View.Escalated, func(row picture.Row) {
-			c := OpenCase{ID: row.Key().CaseID(), Rank: row.Rank()}
-			if !homeOnly && !row.Shared() {
-				s, kept := row.Shareable(nil)
+		ask.eachRow(shards, func(row picture.Row, rank int) {
+			c := OpenCase{ID: row.Key().CaseID(), Rank: rank}
+			if ask.Shareable && (!row.Shared() || ask.Doubts[row.Key()].HomeOnly) {
+				s, kept := ask.summary(row)
 				if c.Withheld = !kept; kept {
 					c.Rank = s.Rank
 				}
@@ -69,18 +90,14 @@ var openCasesQuery = newSurvey("open-cases",
 	}, concat)
 
 var casesQuery = newSurvey("cases",
-	func(req CasesRequest, shards iter.Seq[store.Shard]) (found []answer.Summary, _ error) {
-		rows := picture.View.Escalated
-		if len(req.Closed) > 0 {
-			rows = picture.View.Facts
-		}
-		eachRow(shards, rows, func(row picture.Row) {
+	func(req casesAsk, shards iter.Seq[store.Shard]) (found []answer.Summary, _ error) {
+		req.List.eachRow(shards, func(row picture.Row, _ int) {
 			id := row.Key().CaseID()
 			named, closed := req.Closed[id]
-			if open := row.Rank() > 0 && req.Open[id]; !open && !closed || !open && !named && !req.HomeOnly && !row.Shared() {
+			if open := req.Open[id] && (row.Rank() > 0 || req.List.Doubts[row.Key()].Rank > 0); !open && !closed || !open && !named && !req.HomeOnly && !row.Shared() {
 				return
 			}
-			if s, ok := (listAsk{Shareable: !req.HomeOnly}).summary(row); ok {
+			if s, ok := req.List.summary(row); ok {
 				s.Geometry = ""
 				found = append(found, s)
 			}

@@ -72,7 +72,8 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	if began != "" {
 		changes.Cursor += lossMark + began
 	}
-	return changes, nil
+	err = r.withTwins(ctx, &changes)
+	return changes, err
 }
 
 // ErrStartAgain means that a follower may hold facts that the network no longer has.

@@ -37,7 +37,13 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 		return err
 	}
 	parts := eachPartition(req.Partitions)
-	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, listAsk{Filter: filter, Shareable: !req.HomeOnly})
+	var twins answer.Freshness
+	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
+	if first.Doubts, err = r.allDoubts(ctx, &twins); err != nil {
+		return err
+	}
+	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, first)
+	began.Stale = began.Stale || twins.Stale
 	if err != nil {
 		return err
 	}
@@ -53,7 +59,7 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	}
 	begin(began, warnings)
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
-		for ask := (listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}); ; {
+		for ask := first; ; {
 			pages, fresh, err := listQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
 			if err != nil {
 				return err
@@ -78,10 +84,10 @@ var leftOutQuery = newSurvey("left-out",
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for row := range v.Facts(ask.Filter) {
-					if n.Facts++; !ask.Shareable || row.Shared() {
+					if n.Facts++; !ask.Shareable || row.Shared() && !ask.Doubts[row.Key()].HomeOnly {
 						continue
 					}
-					s, kept := row.Shareable(ask.Filter.Box)
+					s, kept := ask.summary(row)
 					switch {
 					case !kept && row.Hazard():
 						n.LeftOut, n.Hazards = n.LeftOut+1, n.Hazards+1

@@ -95,7 +95,8 @@ func (r *Reader) verdicts(ctx context.Context, stale bool, ask factAsk) ([]answe
 		return nil, fresh, err
 	}
 	fresh.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty)
-	return parts[0], fresh, nil
+	err = r.flagVerdicts(ctx, parts[0], &fresh)
+	return parts[0], fresh, err
 }
 
 var factQuery = store.Query[factAsk, []answer.Verdict]{

@@ -91,6 +91,7 @@ type listAsk struct {
 	Counted   bool // the total is known, so a list by name need read only this page's rows
 	Shapes    bool
 	Shareable bool // see picture.Row.Shareable
+	Doubts    doubts
 }
 
 type listPart struct {
@@ -131,7 +132,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	if ask.Counted = err == nil && ask.After != nil && kind != listOfEscalated; !ask.Counted && cursor != req.Cursor {
 		return page, errBadCursor
 	}
-	part, fresh, err := listQuery.ask(ctx, r, req.Partitions, req.Stale, ask)
+	part, fresh, err := r.listFlagged(ctx, req, ask)
 	if ask.Counted {
 		part.Total = int64(total)
 	}
@@ -146,6 +147,24 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 		page.Warnings, err = r.warnings(ctx, ask.Filter, page.Total > 0, req.Stale)
 	}
 	return page, err
+}
+
+// listFlagged reads a page with the doubts that twins cast. The queue must know of them all beforehand.
+func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) (part listPart, fresh answer.Freshness, err error) {
+	var twins answer.Freshness
+	if ask.Kind == listOfEscalated {
+		if ask.Doubts, err = r.allDoubts(ctx, &twins); err != nil {
+			return part, fresh, err
+		}
+	}
+	part, fresh, err = listQuery.ask(ctx, r, req.Partitions, req.Stale, ask)
+	if fresh.Stale = fresh.Stale || twins.Stale; err == nil && ask.Kind != listOfEscalated {
+		if len(req.Partitions) == 0 {
+			r.Speller.CatchUp(ctx)
+		}
+		err = r.flagTwins(ctx, part.Facts, ask.Kind == listOfThings, &fresh)
+	}
+	return part, fresh, err
 }
 
 func (ask listAsk) positionOf(s *answer.Summary) position { return ask.Kind.position(s.Rank, s.Key) }
@@ -168,35 +187,42 @@ func (ask listAsk) partOf(page *least.Set[*answer.Summary], end *position, total
 	return part
 }
 
-func (ask listAsk) summary(row picture.Row) (answer.Summary, bool) {
+// summary returns false for a row that is left out for resting on home-only reports.
+func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 	if ask.Shareable && !row.Shared() {
-		return row.Shareable(ask.Filter.Box)
-	}
-	s := row.Summary()
-	if ask.Shapes {
+		s, kept = row.Shareable(ask.Filter.Box)
+	} else if s, kept = row.Summary(), true; ask.Shapes {
 		s.Geometry = row.Place().Shape
 	}
-	return s, true
+	ask.Doubts.flag(&s)
+	return s, kept && (!ask.Shareable || !s.HomeOnly)
+}
+
+// rows yields a shard's rows of the list, each with its rank if that orders the list.
+func (ask listAsk) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
+	rows := v.Facts
+	switch ask.Kind {
+	case listOfEscalated:
+		return ask.Doubts.queue(shard, v, ask.Filter)
+	case listOfThings:
+		rows = v.Things
+	}
+	return func(yield func(picture.Row, int) bool) {
+		rows(ask.Filter)(func(row picture.Row) bool { return yield(row, 0) })
+	}
 }
 
 var listQuery = newSurvey("list",
 	func(ask listAsk, shards iter.Seq[store.Shard]) (listPart, error) {
 		page, total := ask.newPage(), int64(0)
-		rows := picture.View.Facts
-		switch ask.Kind {
-		case listOfThings:
-			rows = picture.View.Things
-		case listOfEscalated:
-			rows = picture.View.Escalated
-		}
 		if ask.Counted {
 			ask.Filter.From = ask.After.Thing
 		}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
-				for row := range rows(v, ask.Filter) {
+				for row, rank := range ask.rows(shard, v) {
 					total++
-					at := ask.Kind.position(row.Rank(), row.Key())
+					at := ask.Kind.position(rank, row.Key())
 					if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
 						if ask.Counted {
 							break

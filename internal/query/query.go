@@ -23,6 +23,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/record"
+	"entente/internal/service/spelling"
 	"entente/internal/store"
 )
 
@@ -38,10 +39,13 @@ const (
 var ErrNotFound = errors.New("nothing has been reported")
 
 // A Reader reads through one store. It is safe for concurrent use.
-type Reader struct{ store *store.Store }
+type Reader struct {
+	Speller *spelling.Speller // knows which names have twins
+	store   *store.Store
+}
 
-// New returns a Reader. Every store of the network must have had Register called.
-func New(s *store.Store) *Reader { return &Reader{s} }
+// New returns a Reader. Every store of the network must have had Register called, and its Speller's.
+func New(s *store.Store) *Reader { return &Reader{spelling.New(s), s} }
 
 // Register lets other stores ask s for its parts of answers.
 func Register(s *store.Store, home *http.ServeMux) {
@@ -49,7 +53,7 @@ func Register(s *store.Store, home *http.ServeMux) {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, pingQuery,
-		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, keepQuery, citedQuery, trialQuery, matchedQuery, leftOutQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, keepQuery, citedQuery, trialQuery, matchedQuery, leftOutQuery, kinQuery,
 	} {
 		q.Register(s, home)
 	}

@@ -53,6 +53,10 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 	if part.Total <= MaxTileThings {
 		tile.Things = filled(part.Things)
 		slices.SortFunc(tile.Things, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
+		if err == nil {
+			r.Speller.CatchUp(ctx)
+			err = r.flagTwins(ctx, tile.Things, true, &tile.Freshness)
+		}
 		return tile, err
 	}
 	for _, c := range part.Cells {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -23,13 +24,19 @@ func Fold(s string) string {
 }
 
 // FoldThing is Fold for the name of a thing, which also loses any space beside its kind's slash,
-// and the dashes and apostrophes that phones and word processors put in for plain ones.
+// the dashes and apostrophes that phones and word processors put in for plain ones, and the
+// zeros that a spreadsheet would take from an id that is a number.
 func FoldThing(name string) string {
 	if !isFolded(name) {
 		name = typeset.Replace(Fold(name))
 	}
-	if kind, id, _ := strings.Cut(name, "/"); strings.HasSuffix(kind, " ") || strings.HasPrefix(id, " ") {
-		return strings.TrimSuffix(kind, " ") + "/" + strings.TrimPrefix(id, " ")
+	kind, id, _ := strings.Cut(name, "/")
+	bare := strings.TrimPrefix(id, " ")
+	if len(bare) > 1 && bare[0] == '0' && strings.Trim(bare, "0123456789") == "" {
+		bare = cmp.Or(strings.TrimLeft(bare, "0"), "0")
+	}
+	if len(bare) < len(id) || strings.HasSuffix(kind, " ") {
+		return strings.TrimSuffix(kind, " ") + "/" + bare
 	}
 	return name
 }

@@ -42,8 +42,8 @@ type Service struct {
 }
 
 // New returns a store's Service. Without a transport to the outside it sends nothing.
-func New(s *store.Store, outside http.RoundTripper) *Service {
-	return &Service{store: s, reader: query.New(s), outside: outside, senders: map[hook]*sender{}}
+func New(s *store.Store, reader *query.Reader, outside http.RoundTripper) *Service {
+	return &Service{store: s, reader: reader, outside: outside, senders: map[hook]*sender{}}
 }
 
 // Register adds the calls that other stores make.

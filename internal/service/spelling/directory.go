@@ -1,118 +1,183 @@
 package spelling
 
 import (
-	"context"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"entente/internal/host"
+	"entente/internal/answer"
 	"entente/internal/record"
-	"entente/internal/storage/picture"
-	"entente/internal/store"
 )
 
-// mostSpellings bounds the spellings kept of one name, and so the work that it can cause.
+// mostSpellings bounds the spellings that a write looks for, and so the work that one name can cause.
 const mostSpellings = 8
 
 // A directory lists the network's odd names, those that differ from their folded form,
 // by that form. Twins hash to different partitions, so no one partition could find them.
 type directory struct {
-	used  atomic.Bool // most networks have no odd name, and their writes take no lock
-	mu    sync.RWMutex
-	names map[uint64][]string
+	used atomic.Bool // most networks have no odd name, and their writes take no lock
+	// watched are the partitions in which a plain name could be the twin of an odd one.
+	watched [record.Partitions]atomic.Bool
+
+	mu         sync.RWMutex
+	things     map[uint64]listing
+	further    map[uint64]bool // the spellings after the first of each listing
+	attributes map[uint64][]string
+	facts      map[uint64]oddFact // by thing and folded attribute
+	// twinned are the folded names of things that may have twins, or twin attributes.
+	twinned map[string]bool
+}
+
+// A listing is the odd spellings of a thing.
+type listing struct {
+	spellings []string
+	checked   bool // one is held, and its folded form has been looked for
+}
+
+// An oddFact is a fact whose attribute is odd.
+type oddFact struct {
+	spelling uint64
+	checked  bool
+}
+
+func newDirectory() *directory {
+	return &directory{
+		things: map[uint64]listing{}, further: map[uint64]bool{}, attributes: map[uint64][]string{},
+		facts: map[uint64]oddFact{}, twinned: map[string]bool{},
+	}
 }
 
 var seed = maphash.MakeSeed()
 
-func (d *directory) find(folded string) []string {
+func hash[T comparable](name T) uint64 { return maphash.Comparable(seed, name) }
+
+// Folded returns what a key shares with its twins.
+func Folded(key answer.Key) answer.Key {
+	return answer.Key{Thing: record.FoldThing(key.Thing), Attribute: record.Fold(key.Attribute)}
+}
+
+// plainForms returns a key's thing in its folded form, and its fact with the attribute in its folded form.
+func plainForms(key answer.Key) (thing, fact answer.Key) {
+	folded := Folded(key)
+	return answer.Key{Thing: folded.Thing}, answer.Key{Thing: key.Thing, Attribute: folded.Attribute}
+}
+
+// lone reports whether a thing's name is known to be the only spelling, and the one to use.
+func (d *directory) lone(thing string) bool {
+	folded := record.FoldThing(thing)
+	if !d.used.Load() {
+		return thing == folded
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	l := d.things[hash(folded)]
+	if thing == folded {
+		return l.spellings == nil
+	}
+	return l.checked && l.spellings[0] == thing && !d.twinned[folded] && thing == record.Tidy(thing)
+}
+
+// odd returns the odd spellings of a folded key's thing, and of its attribute.
+func (d *directory) odd(folded answer.Key) (things, attributes []string) {
+	if !d.used.Load() {
+		return nil, nil
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.things[hash(folded.Thing)].spellings, d.attributes[hash(folded.Attribute)]
+}
+
+func choiceOf(folded, sent, own string, odd []string) *choice {
+	spellings := append([]string{folded, sent, own}, odd[:min(len(odd), mostSpellings)]...)
+	slices.Sort(spellings)
+	return &choice{sent, own, slices.Compact(spellings)}
+}
+
+// concerns reports whether a plain key may be the twin of an odd one.
+func (d *directory) concerns(key answer.Key) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	_, fact := d.facts[hash(key)]
+	return fact || d.things[hash(key.Thing)].spellings != nil
+}
+
+// note takes in a key that is held, or is about to be. It reports whether
+// the key is odd, and its plain forms have yet to be looked for.
+func (d *directory) note(key answer.Key) (unchecked bool) {
+	thing, fact := plainForms(key)
+	if oddThing, oddAttribute := key.Thing != thing.Thing, key != fact; !oddThing && !oddAttribute && (!d.used.Load() || !d.concerns(key)) {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.used.Store(true)
+	l := d.things[hash(thing.Thing)]
+	twinned := l.spellings != nil && l.spellings[0] != key.Thing
+	if key.Thing != thing.Thing {
+		if unchecked = !l.checked; l.spellings == nil || twinned && !d.further[hash(key.Thing)] {
+			if l.spellings = append(l.spellings, strings.Clone(key.Thing)); twinned {
+				d.further[hash(key.Thing)] = true
+			}
+			d.things[hash(thing.Thing)] = l
+			d.watched[record.PartitionOf(thing.Thing)].Store(true)
+		}
+	}
+	f, known := d.facts[hash(fact)]
+	twinned = twinned || known && f.spelling != hash(key.Attribute)
+	if unchecked = unchecked || key != fact && !f.checked; key != fact && !known {
+		d.facts[hash(fact)] = oddFact{spelling: hash(key.Attribute)}
+		d.watched[record.PartitionOf(key.Thing)].Store(true)
+		if others := d.attributes[hash(fact.Attribute)]; len(others) < mostSpellings && !slices.Contains(others, key.Attribute) {
+			d.attributes[hash(fact.Attribute)] = append(slices.Clip(others), strings.Clone(key.Attribute))
+		}
+	}
+	if twinned {
+		d.twinned[strings.Clone(thing.Thing)] = true
+	}
+	return unchecked
+}
+
+// check records that the plain forms of a key, which is held and has been noted, were looked for.
+func (d *directory) check(key answer.Key) {
+	thing, fact := plainForms(key)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if key.Thing != thing.Thing {
+		d.things[hash(thing.Thing)] = listing{d.things[hash(thing.Thing)].spellings, true}
+	}
+	if key != fact {
+		d.facts[hash(fact)] = oddFact{d.facts[hash(fact)].spelling, true}
+	}
+}
+
+// kin returns every spelling of those of some things that may have twins.
+func (d *directory) kin(keys []answer.Key) []string {
 	if !d.used.Load() {
 		return nil
 	}
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.names[maphash.String(seed, folded)]
-}
-
-func (d *directory) has(folded string) bool { return d.find(folded) != nil }
-
-func (d *directory) choice(folded, sent, own string) *choice {
-	spellings := append([]string{folded, sent, own}, d.find(folded)...)
-	slices.Sort(spellings)
-	return &choice{sent, own, slices.Compact(spellings)}
-}
-
-func (d *directory) add(folded, name string) {
-	if name == folded {
-		return
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !d.used.Swap(true) {
-		d.names = map[uint64][]string{}
-	}
-	key := maphash.String(seed, folded)
-	if known := d.names[key]; len(known) < mostSpellings && !slices.Contains(known, name) {
-		d.names[key] = append(slices.Clip(known), strings.Clone(name))
-	}
-}
-
-// turnOfEachStore paces Run, so that a store makes as many calls a second in a network of any size.
-const turnOfEachStore = 300 * time.Millisecond
-
-// Run follows the odd names of every partition, until ctx ends.
-func (s *Speller) Run(ctx context.Context) {
-	read := bookmarks{}
-	for stores := 1; host.Sleep(ctx, time.Duration(stores)*turnOfEachStore); {
-		state := s.store.Board.State()
-		m := state.Map(state.Home())
-		if m == nil {
-			continue
-		}
-		stores = max(len(m.Stores), 1)
-		// What a failure leaves out, the next round brings.
-		pages, _ := oddQuery.Glance(ctx, s.store, maps.Clone(read))
-		for _, page := range pages {
-			for _, name := range page.Things {
-				s.things.add(record.FoldThing(name), name)
-			}
-			for _, name := range page.Attributes {
-				s.attributes.add(record.Fold(name), name)
-			}
-			maps.Copy(read, page.Read)
+	some := map[string]bool{}
+	for _, key := range keys {
+		if folded := record.FoldThing(key.Thing); d.twinned[folded] {
+			some[folded] = true
 		}
 	}
+	return d.spellingsOf(some)
 }
 
-type bookmarks map[record.Partition]picture.Bookmark
-
-// Share keeps a request to one store's partitions.
-func (b bookmarks) Share(parts []record.Partition) bookmarks { return store.ShareOf(b, parts) }
-
-type oddPage struct {
-	Things, Attributes []string
-	Read               bookmarks // those that moved
+// allKin is kin of every thing.
+func (d *directory) allKin() []string {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.spellingsOf(d.twinned)
 }
 
-var oddQuery = store.Query[bookmarks, oddPage]{
-	Name: "odd-names",
-	Run: func(_ context.Context, shards []store.Shard, from bookmarks) (oddPage, error) {
-		const fullPage = 50_000
-		page := oddPage{Read: bookmarks{}}
-		for _, shard := range shards {
-			things, attributes, next := shard.Picture.OddNames(from[shard.Partition])
-			page.Things, page.Attributes = append(page.Things, things...), append(page.Attributes, attributes...)
-			if next != from[shard.Partition] {
-				page.Read[shard.Partition] = next
-			}
-			if len(page.Things)+len(page.Attributes) > fullPage {
-				break
-			}
-		}
-		return page, nil
-	},
+func (d *directory) spellingsOf(folded map[string]bool) (things []string) {
+	for name := range folded {
+		things = append(append(things, name), d.things[hash(name)].spellings...)
+	}
+	return things
 }

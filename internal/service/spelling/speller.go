@@ -13,6 +13,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"entente/internal/answer"
 	"entente/internal/intake"
@@ -23,16 +26,24 @@ import (
 
 // A Speller finds the names under which a network holds things. It is safe for concurrent use.
 type Speller struct {
-	store              *store.Store
-	things, attributes directory
+	store *store.Store
+	names *directory
+
+	turn         *semaphore.Weighted // is held for a round of CatchUp
+	begun, ended atomic.Uint64       // rounds
+	read         bookmarks
 }
 
 // New returns the Speller of a store.
-func New(s *store.Store) *Speller { return &Speller{store: s} }
+func New(s *store.Store) *Speller {
+	return &Speller{store: s, names: newDirectory(), turn: semaphore.NewWeighted(1), read: bookmarks{}}
+}
 
 // Register lets other stores ask this one.
 func (s *Speller) Register(home *http.ServeMux) {
-	oddQuery.Register(s.store, home)
+	s.oddQuery().Register(s.store, home)
+	s.searchQuery().Register(s.store, home)
+	callAnnounce.Handle(home, s.serveAnnounce)
 	holdsQuery.Register(s.store, home)
 	savedQuery.Register(s.store, home)
 }
@@ -41,6 +52,7 @@ func (s *Speller) Register(home *http.ServeMux) {
 type Landing struct {
 	answer.Key
 	Twins []answer.Key // other held things, and other facts of this one, that are spelt almost alike
+	fresh bool         // it is odd or has twins, and may not be held yet
 }
 
 // A Screen picks out the keys that need Land. It asks no other store, and is for one batch.
@@ -56,14 +68,14 @@ func (s *Speller) Screen(terms *treaty.Treaty) Screen { return Screen{speller: s
 // Doubtful reports whether a key needs Land.
 func (s *Screen) Doubtful(key answer.Key) bool {
 	const remembered = 16
-	if key.Thing != record.FoldThing(key.Thing) || s.speller.things.has(key.Thing) {
+	if !s.speller.names.lone(key.Thing) {
 		return true
 	}
 	pair := [2]string{record.KindOf(key.Thing), key.Attribute}
 	if slices.Contains(s.plain, pair) {
 		return false
 	}
-	if key.Attribute != record.Fold(key.Attribute) || s.speller.attributes.has(key.Attribute) || spell(s.terms, key) != key {
+	if _, odd := s.speller.names.odd(key); key.Attribute != record.Fold(key.Attribute) || odd != nil || spell(s.terms, key) != key {
 		return true
 	}
 	if len(s.plain) < remembered {
@@ -87,9 +99,7 @@ func spell(terms *treaty.Treaty, key answer.Key) answer.Key {
 
 // Expect tells the speller of a key that is about to be saved, sooner than Run would.
 func (s *Speller) Expect(terms *treaty.Treaty, key answer.Key) {
-	key = spell(terms, key)
-	s.things.add(record.FoldThing(key.Thing), key.Thing)
-	s.attributes.add(record.Fold(key.Attribute), key.Attribute)
+	s.names.note(spell(terms, key))
 }
 
 // Land returns a Landing for each key, which may have no attribute. With exact, every key stays as it is.
@@ -98,15 +108,16 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 	things, attributes := map[string]*choice{}, map[string]*choice{}
 	var asked []answer.Key
 	for _, key := range keys {
-		own := spell(terms, key)
+		own, folded := spell(terms, key), Folded(key)
+		oddThings, oddAttributes := s.names.odd(folded)
 		if things[key.Thing] == nil {
-			things[key.Thing] = s.things.choice(record.FoldThing(key.Thing), key.Thing, own.Thing)
+			things[key.Thing] = choiceOf(folded.Thing, key.Thing, own.Thing, oddThings)
 			for _, thing := range things[key.Thing].spellings {
 				asked = append(asked, answer.Key{Thing: thing})
 			}
 		}
 		if attributes[key.Attribute] == nil {
-			attributes[key.Attribute] = s.attributes.choice(record.Fold(key.Attribute), key.Attribute, own.Attribute)
+			attributes[key.Attribute] = choiceOf(folded.Attribute, key.Attribute, own.Attribute, oddAttributes)
 		}
 	}
 	held := map[answer.Key]bool{}
@@ -117,7 +128,7 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 	for _, key := range keys {
 		thing, twins := things[key.Thing].choose(exact, func(a, b string) bool { return looksSame(terms, a, b) },
 			func(thing string) bool { return held[answer.Key{Thing: thing}] })
-		l := Landing{Key: answer.Key{Thing: thing}}
+		l := Landing{Key: answer.Key{Thing: thing}, fresh: !held[answer.Key{Thing: thing}] && (len(twins) > 0 || thing != record.FoldThing(thing))}
 		for _, twin := range twins {
 			l.Twins = append(l.Twins, answer.Key{Thing: twin, Attribute: key.Attribute})
 		}
@@ -139,7 +150,12 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 		for _, twin := range twins {
 			l.Twins = append(l.Twins, answer.Key{Thing: l.Thing, Attribute: twin})
 		}
-		landings[key] = l
+		l.fresh = l.fresh || len(twins) > 0 && !held[l.Key]
+		if landings[key] = l; len(l.Twins) > 0 {
+			for _, twin := range append(slices.Clip(l.Twins), l.Key) {
+				s.names.note(twin)
+			}
+		}
 	}
 	return landings, nil
 }

@@ -18,22 +18,26 @@ type Bookmark struct {
 	Thing string
 }
 
-// OddNames returns the names, of things and of attributes, that differ from their folded
-// form, among those that came after a bookmark. It reads a bounded stretch at a time,
-// and does not wait for records that the partition has yet to pull.
-func (p *Partition) OddNames(from Bookmark) (things, attributes []string, next Bookmark) {
+// OddNames returns the keys that differ from their folded form, and any others that also
+// accepts, among those that came after a bookmark. Of a thing that is odd it may give only one.
+// It reads a bounded stretch at a time, and does not wait for records that the partition has yet to pull.
+func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []answer.Key, next Bookmark) {
 	const stretch = 4096
 	if from.Life != p.picture.life {
 		from = Bookmark{}
 	}
 	if p.open(); p.lastSerial() == from.Serial {
-		return nil, nil, from
+		return nil, from
 	}
 	from.Life = p.picture.life
 	p.note(p.attempt(func() error {
-		things, attributes, next = nil, nil, from
+		keys, next = nil, from
+		among := (*run.Table).OddRows
+		if also != nil {
+			among = (*run.Table).Rows
+		}
 		s, err := p.snapshotOf(p.generation.Load(), (*run.Run).Scan, func() []run.Row {
-			return p.recentWhere((*run.Table).OddRows, func(row *run.Row) bool {
+			return p.recentWhere(among, func(row *run.Row) bool {
 				return row.Serial > from.Serial && row.Key.Thing >= from.Thing
 			})
 		})
@@ -42,34 +46,32 @@ func (p *Partition) OddNames(from Bookmark) (things, attributes []string, next B
 		}
 		defer s.close()
 		err = s.lead(run.Key{Thing: from.Thing}, func(l *layer) (bool, error) {
-			if l.Serial <= from.Serial {
-				return false, nil
+			if l.Serial <= from.Serial || also != nil {
+				return l.Serial > from.Serial, nil
 			}
 			return l.HasOddNames()
 		})
 		if from.Until == 0 {
 			next.Until = s.serial
 		}
-		seen, last := map[string]bool{}, ""
+		last := ""
 		for key, ok := s.next(); ok && err == nil; key, ok = s.next() {
-			if key.Thing != last {
-				if last = strings.Clone(key.Thing); len(things) >= stretch {
+			first, name := key.Thing != last, answer.Key{Thing: key.Thing, Attribute: key.Attribute}
+			if first {
+				if last = strings.Clone(key.Thing); len(keys) >= stretch {
 					next.Thing = last
 					return s.cursors.Err()
 				}
-				if last != record.FoldThing(last) {
-					things = append(things, last)
-				}
 			}
-			if name := key.Attribute; !seen[name] && name != record.Fold(name) {
-				attributes, seen[name] = append(attributes, strings.Clone(name)), true
+			if first && last != record.FoldThing(last) || key.Attribute != record.Fold(key.Attribute) || also != nil && also(name) {
+				keys = append(keys, answer.Key{Thing: last, Attribute: strings.Clone(key.Attribute)})
 			}
 			s.pass(key)
 		}
 		next = Bookmark{Life: next.Life, Serial: next.Until}
 		return errors.Join(err, s.cursors.Err())
 	}))
-	return things, attributes, next
+	return keys, next
 }
 
 func (p *partition) lastSerial() uint64 {

@@ -1,0 +1,226 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/service/spelling"
+	"entente/internal/storage/picture"
+	"entente/internal/store"
+	"entente/internal/verdict"
+)
+
+// Twins are facts whose names are spelt alike. They may be one fact or two, and lie in different
+// partitions, so each is judged by itself. A read then queues one that shows less danger than its twin.
+
+// A doubt is what a fact's twins hold against it.
+type doubt struct {
+	Twin     answer.Key
+	Rank     int
+	HomeOnly bool // only twins that rest on home-only reports do
+}
+
+type doubts map[answer.Key]doubt
+
+// flag queues a fact that is in doubt.
+func (all doubts) flag(s *answer.Summary) {
+	d, ok := all[s.Key]
+	if !ok || s.Hazard {
+		return
+	}
+	if s.Rank == 0 {
+		s.Rank, s.Case = d.Rank, s.CaseID().String()
+	}
+	s.Clear, s.Reasons, s.HomeOnly = false, append(slices.Clip(s.Reasons), answer.ReasonTwin), s.HomeOnly || d.HomeOnly
+}
+
+// raised yields the rows that pass a filter, and that only a doubt puts in the queue.
+func (all doubts) raised(shard store.Shard, v picture.View, filter picture.Filter) iter.Seq[picture.Row] {
+	return func(yield func(picture.Row) bool) {
+		for key := range all {
+			if record.PartitionOf(key.Thing) != shard.Partition {
+				continue
+			}
+			filter.Key = key
+			for row := range v.Facts(filter) {
+				if row.Rank() == 0 && !row.Hazard() && !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// queue yields the rows of a shard that pass a filter and are in the queue, each with its rank.
+func (all doubts) queue(shard store.Shard, v picture.View, filter picture.Filter) iter.Seq2[picture.Row, int] {
+	return func(yield func(picture.Row, int) bool) {
+		for row := range v.Escalated(filter) {
+			if !yield(row, row.Rank()) {
+				return
+			}
+		}
+		for row := range all.raised(shard, v, filter) {
+			if !yield(row, all[row.Key()].Rank) {
+				return
+			}
+		}
+	}
+}
+
+// kin is the facts of some things that are spelt alike.
+type kin struct {
+	facts   map[answer.Key][]answer.Summary // by folded key
+	doubts  doubts
+	dangers map[string][]answer.Summary // the facts that cast a doubt or are hazards, by folded thing
+}
+
+// kinOf reads the twins of some facts, which have just been read.
+func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, fresh *answer.Freshness) (kin, error) {
+	keys := make([]answer.Key, len(facts))
+	for i := range facts {
+		keys[i] = facts[i].Key
+	}
+	things, err := r.Speller.Kin(ctx, keys)
+	if err != nil {
+		return kin{}, err
+	}
+	return r.readKin(ctx, things, fresh)
+}
+
+// allDoubts returns the doubts about every fact.
+func (r *Reader) allDoubts(ctx context.Context, fresh *answer.Freshness) (doubts, error) {
+	k, err := r.readKin(ctx, r.Speller.AllKin(ctx), fresh)
+	return k.doubts, err
+}
+
+// readKin needs no majority, so that a read needs none beyond its own partitions'. If one is lacking, it says so in fresh.
+func (r *Reader) readKin(ctx context.Context, things []string, fresh *answer.Freshness) (kin, error) {
+	if len(things) == 0 {
+		return kin{}, nil
+	}
+	ask := kinAsk{}
+	for _, thing := range things {
+		p := record.PartitionOf(thing)
+		ask[p] = append(ask[p], thing)
+	}
+	parts, theirs, err := kinQuery.Ask(ctx, r.store, slices.Sorted(maps.Keys(ask)), true, ask)
+	fresh.Stale = fresh.Stale || theirs.Stale
+	all := slices.Concat(parts...)
+	slices.SortFunc(all, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
+	k := kin{map[answer.Key][]answer.Summary{}, doubts{}, map[string][]answer.Summary{}}
+	for _, s := range all {
+		folded := spelling.Folded(s.Key)
+		if k.facts[folded] = append(k.facts[folded], s); s.Hazard {
+			k.dangers[folded.Thing] = append(k.dangers[folded.Thing], s)
+		}
+	}
+	for folded, twins := range k.facts {
+		rank := verdict.RankOfDanger(r.store.Policy().Treaty, record.KindOf(folded.Thing))
+		hazard := warningAmong(twins, func(s *answer.Summary) bool { return s.Hazard })
+		unclear := warningAmong(twins, func(s *answer.Summary) bool {
+			return s.Rank > 0 || !s.Clear && s.Status == verdict.Settled.String()
+		})
+		for _, s := range twins {
+			twin := hazard
+			if s.Clear && (twin == nil || twin.HomeOnly && unclear != nil) {
+				twin = unclear
+			}
+			if twin != nil && !s.Hazard {
+				k.doubts[s.Key] = doubt{twin.Key, rank, twin.HomeOnly}
+				k.dangers[folded.Thing] = append(k.dangers[folded.Thing], *twin)
+			}
+		}
+	}
+	return k, err
+}
+
+// warningAmong returns a twin that warns, if it can a shareable one.
+func warningAmong(twins []answer.Summary, warns func(*answer.Summary) bool) (found *answer.Summary) {
+	for i := range twins {
+		if warns(&twins[i]) && (found == nil || found.HomeOnly) {
+			found = &twins[i]
+		}
+	}
+	return found
+}
+
+// flagTwins flags facts. If each stands for its thing, none is clear while any fact of a twin shows danger.
+func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things bool, fresh *answer.Freshness) error {
+	k, err := r.kinOf(ctx, facts, fresh)
+	for i := 0; i < len(facts) && k.facts != nil; i++ {
+		s := &facts[i]
+		k.doubts.flag(s)
+		if dangers := k.dangers[record.FoldThing(s.Thing)]; things && s.Clear && dangers != nil {
+			s.Clear, s.HomeOnly = false, s.HomeOnly || anyHomeOnly(dangers)
+		}
+	}
+	return err
+}
+
+// flagVerdicts flags the verdicts of one thing.
+func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, fresh *answer.Freshness) error {
+	facts := make([]answer.Summary, len(verdicts))
+	for i := range verdicts {
+		facts[i] = verdicts[i].Summary
+	}
+	k, err := r.kinOf(ctx, facts, fresh)
+	for i := range verdicts {
+		v := &verdicts[i]
+		if d, ok := k.doubts[v.Key]; ok && !v.Hazard {
+			k.doubts.flag(&v.Summary)
+			v.Sentence += fmt.Sprintf(" It is queued while %+.200q of %+.200q shows more danger.", d.Twin.Attribute, d.Twin.Thing)
+		}
+	}
+	return err
+}
+
+// withTwins flags the facts of a stretch of the feed, and adds their twins, which may have entered or left the queue.
+func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes) error {
+	k, err := r.kinOf(ctx, changes.Facts, &changes.Freshness)
+	if k.facts == nil {
+		return err
+	}
+	var twins []answer.Summary
+	sent := map[answer.Key]bool{}
+	changes.Facts = slices.DeleteFunc(changes.Facts, func(s answer.Summary) bool {
+		folded := spelling.Folded(s.Key)
+		if !slices.ContainsFunc(k.facts[folded], func(twin answer.Summary) bool { return twin.Key == s.Key }) {
+			return false
+		}
+		if !sent[folded] {
+			twins, sent[folded] = append(twins, k.facts[folded]...), true
+		}
+		return true
+	})
+	for i := range twins {
+		k.doubts.flag(&twins[i])
+	}
+	changes.Facts = append(changes.Facts, twins...)
+	return err
+}
+
+type kinAsk map[record.Partition][]string
+
+// Share keeps a request to one store's partitions.
+func (ask kinAsk) Share(parts []record.Partition) kinAsk { return store.ShareOf(ask, parts) }
+
+var kinQuery = store.Query[kinAsk, []answer.Summary]{
+	Name: "kin",
+	Run: func(_ context.Context, shards []store.Shard, ask kinAsk) (facts []answer.Summary, _ error) {
+		for _, shard := range shards {
+			shard.Picture.Read(func(v picture.View) {
+				for _, thing := range ask[shard.Partition] {
+					for row := range v.Facts(picture.Filter{Key: answer.Key{Thing: thing}}) {
+						facts = append(facts, row.Summary())
+					}
+				}
+			})
+		}
+		return facts, nil
+	},
+}

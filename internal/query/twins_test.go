@@ -1,0 +1,126 @@
+package query_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/query"
+	"entente/internal/record"
+)
+
+// shown returns a fact as each way of reading it through a store shows it. The queue is left out if it lacks the fact.
+func (n *network) shown(i int, key answer.Key, followed map[answer.Key]answer.Summary, cursor *string) map[string]answer.Summary {
+	r, ctx := n.stores[i].API.Reader, n.Context()
+	for more := true; more; {
+		changes := must(r.Changes(ctx, query.ChangesRequest{Cursor: *cursor, Limit: 1}))(n)
+		for _, s := range changes.Facts {
+			followed[s.Key] = s
+		}
+		*cursor, more = changes.Cursor, changes.More
+	}
+	all := map[string]answer.Summary{
+		"fact": must(r.Fact(ctx, query.FactRequest{Thing: key.Thing, Attribute: key.Attribute}))(n).Summary,
+		"feed": followed[key],
+	}
+	pick := func(way string, facts []answer.Summary) {
+		if at := slices.IndexFunc(facts, func(s answer.Summary) bool { return s.Key == key }); at >= 0 {
+			all[way] = facts[at]
+		}
+	}
+	for _, v := range must(r.Thing(ctx, query.ThingRequest{Thing: key.Thing}))(n).Facts {
+		pick("thing", []answer.Summary{v.Summary})
+	}
+	pick("facts", must(r.Facts(ctx, query.ListRequest{}))(n).Facts)
+	pick("things", must(r.Things(ctx, query.ListRequest{Filter: query.Filter{Value: "open"}}))(n).Facts)
+	pick("tile", must(r.Tile(ctx, query.TileRequest{Filter: query.Filter{Value: "open"}}))(n).Things)
+	pick("queue", must(r.Escalated(ctx, query.ListRequest{}))(n).Facts)
+	n.check(r.Export(ctx, query.ExportRequest{HomeOnly: true}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
+		pick("export", facts)
+		return nil
+	}))
+	if slices.ContainsFunc(must(r.OpenCases(ctx, true))(n), func(c query.OpenCase) bool { return c.ID == key.CaseID() && c.Rank > 4000 }) {
+		cases, _, err := r.Cases(ctx, query.CasesRequest{Open: map[answer.CaseID]bool{key.CaseID(): true}, HomeOnly: true})
+		n.check(err)
+		pick("webhook", cases)
+	}
+	return all
+}
+
+func (n *network) located(source string, key answer.Key, value string) record.Record {
+	r := n.report(source, 2, key.Thing, value)
+	r.Attribute, r.Extra = key.Attribute, &record.Extra{Location: `{"type":"Point","coordinates":[10,60]}`}
+	return r
+}
+
+// The records are saved as an import's are, past the API's check of spelling.
+func TestNoReadGivesAnAllClearBesideAClosedTwin(t *testing.T) {
+	status := func(thing string) answer.Key { return answer.Key{Thing: thing, Attribute: "status"} }
+	withNetwork(t, func(n *network) {
+		followed, cursor := map[answer.Key]answer.Summary{}, ""
+		for i, c := range []struct {
+			open, closed answer.Key
+			closedFirst  bool
+		}{
+			{status("bridge/A7"), status("bridge/a7"), false},
+			{status("bridge/B7"), status("bridge/b7"), true},
+			{status("bridge/c7"), status("bridge/C7"), false},
+			{status("bridge/d7"), status("bridge/D7"), true},
+			{status("bridge/Ee"), status("bridge/eE"), false},
+			{status("bridge/007"), status("bridge/7"), false},
+			{status("bridge/8"), answer.Key{Thing: "bridge/8", Attribute: "Status"}, true},
+			{answer.Key{Thing: "bridge/9", Attribute: "Status"}, status("bridge/9"), false},
+		} {
+			records := []record.Record{n.located("office", c.open, "open"), n.located("crew", c.closed, "closed")}
+			if c.closedFirst {
+				slices.Reverse(records)
+			}
+			for _, r := range records {
+				n.save(r)
+				time.Sleep(5 * time.Second)
+				if r.Value.Text == "open" && !c.closedFirst && !n.shown(i%5, c.open, followed, &cursor)["feed"].Clear {
+					n.Errorf("%v is not clear by itself", c.open)
+				}
+			}
+			ways := n.shown(i%5, c.open, followed, &cursor)
+			if len(ways) != 9 {
+				n.Errorf("%v is shown in only %d ways: %v", c.open, len(ways), ways)
+			}
+			for way, s := range ways {
+				if s.Clear || s.Rank != 6001 || s.Case == "" || !slices.Equal(s.Reasons, []string{answer.ReasonTwin}) {
+					n.Errorf("beside a closure of %v, the %s shows %+v", c.closed, way, s)
+				}
+			}
+			n.save(n.located("crew", c.closed, "open"))
+			for way, s := range n.shown(i%5, c.open, followed, &cursor) {
+				if !s.Clear || s.Rank != 0 {
+					n.Errorf("after %v has reopened, the %s shows %+v", c.closed, way, s)
+				}
+			}
+		}
+	})
+}
+
+func TestAStoreThatHasJustStartedKnowsOfTwins(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))
+		if f := must(n.reader(3).Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.Clear || f.Rank == 0 {
+			n.Errorf("it shows %+v", f.Summary)
+		}
+	})
+}
+
+func TestAHomeOnlyTwinIsNeitherGivenAwayNorHidden(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		secret := n.report("crew", 2, "road/A1", "closed")
+		secret.HomeOnly = true
+		n.save(n.report("office", 2, "road/a1", "open"), secret)
+		if exported := n.export(0); len(exported) > 0 {
+			n.Errorf("a file for another network has %+v", exported)
+		}
+		if cases := must(n.reader(0).OpenCases(n.Context(), false))(n); len(cases) != 1 || !cases[0].Withheld {
+			n.Errorf("a webhook is told of %+v", cases)
+		}
+	})
+}
