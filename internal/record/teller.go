@@ -23,10 +23,10 @@ type Teller struct {
 
 	// These numbers are dense, and mean something only inside this process.
 	// They may be compared for equality; their order must reach no answer.
-	Index       uint32 // the teller itself; see TellerAt
-	Session     uint32 // the Index of the first teller of this network, source, boot and witness
-	Witness     uint32 // shared by tellers of one network, source and witness
-	SourceIndex uint32 // shared by tellers of one network and source
+	Index          uint32 // the teller itself; see TellerAt
+	Session        uint32 // the Index of the first teller of this network, source, boot and witness
+	Witness        uint32 // shared by tellers of one network, source and witness
+	AuthorityIndex uint32 // shared by tellers whose authorities have one name
 
 	// Hash covers all the names, and is the same in every process.
 	Hash uint64
@@ -35,6 +35,8 @@ type Teller struct {
 	SessionKey uint64
 	// Size is the bytes in the four names of a row.
 	Size int
+	// SourceIndex is a number like those above, shared by tellers of one network and source.
+	SourceIndex uint32
 
 	Source, Boot, Authority, Level string
 	WitnessName                    string // empty when the source speaks for itself
@@ -60,12 +62,13 @@ var tellers struct {
 	byHash  atomic.Pointer[tellerTable]
 	byIndex atomic.Pointer[[]*Teller]
 
-	mu        sync.Mutex
-	all       []*Teller
-	networks  map[string]string
-	sessions  map[[2]string]uint32
-	sources   map[[2]string]uint32
-	witnesses map[[2]string]uint32
+	mu          sync.Mutex
+	all         []*Teller
+	networks    map[string]string
+	sessions    map[[2]string]uint32
+	sources     map[[2]string]uint32
+	witnesses   map[[2]string]uint32
+	authorities map[[2]string]uint32
 }
 
 // A tellerTable is an open-addressed hash table, at most half full, that is read
@@ -129,6 +132,7 @@ func internRow(network, row string) *Teller {
 	t.Authority, t.Level = r.text(), r.text()
 	t.Size = len(t.Source) + len(t.JoinedBoot) + len(t.Authority) + len(t.Level)
 	t.Session = number(&tellers.sessions, [2]string{t.Network, session}, t.Index)
+	t.AuthorityIndex = number(&tellers.authorities, [2]string{t.Authority}, uint32(len(tellers.authorities)))
 	next := uint32(len(tellers.sources) + len(tellers.witnesses))
 	t.SourceIndex = number(&tellers.sources, [2]string{t.Network, t.Source}, next)
 	if t.Witness = t.SourceIndex; t.WitnessName != "" {

@@ -94,6 +94,7 @@ func (j *Judge) decideLive() Verdict {
 		j.now.reasons |= ReasonIncompleteSummary
 	}
 	j.now.rank(&v)
+	v.Concern = j.now.concern(&v)
 	return v
 }
 

@@ -12,7 +12,8 @@ type Verdict struct {
 	// Reasons say why the fact is escalated. There are some whenever Rank is above 0.
 	Reasons Reasons
 	// Hazard says that the treaty counts Value as a danger.
-	Hazard bool
+	Hazard  bool
+	Concern Concern
 	// Value is in the treaty's spelling. It is of kind record.Withdrawn, which is null in JSON, when Unknown.
 	Value record.Value
 	// Support and Opposition are the capped weights for and against the leading

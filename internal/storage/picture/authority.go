@@ -7,10 +7,10 @@ import "entente/internal/record"
 type authorities struct {
 	names []string // its members
 
-	numbers  map[string]uint32
-	byTeller []uint32 // by a teller's Index: one more than its authority's number, or 0
-	known    []authority
-	round    uint64
+	numbers map[string]uint32
+	byIndex []uint32 // by AuthorityIndex: one more than its authority's number, or 0
+	known   []authority
+	round   uint64
 }
 
 type authority struct {
@@ -39,11 +39,12 @@ func (a *authorities) add(number uint32) {
 }
 
 func (a *authorities) addTeller(t *record.Teller) {
-	if int(t.Index) >= len(a.byTeller) {
-		a.byTeller = append(a.byTeller, make([]uint32, int(t.Index)+1-len(a.byTeller))...)
+	at := int(t.AuthorityIndex)
+	if at >= len(a.byIndex) {
+		a.byIndex = append(a.byIndex, make([]uint32, at+1-len(a.byIndex))...)
 	}
-	if a.byTeller[t.Index] == 0 {
-		a.byTeller[t.Index] = a.number(t.Authority) + 1
+	if a.byIndex[at] == 0 {
+		a.byIndex[at] = a.number(t.Authority) + 1
 	}
-	a.add(a.byTeller[t.Index] - 1)
+	a.add(a.byIndex[at] - 1)
 }

@@ -13,7 +13,6 @@ import (
 type bench struct {
 	entry run.Entry // the fact
 	judge verdict.Judge
-	buf   []byte
 	idOf  func(i int) record.ID // made once, as it would be on the heap for each fact
 
 	// By claim of the entry, once it has been decided.
@@ -97,11 +96,9 @@ func (b *bench) decide(policy *verdict.Policy) verdict.Verdict {
 
 // fill judges the fact, and writes all of a row but its count of changes.
 func (b *bench) fill(r *row, policy *verdict.Policy) {
-	f, key := b.weigh(policy), b.key()
+	f := b.weigh(policy)
 	r.authorities = append(r.authorities[:0], b.authorities.names...)
 	r.outcome = f.outcome()
-	r.concern = concernOf(policy, key, &f.Verdict)
-	r.marks |= mark(isClear(policy.Rule(key.Thing, key.Attribute), &f.Verdict), showsClear)
 	if f.homeOnly {
 		b.keepShareable()
 		f = b.weigh(policy)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 
-	"entente/internal/answer"
 	"entente/internal/storage/run"
 	"entente/internal/verdict"
 )
@@ -33,18 +32,6 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 		}
 		end()
 	}
-}
-
-// concernOf is that of a fact's value, except that only a settled value in no queue is safe.
-func concernOf(policy *verdict.Policy, key answer.Key, v *verdict.Verdict) verdict.Concern {
-	if v.Hazard {
-		return verdict.Hazardous
-	}
-	c := policy.Concern(key.Thing, key.Attribute, v.Value)
-	if (c == verdict.SafeReading || c == verdict.AllClear) && (v.Rank > 0 || v.Status != verdict.Settled) {
-		return verdict.Unlisted
-	}
-	return c
 }
 
 // attention orders facts by concern. One that waits for a decision comes just below the

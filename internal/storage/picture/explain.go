@@ -105,7 +105,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
 	scale := policy.Rule(key.Thing, key.Attribute)
-	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, isClear(scale, &f.Verdict)
+	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, f.Concern == verdict.AllClear
 	if span.Offset >= v.InputCount {
 		return v
 	}
@@ -161,15 +161,11 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 	return s
 }
 
-func isClear(scale *treaty.Rule, v *verdict.Verdict) bool {
-	return v.Status == verdict.Settled && v.Rank == 0 && scale.AllClear(v.Value)
-}
-
 func (b *bench) outcome(policy *verdict.Policy) answer.Outcome {
-	v, key := b.decide(policy), b.key()
+	v := b.decide(policy)
 	return answer.Outcome{
 		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
-		Hazard: v.Hazard, Clear: isClear(policy.Rule(key.Thing, key.Attribute), &v),
+		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -31,13 +32,13 @@ type finding struct {
 	reveals    bool // some input is home-only
 }
 
-// outcome returns the parts of a row that need no policy.
+// outcome returns the parts of a row that one verdict gives.
 func (f *finding) outcome() outcome {
 	return outcome{
 		value: f.Value, lead: f.lead, leadSeq: f.leadSeq, leadEra: f.leadEra, hash: f.hash, news: f.news, reportedBy: f.reportedBy,
-		inputs: f.inputs, rank: f.Rank, reasons: f.Reasons, rule: f.Rule,
+		inputs: f.inputs, rank: f.Rank, reasons: f.Reasons, rule: f.Rule, concern: f.Concern,
 		marks: mark(f.Rank > 0, isEscalated) | mark(f.spansEras, spansEras) | mark(f.Hazard, showsHazard) | mark(f.reveals, revealsHome) |
-			mark(f.summarized, restsOnSummary),
+			mark(f.summarized, restsOnSummary) | mark(f.Concern == verdict.AllClear, showsClear),
 	}
 }
 
@@ -53,25 +54,29 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	b.inputs = f.Inputs
 	f.spansEras = b.judge.Eras() > 1
 	b.details = slices.Grow(b.details[:0], len(claims))[:len(claims)]
-	inputs, details := f.Inputs[:len(claims)], b.details
-	sum, first := uint64(0), uint64(math.MaxUint64)
+	inputs, details := f.Inputs[:len(claims)], b.details[:len(claims)]
+	sum, first, authority := uint64(0), uint64(math.MaxUint64), uint32(math.MaxUint32)
 	var echoes, echoSum uint64
+	var text textHash
 	for i := range claims {
-		detail, in := &details[i], &inputs[i]
-		f.homeOnly, f.summarized = f.homeOnly || claims[i].HomeOnly, f.summarized || claims[i].Marks != 0
+		c, detail, in := &claims[i], &details[i], &inputs[i]
+		if c.HomeOnly || c.Marks != 0 {
+			f.homeOnly, f.summarized, f.reveals = f.homeOnly || c.HomeOnly, f.summarized || c.Marks != 0, f.reveals || c.HomeOnly && in.Role.IsInput()
+		}
 		if !in.Role.IsInput() {
 			detail.billing = math.MaxUint32
 			continue
 		}
-		detail.hash = hashInput(&claims[i], in)
-		detail.billing = billingOf(in)
-		sum, first = sum+detail.hash, min(first, uint64(detail.billing)<<32|uint64(i))
-		if claims[i].Lineage == verdict.Repeat {
-			echoes, echoSum = echoes+1, echoSum+detail.hash
+		hash, billing := hashInput(c, in, text.of(c.Value.Text)), billingOf(in)
+		detail.hash, detail.billing = hash, billing
+		sum, first = sum+hash, min(first, uint64(billing)<<32|uint64(i))
+		if c.Lineage == verdict.Repeat {
+			echoes, echoSum = echoes+1, echoSum+hash
 		}
-		f.inputs++
-		f.reveals = f.reveals || claims[i].HomeOnly
-		b.authorities.addTeller(claims[i].Teller)
+		if f.inputs++; c.Teller.AuthorityIndex != authority {
+			authority = c.Teller.AuthorityIndex
+			b.authorities.addTeller(c.Teller)
+		}
 	}
 	if c := b.cold; c != nil && c.claims > 0 {
 		b.receded = b.receded || !b.judge.Frost(b.claims, nil).Covers(c.frost)
@@ -93,13 +98,13 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 		f.lead, f.reportedBy = claims[lead].Teller, uint32((run.LabelMS(claims[lead].Stamp)+999)/1000)
 		f.leadSeq, f.leadEra = claims[lead].Seq, claims[lead].Stamp.Era
 	}
-	f.hash = b.hashVerdict(key, &f.Verdict, sum)
+	f.hash = hashVerdict(key, &f.Verdict, sum)
 	if f.news = f.hash; echoes > 0 {
 		shown := 2 * min(echoes, countedEchoes)
 		if f.reveals {
 			shown++
 		}
-		f.news = b.hashVerdict(key, &f.Verdict, sum-echoSum+shown)
+		f.news = hashVerdict(key, &f.Verdict, sum-echoSum+shown)
 	}
 	return f
 }
@@ -177,41 +182,46 @@ func (x listing) compare(y listing) int {
 	}
 }
 
-// hashInput covers a stamped observation and the part that it played.
-func hashInput(c *run.Claim, in *verdict.Input) uint64 {
-	value := uint64(c.Value.Mant)
-	if run.HasText(c.Value.Kind) {
-		value = xxh3.HashString(c.Value.Text)
+// A textHash remembers the hash of the last text, since most claims on a fact say the same. That of "" is zero.
+type textHash struct {
+	text string
+	hash uint64
+}
+
+func (t *textHash) of(text string) uint64 {
+	if text != t.text {
+		t.set(text)
 	}
-	var buf [80]byte
-	le := binary.LittleEndian
-	le.PutUint64(buf[0:], c.Teller.Hash)
-	le.PutUint64(buf[8:], c.Seq)
-	le.PutUint64(buf[16:], value)
-	le.PutUint64(buf[24:], uint64(c.Reading))
-	le.PutUint64(buf[32:], uint64(c.Stamp.Era))
-	le.PutUint64(buf[40:], uint64(uint32(c.Stamp.Earliest))<<32|uint64(uint32(c.Stamp.Latest)))
-	le.PutUint64(buf[48:], uint64(uint16(c.Value.Exp))<<40|uint64(c.Value.Kind)<<32|uint64(c.Confidence)<<24|
-		uint64(in.Role)<<16|uint64(uint8(in.Class))<<8|uint64(in.Flags))
-	le.PutUint64(buf[56:], uint64(in.Weight))
-	buf[55] = mark(c.HomeOnly, 1) | mark(c.Marks != 0, 2)
-	if c.Extra == nil {
-		return xxh3.Hash(buf[:64])
+	return t.hash
+}
+
+func (t *textHash) set(text string) {
+	if t.text, t.hash = text, 0; text != "" {
+		t.hash = xxh3.HashString(text)
 	}
-	copy(buf[64:], c.Extra.Digest[:])
-	return xxh3.Hash(buf[:])
+}
+
+// fold mixes two words into one. Hashing an input's words as bytes took three times as long.
+func fold(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xbf58476d1ce4e5b9)
+	return high ^ low
+}
+
+// hashInput covers a stamped observation, whose value's text has a hash, and the part that it played.
+func hashInput(c *run.Claim, in *verdict.Input, text uint64) uint64 {
+	h := fold(c.Teller.Hash, c.Seq)
+	h = fold(h^uint64(c.Reading), text^uint64(c.Value.Mant))
+	h = fold(h^uint64(c.Stamp.Era), uint64(uint32(c.Stamp.Earliest))<<32|uint64(uint32(c.Stamp.Latest)))
+	if c.Extra != nil {
+		h = fold(h^binary.LittleEndian.Uint64(c.Extra.Digest[:]), binary.LittleEndian.Uint64(c.Extra.Digest[8:]))
+	}
+	return fold(h+uint64(in.Weight), uint64(mark(c.HomeOnly, 1)|mark(c.Marks != 0, 2))<<56|uint64(uint16(c.Value.Exp))<<40|
+		uint64(c.Value.Kind)<<32|uint64(c.Confidence)<<24|uint64(in.Role)<<16|uint64(uint8(in.Class))<<8|uint64(in.Flags))
 }
 
 // hashVerdict is never zero.
-func (b *bench) hashVerdict(key answer.Key, v *verdict.Verdict, inputs uint64) uint64 {
-	buf := b.buf[:0]
-	for _, n := range [...]uint64{
-		inputs, uint64(v.Value.Mant), uint64(len(key.Thing))<<32 | uint64(len(key.Attribute)),
-		uint64(v.Reasons),
-		uint64(uint16(v.Value.Exp))<<40 | uint64(v.Rank)<<24 | uint64(v.Value.Kind)<<16 | uint64(v.Status)<<8 | uint64(v.Rule),
-	} {
-		buf = binary.LittleEndian.AppendUint64(buf, n)
-	}
-	b.buf = append(append(append(buf, key.Thing...), key.Attribute...), v.Value.Text...)
-	return xxh3.Hash(b.buf) | 1
+func hashVerdict(key answer.Key, v *verdict.Verdict, inputs uint64) uint64 {
+	h := fold(inputs^xxh3.HashString(key.Thing), xxh3.HashString(key.Attribute))
+	h = fold(h^uint64(v.Value.Mant), xxh3.HashString(v.Value.Text))
+	return fold(h+uint64(v.Reasons), uint64(uint16(v.Value.Exp))<<40|uint64(v.Rank)<<24|uint64(v.Value.Kind)<<16|uint64(v.Status)<<8|uint64(v.Rule)) | 1
 }
