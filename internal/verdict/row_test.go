@@ -161,25 +161,33 @@ func (m *merge) early() verdict.Verdict {
 	return sharedJudge.Decide(m.policy, m.thing, m.attribute, claims, idOf)
 }
 
-// equalsWhole also compares what the counted inputs of each network weigh.
-func (m *merge) equalsWhole(records []record.Record) error {
-	want := m.decide(records)
-	got := m.early()
-	type voice struct {
-		role  verdict.Role
-		class int8
-	}
-	weights := map[voice][2]int64{}
-	for sign, inputs := range map[int64][]verdict.Input{1: got.Inputs, -1: want.Inputs} {
-		for _, in := range inputs {
-			if v := (voice{in.Role, in.Class}); in.Role.Counted() {
-				weights[v] = [2]int64{weights[v][0] + sign, weights[v][1] + sign*in.Weight}
-			}
+// A vote is a counted input, and who is credited with it.
+type vote struct {
+	network, source, witness, authority, level, ref string
+	value                                           record.Value
+	input                                           verdict.Input
+}
+
+func addVotes(votes map[vote]int, claims []verdict.Claim, v verdict.Verdict, sign int) {
+	for i, in := range v.Inputs {
+		if c, t := claims[i], claims[i].Teller; in.Role.Counted() {
+			in.Flags = 0
+			votes[vote{t.Network, t.Source, t.WitnessName, t.Authority, t.Level, c.Ref, c.Value, in}] += sign
 		}
 	}
-	for v, excess := range weights {
-		if excess != [2]int64{} {
-			return fmt.Errorf("at %s, the count and weight of %v are off by %v", m.home, v, excess)
+}
+
+// equalsWhole also compares who is credited with each vote.
+func (m *merge) equalsWhole(records []record.Record) error {
+	want, votes := m.decide(records), map[vote]int{}
+	claims, _ := claimsOf(records)
+	addVotes(votes, claims, want, -1)
+	got := m.early()
+	claims, _ = m.held()
+	addVotes(votes, claims, got, 1)
+	for v, excess := range votes {
+		if excess != 0 {
+			return fmt.Errorf("at %s, the vote %+v is off by %d", m.home, v, excess)
 		}
 	}
 	if err := sameVerdict(got, want); err != nil {
