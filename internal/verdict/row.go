@@ -138,18 +138,20 @@ func (j *Judge) appendLurking(list []int32) []int32 {
 	return list[:from+len(slices.DeleteFunc(list[from:], func(i int32) bool { return newest[of(i)] > j.entries[i].latest }))]
 }
 
-// newestFirst leaves equal stamps in order of name, which step 4.1 needs and a row does not carry.
-func (j *Judge) newestFirst(x, y int32) int {
-	a, b := &j.entries[x], &j.entries[y]
+// newestFirst is the order of a row, for entries of one network. A row carries neither exact
+// stamps nor boots, so this is the only order by which a step may break a tie between any two.
+func (f *fact) newestFirst(x, y int32) int {
+	a, b := &f.entries[x], &f.entries[y]
 	switch {
+	case f.claims[x].Marks|f.claims[y].Marks != 0: // byName has their places in the row
 	case a.era != b.era:
-		return cmp.Compare(j.claims[y].Stamp.Era, j.claims[x].Stamp.Era)
+		return cmp.Compare(f.claims[y].Stamp.Era, f.claims[x].Stamp.Era)
 	case a.latest != b.latest:
 		return cmp.Compare(b.latest, a.latest)
 	case a.earliest != b.earliest:
 		return cmp.Compare(b.earliest, a.earliest)
 	}
-	return j.byName(x, y)
+	return f.byName(x, y)
 }
 
 // retellings returns the tellings that follow another of their message, era and level in

@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"entente/internal/treaty"
@@ -146,7 +147,7 @@ func (h *hearing) byVote(a, b *ballot) int {
 	if c := cmp.Or(a.value.Compare(b.value), cmp.Compare(b.weight, a.weight), cmp.Compare(h.inputs[b.claim].Class, h.inputs[a.claim].Class)); c != 0 {
 		return c
 	}
-	return h.byName(b.claim, a.claim)
+	return cmp.Or(strings.Compare(h.claims[b.claim].Teller.Network, h.claims[a.claim].Teller.Network), h.newestFirst(a.claim, b.claim))
 }
 
 // A scale gives the strength of a growing set of ballots: the sum of their

@@ -47,30 +47,37 @@ func revises(y, x *claim) bool {
 	return yNumbered && xNumbered && edition.Revises(old)
 }
 
+// bounds returns the exact ones, with those that are missing at the ends of time.
+func (m *Model) bounds(c *claim) (from, to int64) {
+	k := m.exact()
+	from, starts := k.earliest(c)
+	to, ends := k.latest(c)
+	if !starts {
+		from = math.MinInt64
+	}
+	if !ends {
+		to = math.MaxInt64
+	}
+	return from, to
+}
+
+// byName orders two claims of one network.
+func byName(a, b *claim) int {
+	return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Authority, b.Authority),
+		cmp.Compare(a.Level, b.Level), cmp.Compare(a.Seq, b.Seq))
+}
+
 func (m *Model) earliestTelling(same []*claim) *claim {
 	k := m.exact()
-	bounds := func(c *claim) (from, to int64) {
-		from, starts := k.earliest(c)
-		to, ends := k.latest(c)
-		if !starts {
-			from = math.MinInt64
-		}
-		if !ends {
-			to = math.MaxInt64
-		}
-		return from, to
-	}
 	slices.SortFunc(same, func(a, b *claim) int {
-		aFrom, aTo := bounds(a)
-		bFrom, bTo := bounds(b)
-		return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Network, b.Network), cmp.Compare(aTo, bTo), cmp.Compare(bFrom, aFrom),
-			cmp.Compare(a.Source, b.Source), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Authority, b.Authority),
-			cmp.Compare(a.Level, b.Level), cmp.Compare(a.Seq, b.Seq))
+		aFrom, aTo := m.bounds(a)
+		bFrom, bTo := m.bounds(b)
+		return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Network, b.Network), cmp.Compare(aTo, bTo), cmp.Compare(bFrom, aFrom), byName(a, b))
 	})
 	first := same[0]
 	for _, c := range same[1:] {
-		_, held := bounds(first)
-		_, to := bounds(c)
+		_, held := m.bounds(first)
+		_, to := m.bounds(c)
 		if floor, related := k.Floor(first.era(), held, c.era()); related && floor > to {
 			first = c
 		}

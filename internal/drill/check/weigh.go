@@ -34,8 +34,10 @@ func (m *Model) weigh(counted []*claim, halvings map[*claim]int64) {
 				c.weight = m.Treaty.Classes[c.class].Weight * c.confidence * 10 >> halvings[c]
 			}
 			heaviest := slices.MaxFunc(same, func(a, b *claim) int {
-				return cmp.Or(cmp.Compare(a.weight, b.weight), a.class-b.class, cmp.Compare(a.Network, b.Network), cmp.Compare(a.Source, b.Source),
-					cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Authority, b.Authority), cmp.Compare(a.Level, b.Level), cmp.Compare(a.Seq, b.Seq))
+				aFrom, aTo := m.bounds(a)
+				bFrom, bTo := m.bounds(b)
+				return cmp.Or(cmp.Compare(a.weight, b.weight), a.class-b.class, cmp.Compare(a.Network, b.Network),
+					cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(aTo, bTo), cmp.Compare(aFrom, bFrom), byName(b, a))
 			})
 			vote := heaviest.weight / int64(len(values))
 			for _, c := range same {
