@@ -66,7 +66,7 @@ type survey[Req, Part any] struct {
 	join func(Req, []Part) Part
 }
 
-// surveyors counts the workers of all surveys. While they are too many, each survey keeps only its first.
+// surveyors counts the workers of all surveys. While they are too many, or memory is short, each survey keeps only its first.
 var surveyors atomic.Int64
 
 func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard]) (Part, error), join func(Req, []Part) Part) survey[Req, Part] {
@@ -78,8 +78,14 @@ func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard])
 		var workers errgroup.Group
 		for worker := range parts {
 			untaken := func(yield func(store.Shard) bool) {
-				for worker == 0 || surveyors.Load() <= int64(cores) {
-					if i := taken.Add(1); i > int64(len(shards)) || ctx.Err() != nil || !yield(shards[i-1]) {
+				for len(shards) > 0 && (worker == 0 || surveyors.Load() <= int64(cores)) {
+					release, room := shards[0].TryReserve()
+					if !room && worker > 0 {
+						return
+					}
+					i := taken.Add(1)
+					more := i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1])
+					if release(); !more {
 						return
 					}
 				}

@@ -5,11 +5,20 @@ package spare
 
 import "sync"
 
+// keepers has, for each List that keeps values, the function that lets them go.
+var keepers sync.Map
+
+// Shed leaves all kept values to the collector, for a process that is short of memory.
+func Shed() {
+	keepers.Range(func(_, shed any) bool { shed.(func())(); return true })
+}
+
 // A List is safe for concurrent use, and its zero value is empty.
 type List[T any] struct {
 	mu   sync.Mutex
 	kept []*T
 	rest sync.Pool
+	once sync.Once
 }
 
 // Take returns the value that was last given back, or else a zero one.
@@ -27,9 +36,10 @@ func (l *List[T]) Take() *T {
 	return new(T)
 }
 
-// GiveBack keeps v for good if few are kept, and otherwise until it is collected.
+// GiveBack keeps v until Shed if few are kept, and otherwise until it is collected.
 func (l *List[T]) GiveBack(v *T) {
 	const most = 4
+	l.once.Do(func() { keepers.Store(l, l.shed) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.kept) < most {
@@ -37,4 +47,10 @@ func (l *List[T]) GiveBack(v *T) {
 	} else {
 		l.rest.Put(v)
 	}
+}
+
+func (l *List[T]) shed() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.kept = nil
 }

@@ -15,4 +15,8 @@ func TestAValueOutlivesCollectionsAndIsTakenOnce(t *testing.T) {
 	if again, other := l.Take(), l.Take(); again != first || other == first || *other != 0 {
 		t.Errorf("took %p and %p after giving back %p", again, other, first)
 	}
+	l.GiveBack(first)
+	if Shed(); l.Take() == first {
+		t.Error("it was kept after Shed")
+	}
 }

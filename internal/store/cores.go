@@ -18,17 +18,25 @@ func (c Config) packCores() int { return min(c.bulkCores(), 6) }
 // A corePool hands out the cores that bulk work may use: to the urgent lane
 // first, and otherwise in order of asking.
 type corePool struct {
+	reserve func() (release func()) // of memory, for the work on one core
+
 	mu              sync.Mutex
 	free            int
 	urgent, waiting []chan struct{}
 }
 
 func (c *corePool) take(lane frontier.Lane) (done func()) {
+	c.await(lane)
+	release := c.reserve()
+	return func() { release(); c.giveBack() }
+}
+
+func (c *corePool) await(lane frontier.Lane) {
 	c.mu.Lock()
 	if c.free > 0 {
 		c.free--
 		c.mu.Unlock()
-		return c.giveBack
+		return
 	}
 	turn := make(chan struct{})
 	if lane == frontier.Urgent {
@@ -38,7 +46,6 @@ func (c *corePool) take(lane frontier.Lane) (done func()) {
 	}
 	c.mu.Unlock()
 	<-turn
-	return c.giveBack
 }
 
 func (c *corePool) giveBack() {

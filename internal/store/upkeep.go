@@ -175,6 +175,7 @@ func (u *upkeep) count() error {
 	for _, p := range allPartitions() {
 		if s.ledger.Uncounted(p) > 0 && s.ctx.Err() == nil && !s.activity.merging() {
 			g.Go(func() error {
+				defer s.reserve(streamBytes)()
 				defer s.activity.packing()()
 				_, _, err := s.ledger.Tally(p)
 				return err
@@ -210,6 +211,7 @@ func (u *upkeep) join(thrift ledger.Thrift) (bool, error) {
 			break
 		}
 		g.Go(func() error {
+			defer s.reserve(joinBytes)()
 			defer s.activity.packing()()
 			return s.ledger.Join(span, nil)
 		})

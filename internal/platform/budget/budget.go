@@ -1,6 +1,6 @@
 // Package budget keeps a process within a stated amount of memory. Queues and caches
-// take their sizes from it, the collector works harder as it nears, and past a
-// mark work that would add to the heap is refused until there is room again.
+// take their sizes from it, bulk work waits for room, the collector works harder as
+// it nears, and past a mark work that would add to the heap is refused.
 package budget
 
 import (
@@ -24,6 +24,14 @@ const (
 	outsideHeap = 48 << 20
 )
 
+// The marks, in hundredths of what the budget leaves to the heap.
+const (
+	scratchMark = 55 // scratch buffers are no longer kept
+	refuseMark  = 70
+	workMark    = 85 // with what bulk work has reserved
+	heapMark    = 95 // with garbage
+)
+
 // A Size is a number of bytes, as people write it: 1GiB, 512 MB. Zero is unstated.
 type Size int64
 
@@ -43,6 +51,8 @@ func (s Size) String() string { return humanize.IBytes(uint64(s)) }
 type Budget struct {
 	limit int64
 	used  atomic.Int64 // the live heap and the stacks, at the last collection
+
+	reserved reservations
 }
 
 // New returns a budget of that size or, if it is unstated, of four fifths of the
@@ -66,12 +76,14 @@ func (b *Budget) Scale(bytes int64) int64 {
 	return bytes * b.limit / roomy
 }
 
+func (b *Budget) share(mark int64) int64 { return (b.limit - outsideHeap) / 100 * mark }
+
 // Room fails with rpc.ErrOverloaded while the heap is so full that the collector has too little to work in.
 func (b *Budget) Room() error {
 	if b == nil {
 		return nil
 	}
-	if used := b.used.Load(); used > (b.limit-outsideHeap)/10*7 {
+	if used := b.used.Load(); used > b.share(refuseMark) {
 		return fmt.Errorf("%w: it is short of memory, with %s in use of %s", rpc.ErrOverloaded, Size(used), Size(b.limit))
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"entente/internal/rpc"
@@ -51,4 +52,25 @@ func TestCollectorRoom(t *testing.T) {
 			t.Errorf("%d MiB live: got %d%%, want %d%%", live>>20, got, want)
 		}
 	}
+}
+
+func TestBulkWorkWaitsForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _ := New(least)
+		first, ok := b.TryReserve(1 << 40)
+		if _, second := b.TryReserve(1); !ok || second {
+			t.Fatalf("work too large for the budget began: %v; other work began beside it: %v", ok, second)
+		}
+		time.AfterFunc(time.Second, first)
+		waitFor := func(bytes int64) time.Duration {
+			start := time.Now()
+			b.Reserve(t.Context(), bytes)
+			return time.Since(start)
+		}
+		for i, want := range []time.Duration{time.Second, 0, stuck} {
+			if got := waitFor(80 << 20); got != want {
+				t.Errorf("job %d waited %v, want %v", i, got, want)
+			}
+		}
+	})
 }

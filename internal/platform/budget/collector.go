@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"entente/internal/host"
+	"entente/internal/spare"
 )
 
 // gcPercent returns the GOGC for a live heap of this size. A store's large heap
@@ -43,6 +44,10 @@ func (b *Budget) pace(ctx context.Context) {
 	metrics.Read(samples)
 	live, stacks := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 	b.used.Store(live + stacks)
+	b.reserved.changed.Raise()
+	if live+stacks > b.share(scratchMark) {
+		spare.Shed()
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent(live))
 	}
@@ -50,7 +55,7 @@ func (b *Budget) pace(ctx context.Context) {
 	// runtime gives the gaps in its heap back to the system only when it nears one.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		const overhead = 192 << 20
-		debug.SetMemoryLimit(min(live+max(live/4, 448<<20)+stacks+overhead, (b.limit-outsideHeap)/100*95))
+		debug.SetMemoryLimit(min(live+max(live/4, 448<<20)+stacks+overhead, b.share(heapMark)))
 	}
 	// The next collection finds this garbage. It holds a pointer so that it is allocated alone.
 	runtime.AddCleanup(new(*byte), b.pace, ctx)
