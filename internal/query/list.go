@@ -194,7 +194,9 @@ func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 	} else if s, kept = row.Summary(), true; ask.Shapes {
 		s.Geometry = row.Place().Shape
 	}
-	ask.Doubts.flag(&s)
+	if queuedAlike := ask.Shareable && s.Rank > 0 && ask.Doubts[s.Key].HomeOnly; !queuedAlike {
+		ask.Doubts.flag(&s)
+	}
 	return s, kept && (!ask.Shareable || !s.HomeOnly)
 }
 

@@ -121,6 +121,7 @@ func judge(r *Record) *findings {
 	c.checkVerdicts()
 	c.checkAgreement()
 	c.checkQueues()
+	c.checkTwins()
 	c.checkTime()
 	c.checkProgress()
 	c.checkCopies()

@@ -130,10 +130,7 @@ func sentBy(report *Report, when Moment) bool {
 
 func (c *checker) checkRows(read *Read) {
 	if read.Kind == fact {
-		rests := slices.ContainsFunc(read.Answer.Rows, func(row Row) bool { return row.HomeOnly })
-		// A withdrawal that stays at home takes its source's locations with it, which marks every fact of the thing.
-		moved := slices.ContainsFunc(c.byThing[read.Thing], func(r *Report) bool { return r.HomeOnly && r.Withdrawn && r.Network == read.Network })
-		c.expect(staysHome, read.Answer.HomeOnly == rests || read.Answer.HomeOnly && moved, "%v is marked home-only: %v", read, read.Answer.HomeOnly)
+		c.checkMark(read)
 	}
 	seen := map[Name]bool{}
 	for _, row := range read.Answer.Rows {

@@ -257,6 +257,11 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{honestAsOf, "had not read", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5), Era: s.eraBehind("b")} }},
 		{honestAsOf, "names no era", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5)} }},
 		{staysHome, "is marked", func(s *story) { s.verdictA.Answer.HomeOnly = true }},
+		{staysHome, "is marked", func(s *story) { // a withdrawal that takes back no place excuses nothing
+			s.report("a", "desk", 6, Content{Thing: "bridge/1", Withdrawn: true, HomeOnly: true})
+			s.verdictA.Answer.HomeOnly, s.verdictA.Answer.Position = true, "somewhere"
+		}},
+		{escalated, "a twin that it lacks", func(s *story) { s.verdictA.Answer.Reasons = []string{"twin"} }},
 		{honestAsOf, "had not read", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 2400), Era: "rival"} }},
 		{honestAsOf, "lacks {b crew", (*story).rivalEra},
 		{honestAsOf, "had not read", (*story).rivalEra},

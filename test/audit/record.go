@@ -157,6 +157,10 @@ type Answer struct {
 	Facts    []Fact            `json:"facts,omitempty"`
 	Next     string            `json:"next,omitempty"`
 	HomeOnly bool              `json:"home_only,omitempty"`
+	Hazard   bool              `json:"hazard,omitempty"`
+	Clear    bool              `json:"clear,omitempty"`
+	Reasons  []string          `json:"reasons,omitempty"`
+	Position any               `json:"position,omitempty"`
 	Stale    bool              `json:"stale,omitempty"`
 	Tallies  map[string]*Tally `json:"tallies,omitempty"` // an export's bulk rows, by teller
 
