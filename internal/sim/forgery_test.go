@@ -83,7 +83,7 @@ func (f *forgery) summarise(m *machine, n *node.Node) http.Handler {
 			Extent   extent
 		}
 	)
-	mux, author := http.NewServeMux(), summary.Author{Logs: f, Signer: m.identity}
+	mux, author := http.NewServeMux(), summary.Author{Picture: picture.Open(picture.Config{Logs: f}, n.Store.Policy()), Signer: m.identity}
 	mux.Handle("/", n.Home)
 	serve := func(ctx context.Context, req request, w io.Writer) error {
 		if len(req.Pieces) == 0 {

@@ -12,6 +12,7 @@ import (
 	"entente/internal/placement"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/storage/picture"
 )
 
 // The wire messages, for tests that play a partner. Those run whole nodes, and so are outside the package.
@@ -62,7 +63,9 @@ func (s *Store) RefillAndPack(p record.Partition) error {
 }
 
 // Falsify has the store's summaries made from altered records.
-func (s *Store) Falsify(alter func(*record.Record)) { s.author.Logs = falseLogs{s.ledger, alter} }
+func (s *Store) Falsify(alter func(*record.Record)) {
+	s.author.Picture = picture.Open(picture.Config{Logs: falseLogs{s.ledger, alter}}, s.Policy())
+}
 
 type falseLogs struct {
 	*ledger.Ledger

@@ -20,7 +20,7 @@ import (
 var alarmSummaryFalse = alarm.Declare("summary_false", alarm.Page)
 
 func (s *Store) openSummaries() (err error) {
-	s.author = &summary.Author{Logs: s.ledger, Signer: s.Identity}
+	s.author = &summary.Author{Picture: s.picture, Signer: s.Identity}
 	s.summaries, err = summary.Open(summary.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen})
 	return err
 }

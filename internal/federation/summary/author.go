@@ -8,6 +8,7 @@ import (
 
 	"entente/internal/block"
 	format "entente/internal/format/summary"
+	"entente/internal/record"
 	"entente/internal/storage/picture"
 	"entente/internal/verdict"
 )
@@ -37,12 +38,14 @@ var ErrBulky = errors.New("the summary would save too little")
 
 // An Author makes the pieces of a store's own network. It is safe for concurrent use.
 type Author struct {
-	Logs   picture.Logs
-	Signer block.Signer
+	Picture *picture.Picture
+	Signer  block.Signer
 
-	mu    sync.Mutex
-	spare map[digest][]byte // bodies that were made along with another, until they are asked for
-	bytes int
+	mu     sync.Mutex
+	spare  map[digest][]byte // bodies that were made along with another, until they are asked for
+	bytes  int
+	stocks [record.Partitions]*picture.Stock
+	idle   [record.Partitions]*time.Timer // each empties its stock
 }
 
 // Make returns a piece, or why it cannot be had from this store.
@@ -53,7 +56,7 @@ func (a *Author) Make(policy *verdict.Policy, req *Request) (Signed, error) {
 	}
 	name := func(tier Tiers) digest { return digestOf(req.Scope, tier, p.Signed.Basis) }
 	if p.Signed.Body = a.take(name(req.Tiers)); p.Signed.Body == nil {
-		made, err := bodies(a.Logs, policy, &req.Scope, req.Tiers)
+		made, err := bodies(a.stock(req.Scope.Key), policy, &req.Scope, req.Tiers)
 		if err != nil {
 			return Signed{}, err
 		}
@@ -70,6 +73,20 @@ func (a *Author) Make(policy *verdict.Policy, req *Request) (Signed, error) {
 	}
 	p.Signed.Signature = a.Signer.Sign(purpose, p.message())
 	return p.Signed, nil
+}
+
+// stock returns a partition's, which lasts from one round of patches to the next.
+func (a *Author) stock(key Key) *picture.Stock {
+	const lasts = 2 * latestPatch
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p := key.Partition
+	if a.stocks[p] == nil {
+		a.stocks[p] = a.Picture.Stock(key.Origin, p)
+		a.idle[p] = time.AfterFunc(lasts, a.stocks[p].Empty)
+	}
+	a.idle[p].Reset(lasts)
+	return a.stocks[p]
 }
 
 func (a *Author) keep(name digest, body []byte) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	format "entente/internal/format/summary"
+	"entente/internal/storage/picture"
 	"entente/internal/verdict"
 )
 
@@ -79,13 +80,15 @@ var errOtherBasis = errors.New("it was made under a policy that has not been in 
 // that differs, if any does. An error means that nothing can be said.
 func (h *Holder) Compare(ctx context.Context, d Due) (lie *Lie, err error) {
 	key := d.Opening.Key
+	stock := h.Picture.Stock(key.Origin, key.Partition)
+	defer stock.Empty()
 	for _, l := range d.links {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		p, why := h.files.read(l.place)
 		if why == nil {
-			lie, why = h.compare(key, d, p)
+			lie, why = h.compare(stock, d, p)
 		}
 		if lie != nil {
 			lie.File = retiredPrefix + l.place.file.name
@@ -98,15 +101,15 @@ func (h *Holder) Compare(ctx context.Context, d Due) (lie *Lie, err error) {
 	return nil, err
 }
 
-func (h *Holder) compare(key Key, d Due, p *Piece) (*Lie, error) {
+func (h *Holder) compare(stock *picture.Stock, d Due, p *Piece) (*Lie, error) {
 	const mostShown = 3
-	policy := d.policy
+	key, policy := d.Opening.Key, d.policy
 	if now := h.basis(key.Origin); p.Signed.Basis == now.basis {
 		policy = now.policy
 	} else if policy == nil || p.Signed.Basis != d.Basis {
 		return nil, errOtherBasis
 	}
-	made, err := bodies(h.Logs, policy, &p.Scope, p.Tiers)
+	made, err := bodies(stock, policy, &p.Scope, p.Tiers)
 	if err != nil || bytes.Equal(made[p.Tiers], p.Signed.Body) {
 		return nil, err
 	}

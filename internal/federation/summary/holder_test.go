@@ -136,7 +136,7 @@ func (r *replica) start() {
 
 // signed has the origin answer for a piece, under a policy.
 func (r *replica) signed(policy *verdict.Policy, p Piece) *Piece {
-	author := Author{Logs: &logs{spans(0, uint64(len(history))), true}, Signer: signer{}}
+	author := Author{Picture: picture.Open(picture.Config{Logs: &logs{spans(0, uint64(len(history))), true}}, policy), Signer: signer{}}
 	var err error
 	p.Signed, err = author.Make(policy, &Request{Scope: p.Scope, Tiers: p.Tiers, Most: MostBody})
 	r.must(err)

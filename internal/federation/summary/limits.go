@@ -82,12 +82,14 @@ func (l Limits) Most(history int64) int64 {
 	return history / 2
 }
 
-// PatchEvery returns the wait after a round of patches, so that they take at most a tenth of the links,
-// and about a quarter of a core at the origin, which reads all of the chains' records for each round.
+// The wait after a round of patches lies between these.
+const soonestPatch, latestPatch = 10 * time.Second, 100 * time.Second
+
+// PatchEvery returns the wait after a round of patches, so that they take at most a tenth of the links.
 func (l Limits) PatchEvery(records int, bytes int64, rate float64) time.Duration {
-	const soonest, latest, eachRecord = 10 * time.Second, 100 * time.Second, 2 * time.Microsecond
+	const eachRecord = 2 * time.Microsecond
 	if l.Always {
 		return 2 * time.Second
 	}
-	return min(max(soonest, min(time.Duration(records), 1<<40)*eachRecord, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latest)
+	return min(max(soonestPatch, min(time.Duration(records), 1<<40)*eachRecord, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latestPatch)
 }

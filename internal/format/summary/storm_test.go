@@ -15,6 +15,7 @@ import (
 	"entente/internal/format/summary"
 	"entente/internal/record"
 	"entente/internal/storage/picture"
+	"entente/internal/storage/run"
 	"entente/internal/storm"
 	"entente/internal/timeline"
 	"entente/internal/treaty"
@@ -148,26 +149,25 @@ func (c *crossing) holding(sides ...[][]record.Record) *picture.Partition {
 }
 
 func (c *crossing) cross(p record.Partition, theirs, ours [][]record.Record) {
-	part, asks := c.holding(ours), map[string]summary.Ask{}
-	c.timed("ask", func() error {
-		wanted, err := part.Wanting(networks[0])
-		for _, ask := range wanted {
-			asks[ask.Thing] = ask
-		}
-		c.counts["asks"], c.counts["bytes of asks"] = c.counts["asks"]+len(wanted), c.counts["bytes of asks"]+len(wire.MustMarshal(wanted))
+	var asks []summary.Ask
+	part := c.holding(ours)
+	c.timed("ask", func() (err error) {
+		asks, err = part.Wanting(networks[0])
+		c.counts["asks"], c.counts["bytes of asks"] = c.counts["asks"]+len(asks), c.counts["bytes of asks"]+len(wire.MustMarshal(asks))
 		return err
 	})
-	bodies := map[summary.Tiers][]byte{}
-	c.timed("make", func() (err error) {
-		urgent, others := picture.NewMaker(c.policy, summary.Urgent), picture.NewMaker(c.policy, summary.Hazards|summary.Rest)
-		for _, records := range theirs {
-			urgent.Add(records, asks[records[0].Thing])
-			others.Add(records, asks[records[0].Thing])
-		}
-		for tier, m := range map[summary.Tiers]*picture.Maker{summary.Urgent: urgent, summary.Hazards: others, summary.Rest: others} {
-			if bodies[tier], err = m.Body(tier); err != nil {
-				break
-			}
+	var builder run.Builder
+	for _, records := range theirs {
+		builder.Add(records)
+	}
+	var bodies map[summary.Tiers][]byte
+	runs := []*run.Run{builder.Finish(run.NewDir(nil, 1<<20))}
+	c.timed("make", func() error {
+		cut := picture.CutRuns{New: runs, Added: runs, Asks: asks}
+		urgent, err := picture.MakeBodies(c.policy, cut, summary.Urgent)
+		if err == nil {
+			bodies, err = picture.MakeBodies(c.policy, cut, summary.Hazards|summary.Rest)
+			maps.Copy(bodies, urgent)
 		}
 		return err
 	})

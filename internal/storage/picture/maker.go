@@ -3,6 +3,7 @@ package picture
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"entente/internal/format/summary"
 	"entente/internal/model/geometry"
@@ -11,70 +12,113 @@ import (
 	"entente/internal/verdict"
 )
 
-// A Maker makes the bodies of one origin's summary of a partition. It reads no picture: the
-// bytes follow from the records, the asks and the policy's summary.Basis, and from nothing else.
-// It is not safe for concurrent use.
-type Maker struct {
-	policy  *verdict.Policy
-	writers map[summary.Tiers]*summary.Writer
-	reducer run.Reducer
-	bench   *bench
-	thing   summary.Thing
-	entries []verdict.Entry // of its rows
-	tier    summary.Tiers   // its own, so far
+// CutRuns are runs of one origin's claims, for the lists of a Cut. Their home-only claims do not count.
+type CutRuns struct {
+	Earlier, New  []*run.Run // only to say which things those lists speak of
+	Before, Added []*run.Run // all of the cut; Before is what the importer's rows were made from
+	Asks          []summary.Ask
 }
 
-// NewMaker returns a Maker of one body for each of some tiers or, for summary.All, of one for them all.
-func NewMaker(policy *verdict.Policy, tiers summary.Tiers) *Maker {
-	m := &Maker{policy: policy, writers: map[summary.Tiers]*summary.Writer{}, bench: takeBench()}
+// MakeBodies returns one body for each of some tiers or, for summary.All, one for them all. The bytes
+// follow from the claims, the asks and the policy's summary.Basis, however the claims are divided among runs.
+func MakeBodies(policy *verdict.Policy, cut CutRuns, tiers summary.Tiers) (map[summary.Tiers][]byte, error) {
+	m := &maker{
+		policy: policy, writers: map[summary.Tiers]*summary.Writer{}, bench: takeBench(),
+		earlier: scans(cut.Earlier), news: scans(cut.New), claims: scans(slices.Concat(cut.Before, cut.Added)), before: len(cut.Before),
+	}
+	defer benches.GiveBack(m.bench)
 	for _, tier := range []summary.Tiers{summary.All, summary.Urgent, summary.Hazards, summary.Rest} {
 		if tiers&tier == tier {
 			m.writers[tier], tiers = summary.NewWriter(policy), tiers&^tier
 		}
 	}
-	return m
+	m.walk(cut.Asks)
+	err := slices.Concat(m.earlier, m.news, m.claims).Err()
+	bodies := map[summary.Tiers][]byte{}
+	for tier, w := range m.writers {
+		if err == nil {
+			bodies[tier], err = w.Close()
+		}
+	}
+	return bodies, err
 }
 
-func (m *Maker) isUrgent(thing string) bool {
+func scans(runs []*run.Run) (cursors run.Cursors) {
+	for _, r := range runs {
+		cursors = append(cursors, r.Scan())
+	}
+	return cursors
+}
+
+// A maker goes once through the things of a cut.
+type maker struct {
+	policy  *verdict.Policy
+	writers map[summary.Tiers]*summary.Writer
+
+	earlier, news, claims run.Cursors
+	before                int // of the claims' cursors, how many are of Before
+
+	bench   *bench
+	added   run.Entry // of the key whose earlier claims are on the bench
+	thing   summary.Thing
+	entries []verdict.Entry // of its rows
+	tier    summary.Tiers   // its own, so far
+}
+
+func (m *maker) isUrgent(thing string) bool {
 	return m.policy.Treaty != nil && m.policy.Treaty.Urgent(record.KindOf(thing))
 }
 
-func (m *Maker) writer(tier summary.Tiers) *summary.Writer {
+func (m *maker) writer(tier summary.Tiers) *summary.Writer {
 	if all := m.writers[summary.All]; all != nil {
 		return all
 	}
 	return m.writers[tier]
 }
 
-// Wants reports whether a thing may be of one of the tiers, by its kind alone.
-func (m *Maker) Wants(thing string) bool {
+// wants reports whether a thing may be of one of the tiers, by its kind alone.
+func (m *maker) wants(thing string) bool {
 	if m.isUrgent(thing) {
 		return m.writer(summary.Urgent) != nil
 	}
 	return m.writer(summary.Hazards) != nil || m.writer(summary.Rest) != nil
 }
 
-// Add takes all of the origin's records of the next thing, in any order and with any copies.
-// Things must rise. It keeps nothing of the records.
-func (m *Maker) Add(records []record.Record, ask summary.Ask) { m.Change(nil, records, ask) }
-
-// Change is Add for an importer that holds the rows of some of the records already. It writes
-// only what the others change, and the answers to the ask.
-func (m *Maker) Change(before, added []record.Record, ask summary.Ask) {
-	before, added = shareable(before), shareable(added)
-	some := added
-	if len(some) == 0 {
-		some = before
+// walk visits the things that are new or asked about.
+func (m *maker) walk(asks []summary.Ask) {
+	m.news.Seek(run.Key{})
+	for next := m.news.Least(); next != nil || len(asks) > 0; next = m.news.Least() {
+		var ask summary.Ask
+		if next != nil {
+			ask.Thing = next.Key.Thing
+		}
+		if len(asks) > 0 && (next == nil || asks[0].Thing <= ask.Thing) {
+			ask, asks = asks[0], asks[1:]
+		}
+		beyond := ask.Thing + "\x00"
+		if m.wants(ask.Thing) {
+			m.visit(&ask)
+		} else if kind, _, ok := strings.Cut(ask.Thing, "/"); ok {
+			beyond = kind + string('/'+1)
+		}
+		m.news.Seek(run.Key{Thing: beyond})
 	}
-	if len(some) == 0 || !m.Wants(some[0].Thing) {
+}
+
+func (m *maker) visit(ask *summary.Ask) {
+	before := 0
+	if m.mention(m.earlier, ask.Thing) {
+		before = m.before
+	} else if !m.mention(m.news, ask.Thing) {
 		return
 	}
 	t := &m.thing
-	*t, m.entries, m.tier = summary.Thing{Name: some[0].Thing, Rows: t.Rows[:0]}, m.entries[:0], summary.Rest
-	if len(before) == 0 {
-		m.reducer.Reduce(added, func(e *run.Entry) { m.first(e, &ask) })
-	} else {
-		m.follow(before, added, &ask)
+	*t, m.entries, m.tier = summary.Thing{Name: ask.Thing, Rows: t.Rows[:0]}, m.entries[:0], summary.Rest
+	m.claims.Seek(run.Key{Thing: t.Name})
+	for c := m.claims.Least(); c != nil && c.Key.Thing == t.Name; c = m.claims.Least() {
+		key := c.Key
+		m.take(key, m.claims[:before], m.claims[before:], ask.About(key.Attribute))
+		m.claims.Pass(key)
 	}
 	if m.isUrgent(t.Name) {
 		m.tier = summary.Urgent
@@ -84,81 +128,66 @@ func (m *Maker) Change(before, added []record.Record, ask summary.Ask) {
 	}
 }
 
-// first takes a key of which the importer has nothing.
-func (m *Maker) first(e *run.Entry, ask *summary.Ask) {
-	if !e.Key.Fact {
-		m.thing.Sightings, m.thing.Placed = placing(m.policy, e.Sightings)
+// mention reports whether some runs have a shareable claim on a thing.
+func (m *maker) mention(cursors run.Cursors, thing string) bool {
+	for _, c := range cursors {
+		for c.Seek(run.Key{Thing: thing, Fact: true}); c.Valid && c.Key.Thing == thing; c.Next() {
+			if gatherShareable(&m.added, c.Key, run.Cursors{c}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// gatherShareable fills an entry with what some cursors hold of a key that may cross, and reports whether there is any.
+func gatherShareable(e *run.Entry, key run.Key, cursors run.Cursors) bool {
+	if e.Reset(key); e.Gather(cursors) > 1 {
+		e.Prune()
+	}
+	e.Claims = slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return c.HomeOnly })
+	e.Sightings = slices.DeleteFunc(e.Sightings, func(s run.Sighting) bool { return s.HomeOnly })
+	return len(e.Claims)+len(e.Sightings) > 0
+}
+
+// take adds to the thing in hand what some claims change of a key, and the answer to a question on it.
+func (m *maker) take(key run.Key, before, added run.Cursors, q verdict.Question) {
+	e := &m.bench.entry
+	isNew := gatherShareable(&m.added, key, added)
+	if !isNew && (q.Empty() || !key.Fact) {
 		return
 	}
-	from := len(m.entries)
-	m.entries = append(m.entries, m.row(e, ask.About(e.Key.Attribute)).Entries...)
-	m.thing.Rows = append(m.thing.Rows, summary.Row{Attribute: e.Key.Attribute, Entries: m.entries[from:]})
-}
-
-// follow goes once through a thing's history, which may be long, with the few keys that are added to.
-func (m *Maker) follow(before, added []record.Record, ask *summary.Ask) {
-	var news []run.Entry
-	if len(added) > 0 {
-		m.reducer.Reduce(added, func(e *run.Entry) {
-			news = append(news, run.Entry{Key: e.Key, Claims: slices.Clone(e.Claims), Sightings: slices.Clone(e.Sightings)})
-		})
-	}
-	m.reducer.Reduce(before, func(e *run.Entry) {
-		for ; len(news) > 0 && news[0].Key.Compare(e.Key) < 0; news = news[1:] {
-			m.first(&news[0], ask)
-		}
-		var more run.Entry
-		if len(news) > 0 && news[0].Key == e.Key {
-			more, news = news[0], news[1:]
-		}
-		if e.Key.Fact {
-			m.patch(e, more.Claims, ask.About(e.Key.Attribute))
-		} else if len(more.Sightings) > 0 {
-			m.move(e.Sightings, more.Sightings)
-		}
-	})
-	for i := range news {
-		m.first(&news[i], ask)
+	switch held := gatherShareable(e, key, before); {
+	case !key.Fact:
+		m.move(e.Sightings, m.added.Sightings)
+	case held:
+		was := summary.DraftOf(m.row(verdict.Question{}), m.bench.idOf)
+		e.Claims = append(e.Claims, m.added.Claims...)
+		m.thing.Rows = append(m.thing.Rows, summary.Diff(key.Attribute, was, summary.DraftOf(m.row(q), m.bench.idOf)))
+	case isNew:
+		from := len(m.entries)
+		e.Claims, m.added.Claims = m.added.Claims, e.Claims
+		m.entries = append(m.entries, m.row(q).Entries...)
+		m.thing.Rows = append(m.thing.Rows, summary.Row{Attribute: key.Attribute, Entries: m.entries[from:]})
 	}
 }
 
-func (m *Maker) move(before, added []run.Sighting) {
+func (m *maker) move(before, added []run.Sighting) {
 	after := slices.Concat(before, added)
 	old, wasPlaced := placing(m.policy, before)
 	now, isPlaced := placing(m.policy, after)
 	m.thing.Sightings, m.thing.Placed = now, isPlaced != wasPlaced || !slices.Equal(old, now)
 }
 
-func shareable(records []record.Record) []record.Record {
-	for i := range records {
-		if records[i].HomeOnly {
-			return slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.HomeOnly })
-		}
-	}
-	return records
-}
-
-func (m *Maker) row(e *run.Entry, q verdict.Question) verdict.Row {
+// row returns that of the fact on the bench.
+func (m *maker) row(q verdict.Question) verdict.Row {
 	b := m.bench
-	b.entry = *e
-	r := b.judge.Row(m.policy, e.Key.Thing, e.Key.Attribute, b.lay(), b.idOf, q)
+	r := b.judge.Row(m.policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.lay(), b.idOf, q)
 	if r.Verdict.Hazard || r.Verdict.Rank > 0 {
 		m.tier = summary.Hazards
 	}
 	return r
 }
-
-func (m *Maker) patch(e *run.Entry, added []run.Claim, q verdict.Question) {
-	if len(added) == 0 && q.Empty() {
-		return
-	}
-	was := summary.DraftOf(m.row(e, verdict.Question{}), m.bench.idOf)
-	e.Claims = append(e.Claims, added...)
-	m.thing.Rows = append(m.thing.Rows, summary.Diff(e.Key.Attribute, was, summary.DraftOf(m.row(e, q), m.bench.idOf)))
-}
-
-// Body ends and returns the body of one of the tiers, or of summary.All.
-func (m *Maker) Body(tier summary.Tiers) ([]byte, error) { return m.writers[tier].Close() }
 
 // placing returns those of an origin's sightings that can place a thing, whatever other
 // networks say, and whether any could.

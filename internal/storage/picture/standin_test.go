@@ -12,6 +12,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/format/summary"
 	"entente/internal/record"
+	"entente/internal/storage/run"
 	"entente/internal/verdict"
 )
 
@@ -49,25 +50,30 @@ func of(network string, records []record.Record) []record.Record {
 	return slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Teller.Network != network })
 }
 
-func on(thing string, records []record.Record) []record.Record {
-	return slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Thing != thing })
+func shareable(records []record.Record) []record.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.HomeOnly })
 }
 
 func bodyOf(t testing.TB, policy *verdict.Policy, tier summary.Tiers, before, after []record.Record, asks []summary.Ask) []byte {
 	t.Helper()
-	m := NewMaker(policy, tier)
-	for _, thing := range neighbours {
-		var ask summary.Ask
-		if i := slices.IndexFunc(asks, func(a summary.Ask) bool { return a.Thing == thing }); i >= 0 {
-			ask = asks[i]
-		}
-		m.Change(on(thing, of(partner, before)), on(thing, of(partner, after[len(before):])), ask)
-	}
-	body, err := m.Body(tier)
+	earlier, added := runsWith(of(partner, before)), runsWith(of(partner, after[len(before):]))
+	bodies, err := MakeBodies(policy, CutRuns{Earlier: earlier, New: added, Before: earlier, Added: added, Asks: asks}, tier)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return body
+	return bodies[tier]
+}
+
+// runsWith divides some records between two runs.
+func runsWith(records []record.Record) (runs []*run.Run) {
+	for _, half := range [][]record.Record{records[:len(records)/2], records[len(records)/2:]} {
+		var t run.Table
+		var b run.Builder
+		addThings(&t, half, 0)
+		b.PutTable(&t)
+		runs = append(runs, b.Finish(run.NewDir(nil, 0)))
+	}
+	return runs
 }
 
 func rowsOf(t testing.TB, body []byte) *summary.Rows {
