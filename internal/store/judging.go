@@ -89,6 +89,7 @@ func (s *Store) runJudging() {
 		s.Policy()
 		for _, p := range allPartitions() {
 			if j.arrivals[p].Load() == 0 && j.due[p].Swap(false) {
+				s.lookAt(p) // so that a summary is retired before its last records are judged
 				wg.Go(func() {
 					part := s.picture.Partition(p)
 					part.Consult()

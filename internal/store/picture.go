@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"entente/internal/frontier"
+	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
@@ -70,12 +71,13 @@ func (s *Store) serveVerdicts(ctx context.Context, spans []frontier.Span) (pictu
 	// An importer is the last to hold what it puts.
 	patience, cancel := context.WithTimeout(ctx, consultTimeout/4)
 	defer cancel()
-	for changed := s.ledger.Changed(); len(s.ledger.Lacks(spans...)) > 0 && pause(patience, time.Hour, changed); {
-		changed = s.ledger.Changed()
+	part := s.picture.Partition(spans[0].Log.Partition)
+	for part.Awaits(spans) && host.Sleep(patience, 10*time.Millisecond) {
+		continue
 	}
 	s.Policy()
+	s.lookAt(spans[0].Log.Partition)
 	defer s.busy()()
-	part := s.picture.Partition(spans[0].Log.Partition)
 	return part.Offer(spans), part.Err()
 }
 

@@ -106,7 +106,7 @@ func (s *Store) makePiece(ctx context.Context, req *summary.Request) pieceHeader
 
 // A fetched is a piece that has crossed, and the commission that it is for.
 type fetched struct {
-	*summary.Piece
+	laidOut
 	commission *commission
 }
 
@@ -119,7 +119,7 @@ func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
 	storing.Go(func() (err error) {
 		for first := range arrivals {
 			some := []fetched{first}
-			for range len(arrivals) {
+			for room := roomFor(first.Piece); len(arrivals) > 0 && room < pageBytes; room += roomFor(some[len(some)-1].Piece) {
 				some = append(some, <-arrivals)
 			}
 			err = errors.Join(err, im.admitPieces(from, some))
@@ -251,7 +251,7 @@ func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rp
 		if err := im.room.Acquire(s.ctx, roomFor(&p)); err != nil {
 			return err
 		}
-		arrivals <- fetched{&p, c}
+		arrivals <- fetched{laidOut{Piece: &p}, c}
 	}
 	_, err = io.CopyN(io.Discard, in, 1) // so that the connection is used again
 	if errors.Is(err, io.EOF) {
@@ -260,7 +260,8 @@ func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rp
 	return err
 }
 
-func roomFor(p *summary.Piece) int64 { return min(int64(len(p.Signed.Body)), importRoom) }
+// roomFor returns about what a piece takes with its run.
+func roomFor(p *summary.Piece) int64 { return min(5*int64(len(p.Signed.Body)), importRoom) }
 
 // admitPieces checks pieces from the partner, and stores the good ones on a majority.
 func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
@@ -269,7 +270,7 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	for i, p := range some {
 		defer im.room.Release(roomFor(p.Piece))
 		vetting.Go(func() error {
-			if err := s.vetPiece(from, p.Piece); err != nil {
+			if err := s.vetPiece(from, &some[i].laidOut); err != nil {
 				im.mu.Lock()
 				defer im.mu.Unlock()
 				im.decline(p.commission, err)
@@ -280,10 +281,11 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	}
 	_ = vetting.Wait()
 	some = slices.DeleteFunc(some, func(p fetched) bool { return p.Piece == nil })
-	var pieces []*summary.Piece
+	var pieces piecesRequest
 	var goods arrival.Goods
 	for _, p := range some {
-		pieces, goods.Summaries = append(pieces, p.Piece), append(goods.Summaries, p.Scope.New...)
+		pieces.add(p.laidOut)
+		goods.Summaries = append(goods.Summaries, p.Scope.New...)
 	}
 	if err := s.linkOpen(im.partner); err != nil {
 		return err
@@ -292,9 +294,6 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 		return err
 	}
 	s.arrived(wayOf(im.partner, from), goods)
-	for _, p := range pieces {
-		s.arrived(wayOf(im.partner, from), arrival.Goods{Summaries: p.Scope.New})
-	}
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	for _, p := range some {
@@ -303,8 +302,8 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	return nil
 }
 
-// vetPiece checks that a piece is what its origin signed, can be read, and is not post-dated.
-func (s *Store) vetPiece(from rpc.Endpoint, p *summary.Piece) error {
+// vetPiece checks that a piece is what its origin signed, can be read, and is not post-dated. It fills in the run.
+func (s *Store) vetPiece(from rpc.Endpoint, p *laidOut) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 	defer cancel()
 	origin := p.Scope.Key.Origin
@@ -323,7 +322,10 @@ func (s *Store) vetPiece(from rpc.Endpoint, p *summary.Piece) error {
 	if frontier.Count(p.Scope.New) >= ledger.SmallBlock {
 		done = s.coreFor(&p.Scope)
 	}
-	newest, err := p.Check()
+	run, newest, err := p.Check()
+	if len(run) <= importRoom { // or else each replica makes its own
+		p.run = run
+	}
 	if done(); err != nil {
 		s.notePartnerFault(origin, fmt.Errorf("the summary of partition %d cannot be read: %w", p.Scope.Key.Partition, err))
 		return err

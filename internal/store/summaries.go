@@ -30,12 +30,30 @@ func (s *Store) isStolen(origin string, id trust.KeyID) bool {
 	return key.Stolen
 }
 
+// lookAt brings a partition's picture up to date with its summaries.
+func (s *Store) lookAt(p record.Partition) {
+	for origin := range s.summaries.Origins {
+		s.look(summary.Key{Origin: origin, Partition: p})
+	}
+}
+
 // callKeepPieces gives a replica pieces that a home store has checked.
 const callKeepPieces rpc.Method[piecesRequest, receipt] = "store/keep-pieces"
 
 type piecesRequest struct {
 	Map    placement.ID
 	Pieces []*summary.Piece
+	Runs   [][]byte // see laidOut
+}
+
+// A laidOut is a piece with a run of its rows, unless it is a patch. So only its importer decodes it.
+type laidOut struct {
+	*summary.Piece
+	run []byte
+}
+
+func (r *piecesRequest) add(p laidOut) {
+	r.Pieces, r.Runs = append(r.Pieces, p.Piece), append(r.Runs, p.run)
 }
 
 // namesOf returns a span of each piece's partition.
@@ -47,15 +65,15 @@ func namesOf(pieces []*summary.Piece) (spans []frontier.Span) {
 }
 
 // putPieces stores pieces on a majority of replicas, this one last.
-func (s *Store) putPieces(pieces []*summary.Piece) error {
-	if len(pieces) == 0 {
+func (s *Store) putPieces(all piecesRequest) error {
+	if len(all.Pieces) == 0 {
 		return nil
 	}
 	l := s.layout()
-	_, err := s.quorum(l, namesOf(pieces), func() error { return s.keepPieces(pieces) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+	_, err := s.quorum(l, namesOf(all.Pieces), func() error { return s.keepLaidOut(all, s.name) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		req := piecesRequest{Map: l.id()}
 		for _, i := range share {
-			req.Pieces = append(req.Pieces, pieces[i])
+			req.add(laidOut{all.Pieces[i], all.Runs[i]})
 		}
 		if to.storesNothing() {
 			return receipt{}, errNoMajority
@@ -67,11 +85,25 @@ func (s *Store) putPieces(pieces []*summary.Piece) error {
 	return err
 }
 
-func (s *Store) serveKeepPieces(_ context.Context, req piecesRequest) (receipt, error) {
+func (s *Store) serveKeepPieces(ctx context.Context, req piecesRequest) (receipt, error) {
 	for _, p := range req.Pieces {
 		s.successionOf(p.Scope.Key.Origin).hear(p.At, true)
 	}
-	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepPieces(req.Pieces) })
+	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepLaidOut(req, rpc.Caller(ctx).Node) })
+}
+
+// keepLaidOut is keepPieces for those that come from their importer.
+func (s *Store) keepLaidOut(req piecesRequest, importer string) error {
+	for i, p := range req.Pieces {
+		if rows, err := p.Rows(); err == nil && i < len(req.Runs) && len(req.Runs[i]) > 0 {
+			key := p.Scope.Key
+			if importer != s.name {
+				s.judging.sentBy(key.Partition, importer)
+			}
+			defer s.picture.Partition(key.Partition).Expect(key.Origin, rows, req.Runs[i], importer != s.name)()
+		}
+	}
+	return s.keepPieces(req.Pieces)
 }
 
 func (s *Store) keepPieces(pieces []*summary.Piece) error {

@@ -113,7 +113,7 @@ func (h *Holder) compare(stock *picture.Stock, d Due, p *Piece) (*Lie, error) {
 	if err != nil || bytes.Equal(made[p.Tiers], p.Signed.Body) {
 		return nil, err
 	}
-	said, err := p.rows()
+	said, err := p.Rows()
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/model/watermark"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/trust"
 	"entente/internal/wire"
 )
@@ -135,16 +136,19 @@ func (p *Piece) Verify(check func(purpose string, msg, sig []byte) error) error 
 	return check(purpose, p.message(), p.Signed.Signature)
 }
 
-func (p *Piece) rows() (*format.Rows, error) {
+// Rows returns those of the piece's body.
+func (p *Piece) Rows() (*format.Rows, error) {
 	return format.Open(p.Scope.Key.Origin, p.Scope.Key.Partition, p.Signed.Body)
 }
 
-// Check reads all the rows. It returns the greatest lower bound that any claims in each era.
-func (p *Piece) Check() (newest map[record.Era]int32, err error) {
-	rows, err := p.rows()
-	if err != nil {
-		return nil, err
+// Check reads all the rows. It returns a run of them, unless they are a patch's, and the greatest lower bound that any claims in each era.
+func (p *Piece) Check() (run []byte, newest map[record.Era]int32, err error) {
+	var contents format.Contents
+	rows, err := p.Rows()
+	if err == nil && p.Scope.IsPatch() {
+		contents, err = rows.Check()
+	} else if err == nil {
+		run, contents, err = picture.LayOut(rows)
 	}
-	contents, err := rows.Check()
-	return contents.Newest, err
+	return run, contents.Newest, err
 }

@@ -138,7 +138,7 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 		var rows *format.Rows
 		p, err := h.files.read(c.links[s.links].place)
 		if err == nil {
-			rows, err = p.rows()
+			rows, err = p.Rows()
 		}
 		if err == nil {
 			err = part.StandIn(key.Origin, rows, beside, true)

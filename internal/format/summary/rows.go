@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"entente/internal/block"
 	"entente/internal/format/arith"
 	"entente/internal/record"
@@ -29,16 +31,20 @@ func Open(origin string, partition record.Partition, data []byte) (*Rows, error)
 // Size returns the bytes of the body.
 func (r *Rows) Size() int { return len(r.data) }
 
+// Sum returns a hash of the body.
+func (r *Rows) Sum() uint64 { return xxh3.Hash(r.data) }
+
 // A Reader goes through the things of a body, which may come from anyone. All that it gives is sound.
 type Reader struct {
 	body body
 	rows *Rows
 	done bool
+	read Contents
 }
 
 // Read returns a reader that is before the first thing.
 func (r *Rows) Read() *Reader {
-	reader := &Reader{body: body{origin: r.origin, mostPlain: min(MaxPlain, freePlain+Expansion*int64(len(r.data)))}, rows: r}
+	reader := &Reader{body: body{origin: r.origin, mostPlain: min(MaxPlain, freePlain+Expansion*int64(len(r.data)))}, rows: r, read: Contents{Newest: map[record.Era]int32{}}}
 	reader.body.coder = coder{arith.NewReader(r.data[1:]), true}
 	reader.body.head(0)
 	return reader
@@ -58,8 +64,15 @@ func (r *Reader) Next() *Thing {
 		r.done = true
 		return nil
 	}
+	r.read.Things++
+	for _, row := range b.thing.Rows {
+		r.read.add(row.Entries)
+	}
 	return &b.thing
 }
+
+// Contents tells of the things so far.
+func (r *Reader) Contents() Contents { return r.read }
 
 // Err returns why the things ended early, if they did. It wraps ErrMalformed.
 func (r *Reader) Err() error { return r.body.err }
@@ -73,15 +86,11 @@ type Contents struct {
 
 // Check reads the whole body.
 func (r *Rows) Check() (Contents, error) {
-	c, reader := Contents{Newest: map[record.Era]int32{}}, r.Read()
-	reader.body.nameless = true
-	for t := reader.Next(); t != nil; t = reader.Next() {
-		c.Things++
-		for _, row := range t.Rows {
-			c.add(row.Entries)
-		}
+	reader := r.Read()
+	for reader.body.nameless = true; reader.Next() != nil; {
+		continue
 	}
-	return c, reader.Err()
+	return reader.Contents(), reader.Err()
 }
 
 func (c *Contents) add(entries []verdict.Entry) {

@@ -47,7 +47,7 @@ func (p *partition) arrival(spans []frontier.Span) uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	since := p.serial
-	for _, l := range p.layers {
+	for _, l := range p.allLayers() {
 		if frontier.Count(asked.lacks(l.Spans...)) < frontier.Count(l.Spans) {
 			since = min(since, l.Serial)
 		}
@@ -57,7 +57,7 @@ func (p *partition) arrival(spans []frontier.Span) uint64 {
 
 // unasked returns the spans of the runs from another replica that are neither judged nor asked about. The caller holds the lock.
 func (p *partition) unasked() (spans []frontier.Span) {
-	for _, l := range p.layers {
+	for _, l := range p.allLayers() {
 		if l.Unchecked && l.Serial > max(p.docket.Serial, p.asked) {
 			spans = append(spans, l.Spans...)
 		}

@@ -13,8 +13,10 @@ import (
 func (p *Partition) Unchecked() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.docket.Adopted || slices.ContainsFunc(p.layers, func(l *layer) bool { return l.Unchecked })
+	return p.docket.Adopted || slices.ContainsFunc(p.allLayers(), isUnchecked)
 }
+
+func isUnchecked(l *layer) bool { return l.Unchecked }
 
 // errOvertaken means that the logs hold more than the layers, so that the two cannot be compared.
 var errOvertaken = errors.New("records arrived during the audit")
@@ -31,8 +33,9 @@ func (p *Partition) Audit() error {
 		p.mu.Lock()
 		p.flush()
 		p.mu.Unlock()
+		err = p.checkOverlays(generation)
 		for origin, layers := range p.byOrigin() {
-			if slices.ContainsFunc(layers, func(l *layer) bool { return l.Unchecked }) && err == nil {
+			if slices.ContainsFunc(layers, isUnchecked) && err == nil {
 				err = p.rebuild(generation, origin, layers)
 			}
 			release(layers)

@@ -27,6 +27,11 @@ func layersOf(overlays []overlay) (layers []*layer) {
 	return layers
 }
 
+// allLayers returns the layers, and then the overlays'. The caller holds the lock.
+func (p *partition) allLayers() []*layer {
+	return append(slices.Clip(p.layers), layersOf(p.overlays)...)
+}
+
 // parts yields the cursors at a key that count, and whether each is at a row. It returns the recent rows that do.
 func (s *snapshot) parts(key run.Key, yield func(c *run.Cursor, isRow bool)) []run.Row {
 	here, plain, replaced := s.seek(key), len(s.cursors)-len(s.overlays), s.replaced[:0]

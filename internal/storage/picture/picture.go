@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"entente/internal/frontier"
@@ -84,6 +85,7 @@ type Picture struct {
 	files           atomic.Uint64 // named so far
 	refused         atomic.Bool   // the last run to be saved was
 	leftovers       leftovers
+	layouts         sync.Map // see Expect
 	judged, adopted atomic.Int64
 	crowd           crowd
 	sittings        *sittings

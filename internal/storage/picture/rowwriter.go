@@ -22,9 +22,8 @@ type rowWriter struct {
 	buf           []byte
 }
 
-func (w *rowWriter) take(rows *summary.Rows) error {
+func (w *rowWriter) take(reader *summary.Reader) error {
 	w.covered.Seek(run.Key{})
-	reader := rows.Read()
 	for t := reader.Next(); t != nil; t = reader.Next() {
 		if key := (run.Key{Thing: t.Name}); t.Placed {
 			w.copyUpTo(&key)

@@ -39,7 +39,7 @@ func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cur
 		p.mu.Unlock()
 		return nil, errReset
 	}
-	s := &snapshot{layers: hold(append(slices.Clip(p.layers), layersOf(p.overlays)...)), overlays: p.overlays, recent: choose(), serial: p.serial, generation: generation}
+	s := &snapshot{layers: hold(p.allLayers()), overlays: p.overlays, recent: choose(), serial: p.serial, generation: generation}
 	p.mu.Unlock()
 	slices.SortFunc(s.recent, func(a, b run.Row) int { return a.Key.Compare(b.Key) })
 	for _, l := range s.layers {

@@ -30,11 +30,15 @@ func (p *Partition) StandIn(origin string, rows *summary.Rows, beside []record.R
 			return errReset
 		}
 		s := p.standIns[origin]
-		c, err := p.withRows(origin, rows)
-		if err != nil {
-			return err
-		}
+		var c change
 		if rows != nil {
+			held := p.overlaysOf(origin, standsIn)
+			defer release(held)
+			l, from, err := p.withRows(origin, held, rows)
+			if err != nil {
+				return err
+			}
+			c = change{fresh: []overlay{{l, standsIn}}, covered: held[from:]}
 			s.bodies = append(slices.Clip(s.bodies), rows)
 		}
 		if afresh || len(beside) > 0 {
@@ -57,7 +61,7 @@ func (p *Partition) Retire(origin string) {
 	defer p.standing.take()()
 	delete(p.standIns, origin)
 	generation := p.generation.Load()
-	if gone := slices.Concat(p.overlaysOf(origin, standsIn), p.overlaysOf(origin, standsNext)); len(gone) > 0 {
+	if gone := p.standingOverlays(origin); len(gone) > 0 {
 		_ = p.swap(generation, change{gone: gone}) // a reset has taken them
 		release(gone)
 	}
@@ -76,22 +80,51 @@ func (p *partition) overlayAgain(generation uint64) error {
 		return nil
 	}
 	for origin, s := range p.standIns {
-		for _, rows := range s.bodies {
-			c, err := p.withRows(origin, rows)
-			if err == nil {
-				err = p.swap(generation, c)
-			}
-			if err != nil {
-				p.reset(generation) // or the next try would patch what this one has made
-				return err
-			}
-		}
-		if err := p.swap(generation, change{fresh: p.besideOverlay(origin, s.beside)}); err != nil {
+		if err := p.overlayAfresh(generation, origin, s); err != nil {
 			return err
 		}
 	}
 	p.overlaid.Store(generation)
 	return nil
+}
+
+// overlayAfresh decodes all of an origin's bodies, in the place of the overlays that it has. The caller has the turn.
+func (p *partition) overlayAfresh(generation uint64, origin string, s standIn) error {
+	var layers []*layer
+	for _, rows := range s.bodies {
+		l, from, err := p.withRows(origin, layers, rows)
+		if err != nil {
+			release(layers)
+			return err
+		}
+		release(layers[from:])
+		layers = append(layers[:from], l)
+	}
+	c := change{gone: p.standingOverlays(origin)}
+	defer release(c.gone)
+	for _, l := range layers {
+		c.fresh = append(c.fresh, overlay{l, standsIn})
+	}
+	c.fresh = append(c.fresh, p.besideOverlay(origin, s.beside)...)
+	return p.swap(generation, c)
+}
+
+// checkOverlays decodes for itself the bodies whose runs another replica laid out.
+func (p *partition) checkOverlays(generation uint64) error {
+	defer p.standing.take()()
+	for origin, s := range p.standIns {
+		held := p.overlaysOf(origin, standsIn)
+		if release(held); slices.ContainsFunc(held, isUnchecked) {
+			if err := p.overlayAfresh(generation, origin, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *partition) standingOverlays(origin string) []*layer {
+	return slices.Concat(p.overlaysOf(origin, standsIn), p.overlaysOf(origin, standsNext))
 }
 
 func (p *partition) besideOverlay(origin string, beside []byte) []overlay {
@@ -118,27 +151,23 @@ func (p *partition) joinBeside(held []byte, records []record.Record) []byte {
 	return b.Close()
 }
 
-// withRows returns the change that adds a body to an origin's rows. The newest overlays are
-// taken into it while they are small or no larger, so that patches leave few.
-func (p *partition) withRows(origin string, rows *summary.Rows) (c change, _ error) {
-	if rows == nil {
-		return c, nil
-	}
-	held := p.overlaysOf(origin, standsIn)
-	defer release(held)
+// withRows returns the layer that adds a body to an origin's rows, and from which on it covers those held.
+// The newest are taken into it while they are small or no larger, so that patches leave few.
+func (p *partition) withRows(origin string, held []*layer, rows *summary.Rows) (_ *layer, from int, _ error) {
 	from, size := len(held), 0
+	if l := p.expected(origin, rows); l != nil {
+		return l, from, nil
+	}
 	for from > 0 && held[from-1].Size() <= max(size, p.picture.SmallRun) {
 		from, size = from-1, size+held[from-1].Size()
 	}
-	w := rowWriter{Writer: writers.Take()}
+	w := rowWriter{Writer: writers.Take(), held: scans(runsOf(held))}
 	defer writers.GiveBack(w.Writer)
-	for _, l := range held {
-		w.held = append(w.held, l.Scan())
-	}
 	w.covered = w.held[from:]
-	err := w.take(rows)
-	if b := w.Close(); err == nil {
-		c = change{fresh: []overlay{{&layer{p.spill(p.picture.load(b)), contents{Origin: origin}}, standsIn}}, covered: held[from:]}
+	err := w.take(rows.Read())
+	b := w.Close()
+	if err != nil {
+		return nil, 0, err
 	}
-	return c, err
+	return &layer{p.spill(p.picture.load(b)), contents{Origin: origin, Unchecked: slices.ContainsFunc(held, isUnchecked)}}, from, nil
 }

@@ -1,0 +1,59 @@
+package picture
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"entente/internal/format/summary"
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+// standLaidOut has a replica take the rows of some records, with the run that was laid out of others.
+func standLaidOut(t *testing.T, r *replica, records, laid []record.Record, adopted bool) {
+	t.Helper()
+	run, _, err := LayOut(rowsOf(t, bodyOf(t, r.Policy(), summary.All, nil, laid, nil)))
+	must(t, err)
+	p, rows := r.read(), rowsOf(t, bodyOf(t, r.Policy(), summary.All, nil, records, nil))
+	name := []frontier.Span{nameOf(partner, 0, rows)}
+	awaited := p.Awaits(name)
+	defer p.Expect(partner, rows, run, adopted)()
+	if must(t, p.StandIn(partner, rows, nil, true)); !awaited || p.Awaits(name) {
+		t.Errorf("its rows were awaited before: %t, and after: %t", awaited, p.Awaits(name))
+	}
+}
+
+func TestASummaryIsJudgedOnce(t *testing.T) {
+	policy := policyWith(t, "v1", inStep())
+	var judged, adopted int64
+	for seed := range uint64(40) {
+		records := of(partner, storyOf(rand.New(rand.NewPCG(seed, 2))))
+		importer, r := newReplica(1, policy), newReplica(2, policy)
+		r.donor = importer
+		standLaidOut(t, importer, records, records, false)
+		standLaidOut(t, r, records, records, true)
+		sameGists(t, "with the importer's verdicts", r.read(), records)
+		j, a := r.Work()
+		judged, adopted = judged+j, adopted+a
+
+		must(t, r.read().Audit())
+		if sameGists(t, "after the audit", r.read(), records); len(r.spoiled) > 0 || r.read().Unchecked() {
+			t.Fatalf("seed %d: the audit found %v, or left something unchecked", seed, r.spoiled)
+		}
+	}
+	if judged >= adopted {
+		t.Errorf("the replicas judged %d facts, and adopted %d", judged, adopted)
+	}
+}
+
+func TestAnAuditReplacesRowsThatWereLaidOutWrongly(t *testing.T) {
+	truth := []record.Record{report(tellerOf(1, 1, 3), 1, 0, "closed")}
+	r := newReplica(1, policyWith(t, "v1", inStep()))
+	wrong := []record.Record{report(tellerOf(1, 1, 3), 1, 0, "open")}
+	standLaidOut(t, r, truth, wrong, true)
+	if sameGists(t, "before the audit", r.read(), wrong); !r.read().Unchecked() {
+		t.Error("no audit is due")
+	}
+	must(t, r.read().Audit())
+	sameGists(t, "after the audit", r.read(), truth)
+}
