@@ -47,6 +47,7 @@ var Words = Glossary{
 		"unauthorised": "A ruling whose author the treaty does not empower.",
 		"ended":        "A ruling whose stated end has provably passed.",
 		"overdrawn":    "Its network has signed more than its budget allows, so only that network's hazards count.",
+		"awaiting":     "It came after its network's summary, and counts once that network has said what it replaces.",
 	},
 	Flags: map[string]string{
 		"twin":          "Another report has the same source, boot and number: the device may be cloned.",

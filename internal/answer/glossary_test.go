@@ -22,7 +22,7 @@ func TestEveryNameHasWords(t *testing.T) {
 	for rule := verdict.NoMargin; rule <= verdict.Reopened; rule++ {
 		has(answer.Words.Reasons, rule.String())
 	}
-	for role := verdict.RoleSupports; role <= verdict.RoleOverdrawn; role++ {
+	for role := verdict.RoleSupports; role <= verdict.RoleAwaiting; role++ {
 		has(answer.Words.Roles, role.String())
 	}
 }

@@ -27,6 +27,7 @@ type Judge struct {
 
 	summarized []int32 // the entries and answers of rows
 	row        Row
+	besideRows
 }
 
 // A fact is what every stage reads. Lists name its claims and entries by index.
@@ -50,6 +51,9 @@ func (j *Judge) Decide(p *Policy, thing, attribute string, claims []Claim, idOf 
 	j.findEntries()
 	j.findLive()
 	v := j.decideLive()
+	if len(j.summarized) > 0 {
+		v = j.weighBeside(thing, v)
+	}
 	j.claims, j.idOf = nil, nil
 	return v
 }

@@ -205,12 +205,14 @@ func (m *merge) hidesNoHazard(records []record.Record) error {
 	return nil
 }
 
-// retriedAnew reports whether a later record is a copy of a report, with a stamp that begins after that
-// one's ends. One of the two is false, and until its patch comes nothing tells the copy from a new report.
-func retriedAnew(before, later []record.Record) bool {
-	return some(later, func(y *record.Record) bool {
-		return lineage(y) == verdict.FirstHand && some(before, func(x *record.Record) bool { return x.ID() == y.ID() && y.Stamp.Earliest > x.Stamp.Latest })
-	})
+// isRightOrQueued is what holds while later records wait for a patch. An answer that a picture point
+// vouches for is the whole merge's on the records before them, and they free or hide no hazard.
+func (m *merge) isRightOrQueued(before, after []record.Record) error {
+	if m.early().Reasons&verdict.ReasonIncompleteSummary != 0 {
+		return nil
+	}
+	counted := slices.Concat(before, slices.DeleteFunc(slices.Clone(after[len(before):]), func(r record.Record) bool { return m.rows[r.Teller.Network] != nil }))
+	return errors.Join(m.equalsWhole(counted), m.hidesNoHazard(after))
 }
 
 func TestEarlyPictureEqualsTheWholeMerge(t *testing.T) {
@@ -239,7 +241,7 @@ func TestEarlyPictureFollowsLaterReportsAndRulings(t *testing.T) {
 		for cut < len(records) {
 			before, after := records[:cut], records[:min(cut+pick(m.world, 1, 1, 3, 60), len(records))]
 			m.beside = append(m.beside, after[cut:]...)
-			if err := m.hidesNoHazard(after); err != nil && !retriedAnew(before, after[cut:]) {
+			if err := m.isRightOrQueued(before, after); err != nil {
 				return fmt.Errorf("from %d to %d: %w", cut, len(after), err)
 			}
 			var err error
@@ -341,6 +343,37 @@ func TestRowKeepsTheOrderOfBoots(t *testing.T) {
 		records = append(records, m.says("officer", "a", 4, "open", 2, &record.Extra{Ruling: record.NewTimedRuling([]record.ID{records[0].ID()}, 0)}))
 		if err := errors.Join(m.fetch(records), m.equalsWhole(records)); err != nil || m.early().Rule != verdict.Ruled {
 			t.Error(grades, err, gist(m.early()))
+		}
+	}
+}
+
+// The copy's stamp is false, and the whole merge goes by the narrower one.
+func TestARetryBesideARowAnswersNoHazard(t *testing.T) {
+	m := plainMerge(t)
+	records := []record.Record{m.says("s1", "a", 3, "open", 1, nil), m.says("s2", "a", 3, "closed", 2, nil), m.says("s1", "a", 3, "open", 60, nil)}
+	records[2].Stamp.Latest += 100
+	err := m.fetch(records[:2])
+	m.beside = records[2:]
+	if v := m.early(); err != nil || !m.decide(records).Hazard || !m.early().Hazard || v.Inputs[0].Role != verdict.RoleAwaiting {
+		t.Error(err, gist(m.early()), gist(m.decide(records)))
+	}
+}
+
+func TestOnlyGraverNewsCountsBesideARow(t *testing.T) {
+	for _, c := range []struct {
+		was, news, shown string
+		queued           bool
+	}{
+		{"open", "closed", "closed", true},
+		{"open", "restricted", "restricted", true},
+		{"open", "open", "open", false},
+		{"closed", "open", "closed", false},
+	} {
+		m := plainMerge(t)
+		err := m.fetch([]record.Record{m.says("s1", "a", 3, c.was, 1, nil)})
+		m.beside = []record.Record{m.says("s2", "a", 3, c.news, 60, nil)}
+		if v := m.early(); err != nil || v.Value.Text != c.shown || (v.Rank > 0) != c.queued {
+			t.Errorf("%+v: %v, %s, rank %d", c, err, gist(v), v.Rank)
 		}
 	}
 }

@@ -164,6 +164,7 @@ const (
 	RoleUnauthorised // a ruling by someone whom the treaty does not empower
 	RoleEnded        // a ruling whose stated end has provably passed
 	RoleOverdrawn    // it is no hazard, and its network is overdrawn
+	RoleAwaiting     // it is beside a row, and counts once a patch has come
 )
 
 // IsInput reports whether a claim with this role belongs in the fact's list of
@@ -177,5 +178,5 @@ func (r Role) Counted() bool { return r == RoleSupports || r == RoleOpposes }
 func (r Role) String() string {
 	return [...]string{"undecided", "superseded", "copy", "supports", "opposes", "set-aside", "replaced",
 		"withdrawal", "repeat", "retelling", "revoked", "unmapped", "unreadable",
-		"ruling", "pending", "reopened", "overruled", "unauthorised", "ended", "overdrawn"}[r]
+		"ruling", "pending", "reopened", "overruled", "unauthorised", "ended", "overdrawn", "awaiting"}[r]
 }

@@ -1,0 +1,153 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// A claim is *beside* a row if its network made it after the row. Only that network can say what the
+// claim replaces, or whether it is a copy. So until a patch has said, the verdict is exactly that on
+// the rows, unless the claims beside them make it graver. That one may be wrong, and is queued.
+
+// besideRows is a Judge's scratch space for such claims.
+type besideRows struct {
+	withRows    []string // the networks
+	beside      []int32
+	others      []int32 // all the rest
+	otherClaims []Claim
+	judge       *Judge // for them alone
+}
+
+// weighBeside takes the verdict on all the claims, and returns the one to show.
+func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
+	b, origins := &j.besideRows, j.origins()
+	b.beside, b.others = b.beside[:0], b.others[:0]
+	for i := range j.claims {
+		if c := &j.claims[i]; c.Marks == 0 && slices.Contains(origins, c.Teller.Network) {
+			b.beside = append(b.beside, int32(i))
+		} else {
+			b.others = append(b.others, int32(i))
+		}
+	}
+	if len(b.beside) == 0 {
+		return all
+	}
+	v := j.decideOthers(thing)
+	if j.hasHazards() && j.now.graverThan(&b.judge.now) {
+		j.now.await(&all)
+		return all
+	}
+	if !v.Hazard && j.hasHazards() && slices.ContainsFunc(origins, j.mayFreeHazard) {
+		b.judge.now.await(&v)
+	}
+	for k, i := range b.others {
+		j.inputs[i] = v.Inputs[k]
+	}
+	for _, i := range b.beside {
+		if j.inputs[i].Role.IsInput() {
+			j.inputs[i] = Input{Role: RoleAwaiting, Class: j.inputs[i].Class}
+		}
+	}
+	v.Inputs = j.inputs
+	return v
+}
+
+func (j *Judge) decideOthers(thing string) Verdict {
+	b := &j.besideRows
+	if b.otherClaims = b.otherClaims[:0]; b.judge == nil {
+		b.judge = new(Judge)
+	}
+	for _, i := range b.others {
+		b.otherClaims = append(b.otherClaims, j.claims[i])
+	}
+	return b.judge.Decide(j.policy, thing, j.attribute, b.otherClaims, func(k int) record.ID { return j.idOf(int(b.others[k])) })
+}
+
+// graverThan reports whether a hearing shows a danger or a restriction that another does not.
+func (h *hearing) graverThan(other *hearing) bool {
+	now, was := &h.shown, &other.shown
+	if h.danger && !other.danger && was.Sense != treaty.Hazard {
+		return true
+	}
+	return now.Compare(was) < 0 && !h.rule.Agrees(now, was) && (now.Sense.Warns() || was.Sense == treaty.Clear && !now.IsNumber())
+}
+
+// await queues a hearing's verdict until a patch comes.
+func (h *hearing) await(v *Verdict) {
+	h.reasons |= ReasonIncompleteSummary
+	h.rank(v)
+}
+
+// mayFreeHazard reports whether the claims beside a network's row might show a hazard, if they
+// could replace its entries, or be replaced by what it has left out.
+func (j *Judge) mayFreeHazard(origin string) bool {
+	beside := slices.DeleteFunc(slices.Clone(j.beside), func(i int32) bool { return j.claims[i].Teller.Network != origin || !j.inputs[i].Role.IsInput() })
+	if len(beside) == 0 {
+		return false
+	}
+	// A hazard in sight can be freed by a mere change of weights. One that the origin has
+	// set aside is freed only if a credible report goes, and none takes its place.
+	isHazard := func(i int32) bool { return j.rule.Sense(j.claims[i].Value) == treaty.Hazard }
+	inSight := slices.ContainsFunc(j.live, isHazard) || slices.ContainsFunc(j.summarized, isHazard) || slices.ContainsFunc(beside, isHazard)
+	row := j.indexOf(origin)
+	return slices.ContainsFunc(beside, func(b int32) bool {
+		switch c := &j.claims[b]; {
+		case c.Lineage == Unreadable:
+			return false
+		case c.Lineage == Bulletin:
+			return inSight && row.told[c.Ref] // it may be a copy, which another stamp times
+		case c.Lineage == Ruling || inSight && !j.afterCold(c.Stamp, row.newest):
+			return true
+		default:
+			const mostCompared = 256 // so that no row makes this quadratic
+			own := row.byWitness[c.Teller.Witness]
+			return len(own) > mostCompared || slices.ContainsFunc(own, func(e int32) bool {
+				return j.claims[e].Lineage == c.Lineage && !j.succeeds(b, e, inSight)
+			})
+		}
+	})
+}
+
+type rowIndex struct {
+	byWitness map[uint32][]int32
+	told      map[string]bool // the names of its bulletins
+	newest    record.Stamp    // the one that begins last, in its highest era
+}
+
+func (j *Judge) indexOf(origin string) rowIndex {
+	row := rowIndex{map[uint32][]int32{}, map[string]bool{}, record.Stamp{Earliest: record.NoEarliest}}
+	for _, i := range j.summarized {
+		c := &j.claims[i]
+		if c.Teller.Network != origin || c.Marks.IsAnswer() {
+			continue
+		}
+		if row.byWitness[c.Teller.Witness] = append(row.byWitness[c.Teller.Witness], i); c.Lineage == Bulletin {
+			row.told[c.Ref] = true
+		}
+		if cmp.Or(cmp.Compare(c.Stamp.Era, row.newest.Era), cmp.Compare(c.Stamp.Earliest, row.newest.Earliest)) > 0 {
+			row.newest = c.Stamp
+		}
+	}
+	return row
+}
+
+// afterCold reports whether a stamp is later than any that a row's newest can have made cold.
+func (j *Judge) afterCold(s, newest record.Stamp) bool {
+	return s.Era == newest.Era && s.Earliest != record.NoEarliest && int64(s.Earliest) >= int64(newest.Earliest)-int64(j.rule.Window/record.Tick)
+}
+
+// succeeds reports whether a claim beside a row does all that an entry of its witness does to keep a hazard down.
+func (j *Judge) succeeds(beside, entry int32, inSight bool) bool {
+	b, e := &j.entries[beside], &j.entries[entry]
+	if b.era != e.era || b.earliest <= e.latest {
+		return false
+	}
+	if !inSight && (e.kind != report || !j.now.notes[entry].credible) {
+		return true
+	}
+	class, restates := j.inputs[beside].Class, j.claims[beside].Value == j.claims[entry].Value && b.confidence >= e.confidence
+	return b.kind == e.kind && class >= j.inputs[entry].Class && (restates || !inSight && j.now.isCredible(class, b.confidence))
+}
