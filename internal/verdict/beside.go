@@ -37,11 +37,11 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 	}
 	v := j.decideOthers(thing)
 	if j.hasHazards() && j.now.graverThan(&b.judge.now) {
-		j.now.await(&all)
+		j.now.conclude(&all, true)
 		return all
 	}
 	if !v.Hazard && j.hasHazards() && slices.ContainsFunc(origins, j.mayFreeHazard) {
-		b.judge.now.await(&v)
+		b.judge.now.conclude(&v, true)
 	}
 	for k, i := range b.others {
 		j.inputs[i] = v.Inputs[k]
@@ -73,12 +73,6 @@ func (h *hearing) graverThan(other *hearing) bool {
 		return true
 	}
 	return now.Compare(was) < 0 && !h.rule.Agrees(now, was) && (now.Sense.Warns() || was.Sense == treaty.Clear && !now.IsNumber())
-}
-
-// await queues a hearing's verdict until a patch comes.
-func (h *hearing) await(v *Verdict) {
-	h.reasons |= ReasonIncompleteSummary
-	h.rank(v)
 }
 
 // mayFreeHazard reports whether the claims beside a network's row might show a hazard, if they

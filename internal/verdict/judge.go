@@ -94,12 +94,15 @@ func (j *Judge) decideLive() Verdict {
 			j.now.heed(&j.then)
 		}
 	}
-	if len(j.summarized) > 0 && j.incomplete(&v) {
-		j.now.reasons |= ReasonIncompleteSummary
-	}
-	j.now.rank(&v)
-	v.Concern = j.now.concern(&v)
+	j.now.conclude(&v, len(j.summarized) > 0 && j.incomplete(&v))
 	return v
+}
+
+// conclude gives a verdict its rank and concern. It may be called again, to say that it is incomplete.
+func (h *hearing) conclude(v *Verdict, incomplete bool) {
+	h.reasons |= when(incomplete, ReasonIncompleteSummary)
+	h.rank(v)
+	v.Concern = h.concern(v)
 }
 
 // sized returns a slice of length n, with whatever s held before.

@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -25,6 +26,9 @@ const (
 	// An answer stands in a row like an entry, but is no claim. Its Ref is what was asked.
 	answersNames
 	answersOriginal // with isEcho if the origin holds it
+
+	// isToken marks an input that takes no part, and is there only for its authority. No other has both flags.
+	isToken = didReadLater | didArriveLater
 )
 
 // IsAnswer reports whether these are the marks of an answer to a Question.
@@ -41,7 +45,11 @@ type Entry struct {
 
 // Sound reports whether a Judge can take an entry that came from anyone.
 func (e *Entry) Sound() bool {
-	switch m := e.Marks &^ (IsEntry | wasRevoked); {
+	m := e.Marks &^ (IsEntry | wasRevoked)
+	if m&^wasReplaced == isToken {
+		m = 0
+	}
+	switch {
 	case e.Marks&IsEntry == 0 || e.Lineage > Unreadable || !e.Value.Canonical():
 		return false
 	case m.IsAnswer():
@@ -78,8 +86,14 @@ func (j *Judge) Row(p *Policy, thing, attribute string, claims []Claim, idOf fun
 	r := &j.row
 	r.Verdict = j.decideLive()
 	r.Entries, r.Of = r.Entries[:0], j.worthSending(append(r.Of[:0], j.live...))
+	tokens := j.tokens(r.Of)
+	if len(tokens) > 0 {
+		r.Of = slices.AppendSeq(r.Of, maps.Values(tokens))
+		slices.SortFunc(r.Of, j.newestFirst)
+	}
 	for _, i := range r.Of {
-		r.Entries = append(r.Entries, Entry{Claim: j.entryOf(i)})
+		_, token := tokens[j.claims[i].Teller.Authority]
+		r.Entries = append(r.Entries, Entry{Claim: j.entryOf(i, token)})
 	}
 	j.giveIDs(q)
 	j.answer(q)
@@ -138,6 +152,28 @@ func (j *Judge) appendLurking(list []int32) []int32 {
 	return list[:from+len(slices.DeleteFunc(list[from:], func(i int32) bool { return newest[of(i)] > j.entries[i].latest }))]
 }
 
+// tokens returns the newest input of each authority that has none among some entries. Readers filter facts by authority.
+func (j *Judge) tokens(sent []int32) (tokens map[string]int32) {
+	known := j.claims[sent[0]].Teller.Authority
+	var shown map[string]bool
+	for i := range int32(len(j.claims)) {
+		authority := j.claims[i].Teller.Authority
+		if authority == known || !j.inputs[i].Role.IsInput() {
+			continue
+		}
+		if shown == nil {
+			shown, tokens = map[string]bool{}, map[string]int32{}
+			for _, e := range sent {
+				shown[j.claims[e].Teller.Authority] = true
+			}
+		}
+		if newest, met := tokens[authority]; !shown[authority] && (!met || j.newestFirst(i, newest) < 0) {
+			tokens[authority] = i
+		}
+	}
+	return tokens
+}
+
 // newestFirst is the order of a row, for entries of one network. A row carries neither exact
 // stamps nor boots, so this is the only order by which a step may break a tie between any two.
 func (f *fact) newestFirst(x, y int32) int {
@@ -180,10 +216,13 @@ func (j *Judge) retellings(live []int32) (retold map[int32]bool) {
 	return retold
 }
 
-func (j *Judge) entryOf(i int32) Claim {
+func (j *Judge) entryOf(i int32, token bool) Claim {
 	c, e := j.claims[i], &j.entries[i]
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho)
+	if token {
+		c.Marks = c.Marks&^isEcho | isToken
+	}
 	if e.kind == unheard {
 		c.Stamp = j.claims[j.narrowest(i)].Stamp
 	}

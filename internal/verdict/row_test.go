@@ -168,8 +168,14 @@ type vote struct {
 	input                                           verdict.Input
 }
 
+// addVotes also gives one to each authority that has any input.
 func addVotes(votes map[vote]int, claims []verdict.Claim, v verdict.Verdict, sign int) {
+	heard := map[string]bool{}
 	for i, in := range v.Inputs {
+		if authority := claims[i].Teller.Authority; in.Role.IsInput() && in.Role != verdict.RoleAwaiting && !heard[authority] {
+			heard[authority] = true
+			votes[vote{authority: authority}] += sign
+		}
 		if c, t := claims[i], claims[i].Teller; in.Role.Counted() {
 			in.Flags = 0
 			votes[vote{t.Network, t.Source, t.WitnessName, t.Authority, t.Level, c.Ref, c.Value, in}] += sign

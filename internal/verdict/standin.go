@@ -14,6 +14,11 @@ func (j *Judge) standIn() {
 		switch {
 		case c.Marks.IsAnswer():
 			in.Role = RoleCopy
+		case c.Marks&isToken == isToken:
+			e.doubt, in.Flags, in.Role = 0, 0, when(c.Marks&wasReplaced != 0, RoleReplaced)
+			if kind := j.kindOf(i); kind != noEntry {
+				in.Role = idleRoles[kind]
+			}
 		case c.Lineage == Ruling:
 			e.replaced = c.Marks&wasReplaced != 0
 		case c.Marks&wasReplaced != 0:
