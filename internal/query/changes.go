@@ -106,7 +106,7 @@ func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, 
 type packedFeed struct {
 	_        struct{} `cbor:",toarray"`
 	Counters []counter
-	Marks    [][3]uint64 // an index of Counters, the count and the state
+	Marks    [][4]uint64 // an index of Counters, and the rest of a Mark
 	Turn     record.Partition
 }
 
@@ -123,7 +123,7 @@ func (f *feed) encode() string {
 		if !slices.Contains(packed.Counters, c) {
 			packed.Counters = append(packed.Counters, c)
 		}
-		packed.Marks = append(packed.Marks, [3]uint64{uint64(slices.Index(packed.Counters, c)), m.Count, m.State})
+		packed.Marks = append(packed.Marks, [4]uint64{uint64(slices.Index(packed.Counters, c)), m.Count, m.State, m.Began})
 	}
 	return encodeCursor(changesCursor, packed)
 }
@@ -141,7 +141,7 @@ func decodeFeed(cursor string) (f feed, err error) {
 			return f, errBadCursor
 		}
 		c := packed.Counters[m[0]]
-		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2]}, c.Store
+		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2], Began: m[3]}, c.Store
 	}
 	f.Turn = packed.Turn
 	return f, nil

@@ -15,6 +15,7 @@ type Mark struct {
 	Life  uint64 // the Picture that counted
 	Count uint64
 	State uint64 // a digest of all that the follower then held, or zero if it was not caught up
+	Began uint64 // the count at which it began with nothing, until it has caught up
 }
 
 // Now returns the mark of a follower who holds all that the view shows.
@@ -28,6 +29,8 @@ func (v View) Now() Mark {
 // Counts mean nothing to another picture, such as a restarted store's or another
 // replica's. If that has the very state that the follower holds, it carries on
 // from there. Otherwise it sends the whole partition again.
+//
+// A fact that only a summary had, and that has gone with it, is sent with no inputs to a follower who may hold it.
 func (v View) Changes(after Mark, limit int) (facts []answer.Summary, next Mark, more bool) {
 	for {
 		facts, next, more, err := v.changes(after, limit)
@@ -44,6 +47,8 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 		return nil, end, false, nil
 	case v.docket.Changes != end.Count:
 		return nil, after, true, nil // the feed has gone on under a later policy than this read's
+	case after == Mark{}:
+		after = Mark{Life: end.Life, Began: end.Count}
 	case after.Life != end.Life:
 		after = Mark{Life: end.Life}
 	}
@@ -57,7 +62,7 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	r := listed{view: v}
 	for c := cursors.Least(); c != nil; c = cursors.Least() {
 		if c.Key.Fact && c.Size() > 0 {
-			if r.glance(c); r.changed > after.Count {
+			if r.glance(c); r.changed > after.Count && (r.news != 0 || r.changed > after.Began) {
 				page.Add(change{c.Key, r.changed})
 			}
 		}
@@ -65,7 +70,7 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	}
 	changed := page.Sorted()
 	if more = len(changed) > limit; more {
-		changed, end = changed[:limit], Mark{Life: end.Life, Count: changed[limit-1].count}
+		changed, end = changed[:limit], Mark{Life: end.Life, Count: changed[limit-1].count, Began: after.Began}
 	}
 	byKey, summaries := slices.Clone(changed), make(map[uint64]answer.Summary, len(changed))
 	slices.SortFunc(byKey, func(a, b change) int { return a.key.Compare(b.key) })

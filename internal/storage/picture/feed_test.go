@@ -1,0 +1,45 @@
+package picture
+
+import (
+	"testing"
+
+	"entente/internal/answer"
+	"entente/internal/format/summary"
+	"entente/internal/record"
+)
+
+func TestAnInventedFactIsTakenBackOnlyFromThoseWhoMayHoldIt(t *testing.T) {
+	var truths []record.Record
+	for _, thing := range neighbours {
+		truths = append(truths, report(tellerOf(1, 1, 3), 1, 0, "closed"))
+		truths[len(truths)-1].Thing, truths[len(truths)-1].Attribute = thing, "power"
+	}
+	p := filled(policyWith(t, "v1", inStep()), truths...)
+	follow := func(mark Mark) (_ Mark, told map[answer.Key]answer.Summary) {
+		told = map[answer.Key]answer.Summary{}
+		for more := true; more; {
+			p.Read(func(v View) {
+				var facts []answer.Summary
+				facts, mark, more = v.Changes(mark, 1)
+				for _, s := range facts {
+					told[s.Key] = s
+				}
+			})
+		}
+		return mark, told
+	}
+	summarize(t, p, summary.All, nil, []record.Record{report(tellerOf(1, 2, 3), 1, 60, "open")}, nil)
+	mark, told := follow(Mark{})
+	if !told[bridge].Clear {
+		t.Fatalf("the lie was not told: %+v", told)
+	}
+	p.Retire(partner)
+	for name, from := range map[string]Mark{"here": mark, "at another replica": {Life: mark.Life + 1, State: mark.State}} {
+		if _, told := follow(from); told[bridge].Status != "unknown" || told[bridge].InputCount != 0 {
+			t.Errorf("one who followed %s is told %+v", name, told)
+		}
+	}
+	if _, told := follow(Mark{}); len(told) != len(truths) {
+		t.Errorf("a new follower is told %+v", told)
+	}
+}
