@@ -5,14 +5,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"entente/client"
 	"entente/internal/drill/check"
@@ -147,15 +145,7 @@ func (s *Swarm) Step(ctx context.Context, step Step) error {
 	load := func(d *device) int { return d.waiting + len(made.byDevice[d.index/s.share.Count]) }
 	// The busiest go first, so that the step does not end waiting for them alone.
 	busiest := slices.SortedFunc(slices.Values(s.devices), func(a, b *device) int { return cmp.Compare(load(b), load(a)) })
-	// Small uploads need to be many, to keep the stores busy, but as many large ones would only be turned away.
-	const perStore, largest = 24_000, 4000
-	room := semaphore.NewWeighted(int64(max(2*largest, perStore*len(s.network.Access.URLs)/s.share.Count)))
 	return s.each(ctx, busiest, func(d *device, told check.Tally) error {
-		weight := int64(min(load(d), largest))
-		if err := room.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		defer room.Release(weight)
 		i := d.index / s.share.Count
 		offline := !step.Last && !w.Covered(d.index, step.ToMS-1) && !w.Covered(d.index, step.ToMS)
 		var token client.TimeToken
@@ -252,13 +242,15 @@ func (s *Swarm) flush(ctx context.Context, d *device, via *client.Device, told c
 	return cmp.Or(err, refused)
 }
 
-// each runs do for every device, with enough at once to fill the stores' group commits.
+// abreast is how many of a swarm's devices act at once. It bounds the swarm's own
+// memory, since each has its whole outbox written down, and takes no account of the stores.
+const abreast = 512
+
+// each runs do for every device.
 func (s *Swarm) each(ctx context.Context, devices []*device, do func(*device, check.Tally) error) error {
 	var workers errgroup.Group
 	var taken atomic.Int64
-	const perStore, perCore = 192, 32
-	share := perStore * len(s.network.Access.URLs) / s.share.Count
-	for range min(len(devices), 512, max(4, share, perCore*runtime.GOMAXPROCS(0)/s.share.Count)) {
+	for range min(len(devices), abreast) {
 		workers.Go(func() error {
 			told := check.Tally{}
 			defer s.tell(told)
