@@ -33,6 +33,7 @@ func Plan(previous *Map, want Map) (*Map, error) {
 	for pl.evenReplicas() {
 	}
 	pl.chooseWriters()
+	pl.chooseHeirs()
 	for p, stores := range pl.holders {
 		for _, s := range stores {
 			m.Partitions[p] = append(m.Partitions[p], m.Stores[s].Name)
@@ -46,10 +47,11 @@ func Plan(previous *Map, want Map) (*Map, error) {
 type planner struct {
 	m       *Map
 	copies  int
-	perZone int   // the most replicas of one partition in one zone
-	zone    []int // of each store
-	load    []int // of each store: the weight of its replicas
-	order   []int // the partitions, heaviest first
+	perZone int           // the most replicas of one partition in one zone
+	zone    []int         // of each store
+	load    []int         // of each store: the weight of its replicas
+	shared  []map[int]int // for each two stores, the partitions that both hold
+	order   []int         // the partitions, heaviest first
 
 	holders, before [record.Partitions][]int
 }
@@ -63,6 +65,7 @@ func newPlanner(m, previous *Map) *planner {
 			zone = slices.IndexFunc(m.Stores, func(n Node) bool { return n.Zone == store.Zone })
 		}
 		number[store.Name], pl.zone = s, append(pl.zone, zone)
+		pl.shared = append(pl.shared, map[int]int{})
 		zoneSize[zone]++
 	}
 	for room := 0; room < pl.copies; {
@@ -110,12 +113,36 @@ func (pl *planner) inZone(p, s, leaving int) (n int) {
 }
 
 func (pl *planner) place(p, s int) {
+	pl.count(p, s, +1)
 	pl.holders[p] = append(pl.holders[p], s)
-	pl.load[s] += pl.weight(p)
 }
 
-// affinity breaks ties differently for each partition, so that a store shares
-// its partitions with many others and is refilled from all of them.
+func (pl *planner) remove(p, s int) {
+	pl.holders[p] = slices.DeleteFunc(pl.holders[p], func(h int) bool { return h == s })
+	pl.count(p, s, -1)
+}
+
+func (pl *planner) count(p, s, sign int) {
+	pl.load[s] += sign * pl.weight(p)
+	for _, h := range pl.holders[p] {
+		pl.shared[s][h] += sign
+		pl.shared[h][s] += sign
+	}
+}
+
+// company counts the replicas that a store shares with a partition's other holders. Other things
+// being equal, stores keep to few partners: what one writes then reaches the others in few calls and syncs,
+// and fewer sets of stores can take a majority of some partition with them.
+func (pl *planner) company(p, s, leaving int) (n int) {
+	for _, h := range pl.holders[p] {
+		if h != leaving {
+			n += pl.shared[s][h]
+		}
+	}
+	return n
+}
+
+// affinity breaks the remaining ties differently for each partition.
 func (pl *planner) affinity(p, s int) uint64 {
 	return xxh3.HashStringSeed(pl.m.Stores[s].Name, uint64(p))
 }
@@ -128,6 +155,7 @@ func (pl *planner) fill() {
 				if pl.fits(p, s, -1) && (best < 0 || cmp.Or(
 					pl.inZone(p, s, -1)-pl.inZone(p, best, -1),
 					pl.load[s]-pl.load[best],
+					pl.company(p, best, -1)-pl.company(p, s, -1),
 					cmp.Compare(pl.affinity(p, s), pl.affinity(p, best))) < 0) {
 					best = s
 				}
@@ -150,8 +178,7 @@ func (pl *planner) evenReplicas() bool {
 					break
 				}
 				if p := pl.bestMove(from, to, gap, freeOnly); p >= 0 {
-					pl.holders[p] = slices.DeleteFunc(pl.holders[p], func(s int) bool { return s == from })
-					pl.load[from] -= pl.weight(p)
+					pl.remove(p, from)
 					pl.place(p, to)
 					return true
 				}
@@ -169,7 +196,7 @@ func (pl *planner) bestMove(from, to, gap int, freeOnly bool) int {
 			slices.Contains(holders, to) || pl.inZone(p, to, from) > pl.inZone(p, from, from) {
 			continue
 		}
-		if best < 0 || cmp.Or(gain-bestGain, pl.kept(p)-pl.kept(best), cmp.Compare(pl.affinity(best, to), pl.affinity(p, to))) > 0 {
+		if best < 0 || cmp.Or(gain-bestGain, pl.kept(p)-pl.kept(best), pl.company(p, to, from)-pl.company(best, to, from), cmp.Compare(pl.affinity(best, to), pl.affinity(p, to))) > 0 {
 			best, bestGain = p, gain
 		}
 	}

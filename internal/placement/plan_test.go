@@ -168,3 +168,23 @@ func BenchmarkPlan(b *testing.B) {
 		plan(b, before, Map{Stores: stores(100, 5), Copies: 3})
 	}
 }
+
+func TestAWriterCopiesToFewStores(t *testing.T) {
+	for _, c := range []struct{ stores, zones int }{{12, 0}, {13, 0}, {40, 0}, {41, 0}, {42, 3}, {100, 0}, {256, 0}} {
+		m := plan(t, nil, Map{Stores: stores(c.stores, c.zones), Copies: 3})
+		pairs, heirs := map[[2]string]bool{}, map[[2]string]int{}
+		for _, names := range m.Partitions {
+			pairs[[2]string{names[0], names[1]}], pairs[[2]string{names[0], names[2]}] = true, true
+			heirs[[2]string{names[0], names[1]}]++
+		}
+		if len(pairs) > 5*c.stores || c.stores%3 == 0 && len(pairs) > 2*c.stores+6 {
+			t.Errorf("%+v: a writer copies to %.1f stores on average", c, float64(len(pairs))/float64(c.stores))
+		}
+		for pair, n := range heirs {
+			if n > record.Partitions/c.stores/2+1 {
+				t.Errorf("%+v: %s would take over %d of the partitions that %s writes", c, pair[1], n, pair[0])
+				break
+			}
+		}
+	}
+}

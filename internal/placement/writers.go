@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // chooseWriters puts each partition's preferred writer first. A writer that
 // still holds its partition keeps it, unless handing it on evens the load.
@@ -10,6 +13,18 @@ func (pl *planner) chooseWriters() {
 		written[holders[0]] += pl.weight(p)
 	}
 	for slices.ContainsFunc(pl.heaviestFirst(written), func(s int) bool { return pl.relieve(s, written) }) {
+	}
+}
+
+// chooseHeirs orders each partition's other replicas, so that they share a writer's work evenly while it is out.
+func (pl *planner) chooseHeirs() {
+	inherited := map[[2]int]int{}
+	for _, p := range pl.order {
+		writer, others := pl.holders[p][0], pl.holders[p][1:]
+		slices.SortFunc(others, func(a, b int) int { return cmp.Or(inherited[[2]int{writer, a}]-inherited[[2]int{writer, b}], a-b) })
+		if len(others) > 0 {
+			inherited[[2]int{writer, others[0]}] += pl.weight(p)
+		}
 	}
 }
 
