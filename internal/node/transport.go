@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"time"
 
-	"entente/internal/store"
-	"entente/internal/timekeeper"
 	"entente/internal/trunk"
 	"entente/internal/trust"
 )
@@ -35,6 +33,14 @@ func homeTransport(gate *trust.Gate, hooks Hooks) *http.Transport {
 	}
 }
 
+// briefCalls are the methods that go by trunk: those that single writes and reads wait
+// for, and those that a store makes of every other, which would each need a second connection.
+var briefCalls = []string{
+	"time/read", "store/ping", "store/write", "store/append", "store/compare", "query/fact",
+	"store/lag", "store/holds", "store/imported", "store/put",
+	"query/status", "query/odd-names", "query/roster/look-up", "time/survey", "docs", "docs/push", "watch",
+}
+
 // nodeTransport is homeTransport, with trunks for a store's brief calls.
 func nodeTransport(role string, gate *trust.Gate, hooks Hooks) (_ http.RoundTripper, hangUp func()) {
 	home := homeTransport(gate, hooks)
@@ -42,7 +48,7 @@ func nodeTransport(role string, gate *trust.Gate, hooks Hooks) (_ http.RoundTrip
 		return home, home.CloseIdleConnections
 	}
 	ctx, hangUp := context.WithCancel(context.Background())
-	return trunk.NewTransport(ctx, home, append(store.BriefCalls(), timekeeper.BriefCall)...), hangUp
+	return trunk.NewTransport(ctx, home, briefCalls...), hangUp
 }
 
 // serverLog passes on net/http's complaints, such as a handler's panic. It

@@ -1,11 +1,5 @@
 package rpc
 
-import (
-	"io"
-	"net"
-	"slices"
-)
-
 // Cargo is bytes that follow, as they are, the CBOR of a request that embeds it.
 // Inside the CBOR, megabytes would be copied three more times.
 type Cargo struct{ parts [][]byte }
@@ -26,11 +20,10 @@ func (c *Cargo) Unload(n int) (b []byte, ok bool) {
 	return b, true
 }
 
-// after returns the size of a message with the cargo after it, and a way to read them.
-func (c *Cargo) after(message []byte) (size int64, open func() (io.ReadCloser, error)) {
-	all := append([][]byte{message}, c.parts...)
-	for _, part := range all {
-		size += int64(len(part))
+// Size returns the length of a request that is in parts.
+func Size(parts [][]byte) (n int) {
+	for _, part := range parts {
+		n += len(part)
 	}
-	return size, func() (io.ReadCloser, error) { return io.NopCloser(new(net.Buffers(slices.Clone(all)))), nil }
+	return n
 }

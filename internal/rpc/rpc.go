@@ -5,9 +5,12 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 
 	"entente/internal/wire"
 )
@@ -48,7 +51,22 @@ type Method[Req, Resp any] string
 // Call sends req and waits for the answer. After an error the call may or may
 // not have had its effect, so methods are idempotent.
 func (m Method[Req, Resp]) Call(ctx context.Context, to Endpoint, req Req) (resp Resp, err error) {
-	r, err := post(ctx, to, string(m), req)
+	parts, err := encode(req)
+	if err != nil {
+		return resp, fmt.Errorf("%s: %w", m, err)
+	}
+	if carrier, ok := to.Transport.(Carrier); ok {
+		answer, err := carrier.Carry(ctx, to.URL, string(m), parts)
+		if err == nil {
+			err = answer.read(&resp)
+		}
+		if err == nil {
+			return resp, nil
+		} else if !errors.Is(err, ErrNotCarried) {
+			return resp, fmt.Errorf("%s: %w", m, err)
+		}
+	}
+	r, err := post(ctx, to, string(m), parts)
 	if err != nil {
 		return resp, err
 	}
@@ -70,23 +88,33 @@ func (m Method[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context
 		if err != nil {
 			return err
 		}
+		if a, carried := w.(*Answer); carried {
+			a.Body = b
+			return nil
+		}
 		w.Header().Set("Content-Length", fmt.Sprint(len(b)))
 		_, _ = w.Write(b) // the caller sees a short answer as an error
 		return nil
 	})
 }
 
-func post[Req any](ctx context.Context, to Endpoint, name string, req Req) (*http.Response, error) {
+// encode returns a request's CBOR, and then any cargo.
+func encode[Req any](req Req) ([][]byte, error) {
 	b, err := wire.Marshal(req)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL+Version+name, bytes.NewReader(b))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
 	if l, ok := any(&req).(laden); ok {
-		r.ContentLength, r.GetBody = l.cargo().after(b)
+		return append([][]byte{b}, l.cargo().parts...), err
+	}
+	return [][]byte{b}, err
+}
+
+func post(ctx context.Context, to Endpoint, name string, parts [][]byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL+Version+name, bytes.NewReader(parts[0]))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if len(parts) > 1 {
+		r.ContentLength = int64(Size(parts))
+		r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(new(net.Buffers(slices.Clone(parts)))), nil }
 		r.Body, _ = r.GetBody()
 	}
 	// Neither header is sent. The second lets net/http resend a call that met a
@@ -106,7 +134,9 @@ func post[Req any](ctx context.Context, to Endpoint, name string, req Req) (*htt
 func handle[Req any](mux *http.ServeMux, name string, serve func(context.Context, Req, http.ResponseWriter) error) {
 	mux.HandleFunc("POST "+Version+name, func(w http.ResponseWriter, r *http.Request) {
 		// Every byte of an idle link is paid for.
-		w.Header()["Date"], w.Header()["Content-Type"] = nil, nil
+		if _, carried := w.(*Answer); !carried {
+			w.Header()["Date"], w.Header()["Content-Type"] = nil, nil
+		}
 		var req Req
 		if err := readMessage(r.Body, r.ContentLength, &req); err != nil {
 			WriteError(w, fmt.Errorf("%w: read request: %w", ErrRefused, err))
@@ -120,11 +150,12 @@ func handle[Req any](mux *http.ServeMux, name string, serve func(context.Context
 // caller must really send the bytes that it makes this node hold.
 func readMessage(r io.Reader, size int64, into any) error {
 	trustedSize := int64(4 << 20)
-	l, hasCargo := into.(laden)
-	if hasCargo {
+	if _, hasCargo := into.(laden); hasCargo {
 		trustedSize *= 4
 	}
-	if size > MaxMessage {
+	if whole, ok := r.(*Request); ok {
+		return decode(whole.bytes, into)
+	} else if size > MaxMessage {
 		return errTooLarge
 	}
 	buf := bytes.NewBuffer(make([]byte, 0, min(max(size, 0), trustedSize)+bytes.MinRead))
@@ -134,10 +165,15 @@ func readMessage(r io.Reader, size int64, into any) error {
 	if buf.Len() > MaxMessage {
 		return errTooLarge
 	}
+	return decode(buf.Bytes(), into)
+}
+
+func decode(b []byte, into any) error {
+	l, hasCargo := into.(laden)
 	if !hasCargo {
-		return wire.Unmarshal(buf.Bytes(), into)
+		return wire.Unmarshal(b, into)
 	}
-	rest, err := wire.UnmarshalFirst(buf.Bytes(), into)
+	rest, err := wire.UnmarshalFirst(b, into)
 	l.cargo().Load(rest)
 	return err
 }

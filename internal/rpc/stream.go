@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -15,7 +16,11 @@ type Stream[Req any] string
 // Open sends req and returns the answer's bytes. A stream that breaks gives a
 // read error, never io.EOF.
 func (s Stream[Req]) Open(ctx context.Context, to Endpoint, req Req) (io.ReadCloser, error) {
-	resp, err := post(ctx, to, string(s), req)
+	parts, err := encode(req)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s, err)
+	}
+	resp, err := post(ctx, to, string(s), parts)
 	if err != nil {
 		return nil, err
 	}

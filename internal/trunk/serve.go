@@ -1,7 +1,6 @@
 package trunk
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -19,11 +18,10 @@ import (
 // Handler serves next, both directly and over the trunks that stores open, which
 // end with ctx. Every call passes the gate, however old its trunk is.
 func Handler(ctx context.Context, gate *trust.Gate, next http.Handler, log *slog.Logger) http.Handler {
-	guarded := gate.Handler(next)
 	return gate.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != path {
 			next.ServeHTTP(w, r)
-		} else if err := serve(ctx, w, &end{r, guarded, log}); err != nil {
+		} else if err := serve(ctx, w, &end{r, gate.Recheck(r.TLS), next, log}); err != nil {
 			rpc.WriteError(w, err)
 		}
 	}))
@@ -44,48 +42,42 @@ func serve(ctx context.Context, w http.ResponseWriter, e *end) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_, _ = io.WriteString(conn, switching) // if this fails, so does the first read
-	server.ServeConn(conn)
+	server.ServeCodec(newCodec(conn))
 	return nil
 }
 
 const (
 	switching       = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
 	service, method = "T", "T.Post"
+	tooLarge        = http.StatusRequestEntityTooLarge
 )
 
 // An end is the serving end of one trunk.
 type end struct {
 	opening *http.Request
+	recheck func() error
 	handler http.Handler
 	log     *slog.Logger
 }
 
 // Post serves one call. As under net/http, a panic fails only that call.
-func (e *end) Post(req Request, a *Answer) (err error) {
+func (e *end) Post(req *Request, a *rpc.Answer) (err error) {
 	host.GrowStack()
 	defer func() {
 		if cause := recover(); cause != nil {
-			e.log.Error("panic in a call", "path", req.Path, "cause", cause, "stack", string(debug.Stack()))
-			*a = Answer{http.StatusInternalServerError, []byte("the call panicked")}
+			e.log.Error("panic in a call", "name", req.name, "cause", cause, "stack", string(debug.Stack()))
+			*a = rpc.Answer{Status: http.StatusInternalServerError, Body: []byte("the call panicked")}
 		}
 	}()
+	if err := e.recheck(); err != nil {
+		rpc.WriteError(a, err)
+		return nil
+	}
 	r := *e.opening
-	r.Method, r.URL, r.RequestURI, r.Header = http.MethodPost, &url.URL{Path: req.Path}, req.Path, nil
-	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(req.Body)), int64(len(req.Body))
+	r.Method, r.URL, r.Header, r.Body = http.MethodPost, &url.URL{Path: rpc.Version + req.name}, nil, rpc.NewRequest(req.parts[0])
 	a.Status = http.StatusOK
-	e.handler.ServeHTTP(&recorder{a, http.Header{}}, &r)
+	if e.handler.ServeHTTP(a, &r); len(a.Body) > maxAnswer {
+		*a = rpc.Answer{Status: tooLarge}
+	}
 	return nil
-}
-
-type recorder struct {
-	answer *Answer
-	header http.Header
-}
-
-func (r *recorder) Header() http.Header    { return r.header }
-func (r *recorder) WriteHeader(status int) { r.answer.Status = status }
-
-func (r *recorder) Write(b []byte) (int, error) {
-	r.answer.Body = append(r.answer.Body, b...)
-	return len(b), nil
 }

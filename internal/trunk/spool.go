@@ -48,7 +48,7 @@ func (s *spool) drain(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if cap(b) > 2*maxBody {
+		if cap(b) > 2*maxRequest {
 			b = nil
 		}
 		s.mu.Lock()

@@ -1,7 +1,6 @@
 package trunk
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,57 +14,49 @@ import (
 	"entente/internal/rpc"
 )
 
-// A Transport sends brief calls by trunk, and all others through the transport under it.
+// A Transport is an rpc.Carrier of brief calls. All others go through the transport under it.
 type Transport struct {
+	http.RoundTripper
 	life  context.Context
-	under http.RoundTripper
-	brief []string // paths
+	brief []string
 
 	mu     sync.Mutex
-	trunks map[string]*trunk // by address
+	trunks map[string]*trunk // by URL
 }
 
 // NewTransport returns a transport whose trunks end with ctx. The methods that it
 // names must be idempotent.
 func NewTransport(ctx context.Context, under http.RoundTripper, brief ...string) *Transport {
-	t := &Transport{life: ctx, under: under, trunks: map[string]*trunk{}}
-	for _, name := range brief {
-		t.brief = append(t.brief, rpc.Version+name)
-	}
-	return t
+	return &Transport{RoundTripper: under, life: ctx, brief: brief, trunks: map[string]*trunk{}}
 }
 
-// RoundTrip implements http.RoundTripper.
-func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.ContentLength <= 0 || r.ContentLength > maxBody || !slices.Contains(t.brief, r.URL.Path) {
-		return t.under.RoundTrip(r)
+// Carry implements rpc.Carrier.
+func (t *Transport) Carry(ctx context.Context, url, name string, request [][]byte) (*rpc.Answer, error) {
+	if rpc.Size(request) > maxRequest || !slices.Contains(t.brief, name) {
+		return nil, rpc.ErrNotCarried
 	}
-	defer r.Body.Close()
-	req := Request{r.URL.Path, make([]byte, r.ContentLength)}
-	if _, err := io.ReadFull(r.Body, req.Body); err != nil {
-		return nil, err
-	}
-	a, err := t.to(r).call(r.Context(), req)
+	req := &Request{name, request}
+	a, err := t.to(url).call(ctx, req)
 	if errors.Is(err, errBroken) {
 		// The store may have restarted since the trunk was last used.
-		a, err = t.to(r).call(r.Context(), req)
+		a, err = t.to(url).call(ctx, req)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil && a.Status == tooLarge {
+		return nil, rpc.ErrNotCarried
 	}
-	return &http.Response{StatusCode: a.Status, Body: io.NopCloser(bytes.NewReader(a.Body)), ContentLength: int64(len(a.Body)), Request: r}, nil
+	return a, err
 }
 
-// to returns the trunk for a request, which may still be opening.
-func (t *Transport) to(r *http.Request) *trunk {
+// to returns the trunk to a node, which may still be opening.
+func (t *Transport) to(url string) *trunk {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tr := t.trunks[r.URL.Host]
+	tr := t.trunks[url]
 	if tr == nil || tr.ctx.Err() != nil {
 		tr = &trunk{opened: make(chan struct{})}
 		tr.ctx, tr.close = context.WithCancel(t.life)
-		t.trunks[r.URL.Host] = tr
-		go tr.run(t.under, r.URL.Scheme+"://"+r.URL.Host+path)
+		t.trunks[url] = tr
+		go tr.run(t.RoundTripper, url+path)
 	}
 	return tr
 }
@@ -96,7 +87,7 @@ func (tr *trunk) run(under http.RoundTripper, url string) {
 	context.AfterFunc(tr.ctx, func() { _ = conn.Close() })
 	defer tr.close()
 	out := newSpool(conn)
-	tr.client = netrpc.NewClient(out)
+	tr.client = netrpc.NewClientWithCodec(newCodec(out))
 	close(tr.opened)
 	out.drain(tr.ctx)
 }
@@ -118,16 +109,16 @@ func upgrade(ctx context.Context, under http.RoundTripper, url string) (io.ReadW
 	return nil, fmt.Errorf("open a trunk: %w", rpc.ReadError(resp))
 }
 
-func (tr *trunk) call(ctx context.Context, req Request) (*Answer, error) {
+func (tr *trunk) call(ctx context.Context, req *Request) (*rpc.Answer, error) {
 	answers := tr.answers.Load()
 	var done chan *netrpc.Call
-	for opened, a := tr.opened, new(Answer); ; {
+	for opened, a := tr.opened, new(rpc.Answer); ; {
 		select {
 		case <-opened:
 			if tr.err != nil {
 				return nil, tr.err
 			}
-			opened, done = nil, tr.client.Go(method, &req, a, make(chan *netrpc.Call, 1)).Done
+			opened, done = nil, tr.client.Go(method, req, a, make(chan *netrpc.Call, 1)).Done
 		case call := <-done:
 			if call.Error != nil {
 				tr.close()

@@ -1,9 +1,9 @@
 // Package trunk carries a store's brief calls to another store over one lasting
 // connection, which costs far less than an HTTP exchange for each. The connection
-// is an upgraded HTTP one, and net/rpc matches answers to calls. Both ends keep
-// the interfaces of net/http, so neither callers nor handlers can tell.
+// is an upgraded HTTP one, and net/rpc matches answers to calls. A call is served by
+// the same http.Handler as any other, so neither callers nor handlers can tell.
 //
-// A brief call is small, has one small answer, and ends soon by itself: its
+// A brief call is small as a rule, and so is its answer. It ends soon by itself: its
 // handler does not hear that the caller has given up. Headers are not carried.
 package trunk
 
@@ -13,18 +13,13 @@ const (
 	path     = rpc.Version + "trunk"
 	protocol = "entente-trunk"
 
-	// maxBody is the largest request that goes by trunk, where it holds up those behind it.
-	maxBody = 64 << 10
+	// maxRequest and maxAnswer are the largest that go by trunk, where they hold up those
+	// behind them. A call with a larger answer is made again by HTTP.
+	maxRequest, maxAnswer = 64 << 10, 256 << 10
 )
 
-// A Request is one POST. It is exported only for net/rpc.
+// A Request is one call. It is exported only for net/rpc.
 type Request struct {
-	Path string
-	Body []byte
-}
-
-// An Answer is a handler's response. It is exported only for net/rpc.
-type Answer struct {
-	Status int
-	Body   []byte
+	name  string
+	parts [][]byte // one, once it has arrived
 }

@@ -80,6 +80,21 @@ func (g *Gate) Peer(state *tls.ConnectionState) (rpc.Peer, error) {
 	return proof.Peer(), nil
 }
 
+// Recheck returns a cheaper Peer for many calls on one connection: it asks only whether that peer is still admitted.
+func (g *Gate) Recheck(state *tls.ConnectionState) func() error {
+	proof, err := g.check(state)
+	return func() error {
+		why := err
+		if why == nil {
+			why = g.admit(proof)
+		}
+		if why != nil {
+			return fmt.Errorf("%w: %w", rpc.ErrForbidden, why)
+		}
+		return nil
+	}
+}
+
 func (g *Gate) check(state *tls.ConnectionState) (*Proof, error) {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return nil, errors.New("peer showed no certificate")
