@@ -3,6 +3,7 @@ package timekeeper
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"entente/internal/host"
@@ -14,10 +15,8 @@ import (
 const (
 	// nowTimeout is how long Now waits for a majority.
 	nowTimeout = 2 * time.Second
-	// roundGap spaces a busy store's rounds, so that each serves many callers. The
-	// larger the crowd, the more a wait saves, so twice as much follows a large one.
-	roundGap   = 4 * time.Millisecond
-	largeCrowd = 5
+	// roundGap spaces the rounds of a store that has several callers, but no beat.
+	roundGap = 4 * time.Millisecond
 	// straggle is how long a round whose first majority disagrees waits for the rest.
 	straggle = 25 * time.Millisecond
 	// shunWitnesses is how long a store asks the committee after its witnesses failed it.
@@ -37,10 +36,21 @@ var errNoTime = fmt.Errorf("%w: no majority of stores confirms the time", rpc.Er
 
 // A batch is the callers of Now that one round will answer.
 type batch struct {
+	deadline time.Time
+	tended   <-chan struct{}
+	callers  int
+
+	expiry  *time.Timer // closes done, unless the round ends first
 	done    chan struct{}
 	reading timeline.Reading
 	ok      bool
-	callers int
+}
+
+func (b *batch) end(reading timeline.Reading, ok bool) {
+	if b.expiry.Stop() {
+		b.reading, b.ok = reading, ok
+		close(b.done)
+	}
 }
 
 // Now returns a reading that a majority confirmed after the call: Latest is at or
@@ -48,25 +58,27 @@ type batch struct {
 // return. It waits for no minority. Without a majority, the error wraps
 // rpc.ErrUnavailable.
 func (k *Keeper) Now(ctx context.Context) (timeline.Reading, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, stretch(nowTimeout), errNoTime)
+	// The callers of one batch share a deadline, which costs less than one each.
+	b := k.joinBatch()
+	if await(ctx, 0, b.done, nil) && b.ok {
+		return b.reading, nil
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, b.deadline, errNoTime)
 	defer cancel()
-	for {
-		tended := k.tended.Wait()
-		b := k.joinBatch()
-		if await(ctx, 0, b.done, nil) && b.ok {
+	for await(ctx, 50*time.Millisecond, b.tended, nil) {
+		if b = k.joinBatch(); await(ctx, 0, b.done, nil) && b.ok {
 			return b.reading, nil
 		}
-		if !await(ctx, 50*time.Millisecond, tended, nil) {
-			return timeline.Reading{}, fmt.Errorf("read time: %w", context.Cause(ctx))
-		}
 	}
+	return timeline.Reading{}, fmt.Errorf("read time: %w", context.Cause(ctx))
 }
 
 func (k *Keeper) joinBatch() *batch {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.next == nil {
-		k.next = &batch{done: make(chan struct{})}
+	if k.next == nil || time.Now().After(k.next.deadline) {
+		wait, done := stretch(nowTimeout), make(chan struct{})
+		k.next = &batch{deadline: time.Now().Add(wait), tended: k.tended.Wait(), done: done, expiry: time.AfterFunc(wait, func() { close(done) })}
 		k.wantNow.send()
 	}
 	k.next.callers++
@@ -94,20 +106,22 @@ func (k *Keeper) Floor() (timeline.Reading, bool) {
 
 // confirmBatches holds one round at a time, for the callers that came before it.
 func (k *Keeper) confirmBatches(ctx context.Context) {
-	c := confirmer{k: k}
+	c, beat := confirmer{k: k}, beat{interval: time.Second}
 	for await(ctx, 0, k.wantNow, nil) {
+		period := beat.period(len(k.homeMap().Stores))
+		if period > 0 {
+			host.Sleep(ctx, k.untilBeat(period))
+		}
 		k.mu.Lock()
 		b := k.next
 		k.next = nil
 		k.mu.Unlock()
-		start := time.Now()
-		b.reading, b.ok = c.confirm(ctx)
-		close(b.done)
-		gap := roundGap * k.crowd()
-		if b.callers >= largeCrowd {
-			gap = max(gap, 2*roundGap)
+		if b == nil {
+			continue // it was nudged for one that it had already taken
 		}
-		if rest := gap - time.Since(start); rest > 0 && (b.callers > 1 || k.crowd() > 1) {
+		beat.add(b.callers)
+		b.end(c.confirm(ctx))
+		if rest := roundGap*k.crowd() - time.Since(beat.last); rest > 0 && period == 0 && (b.callers > 1 || k.crowd() > 1) {
 			host.Sleep(ctx, rest)
 		}
 	}
@@ -156,11 +170,27 @@ func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
 	if m != c.of {
 		c.of, c.witnesses = m, witnesses(m, c.k.c.Identity.Node)
 	}
-	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, patience: 4 * straggle * c.k.crowd()})
+	// A bare majority will do as a rule, and costs a call less.
+	spares := len(c.witnesses) - majority(len(c.witnesses))
+	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, spares: spares, patience: straggle * c.k.crowd()})
+	if r.ok() && r.agreed().width() <= tight {
+		return r
+	}
+	c.demote(r)
+	r = c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, patience: 4 * straggle * c.k.crowd()})
 	if r.ok() && r.agreed().width() <= stretch(tight*c.k.crowd()) {
 		return r
 	}
 	c.shunned = time.Now().Add(shunWitnesses)
 	c.k.wantTend.send()
 	return nil
+}
+
+// demote makes a spare of the witness that spoilt a round: one that did not answer, or else the next in turn.
+func (c *confirmer) demote(r *round) {
+	asked := c.witnesses[:majority(len(c.witnesses))]
+	at := max(1, slices.IndexFunc(asked, func(store string) bool {
+		return !slices.ContainsFunc(r.samples, func(s sample) bool { return s.store == store })
+	}))
+	c.witnesses = slices.Concat(c.witnesses[:at], c.witnesses[at+1:], c.witnesses[at:at+1])
 }

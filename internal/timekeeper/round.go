@@ -258,6 +258,7 @@ type style struct {
 	tracked  bool          // of witnesses, not members
 	ended    bool          // of an era that is being left, to relate it to the next
 	thorough bool          // wait for every store even when a majority agrees
+	spares   int           // of the group, at its end, who are not asked
 	patience time.Duration // for the rest, once a majority has answered
 }
 
@@ -274,7 +275,7 @@ func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s sty
 	stop := make(chan struct{})
 	defer close(stop)
 	r := &round{sent: k.c.Clock.Mono(), size: len(stores)}
-	gather(ctx, ask(ctx, k, stop, stores, readCall, k.serveRead, req), s.patience, func(a reply[readAnswer]) (enough, done bool) {
+	gather(ctx, ask(ctx, k, stop, stores[:len(stores)-s.spares], readCall, k.serveRead, req), s.patience, func(a reply[readAnswer]) (enough, done bool) {
 		switch {
 		case a.err != nil:
 		case a.resp.Time == nil:
