@@ -49,39 +49,47 @@ func (sc scatter) run(ctx context.Context, parts []record.Partition) (left []rec
 // final reports whether every holder would give the same error.
 func final(err error) bool { return errors.Is(err, rpc.ErrRefused) }
 
+// An assignment is the partitions that one holder is to do.
+type assignment struct {
+	parts []record.Partition
+	last  bool // some partition has no other holder in good health
+}
+
 func (sc scatter) pass(ctx context.Context, l layout, parts []record.Partition, tried []string) (left []record.Partition, err error) {
-	type group struct {
-		parts []record.Partition
-		last  bool // some partition has no other holder in good health
+	if len(parts) != 1 {
+		return sc.divide(ctx, l, parts, tried)
 	}
+	name, last := sc.choose(l, parts[0], tried, func(name string) bool { return sc.avoids(sc.store.peer(name)) })
+	if name == "" {
+		return parts, errNoReplica
+	}
+	return sc.assign(ctx, l, name, assignment{parts, last}, tried)
+}
+
+// divide is a pass over many partitions, whose holders work at once.
+func (sc scatter) divide(ctx context.Context, l layout, parts []record.Partition, tried []string) (left []record.Partition, err error) {
 	var names []string
-	groups := map[string]*group{}
-	suspects := map[string]bool{}
+	groups, suspects := map[string]assignment{}, map[string]bool{}
+	suspect := func(name string) bool {
+		if _, known := suspects[name]; !known {
+			suspects[name] = sc.avoids(sc.store.peer(name))
+		}
+		return suspects[name]
+	}
 	for _, p := range parts {
-		name, last := sc.choose(l, p, tried, suspects)
+		name, last := sc.choose(l, p, tried, suspect)
 		if name == "" {
 			left, err = append(left, p), errNoReplica
 			continue
 		}
-		if groups[name] == nil {
-			groups[name], names = &group{}, append(names, name)
+		a, known := groups[name]
+		if groups[name] = (assignment{append(a.parts, p), a.last || last}); !known {
+			names = append(names, name)
 		}
-		groups[name].parts, groups[name].last = append(groups[name].parts, p), groups[name].last || last
 	}
 	var mu sync.Mutex
 	do := func(name string) {
-		giveUp := sc.avoids
-		if groups[name].last {
-			giveUp = (*peer).stalled
-		}
-		undone, why := sc.try(ctx, sc.store.peer(name), giveUp, groups[name].parts)
-		if len(undone) > 0 && ctx.Err() == nil && !final(why) {
-			var next error
-			if undone, next = sc.pass(ctx, l, undone, append(slices.Clip(tried), name)); final(next) {
-				why = next
-			}
-		}
-		if len(undone) > 0 {
+		if undone, why := sc.assign(ctx, l, name, groups[name], tried); len(undone) > 0 {
 			mu.Lock()
 			defer mu.Unlock()
 			left, err = append(left, undone...), why
@@ -99,16 +107,34 @@ func (sc scatter) pass(ctx context.Context, l layout, parts []record.Partition, 
 	return left, err
 }
 
+// assign tries one holder, and then the others for what that leaves undone.
+func (sc scatter) assign(ctx context.Context, l layout, name string, a assignment, tried []string) ([]record.Partition, error) {
+	giveUp := (*peer).suspect
+	if a.last {
+		giveUp = (*peer).stalled
+	} else if sc.loyal {
+		giveUp = (*peer).out
+	}
+	undone, why := sc.try(ctx, sc.store.peer(name), giveUp, a.parts)
+	if len(undone) > 0 && ctx.Err() == nil && !final(why) {
+		var next error
+		if undone, next = sc.pass(ctx, l, undone, append(slices.Clip(tried), name)); final(next) {
+			why = next
+		}
+	}
+	return undone, why
+}
+
 func (sc scatter) avoids(p *peer) bool {
 	if sc.loyal {
-		return p.down() || p.stalled()
+		return p.out()
 	}
 	return p.suspect()
 }
 
 // choose returns the first untried holder in good health, or else any that is
 // not known to be useless.
-func (sc scatter) choose(l layout, p record.Partition, tried []string, suspects map[string]bool) (best string, last bool) {
+func (sc scatter) choose(l layout, p record.Partition, tried []string, suspect func(name string) bool) (best string, last bool) {
 	preferred := ""
 	if sc.prefer != nil {
 		preferred = sc.prefer(p)
@@ -118,12 +144,7 @@ func (sc scatter) choose(l layout, p record.Partition, tried []string, suspects 
 		if slices.Contains(tried, name) {
 			continue
 		}
-		suspect, known := suspects[name]
-		if !known {
-			suspect = sc.avoids(sc.store.peer(name))
-			suspects[name] = suspect
-		}
-		if !suspect {
+		if !suspect(name) {
 			if healthy++; best == "" || name == preferred {
 				best = name
 			}
