@@ -7,6 +7,7 @@ import "time"
 // together, and share its calls and syncs. One wait does the work of three.
 type beat struct {
 	last     time.Time
+	shared   time.Time     // when a round last had several callers
 	interval time.Duration // the running mean of the time between callers
 }
 
@@ -16,24 +17,29 @@ func (b *beat) add(callers int) {
 	now := time.Now()
 	weight := time.Duration(min(callers, memory))
 	b.interval += (min(now.Sub(b.last), time.Second)/time.Duration(callers) - b.interval) * weight / memory
-	b.last = now
+	if b.last = now; callers > 1 {
+		b.shared = now
+	}
 }
 
-// period is zero for a network that is not busy. It is a power of two of milliseconds,
+// period is zero if too few callers would share one. It is a power of two of milliseconds,
 // so that stores which judge differently still have instants in common.
-func (b *beat) period(stores int) time.Duration {
-	switch overall := b.interval / time.Duration(max(stores, 1)); {
-	case overall > time.Second/1000:
-		return 0
-	case overall > time.Second/3000 && stores <= 5:
-		return 8 * time.Millisecond
+func (b *beat) period(stores int) (period time.Duration) {
+	switch {
+	case stores <= 5 && b.interval > time.Millisecond:
+		period = 8 * time.Millisecond
 	case stores < 32:
-		return 16 * time.Millisecond
+		period = 16 * time.Millisecond
 	case stores < 128:
-		return 32 * time.Millisecond
+		period = 32 * time.Millisecond
 	default:
-		return 64 * time.Millisecond
+		period = 64 * time.Millisecond
 	}
+	// One who calls again as soon as it is answered is quick, but no crowd.
+	if b.interval*3/2 > period || time.Since(b.shared) > 8*period {
+		return 0
+	}
+	return period
 }
 
 // untilBeat returns the time until the era next reads a multiple of the period.
