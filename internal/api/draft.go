@@ -8,6 +8,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/model/geometry"
+	"entente/internal/model/homeonly"
 	"entente/internal/record"
 	"entente/internal/service/spelling"
 	"entente/internal/treaty"
@@ -21,6 +22,7 @@ type draft struct {
 	screen  spelling.Screen
 	results []intake.Result // one for each observation
 	records []record.Record // one for each result that has no error
+	vouched homeonly.Vouched
 
 	doubtful []place // the reports whose names may be misspelt
 	respelt  []place // the reports that have a verbatim record
@@ -49,6 +51,9 @@ func (d *draft) review(result int, o *intake.Observation) {
 	}
 	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
 		d.warn(result, "location: is empty or 0,0, so it does not place the thing")
+	}
+	if o.Shareable {
+		d.vouched.Add(r)
 	}
 	if d.screen.Doubtful(keyOf(r)) {
 		d.doubtful = append(d.doubtful, at)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"slices"
 
 	"entente/internal/intake"
@@ -12,11 +13,8 @@ import (
 // saveKeepingHome is Store.Save for a batch whose records may speak of home-only
 // reports. Those stay at home too, and their results, which are the ones with no
 // error yet, say so. If that cannot be checked, only they have to be sent again.
-func (s *Server) saveKeepingHome(ctx context.Context, results []intake.Result, records []record.Record) []error {
-	kept, err := s.reader.KeepHome(ctx, records)
-	if err != nil {
-		return s.saveUnreferring(ctx, records, err)
-	}
+func (s *Server) saveKeepingHome(ctx context.Context, results []intake.Result, records []record.Record, vouched homeonly.Vouched) []error {
+	kept, err := s.reader.KeepHome(ctx, records, vouched)
 	slices.Sort(kept)
 	for i, valid := 0, 0; len(kept) > 0; i++ {
 		if results[i].Error != "" {
@@ -27,7 +25,25 @@ func (s *Server) saveKeepingHome(ctx context.Context, results []intake.Result, r
 		}
 		valid++
 	}
+	if err != nil {
+		return s.saveUnreferring(ctx, records, err)
+	}
 	return s.Store.Save(ctx, records)
+}
+
+// checkReason refuses a ruling whose reason would take the id of a home-only report abroad.
+func (s *Server) checkReason(ctx context.Context, records []record.Record) error {
+	for _, r := range records {
+		if r.HomeOnly {
+			continue
+		}
+		if cited, err := s.reader.CitedAtHome(ctx, homeonly.IDsIn(r.Extra.Note)); err != nil {
+			return err
+		} else if len(cited) > 0 {
+			return problem(http.StatusBadRequest, "reason: has the id of a home-only report, which must not leave this network; leave it out, or set home_only")
+		}
+	}
+	return nil
 }
 
 // saveUnreferring saves the records that speak of no other, and fails the rest.

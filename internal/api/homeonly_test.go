@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"entente/client"
 	"entente/internal/intake"
@@ -86,8 +88,35 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	send("relay", []bool{true, false}, client.Observation{Thing: "bridge/3", Value: closed}, client.Observation{Thing: "bridge/3", Value: open})
 	// The partner must hear that the report it holds is taken back.
 	send("warden", no, client.Observation{Thing: "bridge/3", Withdrawn: true})
+
+	// A repeat may come before its original, or name another thing.
+	crews := &client.Reference{Network: "norvale", Source: "crew", Boot: "b", Seq: 1}
+	send("desk", yes, client.Observation{Thing: "refuge/5", Value: closed, Repeats: crews})
+	send("desk", yes, client.Observation{Thing: "refuge/five", Value: open, Repeats: wardens(1)})
+	send("desk", no, client.Observation{Thing: "bridge/4", Value: open})
+	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(1)})
+	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(9999)})
+	send("desk", yes, client.Observation{Thing: "bridge/4", Value: open, Repeats: crews})
 	// A closure that was radioed in crosses, though its original never arrives.
-	send("desk", no, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(9999)})
+	send("desk", no, client.Observation{Thing: "bridge/4", Value: closed, Repeats: crews})
+	send("desk", no, client.Observation{Thing: "bridge/5", Value: closed, Repeats: wardens(9999), Shareable: true})
+	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Repeats: wardens(1), Shareable: true})
+
+	send("warden", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6", HomeOnly: true})
+	time.Sleep(time.Second) // a bulletin is looked up without a barrier
+	send("desk", yes, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6"})
+	send("desk", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:7"})
+	send("desk", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6", Shareable: true})
+
+	mention := fmt.Sprintf("as in report #%s.", strings.ToUpper(secret.String()))
+	send("desk", []bool{true, true, true, true, true, false}, client.Observation{Thing: "road/1", Value: closed, Note: mention},
+		client.Observation{Thing: "refuge/1", Value: closed, Note: mention},
+		client.Observation{Thing: "road/2", Value: client.Text(mention)}, client.Observation{Thing: "road/3", Value: closed, Cites: fmt.Appendf(nil, "%q", mention)},
+		client.Observation{Thing: "road/4", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{secret}}},
+		client.Observation{Thing: "road/5", Value: closed, Note: "as in report " + public.String()})
+	if _, err := l.Operator("norvale").As(tokens["desk"]).Rule(t.Context(), client.Decision{Thing: "road/5", Attribute: "status", Value: &closed, Reason: mention}); err == nil || !strings.Contains(err.Error(), "reason: has the id") {
+		t.Errorf("a ruling whose reason has a home-only id gave %v", err)
+	}
 
 	l.Settle()
 	must(t, l.Operator("tessaly").Observations(t.Context(), func(o *client.Saved) error {

@@ -41,6 +41,9 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 		return out, err
 	}
 	plan, err := dossier.plan()
+	if err == nil {
+		err = s.checkReason(ctx, plan.records)
+	}
 	if err != nil {
 		return out, err
 	}

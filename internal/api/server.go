@@ -90,7 +90,6 @@ func New(c Config) *Server {
 // Register adds the calls that other stores make on the API's behalf.
 func (s *Server) Register(home *http.ServeMux) {
 	s.roster.Register(home)
-	s.speller.Register(home)
 	s.loads.Register(home)
 }
 

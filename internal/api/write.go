@@ -142,7 +142,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 	}
 	if len(d.records) > 0 {
 		s.meters.stamped(d.records[0].Stamp)
-		if err := s.settle(d.results, d.records, s.saveKeepingHome(ctx, d.results, d.records)); err != nil {
+		if err := s.settle(d.results, d.records, s.saveKeepingHome(ctx, d.results, d.records, d.vouched)); err != nil {
 			return nil, err
 		}
 	}

@@ -131,6 +131,7 @@ func (c *comparison) finish(r *Report, h *history) {
 	if issuer == "" {
 		return
 	}
+	r.Shareable = !r.HomeOnly // it comes from the file, whoever else has told it at home
 	// No name has a : or / after the issuer's own.
 	if r.dating != stated {
 		r.Bulletin = fmt.Sprintf("%sloaded-%08x-%d", issuer, uint32(xxh3.HashString(c.teller+c.mapping.Feed)), number.revision())

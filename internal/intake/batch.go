@@ -53,6 +53,7 @@ type Observation struct {
 	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100" doc:"In percent. A number with a decimal point, up to 1.0, is read as a fraction."`
 	Withdrawn  bool            `json:"withdrawn,omitzero" doc:"The source takes back its claim on this fact."`
 	HomeOnly   bool            `json:"home_only,omitzero" doc:"Never leaves this network."`
+	Shareable  bool            `json:"shareable,omitzero" doc:"The sender knows that what this repeats, tells or weighs may leave the network, though the network cannot tell."`
 	Note       string          `json:"note,omitzero"`
 	Location   json.RawMessage `json:"location,omitzero" doc:"A GeoJSON geometry, in longitude and latitude."`
 	Cites      json.RawMessage `json:"cites,omitzero" doc:"What this first-hand report refers to: an id, a reference as in repeats, free text, or a list of them."`

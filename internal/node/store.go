@@ -80,7 +80,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.Board.Register(home, partner)
 	n.Keeper.Register(home, partner)
 	n.Store.Register(home, partner)
-	query.Register(n.Store, home)
+	reader.Register(home)
 	n.API.Register(home)
 	hooks.Register(home)
 	n.Home = divide(home, partner)

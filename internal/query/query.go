@@ -20,8 +20,10 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"entente/internal/answer"
+	"entente/internal/model/homeonly"
 	"entente/internal/record"
 	"entente/internal/service/spelling"
 	"entente/internal/store"
@@ -40,22 +42,30 @@ var ErrNotFound = errors.New("nothing has been reported")
 
 // A Reader reads through one store. It is safe for concurrent use.
 type Reader struct {
-	Speller *spelling.Speller // knows which names have twins
-	store   *store.Store
+	Speller     *spelling.Speller // knows which names have twins
+	store       *store.Store
+	homeIndexes [record.Partitions]homeIndex
 }
 
-// New returns a Reader. Every store of the network must have had Register called, and its Speller's.
-func New(s *store.Store) *Reader { return &Reader{spelling.New(s), s} }
+// New returns a Reader. Every store of the network must have had its own Reader's Register called.
+func New(s *store.Store) *Reader {
+	r := &Reader{Speller: spelling.New(s), store: s}
+	for p := range r.homeIndexes {
+		r.homeIndexes[p] = homeIndex{turn: semaphore.NewWeighted(1), names: homeonly.Index{}}
+	}
+	return r
+}
 
-// Register lets other stores ask s for its parts of answers.
-func Register(s *store.Store, home *http.ServeMux) {
+// Register lets other stores ask this one for its parts of answers.
+func (r *Reader) Register(home *http.ServeMux) {
+	r.Speller.Register(home)
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, pingQuery,
-		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, keepQuery, citedQuery, trialQuery, matchedQuery, leftOutQuery, kinQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.keepQuery(), r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
 	} {
-		q.Register(s, home)
+		q.Register(r.store, home)
 	}
 }
 

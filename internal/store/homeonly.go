@@ -1,8 +1,21 @@
 package store
 
-import "entente/internal/record"
+import (
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/record"
+)
 
-// EachHomeOnly yields the partition's home-only records, in no order and perhaps more than once.
-func (s Shard) EachHomeOnly(yield func(run []record.Record) bool) error {
-	return s.ledger.EachHomeOnly(s.Partition, yield)
+// HomeOnlyBeyond yields the partition's home-only records that lie beyond a frontier, in no
+// order and perhaps more than once. It returns the frontier that the caller has then read.
+func (s Shard) HomeOnlyBeyond(read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
+	held := s.ledger.Frontier(s.Partition).Only(func(log frontier.Log) bool { return log.Lane == frontier.Home })
+	for _, span := range held.Minus(read) {
+		if err := s.ledger.Replay(span, func(_ frontier.Span, things ledger.Things) error {
+			return things(func(run []record.Record) bool { yield(run); return true })
+		}); err != nil {
+			return read, err
+		}
+	}
+	return held, nil
 }

@@ -2,59 +2,134 @@ package homeonly
 
 import (
 	"encoding/json"
+	"hash/maphash"
+	"regexp"
 	"slices"
 
 	"entente/internal/record"
 )
 
-// A Citation names a report of the citing record's own network: by id, or else by the rest.
+// A Citation names home-only reports of the citing record's own network: one by its id, one by its
+// source, boot and seq, all of a source, or the tellings of a bulletin on a thing.
 type Citation struct {
-	ID           record.ID
-	Source, Boot string
-	Seq          uint64
+	ID              record.ID
+	Source, Boot    string
+	Seq             uint64
+	Thing, Bulletin string
 }
 
-// Citations returns what a record cites that could be a home-only report.
-func Citations(r *record.Record) (all []Citation) {
-	if r.Extra == nil || r.Extra.Cites == "" {
+// idLength is that of an id as text.
+const idLength = 2 * len(record.ID{})
+
+var hexadecimal = regexp.MustCompile(`[[:xdigit:]]{32,}`)
+
+// IDsIn returns the ids that are written anywhere in a text.
+func IDsIn(text string) (all []Citation) {
+	if !mayHoldID(text) {
 		return nil
 	}
-	for _, ref := range record.References(json.RawMessage(r.Extra.Cites)) {
-		if ref.ID != (record.ID{}) {
-			all = append(all, Citation{ID: ref.ID})
-		} else if ref.Network == r.Teller.Network {
-			all = append(all, Citation{Source: ref.Source, Boot: ref.Boot, Seq: ref.Seq})
+	for _, digits := range hexadecimal.FindAllString(text, -1) {
+		if id := new(record.ID); id.UnmarshalText([]byte(digits)) == nil {
+			all = append(all, Citation{ID: *id})
 		}
 	}
 	return all
 }
 
-// Cited says of some citations whether each has been found to name a home-only report.
-type Cited map[Citation]bool
+// mayHoldID looks at few of a text's bytes, since every note that is written comes here.
+func mayHoldID(text string) bool {
+	isDigit := func(c byte) bool { return '0' <= c && c <= '9' || 'a' <= c|0x20 && c|0x20 <= 'f' }
+	for from, at := 0, idLength-1; at < len(text); {
+		switch {
+		case !isDigit(text[at]):
+			from, at = at+1, at+idLength
+		case at == from:
+			return true
+		default:
+			at--
+		}
+	}
+	return false
+}
 
-// Find looks for them among some records.
-func (c Cited) Find(records []record.Record) {
+// texts returns the parts of a record in which a person could write an id.
+func texts(r *record.Record) [4]string {
+	if e := r.Extra; e != nil {
+		return [...]string{r.Value.Text, e.Note, e.Cites, e.Bulletin}
+	}
+	return [4]string{r.Value.Text}
+}
+
+// Citations returns what a record cites or mentions that could be a home-only report, on any thing.
+func (v Vouched) Citations(r *record.Record) (all []Citation) {
+	for _, text := range texts(r) {
+		all = append(all, IDsIn(text)...)
+	}
+	if r.Extra == nil {
+		return all
+	}
+	for _, ref := range record.References(json.RawMessage(r.Extra.Cites)) {
+		if ref.Network == r.Teller.Network {
+			all = append(all, Citation{Source: ref.Source, Boot: ref.Boot, Seq: ref.Seq})
+		}
+	}
+	if !v.Covers(r) {
+		weighed, _ := record.Weighed(r.Extra.Ruling)
+		for _, id := range weighed {
+			all = append(all, Citation{ID: id})
+		}
+	}
+	return all
+}
+
+// Elsewhere returns the citations that the thing cannot vouch for: a record stays at home if one
+// of them is home-only. An original that has not arrived is like any report of its source.
+func (t *Thing) Elsewhere(r *record.Record) []Citation {
+	all := slices.DeleteFunc(t.Vouched.Citations(r), func(c Citation) bool {
+		return t.ids[c.ID].shared || t.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}].shared
+	})
+	if original, ok := t.unheard(r); ok {
+		all = append(all, Citation{Source: original.Source})
+	}
+	return all
+}
+
+// Shares reports whether the thing has a record as a shareable one.
+func (t *Thing) Shares(r *record.Record) bool { return t.ids[r.ID()].shared }
+
+// An Index has a hash of every Citation of some home-only records. Make it before use.
+type Index map[uint64]struct{}
+
+var seed = maphash.MakeSeed()
+
+// Add takes in those of some records that are home-only.
+func (x Index) Add(records []record.Record) {
 	for i := range records {
 		r := &records[i]
 		if !r.HomeOnly {
 			continue
 		}
-		for _, name := range [...]Citation{{ID: r.ID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}} {
-			if _, wanted := c[name]; wanted {
-				c[name] = true
-			}
+		names := []Citation{{ID: r.ID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}}
+		if isTelling(r) {
+			names = append(names, TellingsOf(r))
+		}
+		// A repeat is home-only for its original's sake, and says nothing of its source's habits.
+		if r.Extra == nil || r.Extra.Repeats == "" {
+			names = append(names, Citation{Source: r.Teller.Source})
+		}
+		for _, name := range names {
+			x[maphash.Comparable(seed, name)] = struct{}{}
 		}
 	}
 }
 
-// CitesElsewhere reports whether a record cites a report that the thing does not have.
-func (t *Thing) CitesElsewhere(r *record.Record) bool {
-	return slices.ContainsFunc(Citations(r), func(c Citation) bool {
-		_, byID := t.ids[c.ID]
-		_, byName := t.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}]
-		return !byID && !byName
-	})
+// Has reports whether a citation names one of the records.
+func (x Index) Has(c Citation) bool {
+	_, has := x[maphash.Comparable(seed, c)]
+	return has
 }
 
-// Shares reports whether the thing has a record as a shareable one.
-func (t *Thing) Shares(r *record.Record) bool { return t.ids[r.ID()].shared }
+// TellingsOf names the tellings of a record's bulletin on its thing.
+func TellingsOf(r *record.Record) Citation {
+	return Citation{Thing: r.Thing, Bulletin: r.Extra.Bulletin}
+}

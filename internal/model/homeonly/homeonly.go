@@ -1,5 +1,5 @@
 // Package homeonly decides which observations would give a home-only report away,
-// and so must stay at home with it: those that repeat, cite, withdraw or rule on one.
+// and so must stay at home with it: those that repeat, retell, cite, withdraw or rule on one.
 package homeonly
 
 import (
@@ -11,10 +11,11 @@ import (
 	"entente/internal/verdict"
 )
 
-// Refers reports whether a shareable record speaks of others. No other can give one away.
+// Refers reports whether a shareable record speaks of others. Only those, and those that it Retells, can give one away.
 func Refers(r *record.Record) bool {
 	e := r.Extra
-	return !r.HomeOnly && (r.Value.Kind == record.Withdrawn || e != nil && (e.Repeats != "" || e.Cites != "" || e.Ruling != ""))
+	return !r.HomeOnly && (r.Value.Kind == record.Withdrawn || mayHoldID(r.Value.Text) ||
+		e != nil && (e.Repeats != "" || e.Cites != "" || e.Ruling != "" || mayHoldID(e.Note) || mayHoldID(e.Bulletin)))
 }
 
 // MayReveal reports whether a record that Refers could give away a report of one
@@ -54,19 +55,28 @@ type speaker struct{ network, source, witness, attribute string }
 
 // A Thing is the records of one thing. The zero value has none.
 type Thing struct {
-	ids     map[record.ID]presence
-	reports map[record.Reference]presence
-	sources map[speaker]presence // on any attribute
-	claims  map[speaker]presence // withdrawals aside
-	values  map[string]*Values   // by attribute
+	Vouched Vouched
+
+	public   bool // a shareable record that is no repeat has made it known
+	tellings map[telling]presence
+	ids      map[record.ID]presence
+	reports  map[record.Reference]presence
+	sources  map[speaker]presence // on any attribute
+	claims   map[speaker]presence // withdrawals aside
+	values   map[string]*Values   // by attribute
 }
 
 // Add takes in a record, of any network.
 func (t *Thing) Add(r *record.Record) {
 	if t.ids == nil {
-		*t = Thing{map[record.ID]presence{}, map[record.Reference]presence{}, map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}}
+		t.ids, t.reports, t.tellings = map[record.ID]presence{}, map[record.Reference]presence{}, map[telling]presence{}
+		t.sources, t.claims, t.values = map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}
 	}
 	by := r.Teller
+	t.public = t.public || !r.HomeOnly && (r.Extra == nil || r.Extra.Repeats == "")
+	if isTelling(r) {
+		note(t.tellings, telling{r.Extra.Bulletin, r.Attribute}, r)
+	}
 	note(t.ids, r.ID(), r)
 	note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
 	note(t.sources, speaker{network: by.Network, source: by.Source}, r)
@@ -91,12 +101,12 @@ func claimant(r *record.Record) speaker {
 // home-only one away. It returns their indexes.
 func (t *Thing) Admit(batch []record.Record, policy *verdict.Policy) (kept []int) {
 	for i := range batch {
-		if !Refers(&batch[i]) {
+		if !Refers(&batch[i]) && !Retells(&batch[i]) {
 			t.Add(&batch[i])
 		}
 	}
 	for i := range batch {
-		if r := &batch[i]; Refers(r) {
+		if r := &batch[i]; Refers(r) || Retells(r) {
 			if r.HomeOnly = t.keeps(r, policy.Rule(r.Thing, r.Attribute)); r.HomeOnly {
 				kept = append(kept, i)
 			}
@@ -111,10 +121,14 @@ func (t *Thing) Admit(batch []record.Record, policy *verdict.Policy) (kept []int
 func (t *Thing) keeps(r *record.Record, rule *treaty.Rule) bool {
 	kept := *r
 	kept.HomeOnly = true
+	_, unheard := t.unheard(r)
 	switch {
 	case t.ids[r.ID()].shared:
 		return false
-	case t.ids[kept.ID()].home, slices.ContainsFunc(referencesOf(r), t.isHome):
+	case t.ids[kept.ID()].home, slices.ContainsFunc(referencesOf(r), t.isHome), t.retellsHome(r):
+		return true
+	case unheard && (!t.public || !rule.Sense(r.Value).Warns()):
+		// Only a warning about a thing that partners know of is worth the risk.
 		return true
 	case r.Value.Kind == record.Withdrawn && t.withdrawsAtHome(r):
 		return true

@@ -39,7 +39,7 @@ func (s *Speller) CatchUp(ctx context.Context) {
 	}
 	round := s.begun.Add(1)
 	for more := true; more; {
-		pages, _ := s.oddQuery().Glance(ctx, s.store, maps.Clone(s.read))
+		pages, _ := s.oddQuery().Glance(ctx, s.store, nil, maps.Clone(s.read))
 		more = false
 		for _, page := range pages {
 			if s.learn(ctx, page.Keys) == nil {
