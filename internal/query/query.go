@@ -76,27 +76,30 @@ type survey[Req, Part any] struct {
 	join func(Req, []Part) Part
 }
 
-// surveyors counts the workers of all surveys. While they are too many, or memory is short, each survey keeps only its first.
+// surveyors counts the workers of all surveys. While they are too many, each survey keeps only its first.
+// That one never waits for memory.
 var surveyors atomic.Int64
 
 func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard]) (Part, error), join func(Req, []Part) Part) survey[Req, Part] {
 	run := func(ctx context.Context, shards []store.Shard, req Req) (Part, error) {
 		var taken atomic.Int64
+		unfinished, finish := context.WithCancel(ctx)
+		defer finish()
 		// Half the cores, and no more than 8, so that writes and short reads go on.
 		cores := max(1, min(runtime.GOMAXPROCS(0)/2, 8))
 		parts := make([]Part, max(1, min(cores, len(shards))))
 		var workers errgroup.Group
 		for worker := range parts {
 			untaken := func(yield func(store.Shard) bool) {
-				for len(shards) > 0 && (worker == 0 || surveyors.Load() <= int64(cores)) {
-					release, room := shards[0].TryReserve()
-					if !room && worker > 0 {
-						return
+				for more := len(shards) > 0; more && (worker == 0 || surveyors.Load() <= int64(cores)); {
+					release := func() {}
+					if worker > 0 {
+						release = shards[0].Reserve(unfinished)
 					}
 					i := taken.Add(1)
-					more := i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1])
+					more = i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1])
 					if release(); !more {
-						return
+						finish()
 					}
 				}
 			}

@@ -1,5 +1,7 @@
 package store
 
+import "context"
+
 // What bulk work may take of memory, before the budget scales it.
 const (
 	// streamBytes is for work that goes through a partition a page at a time.
@@ -13,7 +15,7 @@ func (s *Store) reserve(bytes int64) (release func()) {
 	return s.Budget.Reserve(s.ctx, s.Budget.Scale(bytes))
 }
 
-// TryReserve sets aside memory for work on a shard that another goroutine could do later instead.
-func (sh Shard) TryReserve() (release func(), ok bool) {
-	return sh.budget.TryReserve(sh.budget.Scale(streamBytes))
+// Reserve waits for the memory to go through a shard, or for ctx to end.
+func (sh Shard) Reserve(ctx context.Context) (release func()) {
+	return sh.budget.Reserve(ctx, sh.budget.Scale(streamBytes))
 }

@@ -181,10 +181,11 @@ func (r *Rule) prepare() {
 // in capitals, Unicode form, invisible characters, or the spaces, hyphens and
 // underscores between its words.
 func Fold(text string) string {
-	if !strings.ContainsFunc(text, func(c rune) bool { return c < 'a' || c > 'z' }) {
+	text = record.Fold(text)
+	if !strings.ContainsFunc(text, func(c rune) bool { return c == '_' || c == '-' || c > unicode.MaxASCII }) {
 		return text
 	}
-	folded := []rune(record.Fold(text))
+	folded := []rune(text)
 	for i := 1; i < len(folded)-1; i++ {
 		if c := folded[i]; (c == '_' || unicode.Is(unicode.Pd, c)) && unicode.IsLetter(folded[i-1]) && unicode.IsLetter(folded[i+1]) {
 			folded[i] = ' '

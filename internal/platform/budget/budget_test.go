@@ -57,11 +57,7 @@ func TestCollectorRoom(t *testing.T) {
 func TestBulkWorkWaitsForRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := New(least)
-		first, ok := b.TryReserve(1 << 40)
-		if _, second := b.TryReserve(1); !ok || second {
-			t.Fatalf("work too large for the budget began: %v; other work began beside it: %v", ok, second)
-		}
-		time.AfterFunc(time.Second, first)
+		time.AfterFunc(time.Second, b.Reserve(t.Context(), 1<<40))
 		waitFor := func(bytes int64) time.Duration {
 			start := time.Now()
 			b.Reserve(t.Context(), bytes)

@@ -19,40 +19,32 @@ type reservations struct {
 	changed host.Signal
 }
 
-// TryReserve sets aside room for some bulk work, if the heap would still be under its mark with all such work at its largest.
-// There is always room for one. The caller releases it when the work ends.
-func (b *Budget) TryReserve(bytes int64) (release func(), ok bool) { return b.reserve(bytes, false) }
-
-// Reserve waits until TryReserve succeeds, or ctx ends.
+// Reserve sets aside room for some bulk work. It waits until the heap would still be under its mark with
+// all such work at its largest, or until ctx ends. There is always room for one.
 func (b *Budget) Reserve(ctx context.Context, bytes int64) (release func()) {
-	if release, ok := b.TryReserve(bytes); ok {
-		return release
+	if b == nil {
+		return func() {}
 	}
-	ticker := time.NewTicker(stuck / 4)
-	defer ticker.Stop()
 	for {
 		changed := b.reserved.changed.Wait()
-		if release, ok := b.reserve(bytes, true); ok {
+		if release := b.tryReserve(bytes); release != nil {
 			return release
 		}
 		select {
 		case <-changed:
-		case <-ticker.C:
+		case <-time.After(stuck / 4):
 		case <-ctx.Done():
 			return func() {}
 		}
 	}
 }
 
-func (b *Budget) reserve(bytes int64, unlessStuck bool) (release func(), ok bool) {
-	if b == nil {
-		return func() {}, true
-	}
+func (b *Budget) tryReserve(bytes int64) (release func()) {
 	r := &b.reserved
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if full := r.bytes > 0 && b.used.Load()+r.bytes+bytes > b.share(workMark); full && (!unlessStuck || time.Since(r.moved) < stuck) {
-		return func() {}, false
+	if r.bytes > 0 && b.used.Load()+r.bytes+bytes > b.share(workMark) && time.Since(r.moved) < stuck {
+		return nil
 	}
 	r.bytes, r.moved = r.bytes+bytes, time.Now()
 	return func() {
@@ -60,5 +52,5 @@ func (b *Budget) reserve(bytes int64, unlessStuck bool) (release func(), ok bool
 		r.bytes, r.moved = r.bytes-bytes, time.Now()
 		r.mu.Unlock()
 		r.changed.Raise()
-	}, true
+	}
 }
