@@ -4,24 +4,22 @@ import "cmp"
 
 // row returns one row of floors: for each era of the fact, the least that it can
 // have read when some set of entries was complete. Row 0 is for the credible
-// ones, and each next row leaves out their lowest class.
+// ones, and each next row leaves out their lowest class. Those are the tiers, and one
+// more follows them, for the counted claims.
 func (h *hearing) row(n int) []int64 { return h.floors[n*len(h.eras.here):][:len(h.eras.here)] }
-
-// tiers returns the number of those rows. One more follows them, for the counted claims.
-func (h *hearing) tiers() int { return max(len(h.terms.Classes)-h.rule.CredibleClass, 1) }
 
 // clearFloors makes the rows those of empty sets.
 func (h *hearing) clearFloors() {
-	floors := sized(h.floors, (h.tiers()+1)*len(h.eras.here))
+	resize(&h.floors, (h.tiers+1)*len(h.eras.here))
+	floors := h.floors
 	for at := range floors {
 		floors[at] = noEarliest
 	}
-	h.floors = floors
 }
 
 // finishFloors carries each class down to the rows below, and each era to the others.
 func (h *hearing) finishFloors(atHome bool) {
-	eras, tiers, floors := len(h.eras.here), h.tiers(), h.floors
+	eras, tiers, floors := len(h.eras.here), h.tiers, h.floors
 	for at := (tiers-1)*eras - 1; at >= 0; at-- {
 		floors[at] = max(floors[at], floors[at+eras])
 	}
@@ -36,7 +34,7 @@ func (h *hearing) finishFloors(atHome bool) {
 func (h *hearing) findLive() {
 	h.clearFloors()
 	entries, eras, last := h.entries, len(h.eras.here), len(h.floors)-len(h.eras.here)
-	h.live = sized(h.live, len(entries))
+	resize(&h.live, len(entries))
 	standings, floors, cells := h.standings[:len(entries)], h.floors, h.live[:len(entries)]
 	least, sure := h.rule.CredibleClass, h.terms.CredibleConfidence
 	for i := range entries {
@@ -54,15 +52,13 @@ func (h *hearing) findLive() {
 		*newest = max(*newest, e.earliest)
 	}
 	// Only the few floors are rounded here, since half of all entries will never be looked at again.
-	grain, window := h.policy.terms.Grain.Milliseconds(), h.rule.Window.Milliseconds()
+	grain, window := h.grain, h.window
 	for at, ms := range floors[:last] {
 		floors[at] = roundDown(ms, grain)
 	}
 	h.finishFloors(true)
 	for at, ms := range floors[:last] {
-		if ms != noEarliest {
-			floors[at] = roundDown(ms-window-1, grain) // the last time at which a cold entry can end
-		}
+		floors[at] = roundDown(max(ms, noEarliest+window+1)-window-1, grain) // the last time at which a cold entry can end
 	}
 	n := 0
 	for i := range entries {
@@ -70,12 +66,12 @@ func (h *hearing) findLive() {
 		live := (count(e.latest > floors[cells[i]]) | count(e.lasts)) & count(e.kind != noEntry)
 		cells[n], n = int32(i), n+live
 	}
-	h.live = cells[:n]
+	h.live = h.live[:n]
 }
 
 // overtaken reports whether the entries of a row lead one by more than the window.
 func (h *hearing) overtaken(n *note, tier uint8) bool {
-	return past(h.floors[int(tier)*len(h.eras.here)+int(n.era)], &n.span) > h.rule.Window.Milliseconds()
+	return past(h.floors[int(tier)*len(h.eras.here)+int(n.era)], &n.span) > h.window
 }
 
 // fresh reports whether step 5 would leave an entry standing.
@@ -93,13 +89,13 @@ func (h *hearing) setAside() {
 		*newest = max(*newest, n.earliest)
 	}
 	h.finishFloors(false)
-	kept, window := 0, h.rule.Window.Milliseconds()
+	kept, window := 0, h.window
 	for at, i := range standing {
 		n := &notes[i]
 		standing[at], standing[kept] = standing[kept], i
 		kept += count(past(floors[int(n.tier)*eras+int(n.era)], &n.span) <= window)
 	}
 	if kept > 0 { // see keepOrAll
-		h.counted = standing[:kept]
+		h.counted = h.counted[:kept]
 	}
 }

@@ -20,6 +20,8 @@ type bulletin struct {
 	edition record.Edition // zero if its name has none
 }
 
+func hasEdition(b bulletin) bool { return b.edition != record.Edition{} }
+
 // countBulletins is step 4. It reads exact stamps.
 func (h *hearing) countBulletins() {
 	slices.SortFunc(h.tellings, h.byTelling)
@@ -42,7 +44,10 @@ func (h *hearing) countBulletins() {
 			for k, b := range issued {
 				issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
 			}
-			issued = h.dropRevised(h.dropEarlier(issued))
+			issued = h.dropEarlier(issued)
+			if slices.ContainsFunc(issued, hasEdition) {
+				issued = h.dropRevised(issued)
+			}
 		}
 		for _, b := range issued {
 			h.stand(b, issuer)
@@ -51,7 +56,10 @@ func (h *hearing) countBulletins() {
 }
 
 func (h *hearing) byMessage(x, y int32) int {
-	return cmp.Or(strings.Compare(h.claims[x].Ref, h.claims[y].Ref), h.values[x].Compare(&h.values[y]))
+	if c := strings.Compare(h.claims[x].Ref, h.claims[y].Ref); c != 0 {
+		return c
+	}
+	return h.values[x].Compare(&h.values[y])
 }
 
 func (h *hearing) byTelling(x, y int32) int {
@@ -107,7 +115,9 @@ func (h *hearing) dropEarlier(issued []bulletin) []bulletin {
 			peers[k].behind = later.lead(&h.eras, &h.entries[b.telling].span) > 0
 		}
 	}
-	h.spareNewerEditions(issued)
+	if slices.ContainsFunc(issued, hasEdition) {
+		h.spareNewerEditions(issued)
+	}
 	return keepOrAll(issued, func(b bulletin) bool { return b.behind })
 }
 

@@ -11,7 +11,7 @@ const clearMargin = 4
 
 // A candidate is a value that might lead, and the sorted ballots that agree with it.
 type candidate struct {
-	value    *treaty.Reading
+	value    int // the place of a ballot that has it
 	from, to int
 	support  int64
 }
@@ -20,7 +20,7 @@ type candidate struct {
 func (h *hearing) count(v *Verdict) {
 	h.scale.prepare(len(h.policy.networks), h.rule.Cap)
 	ballots, leader := h.ballots, h.leader()
-	h.leading, h.shown, v.Support = leader, *leader.value, leader.support
+	h.leading, h.shown, v.Support = leader, *h.valueAt(leader.value), leader.support
 	if leader.to-leader.from == len(ballots) {
 		v.Rule = Unopposed
 		return
@@ -39,18 +39,18 @@ func (h *hearing) count(v *Verdict) {
 
 func (h *hearing) leader() candidate {
 	if h.alike {
-		return candidate{h.ballots[0].value, 0, len(h.ballots), h.scale.of(h.ballots)}
+		return candidate{0, 0, len(h.ballots), h.scale.of(h.ballots)}
 	}
 	best := candidate{support: -1}
 	for from, to := 0, 0; from < len(h.ballots); from = to {
-		c := candidate{value: h.ballots[from].value, from: from}
-		for to = from + 1; to < len(h.ballots) && h.ballots[to].value.Compare(c.value) == 0; {
+		c := candidate{value: from, from: from}
+		for to = from + 1; to < len(h.ballots) && h.valueAt(to).Compare(h.valueAt(from)) == 0; {
 			to++
 		}
-		if c.to = to; c.value.IsNumber() && to < len(h.ballots) {
+		if c.to = to; h.valueAt(from).IsNumber() && to < len(h.ballots) {
 			c, to = h.median(from), len(h.ballots)
 		}
-		if c.support = h.scale.of(h.ballots[c.from:c.to]); c.support > best.support || c.support == best.support && c.value.Compare(best.value) < 0 {
+		if c.support = h.scale.of(h.ballots[c.from:c.to]); c.support > best.support || c.support == best.support && h.valueAt(c.value).Compare(h.valueAt(best.value)) < 0 {
 			best = c
 		}
 	}
@@ -61,7 +61,7 @@ func (h *hearing) leader() candidate {
 // strengths and not sums, or a crowd could slip the cap by varying its last digit.
 func (h *hearing) median(from int) candidate {
 	ballots := h.ballots
-	h.strengths = sized(h.strengths, len(ballots))
+	resize(&h.strengths, len(ballots))
 	after := h.strengths
 	h.scale.reset()
 	for k := len(ballots) - 1; k >= from; k-- {
@@ -76,11 +76,11 @@ func (h *hearing) median(from int) candidate {
 		at++
 	}
 
-	c := candidate{value: ballots[at].value, from: from, to: len(ballots)}
-	for !h.rule.Agrees(ballots[c.from].value, c.value) {
+	c := candidate{value: at, from: from, to: len(ballots)}
+	for c.from < at && !h.rule.Agrees(h.valueAt(c.from), h.valueAt(at)) {
 		c.from++
 	}
-	for !h.rule.Agrees(ballots[c.to-1].value, c.value) {
+	for c.to-1 > at && !h.rule.Agrees(h.valueAt(c.to-1), h.valueAt(at)) {
 		c.to--
 	}
 	return c
@@ -103,8 +103,8 @@ func (h *hearing) strongDissent(leader candidate) bool {
 // hold is the rest of step 8: it finds the warnings that still hold, and what a contested fact shows.
 func (h *hearing) hold(v *Verdict) {
 	h.holding = h.holding[:0]
-	for _, b := range h.ballots {
-		if b.value.Sense.Warns() {
+	for k := range h.ballots {
+		if b := &h.ballots[k]; b.sense.Warns() {
 			h.holdIfUnanswered(b.claim)
 		}
 	}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -17,11 +18,13 @@ type entry struct {
 	doubt    Flags // ReadsLater, ArrivedLater or neither
 	replaced bool  // a ruling whose author has ruled since
 	echo     bool  // a repeat that can queue nothing: its original is held, or it gives no warning
-	crowded  bool  // its witness has other claims
+	crowded  bool  // its witness has other claims of its lineage
+	followed bool  // by one of those, in the order of the claims
 	lasts    bool  // it is live, whatever the treaty in force says
 
 	lag         lag
 	toNarrowest int32 // added to the claim's index, gives that of its narrowest copy
+	before      int32 // one more than the index of the claim that it follows, or 0
 }
 
 type entryKind uint8
@@ -42,7 +45,8 @@ const (
 // report that stands, and lists those that plainly are not.
 func (j *Judge) read() {
 	claims := j.claims
-	j.entries, j.odd, j.summarized = sized(j.entries, len(claims)), j.odd[:0], j.summarized[:0]
+	resize(&j.entries, len(claims))
+	j.odd, j.summarized = j.odd[:0], j.summarized[:0]
 	j.eras.nextFact()
 	standings, inputs, entries := j.now.standings[:len(claims)], j.inputs[:len(claims)], j.entries[:len(claims)]
 	era, member := &j.eras.all[0], uint16(0)
@@ -67,14 +71,13 @@ func (j *Judge) read() {
 
 // findEntries is steps 1 to 3.
 func (j *Judge) findEntries() {
-	j.findCrowd()
+	if j.findCrowd(); len(j.crowd)+len(j.odd)+len(j.summarized) == 0 {
+		return
+	}
 	j.odd = append(slices.DeleteFunc(j.odd, func(i int32) bool { return j.entries[i].crowded }), j.crowd...)
 	giveRole(j.inputs, j.odd, undecided)
-	if len(j.summarized) > 0 {
+	if j.takeLatest(); len(j.summarized) > 0 {
 		j.standIn()
-	}
-	if len(j.crowd) > 0 {
-		j.takeLatest()
 	}
 	warned := false
 	for _, i := range j.odd {
@@ -116,28 +119,43 @@ func (j *Judge) kindOf(i int32) entryKind {
 	return [...]entryKind{FirstHand: report, Repeat: repeat, Bulletin: telling, Ruling: ruling, Unreadable: unreadable}[c.Lineage]
 }
 
-// findCrowd lists the claims whose witness has more than one. Most have one, and need no sorting.
+// A slot is one of a hash table of witnesses and lineages. It is free if its claim is of an earlier fact.
+type slot struct {
+	key   uint32
+	claim uint32 // the last with that key, counted from the Judge's first
+}
+
+// findCrowd lists the claims whose witness has more than one of a lineage, and links
+// each to the one before. Most have one, and need no sorting.
 func (j *Judge) findCrowd() {
-	// A sparse table spares a small fact wrong guesses at branches, and a dense one spares a large fact cache misses.
-	witnesses := j.now.witnesses
-	size := bits.Len(uint(max(2*len(witnesses), min(16*len(witnesses), 4096))))
-	j.seen, j.crowd = sized(j.seen, 1<<size), j.crowd[:0]
-	seen := j.seen
-	clear(seen)
-	for i, witness := range witnesses {
-		at := int(uint64(witness*0x9e3779b1) << size >> 32)
-		for seen[at] != 0 && witnesses[seen[at]-1] != witness {
-			at = (at + 1) & (len(seen) - 1)
-		}
-		if seen[at] == 0 {
-			seen[at] = int32(i + 1)
-			continue
-		}
-		if first := seen[at] - 1; !j.entries[first].crowded {
-			j.entries[first].crowded = true
-			j.crowd = append(j.crowd, first)
-		}
-		j.entries[i].crowded = true
-		j.crowd = append(j.crowd, int32(i))
+	claims := j.claims
+	if j.claimsSeen == 0 || j.claimsSeen > math.MaxInt32 {
+		clear(j.seen[:cap(j.seen)])
+		j.claimsSeen = 1
 	}
+	// A sparse table spares a small fact wrong guesses at branches, and a dense one spares a large fact cache misses.
+	size := bits.Len(uint(max(2*len(claims), min(16*len(claims), 2047))))
+	resize(&j.seen, 1<<size)
+	seen, first := j.seen, j.claimsSeen
+	j.crowd, j.claimsSeen = j.crowd[:0], first+uint32(len(claims))
+	for i, witness := range j.now.witnesses[:len(claims)] {
+		key := witness<<3 | uint32(claims[i].Lineage)
+		at := int(key * 0x9e3779b1 >> (32 - size))
+		for ; seen[at].claim >= first; at = (at + 1) & (len(seen) - 1) {
+			if seen[at].key == key {
+				j.follow(int32(seen[at].claim-first), int32(i))
+				break
+			}
+		}
+		seen[at] = slot{key, first + uint32(i)}
+	}
+}
+
+func (j *Judge) follow(before, i int32) {
+	b, e := &j.entries[before], &j.entries[i]
+	if !b.crowded {
+		j.crowd = append(j.crowd, before)
+	}
+	j.crowd = append(j.crowd, i)
+	b.crowded, b.followed, e.crowded, e.before = true, true, true, before+1
 }

@@ -50,7 +50,7 @@ func (j *Judge) Frost(claims []Claim, frozen []bool) Frost {
 
 func (h *hearing) frost(f Frost, frozen []bool) {
 	eras := len(h.eras.here)
-	newest := slices.Repeat([]int64{noEarliest}, h.tiers()*eras)
+	newest := slices.Repeat([]int64{noEarliest}, h.tiers*eras)
 	cellOf := func(i int) int { return h.tierOf(h.standings[i].class())*eras + int(h.entries[i].era) }
 	for i := range h.entries {
 		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) {
@@ -66,7 +66,7 @@ func (h *hearing) frost(f Frost, frozen []bool) {
 		}
 	}
 	// findLive rounds a floor down twice.
-	margin := h.rule.Window.Milliseconds() + 2*h.policy.terms.Grain.Milliseconds()
+	margin := h.window + 2*h.grain
 	for i := range frozen {
 		ms := newest[cellOf(i)]
 		frozen[i] = frozen[i] && ms != noEarliest && h.entries[i].latest < ms-margin

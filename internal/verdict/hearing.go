@@ -14,12 +14,15 @@ type hearing struct {
 	terms *terms
 	rule  *treaty.Rule
 
+	grain, window int64 // in milliseconds
+	tiers         int   // see row
+
 	// By claim.
 	standings []standing
 	witnesses []uint32
 	inputs    []Input
 	notes     []note           // of the live entries
-	values    []treaty.Reading // likewise
+	values    []treaty.Reading // likewise, but not of plain reports that are set aside
 
 	// Lists of live entries.
 	counted  []int32 // standing, and after step 5 counted
@@ -61,9 +64,14 @@ type note struct {
 
 func (h *hearing) begin(f *fact, t *terms) {
 	h.fact, h.terms, h.rule = f, t, t.Rule(f.kind, f.attribute)
+	h.grain, h.window = h.policy.terms.Grain.Milliseconds(), h.rule.Window.Milliseconds()
+	h.tiers = max(len(t.Classes)-h.rule.CredibleClass, 1)
 	claims := f.claims
-	h.inputs, h.notes, h.values = sized(h.inputs, len(claims)), sized(h.notes, len(claims)), sized(h.values, len(claims))
-	h.standings, h.witnesses = sized(h.standings, len(claims)), sized(h.witnesses, len(claims))
+	resize(&h.inputs, len(claims))
+	resize(&h.notes, len(claims))
+	resize(&h.values, len(claims))
+	resize(&h.standings, len(claims))
+	resize(&h.witnesses, len(claims))
 
 	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
 	known, standings, witnesses, all := t.known(), h.standings[:len(claims)], h.witnesses[:len(claims)], isKnown
@@ -76,6 +84,8 @@ func (h *hearing) begin(f *fact, t *terms) {
 		standings[i] = t.standing(claims[i].Teller)
 	}
 }
+
+func (h *hearing) readValue(i int32) { h.rule.ReadInto(&h.values[i], &h.claims[i].Value) }
 
 // idleRoles are the roles of entries to which no later step gives another.
 var idleRoles = [...]Role{
@@ -145,40 +155,50 @@ func (h *hearing) hear(v *Verdict) {
 	h.queue(v)
 }
 
-// sort notes each live entry's value, time and class, and lists it for the step that takes it up.
+// sort notes each live entry's time and class, and lists it for the step that takes it up.
 func (h *hearing) sort() {
 	h.counted, h.tellings, h.rulings, h.others = h.counted[:0], h.tellings[:0], h.rulings[:0], h.others[:0]
 	h.reasons, h.danger, h.pending = 0, false, false
-	grain, claims := h.policy.terms.Grain.Milliseconds(), h.claims
-	entries, notes, inputs, standings, values := h.entries[:len(claims)], h.notes[:len(claims)], h.inputs[:len(claims)], h.standings[:len(claims)], h.values[:len(claims)]
+	entries := h.entries
+	notes, inputs, standings := h.notes[:len(entries)], h.inputs[:len(entries)], h.standings[:len(entries)]
 	for _, i := range h.live {
-		c, e, n, in, s, barred := &claims[i], &entries[i], &notes[i], &inputs[i], standings[i], h.barred(i)
-		h.rule.ReadInto(&values[i], &c.Value)
-		*n = note{member: s.member(), confidence: e.confidence}
-		n.earliest, n.latest, n.era = roundDown(e.earliest, grain), roundUp(e.latest, grain), e.era
+		e, n, in, s := &entries[i], &notes[i], &inputs[i], standings[i]
+		n.earliest, n.latest, n.era = roundDown(e.earliest, h.grain), roundUp(e.latest, h.grain), e.era
+		n.issuer, n.member, n.confidence, n.reason, n.holds, n.named = 0, s.member(), e.confidence, 0, false, false
 		h.speakAs(n, s.class())
-		in.Role, in.Class = cmp.Or(barred, idleRoles[e.kind]), s.class()
-		switch {
-		case barred == RoleUnmapped:
-			h.doubt(i, ReasonUnmapped)
-		case barred == RoleOverdrawn:
-			h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonOverdrawn))
-		case e.kind == report:
+		if in.Role, in.Class = idleRoles[report], s.class(); e.kind == report && e.doubt == 0 && s&(isOverdrawn|isUnmapped) == 0 {
 			h.counted = append(h.counted, i)
-			h.doubt(i, when(e.doubt != 0, ReasonUnheard))
-		case e.kind == telling:
-			h.tellings = append(h.tellings, i)
-		case e.kind == ruling:
-			h.rulings = append(h.rulings, i)
-		case e.kind == repeat:
-			h.doubt(i, when(!e.echo, ReasonRepeatedHazard))
-		case e.kind == unheard:
-			h.doubt(i, when(n.voice != NoClass, ReasonUnheard))
-		case e.kind == revoked:
-			h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonRevoked))
-		case e.kind == unreadable:
-			h.doubt(i, ReasonUnreadable)
+		} else {
+			h.sortOdd(i)
 		}
+	}
+}
+
+// sortOdd takes an entry that is not a plain report.
+func (h *hearing) sortOdd(i int32) {
+	e, n, barred := &h.entries[i], &h.notes[i], h.barred(i)
+	h.readValue(i)
+	h.inputs[i].Role = cmp.Or(barred, idleRoles[e.kind])
+	switch {
+	case barred == RoleUnmapped:
+		h.doubt(i, ReasonUnmapped)
+	case barred == RoleOverdrawn:
+		h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonOverdrawn))
+	case e.kind == report:
+		h.counted = append(h.counted, i)
+		h.doubt(i, when(e.doubt != 0, ReasonUnheard))
+	case e.kind == telling:
+		h.tellings = append(h.tellings, i)
+	case e.kind == ruling:
+		h.rulings = append(h.rulings, i)
+	case e.kind == repeat:
+		h.doubt(i, when(!e.echo, ReasonRepeatedHazard))
+	case e.kind == unheard:
+		h.doubt(i, when(n.voice != NoClass, ReasonUnheard))
+	case e.kind == revoked:
+		h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonRevoked))
+	case e.kind == unreadable:
+		h.doubt(i, ReasonUnreadable)
 	}
 }
 

@@ -16,14 +16,16 @@ type Judge struct {
 	inputs    []Input // by claim; those of now
 
 	// For steps 1 to 3.
-	rule    *treaty.Rule
-	seen    []int32 // a hash table of witnesses: one more than the index of the first claim
-	crowd   []int32 // the claims whose witness has more than one
-	odd     []int32 // those that may not be reports that stand
-	told    []int32 // the inputs of the witness in hand
-	doubted []doubted
-	copies  []identified
-	parsed  parsedOriginals
+	rule       *treaty.Rule
+	seen       []slot
+	claimsSeen uint32  // see slot
+	crowd      []int32 // the claims whose witness has more than one of their lineage
+	own        []int32 // those of the witness in hand
+	odd        []int32 // those that may not be reports that stand
+	told       []int32 // the inputs of the stream in hand
+	doubted    []doubted
+	copies     []identified
+	search     search
 
 	summarized []int32 // the entries and answers of rows
 	row        Row
@@ -105,8 +107,13 @@ func (h *hearing) conclude(v *Verdict, incomplete bool) {
 	v.Concern = h.concern(v)
 }
 
-// sized returns a slice of length n, with whatever s held before.
-func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+// resize gives a slice a length, with whatever it held before or else zeros. Unless it grows, it writes no pointer.
+func resize[T any](s *[]T, n int) {
+	if n > cap(*s) {
+		*s = make([]T, n, n+n/4)
+	}
+	*s = (*s)[:n]
+}
 
 // count is 1 for true, and compiles without a branch.
 func count(b bool) int {

@@ -9,22 +9,15 @@ import (
 	"entente/internal/record"
 )
 
-// sameStream keeps the repeats of different originals apart: a desk that passes
-// on one caller's word has not taken back another's.
-func sameStream(a, b *Claim) bool {
-	return a.Teller.Witness == b.Teller.Witness && a.Lineage == b.Lineage && (a.Lineage != Repeat || a.Ref == b.Ref)
-}
+// sameStream takes claims of one witness and lineage. It keeps the repeats of different
+// originals apart: a desk that passes on one caller's word has not taken back another's.
+func sameStream(a, b *Claim) bool  { return a.Lineage != Repeat || a.Ref == b.Ref }
 func sameSession(a, b *Claim) bool { return a.Teller.Session == b.Teller.Session }
 func sameSeq(a, b *Claim) bool     { return a.Seq == b.Seq }
 
-// byStream sorts by stream and session, then from the highest sequence number down.
+// byStream sorts the claims of one witness and lineage by stream and session, then from the highest sequence number down.
 func (j *Judge) byStream(x, y int32) int {
-	if c := cmp.Compare(j.now.witnesses[x], j.now.witnesses[y]); c != 0 {
-		return c
-	}
 	switch a, b := &j.claims[x], &j.claims[y]; {
-	case a.Lineage != b.Lineage:
-		return cmp.Compare(a.Lineage, b.Lineage)
 	case a.Lineage == Repeat && a.Ref != b.Ref:
 		return strings.Compare(a.Ref, b.Ref)
 	case !sameSession(a, b):
@@ -38,11 +31,22 @@ func (j *Judge) byStream(x, y int32) int {
 // The process's own numbers only bring a witness's claims together: no result
 // depends on which witness or session is taken first.
 func (j *Judge) takeLatest() {
-	slices.SortFunc(j.crowd, j.byStream)
-	var stream []int32
-	for rest := j.crowd; len(rest) > 0; {
-		if stream, rest = j.cut(rest, sameStream); len(stream) > 1 {
-			j.takeLatestOf(stream)
+	for _, last := range j.crowd {
+		if j.entries[last].followed {
+			continue
+		}
+		j.own = j.own[:0]
+		for i := last; i >= 0; i = j.entries[i].before - 1 {
+			if j.claims[i].Marks == 0 { // its origin has taken an entry of a row through these steps
+				j.own = append(j.own, i)
+			}
+		}
+		slices.SortFunc(j.own, j.byStream)
+		var stream []int32
+		for rest := j.own; len(rest) > 0; {
+			if stream, rest = j.cut(rest, sameStream); len(stream) > 1 {
+				j.takeLatestOf(stream)
+			}
 		}
 	}
 }
@@ -151,9 +155,18 @@ func (f *fact) horizonOf(list []int32) *horizon {
 // keepRestated is step 3.6: a replaced report stands again if its witness still
 // says the same, but less surely or with a looser stamp.
 func (j *Judge) keepRestated(left []int32) {
+	doubtful := j.told[:0]
+	for _, i := range j.told {
+		if j.inputs[i].Role == RoleReplaced && j.entries[i].lag < outdone && j.claims[i].Value.Kind != record.Withdrawn && (len(left) > 1 || j.addsTo(left[0], i)) {
+			doubtful = append(doubtful, i)
+		}
+	}
+	if len(doubtful) == 0 {
+		return
+	}
 	values := j.now.values
 	for _, i := range left {
-		values[i] = j.rule.Read(j.claims[i].Value)
+		j.now.readValue(i)
 	}
 	slices.SortFunc(left, func(x, y int32) int {
 		a, b := &j.claims[x], &j.claims[y]
@@ -161,19 +174,17 @@ func (j *Judge) keepRestated(left []int32) {
 			cmp.Compare(b.Stamp.Earliest, a.Stamp.Earliest), cmp.Compare(b.Stamp.Latest, a.Stamp.Latest),
 			strings.Compare(b.Teller.JoinedBoot, a.Teller.JoinedBoot))
 	})
-	for _, i := range j.told {
-		if j.inputs[i].Role != RoleReplaced || j.entries[i].lag >= outdone || j.claims[i].Value.Kind == record.Withdrawn {
-			continue
-		}
-		values[i] = j.rule.Read(j.claims[i].Value)
-		at, same := slices.BinarySearchFunc(left, i, func(y, x int32) int { return values[y].Compare(&values[x]) })
-		if !same {
-			continue
-		}
-		if surest := left[at]; j.claims[surest].confidence() < j.claims[i].confidence() || !j.asLate(surest, i) {
+	for _, i := range doubtful {
+		j.now.readValue(i)
+		if at, same := slices.BinarySearchFunc(left, i, func(y, x int32) int { return values[y].Compare(&values[x]) }); same && j.addsTo(left[at], i) {
 			j.inputs[i].Role = undecided
 		}
 	}
+}
+
+// addsTo reports whether a replaced report, if it has the value of one that is left, is surer or has a better stamp.
+func (j *Judge) addsTo(left, replaced int32) bool {
+	return j.entries[left].confidence < j.entries[replaced].confidence || !j.asLate(left, replaced)
 }
 
 // asLate reports whether one claim's stamp leaves another's nothing to add. A

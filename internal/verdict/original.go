@@ -1,8 +1,15 @@
 package verdict
 
 import (
+	"cmp"
 	"encoding/json"
+	"slices"
+	"sort"
+	"strconv"
 	"strings"
+	"unicode/utf8"
+
+	"entente/internal/record"
 )
 
 // An original is how a repeat names the observation that it retells.
@@ -13,35 +20,54 @@ type original struct {
 
 type boot struct{ Network, Source, Boot string }
 
-func parseOriginal(ref string) (o original, ok bool) {
+func parseOriginal(ref string) (original, bool) {
+	if o, ok := plainOriginal(ref); ok {
+		return o, true
+	}
+	var o original
 	if json.Unmarshal([]byte(ref), &o) != nil {
 		return original{}, false
 	}
 	return o, true
 }
 
-// parsedOriginals remembers parseOriginal, since a busy fact's repeats are read at each judgement.
-type parsedOriginals map[string]*original
+// plainOriginal reads a reference as a store writes it, if its names needed no escapes. Every
+// judgement reads all of a fact's repeats, and the general decoder takes twenty times as long.
+func plainOriginal(ref string) (o original, ok bool) {
+	name := func(before string) (text string) {
+		rest, found := strings.CutPrefix(ref, before)
+		text, ref, _ = strings.Cut(rest, `"`)
+		ok = ok && found && !strings.ContainsFunc(text, func(c rune) bool { return c < ' ' || c == '\\' || c == utf8.RuneError })
+		return text
+	}
+	ok = true
+	o.Network = name(`{"network":"`)
+	o.Source = name(`,"source":"`)
+	o.Boot = name(`,"boot":"`)
+	digits, begins := strings.CutPrefix(ref, `,"seq":`)
+	digits, ends := strings.CutSuffix(digits, "}")
+	if !ok || !begins || !ends || len(digits) > 1 && digits[0] == '0' {
+		return o, false
+	}
+	seq, err := strconv.ParseUint(digits, 10, 64)
+	o.Seq = seq
+	return o, err == nil
+}
 
-func (all *parsedOriginals) original(ref string) (original, bool) {
-	const most, longest = 4096, 512
-	if len(ref) > longest {
-		return parseOriginal(ref)
+func compareOriginals(a, b original) int {
+	if a.boot == b.boot {
+		return cmp.Compare(a.Seq, b.Seq)
 	}
-	known, seen := (*all)[ref]
-	if !seen {
-		if *all == nil || len(*all) == most {
-			*all = parsedOriginals{}
-		}
-		if o, ok := parseOriginal(ref); ok {
-			known = &o
-		}
-		(*all)[strings.Clone(ref)] = known
-	}
-	if known == nil {
-		return original{}, false
-	}
-	return *known, true
+	return cmp.Or(strings.Compare(a.Source, b.Source), strings.Compare(a.Boot, b.Boot), strings.Compare(a.Network, b.Network))
+}
+
+// A search is the scratch space for finding originals.
+type search struct {
+	repeats            []int32
+	originals          []original // of those
+	sources            []uint64   // the SourceKey of each, in order
+	warning, firstHand []original // the inputs of those sources
+	held               []bool
 }
 
 // originalOf returns the original of a repeat that is not known to be an echo, if it names one.
@@ -49,18 +75,18 @@ func (j *Judge) originalOf(i int32) (o original, sought bool) {
 	if e := &j.entries[i]; e.kind != repeat || e.echo {
 		return o, false
 	}
-	o, ok := j.parsed.original(j.claims[i].Ref)
+	o, ok := parseOriginal(j.claims[i].Ref)
 	return o, ok && (j.claims[i].Marks != 0 || o != j.nameOf(i))
 }
 
 // findOriginals marks as echoes the repeats whose original is held, here or by a row's word.
 func (j *Judge) findOriginals() {
-	var repeats []int32
-	var originals []original
+	s := &j.search
+	s.repeats, s.originals = s.repeats[:0], s.originals[:0]
 	var vouched []string
 	for _, i := range j.odd {
 		if o, sought := j.originalOf(i); sought {
-			repeats, originals = append(repeats, i), append(originals, o)
+			s.repeats, s.originals = append(s.repeats, i), append(s.originals, o)
 		}
 		if c := &j.claims[i]; c.Marks&answersOriginal != 0 && c.Marks&isEcho != 0 {
 			// A network can vouch only for its own reports.
@@ -70,8 +96,8 @@ func (j *Judge) findOriginals() {
 		}
 	}
 	elsewhere := setOf(vouched)
-	for k, held := range j.holds(originals) {
-		j.entries[repeats[k]].echo = held || elsewhere[j.claims[repeats[k]].Ref]
+	for k, held := range j.holds(s.originals) {
+		j.entries[s.repeats[k]].echo = held || elsewhere[j.claims[s.repeats[k]].Ref]
 	}
 }
 
@@ -79,24 +105,36 @@ func (j *Judge) findOriginals() {
 // boot is. One that gives no warning is no original of a repeat that does, which was edited or
 // misnumbered. Only so is the answer the same after pruning.
 func (j *Judge) holds(originals []original) []bool {
-	sources := map[string]bool{}
-	for _, o := range originals {
-		sources[o.Source] = true
+	s := &j.search
+	s.sources, s.warning, s.firstHand, s.held = s.sources[:0], s.warning[:0], s.firstHand[:0], s.held[:0]
+	for k := range originals {
+		s.sources = append(s.sources, record.SourceKey(originals[k].Source))
 	}
-	warns, highest := map[original]bool{}, map[boot]uint64{}
+	slices.Sort(s.sources)
 	for i := range j.claims {
-		if c := &j.claims[i]; j.inputs[i].Role != RoleSuperseded && c.Marks == 0 && sources[c.Teller.Source] {
-			o := j.nameOf(int32(i))
-			if warns[o] = warns[o] || j.rule.Sense(c.Value).Warns(); c.Lineage == FirstHand {
-				highest[o.boot] = max(highest[o.boot], o.Seq)
-			}
+		c := &j.claims[i]
+		_, named := slices.BinarySearch(s.sources, c.Teller.SessionKey>>record.BootKeyBits<<record.BootKeyBits)
+		if !named || j.inputs[i].Role == RoleSuperseded || c.Marks != 0 {
+			continue
+		}
+		if j.rule.Sense(c.Value).Warns() {
+			s.warning = append(s.warning, j.nameOf(int32(i)))
+		}
+		if c.Lineage == FirstHand {
+			s.firstHand = append(s.firstHand, j.nameOf(int32(i)))
 		}
 	}
-	held := make([]bool, len(originals))
-	for k, o := range originals {
-		held[k] = warns[o] || highest[o.boot] > o.Seq
+	slices.SortFunc(s.warning, compareOriginals)
+	slices.SortFunc(s.firstHand, compareOriginals)
+	for _, o := range originals {
+		_, held := slices.BinarySearchFunc(s.warning, o, compareOriginals)
+		if !held {
+			next := sort.Search(len(s.firstHand), func(k int) bool { return compareOriginals(s.firstHand[k], o) > 0 })
+			held = next < len(s.firstHand) && s.firstHand[next].boot == o.boot
+		}
+		s.held = append(s.held, held)
 	}
-	return held
+	return s.held
 }
 
 func (j *Judge) nameOf(i int32) original {

@@ -13,18 +13,16 @@ const (
 
 // label gives each counted claim its role.
 func (h *hearing) label(v *Verdict) {
-	h.best = NoClass
-	showsLeader := v.Rule == Unopposed || v.Rule == Margin
-	for k, b := range h.ballots {
-		supports := h.leading.from <= k && k < h.leading.to
+	best, showsLeader := int8(NoClass), v.Rule == Unopposed || v.Rule == Margin
+	for k := range h.ballots {
+		i, supports := h.ballots[k].claim, uint(k-h.leading.from) < uint(h.leading.to-h.leading.from)
 		if !showsLeader {
-			supports = h.rule.Agrees(b.value, &h.shown)
+			supports = h.agrees(i, &h.shown)
 		}
-		in := &h.inputs[b.claim]
-		if in.Role = RoleOpposes; supports {
-			in.Role, h.best = RoleSupports, max(h.best, in.Class)
-		}
+		in := &h.inputs[i]
+		in.Role, best = RoleOpposes-Role(count(supports)), max(best, in.Class|int8(count(supports)-1))
 	}
+	h.best = best
 }
 
 // queue is step 10: it finds the reasons for a person to look, under this treaty.
@@ -74,14 +72,14 @@ func (h *hearing) mayBeStale() bool {
 	}
 	h.later.reset()
 	for _, b := range h.ballots {
-		if n := &h.notes[b.claim]; b.value.Sense == treaty.Hazard {
+		if n := &h.notes[b.claim]; b.sense == treaty.Hazard {
 			h.later.add(n.era, n.latest)
 		}
 	}
 	const weightless = 63
 	for k := range h.ballots {
 		b := &h.ballots[k]
-		if b.value.Sense == treaty.Hazard {
+		if b.sense == treaty.Hazard {
 			continue
 		}
 		n := &h.notes[b.claim]
@@ -111,7 +109,7 @@ func (h *hearing) heed(then *hearing) {
 		}
 	}
 	for _, i := range then.holding {
-		sense := h.values[i].Sense
+		sense := h.rule.Sense(h.claims[i].Value)
 		take(i, sense == treaty.Hazard || then.values[i].Sense == treaty.Hazard || sense == treaty.Unlisted && h.shown.Sense != treaty.Unlisted)
 	}
 	for _, i := range then.others {

@@ -136,7 +136,7 @@ func (h *hearing) overruled(i int32, namers []int32) bool {
 func (h *hearing) ended(i int32) bool {
 	lasts, _ := record.Lasts(h.claims[i].Ref)
 	n := &h.notes[i]
-	return lasts > 0 && past(h.row(h.tiers())[n.era], &n.span) > lasts.Milliseconds()
+	return lasts > 0 && past(h.row(h.tiers)[n.era], &n.span) > lasts.Milliseconds()
 }
 
 // suffice reports whether some rulings of one value settle a fact. Grave ones do if they ever did.
@@ -158,7 +158,11 @@ func (h *hearing) ruleFor(t *treaty.Treaty, network string, rulings []int32) boo
 
 // markNamed notes the live entries that the rulings which settle the fact have weighed.
 func (h *hearing) markNamed(rulings []int32) {
-	byID := h.byID(h.live)
+	asked := h.others // unless another treaty is heard, nothing asks about the rest
+	if len(h.policy.past) > 0 {
+		asked = h.live
+	}
+	byID := h.byID(asked)
 	for _, ruling := range rulings {
 		for _, i := range h.named(ruling, byID) {
 			h.notes[i].named = true

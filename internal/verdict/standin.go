@@ -6,7 +6,6 @@ import "slices"
 
 // standIn takes the entries of rows past steps 1 to 3, which their origins have done.
 func (j *Judge) standIn() {
-	j.crowd = slices.DeleteFunc(j.crowd, func(i int32) bool { return j.claims[i].Marks != 0 })
 	for _, i := range j.summarized {
 		c, e, in := &j.claims[i], &j.entries[i], &j.inputs[i]
 		e.doubt = when(c.Marks&didReadLater != 0, ReadsLater) | when(c.Marks&didArriveLater != 0, ArrivedLater)

@@ -25,11 +25,12 @@ type span struct {
 
 // roundDown returns the last multiple of a grain that is no later than a lower bound.
 func roundDown(ms, grain int64) int64 {
-	if ms == noEarliest {
-		return ms
-	}
 	rest := ms % grain
-	return ms - rest - grain&(rest>>63)
+	rounded := ms - rest - grain&(rest>>63)
+	if ms == noEarliest { // as good as random, so this is a move and no branch
+		rounded = ms
+	}
+	return rounded
 }
 
 func roundUp(ms, grain int64) int64 {

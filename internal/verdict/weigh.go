@@ -18,77 +18,91 @@ const numberHalfLife = int64(10 * time.Minute / time.Millisecond)
 
 // A ballot is a counted claim, ready to be sorted and summed.
 type ballot struct {
-	value    *treaty.Reading
 	weight   int64
 	halvings int64
 	claim    int32
 	bloc     int32
+	sense    treaty.Sense
 }
+
+// valueAt returns the value of a ballot, by its place among the sorted ones.
+func (h *hearing) valueAt(k int) *treaty.Reading { return &h.values[h.ballots[k].claim] }
 
 // weigh is step 6. It leaves the ballots sorted: first the values that are not
 // numbers and then the numbers, each from the most cautious.
 func (h *hearing) weigh() {
-	floors := h.row(h.tiers())
+	floors := h.row(h.tiers)
 	for era := range floors {
 		floors[era] = noEarliest
 	}
-	h.ballots = sized(h.ballots, len(h.counted))
-	ballots, alike := h.ballots, true
-	for k, i := range h.counted {
-		n := &h.notes[i]
+	counted, notes, values, unlike := h.counted, h.notes, h.values, 0
+	for _, i := range counted {
+		h.readValue(i)
+		n := &notes[i]
 		floors[n.era] = max(floors[n.era], n.earliest)
-		ballots[k] = ballot{value: &h.values[i], claim: i, bloc: int32(n.member)*treaty.MaxClasses + int32(h.inputs[i].Class)}
-		alike = alike && ballots[k].value.Compare(ballots[0].value) == 0
+		unlike |= values[i].Compare(&values[counted[0]])
 	}
-	if h.alike = alike; !alike {
-		slices.SortFunc(ballots, func(a, b ballot) int {
-			if c := count(a.value.IsNumber()) - count(b.value.IsNumber()); c != 0 {
+	if h.alike = unlike == 0; !h.alike {
+		slices.SortFunc(counted, func(x, y int32) int {
+			a, b := &values[x], &values[y]
+			if c := count(a.IsNumber()) - count(b.IsNumber()); c != 0 {
 				return c
 			}
-			return a.value.Compare(b.value)
+			return a.Compare(b)
 		})
-		h.ageNumbers(floors)
 	}
-	h.toFloors(floors, false)
-	for k := range ballots {
+	resize(&h.ballots, len(counted))
+	ballots := h.ballots[:len(counted)]
+	for k, i := range counted {
 		b := &ballots[k]
-		n := &h.notes[b.claim]
-		b.halvings = max(b.halvings, past(floors[n.era], &n.span)/h.rule.HalfLife.Milliseconds())
+		b.halvings, b.claim, b.bloc, b.sense = 0, i, int32(notes[i].member)*treaty.MaxClasses+int32(h.inputs[i].Class), values[i].Sense
 	}
+	h.age(floors)
 	h.vote()
-	for _, b := range ballots {
-		h.inputs[b.claim].Weight = b.weight
+	for k := range ballots {
+		h.inputs[ballots[k].claim].Weight = ballots[k].weight
 	}
 }
 
-// firstNumber returns where the numbers begin among the sorted ballots.
-func (h *hearing) firstNumber() int {
-	at := len(h.ballots)
-	for at > 0 && h.ballots[at-1].value.IsNumber() {
-		at--
+// age gives the ballots their halvings, and turns the row of their earliest bounds into floors.
+func (h *hearing) age(floors []int64) {
+	if !h.alike {
+		h.ageNumbers(floors)
 	}
-	return at
+	h.toFloors(floors, false)
+	halfLife := h.rule.HalfLife.Milliseconds()
+	for k := range h.ballots {
+		b := &h.ballots[k]
+		n := &h.notes[b.claim]
+		b.halvings = max(b.halvings, past(floors[n.era], &n.span)/halfLife)
+	}
 }
 
 // ageNumbers halves each number behind the more cautious ones that it does not
 // agree with. Those only grow in number as the values grow less cautious.
 func (h *hearing) ageNumbers(counted []int64) {
-	numbers := h.ballots[h.firstNumber():]
-	if len(numbers) < 2 || h.rule.Agrees(numbers[len(numbers)-1].value, numbers[0].value) {
+	graver, last := 0, len(h.ballots)-1
+	if !h.valueAt(last).IsNumber() {
+		return
+	}
+	for !h.valueAt(graver).IsNumber() {
+		graver++
+	}
+	if h.rule.Agrees(h.valueAt(last), h.valueAt(graver)) {
 		return
 	}
 	anchors := h.anchors(counted)
-	h.strengths = sized(h.strengths, len(counted))
-	newest, graver := h.strengths, 0
+	resize(&h.strengths, len(counted))
+	newest := h.strengths
 	for era := range newest {
 		newest[era] = noEarliest
 	}
-	for k := range numbers {
-		x := &numbers[k]
-		for ; !h.rule.Agrees(x.value, numbers[graver].value); graver++ {
-			y := &h.notes[numbers[graver].claim]
+	for k := graver + 1; k <= last; k++ {
+		for ; !h.rule.Agrees(h.valueAt(k), h.valueAt(graver)); graver++ {
+			y := &h.notes[h.ballots[graver].claim]
 			newest[y.era] = max(newest[y.era], y.earliest)
 		}
+		x := &h.ballots[k]
 		n := &h.notes[x.claim]
 		floor := newest[n.era]
 		for _, from := range anchors {
@@ -119,7 +133,7 @@ func (h *hearing) vote() {
 		own, rest = cutFunc(rest, func(a, b *ballot) bool { return h.witness(a) == h.witness(b) })
 		values := int64(1)
 		for k, b := range own[1:] {
-			if b.value.Compare(own[k].value) == 0 {
+			if h.values[b.claim].Compare(&h.values[own[k].claim]) == 0 {
 				b.weight = 0
 			} else {
 				values++
@@ -144,7 +158,7 @@ func (h *hearing) byVote(a, b *ballot) int {
 	if c := cmp.Compare(h.witness(a), h.witness(b)); c != 0 {
 		return c
 	}
-	if c := cmp.Or(a.value.Compare(b.value), cmp.Compare(b.weight, a.weight), cmp.Compare(h.inputs[b.claim].Class, h.inputs[a.claim].Class)); c != 0 {
+	if c := cmp.Or(h.values[a.claim].Compare(&h.values[b.claim]), cmp.Compare(b.weight, a.weight), cmp.Compare(h.inputs[b.claim].Class, h.inputs[a.claim].Class)); c != 0 {
 		return c
 	}
 	return cmp.Or(strings.Compare(h.claims[b.claim].Teller.Network, h.claims[a.claim].Teller.Network), h.newestFirst(a.claim, b.claim))
@@ -204,7 +218,7 @@ func (s *scale) of(lists ...[]ballot) int64 {
 func (s *scale) where(ballots []ballot, hazard bool) int64 {
 	s.reset()
 	for i := range ballots {
-		if (ballots[i].value.Sense == treaty.Hazard) == hazard {
+		if (ballots[i].sense == treaty.Hazard) == hazard {
 			s.add(&ballots[i])
 		}
 	}
