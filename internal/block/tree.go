@@ -11,32 +11,48 @@ import (
 	"entente/internal/record"
 )
 
-// A tree is the leaves of an RFC 6962 Merkle tree.
+// A tree is the leaves of an RFC 6962 Merkle tree: one for each thing's records.
 type tree struct {
 	leaves []tlog.Hash
-	rows   []byte
+	rows   []byte // of the open leaf, not yet hashed
 	hash   hash.Hash
+	last   record.Record // of the open leaf
+	open   bool
 }
 
 // add makes one thing's records the next leaf.
 func (t *tree) add(run []record.Record) {
+	t.addPart(run)
+	t.endLeaf()
+}
+
+// addPart takes the next records of one thing, of which more may follow.
+func (t *tree) addPart(part []record.Record) {
 	// A few at a time, so that the busiest thing needs no buffer of its own size.
-	const atOnce = 256
+	const atOnce = 8 << 10
 	if t.hash == nil {
 		t.hash = sha256.New()
 	}
-	h := t.hash
-	h.Reset()
-	t.rows = append(t.rows[:0], rfc6962LeafPrefix)
-	var prev *record.Record
-	for i := range run {
-		if t.rows, prev = record.AppendRow(t.rows, prev, &run[i]), &run[i]; i%atOnce == atOnce-1 {
-			h.Write(t.rows)
+	prev := &t.last
+	if !t.open || prev.Thing != part[0].Thing {
+		t.endLeaf()
+		t.rows, t.open, prev = append(t.rows, rfc6962LeafPrefix), true, nil
+	}
+	for i := range part {
+		if t.rows, prev = record.AppendRow(t.rows, prev, &part[i]), &part[i]; len(t.rows) >= atOnce {
+			t.hash.Write(t.rows)
 			t.rows = t.rows[:0]
 		}
 	}
-	h.Write(t.rows)
-	t.leaves = append(t.leaves, tlog.Hash(h.Sum(t.rows[:0])))
+	t.last = *prev
+}
+
+func (t *tree) endLeaf() {
+	if t.open {
+		t.hash.Write(t.rows)
+		t.leaves, t.rows, t.open = append(t.leaves, tlog.Hash(t.hash.Sum(t.rows[:0]))), t.rows[:0], false
+		t.hash.Reset()
+	}
 }
 
 const rfc6962LeafPrefix = 0

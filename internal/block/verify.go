@@ -23,47 +23,49 @@ func (b *Block) Verify(keys Verifier) (newest map[record.Era]int32, err error) {
 type Check struct {
 	Block *Block
 
-	read   bool // to the end, with no fault
+	feed   *column.Feed
+	tree   *tree // nil if the seal covers the packed bytes
+	begun  bool
+	thing  string // the last that was checked
 	newest map[record.Era]int32
+	era    record.Era // the last that was met
+	top    int32      // its greatest lower bound, which newest may lack
 }
 
 // Check returns a Check that has read nothing.
 func (b *Block) Check() *Check { return &Check{Block: b} }
 
-// Read reports whether Each has been through the block, so that Verify has little left to do.
-func (c *Check) Read() bool { return c.read }
+// Read reports whether a feed has been through the block, so that Verify has little left to do.
+func (c *Check) Read() bool { return c.feed != nil && c.feed.Whole() }
 
-// Each is the block's Each. Nothing that it yields is to be believed until Verify has passed.
-func (c *Check) Each(yield func(run []record.Record) bool) error {
+// Feed returns the block's feed. Nothing that it gives is to be believed until Verify has passed.
+func (c *Check) Feed() (*column.Feed, error) {
 	b := c.Block
 	if b.Seal == nil || !b.Span.Valid() || b.Span.Len() > column.MaxRecords {
-		return errors.New("no seal, or no possible span")
+		return nil, errors.New("no seal, or no possible span")
 	}
-	var t tree
-	var fault error
-	packed, whole := b.Seal.covers(b.Body), true
-	c.newest = map[record.Era]int32{}
-	err := b.Each(func(run []record.Record) bool {
-		if !packed {
-			t.add(run)
-		}
-		noteNewest(c.newest, run)
-		fault = b.check(run)
-		whole = fault == nil && yield(run)
-		return whole
-	})
-	if c.read = whole && err == nil; c.read && !packed {
-		b.Seal.Digest = t.digest()
+	*c = Check{Block: b, feed: b.Feed(), newest: map[record.Era]int32{}}
+	if c.feed.Check = c.take; !b.Seal.covers(b.Body) {
+		c.tree = new(tree)
 	}
-	return errors.Join(err, fault)
+	return c.feed, nil
 }
+
+// Feed returns the block's records.
+func (b *Block) Feed() *column.Feed { return column.Open(b.Span.Log.Origin, b.Body, b.Span.Len()) }
 
 // Verify finishes the check.
 func (c *Check) Verify(keys Verifier) (newest map[record.Era]int32, err error) {
-	if !c.read {
-		err = c.Each(func([]record.Record) bool { return true })
+	if !c.Read() {
+		if _, err = c.Feed(); err == nil {
+			err = column.Merge([]*column.Feed{c.feed}, func(*column.Part) bool { return true })
+		}
 	}
 	if err == nil {
+		if c.newest[c.era] = c.top; c.tree != nil {
+			c.tree.endLeaf()
+			c.Block.Seal.Digest, c.tree = c.tree.digest(), nil
+		}
 		err = c.Block.Seal.Verify(c.Block.Span, keys)
 	}
 	if err != nil {
@@ -72,36 +74,41 @@ func (c *Check) Verify(keys Verifier) (newest map[record.Era]int32, err error) {
 	return c.newest, nil
 }
 
+// take looks at the next part. Decoding has already vouched for the order.
+func (c *Check) take(part []record.Record) error {
+	thing, log := part[0].Thing, c.Block.Span.Log
+	if c.tree != nil {
+		c.tree.addPart(part)
+	}
+	if !c.begun {
+		c.era, c.top = part[0].Stamp.Era, record.NoEarliest
+	}
+	if (!c.begun || thing != c.thing) && record.PartitionOf(thing) != log.Partition {
+		return fmt.Errorf("%.80q is not in this partition", thing)
+	}
+	c.thing, c.begun = thing, true
+	private := strings.HasPrefix(thing, PrivatePrefix)
+	for i := range part {
+		r := &part[i]
+		if r.Stamp.Era != c.era {
+			c.newest[c.era] = c.top
+			top, known := c.newest[r.Stamp.Era]
+			if c.era, c.top = r.Stamp.Era, top; !known {
+				c.top = record.NoEarliest
+			}
+		}
+		c.top, private = max(c.top, r.Stamp.Earliest), private || r.HomeOnly
+	}
+	if private && log.Lane.Shared() {
+		return fmt.Errorf("a record of %.80q is not shareable", thing)
+	}
+	return nil
+}
+
 // Has reports whether a digest is that of the block's records. The one in its own seal
 // need not be, if Verify took the packed bytes' word for them.
 func (b *Block) Has(d Digest) bool {
 	var t tree
 	err := b.Each(func(run []record.Record) bool { t.add(run); return true })
 	return err == nil && t.has(d)
-}
-
-func noteNewest(newest map[record.Era]int32, run []record.Record) {
-	for i := 0; i < len(run); {
-		era, top := run[i].Stamp.Era, int32(record.NoEarliest)
-		for ; i < len(run) && run[i].Stamp.Era == era; i++ {
-			top = max(top, run[i].Stamp.Earliest)
-		}
-		if known, ok := newest[era]; !ok || top > known {
-			newest[era] = top
-		}
-	}
-}
-
-// check looks at one thing's records. Decoding has already vouched for their order.
-func (b *Block) check(run []record.Record) error {
-	thing, log := run[0].Thing, b.Span.Log
-	if record.PartitionOf(thing) != log.Partition {
-		return fmt.Errorf("%.80q is not in this partition", thing)
-	}
-	for i := range run {
-		if log.Lane.Shared() && (run[i].HomeOnly || strings.HasPrefix(thing, PrivatePrefix)) {
-			return fmt.Errorf("a record of %.80q is not shareable", thing)
-		}
-	}
-	return nil
 }

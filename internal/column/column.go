@@ -131,39 +131,48 @@ func (s selection) has(thing string) bool {
 
 // decode may skip things that are not selected.
 func decode(network string, body []byte, n int, only selection, reached func(string) bool, yield func([]record.Record) bool) error {
-	switch {
-	case len(body) == 0:
-		return fmt.Errorf("%w: empty", ErrMalformed)
-	case n < 0 || n > MaxRecords:
-		return fmt.Errorf("%w: %d records, and the limit is %d", ErrMalformed, n, MaxRecords)
-	case body[0] == formatRows:
-		return decodeRows(network, body[1:], n, yield)
-	case body[0] == formatColumns:
+	if err := checkBody(body, n); err != nil {
+		return err
+	}
+	if body[0] == formatColumns {
 		return decodeColumns(network, body[1:], n, only, reached, yield)
 	}
-	return fmt.Errorf("%w: format %d is unknown to this version", ErrMalformed, body[0])
-}
-
-func decodeRows(network string, rows []byte, n int, yield func([]record.Record) bool) error {
-	if len(rows) > MaxPlain {
-		return fmt.Errorf("%w: %w", ErrMalformed, errTooLarge)
-	}
-	records, err := record.ReadRows(network, rows, n)
-	switch {
-	case err != nil:
-		return fmt.Errorf("%w: %w", ErrMalformed, err)
-	case Fit(records) < n:
-		return fmt.Errorf("%w: %w", ErrMalformed, errTooLarge)
-	case !inOrder(records):
-		return fmt.Errorf("%w: %w", ErrMalformed, errOrder)
-	}
+	records, err := readRows(network, body[1:], n)
 	for len(records) > 0 {
 		run := leadingThing(records)
 		if records = records[len(run):]; !yield(run) {
 			break
 		}
 	}
+	return err
+}
+
+func checkBody(body []byte, n int) error {
+	switch {
+	case len(body) == 0:
+		return fmt.Errorf("%w: empty", ErrMalformed)
+	case n < 0 || n > MaxRecords:
+		return fmt.Errorf("%w: %d records, and the limit is %d", ErrMalformed, n, MaxRecords)
+	case body[0] != formatRows && body[0] != formatColumns:
+		return fmt.Errorf("%w: format %d is unknown to this version", ErrMalformed, body[0])
+	}
 	return nil
+}
+
+func readRows(network string, rows []byte, n int) ([]record.Record, error) {
+	if len(rows) > MaxPlain {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, errTooLarge)
+	}
+	records, err := record.ReadRows(network, rows, n)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	case Fit(records) < n:
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, errTooLarge)
+	case !inOrder(records):
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, errOrder)
+	}
+	return records, nil
 }
 
 // leadingThing returns the records at the front that are about the same thing.

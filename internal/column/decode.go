@@ -14,7 +14,8 @@ type decoder struct {
 	head
 	reader
 	network string
-	plain   int // the Sizes of the records so far
+	body    []byte // the pages that are left
+	plain   int    // the Sizes of the records so far
 
 	// Each page starts these afresh.
 	mask       stream
@@ -39,33 +40,52 @@ func (d *decoder) giveBack() {
 	if cap(d.run) > MaxRecords/4 {
 		d.run = nil
 	}
+	d.body = nil
 	decoders.GiveBack(d)
 }
 
-func decodeColumns(network string, body []byte, n int, only selection, reached func(string) bool, yield func([]record.Record) bool) error {
-	d := decoders.Take()
-	defer d.giveBack()
-	d.network, d.plain, d.budget, d.err = network, 0, MaxPlain, nil
-
-	section, body := d.section(body)
+// begin reads the head of a body of n records.
+func (d *decoder) begin(network string, body []byte, n int) error {
+	d.network, d.plain, d.budget, d.err, d.interned = network, 0, MaxPlain, nil, d.interned[:0]
+	var section []byte
+	section, d.body = d.section(body)
 	d.open(section, headStreams, 0)
 	d.readHead(&d.reader, n)
 	if d.close(); d.err != nil {
 		return fmt.Errorf("%w: head: %w", ErrMalformed, d.err)
 	}
-	if d.interned = d.interned[:0]; only.things == nil {
+	return nil
+}
+
+// nextPage returns the section of page n, which follows the last one.
+func (d *decoder) nextPage(n int) (section []byte) {
+	if section, d.body = d.section(d.body); n == len(d.pages)-1 && len(d.body) > 0 {
+		d.fail(errLeftOver)
+	}
+	return section
+}
+
+func (d *decoder) pageError(n int) error {
+	return fmt.Errorf("%w: page %d: %w", ErrMalformed, n, d.err)
+}
+
+func decodeColumns(network string, body []byte, n int, only selection, reached func(string) bool, yield func([]record.Record) bool) error {
+	d := decoders.Take()
+	defer d.giveBack()
+	if err := d.begin(network, body, n); err != nil {
+		return err
+	}
+	if only.things == nil {
 		d.internAll()
 	}
 	for i, more := 0, true; i < len(d.pages) && more; i++ {
-		if section, body = d.section(body); i == len(d.pages)-1 && len(body) > 0 {
-			d.fail(errLeftOver)
-		}
+		section := d.nextPage(i)
 		behind := reached != nil && i+1 < len(d.pages) && reached(d.pages[i+1].thing)
 		if !behind && d.selects(i, only.things) && d.readCells(i, section) {
 			more = d.yieldThings(only, yield)
 		}
 		if d.err != nil {
-			return fmt.Errorf("%w: page %d: %w", ErrMalformed, i, d.err)
+			return d.pageError(i)
 		}
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 )
 
 // partSize is how many records of a large fact are made at a time, if it is wanted in parts.
-const partSize = 1024
+const partSize = 512
 
 // yieldThings turns the page's cells into records, and reports whether to go
 // on. It makes records only of the things that are selected.

@@ -32,6 +32,11 @@ func BenchmarkImport(b *testing.B) {
 		retried[len(retried)-1].Stamp.Latest++
 	}
 	_, retries := pack(2, retried)
+	var thirds []block.Block
+	for n := range uint64(3) {
+		_, third := pack(frontier.Life(3+n), slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Teller.Hash%3 != n }))
+		thirds = append(thirds, third)
+	}
 	empty, holding := newFixture(b, "b", 1), newFixture(b, "b", 2)
 	holding.importOnce([]block.Block{retries})
 	reduce := func(f *fixture, blocks ...block.Block) func() error {
@@ -54,12 +59,13 @@ func BenchmarkImport(b *testing.B) {
 		{"unpack", func() error { return packed.Each(func([]record.Record) bool { return true }) }},
 		{"verify packed", verify(packed)},
 		{"verify tree", verify(byTree)},
-		{"survey", func() error { _, err := outlineOf(packed.Each); return err }},
+		{"survey", func() error { _, err := outlineOf(packed.Feed()); return err }},
 		{"count", func() error {
-			_, err := empty.extend(Tally{}, nil, nil, packed.Each, func([]record.Record) {})
+			_, err := empty.extend(Tally{}, nil, nil, []*column.Feed{packed.Feed()}, func(*column.Part, kinds, record.Sum) {})
 			return err
 		}},
 		{"pass", reduce(empty, packed)},
+		{"pass of three logs", reduce(empty, thirds...)},
 		{"pass by tree", reduce(empty, byTree)},
 		{"pass with retries", reduce(empty, packed, retries)},
 		{"pass after retries", reduce(holding, packed)},

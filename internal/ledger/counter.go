@@ -6,25 +6,55 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
-	"sync"
 
+	"entente/internal/column"
 	"entente/internal/record"
+	"entente/internal/spare"
 )
 
-// A counter finds what some fresh records of one origin add to those that have been
-// counted, with no set of all ids. It first counts them as if there were no others, and
-// keeps an imprint of each. Then it reads those counted pieces whose surveys show that they
-// could hold a copy, one at a time, and takes back what it finds there.
+// A counter finds what some fresh records of one origin add to those that have been counted, with
+// no set of all ids. It first counts every one. It keeps an imprint of each that may be a copy,
+// because another feed or a counted piece has numbers of its session on both sides of its own.
+// Then it takes back the copies among the imprints, and those that it finds in those pieces.
 type counter struct {
 	count int64      // of distinct observations
 	sum   record.Sum // of their distinct stamped copies
+	err   error
 
-	doubted  kinds // of the things that have been counted before
-	surveyor *surveyor
-	imprints []imprint
-	things   []printed
-	met      []seqRange // by a session's index in the surveyor
+	ledger  *Ledger
+	counted []part
+	fresh   *surveyor
+	shared  doubts           // the numbers that several feeds span
+	held    map[kinds]doubts // those that a counted part spans, if it has a kind of thing
+	met     doubts           // those that one piece spans
+
+	// Of the fact in hand.
+	thing     string
+	kind      kinds
+	doubts    doubts // held, for its kind
+	attribute uint64 // its hash
+	from      int    // its first imprint
+
+	summer          record.Summer
+	imprints, twins []imprint
+	things          []printed
+	table           []int32
 }
+
+// doubts has some numbers of each session, by its index in a surveyor. It is empty if none has any.
+type doubts []seqRange
+
+func (d *doubts) widen(s *surveyor, index int, numbers seqRange) {
+	if numbers == noNumbers {
+		return
+	}
+	for len(*d) < len(s.sessions) {
+		*d = append(*d, noNumbers)
+	}
+	(*d)[index].widen(numbers)
+}
+
+func (d doubts) has(index int32, seq uint32) bool { return len(d) > 0 && d[index].has(seq) }
 
 // An imprint stands for one stamped copy of an observation.
 type imprint struct {
@@ -51,135 +81,203 @@ type printed struct {
 // A strike says what has been taken back of an imprint.
 type strike struct{ count, sum bool }
 
-var counters = sync.Pool{New: func() any { return new(counter) }}
+var counters spare.List[counter]
 
-func newCounter(counted []part) *counter {
-	c := counters.Get().(*counter)
-	*c = counter{surveyor: newSurveyor(), imprints: c.imprints[:0], things: c.things[:0], met: c.met}
-	for i := range counted {
-		if p := counted[i].piece; p != nil {
-			c.doubted |= p.kinds
-		} else {
-			c.doubted = allKinds
+func (l *Ledger) newCounter(counted []part, feeds []*column.Feed) *counter {
+	c := counters.Take()
+	*c = counter{
+		ledger: l, counted: counted, fresh: newSurveyor(), held: map[kinds]doubts{},
+		shared: c.shared[:0], met: c.met, summer: c.summer, imprints: c.imprints[:0], twins: c.twins, things: c.things[:0], table: c.table,
+	}
+	if len(counted) == 0 && len(feeds) == 1 {
+		return c
+	}
+	for _, f := range feeds {
+		f.Sessions(c.fresh.note)
+	}
+	if c.fresh.sort(); len(feeds) == 1 {
+		return c
+	}
+	before := slices.Repeat(doubts{noNumbers}, len(c.fresh.sessions)) // what the feeds so far span
+	for _, f := range feeds {
+		own := newSurveyor()
+		f.Sessions(own.note)
+		for _, s := range own.sessions {
+			i := int(c.fresh.slots[s.session] - 1)
+			c.shared.widen(c.fresh, i, before[i].within(s.seqRange))
+			before[i].widen(s.seqRange)
 		}
+		own.end()
 	}
 	return c
 }
 
 func (c *counter) end() {
-	c.surveyor.end()
+	c.fresh.end()
 	clear(c.things)
-	counters.Put(c)
+	const mostImprints = 1 << 16
+	if c.ledger, c.counted, c.held, c.doubts = nil, nil, nil, nil; cap(c.imprints) > mostImprints {
+		c.imprints, c.twins, c.table = nil, nil, nil
+	}
+	counters.GiveBack(c)
 }
 
-// add takes all the fresh records of the next thing, in canonical order.
-func (c *counter) add(run []record.Record) {
-	kind, from := kindOf(run[0].Thing), len(c.imprints)
-	doubted := c.doubted&kind != 0
-	for rest := run; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && record.SameNumber(&rest[0], &rest[n]) {
-			n++
-		}
-		if n == 1 && !doubted {
-			c.count, c.sum = c.count+1, c.sum.Plus(rest[0].Sum())
-		} else {
-			c.addTwins(rest[:n])
-		}
-		rest = rest[n:]
+// add takes the next part, and returns the total of its records' Sums.
+func (c *counter) add(p *column.Part) record.Sum {
+	if p.NewFact {
+		c.beginFact(p)
 	}
-	if !doubted {
-		c.imprints = c.imprints[:from]
-		return
+	records, shared := p.Records, c.shared
+	sums, total := c.summer.Sums(records)
+	if c.count, c.sum = c.count+int64(len(records)), c.sum.Plus(total); !p.Shared {
+		shared = nil
 	}
-	c.surveyor.add(run)
-	c.things = append(c.things, printed{name: run[0].Thing, kind: kind, from: from, to: len(c.imprints)})
-}
-
-// addTwins takes all the records that share one number, as only they can be copies.
-func (c *counter) addTwins(records []record.Record) {
-	from := len(c.imprints)
 	for i := range records {
 		r := &records[i]
-		c.imprints = append(c.imprints, imprint{identityOf(r), r.Sum(), r.Teller.Session, seqOf(r)})
-	}
-	twins := c.imprints[from:]
-	if len(twins) > 1 {
-		slices.SortFunc(twins, compareImprints)
-		twins = slices.Compact(twins)
-		c.imprints = c.imprints[:from+len(twins)]
-	}
-	for i := range twins {
-		if c.sum = c.sum.Plus(twins[i].sum); i == 0 || twins[i].identity != twins[i-1].identity {
-			c.count++
+		doubted := i > 0 && r.Seq == records[i-1].Seq || i+1 < len(records) && r.Seq == records[i+1].Seq
+		if !doubted && len(shared)+len(c.doubts) > 0 {
+			index := c.fresh.slots[r.Teller.Session] - 1
+			doubted = shared.has(index, seqOf(r)) || c.doubts.has(index, seqOf(r))
 		}
+		if doubted {
+			if len(c.imprints) == c.from {
+				c.attribute = maphash.String(textSeed, r.Attribute)
+			}
+			c.imprints = append(c.imprints, imprint{identityOf(r, c.attribute), sums[i], r.Teller.Session, seqOf(r)})
+		}
+	}
+	return total
+}
+
+func (c *counter) beginFact(p *column.Part) {
+	if c.endFact(); !p.NewThing {
+		return
+	}
+	c.thing = p.Records[0].Thing
+	if kind := kindOf(c.thing); kind != c.kind {
+		if _, known := c.held[kind]; !known {
+			c.held[kind] = c.doubtsOf(kind)
+		}
+		c.kind, c.doubts = kind, c.held[kind]
 	}
 }
 
-// discount takes back whatever was added and is in some counted parts.
-func (l *Ledger) discount(c *counter, counted []part) error {
-	if len(c.things) == 0 {
+// doubtsOf returns the fresh numbers that the counted records of a kind of thing may have too.
+func (c *counter) doubtsOf(kind kinds) (d doubts) {
+	for _, p := range c.counted {
+		if p.piece == nil {
+			for i := range p.set.Records {
+				if r := &p.set.Records[i]; c.fresh.spans(r) {
+					d.widen(c.fresh, int(c.fresh.slots[r.Teller.Session]-1), seqRange{seqOf(r), seqOf(r)})
+				}
+			}
+		} else if p.piece.kinds&kind != 0 {
+			c.meet(p.piece, &d)
+		}
+	}
+	return d
+}
+
+// endFact takes back the copies among a fact's imprints, and keeps the rest if a counted part may have them.
+func (c *counter) endFact() {
+	if len(c.imprints) == c.from {
+		return
+	}
+	c.dropCopies()
+	c.imprints = c.imprints[:c.from+len(slices.DeleteFunc(c.imprints[c.from:], func(p imprint) bool {
+		return len(c.doubts) == 0 || !c.doubts.has(c.fresh.slots[p.session]-1, p.seq)
+	}))]
+	if len(c.imprints) == c.from {
+		return
+	}
+	if n := len(c.things); n == 0 || c.things[n-1].name != c.thing {
+		c.things = append(c.things, printed{name: c.thing, kind: c.kind, from: c.from})
+	}
+	c.things[len(c.things)-1].to, c.from = len(c.imprints), len(c.imprints)
+}
+
+func (c *counter) dropCopies() {
+	all := c.imprints[c.from:]
+	size := 1 << bits.Len(uint(2*len(all)))
+	c.table = append(c.table[:0], make([]int32, size)...) // one more than the place of the first with an identity
+	c.twins = c.twins[:0]
+	kept := all[:0]
+	for _, p := range all {
+		slot := int(p.identity) & (size - 1)
+		for c.table[slot] != 0 && kept[c.table[slot]-1].identity != p.identity {
+			slot = (slot + 1) & (size - 1)
+		}
+		switch first := c.table[slot]; {
+		case first == 0:
+			kept = append(kept, p)
+			c.table[slot] = int32(len(kept))
+		case kept[first-1].sum == p.sum:
+			c.count, c.sum = c.count-1, c.sum.Minus(p.sum)
+		default:
+			c.count, c.twins = c.count-1, append(c.twins, p)
+		}
+	}
+	// These are the same observations under other stamps, which count in the sum unless they too are there twice.
+	slices.SortFunc(c.twins, compareImprints)
+	for i, p := range c.twins {
+		if i > 0 && p == c.twins[i-1] {
+			c.sum = c.sum.Minus(p.sum)
+		} else {
+			kept = append(kept, p)
+		}
+	}
+	c.imprints = c.imprints[:c.from+len(kept)]
+}
+
+// discount takes back whatever was added and is in the counted parts.
+func (c *counter) discount() error {
+	if c.endFact(); len(c.things) == 0 {
 		return nil
 	}
-	c.surveyor.sort()
-	for _, p := range counted {
+	for _, p := range c.counted {
 		if p.piece == nil {
 			for run := range p.set.Cut(p.Range).Each {
 				c.strike(run)
 			}
-			continue
-		}
-		things, err := l.suspects(c, p.piece)
-		if len(things) > 0 {
-			err = l.selectFrom(p, things, c.strike)
-		}
-		if err != nil {
-			return err
+		} else if things := c.suspects(p.piece); len(things) > 0 && c.err == nil {
+			c.err = c.ledger.selectFrom(p, things, c.strike)
 		}
 	}
-	return nil
+	return c.err
 }
 
 // suspects returns the things on which a piece may have a record that was added.
-func (l *Ledger) suspects(c *counter, p *piece) (things []string, _ error) {
+func (c *counter) suspects(p *piece) (things []string) {
 	if !slices.ContainsFunc(c.things, func(t printed) bool { return t.kind&p.kinds != 0 }) {
-		return nil, nil
+		return nil
 	}
-	survey, err := l.surveyOf(p)
-	if err != nil || !c.meet(survey) {
-		return nil, err
+	c.met = c.met[:0]
+	if c.meet(p, &c.met); len(c.met) == 0 {
+		return nil
 	}
-	suspect := func(p imprint) bool { return c.met[c.surveyor.slots[p.session]-1].has(p.seq) }
+	suspect := func(p imprint) bool { return c.met.has(c.fresh.slots[p.session]-1, p.seq) }
 	for _, t := range c.things {
 		if t.kind&p.kinds != 0 && slices.ContainsFunc(c.imprints[t.from:t.to], suspect) {
 			things = append(things, t.name)
 		}
 	}
-	return things, nil
+	return things
 }
 
-// meet sets met to a survey's numbers, and reports whether any lie among those that were added.
-func (c *counter) meet(s survey) (meets bool) {
-	sessions, first := c.surveyor.sessions, 0
-	c.met = c.met[:0]
-	for range sessions {
-		c.met = append(c.met, seqRange{low: 1})
-	}
+// meet widens some doubts by the fresh numbers that a piece spans.
+func (c *counter) meet(p *piece, d *doubts) {
+	s, err := c.ledger.surveyOf(p)
+	c.err = cmp.Or(c.err, err)
+	sessions, first := c.fresh.sessions, 0
 	for key, numbers := range s.all {
 		for first < len(sessions) && sessions[first].key < key {
 			first++
 		}
 		// Two sessions may share a key, on either side.
 		for i := first; i < len(sessions) && sessions[i].key == key; i++ {
-			if met := &c.met[i]; sessions[i].overlaps(numbers) {
-				if meets = true; met.low > met.high {
-					*met = numbers
-				}
-				met.low, met.high = min(met.low, numbers.low), max(met.high, numbers.high)
-			}
+			d.widen(c.fresh, i, sessions[i].within(numbers))
 		}
 	}
-	return meets
 }
 
 // strike takes some counted records of one thing.
@@ -187,7 +285,7 @@ func (c *counter) strike(run []record.Record) bool {
 	var t *printed
 	for i := range run {
 		r := &run[i]
-		if !c.surveyor.spans(r) {
+		if !c.fresh.spans(r) {
 			continue
 		}
 		if t == nil {
@@ -195,7 +293,7 @@ func (c *counter) strike(run []record.Record) bool {
 				break
 			}
 		}
-		imprints, held := c.imprints[t.from:t.to], imprint{identity: identityOf(r)}
+		imprints, held := c.imprints[t.from:t.to], imprint{identity: identityOf(r, maphash.String(textSeed, r.Attribute))}
 		at, _ := slices.BinarySearchFunc(imprints, held, compareImprints)
 		if at == len(imprints) || imprints[at].identity != held.identity || imprints[at].seq != seqOf(r) {
 			continue
@@ -230,11 +328,11 @@ var (
 	seeds    = [...]uint64{maphash.String(textSeed, "a"), maphash.String(textSeed, "b"), maphash.String(textSeed, "c"), maphash.String(textSeed, "d")}
 )
 
-// identityOf stands for the record.ID among records of one thing and one number, and costs far less.
-func identityOf(r *record.Record) uint64 {
+// identityOf stands for the record.ID among records of one thing and one number, and costs far less. It takes the hash of the attribute.
+func identityOf(r *record.Record, attribute uint64) uint64 {
 	small := uint64(r.Teller.Session)<<32 | uint64(uint16(r.Value.Exp))<<16 | uint64(r.Value.Kind)<<8 | uint64(r.Confidence)
 	h := fold(fold(r.Seq^seeds[0], small^seeds[1]), fold(uint64(r.Value.Mant)^seeds[2], uint64(r.ObservedAt)^seeds[3]))
-	h = fold(h^maphash.String(textSeed, r.Attribute), seeds[0]^maphash.String(textSeed, r.Value.Text))
+	h = fold(h^attribute, seeds[0]^maphash.String(textSeed, r.Value.Text))
 	if r.Extra != nil {
 		h ^= maphash.Comparable(textSeed, *r.Extra)
 	}

@@ -78,11 +78,11 @@ func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.
 	part.mu.Lock()
 	parts := part.partsWhere(lanesOf(after))
 	part.mu.Unlock()
-	things, err := l.together(parts)
+	feeds, err := l.feedsOf(parts)
 	if leave(); err != nil {
 		return err
 	}
-	return things(func(run []record.Record) bool { return run[0].Thing <= after || yield(record.Distinct(run)) })
+	return eachThing(feeds, after, func(run []record.Record) bool { return yield(record.Distinct(run)) })
 }
 
 // Receipts returns a receipt from every block that mentions a thing.

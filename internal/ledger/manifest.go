@@ -162,7 +162,7 @@ func (l *Ledger) surveyOf(p *piece) (survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	o, err := outlineOf(b.Each)
+	o, err := outlineOf(b.Feed())
 	if err == nil {
 		l.keepSurvey(p, o.Survey)
 	}

@@ -111,7 +111,7 @@ func (l *Ledger) restore(h holdings) error {
 			} else if err != nil {
 				return err
 			}
-			outline, err := outlineOf(b.Each)
+			outline, err := outlineOf(b.Feed())
 			if err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"entente/internal/block"
+	"entente/internal/column"
 	"entente/internal/frontier"
 	"entente/internal/record"
 )
@@ -51,7 +52,7 @@ type packed struct {
 }
 
 func newPacked(s block.Set, b *block.Block) packed {
-	outline, _ := outlineOf(thingsOf(s)) // a set needs no unpacking
+	outline, _ := outlineOf(column.FeedOf(s.Records)) // a set needs no unpacking
 	return packed{b, outline}
 }
 

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"entente/internal/block"
+	"entente/internal/column"
 	"entente/internal/frontier"
+	"entente/internal/record"
 	"entente/internal/spare"
 	"entente/internal/storage/run"
 )
@@ -32,13 +34,22 @@ func (l *Ledger) Reduce(checks []*block.Check) (*Reduction, error) {
 		return nil, err
 	}
 	r := &Reduction{Outlines: make([]Outline, len(checks))}
-	sources, spans := make([]Things, len(checks)), make([]frontier.Span, len(checks))
+	feeds, spans := make([]*column.Feed, len(checks)), make([]frontier.Span, len(checks))
 	for i, c := range checks {
-		sources[i], spans[i] = outlined(c.Each, &r.Outlines[i]), c.Block.Span
+		if feeds[i], err = c.Feed(); err != nil {
+			return nil, err
+		}
+		r.Outlines[i].Survey, spans[i] = surveyFeed(feeds[i]), c.Block.Span
 	}
 	builder := builders.Take()
 	defer builders.GiveBack(builder)
-	r.Tally, err = l.extend(held, counted, spans, merged(sources), builder.Add)
+	r.Tally, err = l.extend(held, counted, spans, feeds, func(p *column.Part, kind kinds, sum record.Sum) {
+		r.Outlines[p.Feed].Kinds |= kind
+		builder.AddPart(p.Records, sum)
+	})
+	for i, f := range feeds {
+		r.Outlines[i].Plain = f.Size()
+	}
 	if r.Run = builder.Close(); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -33,11 +34,23 @@ func kindOf(thing string) kinds { return 1 << (xxh3.HashString(record.KindOf(thi
 // which only makes a piece worth reading more often.
 type seqRange struct{ low, high uint32 }
 
-func seqOf(r *record.Record) uint32 { return uint32(min(r.Seq, math.MaxUint32)) }
+var noNumbers = seqRange{low: math.MaxUint32}
+
+func shorten(seq uint64) uint32 { return uint32(min(seq, math.MaxUint32)) }
+
+func seqOf(r *record.Record) uint32 { return shorten(r.Seq) }
 
 func (r seqRange) has(seq uint32) bool { return r.low <= seq && seq <= r.high }
 
-func (r seqRange) overlaps(s seqRange) bool { return r.low <= s.high && s.low <= r.high }
+// within returns the numbers that two ranges share.
+func (r seqRange) within(s seqRange) seqRange {
+	if both := (seqRange{max(r.low, s.low), min(r.high, s.high)}); both.low <= both.high {
+		return both
+	}
+	return noNumbers
+}
+
+func (r *seqRange) widen(s seqRange) { r.low, r.high = min(r.low, s.low), max(r.high, s.high) }
 
 // A survey lists the sessions of a block in order of record.Teller.SessionKey. Each is
 // three varints: how far its key lies past the last, its lowest number, and how far its highest lies past that.
@@ -63,6 +76,7 @@ func (s survey) all(yield func(uint64, seqRange) bool) {
 type surveyor struct {
 	slots    []int32 // by session: one more than its index in sessions, or 0
 	sessions []surveyed
+	spare    []surveyed
 }
 
 type surveyed struct {
@@ -77,15 +91,20 @@ func newSurveyor() *surveyor { return surveyors.Get().(*surveyor) }
 
 func (s *surveyor) add(records []record.Record) {
 	for i := range records {
-		t, seq := records[i].Teller, seqOf(&records[i])
-		if known := s.find(t.Session); known != nil {
-			known.low, known.high = min(known.low, seq), max(known.high, seq)
-			continue
-		}
-		s.slots = append(s.slots, make([]int32, max(int(t.Session)+1-len(s.slots), 0))...)
-		s.sessions = append(s.sessions, surveyed{t.SessionKey, t.Session, seqRange{seq, seq}})
-		s.slots[t.Session] = int32(len(s.sessions))
+		s.note(records[i].Teller, records[i].Seq, records[i].Seq)
 	}
+}
+
+// note takes some numbers of a teller's session.
+func (s *surveyor) note(t *record.Teller, low, high uint64) {
+	numbers := seqRange{shorten(low), shorten(high)}
+	if known := s.find(t.Session); known != nil {
+		known.widen(numbers)
+		return
+	}
+	s.slots = append(s.slots, make([]int32, max(int(t.Session)+1-len(s.slots), 0))...)
+	s.sessions = append(s.sessions, surveyed{t.SessionKey, t.Session, numbers})
+	s.slots[t.Session] = int32(len(s.sessions))
 }
 
 func (s *surveyor) find(session uint32) *surveyed {
@@ -101,9 +120,29 @@ func (s *surveyor) spans(r *record.Record) bool {
 	return known != nil && known.has(seqOf(r))
 }
 
-// sort puts the sessions in order of key.
+// sort puts the sessions in order of key. Keys are hashes, so dealing by their first bits leaves little to sort.
 func (s *surveyor) sort() {
-	slices.SortFunc(s.sessions, func(a, b surveyed) int { return cmp.Compare(a.key, b.key) })
+	width := bits.Len(uint(len(s.sessions)))
+	ends := make([]int32, 1<<width+1)
+	for i := range s.sessions {
+		ends[s.sessions[i].key>>(64-width)+1]++
+	}
+	for i := 1; i < len(ends); i++ {
+		ends[i] += ends[i-1]
+	}
+	s.sessions, s.spare = slices.Grow(s.spare[:0], len(s.sessions))[:len(s.sessions)], s.sessions
+	for _, session := range s.spare {
+		at := &ends[session.key>>(64-width)]
+		s.sessions[*at] = session
+		*at++
+	}
+	from := int32(0)
+	for _, to := range ends {
+		if to-from > 1 {
+			slices.SortFunc(s.sessions[from:to], func(a, b surveyed) int { return cmp.Compare(a.key, b.key) })
+		}
+		from = to
+	}
 	for i := range s.sessions {
 		s.slots[s.sessions[i].session] = int32(i + 1)
 	}
@@ -117,32 +156,32 @@ func (s *surveyor) end() {
 	surveyors.Put(s)
 }
 
-// outlined returns things that, once they have been gone through, have filled in their outline.
-func outlined(things Things, o *Outline) Things {
-	return func(yield func([]record.Record) bool) error {
-		s := newSurveyor()
-		defer s.end()
-		err := things(func(run []record.Record) bool {
-			s.add(run)
-			o.Plain, o.Kinds = o.Plain+plainSize(run), o.Kinds|kindOf(run[0].Thing)
-			return yield(run)
-		})
-		s.sort()
-		const usualSession = 12
-		o.Survey = make(survey, 0, usualSession*len(s.sessions))
-		last := uint64(0)
-		for _, e := range s.sessions {
-			for _, n := range [...]uint64{e.key - last, uint64(e.low), uint64(e.high - e.low)} {
-				o.Survey = binary.AppendUvarint(o.Survey, n)
-			}
-			last = e.key
+// surveyFeed is for a feed that has given nothing yet.
+func surveyFeed(f *column.Feed) survey {
+	s := newSurveyor()
+	defer s.end()
+	f.Sessions(s.note)
+	s.sort()
+	const usualSession = 12
+	out, last := make(survey, 0, usualSession*len(s.sessions)), uint64(0)
+	for _, e := range s.sessions {
+		for _, n := range [...]uint64{e.key - last, uint64(e.low), uint64(e.high - e.low)} {
+			out = binary.AppendUvarint(out, n)
 		}
-		return err
+		last = e.key
 	}
+	return out
 }
 
-func outlineOf(things Things) (o Outline, _ error) {
-	err := outlined(things, &o)(func([]record.Record) bool { return true })
+func outlineOf(f *column.Feed) (Outline, error) {
+	o := Outline{Survey: surveyFeed(f)}
+	err := column.Merge([]*column.Feed{f}, func(p *column.Part) bool {
+		if p.NewThing {
+			o.Kinds |= kindOf(p.Records[0].Thing)
+		}
+		return true
+	})
+	o.Plain = f.Size()
 	return o, err
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"entente/internal/column"
@@ -116,9 +117,9 @@ func (l *Ledger) count(p record.Partition, origin string, trust func(Tally) bool
 		for records := 0; n < len(fresh) && records < 2*column.MaxRecords; n++ {
 			records += fresh[n].Len()
 		}
-		things, err := l.together(fresh[:n])
+		feeds, err := l.feedsOf(fresh[:n])
 		if err == nil {
-			t, err = l.extend(t, counted, spansOf(fresh[:n]), things, func([]record.Record) {})
+			t, err = l.extend(t, counted, spansOf(fresh[:n]), feeds, func(*column.Part, kinds, record.Sum) {})
 		}
 		if err != nil {
 			return Tally{}, nil, err
@@ -136,13 +137,17 @@ func (l *Ledger) count(p record.Partition, origin string, trust func(Tally) bool
 	return t, counted, nil
 }
 
-// extend returns a tally with the records of some more spans. It shows each thing to also.
-func (l *Ledger) extend(t Tally, counted []part, spans []frontier.Span, things Things, also func([]record.Record)) (Tally, error) {
-	c := newCounter(counted)
+// extend returns a tally with the records of some more spans. It shows each part to also, with its kind and the total of its Sums.
+func (l *Ledger) extend(t Tally, counted []part, spans []frontier.Span, feeds []*column.Feed, also func(*column.Part, kinds, record.Sum)) (Tally, error) {
+	c := l.newCounter(counted, feeds)
 	defer c.end()
-	err := things(func(run []record.Record) bool { c.add(run); also(run); return true })
-	if err == nil {
-		err = l.discount(c, counted)
+	err := column.Merge(feeds, func(p *column.Part) bool {
+		sum := c.add(p)
+		also(p, c.kind, sum)
+		return c.err == nil
+	})
+	if err = cmp.Or(err, c.err); err == nil {
+		err = c.discount()
 	}
 	return Tally{Spans: frontier.Union(slices.Concat(t.Spans, spans)), Count: t.Count + c.count, Sum: t.Sum.Plus(c.sum), Adopted: t.Adopted}, err
 }
@@ -171,33 +176,6 @@ func divide(all []part, spans []frontier.Span) (inside, outside []part, ok bool)
 		}
 	}
 	return inside, outside, frontier.Count(frontier.Union(spansOf(inside))) == frontier.Count(spans)
-}
-
-// together returns the things of some parts. Only the large pieces are left packed.
-func (l *Ledger) together(parts []part) (Things, error) {
-	var sources []Things
-	var small []*record.Record
-	for _, p := range parts {
-		if p.wholePiece() && p.Len() >= SmallBlock {
-			b, err := l.read(p.piece)
-			if err != nil {
-				return nil, err
-			}
-			sources = append(sources, b.Each)
-			continue
-		}
-		set, err := l.unpack(p)
-		if err != nil {
-			return nil, err
-		}
-		for i := range set.Records {
-			small = append(small, &set.Records[i])
-		}
-	}
-	if len(small) > 0 {
-		sources = append(sources, sorted(small))
-	}
-	return merged(sources), nil
 }
 
 // selectFrom yields what a part has about some things, and perhaps about others.

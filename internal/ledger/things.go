@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"errors"
-	"iter"
 	"slices"
-	"strings"
 
 	"entente/internal/block"
+	"entente/internal/column"
 	"entente/internal/record"
 )
 
@@ -17,91 +15,57 @@ func thingsOf(s block.Set) Things {
 	return func(yield func([]record.Record) bool) error { s.Each(yield); return nil }
 }
 
-// sorted returns the things of some records, which it reorders.
-func sorted(records []*record.Record) Things {
-	return func(yield func([]record.Record) bool) error {
-		slices.SortFunc(records, record.Compare)
-		var run []record.Record
-		for i, r := range records {
-			if run = append(run, *r); i+1 < len(records) && records[i+1].Thing == r.Thing {
-				continue
+// feedsOf returns the records of some parts. Only the large pieces are left packed.
+func (l *Ledger) feedsOf(parts []part) (feeds []*column.Feed, _ error) {
+	var loose []*record.Record // a tail has thousands of tiny sets, so they make one feed
+	for _, p := range parts {
+		if p.wholePiece() && p.Len() >= SmallBlock {
+			b, err := l.read(p.piece)
+			if err != nil {
+				return nil, err
 			}
-			if !yield(run) {
-				break
-			}
-			run = run[:0]
-		}
-		return nil
-	}
-}
-
-// A feed is a source that is being merged.
-type feed struct {
-	run  []record.Record
-	next func() ([]record.Record, bool)
-}
-
-// merged returns the things of several sources together.
-func merged(sources []Things) Things {
-	if len(sources) == 1 {
-		return sources[0]
-	}
-	return func(yield func([]record.Record) bool) (err error) {
-		var waiting []feed // in order of their next things
-		advance := func(f feed) {
-			if f.run, _ = f.next(); f.run != nil {
-				at, _ := slices.BinarySearchFunc(waiting, f, func(a, b feed) int { return strings.Compare(a.run[0].Thing, b.run[0].Thing) })
-				waiting = slices.Insert(waiting, at, f)
-			}
-		}
-		for _, source := range sources {
-			next, stop := iter.Pull(func(yield func([]record.Record) bool) {
-				if why := source(yield); why != nil {
-					err = errors.Join(err, why)
-				}
-			})
-			defer stop()
-			advance(feed{next: next})
-		}
-		var meeting []feed
-		var together []record.Record
-		for len(waiting) > 0 && err == nil {
-			n := 1
-			for n < len(waiting) && waiting[n].run[0].Thing == waiting[0].run[0].Thing {
-				n++
-			}
-			meeting, waiting = append(meeting[:0], waiting[:n]...), slices.Delete(waiting, 0, n)
-			run := meeting[0].run
-			if n > 1 {
-				together = interleave(together[:0], meeting)
-				run = together
-			}
-			if !yield(run) {
-				break
-			}
-			for _, f := range meeting {
-				advance(f)
-			}
-		}
-		return err
-	}
-}
-
-// interleave appends the feeds' runs in canonical order, and uses them up.
-func interleave(dst []record.Record, feeds []feed) []record.Record {
-	slices.SortFunc(feeds, func(a, b feed) int { return record.Compare(&a.run[0], &b.run[0]) })
-	for len(feeds) > 1 {
-		least, n := feeds[0].run, 1
-		for n < len(least) && record.Compare(&least[n], &feeds[1].run[0]) <= 0 {
-			n++
-		}
-		if dst, feeds[0].run = append(dst, least[:n]...), least[n:]; n == len(least) {
-			feeds = feeds[1:]
+			feeds = append(feeds, b.Feed())
 			continue
 		}
-		for i := 0; i+1 < len(feeds) && (i == 0 || record.Compare(&feeds[i].run[0], &feeds[i+1].run[0]) > 0); i++ {
-			feeds[i], feeds[i+1] = feeds[i+1], feeds[i]
+		set, err := l.unpack(p)
+		if err != nil {
+			return nil, err
+		}
+		const worthAFeed = 32
+		if len(set.Records) >= worthAFeed {
+			feeds = append(feeds, column.FeedOf(set.Records))
+			continue
+		}
+		for i := range set.Records {
+			loose = append(loose, &set.Records[i])
 		}
 	}
-	return append(dst, feeds[0].run...)
+	if len(loose) == 0 {
+		return feeds, nil
+	}
+	slices.SortFunc(loose, record.Compare)
+	sorted := make([]record.Record, len(loose))
+	for i, r := range loose {
+		sorted[i] = *r
+	}
+	return append(feeds, column.FeedOf(sorted)), nil
+}
+
+// eachThing yields all that some feeds have of each thing after a name, in no order, in a buffer that it reuses.
+func eachThing(feeds []*column.Feed, after string, yield func(records []record.Record) bool) error {
+	var thing []record.Record
+	more := true
+	err := column.Merge(feeds, func(p *column.Part) bool {
+		if p.NewThing && len(thing) > 0 {
+			more, thing = yield(thing), thing[:0]
+		}
+		if more && p.Records[0].Thing > after {
+			thing = append(thing, p.Records...)
+		}
+		return more
+	})
+	if err == nil && len(thing) > 0 {
+		yield(thing)
+	}
+	return err
 }

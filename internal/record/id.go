@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -83,20 +84,61 @@ func (s Sum) Minus(t Sum) Sum { return Sum{s.Hi - t.Hi, s.Lo - t.Lo} }
 // String returns the Sum in hexadecimal.
 func (s Sum) String() string { return fmt.Sprintf("%016x%016x", s.Hi, s.Lo) }
 
+// sumWords is the bytes of a record's numbers, in what its Sum hashes. Its texts follow.
+const sumWords = 56
+
 // Sum returns the Sum of the set that holds just this stamped observation.
 func (r *Record) Sum() Sum {
 	var buf [192]byte
-	le := binary.LittleEndian
-	le.PutUint64(buf[0:], r.Teller.Hash)
-	le.PutUint64(buf[8:], r.Seq)
-	le.PutUint64(buf[16:], uint64(r.Value.Mant))
-	le.PutUint64(buf[24:], uint64(r.ObservedAt))
-	le.PutUint64(buf[32:], uint64(r.Stamp.Era))
-	le.PutUint64(buf[40:], uint64(uint32(r.Stamp.Earliest))<<32|uint64(uint32(r.Stamp.Latest)))
-	le.PutUint64(buf[48:], uint64(uint16(r.Value.Exp))<<24|uint64(r.Value.Kind)<<16|uint64(r.Confidence)<<8|uint64(bit(r.HomeOnly, 1)))
-	b := appendText(appendText(appendText(buf[:56], r.Thing), r.Attribute), r.Value.Text)
-	if r.Extra != nil {
+	r.putNumbers(buf[:])
+	return SumOf(r.appendSaid(appendText(appendText(buf[:sumWords], r.Thing), r.Attribute)))
+}
+
+func (r *Record) putNumbers(buf []byte) {
+	b, le := (*[sumWords]byte)(buf), binary.LittleEndian
+	le.PutUint64(b[0:], r.Teller.Hash)
+	le.PutUint64(b[8:], r.Seq)
+	le.PutUint64(b[16:], uint64(r.Value.Mant))
+	le.PutUint64(b[24:], uint64(r.ObservedAt))
+	le.PutUint64(b[32:], uint64(r.Stamp.Era))
+	le.PutUint64(b[40:], uint64(uint32(r.Stamp.Earliest))<<32|uint64(uint32(r.Stamp.Latest)))
+	le.PutUint64(b[48:], uint64(uint16(r.Value.Exp))<<24|uint64(r.Value.Kind)<<16|uint64(r.Confidence)<<8|uint64(bit(r.HomeOnly, 1)))
+}
+
+func (r *Record) appendSaid(b []byte) []byte {
+	if b = appendText(b, r.Value.Text); r.Extra != nil {
 		b = r.Extra.appendTo(b)
 	}
-	return SumOf(b)
+	return b
+}
+
+// A Summer finds the Sums of many records of one fact, in buffers that it reuses.
+type Summer struct {
+	spelt [8][]byte
+	sums  []Sum
+}
+
+// Sums returns each record's Sum, until the next call, and their total.
+func (s *Summer) Sums(fact []Record) (each []Sum, total Sum) {
+	// Hashing bytes that were only just written would wait for them to reach the cache, so several are spelt first.
+	s.sums = s.sums[:0]
+	key := 0
+	for len(fact) > 0 {
+		n, first := min(len(fact), len(s.spelt)), len(s.sums) == 0
+		for i := range n {
+			r, b := &fact[i], s.spelt[i]
+			if first {
+				b = appendText(appendText(slices.Grow(b[:0], sumWords)[:sumWords], r.Thing), r.Attribute)
+				key = len(b)
+			}
+			r.putNumbers(b)
+			s.spelt[i] = r.appendSaid(b[:key])
+		}
+		for _, b := range s.spelt[:n] {
+			sum := SumOf(b)
+			s.sums, total = append(s.sums, sum), total.Plus(sum)
+		}
+		fact = fact[n:]
+	}
+	return s.sums, total
 }

@@ -2,20 +2,14 @@ package run
 
 import (
 	"hash/maphash"
-	"slices"
-	"strings"
 
-	"github.com/zeebo/xxh3"
-
-	"entente/internal/model/geometry"
 	"entente/internal/record"
-	"entente/internal/verdict"
 )
 
 // An Entry is what some records say of one fact, or of one thing's place.
 type Entry struct {
 	Key Key
-	// Label is the sum of the records' hashes, spent ones included. So the labels of
+	// Label is the sum of the records' Sums, cut short, spent ones included. So the labels of
 	// a key's entries add up to the same, however its records are divided among them.
 	Label     uint64
 	Claims    []Claim
@@ -27,94 +21,6 @@ func (k Key) IsOdd() bool {
 	return k.Thing != record.FoldThing(k.Thing) || k.Attribute != record.Fold(k.Attribute)
 }
 
-// A Reducer turns records into entries, in buffers that it reuses.
-type Reducer struct {
-	entry     Entry
-	stretches [][]record.Record // of one attribute each
-	location  string            // the last that was parsed, since a source tends to repeat its own
-	place     geometry.Place
-}
-
-// Reduce takes records of one thing and one network, and yields entries in order of key.
-func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {
-	e, placed, from := &d.entry, false, 0
-	d.location, d.stretches = "", d.stretches[:0]
-	e.Key, e.Label, e.Claims, e.Sightings = Key{Thing: records[0].Thing}, 0, e.Claims[:0], e.Sightings[:0]
-	for i := range records {
-		r := &records[i]
-		if speaksOfPlace(r) {
-			e.Label, e.Sightings, placed = e.Label+labelOf(r), d.appendSighting(e.Sightings, r), true
-		}
-		if i+1 == len(records) || records[i+1].Attribute != r.Attribute {
-			d.stretches, from = append(d.stretches, records[from:i+1]), i+1
-		}
-	}
-	if e.Sightings = PruneSightings(e.Sightings); placed {
-		yield(e)
-	}
-	// Records that come from several blocks are many sorted stretches, which are far fewer to sort.
-	slices.SortStableFunc(d.stretches, func(a, b []record.Record) int { return strings.Compare(a[0].Attribute, b[0].Attribute) })
-	e.Key.Fact, e.Sightings = true, e.Sightings[:0]
-	for rest := d.stretches; len(rest) > 0; yield(e) {
-		e.Key.Attribute, e.Label, e.Claims = rest[0][0].Attribute, 0, e.Claims[:0]
-		n := 0
-		for ; n < len(rest) && rest[n][0].Attribute == e.Key.Attribute; n++ {
-			e.add(rest[n])
-		}
-		if rest = rest[n:]; n > 1 {
-			e.Claims = PruneClaims(e.Claims)
-		} else {
-			e.Claims = pruneSessions(e.Claims)
-		}
-	}
-	clear(d.stretches)
-}
-
-func (e *Entry) add(records []record.Record) {
-	for at := range records {
-		r := &records[at]
-		if e.Label += labelOf(r); at+1 == len(records) || !plainlySupersedes(&records[at+1], r) {
-			e.Claims = append(e.Claims, Claim{})
-			e.Claims[len(e.Claims)-1].set(r)
-		}
-	}
-}
-
-// labelOf hashes all of a record but its key. For most it is much quicker than record.Sum.
-func labelOf(r *record.Record) uint64 {
-	if r.Extra != nil {
-		return r.Sum().Lo
-	}
-	h := r.Teller.Hash + uint64(r.Value.Mant)
-	if r.Value.Text != "" {
-		h ^= xxh3.HashString(r.Value.Text)
-	}
-	h = mix(mix(mix(mix(h, 0), r.Seq), uint64(r.ObservedAt)), uint64(r.Stamp.Era))
-	h = mix(h, uint64(uint32(r.Stamp.Earliest))<<32|uint64(uint32(r.Stamp.Latest)))
-	return mix(h, uint64(uint16(r.Value.Exp))<<24|uint64(r.Value.Kind)<<16|uint64(r.Confidence)<<8|uint64(bit(r.HomeOnly, 1)))
-}
-
-func mix(h, n uint64) uint64 {
-	h = (h ^ n) * 0x9e3779b97f4a7c15
-	return h ^ h>>32
-}
-
-// plainlySupersedes spares two records in three from being made into claims.
-func plainlySupersedes(y, x *record.Record) bool {
-	if y.Teller != x.Teller || y.Seq <= x.Seq || y.HomeOnly != x.HomeOnly || y.Attribute != x.Attribute {
-		return false
-	}
-	var later, earlier verdict.Claim
-	later.Lineage, _ = verdict.LineageOf(y)
-	if earlier.Lineage, _ = verdict.LineageOf(x); later.Lineage != verdict.FirstHand {
-		return false
-	}
-	// Between first-hand claims only these fields count.
-	later.Teller, later.Seq, later.Stamp, later.Reading, later.Confidence = y.Teller, y.Seq, y.Stamp, y.ObservedAt, y.Confidence
-	earlier.Teller, earlier.Seq, earlier.Stamp, earlier.Reading, earlier.Confidence = x.Teller, x.Seq, x.Stamp, x.ObservedAt, x.Confidence
-	return verdict.Supersedes(&later, &earlier)
-}
-
 // A Builder makes a run of claims. The zero value is ready, and so is one that has been closed.
 type Builder struct {
 	writer  Writer
@@ -123,6 +29,14 @@ type Builder struct {
 
 // Add takes the next thing's records, all of one network. Canonical order is fastest.
 func (b *Builder) Add(records []record.Record) { b.reducer.Reduce(records, b.Put) }
+
+// AddPart takes some records of one fact, and the total of their Sums. Facts must not fall.
+func (b *Builder) AddPart(records []record.Record, total record.Sum) {
+	if len(b.reducer.facts) > 0 && b.reducer.thing != records[0].Thing {
+		b.reducer.endThing(b.Put)
+	}
+	b.reducer.addPart(records, total)
+}
 
 // Put takes the next entry as it is.
 func (b *Builder) Put(e *Entry) {
@@ -135,13 +49,13 @@ func (b *Builder) Put(e *Entry) {
 
 // Close returns the run.
 func (b *Builder) Close() []byte {
-	b.reducer = Reducer{} // its strings are parts of the records
+	b.reducer.close(b.Put)
 	return b.writer.Close()
 }
 
 // Finish is Close, for a run that is used here.
 func (b *Builder) Finish(d *Dir) *Run {
-	b.reducer = Reducer{}
+	b.reducer.close(b.Put)
 	return b.writer.Finish(d)
 }
 

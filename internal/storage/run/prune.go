@@ -2,7 +2,9 @@ package run
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
+	"strings"
 	"sync"
 
 	"entente/internal/record"
@@ -12,28 +14,72 @@ import (
 // PruneClaims leaves, in place, each of a fact's claims that can still matter,
 // once. The set is the same however the claims were divided and pruned before.
 func PruneClaims(claims []Claim) []Claim {
-	slices.SortFunc(claims, func(a, b Claim) int { return cmp.Compare(a.Teller.Session, b.Teller.Session) })
-	return pruneSessions(claims)
+	if len(claims) <= fewClaims && !shareSessions(claims) {
+		return claims
+	}
+	p := pruners.Get().(*pruner)
+	defer pruners.Put(p)
+	p.link(claims)
+	kept, crowded := 0, p.crowded[:0]
+	for i, next := range p.next {
+		if next == 0 { // it is its session's only claim
+			if kept != i {
+				claims[kept] = claims[i]
+			}
+			kept++
+		} else if next > 0 {
+			from := len(crowded)
+			for at := int32(i); at >= 0; {
+				crowded = append(crowded, claims[at])
+				at, p.next[at] = p.next[at]-1, -1
+			}
+			crowded = crowded[:from+len(pruneSession(crowded[from:]))]
+		}
+	}
+	claims = append(claims[:kept], crowded...)
+	p.crowded = crowded
+	clear(crowded)
+	return claims
 }
 
-// pruneSessions is PruneClaims for claims whose sessions lie together.
-func pruneSessions(claims []Claim) []Claim {
-	kept := 0
-	for at := 0; at < len(claims); {
-		n := 1
-		for at+n < len(claims) && claims[at+n].Teller.Session == claims[at].Teller.Session {
-			n++
+func shareSessions(claims []Claim) bool {
+	var sessions [fewClaims]uint32
+	for i := range claims {
+		if sessions[i] = claims[i].Teller.Session; slices.Contains(sessions[:i], sessions[i]) {
+			return true
 		}
-		session := claims[at : at+n]
-		if n > 1 {
-			session = pruneSession(session)
-		}
-		if kept != at {
-			copy(claims[kept:], session)
-		}
-		kept, at = kept+len(session), at+n
 	}
-	return claims[:kept]
+	return false
+}
+
+// A pruner finds the claims that share a session, with no sorting.
+type pruner struct {
+	next    []int32 // by claim: one more than the next of its session, or 0
+	table   []lastClaim
+	crowded []Claim // those of the sessions that have several
+}
+
+type lastClaim struct {
+	session uint32
+	after   int32 // one more than its place
+}
+
+var pruners = sync.Pool{New: func() any { return new(pruner) }}
+
+func (p *pruner) link(claims []Claim) {
+	width := bits.Len(uint(2 * len(claims)))
+	p.next, p.table = append(p.next[:0], make([]int32, len(claims))...), append(p.table[:0], make([]lastClaim, 1<<width)...)
+	for i := range claims {
+		session := claims[i].Teller.Session
+		slot := session * 0x9e3779b1 >> (32 - width)
+		for p.table[slot].after != 0 && p.table[slot].session != session {
+			slot = (slot + 1) & (1<<width - 1)
+		}
+		if before := p.table[slot].after; before != 0 {
+			p.next[before-1] = int32(i + 1)
+		}
+		p.table[slot] = lastClaim{session, int32(i + 1)}
+	}
 }
 
 // fewClaims is the size of session up to which trying every pair is the fastest way.
@@ -42,9 +88,36 @@ const fewClaims = 16
 // pruneSession drops the copies, and what a claim that is as shareable supersedes. The last
 // telling of each bulletin stays all the same, so that a session's highest number is known.
 func pruneSession(session []Claim) []Claim {
-	if len(session) > fewClaims {
-		return pruneLarge(session)
+	if len(session) <= fewClaims {
+		return pruneFew(session)
 	}
+	// A claim can be spent only by one of its own lineage and reference.
+	order := func(a, b *Claim) int {
+		return cmp.Or(cmp.Compare(bit(a.HomeOnly, 1), bit(b.HomeOnly, 1)), cmp.Compare(a.Lineage, b.Lineage), strings.Compare(a.Ref, b.Ref))
+	}
+	places := make([]int32, len(session))
+	for i := range places {
+		places[i] = int32(i)
+	}
+	slices.SortFunc(places, func(a, b int32) int { return order(&session[a], &session[b]) })
+	kept := make([]Claim, 0, len(session))
+	for len(places) > 0 {
+		from := len(kept)
+		for kept = append(kept, session[places[0]]); len(kept)-from < len(places) && order(&session[places[len(kept)-from]], &kept[from]) == 0; {
+			kept = append(kept, session[places[len(kept)-from]])
+		}
+		alike := kept[from:]
+		if places = places[len(alike):]; len(alike) > fewClaims {
+			alike = pruneLarge(alike)
+		} else {
+			alike = pruneFew(alike)
+		}
+		kept = kept[:from+len(alike)]
+	}
+	return session[:copy(session, kept)]
+}
+
+func pruneFew(session []Claim) []Claim {
 	var spent [fewClaims]bool
 	for i := range session {
 		x, superseded, last := &session[i], false, session[i].Lineage == verdict.Bulletin
@@ -84,37 +157,26 @@ var anyPolicy = sync.OnceValue(func() *verdict.Policy { return verdict.NewPolicy
 
 var judges = sync.Pool{New: func() any { return new(verdict.Judge) }}
 
+// pruneLarge takes claims that are all home-only, or none.
 func pruneLarge(session []Claim) []Claim {
 	judge := judges.Get().(*verdict.Judge)
 	defer judges.Put(judge)
 	slices.SortFunc(session, func(a, b Claim) int { return cmp.Compare(a.Seq, b.Seq) })
-	spent, seen := make([]bool, len(session)), map[identity]bool{}
-	for _, homeOnly := range [...]bool{false, true} {
-		var claims []verdict.Claim
-		var places []int
-		last := map[message]uint64{}
-		for i := range session {
-			c := &session[i]
-			if c.HomeOnly != homeOnly {
-				continue
-			}
-			if i > 0 && session[i-1].Seq == c.Seq || i+1 < len(session) && session[i+1].Seq == c.Seq {
-				id := c.identity()
-				spent[i], seen[id] = seen[id], true
-			}
-			claims, places = append(claims, c.Claim), append(places, i)
-			if c.Lineage == verdict.Bulletin {
-				last[messageOf(c)] = max(last[messageOf(c)], c.Seq)
-			}
+	spent, seen, last := make([]bool, len(session)), map[identity]bool{}, map[message]uint64{}
+	claims := make([]verdict.Claim, len(session))
+	for i := range session {
+		c := &session[i]
+		if i > 0 && session[i-1].Seq == c.Seq || i+1 < len(session) && session[i+1].Seq == c.Seq {
+			id := c.identity()
+			spent[i], seen[id] = seen[id], true
 		}
-		if len(claims) == 0 {
-			continue
+		if claims[i] = c.Claim; c.Lineage == verdict.Bulletin {
+			last[messageOf(c)] = max(last[messageOf(c)], c.Seq)
 		}
-		for k, in := range judge.Decide(anyPolicy(), "", "", claims, func(int) record.ID { return record.ID{} }).Inputs {
-			c := &session[places[k]]
-			if in.Role == verdict.RoleSuperseded && (c.Lineage != verdict.Bulletin || c.Seq < last[messageOf(c)]) {
-				spent[places[k]] = true
-			}
+	}
+	for i, in := range judge.Decide(anyPolicy(), "", "", claims, func(int) record.ID { return record.ID{} }).Inputs {
+		if c := &session[i]; in.Role == verdict.RoleSuperseded && (c.Lineage != verdict.Bulletin || c.Seq < last[messageOf(c)]) {
+			spent[i] = true
 		}
 	}
 	return without(session, spent)
