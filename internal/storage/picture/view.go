@@ -157,26 +157,23 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 		c.LoadTellers()
 	}
 	var thing string
-	var place run.Cursor // at the thing's, if it is Valid
+	r.place = choice{}
 	sifted, passes := false, false
 	cursors.Seek(run.Key{Thing: after.Thing})
 	for c := cursors.Least(); c != nil && cursors.Err() == nil; c = cursors.Least() {
 		key := c.Key
 		if key.Thing != thing {
-			if thing, place.Valid, sifted = key.Thing, false, false; s.Key.Thing != "" && thing != s.Key.Thing {
+			if thing, r.place, sifted = key.Thing, (choice{}), false; s.Key.Thing != "" && thing != s.Key.Thing {
 				break
 			}
 		}
 		switch {
 		case c.Size() == 0:
 		case !key.Fact:
-			place = *c
+			r.place = choiceAt(c)
 		case sifted && !passes, marks != 0 && !has(c, marks), after.Fact && key.Compare(after) <= 0:
 		default:
 			if !sifted {
-				if r.place = (choice{}); place.Valid {
-					r.place = choiceAt(&place)
-				}
 				sifted, passes = true, s.thing(thing, r.place.shown)
 			}
 			if passes { // a row with no inputs is left by a fact that only a summary had

@@ -3,33 +3,34 @@ package run
 import (
 	"cmp"
 	"sort"
-
-	"entente/internal/record"
 )
 
 // A Cursor moves forward through a run, which its user holds. It begins before the
 // first entry. After an error it is past the last.
 type Cursor struct {
-	// Of the entry that it is at, if it is Valid.
+	// Of the entry that it is at, if it is Valid. The key's strings last for good.
 	Key   Key
 	Label uint64
 	Valid bool
-	body  []byte
 
 	// Base is for its user, to tell it from the cursors of other runs.
 	Base uint64
 
-	run     *Run
-	keep    bool
-	head    *head // nil until it first moves
-	tellers []*record.Teller
-	page    int
-	rest    Reader // of that page
-	err     error
+	run  *Run
+	keep bool
+	head *head // nil until it first moves
+	roll roll  // nil until a teller is read
+	page int
+	err  error
 
-	streak  int    // pages that were read in turn
-	ahead   []byte // read with an earlier page
-	aheadAt int
+	buffer          []byte // some pages, and slack
+	bufferAt        int    // its offset in the run
+	body, next, end int    // in the buffer: the entry's body, the next entry, and the end of the page
+	room            []byte // for reading into
+	streak          int    // pages that were read in turn
+
+	texts  arena
+	extras []Extra
 }
 
 // Scan returns a cursor that leaves no page in the cache.
@@ -38,33 +39,19 @@ func (r *Run) Scan() *Cursor { return &Cursor{run: r} }
 // Lookup returns a cursor for a few entries, whose pages may be wanted again.
 func (r *Run) Lookup() *Cursor { return &Cursor{run: r, keep: true} }
 
-// Body returns a reader of the entry's body. It stays valid when the cursor moves.
-func (c *Cursor) Body() Reader { return Reader{c.body, c} }
+// Body returns a reader of the entry's body, which is valid until the cursor moves.
+func (c *Cursor) Body() Reader { return Reader{c, c.body, c.next} }
 
 // Size returns the bytes of the entry's body.
-func (c *Cursor) Size() int { return len(c.body) }
+func (c *Cursor) Size() int { return c.next - c.body }
 
 // Offset returns where in the run the entry ends.
-func (c *Cursor) Offset() int {
-	page := &c.head.pages[c.page]
-	return page.At + page.Size - len(c.rest.rest)
-}
+func (c *Cursor) Offset() int { return c.bufferAt + c.next }
 
 // At reports whether the cursor is at an entry with this key.
 func (c *Cursor) At(key Key) bool { return c.Valid && c.Key == key }
 
 func (c *Cursor) fail(err error) { c.err, c.Valid = cmp.Or(c.err, err), false }
-
-// LoadTellers reads the run's table of tellers now, so that no later body can fail for it.
-func (c *Cursor) LoadTellers() {
-	var err error
-	if c.err == nil {
-		c.tellers, err = c.run.tellers()
-	}
-	if err != nil {
-		c.fail(err)
-	}
-}
 
 // Seek moves to the first entry whose key is at least this, unless the cursor is there or
 // beyond. It reports whether the cursor is then at the key.
@@ -95,55 +82,61 @@ func (c *Cursor) turnTo(page int) {
 	if c.streak++; page != c.page+1 {
 		c.streak = 0
 	}
-	if c.page, c.rest = page, (Reader{cursor: c}); page >= len(c.head.pages) {
+	if c.page, c.body, c.next, c.end = page, 0, 0, 0; page >= len(c.head.pages) {
 		return
 	}
 	at := c.head.pages[page].extent
 	var err error
 	if c.keep && c.run.Saved() {
-		c.rest.rest, err = cached(c.run, at.At, func() ([]byte, int, error) {
+		c.bufferAt = at.At
+		c.buffer, err = cached(c.run, at.At, func() ([]byte, int, error) {
 			b, err := c.run.read(at)
 			return b, len(b), err
 		})
 	} else {
-		c.rest.rest, err = c.readAhead(at)
+		err = c.readAhead(at)
 	}
 	if err != nil {
 		c.fail(err)
+		return
 	}
+	c.next = at.At - c.bufferAt
+	c.end = c.next + at.Size
 }
 
-// readAhead returns a page. The more that have been read in turn, the more it reads at once.
-func (c *Cursor) readAhead(page extent) (_ []byte, err error) {
-	const mostPages = 16
-	if page.At+page.Size > c.aheadAt+len(c.ahead) {
-		size := max(page.Size, min(min(c.streak, mostPages)*pageSize, c.head.tellers.At-page.At))
-		c.aheadAt = page.At
-		if c.ahead, err = c.run.readAt(page.At, size); err != nil {
-			return nil, err
+const mostAhead = 16*pageSize + slack
+
+// readAhead gets a page into the buffer. The more that have been read in turn, the more it reads at once.
+func (c *Cursor) readAhead(page extent) (err error) {
+	if page.At+page.Size+slack > c.bufferAt+len(c.buffer) {
+		size := max(page.Size, min(c.streak*pageSize, mostAhead-slack, c.head.tellers.At-page.At))
+		c.bufferAt = page.At
+		if c.buffer, err = c.run.readAt(page.At, size+slack, &c.room); err != nil {
+			return err
 		}
 	}
-	return c.run.checked(page, c.ahead[page.At-c.aheadAt:][:page.Size])
+	return c.run.check(page, c.buffer[page.At-c.bufferAt:])
 }
 
 // Next moves to the next entry. The cursor must have been placed by Seek.
 func (c *Cursor) Next() {
-	if !c.rest.More() && c.page < len(c.head.pages) {
+	if c.next >= c.end && c.page < len(c.head.pages) {
 		c.turnTo(c.page + 1)
 	}
-	in := &c.rest
-	if c.Valid = in.More() && c.err == nil; !c.Valid {
+	if c.Valid = c.next < c.end && c.err == nil; !c.Valid {
 		return
 	}
+	in := Reader{c, c.next, c.end}
 	n := in.Number()
-	if n > 1 {
-		c.Key.Thing = in.string(n>>1 - 1)
+	if n&isNewThing != 0 {
+		c.Key.Thing = c.texts.join(c.Key.Thing[:min(n>>2, uint64(len(c.Key.Thing)))], in.take(in.Number()))
 	}
-	if c.Key.Fact, c.Key.Attribute = n&1 == 1, ""; c.Key.Fact {
+	if c.Key.Fact, c.Key.Attribute = n&isFact != 0, ""; c.Key.Fact {
 		c.Key.Attribute = in.Word()
 	}
-	c.Label = in.Bits()
-	c.body = in.take(in.Number())
+	c.Label = in.fixed(labelBytes) << (64 - 8*labelBytes)
+	size := len(in.take(in.Number()))
+	c.body, c.next = in.at-size, in.at
 }
 
 // Cursors move through several runs together.

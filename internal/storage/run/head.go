@@ -1,13 +1,9 @@
 package run
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/klauspost/compress/s2"
-	"github.com/zeebo/xxh3"
 
 	"entente/internal/record"
 )
@@ -18,6 +14,8 @@ type head struct {
 	traits  uint8
 	words   []string
 	eras    []era
+	moulds  []mould
+	layouts []layout
 	pages   []page
 }
 
@@ -29,7 +27,9 @@ const (
 
 type era struct {
 	record.Era
-	zeroMS int64 // what the first device clock in the run read at its zero
+	ms   int64 // what a typical device clock read at its zero
+	tick int32 // a typical latest
+	set  bool
 }
 
 type page struct {
@@ -50,82 +50,47 @@ func (r *Reader) extent(at int) extent {
 	return extent{At: at, Size: int(uint32(r.Number())), Sum: r.Bits()}
 }
 
+// reader returns a reader of a part of the run, which shares no bytes with the rest.
+func (r *Run) reader(e extent) (Reader, error) {
+	b, err := r.read(e)
+	if !r.Saved() {
+		b = slices.Clone(b)
+	}
+	return Reader{cursor: &Cursor{run: r, buffer: b}, end: e.Size}, err
+}
+
 func (r *Run) readHead() (*head, error) {
 	return cached(r, headPart, func() (*head, int, error) {
-		b, err := r.read(r.head)
+		in, err := r.reader(r.head)
 		if err != nil {
 			return nil, 0, err
 		}
-		in := Reader{bytes.Clone(b), &Cursor{run: r}} // b may be part of the whole run
 		h := &head{tellers: in.extent(int(in.Number())), traits: in.Byte()}
-		for n := in.Number(); n > 0 && in.More(); n-- {
-			h.words = append(h.words, in.Text())
-		}
-		for n := in.Number(); n > 0 && in.More(); n-- {
-			h.eras = append(h.eras, era{record.Era(in.Bits()), in.Signed()})
-		}
-		for at := 0; in.More(); at += h.pages[len(h.pages)-1].Size {
-			h.pages = append(h.pages, page{Key{in.Text(), in.Text(), in.Byte() == 1}, in.extent(at)})
-		}
-		return h, len(b) + 16*len(h.words) + 16*len(h.eras) + 64*len(h.pages), in.cursor.err
+		h.words, in.cursor.head = readList(&in, in.Text), h
+		h.eras = readList(&in, func() era { return era{Era: record.Era(in.Bits()), ms: in.Signed(), tick: int32(in.Signed())} })
+		h.moulds = readList(&in, func() mould { return in.mould(h.eras) })
+		h.layouts = readList(&in, func() layout { return layout(in.Bits()) })
+		at := 0
+		h.pages = readList(&in, func() page {
+			p := page{Key{in.Text(), in.Word(), in.Byte() == 1}, in.extent(at)}
+			at += p.Size
+			return p
+		})
+		return h, r.head.Size + 16*len(h.words) + 24*len(h.eras) + 64*len(h.moulds) + 64*len(h.pages), in.cursor.err
 	})
 }
 
-func (r *Run) tellers() ([]*record.Teller, error) {
-	return cached(r, tellersPart, func() (all []*record.Teller, _ int, _ error) {
-		h, err := r.readHead()
-		if err != nil {
-			return nil, 0, err
-		}
-		b, err := r.read(h.tellers)
-		if err != nil {
-			return nil, 0, err
-		}
-		if b, err = s2.Decode(nil, b); err != nil {
-			return nil, 0, r.damaged(err)
-		}
-		in := Reader{b, &Cursor{run: r}}
-		for in.More() {
-			if all, err = record.ReadTellers(all, in.Text(), in.take(in.Number())); err != nil {
-				return nil, 0, r.damaged(err)
-			}
-		}
-		return all, 8 * cap(all), in.cursor.err
-	})
-}
-
-// A Source stands for one source of one network, in any process.
-type Source uint64
-
-// SourceOf returns the Source with these names.
-func SourceOf(network, name string) Source {
-	return Source(xxh3.HashStringSeed(name, xxh3.HashString(network)))
-}
-
-// Names reports whether the run may have a teller of any of some sources.
-func (r *Run) Names(sources []Source) (bool, error) {
-	if len(sources) == 0 {
-		return false, nil
+func readList[T any](in *Reader, read func() T) []T {
+	n := in.Number()
+	if n > uint64(in.end-in.at) {
+		in.fail()
+		return nil
 	}
-	named, err := cached(r, sourcesPart, func() ([]uint32, int, error) {
-		tellers, err := r.tellers()
-		named := make([]uint32, len(tellers))
-		for i, t := range tellers {
-			named[i] = uint32(SourceOf(t.Network, t.Source))
-		}
-		slices.Sort(named)
-		return slices.Compact(named), 4 * len(named), err
-	})
-	return slices.ContainsFunc(sources, func(s Source) bool {
-		_, found := slices.BinarySearch(named, uint32(s))
-		return found
-	}), err
-}
-
-// HasTeller reports whether the run has a teller that wanted accepts.
-func (r *Run) HasTeller(wanted func(*record.Teller) bool) (bool, error) {
-	tellers, err := r.tellers()
-	return slices.ContainsFunc(tellers, wanted), err
+	list := make([]T, n)
+	for i := range list {
+		list[i] = read()
+	}
+	return list
 }
 
 // HasEra reports whether any claim of the run lies in an era that wanted accepts.

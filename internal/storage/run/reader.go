@@ -11,93 +11,89 @@ import (
 
 var errMalformed = errors.New("malformed")
 
-// A Reader reads what a Writer wrote. Its strings are parts of a page. If the bytes
-// are malformed it gives zeros, and its cursor has an error.
+// slack is how many bytes follow a page in its buffer, so that any of its own can begin a read of a word.
+const slack = 8
+
+// A Reader reads what a Writer wrote, until its cursor moves. The strings that it gives last
+// for good. If the bytes are malformed it gives zeros, and its cursor has an error.
 type Reader struct {
-	rest   []byte
-	cursor *Cursor
+	cursor  *Cursor
+	at, end int // in the cursor's buffer
 }
 
 // More reports whether anything is left.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < r.end }
 
 func (r *Reader) fail() {
-	r.rest = nil
+	r.at = r.end
 	r.cursor.fail(r.cursor.run.damaged(errMalformed))
 }
 
 // Byte reads one byte.
 func (r *Reader) Byte() uint8 {
-	if len(r.rest) == 0 {
+	if r.at >= r.end {
 		r.fail()
 		return 0
 	}
-	b := r.rest[0]
-	r.rest = r.rest[1:]
-	return b
+	r.at++
+	return r.cursor.buffer[r.at-1]
 }
 
 // Number reads a number that is mostly small.
 func (r *Reader) Number() uint64 {
-	b := r.rest
-	if len(b) > 0 && b[0] < 0x80 {
-		r.rest = b[1:]
-		return uint64(b[0])
-	}
 	// Nearly all fit four bytes, and a loop would guess wrong at how many.
-	if cap(b) >= 4 {
-		word := binary.LittleEndian.Uint32(b[:4])
-		if size := bits.TrailingZeros32(^word&0x80808080)/8 + 1; size <= min(4, len(b)) {
-			word &= 1<<(8*size) - 1
-			r.rest = b[size:]
-			return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
-		}
+	b := r.cursor.buffer
+	word := binary.LittleEndian.Uint32(b[r.at:])
+	size := bits.TrailingZeros32(^word&0x80808080)/8 + 1
+	if size <= 4 && size <= r.end-r.at {
+		word &= 1<<(8*size&63) - 1
+		r.at += size
+		return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
 	}
-	n, size := binary.Uvarint(b)
+	n, size := binary.Uvarint(b[r.at:r.end])
 	if size <= 0 {
 		r.fail()
 		return 0
 	}
-	r.rest = b[size:]
+	r.at += size
 	return n
 }
 
 // Signed reads a number that is mostly near zero.
-func (r *Reader) Signed() int64 {
-	n := r.Number()
-	return int64(n>>1) ^ -int64(n&1)
-}
+func (r *Reader) Signed() int64 { return unzigzag(r.Number()) }
+
+func unzigzag(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
 
 // Bits reads eight bytes.
-func (r *Reader) Bits() uint64 {
-	if b := r.take(8); len(b) == 8 {
-		return binary.LittleEndian.Uint64(b)
+func (r *Reader) Bits() uint64 { return r.fixed(8) }
+
+// fixed reads some bytes, and returns them with those that follow above them.
+func (r *Reader) fixed(size int) uint64 {
+	if size > r.end-r.at {
+		r.fail()
+		return 0
 	}
-	return 0
+	r.at += size
+	return binary.LittleEndian.Uint64(r.cursor.buffer[r.at-size:])
 }
 
-func (r *Reader) take(n uint64) (b []byte) {
-	if n > uint64(len(r.rest)) {
+func (r *Reader) take(n uint64) []byte {
+	if n > uint64(r.end-r.at) {
 		r.fail()
 		return nil
 	}
-	b, r.rest = r.rest[:n], r.rest[n:]
-	return b
-}
-
-func (r *Reader) string(n uint64) string {
-	b := r.take(n)
-	return unsafe.String(unsafe.SliceData(b), len(b))
+	r.at += int(n)
+	return r.cursor.buffer[r.at-int(n) : r.at]
 }
 
 // Text reads a text that is rare.
-func (r *Reader) Text() string { return r.string(r.Number()) }
+func (r *Reader) Text() string { return r.cursor.texts.join("", r.take(r.Number())) }
 
-// Word reads a text that may be common.
+// Word reads a text that may be common. Equal words of one run mostly share their bytes.
 func (r *Reader) Word() string {
 	n := r.Number()
 	if n&1 == 1 {
-		return r.string(n >> 1)
+		return r.cursor.texts.join("", r.take(n>>1))
 	}
 	return pick(r, r.cursor.head.words, n>>1)
 }
@@ -110,27 +106,40 @@ func pick[T any](r *Reader, table []T, n uint64) (entry T) {
 	return table[n]
 }
 
-// Teller reads a teller, or nil. The first one loads the run's table of them.
+// Teller reads a teller, or nil.
 func (r *Reader) Teller() *record.Teller {
-	n, c := r.Number(), r.cursor
-	if n == 0 {
-		return nil
+	if n := r.Number(); n > 0 {
+		return r.cursor.teller(n - 1)
 	}
-	if c.tellers == nil {
-		c.LoadTellers()
-	}
-	return pick(r, c.tellers, n-1)
+	return nil
 }
 
 // Era reads an era.
 func (r *Reader) Era() record.Era { return pick(r, r.cursor.head.eras, r.Number()).Era }
 
 // Value reads a value of any kind.
-func (r *Reader) Value() record.Value { return r.valueOf(record.Kind(r.Byte())) }
-
-func (r *Reader) valueOf(kind record.Kind) record.Value {
+func (r *Reader) Value() record.Value {
+	kind := record.Kind(r.Byte())
 	if HasText(kind) {
 		return record.Value{Kind: kind, Text: r.Word()}
 	}
 	return record.Value{Kind: kind, Mant: r.Signed(), Exp: int16(r.Signed())}
+}
+
+// An arena makes many small strings with few allocations.
+type arena struct {
+	bytes []byte
+	used  int
+}
+
+func (a *arena) join(front string, back []byte) string {
+	size := len(front) + len(back)
+	if size > len(a.bytes)-a.used {
+		const least, most = 256, 8 << 10
+		a.bytes, a.used = make([]byte, max(size, min(max(2*len(a.bytes), least), most))), 0
+	}
+	b := a.bytes[a.used:]
+	a.used += size
+	copy(b[copy(b, front):], back)
+	return unsafe.String(unsafe.SliceData(b), size)
 }

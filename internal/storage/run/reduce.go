@@ -35,7 +35,7 @@ type reducedFact struct {
 }
 
 // labelOf leaves a label's two low bytes zero, so that they need not be stored.
-func labelOf(sum record.Sum) uint64 { return sum.Lo << 16 }
+func labelOf(sum record.Sum) uint64 { return sum.Lo << (64 - 8*labelBytes) }
 
 // Reduce takes records of one thing and one network, and yields entries in order of key.
 func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {

@@ -160,24 +160,27 @@ func (r *Run) Close() {
 }
 
 // Bytes returns the whole run, for Load elsewhere. Its reader checks each page.
-func (r *Run) Bytes() ([]byte, error) { return r.readAt(0, r.size) }
+func (r *Run) Bytes() ([]byte, error) { return r.readAt(0, r.size, nil) }
 
+// read returns an extent, and slack.
 func (r *Run) read(e extent) ([]byte, error) {
-	b, err := r.readAt(e.At, e.Size)
+	b, err := r.readAt(e.At, e.Size+slack, nil)
 	if err != nil {
 		return nil, err
 	}
-	return r.checked(e, b)
+	return b, r.check(e, b)
 }
 
-func (r *Run) checked(e extent, b []byte) ([]byte, error) {
-	if xxh3.Hash(b) != e.Sum {
-		return nil, r.damaged(errors.New("wrong checksum"))
+// check takes bytes that begin with an extent.
+func (r *Run) check(e extent, b []byte) error {
+	if e.Size < 0 || xxh3.Hash(b[:e.Size]) != e.Sum {
+		return r.damaged(errors.New("wrong checksum"))
 	}
-	return b, nil
+	return nil
 }
 
-func (r *Run) readAt(at, size int) ([]byte, error) {
+// readAt reads from a file into a buffer, if it is given one, which it may replace with a larger.
+func (r *Run) readAt(at, size int, buffer *[]byte) ([]byte, error) {
 	if at < 0 || size < 0 || size > r.size-at {
 		return nil, r.damaged(io.ErrUnexpectedEOF)
 	}
@@ -188,7 +191,12 @@ func (r *Run) readAt(at, size int) ([]byte, error) {
 	if err != nil {
 		return nil, r.damaged(err)
 	}
-	b := make([]byte, size)
+	if buffer == nil {
+		buffer = new(make([]byte, size))
+	} else if len(*buffer) < size {
+		*buffer = make([]byte, max(size+size/4, min(4*len(*buffer), mostAhead)))
+	}
+	b := (*buffer)[:size]
 	if n, err := f.ReadAt(b, int64(at)); n < size {
 		return nil, r.damaged(err)
 	}

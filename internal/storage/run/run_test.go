@@ -12,6 +12,7 @@ import (
 
 	"entente/internal/memdisk"
 	"entente/internal/record"
+	"entente/internal/verdict"
 )
 
 func pickOf[T any](rng *rand.Rand, items ...T) T { return items[rng.IntN(len(items))] }
@@ -170,7 +171,7 @@ func FuzzBody(f *testing.F) {
 		var w Writer
 		w.Teller(record.Intern("norvale", "source", "b", "roads", "crew"))
 		w.Word("open")
-		w.Era(1)
+		w.Claims([]Claim{{Claim: verdict.Claim{Teller: w.tellers[0], Seq: math.MaxUint64}, Extra: new(Extra)}})
 		w.body = body
 		w.End(Key{Fact: fact}, 0)
 		r, _ := NewDir(nil, 0).Load(w.Close())

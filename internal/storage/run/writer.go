@@ -3,10 +3,8 @@ package run
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"entente/internal/record"
@@ -14,13 +12,20 @@ import (
 
 // Format is the version of a run's bytes. It rises with any change to them, to a
 // label, or to which claims a run keeps. A run of another version is built again.
-const Format = 2
+const Format = 3
 
 const (
 	pageSize     = 4 << 10 // a page ends with the entry that takes it past this
 	mostWords    = 2048
 	longestWord  = 64
+	labelBytes   = 6
 	trailerBytes = 1 + 4 + 8
+)
+
+// What begins an entry, below how many bytes of its thing's name are those of the one before.
+const (
+	isFact = 1 << iota
+	isNewThing
 )
 
 // A Key names one fact, or else the place of a thing, which sorts before its facts.
@@ -54,6 +59,7 @@ func (k Key) Next() Key {
 type Writer struct {
 	out, body []byte
 	index     []byte // of the pages so far
+	pages     int
 	page      int    // where the open page begins
 	thing     string // of its last entry
 	traits    uint8
@@ -64,22 +70,46 @@ type Writer struct {
 	eraIDs  map[record.Era]int
 	tellers []*record.Teller
 	numbers []uint32 // by a teller's Index: one more than its place among tellers, or 0
+
+	shapes    []shape
+	shapeIDs  map[shape]uint32
+	layouts   []layout
+	layoutIDs map[layout]uint32
+
+	// These spare most lookups in the maps.
+	recentWords  [64]int32
+	recentShapes [256]recentShape
+
+	rows [groupClaims]spelling
 }
 
 // Byte writes one byte.
 func (w *Writer) Byte(b uint8) { w.body = append(w.body, b) }
 
 // Number writes a number that is mostly small.
-func (w *Writer) Number(n uint64) { w.body = binary.AppendUvarint(w.body, n) }
+func (w *Writer) Number(n uint64) {
+	for ; n >= 0x80; n >>= 7 {
+		w.body = append(w.body, uint8(n)|0x80)
+	}
+	w.body = append(w.body, uint8(n))
+}
 
 // Signed writes a number that is mostly near zero.
-func (w *Writer) Signed(n int64) { w.body = binary.AppendVarint(w.body, n) }
+func (w *Writer) Signed(n int64) { w.Number(zigzag(n)) }
+
+func zigzag(n int64) uint64 { return uint64(n<<1 ^ n>>63) }
 
 // Bits writes eight bytes.
 func (w *Writer) Bits(n uint64) { w.body = binary.LittleEndian.AppendUint64(w.body, n) }
 
 // Word writes a text that may be common.
-func (w *Writer) Word(text string) { w.body = w.appendWord(w.body, text) }
+func (w *Writer) Word(text string) {
+	if id := w.wordID(text); id >= 0 {
+		w.Number(uint64(id) << 1)
+	} else {
+		w.body = w.appendWord(w.body, text)
+	}
+}
 
 // Text writes a text that is rare.
 func (w *Writer) Text(text string) { w.body = appendText(w.body, text) }
@@ -89,10 +119,22 @@ func appendText(b []byte, text string) []byte {
 }
 
 func (w *Writer) appendWord(b []byte, text string) []byte {
+	if id := w.wordID(text); id >= 0 {
+		return binary.AppendUvarint(b, uint64(id)<<1)
+	}
+	return append(binary.AppendUvarint(b, uint64(len(text))<<1|1), text...)
+}
+
+// wordID returns a text's place among the words, or -1 if it gets none.
+func (w *Writer) wordID(text string) int {
+	recent := &w.recentWords[glance(text)>>26]
+	if int(*recent) < len(w.words) && w.words[*recent] == text {
+		return int(*recent)
+	}
 	id, known := w.wordIDs[text]
 	if !known {
 		if len(w.words) == mostWords || len(text) > longestWord {
-			return append(binary.AppendUvarint(b, uint64(len(text))<<1|1), text...)
+			return -1
 		}
 		if w.wordIDs == nil {
 			w.wordIDs = map[string]int{}
@@ -100,33 +142,22 @@ func (w *Writer) appendWord(b []byte, text string) []byte {
 		id, text = len(w.words), strings.Clone(text)
 		w.wordIDs[text], w.words = id, append(w.words, text)
 	}
-	return binary.AppendUvarint(b, uint64(id)<<1)
+	*recent = int32(id)
+	return id
 }
 
 // Teller writes a teller, or nil.
 func (w *Writer) Teller(t *record.Teller) {
 	if t == nil {
 		w.Byte(0)
-		return
+	} else {
+		w.Number(uint64(w.tellerID(t)) + 1)
 	}
-	if int(t.Index) >= len(w.numbers) {
-		w.numbers = append(w.numbers, make([]uint32, int(t.Index)+1-len(w.numbers))...)
-	}
-	if w.numbers[t.Index] == 0 {
-		w.tellers = append(w.tellers, t)
-		w.numbers[t.Index] = uint32(len(w.tellers))
-	}
-	w.Number(uint64(w.numbers[t.Index]))
 }
 
 // Value writes a value of any kind.
 func (w *Writer) Value(v record.Value) {
-	w.Byte(uint8(v.Kind))
-	w.valueBody(v)
-}
-
-func (w *Writer) valueBody(v record.Value) {
-	if HasText(v.Kind) {
+	if w.Byte(uint8(v.Kind)); HasText(v.Kind) {
 		w.Word(v.Text)
 	} else {
 		w.Signed(v.Mant)
@@ -157,25 +188,29 @@ func (w *Writer) eraID(e record.Era) int {
 	return id
 }
 
-// End makes an entry of what was written since the last.
+// End makes an entry of what was written since the last. Its label loses its two low bytes.
 func (w *Writer) End(key Key, label uint64) {
 	if len(w.body) >= pageSize {
 		w.endPage() // so that its neighbours can be read without it
 	}
 	first := len(w.out) == w.page
 	if first {
-		w.index = appendText(appendText(w.index, key.Thing), key.Attribute)
-		w.index = append(w.index, bit(key.Fact, 1))
+		w.index = append(w.appendWord(appendText(w.index, key.Thing), key.Attribute), bit(key.Fact, 1))
+		w.thing, w.pages = "", w.pages+1
 	}
-	if head := uint64(bit(key.Fact, 1)); first || key.Thing != w.thing {
-		w.out = append(binary.AppendUvarint(w.out, uint64(len(key.Thing)+1)<<1|head), key.Thing...)
+	if head := bit(key.Fact, isFact); first || key.Thing != w.thing {
+		shared := 0
+		for shared < min(len(key.Thing), len(w.thing)) && key.Thing[shared] == w.thing[shared] {
+			shared++
+		}
+		w.out, w.thing = appendText(binary.AppendUvarint(w.out, uint64(shared)<<2|isNewThing|uint64(head)), key.Thing[shared:]), key.Thing
 	} else {
-		w.out = append(w.out, uint8(head))
+		w.out = append(w.out, head)
 	}
-	if w.thing = key.Thing; key.Fact {
+	if key.Fact {
 		w.out = w.appendWord(w.out, key.Attribute)
 	}
-	w.out = binary.LittleEndian.AppendUint64(w.out, label)
+	w.out = binary.LittleEndian.AppendUint64(w.out, label>>(64-8*labelBytes))[:len(w.out)+labelBytes]
 	w.out = append(binary.AppendUvarint(w.out, uint64(len(w.body))), w.body...)
 	if w.body = w.body[:0]; len(w.out)-w.page >= pageSize {
 		w.endPage()
@@ -205,28 +240,34 @@ func (w *Writer) Empty() bool { return len(w.out) == 0 }
 // Close returns the run.
 func (w *Writer) Close() []byte {
 	w.endPage()
-	tellers := s2.Encode(nil, w.spellTellers())
+	tellers := w.appendTellers(nil)
 	head := append(appendExtent(binary.AppendUvarint(nil, uint64(len(w.out))), tellers), w.traits)
-	head = binary.AppendUvarint(head, uint64(len(w.words)))
-	for _, word := range w.words {
-		head = appendText(head, word)
-	}
-	head = binary.AppendUvarint(head, uint64(len(w.eras)))
-	for _, era := range w.eras {
-		head = binary.AppendVarint(binary.LittleEndian.AppendUint64(head, uint64(era.Era)), era.zeroMS)
-	}
-	head = append(head, w.index...)
+	head = appendList(head, w.words, appendText)
+	head = appendList(head, w.eras, func(b []byte, e era) []byte {
+		return binary.AppendVarint(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, uint64(e.Era)), e.ms), int64(e.tick))
+	})
+	head = appendList(head, w.shapes, func(b []byte, s shape) []byte { return s.appendTo(b) })
+	head = appendList(head, w.layouts, func(b []byte, l layout) []byte { return binary.LittleEndian.AppendUint64(b, uint64(l)) })
+	head = append(binary.AppendUvarint(head, uint64(w.pages)), w.index...)
 	trailer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{Format}, uint32(len(head))), xxh3.Hash(head))
 	b := bytes.Join([][]byte{w.out, tellers, head, trailer}, nil)
 	w.reset()
 	return b
 }
 
+func appendList[T any](b []byte, list []T, appendOne func([]byte, T) []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(list)))
+	for _, one := range list {
+		b = appendOne(b, one)
+	}
+	return b
+}
+
 // Finish is Close and Load. It leaves the tellers in the cache, as finding them by name is dear.
 func (w *Writer) Finish(d *Dir) *Run {
-	tellers := slices.Clone(w.tellers)
+	tellers := w.roll()
 	r, _ := d.Load(w.Close()) // only another format fails
-	d.cache.put(&part{partKey{r.serial, tellersPart}, tellers, partBytes + 8*len(tellers)})
+	d.cache.put(&part{partKey{r.serial, tellersPart}, tellers, partBytes + 4*chunkTellers*len(tellers)})
 	return r
 }
 
@@ -239,19 +280,7 @@ func (w *Writer) reset() {
 		w.out, w.body = nil, nil
 	}
 	clear(w.wordIDs)
-	*w = Writer{out: w.out[:0], body: w.body[:0], wordIDs: w.wordIDs, tellers: w.tellers[:0], numbers: w.numbers}
-}
-
-// spellTellers writes each stretch of tellers of one network after that network's name.
-func (w *Writer) spellTellers() (b []byte) {
-	for rest := w.tellers; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].Network == rest[0].Network {
-			n++
-		}
-		names := record.SpellTellers(rest[:n])
-		b = append(binary.AppendUvarint(appendText(b, rest[0].Network), uint64(len(names))), names...)
-		rest = rest[n:]
-	}
-	return b
+	clear(w.shapeIDs)
+	clear(w.layoutIDs)
+	*w = Writer{out: w.out[:0], body: w.body[:0], tellers: w.tellers[:0], numbers: w.numbers, wordIDs: w.wordIDs, shapeIDs: w.shapeIDs, layoutIDs: w.layoutIDs}
 }

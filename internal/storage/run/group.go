@@ -1,0 +1,247 @@
+package run
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"entente/internal/record"
+)
+
+// A body of claims is groups. Within one, each field is as wide as its widest claim needs, so reading takes no branch.
+const (
+	groupBits   = 4
+	groupClaims = 1 << groupBits
+	// A field is read with one load if it is no wider than this, and else with two.
+	narrow = 56
+)
+
+const tickMS = int64(record.Tick / time.Millisecond)
+
+// Claims writes a body of claims.
+func (w *Writer) Claims(claims []Claim) {
+	for group := range slices.Chunk(claims, groupClaims) {
+		w.group(group)
+	}
+}
+
+func (w *Writer) group(claims []Claim) {
+	var all [fields]uint64
+	var marks uint16
+	for i := range claims {
+		row := &w.rows[i]
+		w.spell(row, claims, i)
+		for field := range all {
+			all[field] |= row.numbers[field]
+		}
+		marks |= row.marks
+	}
+	var l layout
+	for field, n := range all {
+		l |= layout(bits.Len64(n)) << (8 * field)
+	}
+	w.Number(uint64(w.layoutID(l)))
+
+	const mostBytes = 1 + groupClaims*fields*8 + slack
+	at := len(w.body)
+	if cap(w.body)-at < mostBytes {
+		w.body = slices.Grow(w.body, mostBytes)
+	}
+	out, held, count := w.body[:cap(w.body)], uint64(len(claims)-1), uint(groupBits)
+	put := func(n uint64, width uint) {
+		held |= n << (count & 7)
+		binary.LittleEndian.PutUint64(out[at:], held)
+		count += width
+		at, held, count = at+int(count/8), held>>(count&56), count&7
+	}
+	for i := range claims {
+		row := &w.rows[i]
+		widths := l & row.present
+		for field := range fields {
+			n, width := row.numbers[field], uint(uint8(widths))
+			if widths >>= 8; width > narrow {
+				put(n&(1<<32-1), 32)
+				n, width = n>>32, width-32
+			}
+			put(n, width)
+		}
+	}
+	w.body = w.body[:at+int(count+7)/8]
+	for i := 0; i < len(claims) && marks&(hasOwnText|hasExtra) != 0; i++ {
+		if w.rows[i].marks&hasOwnText != 0 {
+			w.Text(claims[i].Value.Text)
+		}
+		if claims[i].Extra != nil {
+			w.extra(&claims[i])
+		}
+	}
+}
+
+// A spelling is a claim as numbers. Those of the fields that it lacks are zero.
+type spelling struct {
+	numbers [fields]uint64
+	present layout
+	marks   uint16
+}
+
+func (w *Writer) spell(row *spelling, claims []Claim, i int) {
+	c := &claims[i]
+	id := w.eraID(c.Stamp.Era)
+	zero := &w.eras[id]
+	if !zero.set {
+		zero.centre(claims)
+	}
+	n, latest, mantissa := &row.numbers, c.Stamp.Latest, c.Value.Mant
+	s := shape{c.Value.Text, form{uint32(id), c.Value.Exp, mark(c.HomeOnly, isHomeOnly) | mark(c.Extra != nil, hasExtra) |
+		mark(c.Confidence != 0, hasConfidence) | mark(!HasText(c.Value.Kind), hasMantissa), c.Value.Kind, c.Lineage}}
+	if mantissa < 0 {
+		s.marks, mantissa = s.marks|isNegative, ^mantissa
+	}
+	n[tellerField], n[seqField], n[mantissaField], n[confidenceField] = uint64(w.tellerID(c.Teller)), c.Seq, uint64(mantissa), uint64(c.Confidence)
+	n[latestField], n[widthField], n[readingField] = 0, 0, 0
+	if latest != record.NoLatest {
+		s.marks, n[latestField] = s.marks|hasLatest, zigzag(int64(latest-zero.tick))
+	}
+	if c.Stamp.Earliest != record.NoEarliest {
+		s.marks, n[widthField] = s.marks|hasEarliest, uint64(uint32(latest-c.Stamp.Earliest))
+	}
+	// Devices' clocks mostly agree with each other and run with their stamps, so only the difference is kept.
+	if ms, stampMS := c.Reading/1000, zero.ms+int64(latest)*tickMS; ms*1000 == c.Reading {
+		s.marks, n[readingField] = s.marks|hasReading, zigzag(ms-stampMS)
+	} else if c.Reading != record.NoReading {
+		s.marks, n[readingField] = s.marks|hasReading|readsMicroseconds, zigzag(c.Reading-1000*stampMS)
+	}
+	shapeID, present := w.shapeID(&s)
+	n[shapeField], row.present, row.marks = uint64(shapeID), present, s.marks
+}
+
+func mark(set bool, value uint16) uint16 {
+	if set {
+		return value
+	}
+	return 0
+}
+
+// centre chooses an era's zeros: the medians of the first group that has claims in it.
+func (e *era) centre(claims []Claim) {
+	var ticks, clocks []int64
+	for i := range claims {
+		if c := &claims[i]; c.Stamp.Era == e.Era && c.Stamp.Latest != record.NoLatest {
+			if ticks = append(ticks, int64(c.Stamp.Latest)); c.Reading != record.NoReading {
+				clocks = append(clocks, c.Reading/1000-int64(c.Stamp.Latest)*tickMS)
+			}
+		}
+	}
+	median := func(all []int64, otherwise int64) int64 {
+		if slices.Sort(all); len(all) > 0 {
+			return (all[len(all)/2] + all[(len(all)-1)/2]) / 2
+		}
+		return otherwise
+	}
+	e.tick, e.ms, e.set = int32(median(ticks, 0)), median(clocks, e.Label(0).UnixMilli()), true
+}
+
+func (w *Writer) layoutID(l layout) uint32 {
+	id, known := w.layoutIDs[l]
+	if !known {
+		if w.layoutIDs == nil {
+			w.layoutIDs = map[layout]uint32{}
+		}
+		id, w.layouts = uint32(len(w.layouts)), append(w.layouts, l)
+		w.layoutIDs[l] = id
+	}
+	return id
+}
+
+// Claims appends a body of claims to some.
+func (r *Reader) Claims(claims []Claim) []Claim {
+	for r.More() {
+		l := pick(r, r.cursor.head.layouts, r.Number())
+		from := len(claims)
+		n := int(r.cursor.buffer[r.at]%groupClaims) + 1
+		if claims = slices.Grow(claims, n)[:from+n]; !r.group(l, claims[from:]) {
+			r.fail()
+			return claims[:from]
+		}
+	}
+	return claims
+}
+
+func (r *Reader) group(l layout, claims []Claim) (ok bool) {
+	cursor := r.cursor
+	moulds, in := cursor.head.moulds, cursor.buffer[r.at:r.end+slack]
+	bit, last := uint(groupBits), uint(r.end-r.at)
+	load := func(width uint) uint64 {
+		n := binary.LittleEndian.Uint64(in[min(bit/8, last):]) >> (bit % 8) & (1<<(width&63) - 1)
+		bit += width
+		return n
+	}
+	var ownTexts, extras uint32
+	var n [fields]uint64
+	for i := range claims {
+		id := load(uint(uint8(l)))
+		if id >= uint64(len(moulds)) {
+			return false
+		}
+		m := &moulds[id]
+		if widths := l & m.present; isNarrow(widths) {
+			n[tellerField], n[seqField] = load(uint(uint8(widths>>(8*tellerField)))), load(uint(uint8(widths>>(8*seqField))))
+			n[latestField], n[widthField] = load(uint(uint8(widths>>(8*latestField)))), load(uint(uint8(widths>>(8*widthField))))
+			n[readingField], n[mantissaField] = load(uint(uint8(widths>>(8*readingField)))), load(uint(uint8(widths>>(8*mantissaField))))
+			n[confidenceField] = load(uint(widths >> (8 * confidenceField)))
+		} else {
+			for field := tellerField; field < fields; field++ {
+				width := uint(uint8(widths >> (8 * field)))
+				n[field] = load(min(width, 32)) | load(max(width, 32)-32)<<32
+			}
+		}
+		c := &claims[i]
+		if c.Teller = cursor.teller(n[tellerField]); c.Teller == nil {
+			return false
+		}
+		m.fill(c, &n)
+		ownTexts, extras = ownTexts|uint32(m.marks&hasOwnText)/hasOwnText<<i, extras|uint32(m.marks&hasExtra)/hasExtra<<i
+	}
+	if (bit+7)/8 > last {
+		return false
+	}
+	r.at += int(bit+7) / 8
+	for rest := ownTexts | extras; rest != 0; rest &= rest - 1 {
+		i := bits.TrailingZeros32(rest)
+		if ownTexts>>i&1 != 0 {
+			claims[i].Value.Text = r.Text()
+		}
+		if extras>>i&1 != 0 {
+			r.extra(&claims[i])
+		}
+	}
+	return true
+}
+
+func isNarrow(l layout) bool {
+	const each = 0x0101010101010101
+	return (l+(127-narrow)*each|l)&(128*each) == 0
+}
+
+func (m *mould) fill(c *Claim, n *[fields]uint64) {
+	latest := m.zero.tick + int32(unzigzag(n[latestField]))
+	if m.marks&hasLatest == 0 {
+		latest = record.NoLatest
+	}
+	earliest := latest - int32(n[widthField])
+	if m.marks&hasEarliest == 0 {
+		earliest = record.NoEarliest
+	}
+	reading, stampMS := unzigzag(n[readingField]), m.zero.ms+int64(latest)*tickMS
+	if m.marks&readsMicroseconds == 0 {
+		reading *= 1000
+	}
+	if reading += 1000 * stampMS; m.marks&hasReading == 0 {
+		reading = record.NoReading
+	}
+	c.Seq, c.Reading, c.Confidence = n[seqField], reading, uint8(n[confidenceField])
+	c.Stamp.Era, c.Stamp.Earliest, c.Stamp.Latest = m.zero.Era, earliest, latest
+	c.Value.Text, c.Value.Mant, c.Value.Exp, c.Value.Kind = m.text, int64(n[mantissaField])^-int64(m.marks&isNegative/isNegative), m.exp, m.kind
+	c.Lineage, c.Marks, c.Ref, c.Extra, c.HomeOnly = m.lineage, 0, "", nil, m.marks&isHomeOnly != 0
+}

@@ -1,0 +1,126 @@
+package run
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// A shape is what many claims of a run have in common. A claim names its shape, and adds only numbers.
+type shape struct {
+	text string
+	form
+}
+
+type form struct {
+	era     uint32 // its place in the run's table
+	exp     int16
+	marks   uint16
+	kind    record.Kind
+	lineage verdict.Lineage
+}
+
+// The marks of a shape.
+const (
+	isHomeOnly = 1 << iota
+	hasExtra
+	hasOwnText // in the place of the shape's
+	hasConfidence
+	hasReading
+	readsMicroseconds
+	hasEarliest
+	hasLatest
+	isNegative
+	hasMantissa
+)
+
+// The numbers of a claim, in the order in which they are stored.
+const (
+	shapeField = iota
+	tellerField
+	seqField
+	latestField
+	widthField
+	readingField
+	mantissaField
+	confidenceField
+	fields
+)
+
+// A layout has a byte for each field: its width in bits.
+type layout uint64
+
+// present returns the layout with all ones in the fields that a claim of this form has.
+func (f form) present() layout {
+	l := layout(1<<(8*latestField) - 1)
+	for field, mark := range [...]uint16{
+		latestField: hasLatest, widthField: hasEarliest, readingField: hasReading, mantissaField: hasMantissa, confidenceField: hasConfidence,
+	} {
+		if f.marks&mark != 0 {
+			l |= 0xff << (8 * field)
+		}
+	}
+	return l
+}
+
+// A mould is a shape made ready for decoding.
+type mould struct {
+	shape
+	zero    era
+	present layout
+}
+
+// mostShapes is how many shapes a run has before no more get a text.
+const mostShapes = 1024
+
+// shapeID may take the text out of a shape.
+func (w *Writer) shapeID(s *shape) (id uint32, present layout) {
+	recent := &w.recentShapes[(uint32(s.marks)*0x9e3779b1+uint32(s.exp)*0x85ebca6b+s.era*0x27d4eb2f+glance(s.text))>>24]
+	if recent.present != 0 && recent.form == s.form && recent.text == s.text {
+		return recent.id, recent.present
+	}
+	id, known := w.shapeIDs[*s]
+	if !known {
+		if s.text != "" && (len(w.shapes) >= mostShapes || len(s.text) > longestWord) {
+			s.text, s.marks = "", s.marks|hasOwnText
+			return w.shapeID(s)
+		}
+		if w.shapeIDs == nil {
+			w.shapeIDs = map[shape]uint32{}
+		}
+		id, w.shapes = uint32(len(w.shapes)), append(w.shapes, shape{strings.Clone(s.text), s.form})
+		w.shapeIDs[w.shapes[id]] = id
+	}
+	*recent = recentShape{w.shapes[id], id, s.present()}
+	return id, recent.present
+}
+
+type recentShape struct {
+	shape
+	id      uint32
+	present layout
+}
+
+// glance is a hash that tells most short words apart, in its high bits.
+func glance(text string) uint32 {
+	if text == "" {
+		return 0
+	}
+	return (uint32(len(text)) | uint32(text[0])<<8 | uint32(text[len(text)/2])<<16 | uint32(text[len(text)-1])<<24) * 0xc2b2ae35
+}
+
+func (s *shape) appendTo(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, uint8(s.kind), uint8(s.lineage)), uint64(s.marks))
+	return appendText(binary.AppendVarint(binary.AppendUvarint(b, uint64(s.era)), int64(s.exp)), s.text)
+}
+
+func (r *Reader) mould(eras []era) (m mould) {
+	m.kind, m.lineage, m.marks = record.Kind(r.Byte()), verdict.Lineage(r.Byte()), uint16(r.Number())
+	m.zero, m.exp, m.text, m.present = pick(r, eras, r.Number()), int16(r.Signed()), r.Text(), m.form.present()
+	if m.lineage > verdict.Unreadable {
+		r.fail()
+	}
+	return m
+}

@@ -1,0 +1,191 @@
+package run
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/record"
+)
+
+// chunkTellers is how many tellers are spelt together. A read of one fact looks up only the chunks that it meets.
+const chunkTellers = 256
+
+// A roll is a run's table of tellers. It is safe for concurrent use.
+type roll []atomic.Pointer[chunk]
+
+// A chunk has names until it is first used, and is then replaced by one with the Index of each
+// teller. Pointers would have every collection go through millions of them.
+type chunk struct {
+	names   []byte
+	tellers []uint32
+}
+
+// tellerID returns a teller's place in the run's table.
+func (w *Writer) tellerID(t *record.Teller) uint32 {
+	if int(t.Index) >= len(w.numbers) {
+		w.numbers = append(w.numbers, make([]uint32, int(t.Index)+1-len(w.numbers))...)
+	}
+	if w.numbers[t.Index] == 0 {
+		w.tellers = append(w.tellers, t)
+		w.numbers[t.Index] = uint32(len(w.tellers))
+	}
+	return w.numbers[t.Index] - 1
+}
+
+// appendTellers writes, in each chunk, each stretch of tellers of one network after that network's name.
+func (w *Writer) appendTellers(dst []byte) []byte {
+	var plain, packed []byte
+	for rest := range slices.Chunk(w.tellers, chunkTellers) {
+		for plain = plain[:0]; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].Network == rest[0].Network {
+				n++
+			}
+			names := record.SpellTellers(rest[:n])
+			plain = append(binary.AppendUvarint(appendText(plain, rest[0].Network), uint64(len(names))), names...)
+			rest = rest[n:]
+		}
+		packed = s2.Encode(packed[:cap(packed)], plain)
+		dst = append(binary.AppendUvarint(dst, uint64(len(packed))), packed...)
+	}
+	return dst
+}
+
+// roll returns the table of the run so far, in need of no looking up.
+func (w *Writer) roll() roll {
+	all, indexes := make(roll, (len(w.tellers)+chunkTellers-1)/chunkTellers), indexesOf(w.tellers)
+	for i := range all {
+		all[i].Store(&chunk{tellers: indexes[i*chunkTellers : min((i+1)*chunkTellers, len(indexes))]})
+	}
+	return all
+}
+
+func indexesOf(tellers []*record.Teller) []uint32 {
+	indexes := make([]uint32, len(tellers))
+	for i, t := range tellers {
+		indexes[i] = t.Index
+	}
+	return indexes
+}
+
+func (r *Run) roll() (roll, error) {
+	return cached(r, tellersPart, func() (roll, int, error) {
+		h, err := r.readHead()
+		if err != nil {
+			return nil, 0, err
+		}
+		in, err := r.reader(h.tellers)
+		if err != nil {
+			return nil, 0, err
+		}
+		var chunks []*chunk
+		for in.More() {
+			chunks = append(chunks, &chunk{names: in.take(in.Number())})
+		}
+		all := make(roll, len(chunks))
+		for i, c := range chunks {
+			all[i].Store(c)
+		}
+		return all, h.tellers.Size + 4*chunkTellers*len(all), in.cursor.err
+	})
+}
+
+// lookUp returns the Index of each teller of a chunk.
+func (r *Run) lookUp(at *atomic.Pointer[chunk]) ([]uint32, error) {
+	c := at.Load()
+	if c.names == nil {
+		return c.tellers, nil
+	}
+	plain, err := s2.Decode(nil, c.names)
+	in := Reader{cursor: &Cursor{run: r, buffer: append(plain, make([]byte, slack)...)}, end: len(plain)}
+	tellers := make([]*record.Teller, 0, chunkTellers)
+	for in.More() && err == nil {
+		tellers, err = record.ReadTellers(tellers, in.Text(), in.take(in.Number()))
+	}
+	if err != nil {
+		return nil, r.damaged(err)
+	}
+	if c = (&chunk{tellers: indexesOf(tellers)}); in.cursor.err == nil {
+		at.Store(c)
+	}
+	return c.tellers, in.cursor.err
+}
+
+// LoadTellers reads the run's table of tellers now, so that no later body can fail for a fault of the disk.
+func (c *Cursor) LoadTellers() {
+	var err error
+	if c.err == nil && c.roll == nil {
+		c.roll, err = c.run.roll()
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+// teller returns the teller at a place in the table, or nil after an error.
+func (c *Cursor) teller(n uint64) *record.Teller {
+	if n/chunkTellers < uint64(len(c.roll)) {
+		if tellers := c.roll[n/chunkTellers].Load().tellers; n%chunkTellers < uint64(len(tellers)) {
+			return record.TellerAt(tellers[n%chunkTellers])
+		}
+	}
+	c.LoadTellers()
+	var tellers []uint32
+	var err error
+	if n/chunkTellers < uint64(len(c.roll)) {
+		tellers, err = c.run.lookUp(&c.roll[n/chunkTellers])
+	}
+	if err == nil && n%chunkTellers >= uint64(len(tellers)) {
+		err = c.run.damaged(errMalformed)
+	}
+	if err != nil {
+		c.fail(err)
+		return nil
+	}
+	return record.TellerAt(tellers[n%chunkTellers])
+}
+
+// HasTeller reports whether the run has a teller that wanted accepts.
+func (r *Run) HasTeller(wanted func(*record.Teller) bool) (bool, error) {
+	all, err := r.roll()
+	for i := 0; i < len(all) && err == nil; i++ {
+		var tellers []uint32
+		tellers, err = r.lookUp(&all[i])
+		if slices.ContainsFunc(tellers, func(index uint32) bool { return wanted(record.TellerAt(index)) }) {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// A Source stands for one source of one network, in any process.
+type Source uint64
+
+// SourceOf returns the Source with these names.
+func SourceOf(network, name string) Source {
+	return Source(xxh3.HashStringSeed(name, xxh3.HashString(network)))
+}
+
+// Names reports whether the run may have a teller of any of some sources.
+func (r *Run) Names(sources []Source) (bool, error) {
+	if len(sources) == 0 {
+		return false, nil
+	}
+	named, err := cached(r, sourcesPart, func() (named []uint32, _ int, err error) {
+		_, err = r.HasTeller(func(t *record.Teller) bool {
+			named = append(named, uint32(SourceOf(t.Network, t.Source)))
+			return false
+		})
+		slices.Sort(named)
+		named = slices.Clone(slices.Compact(named))
+		return named, 4 * len(named), err
+	})
+	return slices.ContainsFunc(sources, func(s Source) bool {
+		_, found := slices.BinarySearch(named, uint32(s))
+		return found
+	}), err
+}
