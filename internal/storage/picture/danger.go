@@ -15,6 +15,7 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		s := sieveOf(filter)
 		var best listed
+		var inputs run.Copy
 		thing, most, unsafe := "", -1, false
 		end := func() bool {
 			found := most >= 0
@@ -28,6 +29,7 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 			thing, unsafe = r.key.Thing, unsafe || r.concern == verdict.Unread || r.concern > verdict.AllClear
 			if n := attention(r.concern, r.rank > 0); s.fact(r) && (n > most || n == most && r.before(&best)) {
 				best, most = *r, n
+				best.unread = inputs.Of(r.unread)
 			}
 		}
 		end()

@@ -143,3 +143,16 @@ func (a *arena) join(front string, back []byte) string {
 	copy(b[copy(b, front):], back)
 	return unsafe.String(unsafe.SliceData(b), size)
 }
+
+// A Copy keeps what is left of a body after its cursor has moved, in a buffer that it reuses.
+type Copy struct{ cursor Cursor }
+
+// Of returns a reader of the same bytes, which is valid until the next call. Its errors reach no other cursor.
+func (c *Copy) Of(r Reader) Reader {
+	if !r.More() {
+		return Reader{}
+	}
+	c.cursor.run, c.cursor.head, c.cursor.roll = r.cursor.run, r.cursor.head, r.cursor.roll
+	c.cursor.buffer = append(c.cursor.buffer[:0], r.cursor.buffer[r.at:r.end+slack]...)
+	return Reader{&c.cursor, 0, r.end - r.at}
+}
