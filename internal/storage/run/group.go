@@ -37,11 +37,12 @@ func (w *Writer) group(claims []Claim) {
 		}
 		marks |= row.marks
 	}
-	var l layout
+	var codes uint32
 	for field, n := range all {
-		l |= layout(bits.Len64(n)) << (8 * field)
+		codes |= uint32(widthCodes[field][bits.Len64(n)]) << (4 * field)
 	}
-	w.Number(uint64(w.layoutID(l)))
+	l := layoutOf(codes)
+	w.body = append(w.body, uint8(codes), uint8(codes>>8), uint8(codes>>16), uint8(codes>>24))
 
 	const mostBytes = 1 + groupClaims*fields*8 + slack
 	at := len(w.body)
@@ -57,10 +58,10 @@ func (w *Writer) group(claims []Claim) {
 	}
 	for i := range claims {
 		row := &w.rows[i]
-		widths := l & row.present
+		own := l & row.present
 		for field := range fields {
-			n, width := row.numbers[field], uint(uint8(widths))
-			if widths >>= 8; width > narrow {
+			n, width := row.numbers[field], uint(uint8(own))
+			if own >>= 8; width > narrow {
 				put(n&(1<<32-1), 32)
 				n, width = n>>32, width-32
 			}
@@ -142,22 +143,10 @@ func (e *era) centre(claims []Claim) {
 	e.tick, e.ms, e.set = int32(median(ticks, 0)), median(clocks, e.Label(0).UnixMilli()), true
 }
 
-func (w *Writer) layoutID(l layout) uint32 {
-	id, known := w.layoutIDs[l]
-	if !known {
-		if w.layoutIDs == nil {
-			w.layoutIDs = map[layout]uint32{}
-		}
-		id, w.layouts = uint32(len(w.layouts)), append(w.layouts, l)
-		w.layoutIDs[l] = id
-	}
-	return id
-}
-
 // Claims appends a body of claims to some.
 func (r *Reader) Claims(claims []Claim) []Claim {
 	for r.More() {
-		l := pick(r, r.cursor.head.layouts, r.Number())
+		l := layoutOf(uint32(r.fixed(4)))
 		from := len(claims)
 		n := int(r.cursor.buffer[r.at]%groupClaims) + 1
 		if claims = slices.Grow(claims, n)[:from+n]; !r.group(l, claims[from:]) {
@@ -185,14 +174,14 @@ func (r *Reader) group(l layout, claims []Claim) (ok bool) {
 			return false
 		}
 		m := &moulds[id]
-		if widths := l & m.present; isNarrow(widths) {
-			n[tellerField], n[seqField] = load(uint(uint8(widths>>(8*tellerField)))), load(uint(uint8(widths>>(8*seqField))))
-			n[latestField], n[widthField] = load(uint(uint8(widths>>(8*latestField)))), load(uint(uint8(widths>>(8*widthField))))
-			n[readingField], n[mantissaField] = load(uint(uint8(widths>>(8*readingField)))), load(uint(uint8(widths>>(8*mantissaField))))
-			n[confidenceField] = load(uint(widths >> (8 * confidenceField)))
+		if own := l & m.present; isNarrow(own) {
+			n[tellerField], n[seqField] = load(uint(uint8(own>>(8*tellerField)))), load(uint(uint8(own>>(8*seqField))))
+			n[latestField], n[widthField] = load(uint(uint8(own>>(8*latestField)))), load(uint(uint8(own>>(8*widthField))))
+			n[readingField], n[mantissaField] = load(uint(uint8(own>>(8*readingField)))), load(uint(uint8(own>>(8*mantissaField))))
+			n[confidenceField] = load(uint(own >> (8 * confidenceField)))
 		} else {
 			for field := tellerField; field < fields; field++ {
-				width := uint(uint8(widths >> (8 * field)))
+				width := uint(uint8(own >> (8 * field)))
 				n[field] = load(min(width, 32)) | load(max(width, 32)-32)<<32
 			}
 		}

@@ -15,7 +15,6 @@ type head struct {
 	words   []string
 	eras    []era
 	moulds  []mould
-	layouts []layout
 	pages   []page
 }
 
@@ -69,7 +68,6 @@ func (r *Run) readHead() (*head, error) {
 		h.words, in.cursor.head = readList(&in, in.Text), h
 		h.eras = readList(&in, func() era { return era{Era: record.Era(in.Bits()), ms: in.Signed(), tick: int32(in.Signed())} })
 		h.moulds = readList(&in, func() mould { return in.mould(h.eras) })
-		h.layouts = readList(&in, func() layout { return layout(in.Bits()) })
 		at := 0
 		h.pages = readList(&in, func() page {
 			p := page{Key{in.Text(), in.Word(), in.Byte() == 1}, in.extent(at)}

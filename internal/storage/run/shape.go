@@ -2,6 +2,7 @@ package run
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"entente/internal/record"
@@ -51,6 +52,37 @@ const (
 
 // A layout has a byte for each field: its width in bits.
 type layout uint64
+
+// widths are those that each field can have, so that four bits name one.
+var widths = [fields][16]uint8{
+	shapeField:      {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 16, 24, 32},
+	tellerField:     {0, 2, 4, 6, 8, 9, 10, 11, 12, 13, 14, 15, 16, 18, 20, 32},
+	seqField:        {4, 7, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 20, 24, 32, 64},
+	latestField:     {0, 8, 12, 14, 16, 17, 18, 19, 20, 21, 22, 23, 24, 26, 28, 32},
+	widthField:      {0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 16, 20, 32},
+	readingField:    {0, 10, 12, 14, 16, 18, 20, 21, 22, 23, 24, 26, 32, 42, 52, 64},
+	mantissaField:   {0, 1, 4, 6, 8, 9, 10, 11, 12, 13, 16, 20, 32, 50, 56, 64},
+	confidenceField: {0, 1, 2, 3, 4, 5, 6, 7, 8, 8, 8, 8, 8, 8, 8, 8},
+}
+
+// widthCodes has, for each field and each length in bits, the place of the least width that holds it.
+var widthCodes = func() (codes [fields][65]uint8) {
+	for field := range codes {
+		for length := range codes[field] {
+			code, _ := slices.BinarySearch(widths[field][:], uint8(length))
+			codes[field][length] = uint8(code)
+		}
+	}
+	return codes
+}()
+
+// layoutOf takes the code of each field's width.
+func layoutOf(codes uint32) (l layout) {
+	for field := range widths {
+		l |= layout(widths[field][codes>>(4*field)&15]) << (8 * field)
+	}
+	return l
+}
 
 // present returns the layout with all ones in the fields that a claim of this form has.
 func (f form) present() layout {

@@ -71,10 +71,8 @@ type Writer struct {
 	tellers []*record.Teller
 	numbers []uint32 // by a teller's Index: one more than its place among tellers, or 0
 
-	shapes    []shape
-	shapeIDs  map[shape]uint32
-	layouts   []layout
-	layoutIDs map[layout]uint32
+	shapes   []shape
+	shapeIDs map[shape]uint32
 
 	// These spare most lookups in the maps.
 	recentWords  [64]int32
@@ -247,7 +245,6 @@ func (w *Writer) Close() []byte {
 		return binary.AppendVarint(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, uint64(e.Era)), e.ms), int64(e.tick))
 	})
 	head = appendList(head, w.shapes, func(b []byte, s shape) []byte { return s.appendTo(b) })
-	head = appendList(head, w.layouts, func(b []byte, l layout) []byte { return binary.LittleEndian.AppendUint64(b, uint64(l)) })
 	head = append(binary.AppendUvarint(head, uint64(w.pages)), w.index...)
 	trailer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{Format}, uint32(len(head))), xxh3.Hash(head))
 	b := bytes.Join([][]byte{w.out, tellers, head, trailer}, nil)
@@ -281,6 +278,5 @@ func (w *Writer) reset() {
 	}
 	clear(w.wordIDs)
 	clear(w.shapeIDs)
-	clear(w.layoutIDs)
-	*w = Writer{out: w.out[:0], body: w.body[:0], tellers: w.tellers[:0], numbers: w.numbers, wordIDs: w.wordIDs, shapeIDs: w.shapeIDs, layoutIDs: w.layoutIDs}
+	*w = Writer{out: w.out[:0], body: w.body[:0], tellers: w.tellers[:0], numbers: w.numbers, wordIDs: w.wordIDs, shapeIDs: w.shapeIDs}
 }
