@@ -100,8 +100,9 @@ func (c *treatyCheckCmd) Run() error {
 
 type treatySignCmd struct {
 	governed
-	File string   `arg:"" help:"The treaty."`
-	With []string `help:"Also adopt this partner's .public file. A network that joins late needs one, for the earlier versions." placeholder:"FILE" sep:"none"`
+	File    string   `arg:"" help:"The treaty."`
+	With    []string `help:"Also adopt this partner's .public file. A network that joins late needs one, for the earlier versions." placeholder:"FILE" sep:"none"`
+	Without []string `help:"Go on without this member, which the treaty leaves out and which cannot sign. Every member that stays must say so." placeholder:"MEMBER"`
 }
 
 func (*treatySignCmd) Help() string {
@@ -110,7 +111,8 @@ func (*treatySignCmd) Help() string {
 Examples:
 
   entente treaty sign norvale treaty.toml --offline
-  entente treaty sign tessaly treaty.toml --with norvale.public --offline`
+  entente treaty sign tessaly treaty.toml --with norvale.public --offline
+  entente treaty sign norvale version-2.toml --without tessaly`
 }
 
 func (c *treatySignCmd) Run(ctx context.Context) error {
@@ -122,7 +124,7 @@ func (c *treatySignCmd) Run(ctx context.Context) error {
 		if err := n.Adopt(docs...); err != nil && !errors.Is(err, charter.ErrUnknownKey) {
 			return err
 		}
-		if err := n.Sign(text); err != nil {
+		if err := n.Sign(text, c.Without...); err != nil {
 			return fmt.Errorf("%s: %w", c.File, err)
 		}
 		return n.Adopt(docs...)
@@ -146,8 +148,14 @@ func (g *governed) vote(ctx context.Context, path string, act func(n *found.Netw
 
 func standing(d *charter.Draft) string {
 	status := d.Status
-	if status == charter.Waiting {
-		status += " for " + strings.Join(d.Unsigned, ", ")
+	switch unsigned := strings.Join(d.Unsigned, ", "); d.Status {
+	case charter.Waiting:
+		status += " for " + unsigned
+	case charter.Withdrawn:
+		status += ", but no signature can be taken back, so it comes into force if signed already by " + unsigned
+	}
+	if len(d.Without) > 0 {
+		status += ", without " + strings.Join(d.Without, ", ")
 	}
 	for _, network := range slices.Sorted(maps.Keys(d.Refusals)) {
 		status += fmt.Sprintf("; %s refused: %.200q", network, d.Refusals[network])
@@ -162,7 +170,7 @@ type treatyRefuseCmd struct {
 }
 
 func (*treatyRefuseCmd) Help() string {
-	return `A refused draft frees those who signed it to sign another.
+	return `A refused draft frees those who signed it to sign another. Withdrawing from one that you signed frees you too, but it still comes into force if the others signed before they heard.
 
 Examples:
 

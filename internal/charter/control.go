@@ -117,9 +117,12 @@ func (s *State) Pauses() (docs []Document) {
 	return docs
 }
 
-// Withholds reports whether a network has paused a partner, to which no member
-// may then pass on its records.
+// Withholds reports whether no member may pass on a network's records to a partner: it
+// has paused that partner, or was left out of the treaty before the partner joined.
 func (s *State) Withholds(origin, partner string) bool {
+	if agreed := s.audiences[origin]; agreed != nil && agreed.Member(partner) == nil {
+		return true
+	}
 	return slices.ContainsFunc(s.controls[controlKey{kindPause, origin, partner}], func(c *control) bool { return c.Paused })
 }
 

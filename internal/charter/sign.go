@@ -19,19 +19,28 @@ func ParseTreaty(text []byte) (*treaty.Treaty, error) {
 
 // SignTreaty returns the documents by which home signs a treaty, or says why it
 // must not. A network that joins late first adds a member's documents to s, for
-// the parent's text.
-func (s *State) SignTreaty(root *trust.Root, text []byte) ([]Document, error) {
+// the parent's text. Without names members whom it leaves out, and that cannot sign.
+func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]Document, error) {
 	t, err := s.readDraft(text)
 	if err != nil {
 		return nil, err
 	}
-	docs := []Document{root.Document(kindTreaty, t), root.Document(kindSignature, vote{Treaty: t.digest})}
+	for _, network := range without {
+		if !slices.Contains(s.partners, network) {
+			return nil, fmt.Errorf("%.40q is not another member of the treaty in force", network)
+		} else if t.treaty.Member(network) != nil {
+			return nil, fmt.Errorf("it still names %s: remove that [[member]] first", network)
+		}
+	}
+	docs := []Document{root.Document(kindTreaty, t), root.Document(kindSignature, vote{Treaty: t.digest, Without: without})}
 	d := s.Draft(t.digest)
 	switch {
-	case d != nil && d.Status == Refused:
-		return nil, errors.New("it has been refused: change the text, if only a comment, to propose it again")
-	case d != nil && slices.Contains(d.Signed, s.Home()):
+	case d != nil && (d.Status == Refused || d.Status == Withdrawn):
+		return nil, fmt.Errorf("it has been %s: change the text, if only a comment, to propose it again", d.Status)
+	case d != nil && slices.Contains(d.Signed, s.Home()) && len(without) == 0:
 		return nil, nil
+	case d != nil && slices.Contains(d.Signed, s.Home()):
+		return docs, nil
 	case s.inForce != nil && t.treaty.Parent != s.inForce.Digest && (len(s.partners) > 0 || t.treaty.Version <= s.inForce.Treaty.Version):
 		return nil, fmt.Errorf("its parent must be the treaty in force, version %d, %s", s.inForce.Treaty.Version, s.inForce.Digest)
 	}
@@ -41,9 +50,8 @@ func (s *State) SignTreaty(root *trust.Root, text []byte) ([]Document, error) {
 	return docs, nil
 }
 
-// RefuseTreaty returns the documents by which home refuses a draft. The draft
-// dies, and frees its signers, once a member that has not signed it refuses it,
-// or all who have signed it do.
+// RefuseTreaty returns the documents by which home refuses a draft. That frees its
+// signers if home has not signed it, or once all who have signed it refuse it.
 func (s *State) RefuseTreaty(root *trust.Root, text []byte, reason string) ([]Document, error) {
 	t := &treatyText{Text: string(text)}
 	if err := t.check(); err != nil {
@@ -52,7 +60,7 @@ func (s *State) RefuseTreaty(root *trust.Root, text []byte, reason string) ([]Do
 	if d := s.Draft(t.digest); d != nil && (d.Status == InForce || d.Status == Superseded) {
 		return nil, errors.New("every member has signed it, so only a new version can change it")
 	}
-	return []Document{root.Document(kindTreaty, t), root.Document(kindRefusal, vote{t.digest, reason})}, nil
+	return []Document{root.Document(kindTreaty, t), root.Document(kindRefusal, vote{Treaty: t.digest, Reason: reason})}, nil
 }
 
 func (s *State) readDraft(text []byte) (*treatyText, error) {

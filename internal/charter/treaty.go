@@ -44,6 +44,8 @@ func (t *treatyText) check() (err error) {
 type vote struct {
 	Treaty string `json:"treaty"`
 	Reason string `json:"reason,omitempty"`
+	// Without names members that the treaty leaves out, whose signatures this signer does not wait for.
+	Without []string `json:"without,omitempty"`
 }
 
 func (v *vote) check() error {
@@ -58,8 +60,9 @@ const (
 	InForce    = "in force"
 	Superseded = "superseded" // an ancestor of the treaty in force
 	Waiting    = "waiting"    // for signatures
-	Refused    = "refused"
-	Overtaken  = "overtaken" // another version took its place
+	Refused    = "refused"    // by a member that has not signed it
+	Withdrawn  = "withdrawn"  // by all who are known to have signed it; the others' signatures would still complete it
+	Overtaken  = "overtaken"  // another version took its place
 )
 
 // A Draft is one treaty text and where it stands.
@@ -69,18 +72,22 @@ type Draft struct {
 	Treaty         *treaty.Treaty
 	// Signed and Unsigned divide the networks that must sign: its members and its parent's.
 	Signed, Unsigned []string
-	Refusals         map[string]string // network -> reason
+	// Without has those of its parent's members that it leaves out, and does not wait for.
+	Without  []string
+	Refusals map[string]string // network -> reason
 
 	text     *treatyText
 	complete bool
 }
 
 type treaties struct {
-	drafts      []*Draft // by version, then digest
-	inForce     *Draft
-	members     map[string]trust.Anchor // home, and all who are or were members
-	others      []string                // members but home, sorted
-	partners    []string
+	drafts   []*Draft // by version, then digest
+	inForce  *Draft
+	members  map[string]trust.Anchor // home, and all who are or were members
+	others   []string                // members but home, sorted
+	partners []string
+	// audiences has, for each member that was left out without its signature, those whom it had agreed to share with.
+	audiences   map[string]*treaty.Treaty
 	budgetScale int // the highest of the treaty in force and its ancestors
 }
 
@@ -119,8 +126,8 @@ func (s *State) strangers() []trust.Anchor {
 	return slices.SortedFunc(maps.Keys(found), compareAnchors)
 }
 
-// signers returns who must sign t. Those who leave sign too, or a partner could
-// write itself a treaty that needed nobody else. One that keeps no member of its
+// signers returns who must sign t. Those who leave sign too, unless all who stay
+// go without them. One that keeps no member of its
 // parent is how a network that has left goes on: it binds only those that it names.
 func (t *treatyText) signers(parent *treatyText) ([]trust.Anchor, error) {
 	all := slices.Clone(t.anchors)
@@ -152,13 +159,22 @@ type voter struct {
 	digest string
 }
 
-func (s *State) votes(kind string) map[voter]string {
-	votes := map[voter]string{}
+func (s *State) votes(kind string) map[voter]vote {
+	votes := map[voter]vote{}
 	for _, e := range s.byKind[kind] {
 		v := e.body.(*vote)
-		votes[voter{e.Anchor, v.Treaty}] = max(votes[voter{e.Anchor, v.Treaty}], v.Reason)
+		earlier := votes[voter{e.Anchor, v.Treaty}]
+		votes[voter{e.Anchor, v.Treaty}] = vote{v.Treaty, max(earlier.Reason, v.Reason), slices.Concat(earlier.Without, v.Without)}
 	}
 	return votes
+}
+
+// goesWithout reports whether t leaves out a member of its parent, and all who stay have signed it without that one.
+func (t *treatyText) goesWithout(member trust.Anchor, parent *treatyText, signatures map[voter]vote) bool {
+	waits := func(a trust.Anchor) bool {
+		return slices.Contains(parent.anchors, a) && !slices.Contains(signatures[voter{a, t.digest}].Without, member.Network)
+	}
+	return !slices.Contains(t.anchors, member) && !slices.ContainsFunc(t.anchors, waits)
 }
 
 func (s *State) deriveTreaties() {
@@ -169,9 +185,14 @@ func (s *State) deriveTreaties() {
 		withdrawn := 0
 		for _, a := range signers {
 			_, signed := signatures[voter{a, digest}]
-			reason, refused := refusals[voter{a, digest}]
+			// Such a member is not bound, so in its own eyes the draft still waits for it.
+			if !signed && a != s.home && t.goesWithout(a, texts[t.treaty.Parent], signatures) {
+				d.Without = append(d.Without, a.Network)
+				continue
+			}
+			refusal, refused := refusals[voter{a, digest}]
 			if refused {
-				d.Refusals[a.Network] = reason
+				d.Refusals[a.Network] = refusal.Reason
 			}
 			switch {
 			case !signed:
@@ -183,9 +204,11 @@ func (s *State) deriveTreaties() {
 				d.Signed = append(d.Signed, a.Network)
 			}
 		}
-		// Without the second case, a draft for a network that never answers would bind its signers for ever.
-		if len(d.Refusals) > withdrawn || withdrawn > 0 && withdrawn == len(d.Signed) {
+		if len(d.Refusals) > withdrawn {
 			d.Status = Refused
+		} else if withdrawn > 0 && withdrawn == len(d.Signed) {
+			// Otherwise a draft for a network that never answers would bind its signers for ever.
+			d.Status = Withdrawn
 		}
 		d.complete = err == nil && len(d.Unsigned) == 0 && slices.Contains(signers, s.home)
 		s.drafts = append(s.drafts, d)
@@ -204,17 +227,22 @@ func (s *State) deriveTreaties() {
 }
 
 func (s *State) deriveLineage() {
-	s.members = map[string]trust.Anchor{s.Home(): s.home}
+	s.members, s.audiences = map[string]trust.Anchor{s.Home(): s.home}, map[string]*treaty.Treaty{}
 	if s.inForce == nil {
 		return
 	}
 	for _, d := range s.drafts {
-		if (d.Status == Waiting || d.complete) && d.Treaty.Version <= s.inForce.Treaty.Version {
+		if (d.Status == Waiting || d.Status == Withdrawn || d.complete) && d.Treaty.Version <= s.inForce.Treaty.Version {
 			d.Status = Overtaken
 		}
 	}
 	for d := s.inForce; d != nil; d = s.Draft(d.Treaty.Parent) {
 		d.Status, s.budgetScale = Superseded, max(s.budgetScale, d.Treaty.BudgetScale)
+		for _, network := range d.Without {
+			if _, back := s.members[network]; !back {
+				s.audiences[network] = s.Draft(d.Treaty.Parent).Treaty
+			}
+		}
 		for _, a := range d.text.anchors {
 			if _, named := s.members[a.Network]; !named {
 				s.members[a.Network] = a

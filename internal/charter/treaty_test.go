@@ -162,3 +162,48 @@ func TestDraftErrors(t *testing.T) {
 	line := 1 + bytes.Count(text[:bytes.Index(text, key[:20])], []byte("\n"))
 	refused(t, errOf(charter.ParseTreaty(text)), fmt.Sprintf("line %d: root key of tessaly", line))
 }
+
+func TestAWithdrawnDraftIsNotCalledRefused(t *testing.T) {
+	a, b := allies()
+	text := draft(b, "a mistake")
+	check(b.Sign(text))
+	meet(a, b)
+	check(a.Sign(text))
+	check(b.Refuse(text, "a mistake"))
+	wantStatus(t, text, charter.Withdrawn, b)
+	meet(a, b)
+	wantStatus(t, text, charter.InForce, a, b)
+}
+
+func TestGoingOnWithoutASilentMember(t *testing.T) {
+	a, b := allies()
+	silent, late := network("ostia"), network("varn")
+	check(found.Agree(nil, a, b, silent))
+	before := silent.State.TreatyDigest()
+	refused(t, a.Sign(draft(a, ""), "ostia"), "still names ostia")
+	text := bytes.Replace(draft(a, "", late.Member()), []byte(treaty.ExampleEntry(silent.Member())), nil, 1)
+	refused(t, a.Sign(text, "varn"), "not another member")
+	check(a.Sign(text, "ostia"))
+	check(b.Sign(text))
+	meet(a, late)
+	check(late.Sign(text))
+	meet(a, late)
+	meet(a, b)
+	wantStatus(t, text, charter.Waiting, a, b) // one member alone drops nobody
+
+	check(silent.Refuse(text, "no"))
+	check(b.Sign(text, "ostia"))
+	check(b.Adopt(silent.Public()...))
+	meet(a, b)
+	meet(a, late)
+	refused(t, silent.Adopt(a.Public()...), "varn: unknown key")
+	wantStatus(t, text, charter.InForce, a, b, late)
+	refused(t, a.State.AdmitPartner(gateway(silent).Proof), "no treaty in force")
+	check(a.State.Verify("ostia", store(silent).KeyID(), "block", nil, store(silent).Sign("block", nil)))
+	if silent.State.TreatyDigest() != before {
+		t.Error("the others changed the treaty of the member that they left out")
+	}
+	if !a.State.Withholds("ostia", "varn") || a.State.Withholds("ostia", "tessaly") || a.State.Withholds("tessaly", "varn") {
+		t.Error("records are not relayed to just those with whom their network agreed to share")
+	}
+}

@@ -55,9 +55,10 @@ func (n *Network) draftAlone(current *charter.Draft) ([]byte, error) {
 	return toml.Marshal(terms)
 }
 
-// Sign signs a treaty. It is in force here once Adopt has brought the others' signatures.
-func (n *Network) Sign(text []byte) error {
-	docs, err := n.State.SignTreaty(n.Root, text)
+// Sign signs a treaty. It is in force here once Adopt has brought the others' signatures,
+// except those of the former members that it goes without.
+func (n *Network) Sign(text []byte, without ...string) error {
+	docs, err := n.State.SignTreaty(n.Root, text, without...)
 	if err != nil {
 		return fmt.Errorf("sign treaty: %w", err)
 	}
