@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,13 +10,10 @@ import (
 	"entente/internal/federation/summary"
 	"entente/internal/frontier"
 	"entente/internal/placement"
-	"entente/internal/platform/alarm"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/trust"
 )
-
-var alarmSummaryFalse = alarm.Declare("summary_false", alarm.Page)
 
 func (s *Store) openSummaries() (err error) {
 	s.author = &summary.Author{Picture: s.picture, Signer: s.Identity}
@@ -187,58 +183,14 @@ func (r *repairer) copyPieces(ctx context.Context, tips []summary.Tip) {
 func (s *Store) runSummaries() {
 	for pause(s.ctx, 500*time.Millisecond, nil) {
 		l := s.layout()
+		s.summaries.Forget(func(p record.Partition) bool { return !l.holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 })
 		for _, tip := range s.summaries.Tips() {
-			if p := tip.Key.Partition; !l.holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 {
-				s.summaries.Forget(tip.Key)
-			} else if !s.look(tip.Key).Summary {
+			if p := tip.Key.Partition; !s.look(tip.Key).Summary {
 				s.judging.due[p].Store(true)
 				s.judging.wake.Raise()
 			}
 		}
 	}
-}
-
-// runComparisons compares retired summaries with the records that they stood in for.
-func (s *Store) runComparisons() {
-	for pause(s.ctx, time.Second, nil) {
-		for _, d := range s.summaries.Due() {
-			l, key := s.layout(), d.Opening.Key
-			switch {
-			case s.ctx.Err() != nil || s.activity.merging() || l.holds(s.name, key.Partition) && !s.ready(l, key.Partition):
-				continue
-			case d.By == s.name || !s.keeps(l, d.By, key.Partition) && s.leaderOf(l, key.Partition, nil) == s.name:
-				s.compareSummary(d)
-			}
-			if s.ctx.Err() == nil {
-				s.summaries.Release(d)
-			}
-		}
-		if err := s.summaries.Tidy(); err != nil {
-			s.noteRefusal(err)
-		}
-	}
-}
-
-func (s *Store) compareSummary(d summary.Due) {
-	defer s.busy()()
-	key := d.Opening.Key
-	lie, err := s.summaries.Compare(s.ctx, d)
-	if err != nil {
-		s.Log.Warn("a summary could not be compared with its records", "origin", key.Origin, "partition", key.Partition, "error", err)
-	} else {
-		s.activity.compared.Add(1)
-	}
-	if lie == nil {
-		return
-	}
-	var shown string
-	for _, diff := range lie.Differences {
-		shown += fmt.Sprintf("Of %.80q %.40q it said %.200q, and the records say %.200q. ", diff.Thing, diff.Attribute, diff.Said, diff.Recorded)
-	}
-	s.Log.Error("a summary was false", "origin", key.Origin, "partition", key.Partition, "file", lie.File, "differences", shown)
-	s.Alarms.Note(alarmSummaryFalse, "partner "+key.Origin, "%s signed a summary that its own records contradict. %s"+
-		"It no longer counts. Review what was decided on its word, and tell the operator of %s. %s keeps it in %s, and logs any others.",
-		key.Origin, shown, key.Origin, s.name, lie.File)
 }
 
 // callHasten has a replica put a partition's history first, and answers once no summary stands there.

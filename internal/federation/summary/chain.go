@@ -17,7 +17,7 @@ type Chain struct {
 	Opening Scope
 	Tiers   Tiers
 	Basis   Basis           // zero if its tiers were made under different ones
-	At      watermark.Point // the cut has all that the origin saved before this
+	At      watermark.Point // the cut has all that the origin saved before this; zero if only a relay could say
 	By      string          // the store that fetched its first piece
 
 	cut     frontier.Frontier
@@ -29,10 +29,16 @@ type Chain struct {
 // A link is one piece of a chain, on disk.
 type link struct {
 	place place
+	tiers Tiers
 	state digest // of the chain, with this piece
 }
 
 func (c *Chain) state() digest { return c.links[len(c.links)-1].state }
+
+// after returns how many pieces the chain had when it was in a state, or 0.
+func (c *Chain) after(state digest) int {
+	return 1 + slices.IndexFunc(c.links, func(l link) bool { return l.state == state })
+}
 
 // with returns the chain with one more piece, or itself if it has that tier, or nil if the piece is of another.
 func (c *Chain) with(p *Piece, at place) *Chain {
@@ -64,7 +70,7 @@ func (c *Chain) with(p *Piece, at place) *Chain {
 	if p.Scope.IsPatch() {
 		state = digestOf(p.Follows, p.Scope)
 	}
-	next.links = append(slices.Clip(next.links), link{at, state})
+	next.links = append(slices.Clip(next.links), link{at, p.Tiers, state})
 	if !slices.Contains(next.signers, p.Signed.Signer) {
 		next.signers = append(slices.Clip(next.signers), p.Signed.Signer)
 	}
@@ -108,7 +114,8 @@ type Tip struct {
 	Length int
 }
 
-func (c *Chain) tip() Tip {
+// Tip describes the chain.
+func (c *Chain) Tip() Tip {
 	return Tip{Key: c.Opening.Key, State: c.state(), Tiers: c.Tiers, Basis: c.Basis, At: c.At, Length: len(c.links)}
 }
 

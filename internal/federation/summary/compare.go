@@ -2,12 +2,14 @@ package summary
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	format "entente/internal/format/summary"
+	"entente/internal/model/watermark"
 	"entente/internal/storage/picture"
 	"entente/internal/verdict"
 )
@@ -15,8 +17,9 @@ import (
 // A Due is a chain that no longer stands, and has yet to be compared with the records.
 type Due struct {
 	*Chain
+	Lost   bool // some of its records will never come
 	policy *verdict.Policy
-	since  time.Time
+	since  time.Time // when it was last seen not to be ready
 }
 
 // InUse reports whether a partition has a chain that stands or is due. Its imported blocks
@@ -26,21 +29,20 @@ func (h *Holder) InUse(key Key) bool {
 	return s != nil && (s.chain.Load() != nil || s.waiting.Load() > 0)
 }
 
-// Due returns the chains whose records have all come, and gives up on those whose records never will.
-func (h *Holder) Due() (ready []Due) {
+// Due returns the chains whose records have all come, or never will: an import point has long been past theirs.
+func (h *Holder) Due(imported func(Key) watermark.Point) (ready []Due) {
 	const patience = 10 * time.Minute
 	for key, s := range h.slots {
 		if s.waiting.Load() == 0 {
 			continue
 		}
-		release := s.take()
-		for i, d := range slices.Backward(s.due) {
-			if len(d.cut.Minus(h.Logs.Frontier(key.Partition))) == 0 {
-				ready = append(ready, d)
-			} else if s.chain.Load() != nil {
+		point, release := imported(key), s.take()
+		for i, d := range s.due {
+			d.Lost = len(d.cut.Minus(h.Logs.Frontier(key.Partition))) > 0
+			if d.Lost && (s.chain.Load() != nil || h.Later(key.Origin, d.At, point)) {
 				s.due[i].since = time.Now()
-			} else if time.Since(d.since) > patience {
-				h.release(s, i)
+			} else if !d.Lost || time.Since(d.since) > patience {
+				ready = append(ready, d)
 			}
 		}
 		release()
@@ -48,10 +50,38 @@ func (h *Holder) Due() (ready []Due) {
 	return ready
 }
 
+// A Progress says how far a replica is with comparing a chain.
+type Progress uint8
+
+// The stages.
+const (
+	Unknown Progress = iota // it has no such chain, or has forgotten it
+	Pending
+	Compared
+)
+
+// Progress returns this replica's with the chain that has a tip. One that it leaves to another store is not pending.
+func (h *Holder) Progress(t Tip, self string) Progress {
+	s := h.slot(t.Key)
+	if s == nil {
+		return Unknown
+	}
+	defer s.take()()
+	owes := func(c *Chain) bool { return c != nil && c.By == self && c.after(t.State) > 0 }
+	switch done := s.compared; {
+	case done != nil && done.after(t.State) > 0:
+		return Compared
+	case owes(s.chain.Load()) || slices.ContainsFunc(s.due, func(d Due) bool { return owes(d.Chain) }):
+		return Pending
+	}
+	return Unknown
+}
+
 // Release says that a chain has been compared, here or at another replica.
 func (h *Holder) Release(d Due) {
 	s := h.slot(d.Opening.Key)
 	defer s.take()()
+	s.compared = d.Chain
 	if i := slices.IndexFunc(s.due, func(other Due) bool { return other.Chain == d.Chain }); i >= 0 {
 		h.release(s, i)
 	}
@@ -74,55 +104,57 @@ type Lie struct {
 	Differences []format.Difference
 }
 
-var errOtherBasis = errors.New("it was made under a policy that has not been in force here")
+const mostShown = 3
 
 // Compare makes each piece of a chain again, from the records. It returns the first
-// that differs, if any does. An error means that nothing can be said.
-func (h *Holder) Compare(ctx context.Context, d Due) (lie *Lie, err error) {
+// that they contradict, if any. An error means that some piece could not be compared.
+func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
 	key := d.Opening.Key
+	if d.Lost {
+		return nil, errors.New("some of its records have never come")
+	}
+	all, err := h.lumpsOf(key)
+	if err != nil {
+		return nil, err
+	}
 	stock := h.Picture.Stock(key.Origin, key.Partition)
 	defer stock.Empty()
 	for _, l := range d.links {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+		var differences []format.Difference
 		p, why := h.files.read(l.place)
 		if why == nil {
-			lie, why = h.compare(stock, d, p)
+			differences, why = h.compare(stock, d, p, new(all.fit(&p.Scope)))
 		}
-		if lie != nil {
-			lie.File = retiredPrefix + l.place.file.name
-			return lie, nil
+		if len(differences) > 0 {
+			return &Lie{retiredPrefix + l.place.file.name, differences}, nil
 		}
-		if why != nil {
-			err = why
-		}
+		err = cmp.Or(err, why)
 	}
 	return nil, err
 }
 
-func (h *Holder) compare(stock *picture.Stock, d Due, p *Piece) (*Lie, error) {
-	const mostShown = 3
+func (h *Holder) compare(stock *picture.Stock, d Due, p *Piece, f *fit) ([]format.Difference, error) {
+	said, err := p.Rows()
+	if err != nil {
+		return nil, err
+	}
 	key, policy := d.Opening.Key, d.policy
 	if now := h.basis(key.Origin); p.Signed.Basis == now.basis {
 		policy = now.policy
 	} else if policy == nil || p.Signed.Basis != d.Basis {
-		return nil, errOtherBasis
+		// Only its policy could say what it may leave out.
+		return h.inventions(said, f.touched, func(string) bool { return true })
 	}
-	made, err := bodies(stock, policy, &p.Scope, p.Tiers)
+	made, err := bodies(stock, policy, &f.Scope, p.Tiers)
 	if err != nil || bytes.Equal(made[p.Tiers], p.Signed.Body) {
-		return nil, err
-	}
-	said, err := p.Rows()
-	if err != nil {
 		return nil, err
 	}
 	recorded, err := format.Open(key.Origin, key.Partition, made[p.Tiers])
 	if err != nil {
 		return nil, err
 	}
-	if differences := format.Differences(said, recorded, mostShown); len(differences) > 0 {
-		return &Lie{Differences: differences}, nil
-	}
-	return nil, nil
+	return h.unexplained(said, recorded, f)
 }

@@ -122,7 +122,7 @@ func (h *Holder) Chain(key Key) *Chain {
 func (h *Holder) Tips() (tips []Tip) {
 	for _, s := range h.slots {
 		if c := s.chain.Load(); c != nil {
-			tips = append(tips, c.tip())
+			tips = append(tips, c.Tip())
 		}
 	}
 	return tips
@@ -178,7 +178,7 @@ func (h *Holder) next(old *Chain, pieces []*Piece, places []place) (_ *Chain, ri
 	if next := extend(old); next != nil {
 		return next, false
 	}
-	if next := extend(nil); next != nil && h.beats(next.tip(), old) {
+	if next := extend(nil); next != nil && h.beats(next.Tip(), old) {
 		return next, true
 	}
 	return old, false
@@ -186,7 +186,7 @@ func (h *Holder) next(old *Chain, pieces []*Piece, places []place) (_ *Chain, ri
 
 func (h *Holder) beats(t Tip, old *Chain) bool {
 	origin := t.Key.Origin
-	return old == nil || t.beats(old.tip(), h.Basis(origin), func(a, b watermark.Point) bool { return h.Later(origin, a, b) })
+	return old == nil || t.beats(old.Tip(), h.Basis(origin), func(a, b watermark.Point) bool { return h.Later(origin, a, b) })
 }
 
 func (h *Holder) add(pieces []*Piece, places []place) {
@@ -236,7 +236,7 @@ func (h *Holder) Renew(key Key, state digest, at watermark.Point) {
 func (h *Holder) Hear(theirs Tip, imported watermark.Point) (own Tip, better bool) {
 	c, origin := h.Chain(theirs.Key), theirs.Key.Origin
 	if own.Key = theirs.Key; c != nil {
-		if own = c.tip(); own.State == theirs.State {
+		if own = c.Tip(); own.State == theirs.State {
 			if own.At != theirs.At {
 				h.Renew(theirs.Key, theirs.State, theirs.At)
 			}
@@ -248,7 +248,7 @@ func (h *Holder) Hear(theirs Tip, imported watermark.Point) (own Tip, better boo
 			return own, false
 		}
 	}
-	return own, h.Later(origin, theirs.At, imported) && h.beats(theirs, c)
+	return own, (theirs.At == watermark.Point{} || h.Later(origin, theirs.At, imported)) && h.beats(theirs, c)
 }
 
 // After returns the pieces that a replica with some tip needs, to have the chain that stands here.
@@ -257,7 +257,7 @@ func (h *Holder) After(theirs Tip) (pieces []*Piece, err error) {
 	if c == nil {
 		return nil, nil
 	}
-	for _, l := range c.links[1+slices.IndexFunc(c.links, func(l link) bool { return l.state == theirs.State }):] {
+	for _, l := range c.links[c.after(theirs.State):] {
 		p, err := h.files.read(l.place)
 		if err != nil {
 			return nil, err
@@ -283,7 +283,8 @@ type slot struct {
 
 	turn chan struct{} // guards the rest, and is held across calls to the disk
 	standing
-	due []Due
+	due      []Due
+	compared *Chain // the last that was released
 }
 
 func (s *slot) take() (release func()) {

@@ -194,7 +194,7 @@ func (r *replica) verdict(thing string) answer.Verdict {
 // compared returns what comes of comparing the one chain that is due.
 func (r *replica) compared() (*Lie, error) {
 	r.Helper()
-	due := r.Due()
+	due := r.Due(func(Key) watermark.Point { return r.known.Imported })
 	if len(due) != 1 {
 		r.Fatalf("%d chains are due", len(due))
 	}
@@ -323,18 +323,6 @@ func TestALostRecordTakesThePointBack(t *testing.T) {
 		t.Errorf("at a glance it claims %+v", got)
 	}
 	r.claims(0, 0, false)
-}
-
-func TestABlockAcrossTheCutProvesNothing(t *testing.T) {
-	r := newReplica(t)
-	r.keep(r.opening(All, 0, 6))
-	r.receive(3, 7)
-	r.claims(0, 0, true)
-	r.receive(0, 3)
-	r.claims(6, 6, false)
-	if lie, err := r.compared(); lie != nil || err == nil {
-		t.Error(lie, err)
-	}
 }
 
 func TestAFalsePatchIsFoundOut(t *testing.T) {

@@ -20,9 +20,9 @@ type standing struct {
 	reached watermark.Point // by the records alone, as a retired chain showed
 
 	inPicture bool
+	began     watermark.Point   // the import point when it first stood
 	links     int               // of the chain, that have been stood in
 	beside    frontier.Frontier // the chain's cut, and what has been put beside it
-	muddled   bool              // some records of the cut are beside it too, being in a block that reaches beyond
 	policy    *verdict.Policy   // one under which the chain was made, if any has been in force here
 	turns     int
 }
@@ -80,17 +80,22 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 		s.policy = now.policy
 	}
 	stolen := slices.ContainsFunc(c.signers, func(signer trust.KeyID) bool { return h.Stolen(key.Origin, signer) })
+	if s.links == 0 {
+		s.began = floor()
+	}
+	pointless := c.At == watermark.Point{}
+	passed := pointless && floor() != s.began || !pointless && !h.Later(key.Origin, c.At, floor())
 	switch {
 	case len(lacking) == 0:
 		if st.Losses == s.losses && h.Later(key.Origin, c.At, s.reached) {
 			s.reached = c.At
 		}
 	// An origin that has lost records will never send all of the cut.
-	case stolen || !h.Later(key.Origin, c.At, floor()) || h.stand(key, s, c, held) != nil:
+	case stolen || passed || h.stand(key, s, c, held) != nil:
 		s.turns++
 	default:
 		p := watermark.Imported(floor())
-		if c.Basis != now.basis || s.muddled {
+		if c.Basis != now.basis || pointless {
 			p = watermark.Picture{}
 		} else if len(held.Lacks(c.Opening.Base...)) == 0 && c.Tiers&Urgent != 0 {
 			if p.Urgent = c.At; c.Tiers == All {
@@ -121,13 +126,13 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 	}
 	anew := s.links < len(c.links)
 	if anew {
-		s.beside, s.muddled = c.cut, false
+		s.beside = c.cut
 	}
 	spans := held.Minus(s.beside)
 	if !anew && len(spans) == 0 {
 		return nil
 	}
-	beside, err := h.recordsOf(s, c, spans)
+	beside, err := h.recordsOf(spans)
 	if err != nil {
 		return err
 	}
@@ -150,38 +155,40 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 	return nil
 }
 
-// recordsOf returns the records of some spans that lie beyond a chain's cut.
-func (h *Holder) recordsOf(s *slot, c *Chain, spans []frontier.Span) (records []record.Record, err error) {
+// recordsOf returns the records of some spans, and any others of their blocks. One of the cut can only queue its fact.
+func (h *Holder) recordsOf(spans []frontier.Span) (records []record.Record, err error) {
 	for _, span := range spans {
 		err = cmp.Or(err, h.Logs.Replay(span, func(got frontier.Span, things func(func([]record.Record) bool) error) error {
 			if got.Len() > mostBeside {
 				return errCrowded
 			}
-			s.muddled = s.muddled || frontier.Count(c.cut.Lacks(got)) < got.Len()
 			return things(func(run []record.Record) bool { records = append(records, run...); return true })
 		}))
 	}
 	return records, err
 }
 
-// Forget gives up the chain of a partition that the store no longer holds.
-func (h *Holder) Forget(key Key) {
-	s := h.slot(key)
-	defer s.take()()
-	h.Picture.Partition(key.Partition).Retire(key.Origin)
-	s.inPicture, s.turns = false, s.turns+1
-	s.last.Store(nil)
-	h.setAside(s)
+// Forget gives up the chains of the partitions that the store no longer holds.
+func (h *Holder) Forget(gone func(record.Partition) bool) {
+	for key, s := range h.slots {
+		if !h.InUse(key) || !gone(key.Partition) {
+			continue
+		}
+		release := s.take()
+		h.Picture.Partition(key.Partition).Retire(key.Origin)
+		s.inPicture, s.turns = false, s.turns+1
+		s.last.Store(nil)
+		for h.setAside(s); len(s.due) > 0; {
+			h.release(s, 0)
+		}
+		release()
+	}
 }
 
 // setAside ends a slot's chain, and leaves it to be compared with the records.
 func (h *Holder) setAside(s *slot) {
-	const mostDue = 4
 	if c := s.chain.Swap(nil); c != nil {
 		s.due = append(s.due, Due{Chain: c, policy: s.policy, since: time.Now()})
-	}
-	if len(s.due) > mostDue {
-		h.release(s, 1) // the first is the likeliest to be held soon
 	}
 	s.waiting.Store(int32(len(s.due)))
 	s.links, s.policy = 0, nil

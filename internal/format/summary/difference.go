@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -16,24 +17,29 @@ type Difference struct {
 	Said, Recorded   string // the first item that differs, for people to read
 }
 
-// Differences returns the first few between a body and one made again from the records.
-func Differences(said, made *Rows, most int) (all []Difference) {
-	a, b := said.Read(), made.Read()
-	for x, y := a.Next(), b.Next(); (x != nil || y != nil) && len(all) < most; {
-		switch {
-		case y == nil || x != nil && x.Name < y.Name:
-			all, x = differ(all, x, &Thing{Name: x.Name}), a.Next()
-		case x == nil || y.Name < x.Name:
-			all, y = differ(all, &Thing{Name: y.Name}, y), b.Next()
-		default:
-			all = differ(all, x, y)
-			x, y = a.Next(), b.Next()
+// Differences yields those between a body and one made again from the records.
+func Differences(said, made *Rows) iter.Seq[Difference] {
+	return func(yield func(Difference) bool) {
+		a, b := said.Read(), made.Read()
+		for x, y := a.Next(), b.Next(); x != nil || y != nil; {
+			var some []Difference
+			switch {
+			case y == nil || x != nil && x.Name < y.Name:
+				some, x = differ(x, &Thing{Name: x.Name}), a.Next()
+			case x == nil || y.Name < x.Name:
+				some, y = differ(&Thing{Name: y.Name}, y), b.Next()
+			default:
+				some = differ(x, y)
+				x, y = a.Next(), b.Next()
+			}
+			if slices.ContainsFunc(some, func(d Difference) bool { return !yield(d) }) {
+				return
+			}
 		}
 	}
-	return all[:min(len(all), most)]
 }
 
-func differ(all []Difference, said, made *Thing) []Difference {
+func differ(said, made *Thing) (all []Difference) {
 	note := func(attribute string, x, y []string) {
 		i := 0
 		for i < min(len(x), len(y)) && x[i] == y[i] {
@@ -77,7 +83,7 @@ func (t *Thing) placing() (items []string) {
 
 func (r *Row) items() (items []string) {
 	for i := range r.Entries {
-		items = append(items, describe(&r.Entries[i]))
+		items = append(items, Describe(&r.Entries[i]))
 	}
 	if p := r.Patch; p != nil {
 		items = append(items, fmt.Sprintf("a patch of row %08x that drops %v and adds at %v", p.Base, p.Dropped, p.Added))
@@ -89,7 +95,8 @@ func who(t *record.Teller) string {
 	return fmt.Sprintf("%q (%q, %q)", strings.TrimSpace(t.Source+" "+t.WitnessName), t.Authority, t.Level)
 }
 
-func describe(e *verdict.Entry) string {
+// Describe spells an entry for people to read.
+func Describe(e *verdict.Entry) string {
 	return fmt.Sprintf("%s says %q in era %d, ticks %d to %d (%v, confidence %d, kind %d, marks %d, id %v) %q", who(e.Teller), e.Value.String()+when(e.Value.Kind > record.Withdrawn, e.Value.Text),
 		e.Stamp.Era, e.Stamp.Earliest, e.Stamp.Latest, e.Lineage, e.Confidence, e.Value.Kind, e.Marks, e.ID, e.Ref)
 }

@@ -172,7 +172,7 @@ func TestSummaryFollowsFromTheSetOfShareableRecords(t *testing.T) {
 		again := slices.Concat(shareable(records), shareable(records[len(records)/2:]))
 		rng.Shuffle(len(again), func(i, j int) { again[i], again[j] = again[j], again[i] })
 		if made := bodyOf(t, policy, summary.All, nil, again, asks); !bytes.Equal(made, body) {
-			t.Fatalf("seed %d: %+v", seed, summary.Differences(rowsOf(t, body), rowsOf(t, made), 3))
+			t.Fatalf("seed %d: %+v", seed, slices.Collect(summary.Differences(rowsOf(t, body), rowsOf(t, made))))
 		}
 	}
 }
@@ -231,7 +231,7 @@ func TestALieIsFoundAndLeavesNoTrace(t *testing.T) {
 	lie[1].Thing, lie[1].Extra = neighbours[1], &record.Extra{Location: `{"type":"Point","coordinates":[7,50]}`}
 	said, made := rowsOf(t, bodyOf(t, policy, summary.All, nil, lie, nil)), rowsOf(t, bodyOf(t, policy, summary.All, nil, truth, nil))
 	var found []string
-	for _, d := range summary.Differences(said, made, 10) {
+	for d := range summary.Differences(said, made) {
 		found = append(found, fmt.Sprintf("%s %s %.55s|%.55s", d.Thing, d.Attribute, d.Said, d.Recorded))
 	}
 	if len(found) != 3 || !bytes.Contains([]byte(found[0]), []byte(`says "open"`)) || !bytes.Contains([]byte(found[0]), []byte(`says "closed"`)) {

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"entente/internal/federation/summary"
+	"entente/internal/platform/alarm"
+	"entente/internal/rpc"
+)
+
+var (
+	alarmSummaryFalse    = alarm.Declare("summary_false", alarm.Page)
+	alarmSummaryUnproven = alarm.Declare("summary_unproven", alarm.Ticket)
+)
+
+// callCompared asks the store that fetched some summaries how far it is with comparing them.
+const callCompared rpc.Method[[]summary.Tip, []summary.Progress] = "store/compared"
+
+func (s *Store) serveCompared(_ context.Context, tips []summary.Tip) (all []summary.Progress, _ error) {
+	for _, tip := range tips {
+		all = append(all, s.summaries.Progress(tip, s.name))
+	}
+	return all, nil
+}
+
+// runComparisons compares retired summaries with the records that they stood in for. The store
+// that fetched one does so. Another replica keeps its own copy until then, in case that store never does.
+func (s *Store) runComparisons() {
+	for pause(s.ctx, time.Second, nil) {
+		l, others := s.layout(), map[string][]summary.Due{}
+		for _, d := range s.summaries.Due(func(key summary.Key) point { return s.importPoint(key).Imported }) {
+			switch p := d.Opening.Key.Partition; {
+			case l.holds(s.name, p) && !s.ready(l, p):
+			case d.By != s.name && s.keeps(l, d.By, p):
+				others[d.By] = append(others[d.By], d)
+			default:
+				s.compareSummary(d)
+			}
+		}
+		for by, due := range others {
+			s.awaitComparisons(by, due)
+		}
+		if err := s.summaries.Tidy(); err != nil {
+			s.noteRefusal(err)
+		}
+	}
+}
+
+func (s *Store) awaitComparisons(by string, due []summary.Due) {
+	var tips []summary.Tip
+	for _, d := range due {
+		tips = append(tips, d.Tip())
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	progress, _ := ask(ctx, s.peer(by), (*peer).dead, callCompared, nil, tips) // it is asked again
+	for i, p := range progress[:min(len(progress), len(due))] {
+		if p == summary.Compared {
+			s.summaries.Release(due[i])
+		} else if p == summary.Unknown {
+			s.compareSummary(due[i])
+		}
+	}
+}
+
+// compareSummary leaves it for later while a merge goes on.
+func (s *Store) compareSummary(d summary.Due) {
+	if s.ctx.Err() != nil || s.activity.merging() {
+		return
+	}
+	defer s.busy()()
+	key := d.Opening.Key
+	lie, err := s.summaries.Compare(s.ctx, d)
+	if s.ctx.Err() != nil {
+		return
+	}
+	defer s.summaries.Release(d)
+	if err != nil {
+		s.Alarms.Note(alarmSummaryUnproven, "partner "+key.Origin, "The summary of partition %d that %s signed could not be compared with its records: %v. "+
+			"It no longer counts. Unless %s has lost data, review what was decided on its word.", key.Partition, key.Origin, err, key.Origin)
+		return
+	}
+	if s.activity.compared.Add(1); lie == nil {
+		return
+	}
+	var shown string
+	for _, diff := range lie.Differences {
+		shown += fmt.Sprintf("Of %.80q %.40q it said %.200q, and the records say %.200q. ", diff.Thing, diff.Attribute, diff.Said, diff.Recorded)
+	}
+	s.Log.Error("a summary was false", "origin", key.Origin, "partition", key.Partition, "file", lie.File, "differences", shown)
+	s.Alarms.Note(alarmSummaryFalse, "partner "+key.Origin, "%s signed a summary that its own records contradict. %s"+
+		"It no longer counts. Review what was decided on its word, and tell the operator of %s. %s keeps it in %s, and logs any others.",
+		key.Origin, shown, key.Origin, s.name, lie.File)
+}
