@@ -40,7 +40,7 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 		j.now.conclude(&all, true)
 		return all
 	}
-	if !v.Hazard && j.hasHazards() && slices.ContainsFunc(origins, j.mayFreeHazard) {
+	if !v.Hazard && j.hasHazards() && j.mayFreeHazard(origins) {
 		b.judge.now.conclude(&v, true)
 	}
 	for k, i := range b.others {
@@ -75,21 +75,25 @@ func (h *hearing) graverThan(other *hearing) bool {
 	return now.Compare(was) < 0 && !h.rule.Agrees(now, was) && (now.Sense.Warns() || was.Sense == treaty.Clear && !now.IsNumber())
 }
 
-// mayFreeHazard reports whether the claims beside a network's row might show a hazard, if they
-// could replace its entries, or be replaced by what it has left out.
-func (j *Judge) mayFreeHazard(origin string) bool {
-	beside := slices.DeleteFunc(slices.Clone(j.beside), func(i int32) bool { return j.claims[i].Teller.Network != origin || !j.inputs[i].Role.IsInput() })
-	if len(beside) == 0 {
-		return false
-	}
+// mayFreeHazard reports whether the claims beside the rows might show a hazard, if they
+// could replace their entries, or be replaced by what they have left out.
+func (j *Judge) mayFreeHazard(origins []string) bool {
+	beside := slices.DeleteFunc(slices.Clone(j.beside), func(i int32) bool { return !j.inputs[i].Role.IsInput() })
 	// A hazard in sight can be freed by a mere change of weights. One that the origin has
 	// set aside is freed only if a credible report goes, and none takes its place.
 	isHazard := func(i int32) bool { return j.rule.Sense(j.claims[i].Value) == treaty.Hazard }
 	inSight := slices.ContainsFunc(j.live, isHazard) || slices.ContainsFunc(j.summarized, isHazard) || slices.ContainsFunc(beside, isHazard)
+	if inSight && len(beside) > 1 {
+		return true // some may be retries, and the fact has been judged only with all of them and with none
+	}
+	return slices.ContainsFunc(origins, func(origin string) bool { return j.mayUpset(origin, beside, inSight) })
+}
+
+func (j *Judge) mayUpset(origin string, beside []int32, inSight bool) bool {
 	row := j.indexOf(origin)
 	return slices.ContainsFunc(beside, func(b int32) bool {
 		switch c := &j.claims[b]; {
-		case c.Lineage == Unreadable:
+		case c.Lineage == Unreadable || c.Teller.Network != origin:
 			return false
 		case c.Lineage == Bulletin:
 			return inSight && row.told[c.Ref] // it may be a copy, which another stamp times

@@ -68,7 +68,8 @@ func (j *Judge) unknownNames() (unknown map[record.ID][]int32) {
 		}
 	}
 	for i := 0; i < len(j.claims) && len(unknown) > 0; i++ {
-		if id := j.idOf(i); id != (record.ID{}) {
+		// A store need not keep what is superseded.
+		if id := j.idOf(i); id != (record.ID{}) && j.inputs[i].Role != RoleSuperseded {
 			delete(unknown, id)
 		}
 	}

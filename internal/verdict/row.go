@@ -181,7 +181,7 @@ func (f *fact) newestFirst(x, y int32) int {
 	switch {
 	case f.claims[x].Marks|f.claims[y].Marks != 0: // byName has their places in the row
 	case a.era != b.era:
-		return cmp.Compare(f.claims[y].Stamp.Era, f.claims[x].Stamp.Era)
+		return cmp.Compare(f.eras.at(b.era).Era, f.eras.at(a.era).Era)
 	case a.latest != b.latest:
 		return cmp.Compare(b.latest, a.latest)
 	case a.earliest != b.earliest:

@@ -383,3 +383,13 @@ func TestOnlyGraverNewsCountsBesideARow(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryBesideARowHidesNoNewHazard(t *testing.T) {
+	m := plainMerge(t)
+	records := []record.Record{m.says("s1", "a", 4, "open", 12, nil), m.says("s1", "a", 4, "open", 60, nil), m.says("s2", "a", 2, "closed", 10, nil)}
+	records[1].Stamp.Latest += 100
+	err := m.fetch(records[:1])
+	if m.beside = records[1:]; errors.Join(err, m.hidesNoHazard(records)) != nil || !m.decide(records).Hazard {
+		t.Error(err, gist(m.early()), gist(m.decide(records)))
+	}
+}
