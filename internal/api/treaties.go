@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"entente/client"
 	"entente/internal/record"
 	"entente/internal/treaty"
 )
@@ -11,6 +12,20 @@ import (
 func (s *Server) routeTreaties() {
 	route(s, "GET /v1/treaties", Readers, "List the treaty's versions and drafts", s.treaties)
 	route(s, "GET /v1/treaty", Readers, "Read a treaty", s.terms)
+	route(s, "GET /v1/vocabulary", Members, "Read the treaty in force, as a device needs it", s.vocabulary)
+}
+
+type vocabularyQuery struct {
+	Held string `query:"held" doc:"The digest of the treaty that the caller has."`
+}
+
+func (s *Server) vocabulary(_ context.Context, in *vocabularyQuery) (client.Vocabulary, error) {
+	state := s.Board.State()
+	out := client.Vocabulary{Digest: state.TreatyDigest()}
+	if d := state.Draft(out.Digest); d != nil && out.Digest != in.Held {
+		out.Treaty = string(d.Text)
+	}
+	return out, nil
 }
 
 // Treaties is every treaty text that a network holds, by version.

@@ -111,6 +111,9 @@ func (l *listener) keepMarking(c *connection, manager *autopaho.ConnectionManage
 			host.Sleep(c.ctx, markEvery)
 		case <-time.After(patience):
 			patience = min(2*patience, time.Hour)
+			if len(l.arrivals) == 0 {
+				l.endBacklog() // which no marker may ever end
+			}
 		case <-c.ctx.Done():
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"entente/client"
 	"entente/internal/host"
 	"entente/internal/importer/mapping"
+	"entente/internal/treaty"
 )
 
 // inFlight is how many unacknowledged messages the agent asks the broker to keep to.
@@ -66,7 +68,9 @@ type listener struct {
 	id         string // of the session, which the broker keeps while the agent is away
 	arrivals   chan arrival
 	connection atomic.Pointer[connection]
-	markers    uint64 // taken, and not yet counted among the deliveries
+	markers    uint64                        // taken, and not yet counted among the deliveries
+	backlog    int                           // messages since the connection began, until its first marker
+	terms      atomic.Pointer[treaty.Treaty] // nil until the folder has had one
 	// A message may have been queued unless it came after a marker that was made since this uptime.
 	crowdedUntil time.Duration
 }
@@ -89,8 +93,16 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 	if err := a.outbox.change(func(t *txn) error { l.id = "entente" + t.Session; return nil }); err != nil {
 		return err
 	}
+	held, err := l.loadVocabulary()
+	if err != nil {
+		l.log.Warn("cannot read the folder's copy of the treaty", "err", err)
+	}
+	l.endBacklog() // of a run that was killed
 	parent := ctx
 	ctx, fail := context.WithCancelCause(ctx)
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { l.followVocabulary(ctx, held) })
 	manager, err := autopaho.NewConnection(ctx, l.config(ctx, fail))
 	if err != nil {
 		fail(nil)

@@ -21,9 +21,10 @@ func digestOfMessage(p *paho.Publish) [sha256.Size]byte {
 // A delivery is stored as its number, whether it may have waited in the broker's queue, and its digest.
 const queuedAt = 8
 
-// redelivered reports whether the broker has sent this packet before, and notes it if not. A broker says
+// redelivered reports whether the broker may have sent this packet before, and notes it if not. A broker says
 // when it may have, unless it has itself gone back to a saved queue, which it then sends as a backlog.
 // It has then gone back to old packet ids too, so a new message can look like one that was never queued.
+// If it looks like one that was, and the broker does not flag it, nothing tells the two apart.
 func (t *txn) redelivered(p *paho.Publish, backlog, queued bool) bool {
 	if p.QoS == 0 {
 		return false
@@ -52,6 +53,7 @@ type retention int
 const (
 	news     retention = iota
 	ofAnyAge           // it may be news, or may have been retained long ago
+	unseen             // it has not come before, yet may be older than the topic's last message
 	replayed
 	overtaken // it was retained before, and the topic has said something else since
 	cleared   // it only empties the topic
@@ -68,14 +70,13 @@ type topicState struct {
 	Retained []byte    `json:"retained,omitempty"`
 }
 
-// retention compares a retained message with its topic's last of either kind,
-// because many bridges pass the flag on only when they send a message again.
-func (t *txn) retention(p *paho.Publish) retention {
+// retention compares a retained message with its topic's last of either kind, because many bridges
+// pass the flag on only when they send a message again. Call note with whether all of it was taken.
+func (t *txn) retention(p *paho.Publish) (result retention, note func(taken bool)) {
 	sum, digest := sha256.Sum256([]byte(p.Topic)), digestOfMessage(p)
 	topic, was := string(sum[:16]), topicState{}
 	t.getJSON(retainedTable, topic, &was)
 	now, same := topicState{digest[:], t.now, digest[:]}, bytes.Equal(was.Last, digest[:])
-	result := news
 	switch {
 	case !p.Retain:
 		now.Retained = was.Retained
@@ -83,14 +84,20 @@ func (t *txn) retention(p *paho.Publish) retention {
 		result = cleared
 	case same && t.now.Sub(was.At).Abs() < restateAfter:
 		result, now.At = replayed, was.At
-	case same || was.Retained == nil:
+	case same:
 		result = ofAnyAge
+	case was.Retained == nil:
+		result = unseen
 	case bytes.Equal(was.Retained, digest[:]):
 		result = overtaken
 	}
 	if p.Retain && same && !bytes.Equal(was.Retained, digest[:]) {
 		now.Retained = nil // it first came with no flag, so the next that does may have replaced it
 	}
-	t.putJSON(retainedTable, topic, now)
-	return result
+	return result, func(taken bool) {
+		if !taken {
+			now.Last, now.At = was.Last, was.At
+		}
+		t.putJSON(retainedTable, topic, now)
+	}
 }

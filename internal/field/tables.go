@@ -24,9 +24,11 @@ const (
 	keyOrderTable                  // number -> a key of keysTable, to forget the oldest
 	deliveriesTable                // MQTT packet id -> a delivery
 	retainedTable                  // digest of an MQTT topic -> its topicState
+	warnedTable                    // digest of a topic and fact -> digest of its last report, if that warns
+	doubtedTable                   // the same -> a warning from the broker's backlog that may have come before
 )
 
-var tableNames = [...]string{"meta", "outbox", "refused", "notices", "keys", "key order", "deliveries", "retained"}
+var tableNames = [...]string{"meta", "outbox", "refused", "notices", "keys", "key order", "deliveries", "retained", "warned", "doubted"}
 
 // tables is a transaction. Its first error sticks, and undoes it.
 type tables struct {
@@ -83,6 +85,13 @@ func (t *tables) put(of tableID, key, value []byte) {
 func (t *tables) remove(of tableID, key []byte) {
 	t.changed = true
 	t.fail(t.bucket(of).Delete(key))
+}
+
+// forget is remove for a key that seldom has a value. It spares the disk a commit.
+func (t *tables) forget(of tableID, key []byte) {
+	if t.get(of, key) != nil {
+		t.remove(of, key)
+	}
 }
 
 // all yields a table's keys and values in order. They last until the table changes.

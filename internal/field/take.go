@@ -20,7 +20,7 @@ type arrival struct {
 }
 
 // Nothing tells a bridge that replays this from a sensor that means it.
-var errOvertaken = errors.New("it is the topic's old retained message, which a later one that was not retained has overtaken; if it is news, have the sensor retain all of its messages or none")
+var errOvertaken = errors.New("it is a retained message that may be older than the topic's last, which was not retained, and it brings no new warning; if it is news, have the sensor retain all of its messages or none")
 
 // crowd is how many messages at once suggest that the broker is queueing others behind them.
 const crowd = 16
@@ -61,6 +61,7 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 			return
 		}
 	}
+	l.countBacklog(group)
 	for _, a := range group {
 		_ = a.Client.Ack(a.Packet) // fails if the connection has gone, and then the broker sends it again
 	}
@@ -69,26 +70,60 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 // takeOne accepts what can be read of a message, and says what cannot.
 func (l *listener) takeOne(t *txn, a arrival) error {
 	p := a.Packet
-	if t.redelivered(p, a.after == nil, a.after == nil || a.after.uptime < l.crowdedUntil) {
-		t.Repeats++
-		return nil
-	}
-	switch t.retention(p) {
-	case replayed:
-		t.Repeats++
-		return nil
-	case overtaken:
-		return errOvertaken
-	case ofAnyAge:
-		a.after = nil
-	case cleared:
-		return nil
-	}
+	again := t.redelivered(p, a.after == nil, a.after == nil || a.after.uptime < l.crowdedUntil)
 	messages, problems := l.read(p.Topic, p.Payload)
-	at := t.now.Add(a.uptime - t.Clock.Uptime.Elapsed)
-	for _, m := range messages {
-		m.Witness = witnessName(p.Topic, m.Witness)
-		l.accept(t, m, at, func(e *client.Entry) { a.after.date(e, a.uptime, at) })
+	for i := range messages {
+		messages[i].Witness = witnessName(p.Topic, messages[i].Witness)
 	}
+	if again {
+		for i := 0; i < len(messages) && !p.Duplicate(); i++ {
+			l.suspect(t, &messages[i])
+		}
+		t.Repeats++
+		return nil
+	}
+	kind, note := t.retention(p)
+	if kind == replayed {
+		t.Repeats++
+	}
+	if kind == replayed || kind == cleared {
+		note(true)
+		return nil
+	}
+	if kind != news {
+		a.after = nil
+	}
+	whole := true
+	for _, m := range messages {
+		if kind == overtaken && !l.mayWarnAnew(t, &m) || kind == unseen && l.mayHide(t, &m) {
+			whole, problems = false, errOvertaken
+		} else {
+			l.enter(t, m, a, kind == overtaken)
+		}
+	}
+	note(whole)
 	return problems
+}
+
+// countBacklog ends the broker's backlog once a marker has come through it.
+func (l *listener) countBacklog(group []arrival) {
+	const usualLimit = 1000
+	for _, a := range group {
+		if a.after == nil {
+			l.backlog++
+			continue
+		}
+		if l.backlog == 0 {
+			continue
+		}
+		if n := l.backlog; usualLimit <= n && n < usualLimit+2*inFlight {
+			_ = l.outbox.change(func(t *txn) error { // the next message meets the same failure, and logs it
+				t.notify(t.wall, "the broker had queued %d messages, about as many as Mosquitto keeps by default, so it may have dropped later ones; raise its max_queued_messages", n)
+				return nil
+			})
+			l.logNotices()
+		}
+		l.backlog = 0
+		l.endBacklog()
+	}
 }

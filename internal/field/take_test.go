@@ -14,6 +14,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"entente/internal/importer/mapping"
+	"entente/internal/treaty"
 	"entente/internal/uptime"
 )
 
@@ -33,6 +34,9 @@ func newFeed(t *testing.T, topics ...Topic) *feed {
 	a, err := open(box, quiet)
 	must(t, err, a.Refresh(t.Context()))
 	f.listener = &listener{Agent: a, Broker: Broker{Topics: topics}}
+	terms, err := treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "k"}}))
+	must(t, err)
+	f.terms.Store(terms)
 	return f
 }
 
@@ -113,13 +117,57 @@ func TestABridgeThatFlagsOnlyItsReplaysAddsNothing(t *testing.T) {
 	f.expect(saying, "a closed", "a open", "a closed", "a open", "a closed of any age")
 }
 
-func TestASensorThatKeepsRetainingAnOvertakenMessageIsHeard(t *testing.T) {
+func TestARetainedHazardThatReturnsIsHeard(t *testing.T) {
 	f := newFeed(t)
 	must(t, f.deliver(status("a", "closed", 1, true), f.mark()), f.deliver(status("a", "open", 2, false), f.mark()))
-	_ = f.deliver(status("a", "closed", 3, true), f.mark()) // kept aside
-	f.elapsed += restateAfter
-	must(t, f.deliver(status("a", "closed", 4, true), f.mark()))
+	must(t, f.deliver(status("a", "closed", 3, true), f.mark()), f.deliver(status("a", "closed", 4, true), f.mark()))
 	f.expect(saying, "a closed of any age", "a open", "a closed of any age")
+
+	f.terms.Store(nil)
+	must(t, f.deliver(status("b", "open", 5, true), f.mark()), f.deliver(status("b", "closed", 6, false), f.mark()))
+	must(t, f.deliver(status("b", "open", 7, true), f.mark()))
+	f.expect(saying, "b open of any age", "b closed", "b (sent again) open of any age")
+}
+
+func TestARetainedAllClearThatMayBeOldNeverEndsAHazard(t *testing.T) {
+	f := newFeed(t)
+	must(t, f.deliver(status("a", "open", 1, true), f.mark()), f.deliver(status("a", "closed", 2, false), f.mark()))
+	must(t, f.deliver(status("b", "closed", 3, false), f.mark())) // its all-clear was retained before the agent came
+	for id := uint16(4); id < 10; id += 2 {
+		f.elapsed += restateAfter
+		for i, topic := range []string{"a", "b"} {
+			if err := f.deliver(status(topic, "open", id+uint16(i), true), f.mark()); !errors.Is(err, errOvertaken) {
+				t.Errorf("%s's replay gave %v, and must be kept aside", topic, err)
+			}
+		}
+	}
+	f.expect(saying, "a open of any age", "a closed", "b closed")
+}
+
+func TestAHazardThatLooksLikeAQueuedOneIsNotLost(t *testing.T) {
+	f := newFeed(t)
+	backlog := func(messages ...paho.Publish) {
+		for _, p := range messages {
+			must(t, f.deliver(p, nil))
+		}
+		f.countBacklog(append(make([]arrival, len(messages)), arrival{after: f.mark()}))
+	}
+	queue := []paho.Publish{status("a", "closed", 1, false), status("a", "open", 2, false), status("b", "closed", 3, false)}
+	backlog(queue...)
+	backlog(queue...) // the broker has gone back to this queue
+	f.expect(saying, "a closed of any age", "a open of any age", "b closed of any age")
+	backlog(queue[0]) // it has lost it, and numbers a new closure as it did the old
+	f.expect(saying, "a closed of any age")
+}
+
+func TestABacklogAsLongAsABrokersUsualLimitIsNoted(t *testing.T) {
+	f := newFeed(t)
+	for _, n := range []int{10, 1000, 20_000} {
+		f.countBacklog(append(make([]arrival, n), arrival{after: f.mark()}))
+	}
+	if s, err := f.Status(); err != nil || len(s.Notices) != 1 || !strings.Contains(s.Notices[0].Text, "queued 1000") {
+		t.Errorf("the status is %+v, %v", s, err)
+	}
 }
 
 func TestAMessageIsDatedNoLaterThanTheMarkerBeforeIt(t *testing.T) {
