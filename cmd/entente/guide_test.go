@@ -3,17 +3,17 @@ package main
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"entente/internal/lab/ports"
 )
 
 // An operator has a directory of its own, and shares only the mail.
@@ -80,22 +80,24 @@ func (o *operator) refused(script, cause string) {
 // onLoopback returns the steps' scripts, with a free port of this machine for
 // each of the guide's addresses.
 func onLoopback(t *testing.T, steps [][2]string) (scripts []string) {
-	listeners := map[string]net.Listener{}
+	const most = 50
+	// They stay reserved to the end, since the guide starts some nodes late.
+	first, release, err := ports.Reserve(most)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	var addresses []string
 	for _, step := range steps {
 		scripts = append(scripts, regexp.MustCompile(`[a-z0-9.-]+\.example:\d+`).ReplaceAllStringFunc(step[1], func(address string) string {
-			// Below the ports that outgoing connections take, so that it stays free.
-			for tries := 0; listeners[address] == nil; tries++ {
-				l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(10000)))
-				if err != nil && tries > 100 {
-					t.Fatal(err)
-				}
-				listeners[address] = l
+			if !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
 			}
-			return listeners[address].Addr().String()
+			return ports.Address(first + slices.Index(addresses, address))
 		}))
 	}
-	for _, l := range listeners {
-		l.Close()
+	if len(addresses) > most {
+		t.Fatalf("the guide has %d addresses", len(addresses))
 	}
 	return scripts
 }
