@@ -21,10 +21,16 @@ type Enrolment struct {
 	Unmapped  bool   `json:"allow_unmapped,omitempty" doc:"The level is meant, although the treaty does not map it. Its reports weigh nothing until a treaty does."`
 }
 
+// Enrolling is a request to enrol one.
+type Enrolling struct {
+	Enrolment
+	Request string `json:"request,omitempty" doc:"Any random text, the same in each retry. An officer's token is given again only for the same text."`
+}
+
 // Enrolments is a request to enrol many at once.
 type Enrolments struct {
 	Sources []Enrolment `json:"sources"`
-	Request string      `json:"request,omitempty" doc:"For codes: any random text, the same in each retry, so that a slow first try does not void the codes of the second."`
+	Request string      `json:"request,omitempty" doc:"Any random text, the same in each retry, so that an officer's token is given again, and a slow first try does not void the codes of the second."`
 }
 
 // Enrolled is the answer to one enrolment: a token or an error.
@@ -40,9 +46,9 @@ type EnrolledList struct {
 }
 
 // Enrol enrols a source or reader, and returns its token. Enrolling the same name
-// with the same standing again returns a token again.
+// with the same standing again returns a token again, unless it is an officer's.
 func (c *Client) Enrol(ctx context.Context, e Enrolment) (token string, err error) {
-	enrolled, err := post[Enrolled](ctx, c, "/v1/sources", e)
+	enrolled, err := post[Enrolled](ctx, c, "/v1/sources", Enrolling{e, rand.Text()})
 	if err != nil {
 		return "", err
 	}
@@ -52,7 +58,7 @@ func (c *Client) Enrol(ctx context.Context, e Enrolment) (token string, err erro
 // EnrolEach enrols any number, and returns a token or an error for each.
 func (c *Client) EnrolEach(ctx context.Context, all []Enrolment) (results []Enrolled, err error) {
 	for some := range slices.Chunk(all, MaxEnrolments) {
-		list, err := post[EnrolledList](ctx, c, "/v1/sources/bulk", Enrolments{Sources: some})
+		list, err := post[EnrolledList](ctx, c, "/v1/sources/bulk", Enrolments{some, rand.Text()})
 		if err != nil {
 			return results, err
 		}

@@ -18,7 +18,7 @@ type whyCmd struct {
 	Thing     string `arg:"" help:"Such as bridge/1207."`
 	Attribute string `arg:"" optional:"" help:"Only this attribute."`
 	Inputs    int    `help:"The most inputs to show for a fact. Those that count come first." default:"20"`
-	Treaty    string `help:"Judge under the earlier or draft treaty with this digest, which 'entente treaty status' lists." placeholder:"DIGEST"`
+	Treaty    string `help:"Judge today's reports, with today's revocations, under the earlier or draft treaty with this digest, which 'entente treaty status' lists." placeholder:"DIGEST"`
 	readFlags
 }
 
@@ -42,6 +42,10 @@ func (c *whyCmd) Run(ctx context.Context) error {
 		return terminal.JSON(os.Stdout, thing)
 	}
 	t := terminal.NewTable(os.Stdout)
+	if c.Treaty != "" {
+		t.Row("What this treaty makes of today's reports, revocations and crossings. It is not what was shown at the time: an evidence bundle from then has that.")
+		t.Row()
+	}
 	for i := range thing.Facts {
 		printVerdict(t, &thing.Facts[i])
 		// A ruling overrules only what its author saw, so the mark comes only with every input.

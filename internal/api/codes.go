@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -10,6 +11,7 @@ import (
 
 	"entente/client"
 	"entente/internal/roster"
+	"entente/internal/trust"
 )
 
 // redemptionRate is how many codes one store will look up in a second, for callers without a token.
@@ -21,7 +23,7 @@ func (s *Server) routeCodes() {
 }
 
 func (s *Server) issueCodes(ctx context.Context, in *body[client.Enrolments]) (out client.Codes, err error) {
-	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources)
+	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources, "", true)
 	if err != nil {
 		return out, err
 	}
@@ -76,6 +78,10 @@ func (s *Server) redeem(ctx context.Context, in *redemption) (none client.Enroll
 	case s.ended(c) != "":
 		return none, problem(http.StatusConflict, "code: its source, %q, has been %s", c.Name, s.ended(c))
 	default:
+		refusals := make([]error, 1)
+		if err := screenOfficers(ctx, []trust.Claims{c}, refusals, in.Body.Secret, s.roster.Bear); err != nil || refusals[0] != nil {
+			return none, cmp.Or(err, refusals[0])
+		}
 		return s.tokenFor(c)
 	}
 }

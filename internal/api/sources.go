@@ -64,33 +64,45 @@ func (s *Server) claimsOf(e client.Enrolment) (trust.Claims, error) {
 	return c, nil
 }
 
-// enrol returns the claims of the enrolments that now stand, in order, and for
-// every enrolment nil or why it was refused.
-func (s *Server) enrol(ctx context.Context, all []client.Enrolment) (enrolled []trust.Claims, refusals []error, err error) {
+// enrol returns the claims of the enrolments that now stand, in order, and for every enrolment nil or why
+// it was refused. The caller is to give their tokens, or with later, codes. request is the same in a retry.
+func (s *Server) enrol(ctx context.Context, all []client.Enrolment, request string, later bool) (enrolled []trust.Claims, refusals []error, err error) {
 	if len(all) == 0 {
 		return nil, nil, &intake.FieldError{Field: "sources", Problem: "is required"}
 	}
 	if len(all) > client.MaxEnrolments {
 		return nil, nil, problem(http.StatusRequestEntityTooLarge, "sources: more than %d in one request", client.MaxEnrolments)
 	}
-	refusals = make([]error, len(all))
-	var valid []trust.Claims
-	var places []int
+	claims, refusals := make([]trust.Claims, len(all)), make([]error, len(all))
 	for i, e := range all {
-		var c trust.Claims
-		if c, refusals[i] = s.claimsOf(e); refusals[i] == nil {
-			valid, places = append(valid, c), append(places, i)
+		if claims[i], refusals[i] = s.claimsOf(e); refusals[i] == nil {
+			refusals[i] = checkDeputy(ctx, claims[i])
 		}
 	}
+	if err := screenOfficers(ctx, claims, refusals, request, s.roster.Unborne); err != nil {
+		return nil, nil, err
+	}
+	valid, places := unrefused(claims, refusals)
 	conflicts, err := s.roster.Enrol(ctx, valid)
 	for i, conflict := range conflicts {
 		if conflict != nil {
 			refusals[places[i]] = problem(http.StatusConflict, "%v", conflict)
-		} else {
-			enrolled = append(enrolled, valid[i])
 		}
 	}
+	if err == nil && !later {
+		err = screenOfficers(ctx, claims, refusals, request, s.roster.Bear)
+	}
+	enrolled, _ = unrefused(claims, refusals)
 	return enrolled, refusals, err
+}
+
+func unrefused(all []trust.Claims, refusals []error) (some []trust.Claims, places []int) {
+	for i, c := range all {
+		if refusals[i] == nil {
+			some, places = append(some, c), append(places, i)
+		}
+	}
+	return some, places
 }
 
 func (s *Server) tokenFor(c trust.Claims) (client.Enrolled, error) {
@@ -98,8 +110,8 @@ func (s *Server) tokenFor(c trust.Claims) (client.Enrolled, error) {
 	return client.Enrolled{Name: c.Name, Token: token}, err
 }
 
-func (s *Server) enrolOne(ctx context.Context, in *body[client.Enrolment]) (client.Enrolled, error) {
-	enrolled, refusals, err := s.enrol(ctx, []client.Enrolment{in.Body})
+func (s *Server) enrolOne(ctx context.Context, in *body[client.Enrolling]) (client.Enrolled, error) {
+	enrolled, refusals, err := s.enrol(ctx, []client.Enrolment{in.Body.Enrolment}, in.Body.Request, false)
 	if err != nil || refusals[0] != nil {
 		return client.Enrolled{}, cmp.Or(err, cmp.Or(refusals...))
 	}
@@ -107,7 +119,7 @@ func (s *Server) enrolOne(ctx context.Context, in *body[client.Enrolment]) (clie
 }
 
 func (s *Server) enrolMany(ctx context.Context, in *body[client.Enrolments]) (out client.EnrolledList, err error) {
-	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources)
+	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources, in.Body.Request, false)
 	if err != nil {
 		return out, err
 	}
