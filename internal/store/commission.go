@@ -11,6 +11,7 @@ import (
 	"entente/internal/federation/summary"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
+	"entente/internal/platform/strain"
 	"entente/internal/record"
 )
 
@@ -42,6 +43,7 @@ type summarising struct {
 	awaitsPoint bool // some partition's summary can be asked for as soon as it has one
 	abandoned   bool // some queued wants are of commissions that have been given up
 	patching    patching
+	wire        summary.Wire
 
 	awaited  summary.Tiers // of first pieces, as last logged
 	began    time.Time
@@ -62,27 +64,22 @@ func (im *importer) summarise() {
 	backlogs := im.scheduler.Backlogs()
 	forecast := summary.Forecast{Stores: max(1, len(s.layout().now.Stores))}
 	var awaited summary.Tiers
-	records := 0
 	for p := range im.shares {
 		forecast.Bytes, forecast.Urgent = forecast.Bytes+backlogs[p].All, forecast.Urgent+backlogs[p].Urgent
 		if backlogs[p].All > 0 {
 			forecast.Partitions++
 		}
-		if chain := s.summaries.Chain(summary.Key{Origin: im.partner, Partition: record.Partition(p)}); chain != nil {
-			if forecast.Begun = true; im.shares[p].from != "" {
-				records += chain.Records()
-			}
+		if s.summaries.Chain(summary.Key{Origin: im.partner, Partition: record.Partition(p)}) != nil {
+			forecast.Begun = true
 		}
 		if c := im.shares[p].commission; c != nil && c.opening {
 			awaited |= c.missing
 		}
 	}
-	if forecast.Rate, forecast.Measured = im.scheduler.Rate(); im.far {
-		forecast.FarLinks = float64(len(s.Routes.Gateways(im.partner))) / float64(forecast.Stores)
-	}
+	im.gauge(&forecast, now)
 	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast), slight: s.Summaries.Slight(forecast)}
 	im.tell(awaited, forecast)
-	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(records, im.patching.bytes, forecast.Rate) {
+	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
 		r.patch, im.patching = true, patching{began: now}
 	}
 	var places schedule.Places
@@ -97,6 +94,20 @@ func (im *importer) summarise() {
 		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return w.Kind != schedule.Records && !im.wants(w) })
 	}
 	im.recall(im.scheduler.Place(im.partner, &places))
+}
+
+// gauge fills in what is known of the links.
+func (im *importer) gauge(f *summary.Forecast, now time.Time) {
+	links := len(im.store.Routes.Gateways(im.partner))
+	if f.Rate, f.Measured = im.scheduler.Rate(); im.far {
+		f.FarLinks = float64(links) / float64(f.Stores)
+	}
+	roomy := im.room.TryAcquire(1)
+	if roomy {
+		im.room.Release(1)
+	}
+	f.Swamped = !roomy || strain.High()
+	im.wire.Recall(f, links, now)
 }
 
 // tell logs a summary's beginning, and the end of each tier.

@@ -17,7 +17,6 @@ import (
 	"entente/internal/federation/summary"
 	"entente/internal/format/arrival"
 	"entente/internal/frontier"
-	"entente/internal/ledger"
 	"entente/internal/route"
 	"entente/internal/rpc"
 	"entente/internal/wire"
@@ -89,10 +88,14 @@ func (s *Store) servePieces(ctx context.Context, req fetchRequest, w io.Writer) 
 }
 
 func (s *Store) makePiece(ctx context.Context, req *summary.Request) pieceHeader {
-	authors := s.rationOf(ctx).authors
-	authors <- struct{}{}
-	defer func() { <-authors }()
-	defer s.coreFor(&req.Scope)()
+	// The urgent tier is a small part of the work, and must not wait among the pieces of other tiers.
+	turns, core := s.rationOf(ctx).packers, func() func() { return s.reserve(streamBytes) }
+	if req.Tiers != summary.Urgent {
+		turns, core = s.rationOf(ctx).authors, func() func() { return s.coreFor(&req.Scope) }
+	}
+	turns <- struct{}{}
+	defer func() { <-turns }()
+	defer core()()
 	if ctx.Err() != nil {
 		return pieceHeader{Declined: "the call has ended"}
 	}
@@ -302,6 +305,9 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	return nil
 }
 
+// A body of up to lightPiece bytes is read in a few milliseconds, so it waits for no core.
+const lightPiece = 16 << 10
+
 // vetPiece checks that a piece is what its origin signed, can be read, and is not post-dated. It fills in the run.
 func (s *Store) vetPiece(from rpc.Endpoint, p *laidOut) error {
 	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
@@ -319,7 +325,7 @@ func (s *Store) vetPiece(from rpc.Endpoint, p *laidOut) error {
 		return errors.New("it is signed by a stolen key")
 	}
 	done := func() {}
-	if frontier.Count(p.Scope.New) >= ledger.SmallBlock {
+	if len(p.Signed.Body) > lightPiece {
 		done = s.coreFor(&p.Scope)
 	}
 	run, newest, err := p.Check()

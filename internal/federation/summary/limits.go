@@ -22,8 +22,10 @@ type Forecast struct {
 	Urgent     int64         // of those
 	Partitions int           // that they are spread over
 	Stores     int           // that have a share like it
-	Rate       float64       // bytes a second
+	Rate       float64       // bytes a second, at best
 	Measured   time.Duration // for how long
+	// Swamped means that the store has lately been short of processors, so the rate may not be the links'.
+	Swamped bool
 	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
 	FarLinks float64
 	// Begun means that some summary of the origin stands already. The picture waits for its last partition, so the rest should follow.
@@ -37,6 +39,28 @@ func (f Forecast) wait() time.Duration {
 // A rate is roughly known after a glimpse, and well once it has settled. Until then it is too low.
 const glimpse, settled = 900 * time.Millisecond, 2 * time.Second
 
+// A Wire remembers what some links can carry. A rate falls with the stores' processors too, and a summary would only add to their work.
+type Wire struct {
+	links             int
+	best              float64
+	bestAt, swampedAt time.Time
+}
+
+// Recall notes a forecast, and corrects it by those before.
+func (w *Wire) Recall(f *Forecast, links int, now time.Time) {
+	const rateLasts, swampLasts = 5 * time.Minute, 20 * time.Second
+	if links != w.links || now.Sub(w.bestAt) > rateLasts {
+		w.links, w.best = links, 0
+	}
+	if f.Measured >= glimpse && f.Rate >= w.best {
+		w.best, w.bestAt = f.Rate, now
+	}
+	if f.Swamped {
+		w.swampedAt = now
+	}
+	f.Rate, f.Swamped = max(f.Rate, w.best), now.Sub(w.swampedAt) < swampLasts
+}
+
 // Worth reports whether a backlog should be summarised. No link says its rate, so it is found by
 // fetching history. The less sure it is, the longer the wait has to seem.
 func (l Limits) Worth(f Forecast) bool {
@@ -49,11 +73,13 @@ func (l Limits) Worth(f Forecast) bool {
 	case f.Bytes < 8*leastHistory*int64(f.Partitions):
 		// Many of them would gain little or nothing, and the picture waits for the last.
 		return false
-	case f.Measured >= settled:
-		return f.wait() > longWait
-	case f.FarLinks > 0:
+	case f.FarLinks > 0 && f.Measured < settled:
 		// Measuring would take several long round trips.
 		f.Rate = f.FarLinks * dishRate
+		return f.wait() > longWait
+	case f.Swamped && f.FarLinks == 0:
+		return false
+	case f.Measured >= settled:
 		return f.wait() > longWait
 	}
 	return f.Measured >= glimpse && f.wait() > 2*longWait
@@ -86,10 +112,9 @@ func (l Limits) Most(history int64) int64 {
 const soonestPatch, latestPatch = 10 * time.Second, 100 * time.Second
 
 // PatchEvery returns the wait after a round of patches, so that they take at most a tenth of the links.
-func (l Limits) PatchEvery(records int, bytes int64, rate float64) time.Duration {
-	const eachRecord = 2 * time.Microsecond
+func (l Limits) PatchEvery(bytes int64, rate float64) time.Duration {
 	if l.Always {
 		return 2 * time.Second
 	}
-	return min(max(soonestPatch, min(time.Duration(records), 1<<40)*eachRecord, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latestPatch)
+	return min(max(soonestPatch, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latestPatch)
 }

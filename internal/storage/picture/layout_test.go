@@ -57,3 +57,15 @@ func TestAnAuditReplacesRowsThatWereLaidOutWrongly(t *testing.T) {
 	must(t, r.read().Audit())
 	sameGists(t, "after the audit", r.read(), truth)
 }
+
+func TestRecordsBesideRowsTakeOneRunHoweverOftenTheyCome(t *testing.T) {
+	r, first := newReplica(1, policyWith(t, "v1", inStep())), []record.Record{report(tellerOf(1, 1, 3), 1, 0, "open")}
+	standLaidOut(t, r, first, first, false)
+	p := r.read()
+	for seq := range uint64(20) {
+		must(t, p.StandIn(partner, nil, []record.Record{report(tellerOf(1, 2, 3), seq, 0, "open")}, false))
+	}
+	if len(p.overlays) != 2 {
+		t.Errorf("there are %d overlays, want the rows and one more", len(p.overlays))
+	}
+}

@@ -42,11 +42,14 @@ func (p *Partition) StandIn(origin string, rows *summary.Rows, beside []record.R
 			s.bodies = append(slices.Clip(s.bodies), rows)
 		}
 		if afresh || len(beside) > 0 {
+			old := p.overlaysOf(origin, standsNext)
+			defer release(old)
 			if afresh {
-				s.beside = nil
+				s.beside, c.gone = nil, old
+			} else {
+				c.covered = slices.Concat(c.covered, old)
 			}
-			s.beside, c.gone = p.joinBeside(s.beside, beside), p.overlaysOf(origin, standsNext)
-			defer release(c.gone)
+			s.beside = p.joinBeside(s.beside, beside)
 			c.fresh = append(c.fresh, p.besideOverlay(origin, s.beside)...)
 		}
 		if err = p.swap(generation, c); err == nil {

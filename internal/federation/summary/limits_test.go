@@ -1,0 +1,29 @@
+package summary
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyTheWireMakesASummaryWorthwhile(t *testing.T) {
+	var w Wire
+	for _, step := range []struct {
+		what           string
+		second, links  int
+		rate           float64
+		swamped, worth bool
+	}{
+		{"on fibre", 1, 3, 12e6, false, false},
+		{"when the partner's stores slow down", 100, 3, 1e6, false, false},
+		{"once that has lasted", 400, 3, 1e6, false, true},
+		{"with no time to store what comes", 401, 3, 1e6, true, false},
+		{"a moment later", 405, 3, 1e6, false, false},
+		{"on fibre again", 500, 3, 12e6, false, false},
+		{"when only a slow link is left", 510, 1, 1e6, false, true},
+	} {
+		f := Forecast{Bytes: 130e6, Rate: step.rate, Measured: settled, Swamped: step.swamped}
+		if w.Recall(&f, step.links, time.Unix(int64(step.second), 0)); (Limits{}).Worth(f) != step.worth {
+			t.Errorf("%s, a summary is worth it: %t", step.what, !step.worth)
+		}
+	}
+}
