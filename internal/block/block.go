@@ -59,13 +59,13 @@ func (b *Block) SelectInParts(thing string, yield func(run []record.Record) bool
 
 // Open unpacks the block.
 func (b *Block) Open() (Set, error) {
-	s := Set{Span: b.Span, Records: make([]record.Record, 0, min(b.Span.Len(), column.MaxRecords))}
-	err := b.Each(func(run []record.Record) bool {
-		s.Records = append(s.Records, run...)
-		return true
-	})
-	if err != nil || b.Positions == nil {
-		return s, err
+	records, err := column.Records(b.Span.Log.Origin, b.Body, b.Span.Len())
+	s := Set{Span: b.Span, Records: records}
+	if err != nil {
+		return s, fmt.Errorf("block %s: %w", b.Span, err)
+	}
+	if b.Positions == nil {
+		return s, nil
 	}
 	if len(b.Positions) != positionSize*len(s.Records) {
 		return s, errors.New("block has the wrong number of positions")

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"entente/internal/column"
@@ -82,7 +83,7 @@ func Join(sets []Set) Set {
 	if !slices.ContainsFunc(sets, func(s Set) bool { return s.Positions == nil }) {
 		out.Positions = make([]uint32, 0, out.Span.Len())
 	}
-	for _, m := range mergeOrder(sets, 0) {
+	for _, m := range mergeOrder(sets) {
 		s := &sets[m.set]
 		out.Records = append(out.Records, s.Records[m.index])
 		if out.Positions != nil {
@@ -92,33 +93,53 @@ func Join(sets []Set) Set {
 	return out
 }
 
-type member struct{ set, index int32 }
+// A member is a record of one of several sets. The first bytes of its thing's name settle
+// most comparisons, with no look at the record.
+type member struct {
+	prefix     [2]uint64
+	set, index int32
+}
 
-// mergeOrder lists the members of sets[first:] in canonical order. It splits by
-// size, not by count, as one set is often far larger than all the rest.
-func mergeOrder(sets []Set, first int) []member {
-	if len(sets)-first == 1 {
-		order := make([]member, len(sets[first].Records))
-		for i := range order {
-			order[i] = member{int32(first), int32(i)}
+// mergeOrder lists the members of some sets in canonical order.
+func mergeOrder(sets []Set) []member {
+	starts := make([]int, len(sets)+1)
+	for i := range sets {
+		starts[i+1] = starts[i] + len(sets[i].Records)
+	}
+	order := make([]member, 0, starts[len(sets)])
+	for i := range sets {
+		for k := range sets[i].Records {
+			var name [16]byte
+			copy(name[:], sets[i].Records[k].Thing)
+			order = append(order, member{[2]uint64{binary.BigEndian.Uint64(name[:]), binary.BigEndian.Uint64(name[8:])}, int32(i), int32(k)})
 		}
-		return order
 	}
-	half := (sets[first].Span.Range.From + sets[len(sets)-1].Span.Range.To) / 2
-	split := first + 1
-	for split < len(sets)-1 && sets[split].Span.Range.To <= half {
-		split++
+	mergeInto(sets, order, slices.Clone(order), starts)
+	return order
+}
+
+// mergeInto sorts the stretches of dst between some starts into one. It spoils those of src, which are the same.
+// It splits by size, not by count, as one set is often far larger than all the rest.
+func mergeInto(sets []Set, dst, src []member, starts []int) {
+	last := len(starts) - 1
+	if last == 1 {
+		return
 	}
-	a, b := mergeOrder(sets[:split], first), mergeOrder(sets, split)
-	order := make([]member, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		if record.Compare(&sets[a[0].set].Records[a[0].index], &sets[b[0].set].Records[b[0].index]) <= 0 {
-			order, a = append(order, a[0]), a[1:]
+	split, _ := slices.BinarySearch(starts, (starts[0]+starts[last])/2)
+	split = min(max(split, 1), last-1)
+	mergeInto(sets, src, dst, starts[:split+1])
+	mergeInto(sets, src, dst, starts[split:])
+	a, b, at := src[starts[0]:starts[split]], src[starts[split]:starts[last]], starts[0]
+	for ; len(a) > 0 && len(b) > 0; at++ {
+		x, y := &a[0], &b[0]
+		first := x.prefix[0] < y.prefix[0] || x.prefix[0] == y.prefix[0] && x.prefix[1] < y.prefix[1]
+		if first || x.prefix == y.prefix && record.Compare(&sets[x.set].Records[x.index], &sets[y.set].Records[y.index]) <= 0 {
+			dst[at], a = *x, a[1:]
 		} else {
-			order, b = append(order, b[0]), b[1:]
+			dst[at], b = *y, b[1:]
 		}
 	}
-	return append(append(order, a...), b...)
+	copy(dst[at+copy(dst[at:], a):], b)
 }
 
 // Agrees reports whether two sets of one log can be of one history: they have as
@@ -141,8 +162,13 @@ func (s Set) Agrees(other Set) bool {
 }
 
 // Pack returns the set as a block with no seal.
-func (s Set) Pack() Block {
-	b := Block{Span: s.Span, Body: column.Encode(s.Records)}
+func (s Set) Pack() Block { return s.with(column.Encode(s.Records)) }
+
+// Draft is Pack for a set that fits a block, and will soon be joined to others.
+func (s Set) Draft() Block { return s.with(column.Draft(s.Records)) }
+
+func (s Set) with(body []byte) Block {
+	b := Block{Span: s.Span, Body: body}
 	if s.Positions != nil {
 		b.Positions = make([]byte, 0, positionSize*len(s.Positions))
 		for _, at := range s.Positions {

@@ -72,6 +72,29 @@ func Encode(sorted []record.Record) []byte {
 	return encodeColumns(sorted)
 }
 
+// Draft is Encode for a body that will soon be packed again. It is rows, which take about three
+// times the room of a small body's columns, and a tenth of the time.
+func Draft(sorted []record.Record) []byte {
+	const usualRow = 64
+	return record.AppendRows(append(make([]byte, 0, 1+usualRow*len(sorted)), formatRows), sorted)
+}
+
+// IsDraft reports whether Encode would pack a body of n records better.
+func IsDraft(body []byte, n int) bool {
+	return n >= fewRecords && len(body) > 0 && body[0] == formatRows
+}
+
+// Records returns all that Decode would yield.
+func Records(network string, body []byte, n int) ([]record.Record, error) {
+	f := Open(network, body, n)
+	if f.decoder == nil {
+		return f.rest, f.err
+	}
+	all := make([]record.Record, 0, n)
+	err := Merge([]*Feed{f}, func(p *Part) bool { all = append(all, p.Records...); return true })
+	return all, err
+}
+
 func inOrder(records []record.Record) bool {
 	for i := 1; i < len(records); i++ {
 		if record.Compare(&records[i-1], &records[i]) > 0 {

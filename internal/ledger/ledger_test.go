@@ -222,7 +222,9 @@ func TestEachObservationCountsOnce(t *testing.T) {
 			partner.follower = newFixture(t, "b", seed)
 			all := []*fixture{writer, replica, partner, partner.follower}
 			for range 120 {
-				switch f := all[w.r.IntN(len(all))]; w.r.IntN(12) {
+				switch f := all[w.r.IntN(len(all))]; w.r.IntN(13) {
+				case 12:
+					f.must(f.FlushInHaste())
 				case 3, 4:
 					_, _, err := f.Tally(0)
 					f.must(err)

@@ -14,7 +14,7 @@ import (
 // state file's form. One that is old, spoiled or missing costs only time.
 const ManifestFile = "manifest"
 
-const manifestFormat = 1
+const manifestFormat = 2
 
 type manifest struct {
 	Packs shelf.Manifest // the bytes in which there is no piece but these
@@ -34,6 +34,7 @@ type listedPiece struct {
 	Range         frontier.Range
 	Block, Survey [3]uint32 // file, offset and size; the survey's may be zero
 	Cuttable      bool
+	Draft         bool
 	Plain         int
 	Kinds         kinds
 }
@@ -102,7 +103,7 @@ func (p *partition) list(m *manifest) {
 		for _, p := range log.pieces {
 			listed.Pieces = append(listed.Pieces, listedPiece{
 				Range: p.span.Range, Block: listPlace(*p.place.Load()), Survey: listPlace(p.survey.Load().place),
-				Cuttable: p.cuttable, Plain: p.plain, Kinds: p.kinds,
+				Cuttable: p.cuttable, Draft: p.draft, Plain: p.plain, Kinds: p.kinds,
 			})
 		}
 		m.Logs = append(m.Logs, listed)
@@ -125,7 +126,7 @@ func (l *Ledger) unlist(m manifest, found []holdings) {
 			if !l.packs.Passed(survey.place) {
 				survey = new(keptSurvey)
 			}
-			p := &piece{span: frontier.Span{Log: log.Log, Range: listed.Range}, cuttable: listed.Cuttable, plain: listed.Plain, kinds: listed.Kinds}
+			p := &piece{span: frontier.Span{Log: log.Log, Range: listed.Range}, cuttable: listed.Cuttable, draft: listed.Draft, plain: listed.Plain, kinds: listed.Kinds}
 			p.place.Store(&at)
 			p.survey.Store(survey)
 			h.pieces = append(h.pieces, p)

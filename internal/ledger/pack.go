@@ -21,7 +21,21 @@ import (
 func (l *Ledger) Tail() (records, bytes int64) { return l.tailRecords.Load(), l.tailBytes.Load() }
 
 // Flush packs every tail, and deletes the write-ahead files that held them.
-func (l *Ledger) Flush() error {
+func (l *Ledger) Flush() error { return l.flush(l.sealed) }
+
+// FlushInHaste is Flush for a rush, whose small blocks will soon be joined. It leaves those as drafts.
+func (l *Ledger) FlushInHaste() error {
+	return l.flush(func(s block.Set) *block.Block {
+		if len(s.Records) >= SmallBlock || plainSize(s.Records) >= heavyBlock {
+			return l.sealed(s)
+		}
+		b := s.Draft()
+		b.Seal = s.Sign(l.Signer)
+		return &b
+	})
+}
+
+func (l *Ledger) flush(pack func(block.Set) *block.Block) error {
 	written := l.wal.Rotate()
 	l.appenders.wait()
 	var g errgroup.Group
@@ -31,7 +45,7 @@ func (l *Ledger) Flush() error {
 		g.Go(func() error {
 			var packed []packed
 			for p := first; p < first+partitionsPerSync; p++ {
-				packed = append(packed, l.packTails(record.Partition(p))...)
+				packed = append(packed, l.packTails(record.Partition(p), pack)...)
 			}
 			return l.replace(packed...)
 		})
@@ -56,10 +70,10 @@ func newPacked(s block.Set, b *block.Block) packed {
 	return packed{b, outline}
 }
 
-func (l *Ledger) packTails(p record.Partition) (out []packed) {
+func (l *Ledger) packTails(p record.Partition, pack func(block.Set) *block.Block) (out []packed) {
 	_, tail := l.contents(p, every)
 	slices.SortFunc(tail, func(a, b *block.Set) int { return frontier.CompareSpans(a.Span, b.Span) })
-	g := gatherer{emit: func(s block.Set) { out = append(out, newPacked(s, l.sealed(s))) }}
+	g := gatherer{emit: func(s block.Set) { out = append(out, newPacked(s, pack(s))) }}
 	for i, s := range tail {
 		if i > 0 && s.Span.Log != tail[i-1].Span.Log {
 			g.flush()
@@ -83,7 +97,7 @@ func (l *Ledger) replace(all ...packed) error {
 			log := part.peek(p.span.Log)
 			// Meanwhile the partition may have been dropped, or a larger block put.
 			if len(log.Held.Lacks(p.span.Range)) == 0 &&
-				!slices.ContainsFunc(log.pieces, func(q *piece) bool { return q.span.Range.Contains(p.span.Range) }) {
+				!slices.ContainsFunc(log.pieces, func(q *piece) bool { return q.span.Range.Contains(p.span.Range) && (q.span != p.span || !q.draft) }) {
 				l.shelve(log, p)
 			}
 			part.mu.Unlock()
@@ -95,6 +109,7 @@ func (l *Ledger) replace(all ...packed) error {
 type Thrift struct {
 	Growth float64 // the result is at least this many times its largest piece
 	Pieces int     // and replaces at least this many
+	Drafts bool    // a draft is packed even by itself
 }
 
 // Joins returns spans that are worth holding as one block, at most one a log.
@@ -135,6 +150,9 @@ func (t Thrift) choose(pieces []*piece) (frontier.Range, bool) {
 		if n >= t.Pieces && float64(r.Len()) >= growth*float64(largest) {
 			return r, true
 		}
+	}
+	if i := slices.IndexFunc(pieces, func(p *piece) bool { return p.draft }); i >= 0 && t.Drafts {
+		return pieces[i].span.Range, true
 	}
 	return frontier.Range{}, false
 }

@@ -83,6 +83,8 @@ func (p part) sendWhole(want frontier.Range, export, alone bool) bool {
 	switch {
 	case !p.piece.cuttable:
 		return true
+	case p.piece.draft && export:
+		return false
 	case want == p.Range:
 		return alone || p.Len() >= SmallBlock || p.piece.plain >= heavyBlock
 	default:

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"entente/internal/block"
 	"entente/internal/column"
 	"entente/internal/record"
@@ -17,7 +15,7 @@ func thingsOf(s block.Set) Things {
 
 // feedsOf returns the records of some parts. Only the large pieces are left packed.
 func (l *Ledger) feedsOf(parts []part) (feeds []*column.Feed, _ error) {
-	var loose []*record.Record // a tail has thousands of tiny sets, so they make one feed
+	var small column.Pile
 	for _, p := range parts {
 		if p.wholePiece() && p.Len() >= SmallBlock {
 			b, err := l.read(p.piece)
@@ -31,24 +29,9 @@ func (l *Ledger) feedsOf(parts []part) (feeds []*column.Feed, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		const worthAFeed = 32
-		if len(set.Records) >= worthAFeed {
-			feeds = append(feeds, column.FeedOf(set.Records))
-			continue
-		}
-		for i := range set.Records {
-			loose = append(loose, &set.Records[i])
-		}
+		small.Add(set.Records)
 	}
-	if len(loose) == 0 {
-		return feeds, nil
-	}
-	slices.SortFunc(loose, record.Compare)
-	sorted := make([]record.Record, len(loose))
-	for i, r := range loose {
-		sorted[i] = *r
-	}
-	return append(feeds, column.FeedOf(sorted)), nil
+	return append(feeds, small.Feeds()...), nil
 }
 
 // eachThing yields all that some feeds have of each thing after a name, in no order, in a buffer that it reuses.

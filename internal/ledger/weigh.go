@@ -23,6 +23,10 @@ func (p part) weight() (bytes int64) {
 		}
 		return bytes
 	}
+	if p.piece.draft {
+		const rowsToColumns = 3
+		return int64(p.piece.place.Load().Size) / rowsToColumns
+	}
 	const positionSize = 3 // as in package block; they stay at home
 	if bytes = int64(p.piece.place.Load().Size); p.piece.cuttable {
 		bytes -= positionSize * int64(p.Len())

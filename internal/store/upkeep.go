@@ -40,7 +40,7 @@ func (s *Store) brake() {
 var (
 	// With time to spare, a log is kept close to its best packing, so that it is
 	// ready whenever the link returns. In a rush each record is repacked few times.
-	atLeisure = ledger.Thrift{Growth: 1.125, Pieces: 2}
+	atLeisure = ledger.Thrift{Growth: 1.125, Pieces: 2, Drafts: true}
 	inARush   = ledger.Thrift{Growth: 10, Pieces: 2}
 	noJoins   = ledger.Thrift{Pieces: math.MaxInt32}
 )
@@ -110,8 +110,11 @@ func (u *upkeep) step() (worked bool, err error) {
 	merging := s.activity.merging()
 	if size > s.Budget.Scale(flushTail) || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
 		defer s.activity.packing()()
-		u.flushed = now
-		return true, errors.Join(s.ledger.Flush(), u.list(now, false))
+		flush := s.ledger.Flush
+		if u.flushed = now; now.Sub(u.rushed) < quiet {
+			flush = s.ledger.FlushInHaste
+		}
+		return true, errors.Join(flush(), u.list(now, false))
 	}
 	// Collect may be what makes room for a manifest, so a failure here stops nothing.
 	listErr := u.list(now, !merging && now.Sub(u.arrived) > quiet)

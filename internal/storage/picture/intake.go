@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"entente/internal/column"
 	"entente/internal/frontier"
 	"entente/internal/record"
 	"entente/internal/storage/run"
@@ -228,20 +229,22 @@ func (p *partition) pullFew(generation uint64, spans []frontier.Span) (left []fr
 
 // build makes layers from the logs: one of each large block, and one of many small ones.
 func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error {
-	largeBlock, largeTable := 16*p.picture.FewRecords, p.picture.CacheBytes/6
+	const recordBytes = 128
+	largeBlock, manyRecords := 16*p.picture.FewRecords, p.picture.CacheBytes/6/recordBytes
 	b := builders.Take()
 	defer builders.GiveBack(b)
 	finish := func(spans []frontier.Span) error {
 		return yield(&layer{p.spill(b.Finish(p.picture.dir)), contents{Origin: spans[0].Log.Origin, Spans: spans}})
 	}
-	small, built := table{spans: coverage{}}, coverage{}
+	var small column.Pile
+	piled, built := coverage{}, coverage{}
 	finishSmall := func() error {
-		if len(small.spans) == 0 {
+		if len(piled) == 0 {
 			return nil
 		}
-		b.PutTable(&small.Table)
-		spans := small.spans.spans()
-		small = table{spans: coverage{}}
+		b.AddPile(&small)
+		spans := piled.spans()
+		clear(piled)
 		return finish(spans)
 	}
 	take := func(span frontier.Span, things Things) error {
@@ -255,8 +258,10 @@ func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error
 			}
 			return finish([]frontier.Span{span})
 		}
-		small.spans.add(span)
-		if err := things(func(records []record.Record) bool { small.Add(records, 0); return true }); err != nil || small.Size() < largeTable {
+		piled.add(span)
+		all := make([]record.Record, 0, span.Len())
+		err := things(func(records []record.Record) bool { all = append(all, records...); return true })
+		if small.Add(all); err != nil || small.Len() < manyRecords {
 			return err
 		}
 		return finishSmall()

@@ -3,6 +3,7 @@ package run
 import (
 	"hash/maphash"
 
+	"entente/internal/column"
 	"entente/internal/record"
 )
 
@@ -36,6 +37,15 @@ func (b *Builder) AddPart(records []record.Record, total record.Sum) {
 		b.reducer.endThing(b.Put)
 	}
 	b.reducer.addPart(records, total)
+}
+
+// AddPile empties a pile of one network's records.
+func (b *Builder) AddPile(pile *column.Pile) {
+	_ = column.Merge(pile.Feeds(), func(p *column.Part) bool { // only unpacking can fail
+		_, total := b.reducer.summer.Sums(p.Records)
+		b.AddPart(p.Records, total)
+		return true
+	})
 }
 
 // Put takes the next entry as it is.
