@@ -3,7 +3,6 @@
 package block
 
 import (
-	"errors"
 	"fmt"
 
 	"entente/internal/column"
@@ -19,9 +18,8 @@ type Block struct {
 	Body []byte // the records in canonical order; see package column
 	Seal *Seal  // nil only between the origin's own stores
 
-	// Positions has three big-endian bytes for each record of Body: its place in
-	// the span. With it, the origin's stores can cut out any smaller span. It
-	// never crosses a link.
+	// Positions has the place in the span of each record of Body. With it, the origin's
+	// stores can cut out any smaller span. It never crosses a link.
 	Positions []byte
 
 	// Treaty is the version under which this network imported the block, or 0.
@@ -31,8 +29,6 @@ type Block struct {
 	// the block is known not to contradict. It is not encoded.
 	Agreed record.Sum `cbor:"-"`
 }
-
-const positionSize = 3
 
 // Each yields the block's records, one thing at a time, in a buffer that is reused.
 func (b *Block) Each(yield func(run []record.Record) bool) error {
@@ -64,16 +60,8 @@ func (b *Block) Open() (Set, error) {
 	if err != nil {
 		return s, fmt.Errorf("block %s: %w", b.Span, err)
 	}
-	if b.Positions == nil {
-		return s, nil
+	if b.Positions != nil {
+		s.Positions, err = unpackPositions(b.Positions, len(records))
 	}
-	if len(b.Positions) != positionSize*len(s.Records) {
-		return s, errors.New("block has the wrong number of positions")
-	}
-	s.Positions = make([]uint32, len(s.Records))
-	for i := range s.Positions {
-		p := b.Positions[positionSize*i:]
-		s.Positions[i] = uint32(p[0])<<16 | uint32(p[1])<<8 | uint32(p[2])
-	}
-	return s, nil
+	return s, err
 }

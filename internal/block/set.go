@@ -170,10 +170,7 @@ func (s Set) Draft() Block { return s.with(column.Draft(s.Records)) }
 func (s Set) with(body []byte) Block {
 	b := Block{Span: s.Span, Body: body}
 	if s.Positions != nil {
-		b.Positions = make([]byte, 0, positionSize*len(s.Positions))
-		for _, at := range s.Positions {
-			b.Positions = append(b.Positions, byte(at>>16), byte(at>>8), byte(at))
-		}
+		b.Positions = packPositions(s.Positions)
 	}
 	return b
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/record"
 )
@@ -27,9 +28,8 @@ func (p part) weight() (bytes int64) {
 		const rowsToColumns = 3
 		return int64(p.piece.place.Load().Size) / rowsToColumns
 	}
-	const positionSize = 3 // as in package block; they stay at home
 	if bytes = int64(p.piece.place.Load().Size); p.piece.cuttable {
-		bytes -= positionSize * int64(p.Len())
+		bytes -= int64(block.PositionBytes(p.Len())) // they stay at home
 	}
 	return bytes
 }
