@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"entente/internal/block"
+	"entente/internal/column"
 	"entente/internal/frontier"
 	"entente/internal/record"
 	"entente/internal/wire"
@@ -14,12 +15,31 @@ import (
 // sets b.Agreed, so that a replica which holds the same need not unpack b to look again.
 func (l *Ledger) Contradiction(b *block.Block) (*block.Head, error) {
 	defer l.readers.enter()()
-	var heads []block.Head
-	var sets []block.Set
+	o, err := l.overlapOf(b)
+	if o == nil {
+		return nil, err
+	}
+	defer o.numbers.end()
+	if err := column.Merge([]*column.Feed{b.Feed()}, func(p *column.Part) bool { o.take(p.Records); return true }); err != nil {
+		return nil, err
+	}
+	return o.contradiction(), nil
+}
+
+// An overlap is the held blocks that share positions with an offered one.
+type overlap struct {
+	block   *block.Block
+	heads   []block.Head
+	sets    []block.Set
+	digest  record.Sum
+	numbers *surveyor       // of the sets, for the caller to end
+	offered []record.Record // those of the block that lie among them
+}
+
+// overlapOf returns nil if there is nothing to compare. The caller has entered l.readers.
+func (l *Ledger) overlapOf(b *block.Block) (*overlap, error) {
+	o := overlap{block: b}
 	var parts []part
-	var digest record.Sum
-	numbers := newSurveyor()
-	defer numbers.end()
 	for _, p := range l.parts(b.Span) {
 		if p.piece == nil {
 			continue
@@ -35,32 +55,36 @@ func (l *Ledger) Contradiction(b *block.Block) (*block.Head, error) {
 		if err != nil {
 			return nil, err
 		}
-		heads, sets, parts = append(heads, held.Head()), append(sets, set), append(parts, p)
-		numbers.add(set.Records)
+		o.heads, o.sets, parts = append(o.heads, held.Head()), append(o.sets, set), append(parts, p)
 		for i := range set.Records {
-			digest = digest.Plus(set.Records[i].Sum())
+			o.digest = o.digest.Plus(set.Records[i].Sum())
 		}
 	}
-	if digest = digest.Plus(record.SumOf(wire.MustMarshal(frontier.Union(spansOf(parts))))); len(sets) == 0 || digest == b.Agreed {
+	if o.digest = o.digest.Plus(record.SumOf(wire.MustMarshal(frontier.Union(spansOf(parts))))); len(parts) == 0 || o.digest == b.Agreed {
 		return nil, nil
 	}
-	// Of a large block, few records can be among those of a small one.
-	offered := block.Set{Span: b.Span}
-	if err := b.Each(func(run []record.Record) bool {
-		for i := range run {
-			if numbers.spans(&run[i]) {
-				offered.Records = append(offered.Records, run[i])
-			}
-		}
-		return true
-	}); err != nil {
-		return nil, err
+	o.numbers = newSurveyor()
+	for _, set := range o.sets {
+		o.numbers.add(set.Records)
 	}
-	for i, set := range sets {
-		if !offered.Agrees(set) {
-			return &heads[i], nil
+	return &o, nil
+}
+
+// take is given all of the offered block, in order. Few of a large one's records can be among those of a small one.
+func (o *overlap) take(records []record.Record) {
+	for i := range records {
+		if o.numbers.spans(&records[i]) {
+			o.offered = append(o.offered, records[i])
 		}
 	}
-	b.Agreed = digest
-	return nil, nil
+}
+
+func (o *overlap) contradiction() *block.Head {
+	for i, set := range o.sets {
+		if !(block.Set{Span: o.block.Span, Records: o.offered}).Agrees(set) {
+			return &o.heads[i]
+		}
+	}
+	o.block.Agreed = o.digest
+	return nil
 }

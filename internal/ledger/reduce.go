@@ -35,7 +35,13 @@ func (l *Ledger) Reduce(checks []*block.Check) (*Reduction, error) {
 	}
 	r := &Reduction{Outlines: make([]Outline, len(checks))}
 	feeds, spans := make([]*column.Feed, len(checks)), make([]frontier.Span, len(checks))
+	overlaps := make([]*overlap, len(checks))
 	for i, c := range checks {
+		if overlaps[i], err = l.overlapOf(c.Block); err != nil {
+			return nil, err
+		} else if overlaps[i] != nil {
+			defer overlaps[i].numbers.end()
+		}
 		if feeds[i], err = c.Feed(); err != nil {
 			return nil, err
 		}
@@ -45,13 +51,18 @@ func (l *Ledger) Reduce(checks []*block.Check) (*Reduction, error) {
 	defer builders.GiveBack(builder)
 	r.Tally, err = l.extend(held, counted, spans, feeds, func(p *column.Part, kind kinds, sum record.Sum) {
 		r.Outlines[p.Feed].Kinds |= kind
-		builder.AddPart(p.Records, sum)
+		if builder.AddPart(p.Records, sum); overlaps[p.Feed] != nil {
+			overlaps[p.Feed].take(p.Records)
+		}
 	})
-	for i, f := range feeds {
-		r.Outlines[i].Plain = f.Size()
-	}
 	if r.Run = builder.Close(); err != nil {
 		return nil, err
+	}
+	for i, f := range feeds {
+		// If there is a contradiction, Contradiction finds it again. If not, it need not unpack the block.
+		if r.Outlines[i].Plain = f.Size(); overlaps[i] != nil {
+			overlaps[i].contradiction()
+		}
 	}
 	return r, nil
 }
