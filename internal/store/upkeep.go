@@ -141,6 +141,13 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 	if rushed {
 		thrift, minLive = inARush, 0.4
 	}
+	// A status waits for the count, and nobody for the joins.
+	if since := now.Sub(u.counted); !rushed && (since > quiet && now.Sub(u.arrived) > quiet || since > flushEvery) {
+		u.counted = now
+		if err := u.count(); err != nil {
+			return false, err
+		}
+	}
 	if edits := s.ledger.Edits(); edits != u.tidy {
 		if worked, err = u.join(thrift); worked || err != nil {
 			return worked, err
@@ -152,12 +159,6 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 		}
 		if !rushed {
 			u.tidy = edits
-		}
-	}
-	if since := now.Sub(u.counted); !rushed && (since > quiet && now.Sub(u.arrived) > quiet || since > flushEvery) {
-		u.counted = now
-		if err := u.count(); err != nil {
-			return false, err
 		}
 	}
 	return u.scrub(now)
