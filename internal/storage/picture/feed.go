@@ -60,13 +60,12 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= after.Count }))
 	cursors.Seek(run.Key{})
 	r := listed{view: v}
-	for c := cursors.Least(); c != nil; c = cursors.Least() {
+	for c := cursors.Least(); c != nil; c = cursors.After(c) {
 		if c.Key.Fact && c.Size() > 0 {
 			if r.glance(c); r.changed > after.Count && (r.news != 0 || r.changed > after.Began) {
 				page.Add(change{c.Key, r.changed})
 			}
 		}
-		cursors.Pass(c.Key)
 	}
 	changed := page.Sorted()
 	if more = len(changed) > limit; more {

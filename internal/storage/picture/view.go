@@ -160,8 +160,8 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 	r.place = choice{}
 	sifted, passes := false, false
 	cursors.Seek(run.Key{Thing: after.Thing})
-	for c := cursors.Least(); c != nil && cursors.Err() == nil; c = cursors.Least() {
-		key := c.Key
+	for c := cursors.Least(); c != nil && cursors.Err() == nil; c = cursors.After(c) {
+		key := &c.Key
 		if key.Thing != thing {
 			if thing, r.place, sifted = key.Thing, (choice{}), false; s.Key.Thing != "" && thing != s.Key.Thing {
 				break
@@ -177,13 +177,12 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 				sifted, passes = true, s.thing(thing, r.place.shown)
 			}
 			if passes { // a row with no inputs is left by a fact that only a summary had
-				r.key = key
+				r.key.Thing, r.key.Attribute, r.key.Fact = key.Thing, key.Attribute, true
 				if r.unread = r.readVerdict(c); r.inputs > 0 && !yield(r) {
 					return nil
 				}
 			}
 		}
-		cursors.Pass(key)
 	}
 	return cursors.Err()
 }

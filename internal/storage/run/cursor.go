@@ -2,6 +2,7 @@ package run
 
 import (
 	"cmp"
+	"encoding/binary"
 	"sort"
 )
 
@@ -126,6 +127,9 @@ func (c *Cursor) Next() {
 	if c.Valid = c.next < c.end && c.err == nil; !c.Valid {
 		return
 	}
+	if c.nextIfShort() {
+		return
+	}
 	in := Reader{c, c.next, c.end}
 	n := in.Number()
 	if n&isNewThing != 0 {
@@ -137,6 +141,39 @@ func (c *Cursor) Next() {
 	c.Label = in.fixed(labelBytes) << (64 - 8*labelBytes)
 	size := len(in.take(in.Number()))
 	c.body, c.next = in.at-size, in.at
+}
+
+// nextIfShort is Next for an entry whose numbers take a byte each, as nearly all do. It reports whether this was one.
+func (c *Cursor) nextIfShort() bool {
+	b, at := c.buffer[:c.end+slack], c.next
+	n, name, word := b[at], 0, uint8(0)
+	if at++; n&isNewThing != 0 {
+		name = at + 1
+		if at += 1 + int(b[at]); at > c.end || b[name-1] >= 0x80 {
+			return false
+		}
+	}
+	endOfName := at
+	if n&isFact != 0 {
+		word, at = b[at], at+1
+	}
+	if at+labelBytes >= c.end {
+		return false
+	}
+	label := binary.LittleEndian.Uint64(b[at:])
+	size := uint8(label >> (8 * labelBytes))
+	body := at + labelBytes + 1
+	if (n|size|word|word<<7)&0x80 != 0 || body+int(size) > c.end || int(word>>1) >= len(c.head.words) || int(n>>2) > len(c.Key.Thing) {
+		return false
+	}
+	if name > 0 {
+		c.Key.Thing = c.texts.join(c.Key.Thing[:n>>2], b[name:endOfName])
+	}
+	if c.Key.Fact, c.Key.Attribute = n&isFact != 0, ""; c.Key.Fact {
+		c.Key.Attribute = c.head.words[word>>1]
+	}
+	c.Label, c.body, c.next = label<<(64-8*labelBytes), body, body+int(size)
+	return true
 }
 
 // Cursors move through several runs together.
@@ -176,6 +213,25 @@ func (all Cursors) Pass(key Key) {
 			c.Next()
 		}
 	}
+}
+
+// After is Pass and then Least, for the key of the cursor that Least gave. It returns nil after an error.
+func (all Cursors) After(least *Cursor) *Cursor {
+	if len(all) == 1 {
+		if least.Next(); least.Valid {
+			return least
+		}
+		return nil
+	}
+	for _, c := range all {
+		if c != least && c.Valid && c.Key == least.Key {
+			c.Next()
+		}
+	}
+	if least.Next(); all.Err() != nil {
+		return nil
+	}
+	return all.Least()
 }
 
 // Err returns the first error of any. It wraps ErrDamaged.

@@ -41,6 +41,14 @@ func (r *Reader) Byte() uint8 {
 
 // Number reads a number that is mostly small.
 func (r *Reader) Number() uint64 {
+	if n := r.cursor.buffer[r.at]; n < 0x80 && r.at < r.end {
+		r.at++
+		return uint64(n)
+	}
+	return r.longNumber()
+}
+
+func (r *Reader) longNumber() uint64 {
 	// Nearly all fit four bytes, and a loop would guess wrong at how many.
 	b := r.cursor.buffer
 	word := binary.LittleEndian.Uint32(b[r.at:])
