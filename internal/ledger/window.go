@@ -87,7 +87,7 @@ type window struct {
 
 // reached reports whether the window starts at or after a thing, by asking about the least record that it could have.
 func (w *window) reached(thing string) bool {
-	return w.passed(&record.Record{Thing: thing, Teller: new(record.Teller)})
+	return w.passed(&record.Record{Thing: thing, Teller: record.Nobody})
 }
 
 // take adds what is wanted of some sorted records, and reports whether later ones may be.

@@ -16,10 +16,14 @@ import (
 // A Teller is one boot of one witness, with the standing that its network gave
 // its source. A witness is a source itself, or something that it names and speaks
 // for, such as one MQTT topic. Tellers come only from Intern, so equal tellers are the same pointer.
+//
+// A merge looks at some teller for every record and claim, so what it reads is kept to
+// half a cache line, and tellers lie side by side.
 type Teller struct {
-	// What a merge reads of every teller comes first, to share a cache line.
-	row     string // source, boot, authority and level as a row spells them
-	Network string
+	*names
+
+	// Hash covers all the names, and is the same in every process.
+	Hash uint64
 
 	// These numbers are dense, and mean something only inside this process.
 	// They may be compared for equality; their order must reach no answer.
@@ -27,21 +31,34 @@ type Teller struct {
 	Session        uint32 // the Index of the first teller of this network, source, boot and witness
 	Witness        uint32 // shared by tellers of one network, source and witness
 	AuthorityIndex uint32 // shared by tellers whose authorities have one name
+}
 
-	// Hash covers all the names, and is the same in every process.
-	Hash uint64
+// names are the rest of a Teller.
+type names struct {
+	row     string // source, boot, authority and level as a row spells them
+	Network string
+	teller  *Teller
+
 	// SessionKey is the same for a session in every process, and is stored. It is
 	// SourceKey, with 24 bits of the SHA-256 of source and joined boot, as texts, below it.
 	SessionKey uint64
 	// Size is the bytes in the four names of a row.
 	Size int
-	// SourceIndex is a number like those above, shared by tellers of one network and source.
+	// SourceIndex is a number like a Teller's Witness, shared by tellers of one network and source.
 	SourceIndex uint32
 
 	Source, Boot, Authority, Level string
 	WitnessName                    string // empty when the source speaks for itself
 	JoinedBoot                     string // what formats store and Intern takes; see JoinBoot
 }
+
+// Nobody has no names, and its numbers mean nothing. It stands where a teller is needed and none is meant.
+var Nobody = &Teller{names: new(names)}
+
+// A slab is tellers whose Index differs only in its low bits.
+type slab [slabTellers]Teller
+
+const slabTellers = 1024
 
 // witnessMark is in no UTF-8 text, and so in no boot that a source can send.
 const witnessMark = "\xff"
@@ -59,11 +76,11 @@ func JoinBoot(boot, witness string) string {
 // tellers is shared by the whole process, so that tens of millions of claims
 // can name their teller in four bytes.
 var tellers struct {
-	byHash  atomic.Pointer[tellerTable]
-	byIndex atomic.Pointer[[]*Teller]
+	byHash atomic.Pointer[tellerTable]
+	slabs  atomic.Pointer[[]*slab]
 
 	mu          sync.Mutex
-	all         []*Teller
+	count       uint32
 	networks    map[string]string
 	sessions    map[[2]string]uint32
 	sources     map[[2]string]uint32
@@ -74,13 +91,13 @@ var tellers struct {
 // A tellerTable is an open-addressed hash table, at most half full, that is read
 // without a lock. A block can name 50,000 tellers, and a sync.Map takes several
 // times as many cache misses to find each.
-type tellerTable []atomic.Pointer[Teller]
+type tellerTable []atomic.Pointer[names]
 
 // tellerSeed keeps a partner from choosing names that collide in the table.
 var tellerSeed = maphash.MakeSeed()
 
-// find returns a teller, or nil and the slot where it belongs.
-func (table tellerTable) find(network, row string) (*Teller, *atomic.Pointer[Teller]) {
+// find returns a teller's names, or nil and the slot where they belong.
+func (table tellerTable) find(network, row string) (*names, *atomic.Pointer[names]) {
 	for i := maphash.String(tellerSeed, row); ; i++ {
 		slot := table.slot(i)
 		if t := slot.Load(); t == nil || t.row == row && t.Network == network {
@@ -89,7 +106,7 @@ func (table tellerTable) find(network, row string) (*Teller, *atomic.Pointer[Tel
 	}
 }
 
-func (table tellerTable) slot(hash uint64) *atomic.Pointer[Teller] {
+func (table tellerTable) slot(hash uint64) *atomic.Pointer[names] {
 	return &table[hash&uint64(len(table)-1)]
 }
 
@@ -103,26 +120,28 @@ func Intern(network, source, boot, authority, level string) *Teller {
 // internRow takes a row that is known to hold exactly four texts, and keeps only a copy.
 func internRow(network, row string) *Teller {
 	if table := tellers.byHash.Load(); table != nil {
-		if t, _ := table.find(network, row); t != nil {
-			return t
+		if found, _ := table.find(network, row); found != nil {
+			return found.teller
 		}
 	}
 	tellers.mu.Lock()
 	defer tellers.mu.Unlock()
 	table := tellers.byHash.Load()
-	if table == nil || 2*len(tellers.all) >= len(*table) {
-		table = new(make(tellerTable, max(4*len(tellers.all), 1024)))
-		for _, t := range tellers.all {
+	if table == nil || 2*int(tellers.count) >= len(*table) {
+		table = new(make(tellerTable, max(4*tellers.count, 1024)))
+		for i := range tellers.count {
+			t := TellerAt(i)
 			_, slot := table.find(t.Network, t.row)
-			slot.Store(t)
+			slot.Store(t.names)
 		}
 		tellers.byHash.Store(table)
 	}
-	t, slot := table.find(network, row)
-	if t != nil {
-		return t
+	found, slot := table.find(network, row)
+	if found != nil {
+		return found.teller
 	}
-	t = &Teller{Network: shareNetwork(network), row: strings.Clone(row), Index: uint32(len(tellers.all))}
+	t := nextTeller()
+	t.names = &names{row: strings.Clone(row), Network: shareNetwork(network), teller: t}
 	t.Hash = xxh3.HashStringSeed(t.row, xxh3.HashString(t.Network))
 	r := reader{rest: t.row}
 	t.Source, t.JoinedBoot = r.text(), r.text()
@@ -139,11 +158,18 @@ func internRow(network, row string) *Teller {
 		next = uint32(len(tellers.sources) + len(tellers.witnesses))
 		t.Witness = number(&tellers.witnesses, [2]string{t.Network, string(appendText(nil, t.Source)) + t.WitnessName}, next)
 	}
+	slot.Store(t.names)
+	return t
+}
 
-	tellers.all = append(tellers.all, t)
-	all := tellers.all
-	tellers.byIndex.Store(&all)
-	slot.Store(t)
+// nextTeller returns a teller that has only its Index. The caller holds the lock.
+func nextTeller() *Teller {
+	if tellers.count%slabTellers == 0 {
+		slabs := cmp.Or(tellers.slabs.Load(), new([]*slab))
+		tellers.slabs.Store(new(append(*slabs, new(slab))))
+	}
+	t := TellerAt(tellers.count)
+	t.Index, tellers.count = tellers.count, tellers.count+1
 	return t
 }
 
@@ -184,7 +210,7 @@ func number(numbers *map[[2]string]uint32, key [2]string, fresh uint32) uint32 {
 }
 
 // TellerAt returns the teller whose Index is i.
-func TellerAt(i uint32) *Teller { return (*tellers.byIndex.Load())[i] }
+func TellerAt(i uint32) *Teller { return &(*tellers.slabs.Load())[i/slabTellers][i%slabTellers] }
 
 // CompareTellers orders tellers by network, source, joined boot, authority and level.
 func CompareTellers(a, b *Teller) int {

@@ -38,7 +38,7 @@ func ReadTellers(dst []*Teller, network string, names []byte) ([]*Teller, error)
 // appendInterned takes up to 64 rows. Finding a teller misses the cache three
 // times in a row. Taking each step for all of them lets the misses overlap.
 func appendInterned(dst []*Teller, network string, rows []string) []*Teller {
-	var guesses [64]*Teller
+	var guesses [64]*names
 	if table := tellers.byHash.Load(); table != nil {
 		var hashes [len(guesses)]uint64
 		for i, row := range rows {
@@ -54,11 +54,11 @@ func appendInterned(dst []*Teller, network string, rows []string) []*Teller {
 		}
 	}
 	for i, row := range rows {
-		t := guesses[i]
-		if t == nil || t.row != row || t.Network != network {
-			t = internRow(network, row)
+		if t := guesses[i]; t != nil && t.row == row && t.Network == network {
+			dst = append(dst, t.teller)
+		} else {
+			dst = append(dst, internRow(network, row))
 		}
-		dst = append(dst, t)
 	}
 	return dst
 }

@@ -16,11 +16,8 @@ type source struct {
 	other  *source        // an encoder's next of the same witness, with another authority or level
 }
 
-// What a decoder passes in the place of an encoder's input. Neither is ever written to.
-var (
-	nobody record.Teller
-	unread source
-)
+// What a decoder passes in the place of an encoder's input. It is never written to.
+var unread source
 
 const mostCast, mostHere = 24, 16
 
@@ -117,7 +114,7 @@ func (b *body) choose(s *source, top, odd int) *source {
 func (b *body) introduce(in *source, class int) *source {
 	t := in.teller
 	if b.decoding {
-		t, in = &nobody, new(source)
+		t, in = record.Nobody, new(source)
 	}
 	name, witness := b.text(made(&b.sourceNames[class]), t.Source), ""
 	if b.Bit(&b.hasWitness, t.WitnessName != "") {

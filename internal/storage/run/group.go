@@ -168,6 +168,7 @@ func (r *Reader) group(l layout, claims []Claim) (ok bool) {
 	}
 	var ownTexts, extras uint32
 	var n [fields]uint64
+	var tellers [groupClaims]uint64
 	for i := range claims {
 		id := load(uint(uint8(l)))
 		if id >= uint64(len(moulds)) {
@@ -185,14 +186,11 @@ func (r *Reader) group(l layout, claims []Claim) (ok bool) {
 				n[field] = load(min(width, 32)) | load(max(width, 32)-32)<<32
 			}
 		}
-		c := &claims[i]
-		if c.Teller = cursor.teller(n[tellerField]); c.Teller == nil {
-			return false
-		}
-		m.fill(c, &n)
+		m.fill(&claims[i], &n)
+		tellers[i%groupClaims] = n[tellerField]
 		ownTexts, extras = ownTexts|uint32(m.marks&hasOwnText)/hasOwnText<<i, extras|uint32(m.marks&hasExtra)/hasExtra<<i
 	}
-	if (bit+7)/8 > last {
+	if (bit+7)/8 > last || !cursor.tellers(claims, tellers[:len(claims)]) {
 		return false
 	}
 	r.at += int(bit+7) / 8

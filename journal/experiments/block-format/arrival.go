@@ -177,7 +177,7 @@ func (a *arrival) teller(r *record.Record, state *thingState) int {
 	if at = int(a.number(colRegular, uint64(at+1))) - 1; at < 0 {
 		n := a.tellers.code(&a.coder, colTeller, r.Teller, func(t *record.Teller) *record.Teller {
 			if t == nil {
-				t = new(record.Teller)
+				t = record.Nobody
 			}
 			standing := func(s string) string {
 				n := a.standings.code(&a.coder, colFirst, s, a.name)

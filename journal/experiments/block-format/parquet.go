@@ -90,7 +90,7 @@ func (p parquetFormat) encode(records []record.Record) []byte {
 func (p parquetFormat) decode(network string, body []byte, _ int, yield func([]record.Record)) {
 	reader := parquet.NewGenericReader[row](bytes.NewReader(body))
 	rows, records := make([]row, 1024), make([]record.Record, 1024)
-	for t := new(record.Teller); ; {
+	for t := record.Nobody; ; {
 		n, err := reader.Read(rows)
 		for i, w := range rows[:n] {
 			if w.Source != t.Source || w.Boot != t.Boot || w.Authority != t.Authority || w.Level != t.Level {
