@@ -15,23 +15,40 @@ func (c Config) bulkCores() int { return (3*cmp.Or(c.Cores, runtime.GOMAXPROCS(0
 // packCores is lower still, as joining blocks takes some 100 MB a core.
 func (c Config) packCores() int { return min(c.bulkCores(), 6) }
 
-// A corePool hands out the cores that bulk work may use: to the urgent lane
-// first, and otherwise in order of asking.
+// A precedence orders the work that waits for a core.
+type precedence int
+
+const (
+	urgentWork precedence = iota
+	// Verdicts go before the rest of an import. Other replicas wait for them, and would give up and judge for themselves.
+	verdictWork
+	bulkWork
+	precedences
+)
+
+// A corePool hands out the cores that bulk work may use: by precedence, and then in order of asking.
 type corePool struct {
 	reserve func() (release func()) // of memory, for the work on one core
 
-	mu              sync.Mutex
-	free            int
-	urgent, waiting []chan struct{}
+	mu      sync.Mutex
+	free    int
+	waiting [precedences][]chan struct{}
 }
 
 func (c *corePool) take(lane frontier.Lane) (done func()) {
-	c.await(lane)
+	if lane == frontier.Urgent {
+		return c.takeFor(urgentWork)
+	}
+	return c.takeFor(bulkWork)
+}
+
+func (c *corePool) takeFor(work precedence) (done func()) {
+	c.await(work)
 	release := c.reserve()
 	return func() { release(); c.giveBack() }
 }
 
-func (c *corePool) await(lane frontier.Lane) {
+func (c *corePool) await(work precedence) {
 	c.mu.Lock()
 	if c.free > 0 {
 		c.free--
@@ -39,11 +56,7 @@ func (c *corePool) await(lane frontier.Lane) {
 		return
 	}
 	turn := make(chan struct{})
-	if lane == frontier.Urgent {
-		c.urgent = append(c.urgent, turn)
-	} else {
-		c.waiting = append(c.waiting, turn)
-	}
+	c.waiting[work] = append(c.waiting[work], turn)
 	c.mu.Unlock()
 	<-turn
 }
@@ -51,10 +64,10 @@ func (c *corePool) await(lane frontier.Lane) {
 func (c *corePool) giveBack() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, queue := range []*[]chan struct{}{&c.urgent, &c.waiting} {
-		if len(*queue) > 0 {
-			close((*queue)[0])
-			*queue = (*queue)[1:]
+	for work, queue := range c.waiting {
+		if len(queue) > 0 {
+			close(queue[0])
+			c.waiting[work] = queue[1:]
 			return
 		}
 	}

@@ -18,10 +18,11 @@ import (
 // judging keeps verdicts up to date in the background. Reads do not depend on
 // it, as each settles what it needs; it only keeps them from having much to do.
 type judging struct {
-	arrivals [record.Partitions]atomic.Int32 // large blocks on their way in
-	due      [record.Partitions]atomic.Bool
-	senders  [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
-	wake     host.Signal
+	arrivals   [record.Partitions]atomic.Int32 // large blocks on their way in
+	unfinished [record.Partitions]atomic.Bool  // more of them are being fetched, here or by the importer
+	due        [record.Partitions]atomic.Bool
+	senders    [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
+	wake       host.Signal
 
 	mu    sync.Mutex
 	state *charter.State
@@ -39,6 +40,15 @@ func (j *judging) arriving(span frontier.Span) (arrived func()) {
 		j.due[p].Store(true)
 		j.arrivals[p].Add(-1)
 		j.wake.Raise()
+	}
+}
+
+// expect holds a partition's verdicts back after a consignment that is unfinished, or they would be judged again for each.
+func (j *judging) expect(c consignment) {
+	for _, b := range c.blocks {
+		if c.reduction != nil || b.Span.Len() >= ledger.SmallBlock {
+			j.unfinished[b.Span.Log.Partition].Store(c.unfinished)
+		}
 	}
 }
 
@@ -88,19 +98,9 @@ func (s *Store) runJudging() {
 		wake, board, keeper := j.wake.Wait(), s.Board.Changed(), s.Keeper.Changed()
 		s.Policy()
 		for _, p := range allPartitions() {
-			if j.arrivals[p].Load() == 0 && j.due[p].Swap(false) {
+			if j.arrivals[p].Load() == 0 && !j.unfinished[p].Load() && j.due[p].Swap(false) {
 				s.lookAt(p) // so that a summary is retired before its last records are judged
-				wg.Go(func() {
-					part := s.picture.Partition(p)
-					part.Consult()
-					defer s.busy()()
-					if part.WorthConsulting() { // another run came while this waited for a core
-						j.due[p].Store(true)
-						j.wake.Raise()
-					} else if s.ctx.Err() == nil {
-						part.Settle()
-					}
-				})
+				wg.Go(func() { s.judgeArrivals(p) })
 			}
 		}
 		select {
@@ -113,6 +113,21 @@ func (s *Store) runJudging() {
 	}
 }
 
+// judgeArrivals settles a partition, unless only single writes have changed it.
+func (s *Store) judgeArrivals(p record.Partition) {
+	part := s.picture.Partition(p)
+	if part.Consult(); !part.Behind() {
+		return
+	}
+	defer s.cores.takeFor(verdictWork)()
+	if part.WorthConsulting() { // another run came while this waited for a core
+		s.judging.due[p].Store(true)
+		s.judging.wake.Raise()
+	} else if s.ctx.Err() == nil && part.Behind() {
+		part.Settle()
+	}
+}
+
 // sweepVerdicts takes in what single writes have changed. Under many writes a pass
 // reads every run, so this rests for far longer than it works.
 func (s *Store) sweepVerdicts() {
@@ -120,6 +135,7 @@ func (s *Store) sweepVerdicts() {
 		start := time.Now()
 		for _, p := range allPartitions() {
 			if s.ctx.Err() == nil && !s.activity.merging() {
+				s.judging.unfinished[p].Store(false)
 				s.picture.Partition(p).Settle()
 			}
 		}

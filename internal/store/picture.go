@@ -77,7 +77,9 @@ func (s *Store) serveVerdicts(ctx context.Context, spans []frontier.Span) (pictu
 	}
 	s.Policy()
 	s.lookAt(spans[0].Log.Partition)
-	defer s.busy()()
+	if part.Behind() {
+		defer s.cores.takeFor(verdictWork)()
+	}
 	return part.Offer(spans), part.Err()
 }
 

@@ -17,8 +17,9 @@ import (
 
 // A consignment is good blocks that are stored together.
 type consignment struct {
-	blocks    []block.Block
-	reduction *ledger.Reduction // of exactly those blocks, which are then of one partition; or nil
+	blocks     []block.Block
+	reduction  *ledger.Reduction // of exactly those blocks, which are then of one partition; or nil
+	unfinished bool              // the importer is fetching many more records of that partition and lane
 }
 
 // put stores good blocks on a majority of replicas, this one last. So whatever an
@@ -28,6 +29,11 @@ func (s *Store) put(c consignment, users *sync.WaitGroup) error {
 	if len(c.blocks) == 0 {
 		return nil
 	}
+	if c.reduction != nil {
+		log := c.blocks[0].Span.Log
+		c.unfinished = frontier.Count(s.ledger.Lacks(s.claims.inLane(log.Partition, log.Lane)...))-countOf(c.blocks) >= ledger.SmallBlock
+	}
+	s.judging.expect(c)
 	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.
 	const tries = 5
 	for try, kept := 1, false; ; try++ {
@@ -50,7 +56,7 @@ func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error)
 	}
 	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		req := putRequest{Map: l.id()}
+		req := putRequest{Map: l.id(), Unfinished: c.unfinished}
 		for _, i := range share {
 			req.add(c.blocks[i])
 		}
@@ -84,11 +90,12 @@ func spansOf(blocks []block.Block) []frontier.Span {
 const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 type putRequest struct {
-	rpc.Cargo `cbor:"-"` // each parcel's body, then the reduction's run
-	Map       placement.ID
-	Parcels   []parcel
-	Reduction *ledger.Reduction `cbor:",omitempty"`
-	Run       int               `cbor:",omitempty"` // its size
+	rpc.Cargo  `cbor:"-"` // each parcel's body, then the reduction's run
+	Map        placement.ID
+	Parcels    []parcel
+	Reduction  *ledger.Reduction `cbor:",omitempty"`
+	Run        int               `cbor:",omitempty"` // its size
+	Unfinished bool              `cbor:",omitempty"`
 }
 
 // A parcel is a block without its body.
@@ -108,6 +115,7 @@ func (req *putRequest) add(b block.Block) {
 
 func (req *putRequest) consignment() (c consignment, _ error) {
 	whole := true
+	c.unfinished = req.Unfinished
 	unload := func(size int) []byte {
 		b, ok := req.Unload(size)
 		whole = whole && ok
@@ -143,5 +151,6 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
 	}
+	s.judging.expect(c)
 	return s.accept(req.Map, spansOf(c.blocks), func() error { return s.unload(c) })
 }

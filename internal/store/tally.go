@@ -10,8 +10,7 @@ import (
 	"entente/internal/storage/picture"
 )
 
-// A census lets those who wait for a partition's totals share one count. Each
-// count judges the busiest facts again, and a whole network may ask at once.
+// A census lets those who wait for a partition's totals share one count, as a whole network may ask at once.
 type census struct {
 	turn  chan struct{} // guards what follows begun
 	begun atomic.Uint64 // counts so far
@@ -34,8 +33,9 @@ func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts pictu
 		s.Picture.Consult()
 		c.begun.Add(1)
 		var err error
-		c.counts, c.sum, err = s.ledger.Still(s.Partition, s.Picture.Settle, func() {
-			s.Picture.Read(func(v picture.View) { c.verdicts = v.Totals() })
+		c.verdicts = s.Picture.Totals(func(prepare, look func()) error {
+			c.counts, c.sum, err = s.ledger.Still(s.Partition, prepare, look)
+			return err
 		})
 		if c.policy = policy; err != nil || s.Picture.Err() != nil {
 			c.policy = ""

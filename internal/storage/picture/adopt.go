@@ -16,14 +16,20 @@ type Offer struct {
 	Sheets [][]byte // the oldest first
 }
 
-// Offer settles the partition, and returns the sheets that were judged since some spans arrived.
+// Offer returns the sheets that were judged since some spans arrived. It first settles the partition, if that is Behind.
 func (p *Partition) Offer(spans []frontier.Span) (offer Offer) {
 	p.note(p.attempt(func() error {
-		d, err := p.settle(p.edition(), false)
-		if err != nil {
-			return err
+		if p.Behind() {
+			d, err := p.settle(p.edition(), false)
+			if err != nil {
+				return err
+			}
+			release(d.sheets)
 		}
-		defer release(d.sheets)
+		p.mu.Lock()
+		d := p.docket
+		defer release(hold(d.sheets))
+		p.mu.Unlock()
 		since := p.arrival(spans)
 		offer = Offer{Stance: d.Stance}
 		for _, s := range d.sheets {
@@ -127,7 +133,7 @@ func (p *partition) openOffer(h *hearing, offer *Offer) (sheets []*sheet) {
 // adopt takes an offered row in the place of h.was.
 func (h *hearing) adopt(key run.Key, offered *run.Cursor, moved bool) error {
 	if h.sampled && (h.judged+h.adopted)%sampleEvery == 0 {
-		if _, err := h.decide(key, false); err != nil {
+		if err := h.decide(key, false); err != nil {
 			return err
 		}
 		var theirs row

@@ -20,8 +20,8 @@ type bench struct {
 	details []detail
 	inputs  []verdict.Input
 
-	cold    *cold // what the entry leaves out, if the fact is busy
-	receded bool  // some of that may not be frozen, so what was found does not count
+	cold    remainder // what the entry leaves out, if the fact is busy
+	receded bool      // some of that may not be frozen, so what was found does not count
 
 	authorities authorities // of the last finding
 }

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"testing"
 
+	"entente/internal/format/summary"
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
@@ -17,6 +18,7 @@ var busySeeds = flag.Uint64("busy-seeds", 30, "random facts on which to compare 
 func history(rng *rand.Rand) []record.Record {
 	records := tangle(rng, 50+rng.IntN(250), 3+rng.IntN(60))
 	minutes, homeOnly := pick[int32](rng, 2, 20, 200), rng.IntN(3) == 0
+	ruled := rng.IntN(2) == 0
 	for i := range records {
 		r := &records[i]
 		r.Thing, r.Attribute, r.HomeOnly = bridge.Thing, bridge.Attribute, r.HomeOnly && homeOnly
@@ -35,6 +37,9 @@ func history(rng *rand.Rand) []record.Record {
 		case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20:
 			r.Extra = nil
 		}
+		if !ruled && r.Extra != nil && r.Extra.Ruling != "" {
+			r.Extra = nil
+		}
 	}
 	for range rng.IntN(len(records)) / pick(rng, 1, 10) {
 		reflect.Swapper(records)(rng.IntN(len(records)), rng.IntN(len(records)))
@@ -43,7 +48,7 @@ func history(rng *rand.Rand) []record.Record {
 }
 
 func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
-	all, frozen := policies(t), 0
+	all, frozen := policies(t), map[bool]int{}
 	first := policyWith(t, "1", inStep())
 	stricter := new(*first.Treaty)
 	stricter.Version, stricter.CredibleConfidence, stricter.CredibleClass = 2, 90, stricter.CredibleClass+1
@@ -51,11 +56,15 @@ func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 	for seed := range *busySeeds {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		policy := pick(rng, all...)
-		live, whole := Open(Config{Limits: Limits{BusyClaims: 1, RecentBytes: 1 << 10}}, policy), Open(Config{Limits: Limits{BusyClaims: 1 << 30}}, policy)
-		for i, r := range history(rng) {
-			if rng.IntN(200) == 0 {
+		live, whole := Open(Config{Limits: Limits{BusyClaims: 1, RecentBytes: 1 << 10}}, policy), Open(Config{Limits: Limits{BusyClaims: 1 << 30, RecentBytes: 1 << 10}}, policy)
+		// In half of the histories a summary stands in for a while, and some records come before their patches.
+		records, patched := history(rng), 0
+		from, until := rng.IntN(len(records))+len(records)*int(seed%2), rng.IntN(2*len(records))
+		for i, r := range records {
+			if rng.IntN(200) == 0 && i < from {
 				policy = pick(rng, all...)
 			}
+			stands, patch := from <= i && i < until, i == from || rng.IntN(3) == 0
 			page := Span{Offset: rng.IntN(i + 1), Limit: 1 + rng.IntN(8)}
 			var got [2]any
 			for k, pic := range []*Picture{live, whole} {
@@ -63,7 +72,16 @@ func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 					pic.SetPolicy(policy)
 				}
 				p := pic.Partition(0)
-				p.Apply([]record.Record{r})
+				switch p.Apply([]record.Record{r}); {
+				case stands && patch:
+					summarize(t, p, summary.All, records[:patched], records[:i+1], nil)
+				case stands && r.Teller.Network == partner:
+					if err := p.StandIn(partner, nil, []record.Record{r}, true); err != nil {
+						t.Fatal(err)
+					}
+				case i == until:
+					p.Retire(partner)
+				}
 				v, _ := p.Fact(policy, bridge, page)
 				p.Read(func(view View) {
 					for row := range view.Facts(Filter{Authority: r.Teller.Authority}) {
@@ -74,12 +92,16 @@ func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 			if !reflect.DeepEqual(got[0], got[1]) {
 				t.Fatalf("seed %d, after %d reports:\ngot  %+v\nwant %+v", seed, i+1, got[0], got[1])
 			}
+			if stands && patch {
+				patched = i + 1
+			}
 			f := live.crowd.facts[keyOf(bridge)]
-			f.freezeAt, frozen = f.freezeAt*rng.IntN(2), frozen+f.cold.claims
+			f.freezeAt = f.freezeAt * rng.IntN(2)
+			frozen[len(f.replaced) > 0] += f.cold.left
 		}
 	}
-	if frozen == 0 {
-		t.Error("no claim was frozen")
+	if frozen[false] == 0 || frozen[true] == 0 {
+		t.Errorf("%d claims were frozen beside a summary, and %d with none", frozen[true], frozen[false])
 	}
 }
 

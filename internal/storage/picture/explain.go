@@ -3,6 +3,7 @@ package picture
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 
 // A Span chooses a page of a list. Limit is at least 1.
 type Span struct{ Offset, Limit int }
+
+func (s Span) end() int { return s.Offset + min(s.Limit, math.MaxInt-s.Offset) }
 
 // Fact judges one fact afresh under any policy, and returns the verdict with a
 // page of its inputs, or false if nothing was ever reported on it. It never
@@ -44,15 +47,15 @@ func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, wh
 			return err
 		}
 		defer s.close()
-		f := p.busy(s, keyOf(key), policy, true)
-		if f == nil && !whole && s.size(keyOf(key)) >= p.picture.BusyClaims {
+		call := summons{key: keyOf(key), policy: policy, listed: inputs.end(), admit: true}
+		if verdicts = nil; s.label(call.key) == 0 {
+			return s.cursors.Err()
+		}
+		f := p.busy(s, call)
+		if f == nil && !whole && s.size(call.key) >= p.picture.BusyClaims {
 			return errLarge
 		}
-		label, err := f.seat(b, s, keyOf(key), policy, func() { verdicts = []answer.Verdict{b.explain(policy, inputs)} })
-		if label == 0 {
-			verdicts = nil
-		}
-		return err
+		return f.seat(b, s, call, func() { verdicts = []answer.Verdict{b.explain(policy, inputs)} })
 	})
 	if err != nil || verdicts == nil {
 		return nil, err
@@ -109,15 +112,14 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	if span.Offset >= v.InputCount {
 		return v
 	}
-	end := span.Offset + min(span.Limit, v.InputCount-span.Offset)
+	end := min(span.end(), v.InputCount)
 	if end < v.InputCount {
 		v.NextOffset = end
 	}
-	if b.cold != nil {
-		for _, x := range b.cold.first(end) {
-			b.entry.Claims, b.claims = append(b.entry.Claims, x.Claim), append(b.claims, x.Claim.Claim)
-			b.details, f.Inputs = append(b.details, x.detail), append(f.Inputs, x.input)
-		}
+	for i := range b.cold.first {
+		x := &b.cold.first[i]
+		b.entry.Claims, b.claims = append(b.entry.Claims, x.Claim), append(b.claims, x.Claim.Claim)
+		b.details, f.Inputs = append(b.details, x.detail), append(f.Inputs, x.input)
 	}
 	// Backward, since claims tend to be held oldest first and are listed newest first.
 	page := least.New(end, listing.compare)

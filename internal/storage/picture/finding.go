@@ -47,7 +47,7 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	claims, key := b.entry.Claims, b.key()
 	if b.authorities.clear(); len(claims) == 0 {
 		f.Value.Kind = record.Withdrawn
-		b.receded = b.receded || b.cold != nil && b.cold.claims > 0
+		b.receded = b.receded || b.cold.frost != nil
 		return f
 	}
 	f.Verdict = b.decide(policy)
@@ -78,11 +78,11 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 			b.authorities.addTeller(c.Teller)
 		}
 	}
-	if c := b.cold; c != nil && c.claims > 0 {
+	if c := &b.cold; c.frost != nil {
 		b.receded = b.receded || !b.judge.Frost(b.claims, nil).Covers(c.frost)
 		sum, f.inputs = sum+c.sum, f.inputs+c.inputs
-		for authority := range c.authorities {
-			b.authorities.add(b.authorities.number(authority))
+		for _, teller := range c.authorities {
+			b.authorities.addTeller(teller)
 		}
 	}
 	lead := int(uint32(first))

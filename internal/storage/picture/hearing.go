@@ -11,7 +11,8 @@ import (
 // A hearing goes once through the keys whose rows may be out of date, and writes a sheet of those that are.
 type hearing struct {
 	edition *edition
-	again   bool // judge every fact, and fail with ErrWrong if a row that was up to date differs
+	again   bool      // judge every fact, and fail with ErrWrong if a row that was up to date differs
+	still   Stillness // or nil, if any recent snapshot will do
 
 	partition *partition
 	from      *docket
@@ -164,7 +165,7 @@ func (h *hearing) hearFact(key run.Key) error {
 	case offered != nil:
 		return h.adopt(key, offered, moved)
 	}
-	if label, err = h.decide(key, !h.again); err != nil {
+	if err = h.decide(key, !h.again); err != nil {
 		return err
 	}
 	same := old != nil && old.Label == label
@@ -189,15 +190,16 @@ func (h *hearing) replace() bool {
 	return h.now.news != h.was.news
 }
 
-// decide fills h.now from the claims, and returns their label. Only if it may use a busy fact can that be a later one.
-func (h *hearing) decide(key run.Key, mayBeBusy bool) (label uint64, _ error) {
+// decide fills h.now from the claims.
+func (h *hearing) decide(key run.Key, mayBeBusy bool) error {
 	var f *busy
 	policy := h.edition.policy
+	// A fact that single writes have changed will be written to again. One that only a merge has changed need not be.
+	call := summons{key: key, policy: policy, exact: true, admit: len(h.claims.leading) == 0 || len(h.claims.rowsAt(key)) > 0}
 	if h.judged++; mayBeBusy {
-		// A fact that a few writes have changed will be written to again. One in a merge need not be.
-		f = h.partition.busy(h.claims, key, policy, len(h.claims.leading) == 0)
+		f = h.partition.busy(h.claims, call)
 	}
-	return f.seat(h.bench, h.claims, key, policy, func() {
+	return f.seat(h.bench, h.claims, call, func() {
 		h.cost += len(h.bench.entry.Claims)
 		h.bench.fill(&h.now, policy)
 	})

@@ -49,7 +49,7 @@ type Config struct {
 
 // Limits are a picture's thresholds. Zero stands for the default.
 type Limits struct {
-	CacheBytes   int // of pages and tables, and half as much again of busy facts, and of each merge
+	CacheBytes   int // of pages and tables, as much again of busy facts, and half as much of each merge
 	RecentBytes  int // of one partition's recent claims
 	UnsavedBytes int // of runs that the disk will not take, past which reads fail
 	FewRecords   int // the number from which records make a run of their own
@@ -104,7 +104,7 @@ func New(policy *verdict.Policy) *Picture { return Open(Config{}, policy) }
 func Open(c Config, policy *verdict.Policy) *Picture {
 	c.Limits = c.orDefaults()
 	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
-	p.crowd.limit, p.crowd.facts = c.CacheBytes/2, map[run.Key]*busy{}
+	p.crowd.limit, p.crowd.facts = c.CacheBytes, map[run.Key]*busy{}
 	p.edition.Store(newEdition(policy, 1))
 	return p
 }

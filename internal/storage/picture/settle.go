@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"cmp"
 	"slices"
 
 	"entente/internal/storage/run"
@@ -13,6 +14,16 @@ func (p *Partition) Settle() {
 	if p.note(err); err == nil {
 		release(d.sheets)
 	}
+}
+
+// Behind reports whether more than single writes await judgement: a run, many records or a policy. It touches no disk.
+func (p *Partition) Behind() bool {
+	if !p.opened.Load() || p.backlog() >= p.picture.FewRecords {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.docket.edition < p.edition().number || lastSerial(p.allLayers()) > p.docket.Serial || p.offer != nil
 }
 
 // settle returns the verdicts on all that the logs held at the call, under an edition or a
@@ -28,30 +39,82 @@ func (p *partition) settle(e *edition, again bool) (d *docket, err error) {
 		} else if d != nil {
 			release(d.sheets)
 		}
-		defer p.settling.take()()
-		p.mu.Lock()
-		from, offer := p.docket, p.offer
-		if p.offer = nil; from.edition > e.number {
-			e = p.picture.edition.Load()
-		}
-		hold(from.sheets)
-		p.mu.Unlock()
-		h := &hearing{edition: e, again: again}
-		if d, err = p.judge(generation, from, h, offer); err == nil {
-			p.mu.Lock()
-			if p.lastCost = h.cost; h.cost <= p.unjudged {
-				p.lastCost = 0
-			}
-			p.unjudged = 0
-			p.mu.Unlock()
-			d, err = p.tidied(d, p.picture.SmallRun)
-		}
+		d, err = p.advance(generation, &hearing{edition: e, again: again})
+		return err
+	})
+	return d, err
+}
+
+// advance holds a hearing on the partition's docket, under that docket's edition if it is the later, and installs the outcome.
+func (p *partition) advance(generation uint64, h *hearing) (*docket, error) {
+	defer p.settling.take()()
+	p.mu.Lock()
+	from, offer := p.docket, p.offer
+	if p.offer = nil; from.edition > h.edition.number {
+		h.edition = p.picture.edition.Load()
+	}
+	hold(from.sheets)
+	p.mu.Unlock()
+	d, err := p.judge(generation, from, h, offer)
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	if p.lastCost = h.cost; h.cost <= p.unjudged {
+		p.lastCost = 0
+	}
+	p.unjudged = 0
+	p.mu.Unlock()
+	if d, err = p.tidied(d, p.picture.SmallRun); err != nil {
+		return nil, err
+	}
+	return d, p.install(generation, d)
+}
+
+// A Stillness calls look at a moment when the logs take nothing in. The slow part of look's work belongs in prepare.
+type Stillness func(prepare, look func()) error
+
+// Totals settles the partition, and returns the totals of the verdicts on exactly what the logs held
+// at the last look. That only takes a snapshot, so no write waits for a fact to be judged.
+func (p *Partition) Totals(still Stillness) (t Totals) {
+	p.Consult()
+	e := p.edition()
+	p.note(p.attempt(func() error {
+		generation, err := p.catchUp()
 		if err != nil {
 			return err
 		}
-		return p.install(generation, d)
+		d, err := p.advance(generation, &hearing{edition: e, still: still})
+		if err == nil && d.edition > e.number {
+			d, err = p.judge(generation, d, &hearing{edition: e, still: still}, nil)
+		}
+		if err == nil {
+			t = d.Totals
+			release(d.sheets)
+		}
+		return err
+	}))
+	return t
+}
+
+// snapshot gives a hearing its claims.
+func (h *hearing) snapshot(generation uint64) (err error) {
+	p := h.partition
+	look := func() { h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, h.chooseRecent) }
+	if h.still == nil {
+		look()
+		return err
+	}
+	catchUp := func() { _, err = p.catchUp() }
+	failure := h.still(catchUp, func() {
+		if catchUp(); err == nil {
+			look()
+		}
 	})
-	return d, err
+	if failure != nil && h.claims != nil {
+		h.claims.close()
+	}
+	return cmp.Or(failure, err)
 }
 
 // settled returns the docket, held, if it needs no work.
@@ -95,8 +158,8 @@ func (p *partition) judge(generation uint64, from *docket, h *hearing, offer *Of
 	h.sheets = cursorsOf(from.sheets)
 	offered := p.openOffer(h, offer)
 
-	var err error
-	if h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, h.chooseRecent); err == nil {
+	err := h.snapshot(generation)
+	if err == nil {
 		defer h.claims.close()
 		err = h.hear()
 	}

@@ -126,11 +126,8 @@ func (s *snapshot) label(key run.Key) (label uint64) {
 func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 	e.Reset(key)
 	recent := s.parts(key, func(c *run.Cursor, isRow bool) {
-		if found = true; isRow && key.Fact {
-			e.Label, e.Claims = e.Label+c.Label, new(c.Body()).Entries(e.Claims)
-		} else {
-			e.Gather(run.Cursors{c})
-		}
+		found = true
+		gatherPart(e, c, isRow)
 	})
 	for _, row := range recent {
 		e.Label, e.Claims, e.Sightings, found = e.Label+row.Label, append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...), true
@@ -138,15 +135,12 @@ func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 	return found, s.cursors.Err()
 }
 
-// gatherSince fills an entry with the claims of a fact in those layers that have any later than a serial.
-func (s *snapshot) gatherSince(e *run.Entry, key run.Key, serial uint64) error {
-	e.Reset(key)
-	for _, i := range s.seek(key) {
-		if s.layers[i].Serial > serial {
-			e.Gather(s.cursors[i : i+1])
-		}
+func gatherPart(e *run.Entry, c *run.Cursor, isRow bool) {
+	if isRow && e.Key.Fact {
+		e.Label, e.Claims = e.Label+c.Label, new(c.Body()).Entries(e.Claims)
+	} else {
+		e.Gather(run.Cursors{c})
 	}
-	return s.cursors.Err()
 }
 
 // size returns about how many claims a fact has.
