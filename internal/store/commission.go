@@ -186,10 +186,11 @@ func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r plannin
 	return schedule.Usual
 }
 
+// After so many declines, it is not that the partner's store is behind. It has lost some of the cut.
+const hopeless = 3
+
 // assign gives a partition its next commission, if one is due.
 func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedule.Backlog, r planning) {
-	// After so many, it is not that the partner's store is behind. It has lost some of the cut.
-	const hopeless = 3
 	s, sh := im.store, &im.shares[key.Partition]
 	most := s.Summaries.Most(backlog.All)
 	if chain != nil && chain.Tiers != summary.All && sh.declines < hopeless {
@@ -242,26 +243,28 @@ func (im *importer) send(c *commission, history schedule.Backlog) {
 	sh.commission, c.asking = c, make(chan struct{}, 1)
 	for kind, bytes := range [...]int64{schedule.UrgentRows: history.Urgent, schedule.HazardRows: other / 2, schedule.OtherRows: other / 2, schedule.Patch: history.All} {
 		if tiers := tiersOf[kind]; c.missing&tiers != 0 && c.opening == (tiers != summary.All) {
-			// No log has a life so low, and a broken piece is kept under this name.
-			name := frontier.Span{Log: frontier.Log{Origin: key.Origin, Life: frontier.Life(kind), Partition: key.Partition}, Range: frontier.Range{To: 1}}
-			im.scheduler.Put(schedule.Want{Span: name, From: sh.from, Bytes: overhead + bytes/smaller, After: time.Now(), Kind: schedule.Kind(kind), Commission: c})
+			im.scheduler.Put(schedule.Want{Span: pieceName(key, tiers), From: sh.from, Bytes: overhead + bytes/smaller, After: time.Now(), Kind: schedule.Kind(kind), Commission: c})
 		}
 	}
 }
 
 // decline gives up a partition's commission for a while, and so lets its history cross. The caller holds im.mu.
 func (im *importer) decline(c *commission, why error) {
-	const mostDoublings = 7
 	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c {
 		im.store.Log.Debug("summary", "partner", im.partner, "partition", c.piece.Scope.Key.Partition, "error", why)
 		im.declined++
-		doublings := min(sh.declines, mostDoublings)
-		if errors.Is(why, summary.ErrBulky) {
-			doublings = mostDoublings
-		}
-		sh.retryAt = time.Now().Add(5 * time.Second << doublings)
+		sh.retryAt = time.Now().Add(afterDecline(sh.declines, why))
 		sh.commission, sh.declines, im.abandoned = nil, sh.declines+1, true
 	}
+}
+
+// afterDecline returns how long to wait, after some others in a row.
+func afterDecline(others int, why error) time.Duration {
+	const mostDoublings = 7
+	if errors.Is(why, summary.ErrBulky) {
+		others = mostDoublings
+	}
+	return 5 * time.Second << min(others, mostDoublings)
 }
 
 // finish notes that some tiers of a commission are kept. The caller holds im.mu.

@@ -57,10 +57,12 @@ func (s *Store) awaitComparisons(by string, due []summary.Due) {
 	defer cancel()
 	progress, _ := ask(ctx, s.peer(by), (*peer).dead, callCompared, nil, tips) // it is asked again
 	for i, p := range progress[:min(len(progress), len(due))] {
-		if p == summary.Compared {
+		switch p {
+		case summary.Compared:
 			s.summaries.Release(due[i])
-		} else if p == summary.Unknown {
+		case summary.Unknown:
 			s.compareSummary(due[i])
+		case summary.Pending:
 		}
 	}
 }

@@ -33,6 +33,19 @@ type pieceHeader struct {
 	Extent   extent
 }
 
+// why returns nil unless the piece was declined.
+func (h *pieceHeader) why() error {
+	if h.Declined == "" {
+		return nil
+	}
+	for _, known := range []error{summary.ErrBulky, errNoWay, errNotYet} {
+		if h.Declined == known.Error() {
+			return known
+		}
+	}
+	return fmt.Errorf("it is declined: %.200q", h.Declined)
+}
+
 // coreFor waits for a core on which to make or check a piece. A link waits for the first
 // pieces, so they go ahead of judging, of which a link's return brings a great deal.
 func (s *Store) coreFor(scope *summary.Scope) (done func()) {
@@ -46,8 +59,8 @@ func (s *Store) coreFor(scope *summary.Scope) (done func()) {
 func (s *Store) servePieces(ctx context.Context, req fetchRequest, w io.Writer) error {
 	const mostPieces = 1024
 	for i := range req.Pieces {
-		if err := req.Pieces[i].Check(); err != nil || i == mostPieces || req.Pieces[i].Scope.Key.Origin != s.home {
-			return errors.Join(err, fmt.Errorf("%w: at most %d pieces, all of this network's own records", rpc.ErrRefused, mostPieces))
+		if err := req.Pieces[i].Check(); err != nil || i == mostPieces {
+			return errors.Join(err, fmt.Errorf("%w: at most %d pieces", rpc.ErrRefused, mostPieces))
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -59,7 +72,7 @@ func (s *Store) servePieces(ctx context.Context, req fetchRequest, w io.Writer) 
 			one := make(chan pieceHeader, 1)
 			select {
 			case made <- one:
-				go func() { one <- s.makePiece(ctx, &req.Pieces[i]) }()
+				go func() { one <- s.answerPiece(ctx, &req.Pieces[i]) }()
 			case <-ctx.Done():
 				return
 			}
@@ -87,7 +100,19 @@ func (s *Store) servePieces(ctx context.Context, req fetchRequest, w io.Writer) 
 	return errors.Join(out.Flush(), ctx.Err())
 }
 
-func (s *Store) makePiece(ctx context.Context, req *summary.Request) pieceHeader {
+func (s *Store) answerPiece(ctx context.Context, req *summary.Request) pieceHeader {
+	get := s.makePiece
+	if req.Scope.Key.Origin != s.home {
+		get = s.relayPiece
+	}
+	signed, err := get(ctx, req)
+	if err != nil {
+		return pieceHeader{Declined: err.Error()}
+	}
+	return pieceHeader{Signed: signed}
+}
+
+func (s *Store) makePiece(ctx context.Context, req *summary.Request) (summary.Signed, error) {
 	// The urgent tier is a small part of the work, and must not wait among the pieces of other tiers.
 	turns, core := s.rationOf(ctx).packers, func() func() { return s.reserve(streamBytes) }
 	if req.Tiers != summary.Urgent {
@@ -97,14 +122,10 @@ func (s *Store) makePiece(ctx context.Context, req *summary.Request) pieceHeader
 	defer func() { <-turns }()
 	defer core()()
 	if ctx.Err() != nil {
-		return pieceHeader{Declined: "the call has ended"}
+		return summary.Signed{}, ctx.Err()
 	}
 	s.activity.bulk(frontier.Count(req.Scope.New))
-	signed, err := s.author.Make(s.Policy(), req)
-	if err != nil {
-		return pieceHeader{Declined: err.Error()}
-	}
-	return pieceHeader{Signed: signed}
+	return s.author.Make(s.Policy(), req)
 }
 
 // A fetched is a piece that has crossed, and the commission that it is for.
@@ -200,67 +221,89 @@ func (s *Store) fillAsks(c *commission) (err error) {
 }
 
 func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rpc.Endpoint, arrivals chan<- fetched) error {
-	s, call := im.store, callFetchSummary
-	if f.Urgent() {
-		call = callFetchUrgent
-	} else if f.Job[0].Kind == schedule.Patch {
-		call = callFetch // it is long in the making and light, so no history should wait for it
-	}
+	s := im.store
 	wants, requests := im.requests(f.Job)
 	if len(wants) == 0 {
 		return nil
 	}
-	ctx, watchdog := newWatchdog(ctx, fetchStall)
-	defer watchdog.stop()
-	watchdog.count = func(n int) { f.Received(n); s.activity.summaryBytes.Add(int64(n)) }
-	resume := s.partials.of(f.Job.Spans())
-	req := fetchRequest{Pieces: requests, Resume: resume.offsets()}
 	if f.Job[0].Kind == schedule.Patch {
 		defer func() {
 			im.mu.Lock()
 			defer im.mu.Unlock()
-			im.patching.bytes += f.Bytes() + int64(len(wire.MustMarshal(req)))
+			im.patching.bytes += f.Bytes() + int64(len(wire.MustMarshal(requests)))
 		}()
 	}
-	stream, err := call.Open(ctx, from, req)
+	return s.askPieces(ctx, from, requests, f.Received, func(i int, signed summary.Signed, declined error) error {
+		c := wants[i].Commission.(*commission)
+		if declined != nil {
+			im.mu.Lock()
+			defer im.mu.Unlock()
+			im.decline(c, declined)
+			return nil
+		}
+		p := c.piece
+		p.Tiers, p.Signed, p.By = requests[i].Tiers, signed, s.name
+		if err := im.room.Acquire(s.ctx, roomFor(&p)); err != nil {
+			return err
+		}
+		arrivals <- fetched{laidOut{Piece: &p}, c}
+		return nil
+	})
+}
+
+// askPieces fetches some pieces of one tier, and yields each or why it was declined. It tells count of the bytes as they come.
+func (s *Store) askPieces(ctx context.Context, from rpc.Endpoint, requests []summary.Request, count func(bytes int),
+	yield func(i int, signed summary.Signed, declined error) error,
+) error {
+	call := callFetchSummary
+	switch requests[0].Tiers {
+	case summary.Urgent:
+		call = callFetchUrgent
+	case summary.All:
+		call = callFetch // a patch is long in the making and light, so no history should wait for it
+	}
+	ctx, watchdog := newWatchdog(ctx, fetchStall)
+	defer watchdog.stop()
+	watchdog.count = func(n int) {
+		if s.activity.summaryBytes.Add(int64(n)); count != nil {
+			count(n)
+		}
+	}
+	var names []frontier.Span
+	for _, req := range requests {
+		names = append(names, pieceName(req.Scope.Key, req.Tiers))
+	}
+	resume := s.partials.of(names)
+	stream, err := call.Open(ctx, from, fetchRequest{Pieces: requests, Resume: resume.offsets()})
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
-	for i, w := range wants {
+	for i, req := range requests {
 		var h pieceHeader
-		c := w.Commission.(*commission)
-		if err := rpc.Receive(in, &h); errors.Is(err, io.EOF) {
+		if err = rpc.Receive(in, &h); errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: %w", rpc.ErrRefused, errWithheld)
-		} else if err != nil {
+		} else if err == nil && h.Declined == "" {
+			h.Signed.Body, err = s.partials.finish(in, names[i], h.Extent, int(min(req.Most, summary.MostBody)), resume)
+		}
+		if err == nil {
+			err = yield(i, h.Signed, h.why())
+		}
+		if err != nil {
 			return err
 		}
-		if h.Declined != "" {
-			why := fmt.Errorf("%s declines: %.200q", w.From, h.Declined)
-			if h.Declined == summary.ErrBulky.Error() {
-				why = summary.ErrBulky
-			}
-			im.mu.Lock()
-			im.decline(c, why)
-			im.mu.Unlock()
-			continue
-		}
-		p := c.piece
-		p.Tiers, p.Signed, p.By = requests[i].Tiers, h.Signed, s.name
-		if p.Signed.Body, err = s.partials.finish(in, w.Span, h.Extent, int(min(c.most, summary.MostBody)), resume); err != nil {
-			return err
-		}
-		if err := im.room.Acquire(s.ctx, roomFor(&p)); err != nil {
-			return err
-		}
-		arrivals <- fetched{laidOut{Piece: &p}, c}
 	}
 	_, err = io.CopyN(io.Discard, in, 1) // so that the connection is used again
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err
+}
+
+// pieceName is the span under which a piece is queued, and a broken one kept. No log has a life so low.
+func pieceName(key summary.Key, tiers summary.Tiers) frontier.Span {
+	return frontier.Span{Log: frontier.Log{Origin: key.Origin, Life: frontier.Life(tiers), Partition: key.Partition}, Range: frontier.Range{To: 1}}
 }
 
 // roomFor returns about what a piece takes with its run.

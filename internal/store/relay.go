@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"entente/internal/inventory"
@@ -30,14 +31,19 @@ type relaying struct {
 func (s *Store) runRelayed() {
 	const lookEvery = 500 * time.Millisecond
 	origins := map[string]*relaying{}
+	var borrowers sync.WaitGroup
+	defer borrowers.Wait()
 	for {
 		changed, wait := s.Board.Changed(), lookEvery
 		if len(s.Board.State().Others()) < 2 {
 			wait = time.Hour
+		} else {
+			s.keepInventories()
 		}
 		for _, origin := range s.relayed() {
 			if origins[origin] == nil {
 				origins[origin] = new(relaying)
+				borrowers.Go((&borrower{store: s, origin: origin}).run)
 			}
 			s.earn(origin, origins[origin])
 		}

@@ -75,6 +75,9 @@ func (s *Store) successionOf(origin string) *succession {
 // hear notes a point. A fresh one has just come from the origin.
 func (su *succession) hear(p point, fresh bool) {
 	const mostEras = 64
+	if p == (point{}) {
+		return
+	}
 	su.mu.Lock()
 	defer su.mu.Unlock()
 	reached, known := su.reached[p.Era]

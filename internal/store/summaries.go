@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -190,56 +189,5 @@ func (s *Store) runSummaries() {
 				s.judging.wake.Raise()
 			}
 		}
-	}
-}
-
-// callHasten has a replica put a partition's history first, and answers once no summary stands there.
-const callHasten rpc.Method[record.Partition, bool] = "store/hasten"
-
-const (
-	// longestHaste is about what a partition's history takes on a link of 1 Mbit/s, and is within a client's patience.
-	longestHaste = 20 * time.Second
-	// hasteLasts leaves the fetch going for whoever asks again.
-	hasteLasts = 5 * time.Minute
-)
-
-// AwaitRecords fetches the records that a summary stands in for, of a thing's partition, ahead of
-// all other history. It returns when they have come, or when they cannot be had in good time.
-func (s *Store) AwaitRecords(ctx context.Context, thing string) {
-	p := record.PartitionOf(thing)
-	var replicas errgroup.Group
-	for _, name := range s.layout().now.Replicas(p) {
-		replicas.Go(func() error {
-			_, err := ask(ctx, s.peer(name), (*peer).stalled, callHasten, s.serveHasten, p)
-			return err
-		})
-	}
-	_ = replicas.Wait() // the answer says what it rests on
-}
-
-func (s *Store) serveHasten(ctx context.Context, p record.Partition) (done bool, _ error) {
-	const poll = 100 * time.Millisecond
-	for start := time.Now(); ; {
-		awaited := slices.DeleteFunc(slices.Clone(s.Board.State().Partners()), func(partner string) bool {
-			return s.summaries.Chain(summary.Key{Origin: partner, Partition: p}) == nil || len(s.Routes.Gateways(partner)) == 0
-		})
-		for _, partner := range awaited {
-			if im, ok := s.importers.Load(partner); ok {
-				im.(*importer).hasten(p)
-			}
-		}
-		if len(awaited) == 0 || time.Since(start) > longestHaste || !pause(ctx, poll, nil) {
-			return len(awaited) == 0, nil
-		}
-	}
-}
-
-func (im *importer) hasten(p record.Partition) {
-	im.mu.Lock()
-	defer im.mu.Unlock()
-	if now := time.Now(); now.After(im.shares[p].hastened) {
-		im.shares[p].hastened = now.Add(hasteLasts)
-		im.summarise()
-		im.wake.Raise()
 	}
 }

@@ -68,7 +68,7 @@ func (q *Queue) rank(w Want) rank {
 		return other
 	}
 	place := Usual
-	if w.Span.Log.Origin == q.origin {
+	if w.Span.Log.Origin == q.origin || q.places[w.Span.Log.Partition] == Hastened {
 		place = q.places[w.Span.Log.Partition]
 	}
 	if place == Halved {

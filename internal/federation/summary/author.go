@@ -17,9 +17,10 @@ import (
 type Request struct {
 	_     struct{} `cbor:",toarray"`
 	Scope Scope
-	Tiers Tiers // one, or All
-	Basis Basis // unless zero, the only one that is of use
-	Most  int64 // the bytes past which the history would do as well
+	Tiers Tiers    // one, or All
+	Basis Basis    // unless zero, the only one that is of use
+	Most  int64    // the bytes past which the history would do as well
+	Via   []string // the networks that it has come through, before the caller
 }
 
 // Check says why a request makes no sense.

@@ -85,16 +85,6 @@ func (c *Chain) Patch(held frontier.Frontier, offered []frontier.Span, at waterm
 	return Piece{Scope: scope, Tiers: All, At: at, Follows: c.state()}
 }
 
-// Records returns how many the cut has.
-func (c *Chain) Records() (n int) {
-	for _, e := range c.cut {
-		for _, r := range e.Held {
-			n += r.Len()
-		}
-	}
-	return n
-}
-
 // Owed returns spans that end wherever one of the chain's pieces does, among the records that are still to come.
 func (c *Chain) Owed() []frontier.Span {
 	if c == nil {
