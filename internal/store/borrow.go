@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"entente/internal/federation/schedule"
 	"entente/internal/federation/summary"
 	"entente/internal/format/arrival"
 	"entente/internal/frontier"
@@ -21,6 +24,10 @@ type borrower struct {
 	store  *Store
 	origin string
 	turn   int // of the ways
+
+	places atomic.Pointer[schedule.Places] // of the origin's history
+	tiers  int                             // that its chains had, when last counted
+	grew   time.Time
 
 	seen    *inventory.Inventory
 	listed  [record.Partitions][]frontier.Span
@@ -47,17 +54,75 @@ type loan struct {
 	fresh         bool // its scope has yet to get its asks, or to give way to a relay's
 }
 
+// relayedPlaces says how soon the history of each network with a borrower is needed.
+func (s *Store) relayedPlaces() map[string]*schedule.Places {
+	all := map[string]*schedule.Places{}
+	s.borrowers.Range(func(origin, b any) bool {
+		if places := b.(*borrower).places.Load(); places != nil {
+			all[origin.(string)] = places
+		}
+		return true
+	})
+	return all
+}
+
 func (b *borrower) run() {
-	for s := b.store; pause(s.ctx, 500*time.Millisecond, nil); {
+	const lookEvery, afterFailure = 500 * time.Millisecond, 5 * time.Second
+	for s, wait := b.store, lookEvery; pause(s.ctx, wait, nil); {
+		var got, failed bool
 		// The asks would tell the origin what has been said here.
-		for slices.Contains(s.relayed(), b.origin) && !s.Board.State().Withholds(s.home, b.origin) && b.round() {
-			continue
+		if slices.Contains(s.relayed(), b.origin) && !s.Board.State().Withholds(s.home, b.origin) {
+			got, failed = b.round()
+		} else {
+			b.places.Store(nil)
+		}
+		if wait = lookEvery; failed {
+			b.turn++
+		}
+		if got {
+			wait = 0
+		} else if failed {
+			b.places.Store(nil)
+			wait = afterFailure
 		}
 	}
 }
 
-// round fetches the most pressing tier that is lacking, or else any patches that are due. It reports whether it got some.
-func (b *borrower) round() (got bool) {
+// place puts last the history that a summary stands in for, and withholds it while first pieces are crossing.
+func (b *borrower) place(led []record.Partition, loans []*loan, opening bool) {
+	places, last := new(schedule.Places), schedule.Deferred
+	if opening {
+		last = schedule.Withheld
+	}
+	for _, l := range loans {
+		places[l.Scope.Key.Partition] = last
+	}
+	for _, p := range led {
+		if chain := b.store.summaries.Chain(summary.Key{Origin: b.origin, Partition: p}); chain != nil && chain.Tiers == summary.All {
+			places[p] = last
+		}
+	}
+	b.places.Store(places)
+}
+
+// peersOpening reports whether some chain lacks a tier, and the chains have lately been getting theirs.
+func (b *borrower) peersOpening() (lacking bool) {
+	const patience = 30 * time.Second
+	tiers := 0
+	for _, tip := range b.store.summaries.Tips() {
+		if tip.Key.Origin == b.origin {
+			tiers, lacking = tiers+bits.OnesCount8(uint8(tip.Tiers)), lacking || tip.Tiers != summary.All
+		}
+	}
+	if tiers > b.tiers {
+		b.grew = time.Now()
+	}
+	b.tiers = tiers
+	return lacking && time.Since(b.grew) < patience
+}
+
+// round fetches the most pressing tier that is lacking, or else any patches that are due.
+func (b *borrower) round() (got, failed bool) {
 	s := b.store
 	if v := s.knownInventory(inventory.Subject{Network: b.origin, Scope: inventory.Own}); v != b.seen {
 		b.seen, b.listed = v, inventory.ByPartition(v.Spans)
@@ -72,25 +137,24 @@ func (b *borrower) round() (got bool) {
 	patch := time.Since(b.patched) >= s.Summaries.PatchEvery(b.bytes, f.Rate)
 	var loans []*loan
 	for _, p := range led {
-		if e := b.loan(p, f, patch); e != nil && time.Now().After(b.refusals[p].until) {
-			loans = append(loans, e)
+		if l := b.loan(p, f, patch); l != nil && time.Now().After(b.refusals[p].until) {
+			loans = append(loans, l)
 		}
 	}
-	if len(loans) == 0 {
-		return false
+	tiers := summary.All
+	for _, l := range loans {
+		tiers = min(tiers, l.Tiers)
 	}
-	tiers := slices.MinFunc(loans, func(x, y *loan) int { return cmp.Compare(x.Tiers, y.Tiers) }).Tiers
-	if tiers == summary.All {
+	if b.place(led, loans, b.peersOpening() || tiers != summary.All); tiers == summary.All && len(loans) > 0 {
 		b.patched, b.bytes = time.Now(), 0
 	}
 	ways := map[way][]*loan{}
-	for _, e := range loans {
-		if next, ok := s.wayTo(e.Scope.Key, nil, b.turn); ok && e.Tiers == tiers {
-			ways[next] = append(ways[next], e)
+	for _, l := range loans {
+		if next, ok := s.wayTo(l.Scope.Key, nil, b.turn); ok && l.Tiers == tiers {
+			ways[next] = append(ways[next], l)
 		}
 	}
 	var wg sync.WaitGroup
-	failed := false
 	for next, some := range ways {
 		wg.Go(func() {
 			n, err := b.fetch(next, some)
@@ -102,10 +166,8 @@ func (b *borrower) round() (got bool) {
 			got, failed = got || n > 0, failed || err != nil
 		})
 	}
-	if wg.Wait(); failed {
-		b.turn++
-	}
-	return got
+	wg.Wait()
+	return got, failed
 }
 
 // forecast goes by how fast the origin's records come, whichever link holds them up.
@@ -140,33 +202,33 @@ func (b *borrower) loan(p record.Partition, f summary.Forecast, patch bool) *loa
 	s, key, at := b.store, summary.Key{Origin: b.origin, Partition: p}, timeOf(b.seen.Head)
 	chain, held, lacking := s.summaries.Chain(key), s.frontier(p, key.Owns), s.ledger.Lacks(b.listed[p]...)
 	basis, hopeful := s.summaries.Basis(b.origin), b.refusals[p].times < hopeless
-	e := &loan{Piece: summary.Piece{Tiers: summary.All, At: at}, most: s.Summaries.Most(bytesOf(lacking)), fresh: true}
+	l := &loan{Piece: summary.Piece{Tiers: summary.All, At: at}, most: s.Summaries.Most(bytesOf(lacking)), fresh: true}
 	switch {
 	case !s.later(b.origin, at, s.importPoint(key).Imported):
 		return nil
 	case chain == nil && s.Summaries.Worth(f) && len(lacking) > 0:
-		e.Scope, e.Tiers = summary.Opening(key, held, lacking), summary.Urgent
+		l.Scope, l.Tiers = summary.Opening(key, held, lacking), summary.Urgent
 	case chain == nil:
 		return nil
 	case chain.Tiers != summary.All && hopeful:
 		missing := summary.All &^ chain.Tiers
-		if e.Scope, e.Tiers, e.At, e.fresh = chain.Opening, missing&-missing, chain.At, false; s.Summaries.Needless(f) {
+		if l.Scope, l.Tiers, l.At, l.fresh = chain.Opening, missing&-missing, chain.At, false; s.Summaries.Needless(f) {
 			return nil
 		}
-		e.most = s.Summaries.Most(bytesOf(chain.Opening.New))
+		l.most = s.Summaries.Most(bytesOf(chain.Opening.New))
 	case !patch && chain.At != point{}:
 		return nil
 	case chain.Basis == basis && hopeful:
-		e.Piece, e.basis, e.most = chain.Patch(held, lacking, at), basis, summary.MostBody
+		l.Piece, l.basis, l.most = chain.Patch(held, lacking, at), basis, summary.MostBody
 	case len(lacking) == 0:
 		return nil
 	default:
-		e.Scope, e.basis = summary.Opening(key, held, lacking), basis
+		l.Scope, l.basis = summary.Opening(key, held, lacking), basis
 	}
-	if e.most == 0 {
+	if l.most == 0 {
 		return nil
 	}
-	return e
+	return l
 }
 
 // fetch runs some loans of one tier, and returns how many pieces it has kept.
@@ -176,8 +238,8 @@ func (b *borrower) fetch(next way, loans []*loan) (kept int, err error) {
 		return 0, err
 	}
 	var requests []summary.Request
-	for _, e := range loans {
-		requests = append(requests, summary.Request{Scope: e.Scope, Tiers: e.Tiers, Basis: e.basis, Most: e.most})
+	for _, l := range loans {
+		requests = append(requests, summary.Request{Scope: l.Scope, Tiers: l.Tiers, Basis: l.basis, Most: l.most})
 	}
 	var astray error
 	err = s.askPieces(s.ctx, from, requests, nil, func(i int, signed summary.Signed, why error) error {
@@ -209,9 +271,9 @@ func (b *borrower) fetch(next way, loans []*loan) (kept int, err error) {
 // prepare gives each fresh loan its scope, and returns those that need a call now.
 func (b *borrower) prepare(next way, loans []*loan) (ready []*loan, err error) {
 	s, req := b.store, lendableRequest{Origin: b.origin}
-	for _, e := range loans {
-		if e.fresh && e.Tiers == summary.Urgent {
-			req.Partitions = append(req.Partitions, e.Scope.Key.Partition)
+	for _, l := range loans {
+		if l.fresh && l.Tiers == summary.Urgent {
+			req.Partitions = append(req.Partitions, l.Scope.Key.Partition)
 		}
 	}
 	var theirs lendable
@@ -222,28 +284,28 @@ func (b *borrower) prepare(next way, loans []*loan) (ready []*loan, err error) {
 			return nil, err
 		}
 	}
-	for _, e := range loans {
-		key := e.Scope.Key
+	for _, l := range loans {
+		key := l.Scope.Key
 		i := slices.IndexFunc(theirs.Scopes, func(scope summary.Scope) bool { return scope.Key == key })
 		switch {
-		case !e.fresh:
+		case !l.fresh:
 		case i >= 0 && b.suits(&theirs.Scopes[i]):
-			if e.Scope = theirs.Scopes[i]; len(e.Scope.Cut().Lacks(b.listed[key.Partition]...)) > 0 {
-				e.At = point{}
+			if l.Scope = theirs.Scopes[i]; len(l.Scope.Cut().Lacks(b.listed[key.Partition]...)) > 0 {
+				l.At = point{}
 			}
 		case i < 0 && theirs.Soon:
 			continue
 		default:
-			if e.Scope.Asks, err = s.picture.Partition(key.Partition).Wanting(b.origin); err != nil {
+			if l.Scope.Asks, err = s.picture.Partition(key.Partition).Wanting(b.origin); err != nil {
 				return nil, err
 			}
 		}
-		if len(e.Scope.New)+len(e.Scope.Asks) == 0 {
-			s.summaries.Renew(key, e.Follows, e.At)
-		} else if err := e.Scope.Check(); err != nil {
-			b.note(&e.Piece, err)
+		if len(l.Scope.New)+len(l.Scope.Asks) == 0 {
+			s.summaries.Renew(key, l.Follows, l.At)
+		} else if err := l.Scope.Check(); err != nil {
+			b.note(&l.Piece, err)
 		} else {
-			ready = append(ready, e)
+			ready = append(ready, l)
 		}
 	}
 	return ready, nil

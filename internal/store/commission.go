@@ -84,8 +84,9 @@ func (im *importer) summarise() {
 	}
 	var places schedule.Places
 	im.awaitsPoint = false
+	borrowed := slices.Contains(s.relayed(), im.partner)
 	for p := range im.shares {
-		if im.shares[p].from != "" {
+		if im.shares[p].from != "" && !borrowed {
 			places[p] = im.plan(record.Partition(p), backlogs[p], r)
 		}
 	}
@@ -93,7 +94,7 @@ func (im *importer) summarise() {
 		im.abandoned = false
 		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return w.Kind != schedule.Records && !im.wants(w) })
 	}
-	im.recall(im.scheduler.Place(im.partner, &places))
+	im.recall(im.scheduler.Place(im.partner, &places, s.relayedPlaces()))
 }
 
 // gauge fills in what is known of the links.

@@ -3,6 +3,7 @@ package store_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,9 +16,10 @@ import (
 
 // inARow boots networks that each have a link to the next, and cuts all of those while the first reports a storm.
 func (w *world) inARow(reports int, names ...string) (row []*network) {
-	for i, name := range names {
-		if row = append(row, w.found(name, 3)); i > 0 {
-			w.link(row[i-1], row[i])
+	row = make([]*network, len(names))
+	for i, name := range slices.Backward(names) { // so that the last may rule
+		if row[i] = w.found(name, 3); i+1 < len(row) {
+			w.link(row[i], row[i+1])
 		}
 	}
 	w.boot()
@@ -33,13 +35,6 @@ func (w *world) cutRow(row []*network, cut memnet.Cut) {
 	for i := range row[1:] {
 		w.cut(row[i], row[i+1], cut)
 	}
-}
-
-func (n *network) summaryBytes() (bytes int64) {
-	for _, m := range n.stores {
-		bytes += m.Store.Stats().SummaryBytes
-	}
-	return bytes
 }
 
 func TestRelaysPassASummaryOn(t *testing.T) {

@@ -43,7 +43,9 @@ func (s *Store) runRelayed() {
 		for _, origin := range s.relayed() {
 			if origins[origin] == nil {
 				origins[origin] = new(relaying)
-				borrowers.Go((&borrower{store: s, origin: origin}).run)
+				b := &borrower{store: s, origin: origin}
+				s.borrowers.Store(origin, b)
+				borrowers.Go(b.run)
 			}
 			s.earn(origin, origins[origin])
 		}

@@ -67,6 +67,7 @@ type Queue struct {
 
 	origin  string // of the logs that places speak of
 	places  Places
+	relayed map[string]*Places // by origin
 	history [record.Partitions]Backlog
 }
 

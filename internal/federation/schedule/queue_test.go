@@ -85,7 +85,7 @@ func TestPlaces(t *testing.T) {
 	for _, w := range []Want{old, news, rows, want(3, frontier.Bulk, 1, 10), want(4, frontier.Bulk, 1, 10), want(5, frontier.Urgent, 1, 10), want(6, frontier.Urgent, 1, 10)} {
 		s.Put(w)
 	}
-	s.Place("", &Places{0: Deferred, 1: Deferred, 2: Deferred, 3: Withheld, 4: Hastened, 5: Halved, 6: Deferred})
+	s.Place("", &Places{0: Deferred, 1: Deferred, 2: Deferred, 3: Withheld, 4: Hastened, 5: Halved, 6: Deferred}, nil)
 	var got []record.Partition
 	for j := s.Take(time.Time{}, Size{1, 1}, free); j != nil; j = s.Take(time.Time{}, Size{1, 1}, free) {
 		got = append(got, j[0].Span.Log.Partition)

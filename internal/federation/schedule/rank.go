@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -70,6 +71,8 @@ func (q *Queue) rank(w Want) rank {
 	place := Usual
 	if w.Span.Log.Origin == q.origin || q.places[w.Span.Log.Partition] == Hastened {
 		place = q.places[w.Span.Log.Partition]
+	} else if places := q.relayed[w.Span.Log.Origin]; places != nil {
+		place = places[w.Span.Log.Partition]
 	}
 	if place == Halved {
 		if place = Deferred; w.Span.Log.Lane == frontier.Urgent {
@@ -94,14 +97,14 @@ func (q *Queue) rank(w Want) rank {
 // Urgent reports whether the flight should go ahead of other stores' backlogs.
 func (f *Flight) Urgent() bool { return f.rank <= urgentBacklog }
 
-// Place says how soon each partition of an origin is needed. It returns the
-// flights to break off, because they would keep a summary waiting.
-func (s *Scheduler) Place(origin string, places *Places) (recall []*Flight) {
-	if s.origin == origin && s.places == *places {
+// Place says how soon each partition of an origin is needed, and of the networks that it relays. It
+// returns the flights to break off, because they would keep a summary waiting.
+func (s *Scheduler) Place(origin string, places *Places, relayed map[string]*Places) (recall []*Flight) {
+	if s.origin == origin && s.places == *places && maps.EqualFunc(s.relayed, relayed, func(a, b *Places) bool { return *a == *b }) {
 		return nil
 	}
 	old := s.lines
-	s.Queue = Queue{origin: origin, places: *places}
+	s.Queue = Queue{origin: origin, places: *places, relayed: relayed}
 	for _, l := range old {
 		for _, w := range l.wants {
 			s.Put(w)
