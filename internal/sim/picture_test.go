@@ -68,22 +68,28 @@ func TestThePictureCrossesFirst(t *testing.T) {
 	})
 }
 
+func (w *world) summariesUnderFaults(federations ...topology) {
+	r := w.random
+	w.runs = tinyRuns
+	w.summariseAlways(between(r, 5*time.Second, 30*time.Second))
+	w.build(oneOf(r, federations...), oneOf(r, small, small, shape{4, 3, 2}))
+	w.storm()
+	stop := w.load()
+	w.cutLinks(memnet.Whole)
+	for range 12 {
+		w.inflict(oneOf(r, faults...), oneOf(r, w.networks...), between(r, 0, oneOf(r, time.Second, 8*time.Second)))
+		w.sleep(between(r, 0, 3*time.Second))
+	}
+	stop()
+	w.converge()
+}
+
 func TestSummariesUnderFaults(t *testing.T) {
-	eachSeed(t, "1-2", func(w *world) {
-		r := w.random
-		w.runs = tinyRuns
-		w.summariseAlways(between(r, 5*time.Second, 30*time.Second))
-		w.build(oneOf(r, pair, pair, pair, ring, chain), oneOf(r, small, small, shape{4, 3, 2}))
-		w.storm()
-		stop := w.load()
-		w.cutLinks(memnet.Whole)
-		for range 12 {
-			w.inflict(oneOf(r, faults...), oneOf(r, w.networks...), between(r, 0, oneOf(r, time.Second, 8*time.Second)))
-			w.sleep(between(r, 0, 3*time.Second))
-		}
-		stop()
-		w.converge()
-	})
+	eachSeed(t, "1-2", func(w *world) { w.summariesUnderFaults(pair, pair, pair, ring, chain) })
+}
+
+func TestRelayedSummariesUnderFaults(t *testing.T) {
+	eachSeed(t, "1", func(w *world) { w.summariesUnderFaults(chain) })
 }
 
 func TestSpoiledRunsChangeNoAnswer(t *testing.T) {
