@@ -57,6 +57,11 @@ func (x *Reading) Compare(y *Reading) int {
 	return x.compare(y.magnitude)
 }
 
+// Order returns two numbers that order readings as Compare does, except that they leave unlisted texts equal.
+func (x *Reading) Order() (major int32, minor int64) {
+	return int32(x.tier)<<17 + int32(x.major), x.minor
+}
+
 // Sense returns what a value means, however it is spelt.
 func (r *Rule) Sense(v record.Value) Sense { return r.Read(v).Sense }
 

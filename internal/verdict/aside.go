@@ -17,56 +17,77 @@ func (h *hearing) clearFloors() {
 	}
 }
 
-// finishFloors carries each class down to the rows below, and each era to the others.
-func (h *hearing) finishFloors(atHome bool) {
-	eras, tiers, floors := len(h.eras.here), h.tiers, h.floors
-	for at := (tiers-1)*eras - 1; at >= 0; at-- {
-		floors[at] = max(floors[at], floors[at+eras])
+// carryDown carries each class down to the rows below, and returns the tiers' rows.
+func (h *hearing) carryDown() []int64 {
+	eras := len(h.eras.here)
+	rows := h.floors[:h.tiers*eras]
+	above := rows[eras:]
+	below := rows[:len(above)]
+	for at := len(above) - 1; at >= 0; at-- {
+		below[at] = max(below[at], above[at])
 	}
-	if eras > 1 && (!atHome || !h.eras.onePerNetwork()) {
-		for tier := range tiers {
-			h.toFloors(floors[tier*eras:][:eras], atHome)
-		}
-	}
+	return rows
 }
 
 // findLive lists the entries that are not cold under this treaty.
 func (h *hearing) findLive() {
+	if h.mayBar {
+		h.barAll()
+	}
 	h.clearFloors()
-	entries, eras, last := h.entries, len(h.eras.here), len(h.floors)-len(h.eras.here)
-	resize(&h.live, len(entries))
-	standings, floors, cells := h.standings[:len(entries)], h.floors, h.live[:len(entries)]
-	least, sure := h.rule.CredibleClass, h.terms.CredibleConfidence
+	resize(&h.live, len(h.entries))
+	h.cover(h.live)
+	// Only the few floors are rounded here, since half of all entries will never be looked at again.
+	// Each becomes the last time at which a cold entry can end.
+	rows, before, after := h.carryDown(), int64(0), roundUp(h.window+1, h.grain)
+	if !h.eras.onePerNetwork() {
+		for at, ms := range rows {
+			rows[at] = roundDown(ms, h.grain)
+		}
+		h.toFloors(rows, true)
+		before, after = h.window+1, 0
+	}
+	for at, ms := range rows {
+		rows[at] = roundDown(max(ms, noEarliest/2)-before, h.grain) - after
+	}
+	h.live = h.live[:keepLive(h.entries, rows, h.live)]
+}
+
+// barAll gives their roles to the entries whose tellers are unmapped or overdrawn.
+func (h *hearing) barAll() {
+	for i := range h.entries {
+		if e := &h.entries[i]; h.standings[i]&(isUnmapped|isOverdrawn) != 0 && e.kind != noEntry {
+			barred := h.bar(int32(i))
+			h.standings[i] |= when(barred != undecided, isBarred)
+			h.inputs[i].Role, e.lasts = cmp.Or(barred, idleRoles[e.kind]), e.lasts || barred == RoleUnmapped
+		}
+	}
+}
+
+// cover enters the credible reports in the rows, and gives each entry the place of its own floor.
+func (h *hearing) cover(cells []int32) {
+	entries, floors, eras := h.entries[:len(cells)], h.floors, len(h.eras.here)
+	standings := h.standings[:len(cells)]
 	for i := range entries {
 		e, s := &entries[i], standings[i]
-		above := int(s.class()) - least
+		above := int(s.class()) - h.least
 		cell := above&^(above>>63)*eras + int(e.era)
-		covers := count(e.kind == report) & count(above|(int(e.confidence)-sure) >= 0)
-		if s&(isUnmapped|isOverdrawn) != 0 && e.kind != noEntry {
-			barred := h.bar(int32(i))
-			covers, e.lasts = covers&count(barred == undecided), e.lasts || barred == RoleUnmapped
-			h.inputs[i].Role = cmp.Or(barred, idleRoles[e.kind])
-		}
 		cells[i] = int32(cell)
-		newest := &floors[last+covers*(cell-last)]
-		*newest = max(*newest, e.earliest)
+		// Whether it covers is as good as random, so this takes no branch.
+		spurned := above | (int(e.confidence) - h.sure) | int(int32(s)) | -int(e.kind^report)
+		floors[cell] = max(floors[cell], either(spurned < 0, noEarliest, e.earliest))
 	}
-	// Only the few floors are rounded here, since half of all entries will never be looked at again.
-	grain, window := h.grain, h.window
-	for at, ms := range floors[:last] {
-		floors[at] = roundDown(ms, grain)
-	}
-	h.finishFloors(true)
-	for at, ms := range floors[:last] {
-		floors[at] = roundDown(max(ms, noEarliest+window+1)-window-1, grain) // the last time at which a cold entry can end
-	}
-	n := 0
+}
+
+// keepLive overwrites the entries' cells with the list of those that are live, and returns its length.
+func keepLive(entries []entry, floors []int64, cells []int32) (n int) {
+	entries = entries[:len(cells)]
 	for i := range entries {
 		e := &entries[i]
 		live := (count(e.latest > floors[cells[i]]) | count(e.lasts)) & count(e.kind != noEntry)
 		cells[n], n = int32(i), n+live
 	}
-	h.live = h.live[:n]
+	return n
 }
 
 // overtaken reports whether the entries of a row lead one by more than the window.
@@ -80,22 +101,29 @@ func (h *hearing) fresh(i int32) bool { return !h.overtaken(&h.notes[i], h.notes
 // setAside is step 5. It leaves the floors for later steps.
 func (h *hearing) setAside() {
 	h.clearFloors()
-	standing, notes, floors, eras := h.counted, h.notes, h.floors, len(h.eras.here)
-	// Whether a claim is credible is as good as random, so the others go to the last row, with no branch.
-	last := len(floors) - eras
-	for _, i := range standing {
-		n := &notes[i]
-		newest := &floors[last+count(n.credible)*(int(n.tier)*eras+int(n.era)-last)]
-		*newest = max(*newest, n.earliest)
-	}
-	h.finishFloors(false)
-	kept, window := 0, h.window
-	for at, i := range standing {
-		n := &notes[i]
-		standing[at], standing[kept] = standing[kept], i
-		kept += count(past(floors[int(n.tier)*eras+int(n.era)], &n.span) <= window)
-	}
+	enterCredible(h.counted, h.notes, h.floors, len(h.eras.here))
+	h.toFloors(h.carryDown(), false)
+	kept := h.freshFirst(h.counted)
 	if kept > 0 { // see keepOrAll
 		h.counted = h.counted[:kept]
 	}
+}
+
+func enterCredible(list []int32, notes []note, floors []int64, eras int) {
+	for _, i := range list {
+		n := &notes[i]
+		newest := &floors[int(n.tier)*eras+int(n.era)]
+		*newest = max(*newest, either(n.credible, n.earliest, noEarliest))
+	}
+}
+
+// freshFirst moves the fresh entries of a list to its front, in order, and returns their number.
+func (h *hearing) freshFirst(list []int32) (kept int) {
+	notes, floors, eras := h.notes, h.floors, len(h.eras.here)
+	for at, i := range list {
+		n := &notes[i]
+		list[at], list[kept] = list[kept], i
+		kept += count(past(floors[int(n.tier)*eras+int(n.era)], &n.span) <= h.window)
+	}
+	return kept
 }

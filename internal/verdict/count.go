@@ -44,7 +44,7 @@ func (h *hearing) leader() candidate {
 	best := candidate{support: -1}
 	for from, to := 0, 0; from < len(h.ballots); from = to {
 		c := candidate{value: from, from: from}
-		for to = from + 1; to < len(h.ballots) && h.valueAt(to).Compare(h.valueAt(from)) == 0; {
+		for to = from + 1; to < len(h.ballots) && h.byValue(&h.ballots[to], &h.ballots[from]) == 0; {
 			to++
 		}
 		if c.to = to; h.valueAt(from).IsNumber() && to < len(h.ballots) {

@@ -48,25 +48,47 @@ func (j *Judge) read() {
 	resize(&j.entries, len(claims))
 	j.odd, j.summarized = j.odd[:0], j.summarized[:0]
 	j.eras.nextFact()
-	standings, inputs, entries := j.now.standings[:len(claims)], j.inputs[:len(claims)], j.entries[:len(claims)]
-	era, member := &j.eras.all[0], uint16(0)
-	for i := range claims {
-		c, s := &claims[i], standings[i]
-		if c.Stamp.Era != era.Era || s.member() != member || member == 0 {
-			era, member = j.eras.place(c, s.member()), s.member()
+	for i := 0; i < len(claims); i++ {
+		s, alike := j.now.standings[i], claims[i:]
+		if s.member() == 0 || s&isRevoked != 0 {
+			alike = alike[:1]
 		}
-		inputs[i] = Input{Role: idleRoles[report], Class: s.class()}
-		e := &entries[i]
-		*e = entry{kind: report, confidence: c.confidence()}
-		e.earliest, e.latest = era.bounds(c.Stamp)
-		e.era = era.place
+		i += j.eras.place(&claims[i], s.member()).read(alike, j.now.standings[i:], j.entries[i:], j.inputs[i:]) - 1
+		c := &claims[i]
 		if c.Lineage != FirstHand || c.Value.Kind == record.Withdrawn || s&isRevoked != 0 || c.Marks > IsEntry {
 			j.odd = append(j.odd, int32(i))
 		}
 		if c.Marks != 0 {
-			e.lasts, j.summarized = true, append(j.summarized, int32(i)) // only its origin can tell that it is cold
+			j.entries[i].lasts, j.summarized = true, append(j.summarized, int32(i)) // only its origin can tell that it is cold
 		}
 	}
+	j.eras.placed()
+}
+
+// read takes the first claim, which is of this era, and those that follow for as long as they are of its era and
+// standing. It stops after one that is no plain report, and returns how many it took.
+//
+// Like the other loops over all of a fact's claims it calls nothing, or its variables would not stay in registers.
+func (era *era) read(claims []Claim, standings []standing, entries []entry, inputs []Input) int {
+	standings, entries, inputs = standings[:len(claims)], entries[:len(claims)], inputs[:len(claims)]
+	first := standings[0]
+	for i := range claims {
+		c, s := &claims[i], standings[i]
+		if c.Stamp.Era != era.Era || (s^first)&^anyClass != 0 {
+			return i
+		}
+		in, e := &inputs[i], &entries[i]
+		*in = Input{Role: RoleSetAside, Class: s.class()}
+		*e = entry{}
+		e.kind = report
+		e.confidence = c.confidence()
+		e.era = era.place
+		e.earliest, e.latest = era.bounds(c.Stamp.Earliest, c.Stamp.Latest)
+		if uint8(c.Lineage)|uint8(c.Marks) != 0 || c.Value.Kind == record.Withdrawn {
+			return i + 1
+		}
+	}
+	return len(claims)
 }
 
 // findEntries is steps 1 to 3.
@@ -136,19 +158,31 @@ func (j *Judge) findCrowd() {
 	// A sparse table spares a small fact wrong guesses at branches, and a dense one spares a large fact cache misses.
 	size := bits.Len(uint(max(2*len(claims), min(16*len(claims), 2047))))
 	resize(&j.seen, 1<<size)
-	seen, first := j.seen, j.claimsSeen
+	first := j.claimsSeen
 	j.crowd, j.claimsSeen = j.crowd[:0], first+uint32(len(claims))
-	for i, witness := range j.now.witnesses[:len(claims)] {
-		key := witness<<3 | uint32(claims[i].Lineage)
-		at := int(key * 0x9e3779b1 >> (32 - size))
-		for ; seen[at].claim >= first; at = (at + 1) & (len(seen) - 1) {
-			if seen[at].key == key {
-				j.follow(int32(seen[at].claim-first), int32(i))
+	for i := 0; i < len(claims); i++ {
+		var before uint32
+		if i, before = enter(j.seen, claims, j.now.witnesses, first, i); i < len(claims) {
+			j.follow(int32(before-first), int32(i))
+		}
+	}
+}
+
+// enter puts claims in a table, from one on, until it meets one whose key was there. It returns that, and the slot's claim.
+func enter(seen []slot, claims []Claim, witnesses []uint32, first uint32, i int) (int, uint32) {
+	for witnesses = witnesses[:len(claims)]; uint(i) < uint(len(claims)); i++ {
+		key := witnesses[i]<<3 | uint32(claims[i].Lineage)
+		for at := uint64(key*0x9e3779b1) * uint64(len(seen)) >> 32; ; at = (at + 1) & uint64(len(seen)-1) {
+			if s := &seen[at]; s.claim < first {
+				s.key, s.claim = key, first+uint32(i)
 				break
+			} else if before := s.claim; s.key == key {
+				s.claim = first + uint32(i)
+				return i, before
 			}
 		}
-		seen[at] = slot{key, first + uint32(i)}
 	}
+	return i, 0
 }
 
 func (j *Judge) follow(before, i int32) {

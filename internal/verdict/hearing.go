@@ -16,6 +16,8 @@ type hearing struct {
 
 	grain, window int64 // in milliseconds
 	tiers         int   // see row
+	least, sure   int   // the credible class and confidence
+	mayBar        bool  // some teller is unmapped or overdrawn
 
 	// By claim.
 	standings []standing
@@ -65,7 +67,8 @@ type note struct {
 func (h *hearing) begin(f *fact, t *terms) {
 	h.fact, h.terms, h.rule = f, t, t.Rule(f.kind, f.attribute)
 	h.grain, h.window = h.policy.terms.Grain.Milliseconds(), h.rule.Window.Milliseconds()
-	h.tiers = max(len(t.Classes)-h.rule.CredibleClass, 1)
+	h.least, h.sure = h.rule.CredibleClass, t.CredibleConfidence
+	h.tiers = max(len(t.Classes)-h.least, 1)
 	claims := f.claims
 	resize(&h.inputs, len(claims))
 	resize(&h.notes, len(claims))
@@ -73,16 +76,12 @@ func (h *hearing) begin(f *fact, t *terms) {
 	resize(&h.standings, len(claims))
 	resize(&h.witnesses, len(claims))
 
-	// Tellers are seldom in the cache. In a loop this short, the misses overlap.
-	known, standings, witnesses, all := t.known(), h.standings[:len(claims)], h.witnesses[:len(claims)], isKnown
-	for i := range claims {
-		teller := claims[i].Teller
-		s := known.standing(teller)
-		standings[i], witnesses[i], all = s, teller.Witness, all&s
-	}
+	all, some := t.known().of(claims, h.standings, h.witnesses)
 	for i := 0; all == 0 && i < len(claims); i++ {
-		standings[i] = t.standing(claims[i].Teller)
+		h.standings[i] = t.standing(claims[i].Teller)
+		some |= h.standings[i]
 	}
+	h.mayBar = some&(isUnmapped|isOverdrawn) != 0
 }
 
 func (h *hearing) readValue(i int32) { h.rule.ReadInto(&h.values[i], &h.claims[i].Value) }
@@ -94,14 +93,16 @@ var idleRoles = [...]Role{
 }
 
 // tierOf returns the row of the claims that can set aside one of a class.
-func (h *hearing) tierOf(class int8) int { return max(int(class)-h.rule.CredibleClass, 0) }
+func (h *hearing) tierOf(class int8) int { return max(int(class)-h.least, 0) }
 
 func (h *hearing) isCredible(class int8, confidence uint8) bool {
-	return min(int(class)-h.rule.CredibleClass, int(confidence)-h.terms.CredibleConfidence, int(class)) >= 0
+	return (int(class)-h.least)|(int(confidence)-h.sure) >= 0
 }
 
 func (h *hearing) speakAs(n *note, class int8) {
-	n.voice, n.tier, n.credible = class, uint8(h.tierOf(class)), h.isCredible(class, n.confidence)
+	n.voice = class
+	n.tier = uint8(h.tierOf(class))
+	n.credible = h.isCredible(class, n.confidence)
 }
 
 // barred returns the role of an entry that cannot count because its teller is
@@ -157,21 +158,38 @@ func (h *hearing) hear(v *Verdict) {
 
 // sort notes each live entry's time and class, and lists it for the step that takes it up.
 func (h *hearing) sort() {
-	h.counted, h.tellings, h.rulings, h.others = h.counted[:0], h.tellings[:0], h.rulings[:0], h.others[:0]
+	h.tellings, h.rulings, h.others = h.tellings[:0], h.rulings[:0], h.others[:0]
 	h.reasons, h.danger, h.pending = 0, false, false
-	entries := h.entries
-	notes, inputs, standings := h.notes[:len(entries)], h.inputs[:len(entries)], h.standings[:len(entries)]
+	resize(&h.counted, len(h.live))
+	plain := h.note(h.counted)
+	odd := h.counted[plain:]
+	slices.Reverse(odd)
+	h.counted = h.counted[:plain]
+	for _, i := range odd {
+		h.sortOdd(i)
+	}
+}
+
+// note makes the notes of the live entries. It fills a list with the plain reports, and from its end with the others.
+func (h *hearing) note(list []int32) (plain int) {
+	entries, end := h.entries, len(list)-1
+	notes, standings := h.notes[:len(entries)], h.standings[:len(entries)]
 	for _, i := range h.live {
-		e, n, in, s := &entries[i], &notes[i], &inputs[i], standings[i]
-		n.earliest, n.latest, n.era = roundDown(e.earliest, h.grain), roundUp(e.latest, h.grain), e.era
-		n.issuer, n.member, n.confidence, n.reason, n.holds, n.named = 0, s.member(), e.confidence, 0, false, false
+		e, n, s := &entries[i], &notes[i], standings[i]
+		*n = note{}
+		n.era = e.era
+		n.member = s.member()
+		n.confidence = e.confidence
 		h.speakAs(n, s.class())
-		if in.Role, in.Class = idleRoles[report], s.class(); e.kind == report && e.doubt == 0 && s&(isOverdrawn|isUnmapped) == 0 {
-			h.counted = append(h.counted, i)
+		n.earliest = roundDown(e.earliest, h.grain)
+		n.latest = roundUp(e.latest, h.grain)
+		if e.kind == report && e.doubt == 0 && s&(isOverdrawn|isUnmapped) == 0 {
+			list[plain], plain = i, plain+1
 		} else {
-			h.sortOdd(i)
+			list[end], end = i, end-1
 		}
 	}
+	return plain
 }
 
 // sortOdd takes an entry that is not a plain report.

@@ -92,6 +92,9 @@ func (j *Judge) decideLive() Verdict {
 	j.now.hear(&v)
 	for _, t := range j.policy.past {
 		if j.then.begin(&j.fact, t); j.then.anyWarns() {
+			for _, i := range j.live {
+				j.then.inputs[i].Role, j.then.inputs[i].Class = RoleSetAside, j.then.standings[i].class()
+			}
 			j.then.hear(new(Verdict))
 			j.now.heed(&j.then)
 		}
@@ -121,6 +124,14 @@ func count(b bool) int {
 		return 1
 	}
 	return 0
+}
+
+// either chooses between two numbers, and compiles without a branch.
+func either(first bool, a, b int64) int64 {
+	if first {
+		b = a
+	}
+	return b
 }
 
 // cutFunc splits a sorted list after its first run of members that are alike.

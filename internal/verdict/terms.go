@@ -77,6 +77,9 @@ const (
 	isRevoked
 	isOverdrawn
 	isUnmapped
+
+	isBarred standing = 1 << 31 // in a hearing, of one claim; see barred
+	anyClass standing = 0xff
 )
 
 func (s standing) class() int8 { return int8(uint8(s)) }
@@ -94,6 +97,18 @@ func (table standings) standing(t *record.Teller) standing {
 		return standing(table[t.Index].Load())
 	}
 	return 0
+}
+
+// of gives each claim its teller's standing, if that is known, and its witness. It returns the bits
+// that all the standings have, and that any has. In a loop this short, the cache misses overlap.
+func (table standings) of(claims []Claim, standings []standing, witnesses []uint32) (all, some standing) {
+	standings, witnesses, all = standings[:len(claims)], witnesses[:len(claims)], isKnown
+	for i := range claims {
+		teller := claims[i].Teller
+		s := table.standing(teller)
+		standings[i], witnesses[i], all, some = s, teller.Witness, all&s, some|s
+	}
+	return all, some
 }
 
 func (t *terms) standing(teller *record.Teller) standing {

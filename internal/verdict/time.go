@@ -49,6 +49,7 @@ type eras struct {
 	here   []int32   // by place, an index into all
 	recent [64]int32 // an index into all, by the low bits of the era; perhaps a wrong one
 	pairs  [256]pair // the relations last asked for
+	two    [2]pair   // from each place to the other, if the fact has two
 }
 
 type pair struct {
@@ -77,6 +78,14 @@ func (e *eras) nextFact() {
 		e.all[i].place = nowhere
 	}
 	e.here = e.here[:0]
+}
+
+// placed is told when every era of the fact has its place.
+func (e *eras) placed() {
+	if two := &e.two; len(e.here) == 2 && (two[0].from != e.here[0] || two[0].to != e.here[1]) {
+		two[0] = *e.pair(0, 1)
+		two[1] = *e.pair(1, 0)
+	}
 }
 
 func (e *eras) hint(c *Claim, member uint16) *int32 {
@@ -114,37 +123,54 @@ func (e *eras) at(place int32) *era { return &e.all[e.here[place]] }
 const tickMS = int64(record.Tick / time.Millisecond)
 
 // bounds returns a stamp of this era in milliseconds.
-func (e *era) bounds(s record.Stamp) (earliest, latest int64) {
-	earliest, latest = min(int64(s.Earliest)*tickMS, e.capMS), min(int64(s.Latest)*tickMS, e.capMS)
-	if s.Earliest > s.Latest {
-		return noEarliest, noLatest
-	}
-	if s.Earliest == record.NoEarliest {
+func (e *era) bounds(from, to int32) (earliest, latest int64) {
+	earliest, latest = min(int64(from)*tickMS, e.capMS), min(int64(to)*tickMS, e.capMS)
+	if from == record.NoEarliest {
 		earliest = noEarliest
 	}
-	if s.Latest == record.NoLatest {
+	if to == record.NoLatest {
 		latest = noLatest
+	}
+	if from > to {
+		return noEarliest, noLatest
 	}
 	return earliest, latest
 }
 
 // floor returns the least that one era can have read when another read ms. Both are places.
 func (e *eras) floor(from int32, ms int64, to int32) int64 {
-	if from == to || ms == noEarliest {
+	switch {
+	case from == to || ms == noEarliest:
 		return ms
+	case len(e.here) == 2:
+		return e.two[from].at(ms)
 	}
+	return e.pair(from, to).at(ms)
+}
+
+// pair takes two places. What it returns is valid until the next call.
+func (e *eras) pair(from, to int32) *pair {
 	from, to = e.here[from], e.here[to]
 	p := &e.pairs[uint8(from<<4+to)]
 	if p.from != from || p.to != to {
 		*p = pair{from, to, e.order.Relation(e.all[from].EraKey, e.all[to].EraKey), noEarliest, noEarliest}
 	}
+	return p
+}
+
+func (p *pair) at(ms int64) int64 {
 	if p.ms != ms {
-		least, ok := p.relation.Floor(ms)
-		if p.ms, p.floor = ms, least; !ok {
-			p.floor = noEarliest
-		}
+		p.ask(ms)
 	}
 	return p.floor
+}
+
+func (p *pair) ask(ms int64) {
+	if p.ms, p.floor = ms, noEarliest; ms != noEarliest {
+		if least, related := p.relation.Floor(ms); related {
+			p.floor = least
+		}
+	}
 }
 
 // lead returns by how many milliseconds y is provably later than x, or 0.
@@ -253,25 +279,37 @@ func (f *fact) anchors(row []int64) []int32 {
 	return f.later.anchorsOf(&f.eras)
 }
 
-// toFloors leaves in a row the least that each era can have read when the set
+// toFloors leaves in each of some rows the least that each era can have read when its set
 // was complete. It is a horizon for a set that nearly every claim will ask about.
 // At home, an era speaks only to itself and the earlier ones of its network.
-func (f *fact) toFloors(row []int64, atHome bool) {
+func (f *fact) toFloors(rows []int64, atHome bool) {
 	switch e := &f.eras; {
-	case len(row) == 1:
-	case len(row) == 2 && !atHome:
-		row[0], row[1] = max(row[0], e.floor(1, row[1], 0)), max(row[1], e.floor(0, row[0], 1))
+	case len(e.here) <= 1:
+	case len(e.here) == 2 && !atHome:
+		for at := len(rows) - 2; at >= 0; at -= 2 {
+			row := (*[2]int64)(rows[at:])
+			row[0], row[1] = max(row[0], e.two[1].at(row[1])), max(row[1], e.two[0].at(row[0]))
+		}
 	default:
-		for _, from := range f.anchors(row) {
-			newest, speaker := f.later.marks[from].newest, e.at(from)
-			for to := range int32(len(row)) {
-				if !atHome || speaker.member == e.at(to).member && speaker.Era > e.at(to).Era {
-					row[to] = max(row[to], e.floor(from, newest, to))
-				}
+		for ; len(rows) > 0; rows = rows[len(e.here):] {
+			f.spread(rows[:len(e.here)], atHome)
+		}
+	}
+}
+
+func (f *fact) spread(row []int64, atHome bool) {
+	e := &f.eras
+	for _, from := range f.anchors(row) {
+		newest, speaker := f.later.marks[from].newest, e.at(from)
+		for to := range int32(len(row)) {
+			if !atHome || speaker.member == e.at(to).member && speaker.Era > e.at(to).Era {
+				row[to] = max(row[to], e.floor(from, newest, to))
 			}
 		}
 	}
 }
 
-// onePerNetwork spots the usual fact, which lies in one era of each of two networks.
-func (e *eras) onePerNetwork() bool { return len(e.here) == 2 && e.at(0).member != e.at(1).member }
+// onePerNetwork spots the usual fact, which lies in one era, or in one of each of two networks.
+func (e *eras) onePerNetwork() bool {
+	return len(e.here) == 1 || len(e.here) == 2 && e.at(0).member != e.at(1).member
+}

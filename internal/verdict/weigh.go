@@ -20,9 +20,13 @@ const numberHalfLife = int64(10 * time.Minute / time.Millisecond)
 type ballot struct {
 	weight   int64
 	halvings int64
+	minor    int64 // with major, the value's place in the order of ballots
+	major    int32
+	fresh    int32 // its weight with no halvings
 	claim    int32
 	bloc     int32
 	sense    treaty.Sense
+	shares   bool // its witness may have other ballots
 }
 
 // valueAt returns the value of a ballot, by its place among the sorted ones.
@@ -35,45 +39,79 @@ func (h *hearing) weigh() {
 	for era := range floors {
 		floors[era] = noEarliest
 	}
-	counted, notes, values, unlike := h.counted, h.notes, h.values, 0
-	for _, i := range counted {
+	resize(&h.ballots, len(h.counted))
+	for _, i := range h.counted {
 		h.readValue(i)
-		n := &notes[i]
-		floors[n.era] = max(floors[n.era], n.earliest)
-		unlike |= values[i].Compare(&values[counted[0]])
 	}
-	if h.alike = unlike == 0; !h.alike {
-		slices.SortFunc(counted, func(x, y int32) int {
-			a, b := &values[x], &values[y]
-			if c := count(a.IsNumber()) - count(b.IsNumber()); c != 0 {
-				return c
-			}
-			return a.Compare(b)
-		})
-	}
-	resize(&h.ballots, len(counted))
-	ballots := h.ballots[:len(counted)]
-	for k, i := range counted {
-		b := &ballots[k]
-		b.halvings, b.claim, b.bloc, b.sense = 0, i, int32(notes[i].member)*treaty.MaxClasses+int32(h.inputs[i].Class), values[i].Sense
-	}
+	h.cast(floors)
+	h.sortBallots()
 	h.age(floors)
 	h.vote()
-	for k := range ballots {
-		h.inputs[ballots[k].claim].Weight = ballots[k].weight
+	inputs := h.inputs
+	for k := range h.ballots {
+		b := &h.ballots[k]
+		inputs[b.claim].Weight = b.weight
 	}
+}
+
+// cast makes a ballot of each counted claim, and enters it in a row.
+func (h *hearing) cast(row []int64) {
+	const numbersLast = 1 << 24
+	ballots := h.ballots[:len(h.counted)]
+	for k, i := range h.counted {
+		b, n, value, class := &ballots[k], &h.notes[i], &h.values[i], h.inputs[i].Class
+		row[n.era] = max(row[n.era], n.earliest)
+		b.major, b.minor = value.Order()
+		b.major += numbersLast * int32(count(value.IsNumber()))
+		b.halvings = 0
+		b.claim = i
+		b.sense = value.Sense
+		b.shares = h.entries[i].crowded || n.issuer != 0
+		b.bloc = int32(n.member)*treaty.MaxClasses + int32(class)
+		b.fresh = int32(h.terms.Classes[class].Weight) * int32(n.confidence) * pointsPerPercent
+	}
+}
+
+// sortBallots also tells whether they all have one value.
+func (h *hearing) sortBallots() {
+	const few = 12
+	ballots := h.ballots
+	for k := 1; k < len(ballots); k++ {
+		if k > few || ballots[k].sense == treaty.Unlisted {
+			slices.SortFunc(ballots, func(a, b ballot) int { return h.byValue(&a, &b) })
+			break
+		}
+		for at := k; at > 0 && ballots[at].before(&ballots[at-1]); at-- {
+			ballots[at], ballots[at-1] = ballots[at-1], ballots[at]
+		}
+	}
+	h.alike = len(ballots) > 0 && h.byValue(&ballots[0], &ballots[len(ballots)-1]) == 0
+}
+
+func (b *ballot) before(other *ballot) bool {
+	return b.major < other.major || b.major == other.major && b.minor < other.minor
+}
+
+func (h *hearing) byValue(a, b *ballot) int {
+	switch {
+	case a.major != b.major:
+		return int(a.major - b.major)
+	case a.sense == treaty.Unlisted:
+		return h.values[a.claim].Compare(&h.values[b.claim])
+	}
+	return cmp.Compare(a.minor, b.minor)
 }
 
 // age gives the ballots their halvings, and turns the row of their earliest bounds into floors.
 func (h *hearing) age(floors []int64) {
-	if !h.alike {
+	if len(h.ballots) > 1 && !h.alike {
 		h.ageNumbers(floors)
 	}
 	h.toFloors(floors, false)
-	halfLife := h.rule.HalfLife.Milliseconds()
-	for k := range h.ballots {
-		b := &h.ballots[k]
-		n := &h.notes[b.claim]
+	ballots, notes, halfLife := h.ballots, h.notes, h.rule.HalfLife.Milliseconds()
+	for k := range ballots {
+		b := &ballots[k]
+		n := &notes[b.claim]
 		b.halvings = max(b.halvings, past(floors[n.era], &n.span)/halfLife)
 	}
 }
@@ -115,17 +153,19 @@ func (h *hearing) ageNumbers(counted []int64) {
 // vote weighs the ballots by their halvings. A witness has one vote for each of its
 // values, that of its heaviest claim, divided by the number of those values.
 func (h *hearing) vote() {
-	h.shared = h.shared[:0]
-	for k := range h.ballots {
-		b := &h.ballots[k]
-		n := &h.notes[b.claim]
-		b.weight = h.terms.Classes[h.inputs[b.claim].Class].Weight * int64(n.confidence) * pointsPerPercent >> uint64(b.halvings)
-		if h.entries[b.claim].crowded || n.issuer != 0 {
-			h.shared = append(h.shared, b)
-		}
+	ballots, sharing := h.ballots, 0
+	for k := range ballots {
+		b := &ballots[k]
+		b.weight, sharing = int64(b.fresh)>>uint64(b.halvings), sharing+count(b.shares)
 	}
-	if len(h.shared) < 2 {
+	if sharing < 2 {
 		return
+	}
+	h.shared = h.shared[:0]
+	for k := range ballots {
+		if ballots[k].shares {
+			h.shared = append(h.shared, &ballots[k])
+		}
 	}
 	slices.SortFunc(h.shared, h.byVote)
 	var own []*ballot
@@ -133,7 +173,7 @@ func (h *hearing) vote() {
 		own, rest = cutFunc(rest, func(a, b *ballot) bool { return h.witness(a) == h.witness(b) })
 		values := int64(1)
 		for k, b := range own[1:] {
-			if h.values[b.claim].Compare(&h.values[own[k].claim]) == 0 {
+			if h.byValue(b, own[k]) == 0 {
 				b.weight = 0
 			} else {
 				values++
@@ -158,7 +198,7 @@ func (h *hearing) byVote(a, b *ballot) int {
 	if c := cmp.Compare(h.witness(a), h.witness(b)); c != 0 {
 		return c
 	}
-	if c := cmp.Or(h.values[a.claim].Compare(&h.values[b.claim]), cmp.Compare(b.weight, a.weight), cmp.Compare(h.inputs[b.claim].Class, h.inputs[a.claim].Class)); c != 0 {
+	if c := cmp.Or(h.byValue(a, b), cmp.Compare(b.weight, a.weight), cmp.Compare(h.inputs[b.claim].Class, h.inputs[a.claim].Class)); c != 0 {
 		return c
 	}
 	return cmp.Or(strings.Compare(h.claims[b.claim].Teller.Network, h.claims[a.claim].Teller.Network), h.newestFirst(a.claim, b.claim))
@@ -195,9 +235,11 @@ func (s *scale) add(ballot *ballot) {
 	b := &s.blocs[ballot.bloc]
 	s.used[s.n] = ballot.bloc
 	s.n += count(b.sum == 0) & count(ballot.weight > 0)
-	b.sum, b.heaviest = b.sum+ballot.weight, max(b.heaviest, ballot.weight)
-	strength := min(b.sum, b.heaviest*s.cap/100)
-	s.strength, b.strength = s.strength+strength-b.strength, strength
+	b.sum += ballot.weight
+	b.heaviest = max(b.heaviest, ballot.weight)
+	strength := min(b.sum, int64(uint64(b.heaviest*s.cap)/100))
+	s.strength += strength - b.strength
+	b.strength = strength
 }
 
 // of returns the strength of some lists of ballots together.
