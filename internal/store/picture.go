@@ -103,21 +103,29 @@ func (s *Store) tendPicture() {
 			continue
 		}
 		tended = time.Now()
-		var g errgroup.Group
-		g.SetLimit(max(1, int(s.Budget.Scale(int64(s.packCores()))))) // each makes its runs in memory
-		for _, p := range allPartitions() {
-			if part := s.picture.Partition(p); part.Untended(tidy) && s.ctx.Err() == nil {
-				g.Go(func() error {
-					defer s.activity.packing()()
-					return part.Tend(tidy && !s.activity.merging())
-				})
-			}
+		if tidy { // a status would wait for verdicts, and nobody waits for the rest
+			_ = s.eachUntended(tidy, func(part *picture.Partition) error { part.Settle(); return nil })
 		}
-		if err := g.Wait(); err != nil {
+		if err := s.eachUntended(tidy, func(part *picture.Partition) error { return part.Tend(tidy && !s.activity.merging()) }); err != nil {
 			s.Log.Warn("the picture is not saved, so a restart will be slow", "why", err)
 			rest = 5 * quiet
 		}
 	}
+}
+
+func (s *Store) eachUntended(tidy bool, tend func(*picture.Partition) error) error {
+	var g errgroup.Group
+	g.SetLimit(s.packCores())
+	for _, p := range allPartitions() {
+		if part := s.picture.Partition(p); part.Untended(tidy) && s.ctx.Err() == nil {
+			g.Go(func() error {
+				defer s.reserve(joinBytes)() // a merge of runs is made in memory too
+				defer s.activity.packing()()
+				return tend(part)
+			})
+		}
+	}
+	return g.Wait()
 }
 
 // auditEvery is the wait before each partition's audit, so that all have had one within an hour.
