@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"entente/internal/intake"
 	"entente/internal/platform/admission"
@@ -10,29 +11,29 @@ import (
 	"entente/internal/trust"
 )
 
-const (
-	// callBytes is what any call weighs, apart from its body.
-	callBytes = 4 << 10
-	// briefWrite is the largest batch that counts as a call, and so waits for no upload.
-	briefWrite = 1 << 10
-)
+// briefWrite is the largest batch that waits for no upload.
+const briefWrite = 1 << 10
 
 // pools keep each kind of work from crowding out the others, and each source from crowding out the rest.
 type pools struct {
-	calls   *admission.Pool // by bytes: single writes, reads of one thing, and all else that is brief
-	uploads *gate           // by bytes
-	bodies  *admission.Pool // by bytes: large requests that are arriving, or waiting at the gate
-	scans   *admission.Pool // by number: reads of many things
-	streams *admission.Pool // by number
-	codes   *admission.Pool // by number, and shared between addresses: one-time codes that are being tried
+	writes  *admission.Brisk // of brief batches
+	calls   *admission.Brisk // reads of one thing, and all else that is brief
+	uploads *gate            // by bytes
+	bodies  *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
+	scans   *admission.Pool  // by number: reads of many things
+	streams *admission.Pool  // by number
+	codes   *admission.Pool  // by number, and shared between addresses: one-time codes that are being tried
 }
 
 func newPools(b *budget.Budget) pools {
+	cores := int64(runtime.GOMAXPROCS(0))
 	return pools{
-		calls:   admission.New(1024 * callBytes),
+		// Writes spend most of their time waiting for the beat of the network, and for its disks.
+		writes:  admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
+		calls:   admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
 		uploads: newGate(b.Scale(maxWindow)),
 		bodies:  admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
-		scans:   admission.New(max(4, min(int64(runtime.GOMAXPROCS(0)/2), b.Scale(16)))),
+		scans:   admission.New(max(4, min(cores/2, b.Scale(16)))),
 		streams: admission.New(b.Scale(64)),
 		codes:   admission.New(64),
 	}
@@ -44,27 +45,36 @@ var scanRoutes = map[string]bool{
 	"GET /v1/history": true, "GET /v1/sources": true, "POST /v1/preview": true,
 }
 
-// poolOf returns the pool of a route whose answer is JSON, and what a request weighs there.
-func (p pools) poolOf(pattern string) (*admission.Pool, int64) {
-	if scanRoutes[pattern] {
-		return p.scans, 1
+// An entrance waits for room for a source's request.
+type entrance func(ctx context.Context, source string) (leave func(), _ error)
+
+func oneOf(pool *admission.Pool) entrance {
+	return func(ctx context.Context, source string) (func(), error) {
+		pass, err := pool.Enter(ctx, source, 1)
+		return pass.Leave, err
 	}
-	return p.calls, callBytes
+}
+
+// entranceOf returns that of a route whose answer is JSON.
+func (p pools) entranceOf(pattern string) entrance {
+	if scanRoutes[pattern] {
+		return oneOf(p.scans)
+	}
+	return p.calls.Enter
 }
 
 // AdmitScan waits for a turn to read many things, for a request that has passed Guard.
 func (s *Server) AdmitScan(ctx context.Context) (leave func(), _ error) {
-	return admit(ctx, s.pools.scans, 1)
+	return admit(ctx, oneOf(s.pools.scans))
 }
 
 // admit waits for room for a request. One that needs no token, such as a probe, waits for nothing.
-func admit(ctx context.Context, pool *admission.Pool, weight int64) (leave func(), _ error) {
+func admit(ctx context.Context, enter entrance) (leave func(), _ error) {
 	claims, known := ctx.Value(claimsKey{}).(trust.Claims)
 	if !known {
 		return func() {}, nil
 	}
-	pass, err := pool.Enter(ctx, claims.Name, weight)
-	return pass.Leave, err
+	return enter(ctx, claims.Name)
 }
 
 // admitWrite waits for room for a source's batch of so many bytes.
@@ -73,8 +83,7 @@ func (s *Server) admitWrite(ctx context.Context, source string, bytes int) (leav
 		return nil, err
 	}
 	if bytes <= briefWrite {
-		pass, err := s.pools.calls.Enter(ctx, source, callBytes+int64(bytes))
-		return pass.Leave, err
+		return s.pools.writes.Enter(ctx, source)
 	}
 	if m := s.Board.State().Map(s.Identity.Network); m != nil {
 		s.pools.uploads.fit(len(m.Stores))

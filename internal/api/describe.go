@@ -116,9 +116,9 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 func route[In, Out any](s *Server, pattern string, access Access, summary string, serve func(context.Context, *In) (Out, error)) {
 	op := operation(pattern, access, summary)
 	op.Middlewares = s.guard(access)
-	pool, weight := s.pools.poolOf(pattern)
+	enter := s.pools.entranceOf(pattern)
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
-		leave, err := admit(ctx, pool, weight)
+		leave, err := admit(ctx, enter)
 		if err != nil {
 			return nil, s.problemOf(err)
 		}

@@ -34,7 +34,7 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 				s.WriteError(w, errNoChunks)
 				return
 			}
-			leave, err := admit(ctx, s.pools.streams, 1)
+			leave, err := admit(ctx, oneOf(s.pools.streams))
 			if err != nil {
 				s.WriteError(w, err)
 				return

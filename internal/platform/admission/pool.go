@@ -33,15 +33,17 @@ func (Full) Error() string { return "there is no room for more work" }
 // A source gets more only while it holds less than is free. So one source alone
 // gets half, n sources get 1/(n+1) each, and a newcomer finds room unless a
 // crowd has filled the pool. The last to enter may overhang the capacity, so nothing
-// is too large for it. Sources that wait take turns.
+// is too large for it. Sources that wait take turns. As in fq_codel, one that has asked for nothing
+// else need not wait for a whole round: every other turn is for those.
 type Pool struct {
-	mu              sync.Mutex
-	capacity, used  int64
-	inside, waiting int // passes
-	shares          map[string]*share
-	turns           list.List     // of the shares that have a queue
-	stay            time.Duration // the running mean of how long a pass is held
-	booked          time.Time     // when the last caller that was refused is due back
+	mu               sync.Mutex
+	capacity, used   int64
+	inside, waiting  int // passes
+	shares           map[string]*share
+	turns, newcomers list.List // of the shares that have a queue; each is in one
+	newcomersTurn    bool
+	stay             time.Duration // the running mean of how long a pass is held
+	booked           time.Time     // when the last caller that was refused is due back
 }
 
 // A share is what one source holds and waits for.
@@ -49,6 +51,7 @@ type share struct {
 	source string
 	held   int64
 	queue  list.List // of *Pass
+	line   *list.List
 	turn   *list.Element
 }
 
@@ -76,13 +79,17 @@ func (p *Pool) Enter(ctx context.Context, source string, weight int64) (*Pass, e
 	s := pass.share
 	defer p.forget(s)
 	// Each other source that waits gets as many turns as this one needs.
-	if ahead := min(p.waiting, (s.queue.Len()+1)*p.turns.Len()); time.Duration(ahead)*p.pace() > worthWaiting {
+	if ahead := min(p.waiting, (s.queue.Len()+1)*(p.turns.Len()+p.newcomers.Len())); time.Duration(ahead)*p.pace() > worthWaiting {
 		return nil, p.refuse()
 	}
 	pass.called = make(chan struct{})
 	place := s.queue.PushBack(pass)
 	if p.waiting++; s.turn == nil {
-		s.turn = p.turns.PushBack(s)
+		if s.held == 0 {
+			s.join(&p.newcomers)
+		} else {
+			s.join(&p.turns)
+		}
 	}
 	p.mu.Unlock()
 	timer := time.NewTimer(LongestWait)
@@ -157,9 +164,13 @@ func (p *Pool) admit(pass *Pass) {
 
 // callNext admits from each source in turn, until none that waits has room.
 func (p *Pool) callNext() {
-	for passed := 0; passed < p.turns.Len() && p.used < p.capacity; {
-		s := p.turns.Front().Value.(*share)
-		if p.turns.MoveToBack(s.turn); !p.hasRoom(s) {
+	for passed := 0; (passed < p.turns.Len() || p.newcomers.Len() > 0) && p.used < p.capacity; {
+		line := &p.turns
+		if p.newcomersTurn = !p.newcomersTurn; p.newcomers.Len() > 0 && (p.newcomersTurn || passed >= p.turns.Len()) {
+			line = &p.newcomers
+		}
+		s := line.Front().Value.(*share)
+		if s.join(&p.turns); !p.hasRoom(s) {
 			passed++
 			continue
 		}
@@ -170,10 +181,18 @@ func (p *Pool) callNext() {
 	}
 }
 
+// join puts a share at the back of a line.
+func (s *share) join(line *list.List) {
+	if s.turn != nil {
+		s.line.Remove(s.turn)
+	}
+	s.line, s.turn = line, line.PushBack(s)
+}
+
 func (p *Pool) dequeue(s *share, place *list.Element) *Pass {
 	pass := s.queue.Remove(place).(*Pass)
 	if p.waiting--; s.queue.Len() == 0 {
-		p.turns.Remove(s.turn)
+		s.line.Remove(s.turn)
 		s.turn = nil
 	}
 	return pass
