@@ -19,6 +19,7 @@ type pools struct {
 	writes  *admission.Brisk // of brief batches
 	calls   *admission.Brisk // reads of one thing, and all else that is brief
 	uploads *gate            // by bytes
+	readers chan struct{}    // one for each upload that is being checked and stamped
 	bodies  *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
 	scans   *admission.Pool  // by number: reads of many things
 	streams *admission.Pool  // by number
@@ -32,6 +33,7 @@ func newPools(b *budget.Budget) pools {
 		writes:  admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
 		calls:   admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
 		uploads: newGate(b.Scale(maxWindow)),
+		readers: make(chan struct{}, max(1, cores/2)),
 		bodies:  admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
 		scans:   admission.New(max(4, min(cores/2, b.Scale(16)))),
 		streams: admission.New(b.Scale(64)),

@@ -118,6 +118,29 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
 	}
 	d.screen = s.speller.Screen(d.terms)
+	if err := d.read(batch, stamper, source); err != nil {
+		return nil, err
+	}
+	if err := d.respell(ctx); err != nil {
+		return nil, err
+	}
+	if len(d.records) > 0 {
+		s.meters.stamped(d.records[0].Stamp)
+		if err := s.settle(d.results, d.records, s.saveKeepingHome(ctx, d.results, d.records, d.vouched)); err != nil {
+			return nil, err
+		}
+	}
+	return &intake.Receipt{Results: d.results, TimeToken: s.Keeper.Token()}, nil
+}
+
+// read checks and stamps each observation. Large batches take turns at it: all that are
+// runnable at once stand between a single write and the processor, at each of its steps.
+func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims) error {
+	const few = 16
+	if batch.Count > few {
+		d.pools.readers <- struct{}{}
+		defer func() { <-d.pools.readers }()
+	}
 	var o intake.Observation
 	for i := range d.results {
 		r := &d.records[:cap(d.records)][len(d.records)]
@@ -134,19 +157,10 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			d.results[i].Error = err.Error()
 		} else {
-			return nil, malformed(err)
+			return malformed(err)
 		}
 	}
-	if err := d.respell(ctx); err != nil {
-		return nil, err
-	}
-	if len(d.records) > 0 {
-		s.meters.stamped(d.records[0].Stamp)
-		if err := s.settle(d.results, d.records, s.saveKeepingHome(ctx, d.results, d.records, d.vouched)); err != nil {
-			return nil, err
-		}
-	}
-	return &intake.Receipt{Results: d.results, TimeToken: s.Keeper.Token()}, nil
+	return nil
 }
 
 // settle fills in the results that are still blank, from what Save said of their
