@@ -112,3 +112,47 @@ func TestACallerThatGoesGivesUpItsPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestANewcomerWaitsForNoRoundOfTheGreedy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		var all sync.WaitGroup
+		p := New(10)
+		crowd(ctx, &all, p, 150, func(i int) string { return strconv.Itoa(i % 50) })
+		time.Sleep(10 * work)
+		for range 20 {
+			start := time.Now()
+			pass, err := p.Enter(ctx, "crew", 1)
+			if err != nil || time.Since(start) > work {
+				t.Fatalf("waited %v, where a round of the others takes %v: %v", time.Since(start), 5*work, err)
+			}
+			pass.Leave()
+			time.Sleep(work / 3)
+		}
+		stop()
+		all.Wait()
+	})
+}
+
+func TestCallsThatLingerMakeWayUpToALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, start := NewBrisk(2, 6, work), time.Now()
+		var leaves []func()
+		for i := range 6 {
+			leave, err := b.Enter(t.Context(), strconv.Itoa(i))
+			if want := time.Duration(i/2) * work; err != nil || time.Since(start) != want {
+				t.Fatalf("call %d got in after %v, not %v: %v", i, time.Since(start), want, err)
+			}
+			leaves = append(leaves, leave)
+		}
+		if _, err := b.Enter(t.Context(), "late"); !errors.As(err, new(Full)) {
+			t.Errorf("a seventh got %v", err)
+		}
+		for _, leave := range leaves {
+			leave()
+		}
+		if synctest.Wait(); b.atWork.used != 0 || b.inside.used != 0 {
+			t.Errorf("%d are at work and %d inside, after all have left", b.atWork.used, b.inside.used)
+		}
+	})
+}
