@@ -100,17 +100,21 @@ var rankSeed = maphash.MakeSeed()
 // Ranking by hash keeps a client on one connection, and spreads the clients of
 // a failed store evenly over the rest. Slow stores come later, and shunned ones last.
 func (c *Client) pick(tried []*store) (best *store) {
-	var bestRank uint64
-	for _, s := range *c.stores.Load() {
+	stores := *c.stores.Load()
+	discerning := !mostlyDoubted(stores)
+	var favourite *store
+	var bestRank, favouriteRank uint64
+	for _, s := range stores {
 		if slices.Contains(tried, s) {
 			continue
 		}
 		rank := maphash.Comparable(rankSeed, c.taste^s.salt) >> 2
+		if favourite == nil || rank > favouriteRank {
+			favourite, favouriteRank = s, rank
+		}
 		switch {
-		case s.shunned.Load():
-			c.reconsider(s)
+		case !discerning, s.shunned.Load():
 		case s.slow.Load():
-			c.reconsider(s)
 			rank |= 1 << 62
 		default:
 			rank |= 1 << 63
@@ -119,7 +123,24 @@ func (c *Client) pick(tried []*store) (best *store) {
 			best, bestRank = s, rank
 		}
 	}
+	// Each probe may cost a handshake, so only a store that this client would rather use gets one.
+	if best != favourite {
+		c.reconsider(favourite)
+	}
 	return best
+}
+
+// mostlyDoubted reports whether so many stores of a large network seem bad that all must be busy.
+// To crowd onto the rest, over new connections, would only sink those too.
+func mostlyDoubted(stores []*store) bool {
+	const few = 5
+	doubted := 0
+	for _, s := range stores {
+		if s.shunned.Load() || s.slow.Load() {
+			doubted++
+		}
+	}
+	return doubted > max(few, len(stores)/2)
 }
 
 // reconsider probes a shunned or slow store in the background, once it has served its time.
@@ -149,6 +170,8 @@ func (f *fleet) probe(s *store) *probe {
 			defer s.mu.Unlock()
 			if s.probing = nil; p.ready {
 				s.shunned.Store(false)
+			} else if p.late {
+				s.penalize()
 			}
 			close(p.done)
 		}()
@@ -187,9 +210,14 @@ func (s *store) shun() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.shunned.Swap(true) {
-		s.penalty = min(max(2*s.penalty, firstPenalty), maxPenalty)
-		s.until = time.Now().Add(s.penalty)
+		s.penalize()
 	}
+}
+
+// penalize puts off the next probe for twice as long as the last time. The caller holds s.mu.
+func (s *store) penalize() {
+	s.penalty = min(max(2*s.penalty, firstPenalty), maxPenalty)
+	s.until = time.Now().Add(s.penalty)
 }
 
 func (s *store) pace() (answered time.Time, latency time.Duration) {
