@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	netrpc "net/rpc"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"entente/internal/rpc"
+	"entente/internal/socket"
 )
 
 // A Transport is an rpc.Carrier of brief calls. All others go through the transport under it.
@@ -69,13 +72,20 @@ type trunk struct {
 	close   context.CancelFunc
 	answers atomic.Int64
 
+	reached atomic.Bool // the other machine has taken the connection
+	socket  atomic.Pointer[net.Conn]
+
 	opened chan struct{} // guards the rest
 	client *netrpc.Client
 	err    error
 }
 
 func (tr *trunk) run(under http.RoundTripper, url string) {
-	conn, err := upgrade(tr.ctx, under, url)
+	trace := &httptrace.ClientTrace{
+		TLSHandshakeStart: func() { tr.reached.Store(true) },
+		GotConn:           func(got httptrace.GotConnInfo) { tr.socket.Store(&got.Conn) },
+	}
+	conn, err := upgrade(httptrace.WithClientTrace(tr.ctx, trace), under, url)
 	if err != nil {
 		if tr.err = err; tr.ctx.Err() != nil {
 			tr.err = errBroken
@@ -128,10 +138,19 @@ func (tr *trunk) call(ctx context.Context, req *Request) (*rpc.Answer, error) {
 			return a, nil
 		case <-ctx.Done():
 			// After a cut, TCP may wait a minute before it tries again. A new connection does not.
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) && tr.answers.Load() == answers {
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) && tr.answers.Load() == answers && tr.cut() {
 				tr.close()
 			}
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// cut reports whether the path may be at fault for a silence. If the other machine has acknowledged all
+// that was sent, its store is only busy, and a handshake would add to that.
+func (tr *trunk) cut() bool {
+	if conn := tr.socket.Load(); conn != nil {
+		return !socket.Delivered(*conn)
+	}
+	return !tr.reached.Load()
 }

@@ -183,6 +183,9 @@ func (c *stallingConn) SetWriteDeadline(t time.Time) error {
 	return c.Conn.SetWriteDeadline(t)
 }
 
+// NetConn lets a node ask the kernel about the connection.
+func (c *stallingConn) NetConn() net.Conn { return c.Conn }
+
 func (c *stallingConn) Close() error {
 	c.closed.Store(true)
 	return c.Conn.Close()
