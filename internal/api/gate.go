@@ -14,6 +14,8 @@ const (
 	// machine or drown a small one, whose timeouts and retries then feed on each other.
 	minWindow, firstWindow, maxWindow = 128 << 10, 512 << 10, 32 << 20
 	slowSave                          = 300 * time.Millisecond
+	// mostStretch bounds the floor in a large network, whose stores may be slow all the same.
+	mostStretch = 2
 	// perByte is added to slowSave for each byte of the upload.
 	perByte = 300 * time.Nanosecond
 )
@@ -51,7 +53,7 @@ func (g *gate) enter(ctx context.Context, source string, bytes int64) (leave fun
 			switch slow := time.Since(pass.Admitted) > slowSave*time.Duration(stretch)+time.Duration(bytes)*perByte; {
 			case slow && !pass.Admitted.Before(g.narrowed):
 				g.narrowed = time.Now()
-				return max(window*2/3, minWindow*stretch)
+				return max(window*2/3, minWindow*min(stretch, mostStretch))
 			case !slow && crowded:
 				return min(window+bytes/4, g.widest)
 			default:
