@@ -40,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, dir m
 	// A swarm makes much garbage and usually keeps little, and it shares its cores with the
 	// nodes. The largest must fit a machine of 4 GiB.
 	debug.SetGCPercent(300)
-	debug.SetMemoryLimit(2700 << 20)
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), 2700<<20))
 	ctx, dismiss := context.WithCancel(ctx)
 	defer dismiss()
 	p, mux := &part{life: ctx, started: time.Now()}, http.NewServeMux()
