@@ -44,6 +44,7 @@ type Wire struct {
 	links             int
 	best              float64
 	bestAt, swampedAt time.Time
+	idleAt            time.Time // when there was last no backlog, or no link
 }
 
 // Recall notes a forecast, and corrects it by those before.
@@ -59,6 +60,14 @@ func (w *Wire) Recall(f *Forecast, links int, now time.Time) {
 		w.swampedAt = now
 	}
 	f.Rate, f.Swamped = max(f.Rate, w.best), now.Sub(w.swampedAt) < swampLasts
+	if links == 0 || f.Bytes == 0 {
+		w.idleAt = now
+	}
+	// Hundreds of stores that begin at once wait for each other's handshakes, which looks like a slow and distant link.
+	const manyStores, eachStore = 32, 50 * time.Millisecond
+	if f.Stores >= manyStores {
+		f.FarLinks, f.Swamped = 0, f.Swamped || now.Sub(w.idleAt) < time.Duration(f.Stores)*eachStore
+	}
 }
 
 // Worth reports whether a backlog should be summarised. No link says its rate, so it is found by

@@ -27,3 +27,14 @@ func TestOnlyTheWireMakesASummaryWorthwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfManyStoresMeasuresForLongerBeforeItSummarises(t *testing.T) {
+	var w Wire
+	w.Recall(&Forecast{Stores: 256}, 0, time.Unix(0, 0))
+	for second := range 20 {
+		f := Forecast{Bytes: 6 << 20, Partitions: 1, Stores: 256, Rate: 5000, Measured: settled, FarLinks: 12.0 / 256}
+		if w.Recall(&f, 12, time.Unix(int64(second), 0)); (Limits{}).Worth(f) != (second >= 13) {
+			t.Errorf("after %d s at 5 kB a second, Worth is %t", second, (Limits{}).Worth(f))
+		}
+	}
+}
