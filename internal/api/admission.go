@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -26,8 +27,8 @@ type pools struct {
 	codes   *admission.Pool  // by number, and shared between addresses: one-time codes that are being tried
 }
 
-func newPools(b *budget.Budget) pools {
-	cores := int64(runtime.GOMAXPROCS(0))
+func newPools(b *budget.Budget, share int) pools {
+	cores := int64(cmp.Or(share, runtime.GOMAXPROCS(0)))
 	return pools{
 		// Writes spend most of their time waiting for the beat of the network, and for its disks.
 		writes:  admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -90,6 +92,8 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	}
 	if setup.Role == trust.RoleStore {
 		useHugePages()
+		c.Cores = cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
+		addSpareThreads(c.Cores)
 	}
 	if c.Budget, err = budget.New(memory); err != nil {
 		return err
@@ -101,6 +105,16 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 		return err
 	}
 	return n.serve(ctx, folder, setup, gate, c.Log)
+}
+
+// addSpareThreads lets a single write run while packing, judging and uploads keep every core busy. Go would
+// have it wait 10 ms behind each of them at every step, where the kernel soon runs a thread that wakes.
+// A store that is held to fewer cores than it can see gets none: they would use up its quota and be stopped.
+func addSpareThreads(cores int) {
+	const spare = 3
+	if cores > 1 && cores == runtime.NumCPU() {
+		runtime.GOMAXPROCS(cores + spare)
+	}
 }
 
 func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate *trust.Gate, log *slog.Logger) error {
