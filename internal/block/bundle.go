@@ -18,6 +18,8 @@ type Bundle struct {
 	// Owners has a varint for each record of Body whose partition has several of
 	// the blocks: which of those it is in.
 	Owners []byte
+	// Seal, if the origin itself tied the bundle, stands for the blocks' seals.
+	Seal *JointSeal
 }
 
 // ErrBadBundle means that a bundle's records do not match its blocks.
@@ -25,26 +27,28 @@ var ErrBadBundle = errors.New("malformed bundle")
 
 // Tie bundles as many blocks as fit one body and have the first one's origin, and
 // returns the others as loose. With fewer than two to tie, the bundle is nil.
-func Tie(blocks []Block) (_ *Bundle, loose []Block, err error) {
+// A store of that origin gives its key, and any other nil.
+func Tie(blocks []Block, origin Signer) (_ *Bundle, loose []Block, err error) {
 	var k knot
 	for _, b := range blocks {
 		set, err := b.Open()
 		if err != nil {
 			return nil, nil, err
 		}
-		if b.Span.Log.Origin != blocks[0].Span.Log.Origin || !k.add(b, set.Records) {
+		if b.Span.Log.Origin != blocks[0].Span.Log.Origin || !k.add(b, set) {
 			loose = append(loose, b)
 		}
 	}
 	if len(k.blocks) < 2 {
 		return nil, blocks, nil
 	}
-	return k.bundle(), loose, nil
+	return k.bundle(origin), loose, nil
 }
 
 // A knot is a bundle being made.
 type knot struct {
 	blocks  []Block
+	sets    []Set
 	records []owned
 	plain   int
 	each    [record.Partitions]int // how many blocks each partition has
@@ -56,8 +60,8 @@ type owned struct {
 	owner     int
 }
 
-func (k *knot) add(b Block, records []record.Record) (fits bool) {
-	p, plain := b.Span.Log.Partition, k.plain
+func (k *knot) add(b Block, set Set) (fits bool) {
+	p, plain, records := b.Span.Log.Partition, k.plain, set.Records
 	for i := range records {
 		plain += column.Size(&records[i])
 	}
@@ -67,13 +71,16 @@ func (k *knot) add(b Block, records []record.Record) (fits bool) {
 	for i := range records {
 		k.records = append(k.records, owned{&records[i], p, k.each[p]})
 	}
-	k.blocks, k.plain = append(k.blocks, b), plain
+	k.blocks, k.sets, k.plain = append(k.blocks, b), append(k.sets, set), plain
 	k.each[p]++
 	return true
 }
 
-func (k *knot) bundle() *Bundle {
+func (k *knot) bundle(origin Signer) *Bundle {
 	u := new(Bundle)
+	if origin != nil {
+		u.Seal = signJointly(k.sets, origin)
+	}
 	slices.SortStableFunc(k.records, func(a, b owned) int { return record.Compare(a.Record, b.Record) })
 	sorted := make([]record.Record, len(k.records))
 	for i, r := range k.records {
@@ -82,7 +89,9 @@ func (k *knot) bundle() *Bundle {
 		}
 	}
 	for _, b := range k.blocks {
-		b.Body = nil
+		if b.Body = nil; u.Seal != nil {
+			b.Seal = nil
+		}
 		u.Blocks = append(u.Blocks, b)
 	}
 	u.Body = column.Encode(sorted)
@@ -106,7 +115,7 @@ func (u *Bundle) Untie() ([]Block, error) {
 	if n == 0 {
 		return nil, ErrBadBundle
 	}
-	records, owners := make([][]record.Record, len(u.Blocks)), u.Owners
+	sets, owners := make([]Set, len(u.Blocks)), u.Owners
 	err := column.Decode(u.Blocks[0].Span.Log.Origin, u.Body, n, func(run []record.Record) bool {
 		among := members[record.PartitionOf(run[0].Thing)]
 		for _, r := range run {
@@ -118,7 +127,8 @@ func (u *Bundle) Untie() ([]Block, error) {
 			if size <= 0 || owner >= uint64(len(among)) {
 				return false // which leaves some block short
 			}
-			records[among[owner]] = append(records[among[owner]], r)
+			set := &sets[among[owner]]
+			set.Records = append(set.Records, r)
 		}
 		return true
 	})
@@ -127,10 +137,15 @@ func (u *Bundle) Untie() ([]Block, error) {
 	}
 	blocks := slices.Clone(u.Blocks)
 	for i := range blocks {
-		if len(records[i]) != blocks[i].Span.Len() {
+		if sets[i].Span = blocks[i].Span; len(sets[i].Records) != blocks[i].Span.Len() {
 			return nil, ErrBadBundle
 		}
-		blocks[i].Body = column.Encode(records[i])
+		blocks[i].Body = column.Encode(sets[i].Records)
+	}
+	if u.Seal != nil {
+		for i, seal := range u.Seal.divide(sets) {
+			blocks[i].Seal = seal
+		}
 	}
 	return blocks, nil
 }

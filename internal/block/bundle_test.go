@@ -37,7 +37,7 @@ func smallBlocks(origin string, by Signer) (blocks []Block) {
 func TestBundleGivesBackItsBlocksFromFewerBytes(t *testing.T) {
 	keys := newKeyring(t)
 	blocks, foreign := smallBlocks("norvale", keys["norvale"]), smallBlocks("tessaly", keys["tessaly"])[:2]
-	bundle, loose, err := Tie(slices.Concat(blocks, foreign))
+	bundle, loose, err := Tie(slices.Concat(blocks, foreign), nil)
 	if err != nil || !reflect.DeepEqual(loose, foreign) {
 		t.Fatalf("%d blocks left loose, error %v", len(loose), err)
 	}
@@ -67,7 +67,7 @@ func TestMalformedBundlesAreRefused(t *testing.T) {
 		"the wrong owner":   func(u *Bundle) { u.Owners[slices.Index(u.Owners, 1)] = 0 },
 		"a short body":      func(u *Bundle) { u.Body = u.Body[:len(u.Body)/2] },
 	} {
-		bundle, _, _ := Tie(smallBlocks("norvale", keys["norvale"]))
+		bundle, _, _ := Tie(smallBlocks("norvale", keys["norvale"]), nil)
 		spoil(bundle)
 		if _, err := bundle.Untie(); !errors.Is(err, ErrBadBundle) {
 			t.Errorf("%s: error %v", name, err)

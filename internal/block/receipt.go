@@ -63,7 +63,7 @@ func (r *Receipt) Verify(keys Verifier) ([]record.Record, error) {
 
 func (r *Receipt) checkRows() error {
 	if r.Body == nil {
-		return tlog.CheckRecord(r.Proof, r.Seal.Things, tlog.Hash(r.Seal.Root), r.Leaf, tlog.RecordHash(r.Rows))
+		return checkLeaf(r.Proof, r.Seal.Things, tlog.Hash(r.Seal.Root), r.Leaf, r.Rows)
 	}
 	if !r.Seal.covers(r.Body) {
 		return errors.New("the seal names another body")

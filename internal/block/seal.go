@@ -19,6 +19,7 @@ import (
 const (
 	treePurpose   = "block seal 1"
 	packedPurpose = "block seal 2"
+	jointPurpose  = "block seal 3"
 )
 
 // A Seal is a signature, by any store of the origin, over a span and the root of
@@ -31,16 +32,22 @@ type Seal struct {
 	// Packed, which makes it a seal of version 2, is the SHA-256 of the body as its origin packed
 	// it. It is signed too, so that body can be checked without its tree. See journal/packed-seals.md.
 	Packed []byte
+	// Joint makes it a seal of version 3, which has no Packed. See journal/joint-seals.md.
+	Joint *Joint
 }
 
-// fields returns the members of the seal's CBOR array. Version 1 lacks the last.
-func (s *Seal) fields() []any { return []any{&s.Things, &s.Root, &s.Key, &s.Signature, &s.Packed} }
+// fields returns the members of the seal's CBOR array. Version 2 lacks the last, and version 1 the last two.
+func (s *Seal) fields() []any {
+	return []any{&s.Things, &s.Root, &s.Key, &s.Signature, &s.Packed, &s.Joint}
+}
+
+const fewestFields = 4
 
 // MarshalCBOR implements cbor.Marshaler.
 func (s *Seal) MarshalCBOR() ([]byte, error) {
 	fields := s.fields()
-	if len(s.Packed) == 0 {
-		fields = fields[:len(fields)-1]
+	if s.Joint == nil {
+		fields = fields[:fewestFields+min(len(s.Packed), 1)]
 	}
 	return wire.Marshal(fields)
 }
@@ -49,7 +56,7 @@ func (s *Seal) MarshalCBOR() ([]byte, error) {
 func (s *Seal) UnmarshalCBOR(b []byte) error {
 	var members []cbor.RawMessage
 	err, fields := wire.Unmarshal(b, &members), s.fields()
-	if len(members) < len(fields)-1 || len(members) > len(fields) {
+	if len(members) < fewestFields || len(members) > len(fields) {
 		return errors.Join(errors.New("a seal is malformed, or of a later version"), err)
 	}
 	for i, member := range members {
@@ -63,7 +70,7 @@ func (s *Seal) Bare() *Seal {
 	if len(s.Packed) > 0 {
 		return s
 	}
-	return &Seal{Key: s.Key, Signature: s.Signature}
+	return &Seal{Key: s.Key, Signature: s.Signature, Joint: s.Joint}
 }
 
 // covers reports whether the seal names exactly these packed bytes.
@@ -112,12 +119,18 @@ func (s *Seal) Verify(span frontier.Span, keys Verifier) error {
 	if s == nil || len(s.Root) != tlog.HashSize {
 		return errors.New("no seal")
 	}
+	if s.Joint != nil && (len(s.Packed) > 0 || s.Joint.check(s.Checkpoint(span)) != nil) {
+		return errors.New("the block is not among those that were signed together")
+	}
 	purpose, text := s.signed(span)
 	return keys.Verify(span.Log.Origin, s.Key, purpose, text, s.Signature)
 }
 
 // signed returns what the signature is over. Version 2 adds a line, with Packed in base64.
 func (s *Seal) signed(span frontier.Span) (purpose string, text []byte) {
+	if s.Joint != nil {
+		return jointPurpose, s.Joint.text(span.Log.Origin)
+	}
 	if len(s.Packed) == 0 {
 		return treePurpose, s.Checkpoint(span)
 	}

@@ -80,12 +80,24 @@ func TestWhatVerifiesBesideAFalseTreeCanStillBeProved(t *testing.T) {
 	}
 }
 
+func TestAReceiptOfAnImpossibleTreeIsRefused(t *testing.T) {
+	keys := newKeyring(t)
+	span, records := reports(30)
+	b := sealed(Sort(span, records), keys["norvale"])
+	receipt, _ := b.Receipt(records[0].Thing)
+	receipt.Seal.Things = 1<<63 - 1
+	receipt.Seal.Signature = keys["norvale"].Sign(receipt.Seal.signed(span))
+	if _, err := receipt.Verify(keys); err == nil {
+		t.Error("it verified")
+	}
+}
+
 func TestASealOfVersion1KeepsItsBytes(t *testing.T) {
 	seal := &Seal{Digest: Digest{Things: 2, Root: []byte{7}}, Signature: []byte{9}}
 	if want := wire.MustMarshal([]any{2, []byte{7}, seal.Key, []byte{9}}); !bytes.Equal(wire.MustMarshal(seal), want) {
 		t.Errorf("it is %x, want %x", wire.MustMarshal(seal), want)
 	}
-	if later := wire.MustMarshal([]any{2, []byte{7}, seal.Key, []byte{9}, []byte{1}, 0}); wire.Unmarshal(later, seal) == nil {
+	if later := wire.MustMarshal([]any{2, []byte{7}, seal.Key, []byte{9}, []byte{1}, nil, 0}); wire.Unmarshal(later, seal) == nil {
 		t.Error("a seal of a later version was read")
 	}
 }

@@ -108,7 +108,6 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	defer context.AfterFunc(s.ctx, cancel)()
 	room := min(max(req.Room, 0), mostRoom)
 	e := &export{store: s, watchRequest: req, room: rate.NewLimiter(rate.Limit(room), int(min(room, mostEnclosed)))}
-	var crowd crowding
 	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
 		if err = cmp.Or(err, s.unlessPaused(rpc.Caller(ctx).Network)); err != nil {
@@ -124,13 +123,11 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 		if len(e.opening) > 0 {
 			continue
 		}
-		// Each block costs a signature, so a busy stream waits to make them larger.
+		// Each block costs a span on the link and a place on disk, so a busy stream waits to make them larger.
 		gap := min(50*time.Millisecond+time.Duration(b.seals())*5*time.Millisecond, longestGap)
 		limit := heartbeat
 		if n == 0 || b.At == (point{}) {
 			limit = 200 * time.Millisecond
-		} else if crowd.note(&b, &s.rationOf(ctx).summary) {
-			gap = heartbeat
 		} else if stores := len(s.layout().now.Stores); stores > fewStores {
 			// A large network has so many watches that each report would get a
 			// bulletin, and so a barrier and three syncs, of its own.
@@ -279,6 +276,6 @@ func (e *export) enclose(b *bulletin, fresh []frontier.Span) (err error) {
 			b.Blocks = append(b.Blocks, forLink(block))
 		}
 	}
-	b.Bundle, b.Blocks, err = block.Tie(b.Blocks)
+	b.Bundle, b.Blocks, err = block.Tie(b.Blocks, e.store.Identity)
 	return err
 }

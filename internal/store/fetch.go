@@ -16,7 +16,6 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/route"
 	"entente/internal/rpc"
-	"entente/internal/wire"
 )
 
 // callFetch streams the blocks that cover some spans, at home and between
@@ -28,6 +27,9 @@ const callFetchUrgent rpc.Stream[fetchRequest] = route.UrgentCall
 
 // fetchStall is how long a fetch waits for its next byte.
 const fetchStall = 30 * time.Second
+
+// mostBody bounds what a fetch takes as one block or bundle.
+const mostBody = 2 * column.MaxPlain
 
 // pageBytes is the size past which no more blocks or documents are gathered to be handled together.
 const pageBytes = 4 << 20
@@ -47,7 +49,7 @@ type fetchHeader struct {
 	Block        block.Block // without its body
 	Size, Offset int
 	Hash         uint64
-	Bundled      bool // the body is a block.Bundle, and Block has only the first of its spans
+	Bundled      bool // the body is a block.Bundle that has been deflated, and Block has only the first of its spans
 }
 
 func (s *Store) serveHomeFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
@@ -59,11 +61,6 @@ func (s *Store) serveHomeFetch(ctx context.Context, req fetchRequest, w io.Write
 
 func (s *Store) servePartnerFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
 	if len(req.Pieces) > 0 {
-		if !req.Pieces[0].Scope.IsPatch() {
-			var done func()
-			w, done = s.rationOf(ctx).summary.metered(w)
-			defer done()
-		}
 		return s.servePieces(ctx, req, w)
 	}
 	if req.Table != nil && len(req.TableParts) > 0 {
@@ -84,7 +81,7 @@ func checkExportable(spans []frontier.Span) error {
 }
 
 func (s *Store) serveFetch(ctx context.Context, req fetchRequest, w io.Writer, export bool) (err error) {
-	out := &fetchWriter{Writer: bufio.NewWriterSize(w, 32<<10), resume: req.Resume, small: map[string][]block.Block{}}
+	out := &fetchWriter{Writer: bufio.NewWriterSize(w, 32<<10), home: s.home, key: s.Identity, resume: req.Resume, small: map[string][]block.Block{}}
 	if out.recode, err = s.recoder(ctx, req); err != nil {
 		return err
 	}
@@ -178,14 +175,14 @@ func (s *Store) readBlocks(in io.Reader, asked []frontier.Span, resume beginning
 		return nil, fmt.Errorf("%w: block %s was not asked for", rpc.ErrRefused, b.Span)
 	}
 	var err error
-	if b.Body, err = s.partials.finish(in, b.Span, extent{Size: h.Size, Offset: h.Offset, Hash: h.Hash}, 2*column.MaxPlain, resume); err != nil {
+	if b.Body, err = s.partials.finish(in, b.Span, extent{Size: h.Size, Offset: h.Offset, Hash: h.Hash}, mostBody, resume); err != nil {
 		return nil, fmt.Errorf("block %s: %w", b.Span, err)
 	}
 	if !h.Bundled {
 		return []block.Block{b}, nil
 	}
-	var bundle block.Bundle
-	if wire.Unmarshal(b.Body, &bundle) != nil || slices.ContainsFunc(bundle.Blocks, unwanted) {
+	bundle, err := inflate(b.Body)
+	if err != nil || slices.ContainsFunc(bundle.Blocks, unwanted) {
 		return nil, fmt.Errorf("%w: the bundle of %s has blocks that were not asked for", rpc.ErrRefused, b.Span)
 	}
 	blocks, err := bundle.Untie()

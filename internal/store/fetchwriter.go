@@ -2,6 +2,10 @@ package store
 
 import (
 	"bufio"
+	"bytes"
+	"compress/flate"
+	"errors"
+	"io"
 	"maps"
 	"slices"
 
@@ -28,6 +32,8 @@ const (
 // A fetchWriter writes the answer to a fetch.
 type fetchWriter struct {
 	*bufio.Writer
+	home   string
+	key    block.Signer
 	resume map[uint64]int
 	small  map[string][]block.Block // by origin, waiting for a bundle
 	recode func(*block.Block) error // for a partner
@@ -54,9 +60,13 @@ func (w *fetchWriter) export(b block.Block) error {
 }
 
 func (w *fetchWriter) sendSmall(origin string) error {
-	bundle, loose, err := block.Tie(w.small[origin])
+	var key block.Signer
+	if origin == w.home {
+		key = w.key
+	}
+	bundle, loose, err := block.Tie(w.small[origin], key)
 	if delete(w.small, origin); bundle != nil {
-		err = w.send(block.Block{Span: bundle.Blocks[0].Span, Body: wire.MustMarshal(bundle)}, true)
+		err = w.send(block.Block{Span: bundle.Blocks[0].Span, Body: deflate(bundle)}, true)
 	}
 	for i := 0; i < len(loose) && err == nil; i++ {
 		err = w.send(loose[i], false)
@@ -84,4 +94,19 @@ func (w *fetchWriter) finish() error {
 		}
 	}
 	return w.Flush()
+}
+
+// deflate packs a bundle, whose spans repeat one another, as do the seals that a relay passes on.
+func deflate(bundle *block.Bundle) []byte {
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.BestSpeed) // neither a good level nor a buffer can fail
+	_, _ = w.Write(wire.MustMarshal(bundle))
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+func inflate(packed []byte) (bundle block.Bundle, _ error) {
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), mostBody))
+	err = errors.Join(err, wire.Unmarshal(plain, &bundle))
+	return bundle, err
 }

@@ -172,7 +172,7 @@ func FuzzPartnerAnswers(f *testing.F) {
 	_ = rpc.Send(&fetched, header)
 	f.Add(append(fetched.Bytes(), t.genuine.Body...))
 	f.Add(wire.MustMarshal(bulletin{Blocks: []block.Block{t.genuine}, Offers: []frontier.Span{t.own}, At: point{Era: 1, MS: 1}}))
-	bundle, _, _ := block.Tie([]block.Block{t.genuine, t.genuine})
+	bundle, _, _ := block.Tie([]block.Block{t.genuine, t.genuine}, t.Identity)
 	f.Add(wire.MustMarshal(bulletin{Bundle: bundle}))
 	f.Add(wire.MustMarshal(archive.Entry{Block: &t.genuine}))
 	f.Add(wire.MustMarshal(archive.Entry{Inventory: inventory.Sign(t.Identity, sharedOf("tessaly"), 1, 1, []frontier.Span{t.own})}))

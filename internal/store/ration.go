@@ -19,7 +19,6 @@ const mostStreams = 512
 // A ration is what one partner may use of this store at once.
 type ration struct {
 	streams, packers, authors chan struct{}
-	summary                   summaryMeter
 }
 
 func (s *Store) rationOf(ctx context.Context) *ration {
