@@ -26,12 +26,13 @@ type (
 )
 
 const (
-	CallWatch     = callWatch
-	CallFetch     = callFetch
-	CallInventory = callInventory
-	CallPut       = callPut
-	MostWants     = mostWants
-	MostStreams   = mostStreams
+	CallWatch        = callWatch
+	CallFetch        = callFetch
+	CallFetchSummary = callFetchSummary
+	CallInventory    = callInventory
+	CallPut          = callPut
+	MostWants        = mostWants
+	MostStreams      = mostStreams
 )
 
 // Attest begins a store's answer to a watch.

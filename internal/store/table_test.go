@@ -153,7 +153,7 @@ func TestAWrongTableCostsOnlyTime(t *testing.T) {
 					store.CallMakeTable.Handle(calls, func(_ context.Context, _ store.TableRequest, w io.Writer) error {
 						return rpc.Send(w, store.TableNews{Name: name})
 					})
-					store.CallFetch.Handle(calls, func(ctx context.Context, req store.FetchRequest, w io.Writer) error {
+					fetch := func(ctx context.Context, req store.FetchRequest, w io.Writer) error {
 						s := origin.stores[0].Store
 						if len(req.TableParts) > 0 {
 							_, err := w.Write(packed)
@@ -168,7 +168,9 @@ func TestAWrongTableCostsOnlyTime(t *testing.T) {
 						spoilt.Add(1)
 						blocks[0].Body = body(origin, blocks[0])
 						return sendBlock(w, blocks[0])
-					})
+					}
+					store.CallFetch.Handle(calls, fetch)
+					store.CallFetchSummary.Handle(calls, fetch)
 					origin.intercept(calls)
 				})
 				w.cut(origin, n, memnet.Whole)

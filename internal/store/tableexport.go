@@ -128,6 +128,7 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 	defer cancel()
 	maker := tables.NewMaker(s.home, min(req.Memory, s.recoding.cache.Limit))
 	add := func(blocks []block.Block) error {
+		defer s.busy()()
 		for _, b := range blocks {
 			if err := maker.Add(b); err != nil {
 				return err
@@ -135,8 +136,7 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 		}
 		return nil
 	}
-	// A few readers work beside the pool of cores. In it they would wait behind the
-	// summary, and the table would be late by as long as it then took to make.
+	// They give way to a summary, and leave half of the cores to its judging.
 	var readers errgroup.Group
 	readers.SetLimit((s.bulkCores() + 1) / 2)
 	l := s.layout()

@@ -57,7 +57,7 @@ func (im *importer) fetchParts(ctx context.Context, f *schedule.Flight, name tab
 	for _, w := range f.Job {
 		req.TableParts = append(req.TableParts, int(w.Span.Range.From))
 	}
-	stream, err := callFetch.Open(ctx, im.store.Routes.Endpoint(f.Link, im.partner, f.Job[0].From), req)
+	stream, err := callFetchSummary.Open(ctx, im.store.Routes.Endpoint(f.Link, im.partner, f.Job[0].From), req)
 	if err != nil {
 		return nil, err
 	}

@@ -72,6 +72,16 @@ func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Fl
 	return recall
 }
 
+// yield recalls the flights that began before a table was made, and would hold it up for long.
+func (s *Scheduler) yield(now time.Time, limits Limits) (recall []*Flight) {
+	for _, f := range s.on(s.links...) {
+		if limits.awaitsTable(f.rank) && now.Sub(f.began) > linkMemory/2 && float64(f.size.Bytes-f.measured) > f.gauge.rate()*2*jobTime.Seconds() {
+			f.recalled, recall = true, append(recall, f)
+		}
+	}
+	return recall
+}
+
 // shed recalls the streams beyond what the links have turned out to carry, from the least pressing and least advanced.
 func (s *Scheduler) shed(now time.Time, fast []*link, streams int) []*Flight {
 	flights := s.on(fast...)

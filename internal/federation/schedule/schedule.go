@@ -24,9 +24,9 @@ const (
 	hopedRate = 128 << 10
 	// slowness is how many times slower than the best a link may be, and still count as fast.
 	slowness = 6
-	// streamRate, in bytes a second, earns one more stream. Thinner streams only overflow a link's queue.
-	// Small jobs on choked links cannot, so there chokedRate does.
-	streamRate, chokedRate = 64 << 10, 4 << 10
+	// streamRate, in bytes a second, earns one more stream. Some are always idle, between jobs or behind a lost packet.
+	// On choked links, whose jobs are small, chokedRate does.
+	streamRate, chokedRate = 16 << 10, 4 << 10
 	// peakMemory is how long the best total rate is remembered, through any loss of the links.
 	peakMemory = time.Minute
 	// goodRate, in bytes a second, shows that a link is not choked. Breaking off a call costs a
@@ -59,8 +59,13 @@ type Limits struct {
 	Records int64    // at most in one job, unless a single want has more
 	// AwaitSummary keeps back all that the picture can do without, since some store is still fetching first pieces.
 	AwaitSummary bool
-	// AwaitTable keeps back what ranks after a table, which would slow the table and cross in more bytes without it.
+	// AwaitTable keeps back what ranks after a table, and would cross in more bytes without it.
+	// The urgent lane's small blocks still go, and keep the links busy while the table is passed round and read.
 	AwaitTable bool
+}
+
+func (l Limits) awaitsTable(r rank) bool {
+	return l.AwaitTable && r > tableParts && r != deferredUrgent
 }
 
 // A Scheduler is a Queue and the links that drain it. Its zero value is ready. It is not safe for concurrent use.
@@ -110,7 +115,7 @@ func (s *Scheduler) Step(now time.Time, limits Limits, claim Claim) (start, reca
 			start = append(start, f)
 		}
 	}
-	return start, append(s.move(now, fast, streams), s.shed(now, fast, streams)...)
+	return start, slices.Concat(s.yield(now, limits), s.move(now, fast, streams), s.shed(now, fast, streams))
 }
 
 // Land ends a flight, whole or not. If its path failed, that path rests. The
@@ -234,7 +239,7 @@ func (s *Scheduler) lastRank() rank {
 
 // launch starts a job of a rank on the first of some links that can take one.
 func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, claim Claim) *Flight {
-	if limits.AwaitTable && r > tableParts || limits.AwaitSummary && r > otherRows && r != otherBacklog {
+	if limits.awaitsTable(r) || limits.AwaitSummary && r > otherRows && r != otherBacklog {
 		return nil
 	}
 	for _, l := range links {

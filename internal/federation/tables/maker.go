@@ -38,7 +38,8 @@ func (m *Maker) Add(b block.Block) error {
 	if b.Span.Log.Origin != m.origin || !b.Span.Log.Lane.Shared() {
 		return nil
 	}
-	if err := b.Each(func(run []record.Record) bool { m.builder.Add(run); return true }); err != nil {
+	var err error
+	if m.builder.Add(func(yield func([]record.Record) bool) { err = b.Each(yield) }); err != nil {
 		return err
 	}
 	m.mu.Lock()

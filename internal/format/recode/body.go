@@ -77,8 +77,25 @@ type report struct {
 	*record.Record
 	track    *track
 	position uint32
+	upload   uint32
 	when     int64           // roughly, in ticks
 	copies   []record.Record // those that follow the record
+}
+
+// locate finds the reports' uploads. Anchors and uploads lie far apart in memory,
+// and in short loops the processor fetches many of them at once.
+func (t *Table) locate(reports []report) {
+	for i := range reports {
+		r := &reports[i]
+		cell, _, _ := r.track.cell(r.track.seq(r.position))
+		r.upload = t.anchors[cell].upload
+	}
+	for i := range reports {
+		r := &reports[i]
+		for end := t.lines[r.track.line].uploads.to; r.upload+1 < end && t.uploads[r.upload+1].start <= r.position; {
+			r.upload++
+		}
+	}
 }
 
 func isCopy(a, b *record.Record) bool {
@@ -140,6 +157,8 @@ type bodyCoder struct {
 	thing   string
 	reports []report        // of the thing
 	made    []record.Record // which a reader's reports point to
+	lined   []report        // a writer's, by line and position
+	slots   []slot
 	things  int
 	kind    int
 	facts   []fact // by attribute
@@ -156,8 +175,10 @@ func (t *Table) newBodyCoder(c arith.Coder, room int) *bodyCoder {
 func (c *bodyCoder) body(reports []report) {
 	m, things := &c.m.outline, 0
 	c.sent.from = math.MaxUint32
-	for i, r := range reports {
-		sent := c.uploadOf(r.track, r.Seq).sent
+	c.locate(reports)
+	for i := range reports {
+		r := &reports[i]
+		sent := c.uploads[r.upload].sent
 		c.sent = extent{min(c.sent.from, sent), max(c.sent.to, sent)}
 		things += one(i == 0 || r.Thing != reports[i-1].Thing)
 	}
@@ -174,14 +195,34 @@ func (c *bodyCoder) body(reports []report) {
 		c.kind = min(c.kinds.number(record.KindOf(name)), thingKinds-1)
 		c.outline(reports[:n])
 		c.times()
-		slices.SortStableFunc(c.reports, func(a, b report) int { return cmp.Compare(a.when, b.when) })
-		for i := range c.reports {
-			c.content(&c.reports[i])
+		for _, s := range c.order(c.reports, func(r *report) int64 { return r.when }) {
+			c.content(&c.reports[s.index])
 		}
 		if reports = reports[n:]; c.Reading() {
 			c.emit()
 		}
 	}
+}
+
+// A slot is a report's place in some order.
+type slot struct {
+	key   int64
+	index int
+}
+
+// order sorts reports stably, without moving them. The result is good until the next call.
+func (c *bodyCoder) order(reports []report, key func(*report) int64) []slot {
+	c.slots = c.slots[:0]
+	for i := range reports {
+		c.slots = append(c.slots, slot{key(&reports[i]), i})
+	}
+	slices.SortFunc(c.slots, func(a, b slot) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
+		}
+		return a.index - b.index
+	})
+	return c.slots
 }
 
 // take accounts for records that a reader is about to make.
@@ -193,9 +234,11 @@ func (c *bodyCoder) take(n int) {
 // outline codes which lines told of the thing, and at which positions.
 func (c *bodyCoder) outline(reports []report) {
 	m, cast := &c.m.outline, 0
-	slices.SortStableFunc(reports, func(a, b report) int {
-		return cmp.Or(cmp.Compare(a.track.line, b.track.line), cmp.Compare(a.position, b.position))
-	})
+	c.lined = c.lined[:0]
+	for _, s := range c.order(reports, func(r *report) int64 { return int64(r.track.line)<<32 | int64(r.position) }) {
+		c.lined = append(c.lined, reports[s.index])
+	}
+	reports = c.lined
 	for i, r := range reports {
 		cast += one(i == 0 || r.track.line != reports[i-1].track.line)
 	}

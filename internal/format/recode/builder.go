@@ -2,7 +2,7 @@ package recode
 
 import (
 	"cmp"
-	"maps"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -24,7 +24,7 @@ const (
 	sparse = 8
 
 	// What a builder's parts take in memory, with the slack of growing lists.
-	draftSize, pageSize, pointSize, segmentSize = 256, 128, 24, 108
+	draftSize, pageSize, pointsSize, segmentSize = 256, 64, 576, 108
 )
 
 // A Builder gathers a table from one network's records, in any order. Once its
@@ -44,7 +44,8 @@ type draft struct {
 	seen        uint64
 	first, last point
 	digits      int
-	pages       map[uint64]*page
+	pages       []page // from that of first to that of last
+	touched     uint64 // only so that loads are not optimised away
 }
 
 type point struct {
@@ -53,8 +54,14 @@ type point struct {
 }
 
 type page struct {
-	points   []point // the first of each stride
+	cells    uint64 // a bit for each stride that has a point
+	points   *points
 	segments []segment
+}
+
+type points struct {
+	readings [pageNumbers / stride]int64
+	places   [pageNumbers / stride]uint8 // in the stride
 }
 
 // NewBuilder returns a builder that takes about limit bytes of memory at most. Its table takes less.
@@ -66,27 +73,62 @@ func NewBuilder(network string, limit int) *Builder {
 
 func (b *Builder) afford(size int) bool { return b.room.Load() > 0 && b.room.Add(-int64(size)) >= 0 }
 
-// Add learns from records. It passes over home-only ones, so that a table shows nothing
-// that may not cross. It is safe for concurrent use.
-func (b *Builder) Add(records []record.Record) {
-	var d *draft
-	var before *record.Record
-	era := 0
-	for i := range records {
-		r := &records[i]
-		if r.HomeOnly || r.ObservedAt == record.NoReading || before != nil && isCopy(r, before) {
-			continue
-		}
-		if before == nil || r.Teller != before.Teller {
-			d = b.draftOf(r.Teller)
-		}
-		if before == nil || r.Stamp.Era != before.Stamp.Era {
-			era = b.eraOf(r.Stamp.Era)
-		}
-		if before = r; d != nil && era < mostEras {
-			b.add(d, r, uint16(era))
+// Add learns from runs of records, such as a block's. It passes over home-only ones, so that
+// a table shows nothing that may not cross. It is safe for concurrent use.
+func (b *Builder) Add(runs iter.Seq[[]record.Record]) {
+	drafts := map[*record.Teller]*draft{} // quicker than the shared ones
+	var era record.Era
+	number := -1
+	for run := range runs {
+		for len(run) > 0 {
+			teller, n := run[0].Teller, 1
+			for n < len(run) && run[n].Teller == teller && run[n].Stamp.Era == run[0].Stamp.Era {
+				n++
+			}
+			told := run[:n]
+			if run = run[n:]; !slices.ContainsFunc(told, func(r record.Record) bool { return teaches(&r) }) {
+				continue
+			}
+			d, ok := drafts[teller]
+			if !ok {
+				d = b.draftOf(teller)
+				drafts[teller] = d
+			}
+			if number < 0 || told[0].Stamp.Era != era {
+				era, number = told[0].Stamp.Era, b.eraOf(told[0].Stamp.Era)
+			}
+			if d != nil && number < mostEras {
+				b.addTold(d, told, uint16(number))
+			}
 		}
 	}
+}
+
+func teaches(r *record.Record) bool { return !r.HomeOnly && r.ObservedAt != record.NoReading }
+
+// addTold takes records of one teller and era.
+func (b *Builder) addTold(d *draft, told []record.Record, era uint16) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// Each record's page and segments are far away in memory. Touched here, they are all fetched at once.
+	for i := range told {
+		if p := d.page(told[i].Seq); p != nil && len(p.segments) > 0 {
+			d.touched += p.segments[int(told[i].Seq%pageNumbers)*len(p.segments)/pageNumbers].from
+		}
+	}
+	for i := range told {
+		if r := &told[i]; teaches(r) && (i == 0 || !isCopy(r, &told[i-1])) {
+			b.add(d, r, era)
+		}
+	}
+}
+
+// page returns the page of a number, or nil if that lies beyond those that the draft has.
+func (d *draft) page(seq uint64) *page {
+	if i := seq/pageNumbers - d.first.seq/pageNumbers; i < uint64(len(d.pages)) {
+		return &d.pages[i]
+	}
+	return nil
 }
 
 func (b *Builder) eraOf(e record.Era) int {
@@ -104,54 +146,44 @@ func (b *Builder) draftOf(t *record.Teller) *draft {
 		if !b.afford(draftSize + trackSize + t.Size) {
 			return nil
 		}
-		d, _ = b.drafts.LoadOrStore(t, &draft{digits: mostDigits, pages: map[uint64]*page{}})
+		d, _ = b.drafts.LoadOrStore(t, &draft{digits: mostDigits})
 	}
 	return d.(*draft)
 }
 
 func (b *Builder) add(d *draft, r *record.Record, era uint16) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	here := point{r.Seq, r.ObservedAt}
 	if d.seen == 0 {
 		d.first, d.last = here, here
 	}
-	// Numbers that are hashes or instants would take a page each, for a track that will be left out.
-	if max(d.last.seq, r.Seq)-min(d.first.seq, r.Seq) > 1<<20+d.seen*pageNumbers {
-		return
-	}
-	p := d.pages[r.Seq/pageNumbers]
+	p := d.page(r.Seq)
 	if p == nil {
-		if !b.afford(pageSize + segmentSize) {
+		// Numbers that are hashes or instants would take a page each, for a track that will be left out.
+		from, to := min(d.first.seq, r.Seq), max(d.last.seq, r.Seq)
+		more := int(min(to/pageNumbers-from/pageNumbers, math.MaxInt32/pageSize)) + 1 - len(d.pages)
+		if to-from > 1<<20+d.seen*pageNumbers || !b.afford(more*pageSize) {
 			return
 		}
-		p = new(page)
-		d.pages[r.Seq/pageNumbers] = p
+		d.pages = slices.Insert(d.pages, len(d.pages)*one(r.Seq >= d.first.seq), make([]page, more)...)
+		p = &d.pages[r.Seq/pageNumbers-from/pageNumbers]
 	}
 	if d.seen++; r.Seq < d.first.seq {
 		d.first = here
 	} else if r.Seq > d.last.seq {
 		d.last = here
 	}
-	for r.ObservedAt%powersOfTen[d.digits] != 0 {
+	for d.digits > 0 && r.ObservedAt%powersOfTen[d.digits] != 0 {
 		d.digits--
 	}
-	b.addPoint(p, here)
+	if p.points == nil && b.afford(pointsSize) {
+		p.points = new(points)
+	}
+	// A cell's first number is best, and until that comes any will do.
+	if cell := r.Seq % pageNumbers / stride; p.points != nil && (r.Seq%stride == 0 || p.cells>>cell&1 == 0) {
+		p.points.readings[cell], p.points.places[cell] = r.ObservedAt, uint8(r.Seq%stride)
+		p.cells |= 1 << cell
+	}
 	b.addSegment(p, segmentOf(r, era))
-}
-
-func (b *Builder) addPoint(p *page, here point) {
-	i := int(here.seq % pageNumbers / stride)
-	if i >= len(p.points) || p.points[i].seq/stride != here.seq/stride {
-		i = sort.Search(len(p.points), func(i int) bool { return p.points[i].seq/stride >= here.seq/stride })
-	}
-	if i == len(p.points) || p.points[i].seq/stride != here.seq/stride {
-		if b.afford(pointSize) {
-			p.points = slices.Insert(p.points, i, here)
-		}
-	} else if here.seq < p.points[i].seq {
-		p.points[i] = here
-	}
 }
 
 // addSegment lets a neighbour take a record in, or else starts a segment. One that
@@ -161,7 +193,7 @@ func (b *Builder) addSegment(p *page, s segment) {
 	if i > 0 && (p.segments[i-1].absorb(&s) || s.to <= p.segments[i-1].to) || i < len(p.segments) && p.segments[i].absorb(&s) {
 		return
 	}
-	if len(p.segments) == 0 || b.afford(segmentSize) {
+	if b.afford(segmentSize) || len(p.segments) == 0 {
 		p.segments = slices.Insert(p.segments, i, s)
 	}
 }
@@ -199,17 +231,20 @@ func chain(plans []*plan) {
 
 func (d *draft) plan(t *record.Teller) *plan {
 	p := &plan{names: [4]string{t.Source, t.JoinedBoot, t.Authority, t.Level}, first: d.first.seq, last: d.last.seq, digits: d.digits}
-	points := []point{d.first}
-	for _, number := range slices.Sorted(maps.Keys(d.pages)) {
-		page := d.pages[number]
-		points = append(points, page.points...)
+	known := []point{d.first}
+	for i, page := range d.pages {
+		for rest := page.cells; rest != 0; rest &= rest - 1 {
+			cell := uint64(bits.TrailingZeros64(rest))
+			seq := (d.first.seq/pageNumbers+uint64(i))*pageNumbers + cell*stride + uint64(page.points.places[cell])
+			known = append(known, point{seq, page.points.readings[cell]})
+		}
 		for _, s := range page.segments {
 			if n := len(p.uploads); n == 0 || !p.uploads[n-1].absorb(&s) {
 				p.uploads = append(p.uploads, s)
 			}
 		}
 	}
-	p.fitClocks(append(points, d.last))
+	p.fitClocks(append(known, d.last))
 	p.fitUploads()
 	return p
 }

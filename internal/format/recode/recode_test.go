@@ -40,9 +40,7 @@ func unharmed(r record.Record) []record.Record { return []record.Record{r} }
 
 func build(blocks [][]record.Record, limit int) (*Table, []byte) {
 	b := NewBuilder("n", limit)
-	for _, records := range blocks {
-		b.Add(records)
-	}
+	b.Add(slices.Values(blocks))
 	return b.Finish(blocks[0][:min(len(blocks[0]), 300)])
 }
 
@@ -158,10 +156,8 @@ func TestHomeOnlyRecordsLeaveNoTrace(t *testing.T) {
 	blocks := stormBlocks(storm.Reference, 3000, unharmed)
 	b, secret := NewBuilder("n", plenty), blocks[0][299]
 	secret.HomeOnly, secret.Seq, secret.Extra = true, 9999, &record.Extra{Note: "secret"}
-	for _, records := range blocks {
-		b.Add(records)
-	}
-	b.Add([]record.Record{secret})
+	b.Add(slices.Values(blocks))
+	b.Add(slices.Values([][]record.Record{[]record.Record{secret}}))
 	if _, with := b.Finish(append(blocks[0][:300:300], secret)); !bytes.Equal(with, without) {
 		t.Error("a home-only record changed the table")
 	}

@@ -58,6 +58,8 @@ func (k *track) cell(seq uint64) (index uint32, from, to uint64) {
 
 func (k *track) position(seq uint64) uint32 { return k.start + uint32(seq-k.first) }
 
+func (k *track) seq(position uint32) uint64 { return k.first + uint64(position-k.start) }
+
 // reading guesses the reading at a number.
 func (t *Table) reading(k *track, seq uint64) int64 {
 	i, from, to := k.cell(seq)
@@ -114,15 +116,6 @@ func (t *Table) stamp(u *upload, reading int64) record.Stamp {
 		lower = (record.NoEarliest + zero(era)) << fineBits
 	}
 	return record.Stamp{Era: era, Earliest: int32(lower>>fineBits - zero(era)), Latest: int32(upper>>fineBits - zero(era))}
-}
-
-func (t *Table) uploadOf(k *track, seq uint64) *upload {
-	cell, _, _ := k.cell(seq)
-	i, end := t.anchors[cell].upload, t.lines[k.line].uploads.to
-	for position := k.position(seq); i+1 < end && t.uploads[i+1].start <= position; {
-		i++
-	}
-	return &t.uploads[i]
 }
 
 func (t *Table) trackAt(l *line, position uint32) *track {

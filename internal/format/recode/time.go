@@ -27,12 +27,13 @@ func (c *bodyCoder) times() {
 	m := &c.m.time
 	if c.Reading() {
 		c.made = slices.Grow(c.made[:0], len(c.reports))[:len(c.reports)]
+		c.locate(c.reports)
 	}
 	for i := range c.reports {
 		r := &c.reports[i]
 		k := r.track
 		if c.Reading() {
-			c.made[i] = record.Record{Thing: c.thing, Teller: k.teller, Seq: k.first + uint64(r.position-k.start)}
+			c.made[i] = record.Record{Thing: c.thing, Teller: k.teller, Seq: k.seq(r.position)}
 			r.Record = &c.made[i]
 		}
 		var reading int64
@@ -41,7 +42,7 @@ func (c *bodyCoder) times() {
 		} else {
 			reading = c.clock(k, r.Seq, r.ObservedAt/k.unit) * k.unit
 		}
-		u := c.uploadOf(k, r.Seq)
+		u := &c.uploads[r.upload]
 		stamp := c.Table.stamp(u, reading)
 		if !c.Bit(&m.guessed[u.kind], r.Stamp == stamp) {
 			stamp = c.stamp(&m.stamp[0], r.Stamp, stamp)
