@@ -35,8 +35,14 @@ func (p *partition) allLayers() []*layer {
 // parts yields the cursors at a key that count, and whether each is at a row. It returns the recent rows that do.
 func (s *snapshot) parts(key run.Key, yield func(c *run.Cursor, isRow bool)) []run.Row {
 	here, plain, replaced := s.seek(key), len(s.cursors)-len(s.overlays), s.replaced[:0]
+	if len(s.overlays) == 0 {
+		for _, i := range here {
+			yield(s.cursors[i], false)
+		}
+		return s.rowsAt(key)
+	}
 	for i, o := range slices.Backward(s.overlays) {
-		if c := s.cursors[plain+i]; o.use == standsIn && c.At(key) && !slices.Contains(replaced, o.Origin) {
+		if c := s.cursors[plain+i]; o.use == standsIn && c.Found && !slices.Contains(replaced, o.Origin) {
 			replaced = append(replaced, o.Origin)
 			yield(c, true)
 		}
@@ -59,6 +65,7 @@ func (s *snapshot) dropOverlays() {
 	plain := len(s.layers) - len(s.overlays)
 	release(s.layers[plain:])
 	s.layers, s.cursors, s.overlays = s.layers[:plain], s.cursors[:plain], nil
+	s.following = s.cursors
 }
 
 // takeGone removes the overlays that have gone and that a docket has been through. The caller

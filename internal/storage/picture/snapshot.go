@@ -18,8 +18,11 @@ type snapshot struct {
 	serial     uint64
 	generation uint64
 
-	key    run.Key // the last that was sought, if any was
-	sought bool
+	following run.Cursors // the cursors that do not lead
+
+	key    run.Key // the last that next gave or that was sought
+	led    bool    // next gave it, so the leading cursors know whether they are at it
+	sought bool    // so do the others
 	here   []int
 }
 
@@ -45,6 +48,7 @@ func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cur
 	for _, l := range s.layers {
 		s.cursors = append(s.cursors, cursor(l.Run))
 	}
+	s.following = s.cursors
 	return s, nil
 }
 
@@ -64,6 +68,7 @@ func (p *partition) recentWhere(among func(*run.Table) iter.Seq[*run.Row], wante
 
 // lead chooses the layers whose keys are visited, as those of the recent rows are, from a key on.
 func (s *snapshot) lead(from run.Key, leads func(*layer) (bool, error)) error {
+	s.following = nil
 	for i, l := range s.layers {
 		ok, err := leads(l)
 		if err != nil {
@@ -71,6 +76,8 @@ func (s *snapshot) lead(from run.Key, leads func(*layer) (bool, error)) error {
 		}
 		if ok {
 			s.leading = append(s.leading, s.cursors[i])
+		} else {
+			s.following = append(s.following, s.cursors[i])
 		}
 	}
 	s.leading.Seek(from)
@@ -81,24 +88,35 @@ func everyLayer(*layer) (bool, error) { return true, nil }
 
 // next returns the least key that is still to be visited.
 func (s *snapshot) next() (key run.Key, ok bool) {
-	c := s.leading.Least()
+	c := s.leading.FindLeast()
 	switch {
 	case len(s.recent) > 0 && (c == nil || s.recent[0].Key.Compare(c.Key) < 0):
-		return s.recent[0].Key, true
+		key = s.recent[0].Key
+		s.leading.Find(key)
 	case c == nil:
+		s.led, s.sought = false, false
 		return key, false
+	default:
+		key = c.Key
 	}
-	return c.Key, true
+	s.key, s.led, s.sought = key, true, false
+	return key, true
 }
 
 // seek moves every cursor to a key, and returns the places of those that are at it.
 func (s *snapshot) seek(key run.Key) []int {
-	if s.sought && s.key == key {
+	if s.key != key {
+		s.key, s.led, s.sought = key, false, false
+	}
+	if s.sought {
 		return s.here
 	}
-	s.key, s.sought, s.here = key, true, s.here[:0]
+	if s.following.Find(key); !s.led {
+		s.leading.Find(key)
+	}
+	s.sought, s.here = true, s.here[:0]
 	for i, c := range s.cursors {
-		if c.Seek(key) {
+		if c.Found {
 			s.here = append(s.here, i)
 		}
 	}
@@ -136,10 +154,14 @@ func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 }
 
 func gatherPart(e *run.Entry, c *run.Cursor, isRow bool) {
-	if isRow && e.Key.Fact {
-		e.Label, e.Claims = e.Label+c.Label, new(c.Body()).Entries(e.Claims)
-	} else {
-		e.Gather(run.Cursors{c})
+	body := c.Body()
+	switch e.Label += c.Label; {
+	case !e.Key.Fact:
+		e.Sightings = body.Sightings(e.Sightings)
+	case isRow:
+		e.Claims = body.Entries(e.Claims)
+	default:
+		e.Claims = body.Claims(e.Claims)
 	}
 }
 
@@ -155,10 +177,18 @@ func (s *snapshot) size(key run.Key) (claims int) {
 	return claims
 }
 
-// pass ends the visit of a key.
+// pass ends the visit of the key that next gave, or of one before it.
 func (s *snapshot) pass(key run.Key) {
-	s.leading.Pass(key)
-	s.recent = s.recent[len(s.rowsAt(key)):]
+	if s.key != key {
+		return // none of the cursors or rows has it
+	}
+	s.leading.PassFound()
+	for _, c := range s.following {
+		if c.Found {
+			c.Leave()
+		}
+	}
+	s.recent, s.led, s.sought = s.recent[len(s.rowsAt(key)):], false, false
 }
 
 // at returns a snapshot for one key.

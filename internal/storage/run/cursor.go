@@ -13,6 +13,8 @@ type Cursor struct {
 	Key   Key
 	Label uint64
 	Valid bool
+	// Found says that it is at the key that Find or FindLeast was last about.
+	Found bool
 
 	// Base is for its user, to tell it from the cursors of other runs.
 	Base uint64
@@ -121,7 +123,7 @@ func (c *Cursor) readAhead(page extent) (err error) {
 
 // Next moves to the next entry. The cursor must have been placed by Seek.
 func (c *Cursor) Next() {
-	if c.next >= c.end && c.page < len(c.head.pages) {
+	if c.Found = false; c.next >= c.end && c.page < len(c.head.pages) {
 		c.turnTo(c.page + 1)
 	}
 	if c.Valid = c.next < c.end && c.err == nil; !c.Valid {
@@ -141,6 +143,20 @@ func (c *Cursor) Next() {
 	c.Label = in.fixed(labelBytes) << (64 - 8*labelBytes)
 	size := len(in.take(in.Number()))
 	c.body, c.next = in.at-size, in.at
+}
+
+// Find is Seek, and sets Found.
+func (c *Cursor) Find(key Key) bool {
+	found := c.Seek(key)
+	c.Found = found
+	return found
+}
+
+// Leave is Next, unless that would read a page which the next Seek may pass over.
+func (c *Cursor) Leave() {
+	if c.Found = false; c.next < c.end {
+		c.Next()
+	}
 }
 
 // nextIfShort is Next for an entry whose numbers take a byte each, as nearly all do. It reports whether this was one.
@@ -194,6 +210,54 @@ func (all Cursors) Least() (least *Cursor) {
 		}
 	}
 	return least
+}
+
+// FindLeast is Least, and sets Found in each cursor, so that no key need be compared again.
+func (all Cursors) FindLeast() (least *Cursor) {
+	for i, c := range all {
+		order := -1
+		if !c.Valid {
+			order = 1
+		} else if least != nil {
+			order = c.Key.Compare(least.Key)
+		}
+		if c.Found = order <= 0; c.Found {
+			least = c
+		}
+		for k := 0; order < 0 && k < i; k++ {
+			all[k].Found = false
+		}
+	}
+	return least
+}
+
+// Find is Find for each. It returns the last that is at the key, or nil.
+func (all Cursors) Find(key Key) (last *Cursor) {
+	for _, c := range all {
+		if c.Find(key) {
+			last = c
+		}
+	}
+	return last
+}
+
+// LastFound returns the last that is Found, or nil.
+func (all Cursors) LastFound() (last *Cursor) {
+	for _, c := range all {
+		if c.Found {
+			last = c
+		}
+	}
+	return last
+}
+
+// PassFound moves on those that are Found.
+func (all Cursors) PassFound() {
+	for _, c := range all {
+		if c.Found {
+			c.Next()
+		}
+	}
 }
 
 // Last returns the last of the cursors that are at a key, or nil.
