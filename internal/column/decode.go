@@ -25,7 +25,9 @@ type decoder struct {
 	cells      []cell
 
 	interned []*record.Teller // each of the head's tellers, or none
+	voices   []voice          // one for each session
 	names    []byte
+	touched  uint8 // see touch
 	cast     []int32
 	contexts []stream
 	memory   memory
@@ -54,6 +56,8 @@ func (d *decoder) begin(network string, body []byte, n int) error {
 	if d.close(); d.err != nil {
 		return fmt.Errorf("%w: head: %w", ErrMalformed, d.err)
 	}
+	d.voices = resize(d.voices, len(d.sessions))
+	clear(d.voices)
 	return nil
 }
 

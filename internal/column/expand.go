@@ -74,14 +74,11 @@ func (d *decoder) skip(cells []cell) {
 func (d *decoder) expand(f *fact, cells []cell, records []record.Record) {
 	for i := range cells {
 		c, r := &cells[i], &records[i]
-		s := &d.sessions[c.session]
-		if s.teller == nil || s.standings > 1 {
-			d.findTeller(s)
+		v := &d.voices[c.session]
+		if !v.settled {
+			d.findTeller(c.session)
 		}
-		r.Thing, r.Attribute, r.Teller, r.Seq = f.thing, f.attribute, s.teller, c.seq
-		if r.ObservedAt = c.clock * unitMicros[s.unit%8]; c.flags&noReading != 0 || s.unit == stampUnit {
-			r.ObservedAt = record.NoReading
-		}
+		r.Thing, r.Attribute, r.Teller, r.Seq, r.ObservedAt = f.thing, f.attribute, v.teller, c.seq, c.clock
 		r.Stamp = record.Stamp{Era: d.eras[c.era].name, Earliest: c.earliest, Latest: c.latest}
 		if !f.scaled || c.flags&asWord != 0 {
 			r.Value = d.words[c.value]
@@ -92,7 +89,7 @@ func (d *decoder) expand(f *fact, cells []cell, records []record.Record) {
 		if c.flags&(hasConfidence|hasExtra) != 0 {
 			d.rareParts(r, c.flags)
 		}
-		if d.charge(int(s.size) + len(r.Value.Text)); d.err != nil {
+		if d.charge(int(v.size) + len(r.Value.Text)); d.err != nil {
 			return
 		}
 		// Order holds by construction, except between reports that share a number.
@@ -111,22 +108,42 @@ func (d *decoder) internAll() {
 	}
 	var err error
 	d.interned, err = record.ReadTellers(d.interned, d.network, d.names)
-	d.fail(err)
+	if d.fail(err); err != nil {
+		return
+	}
+	for i := range d.sessions {
+		if s := &d.sessions[i]; s.standings == 1 {
+			d.voices[i] = d.voiceOf(s, int(s.standing))
+		}
+	}
 }
 
-// findTeller sets a session's teller to that of its next record.
-func (d *decoder) findTeller(s *session) {
+// A voice is the teller of a session's last record. It is apart from the session so that thousands fit the cache.
+type voice struct {
+	teller  *record.Teller
+	size    int32 // the bytes in its names
+	settled bool  // the session has no other
+}
+
+func (d *decoder) voiceOf(s *session, teller int) voice {
+	t := &d.tellers[teller]
+	v := voice{size: int32(len(t.source) + len(t.boot) + len(t.authority) + len(t.level)), settled: s.standings == 1}
+	if teller < len(d.interned) {
+		v.teller = d.interned[teller]
+	} else {
+		v.teller = record.Intern(d.network, t.source, t.boot, t.authority, t.level)
+	}
+	return v
+}
+
+// findTeller sets a session's voice to that of its next record.
+func (d *decoder) findTeller(session int32) {
+	s := &d.sessions[session]
 	i := int(s.standing)
 	if s.standings > 1 {
 		i += d.count(pageStanding, int(s.standings)-1)
 	}
-	if i < len(d.interned) {
-		s.teller = d.interned[i]
-	} else {
-		t := &d.tellers[i]
-		s.teller = record.Intern(d.network, t.source, t.boot, t.authority, t.level)
-	}
-	s.size = int32(s.teller.Size)
+	d.voices[session] = d.voiceOf(s, i)
 }
 
 func (d *decoder) rareParts(r *record.Record, flags byte) {

@@ -5,11 +5,25 @@ import "entente/internal/record"
 // These loops are most of the cost of a merge. They avoid calls, and branches
 // that go both ways often: a run's length and a word's change are coin tosses.
 
+const touchCells = 64
+
+// touch brings the sessions of the next few cells into the cache. In a loop this short, the misses overlap.
+func (d *decoder) touch(from int) {
+	cells, sum := d.cells[from:min(from+touchCells, len(d.cells))], uint8(0)
+	for i := range cells {
+		sum += d.sessions[cells[i].session].unit
+	}
+	d.touched = sum
+}
+
 // points reads each record's flags, sequence number and clock.
 func (d *decoder) points() {
 	var from point
 	fresh := int64(-1) // all ones at the start of a run
 	for i := range d.cells {
+		if i%touchCells == 0 {
+			d.touch(i)
+		}
 		c := &d.cells[i]
 		s := &d.sessions[c.session]
 		from.seq ^= (from.seq ^ s.first.seq) & uint64(fresh)
@@ -36,9 +50,12 @@ func (d *decoder) points() {
 	}
 }
 
-// stamps reads each record's era and bounds, and finds its slot.
+// stamps reads each record's era and bounds, finds its slot, and turns its clock into its reading.
 func (d *decoder) stamps() {
 	for i := range d.cells {
+		if i%touchCells == 0 {
+			d.touch(i)
+		}
 		c := &d.cells[i]
 		s := &d.sessions[c.session]
 		if c.era = 0; len(d.eras) > 1 {
@@ -60,6 +77,9 @@ func (d *decoder) stamps() {
 		c.latest, c.slot = int32(latest-d.eras[c.era].shift), d.slots.of(latest)
 		if c.earliest = c.latest - int32(width); c.flags&noEarliest != 0 {
 			c.earliest = record.NoEarliest
+		}
+		if c.clock *= unitMicros[s.unit%8]; c.flags&noReading != 0 || s.unit == stampUnit {
+			c.clock = record.NoReading
 		}
 	}
 }

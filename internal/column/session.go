@@ -1,7 +1,5 @@
 package column
 
-import "entente/internal/record"
-
 // A session is what a body knows of one boot of one source: the first and last
 // points of its sequence numbers and clock, and the line from its clock to the
 // middle of its stamps.
@@ -12,10 +10,9 @@ type session struct {
 	width       int32 // of its usual stamp
 	standing    int32 // the index of its first teller in the head
 	standings   int32 // how many tellers it has
-	size        int32 // the bytes in the names of teller
 	unit        uint8
-	jitter      uint8          // twice the bits of its clock's usual error; 0 if it has no points but its ends
-	teller      *record.Teller // of the record that a decoder last made
+	jitter      uint8    // twice the bits of its clock's usual error; 0 if it has no points but its ends
+	_           [10]byte // so that it takes one cache line
 }
 
 // A point is a sequence number and the clock at that report.

@@ -91,7 +91,11 @@ const sumWords = 56
 func (r *Record) Sum() Sum {
 	var buf [192]byte
 	r.putNumbers(buf[:])
-	return SumOf(r.appendSaid(appendText(appendText(buf[:sumWords], r.Thing), r.Attribute)))
+	b := appendText(appendText(appendText(buf[:sumWords], r.Thing), r.Attribute), r.Value.Text)
+	if r.Extra != nil {
+		b = r.Extra.appendTo(b)
+	}
+	return SumOf(b)
 }
 
 func (r *Record) putNumbers(buf []byte) {
@@ -105,40 +109,46 @@ func (r *Record) putNumbers(buf []byte) {
 	le.PutUint64(b[48:], uint64(uint16(r.Value.Exp))<<24|uint64(r.Value.Kind)<<16|uint64(r.Confidence)<<8|uint64(bit(r.HomeOnly, 1)))
 }
 
-func (r *Record) appendSaid(b []byte) []byte {
-	if b = appendText(b, r.Value.Text); r.Extra != nil {
-		b = r.Extra.appendTo(b)
-	}
-	return b
-}
+// Most records' keys and texts are within these.
+const shortKey, shortText = 72, 63
 
 // A Summer finds the Sums of many records of one fact, in buffers that it reuses.
 type Summer struct {
-	spelt [8][]byte
+	spelt [8][sumWords + shortKey + 1 + shortText]byte
 	sums  []Sum
 }
 
 // Sums returns each record's Sum, until the next call, and their total.
 func (s *Summer) Sums(fact []Record) (each []Sum, total Sum) {
+	s.sums = slices.Grow(s.sums[:0], len(fact))[:len(fact)]
+	var key [shortKey]byte
+	keySize := len(appendText(appendText(key[:0], fact[0].Thing), fact[0].Attribute))
+	for i := range min(len(fact), len(s.spelt)) {
+		*(*[shortKey]byte)(s.spelt[i][sumWords:]) = key
+	}
 	// Hashing bytes that were only just written would wait for them to reach the cache, so several are spelt first.
-	s.sums = s.sums[:0]
-	key := 0
-	for len(fact) > 0 {
-		n, first := min(len(fact), len(s.spelt)), len(s.sums) == 0
-		for i := range n {
-			r, b := &fact[i], s.spelt[i]
-			if first {
-				b = appendText(appendText(slices.Grow(b[:0], sumWords)[:sumWords], r.Thing), r.Attribute)
-				key = len(b)
+	for from := 0; from < len(fact); from += len(s.spelt) {
+		var sizes [len(s.spelt)]int
+		some := fact[from:min(from+len(s.spelt), len(fact))]
+		for i := range some {
+			if r, b := &some[i], &s.spelt[i]; r.Extra == nil && keySize <= shortKey && len(r.Value.Text) <= shortText {
+				r.putNumbers(b[:])
+				text := b[sumWords+keySize:]
+				text[0], sizes[i] = uint8(len(r.Value.Text)), sumWords+keySize+1+len(r.Value.Text)
+				if r.Value.Text != "" {
+					copy(text[1:], r.Value.Text)
+				}
 			}
-			r.putNumbers(b)
-			s.spelt[i] = r.appendSaid(b[:key])
 		}
-		for _, b := range s.spelt[:n] {
-			sum := SumOf(b)
-			s.sums, total = append(s.sums, sum), total.Plus(sum)
+		for i := range some {
+			sum := &s.sums[from+i]
+			if sizes[i] > 0 {
+				*sum = SumOf(s.spelt[i][:sizes[i]])
+			} else {
+				*sum = some[i].Sum()
+			}
+			total = total.Plus(*sum)
 		}
-		fact = fact[n:]
 	}
 	return s.sums, total
 }

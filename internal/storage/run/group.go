@@ -15,6 +15,9 @@ const (
 	groupClaims = 1 << groupBits
 	// A field is read with one load if it is no wider than this, and else with two.
 	narrow = 56
+
+	shortMantissa = 1 << 20
+	hasTail       = hasOwnText | hasExtra | hasLongMantissa
 )
 
 const tickMS = int64(record.Tick / time.Millisecond)
@@ -69,7 +72,10 @@ func (w *Writer) group(claims []Claim) {
 		}
 	}
 	w.body = w.body[:at+int(count+7)/8]
-	for i := 0; i < len(claims) && marks&(hasOwnText|hasExtra) != 0; i++ {
+	for i := 0; i < len(claims) && marks&hasTail != 0; i++ {
+		if w.rows[i].marks&hasLongMantissa != 0 {
+			w.Signed(claims[i].Value.Mant)
+		}
 		if w.rows[i].marks&hasOwnText != 0 {
 			w.Text(claims[i].Value.Text)
 		}
@@ -96,7 +102,9 @@ func (w *Writer) spell(row *spelling, claims []Claim, i int) {
 	n, latest, mantissa := &row.numbers, c.Stamp.Latest, c.Value.Mant
 	s := shape{c.Value.Text, form{uint32(id), c.Value.Exp, mark(c.HomeOnly, isHomeOnly) | mark(c.Extra != nil, hasExtra) |
 		mark(c.Confidence != 0, hasConfidence) | mark(!HasText(c.Value.Kind), hasMantissa), c.Value.Kind, c.Lineage}}
-	if mantissa < 0 {
+	if mantissa >= shortMantissa || mantissa < -shortMantissa {
+		s.marks, mantissa = s.marks&^hasMantissa|hasLongMantissa, 0
+	} else if mantissa < 0 {
 		s.marks, mantissa = s.marks|isNegative, ^mantissa
 	}
 	n[tellerField], n[seqField], n[mantissaField], n[confidenceField] = uint64(w.tellerID(c.Teller)), c.Seq, uint64(mantissa), uint64(c.Confidence)
@@ -166,7 +174,8 @@ func (r *Reader) group(l layout, claims []Claim) (ok bool) {
 		bit += width
 		return n
 	}
-	var ownTexts, extras uint32
+	var marks [groupClaims]uint16
+	var all uint16
 	var n [fields]uint64
 	var tellers [groupClaims]uint64
 	for i := range claims {
@@ -188,18 +197,20 @@ func (r *Reader) group(l layout, claims []Claim) (ok bool) {
 		}
 		m.fill(&claims[i], &n)
 		tellers[i%groupClaims] = n[tellerField]
-		ownTexts, extras = ownTexts|uint32(m.marks&hasOwnText)/hasOwnText<<i, extras|uint32(m.marks&hasExtra)/hasExtra<<i
+		marks[i%groupClaims], all = m.marks, all|m.marks
 	}
 	if (bit+7)/8 > last || !cursor.tellers(claims, tellers[:len(claims)]) {
 		return false
 	}
 	r.at += int(bit+7) / 8
-	for rest := ownTexts | extras; rest != 0; rest &= rest - 1 {
-		i := bits.TrailingZeros32(rest)
-		if ownTexts>>i&1 != 0 {
+	for i := 0; i < len(claims) && all&hasTail != 0; i++ {
+		if marks[i]&hasLongMantissa != 0 {
+			claims[i].Value.Mant = r.Signed()
+		}
+		if marks[i]&hasOwnText != 0 {
 			claims[i].Value.Text = r.Text()
 		}
-		if extras>>i&1 != 0 {
+		if marks[i]&hasExtra != 0 {
 			r.extra(&claims[i])
 		}
 	}

@@ -35,6 +35,7 @@ const (
 	hasLatest
 	isNegative
 	hasMantissa
+	hasLongMantissa // which follows the group, or it would widen all the others
 )
 
 // The numbers of a claim, in the order in which they are stored.
@@ -61,7 +62,7 @@ var widths = [fields][16]uint8{
 	latestField:     {0, 8, 12, 14, 16, 17, 18, 19, 20, 21, 22, 23, 24, 26, 28, 32},
 	widthField:      {0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 16, 20, 32},
 	readingField:    {0, 10, 12, 14, 16, 18, 20, 21, 22, 23, 24, 26, 32, 42, 52, 64},
-	mantissaField:   {0, 1, 4, 6, 8, 9, 10, 11, 12, 13, 16, 20, 32, 50, 56, 64},
+	mantissaField:   {0, 1, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 16, 18, 20},
 	confidenceField: {0, 1, 2, 3, 4, 5, 6, 7, 8, 8, 8, 8, 8, 8, 8, 8},
 }
 

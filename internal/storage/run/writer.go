@@ -12,7 +12,7 @@ import (
 
 // Format is the version of a run's bytes. It rises with any change to them, to a
 // label, or to which claims a run keeps. A run of another version is built again.
-const Format = 3
+const Format = 4
 
 const (
 	pageSize     = 4 << 10 // a page ends with the entry that takes it past this
@@ -78,7 +78,8 @@ type Writer struct {
 	recentWords  [64]int32
 	recentShapes [256]recentShape
 
-	rows [groupClaims]spelling
+	rows    [groupClaims]spelling
+	samples [4]string // by field of an Extra; see likeText
 }
 
 // Byte writes one byte.
@@ -197,10 +198,7 @@ func (w *Writer) End(key Key, label uint64) {
 		w.thing, w.pages = "", w.pages+1
 	}
 	if head := bit(key.Fact, isFact); first || key.Thing != w.thing {
-		shared := 0
-		for shared < min(len(key.Thing), len(w.thing)) && key.Thing[shared] == w.thing[shared] {
-			shared++
-		}
+		shared := sharedBytes(key.Thing, w.thing)
 		w.out, w.thing = appendText(binary.AppendUvarint(w.out, uint64(shared)<<2|isNewThing|uint64(head)), key.Thing[shared:]), key.Thing
 	} else {
 		w.out = append(w.out, head)
@@ -213,6 +211,13 @@ func (w *Writer) End(key Key, label uint64) {
 	if w.body = w.body[:0]; len(w.out)-w.page >= pageSize {
 		w.endPage()
 	}
+}
+
+func sharedBytes(a, b string) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 func bit(set bool, value uint8) uint8 {
