@@ -80,7 +80,10 @@ func (s *Shelf) write(group []*request, size int) error {
 	if err != nil {
 		return fmt.Errorf("start a %s file: %w", s.kind, err)
 	}
-	buf := make([]byte, 0, size)
+	buf := slices.Grow(s.buffer[:0], size)
+	if cap(buf) <= 3*commitSize {
+		s.buffer = buf
+	}
 	for _, r := range group {
 		for _, p := range r.payloads {
 			at := Place{seg.number, seg.size + uint32(len(buf)), uint32(headerSize + len(p))}

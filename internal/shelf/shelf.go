@@ -30,9 +30,10 @@ type Manifest struct {
 
 // A Shelf is safe for concurrent use. A file is never reopened for writing.
 type Shelf struct {
-	disk host.Disk
-	kind string
-	turn chan struct{} // held by whoever is writing
+	disk   host.Disk
+	kind   string
+	turn   chan struct{} // held by whoever is writing
+	buffer []byte        // for whoever has the turn
 
 	mu       sync.Mutex
 	segments map[uint32]*segment
