@@ -21,7 +21,6 @@ type partKey struct {
 const (
 	headPart = -1 - iota
 	tellersPart
-	sourcesPart
 )
 
 // partBytes is about what the cache itself takes for a part.
@@ -82,7 +81,7 @@ func (c *cache) evict(e *list.Element) {
 func (c *cache) drop(run uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, which := range [...]int{headPart, tellersPart, sourcesPart} {
+	for _, which := range [...]int{headPart, tellersPart} {
 		if e := c.parts[partKey{run, which}]; e != nil {
 			c.evict(e)
 		}

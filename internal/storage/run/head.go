@@ -15,6 +15,7 @@ type head struct {
 	words   []string
 	eras    []era
 	moulds  []mould
+	sources sieve // empty unless it is a run of claims
 	pages   []page
 }
 
@@ -22,6 +23,7 @@ type head struct {
 const (
 	hasOddNames = 1 << iota
 	refersToClaims
+	hasSieve
 )
 
 type era struct {
@@ -68,6 +70,7 @@ func (r *Run) readHead() (*head, error) {
 		h.words, in.cursor.head = readList(&in, in.Text), h
 		h.eras = readList(&in, func() era { return era{Era: record.Era(in.Bits()), ms: in.Signed(), tick: int32(in.Signed())} })
 		h.moulds = readList(&in, func() mould { return in.mould(h.eras) })
+		h.sources = readList(&in, in.Bits)
 		at := 0
 		h.pages = readList(&in, func() page {
 			p := page{Key{in.Text(), in.Word(), in.Byte() == 1}, in.extent(at)}

@@ -180,3 +180,25 @@ func FuzzBody(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheHeadIsReadForMostSourcesThatARunLacks(t *testing.T) {
+	d := NewDir(nil, 1<<20)
+	var records []record.Record
+	for i := range 3000 {
+		records = append(records, record.Record{Thing: "road/1", Teller: record.Intern("norvale", fmt.Sprint("source-", i), "b", "roads", "crew")})
+	}
+	r, lookedUp := build(t, d, records), 0
+	for i := range 4000 {
+		d.cache.drop(r.serial)
+		named, err := r.Names([]Source{SourceOf("norvale", fmt.Sprint("source-", 2900+i))})
+		if err != nil || named != (i < 100) {
+			t.Fatalf("source %d is named: %t, %v", 2900+i, named, err)
+		}
+		if !named && d.cache.get(partKey{r.serial, tellersPart}) != nil {
+			lookedUp++
+		}
+	}
+	if lookedUp > 200 {
+		t.Errorf("the tellers were read for %d of 3900 sources", lookedUp)
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
-	"github.com/zeebo/xxh3"
 
 	"entente/internal/record"
 )
@@ -182,32 +181,4 @@ func (r *Run) HasTeller(wanted func(*record.Teller) bool) (bool, error) {
 		}
 	}
 	return false, err
-}
-
-// A Source stands for one source of one network, in any process.
-type Source uint64
-
-// SourceOf returns the Source with these names.
-func SourceOf(network, name string) Source {
-	return Source(xxh3.HashStringSeed(name, xxh3.HashString(network)))
-}
-
-// Names reports whether the run may have a teller of any of some sources.
-func (r *Run) Names(sources []Source) (bool, error) {
-	if len(sources) == 0 {
-		return false, nil
-	}
-	named, err := cached(r, sourcesPart, func() (named []uint32, _ int, err error) {
-		_, err = r.HasTeller(func(t *record.Teller) bool {
-			named = append(named, uint32(SourceOf(t.Network, t.Source)))
-			return false
-		})
-		slices.Sort(named)
-		named = slices.Clone(slices.Compact(named))
-		return named, 4 * len(named), err
-	})
-	return slices.ContainsFunc(sources, func(s Source) bool {
-		_, found := slices.BinarySearch(named, uint32(s))
-		return found
-	}), err
 }

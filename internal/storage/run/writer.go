@@ -250,6 +250,11 @@ func (w *Writer) Close() []byte {
 		return binary.AppendVarint(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, uint64(e.Era)), e.ms), int64(e.tick))
 	})
 	head = appendList(head, w.shapes, func(b []byte, s shape) []byte { return s.appendTo(b) })
+	var sources sieve
+	if w.traits&hasSieve != 0 {
+		sources = sieveOf(w.tellers)
+	}
+	head = appendList(head, sources, binary.LittleEndian.AppendUint64)
 	head = append(binary.AppendUvarint(head, uint64(w.pages)), w.index...)
 	trailer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{Format}, uint32(len(head))), xxh3.Hash(head))
 	b := bytes.Join([][]byte{w.out, tellers, head, trailer}, nil)
