@@ -37,6 +37,7 @@ type listedPiece struct {
 	Draft         bool
 	Plain         int
 	Kinds         kinds
+	Fences        fences
 }
 
 func listPlace(at shelf.Place) [3]uint32 { return [...]uint32{at.Segment, at.Offset, at.Size} }
@@ -103,7 +104,7 @@ func (p *partition) list(m *manifest) {
 		for _, p := range log.pieces {
 			listed.Pieces = append(listed.Pieces, listedPiece{
 				Range: p.span.Range, Block: listPlace(*p.place.Load()), Survey: listPlace(p.survey.Load().place),
-				Cuttable: p.cuttable, Draft: p.draft, Plain: p.plain, Kinds: p.kinds,
+				Cuttable: p.cuttable, Draft: p.draft, Plain: p.plain, Kinds: p.kinds, Fences: p.fences,
 			})
 		}
 		m.Logs = append(m.Logs, listed)
@@ -126,7 +127,7 @@ func (l *Ledger) unlist(m manifest, found []holdings) {
 			if !l.packs.Passed(survey.place) {
 				survey = new(keptSurvey)
 			}
-			p := &piece{span: frontier.Span{Log: log.Log, Range: listed.Range}, cuttable: listed.Cuttable, draft: listed.Draft, plain: listed.Plain, kinds: listed.Kinds}
+			p := &piece{span: frontier.Span{Log: log.Log, Range: listed.Range}, cuttable: listed.Cuttable, draft: listed.Draft, plain: listed.Plain, kinds: listed.Kinds, fences: listed.Fences}
 			p.place.Store(&at)
 			p.survey.Store(survey)
 			h.pieces = append(h.pieces, p)

@@ -138,7 +138,7 @@ func (t Thrift) choose(pieces []*piece) (frontier.Range, bool) {
 		r, largest, plain, growth := pieces[i].span.Range, pieces[i].span.Len(), pieces[i].plain, t.Growth
 		n := 1
 		for _, next := range pieces[i+1:] {
-			if next.span.Range.From != r.To {
+			if next.span.Range.From != r.To || pieces[i+n-1].fences != 0 {
 				break
 			}
 			if !fits(r.Len()+next.span.Len(), plain+next.plain) {

@@ -56,11 +56,12 @@ type upkeep struct {
 	tidy                     int64 // the ledger's Edits when it last had nothing to join or collect
 	scrubbed                 time.Time
 	scrubs                   int
+	links                    map[string]linkWatch // by partner
 }
 
 func (s *Store) runUpkeep() {
 	now := time.Now()
-	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubbed: now, tidy: -1}
+	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubbed: now, tidy: -1, links: map[string]linkWatch{}}
 	for wait := time.Duration(0); pause(s.ctx, wait, nil); {
 		worked, err := u.step()
 		switch {
@@ -101,6 +102,7 @@ func (u *upkeep) look(now time.Time) {
 func (u *upkeep) step() (worked bool, err error) {
 	s, now := u.store, time.Now()
 	u.look(now)
+	u.tendFences(now)
 	if err := s.ledger.Mend(); err != nil {
 		return false, err
 	}
