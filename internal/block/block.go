@@ -65,3 +65,23 @@ func (b *Block) Open() (Set, error) {
 	}
 	return s, err
 }
+
+// Cut is Open and then Cut. It keeps no record that lies outside r.
+func (b *Block) Cut(r frontier.Range) (Set, error) {
+	if r = r.Within(b.Span.Range); r == b.Span.Range {
+		return b.Open()
+	}
+	s := roomFor(frontier.Span{Log: b.Span.Log, Range: r})
+	positions, err := unpackPositions(b.Positions, min(b.Span.Len(), column.MaxRecords))
+	if err == nil {
+		err = column.Merge([]*column.Feed{b.Feed()}, func(p *column.Part) bool {
+			s.take(Set{b.Span, p.Records, positions[:len(p.Records)]})
+			positions = positions[len(p.Records):]
+			return true
+		})
+	}
+	if err != nil {
+		return s, fmt.Errorf("block %s: %w", b.Span, err)
+	}
+	return s, nil
+}

@@ -62,14 +62,23 @@ func (s Set) Cut(r frontier.Range) Set {
 	if r = r.Within(s.Span.Range); r == s.Span.Range {
 		return s
 	}
-	out := Set{Span: frontier.Span{Log: s.Span.Log, Range: r}}
-	skip := uint32(r.From - s.Span.Range.From)
-	for i, at := range s.Positions {
-		if at >= skip && int(at-skip) < r.Len() {
-			out.Records, out.Positions = append(out.Records, s.Records[i]), append(out.Positions, at-skip)
+	out := roomFor(frontier.Span{Log: s.Span.Log, Range: r})
+	out.take(s)
+	return out
+}
+
+func roomFor(span frontier.Span) Set {
+	return Set{span, make([]record.Record, 0, span.Len()), make([]uint32, 0, span.Len())}
+}
+
+// take appends those records of a wider set that lie in its span.
+func (s *Set) take(wider Set) {
+	skip := uint32(s.Span.Range.From - wider.Span.Range.From)
+	for i, at := range wider.Positions {
+		if at >= skip && int(at-skip) < s.Span.Len() {
+			s.Records, s.Positions = append(s.Records, wider.Records[i]), append(s.Positions, at-skip)
 		}
 	}
-	return out
 }
 
 // Join returns the union of sets whose spans follow one another without a gap.

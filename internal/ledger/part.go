@@ -79,9 +79,5 @@ func (l *Ledger) unpack(p part) (block.Set, error) {
 	if err != nil {
 		return block.Set{}, err
 	}
-	set, err := b.Open()
-	if err != nil {
-		return block.Set{}, err
-	}
-	return set.Cut(p.Range), nil
+	return b.Cut(p.Range)
 }
