@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"unsafe"
 )
 
 var (
@@ -148,8 +149,13 @@ func (r *reader) quickByte(s stream) byte {
 func (r *reader) quickBits(n uint8) uint64 {
 	at := min(r.bit, r.rawBits)
 	r.bit += uint(n)
-	b := (*[rawSlack]byte)(r.raw[at/8:])
-	return (binary.LittleEndian.Uint64(b[:])>>(at%8) | uint64(b[8])<<1<<(^(at%8)%64)) & lowBits[n]
+	// The bytes lie within raw, since at does and slack follows. Checking that again was a tenth of unpacking.
+	b := (*[rawSlack]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(r.raw)), at/8))
+	word := binary.LittleEndian.Uint64(b[:]) >> (at % 8)
+	if n > 56 {
+		word |= uint64(b[8]) << (64 - at%8)
+	}
+	return word & lowBits[n]
 }
 
 func (r *reader) byte(s stream) byte {

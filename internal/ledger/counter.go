@@ -132,14 +132,14 @@ func (c *counter) add(p *column.Part) record.Sum {
 	if c.count, c.sum = c.count+int64(len(records)), c.sum.Plus(total); !p.Shared {
 		shared = nil
 	}
-	for i := range records {
-		r := &records[i]
-		doubted := i > 0 && r.Seq == records[i-1].Seq || i+1 < len(records) && r.Seq == records[i+1].Seq
-		if !doubted && len(shared)+len(c.doubts) > 0 {
+	doubts := len(shared)+len(c.doubts) > 0
+	for i, twin := 0, false; i < len(records); i++ {
+		r, doubted := &records[i], twin
+		if twin = i+1 < len(records) && r.Seq == records[i+1].Seq; doubts && !doubted {
 			index := c.fresh.slots[r.Teller.Session] - 1
 			doubted = shared.has(index, seqOf(r)) || c.doubts.has(index, seqOf(r))
 		}
-		if doubted {
+		if doubted || twin {
 			if len(c.imprints) == c.from {
 				c.attribute = maphash.String(textSeed, r.Attribute)
 			}

@@ -35,9 +35,8 @@ func (w *Writer) group(claims []Claim) {
 	for i := range claims {
 		row := &w.rows[i]
 		w.spell(row, claims, i)
-		for field := range all {
-			all[field] |= row.numbers[field]
-		}
+		n := &row.numbers
+		all = [...]uint64{all[0] | n[0], all[1] | n[1], all[2] | n[2], all[3] | n[3], all[4] | n[4], all[5] | n[5], all[6] | n[6], all[7] | n[7]}
 		marks |= row.marks
 	}
 	var codes uint32
@@ -47,6 +46,8 @@ func (w *Writer) group(claims []Claim) {
 	l := layoutOf(codes)
 	w.body = append(w.body, uint8(codes), uint8(codes>>8), uint8(codes>>16), uint8(codes>>24))
 
+	threes := l + l>>8 + l>>16
+	quick := uint8(threes>>(8*shapeField)) <= narrow && uint8(threes>>(8*latestField)) <= narrow
 	const mostBytes = 1 + groupClaims*fields*8 + slack
 	at := len(w.body)
 	if cap(w.body)-at < mostBytes {
@@ -62,6 +63,17 @@ func (w *Writer) group(claims []Claim) {
 	for i := range claims {
 		row := &w.rows[i]
 		own := l & row.present
+		// Mostly a claim takes three stores.
+		if quick {
+			n, width := &row.numbers, func(field int) uint { return uint(uint8(own >> (8 * field))) }
+			three := func(field int) {
+				put(n[field]|(n[field+1]|n[field+2]<<(width(field+1)&63))<<(width(field)&63), width(field)+width(field+1)+width(field+2))
+			}
+			three(shapeField)
+			three(latestField)
+			put(n[mantissaField]|n[confidenceField]<<(width(mantissaField)&63), width(mantissaField)+width(confidenceField))
+			continue
+		}
 		for field := range fields {
 			n, width := row.numbers[field], uint(uint8(own))
 			if own >>= 8; width > narrow {
