@@ -1,15 +1,22 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
+	"entente/internal/record"
 	"entente/internal/timeline"
 )
 
-// A Frost is how new a fact's credible reports are: the greatest earliest bound among
-// those of each era and tier, under each treaty of a policy. A claim that is frozen by it
-// keeps its role and changes nothing, until its source speaks again, a repeat names that
-// source, or the frost recedes. So a busy fact can be judged without such claims.
+// A claim is *frozen* if it changes nothing, and keeps its role, until a claim that is tied to it
+// arrives or the frost recedes. So a busy fact can be judged without such claims. They are:
+//
+//   - a first-hand claim in no doubt, far behind the credible reports of its own era;
+//   - an echo, while its era has a credible report;
+//   - a retelling, if an earlier telling and one of as high a class are left in its era.
+
+// A Frost is how new a fact's credible reports are, or need to be: the greatest earliest
+// bound among those of each era and tier, under each treaty of a policy.
 type Frost map[FrostCell]int64
 
 // A FrostCell is one tier of one era, under one treaty.
@@ -18,66 +25,151 @@ type FrostCell struct {
 	era          timeline.EraKey
 }
 
-// Covers reports whether all that another frost froze is frozen by this one.
-func (f Frost) Covers(other Frost) bool {
-	for cell, ms := range other {
-		if newest, ok := f[cell]; !ok || newest < ms {
-			return false
-		}
-	}
-	return true
-}
-
-// Frost returns that of the claims that were decided last. Unless frozen is nil, it sets
-// frozen[i] for each that is first-hand, in no doubt, and far behind it in its own era.
-func (j *Judge) Frost(claims []Claim, frozen []bool) Frost {
+// eachHearing visits the claims that were decided last, under each treaty.
+func (j *Judge) eachHearing(claims []Claim, visit func(*hearing)) {
 	j.claims = claims
-	for i := range frozen {
-		frozen[i] = claims[i].Lineage == FirstHand && j.entries[i].doubt == 0
-	}
-	for _, i := range j.live[:when(frozen != nil, len(j.live))] {
-		frozen[i] = false
-	}
-	f := Frost{}
-	j.now.frost(f, frozen)
+	visit(&j.now)
 	for _, t := range j.policy.past {
 		j.then.begin(&j.fact, t)
-		j.then.frost(f, frozen)
+		visit(&j.then)
 	}
 	j.claims = nil
-	return f
 }
 
-func (h *hearing) frost(f Frost, frozen []bool) {
+// Frozen reports of each of the claims that were decided last whether it is frozen.
+func (j *Judge) Frozen(claims []Claim) []bool {
+	frozen := make([]bool, len(claims))
+	for i := range frozen {
+		e := &j.entries[i]
+		frozen[i] = claims[i].Lineage == FirstHand && e.doubt == 0
+	}
+	for _, i := range j.live {
+		frozen[i] = false
+	}
+	// A copy of a repeat or telling makes no entry, and is tied to the one that does.
+	for i := range frozen {
+		if e, lineage := &j.entries[i], claims[i].Lineage; lineage == Repeat || lineage == Bulletin {
+			frozen[i] = e.kind == noEntry || e.kind == repeat && e.echo || e.kind == telling
+		}
+	}
+	j.eachHearing(claims, func(h *hearing) {
+		newest := h.newest()
+		for i := range frozen {
+			if frozen[i] {
+				// With some to spare, or a withdrawal of the newest report would thaw them all.
+				cell, need := h.need(i)
+				frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
+			}
+		}
+		h.keepTellings(frozen)
+	})
+	return frozen
+}
+
+// Chill raises a frost to what some frozen claims need, of those that were decided last.
+func (j *Judge) Chill(f Frost, claims []Claim, frozen []bool) {
+	j.eachHearing(claims, func(h *hearing) {
+		needs := h.noFrost()
+		for i := range frozen {
+			if frozen[i] {
+				cell, need := h.need(i)
+				needs[cell] = max(needs[cell], need)
+			}
+		}
+		for at, need := range needs {
+			if held, ok := f[h.cellAt(at)]; need != noEarliest && (!ok || held < need) {
+				f[h.cellAt(at)] = need
+			}
+		}
+	})
+}
+
+// Bears reports whether the claims that were decided last have so much frost.
+func (j *Judge) Bears(f Frost, claims []Claim) bool {
+	met := 0
+	j.eachHearing(claims, func(h *hearing) {
+		for at, ms := range h.newest() {
+			need, ok := f[h.cellAt(at)]
+			met += count(ok && ms >= need)
+		}
+	})
+	return met == len(f)
+}
+
+func (h *hearing) noFrost() []int64 {
+	return slices.Repeat([]int64{noEarliest}, h.tiers*len(h.eras.here))
+}
+
+func (h *hearing) cellAt(at int) FrostCell {
 	eras := len(h.eras.here)
-	newest := slices.Repeat([]int64{noEarliest}, h.tiers*eras)
-	cellOf := func(i int) int { return h.tierOf(h.standings[i].class())*eras + int(h.entries[i].era) }
+	return FrostCell{h.terms.place, at / eras, h.eras.at(int32(at % eras)).EraKey}
+}
+
+func (h *hearing) cellOf(i int) int {
+	return h.tierOf(h.standings[i].class())*len(h.eras.here) + int(h.entries[i].era)
+}
+
+// newest returns the frost that there is, by cell.
+func (h *hearing) newest() []int64 {
+	newest, eras := h.noFrost(), len(h.eras.here)
 	for i := range h.entries {
 		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) {
-			newest[cellOf(i)] = max(newest[cellOf(i)], e.earliest)
+			newest[h.cellOf(i)] = max(newest[h.cellOf(i)], e.earliest)
 		}
 	}
-	for cell := range slices.Backward(newest) {
-		if cell+eras < len(newest) {
-			newest[cell] = max(newest[cell], newest[cell+eras])
-		}
-		if newest[cell] != noEarliest {
-			f[FrostCell{h.terms.place, cell / eras, h.eras.at(int32(cell % eras)).EraKey}] = newest[cell]
-		}
+	for cell := len(newest) - eras - 1; cell >= 0; cell-- {
+		newest[cell] = max(newest[cell], newest[cell+eras])
 	}
-	// findLive rounds a floor down twice.
-	margin := h.window + 2*h.grain
-	for i := range frozen {
-		ms := newest[cellOf(i)]
-		frozen[i] = frozen[i] && ms != noEarliest && h.entries[i].latest < ms-margin
+	return newest
+}
+
+// need returns the least frost that would freeze a claim, or noEarliest if it needs none.
+func (h *hearing) need(i int) (cell int, ms int64) {
+	switch e := &h.entries[i]; {
+	case h.claims[i].Lineage == FirstHand && e.latest == noLatest:
+		return h.cellOf(i), noLatest
+	case h.claims[i].Lineage == FirstHand:
+		return h.cellOf(i), e.latest + h.window + 2*h.grain + 1 // findLive rounds a floor down twice
+	case e.kind == telling:
+		return 0, noEarliest
+	default:
+		return int(e.era), noEarliest + 1
 	}
 }
 
-// RepeatedSource returns the name of the source whose report a repeat retells, or "".
-func RepeatedSource(c *Claim) string {
-	if c.Lineage != Repeat {
-		return ""
+// keepTellings leaves unfrozen all that step 4.1 could use: of the tellings of one name and
+// value in one era, the earliest and one of the highest class.
+func (h *hearing) keepTellings(frozen []bool) {
+	type message struct {
+		name  string
+		value record.Value
+		era   int32
 	}
-	o, _ := parseOriginal(c.Ref)
-	return o.Source
+	type kept struct{ first, highest int32 }
+	all := map[message]kept{}
+	messageOf := func(i int32) message { return message{h.claims[i].Ref, h.claims[i].Value, h.entries[i].era} }
+	byTime := func(x, y int32) int {
+		return cmp.Or(cmp.Compare(h.entries[x].latest, h.entries[y].latest), cmp.Compare(h.entries[y].earliest, h.entries[x].earliest))
+	}
+	var tellings []int32
+	for _, i := range h.live {
+		if h.entries[i].kind != telling {
+			continue
+		} else if h.standings[i]&(isUnmapped|isOverdrawn) != 0 {
+			frozen[i] = false
+			continue
+		}
+		k, known := all[messageOf(i)]
+		if !known || byTime(i, k.first) < 0 {
+			k.first = i
+		}
+		if !known || h.standings[i].class() > h.standings[k.highest].class() {
+			k.highest = i
+		}
+		all[messageOf(i)], tellings = k, append(tellings, i)
+	}
+	for _, i := range tellings {
+		k := all[messageOf(i)]
+		frozen[i] = frozen[i] && byTime(i, k.first) > 0 && (i != k.highest || h.standings[i].class() == h.standings[k.first].class())
+	}
 }

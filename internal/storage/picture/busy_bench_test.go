@@ -41,8 +41,8 @@ func BenchmarkBusiest(b *testing.B) {
 				}
 				b.ReportMetric(float64(got.InputCount), "inputs")
 				if f := pic.crowd.facts[keyOf(key)]; f != nil {
-					b.ReportMetric(float64(len(f.warm)), "warm")
-					b.ReportMetric(float64(f.weight())/float64(got.InputCount), "B/input")
+					b.ReportMetric(float64(len(f.fact.warm)), "warm")
+					b.ReportMetric(float64(f.fact.bytes())/float64(got.InputCount), "B/input")
 				}
 			})
 		}

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,16 +10,21 @@ import (
 
 	"entente/internal/format/summary"
 	"entente/internal/record"
+	"entente/internal/storage/run"
 	"entente/internal/verdict"
 )
 
-var busySeeds = flag.Uint64("busy-seeds", 30, "random facts on which to compare judging the live claims with judging all")
+var (
+	busySeeds     = flag.Uint64("busy-seeds", 20, "random facts on which to compare judging the live claims with judging all")
+	firstBusySeed = flag.Uint64("first-busy-seed", 0, "the seed of the first of those")
+)
 
 // history returns one fact's reports, mostly in order of time, so that most of them go cold.
 func history(rng *rand.Rand) []record.Record {
 	records := tangle(rng, 50+rng.IntN(250), 3+rng.IntN(60))
-	minutes, homeOnly := pick[int32](rng, 2, 20, 200), rng.IntN(3) == 0
-	ruled := rng.IntN(2) == 0
+	minutes, homeOnly, ruled := pick[int32](rng, 2, 20, 200), rng.IntN(3) == 0, rng.IntN(2) == 0
+	// How many in forty are of each sort.
+	repeats, tellings, located, withdrawals := pick(rng, 1, 12), pick(rng, 1, 12), pick(rng, 1, 30), pick(rng, 0, 1, 8)
 	for i := range records {
 		r := &records[i]
 		r.Thing, r.Attribute, r.HomeOnly = bridge.Thing, bridge.Attribute, r.HomeOnly && homeOnly
@@ -26,19 +32,37 @@ func history(rng *rand.Rand) []record.Record {
 			tick := int32(i) * minutes * 240
 			r.Seq, r.Stamp.Earliest, r.Stamp.Latest = uint64(i), tick, tick+rng.Int32N(2000)
 		}
-		switch rng.IntN(30) {
-		case 0:
+		if t := r.Teller; rng.IntN(10) == 0 {
+			r.Teller = record.Intern(t.Network, t.Source, record.JoinBoot(t.Boot, pick(rng, "a", "b")), t.Authority, t.Level)
+		}
+		if rng.IntN(30) == 0 {
 			r.Stamp.Earliest = record.NoEarliest
-		case 1:
-			of := pick(rng, records...)
-			r.Extra = &record.Extra{Repeats: fmt.Sprintf(`{"network":%q,"source":%q,"boot":%q,"seq":%d}`, of.Teller.Network, of.Teller.Source, of.Teller.Boot, of.Seq)}
-		case 2:
-			r.Extra = &record.Extra{Ruling: record.NewRuling([]record.ID{new(pick(rng, records...)).ID()})}
-		case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20:
+		}
+		if rng.IntN(40) < withdrawals {
+			r.Value = record.Value{Kind: record.Withdrawn}
+		}
+		switch of, n := records[max(i-rng.IntN(pick(rng, 4, 100)), 0)], rng.IntN(40); {
+		case n < repeats:
+			r.Extra = &record.Extra{Repeats: fmt.Sprintf(`{"network":%q,"source":%q,"boot":%q,"seq":%d}`, of.Teller.Network, of.Teller.Source, of.Teller.Boot, of.Seq+rng.Uint64N(5)/4)}
+		case n < repeats+tellings:
+			r.Extra = &record.Extra{Bulletin: fmt.Sprint("urn:bulletin:", i/60+rng.IntN(2))}
+		case n == 39:
+			r.Extra = &record.Extra{Ruling: record.NewRuling([]record.ID{of.ID()})}
+		case n > 36: // a retry or a twin
+			r.Teller, r.Seq, r.ObservedAt, r.Confidence, r.Extra, r.Value = of.Teller, of.Seq, of.ObservedAt, of.Confidence, of.Extra, pick(rng, of.Value, of.Value, r.Value)
+			r.Stamp = record.Stamp{Era: of.Stamp.Era, Earliest: of.Stamp.Earliest, Latest: of.Stamp.Latest + rng.Int32N(1000)}
+			continue
+		case n < 32:
 			r.Extra = nil
 		}
 		if !ruled && r.Extra != nil && r.Extra.Ruling != "" {
 			r.Extra = nil
+		}
+		if rng.IntN(40) < located {
+			r.Extra = new(*cmp.Or(r.Extra, new(record.Extra)))
+			if r.Extra.Location = fmt.Sprintf(`{"type":"Point","coordinates":[%d,50]}`, rng.IntN(100)); rng.IntN(50) == 0 {
+				r.Extra.Location = fmt.Sprintf(`{"type":"LineString","coordinates":[[0,50],[%d.5,50]]}`, rng.IntN(100))
+			}
 		}
 	}
 	for range rng.IntN(len(records)) / pick(rng, 1, 10) {
@@ -48,12 +72,13 @@ func history(rng *rand.Rand) []record.Record {
 }
 
 func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
-	all, frozen := policies(t), map[bool]int{}
+	all, frozen := policies(t), map[string]int{}
 	first := policyWith(t, "1", inStep())
 	stricter := new(*first.Treaty)
 	stricter.Version, stricter.CredibleConfidence, stricter.CredibleClass = 2, 90, stricter.CredibleClass+1
 	all = append(all, first.WithTreaty(stricter, "stricter"))
 	for seed := range *busySeeds {
+		seed += *firstBusySeed
 		rng := rand.New(rand.NewPCG(seed, 1))
 		policy := pick(rng, all...)
 		live, whole := Open(Config{Limits: Limits{BusyClaims: 1, RecentBytes: 1 << 10}}, policy), Open(Config{Limits: Limits{BusyClaims: 1 << 30, RecentBytes: 1 << 10}}, policy)
@@ -96,12 +121,21 @@ func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 				patched = i + 1
 			}
 			f := live.crowd.facts[keyOf(bridge)]
-			f.freezeAt = f.freezeAt * rng.IntN(2)
-			frozen[len(f.replaced) > 0] += f.cold.left
+			f.fact.freezeAt = min(f.fact.freezeAt, 1+1000*rng.IntN(2))
+			frozen["beside a summary"] += len(f.replaced) * f.fact.cold.left
+			for _, c := range f.fact.cold.claims {
+				frozen[f.fact.cold.molds[c.mold].lineage.String()] += int(mark(c.role != thawed, 1))
+			}
+			if at := live.crowd.facts[run.Key{Thing: bridge.Thing}]; at != nil {
+				at.place.shrinkAt *= rng.IntN(2)
+				frozen["sighting"] += int(mark(at.place.best.Sighting != nil, 1))
+			}
 		}
 	}
-	if frozen[false] == 0 || frozen[true] == 0 {
-		t.Errorf("%d claims were frozen beside a summary, and %d with none", frozen[true], frozen[false])
+	for _, sort := range []string{"first-hand", "repeat", "bulletin", "sighting", "beside a summary"} {
+		if frozen[sort] == 0 {
+			t.Errorf("nothing was frozen of the sort %q", sort)
+		}
 	}
 }
 
@@ -111,7 +145,7 @@ func TestAWriteToABusyFactCostsOnlyItsLiveClaims(t *testing.T) {
 	for i := range 2 * sources {
 		if p.Apply([]record.Record{report(tellerOf(i%2, i%sources, i%5), uint64(i), int32(10*i), "open")}); i >= sources && i%100 == 0 {
 			v, _ := p.Fact(p.Policy(), bridge, Span{Limit: 10})
-			if warm := len(p.picture.crowd.facts[keyOf(bridge)].warm); warm > sources/10 || v.InputCount != sources {
+			if warm := len(p.picture.crowd.facts[keyOf(bridge)].fact.warm); warm > sources/10 || v.InputCount != sources {
 				t.Fatalf("%d claims were judged, for %d inputs", warm, v.InputCount)
 			}
 		}

@@ -1,7 +1,7 @@
 package picture
 
 import (
-	"math/bits"
+	"maps"
 	"slices"
 	"strings"
 	"unsafe"
@@ -14,31 +14,44 @@ import (
 
 // cold is a fact's frozen claims, packed with no pointers, and what they add to each finding.
 type cold struct {
-	frost verdict.Frost // no less than each of them needs
+	frost verdict.Frost // what they need
 
 	claims  []frozen // with some that have thawed
-	chains  []int32  // by a hash of a source's name: one more than the place of its last claim
 	molds   []mold
 	moldIDs map[mold]int32
+	extras  []byte
+	ties    tieIndex
 
 	// first is in the order of the fact's list. No other input among the claims before ranked precedes any of it.
 	first  []int32
 	ranked int
 
-	left        int // the claims that have not thawed
-	inputs      uint32
-	sum         uint64               // of the inputs' hashes
+	left int // the claims that have not thawed
+	sums
 	authorities map[uint32]*citation // by AuthorityIndex
 }
 
-// A frozen claim is first-hand and shareable, and has no weight.
+// sums are what some inputs add to a finding.
+type sums struct {
+	inputs, echoes uint32 // echoes are the repeats among them
+	sum, echoSum   uint64 // of their hashes
+}
+
+// add takes an input in, or for a sign of -1 out.
+func (s *sums) add(lineage verdict.Lineage, hash uint64, sign int) {
+	if s.inputs, s.sum = s.inputs+uint32(sign), s.sum+uint64(sign)*hash; lineage == verdict.Repeat {
+		s.echoes, s.echoSum = s.echoes+uint32(sign), s.echoSum+uint64(sign)*hash
+	}
+}
+
+// A frozen claim is shareable, and has no weight.
 type frozen struct {
 	seq              uint64
 	reading, mant    int64
 	earliest, latest int32
 	teller           uint32
 	mold             int32
-	next             int32 // in its chain
+	extra            uint32 // one more than its place among the extras, or 0
 	confidence       uint8
 	role             verdict.Role
 	class            int8
@@ -50,9 +63,9 @@ const thawed verdict.Role = 0
 
 // A mold is the rest of a frozen claim, which most share with many others.
 type mold struct {
-	value record.Value // without its mantissa
-	era   record.Era
-	extra *run.Extra
+	value   record.Value // without its mantissa
+	era     record.Era
+	lineage verdict.Lineage
 }
 
 // A citation counts the inputs of one authority, and has a teller of it.
@@ -69,86 +82,73 @@ type weighed struct {
 }
 
 func (c *cold) bytes() int {
-	const moldBytes = 200
-	return cap(c.claims)*int(unsafe.Sizeof(frozen{})) + 4*(len(c.chains)+cap(c.first)) + moldBytes*len(c.molds)
-}
-
-// chain returns where the chain begins that holds the sources with a record.SourceKey.
-func (c *cold) chain(key uint64) *int32 {
-	return &c.chains[key>>record.BootKeyBits&uint64(len(c.chains)-1)]
+	const moldBytes = 160
+	return cap(c.claims)*int(unsafe.Sizeof(frozen{})) + cap(c.extras) + c.ties.bytes() + 4*cap(c.first) + moldBytes*len(c.molds)
 }
 
 // grow makes room for n more claims.
 func (c *cold) grow(n int) {
-	if c.claims = slices.Grow(c.claims, n); c.chains == nil {
-		c.moldIDs, c.authorities = map[mold]int32{}, map[uint32]*citation{}
-	} else if len(c.claims)+n <= 2*len(c.chains) {
-		return
+	if c.claims = slices.Grow(c.claims, n); c.frost == nil {
+		c.frost, c.moldIDs, c.authorities = verdict.Frost{}, map[mold]int32{}, map[uint32]*citation{}
 	}
-	c.chains = make([]int32, 1<<bits.Len(uint(len(c.claims)+n)/2))
-	for i := range c.claims {
-		c.link(i, record.TellerAt(c.claims[i].teller))
-	}
-}
-
-func (c *cold) link(i int, t *record.Teller) {
-	head := c.chain(t.SessionKey)
-	c.claims[i].next, *head = *head, int32(i+1)
+	c.ties.grow(n)
 }
 
 // add freezes a claim that has been weighed, and for which there is room.
 func (c *cold) add(claim *run.Claim, in verdict.Input, hash uint64) {
-	m := mold{claim.Value, claim.Stamp.Era, claim.Extra}
+	m := mold{claim.Value, claim.Stamp.Era, claim.Lineage}
 	m.value.Mant = 0
 	id, known := c.moldIDs[m]
 	if !known {
-		own := detachedClaim(*claim)
-		id, m.value.Text, m.extra = int32(len(c.molds)), own.Value.Text, own.Extra
-		if c.molds = append(c.molds, m); m.extra == nil {
-			c.moldIDs[m] = id
-		}
+		id, m.value.Text = int32(len(c.molds)), strings.Clone(m.value.Text)
+		c.molds, c.moldIDs[m] = append(c.molds, m), id
 	}
-	t := claim.Teller
+	t, extra := claim.Teller, uint32(0)
+	if claim.Extra != nil {
+		extra, c.extras = uint32(len(c.extras)+1), claim.Extra.Pack(c.extras)
+	}
+	for _, tie := range verdict.TiesOf(&claim.Claim).Has {
+		c.ties.add(tie, int32(len(c.claims)))
+	}
 	c.claims = append(c.claims, frozen{
-		claim.Seq, claim.Reading, claim.Value.Mant, claim.Stamp.Earliest, claim.Stamp.Latest, t.Index, id, 0, claim.Confidence, in.Role, in.Class, in.Flags,
+		claim.Seq, claim.Reading, claim.Value.Mant, claim.Stamp.Earliest, claim.Stamp.Latest, t.Index, id, extra, claim.Confidence, in.Role, in.Class, in.Flags,
 	})
-	c.link(len(c.claims)-1, t)
 	if c.left++; in.Role.IsInput() {
 		cited := c.authorities[t.AuthorityIndex]
 		if cited == nil {
 			cited = &citation{teller: t}
 			c.authorities[t.AuthorityIndex] = cited
 		}
-		c.inputs, c.sum, cited.inputs = c.inputs+1, c.sum+hash, cited.inputs+1
+		c.sums.add(claim.Lineage, hash, +1)
+		cited.inputs++
 	}
 }
 
 func (c *cold) unpack(i int32) (w weighed) {
 	f := &c.claims[i]
 	m := &c.molds[f.mold]
-	w.Teller, w.Seq, w.Reading, w.Confidence = record.TellerAt(f.teller), f.seq, f.reading, f.confidence
-	w.Value, w.Stamp, w.Extra = m.value, record.Stamp{Era: m.era, Earliest: f.earliest, Latest: f.latest}, m.extra
+	w.Teller, w.Seq, w.Reading, w.Confidence, w.Lineage = record.TellerAt(f.teller), f.seq, f.reading, f.confidence, m.lineage
+	w.Value, w.Stamp = m.value, record.Stamp{Era: m.era, Earliest: f.earliest, Latest: f.latest}
 	w.Value.Mant, w.input = f.mant, verdict.Input{Role: f.role, Class: f.class, Flags: f.flags}
+	if f.extra > 0 {
+		w.UnpackExtra(c.extras[f.extra-1:])
+	}
 	w.detail = detail{hashInput(&w.Claim, &w.input, new(textHash).of(w.Value.Text)), billingOf(&w.input)}
 	return w
 }
 
-// thaw moves to warm the claims of those sources with a record.SourceKey that wanted accepts.
-func (c *cold) thaw(warm []run.Claim, key uint64, wanted func(*record.Teller) bool) []run.Claim {
-	if c.left == 0 {
-		return warm
-	}
-	for at := *c.chain(key); at > 0; at = c.claims[at-1].next {
-		f := &c.claims[at-1]
-		if f.role == thawed || !wanted(record.TellerAt(f.teller)) {
-			continue
+// thaw moves to warm the claims that have a tie.
+func (c *cold) thaw(warm []run.Claim, tie verdict.Tie) []run.Claim {
+	c.ties.remove(tie, func(i int32) {
+		if c.claims[i].role == thawed {
+			return
 		}
-		w := c.unpack(at - 1)
-		if warm, f.role, c.left = append(warm, w.Claim), thawed, c.left-1; w.input.Role.IsInput() {
-			c.inputs, c.sum = c.inputs-1, c.sum-w.hash
+		w := c.unpack(i)
+		if warm, c.claims[i].role, c.left = append(warm, w.Claim), thawed, c.left-1; w.input.Role.IsInput() {
+			c.sums.add(w.Lineage, w.hash, -1)
 			c.authorities[w.Teller.AuthorityIndex].inputs--
 		}
-	}
+	})
 	return warm
 }
 
@@ -192,9 +192,8 @@ func (c *cold) rank(n int) []int32 {
 
 // A remainder is what frozen claims add to one finding.
 type remainder struct {
-	frost       verdict.Frost // nil if there are none
-	inputs      uint32
-	sum         uint64
+	frost verdict.Frost // nil if there are none
+	sums
 	authorities []*record.Teller // one of each
 	first       []weighed
 }
@@ -206,7 +205,7 @@ func (c *cold) sumUp(r *remainder, listed int) {
 	if c.left == 0 {
 		return
 	}
-	r.frost, r.inputs, r.sum = c.frost, c.inputs, c.sum
+	r.frost, r.sums = maps.Clone(c.frost), c.sums
 	for _, cited := range c.authorities {
 		if cited.inputs > 0 {
 			r.authorities = append(r.authorities, cited.teller)
@@ -215,17 +214,4 @@ func (c *cold) sumUp(r *remainder, listed int) {
 	for _, i := range c.rank(listed) {
 		r.first = append(r.first, c.unpack(i))
 	}
-}
-
-// detachedClaim returns a claim that is no part of a page.
-func detachedClaim(c run.Claim) run.Claim {
-	if c.Value.Text = strings.Clone(c.Value.Text); c.Extra != nil {
-		c.Extra = new(*c.Extra)
-		for _, text := range [...]*string{&c.Extra.Bulletin, &c.Extra.Repeats, &c.Extra.Ruling, &c.Extra.Cites} {
-			if *text = strings.Clone(*text); *text == c.Ref {
-				c.Ref = *text
-			}
-		}
-	}
-	return c
 }

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,8 @@ type crowd struct {
 	smallest    int // no fact had fewer claims at the last look
 }
 
-// A place is what a crowd knows of a busy fact.
-type place struct {
+// A berth is what a crowd knows of a busy key.
+type berth struct {
 	bytes atomic.Int64 // as its last user left it
 
 	used         time.Time
@@ -38,7 +39,7 @@ func (c *crowd) find(key run.Key, claims int, admit bool) *busy {
 		}
 		f = &busy{turn: make(turn, 1)}
 		f.bytes.Store(int64(claims * claimBytes))
-		c.facts[run.Key{Thing: strings.Clone(key.Thing), Attribute: strings.Clone(key.Attribute), Fact: true}] = f
+		c.facts[run.Key{Thing: strings.Clone(key.Thing), Attribute: strings.Clone(key.Attribute), Fact: key.Fact}] = f
 		c.smallest = min(c.smallest, claims)
 	}
 	size := int(f.bytes.Load())
@@ -73,8 +74,9 @@ func (c *crowd) makeRoom(claims, size int, now time.Time) bool {
 
 // least returns the fact with the fewest claims. There is one.
 func (c *crowd) least() (least run.Key, claims int) {
+	claims = math.MaxInt
 	for key, f := range c.facts {
-		if !least.Fact || f.claims < claims {
+		if f.claims < claims {
 			least, claims = key, f.claims
 		}
 	}

@@ -60,7 +60,7 @@ func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, wh
 	if err != nil || verdicts == nil {
 		return nil, err
 	}
-	return p.situated(policy, verdicts)
+	return p.situated(b, policy, verdicts)
 }
 
 // Thing is Fact for a thing's first n facts, in order of attribute, that come
@@ -76,19 +76,27 @@ func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inp
 		return len(verdicts) < n
 	})
 	if err == nil && len(verdicts) > 0 {
-		verdicts, err = p.situated(policy, verdicts)
+		verdicts, err = p.situated(b, policy, verdicts)
 	}
 	p.note(err)
 	return verdicts
 }
 
 // situated gives the verdicts on one thing its place.
-func (p *partition) situated(policy *verdict.Policy, verdicts []answer.Verdict) ([]answer.Verdict, error) {
-	var e run.Entry
-	if _, err := p.entry(&e, run.Key{Thing: verdicts[0].Thing}); err != nil {
+func (p *partition) situated(b *bench, policy *verdict.Policy, verdicts []answer.Verdict) ([]answer.Verdict, error) {
+	var c choice
+	call := summons{key: run.Key{Thing: verdicts[0].Thing}, policy: policy, admit: true}
+	if err := p.attempt(func() error {
+		s, err := p.at(call.key)
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		c, err = p.busy(s, call).choose(b, s, call)
+		return err
+	}); err != nil {
 		return nil, err
 	}
-	c := choose(policy, e.Sightings)
 	for i := range verdicts {
 		c.situate(&verdicts[i].Summary)
 	}

@@ -79,8 +79,8 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 		}
 	}
 	if c := &b.cold; c.frost != nil {
-		b.receded = b.receded || !b.judge.Frost(b.claims, nil).Covers(c.frost)
-		sum, f.inputs = sum+c.sum, f.inputs+c.inputs
+		b.receded = b.receded || !b.judge.Bears(c.frost, b.claims)
+		sum, f.inputs, echoes, echoSum = sum+c.sum, f.inputs+c.inputs, echoes+uint64(c.echoes), echoSum+c.echoSum
 		for _, teller := range c.authorities {
 			b.authorities.addTeller(teller)
 		}

@@ -190,18 +190,23 @@ func (h *hearing) replace() bool {
 	return h.now.news != h.was.news
 }
 
-// decide fills h.now from the claims.
-func (h *hearing) decide(key run.Key, mayBeBusy bool) error {
-	var f *busy
-	policy := h.edition.policy
-	// A fact that single writes have changed will be written to again. One that only a merge has changed need not be.
-	call := summons{key: key, policy: policy, exact: true, admit: len(h.claims.leading) == 0 || len(h.claims.rowsAt(key)) > 0}
-	if h.judged++; mayBeBusy {
+// summon returns the busy key to use, or nil.
+func (h *hearing) summon(key run.Key, mayBeBusy bool) (f *busy, _ summons) {
+	// What single writes have changed will be written to again. What only a merge has changed need not be.
+	call := summons{key: key, policy: h.edition.policy, exact: true, admit: len(h.claims.leading) == 0 || len(h.claims.rowsAt(key)) > 0}
+	if mayBeBusy {
 		f = h.partition.busy(h.claims, call)
 	}
+	return f, call
+}
+
+// decide fills h.now from the claims.
+func (h *hearing) decide(key run.Key, mayBeBusy bool) error {
+	f, call := h.summon(key, mayBeBusy)
+	h.judged++
 	return f.seat(h.bench, h.claims, call, func() {
 		h.cost += len(h.bench.entry.Claims)
-		h.bench.fill(&h.now, policy)
+		h.bench.fill(&h.now, call.policy)
 	})
 }
 
@@ -223,10 +228,10 @@ func (h *hearing) hearPlace(key run.Key) error {
 	}
 	was, now := choiceAt(old), choiceAt(offered)
 	if offered == nil {
-		if _, err := h.claims.gather(&h.bench.entry, key); err != nil {
+		f, call := h.summon(key, !h.again)
+		if now, err = f.choose(h.bench, h.claims, call); err != nil {
 			return err
 		}
-		now = choose(h.edition.policy, h.bench.entry.Sightings)
 	}
 	if current && now != was {
 		return fmt.Errorf("%w: the place of %.80q", ErrWrong, key.Thing)

@@ -84,14 +84,15 @@ func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 	return bids
 }
 
-func choose(policy *verdict.Policy, sightings []run.Sighting) choice {
+// choose also returns the bids that lead, with home-only ones and without.
+func choose(policy *verdict.Policy, sightings []run.Sighting) (c choice, leaders [2]bid) {
 	bids := bidsOf(policy, sightings)
-	shown := best(policy, bids)
-	open := slices.DeleteFunc(bids, func(b bid) bool { return b.HomeOnly })
-	if len(open) == len(bids) {
-		return choice{shown, shown}
+	c.shown, leaders[0] = best(policy, bids)
+	c.shared, leaders[1] = c.shown, leaders[0]
+	if open := slices.DeleteFunc(bids, func(b bid) bool { return b.HomeOnly }); len(open) < len(bids) {
+		c.shared, leaders[1] = best(policy, open)
 	}
-	return choice{shown, best(policy, open)}
+	return c, leaders
 }
 
 // best returns the place of the highest class, and of those the latest, that has
@@ -100,7 +101,7 @@ func choose(policy *verdict.Policy, sightings []run.Sighting) choice {
 //
 // A point on a line or area says where its source stood, and not that the road has
 // shrunk. So it gives way to such a shape, unless only the shape is of the lowest class.
-func best(policy *verdict.Policy, bids []bid) geometry.Place {
+func best(policy *verdict.Policy, bids []bid) (_ geometry.Place, leader bid) {
 	stands := standsAmong(policy, bids)
 	first := func(fits func(bid) bool) (best bid) {
 		for _, b := range bids {
@@ -112,15 +113,15 @@ func best(policy *verdict.Policy, bids []bid) geometry.Place {
 	}
 	best := first(func(bid) bool { return true })
 	if best.Sighting == nil {
-		return geometry.Place{}
+		return geometry.Place{}, best
 	}
 	if best.Shape != "" {
-		return best.Place
+		return best.Place, best
 	}
 	around := first(func(b bid) bool {
 		return b.Shape != "" && b.class >= min(best.class, verdict.AboveLowest) && liesOn(best.Sighting, b.Sighting)
 	})
-	return cmp.Or(around.Sighting, best.Sighting).Place
+	return cmp.Or(around.Sighting, best.Sighting).Place, best
 }
 
 // standsAmong returns the test of whether a bid has not been withdrawn.
