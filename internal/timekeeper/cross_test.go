@@ -28,7 +28,6 @@ func TestCrossingsAreFewAndPrompt(t *testing.T) {
 			time.Sleep(time.Second)
 			w.link(n, ts, true)
 		}
-		time.Sleep(5 * time.Second) // a cut here stops only new calls, so the last crossing must have ended
 		n.wantStatements(1)
 
 		w.link(n, ts, false)

@@ -2,6 +2,7 @@ package timekeeper
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -246,7 +247,21 @@ func (r routes) Endpoint(_, partner, _ string) rpc.Endpoint {
 			}
 		})
 	})
-	return rpc.Endpoint{Transport: r.host, URL: "https://" + to + ":2"}
+	return rpc.Endpoint{Transport: overLink{r, partner}, URL: "https://" + to + ":2"}
+}
+
+// overLink loses the answer to a call if its link has been cut, as a gateway would.
+type overLink struct {
+	routes
+	partner string
+}
+
+func (l overLink) RoundTrip(req *http.Request) (*http.Response, error) {
+	response, err := l.host.RoundTrip(req)
+	if err == nil && l.Gateways(l.partner) == nil {
+		return nil, errors.Join(errors.New("the link is cut"), response.Body.Close())
+	}
+	return response, err
 }
 
 // An observed is a reading, with the true times of its call and its return.
