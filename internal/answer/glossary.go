@@ -18,7 +18,7 @@ var Words = Glossary{
 		"pending-ruling":     "A ruling awaits the other networks",
 		"unmapped":           "A report's level has no class",
 		"unreadable":         "A report is in a later format",
-		"unheard":            "A device that disagrees may have restarted its numbering",
+		"unheard":            "A device or outside body that disagrees may have restarted its numbering",
 		"repeated-hazard":    "A warning was passed on, and its original has not arrived",
 		"unlisted-issuer":    "An outside body that the treaty does not list disagrees",
 		"revoked":            "A credible source has been revoked",
@@ -54,7 +54,7 @@ var Words = Glossary{
 		"unanswered":    "It is not counted, yet can keep the fact in the queue until a ruling weighs it.",
 		"renumbered":    "The device started its numbering again.",
 		"reads-later":   "A higher number replaced it, but the device's own clock says that it is the later report.",
-		"arrived-later": "A higher number replaced it, but it came last and has no time token: the device may have started its numbering again.",
+		"arrived-later": "A higher number replaced it, but it came last: its device or outside body may have started its numbering again.",
 		"unreadable":    "It is in a later format than this store reads.",
 	},
 }

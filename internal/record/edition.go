@@ -50,3 +50,14 @@ func (e Edition) Name() string {
 func (e Edition) Revises(old Edition) bool {
 	return e.Series == old.Series && cmp.Or(cmp.Compare(e.Stated, old.Stated), cmp.Compare(e.Correction, old.Correction)) > 0
 }
+
+// SerialOf returns the whole number in which a bulletin's name ends, if it does, and the text before that.
+// It suggests an order and proves none, since a body may begin its numbering again.
+func SerialOf(bulletin string) (series string, number uint64, ok bool) {
+	series = strings.TrimRight(bulletin, "0123456789")
+	if series == bulletin {
+		return "", 0, false
+	}
+	number, err := strconv.ParseUint(bulletin[len(series):], 10, 64)
+	return series, number, err == nil
+}

@@ -44,7 +44,7 @@ func (h *hearing) countBulletins() {
 			for k, b := range issued {
 				issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
 			}
-			issued = h.dropEarlier(issued)
+			issued = h.dropEarlier(h.dropOutOfTurn(issued))
 			if slices.ContainsFunc(issued, hasEdition) {
 				issued = h.dropRevised(issued)
 			}

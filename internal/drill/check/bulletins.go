@@ -23,13 +23,22 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		m.giveToIssuer(first)
 	}
 	for _, issued := range groupBy(left(tellings), func(c *claim) [2]string { return c.witness }) {
+		warns := func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) }
+		late := where(issued, func(x *claim) bool {
+			top := highestNumbered(x, issued, r)
+			return top != nil && !warns(x) && warns(top) && m.exact().leadOf([]*claim{x})(top) > 0
+		})
+		give("replaced", late)
+		for _, x := range late {
+			x.flag = "arrived-later"
+		}
+		issued = left(issued)
 		asHigh := func(x *claim) []*claim { return where(issued, func(y *claim) bool { return y.teller >= x.teller }) }
 		leads := map[int]func(*claim) int64{}
 		for teller, peers := range groupBy(issued, func(c *claim) int { return c.teller }) {
 			leads[teller] = m.exact().leadOf(asHigh(peers[0]))
 		}
 		last := where(issued, func(x *claim) bool { return leads[x.teller](x) == 0 })
-		warns := func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) }
 		giveUnlessAll("replaced", issued, func(x *claim) bool {
 			return !slices.ContainsFunc(last, func(y *claim) bool { return y == x || revises(x, y) && (warns(x) || !warns(y)) })
 		})
@@ -39,6 +48,29 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		}))
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
+}
+
+// highestNumbered returns the bulletin of x's series and of as high a teller that has the highest number, if that is above x's.
+func highestNumbered(x *claim, issued []*claim, r rule) *claim {
+	series, least, _ := serial(x)
+	above := where(issued, func(y *claim) bool {
+		theirs, number, ok := serial(y)
+		return ok && theirs == series && number > least && y.teller >= x.teller
+	})
+	if _, _, ok := serial(x); !ok || len(above) == 0 {
+		return nil
+	}
+	return slices.MinFunc(above, func(a, b *claim) int {
+		_, m, _ := serial(a)
+		_, n, _ := serial(b)
+		return cmp.Or(cmp.Compare(n, m), r.caution(a.value, b.value), cmp.Compare(a.Extra.Bulletin, b.Extra.Bulletin))
+	})
+}
+
+func serial(c *claim) (series string, number uint64, ok bool) {
+	_, dated := record.EditionOf(c.Extra.Bulletin)
+	series, number, ok = record.SerialOf(c.Extra.Bulletin)
+	return series, number, ok && !dated
 }
 
 func revises(y, x *claim) bool {

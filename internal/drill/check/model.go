@@ -58,7 +58,10 @@ func (j *judgement) count() {
 
 	// A flagged report, or an unlisted issuer's bulletin at its teller's class, is heard even if it is not counted.
 	j.doubted = slices.Concat(
-		where(j.inputs, func(c *claim) bool { return c.flag != "" && !unmapped(c) && !c.cold && !j.overtaken(c, c.class) }),
+		where(j.inputs, func(c *claim) bool {
+			return c.flag != "" && !isTelling(c) && !unmapped(c) && !c.cold && !j.overtaken(c, c.class)
+		}),
+		where(j.inputs, func(c *claim) bool { return c.flag != "" && isTelling(c) && !j.overtaken(c, c.teller) }),
 		where(standing, func(c *claim) bool { return c.unlistedIssuer && !j.overtaken(c, c.teller) }))
 }
 
