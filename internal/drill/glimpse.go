@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"entente/client"
+	"entente/internal/answer"
 	"entente/internal/drill/check"
 	"entente/internal/drill/field"
 	"entente/internal/host"
+	"entente/internal/query"
 	"entente/internal/record"
 	"entente/internal/treaty"
 )
@@ -90,6 +92,9 @@ func (m *merge) readThing(ctx context.Context, reader *client.Client, network, t
 	for {
 		g := check.Glimpse{Stage: at.String(), Thing: thing, Facts: map[string]check.Outline{}, OwedMS: map[string]int64{network: m.clock.NowMS()}}
 		said, err := reader.Thing(ctx, thing)
+		if err == nil && slices.ContainsFunc(said.Facts, func(f answer.Verdict) bool { return f.NextOffset > 0 && isIncomplete(&f) }) {
+			said, err = reader.Thing(ctx, thing, client.Limit(query.MaxLimit)) // to see whether news is the cause
+		}
 		if g.EndedMS = m.clock.NowMS(); client.NotFound(err) {
 			return g, nil
 		} else if err != nil {
@@ -116,12 +121,14 @@ func (m *merge) readThing(ctx context.Context, reader *client.Client, network, t
 	}
 }
 
+func isIncomplete(f *answer.Verdict) bool { return slices.Contains(f.Reasons, "incomplete-summary") }
+
 // awaitsPatch reports whether a thing makes no claim only because of reports that came after the
 // summary. The storm is owed all the same, and the check leaves out just the facts with such reports.
 func awaitsPatch(network string, said *client.Thing) (awaits bool) {
 	isNews := func(in client.Input) bool { return in.Network != network && !in.FromSummary && field.IsLive(in.Source) }
 	for _, f := range said.Facts {
-		if slices.Contains(f.Reasons, "incomplete-summary") {
+		if isIncomplete(&f) {
 			if awaits = f.NextOffset > 0 || slices.ContainsFunc(f.Inputs, isNews); !awaits {
 				return false
 			}

@@ -80,6 +80,9 @@ func TestPagesListEachFactOnceDuringWrites(t *testing.T) {
 			}
 			n.save(n.report("crew", 2, fmt.Sprint("road/!", i), "open"), n.report("crew", 2, thingName(299), "closed"))
 		}
+		if again := must(n.reader(0).Facts(n.Context(), query.ListRequest{Filter: query.Filter{Kind: "road"}, Limit: 17}))(n); again.Total != 150+150/17 {
+			n.Errorf("a new first page counts %d", again.Total)
+		}
 		if len(listed) != 150 || !slices.IsSorted(listed) || len(slices.Compact(listed)) != 150 {
 			n.Errorf("listed %v", listed)
 		}

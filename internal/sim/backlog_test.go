@@ -172,11 +172,13 @@ func TestBacklogFillsALinkOfLongRoundTrips(t *testing.T) {
 		x.pile(120_000, 1000)
 		start := time.Now()
 		x.finish()
-		// Only the noise and the summary ahead of it count as carried, and the time includes dialling.
-		carried := x.saved * noise
+		// Only the noise counts as carried, and the summary up to a byte a report, so that fetching it again gains nothing.
+		// The time includes dialling.
+		var summary int64
 		for _, m := range x.b.stores {
-			carried += m.running().Store.Stats().SummaryBytes
+			summary += m.running().Store.Stats().SummaryBytes
 		}
+		carried := x.saved*noise + min(summary, x.saved)
 		share := float64(carried) / time.Since(start).Seconds() / float64(dish.BytesPerSecond)
 		if x.t.Logf("%.1f%% of the link over %s", 100*share, time.Since(start)); share < 0.8 {
 			x.t.Fail()

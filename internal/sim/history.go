@@ -147,8 +147,18 @@ func (h *history) keptHome(r *report) {
 
 // mayStayHome reports whether a report repeats or withdraws what a source has said of its
 // thing, some of which is home-only. A repeat may be so before its receipt has said it.
+// It must cross if what it repeats, or a claim that it withdraws, had been saved as shareable.
 func (h *history) mayStayHome(r *report) bool {
-	return slices.ContainsFunc(h.reports, func(said *report) bool {
+	shared := func(said *report) bool {
+		switch {
+		case said.HomeOnly || said.saved >= r.made.from || said.hiddenUntil != 0 || said.network != r.network || said.Thing != r.Thing:
+			return false
+		case r.Repeats != nil:
+			return said.key == key{r.Repeats.Network, r.Repeats.Source, r.Repeats.Boot, r.Repeats.Seq}
+		}
+		return said.source == r.source && said.Attribute == r.Attribute && !said.Withdrawn && said.Bulletin == ""
+	}
+	return !slices.ContainsFunc(h.reports, shared) && slices.ContainsFunc(h.reports, func(said *report) bool {
 		switch {
 		case said == r || said.network != r.network || said.Thing != r.Thing:
 			return false

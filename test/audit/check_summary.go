@@ -18,11 +18,18 @@ func (i Import) picturePoint(thing string) *time.Time {
 func (c *checker) pictureDuty(read *Read, other string, d duty) duty {
 	point := read.Answer.Imports[other]
 	at := point.picturePoint(read.Thing)
-	// While urgent things are an era ahead, the other point is put in that era's labels, perhaps from before it began.
-	if read.Kind != fact || at == nil || point.PictureEra != point.Era && !at.Equal(*point.UrgentAsOf) {
+	if read.Kind != fact || at == nil {
 		return d
 	}
-	when, placed := c.timelines[other].notBefore(point.PictureEra, *at, read.End)
+	var when time.Duration
+	placed := true
+	if point.PictureEra == point.Era || at.Equal(*point.UrgentAsOf) {
+		when, placed = c.timelines[other].notBefore(point.PictureEra, *at, read.End)
+	} else if era := c.timelines[other].named(point.PictureEra); era != nil {
+		// While urgent things are an era ahead, the other point is put in that era's labels, perhaps from before it began.
+		_, most := bounds(era, read.End)
+		when, placed = lastBefore(era, *at, 0), !at.After(most)
+	}
 	c.expect(honestPicture, placed, "%v shows the picture of %s as of %v, which its clock had not read", read, other, at)
 	c.expect(honestPicture, point.PictureEra != point.Era || !at.Before(*point.AsOf), "%v shows the picture of %s before its import point", read, other)
 	if when > d.before {

@@ -168,7 +168,7 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 				result := answer.Results[i]
 				try.ID, try.Error, try.Refused = result.ID, result.Error, result.ID == "" && !result.Retry
 				final = final && !result.Retry
-				if slices.ContainsFunc(result.Warnings, keptHome) && d.run.withdrawsHomeOnly(report) {
+				if slices.ContainsFunc(result.Warnings, keptHome) && d.run.withdrawsHomeOnly(report, call) {
 					report.HomeOnly = true
 				}
 			}
@@ -184,11 +184,19 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 
 func keptHome(warning string) bool { return strings.HasPrefix(warning, "home_only:") }
 
-// withdrawsHomeOnly reports whether a store may keep a report at home unasked: it is a
-// withdrawal, and its source has made a home-only report on that fact. The caller holds the lock.
-func (r *run) withdrawsHomeOnly(report *Report) bool {
-	return report.Withdrawn && slices.ContainsFunc(r.record.Reports, func(other *Report) bool {
-		return other.HomeOnly && other.Network == report.Network && other.Source == report.Source &&
-			other.Thing == report.Thing && other.Attribute == report.Attribute
-	})
+// withdrawsHomeOnly reports whether a store may keep a report at home unasked: it is a withdrawal, and its source
+// has made a home-only report on that fact, and had saved no claim that a partner holds. The caller holds the lock.
+func (r *run) withdrawsHomeOnly(report *Report, first Try) bool {
+	var home, shared bool
+	if len(report.Tries) > 0 {
+		first = report.Tries[0]
+	}
+	for _, other := range r.record.Reports {
+		if other.Network == report.Network && other.Source == report.Source && other.Thing == report.Thing && other.Attribute == report.Attribute {
+			at, saved := other.saved()
+			home = home || other.HomeOnly
+			shared = shared || !other.HomeOnly && !other.Withdrawn && other.Bulletin == "" && saved && at.Real < first.Start.Real
+		}
+	}
+	return report.Withdrawn && home && !shared
 }

@@ -40,7 +40,7 @@ func askStatus(ctx context.Context, c *client.Client, read *check.Read) (err err
 func askTime(ctx context.Context, c *client.Client, read *check.Read) error {
 	now, err := c.Time(ctx)
 	if err == nil {
-		read.Latest = &now.Latest
+		read.Latest, read.Era = &now.Latest, now.Era
 	}
 	return err
 }

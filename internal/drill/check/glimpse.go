@@ -31,7 +31,8 @@ type Outline struct {
 	Rank                int
 	Support, Opposition int64
 	Votes               []Vote // on the first page of inputs
-	MorePages           bool
+	// CutAt is the last input of that page, if votes may follow it. They are listed by role, and then from the heaviest down.
+	CutAt *Vote
 }
 
 // A Vote is an input with some weight: who said so.
@@ -50,8 +51,9 @@ func OutlineOf(v *answer.Verdict) Outline {
 	}
 	if v.NextOffset > 0 {
 		// Counted inputs come first, so a page that ends in another role has every vote.
-		last := v.Inputs[len(v.Inputs)-1].Role
-		o.MorePages = last == "supports" || last == "opposes"
+		if last := v.Inputs[len(v.Inputs)-1]; last.Role == "supports" || last.Role == "opposes" {
+			o.CutAt = &Vote{Role: last.Role, Weight: last.Weight}
+		}
 	}
 	return o
 }
@@ -155,8 +157,11 @@ func (v Verdict) differsInOutline(got Outline) string {
 			return fmt.Sprint("had a vote that the model lacks: ", vote)
 		}
 	}
-	if !got.MorePages && len(got.Votes) < len(voters) {
-		return fmt.Sprintf("had %d of the model's %d votes", len(got.Votes), len(voters))
+	for vote, lacking := range votes {
+		cut := got.CutAt
+		if lacking > 0 && (cut == nil || vote.Role == "supports" && cut.Role == "opposes" || vote.Role == cut.Role && vote.Weight > cut.Weight) {
+			return fmt.Sprintf("had %d of the model's %d votes", len(got.Votes), len(voters))
+		}
 	}
 	return ""
 }

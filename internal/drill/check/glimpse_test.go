@@ -44,17 +44,19 @@ func TestGlimpses(t *testing.T) {
 		want          string
 		wantInFlights int64
 	}{
-		"the storm, before a new report":  {facts: after(2, sound), owed: 1000, ended: 1001},
-		"the storm and the new report":    {facts: after(3, sound), owed: 1200, ended: 1201},
-		"a new report on its way":         {facts: after(2, sound), owed: 1000, ended: 1201, wantInFlights: 1},
-		"none of the partner's storm":     {facts: after(1, sound), owed: 1000, ended: 1001, want: "model says contested"},
-		"not the new report, though owed": {facts: after(2, sound), owed: 1200, ended: 1201, want: "votes"},
-		"other weights than at the end":   {facts: after(3, func(o *Outline) { o.Support++ }), owed: 1200, ended: 1201, want: "finished merge says"},
-		"nothing":                         {owed: 1000, ended: 1001, want: "missing"},
-		"another rank":                    {facts: after(2, func(o *Outline) { o.Rank++ }), owed: 1000, ended: 1001, want: "rank"},
-		"another source":                  {facts: after(2, func(o *Outline) { o.Votes[0].Source = "z" }), owed: 1000, ended: 1001, want: "vote"},
-		"a vote too few":                  {facts: after(2, func(o *Outline) { o.Votes = o.Votes[1:] }), owed: 1000, ended: 1001, want: "votes"},
-		"a fact that nobody reported":     {facts: map[string]Outline{"depth": {Value: record.TextValue("x")}}, owed: 1000, ended: 1201, want: "nobody", wantInFlights: 1},
+		"the storm, before a new report":       {facts: after(2, sound), owed: 1000, ended: 1001},
+		"the storm and the new report":         {facts: after(3, sound), owed: 1200, ended: 1201},
+		"a new report on its way":              {facts: after(2, sound), owed: 1000, ended: 1201, wantInFlights: 1},
+		"none of the partner's storm":          {facts: after(1, sound), owed: 1000, ended: 1001, want: "model says contested"},
+		"not the new report, though owed":      {facts: after(2, sound), owed: 1200, ended: 1201, want: "votes"},
+		"other weights than at the end":        {facts: after(3, func(o *Outline) { o.Support++ }), owed: 1200, ended: 1201, want: "finished merge says"},
+		"nothing":                              {owed: 1000, ended: 1001, want: "missing"},
+		"another rank":                         {facts: after(2, func(o *Outline) { o.Rank++ }), owed: 1000, ended: 1001, want: "rank"},
+		"another source":                       {facts: after(2, func(o *Outline) { o.Votes[0].Source = "z" }), owed: 1000, ended: 1001, want: "vote"},
+		"a vote too few":                       {facts: after(2, func(o *Outline) { o.Votes = o.Votes[1:] }), owed: 1000, ended: 1001, want: "votes"},
+		"a vote too few before the page's end": {facts: after(2, func(o *Outline) { o.Votes, o.CutAt = o.Votes[:1], &o.Votes[0] }), owed: 1000, ended: 1001, want: "votes"},
+		"a vote on the next page":              {facts: after(2, func(o *Outline) { o.Votes, o.CutAt = o.Votes[1:], &o.Votes[1] }), owed: 1000, ended: 1001},
+		"a fact that nobody reported":          {facts: map[string]Outline{"depth": {Value: record.TextValue("x")}}, owed: 1000, ended: 1201, want: "nobody", wantInFlights: 1},
 	} {
 		audit := Audit{Model: m, Truth: aftermath{}, Glimpses: map[string][]Glimpse{"road/1": {{
 			Thing: "road/1", Facts: c.facts, OwedMS: map[string]int64{"tessaly": 1000 * c.owed}, EndedMS: 1000 * c.ended, Orders: []Order{world{}},

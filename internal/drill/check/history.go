@@ -31,6 +31,7 @@ type Read struct {
 	History []answer.Observation // of Key's thing; not nil
 	Status  *answer.Status
 	Latest  *time.Time // of the network's timeline
+	Era     string     // of Latest
 }
 
 // A History is everything that some clients sent and got back, and nobody else
@@ -203,7 +204,8 @@ func (r *review) fact(read *Read) {
 	horizons := r.horizons(read, read.Fact.Imports)
 	for partner, point := range read.Fact.Imports {
 		// While urgent things are an era ahead, the other point is put in that era's labels, which no reading can place.
-		if point.PictureAsOf != nil && (point.PictureEra == point.Era || point.PictureAsOf.Equal(*point.UrgentAsOf)) {
+		oneEra := !slices.ContainsFunc(r.times[partner], func(t *Read) bool { return t.Era != point.PictureEra })
+		if point.PictureAsOf != nil && (oneEra || point.PictureEra == point.Era || point.PictureAsOf.Equal(*point.UrgentAsOf)) {
 			horizons[partner] = max(horizons[partner], r.before(partner, *point.PictureAsOf))
 		}
 	}

@@ -109,9 +109,7 @@ func withoutEchoes(p *Partition, facts map[answer.Key]answer.Summary) map[answer
 	for key, s := range facts {
 		v, _ := p.Fact(p.Policy(), key, allOf)
 		repeats := slices.DeleteFunc(v.Inputs, func(in answer.Input) bool { return in.Repeats == nil })
-		if len(repeats) >= countedEchoes {
-			s.InputCount = 0
-		}
+		s.InputCount = min(s.InputCount, v.InputCount-len(repeats)+countedEchoes)
 		if s.Status == "hearsay" {
 			s.Network, s.Authority, s.Source, s.Boot, s.Seq, s.ReportedBy = "", "", "", "", 0, nil
 		}
