@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"entente/internal/intake"
 	"entente/internal/lab/labtest"
@@ -18,4 +19,25 @@ func TestCitingAHomeOnlyReportOfAnotherThing(t *testing.T) {
 	w.say("road/1", "status", fmt.Sprintf(`"value":"closed","cites":"%s"`, secret.ID), intake.KeptHome)
 	w.say("road/2", "status", `"value":"closed","cites":["radio",{"network":"norvale","source":"warden","boot":"b","seq":1}]`, intake.KeptHome)
 	w.say("road/3", "status", fmt.Sprintf(`"value":"closed","cites":"%s"`, known.ID), "")
+}
+
+// The withdrawal overtakes the report that it takes back, as when the first of two batches has to be sent again.
+func TestAWithdrawalKeptAtHomeCanMarkAnotherFactByItsPlace(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	home := l.Networks["norvale"]
+	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
+	office, warden := &writer{site: s, t: t, token: s.source(t, "office")}, &writer{site: s, t: t, token: s.source(t, "warden")}
+	const at = `,"location":{"type":"Point","coordinates":[%d,60]}`
+	office.say("road/1", "water_depth_cm", fmt.Sprintf(`"value":5`+at, 10), "")
+	time.Sleep(time.Second)
+	warden.say("road/1", "status", `"value":"open","home_only":true`, "")
+	late := warden.row("road/1", "status", fmt.Sprintf(`"value":"closed"`+at, 11))
+	warden.say("road/1", "status", `"withdrawn":true`, intake.KeptHome)
+	if office.shows("road/1", "water_depth_cm", "5").HomeOnly {
+		t.Error("a withdrawal that takes back no place marks another fact")
+	}
+	warden.batch("", late)
+	if f := office.shows("road/1", "water_depth_cm", "5"); !f.HomeOnly || f.Position.Lon != 10 {
+		t.Errorf("the partner will place the road elsewhere, and at home it is %+v", f.Summary)
+	}
 }

@@ -14,6 +14,7 @@ import (
 // reports. Those stay at home too, and their results, which are the ones with no
 // error yet, say so. If that cannot be checked, only they have to be sent again.
 func (s *Server) saveKeepingHome(ctx context.Context, results []intake.Result, records []record.Record, vouched homeonly.Vouched) []error {
+	defer s.reader.SpreadTellings(ctx, records)
 	kept, err := s.reader.KeepHome(ctx, records, vouched)
 	slices.Sort(kept)
 	for i, valid := 0, 0; len(kept) > 0; i++ {

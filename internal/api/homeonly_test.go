@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"entente/client"
 	"entente/internal/intake"
@@ -103,7 +102,6 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Repeats: wardens(1), Shareable: true})
 
 	send("warden", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6", HomeOnly: true})
-	time.Sleep(time.Second) // a bulletin is looked up without a barrier
 	send("desk", yes, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6"})
 	send("desk", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:7"})
 	send("desk", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6", Shareable: true})

@@ -68,7 +68,8 @@ type listener struct {
 	id         string // of the session, which the broker keeps while the agent is away
 	arrivals   chan arrival
 	connection atomic.Pointer[connection]
-	markers    uint64                        // taken, and not yet counted among the deliveries
+	markers    uint64 // taken, and not yet counted among the deliveries
+	toldOfQoS  bool
 	backlog    int                           // messages since the connection began, until its first marker
 	terms      atomic.Pointer[treaty.Treaty] // nil until the folder has had one
 	// A message may have been queued unless it came after a marker that was made since this uptime.

@@ -70,6 +70,10 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 // takeOne accepts what can be read of a message, and says what cannot.
 func (l *listener) takeOne(t *txn, a arrival) error {
 	p := a.Packet
+	if p.QoS == 0 && !l.toldOfQoS {
+		l.toldOfQoS = true
+		t.notify(t.wall, "%.100q is published with QoS 0, so the broker drops its messages whenever this agent is away; publish with QoS 1", p.Topic)
+	}
 	again := t.redelivered(p, a.after == nil, a.after == nil || a.after.uptime < l.crowdedUntil)
 	messages, problems := l.read(p.Topic, p.Payload)
 	for i := range messages {
@@ -118,7 +122,7 @@ func (l *listener) countBacklog(group []arrival) {
 		}
 		if n := l.backlog; usualLimit <= n && n < usualLimit+2*inFlight {
 			_ = l.outbox.change(func(t *txn) error { // the next message meets the same failure, and logs it
-				t.notify(t.wall, "the broker had queued %d messages, about as many as Mosquitto keeps by default, so it may have dropped later ones; raise its max_queued_messages", n)
+				t.notify(t.wall, "the broker had queued %d messages, about as many as brokers keep by default, so it may have dropped later ones; raise its limit, such as max_queued_messages", n)
 				return nil
 			})
 			l.logNotices()

@@ -160,12 +160,15 @@ func TestAHazardThatLooksLikeAQueuedOneIsNotLost(t *testing.T) {
 	f.expect(saying, "a closed of any age")
 }
 
-func TestABacklogAsLongAsABrokersUsualLimitIsNoted(t *testing.T) {
+func TestWhatABrokerMayDropIsNoted(t *testing.T) {
 	f := newFeed(t)
 	for _, n := range []int{10, 1000, 20_000} {
 		f.countBacklog(append(make([]arrival, n), arrival{after: f.mark()}))
 	}
-	if s, err := f.Status(); err != nil || len(s.Notices) != 1 || !strings.Contains(s.Notices[0].Text, "queued 1000") {
+	unsure := status("a", "open", 0, false)
+	unsure.QoS = 0
+	must(t, f.deliver(unsure, f.mark()), f.deliver(unsure, f.mark()))
+	if s, err := f.Status(); err != nil || len(s.Notices) != 2 || !strings.Contains(s.Notices[0].Text, "queued 1000") || !strings.Contains(s.Notices[1].Text, "QoS 0") {
 		t.Errorf("the status is %+v, %v", s, err)
 	}
 }

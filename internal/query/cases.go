@@ -51,7 +51,7 @@ func (r *Reader) Cases(ctx context.Context, req CasesRequest) ([]answer.Summary,
 }
 
 func (r *Reader) queueAsk(ctx context.Context, homeOnly bool) (listAsk, error) {
-	doubts, err := r.allDoubts(ctx, new(answer.Freshness))
+	doubts, err := r.allDoubts(ctx, false, new(answer.Freshness))
 	return listAsk{Kind: listOfEscalated, Shareable: !homeOnly, Doubts: doubts}, err
 }
 

@@ -72,7 +72,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	if began != "" {
 		changes.Cursor += lossMark + began
 	}
-	err = r.withTwins(ctx, &changes)
+	err = r.withTwins(ctx, &changes, req.Stale)
 	return changes, err
 }
 

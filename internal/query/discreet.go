@@ -21,3 +21,6 @@ func (p listPart) ShowsHomeOnly() bool { return anyHomeOnly(p.Facts) }
 
 // ShowsHomeOnly implements store.Discreet.
 func (p tilePart) ShowsHomeOnly() bool { return anyHomeOnly(p.Things) }
+
+// ShowsHomeOnly implements store.Discreet.
+func (p kinPart) ShowsHomeOnly() bool { return anyHomeOnly(p) }

@@ -39,7 +39,7 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	parts := eachPartition(req.Partitions)
 	var twins answer.Freshness
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
-	if first.Doubts, err = r.allDoubts(ctx, &twins); err != nil {
+	if first.Doubts, err = r.allDoubts(ctx, req.Stale, &twins); err != nil {
 		return err
 	}
 	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, first)

@@ -95,7 +95,7 @@ func (r *Reader) verdicts(ctx context.Context, stale bool, ask factAsk) ([]answe
 		return nil, fresh, err
 	}
 	fresh.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty)
-	err = r.flagVerdicts(ctx, parts[0], &fresh)
+	err = r.flagVerdicts(ctx, parts[0], stale, &fresh)
 	return parts[0], fresh, err
 }
 

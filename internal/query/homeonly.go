@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"entente/internal/answer"
 	"entente/internal/model/homeonly"
@@ -29,7 +30,7 @@ func (r *Reader) KeepHome(ctx context.Context, records []record.Record, vouched 
 		}
 	}
 	if len(telling) > 0 {
-		// Bulletins are too common to wait for a barrier. A partition that does not answer cannot save them either.
+		// Bulletins are too common to wait for a barrier; see SpreadTellings. A partition that does not answer cannot save them either.
 		ask := keepAskOf(records, telling, vouched)
 		parts, _ := r.keepQuery().Glance(ctx, r.store, ask.partitions(), ask)
 		keep(joinKeeping(parts).Kept)
@@ -54,6 +55,30 @@ func (r *Reader) KeepHome(ctx context.Context, records []record.Record, vouched 
 		keep(append(all.Kept, citing...))
 	}
 	return kept, err
+}
+
+// SpreadTellings has every replica in reach take in the home-only bulletins among some saved
+// records, so that whichever KeepHome next asks will know of them.
+func (r *Reader) SpreadTellings(ctx context.Context, records []record.Record) {
+	var parts []record.Partition
+	for i := range records {
+		if rec := &records[i]; rec.HomeOnly && rec.Extra != nil && rec.Extra.Bulletin != "" {
+			parts = append(parts, record.PartitionOf(rec.Thing))
+		}
+	}
+	state := r.store.Board.State()
+	if parts == nil || state.Map(state.Home()) == nil {
+		return
+	}
+	layout, parts := state.Map(state.Home()), distinct(parts)
+	var asks sync.WaitGroup
+	for n := range layout.Replicas(parts[0]) {
+		asks.Go(func() {
+			// One that cannot answer catches up when it is back.
+			_, _, _ = pingQuery.AskAt(ctx, r.store, func(p record.Partition) string { return layout.Replicas(p)[n] }, parts, false, struct{}{})
+		})
+	}
+	asks.Wait()
 }
 
 // A keeping is the indexes of the records that stay at home, and those records whose own things cannot tell.

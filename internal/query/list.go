@@ -153,7 +153,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) (part listPart, fresh answer.Freshness, err error) {
 	var twins answer.Freshness
 	if ask.Kind == listOfEscalated {
-		if ask.Doubts, err = r.allDoubts(ctx, &twins); err != nil {
+		if ask.Doubts, err = r.allDoubts(ctx, req.Stale, &twins); err != nil {
 			return part, fresh, err
 		}
 	}
@@ -162,7 +162,7 @@ func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) 
 		if len(req.Partitions) == 0 {
 			r.Speller.CatchUp(ctx)
 		}
-		err = r.flagTwins(ctx, part.Facts, ask.Kind == listOfThings, &fresh)
+		err = r.flagTwins(ctx, part.Facts, ask.Kind == listOfThings, req.Stale, &fresh)
 	}
 	return part, fresh, err
 }

@@ -55,7 +55,7 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 		slices.SortFunc(tile.Things, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
 		if err == nil {
 			r.Speller.CatchUp(ctx)
-			err = r.flagTwins(ctx, tile.Things, true, &tile.Freshness)
+			err = r.flagTwins(ctx, tile.Things, true, req.Stale, &tile.Freshness)
 		}
 		return tile, err
 	}

@@ -80,26 +80,27 @@ type kin struct {
 }
 
 // kinOf reads the twins of some facts, which have just been read.
-func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, fresh *answer.Freshness) (kin, error) {
+func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, stale bool, fresh *answer.Freshness) (kin, error) {
 	keys := make([]answer.Key, len(facts))
 	for i := range facts {
 		keys[i] = facts[i].Key
 	}
 	things, err := r.Speller.Kin(ctx, keys)
-	if err != nil {
+	if err != nil && !stale {
 		return kin{}, err
 	}
-	return r.readKin(ctx, things, fresh)
+	fresh.Stale = fresh.Stale || err != nil
+	return r.readKin(ctx, things, stale, fresh)
 }
 
 // allDoubts returns the doubts about every fact.
-func (r *Reader) allDoubts(ctx context.Context, fresh *answer.Freshness) (doubts, error) {
-	k, err := r.readKin(ctx, r.Speller.AllKin(ctx), fresh)
+func (r *Reader) allDoubts(ctx context.Context, stale bool, fresh *answer.Freshness) (doubts, error) {
+	k, err := r.readKin(ctx, r.Speller.AllKin(ctx), stale, fresh)
 	return k.doubts, err
 }
 
-// readKin needs no majority, so that a read needs none beyond its own partitions'. If one is lacking, it says so in fresh.
-func (r *Reader) readKin(ctx context.Context, things []string, fresh *answer.Freshness) (kin, error) {
+// readKin says in fresh if it was answered without a majority, as stale allows.
+func (r *Reader) readKin(ctx context.Context, things []string, stale bool, fresh *answer.Freshness) (kin, error) {
 	if len(things) == 0 {
 		return kin{}, nil
 	}
@@ -108,7 +109,7 @@ func (r *Reader) readKin(ctx context.Context, things []string, fresh *answer.Fre
 		p := record.PartitionOf(thing)
 		ask[p] = append(ask[p], thing)
 	}
-	parts, theirs, err := kinQuery.Ask(ctx, r.store, slices.Sorted(maps.Keys(ask)), true, ask)
+	parts, theirs, err := kinQuery.Ask(ctx, r.store, slices.Sorted(maps.Keys(ask)), stale, ask)
 	fresh.Stale = fresh.Stale || theirs.Stale
 	all := slices.Concat(parts...)
 	slices.SortFunc(all, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
@@ -150,8 +151,8 @@ func warningAmong(twins []answer.Summary, warns func(*answer.Summary) bool) (fou
 }
 
 // flagTwins flags facts. If each stands for its thing, none is clear while any fact of a twin shows danger.
-func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things bool, fresh *answer.Freshness) error {
-	k, err := r.kinOf(ctx, facts, fresh)
+func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things, stale bool, fresh *answer.Freshness) error {
+	k, err := r.kinOf(ctx, facts, stale, fresh)
 	for i := 0; i < len(facts) && k.facts != nil; i++ {
 		s := &facts[i]
 		k.doubts.flag(s)
@@ -163,12 +164,12 @@ func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things b
 }
 
 // flagVerdicts flags the verdicts of one thing.
-func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, fresh *answer.Freshness) error {
+func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) error {
 	facts := make([]answer.Summary, len(verdicts))
 	for i := range verdicts {
 		facts[i] = verdicts[i].Summary
 	}
-	k, err := r.kinOf(ctx, facts, fresh)
+	k, err := r.kinOf(ctx, facts, stale, fresh)
 	for i := range verdicts {
 		v := &verdicts[i]
 		if d, ok := k.doubts[v.Key]; ok && !v.Hazard {
@@ -180,8 +181,8 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, fr
 }
 
 // withTwins flags the facts of a stretch of the feed, and adds their twins, which may have entered or left the queue.
-func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes) error {
-	k, err := r.kinOf(ctx, changes.Facts, &changes.Freshness)
+func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, stale bool) error {
+	k, err := r.kinOf(ctx, changes.Facts, stale, &changes.Freshness)
 	if k.facts == nil {
 		return err
 	}
@@ -209,9 +210,11 @@ type kinAsk map[record.Partition][]string
 // Share keeps a request to one store's partitions.
 func (ask kinAsk) Share(parts []record.Partition) kinAsk { return store.ShareOf(ask, parts) }
 
-var kinQuery = store.Query[kinAsk, []answer.Summary]{
+type kinPart []answer.Summary
+
+var kinQuery = store.Query[kinAsk, kinPart]{
 	Name: "kin",
-	Run: func(_ context.Context, shards []store.Shard, ask kinAsk) (facts []answer.Summary, _ error) {
+	Run: func(_ context.Context, shards []store.Shard, ask kinAsk) (facts kinPart, _ error) {
 		for _, shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for _, thing := range ask[shard.Partition] {

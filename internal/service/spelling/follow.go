@@ -130,6 +130,9 @@ type oddPage struct {
 	More bool
 }
 
+// ShowsHomeOnly implements store.Discreet. No reader is shown these names.
+func (oddPage) ShowsHomeOnly() bool { return false }
+
 // oddQuery returns the new keys that are odd, and the plain ones that the replica knows an odd twin of.
 func (s *Speller) oddQuery() store.Query[bookmarks, oddPage] {
 	return store.Query[bookmarks, oddPage]{
