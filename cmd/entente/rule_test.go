@@ -21,10 +21,10 @@ func TestPreviewingAndRulingFromATerminal(t *testing.T) {
 		{`entente treaty sign "$FOLDER" 2.toml && entente why bridge/1`, "restricted (CONTESTED"},
 		{`entente why bridge/1 --treaty "$(entente treaty check 1.toml | sed -n 's/^digest  *//p')"`, "open (SETTLED"},
 		{`! entente rule bridge/1 status open --reason seen --level volunteer`, `needs class "professional"`},
-		{`token=$(entente source enrol berg --role officer --authority Roads --level officer)
+		{`token=$(entente source enrol berg --role officer --authority Roads --level officer | tee berg.token)
 			! entente rule bridge/1 status open --reason seen --token "$token" &&
 			entente rule bridge/1 status open --reason seen --token "$token" --seen "$(mark)" && entente why bridge/1 --token "$token"`, "rule: ruled"},
-		{`entente rule bridge/1 status --withdraw --reason unsure --dry-run --token "$(entente source enrol berg --role officer --authority Roads --level officer)"`, "would be:\nContested"},
+		{`entente rule bridge/1 status --withdraw --reason unsure --dry-run --token "$(cat berg.token)"`, "would be:\nContested"},
 		{`! entente rule bridge/1 status clsoed --reason seen --seen "$(mark)"`, "--allow-unlisted"},
 		{`old=$(mark) && entente report bridge/1 status closed --level responder && ! entente rule bridge/1 status open --reason seen --seen "$old"`, "closed (hazard)"},
 		{`entente rule bridge/1 status open --reason seen --seen "$(mark)" --for 6h --level officer && entente why bridge/1`, "ruling, for 6h0m0s"},
