@@ -31,8 +31,23 @@ A withdrawal crosses if its source also has a shareable claim on the fact, or th
 **Missed at first.** A relay need not name what it repeats, so its echo of a home-only value had no reference to follow. It is
 now judged by its value, as a ruling is. And the audit expected every withdrawal to cross, and failed until it read the receipt.
 
-**What cannot be known.** A reference names no thing, so it is looked for only on the record's own. And a repeat that arrives
-before anything that its original's source has said of the thing is its sender's to mark.
+## What is not at hand
+
+At first a repeat was looked for only on its own thing, and one that came before its original crossed. Nothing can know whether that original will be home-only.
+
+| Option | Result |
+| --- | --- |
+| Keep it at home, and release it when the original proves shareable | The two forms have different ids, so a retry would count twice. Not built. |
+| Keep it at home only if its source has made home-only reports | A source's first one leaks. |
+| Keep them all at home | A radioed closure of a bridge that the partner shows open would never cross. |
+| **Keep it at home, unless it warns, of a thing that is already shared, for a source with no home-only reports** | Chosen. A sender that knows better says `shareable`. |
+
+A repeat that is no warning changes no value, so holding it back costs little. The drill's and the simulation's devices repeat reports that are still in outboxes, and
+now say `shareable`, which leaves their records as they were. The fault drill's writers were missed at first, and it counted 95 reports as lost.
+
+Ids in free text, and citations of other things, are looked up in an index of each partition's home-only records. It replaced a reading of them all for each batch.
+Bulletins are a hundredth of the storm, too many for a barrier, so they are looked up without one, and the rare home-only telling is pushed to every replica before it is
+answered. A replica that was away then can miss it until its next repair. In a profile of the `field` storm, all this checking took 1.2% of the store that takes the batch, not counting its queries.
 
 ## Rulings
 

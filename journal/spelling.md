@@ -17,7 +17,7 @@ and a report that 0.1.0 saved has to keep its id.
 | **Change a name only to the treaty's spelling, or to join a held thing** | A lone odd name still comes back byte for byte. |
 
 "A held name is used as it is" keeps 0.1.0's ids, and makes a retry land where its first copy did. What remains is two networks that each begin
-a thing, apart, in spellings that differ after the slash. Those are twins, and every read of either names the other.
+a thing, apart, in spellings that differ after the slash. Those are twins, and every read of either names the other. [A twin's hazard queues the fact](twins.md).
 
 The importer sends `exact_names`. It asks what its feed last said by partition, so a respelt row would have looked like one that had gone, and closed a shelter.
 

@@ -1,0 +1,48 @@
+# A twin's closure queues the fact
+
+## The problem
+
+A closure of `bridge/a7` left `bridge/A7` settled, clear and in no queue. The receipt and the fact's sentence named the twin, but a list, a map, an export
+and a webhook did not. Nothing can tell whether the two are one bridge, so the right answer is a queued fact. Twins hash to different partitions.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Join them when saving | Some registers tell things apart by capitals, and two networks can each begin one in a cut. |
+| Judge them together | A verdict would rest on another partition, and every import would pay for it. |
+| Have a store write a repeat of the hazard on the twin | The rule would queue it with no change. But the store would invent observations, that cross and last for ever, and would have to take them back. |
+| **Judge each alone, and join them in the read** | Judging, digests and summaries do not change. A network with no twins pays one look at a flag, and a list one more call. |
+
+## Knowing the twins
+
+The directory had only the odd names. That finds a plain name's odd twins, but to list the queue it would have had to look up the plain form of every
+capitalised name, each time. So it now keeps the set of names that do have twins. An odd name's plain form is looked for once. From then on the replica
+that would hold it watches its new keys for it, which it does only in partitions where that can matter.
+
+A held odd name that is known to be alone now skips the read that every write of it used to make. That made it affordable to take `007` and `7` for twins,
+which makes every padded id odd.
+
+Five stores in one process, 20,000 facts, on a machine with a load average of 95:
+
+| Pairs of twins that disagree | First page of the queue | First page of facts |
+| --- | --- | --- |
+| 0 | 5 ms | 16 ms |
+| 100 | 13 ms | 20 ms |
+| 10,000 | 472 ms | 24 ms |
+
+The queue, exports and webhooks read every pair, at about 47 µs each. Two networks that load one large register in two spellings would feel that.
+
+## What went wrong
+
+- The audit's things had always been twins, on purpose, and nobody had noticed that they were also tests of this. It failed at once: a fact that is
+  queued for a home-only twin is marked home-only. The mark is right, since the queue would give the twin away. The audit now checks twins too.
+- The twin was first read with `stale` allowed, so that a read would need no second majority. A store under load gives up on a majority after 100 ms of such a read,
+  and the answer would have been labelled stale unasked. Found by reading the code again, before any test met it.
+
+## Left
+
+A ruling on the queued fact does not clear it, because it cannot name the twin's reports, and so cannot show that its author saw them. Things that really differ only
+in capitals are therefore queued for as long as one of them shows a hazard. The status's count of the queue leaves twins out, to stay comparable between networks.
