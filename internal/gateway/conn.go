@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"entente/internal/socket"
 )
 
 // A wire is a connection below TLS. It counts every byte, so that half a TLS
@@ -29,7 +32,7 @@ func (w *wire) Read(p []byte) (int, error) {
 }
 
 func (w *wire) Write(p []byte) (int, error) {
-	n, err := w.Conn.Write(p)
+	n, err := socket.WriteApart(w.Conn, p)
 	if w.link == nil {
 		w.sent += int64(n)
 	} else {
@@ -59,9 +62,10 @@ type conn struct {
 	net.Conn
 	wire *wire
 	link *link
+	held []byte // not nil while writes are being gathered
 }
 
-func newConn(w *wire, secure *tls.Conn) *conn { return &conn{secure, w, w.link} }
+func newConn(w *wire, secure *tls.Conn) *conn { return &conn{Conn: secure, wire: w, link: w.link} }
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p) // of one record at most
@@ -71,10 +75,33 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Write makes TLS records of half the usual size. One is of no use until it is
-// whole, which takes seconds on a slow link, and the halving costs 0.1%.
+// packet is the payload of a full one on most paths.
+const packet = 1448
+
+// gathered returns a write that reaches the socket in one piece. Otherwise net/http
+// would send a chunk as three records, each ending in a part-filled packet.
+func (c *conn) gathered(write func() error) func() error {
+	return func() error {
+		buf := chunks.Get().(*[chunk + packet]byte)
+		defer chunks.Put(buf)
+		c.held = buf[:0]
+		err := write()
+		held := c.held
+		c.held = nil
+		_, unsent := c.Write(held)
+		return errors.Join(err, unsent)
+	}
+}
+
+// Write makes TLS records of six packets, about half the usual size. One is of no use
+// until it is whole, which takes seconds on a slow link, and the halving costs 0.1%.
 func (c *conn) Write(p []byte) (n int, err error) {
-	for record := range slices.Chunk(p, 8<<10) {
+	const framing = 22
+	if c.held != nil {
+		c.held = append(c.held, p...)
+		return len(p), nil
+	}
+	for record := range slices.Chunk(p, 6*packet-framing) {
 		written, err := c.Conn.Write(record)
 		if n += written; err != nil {
 			return n, err

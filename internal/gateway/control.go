@@ -43,8 +43,18 @@ func (l *link) listen(control io.Reader, admitted func()) error {
 				l.supply(useListenerCalls)
 			}
 		case signalSounding:
-			l.answer.Store(&echo{e.Sent, time.Since(l.began), l.received.Load(), l.proof.full.Load()})
-			l.wake()
+			answer := &echo{e.Sent, time.Since(l.began), e.Given, l.received.Load(), l.proof.full.Load()}
+			l.answer.Store(answer)
+			// With over four packets in flight, BBR would often hold this connection back, and that looks like a queue.
+			if l.pacer.soundsSoon() {
+				time.AfterFunc(soundingGap, func() {
+					if l.answer.Load() == answer {
+						l.wake()
+					}
+				})
+			} else {
+				l.wake()
+			}
 		case signalEcho:
 			l.pacer.hear(e, time.Since(l.began))
 			l.proof.theirs.Store(e.Full)
@@ -108,7 +118,7 @@ func (l *link) talk(control io.Writer) error {
 			next.Reset(period)
 		}
 		if said != 0 && l.sound.Swap(false) {
-			out = echo{Sent: time.Since(l.began)}.appendAs(out, signalSounding)
+			out = l.pacer.sounding(time.Since(l.began)).appendAs(out, signalSounding)
 		}
 		if e := l.answer.Swap(nil); e != nil {
 			out = e.appendAs(out, signalEcho)

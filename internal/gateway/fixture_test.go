@@ -25,8 +25,9 @@ const (
 	who rpc.Method[[]byte, string] = "test/who"
 	// pour sends that many bytes, then stays open.
 	pour rpc.Stream[int] = "test/pour"
-	// backlog is pour, under the name that gateways pace.
+	// backlog and urgent are pour, under names that gateways pace.
 	backlog rpc.Stream[int] = route.BacklogCall
+	urgent  rpc.Stream[int] = route.UrgentCall
 )
 
 // A side is a network of one store and one gateway.
@@ -138,6 +139,7 @@ func testStore() http.Handler {
 	}
 	pour.Handle(mux, send)
 	backlog.Handle(mux, send)
+	urgent.Handle(mux, send)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), claimed{}, r.Header.Get(route.CallerHeader))))
 	})

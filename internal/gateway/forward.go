@@ -45,13 +45,14 @@ func (g *Gateway) callOut(w http.ResponseWriter, r *http.Request) {
 		// The link has one far end, so its host name can be as short as any.
 		to:     rpc.Endpoint{Transport: l.transport, URL: "http://l/" + url.PathEscape(r.PathValue("store"))},
 		header: http.Header{},
-		ask:    l.partner.outward, answer: l.partner.inward, turn: turn, pieceTime: 50 * time.Millisecond,
+		ask:    l.partner.outward, answer: l.partner.inward, turn: turn, piece: wholeChunks, pieceTime: 50 * time.Millisecond,
 	}.forward(w, r, open)
 }
 
 // callIn forwards a partner's call to a home store.
 func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
-	l := r.Context().Value(linkKey{}).(*link)
+	c := r.Context().Value(connKey{}).(*conn)
+	l := c.link
 	open, err := l.awaitOpen(r.Context())
 	if err != nil {
 		refuse(w, err)
@@ -69,16 +70,15 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 	}
 	defer l.partner.requests.Release(held)
 	l.partner.callsIn.Add(1)
-	turn, leave := l.turnsFor(r.PathValue("method"))
-	defer leave()
+	turn, piece := c.turnsFor(r.PathValue("method"))
 	hop{
 		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address},
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
-		ask:    l.partner.inward, answer: l.partner.outward, turn: turn, pieceTime: time.Second,
+		ask:    l.partner.inward, answer: l.partner.outward, turn: turn, piece: piece, pieceTime: time.Second,
 	}.forward(w, r, open, alive)
 }
 
-type linkKey struct{}
+type connKey struct{}
 
 func (g *Gateway) partnerServer() *http.Server {
 	mux := http.NewServeMux()
@@ -89,7 +89,7 @@ func (g *Gateway) partnerServer() *http.Server {
 		MaxHeaderBytes: maxHeader,
 		ErrorLog:       slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, linkKey{}, c.(*conn).link)
+			return context.WithValue(ctx, connKey{}, c)
 		},
 	}
 }
@@ -101,6 +101,7 @@ type hop struct {
 	header      http.Header
 	ask, answer *rate.Limiter
 	turn        turn
+	piece       func() int    // the most to write at a turn
 	pieceTime   time.Duration // see nextPiece
 }
 
@@ -139,7 +140,7 @@ func (h hop) send(ctx context.Context, r *http.Request) (*http.Response, error) 
 	if _, err := io.ReadFull(r.Body, body); err != nil {
 		return nil, fmt.Errorf("%w: read request: %w", rpc.ErrUnavailable, err)
 	}
-	if err := pace(ctx, h.ask, len(body)); err != nil {
+	if err := underCap(ctx, h.ask, len(body)); err != nil {
 		return nil, err
 	}
 	next, err := http.NewRequestWithContext(ctx, http.MethodPost, h.to.URL+rpc.Version+method, bytes.NewReader(body))
@@ -160,7 +161,8 @@ func (h hop) send(ctx context.Context, r *http.Request) (*http.Response, error) 
 	return resp, nil
 }
 
-var chunks = sync.Pool{New: func() any { return new([chunk]byte) }}
+// chunks have room for a chunk and its framing.
+var chunks = sync.Pool{New: func() any { return new([chunk + packet]byte) }}
 
 // relay copies an answer as it comes.
 func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (err error) {
@@ -177,13 +179,13 @@ func (h hop) relay(ctx context.Context, w http.ResponseWriter, body io.Reader) (
 			err = context.Cause(ctx)
 		}
 	}()
-	buf := chunks.Get().(*[chunk]byte)
+	buf := chunks.Get().(*[chunk + packet]byte)
 	defer chunks.Put(buf)
 	for size, last := leastPiece, time.Now(); ; size, last = h.nextPiece(size, time.Since(last)), time.Now() {
-		n, readErr := body.Read(buf[:size])
+		n, readErr := body.Read(buf[:min(size, h.piece())])
 		ended := errors.Is(readErr, io.EOF)
 		err := h.turn(ctx, n, func() error {
-			if err := pace(ctx, h.answer, n); err != nil {
+			if err := underCap(ctx, h.answer, n); err != nil {
 				return err
 			}
 			if _, err := w.Write(buf[:n]); err != nil || ended {

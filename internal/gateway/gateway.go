@@ -39,7 +39,7 @@ type Config struct {
 	Targets []Target
 	Dial    func(ctx context.Context, address string) (net.Conn, error)
 	// Pool is the number of connections opened for each direction when a link
-	// comes up. Zero means enough for six calls; more are opened as they are needed.
+	// comes up. Zero means enough for ten calls; more are opened as they are needed.
 	Pool int
 	// Transport reaches the home stores.
 	Transport http.RoundTripper
@@ -85,7 +85,7 @@ type Gateway struct {
 
 // New returns a gateway that does nothing until Run.
 func New(c Config) *Gateway {
-	c.Pool = cmp.Or(c.Pool, 6+spares)
+	c.Pool = cmp.Or(c.Pool, 10+spares)
 	return &Gateway{
 		Config:   c,
 		process:  newProcess(),

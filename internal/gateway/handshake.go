@@ -51,7 +51,7 @@ const (
 	// The listener asks the dialler for one more connection to call on.
 	signalWant signal = 'w'
 	// Either end sounds the link, and the other answers. Each is followed by an echo;
-	// a sounding fills in only Sent.
+	// a sounding fills in only Sent and Given.
 	signalSounding signal = 's'
 	signalEcho     signal = 'e'
 	// The listener says why it refuses the link, and closes it.
@@ -64,13 +64,14 @@ const (
 // allows, since a link pays for a pool of them each time that it comes up.
 func (g *Gateway) tlsConfig() *tls.Config {
 	return &tls.Config{
-		Certificates:           []tls.Certificate{g.Certificate},
-		MinVersion:             tls.VersionTLS13,
-		CurvePreferences:       []tls.CurveID{tls.X25519},
-		NextProtos:             []string{protocol},
-		SessionTicketsDisabled: true,
-		ClientAuth:             tls.RequireAnyClientCert,
-		InsecureSkipVerify:     true,
+		Certificates:                []tls.Certificate{g.Certificate},
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		NextProtos:                  []string{protocol},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true, // its small first records each take a packet of TCP's first windows
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true,
 	}
 }
 

@@ -32,8 +32,7 @@ type link struct {
 	pool      pool
 	began     time.Time
 	turns     precedence
-	pacer     *pacer
-	line      line
+	pacer     pacer
 	urgency   urgency
 	proof     proof
 	sound     atomic.Bool          // a sounding is to be sent
@@ -60,8 +59,9 @@ func (g *Gateway) newLink(ctx context.Context, peer rpc.Peer, certificate *x509.
 	defer g.mu.Unlock()
 	l := &link{
 		g: g, partner: g.partners[peer.Network], peer: peer, certificate: certificate, target: target,
-		speak: make(chan struct{}, 1), began: time.Now(), pacer: newPacer(),
+		speak: make(chan struct{}, 1), began: time.Now(),
 	}
+	l.pacer.sound = l.soundNow
 	l.sound.Store(true) // for the round trip
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.pool.stock = g.Pool

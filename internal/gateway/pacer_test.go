@@ -5,54 +5,81 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"entente/internal/memnet"
+	"entente/internal/rpc"
 )
 
 // A bottleneck is a link with one endless queue.
 type bottleneck struct {
 	rate          float64 // bytes a second
 	delay, jitter time.Duration
+	loss          float64 // of soundings, which are sent again and hold up the next
 }
 
 // saturate sends a paced backlog for two minutes, over a link that may change. It
 // returns, for the second minute, the share of the link used and its longest queue.
 func saturate(link func(passed time.Duration) bottleneck) (share float64, longest time.Duration) {
-	const tick, half = time.Millisecond, time.Minute
-	p, start, random := newPacer(), time.Now(), rand.New(rand.NewPCG(1, 1))
-	p.hear(echo{}, 2*link(0).delay)
+	const half = time.Minute
+	type arrival struct {
+		at    time.Duration
+		bytes int64 // so far
+	}
+	start, random := time.Now(), rand.New(rand.NewPCG(1, 1))
+	var sound atomic.Bool
+	p := &pacer{sound: func() { sound.Store(true) }}
+	p.hear(echo{Heard: link(0).delay}, 2*link(0).delay)
+	var mu sync.Mutex
+	arrivals := []arrival{{}}
+	ctx, stop := context.WithTimeout(context.Background(), 2*half)
+	defer stop()
+	var answer sync.WaitGroup
+	answer.Go(func() {
+		for n := p.piece(); p.await(ctx, 0, n) == nil; n = p.piece() {
+			mu.Lock()
+			now, last := time.Since(start), arrivals[len(arrivals)-1]
+			free := max(last.at, now) + time.Duration(float64(n)/link(now).rate*float64(time.Second))
+			arrivals = append(arrivals, arrival{free, last.bytes + int64(n)})
+			mu.Unlock()
+			p.wrote()
+			time.Sleep(free - now - 3*time.Second) // TCP itself would hold back a backlog that the pacer does not
+		}
+	})
+	through := func(at time.Duration) int64 {
+		return arrivals[sort.Search(len(arrivals), func(i int) bool { return arrivals[i].at > at })-1].bytes
+	}
 	var echoes []echo
-	var sent int64
-	var free, next time.Duration // when the queue will be empty, and when the next piece may go
-	var capacity, before float64
-	for now := time.Duration(0); now < 2*half; now = time.Since(start) {
-		b := link(now)
-		// TCP itself would hold back a backlog that the pacer does not.
-		for next <= now && free-now < 3*time.Second {
-			wait, sound := p.book(chunk)
-			if free = max(free, now); sound {
-				heard := free + b.delay + time.Duration(random.Float64()*float64(b.jitter))
-				if len(echoes) > 0 {
-					heard = max(heard, echoes[len(echoes)-1].Heard)
-				}
-				echoes = append(echoes, echo{Sent: now, Heard: heard, Received: sent})
+	var capacity float64
+	for now := time.Duration(0); ctx.Err() == nil; now = time.Since(start) {
+		mu.Lock()
+		b, free := link(now), max(arrivals[len(arrivals)-1].at, now)
+		if sound.Swap(false) {
+			e := p.sounding(now)
+			if e.Heard = free + b.delay + time.Duration(random.Float64()*float64(b.jitter)); random.Float64() < b.loss {
+				e.Heard += 3 * b.delay
 			}
-			sent, free, next = sent+chunk, free+time.Duration(chunk/b.rate*float64(time.Second)), now+wait
+			if len(echoes) > 0 {
+				e.Heard = max(e.Heard, echoes[len(echoes)-1].Heard)
+			}
+			echoes = append(echoes, e)
 		}
 		for ; len(echoes) > 0 && echoes[0].Heard+b.delay <= now; echoes = echoes[1:] {
+			echoes[0].Received = through(echoes[0].Heard - b.delay)
 			p.hear(echoes[0], now)
 		}
-		if time.Sleep(tick); now < half {
-			before = float64(sent)
-		} else {
-			capacity, longest = capacity+b.rate*tick.Seconds(), max(longest, free-now)
+		if mu.Unlock(); now >= half {
+			capacity, longest = capacity+b.rate/1000, max(longest, free-now)
 		}
+		time.Sleep(time.Millisecond)
 	}
-	return (float64(sent) - before) / capacity, longest
+	answer.Wait()
+	return float64(through(2*half)-through(half)) / capacity, longest
 }
 
 func TestPacerFillsALinkButNotItsQueue(t *testing.T) {
@@ -60,14 +87,14 @@ func TestPacerFillsALinkButNotItsQueue(t *testing.T) {
 	satellite := bottleneck{rate: 625e3, delay: 300 * ms}
 	for name, c := range map[string]struct{ first, then bottleneck }{
 		"a satellite":       {satellite, satellite},
-		"a fast satellite":  {bottleneck{12e6, 300 * ms, 0}, bottleneck{12e6, 300 * ms, 0}},
-		"a near link":       {bottleneck{2e6, 45 * ms, 0}, bottleneck{2e6, 45 * ms, 0}},
-		"jitter":            {bottleneck{625e3, 300 * ms, 200 * ms}, bottleneck{625e3, 300 * ms, 200 * ms}},
-		"slight jitter":     {bottleneck{625e3, 300 * ms, 45 * ms}, bottleneck{625e3, 300 * ms, 45 * ms}},
-		"jitter, more room": {bottleneck{400e3, 300 * ms, 80 * ms}, bottleneck{625e3, 300 * ms, 80 * ms}},
-		"the rate falls":    {satellite, bottleneck{400e3, 300 * ms, 0}},
-		"the rate rises":    {satellite, bottleneck{5e6, 300 * ms, 0}},
-		"a longer route":    {satellite, bottleneck{625e3, 700 * ms, 0}},
+		"a fast satellite":  {bottleneck{12e6, 300 * ms, 0, 0}, bottleneck{12e6, 300 * ms, 0, 0}},
+		"a near link":       {bottleneck{2e6, 45 * ms, 0, 0}, bottleneck{2e6, 45 * ms, 0, 0}},
+		"jitter":            {bottleneck{625e3, 300 * ms, 200 * ms, 0}, bottleneck{625e3, 300 * ms, 200 * ms, 0}},
+		"slight jitter":     {bottleneck{625e3, 300 * ms, 45 * ms, 0}, bottleneck{625e3, 300 * ms, 45 * ms, 0}},
+		"jitter, more room": {bottleneck{400e3, 300 * ms, 80 * ms, 0}, bottleneck{625e3, 300 * ms, 80 * ms, 0}},
+		"the rate falls":    {satellite, bottleneck{400e3, 300 * ms, 0, 0}},
+		"the rate rises":    {satellite, bottleneck{5e6, 300 * ms, 0, 0}},
+		"a longer route":    {satellite, bottleneck{625e3, 700 * ms, 0, 0}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			share, queue := saturate(func(passed time.Duration) bottleneck {
@@ -112,30 +139,47 @@ func TestCallsPassABacklogOnALinkWithOneQueue(t *testing.T) {
 	})
 }
 
-func TestOldestAnswersOfABacklogGoFirstOnALongLink(t *testing.T) {
-	const size = 4 << 20
-	withPair(t, memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 625_000}, nil, func(p pair) {
+// A dish's queue may hold no more, and whatever overflows it costs a new report a round trip.
+func TestPacerKeepsWithinAQueueOf50ms(t *testing.T) {
+	for _, loss := range []float64{0, 0.02} {
+		synctest.Test(t, func(t *testing.T) {
+			share, queue := saturate(func(time.Duration) bottleneck {
+				return bottleneck{rate: 625e3, delay: 300 * time.Millisecond, loss: loss}
+			})
+			if t.Logf("%.0f%% of the link, a queue of up to %s", 100*share, queue); share < 0.95 || loss == 0 && queue > 50*time.Millisecond {
+				t.Errorf("with a share of %v of its soundings lost, the link is underused or its queue is long", loss)
+			}
+		})
+	}
+}
+
+func TestAPressingAnswerGoesFirstAndOthersShareWhatIsLeft(t *testing.T) {
+	const rate, size = 625_000, 4 << 20
+	withPair(t, memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: rate}, nil, func(p pair) {
 		p.becomes(10*time.Second, "up")
-		fetch := func(size int) time.Duration {
+		fetch := func(call rpc.Stream[int], size int) time.Duration {
 			start := time.Now()
-			stream := must(backlog.Open(p.Context(), p.a.across(), size))
+			stream := must(call.Open(p.Context(), p.a.across(), size))
 			defer stream.Close()
 			if _, err := io.CopyN(io.Discard, stream, int64(size)); err != nil {
 				p.Error(err)
 			}
 			return time.Since(start)
 		}
-		var took [3 * abreast]time.Duration
+		var took [12]time.Duration
 		var fetches sync.WaitGroup
 		for i := range took {
-			fetches.Go(func() { took[i] = fetch(size) })
+			fetches.Go(func() { took[i] = fetch(backlog, size) })
 		}
 		time.Sleep(10 * time.Second)
-		if short := fetch(headStart / 2); short > 3*time.Second {
+		if short := fetch(backlog, 32<<10); short > 3*time.Second {
 			p.Errorf("a short answer took %s", short)
 		}
-		if fetches.Wait(); slices.Min(took[:]) > slices.Max(took[:])/2 {
-			p.Errorf("the answers shared the link, and took %s", took)
+		if pressing := fetch(urgent, 4*rate); pressing > 7*time.Second {
+			p.Errorf("an urgent answer that needs 4 s of the link took %s", pressing)
+		}
+		if fetches.Wait(); slices.Min(took[:]) < slices.Max(took[:])*9/10 {
+			p.Errorf("like answers took %s", took)
 		}
 	})
 }

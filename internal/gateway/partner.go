@@ -53,8 +53,8 @@ func (p *partner) limit(bytesPerSecond int64) {
 	p.inward.SetLimit(limit)
 }
 
-// pace waits until n more bytes fit under a cap.
-func pace(ctx context.Context, limiter *rate.Limiter, n int) error {
+// underCap waits until n more bytes fit under a cap.
+func underCap(ctx context.Context, limiter *rate.Limiter, n int) error {
 	for ; n > 0; n -= chunk {
 		if err := limiter.WaitN(ctx, min(n, chunk)); err != nil {
 			return fmt.Errorf("%w: wait under the rate cap: %w", rpc.ErrUnavailable, err)

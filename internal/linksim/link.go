@@ -29,6 +29,9 @@ const (
 // segment is the payload of a packet on an ordinary network.
 const segment = 1448
 
+// remoteBuffer is what a relay holds, on each side of it, of what it sends on a real network.
+const remoteBuffer = 3 * segment
+
 // A Link joins two ends. All connections in one direction share its rate,
 // whichever end opened them. A new link is up.
 type Link struct {
@@ -53,7 +56,12 @@ func New(p Profile) *Link {
 // Forward opens an entrance: connections that one end makes to listen are
 // carried to target at the other end. It returns the address it listens on.
 func (l *Link) Forward(from Side, listen, target string) (string, error) {
-	config := net.ListenConfig{Control: l.shrinkBuffers}
+	// On a real network the relay sends in its gateway's place. What it holds would hide that network from the gateway.
+	buffer, remote := l.profile.queue(), isRemote(target)
+	if remote {
+		buffer = remoteBuffer
+	}
+	config := net.ListenConfig{Control: shrinkTo(buffer)}
 	listener, err := config.Listen(context.Background(), "tcp", listen)
 	if err != nil {
 		return "", fmt.Errorf("open link entrance: %w", err)
@@ -67,29 +75,37 @@ func (l *Link) Forward(from Side, listen, target string) (string, error) {
 			if err != nil {
 				return
 			}
-			l.work.Go(func() { l.carry(from, near, target) })
+			l.work.Go(func() { l.carry(from, near, target, remote) })
 		}
 	})
 	return listener.Addr().String(), nil
 }
 
-// shrinkBuffers keeps the kernel from hiding megabytes ahead of a slow link.
-// Loopback's huge segments would inflate the sender's buffer too.
-func (l *Link) shrinkBuffers(_, _ string, c syscall.RawConn) (err error) {
-	if l.profile.BitsPerSecond == 0 {
-		return nil
-	}
-	if failed := c.Control(func(fd uintptr) {
-		// Some kernels refuse this before a connection exists; the cap holds without it.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segment)
-		err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, l.profile.queue())
-	}); failed != nil {
-		return failed
-	}
-	return err
+func isRemote(target string) bool {
+	address, err := net.ResolveTCPAddr("tcp", target)
+	return err == nil && !address.IP.IsLoopback()
 }
 
-func (l *Link) carry(from Side, near net.Conn, target string) {
+// shrinkTo keeps the kernel from hiding megabytes ahead of a slow link.
+// Loopback's huge segments would inflate the sender's buffer too.
+// A size of 0 leaves them as they are.
+func shrinkTo(size int) func(_, _ string, c syscall.RawConn) error {
+	return func(_, _ string, c syscall.RawConn) (err error) {
+		if size == 0 {
+			return nil
+		}
+		if failed := c.Control(func(fd uintptr) {
+			// Some kernels refuse this before a connection exists; the cap holds without it.
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segment)
+			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, size)
+		}); failed != nil {
+			return failed
+		}
+		return err
+	}
+}
+
+func (l *Link) carry(from Side, near net.Conn, target string, remote bool) {
 	defer near.Close()
 	l.mu.Lock()
 	ctx, hangUp := context.WithCancel(l.up)
@@ -100,16 +116,15 @@ func (l *Link) carry(from Side, near net.Conn, target string) {
 	if ctx.Err() != nil || !out.audible(ctx) || !back.audible(ctx) || !host.Sleep(ctx, l.profile.RoundTrip) {
 		return
 	}
-	dialer := net.Dialer{Control: l.shrinkBuffers, Timeout: 10 * time.Second}
+	dialer := net.Dialer{Control: shrinkTo(l.profile.queue()), Timeout: 10 * time.Second}
 	far, err := dialer.DialContext(ctx, "tcp", target)
 	if err != nil {
 		return
 	}
 	defer far.Close()
-	if !far.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-		// On a real network the relay sends in its gateway's place, so it must not hold megabytes either.
+	if remote {
 		socket.Tune(far)
-		_ = near.(*net.TCPConn).SetReadBuffer(64 << 10) // fails only if closed
+		socket.LimitUnsent(far, remoteBuffer)
 	}
 	defer context.AfterFunc(ctx, func() { near.Close(); far.Close() })()
 	var both sync.WaitGroup

@@ -61,4 +61,9 @@ func (p Profile) window() int {
 
 // queue is the size of each connection's buffer ahead of the bottleneck. The
 // kernel doubles it, so a few busy connections queue about one round trip.
-func (p Profile) queue() int { return max(16<<10, p.bytesIn(p.RoundTrip)/8) }
+func (p Profile) queue() int {
+	if p.BitsPerSecond == 0 {
+		return 0
+	}
+	return max(16<<10, p.bytesIn(p.RoundTrip)/8)
+}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"entente/internal/host"
+	"entente/internal/socket"
 )
 
 // catchUp is how much unused time a wire may make up for. Without it, every
@@ -84,7 +85,7 @@ func (w *wire) relay(ctx context.Context, hangUp func(), dst, src net.Conn) {
 		} else if len(data) == 0 {
 			err = dst.(*net.TCPConn).CloseWrite()
 		} else {
-			_, err = dst.Write(data)
+			_, err = socket.WriteApart(dst, data)
 		}
 		if err != nil {
 			hangUp()

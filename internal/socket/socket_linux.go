@@ -1,7 +1,9 @@
 package socket
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -25,6 +27,29 @@ func Tune(c net.Conn) {
 // LimitUnsent makes a write wait while about this many bytes have yet to be sent.
 func LimitUnsent(c net.Conn, bytes int) {
 	control(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// WriteApart is c.Write, but makes LimitUnsent exact. The kernel heeds that limit only when it starts
+// a new buffer, and would otherwise first add up to 64 KiB to the last one.
+func WriteApart(c net.Conn, p []byte) (n int, err error) {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return c.Write(p)
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	unready := raw.Write(func(fd uintptr) bool {
+		for err = nil; n < len(p) && (err == nil || errors.Is(err, unix.EINTR)); {
+			var sent int
+			if sent, err = unix.SendmsgN(int(fd), p[n:], nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL); err == nil {
+				n += sent
+			}
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return n, cmp.Or(unready, err)
 }
 
 // LimitSegment is a net.Dialer's ControlContext that obeys WithSegment. The limit is

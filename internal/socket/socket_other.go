@@ -15,6 +15,9 @@ func Tune(net.Conn) {}
 // LimitUnsent does nothing here.
 func LimitUnsent(net.Conn, int) {}
 
+// WriteApart is c.Write here.
+func WriteApart(c net.Conn, p []byte) (int, error) { return c.Write(p) }
+
 // LimitSegment does nothing here.
 func LimitSegment(context.Context, string, string, syscall.RawConn) error { return nil }
 

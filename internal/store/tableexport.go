@@ -128,7 +128,7 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 	defer cancel()
 	maker := tables.NewMaker(s.home, min(req.Memory, s.recoding.cache.Limit))
 	add := func(blocks []block.Block) error {
-		defer s.busy()()
+		defer s.cores.takeFor(urgentWork)()
 		for _, b := range blocks {
 			if err := maker.Add(b); err != nil {
 				return err
@@ -136,7 +136,7 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 		}
 		return nil
 	}
-	// They give way to a summary, and leave half of the cores to its judging.
+	// They take turns with a summary's pieces, on half of the cores. Behind its judging the table would be late.
 	var readers errgroup.Group
 	readers.SetLimit((s.bulkCores() + 1) / 2)
 	l := s.layout()

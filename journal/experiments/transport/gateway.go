@@ -88,7 +88,7 @@ func throughGateways(a, b *site, watch rpc.Stream[int], bulk, live int) *score {
 	for i := range 2 * bulk {
 		go func() {
 			for time.Since(s.began) < *lasts {
-				block := trial.Must(fetch.Open(ctx, ends[i%2], blockBytes))
+				block := trial.Must(fetch.Open(ctx, ends[i%2], *blockBytes))
 				trial.Must(io.Copy(s, block))
 				block.Close()
 			}

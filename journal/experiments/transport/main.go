@@ -8,6 +8,8 @@
 // transports are bbr and cubic (TCP), quic (one connection, the trickle first) and
 // quics (one for each stream); or gateway and blind, which are the product's gateways.
 // A rule says when a TCP backlog gives way; see yield.go.
+//
+// Given a command, it runs that beside such links instead; see around.go.
 package main
 
 import (
@@ -30,28 +32,32 @@ import (
 var (
 	lasts      = flag.Duration("for", 150*time.Second, "how long the backlog lasts")
 	links      = flag.String("links", "storm,satellite", "the link profiles")
-	queue      = flag.Float64("queue", 1, "the depth of the bottleneck's queue, in round trips")
+	queue      = flag.Duration("queue", 50*time.Millisecond, "the depth of the bottleneck's queue")
 	messageGap = flag.Duration("gap", 50*time.Millisecond, "the time between the trickle's messages")
 	liveRate   = flag.Int("live", 62_500, "the trickle's bytes a second")
+	blockBytes = flag.Int("block", 1_600_000, "the bytes of one fetch; a stream is idle for a round trip between two")
 	contenders = flag.String("contenders", "bbr:6:1,cubic:6:1,quic:6:1,quics:6:1", "who runs")
 )
 
-var losses = map[string]float64{"storm": 0.01, "satellite": 0.005}
+var losses = map[string]float64{"storm": 0.01, "satellite": 0.005, "thin": 0.02}
 
 const (
-	blockBytes = 1_600_000
 	pieceBytes = 32_000
+	start      = 5 * time.Second
 	// A message that has not come so long after the end is given the delay never.
-	grace, never = 20 * time.Second, 999 * time.Second
+	grace, never = 8 * time.Second, 999 * time.Second
 )
 
 func main() {
 	flag.Parse()
-	fmt.Println("link contender payload% trickle-p50 p99 max")
+	if flag.NArg() > 0 {
+		around(flag.Args())
+		return
+	}
+	fmt.Println("link contender payload% and in the first 5 s, packets% large small dropped, trickle p50 p99 max")
 	var all sync.WaitGroup
 	for name := range strings.SplitSeq(*links, ",") {
-		profile := trial.Must(linksim.Named(name))
-		p := path{profile, losses[name], time.Duration(*queue * float64(profile.RoundTrip))}
+		p := pathNamed(name)
 		for contender := range strings.SplitSeq(*contenders, ",") {
 			all.Go(func() { fmt.Println(name, contender, contest(p, contender)) })
 		}
@@ -59,10 +65,14 @@ func main() {
 	all.Wait()
 }
 
+func pathNamed(name string) path {
+	return path{trial.Must(linksim.Named(name)), losses[name], *queue}
+}
+
 // A score is what has arrived, in both directions.
 type score struct {
-	began time.Time
-	bytes atomic.Int64
+	began        time.Time
+	bytes, first atomic.Int64
 
 	mu     sync.Mutex
 	delays []time.Duration
@@ -71,6 +81,9 @@ type score struct {
 func (s *score) Write(b []byte) (int, error) {
 	if time.Since(s.began) < *lasts {
 		s.bytes.Add(int64(len(b)))
+	}
+	if time.Since(s.began) < start {
+		s.first.Add(int64(len(b)))
 	}
 	return len(b), nil
 }
@@ -86,15 +99,18 @@ func contest(p path, contender string) string {
 	}
 	bulk, live := trial.Must(strconv.Atoi(parts[1])), trial.Must(strconv.Atoi(parts[2]))
 	a, b := newSite("10.0.0.1"), newSite("10.0.0.2")
-	go p.carry(a, b)
-	go p.carry(b, a)
+	var t tally
+	go p.carry(a, b, &t)
+	go p.carry(b, a, &t)
 	var s *score
 	if isGateway {
 		s = throughGateways(a, b, through, bulk, live)
 	} else {
 		s = overStreams(transports[parts[0]](a, b), bulk, live, rules[parts[3]])
 	}
-	time.Sleep(*lasts + grace)
+	time.Sleep(*lasts)
+	wire := [...]int64{t.large.Load(), t.small.Load(), t.dropped.Load()}
+	time.Sleep(grace)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.delays) < 2*int(*lasts / *messageGap) {
@@ -102,8 +118,11 @@ func contest(p path, contender string) string {
 	}
 	slices.Sort(s.delays)
 	at := func(percent int) float64 { return s.delays[(len(s.delays)-1)*percent/100].Seconds() }
-	share := 100 * 8 * float64(s.bytes.Load()) / lasts.Seconds() / float64(2*p.BitsPerSecond)
-	return fmt.Sprintf("%.1f %.2f %.2f %.2f", share, at(50), at(99), at(100))
+	share := func(bytes int64, of time.Duration) float64 {
+		return 100 * 8 * float64(bytes) / of.Seconds() / float64(2*p.BitsPerSecond)
+	}
+	return fmt.Sprintf("%.1f %.0f, %.1f %.1f %.1f, %.2f %.2f %.2f", share(s.bytes.Load()-s.first.Load(), *lasts-start), share(s.first.Load(), start),
+		share(wire[0], *lasts), share(wire[1], *lasts), share(wire[2], *lasts), at(50), at(99), at(100))
 }
 
 // overStreams opens bare streams and starts the traffic.
@@ -140,7 +159,7 @@ func (s *score) backlog(from, to io.ReadWriter, yield func() bool) {
 		piece := make([]byte, pieceBytes)
 		for {
 			trial.Must(io.ReadFull(from, []byte{0}))
-			for range blockBytes / pieceBytes {
+			for range *blockBytes / pieceBytes {
 				for yield() {
 					time.Sleep(50 * time.Millisecond)
 				}
@@ -151,7 +170,7 @@ func (s *score) backlog(from, to io.ReadWriter, yield func() bool) {
 	go func() {
 		for time.Since(s.began) < *lasts {
 			trial.Must(to.Write([]byte{0}))
-			trial.Must(io.CopyN(s, to, blockBytes))
+			trial.Must(io.CopyN(s, to, int64(*blockBytes)))
 		}
 	}()
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -71,7 +72,31 @@ type path struct {
 	queue time.Duration
 }
 
-func (p path) carry(from, to *site) {
+// A tally is the bytes that found the queue full, and those that did not. Small packets are mostly acknowledgements.
+type tally struct{ dropped, small, large atomic.Int64 }
+
+func (p path) carry(from, to *site, t *tally) {
+	send := p.into(func(b []byte) { trial.Must(to.tun.Write(b)) })
+	for {
+		b := from.read()
+		switch n := int64(len(b)); {
+		case !send(b):
+			t.dropped.Add(n)
+		case n < 200:
+			t.small.Add(n)
+		default:
+			t.large.Add(n)
+		}
+	}
+}
+
+func (s *site) read() []byte {
+	b := make([]byte, mtu)
+	return b[:trial.Must(s.tun.Read(b))]
+}
+
+// into returns the path's entrance, which reports whether the queue had room.
+func (p path) into(deliver func([]byte)) (send func([]byte) bool) {
 	type packet struct {
 		due   time.Time
 		bytes []byte
@@ -80,23 +105,22 @@ func (p path) carry(from, to *site) {
 	go func() {
 		for next := range flying {
 			time.Sleep(time.Until(next.due))
-			trial.Must(to.tun.Write(next.bytes))
+			deliver(next.bytes)
 		}
 	}()
 	var free time.Time
-	for {
-		b := make([]byte, mtu)
-		n := trial.Must(from.tun.Read(b))
+	return func(b []byte) bool {
 		now := time.Now()
 		if free.Before(now) {
 			free = now
 		}
 		if free.Sub(now) > p.queue {
-			continue
+			return false
 		}
-		free = free.Add(time.Duration(int64(n) * 8e9 / p.BitsPerSecond))
+		free = free.Add(time.Duration(int64(len(b)) * 8e9 / p.BitsPerSecond))
 		if rand.Float64() >= p.loss {
-			flying <- packet{free.Add(p.RoundTrip / 2), b[:n]}
+			flying <- packet{free.Add(p.RoundTrip / 2), b}
 		}
+		return true
 	}
 }
