@@ -1,0 +1,31 @@
+# A memory budget that holds
+
+## The problem
+
+With `--memory`, queues and caches shrank in proportion, the collector was given a limit, and writes were refused past 70% of it. That did not hold. A store with 340 MiB on a
+32-core machine, sent reports of 200 bytes as fast as it would take them, went past 400 MiB and was killed. In the full merge, a store with 1 GiB peaked at 1,181 MiB, and refused writes for over 4 s.
+
+Heap profiles taken at each new peak showed no queue at fault. The peak was bulk work. Six joins, a status's eight workers, the counter and the picture's merges each sized themselves by the
+number of cores, and each held a block's worth of records. Refusing writes stops none of them. Scratch decoders that were kept for reuse held another 40 to 80 MB.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Fewer cores for each kind of work, by the budget | Not built. There are five kinds, so one core each is still too much at 340 MiB, and at 1 GiB it would slow a merge that has room. |
+| Refuse at a lower mark | Not built. The work that takes the memory is not a call, and cannot be refused. |
+| Admit a job by the heap at the last collection alone | Not built. A job is small when it starts, so all would be let in before the first had grown. |
+| **Each job reserves its largest size, against the measured heap** | Chosen. A job that has grown is counted twice, which is the safe side. One job can always run, and so can another if none has begun or ended for 2 s, since a job may be waiting for a peer's. |
+
+## What each step gave
+
+| | Peak, of 340 MiB | Statuses answered within 2 s, in the 30 s after the writes |
+| --- | --- | --- |
+| Before | 370, or killed at 400 | 8, 23 |
+| Reservations, and scratch buffers let go from 55% | 320 | 2, 15 |
+| A scan's workers wait their turn; counting and judging go before joins and merges | under 400; not measured more closely | 25 |
+
+The first version made a status's extra workers give up when there was no room. Joins, which nobody waits for, then held all of it, and the status was left one worker. The last row is three changes
+together, with a pass that no longer holds a busy thing whole. The machine was shared, and its load moved the second column a good deal.
+
+With reservations alone, the stores of the full merge under traffic stayed under 970 MiB of their 1 GiB.
