@@ -12,6 +12,7 @@ import (
 type head struct {
 	tellers extent
 	traits  uint8
+	label   uint64 // the sum of the entries' labels
 	words   []string
 	eras    []era
 	moulds  []mould
@@ -66,7 +67,7 @@ func (r *Run) readHead() (*head, error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		h := &head{tellers: in.extent(int(in.Number())), traits: in.Byte()}
+		h := &head{tellers: in.extent(int(in.Number())), traits: in.Byte(), label: in.Bits()}
 		h.words, in.cursor.head = readList(&in, in.Text), h
 		h.eras = readList(&in, func() era { return era{Era: record.Era(in.Bits()), ms: in.Signed(), tick: int32(in.Signed())} })
 		h.moulds = readList(&in, func() mould { return in.mould(h.eras) })
@@ -77,7 +78,7 @@ func (r *Run) readHead() (*head, error) {
 			at += p.Size
 			return p
 		})
-		return h, r.head.Size + 16*len(h.words) + 24*len(h.eras) + 64*len(h.moulds) + 64*len(h.pages), in.cursor.err
+		return h, r.head.Size + 16*len(h.words) + 24*len(h.eras) + 96*len(h.moulds) + 64*len(h.pages), in.cursor.err
 	})
 }
 
@@ -92,6 +93,15 @@ func readList[T any](in *Reader, read func() T) []T {
 		list[i] = read()
 	}
 	return list
+}
+
+// Label returns the sum of the labels of the run's entries.
+func (r *Run) Label() (uint64, error) {
+	h, err := r.readHead()
+	if err != nil {
+		return 0, err
+	}
+	return h.label, nil
 }
 
 // HasEra reports whether any claim of the run lies in an era that wanted accepts.

@@ -77,12 +77,20 @@ var widthCodes = func() (codes [fields][65]uint8) {
 	return codes
 }()
 
-// layoutOf takes the code of each field's width.
-func layoutOf(codes uint32) (l layout) {
-	for field := range widths {
-		l |= layout(widths[field][codes>>(4*field)&15]) << (8 * field)
+// widthPairs has the widths of two fields, by the byte of their codes.
+var widthPairs = func() (pairs [fields / 2][256]uint16) {
+	for pair := range pairs {
+		for codes := range pairs[pair] {
+			pairs[pair][codes] = uint16(widths[2*pair][codes&15]) | uint16(widths[2*pair+1][codes>>4])<<8
+		}
 	}
-	return l
+	return pairs
+}()
+
+// layoutOf takes the code of each field's width.
+func layoutOf(codes uint32) layout {
+	return layout(widthPairs[0][uint8(codes)]) | layout(widthPairs[1][uint8(codes>>8)])<<16 |
+		layout(widthPairs[2][uint8(codes>>16)])<<32 | layout(widthPairs[3][codes>>24])<<48
 }
 
 // present returns the layout with all ones in the fields that a claim of this form has.
@@ -99,10 +107,15 @@ func (f form) present() layout {
 }
 
 // A mould is a shape made ready for decoding.
+// A field that a claim lacks is read as zero, and these turn that into none, with no branch.
 type mould struct {
 	shape
-	zero    era
-	present layout
+	present                layout
+	era                    record.Era
+	latest                 int32 // when its number is zero
+	bounded, earliest      int32 // all ones and zero, or zero and none
+	reading, perTick, unit int64 // in microseconds
+	sign                   int64
 }
 
 // mostShapes is how many shapes a run has before no more get a text.
@@ -151,7 +164,24 @@ func (s *shape) appendTo(b []byte) []byte {
 
 func (r *Reader) mould(eras []era) (m mould) {
 	m.kind, m.lineage, m.marks = record.Kind(r.Byte()), verdict.Lineage(r.Byte()), uint16(r.Number())
-	m.zero, m.exp, m.text, m.present = pick(r, eras, r.Number()), int16(r.Signed()), r.Text(), m.form.present()
+	zero := pick(r, eras, r.Number())
+	m.exp, m.text, m.present, m.era = int16(r.Signed()), r.Text(), m.form.present(), zero.Era
+	m.latest, m.earliest, m.reading, m.unit = record.NoLatest, record.NoEarliest, record.NoReading, 1000
+	if m.marks&hasLatest != 0 {
+		m.latest = zero.tick
+	}
+	if m.marks&hasEarliest != 0 {
+		m.bounded, m.earliest = -1, 0
+	}
+	if m.marks&hasReading != 0 {
+		m.reading, m.perTick = 1000*zero.ms, 1000*tickMS
+	}
+	if m.marks&readsMicroseconds != 0 {
+		m.unit = 1
+	}
+	if m.marks&isNegative != 0 {
+		m.sign = -1
+	}
 	if m.lineage > verdict.Unreadable {
 		r.fail()
 	}

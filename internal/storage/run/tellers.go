@@ -135,20 +135,6 @@ func (all roll) known(n uint64) *record.Teller {
 	return nil
 }
 
-// tellers gives claims the tellers at some places. In a loop this short, the cache misses overlap.
-func (c *Cursor) tellers(claims []Claim, places []uint64) (ok bool) {
-	for i, n := range places {
-		t := c.roll.known(n)
-		if t == nil {
-			if t = c.teller(n); t == nil {
-				return false
-			}
-		}
-		claims[i].Teller = t
-	}
-	return true
-}
-
 // teller returns the teller at a place in the table, or nil after an error.
 func (c *Cursor) teller(n uint64) *record.Teller {
 	if t := c.roll.known(n); t != nil {

@@ -12,7 +12,7 @@ import (
 
 // Format is the version of a run's bytes. It rises with any change to them, to a
 // label, or to which claims a run keeps. A run of another version is built again.
-const Format = 4
+const Format = 5
 
 const (
 	pageSize     = 4 << 10 // a page ends with the entry that takes it past this
@@ -63,6 +63,7 @@ type Writer struct {
 	page      int    // where the open page begins
 	thing     string // of its last entry
 	traits    uint8
+	label     uint64
 
 	words   []string
 	wordIDs map[string]int
@@ -206,6 +207,7 @@ func (w *Writer) End(key Key, label uint64) {
 	if key.Fact {
 		w.out = w.appendWord(w.out, key.Attribute)
 	}
+	w.label += label >> (64 - 8*labelBytes) << (64 - 8*labelBytes)
 	w.out = binary.LittleEndian.AppendUint64(w.out, label>>(64-8*labelBytes))[:len(w.out)+labelBytes]
 	w.out = append(binary.AppendUvarint(w.out, uint64(len(w.body))), w.body...)
 	if w.body = w.body[:0]; len(w.out)-w.page >= pageSize {
@@ -245,7 +247,7 @@ func (w *Writer) Close() []byte {
 	w.endPage()
 	tellers := w.appendTellers(nil)
 	head := append(appendExtent(binary.AppendUvarint(nil, uint64(len(w.out))), tellers), w.traits)
-	head = appendList(head, w.words, appendText)
+	head = appendList(binary.LittleEndian.AppendUint64(head, w.label), w.words, appendText)
 	head = appendList(head, w.eras, func(b []byte, e era) []byte {
 		return binary.AppendVarint(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, uint64(e.Era)), e.ms), int64(e.tick))
 	})

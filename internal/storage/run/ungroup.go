@@ -1,0 +1,180 @@
+package run
+
+import (
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"entente/internal/record"
+)
+
+// A group is read in three short loops that call nothing, so that their variables stay in registers. The first
+// leaves each number in its claim's own field, and the places of the shape and teller in its era.
+
+// Claims appends a body of claims to some.
+func (r *Reader) Claims(claims []Claim) []Claim {
+	for r.More() {
+		l := layoutOf(uint32(r.fixed(4)))
+		from := len(claims)
+		n := int(r.cursor.buffer[r.at]%groupClaims) + 1
+		if claims = slices.Grow(claims, n)[:from+n]; !r.group(l, claims[from:]) {
+			r.fail()
+			return claims[:from]
+		}
+	}
+	return claims
+}
+
+func (r *Reader) group(l layout, claims []Claim) (ok bool) {
+	c := r.cursor
+	in, unpack := bitsOf(c.buffer[r.at:r.end+slack]), unpackWide
+	if l.isNarrow() {
+		unpack = unpackNarrow
+	}
+	size := (unpack(in, l, c.head.moulds, claims) + 7) / 8
+	if size == 0 || size > in.last || !c.tellers(claims) {
+		return false
+	}
+	r.at += int(size)
+	var marks [groupClaims]uint16
+	if fill(c.head.moulds, claims, &marks)&hasTail == 0 {
+		return true
+	}
+	for i := range claims {
+		if marks[i]&hasLongMantissa != 0 {
+			claims[i].Value.Mant = r.Signed()
+		}
+		if marks[i]&hasOwnText != 0 {
+			claims[i].Value.Text = r.Text()
+		}
+		if marks[i]&hasExtra != 0 {
+			r.extra(&claims[i])
+		}
+	}
+	return true
+}
+
+// packedBits are some bytes, of which any up to the last can begin a word.
+type packedBits struct {
+	first unsafe.Pointer
+	last  uint
+}
+
+func bitsOf(b []byte) packedBits { return packedBits{unsafe.Pointer(&b[0]), uint(len(b) - slack)} }
+
+// from returns at least narrow bits. Past the end they mean nothing.
+func (b packedBits) from(bit uint) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(b.first, min(bit/8, b.last)))[:]) >> (bit % 8)
+}
+
+// masks has a mask of each width.
+var masks = func() (all [256]uint64) {
+	for width := range all {
+		all[width] = 1<<width - 1
+	}
+	return all
+}()
+
+func (l layout) width(field int) uint { return uint(uint8(l >> (8 * field))) }
+
+// isNarrow reports whether unpackNarrow can read a claim in its four loads.
+func (l layout) isNarrow() bool {
+	return max(l.width(shapeField)+l.width(tellerField)+l.width(seqField), l.width(latestField)+l.width(widthField), l.width(readingField)) <= narrow
+}
+
+// unpackNarrow returns the bits of the group, or zero if it names a shape that the run lacks.
+func unpackNarrow(in packedBits, l layout, moulds []mould, claims []Claim) (bit uint) {
+	bit = groupBits
+	for i := range claims {
+		c, word := &claims[i], in.from(bit)
+		shape := word & masks[l.width(shapeField)]
+		if shape >= uint64(len(moulds)) {
+			return 0
+		}
+		own := l & moulds[shape].present
+		word >>= own.width(shapeField) % 64
+		c.Stamp.Era = record.Era(word&masks[own.width(tellerField)]<<32 | shape)
+		c.Seq = word >> (own.width(tellerField) % 64) & masks[own.width(seqField)]
+		ends := own * 0x0101010101010101 // of each field, which a byte holds
+
+		word = in.from(bit + ends.width(seqField))
+		c.Stamp.Latest = int32(word & masks[own.width(latestField)])
+		c.Stamp.Earliest = int32(word >> (own.width(latestField) % 64) & masks[own.width(widthField)])
+		c.Reading = int64(in.from(bit+ends.width(widthField)) & masks[own.width(readingField)])
+
+		word = in.from(bit + ends.width(readingField))
+		c.Value.Mant = int64(word & masks[own.width(mantissaField)])
+		c.Confidence = uint8(word >> (own.width(mantissaField) % 64) & masks[own.width(confidenceField)])
+		bit += ends.width(confidenceField)
+	}
+	return bit
+}
+
+// unpackWide is unpackNarrow for any layout.
+func unpackWide(in packedBits, l layout, moulds []mould, claims []Claim) (bit uint) {
+	bit = groupBits
+	next := func(l layout, field int) uint64 {
+		width := l.width(field)
+		n := (in.from(bit)&masks[32] | in.from(bit+32)<<32) & masks[width]
+		bit += width
+		return n
+	}
+	for i := range claims {
+		shape := next(l, shapeField)
+		if shape >= uint64(len(moulds)) {
+			return 0
+		}
+		c, own := &claims[i], l&moulds[shape].present
+		c.Stamp.Era, c.Seq = record.Era(next(own, tellerField)<<32|shape), next(own, seqField)
+		c.Stamp.Latest, c.Stamp.Earliest, c.Reading = int32(next(own, latestField)), int32(next(own, widthField)), int64(next(own, readingField))
+		c.Value.Mant, c.Confidence = int64(next(own, mantissaField)), uint8(next(own, confidenceField))
+	}
+	return bit
+}
+
+// tellers gives unpacked claims their tellers.
+func (c *Cursor) tellers(claims []Claim) (ok bool) {
+	for claims = c.roll.give(claims); len(claims) > 0; claims = c.roll.give(claims) {
+		if c.teller(uint64(claims[0].Stamp.Era>>32)) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// give returns the claims from the first whose teller has not been looked up.
+func (all roll) give(claims []Claim) (rest []Claim) {
+	for i := range claims {
+		c := &claims[i]
+		if c.Teller = all.known(uint64(c.Stamp.Era >> 32)); c.Teller == nil {
+			return claims[i:]
+		}
+	}
+	return nil
+}
+
+// fill turns unpacked numbers into what they stand for. It notes each claim's marks, and returns them together.
+func fill(moulds []mould, claims []Claim, marks *[groupClaims]uint16) (all uint16) {
+	for i := range claims {
+		c := &claims[i]
+		m := &moulds[uint32(c.Stamp.Era)]
+		marks[i&(groupClaims-1)] = m.marks
+		all |= m.marks
+		latest := m.latest + int32(unzigzag(uint64(uint32(c.Stamp.Latest))))
+		c.Stamp.Era = m.era
+		c.Stamp.Latest = latest
+		c.Stamp.Earliest = (latest-c.Stamp.Earliest)&m.bounded | m.earliest
+		c.Reading = m.reading + int64(latest)*m.perTick + unzigzag(uint64(c.Reading))*m.unit
+		c.Value.Text = m.text
+		c.Value.Mant ^= m.sign
+		c.Value.Exp = m.exp
+		c.Value.Kind = m.kind
+		c.Lineage = m.lineage
+		c.Marks = 0
+		c.HomeOnly = m.marks&isHomeOnly != 0
+		if c.Extra != nil || c.Ref != "" { // a pointer is dear to write during a collection
+			c.Extra, c.Ref = nil, ""
+		}
+	}
+	return all
+}
