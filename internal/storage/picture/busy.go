@@ -101,7 +101,10 @@ func (m *memory) catchUp(b *bench, s *snapshot, call summons) error {
 // It reports whether it could, and use was content.
 func (f *busy) with(b *bench, s *snapshot, call summons, use func() bool) (bool, error) {
 	defer f.turn.take()()
-	defer func() { f.bytes.Store(int64(f.fact.bytes() + f.place.bytes())) }()
+	defer func() {
+		f.bytes.Store(int64(f.fact.bytes() + f.place.bytes()))
+		f.warm.Store(int64(len(b.entry.Claims)))
+	}()
 	if f.generation < s.generation || f.generation == s.generation && f.serial <= s.serial {
 		if err := f.catchUp(b, s, call); err != nil {
 			return false, err

@@ -21,7 +21,7 @@ type crowd struct {
 
 // A berth is what a crowd knows of a busy key.
 type berth struct {
-	bytes atomic.Int64 // as its last user left it
+	bytes, warm atomic.Int64 // as its last user left it
 
 	used         time.Time
 	claims, size int
@@ -39,6 +39,7 @@ func (c *crowd) find(key run.Key, claims int, admit bool) *busy {
 		}
 		f = &busy{turn: make(turn, 1)}
 		f.bytes.Store(int64(claims * claimBytes))
+		f.warm.Store(int64(claims))
 		c.facts[run.Key{Thing: strings.Clone(key.Thing), Attribute: strings.Clone(key.Attribute), Fact: key.Fact}] = f
 		c.smallest = min(c.smallest, claims)
 	}

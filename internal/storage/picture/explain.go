@@ -35,10 +35,13 @@ func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (a
 	return verdicts[0], true
 }
 
-var errLarge = errors.New("the fact has many claims, and is not kept as a busy one")
+// A fact with so many times the claims of a busy one, and those not frozen, takes over a millisecond.
+const longSitting = 8
 
-// fact returns one verdict or none. Unless it may judge a large fact whole, it fails for one with errLarge.
-func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, whole bool) (verdicts []answer.Verdict, err error) {
+var errLarge = errors.New("the fact has many claims to judge")
+
+// fact returns one verdict or none. Unless it is a sitting's, it fails with errLarge for one that would take long.
+func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, sitting bool) (verdicts []answer.Verdict, err error) {
 	b := takeBench()
 	defer benches.GiveBack(b)
 	err = p.attempt(func() error {
@@ -51,8 +54,11 @@ func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, wh
 		if verdicts = nil; s.label(call.key) == 0 {
 			return s.cursors.Err()
 		}
-		f := p.busy(s, call)
-		if f == nil && !whole && s.size(call.key) >= p.picture.BusyClaims {
+		f, work := p.busy(s, call), s.size(call.key)
+		if f != nil {
+			work = int(f.warm.Load())
+		}
+		if !sitting && work >= longSitting*p.picture.BusyClaims {
 			return errLarge
 		}
 		return f.seat(b, s, call, func() { verdicts = []answer.Verdict{b.explain(policy, inputs)} })
@@ -69,11 +75,17 @@ func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inp
 	b := takeBench()
 	defer benches.GiveBack(b)
 	verdicts := []answer.Verdict{}
-	err := p.facts(&b.entry, thingFrom(name, after), func() bool {
-		if after == "" || b.entry.Key.Attribute != after {
-			verdicts = append(verdicts, b.explain(policy, inputs))
+	err := p.keys(thingFrom(name, after), func(s *snapshot, key run.Key) (bool, error) {
+		if after != "" && key.Attribute == after || s.label(key) == 0 {
+			return true, s.cursors.Err()
 		}
-		return len(verdicts) < n
+		var v answer.Verdict
+		call := summons{key: key, policy: policy, listed: inputs.end(), admit: true}
+		err := p.busy(s, call).seat(b, s, call, func() { v = b.explain(policy, inputs) })
+		if err == nil {
+			verdicts = append(verdicts, v)
+		}
+		return len(verdicts) < n, err
 	})
 	if err == nil && len(verdicts) > 0 {
 		verdicts, err = p.situated(b, policy, verdicts)

@@ -18,14 +18,15 @@ func (p *Partition) HomeOnlySources(name string) map[string]bool {
 	}
 	b := takeBench()
 	defer benches.GiveBack(b)
-	e := &b.entry
-	p.note(p.facts(e, thingFrom(name, ""), func() bool {
-		for i := range e.Claims {
-			if c := &e.Claims[i]; c.HomeOnly {
-				sources[c.Teller.Source] = true
+	p.note(p.keys(thingFrom(name, ""), func(s *snapshot, key run.Key) (bool, error) {
+		call := summons{key: key, policy: p.Policy()}
+		return true, p.busy(s, call).seat(b, s, call, func() {
+			for i := range b.entry.Claims { // a home-only one is never frozen
+				if c := &b.entry.Claims[i]; c.HomeOnly {
+					sources[c.Teller.Source] = true
+				}
 			}
-		}
-		return true
+		})
 	}))
 	return sources
 }

@@ -77,7 +77,7 @@ func (f *liveFact) freeze(b *bench, policy *verdict.Policy, summarized bool) {
 	claims, n := b.entry.Claims, 0
 	for i := range claims {
 		// Beside a summary, any hazard in sight can queue a fact.
-		frozen[i] = frozen[i] && !spent[i] && !claims[i].HomeOnly && (!summarized || claims[i].Lineage != verdict.Repeat)
+		frozen[i] = frozen[i] && !spent[i] && (!summarized || claims[i].Lineage != verdict.Repeat)
 		n += int(mark(frozen[i], 1))
 	}
 	f.cold.grow(n)
@@ -119,7 +119,9 @@ func (b *bench) findFrozen(policy *verdict.Policy) (frozen, spent []bool) {
 	b.entry.Claims = append(b.entry.Claims[:0], all...)
 	frozen, spent = look()
 	for i, k := 0, 0; i < len(all); i++ {
-		if !all[i].HomeOnly {
+		if all[i].HomeOnly {
+			frozen[i], spent[i] = false, false // see HomeOnlySources
+		} else {
 			frozen[i], spent[i] = frozen[i] && frozenToo[k] && shared[k] == b.inputs[i], spent[i] && spentToo[k]
 			k++
 		}

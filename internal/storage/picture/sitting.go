@@ -10,9 +10,8 @@ import (
 	"entente/internal/verdict"
 )
 
-// sittings keeps readers of large facts that must be judged whole from taking over a store.
-// The busiest
-// facts have the most claims and the most readers, so their cost grows with the
+// sittings keeps readers of facts with many live claims from taking over a store's cores and memory.
+// The busiest facts have the most claims and the most readers, so their cost grows with the
 // square of the network. They get a third of the cores, and when that is not
 // enough, those who wait with the same question share one judgement.
 type sittings struct {

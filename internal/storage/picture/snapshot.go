@@ -167,7 +167,7 @@ func gatherPart(e *run.Entry, c *run.Cursor, isRow bool) {
 
 // size returns about how many claims a fact has.
 func (s *snapshot) size(key run.Key) (claims int) {
-	const claimBytes = 14
+	const claimBytes = 11
 	for _, i := range s.seek(key) {
 		claims += 1 + s.cursors[i].Size()/claimBytes
 	}
@@ -232,6 +232,14 @@ func thingFrom(thing, attribute string) walk {
 
 // facts fills e with each fact of a walk once, until visit returns false.
 func (p *partition) facts(e *run.Entry, w walk, visit func() bool) error {
+	return p.keys(w, func(s *snapshot, key run.Key) (bool, error) {
+		found, err := s.gather(e, key)
+		return err != nil || !found || visit(), err
+	})
+}
+
+// keys visits each fact of a walk, until visit wants no more. It visits one again only if that failed.
+func (p *partition) keys(w walk, visit func(*snapshot, run.Key) (more bool, _ error)) error {
 	cursor, among := (*run.Run).Scan, (*run.Table).Rows
 	if w.oneThing {
 		cursor, among = (*run.Run).Lookup, func(t *run.Table) iter.Seq[*run.Row] { return t.RowsOf(w.from.Thing) }
@@ -257,13 +265,10 @@ func (p *partition) facts(e *run.Entry, w walk, visit func() bool) error {
 		var visited run.Key
 		for key, ok := s.next(); ok && (!w.oneThing || key.Thing == w.from.Thing); key, ok = s.next() {
 			if key.Fact {
-				found, err := s.gather(e, key)
-				if err != nil {
+				if more, err := visit(s, key); err != nil || !more {
 					return err
 				}
-				if visited, last = key, &visited; found && !visit() {
-					return nil
-				}
+				visited, last = key, &visited
 			}
 			s.pass(key)
 		}

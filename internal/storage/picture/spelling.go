@@ -82,13 +82,10 @@ func (p *partition) lastSerial() uint64 {
 
 // Holds reports whether anything was reported on a fact or, if the key has no attribute, on a thing.
 func (p *Partition) Holds(key answer.Key) (held bool) {
-	var e run.Entry
-	if key.Attribute != "" {
-		held, err := p.entry(&e, keyOf(key))
-		p.note(err)
-		return held
-	}
-	p.note(p.facts(&e, thingFrom(key.Thing, ""), func() bool { held = true; return false }))
+	p.note(p.keys(thingFrom(key.Thing, key.Attribute), func(s *snapshot, at run.Key) (bool, error) {
+		held = s.label(at) != 0 && (key.Attribute == "" || at.Attribute == key.Attribute)
+		return !held && key.Attribute == "", s.cursors.Err()
+	}))
 	return held
 }
 
