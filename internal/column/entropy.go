@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"sync"
 
 	"github.com/klauspost/compress/fse"
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
+
+	"entente/internal/spare"
 )
 
 // The ways to pack a stream.
@@ -35,15 +36,23 @@ type packer struct {
 	frame   bytes.Buffer
 }
 
-var packers = sync.Pool{New: func() any {
+// packers are kept, since an encoder's tables take megabytes, and new reports are packed many times a second.
+var packers spare.List[packer]
+
+func takePacker() *packer {
+	p := packers.Take()
+	if p.zstd != nil {
+		return p
+	}
 	z, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
 		zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(1<<21))
 	if err != nil {
 		panic(err) // the options are constants
 	}
 	// Small FSE tables are quicker to build, and a page has dozens.
-	return &packer{zstd: z, fse: fse.Scratch{TableLog: 9}, huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone}}
-}}
+	p.zstd, p.fse.TableLog, p.huffman.Reuse = z, 9, huff0.ReusePolicyNone
+	return p
+}
 
 // pack appends a stream in its shortest packing. Only text is offered to zstd,
 // because tokens rarely repeat in sequence.

@@ -10,7 +10,7 @@ import (
 // common byte takes no whole bits. Streams of nearly one byte try that hardest.
 func TestLopsidedStreamsRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
-	p, r := packers.Get().(*packer), new(reader)
+	p, r := takePacker(), new(reader)
 	used := map[int]bool{}
 	for range 4000 {
 		data := bytes.Repeat([]byte{byte(random.IntN(256))}, 1+random.IntN(1<<random.IntN(16)))

@@ -51,8 +51,8 @@ func (w *writer) text(s stream, before, text string) {
 
 // flush appends the section of the first n streams to dst, and empties w.
 func (w *writer) flush(dst []byte, n stream) []byte {
-	p := packers.Get().(*packer)
-	defer packers.Put(p)
+	p := takePacker()
+	defer packers.GiveBack(p)
 	section := make([]byte, (n+7)/8)
 	for s := range n {
 		if data := w.streams[s]; len(data) > 0 {
