@@ -41,6 +41,7 @@ type commissions struct {
 type summarising struct {
 	far         bool // the last watch took as long to answer as by satellite
 	awaitsPoint bool // some partition's summary can be asked for as soon as it has one
+	gauging     bool // the links' rate is about to decide whether there is a summary
 	abandoned   bool // some queued wants are of commissions that have been given up
 	patching    patching
 	wire        summary.Wire
@@ -78,6 +79,7 @@ func (im *importer) summarise() {
 	}
 	im.gauge(&forecast, now)
 	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast), slight: s.Summaries.Slight(forecast)}
+	im.gauging = !forecast.Begun && awaited == 0 && forecast.Gauging()
 	im.tell(awaited, forecast)
 	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
 		r.patch, im.patching = true, patching{began: now}
@@ -242,7 +244,7 @@ func (im *importer) send(c *commission, history schedule.Backlog) {
 	key, other := c.piece.Scope.Key, history.All-history.Urgent
 	sh := &im.shares[key.Partition]
 	sh.commission, c.asking = c, make(chan struct{}, 1)
-	for kind, bytes := range [...]int64{schedule.UrgentRows: history.Urgent, schedule.HazardRows: other / 2, schedule.OtherRows: other / 2, schedule.Patch: history.All} {
+	for kind, bytes := range [...]int64{schedule.UrgentRows: history.Urgent, schedule.HazardRows: other * 3 / 4, schedule.OtherRows: other / 4, schedule.Patch: history.All} {
 		if tiers := tiersOf[kind]; c.missing&tiers != 0 && c.opening == (tiers != summary.All) {
 			im.scheduler.Put(schedule.Want{Span: pieceName(key, tiers), From: sh.from, Bytes: overhead + bytes/smaller, After: time.Now(), Kind: schedule.Kind(kind), Commission: c})
 		}

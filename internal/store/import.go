@@ -96,9 +96,9 @@ func (im *importer) run(ctx context.Context) {
 	im.tasks.Go(func() { im.fillOrders(ctx) })
 	for {
 		routes, board, standing := s.Routes.Changed(), s.Board.Changed(), s.standing.changed.Wait()
-		im.arrange(ctx)
+		again := im.arrange(ctx)
 		im.wake.Raise()
-		t := time.NewTimer(250 * time.Millisecond)
+		t := time.NewTimer(again)
 		select {
 		case <-routes:
 		case <-board:
@@ -112,7 +112,8 @@ func (im *importer) run(ctx context.Context) {
 }
 
 // arrange starts and stops sessions, so that each partition that this store leads, and can store, has one.
-func (im *importer) arrange(ctx context.Context) {
+// It returns how soon to call it again.
+func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	s := im.store
 	state, l, losses := s.Board.State(), s.layout(), s.standing.lossCounts()
 	theirs, paused := state.Map(im.partner), state.Paused(im.partner)
@@ -156,6 +157,10 @@ func (im *importer) arrange(ctx context.Context) {
 			im.tasks.Go(session.run)
 		}
 	}
+	if im.gauging {
+		return 40 * time.Millisecond
+	}
+	return 250 * time.Millisecond
 }
 
 // wants reports whether a want is of the store that its partition is taken from, and of its commission if of any. The caller holds im.mu.

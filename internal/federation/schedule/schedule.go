@@ -38,8 +38,6 @@ const (
 	// A job is sized to take jobTime, within leastJob and mostJob bytes.
 	jobTime           = 4 * time.Second
 	leastJob, mostJob = 16 << 10, 4 << 20
-	// coldJob is the bytes of a summary that a job may have, however little has been measured.
-	coldJob = 512 << 10
 	// On choked links it takes chokedJobTime, however few bytes that is. TCP would send more
 	// at once than their queues hold, so the size of a job has to be its window.
 	chokedJobTime = 2 * time.Second
@@ -250,9 +248,7 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			Bytes:   min(max(int64(each*jobTime.Seconds()), leastJob), mostJob),
 		}
 		if r.isSummary() {
-			// Each tier is waited for by itself, so its streams too should finish together. It comes while the
-			// links are cold, and jobs sized by what those have carried so far would keep them so.
-			budget.Bytes = min(max(budget.Bytes, coldJob), max(s.lines[r].bytes/int64(limits.Streams), int64(each), coldJob/4))
+			budget.Bytes = s.pieceBytes(r, limits.Streams)
 		}
 		if s.choked {
 			budget.Bytes = 1 + int64(s.rate(l)*chokedJobTime.Seconds())

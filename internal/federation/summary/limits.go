@@ -16,6 +16,9 @@ const longWait = 30 * time.Second
 // leastHistory is the bytes of a partition's backlog below which no piece is worth its signature and its call.
 const leastHistory = 4 << 10
 
+// leastBacklog is the mean of those bytes from which a backlog may be summarised.
+const leastBacklog = 8 * leastHistory
+
 // A Forecast is what an importer knows of its backlog and its links.
 type Forecast struct {
 	Bytes      int64
@@ -79,7 +82,7 @@ func (l Limits) Worth(f Forecast) bool {
 		return f.Bytes > 0
 	case f.Begun:
 		return !l.Needless(f)
-	case f.Bytes < 8*leastHistory*int64(f.Partitions):
+	case f.Bytes < leastBacklog*int64(f.Partitions):
 		// Many of them would gain little or nothing, and the picture waits for the last.
 		return false
 	case f.FarLinks > 0 && f.Measured < settled:
@@ -126,4 +129,9 @@ func (l Limits) PatchEvery(bytes int64, rate float64) time.Duration {
 		return 2 * time.Second
 	}
 	return min(max(soonestPatch, 10*Forecast{Bytes: bytes, Rate: rate}.wait()), latestPatch)
+}
+
+// Gauging reports whether the rate is being found, for a backlog that may turn out worth a summary.
+func (f Forecast) Gauging() bool {
+	return f.Measured > 0 && f.Measured < settled && f.Bytes >= leastBacklog*int64(max(f.Partitions, 1))
 }
