@@ -128,6 +128,7 @@ func (g *Gateway) Register(home *http.ServeMux) {
 		g.otherRelease.Do(func() { g.Log.Error("refused a call", "caller", p.Node, "error", rpc.ErrVersion) })
 	})
 	route.Watch.Handle(home, g.watch)
+	route.RoundTrip.Handle(home, g.roundTrip)
 	Report.Handle(home, func(context.Context, struct{}) (Stats, error) { return g.Stats(), nil })
 	home.HandleFunc("POST "+route.Prefix+"{partner}/{store}"+rpc.Version+"{method...}", g.callOut)
 }

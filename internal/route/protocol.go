@@ -24,6 +24,9 @@ type Links map[string]string
 // the same call tells each end that the other is alive.
 const Watch rpc.Method[Links, Links] = "watch"
 
+// RoundTrip asks a gateway for the least round trip of its links to a partner. It is 0 until one has been timed.
+const RoundTrip rpc.Method[string, time.Duration] = "round-trip"
+
 const (
 	// Hold is the longest that a gateway keeps a Watch waiting.
 	Hold = 750 * time.Millisecond

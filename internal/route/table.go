@@ -102,6 +102,12 @@ func (t *Table) Endpoint(gateway, partner, store string) rpc.Endpoint {
 	}
 }
 
+// Near reports whether a gateway has timed a round trip to a partner at under some bound.
+func (t *Table) Near(ctx context.Context, gateway, partner string, bound time.Duration) bool {
+	trip, err := RoundTrip.Call(ctx, rpc.Endpoint{Transport: through{t, gateway}, URL: "https://gateway"}, partner)
+	return err == nil && trip > 0 && trip < bound
+}
+
 // GatewayOf returns the gateway of what Endpoint returned, and "" for any other.
 func GatewayOf(e rpc.Endpoint) string {
 	th, _ := e.Transport.(through)

@@ -52,6 +52,9 @@ type summarising struct {
 	declined int
 }
 
+// lastVerdicts is about how long the last of the first pieces take to be judged. A round of patches would slow that.
+const lastVerdicts = 2 * time.Second
+
 // patching paces an importer's rounds of patches.
 type patching struct {
 	began time.Time
@@ -81,7 +84,7 @@ func (im *importer) summarise() {
 	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast), slight: s.Summaries.Slight(forecast)}
 	im.gauging = !forecast.Begun && awaited == 0 && forecast.Gauging()
 	im.tell(awaited, forecast)
-	if awaited == 0 && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
+	if awaited == 0 && now.Sub(im.began) > im.took+lastVerdicts && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
 		r.patch, im.patching = true, patching{began: now}
 	}
 	var places schedule.Places

@@ -154,8 +154,10 @@ func (se *session) watch(gateway string) error {
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	// A busy store or a lost packet makes an answer late too.
+	far := answered > farAway && !s.Routes.Near(ctx, gateway, im.partner, farAway)
 	im.mu.Lock()
-	im.far = answered > farAway
+	im.far = far
 	im.mu.Unlock()
 	in, err := zstd.NewReader(attested, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(watchWindow), zstd.WithDecoderLowmem(true))
 	if err != nil {
