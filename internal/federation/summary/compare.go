@@ -117,8 +117,8 @@ func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
 	if err != nil {
 		return nil, err
 	}
-	stock := h.Picture.Stock(key.Origin, key.Partition)
-	defer stock.Empty()
+	again := remaker{stock: h.Picture.Stock(key.Origin, key.Partition)}
+	defer again.stock.Empty()
 	for _, l := range d.links {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -126,7 +126,7 @@ func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
 		var differences []format.Difference
 		p, why := h.files.read(l.place)
 		if why == nil {
-			differences, why = h.compare(stock, d, p, new(all.fit(&p.Scope)))
+			differences, why = h.compare(&again, d, p, new(all.fit(&p.Scope)))
 		}
 		if len(differences) > 0 {
 			return &Lie{retiredPrefix + l.place.file.name, differences}, nil
@@ -136,7 +136,23 @@ func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
 	return nil, err
 }
 
-func (h *Holder) compare(stock *picture.Stock, d Due, p *Piece, f *fit) ([]format.Difference, error) {
+// A remaker makes a chain's bodies in turn. Two of the tiers come of the same work.
+type remaker struct {
+	stock  *picture.Stock
+	policy *verdict.Policy
+	scope  digest
+	made   map[Tiers][]byte // of those
+}
+
+func (r *remaker) body(policy *verdict.Policy, scope *Scope, tiers Tiers) (_ []byte, err error) {
+	if name := digestOf(scope); r.made[tiers] == nil || r.policy != policy || r.scope != name {
+		r.policy, r.scope = policy, name
+		r.made, err = bodies(r.stock, policy, scope, tiers)
+	}
+	return r.made[tiers], err
+}
+
+func (h *Holder) compare(again *remaker, d Due, p *Piece, f *fit) ([]format.Difference, error) {
 	said, err := p.Rows()
 	if err != nil {
 		return nil, err
@@ -148,11 +164,11 @@ func (h *Holder) compare(stock *picture.Stock, d Due, p *Piece, f *fit) ([]forma
 		// Only its policy could say what it may leave out.
 		return h.inventions(said, f.touched, func(string) bool { return true })
 	}
-	made, err := bodies(stock, policy, &f.Scope, p.Tiers)
-	if err != nil || bytes.Equal(made[p.Tiers], p.Signed.Body) {
+	made, err := again.body(policy, &f.Scope, p.Tiers)
+	if err != nil || bytes.Equal(made, p.Signed.Body) {
 		return nil, err
 	}
-	recorded, err := format.Open(key.Origin, key.Partition, made[p.Tiers])
+	recorded, err := format.Open(key.Origin, key.Partition, made)
 	if err != nil {
 		return nil, err
 	}
