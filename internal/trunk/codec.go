@@ -2,10 +2,12 @@ package trunk
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	netrpc "net/rpc"
+	"sync"
 
 	"entente/internal/rpc"
 )
@@ -13,12 +15,17 @@ import (
 // A codec is either end's framing for net/rpc, in place of gob, whose reflection was a
 // tenth of a call. A frame is a call's number (8 bytes), a request's length of name or an
 // answer's status (2), and the length of the rest (4): the name, if any, and the body.
+// A request with no name says that the caller has given up on the call of that number.
 type codec struct {
 	conn io.ReadWriteCloser
 	in   *bufio.Reader
 	out  []byte // net/rpc writes one frame at a time
 
+	ctx     context.Context // of the serving end
+	serving sync.Map        // number -> context.CancelFunc
+
 	// Of the frame that is being read.
+	seq    uint64
 	detail int
 	rest   []byte
 }
@@ -27,13 +34,16 @@ const headSize = 8 + 2 + 4
 
 var errFrame = errors.New("malformed frame")
 
-func newCodec(conn io.ReadWriteCloser) *codec {
-	return &codec{conn: conn, in: bufio.NewReaderSize(conn, 1024)}
+func newCodec(ctx context.Context, conn io.ReadWriteCloser) *codec {
+	return &codec{ctx: ctx, conn: conn, in: bufio.NewReaderSize(conn, 1024)}
+}
+
+func appendHead(b []byte, seq uint64, detail, size int) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(b, seq), uint16(detail)), uint32(size))
 }
 
 func (c *codec) write(seq uint64, detail int, name string, parts ...[]byte) error {
-	b := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(c.out[:0], seq), uint16(detail))
-	b = append(binary.BigEndian.AppendUint32(b, uint32(len(name)+rpc.Size(parts))), name...)
+	b := append(appendHead(c.out[:0], seq, detail, len(name)+rpc.Size(parts)), name...)
 	for _, part := range parts {
 		b = append(b, part...)
 	}
@@ -62,23 +72,41 @@ func (c *codec) read() (seq uint64, _ error) {
 
 func (c *codec) WriteRequest(head *netrpc.Request, body any) error {
 	req := body.(*Request)
+	req.seq = head.Seq
 	return c.write(head.Seq, len(req.name), req.name, req.parts...)
 }
 
 func (c *codec) ReadRequestHeader(head *netrpc.Request) (err error) {
-	head.ServiceMethod = method
-	if head.Seq, err = c.read(); err == nil && c.detail > len(c.rest) {
-		return errFrame
+	for {
+		switch c.seq, err = c.read(); {
+		case err != nil:
+			c.serving.Range(func(seq, _ any) bool { c.end(seq.(uint64)); return true })
+			return err
+		case c.detail > len(c.rest):
+			return errFrame
+		case c.detail > 0:
+			head.ServiceMethod, head.Seq = method, c.seq
+			return nil
+		}
+		c.end(c.seq)
 	}
-	return err
 }
 
 func (c *codec) ReadRequestBody(body any) error {
-	*body.(*Request), c.rest = Request{string(c.rest[:c.detail]), [][]byte{c.rest[c.detail:]}}, nil
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.serving.Store(c.seq, cancel)
+	*body.(*Request), c.rest = Request{c.seq, ctx, string(c.rest[:c.detail]), [][]byte{c.rest[c.detail:]}}, nil
 	return nil
 }
 
+func (c *codec) end(seq uint64) {
+	if cancel, serving := c.serving.LoadAndDelete(seq); serving {
+		cancel.(context.CancelFunc)()
+	}
+}
+
 func (c *codec) WriteResponse(head *netrpc.Response, body any) error {
+	c.end(head.Seq)
 	a := body.(*rpc.Answer)
 	return c.write(head.Seq, a.Status, "", a.Body)
 }

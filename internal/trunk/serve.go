@@ -42,7 +42,7 @@ func serve(ctx context.Context, w http.ResponseWriter, e *end) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_, _ = io.WriteString(conn, switching) // if this fails, so does the first read
-	server.ServeCodec(newCodec(conn))
+	server.ServeCodec(newCodec(context.WithoutCancel(e.opening.Context()), conn))
 	return nil
 }
 
@@ -73,10 +73,10 @@ func (e *end) Post(req *Request, a *rpc.Answer) (err error) {
 		rpc.WriteError(a, err)
 		return nil
 	}
-	r := *e.opening
+	r := e.opening.WithContext(req.ctx)
 	r.Method, r.URL, r.Header, r.Body = http.MethodPost, &url.URL{Path: rpc.Version + req.name}, nil, rpc.NewRequest(req.parts[0])
 	a.Status = http.StatusOK
-	if e.handler.ServeHTTP(a, &r); len(a.Body) > maxAnswer {
+	if e.handler.ServeHTTP(a, r); len(a.Body) > maxAnswer {
 		*a = rpc.Answer{Status: tooLarge}
 	}
 	return nil

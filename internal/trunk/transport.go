@@ -38,7 +38,7 @@ func (t *Transport) Carry(ctx context.Context, url, name string, request [][]byt
 	if rpc.Size(request) > maxRequest || !slices.Contains(t.brief, name) {
 		return nil, rpc.ErrNotCarried
 	}
-	req := &Request{name, request}
+	req := &Request{name: name, parts: request}
 	a, err := t.to(url).call(ctx, req)
 	if errors.Is(err, errBroken) {
 		// The store may have restarted since the trunk was last used.
@@ -77,6 +77,7 @@ type trunk struct {
 
 	opened chan struct{} // guards the rest
 	client *netrpc.Client
+	out    *spool
 	err    error
 }
 
@@ -96,10 +97,10 @@ func (tr *trunk) run(under http.RoundTripper, url string) {
 	}
 	context.AfterFunc(tr.ctx, func() { _ = conn.Close() })
 	defer tr.close()
-	out := newSpool(conn)
-	tr.client = netrpc.NewClientWithCodec(newCodec(out))
+	tr.out = newSpool(conn)
+	tr.client = netrpc.NewClientWithCodec(newCodec(tr.ctx, tr.out))
 	close(tr.opened)
-	out.drain(tr.ctx)
+	tr.out.drain(tr.ctx)
 }
 
 func upgrade(ctx context.Context, under http.RoundTripper, url string) (io.ReadWriteCloser, error) {
@@ -140,6 +141,8 @@ func (tr *trunk) call(ctx context.Context, req *Request) (*rpc.Answer, error) {
 			// After a cut, TCP may wait a minute before it tries again. A new connection does not.
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) && tr.answers.Load() == answers && tr.cut() {
 				tr.close()
+			} else if done != nil {
+				_, _ = tr.out.Write(appendHead(nil, req.seq, 0, 0)) // if this fails, the call only runs to its end
 			}
 			return nil, context.Cause(ctx)
 		}

@@ -3,11 +3,14 @@
 // is an upgraded HTTP one, and net/rpc matches answers to calls. A call is served by
 // the same http.Handler as any other, so neither callers nor handlers can tell.
 //
-// A brief call is small as a rule, and so is its answer. It ends soon by itself: its
-// handler does not hear that the caller has given up. Headers are not carried.
+// A brief call is small as a rule, and so is its answer. Headers are not carried.
 package trunk
 
-import "entente/internal/rpc"
+import (
+	"context"
+
+	"entente/internal/rpc"
+)
 
 const (
 	path     = rpc.Version + "trunk"
@@ -20,6 +23,8 @@ const (
 
 // A Request is one call. It is exported only for net/rpc.
 type Request struct {
+	seq   uint64          // its number, once it has been sent
+	ctx   context.Context // once it has arrived; it ends if the caller gives up
 	name  string
 	parts [][]byte // one, once it has arrived
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ func must[T any](v T, err error) T {
 type pair struct {
 	rpc.Endpoint
 	shut    atomic.Bool
+	waiting atomic.Int32 // handlers
 	release chan struct{}
 
 	mu    sync.Mutex
@@ -54,6 +56,14 @@ func (m *mutable) Write(b []byte) (int, error) {
 	return m.Conn.Write(b)
 }
 
+// NetConn shows the kernel's view only while that is the true one.
+func (m *mutable) NetConn() net.Conn {
+	if m.mute.Load() {
+		return nil
+	}
+	return m.Conn
+}
+
 func (p *pair) dialled() []*mutable {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -67,10 +77,17 @@ func newPair(t *testing.T, role string) *pair {
 		switch what {
 		case "fail":
 			return "", rpc.ErrOverloaded
+		case "much":
+			return strings.Repeat("x", 1<<20), nil
 		case "panic":
 			panic(what)
 		case "wait":
-			<-p.release
+			p.waiting.Add(1)
+			defer p.waiting.Add(-1)
+			select {
+			case <-p.release:
+			case <-ctx.Done():
+			}
 		}
 		return rpc.Caller(ctx).Node, nil
 	})
@@ -123,6 +140,10 @@ func TestCallsShareOneConnectionAndLargeOnesDoNot(t *testing.T) {
 	}
 	calls.Wait()
 	p.wantAnswer(t, 1)
+	if got, err := plead.Call(t.Context(), p.Endpoint, "much"); err != nil || len(got) != 1<<20 {
+		t.Errorf("a large answer came back as %d bytes: %v", len(got), err)
+	}
+	p.wantAnswer(t, 2)
 	try(1 << 20)
 	p.wantAnswer(t, 2)
 }
@@ -140,7 +161,21 @@ func TestAFailedOrAbandonedCallHarmsNoOther(t *testing.T) {
 	if _, err := plead.Call(ctx, p.Endpoint, "wait"); !errors.Is(err, context.Canceled) {
 		t.Errorf("giving up gave %v", err)
 	}
-	p.wantAnswer(t, 1)
+	ctx, cancel = context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := plead.Call(ctx, p.Endpoint, "wait"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a late answer gave %v", err)
+	}
+	connections := 1 // the peer was only slow
+	if runtime.GOOS != "linux" {
+		connections++
+	}
+	p.wantAnswer(t, connections)
+	for deadline := time.Now().Add(10 * time.Second); p.waiting.Load() > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a handler did not hear that its caller had given up")
+		}
+	}
 }
 
 func TestABrokenOrSilentTrunkIsReplaced(t *testing.T) {
