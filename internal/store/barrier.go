@@ -137,6 +137,17 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if len(lacking) == 0 {
 		return nil
 	}
+	// Readers of a busy partition lack the same records, so one fetches them while the rest wait.
+	turn := p.meetings.turnToFetch(lacking[0].Log.Partition)
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if lacking = s.ledger.Lacks(lacking...); len(lacking) == 0 {
+		return nil
+	}
 	if err := s.fetch(ctx, p.endpoint(), lacking, func(blocks []block.Block) error {
 		if err := s.keepUnlessStuck(l, blocks); err != nil {
 			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)

@@ -18,9 +18,23 @@ const meetingGap = 8 * time.Millisecond
 type meetings struct {
 	calls chan struct{} // in flight; more would each cost a handshake
 
-	mu    sync.Mutex
-	next  *meeting
-	began time.Time // the last one
+	mu       sync.Mutex
+	next     *meeting
+	began    time.Time // the last one
+	fetching map[record.Partition]chan struct{}
+}
+
+// turnToFetch returns what a barrier holds while it fetches some of a partition from the peer.
+func (all *meetings) turnToFetch(p record.Partition) chan struct{} {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.fetching == nil {
+		all.fetching = map[record.Partition]chan struct{}{}
+	}
+	if all.fetching[p] == nil {
+		all.fetching[p] = make(chan struct{}, 1)
+	}
+	return all.fetching[p]
 }
 
 // A meeting is one comparison of home logs, which begins after all who share it have asked.
