@@ -92,8 +92,9 @@ func (s *Store) saveInventories() {
 // runKnown keeps up with what each partner holds, against the day that its link
 // does not come back. Once that is all this store could give it, nothing is asked.
 func (s *Store) runKnown() {
-	const every = 30 * time.Second
-	for pause(s.ctx, every, nil) {
+	// All ask the same store, so in a large network each asks less often.
+	every := func() time.Duration { return 30 * time.Second * time.Duration(1+len(s.layout().now.Stores)/16) }
+	for pause(s.ctx, every(), nil) {
 		for _, partner := range s.Board.State().Partners() {
 			reachable := len(s.Routes.Gateways(partner)) > 0 || slices.Contains(s.relayed(), partner)
 			if reachable && !s.activity.merging() && s.holdsMoreThan(s.knownInventory(sharedOf(partner))) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -128,12 +129,18 @@ func (s *Store) eachUntended(tidy bool, tend func(*picture.Partition) error) err
 	return g.Wait()
 }
 
-// auditEvery is the wait before each partition's audit, so that all have had one within an hour.
+// auditEvery is the wait before each partition's audit at a store that holds them all, so that all have had one within an hour.
 const auditEvery = 12 * time.Second
 
 // auditPicture checks against this store's own logs what it has taken on another replica's word.
 func (s *Store) auditPicture() {
-	for next := record.Partition(0); pause(s.ctx, auditEvery, nil); {
+	// A store of a large network has few, and would otherwise check them all while the others still merge.
+	every := func() time.Duration {
+		l := s.layout()
+		held := len(partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) }))
+		return auditEvery * time.Duration(record.Partitions/cmp.Or(held, record.Partitions))
+	}
+	for next := record.Partition(0); pause(s.ctx, every(), nil); {
 		for range record.Partitions {
 			part := s.picture.Partition(next)
 			if next++; part.Unchecked() {

@@ -86,7 +86,13 @@ func (im *importer) tableNeed() (tableNeed, bool) {
 // waitsForWire reports whether the links are what the import waits for. A store that
 // is short of processor time measures a low rate too, but its blocks pile up. The caller holds im.mu.
 func (im *importer) waitsForWire() bool {
-	if rate, _ := im.scheduler.Rate(); rate > float64(recodeRate*im.store.bulkCores()) || !im.room.TryAcquire(importRoom/2) {
+	// In a large network, calls between stores leave much less of each for recoding.
+	const manyStores, share = 32, 4
+	most := float64(recodeRate * im.store.bulkCores())
+	if len(im.store.layout().now.Stores) >= manyStores {
+		most /= share
+	}
+	if rate, _ := im.scheduler.Rate(); rate > most || !im.room.TryAcquire(importRoom/2) {
 		return false
 	}
 	im.room.Release(importRoom / 2)
