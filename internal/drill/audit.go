@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,7 +131,7 @@ func (d *drill) examine(ctx context.Context, network int, sittings []field.Sitti
 		var share *check.Findings
 		if err := field.Persist(ctx, func() (err error) {
 			share, err = part.Audit.Call(ctx, s.Endpoint, field.Assignment{
-				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample, Sittings: sittings,
+				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample, Sittings: sittingsOf(s.Share, sittings),
 			})
 			if err != nil && ctx.Err() == nil {
 				d.say("checker %s: %v", s.Address, err)
@@ -148,4 +149,15 @@ func (d *drill) examine(ctx context.Context, network int, sittings []field.Sitti
 		return nil
 	})
 	return found, field.Order{Of: timeline.NewOrder(*evidence)}, err
+}
+
+// sittingsOf keeps the glimpses that one swarm checks. To send all to each would grow with the square of a drill.
+func sittingsOf(share field.Share, all []field.Sitting) (own []field.Sitting) {
+	for _, sitting := range all {
+		sitting.Glimpses = slices.DeleteFunc(slices.Clone(sitting.Glimpses), func(g check.Glimpse) bool {
+			return int(record.PartitionOf(g.Thing))%share.Count != share.Index
+		})
+		own = append(own, sitting)
+	}
+	return own
 }
