@@ -1,7 +1,10 @@
 package store_test
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -47,5 +50,36 @@ func TestReadsDuringAMergeSeeWritesThatTheirStoreMissed(t *testing.T) {
 			})
 		}
 		all.Wait()
+	})
+}
+
+func TestReadersThatLackTheSameRecordsFetchThemOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		const thing, size = "road/busy", 30_000
+		replicas := n.writerOf(thing)
+		writer, reader := replicas[0], replicas[2]
+		w.net.Cut(writer.name, reader.name, memnet.Reset)
+		noise := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+		r := n.report("crew", 2, thing, "open")
+		r.Extra = &record.Extra{Note: hex.EncodeToString(noise)}
+		w.must(errors.Join(writer.Store.Save(w.Context(), []record.Record{r})...))
+		n.delay(memnet.Path{Delay: 5 * time.Millisecond}, replicas[1])
+
+		before := w.net.Bytes(replicas[1].name, reader.name)
+		var all sync.WaitGroup
+		for range 100 {
+			all.Go(func() {
+				if _, err := query.New(reader.Store).Fact(w.Context(), query.FactRequest{Thing: thing, Attribute: r.Attribute}); err != nil {
+					w.Error(err)
+				}
+			})
+		}
+		all.Wait()
+		if fetched := w.net.Bytes(replicas[1].name, reader.name) - before; fetched < size || fetched > 5*size {
+			w.Errorf("100 readers fetched %d bytes, for a report of %d", fetched, size)
+		}
 	})
 }
