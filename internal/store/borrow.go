@@ -29,14 +29,18 @@ type borrower struct {
 	tiers  int                             // that its chains had, when last counted
 	grew   time.Time
 
-	seen    *inventory.Inventory
-	listed  [record.Partitions][]frontier.Span
-	began   time.Time // when a backlog was first seen
-	before  int64     // what was held then
-	patched time.Time
+	seen       *inventory.Inventory
+	listed     [record.Partitions][]frontier.Span
+	began      time.Time // when a backlog was first seen
+	before     int64     // what was held then
+	lends      bool      // see relayLends
+	asked      time.Time
+	patched    time.Time
+	patchBytes int64   // of the last round
+	rate       float64 // the best of any round, in bytes a second
 
 	mu       sync.Mutex // guards the rest, during a round
-	bytes    int64      // of the last round of patches
+	bytes    int64      // of this round
 	refusals [record.Partitions]refusal
 }
 
@@ -134,7 +138,7 @@ func (b *borrower) round() (got, failed bool) {
 	}
 	led := partitionsWhere(s.leads)
 	f := b.forecast(led)
-	patch := time.Since(b.patched) >= s.Summaries.PatchEvery(b.bytes, f.Rate)
+	patch := time.Since(b.patched) >= s.Summaries.PatchEvery(b.patchBytes, max(f.Rate, b.rate))
 	var loans []*loan
 	for _, p := range led {
 		if l := b.loan(p, f, patch); l != nil && time.Now().After(b.refusals[p].until) {
@@ -145,9 +149,10 @@ func (b *borrower) round() (got, failed bool) {
 	for _, l := range loans {
 		tiers = min(tiers, l.Tiers)
 	}
-	if b.place(led, loans, b.peersOpening() || tiers != summary.All); tiers == summary.All && len(loans) > 0 {
-		b.patched, b.bytes = time.Now(), 0
+	if b.place(led, loans, b.peersOpening() || tiers != summary.All); len(loans) == 0 {
+		return false, false
 	}
+	start := time.Now()
 	ways := map[way][]*loan{}
 	for _, l := range loans {
 		if next, ok := s.wayTo(l.Scope.Key, nil, b.turn); ok && l.Tiers == tiers {
@@ -166,28 +171,58 @@ func (b *borrower) round() (got, failed bool) {
 			got, failed = got || n > 0, failed || err != nil
 		})
 	}
-	wg.Wait()
+	if wg.Wait(); tiers == summary.All {
+		b.patched, b.patchBytes = start, b.bytes
+	}
+	b.rate, b.bytes = max(b.rate, float64(b.bytes)/max(time.Since(start).Seconds(), 1)), 0
 	return got, failed
 }
 
 // forecast goes by how fast the origin's records come, whichever link holds them up.
 func (b *borrower) forecast(led []record.Partition) (f summary.Forecast) {
-	var held int64
+	s := b.store
+	var held, weight int64
+	var behind record.Partition
 	for _, p := range led {
 		key := summary.Key{Origin: b.origin, Partition: p}
-		lacking := bytesOf(b.store.ledger.Lacks(b.listed[p]...))
-		if f.Bytes, held = f.Bytes+lacking, held+bytesOf(b.store.frontier(p, key.Owns).Spans()); lacking > 0 {
-			f.Partitions++
+		if lacking := s.ledger.Lacks(b.listed[p]...); len(lacking) > 0 {
+			f.Bytes, f.Partitions, behind = f.Bytes+bytesOf(lacking), f.Partitions+1, p
 		}
-		f.Begun = f.Begun || b.store.summaries.Chain(key) != nil
+		f.Begun = f.Begun || s.summaries.Chain(key) != nil
 	}
 	// A little is lacking whenever reports are on their way.
-	if b.began.IsZero() || !f.Begun && b.store.Summaries.Most(f.Bytes/int64(max(f.Partitions, 1))) == 0 {
+	if !f.Begun && s.Summaries.Most(f.Bytes/int64(max(f.Partitions, 1))) == 0 {
+		b.began, b.lends = time.Time{}, false
+		return summary.Forecast{}
+	}
+	for _, p := range led {
+		for _, span := range s.frontier(p, summary.Key{Origin: b.origin, Partition: p}.Owns).Spans() {
+			held, weight = held+usualBytes(span), weight+s.ledger.Weigh(span)
+		}
+	}
+	if b.began.IsZero() {
 		b.began, b.before = time.Now(), held
 	}
-	f.Measured = time.Since(b.began)
-	f.Rate = float64(held-b.before) / max(f.Measured.Seconds(), 1)
+	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
+	scale := max(1, float64(weight)/float64(max(held, 1))) // an inventory gives no sizes
+	f.Bytes, f.Rate = int64(scale*float64(f.Bytes)), scale*float64(held-b.before)/max(f.Measured.Seconds(), 1)
 	return f
+}
+
+// relayLends reports whether a relay has found the backlog worth a summary.
+func (b *borrower) relayLends(p record.Partition) bool {
+	const askEvery = 2 * time.Second
+	if next, ok := b.store.wayTo(summary.Key{Origin: b.origin, Partition: p}, nil, b.turn); ok && !b.lends && time.Since(b.asked) > askEvery {
+		theirs, _ := b.lendable(next, []record.Partition{p}) // it is asked again
+		b.asked, b.lends = time.Now(), len(theirs.Scopes) > 0 || theirs.Soon
+	}
+	return b.lends
+}
+
+func (b *borrower) lendable(next way, parts []record.Partition) (lendable, error) {
+	ctx, cancel := context.WithTimeout(b.store.ctx, fetchStall)
+	defer cancel()
+	return callLendable.Call(ctx, b.store.endpointOf(next), lendableRequest{b.origin, parts})
 }
 
 func bytesOf(spans []frontier.Span) (bytes int64) {
@@ -270,17 +305,16 @@ func (b *borrower) fetch(next way, loans []*loan) (kept int, err error) {
 
 // prepare gives each fresh loan its scope, and returns those that need a call now.
 func (b *borrower) prepare(next way, loans []*loan) (ready []*loan, err error) {
-	s, req := b.store, lendableRequest{Origin: b.origin}
+	s := b.store
+	var parts []record.Partition
 	for _, l := range loans {
 		if l.fresh && l.Tiers == summary.Urgent {
-			req.Partitions = append(req.Partitions, l.Scope.Key.Partition)
+			parts = append(parts, l.Scope.Key.Partition)
 		}
 	}
 	var theirs lendable
-	if len(req.Partitions) > 0 {
-		ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
-		defer cancel()
-		if theirs, err = callLendable.Call(ctx, s.endpointOf(next), req); err != nil {
+	if len(parts) > 0 {
+		if theirs, err = b.lendable(next, parts); err != nil {
 			return nil, err
 		}
 	}
@@ -324,9 +358,7 @@ func (b *borrower) note(p *summary.Piece, why error) {
 	defer b.mu.Unlock()
 	switch r := &b.refusals[p.Scope.Key.Partition]; {
 	case why == nil:
-		if *r = (refusal{}); p.Tiers == summary.All {
-			b.bytes += int64(len(p.Signed.Body))
-		}
+		*r, b.bytes = refusal{}, b.bytes+int64(len(p.Signed.Body))
 	case errors.Is(why, errNotYet):
 	case errors.Is(why, errNoWay):
 		r.until, r.astray = time.Now().Add(time.Minute), true

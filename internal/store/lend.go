@@ -56,7 +56,9 @@ func (s *Store) relayPiece(ctx context.Context, asked *summary.Request) (summary
 	}
 	for start := time.Now(); ; {
 		lent, coming := s.summaries.Lend(&req)
-		if lent != nil {
+		if lent != nil && int64(len(lent.Body)) > req.Most {
+			return summary.Signed{}, summary.ErrBulky
+		} else if lent != nil {
 			return *lent, nil
 		} else if !coming || !s.awaitsTiers(key.Origin) {
 			break
