@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"entente/internal/charter"
@@ -92,6 +94,17 @@ func DamageOn(disk host.Disk) string {
 	return damage
 }
 
+// Shield keeps release 0.1.0 from rewriting the documents in a data directory. Started by mistake, it drops those that it
+// cannot read, and only then refuses the directory. It writes a draft first, so a folder takes that name.
+func Shield(dir string) error {
+	path := filepath.Join(dir, FileName+".new")
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil
+	}
+	_ = os.Remove(path) // a draft that it left
+	return os.Mkdir(path, 0o700)
+}
+
 // hasRun reports whether the directory shows that a store has kept time in it.
 func (f *file) hasRun() bool {
 	names, _ := f.disk.List() // a directory that cannot be listed fails when the ledger is opened
@@ -115,7 +128,7 @@ func (f *file) save(state *charter.State, added []charter.Held) (err error) {
 }
 
 func (f *file) rewrite(state *charter.State) error {
-	const draft, slack = FileName + ".new", 4 << 20
+	const draft, slack = FileName + ".draft", 4 << 20
 	f.close()
 	created, err := f.disk.Create(draft)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"entente/internal/board"
 	"entente/internal/charter"
 	"entente/internal/console"
 	"entente/internal/found"
@@ -103,6 +104,11 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	// A store listens only once it is open, so that callers meanwhile fail over at once.
 	if n, err = New(c); err != nil {
 		return err
+	}
+	if c.DataDir != "" {
+		if err := board.Shield(c.DataDir); err != nil {
+			c.Log.Warn("shield the documents from an older release", "error", err)
+		}
 	}
 	return n.serve(ctx, folder, setup, gate, c.Log)
 }

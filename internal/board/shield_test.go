@@ -1,0 +1,19 @@
+package board
+
+import (
+	"testing"
+
+	"entente/internal/host"
+)
+
+func TestTheFirstReleaseCannotDraftInAShieldedDirectory(t *testing.T) {
+	const itsDraft = "documents.new"
+	dir := host.Dir(t.TempDir())
+	check(must(dir.Create(itsDraft)).Close())
+	for range 2 {
+		check(Shield(string(dir)))
+		if _, err := dir.Create(itsDraft); err == nil {
+			t.Error("it could")
+		}
+	}
+}
