@@ -32,8 +32,8 @@ One more seed of 64 hung after that was mended. It did not hang when replayed, a
 The mutation that claims the picture at a summary's first piece went unnoticed at first. On a fast link all three pieces came between two readings, a second apart.
 The story now has a slow link, and reads every 150 ms. A second mutation, which renewed the point without fetching patches, only made the importer spin, and was dropped.
 
-**Still open.** At `d8f6fba`, seeds 6 and 50 of `TestSummariesUnderFaults` fail, of 64. Status, value, rank and weights agree. But one vote, by its weight a bulletin's, is credited to
-another source of the same network by the summary than by the origin's records. In both the summary names the lower of the two. The cause has not been found.
+At `d8f6fba`, seeds 6 and 50 of `TestSummariesUnderFaults` failed, of 64. Status, value, rank and weights agree. But one vote, by its weight a bulletin's, is credited to
+another source of the same network by the summary than by the origin's records. In both the summary names the lower of the two. [The cause](summary-is-right.md) was a tie between two bulletins.
 
 ## Faults of the checks themselves
 

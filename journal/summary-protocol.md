@@ -80,15 +80,10 @@ gathered for 2.5 s while they crowd a summary, which should bring that to about 
 
 A summary defers the urgent lane's records, which on a lossy 1 Mbit/s link then came after 16 s of a merge of 38. With so slight a backlog let through, they come after 8 s of 34; with no summary, 6 of 32.
 
-## Found, and not mended
-
-Simulation seed 91032 breaks P4, every time. While a summary stands, the two networks agree on a fact's status, value, rank and weights, but credit one vote to different sources of the
-same network. The likely cause, which is unconfirmed, is which telling stands for a bulletin: that goes by stamps, and a row's are rounded. It was one seed of 340.
+One seed of 340 credited a vote to another source. That, and relays, are in [making the early picture right](summary-is-right.md).
 
 ## Not built
 
 - **Patches before the last tier.** Until a partition has all three, a new report only stands beside its row, and a fact that it leaves in doubt stays queued. On a thin link that can be minutes.
-- **Summaries through a relay.** Only an origin can make one, and the importer names the cut from its own watch. A relay could pass the request on, with the cut from the
-  origin's inventory. A network that is reached only so gets its picture with its history.
 - **Patches from a cache of rows,** which would spare the origin its reading, and give it state to lose.
 - **Ids for one thing,** in place of its partition's history, before a ruling. The codec can give them, but only in a patch, and a thin link has no patches for its first minutes.

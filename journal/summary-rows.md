@@ -102,7 +102,7 @@ again for the check, and is not built. Nor is dropping the 8 bits of each name t
 ## A claim beside a row
 
 Until its patch comes, a new record is weighed beside the row. It cannot replace an entry, since what that entry had made cold is not there to come back. Queueing every such fact
-would be safe, and would put every new report in the queue. The rule that was kept queued 3.6% of the facts touched in the storm's last ten minutes, and 5.2% on `field`. Another 2 to 3% showed something other than the whole merge's until the patch.
+would be safe, and would put every new report in the queue. The rule that was kept queued 3.6% of the facts touched in the storm's last ten minutes, and 5.2% on `field`. Another 2 to 3% showed something other than the whole merge's until the patch, which was [mended later](summary-is-right.md).
 
 ## What the properties found
 
@@ -116,7 +116,7 @@ Four properties draw facts of three networks, with every lineage, witnesses, sev
 | 300,000 | A hazard that its own witness had replaced by number came back | The row keeps it, for 0.2 MB on `field` |
 | 1,000,000 | A ruling that only an earlier treaty hears did not bring the ids that it names | Every ruling does |
 
-One kind was not mended: a retry whose stamp begins after its first copy's ends looks like a new report, and may answer a hazard until the patch. One of its stamps is false, and the property leaves it out.
+One kind was not mended then: a retry whose stamp begins after its first copy's ends looks like a new report, and may answer a hazard until the patch. One of its stamps is false, and the property left it out.
 With those mends, each property passed the first 1,050,000 seeds, and then a million new ones. One fact in eight goes through the codec. The reader took 900,000 fuzzed bodies without fault.
 
 Twelve smaller rules were tried against the properties. Nine failed within 30,000 seeds: no revoked, flagged or withdrawn entries, no old tellings, tellings to the grain, no ids, no questions of either kind,
