@@ -94,15 +94,16 @@ func DamageOn(disk host.Disk) string {
 	return damage
 }
 
-// Shield keeps release 0.1.0 from rewriting the documents in a data directory. Started by mistake, it drops those that it
-// cannot read, and only then refuses the directory. It writes a draft first, so a folder takes that name.
+// Shield keeps release 0.1.0 from rewriting the documents in a data directory. Started by mistake, it drops those that it cannot
+// read, and only then refuses the directory. It writes a draft first, so that name leads to a folder: a hidden one, or "rm *" would fail.
 func Shield(dir string) error {
-	path := filepath.Join(dir, FileName+".new")
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
+	const folder = ".shield"
+	draft := filepath.Join(dir, FileName+".new")
+	if info, err := os.Stat(draft); err == nil && info.IsDir() {
 		return nil
 	}
-	_ = os.Remove(path) // a draft that it left
-	return os.Mkdir(path, 0o700)
+	_ = os.Remove(draft) // one that it left
+	return errors.Join(os.MkdirAll(filepath.Join(dir, folder), 0o700), os.Symlink(folder, draft))
 }
 
 // hasRun reports whether the directory shows that a store has kept time in it.

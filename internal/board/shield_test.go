@@ -15,5 +15,8 @@ func TestTheFirstReleaseCannotDraftInAShieldedDirectory(t *testing.T) {
 		if _, err := dir.Create(itsDraft); err == nil {
 			t.Error("it could")
 		}
+		if names := must(dir.List()); len(names) > 0 {
+			t.Errorf("the store would take %v for files", names)
+		}
 	}
 }

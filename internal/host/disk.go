@@ -116,6 +116,11 @@ func (d Dir) List() ([]string, error) {
 	entries, err := os.ReadDir(string(d))
 	var names []string
 	for _, e := range entries {
+		if e.Type() == fs.ModeSymlink {
+			if info, err := os.Stat(d.path(e.Name())); err == nil {
+				e = fs.FileInfoToDirEntry(info)
+			}
+		}
 		if !e.IsDir() {
 			names = append(names, e.Name())
 		}
