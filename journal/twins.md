@@ -40,7 +40,9 @@ The queue, exports and webhooks read every pair, at about 47 µs each. Two netwo
 - The audit's things had always been twins, on purpose, and nobody had noticed that they were also tests of this. It failed at once: a fact that is
   queued for a home-only twin is marked home-only. The mark is right, since the queue would give the twin away. The audit now checks twins too.
 - The twin was first read with `stale` allowed, so that a read would need no second majority. A store under load gives up on a majority after 100 ms of such a read,
-  and the answer would have been labelled stale unasked. Found by reading the code again, before any test met it.
+  and the answer would have been labelled stale unasked. Found by reading the code again, and by the audit's second seed.
+- The same seed found a follower left with an old count of inputs. The feed read a fact's twins at any replica, and one that was behind on an import overwrote what the follower
+  had just been sent. Twins are now read where the cursor counts, and if another replica answers, that partition is sent again.
 
 ## Left
 

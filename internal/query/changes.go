@@ -68,11 +68,11 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 			next.Turn = s.Partition + 1
 		}
 	}
+	err = r.withTwins(ctx, &changes, &next, req.Stale)
 	changes.Cursor = next.encode()
 	if began != "" {
 		changes.Cursor += lossMark + began
 	}
-	err = r.withTwins(ctx, &changes, req.Stale)
 	return changes, err
 }
 

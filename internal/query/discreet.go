@@ -23,4 +23,4 @@ func (p listPart) ShowsHomeOnly() bool { return anyHomeOnly(p.Facts) }
 func (p tilePart) ShowsHomeOnly() bool { return anyHomeOnly(p.Things) }
 
 // ShowsHomeOnly implements store.Discreet.
-func (p kinPart) ShowsHomeOnly() bool { return anyHomeOnly(p) }
+func (p kinPart) ShowsHomeOnly() bool { return anyHomeOnly(p.Facts) }

@@ -76,11 +76,12 @@ func (all doubts) queue(shard store.Shard, v picture.View, filter picture.Filter
 type kin struct {
 	facts   map[answer.Key][]answer.Summary // by folded key
 	doubts  doubts
-	dangers map[string][]answer.Summary // the facts that cast a doubt or are hazards, by folded thing
+	marks   map[record.Partition]picture.Mark // of the replicas that were read
+	dangers map[string][]answer.Summary       // the facts that cast a doubt or are hazards, by folded thing
 }
 
 // kinOf reads the twins of some facts, which have just been read.
-func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, stale bool, fresh *answer.Freshness) (kin, error) {
+func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, prefer func(record.Partition) string, stale bool, fresh *answer.Freshness) (kin, error) {
 	keys := make([]answer.Key, len(facts))
 	for i := range facts {
 		keys[i] = facts[i].Key
@@ -90,17 +91,17 @@ func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, stale bool, 
 		return kin{}, err
 	}
 	fresh.Stale = fresh.Stale || err != nil
-	return r.readKin(ctx, things, stale, fresh)
+	return r.readKin(ctx, things, prefer, stale, fresh)
 }
 
 // allDoubts returns the doubts about every fact.
 func (r *Reader) allDoubts(ctx context.Context, stale bool, fresh *answer.Freshness) (doubts, error) {
-	k, err := r.readKin(ctx, r.Speller.AllKin(ctx), stale, fresh)
+	k, err := r.readKin(ctx, r.Speller.AllKin(ctx), nil, stale, fresh)
 	return k.doubts, err
 }
 
 // readKin says in fresh if it was answered without a majority, as stale allows.
-func (r *Reader) readKin(ctx context.Context, things []string, stale bool, fresh *answer.Freshness) (kin, error) {
+func (r *Reader) readKin(ctx context.Context, things []string, prefer func(record.Partition) string, stale bool, fresh *answer.Freshness) (kin, error) {
 	if len(things) == 0 {
 		return kin{}, nil
 	}
@@ -109,11 +110,15 @@ func (r *Reader) readKin(ctx context.Context, things []string, stale bool, fresh
 		p := record.PartitionOf(thing)
 		ask[p] = append(ask[p], thing)
 	}
-	parts, theirs, err := kinQuery.Ask(ctx, r.store, slices.Sorted(maps.Keys(ask)), stale, ask)
+	parts, theirs, err := kinQuery.AskAt(ctx, r.store, prefer, slices.Sorted(maps.Keys(ask)), stale, ask)
 	fresh.Stale = fresh.Stale || theirs.Stale
-	all := slices.Concat(parts...)
+	k := kin{map[answer.Key][]answer.Summary{}, doubts{}, map[record.Partition]picture.Mark{}, map[string][]answer.Summary{}}
+	var all []answer.Summary
+	for _, part := range parts {
+		all = append(all, part.Facts...)
+		maps.Copy(k.marks, part.Marks)
+	}
 	slices.SortFunc(all, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
-	k := kin{map[answer.Key][]answer.Summary{}, doubts{}, map[string][]answer.Summary{}}
 	for _, s := range all {
 		folded := spelling.Folded(s.Key)
 		if k.facts[folded] = append(k.facts[folded], s); s.Hazard {
@@ -152,7 +157,7 @@ func warningAmong(twins []answer.Summary, warns func(*answer.Summary) bool) (fou
 
 // flagTwins flags facts. If each stands for its thing, none is clear while any fact of a twin shows danger.
 func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things, stale bool, fresh *answer.Freshness) error {
-	k, err := r.kinOf(ctx, facts, stale, fresh)
+	k, err := r.kinOf(ctx, facts, nil, stale, fresh)
 	for i := 0; i < len(facts) && k.facts != nil; i++ {
 		s := &facts[i]
 		k.doubts.flag(s)
@@ -169,7 +174,7 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, st
 	for i := range verdicts {
 		facts[i] = verdicts[i].Summary
 	}
-	k, err := r.kinOf(ctx, facts, stale, fresh)
+	k, err := r.kinOf(ctx, facts, nil, stale, fresh)
 	for i := range verdicts {
 		v := &verdicts[i]
 		if d, ok := k.doubts[v.Key]; ok && !v.Hazard {
@@ -181,10 +186,16 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, st
 }
 
 // withTwins flags the facts of a stretch of the feed, and adds their twins, which may have entered or left the queue.
-func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, stale bool) error {
-	k, err := r.kinOf(ctx, changes.Facts, stale, &changes.Freshness)
+// They are read where the feed has counted their changes. Any other replica may be behind the follower, who is then sent that partition again.
+func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *feed, stale bool) error {
+	k, err := r.kinOf(ctx, changes.Facts, func(p record.Partition) string { return next.Stores[p] }, stale, &changes.Freshness)
 	if k.facts == nil {
 		return err
+	}
+	for p, mark := range k.marks {
+		if held := next.Marks[p]; mark.Life != held.Life && mark.State != held.State {
+			next.Marks[p], changes.More = picture.Mark{}, true
+		}
 	}
 	var twins []answer.Summary
 	sent := map[answer.Key]bool{}
@@ -210,20 +221,25 @@ type kinAsk map[record.Partition][]string
 // Share keeps a request to one store's partitions.
 func (ask kinAsk) Share(parts []record.Partition) kinAsk { return store.ShareOf(ask, parts) }
 
-type kinPart []answer.Summary
+type kinPart struct {
+	Facts []answer.Summary
+	Marks map[record.Partition]picture.Mark
+}
 
 var kinQuery = store.Query[kinAsk, kinPart]{
 	Name: "kin",
-	Run: func(_ context.Context, shards []store.Shard, ask kinAsk) (facts kinPart, _ error) {
+	Run: func(_ context.Context, shards []store.Shard, ask kinAsk) (kinPart, error) {
+		part := kinPart{Marks: map[record.Partition]picture.Mark{}}
 		for _, shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
+				part.Marks[shard.Partition] = v.Now()
 				for _, thing := range ask[shard.Partition] {
 					for row := range v.Facts(picture.Filter{Key: answer.Key{Thing: thing}}) {
-						facts = append(facts, row.Summary())
+						part.Facts = append(part.Facts, row.Summary())
 					}
 				}
 			})
 		}
-		return facts, nil
+		return part, nil
 	},
 }
