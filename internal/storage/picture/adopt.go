@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -128,6 +129,35 @@ func (p *partition) openOffer(h *hearing, offer *Offer) (sheets []*sheet) {
 	}
 	h.offers, h.sampled = cursorsOf(sheets), p.picture.offers.Add(1)%sampleEvery == 1
 	return sheets
+}
+
+// errPresumed means that a hearing must be held again, warily.
+var errPresumed = errors.New("the offer rests on other claims")
+
+// presume decides whether the hearing takes the label of each offered row to be that of this replica's
+// claims, unless some of its own have changed the key. It then reads no run that it was sent. If it
+// presumed rightly, the rows' labels will add up to the claims', which it returns.
+func (h *hearing) presume() (label uint64, _ error) {
+	h.presuming = len(h.offers) > 0 && !h.wary && !h.sampled && !h.shift.all && !h.shift.readsClaims() && len(h.claims.overlays) == 0
+	if !h.presuming {
+		return 0, nil
+	}
+	for i := range h.claims.recent {
+		label += h.claims.recent[i].Label
+	}
+	for _, l := range h.claims.layers {
+		sum, err := l.Label()
+		if err != nil {
+			return 0, err
+		}
+		label += sum
+	}
+	return label, nil
+}
+
+// touchedHere reports whether a recent row or a leading layer has the key in hand.
+func (h *hearing) touchedHere(key run.Key) bool {
+	return len(h.claims.rowsAt(key)) > 0 || h.claims.cursors.LastFound() != nil
 }
 
 // adopt takes an offered row in the place of h.was.

@@ -133,3 +133,37 @@ func TestWrongVerdictsAreFoundOutAndRebuilt(t *testing.T) {
 		t.Error("no alarm")
 	}
 }
+
+// The first byte of a run is in its first page, which any pass over its keys would find damaged.
+func TestAReplicaAdoptsVerdictsWithoutReadingTheirClaims(t *testing.T) {
+	importer, r, imported := pair(t)
+	r.offers.Store(1) // so that this one is not sampled
+	damaged := imported.run()
+	damaged[0] ^= 1
+	r.AddRun([]frontier.Span{imported.span}, damaged, true)
+	r.hold(imported)
+	before, _ := r.Work()
+	r.read().Settle()
+	judged, _ := r.Work()
+	if got, want := r.partition(0).docket, importer.partition(0).docket; got.Totals != want.Totals || got.Label != want.Label || judged > before || len(r.spoiled) > 0 {
+		t.Errorf("judged %d facts, met %v, and has %+v where the importer has %+v", judged-before, r.spoiled, got.standing, want.standing)
+	}
+}
+
+func TestAnOfferThatRestsOnOtherClaimsIsNotTakenWhole(t *testing.T) {
+	for _, onImporter := range []bool{true, false} {
+		importer, r, imported := pair(t)
+		r.offers.Store(1)
+		more := piece{frontier.Span{Log: frontier.Log{Origin: networks[1], Life: 10}, Range: frontier.Range{To: 1}}, []record.Record{report(tellerOf(1, 99, 4), 1, 0, "closed")}}
+		more.records[0].Thing, more.records[0].Attribute = imported.records[0].Thing, imported.records[0].Attribute
+		if r.adopt(imported); onImporter {
+			importer.hold(more)
+		} else {
+			r.adopt(more)
+		}
+		r.check(t)
+		if _, adopted := r.Work(); adopted < 100 || len(r.spoiled) > 0 {
+			t.Errorf("adopted %d verdicts, and met %v", adopted, r.spoiled)
+		}
+	}
+}

@@ -24,6 +24,7 @@ type bench struct {
 	receded bool      // some of that may not be frozen, so what was found does not count
 
 	authorities authorities // of the last finding
+	texts       textHashes
 }
 
 // A detail is what weighing notes of a claim.

@@ -2,14 +2,9 @@ package picture
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
-	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/storage/run"
 	"entente/internal/treaty"
@@ -54,28 +49,18 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	b.inputs = f.Inputs
 	f.spansEras = b.judge.Eras() > 1
 	b.details = slices.Grow(b.details[:0], len(claims))[:len(claims)]
-	inputs, details := f.Inputs[:len(claims)], b.details[:len(claims)]
-	sum, first, authority := uint64(0), uint64(math.MaxUint64), uint32(math.MaxUint32)
-	var echoes, echoSum uint64
-	var text textHash
-	for i := range claims {
-		c, detail, in := &claims[i], &details[i], &inputs[i]
-		if c.HomeOnly || c.Marks != 0 {
-			f.homeOnly, f.summarized, f.reveals = f.homeOnly || c.HomeOnly, f.summarized || c.Marks != 0, f.reveals || c.HomeOnly && in.Role.IsInput()
-		}
-		if !in.Role.IsInput() {
-			detail.billing = math.MaxUint32
-			continue
-		}
-		hash, billing := hashInput(c, in, text.of(c.Value.Text)), billingOf(in)
-		detail.hash, detail.billing = hash, billing
-		sum, first = sum+hash, min(first, uint64(billing)<<32|uint64(i))
-		if c.Lineage == verdict.Repeat {
-			echoes, echoSum = echoes+1, echoSum+hash
-		}
-		if f.inputs++; c.Teller.AuthorityIndex != authority {
-			authority = c.Teller.AuthorityIndex
+	inputs, details := f.Inputs[:len(claims)], b.details
+	b.hashInputs()
+	var sum, first, echoes, echoSum uint64
+	f.inputs, sum, first = addUp(inputs, details)
+	for i := b.nextToNote(0); i < len(claims); i = b.nextToNote(i + 1) {
+		c, isInput := &claims[i], inputs[i].Role.IsInput()
+		f.homeOnly, f.summarized, f.reveals = f.homeOnly || c.HomeOnly, f.summarized || c.Marks != 0, f.reveals || c.HomeOnly && isInput
+		if isInput {
 			b.authorities.addTeller(c.Teller)
+		}
+		if isInput && c.Lineage == verdict.Repeat {
+			echoes, echoSum = echoes+1, echoSum+details[i].hash
 		}
 	}
 	if c := &b.cold; c.frost != nil {
@@ -107,6 +92,30 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 		f.news = hashVerdict(key, &f.Verdict, sum-echoSum+shown)
 	}
 	return f
+}
+
+// addUp gives the inputs their billings. It returns their number, the sum of their
+// hashes, and the least billing above the place of the first claim that has it.
+func addUp(inputs []verdict.Input, details []detail) (n uint32, sum, first uint64) {
+	details, first = details[:len(inputs)], math.MaxUint64
+	for i := range inputs {
+		in, d := &inputs[i], &details[i]
+		if d.billing = math.MaxUint32; in.Role.IsInput() {
+			d.billing = billingOf(in)
+			n, sum, first = n+1, sum+d.hash, min(first, uint64(d.billing)<<32|uint64(i))
+		}
+	}
+	return n, sum, first
+}
+
+// nextToNote returns the first claim from one on that is more than a plain input of an authority that has one.
+func (b *bench) nextToNote(i int) int {
+	for claims := b.entry.Claims; uint(i) < uint(len(claims)); i++ {
+		if c := &claims[i]; c.HomeOnly || c.Marks != 0 || c.Lineage == verdict.Repeat || !b.authorities.has(c.Teller) {
+			break
+		}
+	}
+	return i
 }
 
 // countedEchoes is how many repeats of a fact are news for their number alone. Otherwise a
@@ -180,48 +189,4 @@ func (x listing) compare(y listing) int {
 	default:
 		return cmp.Compare(x.hash, y.hash)
 	}
-}
-
-// A textHash remembers the hash of the last text, since most claims on a fact say the same. That of "" is zero.
-type textHash struct {
-	text string
-	hash uint64
-}
-
-func (t *textHash) of(text string) uint64 {
-	if text != t.text {
-		t.set(text)
-	}
-	return t.hash
-}
-
-func (t *textHash) set(text string) {
-	if t.text, t.hash = text, 0; text != "" {
-		t.hash = xxh3.HashString(text)
-	}
-}
-
-// fold mixes two words into one. Hashing an input's words as bytes took three times as long.
-func fold(a, b uint64) uint64 {
-	high, low := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xbf58476d1ce4e5b9)
-	return high ^ low
-}
-
-// hashInput covers a stamped observation, whose value's text has a hash, and the part that it played.
-func hashInput(c *run.Claim, in *verdict.Input, text uint64) uint64 {
-	h := fold(c.Teller.Hash, c.Seq)
-	h = fold(h^uint64(c.Reading), text^uint64(c.Value.Mant))
-	h = fold(h^uint64(c.Stamp.Era), uint64(uint32(c.Stamp.Earliest))<<32|uint64(uint32(c.Stamp.Latest)))
-	if c.Extra != nil {
-		h = fold(h^binary.LittleEndian.Uint64(c.Extra.Digest[:]), binary.LittleEndian.Uint64(c.Extra.Digest[8:]))
-	}
-	return fold(h+uint64(in.Weight), uint64(mark(c.HomeOnly, 1)|mark(c.Marks != 0, 2))<<56|uint64(uint16(c.Value.Exp))<<40|
-		uint64(c.Value.Kind)<<32|uint64(c.Confidence)<<24|uint64(in.Role)<<16|uint64(uint8(in.Class))<<8|uint64(in.Flags))
-}
-
-// hashVerdict is never zero.
-func hashVerdict(key answer.Key, v *verdict.Verdict, inputs uint64) uint64 {
-	h := fold(inputs^xxh3.HashString(key.Thing), xxh3.HashString(key.Attribute))
-	h = fold(h^uint64(v.Value.Mant), xxh3.HashString(v.Value.Text))
-	return fold(h+uint64(v.Reasons), uint64(uint16(v.Value.Exp))<<40|uint64(v.Rank)<<24|uint64(v.Value.Kind)<<16|uint64(v.Status)<<8|uint64(v.Rule)) | 1
 }

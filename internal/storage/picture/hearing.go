@@ -13,6 +13,7 @@ type hearing struct {
 	edition *edition
 	again   bool      // judge every fact, and fail with ErrWrong if a row that was up to date differs
 	still   Stillness // or nil, if any recent snapshot will do
+	wary    bool      // do not presume, as that has been tried
 
 	partition *partition
 	from      *docket
@@ -28,6 +29,7 @@ type hearing struct {
 	moved           string // the last thing whose place changed
 	hasMoved        bool
 	sampled         bool // the offer is one of those that are checked at once
+	presuming       bool // see presume
 	judged, adopted int64
 	was, now        row
 }
@@ -55,14 +57,17 @@ func (h *hearing) chooseRecent() []run.Row {
 func (h *hearing) isNew(l *layer) bool { return l.Serial > h.from.Serial }
 
 func (h *hearing) hear() error {
-	err := h.claims.lead(run.Key{}, func(l *layer) (bool, error) {
-		if h.everything() || h.isNew(l) {
-			return true, nil
-		}
-		return h.shift.reaches(l)
-	})
+	label, err := h.presume()
+	if err == nil {
+		err = h.claims.lead(run.Key{}, h.leads)
+	}
 	if err != nil {
 		return err
+	}
+	if h.presuming && h.shift.crossings { // no layer leads to the rows that span eras
+		rows := cursorsOf(h.from.sheets)
+		rows.Seek(run.Key{})
+		h.claims.leading = append(h.claims.leading, rows...)
 	}
 	h.offers.Seek(run.Key{})
 	if h.claims.leading = append(h.claims.leading, h.offers...); len(h.claims.leading) == 0 {
@@ -76,20 +81,62 @@ func (h *hearing) hear() error {
 				h.was.read(c)
 				h.emit(key, c.Label, &h.was, true)
 			}
+			h.sheets.Pass(key)
+			continue
 		} else if !ok {
 			break
-		} else if h.sheets.Seek(key); key.Fact {
-			err = h.hearFact(key)
-		} else {
-			err = h.hearPlace(key)
 		}
+		err = h.hearKey(key)
 		h.claims.pass(key)
-		h.sheets.Pass(key)
+		h.sheets.PassFound()
 	}
 	if h.offers.Err() != nil {
-		err = errReset // nothing here is at fault, and the next try has no offer
+		return cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), errReset) // nothing here is at fault, and the next try has no offer
 	}
-	return cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), err)
+	if err = cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), h.claims.leading.Err(), err); err == nil && h.presuming && h.Label != label {
+		return errPresumed
+	}
+	return err
+}
+
+// leads reports whether a layer's keys are to be visited.
+func (h *hearing) leads(l *layer) (bool, error) {
+	switch {
+	case h.presuming:
+		return h.isNew(l) && !l.Unchecked, nil
+	case h.everything() || h.isNew(l):
+		return true, nil
+	}
+	return h.shift.reaches(l)
+}
+
+// hearKey gives a key a row with the label of its claims.
+func (h *hearing) hearKey(key run.Key) error {
+	cover := h.offers.LastFound()
+	r := rows{old: unlessEmpty(h.sheets.Find(key)), offered: unlessEmpty(cover), covered: cover != nil}
+	if presumed := unlessEmpty(cmp.Or(cover, r.old)); h.presuming && presumed != nil && !h.touchedHere(key) {
+		r.label = presumed.Label
+	} else {
+		r.label = h.claims.label(key)
+	}
+	if r.offered != nil && r.offered.Label != r.label {
+		r.offered = nil
+	}
+	if h.Label += r.label; r.old != nil {
+		h.Label -= r.old.Label
+	}
+	if key.Fact {
+		return h.hearFact(key, &r)
+	}
+	return h.hearPlace(key, &r)
+}
+
+// rows are the cursors at a key's row here and in the offer, or nil.
+type rows struct {
+	label   uint64 // of its claims
+	old     *run.Cursor
+	offered *run.Cursor // only if it was judged on the same records
+	covered bool        // the offer lies over this replica's row, so unless it is taken, some row must be written
 }
 
 // dropSpared leaves only the recent keys that are new or touched, so that a revocation
@@ -131,18 +178,8 @@ func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras 
 	return !h.shift.touches(e.Claims, e.Sightings), err
 }
 
-// rows returns the cursors at a key's row here and in the offer, or nil. The offer's counts only if
-// it was judged on the same records. If it lies over this replica's, some row must be written.
-func (h *hearing) rows(key run.Key, label uint64) (old, offered *run.Cursor, covered bool) {
-	if offered = rowAt(h.offers, key); offered != nil && offered.Label != label {
-		offered = nil
-	}
-	return rowAt(h.sheets, key), offered, h.offers.Last(key) != nil
-}
-
-func (h *hearing) hearFact(key run.Key) error {
-	label := h.claims.label(key)
-	old, offered, covered := h.rows(key, label)
+func (h *hearing) hearFact(key run.Key, r *rows) error {
+	label, old, offered, covered := r.label, r.old, r.offered, r.covered
 	if h.was.outcome = (outcome{}); old != nil {
 		h.was.glance(old)
 	} else if label == 0 { // only the offer has it, or an overlay that does not count
@@ -219,9 +256,8 @@ func (h *hearing) emit(key run.Key, label uint64, r *row, isNews bool) {
 	h.writer.End(key, label)
 }
 
-func (h *hearing) hearPlace(key run.Key) error {
-	label := h.claims.label(key)
-	old, offered, covered := h.rows(key, label)
+func (h *hearing) hearPlace(key run.Key, r *rows) error {
+	label, old, offered, covered := r.label, r.old, r.offered, r.covered
 	current, err := h.current(old, key, label, false)
 	if err != nil || current && !h.again && !covered {
 		return err

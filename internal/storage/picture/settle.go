@@ -2,6 +2,7 @@ package picture
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"entente/internal/storage/run"
@@ -162,6 +163,12 @@ func (p *partition) judge(generation uint64, from *docket, h *hearing, offer *Of
 	if err == nil {
 		defer h.claims.close()
 		err = h.hear()
+	}
+	if errors.Is(err, errPresumed) {
+		h.writer.Close()
+		release(offered)
+		*h = hearing{edition: h.edition, still: h.still, wary: true}
+		return p.judge(generation, from, h, offer)
 	}
 	p.picture.judged.Add(h.judged)
 	p.picture.adopted.Add(h.adopted)

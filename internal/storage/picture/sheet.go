@@ -10,7 +10,7 @@ import (
 
 // sheetFormat is the version of a sheet's rows. It rises with any change to them, or
 // to what a finding makes of a verdict. Sheets of another are judged again.
-const sheetFormat = 3
+const sheetFormat = 4
 
 // A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type sheet struct {
@@ -39,6 +39,7 @@ type standing struct {
 	Changes  uint64 // told to the change feed
 	Totals   Totals
 	News     uint64 // like Totals.Digest, but of all that this network's change feed tells
+	Label    uint64 // the sum of the rows' labels
 	Spanning int64  // the facts that lie in several eras
 	Adopted  bool   // some verdicts were judged by another replica
 	Overlaid bool   // some may rest on a summary, which no checkpoint holds
@@ -53,8 +54,10 @@ func cursorsOf(sheets []*sheet) (cursors run.Cursors) {
 }
 
 // rowAt returns the cursor at a key's newest row, or nil. An empty row says that the key has none.
-func rowAt(cursors run.Cursors, key run.Key) *run.Cursor {
-	if c := cursors.Last(key); c != nil && c.Size() > 0 {
+func rowAt(cursors run.Cursors, key run.Key) *run.Cursor { return unlessEmpty(cursors.Last(key)) }
+
+func unlessEmpty(c *run.Cursor) *run.Cursor {
+	if c != nil && c.Size() > 0 {
 		return c
 	}
 	return nil

@@ -1,0 +1,77 @@
+package picture
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/answer"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// A textHash remembers the hash of a text by where it lies, since the claims of a run share theirs. That of "" is zero.
+type textHash struct {
+	text string
+	hash uint64
+}
+
+func (t *textHash) of(text string) uint64 {
+	if unsafe.StringData(text) != unsafe.StringData(t.text) || len(text) != len(t.text) {
+		t.set(text)
+	}
+	return t.hash
+}
+
+//go:noinline
+func (t *textHash) set(text string) {
+	if t.text, t.hash = text, 0; text != "" {
+		t.hash = xxh3.HashString(text)
+	}
+}
+
+// textHashes are some of those, each for the texts that lie at certain places.
+type textHashes [64]textHash
+
+func (all *textHashes) near(text string) *textHash {
+	return &all[uint32(uintptr(unsafe.Pointer(unsafe.StringData(text))))*0x9e3779b1>>26]
+}
+
+// hashInputs notes the hash of each claim that has been decided.
+func (b *bench) hashInputs() {
+	for i := range b.entry.Claims {
+		c := &b.entry.Claims[i]
+		b.details[i].hash = hashInput(c, &b.inputs[i], b.texts.near(c.Value.Text).of(c.Value.Text))
+	}
+}
+
+// mix takes a word into a hash, which fold must finish. Laying an input out as bytes for xxh3 took three times as long.
+func mix(h, word uint64) uint64 { return (bits.RotateLeft64(h, 29) ^ word) * 0x9e3779b97f4a7c15 }
+
+func fold(h uint64) uint64 {
+	high, low := bits.Mul64(h, 0xbf58476d1ce4e5b9)
+	return high ^ low
+}
+
+// hashInput covers a stamped observation, whose value's text has a hash, and the part that it played.
+func hashInput(c *run.Claim, in *verdict.Input, text uint64) uint64 {
+	h := mix(mix(mix(c.Teller.Hash, c.Seq), uint64(c.Reading)), text^uint64(c.Value.Mant))
+	h = mix(mix(h, uint64(c.Stamp.Era)), uint64(uint32(c.Stamp.Earliest))|uint64(uint32(c.Stamp.Latest))<<32)
+	h = mix(h, uint64(uint16(c.Value.Exp))|uint64(c.Value.Kind)<<16|uint64(c.Confidence)<<24|uint64(in.Weight)<<32)
+	if c.Extra != nil {
+		h = mix(mix(h, binary.LittleEndian.Uint64(c.Extra.Digest[:])), binary.LittleEndian.Uint64(c.Extra.Digest[8:]))
+	}
+	if c.HomeOnly || c.Marks != 0 {
+		h = mix(h, uint64(mark(c.HomeOnly, 1)|mark(c.Marks != 0, 2)))
+	}
+	return fold(mix(h, uint64(in.Role)|uint64(uint8(in.Class))<<8|uint64(in.Flags)<<16))
+}
+
+// hashVerdict is never zero.
+func hashVerdict(key answer.Key, v *verdict.Verdict, inputs uint64) uint64 {
+	h := mix(mix(inputs, xxh3.HashString(key.Thing)), xxh3.HashString(key.Attribute))
+	h = mix(mix(mix(h, xxh3.HashString(v.Value.Text)), uint64(v.Value.Mant)), uint64(v.Reasons))
+	return fold(mix(h, uint64(uint16(v.Value.Exp))<<40|uint64(v.Rank)<<24|uint64(v.Value.Kind)<<16|uint64(v.Status)<<8|uint64(v.Rule))) | 1
+}
