@@ -24,7 +24,7 @@ type hearing struct {
 	bench     *bench
 	writer    *run.Writer
 	standing
-	cost int // the claims judged
+	rework int // the claims judged, of facts that had verdicts
 
 	moved           string // the last thing whose place changed
 	hasMoved        bool
@@ -242,7 +242,9 @@ func (h *hearing) decide(key run.Key, mayBeBusy bool) error {
 	f, call := h.summon(key, mayBeBusy)
 	h.judged++
 	return f.seat(h.bench, h.claims, call, func() {
-		h.cost += len(h.bench.entry.Claims)
+		if h.was.news != 0 {
+			h.rework += len(h.bench.entry.Claims)
+		}
 		h.bench.fill(&h.now, call.policy)
 	})
 }

@@ -48,11 +48,11 @@ type partition struct {
 	caughtUp frontier.Frontier // the last that was found within seen
 	serial   uint64            // of the last layer or recent claim
 	docket   *docket
-	// The records seen since the last settle, and the claims that it judged if they were more than had come.
-	unjudged, lastCost int
-	unsaved            bool   // the layers, or a large sheet, have changed since the last checkpoint
-	offer              *Offer // for the next settle
-	asked              uint64 // the serial up to which a replica has been consulted
+	// The records seen since the last settle, and the claims that it judged again.
+	unjudged, rework int
+	unsaved          bool   // the layers, or a large sheet, have changed since the last checkpoint
+	offer            *Offer // for the next settle
+	asked            uint64 // the serial up to which a replica has been consulted
 }
 
 func newPartition(picture *Picture, n record.Partition) *partition {

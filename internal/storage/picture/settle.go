@@ -61,10 +61,7 @@ func (p *partition) advance(generation uint64, h *hearing) (*docket, error) {
 		return nil, err
 	}
 	p.mu.Lock()
-	if p.lastCost = h.cost; h.cost <= p.unjudged {
-		p.lastCost = 0
-	}
-	p.unjudged = 0
+	p.unjudged, p.rework = 0, h.rework
 	p.mu.Unlock()
 	if d, err = p.tidied(d, p.picture.SmallRun); err != nil {
 		return nil, err

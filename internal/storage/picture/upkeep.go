@@ -48,13 +48,14 @@ func (p *partition) backlog() int {
 
 func (p *partition) worthPulling() bool { return p.backlog() >= 32*p.picture.FewRecords }
 
-// worthJudging reports whether as many records have come as the last settle judged claims. Then
+// worthJudging reports whether a few records have come for each claim that the last settle judged again. Then
 // verdicts keep up with a rush of new facts, and a rush on the same facts is not judged over and over.
 func (p *partition) worthJudging() bool {
+	const recordsPerClaim = 4
 	backlog := p.backlog()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return backlog+p.unjudged >= max(p.lastCost, 2*p.picture.FewRecords)
+	return backlog+p.unjudged >= max(recordsPerClaim*p.rework, 2*p.picture.FewRecords)
 }
 
 // Untended reports whether Tend may have something to do. It touches no disk.
