@@ -54,19 +54,31 @@ func plainOriginal(ref string) (o original, ok bool) {
 	return o, err == nil
 }
 
-func compareOriginals(a, b original) int {
-	if a.boot == b.boot {
-		return cmp.Compare(a.Seq, b.Seq)
+// A keyed is an original with the SourceKey of its source, which tells most apart with no look at their names.
+type keyed struct {
+	key uint64
+	original
+}
+
+func compareKeyed(a, b keyed) int {
+	switch {
+	case a.key != b.key:
+		return cmp.Compare(a.key, b.key)
+	case a.Boot != b.Boot:
+		return strings.Compare(a.Boot, b.Boot)
+	case a.boot != b.boot:
+		return cmp.Or(strings.Compare(a.Source, b.Source), strings.Compare(a.Network, b.Network))
 	}
-	return cmp.Or(strings.Compare(a.Source, b.Source), strings.Compare(a.Boot, b.Boot), strings.Compare(a.Network, b.Network))
+	return cmp.Compare(a.Seq, b.Seq)
 }
 
 // A search is the scratch space for finding originals.
 type search struct {
 	repeats            []int32
 	originals          []original // of those
-	sources            []uint64   // the SourceKey of each, in order
-	warning, firstHand []original // the inputs of those sources
+	keys, sought       []uint64   // the SourceKey of each; and the same, sorted
+	sessions           []uint64   // the SessionKey of each claim
+	warning, firstHand []keyed    // the inputs of those sources
 	held               []bool
 }
 
@@ -106,30 +118,35 @@ func (j *Judge) findOriginals() {
 // misnumbered. Only so is the answer the same after pruning.
 func (j *Judge) holds(originals []original) []bool {
 	s := &j.search
-	s.sources, s.warning, s.firstHand, s.held = s.sources[:0], s.warning[:0], s.firstHand[:0], s.held[:0]
+	s.keys, s.warning, s.firstHand, s.held = s.keys[:0], s.warning[:0], s.firstHand[:0], s.held[:0]
 	for k := range originals {
-		s.sources = append(s.sources, record.SourceKey(originals[k].Source))
+		s.keys = append(s.keys, record.SourceKey(originals[k].Source))
 	}
-	slices.Sort(s.sources)
-	for i := range j.claims {
-		c := &j.claims[i]
-		_, named := slices.BinarySearch(s.sources, c.Teller.SessionKey>>record.BootKeyBits<<record.BootKeyBits)
-		if !named || j.inputs[i].Role == RoleSuperseded || c.Marks != 0 {
+	s.sought = append(s.sought[:0], s.keys...)
+	slices.Sort(s.sought)
+	resize(&s.sessions, len(j.claims))
+	for i := range s.sessions { // by itself, so that the cache misses overlap
+		s.sessions[i] = j.claims[i].Teller.SessionKey
+	}
+	for i, session := range s.sessions {
+		c, key := &j.claims[i], session>>record.BootKeyBits<<record.BootKeyBits
+		if _, named := slices.BinarySearch(s.sought, key); !named || j.inputs[i].Role == RoleSuperseded || c.Marks != 0 {
 			continue
 		}
 		if j.rule.Sense(c.Value).Warns() {
-			s.warning = append(s.warning, j.nameOf(int32(i)))
+			s.warning = append(s.warning, keyed{key, j.nameOf(int32(i))})
 		}
 		if c.Lineage == FirstHand {
-			s.firstHand = append(s.firstHand, j.nameOf(int32(i)))
+			s.firstHand = append(s.firstHand, keyed{key, j.nameOf(int32(i))})
 		}
 	}
-	slices.SortFunc(s.warning, compareOriginals)
-	slices.SortFunc(s.firstHand, compareOriginals)
-	for _, o := range originals {
-		_, held := slices.BinarySearchFunc(s.warning, o, compareOriginals)
+	slices.SortFunc(s.warning, compareKeyed)
+	slices.SortFunc(s.firstHand, compareKeyed)
+	for k := range originals {
+		o := keyed{s.keys[k], originals[k]}
+		_, held := slices.BinarySearchFunc(s.warning, o, compareKeyed)
 		if !held {
-			next := sort.Search(len(s.firstHand), func(k int) bool { return compareOriginals(s.firstHand[k], o) > 0 })
+			next := sort.Search(len(s.firstHand), func(k int) bool { return compareKeyed(s.firstHand[k], o) > 0 })
 			held = next < len(s.firstHand) && s.firstHand[next].boot == o.boot
 		}
 		s.held = append(s.held, held)

@@ -62,7 +62,7 @@ func (b *bench) record(i int) record.Record {
 	if c.Extra == nil {
 		return r
 	}
-	if e := (record.Extra{Bulletin: c.Extra.Bulletin, Repeats: c.Extra.Repeats, Ruling: c.Extra.Ruling, Cites: c.Extra.Cites}); e != (record.Extra{}) {
+	if e := c.Extra.Texts(); e != (record.Extra{}) {
 		r.Extra = new(e)
 	}
 	return r
@@ -74,11 +74,7 @@ func (b *bench) id(i int) record.ID {
 	if c.Marks != 0 {
 		return c.Entry().ID
 	}
-	var digest record.ExtraDigest
-	if c.Extra != nil {
-		digest = c.Extra.Digest
-	}
-	return new(b.record(i)).IDWith(digest)
+	return new(b.record(i)).IDWith(c.Extra.WholeDigest())
 }
 
 // lay returns the fact's claims as a judge takes them.

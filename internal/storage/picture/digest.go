@@ -1,7 +1,6 @@
 package picture
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"unsafe"
 
@@ -57,16 +56,26 @@ func fold(h uint64) uint64 {
 
 // hashInput covers a stamped observation, whose value's text has a hash, and the part that it played.
 func hashInput(c *run.Claim, in *verdict.Input, text uint64) uint64 {
+	if c.Extra != nil {
+		text = mix(text, hashExtra(c.Extra))
+	}
 	h := mix(mix(mix(c.Teller.Hash, c.Seq), uint64(c.Reading)), text^uint64(c.Value.Mant))
 	h = mix(mix(h, uint64(c.Stamp.Era)), uint64(uint32(c.Stamp.Earliest))|uint64(uint32(c.Stamp.Latest))<<32)
 	h = mix(h, uint64(uint16(c.Value.Exp))|uint64(c.Value.Kind)<<16|uint64(c.Confidence)<<24|uint64(in.Weight)<<32)
-	if c.Extra != nil {
-		h = mix(mix(h, binary.LittleEndian.Uint64(c.Extra.Digest[:])), binary.LittleEndian.Uint64(c.Extra.Digest[8:]))
-	}
 	if c.HomeOnly || c.Marks != 0 {
 		h = mix(h, uint64(mark(c.HomeOnly, 1)|mark(c.Marks != 0, 2)))
 	}
 	return fold(mix(h, uint64(in.Role)|uint64(uint8(in.Class))<<8|uint64(in.Flags)<<16))
+}
+
+func hashExtra(e *run.Extra) uint64 {
+	h := xxh3.Hash(e.Digest[:])
+	for _, text := range [...]string{e.Bulletin, e.Repeats, e.Ruling, e.Cites} {
+		if h = mix(h, uint64(len(text))); text != "" {
+			h = mix(h, xxh3.HashString(text))
+		}
+	}
+	return h
 }
 
 // hashVerdict is never zero.

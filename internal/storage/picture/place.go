@@ -86,6 +86,9 @@ func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 
 // choose also returns the bids that lead, with home-only ones and without.
 func choose(policy *verdict.Policy, sightings []run.Sighting) (c choice, leaders [2]bid) {
+	if !slices.ContainsFunc(sightings, func(s run.Sighting) bool { return s.Known() }) {
+		return c, leaders // withdrawals are all that many things have
+	}
 	bids := bidsOf(policy, sightings)
 	c.shown, leaders[0] = best(policy, bids)
 	c.shared, leaders[1] = c.shown, leaders[0]
@@ -144,7 +147,10 @@ func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
 }
 
 func (b bid) compare(other bid) int {
-	return cmp.Or(cmp.Compare(b.class, other.class), cmp.Compare(b.At, other.At), run.ComparePlaces(b.Place, other.Place))
+	if c := cmp.Or(b.class-other.class, cmp.Compare(b.At, other.At)); c != 0 {
+		return c
+	}
+	return run.ComparePlaces(b.Place, other.Place)
 }
 
 // nearby is how far from a shape a point is still taken to be on it, in
