@@ -40,6 +40,7 @@ func SimLock() {
 	{"sync/rwmutex.go", "func (rw *RWMutex) RLock() {\n", "func (rw *RWMutex) RLock() {\n\tsimLock()\n"},
 	{"sync/rwmutex.go", "func (rw *RWMutex) RUnlock() {\n", "func (rw *RWMutex) RUnlock() {\n\tsimHold(-1)\n"},
 	// The decoder's lock is a channel from outside the simulation, so it must count as a mutex.
+	{"entente/internal/column/entropy.go", "\t\"errors\"\n", "\t\"errors\"\n\t\"sync\"\n"},
 	{"entente/internal/column/entropy.go", "\t\tout, err = zstdDecoder.DecodeAll(", "\t\tvar held sync.Mutex\n\t\theld.Lock()\n\t\tdefer held.Unlock()\n\t\tout, err = zstdDecoder.DecodeAll("},
 	// A goroutine's record is used again.
 	{"runtime/proc.go", "\tgp.bubble = nil\n", "\tgp.bubble, gp.simHeld = nil, 0\n"},
