@@ -29,6 +29,8 @@ const (
 	// A busy store keeps an upload waiting for up to 3 s before it takes or refuses it.
 	// To probe it sooner, or send the upload elsewhere, only makes the network busier.
 	uploadPatience = 5 * time.Second
+	// An upload takes longer for each store of its network, over which it is shared out.
+	eachStore = 50 * time.Millisecond
 	// coldPatience is allowed to a call that opens a connection to a store that has not been heard
 	// for coldAfter. Its probes would cost two more handshakes, just when every device is returning.
 	coldPatience, coldAfter = time.Second, 10 * time.Second
@@ -120,8 +122,13 @@ func (c *Client) race(parent context.Context, r *request) (reply, error) {
 		case o := <-outcomes:
 			running--
 			// Every write ends at the same replicas, so another store is no less full.
-			if o.err == nil || Refused(o.err) || overloaded(o.err) {
+			if o.err == nil || Refused(o.err) || overloaded(o.err) && running == 0 {
 				return o.reply, o.err
+			} else if overloaded(o.err) {
+				// To hang up on an attempt that may be half saved would have that half saved twice.
+				failure = o.err
+				go c.awaitRecovery(round, o.store, o.err, recovered)
+				continue
 			}
 			// What a store said explains more than a store that could not be reached.
 			if e, said := errors.AsType[*Error](o.err); said && !e.foreign {
@@ -240,7 +247,7 @@ func (c *Client) allowance(s *store, r *request) (slack, stuck time.Duration) {
 	stuck = stuckAfter + slack + 4*latency + time.Duration(len(r.body))*time.Microsecond
 	switch {
 	case r.progress.upload:
-		slack, stuck = slack+uploadPatience, max(stuck, c.timeout*2/3)
+		slack, stuck = slack+uploadPatience+time.Duration(len(*c.stores.Load()))*eachStore, max(stuck, c.timeout*2/3)
 	case r.progress.hasDialled() && time.Since(answered) > coldAfter:
 		slack += coldPatience
 	}

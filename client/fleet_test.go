@@ -37,3 +37,17 @@ func TestClientsOfALargeBusyNetworkKeepToTheirStoresAndProbeFew(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullStoreDoesNotEndAnAttemptThatIsUnderWayElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		first := c.pick(nil).url.Host
+		n.set(full, "a", "b", "c")
+		n.set(slow, first)
+		// Its probes get no answer, so the client tries another store too.
+		time.AfterFunc(time.Millisecond, func() { n.set(paused, first) })
+		if _, err := timedReport(c); err != nil || n.writes[first] != 1 || n.sent() < 2 {
+			t.Errorf("the report was sent to %v, first to %s: %v", n.writes, first, err)
+		}
+	})
+}
