@@ -31,7 +31,7 @@ In the benchmark, making a network's summary went from 40 core-seconds, without 
 The importer has to decode a piece to check it. It now lays out the rows in that pass, and sends the run with the piece. The other replicas then ask for its verdicts, as they do for history.
 On real machines each store judged 1.4 million facts and adopted 2.6.
 
-That seemed not to work at first: on eight shared cores, no verdict was adopted. The first came exactly 10 s after the first piece, which is when a replica gives up. So the importer's answer was probably waiting for its one core, behind 256 partitions that a new crossing had made due. It now goes ahead of them.
+That seemed not to work at first: on eight shared cores, no verdict was adopted. The first came exactly 10 s after the first piece, which is when a replica gives up. So the importer's answer was probably waiting for its one core, behind 256 partitions that a new crossing had made due.
 
 ### Records beside a row
 

@@ -39,6 +39,9 @@ func (s *Scheduler) move(now time.Time, fast []*link, streams int) (recall []*Fl
 	free := len(s.on(fast...)) < streams
 	for _, f := range s.on(s.links...) {
 		wait := patience << min(f.Job[0].moves, mostDoublings)
+		if f.rank == patches {
+			wait = patience << mostDoublings // they are long in the making, and would only be made again
+		}
 		if now.Sub(f.began) < wait {
 			continue
 		}
