@@ -58,7 +58,7 @@ func (l *link) listen(control io.Reader, admitted func()) error {
 		case signalEcho:
 			l.pacer.hear(e, time.Since(l.began))
 			l.proof.theirs.Store(e.Full)
-			l.proof.echoes.Add(1)
+			l.proof.echoed.Store(int64(e.Sent))
 		case signalNotInTreaty:
 			return Trouble{NotInTreaty, "the treaty in force at the partner does not name this network"}
 		case signalWrongKey:

@@ -15,18 +15,21 @@ func (e echo) lag() time.Duration { return e.Heard - e.Sent }
 // A gauge follows the queue in one direction of a link, by how long soundings take. They go from
 // gateway to gateway, so it sees through a proxy on the way.
 type gauge struct {
-	last, before echo          // the two latest that were read
-	paused       bool          // no backlog has flowed since those
-	empty        time.Duration // the lag with no queue
-	queue        time.Duration
-	jitter       time.Duration // the change from one sounding to the next, which three in four stay within
-	drained      time.Duration // when the queue was last within its aim
+	last    echo          // that was read
+	before  []echo        // a few before it, the oldest first
+	paused  bool          // no backlog has flowed since those
+	empty   time.Duration // the lag with no queue
+	queue   time.Duration
+	jitter  time.Duration // the usual change from one sounding to the next
+	lastLag time.Duration
+	falls   int
+	drained time.Duration // when the queue was last within its aim
 }
 
 // A reading is what an echo says of the time before it.
 type reading struct {
 	passed  time.Duration // since the last
-	carried float64       // bytes a second, since the one before that
+	carried float64       // bytes a second, over the last few
 	clear   bool          // neither of the last two met a queue
 }
 
@@ -41,25 +44,34 @@ func (g *gauge) read(e echo, aim time.Duration) (r reading, ok bool) {
 	}
 	if g.paused {
 		g.empty = min(g.empty+max(r.passed, 0)/drift, e.lag())
-		g.last, g.before, g.drained, g.paused = e, e, e.Heard, false
+		g.last, g.before, g.lastLag, g.drained, g.paused = e, nil, e.lag(), e.Heard, false
 		return r, false
 	}
 	// Soundings come in a bunch behind a lost packet, or a busy processor.
-	if r.passed < soundingGap/3 || g.overtaken(e) && r.passed < forgetting/2 {
+	if r.passed < soundingGap/3 {
 		return r, false
 	}
-	g.noteJitter((e.lag() - g.last.lag()).Abs())
-	// One late sounding is no queue, and one that will not drain is someone else's, or is a longer route.
-	lag := min(e.lag(), g.last.lag())
+	if g.noteJitter(e.lag()); g.overtaken(e) && r.passed < forgetting/2 {
+		return r, false
+	}
+	// A queue holds up every sounding. The more jitter there is, the more in a row it takes to tell.
+	const jitterEach, mostInARow = 8 * time.Millisecond, 6
+	inARow := min(max(1+int(g.jitter/jitterEach), 2), mostInARow)
+	g.before = append(g.before[max(len(g.before)+1-inARow, 0):], g.last)
+	lag := e.lag()
+	for _, earlier := range g.before[max(len(g.before)+1-inARow, 0):] {
+		lag = min(lag, earlier.lag())
+	}
+	// One that will not drain is someone else's, or is a longer route.
 	if g.empty = min(g.empty+r.passed/drift, lag); e.Heard-g.drained > forgetting {
 		g.empty = lag
 	}
 	if g.queue = lag - g.empty; g.queue <= aim {
 		g.drained = e.Heard
 	}
-	r.carried = float64(e.Given-g.before.Given) / (e.Heard - g.before.Heard).Seconds()
+	r.carried = float64(e.Given-g.before[0].Given) / (e.Heard - g.before[0].Heard).Seconds()
 	r.clear = max(e.lag(), g.last.lag())-g.empty <= aim
-	g.before, g.last = g.last, e
+	g.last = e
 	return r, true
 }
 
@@ -71,12 +83,22 @@ func (g *gauge) overtaken(e echo) bool {
 	return later > soundingGap/2 && float64(beyond) > float64(given)*later.Seconds()/(e.Sent-g.last.Sent).Seconds()/3
 }
 
-// noteJitter steps toward a quartile, which a few long waits do not move as they would a mean.
-func (g *gauge) noteJitter(change time.Duration) {
-	const step, most = 8, 120 * time.Millisecond
-	if change > g.jitter {
-		g.jitter = min(g.jitter+g.jitter/step+time.Millisecond/2, most)
-	} else {
-		g.jitter -= g.jitter / (3 * step)
+// noteJitter takes a sounding's lag. Only falls count, since a rise may be the queue's. It steps toward their median,
+// which a few long waits do not move. But until jitter is known it passes for a queue, so the first few are averaged.
+func (g *gauge) noteJitter(lag time.Duration) {
+	const few, most = 8, 250 * time.Millisecond
+	fall := g.lastLag - lag
+	switch g.lastLag = lag; {
+	case fall.Abs() > most:
+		// A sounding was lost. A queue that overflows swings too, and must not be taken for jitter.
+		g.jitter /= 2
+	case fall < 0:
+	case g.falls < few:
+		g.falls++
+		g.jitter += (fall - g.jitter) / time.Duration(g.falls+1)
+	case fall > g.jitter:
+		g.jitter += g.jitter/few + time.Millisecond/4
+	default:
+		g.jitter -= g.jitter / few
 	}
 }

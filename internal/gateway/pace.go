@@ -20,8 +20,8 @@ const (
 	// Rates are in bytes a second. TCP's first round trip allows little more than firstRate, which does not flood a thin link.
 	// A link that takes that with no queue is tried at secondRate.
 	leastRate, firstRate, secondRate = 16 << 10, 160 << 10, 400 << 10
-	// While there is no queue, the rate grows by a share of itself each second.
-	leastGrowth, mostGrowth = 0.004, 0.4
+	// While there is no queue, the rate grows by a share of itself each second. A ceiling that is only a guess is passed at rough.
+	leastGrowth, rough, mostGrowth = 0.004, 0.1, 0.4
 
 	// A window is in bytes. At lastWindow the link has shown itself fast, and needs none.
 	leastWindow, firstWindow, lastWindow = 16 << 10, 64 << 10, 512 << 10
@@ -44,6 +44,8 @@ type spell struct {
 	doubt        float64 // the growth at the ceiling, which is the more the less that is known
 	proven, peak float64 // the best that has crossed with no queue: of late, and at all
 	cut          echo    // at which the ceiling was set
+	mark         echo    // since which the bytes received are being counted
+	marked       float64 // the target then
 	swollen      bool    // the queue has been over its aim since then
 	// window bounds the bytes that no sounding has yet followed across, unless it is 0. A rate cannot do that:
 	// before its first echo came back, a thin link would have been given minutes of work.
@@ -59,14 +61,16 @@ func (p *pace) begin(roundTrip time.Duration) {
 }
 
 // rate is never below half of the best, so that traffic which gives way to nothing cannot
-// starve the backlog. The pace is blind while an echo is overdue, as when the queue overflows.
-func (p *pace) rate(blind bool) float64 {
+// starve the backlog. It falls while an echo is overdue, since a queue that overflows drops soundings too.
+func (p *pace) rate(overdue time.Duration) float64 {
 	gain := 1.0
 	switch {
 	case p.target == 0:
 		return math.Inf(1)
-	case blind:
-		gain = max(0.97*p.proven/p.target, 0.4)
+	case overdue > 0 && p.ceiling == 0:
+		gain = max(0.97*p.proven/p.target, 0.6) * math.Exp2(-overdue.Seconds()/(2*settling).Seconds())
+	case overdue > 0:
+		gain = 0.95 * min(max(p.ceiling, p.proven)/p.target, 1)
 	case p.queue > p.aim():
 		gain = 0.92 - min(p.queue.Seconds()/(2*settling).Seconds(), 0.5)
 	}
@@ -75,7 +79,7 @@ func (p *pace) rate(blind bool) float64 {
 
 // aim allows for a few packets, and for jitter, which looks like a queue but does not drain.
 func (p *pace) aim() time.Duration {
-	return max(leastAim, 5*p.jitter/2, time.Duration(3*packet/max(p.target, leastRate)*float64(time.Second)))
+	return max(leastAim, 3*p.jitter, time.Duration(2*packet/max(p.target, leastRate)*float64(time.Second)))
 }
 
 // widen takes an echo that follows so many more bytes, and waited so long in the link's two queues.
@@ -95,20 +99,29 @@ func (p *pace) widen(bytes int64, queues time.Duration) {
 func (p *pace) learn(e echo, roundTrip time.Duration) {
 	r, ok := p.read(e, p.aim())
 	if p.cut == (echo{}) {
-		p.cut = e
-	}
-	if !ok {
-		return
+		p.cut, p.mark = e, e
 	}
 	answer := max(roundTrip, soundingGap) + 2*soundingGap // the time in which a change of rate shows
 	since := e.Heard - p.cut.Heard
 	received := float64(e.Received-p.cut.Received) / max(since, soundingGap).Seconds()
+	// Whatever the soundings say, the link has carried what was received, and a rate far above both that and the ceiling is idle or harmful.
+	if long := e.Heard - p.mark.Heard; long > settling {
+		lately := float64(e.Received-p.mark.Received) / long.Seconds()
+		if p.mark = e; p.ceiling > 0 && lately < 0.9*p.marked {
+			p.target = min(p.target, max(p.ceiling, 1.1*lately))
+		}
+		p.proven, p.marked = max(p.proven, min(0.85*lately, p.target)), p.target
+	}
 	switch {
+	case p.target > 0 && p.ceiling == 0 && e.lag()-p.empty > settling:
+		// The start has flooded the link so that hardly a sounding gets through.
+		p.slow(e, min(p.target, max(1.15*received, p.proven)), rough)
+	case !ok:
 	case p.target == 0 && p.queue < longQueue:
 		p.cut = e
 	case p.target == 0:
 		if since > settling {
-			p.slow(e, received, mostGrowth)
+			p.slow(e, received, rough)
 		}
 	case p.queue <= p.aim():
 		if p.swollen = false; r.clear {
@@ -120,28 +133,31 @@ func (p *pace) learn(e echo, roundTrip time.Duration) {
 		if p.queue <= p.aim()/2 || p.ceiling == 0 {
 			// A rate grows only on the evidence of one nearly as high.
 			grown := p.target * math.Exp(p.growth()*min(r.passed, 2*soundingGap).Seconds())
-			p.target = max(p.target, min(grown, 1.25*r.carried*math.Exp(p.growth()*answer.Seconds())))
+			p.target = max(p.target, min(grown, 1.1*r.carried*math.Exp(p.growth()*answer.Seconds())))
 		}
 	case !p.swollen && (p.ceiling == 0 || since > answer):
 		// A busy processor at either end looks like a queue too, so one sighting lowers the ceiling little.
-		before := p.ceiling
-		p.slow(e, min(p.target, max(r.carried, p.proven)), p.growth())
-		p.ceiling += max(before-p.ceiling, 0) * 3 / 4
+		before, doubt := p.ceiling, max(p.growth()/12, p.doubt/3)
+		if p.proven == 0 {
+			doubt = rough
+		}
+		p.slow(e, min(p.target, max(r.carried, p.proven)), doubt)
+		p.ceiling += max(before-p.ceiling, 0) * 2 / 3
 	case since > 2*answer:
 		// A queue that overflows hides by how much. Then only what was received can tell.
 		rate := min(p.target, max(1.15*received, 0.96*p.proven, p.target/3))
-		p.slow(e, rate, p.growth()+2*(1-rate/p.target))
+		p.slow(e, rate, max(p.doubt, rough*(1-rate/p.target)))
 	}
 }
 
 // growth is least near the ceiling.
 func (p *pace) growth() float64 {
-	return min(p.doubt+math.Abs(math.Log(p.target/p.ceiling))/2, mostGrowth)
+	return min(p.doubt+math.Abs(math.Log(p.target/p.ceiling))/3, mostGrowth)
 }
 
-// slow takes a rate that has made a queue. The faster it was growing, the less exact it is.
-func (p *pace) slow(e echo, rate, growth float64) {
-	p.ceiling, p.doubt = max(rate, leastRate), max(min(growth, mostGrowth)/12, leastGrowth)
+// slow takes a rate that has made a queue.
+func (p *pace) slow(e echo, rate, doubt float64) {
+	p.ceiling, p.doubt = max(rate, leastRate), max(doubt, leastGrowth)
 	p.target, p.cut, p.swollen = 0.98*p.ceiling, e, true
 	p.proven = min(p.proven, p.target)
 }

@@ -39,7 +39,10 @@ type waiter struct {
 }
 
 func (p *pacer) rate() float64 {
-	return p.pace.rate(!p.unanswered.IsZero() && time.Since(p.unanswered) > p.roundTrip+2*soundingGap)
+	if p.unanswered.IsZero() {
+		return p.pace.rate(0)
+	}
+	return p.pace.rate(time.Since(p.unanswered) - p.roundTrip - 2*soundingGap)
 }
 
 // piece returns how many bytes an answer should write at a turn. Even a shallow queue holds several.
@@ -115,7 +118,7 @@ func (p *pacer) dealAfter(wait time.Duration) {
 // give books the link's time for some bytes, up to a second ahead.
 func (p *pacer) give(now time.Time, bytes int) {
 	// So much unused time is made up for, or every late wakeup would be taken out of the rate.
-	if catchUp := 2 * p.pace.aim(); now.Sub(p.due) > catchUp {
+	if catchUp := 3 * p.pace.aim() / 2; now.Sub(p.due) > catchUp {
 		p.due = now.Add(-catchUp)
 	}
 	if p.given += int64(bytes); p.due.Sub(now) < time.Second {
@@ -134,7 +137,11 @@ func (p *pacer) charge(bytes int) {
 func (p *pacer) wrote() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if time.Since(p.soundedAt) >= soundingGap && p.given-p.sounded >= soundingBytes {
+	often := 1
+	if p.pace.window > 0 && p.pace.ceiling == 0 {
+		often = 2 // the start waits for each echo
+	}
+	if time.Since(p.soundedAt) >= soundingGap/time.Duration(often) && p.given-p.sounded >= soundingBytes/int64(often) {
 		p.sound()
 	}
 }

@@ -25,13 +25,13 @@ type bottleneck struct {
 
 // saturate sends a paced backlog for two minutes, over a link that may change. It
 // returns, for the second minute, the share of the link used and its longest queue.
-func saturate(link func(passed time.Duration) bottleneck) (share float64, longest time.Duration) {
+func saturate(seed uint64, link func(passed time.Duration) bottleneck) (share float64, longest time.Duration) {
 	const half = time.Minute
 	type arrival struct {
 		at    time.Duration
 		bytes int64 // so far
 	}
-	start, random := time.Now(), rand.New(rand.NewPCG(1, 1))
+	start, random := time.Now(), rand.New(rand.NewPCG(seed, 1))
 	var sound atomic.Bool
 	p := &pacer{sound: func() { sound.Store(true) }}
 	p.hear(echo{Heard: link(0).delay}, 2*link(0).delay)
@@ -96,17 +96,19 @@ func TestPacerFillsALinkButNotItsQueue(t *testing.T) {
 		"the rate rises":    {satellite, bottleneck{5e6, 300 * ms, 0, 0}},
 		"a longer route":    {satellite, bottleneck{625e3, 700 * ms, 0, 0}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			share, queue := saturate(func(passed time.Duration) bottleneck {
-				if passed < 20*time.Second {
-					return c.first
+		for seed := uint64(1); seed <= 2; seed++ {
+			synctest.Test(t, func(t *testing.T) {
+				share, queue := saturate(seed, func(passed time.Duration) bottleneck {
+					if passed < 20*time.Second {
+						return c.first
+					}
+					return c.then
+				})
+				if t.Logf("%s: %.0f%% of the link, a queue of up to %s", name, 100*share, queue); share < 0.9 || queue > 500*ms {
+					t.Errorf("%s: the link is underused, or its queue is long", name)
 				}
-				return c.then
 			})
-			if t.Logf("%s: %.0f%% of the link, a queue of up to %s", name, 100*share, queue); share < 0.9 || queue > 500*ms {
-				t.Errorf("%s: the link is underused, or its queue is long", name)
-			}
-		})
+		}
 	}
 }
 
@@ -143,7 +145,7 @@ func TestCallsPassABacklogOnALinkWithOneQueue(t *testing.T) {
 func TestPacerKeepsWithinAQueueOf50ms(t *testing.T) {
 	for _, loss := range []float64{0, 0.02} {
 		synctest.Test(t, func(t *testing.T) {
-			share, queue := saturate(func(time.Duration) bottleneck {
+			share, queue := saturate(1, func(time.Duration) bottleneck {
 				return bottleneck{rate: 625e3, delay: 300 * time.Millisecond, loss: loss}
 			})
 			if t.Logf("%.0f%% of the link, a queue of up to %s", 100*share, queue); share < 0.95 || loss == 0 && queue > 50*time.Millisecond {
@@ -181,5 +183,36 @@ func TestAPressingAnswerGoesFirstAndOthersShareWhatIsLeft(t *testing.T) {
 		if fetches.Wait(); slices.Min(took[:]) < slices.Max(took[:])*9/10 {
 			p.Errorf("like answers took %s", took)
 		}
+	})
+}
+
+func TestABacklogLeavesRoomForHeartbeatsOnATrickle(t *testing.T) {
+	withPair(t, trickle, nil, func(p pair) {
+		p.becomes(20*time.Second, "up")
+		time.Sleep(15 * time.Second) // for the pool
+		ctx, stop := context.WithCancel(p.Context())
+		var fetches sync.WaitGroup
+		for _, s := range slices.Repeat(p.sides(), 6) {
+			fetches.Go(func() {
+				if stream, err := urgent.Open(ctx, s.across(), 1<<20); err == nil {
+					_, _ = io.Copy(io.Discard, stream) // until stop
+					stream.Close()
+				}
+			})
+		}
+		time.Sleep(30 * time.Second)
+		start, before := time.Now(), p.a.stats().ReceivedBytes
+		for range 20 {
+			asked := time.Now()
+			if _, err := who.Call(ctx, p.a.across(), nil); err != nil || time.Since(asked) > silentChecks*time.Second {
+				p.Errorf("a call took %s, error %v", time.Since(asked), err)
+			}
+		}
+		share := float64(p.a.stats().ReceivedBytes-before) / float64(trickle.BytesPerSecond) / time.Since(start).Seconds()
+		if p.Logf("%.0f%% of the link, and a call in %s", 100*share, time.Since(start)/20); share < 0.8 || p.a.stats().LinkUps != 1 {
+			p.Errorf("%+v", p.a.stats())
+		}
+		stop()
+		fetches.Wait()
 	})
 }

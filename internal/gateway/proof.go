@@ -19,7 +19,7 @@ import (
 const (
 	// fullRecord is a size of TLS record that cannot have come without a full packet.
 	fullRecord = 2 << 10
-	// padding holds one such record, though a new connection begins with smaller ones.
+	// padding holds one such record.
 	padding   = 4 << 10
 	proofPath = "/proof"
 
@@ -41,7 +41,7 @@ var troubleSmallPackets = Trouble{SmallPackets, "small packets cross and full on
 type proof struct {
 	doubted      atomic.Bool
 	full, theirs atomic.Int64 // full records that have reached this end, and the other by its last echo
-	echoes       atomic.Int64
+	echoed       atomic.Int64 // when the sounding behind that echo was sent
 }
 
 // suspense returns a turn that puts the link in doubt when an answer keeps its caller waiting.
@@ -97,11 +97,12 @@ func (l *link) trial(first bool) bool {
 	return false
 }
 
-// awaitEcho sounds the link, and reports false if it ends before an echo comes.
+// awaitEcho sounds the link, and reports false if it ends before that sounding is answered.
+// The echo of an earlier one will not do: it was ahead of the padding in the link's queue.
 func (l *link) awaitEcho() bool {
-	before := l.proof.echoes.Load()
+	asked := int64(time.Since(l.began))
 	l.soundNow()
-	for l.proof.echoes.Load() == before {
+	for l.proof.echoed.Load() < asked {
 		if !host.Sleep(l.ctx, 100*time.Millisecond) {
 			return false
 		}

@@ -16,10 +16,12 @@ import (
 const unsentLimit = 64 << 10
 
 // Tune asks for BBR, which does not take a radio link's losses for congestion,
-// and for a short send queue. A kernel that lacks either keeps its default.
+// for a short send queue, and for retries that do not back off while only a few
+// packets are in flight. A kernel that lacks any of these keeps its default.
 func Tune(c net.Conn) {
 	control(c, func(fd int) {
 		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
 	LimitUnsent(c, unsentLimit)
 }
