@@ -11,6 +11,10 @@ import (
 // ordinary fact allocates nothing. The zero value is ready. A Judge is not safe
 // for concurrent use, and keeps room for the largest fact it has seen.
 type Judge struct {
+	// SameID, if set, spares the ids of retries. It takes two claims of one session and
+	// sequence number, and may report that they have one id only if they do.
+	SameID func(i, k int) bool
+
 	fact
 	now, then hearing // under the treaty in force, and under an earlier one
 	inputs    []Input // by claim; those of now

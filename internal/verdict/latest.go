@@ -86,9 +86,13 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 			continue
 		}
 		j.copies = j.copies[:0]
+		retries := j.SameID != nil && !slices.ContainsFunc(run[1:], func(i int32) bool { return !j.SameID(int(run[0]), int(i)) })
 		for _, i := range run {
-			j.copies = append(j.copies, identified{j.idOf(int(i)), i})
-			j.inputs[i].Role = RoleCopy
+			one := identified{claim: i}
+			if !retries {
+				one.id = j.idOf(int(i))
+			}
+			j.copies, j.inputs[i].Role = append(j.copies, one), RoleCopy
 		}
 		slices.SortFunc(j.copies, func(x, y identified) int {
 			if c := bytes.Compare(x.id[:], y.id[:]); c != 0 {

@@ -36,7 +36,7 @@ type detail struct {
 func takeBench() *bench {
 	b := benches.Take()
 	if b.idOf == nil {
-		b.idOf = b.id
+		b.idOf, b.judge.SameID = b.id, b.sameID
 	}
 	return b
 }
@@ -75,6 +75,13 @@ func (b *bench) id(i int) record.ID {
 		return c.Entry().ID
 	}
 	return new(b.record(i)).IDWith(c.Extra.WholeDigest())
+}
+
+// sameID compares all that the ids of two claims of one session and number cover.
+func (b *bench) sameID(i, k int) bool {
+	x, y := &b.entry.Claims[i], &b.entry.Claims[k]
+	return x.Value == y.Value && x.Reading == y.Reading && x.Confidence == y.Confidence && x.HomeOnly == y.HomeOnly &&
+		(x.Extra == y.Extra || x.Extra != nil && y.Extra != nil && *x.Extra == *y.Extra)
 }
 
 // lay returns the fact's claims as a judge takes them.

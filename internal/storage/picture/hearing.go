@@ -19,6 +19,7 @@ type hearing struct {
 	from      *docket
 	shift     shift
 	claims    *snapshot
+	reached   run.Cursors // of the layers that may have claims which the shift touches
 	sheets    run.Cursors
 	offers    run.Cursors
 	bench     *bench
@@ -100,14 +101,18 @@ func (h *hearing) hear() error {
 }
 
 // leads reports whether a layer's keys are to be visited.
-func (h *hearing) leads(l *layer) (bool, error) {
-	switch {
-	case h.presuming:
+func (h *hearing) leads(l *layer) (_ bool, err error) {
+	if h.presuming {
 		return h.isNew(l) && !l.Unchecked, nil
-	case h.everything() || h.isNew(l):
-		return true, nil
 	}
-	return h.shift.reaches(l)
+	reached := h.isNew(l) // so that its tellers need not be looked up; few of its keys can have their old labels
+	if !reached {
+		reached, err = h.shift.reaches(l)
+	}
+	if reached {
+		h.reached = append(h.reached, h.claims.cursors[slices.Index(h.claims.layers, l)])
+	}
+	return reached || h.everything(), err
 }
 
 // hearKey gives a key a row with the label of its claims.
@@ -174,8 +179,15 @@ func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras 
 		return true, nil
 	}
 	e := &h.bench.entry
-	_, err := h.claims.gather(e, key)
-	return !h.shift.touches(e.Claims, e.Sightings), err
+	e.Reset(key)
+	recent := h.claims.parts(key, func(c *run.Cursor, isRow bool) {
+		if slices.Contains(h.reached, c) {
+			gatherPart(e, c, isRow)
+		}
+	})
+	touched := h.shift.touches(e.Claims, e.Sightings) ||
+		slices.ContainsFunc(recent, func(row run.Row) bool { return h.shift.touches(row.Claims, row.Sightings) })
+	return !touched, h.claims.cursors.Err()
 }
 
 func (h *hearing) hearFact(key run.Key, r *rows) error {

@@ -45,6 +45,13 @@ type shift struct {
 	crossings bool // which reach only the facts that lie in several eras
 	sources   []run.Source
 	eras      map[record.Era]bool // whose caps differ
+
+	witnesses []mention // by a teller's Witness
+}
+
+// A mention says whether a source is among those of a shift, if that has been asked.
+type mention struct {
+	asked, named bool
 }
 
 func shiftBetween(a, b *stance) (s shift) {
@@ -95,14 +102,22 @@ func (s *shift) reaches(l *layer) (bool, error) {
 
 // touches reports whether an entry has a claim or sighting of a source or era that has shifted.
 func (s *shift) touches(claims []run.Claim, sightings []run.Sighting) bool {
-	shifted := func(t *record.Teller) bool {
-		_, found := slices.BinarySearch(s.sources, run.SourceOf(t.Network, t.Source))
-		return found
-	}
 	for i := range claims {
-		if c := &claims[i]; s.eras[c.Stamp.Era] || shifted(c.Teller) {
+		if c := &claims[i]; s.names(c.Teller) || len(s.eras) > 0 && s.eras[c.Stamp.Era] {
 			return true
 		}
 	}
-	return slices.ContainsFunc(sightings, func(x run.Sighting) bool { return shifted(x.Teller) })
+	return slices.ContainsFunc(sightings, func(x run.Sighting) bool { return s.names(x.Teller) })
+}
+
+func (s *shift) names(t *record.Teller) bool {
+	if missing := int(t.Witness) + 1 - len(s.witnesses); missing > 0 {
+		s.witnesses = append(s.witnesses, make([]mention, missing)...)
+	}
+	m := &s.witnesses[t.Witness]
+	if !m.asked {
+		_, m.named = slices.BinarySearch(s.sources, run.SourceOf(t.Network, t.Source))
+		m.asked = true
+	}
+	return m.named
 }
