@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/federation/tables"
 	"entente/internal/frontier"
+	"entente/internal/ledger"
 	"entente/internal/rpc"
 	"entente/internal/wire"
 )
@@ -127,21 +129,12 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 	ctx, cancel := context.WithTimeout(s.ctx, longestMaking)
 	defer cancel()
 	maker := tables.NewMaker(s.home, min(req.Memory, s.recoding.cache.Limit))
-	add := func(blocks []block.Block) error {
-		defer s.cores.takeFor(urgentWork)()
-		for _, b := range blocks {
-			if err := maker.Add(b); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	// They take turns with a summary's pieces, on half of the cores. Behind its judging the table would be late.
+	// The readers take turns with a summary's pieces, on half of the cores. Behind its judging the table would be late.
 	var readers errgroup.Group
 	readers.SetLimit((s.bulkCores() + 1) / 2)
 	l := s.layout()
 	for _, log := range frontier.Of(req.Spans) {
-		readers.Go(func() error { return s.readAnywhere(ctx, l, log.Held.Spans(log.Log), add) })
+		readers.Go(func() error { return s.teach(ctx, l, maker, log.Held.Spans(log.Log)) })
 	}
 	if err := readers.Wait(); err != nil {
 		s.Log.Debug("make a table of sources", "error", err)
@@ -149,15 +142,22 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 	return maker.Finish(s.name, tinyBlock)
 }
 
-// readAnywhere delivers the blocks of some spans of one partition, from this store if it is a replica.
-func (s *Store) readAnywhere(ctx context.Context, l layout, spans []frontier.Span, deliver func([]block.Block) error) (err error) {
+// teach gives a maker the records of some spans of one partition, from this store if it is a replica.
+func (s *Store) teach(ctx context.Context, l layout, maker *tables.Maker, spans []frontier.Span) (err error) {
 	p := spans[0].Log.Partition
 	if !s.ready(l, p) {
 		for _, name := range l.now.Replicas(p) {
-			if name != s.name && !s.peer(name).dead() {
-				if err = s.fetch(ctx, s.peer(name).endpoint(), spans, deliver); err == nil {
-					break
+			if name == s.name || s.peer(name).dead() {
+				continue
+			}
+			if err = s.fetch(ctx, s.peer(name).endpoint(), spans, func(blocks []block.Block) (err error) {
+				defer s.cores.takeFor(urgentWork)()
+				for _, b := range blocks {
+					err = errors.Join(err, maker.Add(b))
 				}
+				return err
+			}); err == nil {
+				break
 			}
 		}
 		return err
@@ -166,15 +166,23 @@ func (s *Store) readAnywhere(ctx context.Context, l layout, spans []frontier.Spa
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		blocks, err := s.ledger.Serve(span, false)
-		if err != nil {
-			return err
-		}
-		if err := deliver(blocks); err != nil {
+		done := s.cores.takeFor(urgentWork)
+		err = s.ledger.Replay(span, func(part frontier.Span, things ledger.Things) error {
+			return maker.AddRecords(part, things, func() (block.Block, error) { return s.firstBlockOf(part) })
+		})
+		if done(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) firstBlockOf(span frontier.Span) (block.Block, error) {
+	blocks, err := s.ledger.Serve(span, false)
+	if len(blocks) == 0 {
+		return block.Block{}, errors.Join(err, fmt.Errorf("%s is no longer held", span))
+	}
+	return blocks[0], nil
 }
 
 // serveTableParts answers a fetch with some parts of a table, one after another.

@@ -10,6 +10,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/format/recode"
+	"entente/internal/frontier"
 	"entente/internal/record"
 )
 
@@ -25,7 +26,7 @@ type Maker struct {
 	random  *rand.Rand
 	records int
 	// Each sample is the block of a record drawn at random. The first primes the table, and the others try it.
-	samples [4]block.Block
+	samples [4]func() (block.Block, error)
 }
 
 // NewMaker returns a Maker that takes about limit bytes of memory at most.
@@ -35,19 +36,23 @@ func NewMaker(origin string, limit int) *Maker {
 
 // Add learns from a block, if it is one of the origin's that may cross. It is safe for concurrent use.
 func (m *Maker) Add(b block.Block) error {
-	if b.Span.Log.Origin != m.origin || !b.Span.Log.Lane.Shared() {
+	return m.AddRecords(b.Span, b.Each, func() (block.Block, error) { return b, nil })
+}
+
+// AddRecords is Add for records that are no block yet. Packing them costs more than learning from them, so it is done only for a sample.
+func (m *Maker) AddRecords(span frontier.Span, each func(yield func([]record.Record) bool) error, pack func() (block.Block, error)) (err error) {
+	if span.Log.Origin != m.origin || !span.Log.Lane.Shared() {
 		return nil
 	}
-	var err error
-	if m.builder.Add(func(yield func([]record.Record) bool) { err = b.Each(yield) }); err != nil {
+	if m.builder.Add(func(yield func([]record.Record) bool) { err = each(yield) }); err != nil {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.records += b.Span.Len()
+	m.records += span.Len()
 	for i := range m.samples {
-		if m.random.IntN(m.records) < b.Span.Len() {
-			m.samples[i] = b
+		if m.random.IntN(m.records) < span.Len() {
+			m.samples[i] = pack
 		}
 	}
 	return nil
@@ -61,9 +66,16 @@ func (m *Maker) Finish(maker string, least int) (_ *Table, paysFrom int, _ error
 	if m.records == 0 {
 		return nil, 0, ErrNoGain
 	}
+	samples := make([]block.Block, len(m.samples))
+	for i, pack := range m.samples {
+		var err error
+		if samples[i], err = pack(); err != nil {
+			return nil, 0, err
+		}
+	}
 	var primer []record.Record
-	want, seen, all := min(m.records/primerShare, mostPrimer), 0, m.samples[0].Span.Len()
-	if err := m.samples[0].Each(func(run []record.Record) bool {
+	want, seen, all := min(m.records/primerShare, mostPrimer), 0, samples[0].Span.Len()
+	if err := samples[0].Each(func(run []record.Record) bool {
 		if seen += len(run); len(primer)*all < want*seen {
 			primer = append(primer, run[:min(len(run), want/8+1)]...)
 		}
@@ -73,7 +85,7 @@ func (m *Maker) Finish(maker string, least int) (_ *Table, paysFrom int, _ error
 	}
 	table, packed := m.builder.Finish(primer)
 	t, saved := &Table{Name{Hash: xxh3.Hash(packed), Size: len(packed), Maker: maker}, packed, table}, 0
-	trials := m.samples[1:]
+	trials := samples[1:]
 	for _, b := range trials {
 		if stored := len(b.Body); b.Span.Len() >= least {
 			if err := t.Recode(&b); err != nil {
