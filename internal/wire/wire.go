@@ -1,14 +1,18 @@
 // Package wire is the one CBOR dialect of messages, documents and stored state.
 package wire
 
-import "github.com/fxamacker/cbor/v2"
+import (
+	"bytes"
+
+	"github.com/fxamacker/cbor/v2"
+)
 
 var (
 	encoder = must(func() cbor.EncOptions {
 		o := cbor.CoreDetEncOptions()
 		o.Time = cbor.TimeRFC3339Nano
 		return o
-	}().EncMode())
+	}().UserBufferEncMode())
 	decoder = must(cbor.DecOptions{
 		MaxArrayElements: 1 << 21,
 		MaxMapPairs:      1 << 20,
@@ -30,6 +34,12 @@ func Marshal(v any) ([]byte, error) { return encoder.Marshal(v) }
 
 // MustMarshal is Marshal for the types of this program, which always encode.
 func MustMarshal(v any) []byte { return must(Marshal(v)) }
+
+// MustAppend is MustMarshal into a buffer. It returns the bytes that it added.
+func MustAppend(buf *bytes.Buffer, v any) []byte {
+	from := buf.Len()
+	return must(buf, encoder.MarshalToBuffer(v, buf)).Bytes()[from:]
+}
 
 // Unmarshal decodes b into v, within fixed bounds on depth and count.
 func Unmarshal(b []byte, v any) error { return decoder.Unmarshal(b, v) }

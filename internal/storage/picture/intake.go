@@ -114,6 +114,9 @@ func (p *Picture) AddRun(spans []frontier.Span, b []byte, adopted bool) {
 		return
 	}
 	generation := part.generation.Load()
+	if len(b) < p.SmallRun {
+		b = slices.Clone(b) // it stays in memory, and may be part of a large message
+	}
 	if r, err := p.dir.Load(b); err == nil {
 		_ = part.addLayer(generation, &layer{part.spill(r), contents{Origin: spans[0].Log.Origin, Spans: spans, Unchecked: adopted}})
 	}
