@@ -26,7 +26,8 @@ type counter struct {
 	fresh   *surveyor
 	shared  doubts           // the numbers that several feeds span
 	held    map[kinds]doubts // those that a counted part spans, if it has a kind of thing
-	met     doubts           // those that one piece spans
+	met     map[*piece][]overlapped
+	spanned doubts // by one piece
 
 	// Of the fact in hand.
 	thing     string
@@ -86,8 +87,8 @@ var counters spare.List[counter]
 func (l *Ledger) newCounter(counted []part, feeds []*column.Feed) *counter {
 	c := counters.Take()
 	*c = counter{
-		ledger: l, counted: counted, fresh: newSurveyor(), held: map[kinds]doubts{},
-		shared: c.shared[:0], met: c.met, summer: c.summer, imprints: c.imprints[:0], twins: c.twins, things: c.things[:0], table: c.table,
+		ledger: l, counted: counted, fresh: newSurveyor(), held: map[kinds]doubts{}, met: map[*piece][]overlapped{},
+		shared: c.shared[:0], spanned: c.spanned, summer: c.summer, imprints: c.imprints[:0], twins: c.twins, things: c.things[:0], table: c.table,
 	}
 	if len(counted) == 0 && len(feeds) == 1 {
 		return c
@@ -116,7 +117,7 @@ func (c *counter) end() {
 	c.fresh.end()
 	clear(c.things)
 	const mostImprints = 1 << 16
-	if c.ledger, c.counted, c.held, c.doubts = nil, nil, nil, nil; cap(c.imprints) > mostImprints {
+	if c.ledger, c.counted, c.held, c.met, c.doubts = nil, nil, nil, nil, nil; cap(c.imprints) > mostImprints {
 		c.imprints, c.twins, c.table = nil, nil, nil
 	}
 	counters.GiveBack(c)
@@ -251,11 +252,11 @@ func (c *counter) suspects(p *piece) (things []string) {
 	if !slices.ContainsFunc(c.things, func(t printed) bool { return t.kind&p.kinds != 0 }) {
 		return nil
 	}
-	c.met = c.met[:0]
-	if c.meet(p, &c.met); len(c.met) == 0 {
+	c.spanned = c.spanned[:0]
+	if c.meet(p, &c.spanned); len(c.spanned) == 0 {
 		return nil
 	}
-	suspect := func(p imprint) bool { return c.met.has(c.fresh.slots[p.session]-1, p.seq) }
+	suspect := func(p imprint) bool { return c.spanned.has(c.fresh.slots[p.session]-1, p.seq) }
 	for _, t := range c.things {
 		if t.kind&p.kinds != 0 && slices.ContainsFunc(c.imprints[t.from:t.to], suspect) {
 			things = append(things, t.name)
@@ -264,20 +265,42 @@ func (c *counter) suspects(p *piece) (things []string) {
 	return things
 }
 
-// meet widens some doubts by the fresh numbers that a piece spans.
+// An overlapped is the fresh numbers of one session that a piece spans.
+type overlapped struct {
+	index int32 // in the surveyor
+	seqRange
+}
+
+// meet widens some doubts by the fresh numbers that a piece spans. It reads each survey once.
 func (c *counter) meet(p *piece, d *doubts) {
-	s, err := c.ledger.surveyOf(p)
-	c.err = cmp.Or(c.err, err)
-	sessions, first := c.fresh.sessions, 0
+	met, known := c.met[p]
+	if !known {
+		s, err := c.ledger.surveyOf(p)
+		met, c.err = overlapsOf(c.fresh.sessions, s), cmp.Or(c.err, err)
+		c.met[p] = met
+	}
+	for _, o := range met {
+		d.widen(c.fresh, int(o.index), o.seqRange)
+	}
+}
+
+func overlapsOf(sessions []surveyed, s survey) (met []overlapped) {
+	first := 0
 	for key, numbers := range s.all {
 		for first < len(sessions) && sessions[first].key < key {
 			first++
 		}
+		if first == len(sessions) {
+			break
+		}
 		// Two sessions may share a key, on either side.
 		for i := first; i < len(sessions) && sessions[i].key == key; i++ {
-			d.widen(c.fresh, i, sessions[i].within(numbers))
+			if both := sessions[i].within(numbers); both != noNumbers {
+				met = append(met, overlapped{int32(i), both})
+			}
 		}
 	}
+	return met
 }
 
 // strike takes some counted records of one thing.

@@ -20,6 +20,8 @@ type Reduction struct {
 	Tally    Tally     // of the blocks, and of all that the importer held of their origin
 	Run      []byte    `cbor:"-"` // for the picture
 	Adopted  bool      `cbor:"-"` // another replica made it
+
+	tellers []uint32 // see run.Dir.Load
 }
 
 var builders spare.List[run.Builder]
@@ -55,7 +57,7 @@ func (l *Ledger) Reduce(checks []*block.Check) (*Reduction, error) {
 			overlaps[p.Feed].take(p.Records)
 		}
 	})
-	if r.Run = builder.Close(); err != nil {
+	if r.tellers, r.Run = builder.Tellers(), builder.Close(); err != nil {
 		return nil, err
 	}
 	for i, f := range feeds {

@@ -58,18 +58,30 @@ type survey []byte
 
 // all yields each session's key and numbers.
 func (s survey) all(yield func(uint64, seqRange) bool) {
-	next := func() uint64 {
-		n, size := binary.Uvarint(s)
-		s = s[max(size, 1):]
-		return n
-	}
-	for key := uint64(0); len(s) > 0; {
-		key += next()
-		low := uint32(next())
-		if !yield(key, seqRange{low, low + uint32(next())}) {
+	for at, key := 0, uint64(0); at < len(s); {
+		var gap, low, width uint64
+		gap, at = s.number(at)
+		low, at = s.number(at)
+		width, at = s.number(at)
+		if key += gap; !yield(key, seqRange{uint32(low), uint32(low + width)}) {
 			return
 		}
 	}
+}
+
+// number is binary.Uvarint with no loop for up to eight bytes. Their lengths cannot be predicted, and a status may go through millions.
+func (s survey) number(at int) (n uint64, next int) {
+	if at+8 <= len(s) {
+		word := binary.LittleEndian.Uint64(s[at:])
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word>>1&0x3f803f803f803f80
+			word = word&0x00003fff00003fff | word>>2&0x0fffc0000fffc000
+			return word&0x0fffffff | word>>32<<28, at + bits.TrailingZeros64(ends)/8 + 1
+		}
+	}
+	n, size := binary.Uvarint(s[min(at, len(s)):])
+	return n, at + max(size, 1)
 }
 
 // A surveyor finds the seqRange of each session in some records.

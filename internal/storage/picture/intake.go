@@ -108,7 +108,7 @@ func (p *partition) spill(r *run.Run) *run.Run {
 // AddRun takes a run.Builder's run of all the records of some spans, of one partition and origin,
 // that are about to be held. One that another replica built is adopted, and Audit checks it.
 // If the run cannot be used, the partition pulls the records instead.
-func (p *Picture) AddRun(spans []frontier.Span, b []byte, adopted bool) {
+func (p *Picture) AddRun(spans []frontier.Span, b []byte, adopted bool, tellers ...uint32) {
 	part := p.partition(spans[0].Log.Partition)
 	if part.open(); p.dir.Unsaved() > int64(p.UnsavedBytes) {
 		return
@@ -117,7 +117,7 @@ func (p *Picture) AddRun(spans []frontier.Span, b []byte, adopted bool) {
 	if len(b) < p.SmallRun {
 		b = slices.Clone(b) // it stays in memory, and may be part of a large message
 	}
-	if r, err := p.dir.Load(b); err == nil {
+	if r, err := p.dir.Load(b, tellers...); err == nil {
 		_ = part.addLayer(generation, &layer{part.spill(r), contents{Origin: spans[0].Log.Origin, Spans: spans, Unchecked: adopted}})
 	}
 }

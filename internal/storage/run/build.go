@@ -57,6 +57,12 @@ func (b *Builder) Put(e *Entry) {
 	w.End(e.Key, e.Label)
 }
 
+// Tellers ends the run, and returns what Load may be given besides its bytes.
+func (b *Builder) Tellers() []uint32 {
+	b.reducer.close(b.Put)
+	return indexesOf(b.writer.tellers)
+}
+
 // Close returns the run.
 func (b *Builder) Close() []byte {
 	b.reducer.close(b.Put)

@@ -19,12 +19,13 @@ type Cursor struct {
 	// Base is for its user, to tell it from the cursors of other runs.
 	Base uint64
 
-	run  *Run
-	keep bool
-	head *head // nil until it first moves
-	roll roll  // nil until a teller is read
-	page int
-	err  error
+	run   *Run
+	keep  bool
+	head  *head // nil until it first moves
+	roll  roll  // nil until a teller is read
+	names names // see LoadTellers
+	page  int
+	err   error
 
 	buffer          []byte // some pages, and slack
 	bufferAt        int    // its offset in the run

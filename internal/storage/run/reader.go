@@ -160,7 +160,7 @@ func (c *Copy) Of(r Reader) Reader {
 	if !r.More() {
 		return Reader{}
 	}
-	c.cursor.run, c.cursor.head, c.cursor.roll = r.cursor.run, r.cursor.head, r.cursor.roll
+	c.cursor.run, c.cursor.head, c.cursor.roll, c.cursor.names = r.cursor.run, r.cursor.head, r.cursor.roll, r.cursor.names
 	c.cursor.buffer = append(c.cursor.buffer[:0], r.cursor.buffer[r.at:r.end+slack]...)
 	return Reader{&c.cursor, 0, r.end - r.at}
 }

@@ -71,14 +71,18 @@ func (d *Dir) newRun(size int, head extent) *Run {
 	return r
 }
 
-// Load returns the run that a Writer made. It keeps b, which must never change.
-func (d *Dir) Load(b []byte) (*Run, error) {
+// Load returns the run that a Writer made. It keeps b, which must never change. If this
+// process made it, the Index of each of its tellers spares finding them by name.
+func (d *Dir) Load(b []byte, tellers ...uint32) (*Run, error) {
 	head, err := readTrailer(b)
 	if err != nil {
 		return nil, err
 	}
 	r := d.newRun(len(b), head)
-	r.bytes.Store(&b)
+	if r.bytes.Store(&b); len(tellers) > 0 {
+		all := rollOf(tellers)
+		d.cache.put(&part{partKey{r.serial, tellersPart}, all, partBytes + all.size()})
+	}
 	d.unsaved.Add(int64(len(b)))
 	return r, nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 
 	"entente/internal/record"
 )
@@ -16,10 +17,10 @@ const chunkTellers = 256
 // A roll is a run's table of tellers. It is safe for concurrent use.
 type roll []atomic.Pointer[chunk]
 
-// A chunk has names until it is first used, and is then replaced by one with the Index of each
-// teller. Pointers would have every collection go through millions of them.
+// A chunk says where its names are until it is first used, and is then replaced by one with the
+// Index of each teller. Pointers would have every collection go through millions of them.
 type chunk struct {
-	names   []byte
+	names   extent
 	tellers []uint32
 }
 
@@ -54,14 +55,16 @@ func (w *Writer) appendTellers(dst []byte) []byte {
 	return dst
 }
 
-// roll returns the table of the run so far, in need of no looking up.
-func (w *Writer) roll() roll {
-	all, indexes := make(roll, (len(w.tellers)+chunkTellers-1)/chunkTellers), indexesOf(w.tellers)
+// rollOf takes the Index of each teller.
+func rollOf(indexes []uint32) roll {
+	all := make(roll, (len(indexes)+chunkTellers-1)/chunkTellers)
 	for i := range all {
 		all[i].Store(&chunk{tellers: indexes[i*chunkTellers : min((i+1)*chunkTellers, len(indexes))]})
 	}
 	return all
 }
+
+func (all roll) size() int { return 4 * chunkTellers * len(all) }
 
 func indexesOf(tellers []*record.Teller) []uint32 {
 	indexes := make([]uint32, len(tellers))
@@ -83,23 +86,31 @@ func (r *Run) roll() (roll, error) {
 		}
 		var chunks []*chunk
 		for in.More() {
-			chunks = append(chunks, &chunk{names: in.take(in.Number())})
+			names := in.take(in.Number())
+			chunks = append(chunks, &chunk{names: extent{At: h.tellers.At + in.at - len(names), Size: len(names), Sum: xxh3.Hash(names)}})
 		}
 		all := make(roll, len(chunks))
 		for i, c := range chunks {
 			all[i].Store(c)
 		}
-		return all, h.tellers.Size + 4*chunkTellers*len(all), in.cursor.err
+		return all, all.size(), in.cursor.err
 	})
 }
 
-// lookUp returns the Index of each teller of a chunk.
-func (r *Run) lookUp(at *atomic.Pointer[chunk]) ([]uint32, error) {
+// lookUp returns the Index of each teller of a chunk. It reads the names unless it is given them all.
+func (r *Run) lookUp(at *atomic.Pointer[chunk], all *names) ([]uint32, error) {
 	c := at.Load()
-	if c.names == nil {
+	if c.tellers != nil {
 		return c.tellers, nil
 	}
-	plain, err := s2.Decode(nil, c.names)
+	var packed []byte
+	var err error
+	if all.bytes != nil {
+		packed = all.bytes[c.names.At-all.at:]
+	} else if packed, err = r.read(c.names); err != nil {
+		return nil, err
+	}
+	plain, err := s2.Decode(nil, packed[:c.names.Size])
 	in := Reader{cursor: &Cursor{run: r, buffer: append(plain, make([]byte, slack)...)}, end: len(plain)}
 	tellers := make([]*record.Teller, 0, chunkTellers)
 	for in.More() && err == nil {
@@ -114,8 +125,32 @@ func (r *Run) lookUp(at *atomic.Pointer[chunk]) ([]uint32, error) {
 	return c.tellers, in.cursor.err
 }
 
+// names is a run's table of tellers as it is stored.
+type names struct {
+	at    int
+	bytes []byte
+}
+
 // LoadTellers reads the run's table of tellers now, so that no later body can fail for a fault of the disk.
 func (c *Cursor) LoadTellers() {
+	c.loadRoll()
+	for i := 0; i < len(c.roll) && c.err == nil && c.names.bytes == nil; i++ {
+		if c.roll[i].Load().tellers != nil {
+			continue
+		}
+		h, err := c.run.readHead()
+		if err == nil {
+			c.names.at = h.tellers.At
+			c.names.bytes, err = c.run.read(h.tellers)
+		}
+		if err != nil {
+			c.names.bytes = nil
+			c.fail(err)
+		}
+	}
+}
+
+func (c *Cursor) loadRoll() {
 	var err error
 	if c.err == nil && c.roll == nil {
 		c.roll, err = c.run.roll()
@@ -140,11 +175,11 @@ func (c *Cursor) teller(n uint64) *record.Teller {
 	if t := c.roll.known(n); t != nil {
 		return t
 	}
-	c.LoadTellers()
+	c.loadRoll()
 	var tellers []uint32
 	var err error
 	if n/chunkTellers < uint64(len(c.roll)) {
-		tellers, err = c.run.lookUp(&c.roll[n/chunkTellers])
+		tellers, err = c.run.lookUp(&c.roll[n/chunkTellers], &c.names)
 	}
 	if err == nil && n%chunkTellers >= uint64(len(tellers)) {
 		err = c.run.damaged(errMalformed)
@@ -161,7 +196,7 @@ func (r *Run) HasTeller(wanted func(*record.Teller) bool) (bool, error) {
 	all, err := r.roll()
 	for i := 0; i < len(all) && err == nil; i++ {
 		var tellers []uint32
-		tellers, err = r.lookUp(&all[i])
+		tellers, err = r.lookUp(&all[i], new(names))
 		if slices.ContainsFunc(tellers, func(index uint32) bool { return wanted(record.TellerAt(index)) }) {
 			return true, err
 		}

@@ -272,11 +272,10 @@ func appendList[T any](b []byte, list []T, appendOne func([]byte, T) []byte) []b
 	return b
 }
 
-// Finish is Close and Load. It leaves the tellers in the cache, as finding them by name is dear.
+// Finish is Close and Load.
 func (w *Writer) Finish(d *Dir) *Run {
-	tellers := w.roll()
-	r, _ := d.Load(w.Close()) // only another format fails
-	d.cache.put(&part{partKey{r.serial, tellersPart}, tellers, partBytes + 4*chunkTellers*len(tellers)})
+	tellers := indexesOf(w.tellers)
+	r, _ := d.Load(w.Close(), tellers...) // only another format fails
 	return r
 }
 
