@@ -222,13 +222,17 @@ var listQuery = newSurvey("list",
 		}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
+				past := false // the page, for good: the rest are only counted
 				for row, rank := range ask.rows(shard, v) {
-					total++
+					if total++; past {
+						continue
+					}
 					at := ask.Kind.position(rank, row.Key())
 					if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
 						if ask.Counted {
 							break
 						}
+						past = ask.Kind != listOfEscalated
 						continue
 					}
 					if ask.After != nil && at.compare(*ask.After) <= 0 {

@@ -1,0 +1,36 @@
+# Why the second merge cost twice the first
+
+## The problem
+
+With `--storms 4` the fourth merge took 2.1 times as long as the first. We had put that down to the picture, which grows. But the merges of a twentieth of the storm took
+2.7, 5.8 and 6.4 s: nearly all of the rise came at once, with the second.
+
+The profile had 13.6 of 47 core-seconds in the *exporter*. After each storm a store had joined the new records to the old ones, at leisure, into one block of which the partner held the first part.
+When the link returned, every block had to be unpacked, cut, packed and sealed again while the link waited. Any network that had ever shared some history would have paid that in its first real merge.
+The reference storm hid it by starting from nothing.
+
+## Options
+
+| Option | Why it won or lost |
+| --- | --- |
+| Send the whole block | The fourth merge would carry four storms. |
+| Never join into a block that has been sent | Only one replica knows that, and while the link is up every small block has been sent. |
+| Ask the partner what it holds | It cannot be asked during the cut, and its last inventory may be old. |
+| **When a link is lost, put a fence after each log's last block** | It needs no message. A fence in the wrong place costs what it cost before, and changes no answer. |
+
+Each partner has one fence, which moves at each loss, so a flapping link leaves no more blocks than a steady one. It goes once the link has been up for a minute with no merge.
+It is in the manifest, since a store may restart during a cut.
+
+## What it gained
+
+Four storms of a twentieth on 8 cores, one run each. The machine was a quarter slower in the second.
+
+| Merge, seconds | First | Second | Third | Fourth |
+| --- | --- | --- | --- | --- |
+| Before | 2.7 | 5.8 | 6.4 | disturbed |
+| With fences | 3.5 | 4.5 | 5.3 | 5.9 |
+| The same, core-seconds | 22.5 | 28.9 | 33.3 | 37.6 |
+
+Peak memory rose by 1.14 times, and a restart after the fourth took 0.37 s.
+
+The aim of 1.4 is still **missed**, at 1.7. The importer's work no longer grows. Judging does: a tenth of all reports are from passers-by, whom nobody supersedes, so a fact has more claims after each storm, and a merge weighs them all.
