@@ -42,7 +42,32 @@ A replica that adopts a tally no longer shows, in its digest, that it holds anot
 Blocks are not made to wait for one another. A pass takes whatever has come for its partition and lane while it waited for a core, or for the pass before. With cores to spare that is
 one block at a time, and the cost of looking into held blocks does not matter.
 
-## What each change gains
+## Copying nothing
+
+The pass took 330 ns a record in its benchmark, and about 800 in a profile of the full merge. The benchmark had one block. A real partition has two or three, of logs that share their busiest things,
+and the pass copied each thing's records from all of them into one buffer. That was 20 of 96 core-seconds, and 300 MB of a store's heap. We now measure on blocks that a real store packed.
+
+| Change | Why |
+| --- | --- |
+| A block is a *feed* of parts: at most about 500 records of one fact. Feeds are merged by fact, one after another. | Nothing is copied or held whole. Claims of one session that come from two blocks meet when the fact is pruned. |
+| A survey is read from the block's head | The head has each session's first and last number, and decoding refuses any outside them. |
+| Every record is counted at once. Only one whose number lies within another feed's or a held block's gets an imprint. | On tidy data hardly any does, whatever the history. |
+| One hash serves the holdings digest and the label | The digest's is fixed by what 0.1.0 stored. |
+| Superseded records are dropped going backward, against the few that their session keeps | Only the next record used to be tried, so a busy fact's sessions went through the whole rule. |
+| A block is compared with those that it overlaps during the pass | It was unpacked a second time: 5% of a field merge. |
+
+| Twelve real partitions, side by side on a busy machine | ns a record | Bytes allocated |
+| --- | --- | --- |
+| Before | 610 | 99 |
+| Feeds, and [packed runs](packed-runs.md) | 467 to 539 | 24 |
+| And a decoder whose tables fit the cache | 446 to 462 | 24 |
+
+Times on these machines vary by a tenth, so later steps were counted in instructions, with Valgrind's cachegrind: 2,840 a record, and then 2,670, leaving out SHA-256. Unpacking is about 1,100 of those, hashing 340 and writing the run 220.
+No function has over a tenth. Keeping records as the decoder's own cells to the end might save a fifth, at the price of a second reducer and a second counter, and was not built.
+
+With a fifth of the storm on 8 cores, feeds, packed runs and some first work on the rule together took the quiet merge from 64.5 core-seconds to 34.1. Release 0.1.0 took 53.1 there.
+
+## What each change gained at first
 
 A fifth of the reference storm, with no traffic, from one snapshot, on 8 cores. One run each, and runs differ by up to a tenth.
 
@@ -90,7 +115,7 @@ With a fifth of the storm a store answers 0.44 s after it is killed, against 5.2
 | Peak memory, MiB | 990 | 1,094 |
 | Merge, seconds; core-seconds | 3.3; 20 | 6.8; 46 |
 
-The fourth merge **misses** its aim of 1.4 times the first. It was not profiled.
+The fourth merge **misses** its aim of 1.4 times the first. [Most of that](later-storms.md) was in the exporter.
 
 ## What failed, and wrong guesses
 

@@ -42,7 +42,7 @@ until it is shown brought the second to 525. The queue could have a sheet of its
 
 They also cost disk. The sample takes 8.6 bytes a record for claims and 1.8 for verdicts, and the full storm's runs took 1,350 MB beside 1,100 MB of blocks. That
 is 21 bytes an observation, where the aim was 14. A claim takes about 16 bytes, and keys, labels, tellers and the digests of notes add the rest.
-A dictionary of claims' shapes, and a clock offset for each teller, might save a fifth. Neither was built, since they would not reach the aim.
+A dictionary of claims' shapes, and a clock offset for each teller, might save a fifth. [Packing the claims in bits](packed-runs.md) came later.
 
 ## Under traffic
 
