@@ -15,6 +15,7 @@ import (
 // checkAnyBytes tests what Decode and Find promise about every input.
 func checkAnyBytes(t *testing.T, body []byte, n int) {
 	t.Helper()
+	checkFeed(t, body, n)
 	records, err := decodeAll(body, n)
 	if Fit(records) < len(records) || len(records) > max(n, 0) || !inOrder(records) {
 		t.Fatalf("yielded %d records that are too many or out of order", len(records))

@@ -26,8 +26,6 @@ type Outline struct {
 // partition share their sessions' numbers, but seldom a kind.
 type kinds uint64
 
-const allKinds = ^kinds(0)
-
 func kindOf(thing string) kinds { return 1 << (xxh3.HashString(record.KindOf(thing)) % 64) }
 
 // A seqRange bounds some sequence numbers. Those past 32 bits all look alike,
