@@ -49,7 +49,7 @@ type Config struct {
 
 // Limits are a picture's thresholds. Zero stands for the default.
 type Limits struct {
-	CacheBytes   int // of pages and tables, as much again of busy facts, and half as much of each merge
+	CacheBytes   int // of pages, as much again of busy facts, twice as much of tellers, and half as much of each merge
 	RecentBytes  int // of one partition's recent claims
 	UnsavedBytes int // of runs that the disk will not take, past which reads fail
 	FewRecords   int // the number from which records make a run of their own

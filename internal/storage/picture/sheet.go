@@ -187,15 +187,22 @@ func (c *choice) write(w *run.Writer) {
 
 // choiceAt returns the choice that a cursor is at, or none for nil.
 func choiceAt(cursor *run.Cursor) (c choice) {
-	if cursor == nil {
-		return c
-	}
-	in := cursor.Body()
-	c.shown = in.Place()
-	if c.shared = c.shown; in.More() {
-		c.shared = in.Place()
+	if cursor != nil {
+		c.read(cursor)
 	}
 	return c
+}
+
+func (c *choice) read(cursor *run.Cursor) {
+	in := cursor.Body()
+	again := in
+	if in.Place(&c.shown); in.More() {
+		in.Place(&c.shared)
+	} else if c.shown.Shape == "" {
+		again.Place(&c.shared) // which is quicker than copying what was only just written
+	} else {
+		c.shared = c.shown
+	}
 }
 
 // joinSheets makes one sheet of some that follow each other.

@@ -170,7 +170,7 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 		switch {
 		case c.Size() == 0:
 		case !key.Fact:
-			r.place = choiceAt(c)
+			r.place.read(c)
 		case sifted && !passes, marks != 0 && !has(c, marks), after.Fact && key.Compare(after) <= 0:
 		default:
 			if !sifted {

@@ -36,6 +36,9 @@ type part struct {
 // neither waits for the other's disk.
 func cached[T any](r *Run, which int, load func() (value T, size int, err error)) (T, error) {
 	c, key := &r.dir.cache, partKey{r.serial, which}
+	if which == tellersPart {
+		c = &r.dir.rolls
+	}
 	if value := c.get(key); value != nil {
 		return value.(T), nil
 	}
@@ -77,13 +80,10 @@ func (c *cache) evict(e *list.Element) {
 	c.size -= p.size
 }
 
-// drop forgets a run's tables. Its pages, which are far fewer in the cache, age out.
-func (c *cache) drop(run uint64) {
+func (c *cache) drop(key partKey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, which := range [...]int{headPart, tellersPart} {
-		if e := c.parts[partKey{run, which}]; e != nil {
-			c.evict(e)
-		}
+	if e := c.parts[key]; e != nil {
+		c.evict(e)
 	}
 }

@@ -21,13 +21,15 @@ var ErrDamaged = errors.New("damaged run")
 type Dir struct {
 	disk           host.Disk
 	cache          cache
+	rolls          cache // apart, since a roll costs hundreds of times as much as a page to make again
 	serial         atomic.Uint64
 	unsaved, saved atomic.Int64
 }
 
-// NewDir returns a Dir. With a nil disk, its runs cannot be saved.
+// NewDir returns a Dir. With a nil disk, its runs cannot be saved. Its tables of
+// tellers may take twice as much as its pages and heads, which they do only where devices often restart.
 func NewDir(disk host.Disk, cacheBytes int) *Dir {
-	return &Dir{disk: disk, cache: cache{limit: cacheBytes}}
+	return &Dir{disk: disk, cache: cache{limit: cacheBytes}, rolls: cache{limit: 2 * cacheBytes}}
 }
 
 // Unsaved returns the bytes of the runs that are held in memory.
@@ -81,7 +83,7 @@ func (d *Dir) Load(b []byte, tellers ...uint32) (*Run, error) {
 	r := d.newRun(len(b), head)
 	if r.bytes.Store(&b); len(tellers) > 0 {
 		all := rollOf(tellers)
-		d.cache.put(&part{partKey{r.serial, tellersPart}, all, partBytes + all.size()})
+		d.rolls.put(&part{partKey{r.serial, tellersPart}, all, partBytes + all.size()})
 	}
 	d.unsaved.Add(int64(len(b)))
 	return r, nil
@@ -149,7 +151,8 @@ func (r *Run) Release() {
 	}
 	r.forget()
 	r.Close()
-	r.dir.cache.drop(r.serial)
+	r.dir.cache.drop(partKey{r.serial, headPart}) // its pages, which are far fewer in the cache, age out
+	r.dir.rolls.drop(partKey{r.serial, tellersPart})
 	if name := r.name.Load(); name != nil {
 		r.dir.saved.Add(-int64(r.size))
 		_ = r.dir.disk.Remove(*name) // as in WriteFile

@@ -189,12 +189,12 @@ func TestOnlyTheHeadIsReadForMostSourcesThatARunLacks(t *testing.T) {
 	}
 	r, lookedUp := build(t, d, records), 0
 	for i := range 4000 {
-		d.cache.drop(r.serial)
+		d.rolls.drop(partKey{r.serial, tellersPart})
 		named, err := r.Names([]Source{SourceOf("norvale", fmt.Sprint("source-", 2900+i))})
 		if err != nil || named != (i < 100) {
 			t.Fatalf("source %d is named: %t, %v", 2900+i, named, err)
 		}
-		if !named && d.cache.get(partKey{r.serial, tellersPart}) != nil {
+		if !named && d.rolls.get(partKey{r.serial, tellersPart}) != nil {
 			lookedUp++
 		}
 	}

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/paulmach/orb"
-
 	"entente/internal/model/geometry"
 	"entente/internal/record"
 	"entente/internal/verdict"
@@ -103,16 +101,16 @@ func (w *Writer) Place(p geometry.Place) {
 	}
 }
 
-// Place reads a place.
-func (r *Reader) Place() (p geometry.Place) {
+// Place reads a place. Returning it would stall a list, which reads millions.
+func (r *Reader) Place(p *geometry.Place) {
 	parts := r.Byte()
-	if parts&1 != 0 {
-		p.Point = orb.Point{math.Float64frombits(r.Bits()), math.Float64frombits(r.Bits())}
+	if p.Point[0], p.Point[1], p.Shape = 0, 0, ""; parts&1 != 0 {
+		p.Point[0] = math.Float64frombits(r.Bits())
+		p.Point[1] = math.Float64frombits(r.Bits())
 	}
 	if parts&2 != 0 {
 		p.Shape = geometry.Shape(r.Text())
 	}
-	return p
 }
 
 // Sightings writes a body of sightings.
@@ -134,8 +132,8 @@ func (w *Writer) Sightings(all []Sighting) {
 func (r *Reader) Sightings(all []Sighting) []Sighting {
 	for r.More() {
 		marks := r.Byte()
-		s := Sighting{Post: Post{r.Word(), r.Teller(), verdict.Lineage(marks >> 1), marks&1 != 0}, Seq: r.Number(), At: int64(r.Number()), Place: r.Place()}
-		if s.Lineage == verdict.Bulletin {
+		s := Sighting{Post: Post{r.Word(), r.Teller(), verdict.Lineage(marks >> 1), marks&1 != 0}, Seq: r.Number(), At: int64(r.Number())}
+		if r.Place(&s.Place); s.Lineage == verdict.Bulletin {
 			s.Bulletin = r.Text()
 		}
 		if s.Teller == nil {
