@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 )
@@ -95,6 +96,7 @@ func (n *lane) damage(_ *api, stores []node) {
 		if err != nil {
 			return err
 		}
+		files = slices.DeleteFunc(files, func(f os.DirEntry) bool { return !f.Type().IsRegular() })
 		for _, i := range n.rng.Perm(len(files))[:min(len(files), 1+n.rng.IntN(3))] {
 			path := filepath.Join(dir, files[i].Name())
 			b, err := os.ReadFile(path)
