@@ -82,4 +82,4 @@ A ruling at the far end held. One made with the link down did not, as its author
 
 Real binaries of both releases refused each other plainly, at home and across a link. But 0.1.0, started on an upgraded directory, rewrote `documents` without those that it could not read, and only then refused. One store refills from its
 peers. A whole network that was rolled back by mistake would have lost them. Renaming the file would have broken what operators already do with it, so the name of that release's draft now leads to a folder. It was first the folder itself,
-which broke `rm DIR/*` in two of the documented recoveries, and is now a link.
+which broke `rm DIR/*` in two tests of recovery, and is now a link.

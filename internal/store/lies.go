@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -79,7 +80,10 @@ func (s *Store) compareSummary(d summary.Due) {
 		return
 	}
 	defer s.summaries.Release(d)
-	if err != nil {
+	if errors.Is(err, summary.ErrUnreadable) {
+		s.Log.Warn("leave a summary to the other replicas to compare", "origin", key.Origin, "partition", key.Partition, "error", err)
+		return
+	} else if err != nil {
 		s.Alarms.Note(alarmSummaryUnproven, "partner "+key.Origin, "The summary of partition %d that %s signed could not be compared with its records: %v. "+
 			"It no longer counts. Unless %s has lost data, review what was decided on its word.", key.Partition, key.Origin, err, key.Origin)
 		return

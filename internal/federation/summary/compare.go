@@ -81,7 +81,6 @@ func (h *Holder) Progress(t Tip, self string) Progress {
 func (h *Holder) Release(d Due) {
 	s := h.slot(d.Opening.Key)
 	defer s.take()()
-	s.compared = d.Chain
 	if i := slices.IndexFunc(s.due, func(other Due) bool { return other.Chain == d.Chain }); i >= 0 {
 		h.release(s, i)
 	}
@@ -106,10 +105,19 @@ type Lie struct {
 
 const mostShown = 3
 
+// ErrUnreadable means that this replica's copy of a piece is damaged. Another's may do.
+var ErrUnreadable = errors.New("this replica cannot read it")
+
 // Compare makes each piece of a chain again, from the records. It returns the first
 // that they contradict, if any. An error means that some piece could not be compared.
 func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
 	key := d.Opening.Key
+	defer func() {
+		if s := h.slot(key); err == nil {
+			defer s.take()()
+			s.compared = d.Chain
+		}
+	}()
 	if d.Lost {
 		return nil, errors.New("some of its records have never come")
 	}
@@ -125,7 +133,9 @@ func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
 		}
 		var differences []format.Difference
 		p, why := h.files.read(l.place)
-		if why == nil {
+		if why != nil {
+			why = errors.Join(ErrUnreadable, why)
+		} else {
 			differences, why = h.compare(&again, d, p, new(all.fit(&p.Scope)))
 		}
 		if len(differences) > 0 {

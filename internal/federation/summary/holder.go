@@ -284,7 +284,7 @@ type slot struct {
 	turn chan struct{} // guards the rest, and is held across calls to the disk
 	standing
 	due      []Due
-	compared *Chain // the last that was released
+	compared *Chain // the last, of those compared here
 }
 
 func (s *slot) take() (release func()) {
