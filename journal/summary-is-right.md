@@ -19,6 +19,8 @@ The property had compared only the sum of weights by role and class. Once it com
 A million seeds then found a second cause, once. A flagged report is timed by its narrowest copy, which may be of another era, and the row's sort compared one era's place and the other's number. With such
 an order, a whole row could come out unsorted.
 
+A third showed only to a user. Lists name each fact's leading source, and on `entente up` that differed for 136 of 300 facts. Equal votes were listed by their latest bound, which a row rounds, and then by a hash. They now go in the row's order.
+
 ## A record beside a row
 
 A new record was weighed beside its fact's row, and replaced nothing. That is the verdict on no set of records: a gauge that went from 20 to 25 had half a vote for each. Of the facts touched, 2 to 3% showed such a mix, in no
@@ -37,11 +39,20 @@ The property now demands that every answer outside the queue equals the whole me
 facts in which a hazard was hidden. Each had two or more new records, of which one was a retry: the fact had been judged with all of them and with none, and the truth was some of them. Judging every subset would be exact for
 three records, and no use for a busy fact. So a fact with a hazard in sight is queued while more than one record waits.
 
+With all of the storm's last ten minutes beside their rows, 11% of the facts touched are queued, and 12% on `field`, where the old rule queued 3.6% and 5.2%. Another 37% show the older value. A patch comes sixty times sooner than that.
+
 ## The filter by authority
 
 A row leaves out what its network has set aside, so a filter missed facts on which an authority's only report was old. A warning was the first plan, as a set of authorities for each fact looked like a twentieth of the summary.
-But it is needed only where an authority has no entry, and an inert entry of the usual kind needs nothing new of the codec. With one authority to a network, as in the drill, it costs nothing. With many it costs an entry for each that
-would be missing, which has not been measured on a realistic mix.
+But it is needed only where an authority has no entry. With one authority to a network, as in the drill, it costs nothing, so it was measured with the reference's sources dealt evenly among ten, on two partitions:
+
+| A missing authority gets | Bytes an observation |
+| --- | --- |
+| Nothing, with one authority | 0.77 |
+| Its newest input, as an entry that takes no part | 1.11 |
+| **A token with only its name** | 0.88 |
+
+The first was on main for most of an hour, as it needed nothing of the picture, and I had guessed it cheap. Ten authorities that all report on everything are a hard case.
 
 ## How a liar could escape
 

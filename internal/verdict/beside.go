@@ -119,7 +119,7 @@ func (j *Judge) indexOf(origin string) rowIndex {
 	row := rowIndex{map[uint32][]int32{}, map[string]bool{}, record.Stamp{Earliest: record.NoEarliest}}
 	for _, i := range j.summarized {
 		c := &j.claims[i]
-		if c.Teller.Network != origin || c.Marks.IsAnswer() {
+		if c.Teller.Network != origin || !c.Marks.IsClaim() {
 			continue
 		}
 		if row.byWitness[c.Teller.Witness] = append(row.byWitness[c.Teller.Witness], i); c.Lineage == Bulletin {

@@ -84,7 +84,7 @@ func (j *Judge) unanswered(origin string, unknown map[record.ID][]int32) (q, ans
 		if !inRow(i) {
 			continue
 		}
-		if answered.add(&j.claims[i]); len(unknown) > 0 && !j.claims[i].Marks.IsAnswer() {
+		if answered.add(&j.claims[i]); len(unknown) > 0 && j.claims[i].Marks.IsClaim() {
 			entries, nameless = entries+1, nameless+count(j.idOf(int(i)) == record.ID{})
 		}
 	}

@@ -27,12 +27,18 @@ const (
 	answersNames
 	answersOriginal // with isEcho if the origin holds it
 
-	// isToken marks an input that takes no part, and is there only for its authority. No other has both flags.
+	// A token is no claim either. It names an authority whose inputs the row has all left out. No entry has both flags.
 	isToken = didReadLater | didArriveLater
 )
 
 // IsAnswer reports whether these are the marks of an answer to a Question.
 func (m Marks) IsAnswer() bool { return m&(answersNames|answersOriginal) != 0 }
+
+// IsToken reports whether they are those of a token.
+func (m Marks) IsToken() bool { return m&isToken == isToken }
+
+// IsClaim reports whether they are those of neither.
+func (m Marks) IsClaim() bool { return !m.IsAnswer() && !m.IsToken() }
 
 // AnswersNames reports whether they are those of the answer to its Names.
 func (m Marks) AnswersNames() bool { return m&answersNames != 0 }
@@ -45,17 +51,13 @@ type Entry struct {
 
 // Sound reports whether a Judge can take an entry that came from anyone.
 func (e *Entry) Sound() bool {
-	m := e.Marks &^ (IsEntry | wasRevoked)
-	if m&^wasReplaced == isToken {
-		m = 0
-	}
-	switch {
+	switch m := e.Marks &^ (IsEntry | wasRevoked); {
 	case e.Marks&IsEntry == 0 || e.Lineage > Unreadable || !e.Value.Canonical():
 		return false
 	case m.IsAnswer():
 		return e.Lineage == Unreadable && (m == answersNames && len(e.Ref)%prefixSize == 0 || m&^isEcho == answersOriginal)
 	case e.Lineage == Unreadable:
-		return m == 0
+		return m == 0 || m == isToken
 	case e.Value.Kind > record.Withdrawn || e.Confidence > 100:
 		return false
 	case e.Lineage == Ruling:
@@ -70,9 +72,9 @@ func (e *Entry) Sound() bool {
 
 // A Row is what one network's summary says of a fact. It is valid until the Judge's next call.
 type Row struct {
-	// Entries are the newest first, and then the answers. They must be judged in this order.
+	// Entries are the newest first, then the tokens, and then the answers. They must be judged in this order.
 	Entries []Entry
-	// Of says which claim each entry stands for. An answer has no place in it.
+	// Of says which claim each entry stands for. Tokens and answers have no place in it.
 	Of []int32
 	// Verdict is that on the network's own claims.
 	Verdict Verdict
@@ -86,15 +88,10 @@ func (j *Judge) Row(p *Policy, thing, attribute string, claims []Claim, idOf fun
 	r := &j.row
 	r.Verdict = j.decideLive()
 	r.Entries, r.Of = r.Entries[:0], j.worthSending(append(r.Of[:0], j.live...))
-	tokens := j.tokens(r.Of)
-	if len(tokens) > 0 {
-		r.Of = slices.AppendSeq(r.Of, maps.Values(tokens))
-		slices.SortFunc(r.Of, j.newestFirst)
-	}
 	for _, i := range r.Of {
-		_, token := tokens[j.claims[i].Teller.Authority]
-		r.Entries = append(r.Entries, Entry{Claim: j.entryOf(i, token)})
+		r.Entries = append(r.Entries, Entry{Claim: j.entryOf(i)})
 	}
+	j.addTokens()
 	j.giveIDs(q)
 	j.answer(q)
 	j.claims, j.idOf = nil, nil
@@ -152,26 +149,35 @@ func (j *Judge) appendLurking(list []int32) []int32 {
 	return list[:from+len(slices.DeleteFunc(list[from:], func(i int32) bool { return newest[of(i)] > j.entries[i].latest }))]
 }
 
-// tokens returns the newest input of each authority that has none among some entries. Readers filter facts by authority.
-func (j *Judge) tokens(sent []int32) (tokens map[string]int32) {
-	known := j.claims[sent[0]].Teller.Authority
-	var shown map[string]bool
-	for i := range int32(len(j.claims)) {
-		authority := j.claims[i].Teller.Authority
-		if authority == known || !j.inputs[i].Role.IsInput() {
-			continue
-		}
-		if shown == nil {
-			shown, tokens = map[string]bool{}, map[string]int32{}
-			for _, e := range sent {
-				shown[j.claims[e].Teller.Authority] = true
+// addTokens gives one to each authority that has inputs and no entry, since readers filter facts by authority.
+func (j *Judge) addTokens() {
+	first := j.row.Entries[0].Teller
+	var missing map[string]bool
+	for i := range j.claims {
+		if authority := j.claims[i].Teller.Authority; authority != first.Authority && j.inputs[i].Role.IsInput() {
+			if missing == nil {
+				missing = map[string]bool{}
 			}
-		}
-		if newest, met := tokens[authority]; !shown[authority] && (!met || j.newestFirst(i, newest) < 0) {
-			tokens[authority] = i
+			missing[authority] = true
 		}
 	}
-	return tokens
+	if missing == nil {
+		return
+	}
+	for k := range j.row.Entries {
+		delete(missing, j.row.Entries[k].Teller.Authority)
+	}
+	for _, authority := range slices.Sorted(maps.Keys(missing)) {
+		j.addBlank(record.Intern(first.Network, "", record.JoinBoot("", authority), authority, ""), isToken, "")
+	}
+}
+
+// addBlank adds to the row something that is no claim.
+func (j *Judge) addBlank(teller *record.Teller, marks Marks, ref string) {
+	j.row.Entries = append(j.row.Entries, Entry{Claim: Claim{
+		Teller: teller, Stamp: record.Stamp{Era: j.row.Entries[0].Stamp.Era, Earliest: record.NoEarliest, Latest: record.NoLatest},
+		Value: record.Value{Kind: record.Withdrawn}, Reading: record.NoReading, Lineage: Unreadable, Marks: IsEntry | marks, Ref: ref,
+	}})
 }
 
 // newestFirst is the order of a row, for entries of one network. A row carries neither exact
@@ -216,13 +222,10 @@ func (j *Judge) retellings(live []int32) (retold map[int32]bool) {
 	return retold
 }
 
-func (j *Judge) entryOf(i int32, token bool) Claim {
+func (j *Judge) entryOf(i int32) Claim {
 	c, e := j.claims[i], &j.entries[i]
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho)
-	if token {
-		c.Marks = c.Marks&^isEcho | isToken
-	}
 	if e.kind == unheard {
 		c.Stamp = j.claims[j.narrowest(i)].Stamp
 	}
@@ -279,13 +282,7 @@ func (j *Judge) giveIDs(q Question) {
 
 // answer ends the row with the question, so that an importer knows what it need not ask again.
 func (j *Judge) answer(q Question) {
-	add := func(marks Marks, asked string) {
-		first := &j.row.Entries[0]
-		j.row.Entries = append(j.row.Entries, Entry{Claim: Claim{
-			Teller: first.Teller, Stamp: record.Stamp{Era: first.Stamp.Era, Earliest: record.NoEarliest, Latest: record.NoLatest},
-			Value: record.Value{Kind: record.Withdrawn}, Reading: record.NoReading, Lineage: Unreadable, Marks: IsEntry | marks, Ref: asked,
-		}})
-	}
+	add := func(marks Marks, asked string) { j.addBlank(j.row.Entries[0].Teller, marks, asked) }
 	if len(q.Names) > 0 {
 		var names []byte
 		for _, name := range q.Names {

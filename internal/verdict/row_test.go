@@ -172,7 +172,7 @@ type vote struct {
 func addVotes(votes map[vote]int, claims []verdict.Claim, v verdict.Verdict, sign int) {
 	heard := map[string]bool{}
 	for i, in := range v.Inputs {
-		if authority := claims[i].Teller.Authority; in.Role.IsInput() && in.Role != verdict.RoleAwaiting && !heard[authority] {
+		if authority := claims[i].Teller.Authority; (in.Role.IsInput() && in.Role != verdict.RoleAwaiting || claims[i].Marks.IsToken()) && !heard[authority] {
 			heard[authority] = true
 			votes[vote{authority: authority}] += sign
 		}

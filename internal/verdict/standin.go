@@ -11,13 +11,8 @@ func (j *Judge) standIn() {
 		e.doubt = when(c.Marks&didReadLater != 0, ReadsLater) | when(c.Marks&didArriveLater != 0, ArrivedLater)
 		in.Flags, j.now.standings[i] = e.doubt, j.now.standings[i]|when(c.Marks&wasRevoked != 0, isRevoked)
 		switch {
-		case c.Marks.IsAnswer():
-			in.Role = RoleCopy
-		case c.Marks&isToken == isToken:
-			e.doubt, in.Flags, in.Role = 0, 0, when(c.Marks&wasReplaced != 0, RoleReplaced)
-			if kind := j.kindOf(i); kind != noEntry {
-				in.Role = idleRoles[kind]
-			}
+		case !c.Marks.IsClaim():
+			in.Role, in.Flags, e.doubt = RoleCopy, 0, 0
 		case c.Lineage == Ruling:
 			e.replaced = c.Marks&wasReplaced != 0
 		case c.Marks&wasReplaced != 0:
@@ -42,7 +37,7 @@ func (j *Judge) hasHazards() bool { return len(j.rule.Hazards) > 0 || j.rule.Haz
 // incomplete reports whether the verdict must wait for more than the fact's rows say.
 func (j *Judge) incomplete(v *Verdict) bool {
 	revokedSince := func(i int32) bool {
-		return j.now.standings[i]&isRevoked != 0 && j.claims[i].Marks&wasRevoked == 0 && !j.claims[i].Marks.IsAnswer()
+		return j.now.standings[i]&isRevoked != 0 && j.claims[i].Marks&wasRevoked == 0 && j.claims[i].Marks.IsClaim()
 	}
 	if !v.Hazard && j.hasHazards() && slices.ContainsFunc(j.summarized, revokedSince) {
 		return true

@@ -140,7 +140,7 @@ func (h *Holder) inventions(said *format.Rows, spans []frontier.Span, of func(th
 				who, when := keys(t.Name, row.Attribute, &e.Claim)
 				_, made := newest[who]
 				earliest, then := newest[when]
-				return !e.Marks.IsAnswer() && (!made || !then || earliest < e.Stamp.Earliest)
+				return e.Marks.IsClaim() && (!made || !then || earliest < e.Stamp.Earliest)
 			})
 			if i >= 0 && of(t.Name) {
 				found = append(found, format.Difference{Thing: t.Name, Attribute: row.Attribute, Said: format.Describe(&row.Entries[i]), Recorded: "no such thing"})

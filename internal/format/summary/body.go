@@ -159,7 +159,7 @@ func (b *body) row(r *Row, rule *rule) {
 		claims--
 	}
 	if slices.ContainsFunc(r.Entries[:claims], func(e verdict.Entry) bool { return e.Marks.IsAnswer() }) ||
-		r.Patch == nil && claims == 0 || r.Patch != nil && claims != len(r.Patch.Added) {
+		r.Patch == nil && (claims == 0 || r.Entries[0].Marks.IsToken()) || r.Patch != nil && claims != len(r.Patch.Added) {
 		b.fail("a row's entries are missing or out of order")
 	}
 }

@@ -79,7 +79,7 @@ func (r *Row) Apply(held []verdict.Entry) ([]verdict.Entry, error) {
 			row = append(row, e)
 		}
 	}
-	if add(); len(dropped)+len(added) > 0 || len(row) == 0 {
+	if add(); len(dropped)+len(added) > 0 || len(row) == 0 || row[0].Marks.IsToken() {
 		return nil, ErrNoBase
 	}
 	if len(fresh) > 0 {

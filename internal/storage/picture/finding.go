@@ -56,7 +56,7 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	for i := b.nextToNote(0); i < len(claims); i = b.nextToNote(i + 1) {
 		c, isInput := &claims[i], inputs[i].Role.IsInput()
 		f.homeOnly, f.summarized, f.reveals = f.homeOnly || c.HomeOnly, f.summarized || c.Marks != 0, f.reveals || c.HomeOnly && isInput
-		if isInput {
+		if isInput || c.Marks.IsToken() {
 			b.authorities.addTeller(c.Teller)
 		}
 		if isInput && c.Lineage == verdict.Repeat {
@@ -170,12 +170,17 @@ type listing struct {
 	latest  int32
 	era     record.Era
 	hash    uint64
-	claim   int // on the bench
+	claim   int            // on the bench
+	vote    *verdict.Claim // if it has any weight
 }
 
 func (b *bench) listing(i int) listing {
 	stamp, d := &b.claims[i].Stamp, &b.details[i]
-	return listing{d.billing, stamp.Latest, stamp.Era, d.hash, i}
+	x := listing{billing: d.billing, latest: stamp.Latest, era: stamp.Era, hash: d.hash, claim: i}
+	if d.billing%(heaviest+1) < heaviest {
+		x.vote = &b.claims[i]
+	}
+	return x
 }
 
 func (x listing) compare(y listing) int {
@@ -184,8 +189,13 @@ func (x listing) compare(y listing) int {
 		return cmp.Compare(x.billing, y.billing)
 	case x.era != y.era:
 		return cmp.Compare(y.era, x.era)
+	// Equal votes go in the order of a summary's row, so that the same source leads before the history and after.
+	case x.vote != nil && x.vote.Marks|y.vote.Marks != 0:
+		return cmp.Or(cmp.Compare(x.vote.Marks&verdict.IsEntry, y.vote.Marks&verdict.IsEntry), cmp.Compare(x.claim, y.claim))
 	case x.latest != y.latest:
 		return cmp.Compare(y.latest, x.latest)
+	case x.vote != nil:
+		return cmp.Or(cmp.Compare(y.vote.Stamp.Earliest, x.vote.Stamp.Earliest), record.CompareTellers(x.vote.Teller, y.vote.Teller), cmp.Compare(x.hash, y.hash))
 	default:
 		return cmp.Compare(x.hash, y.hash)
 	}

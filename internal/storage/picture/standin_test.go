@@ -110,6 +110,9 @@ func gists(t *testing.T, p *Partition) map[answer.Key]string {
 			t.Fatalf("%v is stored as %+v, and judged as %+v", key, stored, v.Summary)
 		}
 		all[key] = fmt.Sprint(v.Rule, v.Value, v.Rank, v.Reasons, v.Support, v.Opposition, v.Position, string(v.Geometry))
+		if len(v.Inputs) > 0 && v.Inputs[0].Weight > 0 && v.Inputs[0].Role == "supports" {
+			all[key] += fmt.Sprint(" by ", v.Network, " ", v.Source)
+		}
 	}
 	return all
 }
@@ -276,5 +279,22 @@ func TestSummaryOutlastsDamageAndNotARestart(t *testing.T) {
 		r.Close()
 		r.start(policy)
 		r.check(t)
+	}
+}
+
+func TestAFilterFindsAnAuthorityThatARowLeavesOut(t *testing.T) {
+	old := tellerOf(1, 1, 3)
+	old = record.Intern(old.Network, old.Source, old.Boot, "ferries", old.Level)
+	p := filled(policyWith(t, "v1", inStep()))
+	summarize(t, p, summary.All, nil, []record.Record{report(old, 1, 0, "closed"), report(tellerOf(1, 2, 3), 1, 60, "open")}, nil)
+	for authority, want := range map[string]int{"ferries": 1, "roads": 1, "rail": 0} {
+		p.Read(func(v View) {
+			if got := len(slices.Collect(v.Facts(Filter{Authority: authority}))); got != want {
+				t.Errorf("%s has spoken on %d facts, want %d", authority, got, want)
+			}
+		})
+	}
+	if v := look(p).Verdicts[bridge]; !v.Clear || len(v.Inputs) != 1 {
+		t.Errorf("%+v", v)
 	}
 }
