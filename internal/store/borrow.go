@@ -27,7 +27,7 @@ type borrower struct {
 
 	places atomic.Pointer[schedule.Places] // of the origin's history
 	tiers  int                             // that its chains had, when last counted
-	grew   time.Time
+	moved  atomic.Pointer[time.Time]       // when the backlog was first seen, or a piece last came to any replica
 
 	seen       *inventory.Inventory
 	listed     [record.Partitions][]frontier.Span
@@ -62,12 +62,19 @@ type loan struct {
 func (s *Store) relayedPlaces() map[string]*schedule.Places {
 	all := map[string]*schedule.Places{}
 	s.borrowers.Range(func(origin, b any) bool {
-		if places := b.(*borrower).places.Load(); places != nil {
+		if places := b.(*borrower).places.Load(); places != nil && !b.(*borrower).stalled() {
 			all[origin.(string)] = places
 		}
 		return true
 	})
 	return all
+}
+
+// stalled reports whether no piece has come for so long that the history should not wait, and another relay be tried.
+func (b *borrower) stalled() bool {
+	const patience = time.Minute
+	moved := b.moved.Load()
+	return moved != nil && time.Since(*moved) > patience
 }
 
 func (b *borrower) run() {
@@ -109,9 +116,8 @@ func (b *borrower) place(led []record.Partition, loans []*loan, opening bool) {
 	b.places.Store(places)
 }
 
-// peersOpening reports whether some chain lacks a tier, and the chains have lately been getting theirs.
+// peersOpening reports whether some chain lacks a tier.
 func (b *borrower) peersOpening() (lacking bool) {
-	const patience = 30 * time.Second
 	tiers := 0
 	for _, tip := range b.store.summaries.Tips() {
 		if tip.Key.Origin == b.origin {
@@ -119,10 +125,10 @@ func (b *borrower) peersOpening() (lacking bool) {
 		}
 	}
 	if tiers > b.tiers {
-		b.grew = time.Now()
+		b.moved.Store(new(time.Now()))
 	}
 	b.tiers = tiers
-	return lacking && time.Since(b.grew) < patience
+	return lacking
 }
 
 // round fetches the most pressing tier that is lacking, or else any patches that are due.
@@ -175,7 +181,7 @@ func (b *borrower) round() (got, failed bool) {
 		b.patched, b.patchBytes = start, b.bytes
 	}
 	b.rate, b.bytes = max(b.rate, float64(b.bytes)/max(time.Since(start).Seconds(), 1)), 0
-	return got, failed
+	return got, failed || tiers != summary.All && b.stalled()
 }
 
 // forecast goes by how fast the origin's records come, whichever link holds them up.
@@ -202,6 +208,7 @@ func (b *borrower) forecast(led []record.Partition) (f summary.Forecast) {
 	}
 	if b.began.IsZero() {
 		b.began, b.before = time.Now(), held
+		b.moved.Store(new(b.began))
 	}
 	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
 	scale := max(1, float64(weight)/float64(max(held, 1))) // an inventory gives no sizes
@@ -282,8 +289,8 @@ func (b *borrower) fetch(next way, loans []*loan) (kept int, err error) {
 		if p.Signed, p.By = signed, s.name; why == nil {
 			why = s.vetPiece(from, &p)
 		}
-		if b.note(p.Piece, why); errors.Is(why, errNoWay) {
-			astray = why
+		if b.note(p.Piece, why); why != nil && !errors.Is(why, errNotYet) && !errors.Is(why, summary.ErrBulky) {
+			astray = why // another way may do better
 		}
 		if why != nil {
 			return nil //nolint:nilerr // the others may be good
@@ -297,6 +304,7 @@ func (b *borrower) fetch(next way, loans []*loan) (kept int, err error) {
 			return err
 		}
 		kept++
+		b.moved.Store(new(time.Now()))
 		s.arrived(wayOf(next.network, from), arrival.Goods{Summaries: p.Scope.New})
 		return nil
 	})
