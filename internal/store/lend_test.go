@@ -1,15 +1,21 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"entente/client"
+	"entente/internal/ledger"
 	"entente/internal/memnet"
 	"entente/internal/record"
+	"entente/internal/store"
 	"entente/internal/treaty"
 	"entente/internal/trust"
 )
@@ -155,5 +161,50 @@ func TestNoSummaryReachesAPausedPartnerThroughARelay(t *testing.T) {
 		if shown, point, err := far.verdicts(far.stores[0], origin); err != nil || len(shown) > 0 || point.Summary {
 			w.Error(shown, point, err)
 		}
+	})
+}
+
+// behindAMeddler boots three networks in a row, and has the first report. The relay answers some calls its own way.
+func (w *world) behindAMeddler(meddle func(calls *http.ServeMux, relay *network)) (origin, far *network) {
+	w.lingering(0)
+	origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
+	calls := http.NewServeMux()
+	meddle(calls, relay)
+	relay.intercept(calls)
+	w.link(origin, relay)
+	w.link(relay, far)
+	w.boot()
+	w.cut(relay, far, memnet.Reset)
+	origin.storm(1, 3*ledger.SmallBlock)
+	w.await(time.Minute, relay.holds(counts{origin.name: 3 * ledger.SmallBlock}))
+	time.Sleep(10 * time.Second)
+	w.net.Set(relay.gateway.name, far.gateway.name, memnet.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true})
+	w.cut(relay, far, memnet.Whole)
+	return origin, far
+}
+
+func TestARelayCannotSignASummary(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var signed atomic.Int64
+		origin, far := w.behindAMeddler(func(calls *http.ServeMux, relay *network) {
+			handleFetches(calls, func(_ context.Context, req store.FetchRequest, to io.Writer) error {
+				err := relay.stores[0].Store.SignPieces(req, to)
+				if err == nil {
+					signed.Add(int64(len(req.Pieces)))
+				}
+				return err
+			})
+		})
+		time.Sleep(time.Minute)
+		if shown, point, err := far.verdicts(far.stores[0], origin); err != nil || signed.Load() == 0 || len(shown) > 0 || point.Summary {
+			w.Error(signed.Load(), shown, point, err)
+		}
+	})
+}
+
+func TestAPromisedSummaryHoldsNoHistoryBackForLong(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, far := w.behindAMeddler(func(calls *http.ServeMux, _ *network) { store.CallLendable.Handle(calls, store.PromiseSummary) })
+		w.await(2*time.Minute, far.holds(counts{origin.name: 3 * ledger.SmallBlock}))
 	})
 }
