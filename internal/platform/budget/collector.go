@@ -24,7 +24,9 @@ func gcPercent(live int64) int {
 
 // Start paces the process's collector until ctx ends. GOGC and GOMEMLIMIT, where the operator has set them, stand.
 func (b *Budget) Start(ctx context.Context) {
-	b.pace(ctx)
+	if b.pace(ctx); os.Getenv("GOGC") == "" {
+		go collectEarly(ctx)
+	}
 	go func() {
 		// A store that refuses all work makes no garbage, so nothing else would find that it has room again.
 		for host.Sleep(ctx, time.Second) {
@@ -33,6 +35,28 @@ func (b *Budget) Start(ctx context.Context) {
 			}
 		}
 	}()
+}
+
+// A collection begins when the heap has used this many hundredths of the room that the runtime gives it.
+const earlyMark = 60
+
+// collectEarly begins each collection while there is room left. The runtime would leave only as much as
+// the last few seconds needed. When a merge then begins, every call that allocates waits until marking ends.
+func collectEarly(ctx context.Context) {
+	const fastest = 2 // bytes allocated in a nanosecond
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	var cycle, began int64
+	for wait := time.Duration(0); host.Sleep(ctx, wait); {
+		metrics.Read(samples)
+		read := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+		if read(0) != cycle {
+			cycle, began = read(0), read(1)
+		}
+		left := (read(3)-read(2))/100*earlyMark - (read(1) - began)
+		if wait = max(time.Duration(left/fastest), 10*time.Millisecond); left <= 0 && read(3) > read(2) {
+			runtime.GC()
+		}
+	}
 }
 
 // pace runs after each collection.
@@ -49,13 +73,13 @@ func (b *Budget) pace(ctx context.Context) {
 		spare.Shed()
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent(live))
+		debug.SetGCPercent(gcPercent(live) * 100 / earlyMark)
 	}
 	// Even far below the budget there is a limit, with room for all of that, because the
 	// runtime gives the gaps in its heap back to the system only when it nears one.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		const overhead = 192 << 20
-		debug.SetMemoryLimit(min(live+max(live/4, 448<<20)+stacks+overhead, b.share(heapMark)))
+		debug.SetMemoryLimit(min(live+max(live/4, 448<<20)*100/earlyMark+stacks+overhead, b.share(heapMark)))
 	}
 	// The next collection finds this garbage. It holds a pointer so that it is allocated alone.
 	runtime.AddCleanup(new(*byte), b.pace, ctx)
