@@ -8,7 +8,6 @@ import (
 	"entente/internal/federation/schedule"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
-	"entente/internal/record"
 )
 
 // largestJob is the number of records past which no further span joins a fetch.
@@ -64,18 +63,6 @@ func (c *claims) claim(span frontier.Span, held *ledger.Ledger) ([]frontier.Span
 		c.logs[span.Log] = claimed
 	}
 	return lacking, true
-}
-
-// inLane returns what is claimed of one lane of a partition.
-func (c *claims) inLane(p record.Partition, lane frontier.Lane) (spans []frontier.Span) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for log, ranges := range c.logs {
-		if log.Partition == p && log.Lane == lane {
-			spans = append(spans, ranges.Spans(log)...)
-		}
-	}
-	return spans
 }
 
 func (c *claims) release(spans []frontier.Span) {

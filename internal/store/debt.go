@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"entente/internal/frontier"
 	"entente/internal/record"
 )
@@ -48,4 +50,17 @@ func (im *importer) owed() (spans []frontier.Span) {
 	}
 	im.mu.Unlock()
 	return im.store.ledger.Lacks(spans...) // some may have come another way
+}
+
+// toCome returns how many of a partition's records that an origin has offered to this store are not yet held.
+func (s *Store) toCome(origin string, p record.Partition) int {
+	v, ok := s.importers.Load(origin)
+	if !ok {
+		return 0
+	}
+	im := v.(*importer)
+	im.mu.Lock()
+	lacking := slices.Clone(im.shares[p].debt.lacking)
+	im.mu.Unlock()
+	return frontier.Count(frontier.Union(s.ledger.Lacks(lacking...)))
 }

@@ -18,11 +18,11 @@ import (
 // judging keeps verdicts up to date in the background. Reads do not depend on
 // it, as each settles what it needs; it only keeps them from having much to do.
 type judging struct {
-	arrivals   [record.Partitions]atomic.Int32 // large blocks on their way in
-	unfinished [record.Partitions]atomic.Bool  // more of them are being fetched, here or by the importer
-	due        [record.Partitions]atomic.Bool
-	senders    [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
-	wake       host.Signal
+	arrivals [record.Partitions]atomic.Int32              // large blocks on their way in
+	deferred [record.Partitions]atomic.Pointer[time.Time] // since when more have been expected; see Store.defers
+	due      [record.Partitions]atomic.Bool
+	senders  [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
+	wake     host.Signal
 
 	mu    sync.Mutex
 	state *charter.State
@@ -43,13 +43,26 @@ func (j *judging) arriving(span frontier.Span) (arrived func()) {
 	}
 }
 
-// expect holds a partition's verdicts back after a consignment that is unfinished, or they would be judged again for each.
+// expect defers a partition's verdicts after a consignment that is unfinished, and no longer after one that is not.
 func (j *judging) expect(c consignment) {
+	var since *time.Time
+	if c.unfinished {
+		since = new(time.Now())
+	}
 	for _, b := range c.blocks {
 		if c.reduction != nil || b.Span.Len() >= ledger.SmallBlock {
-			j.unfinished[b.Span.Log.Partition].Store(c.unfinished)
+			j.deferred[b.Span.Log.Partition].Store(since)
 		}
 	}
+}
+
+// A partition's verdicts are deferred for leastDeferral, which is time for a backlog to begin, and in a merge for up to longestDeferral.
+const leastDeferral, longestDeferral = 3 * time.Second, time.Minute
+
+// defers reports whether background work should leave a partition's verdicts, which the rest of a backlog would undo.
+func (s *Store) defers(p record.Partition) bool {
+	since := s.judging.deferred[p].Load()
+	return since != nil && (time.Since(*since) < leastDeferral || time.Since(*since) < longestDeferral && s.activity.merging())
 }
 
 func (j *judging) sentBy(p record.Partition, store string) { j.senders[p].Store(&store) }
@@ -74,8 +87,14 @@ func (s *Store) Policy() *verdict.Policy {
 		revoked := j.state != nil && len(j.state.Revoked()) != len(state.Revoked())
 		j.state, j.order = state, order
 		if state.PolicyVersion(order) != s.picture.Policy().Version || revoked {
-			s.picture.SetPolicy(state.Policy(order))
+			was, now := s.picture.Policy(), state.Policy(order)
+			s.picture.SetPolicy(now)
+			// A crossing is made when a link comes back.
+			crossed := was.Order.Digest() != order.Digest() && len(was.Revoked) == len(now.Revoked) && len(was.Earlier) == len(now.Earlier)
 			for p := range j.due {
+				if crossed {
+					j.deferred[p].Store(new(time.Now()))
+				}
 				j.due[p].Store(true)
 			}
 			j.wake.Raise()
@@ -97,13 +116,20 @@ func (s *Store) runJudging() {
 	for {
 		wake, board, keeper := j.wake.Wait(), s.Board.Changed(), s.Keeper.Changed()
 		s.Policy()
+		var again <-chan time.Time
 		for _, p := range allPartitions() {
-			if j.arrivals[p].Load() == 0 && !j.unfinished[p].Load() && j.due[p].Swap(false) {
+			switch {
+			case s.defers(p):
+				if again == nil {
+					again = time.After(leastDeferral / 3)
+				}
+			case j.arrivals[p].Load() == 0 && j.due[p].Swap(false):
 				s.lookAt(p) // so that a summary is retired before its last records are judged
 				wg.Go(func() { s.judgeArrivals(p) })
 			}
 		}
 		select {
+		case <-again:
 		case <-wake:
 		case <-board:
 		case <-keeper:
@@ -134,8 +160,7 @@ func (s *Store) sweepVerdicts() {
 	for rest := time.Second; pause(s.ctx, rest, nil); {
 		start := time.Now()
 		for _, p := range allPartitions() {
-			if s.ctx.Err() == nil && !s.activity.merging() {
-				s.judging.unfinished[p].Store(false)
+			if s.ctx.Err() == nil && !s.activity.merging() && !s.defers(p) {
 				s.picture.Partition(p).Settle()
 			}
 		}

@@ -118,7 +118,7 @@ func (s *Store) eachUntended(tidy bool, tend func(*picture.Partition) error) err
 	var g errgroup.Group
 	g.SetLimit(s.packCores())
 	for _, p := range allPartitions() {
-		if part := s.picture.Partition(p); part.Untended(tidy) && s.ctx.Err() == nil {
+		if part := s.picture.Partition(p); !s.defers(p) && part.Untended(tidy) && s.ctx.Err() == nil {
 			g.Go(func() error {
 				defer s.reserve(joinBytes)() // a merge of runs is made in memory too
 				defer s.activity.packing()()

@@ -19,7 +19,7 @@ import (
 type consignment struct {
 	blocks     []block.Block
 	reduction  *ledger.Reduction // of exactly those blocks, which are then of one partition; or nil
-	unfinished bool              // the importer is fetching many more records of that partition and lane
+	unfinished bool              // the importer has many more records of that partition to fetch
 }
 
 // put stores good blocks on a majority of replicas, this one last. So whatever an
@@ -31,7 +31,7 @@ func (s *Store) put(c consignment, users *sync.WaitGroup) error {
 	}
 	if c.reduction != nil {
 		log := c.blocks[0].Span.Log
-		c.unfinished = frontier.Count(s.ledger.Lacks(s.claims.inLane(log.Partition, log.Lane)...))-countOf(c.blocks) >= ledger.SmallBlock
+		c.unfinished = s.toCome(log.Origin, log.Partition)-countOf(c.blocks) >= ledger.SmallBlock
 	}
 	s.judging.expect(c)
 	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.

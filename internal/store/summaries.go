@@ -108,6 +108,7 @@ func (s *Store) keepPieces(pieces []*summary.Piece) error {
 	err := s.summaries.Keep(pieces)
 	for _, p := range pieces {
 		s.look(p.Scope.Key)
+		s.judging.deferred[p.Scope.Key.Partition].Store(nil)
 		s.judging.due[p.Scope.Key.Partition].Store(true)
 	}
 	s.judging.wake.Raise()
