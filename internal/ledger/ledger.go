@@ -134,22 +134,6 @@ func (l *Ledger) Drop(p record.Partition) {
 	l.clear(p)
 }
 
-// Still returns a partition's Tally, and calls look while the partition holds exactly what
-// that covers. Writes wait for look, so the slow part of its work belongs in prepare, for which only imports wait.
-func (l *Ledger) Still(p record.Partition, prepare, look func()) (counts map[string]int64, sum record.Sum, _ error) {
-	part := &l.partitions[p]
-	part.importTurn <- struct{}{}
-	defer func() { <-part.importTurn }()
-	if _, _, err := l.Tally(p); err != nil {
-		return nil, sum, err
-	}
-	prepare()
-	part.homeTurn <- struct{}{}
-	defer func() { <-part.homeTurn }()
-	look()
-	return l.Tally(p)
-}
-
 // exclusive takes both turns, in the same order as Still.
 func (l *Ledger) exclusive(p record.Partition) (release func()) {
 	part := &l.partitions[p]

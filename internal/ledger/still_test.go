@@ -37,3 +37,21 @@ func TestStillSeesNoRecordHalfAdded(t *testing.T) {
 		})
 	}
 }
+
+func TestStillCountsNoWriteThatCameAfterItsLook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, w := newFixture(t, "a", 1), newWorld(1)
+		f.must(f.Append(w.batch(1)))
+		added := make(chan error, 1)
+		counts, _, err := f.Still(0, func() {}, func() {
+			go func() { added <- f.Append(w.batch(1)) }()
+			synctest.Wait()
+		})
+		if f.must(<-added); err != nil || counts["a"] != 1 {
+			t.Errorf("the tally has %d records (%v), where look saw 1", counts["a"], err)
+		}
+		if counts, _, err = f.Tally(0); err != nil || counts["a"] != 2 {
+			t.Errorf("the next tally has %d records (%v), want 2", counts["a"], err)
+		}
+	})
+}

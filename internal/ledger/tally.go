@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"cmp"
 	"slices"
 
@@ -65,44 +66,90 @@ func (l *Ledger) Tally(p record.Partition) (counts map[string]int64, sum record.
 func trustAny(Tally) bool { return true }
 
 func (l *Ledger) tally(p record.Partition, trust func(Tally) bool) (counts map[string]int64, sum record.Sum, _ error) {
-	defer l.readers.enter()()
 	part := &l.partitions[p]
-	tallies, behind := map[string]Tally{}, []string(nil)
-	part.mu.Lock()
-	for origin, r := range part.reckonings {
-		if tallies[origin] = r.tally; r.held > r.counted || !trust(r.tally) {
-			behind = append(behind, origin)
+	part.countTurn <- struct{}{}
+	defer func() { <-part.countTurn }()
+	defer l.readers.enter()()
+	return l.total(part, part.stocks(trust), trust)
+}
+
+// Still returns a partition's Tally, and calls look while the partition holds exactly what that covers.
+// Writes wait for look and not for the count. The slow part of its work belongs in prepare, for which only imports wait.
+func (l *Ledger) Still(p record.Partition, prepare, look func()) (counts map[string]int64, sum record.Sum, _ error) {
+	part := &l.partitions[p]
+	part.importTurn <- struct{}{}
+	prepare()
+	part.countTurn <- struct{}{}
+	defer func() { <-part.countTurn }()
+	defer l.readers.enter()()
+	part.homeTurn <- struct{}{}
+	look()
+	stocks := part.stocks(trustAny)
+	<-part.homeTurn
+	<-part.importTurn
+	return l.total(part, stocks, trustAny)
+}
+
+// A stock is what a partition held of an origin at one moment.
+type stock struct {
+	origin    string
+	reckoning *reckoning // nil if its tally has all of them, and is trusted
+	starts    []Tally // that tally comes first
+	parts     []part
+}
+
+// stocks returns one for each origin, in order.
+func (p *partition) stocks(trust func(Tally) bool) (all []stock) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, origin := range slices.Sorted(maps.Keys(p.reckonings)) {
+		if r := p.reckonings[origin]; r.held > r.counted || !trust(r.tally) {
+			all = append(all, p.stock(origin))
+		} else {
+			all = append(all, stock{origin: origin, starts: []Tally{r.tally}})
 		}
 	}
-	part.mu.Unlock()
-	slices.Sort(behind)
-	for _, origin := range behind {
-		var err error
-		if tallies[origin], _, err = l.count(p, origin, trust); err != nil {
-			return nil, sum, err
-		}
-	}
+	return all
+}
+
+// stock needs the lock.
+func (p *partition) stock(origin string) stock {
+	r := p.reckoning(origin)
+	parts := p.partsWhere(func(log frontier.Log) bool { return log.Origin == origin && log.Lane.Shared() })
+	return stock{origin, r, append([]Tally{r.tally}, r.offers...), parts}
+}
+
+// total counts some stocks. The caller has the turn to count, and has entered l.readers.
+func (l *Ledger) total(part *partition, stocks []stock, trust func(Tally) bool) (counts map[string]int64, sum record.Sum, err error) {
 	counts = map[string]int64{}
-	for origin, t := range tallies {
+	for _, s := range stocks {
+		t := s.starts[0]
+		if s.reckoning != nil {
+			if t, _, err = l.countStock(part, s, trust); err != nil {
+				return nil, sum, err
+			}
+		}
 		if sum = sum.Plus(t.Sum); t.Count > 0 {
-			counts[origin] = t.Count
+			counts[s.origin] = t.Count
 		}
 	}
 	return counts, sum, nil
 }
 
-// count returns the tally of all that is held of an origin, and the parts that hold it. It
-// starts from the largest tally that it can trust and use. The caller has entered l.readers.
+// count returns the tally of all that is held of an origin, and the parts that hold it. The caller has entered l.readers.
 func (l *Ledger) count(p record.Partition, origin string, trust func(Tally) bool) (t Tally, counted []part, err error) {
 	part := &l.partitions[p]
 	part.countTurn <- struct{}{}
 	defer func() { <-part.countTurn }()
 	part.mu.Lock()
-	r := part.reckoning(origin)
-	all := part.partsWhere(func(log frontier.Log) bool { return log.Origin == origin && log.Lane.Shared() })
-	starts, before := append([]Tally{r.tally}, r.offers...), r.counted
+	s := part.stock(origin)
 	part.mu.Unlock()
+	return l.countStock(part, s, trust)
+}
 
+// countStock starts from the largest tally that it can trust and use.
+func (l *Ledger) countStock(of *partition, s stock, trust func(Tally) bool) (t Tally, counted []part, err error) {
+	r, all, starts := s.reckoning, s.parts, s.starts
 	fresh := all
 	slices.SortStableFunc(starts, func(a, b Tally) int { return frontier.Count(b.Spans) - frontier.Count(a.Spans) })
 	for _, start := range starts {
@@ -129,8 +176,9 @@ func (l *Ledger) count(p record.Partition, origin string, trust func(Tally) bool
 
 	// If the partition has been emptied meanwhile, nothing refers to r any more.
 	size := frontier.Count(t.Spans)
-	part.mu.Lock()
-	defer part.mu.Unlock()
+	of.mu.Lock()
+	defer of.mu.Unlock()
+	before := r.counted
 	r.tally, r.counted = t, size
 	r.offers = slices.DeleteFunc(slices.Clone(r.offers), func(offer Tally) bool { return frontier.Count(offer.Spans) <= size })
 	l.unlisted.Add(int64(max(size-before, 1)))
