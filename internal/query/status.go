@@ -3,6 +3,9 @@ package query
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 
 	"entente/internal/answer"
 	"entente/internal/record"
@@ -45,7 +48,19 @@ func (t *tally) add(u tally) {
 	t.Holdings, t.Picture = t.Holdings.Plus(u.Holdings), t.Picture.Plus(u.Picture)
 }
 
-var statusQuery = newSurvey("status",
+// inAnyOrder has each call of a survey take the partitions in an order of its own. Calls that share
+// the work on each partition then divide that work, where in one order they would wait for each other.
+func inAnyOrder[Req, Part any](s survey[Req, Part]) survey[Req, Part] {
+	run := s.Run
+	s.Run = func(ctx context.Context, shards []store.Shard, req Req) (Part, error) {
+		shards = slices.Clone(shards)
+		rand.Shuffle(len(shards), reflect.Swapper(shards))
+		return run(ctx, shards, req)
+	}
+	return s
+}
+
+var statusQuery = inAnyOrder(newSurvey("status",
 	func(_ struct{}, shards iter.Seq[store.Shard]) (tally, error) {
 		sum := tally{Observations: map[string]int64{}}
 		for shard := range shards {
@@ -64,4 +79,4 @@ var statusQuery = newSurvey("status",
 			sum.add(t)
 		}
 		return sum
-	})
+	}))

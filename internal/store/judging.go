@@ -67,12 +67,12 @@ func (s *Store) defers(p record.Partition) bool {
 
 func (j *judging) sentBy(p record.Partition, store string) { j.senders[p].Store(&store) }
 
-// pin is picture.Picture.Pin for some shards.
+// pin begins a read of some shards, after its barrier. It is picture.Picture.Pin for them.
 func (s *Store) pin(version string, shards []Shard) *verdict.Policy {
 	s.Policy()
 	reads := make([]*picture.Partition, len(shards))
 	for i := range shards {
-		reads[i] = shards[i].Picture
+		reads[i], shards[i].counted = shards[i].Picture, shards[i].census.begun.Load()
 	}
 	return s.picture.Pin(version, reads...)
 }

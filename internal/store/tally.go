@@ -23,13 +23,12 @@ type census struct {
 
 // Totals returns the number of distinct shareable observations from each network,
 // the digest of their distinct stamped copies, and the totals of the verdicts on
-// exactly those observations, all as of an instant after the call.
+// exactly those observations, all as of an instant after the read began.
 func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts picture.Totals, _ error) {
 	c, policy := s.census, s.Picture.Policy().Version
-	before := c.begun.Load()
 	c.turn <- struct{}{}
 	defer func() { <-c.turn }()
-	if c.begun.Load() == before || c.policy != policy {
+	if c.begun.Load() == s.counted || c.policy != policy {
 		s.Picture.Consult()
 		c.begun.Add(1)
 		var err error
