@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"maps"
 	"cmp"
+	"maps"
 	"slices"
 
 	"entente/internal/column"
@@ -94,7 +94,7 @@ func (l *Ledger) Still(p record.Partition, prepare, look func()) (counts map[str
 type stock struct {
 	origin    string
 	reckoning *reckoning // nil if its tally has all of them, and is trusted
-	starts    []Tally // that tally comes first
+	starts    []Tally    // that tally comes first
 	parts     []part
 }
 
