@@ -133,3 +133,23 @@ func TestReadsAvoidASlowDiskUnlessAllAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterThatIsSlowAgainIsPassedOverForLonger(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 6)
+		w.boot()
+		slow, others := n.stores[0], n.stores[1:]
+		n.uploads(5*time.Second, others)
+		for spell, stillOut := range []bool{false, true} {
+			n.delay(memnet.Path{Delay: 400 * time.Millisecond}, slow)
+			n.uploads(4*time.Second, others)
+			n.delay(memnet.Path{Delay: time.Millisecond}, slow)
+			if n.uploads(12*time.Second, others); slow.Store.PassedOver() != stillOut {
+				w.Errorf("12 s after slow spell %d, it is passed over: %t", spell+1, !stillOut)
+			}
+		}
+		if n.uploads(20*time.Second, others); slow.Store.PassedOver() {
+			w.Error("it is still passed over")
+		}
+	})
+}
