@@ -86,13 +86,13 @@ func (im *importer) tableNeed() (tableNeed, bool) {
 // waitsForWire reports whether the links are what the import waits for. A store that
 // is short of processor time measures a low rate too, but its blocks pile up. The caller holds im.mu.
 func (im *importer) waitsForWire() bool {
-	// In a large network, calls between stores leave much less of each for recoding.
-	const manyStores, share = 32, 4
-	most := float64(recodeRate * im.store.bulkCores())
-	if len(im.store.layout().now.Stores) >= manyStores {
-		most /= share
+	// Among many stores some always measure a low rate, and one small store would have to read its whole
+	// network's records for the table. So it takes links that have been found to need a summary.
+	const manyStores = 32
+	if len(im.store.layout().now.Stores) >= manyStores && im.began.IsZero() {
+		return false
 	}
-	if rate, _ := im.scheduler.Rate(); rate > most || !im.room.TryAcquire(importRoom/2) {
+	if rate, _ := im.scheduler.Rate(); rate > float64(recodeRate*im.store.bulkCores()) || !im.room.TryAcquire(importRoom/2) {
 		return false
 	}
 	im.room.Release(importRoom / 2)
