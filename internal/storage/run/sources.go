@@ -23,12 +23,14 @@ type sieve []uint64
 
 func sieveOf(tellers []*record.Teller) sieve {
 	const sourcesPerWord = 6
-	sources := make([]Source, len(tellers))
-	for i, t := range tellers {
-		sources[i] = SourceOf(t.Network, t.Source)
+	// A source may have many tellers, whose names are dear to reach.
+	var sources []Source
+	met := make(map[uint32]struct{}, min(len(tellers), 1<<12))
+	for _, t := range tellers {
+		if _, ok := met[t.Witness]; !ok {
+			met[t.Witness], sources = struct{}{}, append(sources, SourceOf(t.Network, t.Source))
+		}
 	}
-	slices.Sort(sources)
-	sources = slices.Compact(sources)
 	s := make(sieve, 1+len(sources)/sourcesPerWord)
 	for _, source := range sources {
 		word, mask := s.place(source)
