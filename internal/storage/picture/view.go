@@ -170,7 +170,9 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 		switch {
 		case c.Size() == 0:
 		case !key.Fact:
-			r.place.read(c)
+			if r.place.read(c); marks == 0 {
+				sifted, passes = true, s.thing(thing, r.place.shown)
+			}
 		case sifted && !passes, marks != 0 && !has(c, marks), after.Fact && key.Compare(after) <= 0:
 		default:
 			if !sifted {
@@ -182,6 +184,11 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 					return nil
 				}
 			}
+		}
+		if sifted && !passes {
+			c.Overlook(0)
+		} else if marks != 0 && c == cursors[0] { // a later sheet's row may hide one that has the marks
+			c.Overlook(marks)
 		}
 	}
 	return cursors.Err()

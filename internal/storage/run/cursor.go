@@ -193,6 +193,21 @@ func (c *Cursor) nextIfShort() bool {
 	return true
 }
 
+// Overlook may have the next move pass over some of the thing's facts: those whose bodies
+// begin with none of some marks. The entry's own body is then lost.
+func (c *Cursor) Overlook(marks uint8) {
+	const size, body = 2 + labelBytes, 3 + labelBytes // in an entry whose numbers are short
+	b, at := c.buffer, c.next
+	for at+body < c.end {
+		e := (*[body + 1]byte)(b[at:])
+		if e[0] != isFact || (e[1]|e[1]<<7|e[size])&0x80 != 0 || e[body]&marks != 0 || at+body+int(e[size]) > c.end {
+			break
+		}
+		at += body + int(e[size])
+	}
+	c.body, c.next = at, at
+}
+
 // Cursors move through several runs together.
 type Cursors []*Cursor
 
