@@ -58,14 +58,17 @@ A label of 48 bits lets a change go unnoticed once in 2⁴⁸ changes. Four byte
 
 ## Tellers
 
-A run's tellers are found by name 256 at a time, when a claim first needs one, and kept as 4-byte numbers. A read of one fact in the field storm used to look up all 22,000 of a run.
+A run's tellers are found by name 256 at a time, when a claim first needs one, and kept as 4-byte numbers. A read of one fact in the field storm used to look up all of them.
+In the full field storm a run names 50,000 boots, and looking them up again after the cache had dropped them was 11% of the merge. They now have a cache of their own, which holds no names.
 The importer hands its own numbers to the picture with the run.
 
 A revocation asked each run for all its tellers. The head now has a Bloom filter of the sources, of about 11 bits each. A source that never reported costs 49 runs in 50 only a look at their heads, and the other its table of tellers. No page is read.
+`BenchmarkIdleRevocation` gives 31 µs for a partition of 23,000 records, and 42 for one of 230,000.
 
 ## What is left
 
-The aim of 14 bytes is **missed**. These would bring it about there, each at a price in time or code, and none was built:
+The aim of 14 bytes is **missed**: the full storm takes 17.6 as its merge ends, against 21. At a fifth of the storm, 1.8 of that went once the stores had tidied, mostly the verdicts from before the merge.
+The field storm takes 36 against an aim of 26; lists of each partition's boots, in runs and surveys, are by our estimate a fifth of that. These would bring the reference to about 14.5, each at a price in time or code, and none was built:
 
 | | Bytes an observation |
 | --- | --- |
@@ -74,3 +77,5 @@ The aim of 14 bytes is **missed**. These would bring it about there, each at a p
 | Positions against the order of the stamps, which needs a sort at each packing | 0.3 |
 | A shorter row in a sheet | 0.2 |
 | An observation's 16-byte id in the place of its note's 32-byte digest | 0.1 |
+
+Lists and tiles still take two to six times as long as 0.1.0's arrays did. They read every row, at 25 to 80 ns an entry. A sheet of the queued facts, and a count of rows in each docket, would spare the two commonest lists that.
