@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -126,8 +125,7 @@ func (req *putRequest) consignment() (c consignment, _ error) {
 		c.blocks = append(c.blocks, p.Block)
 	}
 	if c.reduction = req.Reduction; c.reduction != nil {
-		// A small run may stay in memory, and must not keep the bodies there.
-		c.reduction.Run, c.reduction.Adopted = bytes.Clone(unload(req.Run)), true
+		c.reduction.Run, c.reduction.Adopted = unload(req.Run), true
 		whole = whole && len(c.reduction.Outlines) == len(c.blocks)
 	}
 	if !whole {
