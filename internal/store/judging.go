@@ -22,6 +22,7 @@ type judging struct {
 	deferred [record.Partitions]atomic.Pointer[time.Time] // since when more have been expected; see Store.defers
 	due      [record.Partitions]atomic.Bool
 	senders  [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
+	turns    [record.Partitions]chan struct{}          // see Store.coreIfBehind
 	wake     host.Signal
 
 	mu    sync.Mutex
@@ -89,10 +90,10 @@ func (s *Store) Policy() *verdict.Policy {
 		if state.PolicyVersion(order) != s.picture.Policy().Version || revoked {
 			was, now := s.picture.Policy(), state.Policy(order)
 			s.picture.SetPolicy(now)
-			// A crossing is made when a link comes back.
-			crossed := was.Order.Digest() != order.Digest() && len(was.Revoked) == len(now.Revoked) && len(was.Earlier) == len(now.Earlier)
+			// A crossing, and a partner's revocations, come with the link and just before its backlog.
+			sameTreaty := was.Treaty != nil && len(was.Earlier) == len(now.Earlier)
 			for p := range j.due {
-				if crossed {
+				if sameTreaty {
 					j.deferred[p].Store(new(time.Now()))
 				}
 				j.due[p].Store(true)
@@ -142,16 +143,26 @@ func (s *Store) runJudging() {
 // judgeArrivals settles a partition, unless only single writes have changed it.
 func (s *Store) judgeArrivals(p record.Partition) {
 	part := s.picture.Partition(p)
-	if part.Consult(); !part.Behind() {
-		return
-	}
-	defer s.cores.takeFor(verdictWork)()
+	part.Consult()
+	defer s.coreIfBehind(p, part)()
 	if part.WorthConsulting() { // another run came while this waited for a core
 		s.judging.due[p].Store(true)
 		s.judging.wake.Raise()
 	} else if s.ctx.Err() == nil && part.Behind() {
 		part.Settle()
 	}
+}
+
+// coreIfBehind waits for a partition's turn, and then for a core if it is still behind. Its
+// importer and both other replicas want it judged at once, and must not hold three cores for that.
+func (s *Store) coreIfBehind(p record.Partition, part *picture.Partition) (done func()) {
+	turn := s.judging.turns[p]
+	if turn <- struct{}{}; !part.Behind() {
+		<-turn
+		return func() {}
+	}
+	giveBack := s.cores.takeFor(verdictWork)
+	return func() { giveBack(); <-turn }
 }
 
 // sweepVerdicts takes in what single writes have changed. Under many writes a pass

@@ -20,6 +20,9 @@ import (
 var alarmPictureWrong = alarm.Declare("picture_wrong", alarm.Page)
 
 func (s *Store) openPicture() {
+	for p := range s.judging.turns {
+		s.judging.turns[p] = make(chan struct{}, 1)
+	}
 	s.picture = picture.Open(picture.Config{
 		Disk: s.Disk, Logs: pictureLogs{s}, Consult: s.consult, Spoiled: s.noteSpoiled, Limits: s.PictureLimits.Scaled(s.Budget.Scale),
 	}, s.Board.State().Policy(s.Keeper.Order()))
@@ -78,9 +81,7 @@ func (s *Store) serveVerdicts(ctx context.Context, spans []frontier.Span) (pictu
 	}
 	s.Policy()
 	s.lookAt(spans[0].Log.Partition)
-	if part.Behind() {
-		defer s.cores.takeFor(verdictWork)()
-	}
+	defer s.coreIfBehind(spans[0].Log.Partition, part)()
 	return part.Offer(spans), part.Err()
 }
 
