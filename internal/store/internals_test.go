@@ -86,3 +86,22 @@ func (l falseLogs) Replay(span frontier.Span, yield func(frontier.Span, ledger.T
 		})
 	})
 }
+
+// HomeBlocks returns how many records each block of a partition's shared home logs would bring a replica.
+func (s *Store) HomeBlocks(p record.Partition) (sizes []int, _ error) {
+	for _, e := range s.ledger.Frontier(p) {
+		for _, span := range e.Held.Spans(e.Log) {
+			if !s.isHome(e.Log) || !isShared(e.Log) {
+				continue
+			}
+			blocks, err := s.ledger.Serve(span, false)
+			if err != nil {
+				return nil, err
+			}
+			for _, b := range blocks {
+				sizes = append(sizes, b.Span.Len())
+			}
+		}
+	}
+	return sizes, nil
+}

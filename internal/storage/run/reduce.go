@@ -11,9 +11,6 @@ import (
 
 // A Reducer turns records into entries, in buffers that it reuses.
 type Reducer struct {
-	// Unlabelled spares hashing the records, for a user that reads no label.
-	Unlabelled bool
-
 	// Of the thing in hand. Its place comes first, and is known only at its end.
 	thing  string
 	facts  []reducedFact
@@ -48,10 +45,7 @@ func (d *Reducer) Reduce(records []record.Record, yield func(*Entry)) {
 	// Records that come from several blocks are many sorted stretches, which are far fewer to sort.
 	slices.SortStableFunc(d.stretches, func(a, b []record.Record) int { return strings.Compare(a[0].Attribute, b[0].Attribute) })
 	for _, stretch := range d.stretches {
-		var total record.Sum
-		if !d.Unlabelled {
-			_, total = d.summer.Sums(stretch)
-		}
+		_, total := d.summer.Sums(stretch)
 		d.addPart(stretch, total)
 	}
 	clear(d.stretches)
@@ -121,6 +115,8 @@ func (d *Reducer) close(yield func(*Entry)) {
 	if d.endThing(yield); cap(d.claims) > mostClaims {
 		d.claims = nil
 	}
-	clear(d.claims[:cap(d.claims)])
+	if d.facts != nil { // or it has had no records since it was last closed
+		clear(d.claims[:cap(d.claims)])
+	}
 	*d = Reducer{claims: d.claims}
 }
