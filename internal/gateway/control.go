@@ -140,14 +140,15 @@ func (l *link) guard() error {
 	defer check.Stop()
 	changed := l.g.changed.Wait()
 	err := l.obey()
-	for received, silent := int64(0), 0; err == nil; {
+	for received, best, silent, patience := int64(0), int64(1), 0, silentChecks; err == nil; {
 		select {
 		case <-changed:
 			changed = l.g.changed.Wait()
 			err = l.obey()
 		case <-check.C:
 			if now := l.received.Load(); now != received {
-				received, silent = now, 0
+				received, best, silent = now, max(best, now-received), 0
+				patience = silentChecks + l.unheard(best)
 				continue
 			}
 			// Halfway, the first look at the kernel's counters sets their baseline.
@@ -155,14 +156,26 @@ func (l *link) guard() error {
 			if silent++; silent >= halfway && l.acknowledged() {
 				silent = halfway
 			}
-			if silent >= silentChecks {
-				err = Trouble{NoRoute, fmt.Sprintf("nothing has arrived for %d seconds", silentChecks)}
+			if silent >= patience {
+				err = Trouble{NoRoute, fmt.Sprintf("nothing has arrived for %d seconds", silent)}
 			}
 		case <-l.ctx.Done():
 			err = context.Cause(l.ctx)
 		}
 	}
 	return err
+}
+
+// unheard returns for how many seconds a link of some rate may yet carry bytes for a connection
+// that has been closed. They are no proof of life, and heartbeats wait behind them.
+func (l *link) unheard(bytesPerSecond int64) int {
+	const most = 2 * silentChecks
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.closedAt) > most*time.Second {
+		return 0
+	}
+	return int(min(firstWindow/bytesPerSecond, most))
 }
 
 // acknowledged reports whether a distant kernel has acknowledged more of this

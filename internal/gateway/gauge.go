@@ -55,8 +55,11 @@ func (g *gauge) read(e echo, aim time.Duration) (r reading, ok bool) {
 		return r, false
 	}
 	// A queue holds up every sounding. The more jitter there is, the more in a row it takes to tell.
-	const jitterEach, mostInARow = 8 * time.Millisecond, 6
+	const jitterEach, mostInARow = 4 * time.Millisecond, 6
 	inARow := min(max(1+int(g.jitter/jitterEach), 2), mostInARow)
+	if g.falls < few {
+		inARow = max(inARow, 3)
+	}
 	g.before = append(g.before[max(len(g.before)+1-inARow, 0):], g.last)
 	lag := e.lag()
 	for _, earlier := range g.before[max(len(g.before)+1-inARow, 0):] {
@@ -83,10 +86,13 @@ func (g *gauge) overtaken(e echo) bool {
 	return later > soundingGap/2 && float64(beyond) > float64(given)*later.Seconds()/(e.Sent-g.last.Sent).Seconds()/3
 }
 
+// few is how many falls it takes to know the jitter.
+const few = 8
+
 // noteJitter takes a sounding's lag. Only falls count, since a rise may be the queue's. It steps toward their median,
 // which a few long waits do not move. But until jitter is known it passes for a queue, so the first few are averaged.
 func (g *gauge) noteJitter(lag time.Duration) {
-	const few, most = 8, 250 * time.Millisecond
+	const most = 250 * time.Millisecond
 	fall := g.lastLag - lag
 	switch g.lastLag = lag; {
 	case fall.Abs() > most:
@@ -97,8 +103,8 @@ func (g *gauge) noteJitter(lag time.Duration) {
 		g.falls++
 		g.jitter += (fall - g.jitter) / time.Duration(g.falls+1)
 	case fall > g.jitter:
-		g.jitter += g.jitter/few + time.Millisecond/4
+		g.jitter += g.jitter/(2*few) + time.Millisecond/8
 	default:
-		g.jitter -= g.jitter / few
+		g.jitter -= g.jitter / (2 * few)
 	}
 }

@@ -49,9 +49,10 @@ type link struct {
 	open         context.Context // nil unless both ends are ready; calls end with it
 	shut         context.CancelCauseFunc
 
-	mu    sync.Mutex
-	wires []*wire
-	tasks sync.WaitGroup
+	mu       sync.Mutex
+	wires    []*wire
+	closedAt time.Time // when one last was
+	tasks    sync.WaitGroup
 }
 
 func (g *Gateway) newLink(ctx context.Context, peer rpc.Peer, certificate *x509.Certificate, target Target) *link {
@@ -137,6 +138,7 @@ func (l *link) detach(w *wire) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.wires = slices.DeleteFunc(l.wires, func(other *wire) bool { return other == w })
+	l.closedAt = time.Now()
 	l.partner.connections.Add(-1)
 }
 

@@ -305,3 +305,17 @@ func TestBulkFetchesWaitForUrgentOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbandonedAnswerDoesNotLookLikeDeath(t *testing.T) {
+	for _, puller := range []int{0, 1} {
+		withPair(t, trickle, nil, func(p pair) {
+			time.Sleep(30 * time.Second)
+			stream := must(pour.Open(p.Context(), p.sides()[puller].across(), 64<<10))
+			must(io.CopyN(io.Discard, stream, 8<<10))
+			stream.Close()
+			if time.Sleep(30 * time.Second); p.a.stats().LinkUps != 1 {
+				p.Errorf("the link came up %d times", p.a.stats().LinkUps)
+			}
+		})
+	}
+}

@@ -57,7 +57,7 @@ func (p *pace) begin(roundTrip time.Duration) {
 	if p.spell = (spell{}); roundTrip > farAway {
 		p.target, p.window = firstRate, firstWindow
 	}
-	p.gauge.pause()
+	p.pause()
 }
 
 // rate is never below half of the best, so that traffic which gives way to nothing cannot

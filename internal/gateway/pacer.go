@@ -169,9 +169,11 @@ func (p *pacer) hear(e echo, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	trip := now - e.Sent
-	if p.roundTrip == 0 || trip < p.roundTrip {
+	if p.roundTrip == 0 {
+		p.pace.begin(trip) // a backlog may have come before the first echo
 		p.roundTrip = trip
 	}
+	p.roundTrip = min(p.roundTrip, trip)
 	p.pace.widen(e.Given-p.echoed, trip-p.roundTrip)
 	p.pace.learn(e, p.roundTrip)
 	p.echoed, p.unanswered = max(p.echoed, e.Given), time.Time{}

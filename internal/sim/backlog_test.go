@@ -25,6 +25,7 @@ type transfer struct {
 // transferOver tells a story of a transfer, and then checks that it ends with equal holdings.
 func transferOver(t *testing.T, path memnet.Path, story func(*transfer)) {
 	eachSeed(t, "1", func(w *world) {
+		w.pool = 0
 		w.build(pair, small)
 		x := &transfer{world: w, a: w.networks[0], b: w.networks[1]}
 		x.a.enrol(true)

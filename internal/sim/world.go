@@ -48,6 +48,7 @@ type world struct {
 	// Stores' thresholds, which a story sets before it builds.
 	runs      picture.Limits
 	summaries summary.Limits
+	pool      int                                         // the gateways'. It is small, since handshakes take most of a short story's time; 0 is the product's
 	meddler   func(m *machine, n *node.Node) http.Handler // if set, serves a store's home calls in its place
 
 	mu sync.Mutex // guards what faults change: machines, and networks' members
@@ -57,7 +58,7 @@ type world struct {
 func simulate(t *testing.T, seed uint64, out io.Writer, level slog.Level, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		w := &world{t: t, ctx: ctx, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), began: time.Now()}
+		w := &world{t: t, ctx: ctx, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), began: time.Now(), pool: 3}
 		w.log = slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
 				return slog.String("t", fmt.Sprintf("%.4f", time.Since(w.began).Seconds()))

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -129,12 +131,18 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 	ctx, cancel := context.WithTimeout(s.ctx, longestMaking)
 	defer cancel()
 	maker := tables.NewMaker(s.home, min(req.Memory, s.recoding.cache.Limit))
-	// The readers take turns with a summary's pieces, on half of the cores. Behind its judging the table would be late.
+	l, logs := s.layout(), frontier.Of(req.Spans)
 	var readers errgroup.Group
-	readers.SetLimit((s.bulkCores() + 1) / 2)
-	l := s.layout()
-	for _, log := range frontier.Of(req.Spans) {
-		readers.Go(func() error { return s.teach(ctx, l, maker, log.Held.Spans(log.Log)) })
+	var taken atomic.Int64
+	for reader := range s.bulkCores() {
+		// Half take turns with a summary's pieces, since behind its judging the table would be late. The rest use what is left.
+		work := [...]precedence{urgentWork, bulkWork}[reader%2]
+		readers.Go(func() (err error) {
+			for n := taken.Add(1); n <= int64(len(logs)); n = taken.Add(1) {
+				err = cmp.Or(s.teach(ctx, l, maker, logs[n-1].Held.Spans(logs[n-1].Log), work), err)
+			}
+			return err
+		})
 	}
 	if err := readers.Wait(); err != nil {
 		s.Log.Debug("make a table of sources", "error", err)
@@ -143,7 +151,7 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 }
 
 // teach gives a maker the records of some spans of one partition, from this store if it is a replica.
-func (s *Store) teach(ctx context.Context, l layout, maker *tables.Maker, spans []frontier.Span) (err error) {
+func (s *Store) teach(ctx context.Context, l layout, maker *tables.Maker, spans []frontier.Span, work precedence) (err error) {
 	p := spans[0].Log.Partition
 	if !s.ready(l, p) {
 		for _, name := range l.now.Replicas(p) {
@@ -151,7 +159,7 @@ func (s *Store) teach(ctx context.Context, l layout, maker *tables.Maker, spans 
 				continue
 			}
 			if err = s.fetch(ctx, s.peer(name).endpoint(), spans, func(blocks []block.Block) (err error) {
-				defer s.cores.takeFor(urgentWork)()
+				defer s.cores.takeFor(work)()
 				for _, b := range blocks {
 					err = errors.Join(err, maker.Add(b))
 				}
@@ -166,7 +174,7 @@ func (s *Store) teach(ctx context.Context, l layout, maker *tables.Maker, spans 
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		done := s.cores.takeFor(urgentWork)
+		done := s.cores.takeFor(work)
 		err = s.ledger.Replay(span, func(part frontier.Span, things ledger.Things) error {
 			return maker.AddRecords(part, things, func() (block.Block, error) { return s.firstBlockOf(part) })
 		})

@@ -71,6 +71,7 @@ type Scheduler struct {
 	Queue
 	links          []*link
 	flights        []*Flight // oldest first
+	launched       int
 	measured       time.Time
 	total, lasting gauge   // of all links, over linkMemory and over trickleMemory
 	peak           float64 // the best of total, since peakAt
@@ -247,6 +248,9 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			Records: min(max(s.size.Records/int64(2*limits.Streams), limits.Records/8, 1), limits.Records),
 			Bytes:   min(max(int64(each*jobTime.Seconds()), leastJob), mostJob),
 		}
+		// Streams share a link equally, so like jobs would all end at once, and leave it idle for a round trip.
+		_, turn := math.Modf(float64(s.launched) * math.Phi)
+		budget.Bytes = int64(float64(budget.Bytes) * (0.6 + 0.8*turn))
 		if r.isSummary() {
 			budget.Bytes = s.pieceBytes(r, limits.Streams)
 		}
@@ -258,7 +262,7 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			for _, w := range j {
 				f.size.add(w, 1)
 			}
-			s.flights = append(s.flights, f)
+			s.flights, s.launched = append(s.flights, f), s.launched+1
 			return f
 		}
 	}

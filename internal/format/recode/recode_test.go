@@ -157,7 +157,7 @@ func TestHomeOnlyRecordsLeaveNoTrace(t *testing.T) {
 	b, secret := NewBuilder("n", plenty), blocks[0][299]
 	secret.HomeOnly, secret.Seq, secret.Extra = true, 9999, &record.Extra{Note: "secret"}
 	b.Add(slices.Values(blocks))
-	b.Add(slices.Values([][]record.Record{[]record.Record{secret}}))
+	b.Add(slices.Values([][]record.Record{{secret}}))
 	if _, with := b.Finish(append(blocks[0][:300:300], secret)); !bytes.Equal(with, without) {
 		t.Error("a home-only record changed the table")
 	}
