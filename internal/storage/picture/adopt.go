@@ -138,7 +138,7 @@ var errPresumed = errors.New("the offer rests on other claims")
 // claims, unless some of its own have changed the key. It then reads no run that it was sent. If it
 // presumed rightly, the rows' labels will add up to the claims', which it returns.
 func (h *hearing) presume() (label uint64, _ error) {
-	h.presuming = len(h.offers) > 0 && !h.wary && !h.sampled && !h.shift.all && !h.shift.readsClaims() && len(h.claims.overlays) == 0
+	h.presuming = len(h.offers) > 0 && !h.wary && !h.sampled && !h.shift.all && len(h.claims.overlays) == 0
 	if !h.presuming {
 		return 0, nil
 	}
@@ -155,9 +155,9 @@ func (h *hearing) presume() (label uint64, _ error) {
 	return label, nil
 }
 
-// touchedHere reports whether a recent row or a leading layer has the key in hand.
+// touchedHere reports whether a recent row or a fresh layer has the key in hand.
 func (h *hearing) touchedHere(key run.Key) bool {
-	return len(h.claims.rowsAt(key)) > 0 || h.claims.cursors.LastFound() != nil
+	return len(h.claims.rowsAt(key)) > 0 || h.fresh.LastFound() != nil
 }
 
 // adopt takes an offered row in the place of h.was.

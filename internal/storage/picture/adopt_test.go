@@ -158,12 +158,34 @@ func TestAnOfferThatRestsOnOtherClaimsIsNotTakenWhole(t *testing.T) {
 		more.records[0].Thing, more.records[0].Attribute = imported.records[0].Thing, imported.records[0].Attribute
 		if r.adopt(imported); onImporter {
 			importer.hold(more)
+			importer.read().Settle()
 		} else {
 			r.adopt(more)
 		}
 		r.check(t)
 		if _, adopted := r.Work(); adopted < 100 || len(r.spoiled) > 0 {
 			t.Errorf("adopted %d verdicts, and met %v", adopted, r.spoiled)
+		}
+	}
+}
+
+// The importer judged the revocation before the import, so its offer lacks the facts that only that changed.
+func TestAReplicaThatAdoptsStillJudgesWhatANewPolicyAloneHasChanged(t *testing.T) {
+	for _, next := range policies(t) {
+		importer, r, _ := pair(t)
+		r.offers.Store(1)
+		r.hold(importer.pieces[len(importer.pieces)-1])
+		r.read().Settle()
+		importer.SetPolicy(next)
+		must(t, importer.read().Tend(true))
+		late := piece{frontier.Span{Log: frontier.Log{Origin: networks[1], Life: 10}, Range: frontier.Range{To: 1}}, []record.Record{report(tellerOf(1, 99, 4), 1, 0, "closed")}}
+		importer.SmallRun = 1 // so that its sheets are not joined
+		importer.hold(late)
+		importer.read().Settle()
+		r.SetPolicy(next)
+		r.adopt(late)
+		if r.check(t); len(r.spoiled) > 0 {
+			t.Errorf("under %s it met %v", next.Version, r.spoiled)
 		}
 	}
 }

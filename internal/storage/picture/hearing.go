@@ -19,7 +19,8 @@ type hearing struct {
 	from      *docket
 	shift     shift
 	claims    *snapshot
-	reached   run.Cursors // of the layers that may have claims which the shift touches
+	reached   run.Cursors // of the layers with claims that were judged, and that the shift touches
+	fresh     run.Cursors // of the new layers, but for those that an offer is presumed to cover
 	sheets    run.Cursors
 	offers    run.Cursors
 	bench     *bench
@@ -101,18 +102,17 @@ func (h *hearing) hear() error {
 }
 
 // leads reports whether a layer's keys are to be visited.
-func (h *hearing) leads(l *layer) (_ bool, err error) {
-	if h.presuming {
-		return h.isNew(l) && !l.Unchecked, nil
+func (h *hearing) leads(l *layer) (leads bool, err error) {
+	cursor := h.claims.cursors[slices.Index(h.claims.layers, l)]
+	if l.first <= h.from.Serial { // otherwise all its keys have new labels
+		if leads, err = h.shift.reaches(l); leads {
+			h.reached = append(h.reached, cursor)
+		}
 	}
-	reached := h.isNew(l) // so that its tellers need not be looked up; few of its keys can have their old labels
-	if !reached {
-		reached, err = h.shift.reaches(l)
+	if h.isNew(l) && (!h.presuming || !l.Unchecked) {
+		h.fresh, leads = append(h.fresh, cursor), true
 	}
-	if reached {
-		h.reached = append(h.reached, h.claims.cursors[slices.Index(h.claims.layers, l)])
-	}
-	return reached || h.everything(), err
+	return leads || h.everything() && !h.presuming, err
 }
 
 // hearKey gives a key a row with the label of its claims.

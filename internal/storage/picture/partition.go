@@ -77,6 +77,8 @@ type contents struct {
 	Serial uint64 // of the last of its claims to arrive
 	// Unchecked says that another replica built it, or that its labels may count some records twice.
 	Unchecked bool
+
+	first uint64 // no claim of it arrived before this serial
 }
 
 // A table is one origin's recent claims.

@@ -134,7 +134,7 @@ func (p *partition) merge(generation uint64, layers []*layer) error {
 	}
 	unchecked := slices.ContainsFunc(layers, func(l *layer) bool { return l.Unchecked })
 	return p.replace(generation, layers, []*layer{{
-		p.spill(merged), contents{layers[0].Origin, coverageOf(layers).spans(), lastSerial(layers), unchecked},
+		p.spill(merged), contents{Origin: layers[0].Origin, Spans: coverageOf(layers).spans(), Serial: lastSerial(layers), Unchecked: unchecked},
 	}})
 }
 
