@@ -22,6 +22,7 @@ type commission struct {
 	most    int64
 	missing summary.Tiers // im.mu guards it
 	opening bool          // it fetches a tier at a time
+	brief   bool          // but the later two together
 
 	// Finding the asks takes too long for im.mu, so the first flight does it, in this turn.
 	asking chan struct{}
@@ -81,7 +82,7 @@ func (im *importer) summarise() {
 		}
 	}
 	im.gauge(&forecast, now)
-	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast), slight: s.Summaries.Slight(forecast)}
+	r := planning{now: now, worth: s.Summaries.Worth(forecast), needless: s.Summaries.Needless(forecast), slight: s.Summaries.Slight(forecast), brief: s.Summaries.Brief(forecast)}
 	im.gauging = !forecast.Begun && awaited == 0 && forecast.Gauging()
 	im.tell(awaited, forecast)
 	if awaited == 0 && now.Sub(im.began) > im.took+lastVerdicts && now.Sub(im.patching.began) >= s.Summaries.PatchEvery(im.patching.bytes, forecast.Rate) {
@@ -154,9 +155,9 @@ func (im *importer) awaitSummary() (await bool, idle int) {
 
 // A planning is what one call of summarise has found of all partitions.
 type planning struct {
-	now                     time.Time
-	worth, needless, slight bool
-	patch                   bool // a round of patches is due
+	now                            time.Time
+	worth, needless, slight, brief bool
+	patch                          bool // a round of patches is due
 }
 
 func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r planning) schedule.Place {
@@ -218,7 +219,7 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 	c := &commission{piece: summary.Piece{At: at}, most: most, missing: summary.All}
 	switch {
 	case chain == nil:
-		c.piece.Scope, c.opening = summary.Opening(key, held, sh.debt.lacking), true
+		c.piece.Scope, c.opening, c.brief = summary.Opening(key, held, sh.debt.lacking), true, r.brief
 	case chain.Basis == basis && sh.declines < hopeless:
 		c.piece, c.basis, c.most = chain.Patch(held, sh.debt.lacking, at), basis, summary.MostBody
 		size := frontier.Count(c.piece.Scope.New)
@@ -236,20 +237,28 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 	}
 }
 
-// tiersOf gives the tiers that each kind of want is for.
-var tiersOf = [...]summary.Tiers{
-	schedule.UrgentRows: summary.Urgent, schedule.HazardRows: summary.Hazards, schedule.OtherRows: summary.Rest, schedule.Patch: summary.All,
+// tiersOf returns the tiers that a kind of want is for, or none if the commission has no such want.
+func (c *commission) tiersOf(kind schedule.Kind) summary.Tiers {
+	type byKind [schedule.Patch + 1]summary.Tiers
+	switch {
+	case !c.opening:
+		return byKind{schedule.Patch: summary.All}[kind]
+	case c.brief:
+		return byKind{schedule.UrgentRows: summary.Urgent, schedule.HazardRows: summary.Later}[kind]
+	}
+	return byKind{schedule.UrgentRows: summary.Urgent, schedule.HazardRows: summary.Hazards, schedule.OtherRows: summary.Rest}[kind]
 }
 
 // send queues a commission's wants, sized by the history that they stand in for.
 func (im *importer) send(c *commission, history schedule.Backlog) {
-	const smaller, overhead = 8, 512
+	const overhead = 512
 	key, other := c.piece.Scope.Key, history.All-history.Urgent
 	sh := &im.shares[key.Partition]
 	sh.commission, c.asking = c, make(chan struct{}, 1)
-	for kind, bytes := range [...]int64{schedule.UrgentRows: history.Urgent, schedule.HazardRows: other * 3 / 4, schedule.OtherRows: other / 4, schedule.Patch: history.All} {
-		if tiers := tiersOf[kind]; c.missing&tiers != 0 && c.opening == (tiers != summary.All) {
-			im.scheduler.Put(schedule.Want{Span: pieceName(key, tiers), From: sh.from, Bytes: overhead + bytes/smaller, After: time.Now(), Kind: schedule.Kind(kind), Commission: c})
+	standsFor := [...]int64{summary.Urgent: history.Urgent, summary.Hazards: other * 3 / 4, summary.Rest: other / 4, summary.Later: other, summary.All: history.All}
+	for kind := schedule.UrgentRows; kind <= schedule.Patch; kind++ {
+		if tiers := c.tiersOf(kind); c.missing&tiers != 0 {
+			im.scheduler.Put(schedule.Want{Span: pieceName(key, tiers), From: sh.from, Bytes: overhead + standsFor[tiers]/summary.Shrinkage, After: time.Now(), Kind: kind, Commission: c})
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
 	for _, w := range f.Job {
 		const fruitless = 3
 		c := w.Commission.(*commission)
-		if !im.wants(w) || c.missing&tiersOf[w.Kind] == 0 {
+		if !im.wants(w) || c.missing&c.tiersOf(w.Kind) == 0 {
 			continue
 		}
 		if !recalled && f.Bytes() == 0 {
@@ -191,7 +191,7 @@ func (im *importer) requests(job schedule.Job) (wants []schedule.Want, requests 
 	_ = asking.Wait()
 	for i, w := range job {
 		c := w.Commission.(*commission)
-		req := summary.Request{Scope: c.piece.Scope, Tiers: tiersOf[w.Kind], Basis: c.basis, Most: c.most}
+		req := summary.Request{Scope: c.piece.Scope, Tiers: c.tiersOf(w.Kind), Basis: c.basis, Most: c.most}
 		idle := len(req.Scope.New)+len(req.Scope.Asks) == 0
 		if idle && unasked[i] == nil {
 			s.summaries.Renew(req.Scope.Key, c.piece.Follows, c.piece.At)

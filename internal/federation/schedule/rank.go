@@ -97,6 +97,9 @@ func (q *Queue) rank(w Want) rank {
 // Urgent reports whether the flight should go ahead of other stores' backlogs.
 func (f *Flight) Urgent() bool { return f.rank <= urgentBacklog }
 
+// A flight that has no longer to go than nearlyDone is not worth breaking off.
+const nearlyDone = 250 * time.Millisecond
+
 // Place says how soon each partition of an origin is needed, and of the networks that it relays. It
 // returns the flights to break off, because they would keep a summary waiting.
 func (s *Scheduler) Place(origin string, places *Places, relayed map[string]*Places) (recall []*Flight) {
@@ -112,7 +115,7 @@ func (s *Scheduler) Place(origin string, places *Places, relayed map[string]*Pla
 	}
 	for _, f := range s.on(s.links...) {
 		if r := s.rank(f.Job[0]); f.rank < deferredUrgent && r >= deferredUrgent {
-			if f.rank = r; float64(f.size.Bytes-f.measured) > f.gauge.rate() {
+			if f.rank = r; float64(f.size.Bytes-f.measured) > f.gauge.rate()*nearlyDone.Seconds() {
 				f.recalled, recall = true, append(recall, f)
 			}
 		}

@@ -198,9 +198,13 @@ func (s *Scheduler) streams(most int) int {
 	return most
 }
 
-// room reports whether a job of a rank may start. One that outranks every flight never waits for them.
+// room reports whether a job of a rank may start. One that outranks every flight never waits for them,
+// and the urgent tier waits for none of the history that found the rate.
 func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
 	flights := s.on(fast...)
+	if r == urgentRows {
+		flights = slices.DeleteFunc(flights, func(f *Flight) bool { return f.rank >= deferredUrgent })
+	}
 	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank <= r }))
 }
 

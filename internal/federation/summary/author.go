@@ -17,7 +17,7 @@ import (
 type Request struct {
 	_     struct{} `cbor:",toarray"`
 	Scope Scope
-	Tiers Tiers    // one, or All
+	Tiers Tiers    // one, Later or All
 	Basis Basis    // unless zero, the only one that is of use
 	Most  int64    // the bytes past which the history would do as well
 	Via   []string // the networks that it has come through, before the caller
@@ -25,8 +25,8 @@ type Request struct {
 
 // Check says why a request makes no sense.
 func (r *Request) Check() error {
-	if !slices.Contains([]Tiers{Urgent, Hazards, Rest, All}, r.Tiers) || r.Scope.IsPatch() && (r.Tiers != All || r.Basis == Basis{}) {
-		return errors.New("a piece is of one tier or of all, and a patch is of all under a stated basis")
+	if !slices.Contains([]Tiers{Urgent, Hazards, Rest, Later, All}, r.Tiers) || r.Scope.IsPatch() && (r.Tiers != All || r.Basis == Basis{}) {
+		return errors.New("a piece is of one tier, of the later two or of all, and a patch is of all under a stated basis")
 	}
 	return r.Scope.Check()
 }

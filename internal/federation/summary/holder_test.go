@@ -203,7 +203,7 @@ func (r *replica) compared() (*Lie, error) {
 }
 
 func TestThePointWaitsForEveryTier(t *testing.T) {
-	for _, order := range [][]Tiers{{Urgent, Hazards, Rest}, {Rest, Urgent, Urgent, Hazards}, {Hazards, Rest, Urgent}} {
+	for _, order := range [][]Tiers{{Urgent, Hazards, Rest}, {Rest, Urgent, Urgent, Hazards}, {Hazards, Rest, Urgent}, {Urgent, Later}, {Hazards, Later, Rest, Urgent}} {
 		r := newReplica(t)
 		var have Tiers
 		for _, tier := range order {

@@ -13,6 +13,9 @@ type Limits struct {
 // longWait is the time on the wire past which a backlog is summarised.
 const longWait = 30 * time.Second
 
+// Shrinkage is about how many times smaller than its history a summary is.
+const Shrinkage = 8
+
 // leastHistory is the bytes of a partition's backlog below which no piece is worth its signature and its call.
 const leastHistory = 4 << 10
 
@@ -100,6 +103,13 @@ func (l Limits) Worth(f Forecast) bool {
 // Needless reports whether links have turned out so fast that a summary under way should be given up.
 func (l Limits) Needless(f Forecast) bool {
 	return !l.Always && f.Measured >= glimpse && f.wait() < longWait/2
+}
+
+// Brief reports whether a summary will cross so soon that its later tiers may as well come together.
+// Each partition is then judged once less, and the last tier's many facts do not all wait for the end.
+func (l Limits) Brief(f Forecast) bool {
+	const longest = 20 * time.Second
+	return !l.Always && f.Measured >= glimpse && f.wait()/Shrinkage < longest
 }
 
 // Slight reports whether the urgent lane's history is so little that it need not wait for the rest of a summary.

@@ -38,3 +38,15 @@ func TestOneOfManyStoresMeasuresForLongerBeforeItSummarises(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABriefSummaryJoinsItsLaterTiers(t *testing.T) {
+	for f, want := range map[Forecast]bool{
+		{Bytes: 150e6, Rate: 1.5e6, Measured: time.Second}:  true,
+		{Bytes: 150e6, Rate: 6e5, Measured: time.Second}:    false,
+		{Bytes: 150e6, Rate: 1.5e6, Measured: glimpse / 10}: false,
+	} {
+		if got := (Limits{}).Brief(f); got != want {
+			t.Errorf("%+v is brief: %t", f, got)
+		}
+	}
+}

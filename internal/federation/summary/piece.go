@@ -32,6 +32,7 @@ const (
 	Urgent  = format.Urgent
 	Hazards = format.Hazards
 	Rest    = format.Rest
+	Later   = format.Later
 	All     = format.All
 )
 
@@ -115,7 +116,7 @@ type Signed struct {
 type Piece struct {
 	_      struct{} `cbor:",toarray"`
 	Scope  Scope
-	Tiers  Tiers // one, or All
+	Tiers  Tiers // one, Later or All
 	Signed Signed
 
 	// The rest is the importer's own word, as its import points are.

@@ -166,7 +166,7 @@ func (c *crossing) cross(p record.Partition, theirs, ours [][]record.Record) {
 		cut := picture.CutRuns{New: runs, Added: runs, Asks: asks}
 		urgent, err := picture.MakeBodies(c.policy, cut, summary.Urgent)
 		if err == nil {
-			bodies, err = picture.MakeBodies(c.policy, cut, summary.Hazards|summary.Rest)
+			bodies, err = picture.MakeBodies(c.policy, cut, summary.Hazards, summary.Rest)
 			maps.Copy(bodies, urgent)
 		}
 		return err

@@ -51,7 +51,8 @@ const (
 	Urgent  Tiers = 1 << iota // things of a kind that the treaty calls urgent
 	Hazards                   // others with a fact that shows a hazard, or is queued, on the origin's own claims
 	Rest
-	All = Urgent | Hazards | Rest
+	Later = Hazards | Rest
+	All   = Urgent | Later
 )
 
 // An Ask is what an importer must know of a thing beyond its rows. The zero Ask asks nothing.

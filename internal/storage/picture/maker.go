@@ -19,25 +19,23 @@ type CutRuns struct {
 	Asks          []summary.Ask
 }
 
-// MakeBodies returns one body for each of some tiers or, for summary.All, one for them all. The bytes
+// MakeBodies returns a body for each of some disjoint sets of tiers. The bytes
 // follow from the claims, the asks and the policy's summary.Basis, however the claims are divided among runs.
-func MakeBodies(policy *verdict.Policy, cut CutRuns, tiers summary.Tiers) (map[summary.Tiers][]byte, error) {
+func MakeBodies(policy *verdict.Policy, cut CutRuns, tiers ...summary.Tiers) (map[summary.Tiers][]byte, error) {
 	m := &maker{
-		policy: policy, writers: map[summary.Tiers]*summary.Writer{}, bench: takeBench(),
+		policy: policy, bench: takeBench(),
 		earlier: scans(cut.Earlier), news: scans(cut.New), claims: scans(slices.Concat(cut.Before, cut.Added)), before: len(cut.Before),
 	}
 	defer benches.GiveBack(m.bench)
-	for _, tier := range []summary.Tiers{summary.All, summary.Urgent, summary.Hazards, summary.Rest} {
-		if tiers&tier == tier {
-			m.writers[tier], tiers = summary.NewWriter(policy), tiers&^tier
-		}
+	for _, some := range tiers {
+		m.bodies = append(m.bodies, tierWriter{summary.NewWriter(policy), some})
 	}
 	m.walk(cut.Asks)
 	err := slices.Concat(m.earlier, m.news, m.claims).Err()
 	bodies := map[summary.Tiers][]byte{}
-	for tier, w := range m.writers {
+	for _, w := range m.bodies {
 		if err == nil {
-			bodies[tier], err = w.Close()
+			bodies[w.tiers], err = w.Close()
 		}
 	}
 	return bodies, err
@@ -52,8 +50,8 @@ func scans(runs []*run.Run) (cursors run.Cursors) {
 
 // A maker goes once through the things of a cut.
 type maker struct {
-	policy  *verdict.Policy
-	writers map[summary.Tiers]*summary.Writer
+	policy *verdict.Policy
+	bodies []tierWriter
 
 	earlier, news, claims run.Cursors
 	before                int // of the claims' cursors, how many are of Before
@@ -69,11 +67,19 @@ func (m *maker) isUrgent(thing string) bool {
 	return m.policy.Treaty != nil && m.policy.Treaty.Urgent(record.KindOf(thing))
 }
 
-func (m *maker) writer(tier summary.Tiers) *summary.Writer {
-	if all := m.writers[summary.All]; all != nil {
-		return all
+type tierWriter struct {
+	*summary.Writer
+	tiers summary.Tiers
+}
+
+// writer returns one that takes any of some tiers, or nil.
+func (m *maker) writer(tiers summary.Tiers) *summary.Writer {
+	for _, w := range m.bodies {
+		if w.tiers&tiers != 0 {
+			return w.Writer
+		}
 	}
-	return m.writers[tier]
+	return nil
 }
 
 // wants reports whether a thing may be of one of the tiers, by its kind alone.
@@ -81,7 +87,7 @@ func (m *maker) wants(thing string) bool {
 	if m.isUrgent(thing) {
 		return m.writer(summary.Urgent) != nil
 	}
-	return m.writer(summary.Hazards) != nil || m.writer(summary.Rest) != nil
+	return m.writer(summary.Later) != nil
 }
 
 // walk visits the things that are new or asked about.

@@ -49,7 +49,7 @@ func (s *Stock) Empty() {
 }
 
 // Bodies is MakeBodies for a cut.
-func (s *Stock) Bodies(policy *verdict.Policy, cut Cut, tiers summary.Tiers) (bodies map[summary.Tiers][]byte, err error) {
+func (s *Stock) Bodies(policy *verdict.Policy, cut Cut, tiers ...summary.Tiers) (bodies map[summary.Tiers][]byte, err error) {
 	defer s.using.take()()
 	err = s.partition.attempt(func() error {
 		sel := selection{partition: s.partition, held: slices.Concat(s.kept, s.checkedLayers())}
@@ -57,7 +57,7 @@ func (s *Stock) Bodies(policy *verdict.Policy, cut Cut, tiers summary.Tiers) (bo
 		s.kept = nil
 		runs, err := sel.runs(cut)
 		if err == nil {
-			bodies, err = MakeBodies(policy, runs, tiers)
+			bodies, err = MakeBodies(policy, runs, tiers...)
 		}
 		if err == nil {
 			s.kept = hold(slices.DeleteFunc(sel.used, func(l *layer) bool { return !l.Saved() }))
