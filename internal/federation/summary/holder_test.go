@@ -360,6 +360,8 @@ func TestWhenASummaryIsWorthIt(t *testing.T) {
 		"plainly slow":               {Forecast{Bytes: storm, Rate: 1.8e6, Measured: time.Second}, true},
 		"perhaps only starting":      {Forecast{Bytes: storm, Rate: 3e6, Measured: time.Second}, false},
 		"fibre, with a busy partner": {Forecast{Bytes: storm, Rate: 1.2e6, Measured: time.Second / 2}, false},
+		"fibre, a moment later":      {Forecast{Bytes: storm, Rate: 2e6, Measured: 670 * time.Millisecond}, false},
+		"very slow, at a first look": {Forecast{Bytes: storm, Rate: 1.2e6, Measured: 670 * time.Millisecond}, true},
 		"slow after all":             {Forecast{Bytes: storm, Rate: 3e6, Measured: 3 * time.Second}, true},
 		"far, but found to be quick": {Forecast{Bytes: storm, Rate: 12e6, Measured: 3 * time.Second, FarLinks: 1}, false},
 	} {

@@ -42,8 +42,8 @@ func (f Forecast) wait() time.Duration {
 	return time.Duration(min(float64(f.Bytes)/max(f.Rate, 1), 1e6) * float64(time.Second))
 }
 
-// A rate is roughly known after a glimpse, and well once it has settled. Until then it is too low.
-const glimpse, settled = 900 * time.Millisecond, 2 * time.Second
+// A rate can be guessed after a peek, is roughly known after a glimpse, and well once it has settled. Until then it is too low.
+const peek, glimpse, settled = 650 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second
 
 // A Wire remembers what some links can carry. A rate falls with the stores' processors too, and a summary would only add to their work.
 type Wire struct {
@@ -97,7 +97,7 @@ func (l Limits) Worth(f Forecast) bool {
 	case f.Measured >= settled:
 		return f.wait() > longWait
 	}
-	return f.Measured >= glimpse && f.wait() > 2*longWait
+	return f.Measured >= glimpse && f.wait() > 2*longWait || f.Measured >= peek && f.wait() > 3*longWait
 }
 
 // Needless reports whether links have turned out so fast that a summary under way should be given up.
@@ -108,8 +108,7 @@ func (l Limits) Needless(f Forecast) bool {
 // Brief reports whether a summary will cross so soon that its later tiers may as well come together.
 // Each partition is then judged once less, and the last tier's many facts do not all wait for the end.
 func (l Limits) Brief(f Forecast) bool {
-	const longest = 20 * time.Second
-	return !l.Always && f.Measured >= glimpse && f.wait()/Shrinkage < longest
+	return !l.Always && f.Measured >= peek && f.wait()/Shrinkage < longWait
 }
 
 // Slight reports whether the urgent lane's history is so little that it need not wait for the rest of a summary.
