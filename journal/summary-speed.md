@@ -36,3 +36,53 @@ That seemed not to work at first: on eight shared cores, no verdict was adopted.
 ### Records beside a row
 
 Each read that found a new record made a new run of all those beside the rows, and the old one stayed until the partition was next settled. Under 5,000 writes a second that was 170 MB. The new run now replaces the old at once.
+
+## The timeline on real links
+
+With that done the cores were mostly idle on `satellite`, so each flight was logged. The rig is that of [the timed runs](timed-runs.md), under 500 writes a second a side. All of these are of one storm, seed 2410,
+which guided the tuning. Each is one run, and others' changes came in between, so a few tenths of a second mean nothing.
+
+| `satellite` | Urgent things | Picture |
+| --- | --- | --- |
+| Before | 10.5 s | 59.1 s |
+| Pieces from layers, judged once | 9.4 s | 40.1 s |
+| The urgent tier in one round of jobs | 8.2 s | 40.4 s |
+| With the gateways' new pacer, and twelve connections ready | 7.4 s | 36.4 s |
+
+Of the 7.4 s, 1.8 bring the link up and 0.7 get the offers. The pieces then take 4.0 to 5.0: a round trip, and 1.05 MB a link through connections that are still in slow start. The wire alone would need 1.7.
+
+- **A second round of urgent jobs.** Each job was a sixth of what was still queued, so six streams left a sixth of the tier over. That began 3 s later, beside the hazards, and one such job took 3.3 s for 126 kB. A job is now a sixth of what is queued or in flight.
+- **Waiting for a connection.** A third of the first calls found none of the eight ready, and waited 0.6 to 2 s.
+- **The tiers are not halves.** Things with a hazard or in the queue take 136 kB a partition, and the rest 31. Taking them for equal made jobs of the one too large, and of the other too small.
+
+| `storm` | Urgent things | Claimed | Picture |
+| --- | --- | --- | --- |
+| Before | 15.0 s | 24.8 s | 37.8 s |
+| Pieces from layers, judged once | 3.7 s | 14.1 s | 14.7 s |
+| The rate read every 40 ms while it decides; jobs of at most 512 KiB | 2.9 s | 12.9 s | 14.7 s |
+| The new pacer; the first patches wait 2 s | 3.0 s | 12.0 s | 14.4 s |
+| The later two tiers as one piece, at four stores of six; history gives up its streams | 3.1 s | 12.4 s | 13.9 s |
+
+- **Deciding.** The rate was read four times a second, and acted on a turn later, so a look of 0.9 s ended 1.7 to 2.0 s after link-up. It now ends at 1.5 s.
+- **One job outlasted the rest:** 1.2 MB took 11.5 s, the last 2 of them alone. Nothing moved it, since it had already brought more than it was thought to hold.
+- **Here the cores are still the limit.** All six of a store's bulk cores are busy from 3 s to the end. Of 371 core-seconds, judging took 113, making 63, the table of sources 49, and decoding 39.
+  The store that makes the table finishes judging about 2 s after the others. Putting the table behind the verdicts was not tried: the whole merge is already late for want of it.
+- **I expected more of freeing the streams.** The urgent jobs now all begin at once, and still take 1.0 to 1.5 s where the wire needs 0.6. Their first bytes come after 0.2 to 0.9 s, probably behind the history that was broken off.
+
+| Other rows | Urgent things | Picture |
+| --- | --- | --- |
+| `thin`, before | 71.8 s | not by 868 s |
+| `thin`, with new reports at 75 bytes each | 52.4 s; the summary got 70 kB/s each way | stopped |
+| `thin`, with one signature for a bulletin, and the new pacer | 39.8 s; 90 kB/s | THIN |
+| `field`, cut for 10 s in every 60, seed 2411, before the new pacer | 12.7 s | 89.8 s |
+
+On `field` a round of patches took over 3 s to begin, so it was taken for a slow link, broken off and made again. It now has 12 s.
+
+## Summaries that should not have been
+
+On `fibre`, with stores of four cores under 5,000 writes a second, a summary began although the wire needed 12 s, and the merge collapsed. Two causes were found by reading, and neither was confirmed on that run.
+
+- The rate that a store measures is also that of the stores' processors. It now goes by the best rate of five minutes, and asks for none while its fetches wait for room or its timers are late.
+- One answer that took over 450 ms was taken for a dish. That was then seen on `storm`, at one store of six. The gateway is now asked for the least round trip that it has timed.
+
+Fetching the urgent tier at once, as the way to measure the link, would save a second on `storm`. By the profile it would add about a twentieth to the processor time of every merge on a fast link, so it was not built.
