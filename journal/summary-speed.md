@@ -73,7 +73,7 @@ Of the 7.4 s, 1.8 bring the link up and 0.7 get the offers. The pieces then take
 | --- | --- | --- |
 | `thin`, before | 71.8 s | not by 868 s |
 | `thin`, with new reports at 75 bytes each | 52.4 s; the summary got 70 kB/s each way | stopped |
-| `thin`, with one signature for a bulletin, and the new pacer | 39.8 s; 90 kB/s | THIN |
+| `thin`, with one signature for a bulletin, and the new pacer | 39.8 s; 90 kB/s | see below |
 | `field`, cut for 10 s in every 60, seed 2411, before the new pacer | 12.7 s | 89.8 s |
 
 On `field` a round of patches took over 3 s to begin, so it was taken for a slow link, broken off and made again. It now has 12 s.
