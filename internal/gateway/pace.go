@@ -44,9 +44,9 @@ type spell struct {
 	doubt        float64 // the growth at the ceiling, which is the more the less that is known
 	proven, peak float64 // the best that has crossed with no queue: of late, and at all
 	cut          echo    // at which the ceiling was set
+	swollen      bool    // the queue has been over its aim since then
 	mark         echo    // since which the bytes received are being counted
 	marked       float64 // the target then
-	swollen      bool    // the queue has been over its aim since then
 	// window bounds the bytes that no sounding has yet followed across, unless it is 0. A rate cannot do that:
 	// before its first echo came back, a thin link would have been given minutes of work.
 	window int64
@@ -101,17 +101,10 @@ func (p *pace) learn(e echo, roundTrip time.Duration) {
 	if p.cut == (echo{}) {
 		p.cut, p.mark = e, e
 	}
+	p.reckon(e)
 	answer := max(roundTrip, soundingGap) + 2*soundingGap // the time in which a change of rate shows
 	since := e.Heard - p.cut.Heard
 	received := float64(e.Received-p.cut.Received) / max(since, soundingGap).Seconds()
-	// Whatever the soundings say, the link has carried what was received, and a rate far above both that and the ceiling is idle or harmful.
-	if long := e.Heard - p.mark.Heard; long > settling {
-		lately := float64(e.Received-p.mark.Received) / long.Seconds()
-		if p.mark = e; p.ceiling > 0 && lately < 0.9*p.marked {
-			p.target = min(p.target, max(p.ceiling, 1.1*lately))
-		}
-		p.proven, p.marked = max(p.proven, min(0.85*lately, p.target)), p.target
-	}
 	switch {
 	case p.target > 0 && p.ceiling == 0 && e.lag()-p.empty > settling:
 		// The start has flooded the link so that hardly a sounding gets through.
@@ -124,30 +117,53 @@ func (p *pace) learn(e echo, roundTrip time.Duration) {
 			p.slow(e, received, rough)
 		}
 	case p.queue <= p.aim():
-		if p.swollen = false; r.clear {
-			p.proven = max(p.proven, min(r.carried, p.target))
-			if p.peak = max(p.peak, p.proven); p.ceiling == 0 && r.carried > firstRate*3/4 {
-				p.target = max(p.target, secondRate)
-			}
-		}
-		if p.queue <= p.aim()/2 || p.ceiling == 0 {
-			// A rate grows only on the evidence of one nearly as high.
-			grown := p.target * math.Exp(p.growth()*min(r.passed, 2*soundingGap).Seconds())
-			p.target = max(p.target, min(grown, 1.1*r.carried*math.Exp(p.growth()*answer.Seconds())))
-		}
+		p.quicken(r, answer)
 	case !p.swollen && (p.ceiling == 0 || since > answer):
-		// A busy processor at either end looks like a queue too, so one sighting lowers the ceiling little.
-		before, doubt := p.ceiling, max(p.growth()/12, p.doubt/3)
-		if p.proven == 0 {
-			doubt = rough
-		}
-		p.slow(e, min(p.target, max(r.carried, p.proven)), doubt)
-		p.ceiling += max(before-p.ceiling, 0) * 2 / 3
+		p.stepBack(e, r)
 	case since > 2*answer:
 		// A queue that overflows hides by how much. Then only what was received can tell.
 		rate := min(p.target, max(1.15*received, 0.96*p.proven, p.target/3))
 		p.slow(e, rate, max(p.doubt, rough*(1-rate/p.target)))
 	}
+}
+
+// reckon checks the rate against what has been received, which holds whatever the soundings say.
+func (p *pace) reckon(e echo) {
+	since := e.Heard - p.mark.Heard
+	if since <= settling {
+		return
+	}
+	received := float64(e.Received-p.mark.Received) / since.Seconds()
+	if p.ceiling > 0 && received < 0.9*p.marked {
+		// A rate far above both that and the ceiling is either unused or harmful.
+		p.target = min(p.target, max(p.ceiling, 1.1*received))
+	}
+	p.proven, p.mark, p.marked = max(p.proven, min(0.85*received, p.target)), e, p.target
+}
+
+// quicken takes a reading with no queue.
+func (p *pace) quicken(r reading, answer time.Duration) {
+	if p.swollen = false; r.clear {
+		p.proven = max(p.proven, min(r.carried, p.target))
+		if p.peak = max(p.peak, p.proven); p.ceiling == 0 && r.carried > firstRate*3/4 {
+			p.target = max(p.target, secondRate)
+		}
+	}
+	if p.queue <= p.aim()/2 || p.ceiling == 0 {
+		// A rate grows only on the evidence of one nearly as high.
+		grown := p.target * math.Exp(p.growth()*min(r.passed, 2*soundingGap).Seconds())
+		p.target = max(p.target, min(grown, 1.1*r.carried*math.Exp(p.growth()*answer.Seconds())))
+	}
+}
+
+// stepBack takes the first reading of a queue. A busy processor at either end looks like one too, so the ceiling falls little.
+func (p *pace) stepBack(e echo, r reading) {
+	before, doubt := p.ceiling, max(p.growth()/12, p.doubt/3)
+	if p.proven == 0 {
+		doubt = rough
+	}
+	p.slow(e, min(p.target, max(r.carried, p.proven)), doubt)
+	p.ceiling += max(before-p.ceiling, 0) * 2 / 3
 }
 
 // growth is least near the ceiling.

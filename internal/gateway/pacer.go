@@ -25,7 +25,7 @@ type pacer struct {
 	timer      *time.Timer
 	due        time.Time // when the link will have sent all that it was given
 	dealtAt    time.Time
-	unanswered time.Time // since when soundings have been
+	unanswered time.Time // the first sounding since the last echo, if any
 	soundedAt  time.Time
 	// The bytes given to the link: in all, before the last sounding, and before the last that was echoed.
 	given, sounded, echoed int64
@@ -169,8 +169,10 @@ func (p *pacer) hear(e echo, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	trip := now - e.Sent
-	if p.roundTrip == 0 {
-		p.pace.begin(trip) // a backlog may have come before the first echo
+	e.Given = min(e.Given, p.given) // whatever the partner says
+	// A backlog may have begun before the first echo, or after a late one.
+	if p.roundTrip == 0 || p.roundTrip > farAway && trip <= farAway {
+		p.pace.begin(trip)
 		p.roundTrip = trip
 	}
 	p.roundTrip = min(p.roundTrip, trip)

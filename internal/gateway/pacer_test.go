@@ -216,3 +216,21 @@ func TestABacklogLeavesRoomForHeartbeatsOnATrickle(t *testing.T) {
 		fetches.Wait()
 	})
 }
+
+func TestALateFirstEchoDoesNotSlowANearLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, start := &pacer{sound: func() {}}, time.Now()
+		p.hear(echo{}, time.Second)
+		for i := range 1000 {
+			if err := p.await(t.Context(), 0, p.piece()); err != nil {
+				t.Fatal(err)
+			}
+			if i == 0 {
+				p.hear(p.sounding(time.Second), time.Second+10*time.Millisecond)
+			}
+		}
+		if took := time.Since(start); took > 100*time.Millisecond {
+			t.Errorf("it was paced, and took %s", took)
+		}
+	})
+}
