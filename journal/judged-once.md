@@ -40,6 +40,23 @@ Its rows are numbered for the change feed by their offsets. A row that is no new
 
 **An offer that is overtaken.** A replica asked for the urgent lane's verdicts, got the bulk lane's run while it waited for a core, and judged that itself: a tenth of all that was judged. It now asks again.
 
+## Presuming the labels
+
+To compare labels, a replica went through the keys of every layer, beside its own sheets and the offer. That was 4,400 instructions a fact, on two replicas, and read all their runs.
+
+| Option | |
+| --- | --- |
+| Take the importer's whole docket, if both hold the same records | Under traffic they never do. It also loses which rows are news to this replica's feed. |
+| Compare one sum of labels first | It fails under traffic in the same way. |
+| **Presume, and check the sum afterwards** | Chosen. |
+
+The replica takes each offered row's label for its own, except at keys that its own writes have changed. Every run's head has the sum of its labels, and the docket that of its rows'.
+If the two sums agree after the pass, no presumption was wrong. If not, the pass is thrown away and made as before. One that is sampled, or that meets a summary, presumes nothing.
+
+It takes 1,700 instructions a fact. In a field merge under 300 writes a second, 3 of 898 passes had to be made again.
+
+Labels say nothing of the policy. A replica whose own has changed since its last pass still goes through the rows that span eras, and the old layers that name a revoked source, as the offer may lack those facts.
+
 ## What it gains
 
 On `BenchmarkMerge`, in ns for each record held, on a shared and busy machine:
