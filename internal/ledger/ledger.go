@@ -60,6 +60,7 @@ type Ledger struct {
 	tailRecords, tailBytes atomic.Int64
 	unlisted, edits        atomic.Int64
 	changed                host.Signal
+	chronicles             chronicles
 
 	lives     []Mark
 	lifeSaved atomic.Bool

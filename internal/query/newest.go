@@ -1,12 +1,9 @@
 package query
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"entente/internal/answer"
-	"entente/internal/least"
 	"entente/internal/record"
 	"entente/internal/store"
 	"entente/internal/treaty"
@@ -38,46 +35,25 @@ func (r *Reader) Newest(ctx context.Context, req NewestRequest) (h answer.Histor
 var newestQuery = store.Query[NewestRequest, answer.History]{
 	Name: "newest",
 	Run: func(ctx context.Context, shards []store.Shard, req NewestRequest) (answer.History, error) {
-		h, wanted := answer.History{Notes: map[string]string{}}, map[string]bool{}
-		for _, id := range req.NotesOf {
-			wanted[id] = true
-		}
-		page := least.New(req.Limit, newestFirst)
-		err := shards[0].EachOf(ctx, req.Key, func(r *record.Record) {
-			h.Total++
-			page.Add(dated{labelMS(r.Stamp.Era, r.Stamp.Latest), *r})
-			if len(wanted) > 0 && r.Extra != nil && r.Extra.Note != "" {
-				if id := r.ID().String(); wanted[id] {
-					h.Notes[id] = r.Extra.Note
-				}
+		var notesOf []record.ID
+		for _, text := range req.NotesOf {
+			if id := new(record.ID); id.UnmarshalText([]byte(text)) == nil {
+				notesOf = append(notesOf, *id)
 			}
-		})
+		}
+		newest, err := shards[0].Newest(ctx, req.Key, req.Limit, notesOf)
+		h := answer.History{Total: newest.Total, Notes: map[string]string{}}
+		for id, note := range newest.Notes {
+			h.Notes[id.String()] = note
+		}
 		rule := shards[0].Picture.Policy().Rule(req.Thing, req.Attribute)
-		for _, r := range page.Sorted() {
-			o := answer.ObservationOf(&r.Record)
-			o.Hazard = rule.Sense(r.Value) == treaty.Hazard
+		for i := range newest.Records {
+			o := answer.ObservationOf(&newest.Records[i])
+			o.Hazard = rule.Sense(newest.Records[i].Value) == treaty.Hazard
 			h.Observations = append(h.Observations, o)
 		}
 		n, _ := fitting(h.Observations, maxPageBytes, observationSize)
 		h.Observations = h.Observations[:n]
 		return h, err
 	},
-}
-
-type dated struct {
-	latestMS int64
-	record.Record
-}
-
-func newestFirst(a, b dated) int {
-	if a.latestMS != b.latestMS {
-		return cmp.Compare(b.latestMS, a.latestMS)
-	}
-	return cmp.Or(cmp.Compare(labelMS(b.Stamp.Era, b.Stamp.Earliest), labelMS(a.Stamp.Era, a.Stamp.Earliest)),
-		record.CompareTellers(a.Teller, b.Teller), cmp.Compare(b.Seq, a.Seq))
-}
-
-// labelMS is how people read a bound. A missing one is years away on its own side.
-func labelMS(era record.Era, ticks int32) int64 {
-	return era.Label(time.Duration(ticks) * record.Tick).UnixMilli()
 }
