@@ -92,6 +92,12 @@ func (f *liveFact) freeze(b *bench, policy *verdict.Policy, summarized bool) {
 			f.warm = append(f.warm, claims[i])
 		}
 	}
+	// A home-only telling is kept even if it is superseded, and then needs the one that supersedes it.
+	for _, c := range f.warm {
+		if c.HomeOnly {
+			f.warm = f.cold.thaw(f.warm, verdict.TiesOf(&c.Claim).Unseats)
+		}
+	}
 	f.thawNeedsFrom(0)
 	f.freezeAt = len(f.warm)*5/4 + slack
 }

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/ledger"
+	"entente/internal/storage/picture"
+	"entente/internal/verdict"
+)
+
+func withCores(n int) *Store {
+	s := new(Store)
+	s.cores.free, s.cores.reserve = n, func() func() { return func() {} }
+	return s
+}
+
+func TestVerdictsGetACoreBeforeTheRestOfAnImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := withCores(1)
+		done := s.busy()
+		var got []precedence
+		var wg sync.WaitGroup
+		for _, work := range []precedence{bulkWork, verdictWork, urgentWork} {
+			wg.Go(func() {
+				defer s.cores.takeFor(work)()
+				got = append(got, work)
+			})
+			synctest.Wait()
+		}
+		done()
+		if wg.Wait(); !slices.Equal(got, []precedence{urgentWork, verdictWork, bulkWork}) {
+			t.Errorf("the core went to %v", got)
+		}
+	})
+}
+
+func TestThoseWhoWantOnePartitionJudgedHoldOneCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := withCores(3)
+		s.judging.turns[0] = make(chan struct{}, 1)
+		part := picture.New(verdict.NewPolicy(verdict.Basis{})).Partition(0)
+		done := s.coreIfBehind(0, part)
+		var wg sync.WaitGroup
+		for range 2 {
+			wg.Go(func() { s.coreIfBehind(0, part)() })
+		}
+		if synctest.Wait(); s.cores.free != 2 {
+			t.Errorf("%d of 3 cores are free", s.cores.free)
+		}
+		part.Settle()
+		done()
+		wg.Wait()
+	})
+}
+
+func TestVerdictsWaitForABacklogAndNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(Store)
+		blocks := []block.Block{{Span: frontier.Span{Range: frontier.Range{To: ledger.SmallBlock}}}}
+		deferredFor := func(unfinished, merging bool) time.Duration {
+			start := time.Now()
+			for s.judging.expect(consignment{blocks: blocks, unfinished: unfinished}); s.defers(0); time.Sleep(time.Second) {
+				if merging {
+					s.activity.bulk(ledger.SmallBlock)
+				}
+			}
+			return time.Since(start)
+		}
+		got := []time.Duration{deferredFor(true, false), deferredFor(true, true), deferredFor(false, true)}
+		if want := []time.Duration{leastDeferral, longestDeferral, 0}; !slices.Equal(got, want) {
+			t.Errorf("they waited %v, want %v", got, want)
+		}
+	})
+}
