@@ -58,8 +58,7 @@ One profile of it (seed 9047, on a machine that had other work), of 549 core-sec
 | Reading facts | 13%, of which 8 are large facts judged whole |
 | The importer's pass | 10% |
 
-Large facts are judged whole when the room for busy facts is full. It holds about 180,000 claims, whatever the budget above 2 GiB. More room, fewer allocations in
-gathering claims, and not settling a partition for each status are the things to try. None has been.
+That profile led away from the main cause, which was [how often each fact was judged](under-traffic.md).
 
 ## Wrong guesses
 
@@ -86,4 +85,4 @@ A fact is not admitted when the room is taken by others in use. Freezing costs m
 
 On a fact with 30,000 sources, a read of 1,000 inputs went from 17 ms to 2.9, and a write with its verdict from 2.0 ms to 0.9.
 
-Not built: freezing in a merge, where each fact is judged only once; and a busy thing's place, which is still chosen from all its sightings for each read.
+That was the first design. [Claims now freeze one by one](under-traffic.md#busy-facts), and places too.
