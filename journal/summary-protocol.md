@@ -85,5 +85,4 @@ One seed of 340 credited a vote to another source. That, and relays, are in [mak
 ## Not built
 
 - **Patches before the last tier.** Until a partition has all three, a new report only stands beside its row, and a fact that it leaves in doubt stays queued. On a thin link that can be minutes.
-- **Patches from a cache of rows,** which would spare the origin its reading, and give it state to lose.
 - **Ids for one thing,** in place of its partition's history, before a ruling. The codec can give them, but only in a patch, and a thin link has no patches for its first minutes.

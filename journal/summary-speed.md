@@ -62,8 +62,10 @@ Of the 7.4 s, 1.8 bring the link up and 0.7 get the offers. The pieces then take
 | The rate read every 40 ms while it decides; jobs of at most 512 KiB | 2.9 s | 12.9 s | 14.7 s |
 | The new pacer; the first patches wait 2 s | 3.0 s | 12.0 s | 14.4 s |
 | The later two tiers as one piece, at four stores of six; history gives up its streams | 3.1 s | 12.4 s | 13.9 s |
+| At all six; a plainly slow link is known after 0.65 s | 2.6 s | 12.4 s | 13.1 s |
 
-- **Deciding.** The rate was read four times a second, and acted on a turn later, so a look of 0.9 s ended 1.7 to 2.0 s after link-up. It now ends at 1.5 s.
+- **Deciding.** The rate was read four times a second, and acted on a turn later, so a look of 0.9 s ended 1.7 to 2.0 s after link-up. Read more often, it ended at 1.5 s. A backlog that seems to need over 90 s is now
+  summarised a quarter of a second sooner still. The slowest start ever logged on `fibre`, 2.0 MB/s at 0.67 s, would not pass for that.
 - **One job outlasted the rest:** 1.2 MB took 11.5 s, the last 2 of them alone. Nothing moved it, since it had already brought more than it was thought to hold.
 - **Here the cores are still the limit.** All six of a store's bulk cores are busy from 3 s to the end. Of 371 core-seconds, judging took 113, making 63, the table of sources 49, and decoding 39.
   The store that makes the table finishes judging about 2 s after the others. Putting the table behind the verdicts was not tried: the whole merge is already late for want of it.
@@ -73,8 +75,10 @@ Of the 7.4 s, 1.8 bring the link up and 0.7 get the offers. The pieces then take
 | --- | --- | --- |
 | `thin`, before | 71.8 s | not by 868 s |
 | `thin`, with new reports at 75 bytes each | 52.4 s; the summary got 70 kB/s each way | stopped |
-| `thin`, with one signature for a bulletin, and the new pacer | 39.8 s; 90 kB/s | see below |
+| `thin`, with one signature for a bulletin, and the new pacer | 39.8 s; 90 kB/s | 521 s |
 | `field`, cut for 10 s in every 60, seed 2411, before the new pacer | 12.7 s | 89.8 s |
+
+On `thin` no store was starved: the summary kept its rate until the last 30 s, when it halved. One direction had probably finished.
 
 On `field` a round of patches took over 3 s to begin, so it was taken for a slow link, broken off and made again. It now has 12 s.
 

@@ -33,6 +33,20 @@ Another storm was being saved on the same machines during the last minute of the
   Writes were over twice as slow. That run had no profile. But the hosts had become busy: two stores' machines, which had lost 90 and 270 core-seconds to other guests before the fourth run,
   had lost 2,700 and 2,400 by the end of this one. When they lost them is not known, so the later runs may understate the code.
 
+## After the summary was made cheaper
+
+A new rig of the same kind. The reference storm, seed 2410, guided [the tuning](summary-speed.md), which has the runs that were stopped at the picture.
+
+| Links | Urgent things | Picture | Merge | Bytes an observation: summary, all else | Stores' core-seconds | Writes, 99% | New reports cross, 99% | Check |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 x `satellite` | 7.4 s | 36.4 s | 211 s | 0.82, 4.78 | 2,612 | 61 ms | 1.6 s | not awaited |
+| 3 x `storm`, a gateway killed at 49 s | 3.0 s | 14.4 s | 95.1 s | 0.79, 5.17 | 1,535 | 85 ms | 3.3 s | held |
+| 1 x `thin` | 39.8 s | 521 s | | | | | | not run |
+| 3 x `storm`, a gateway killed at 50 s, a later build | 2.6 s | 13.1 s | 95.7 s | 0.78, 5.06 | 1,613 | 114 ms | 1.7 s | held |
+| 3 x `satellite`, `field` (seed 2411), cut for 10 s in every 60 | 12.7 s | 89.8 s | | 1.45 until then | | | | not run |
+
+The merge on `storm` misses its 90 s. The table of sources came 25 s after link-up, so 10 s of history crossed as it is stored, and the links then ran at 60% for 10 s while history waited for it. The two links that were left ran at 84%.
+
 ## The field workload
 
 **Release 0.1.0 could not save a tenth of it** on one machine of 8 cores, in uploads every half hour (seed 9101). It began at 30,000 observations a second, had 7.9 of 12 million after 15 minutes,
