@@ -94,3 +94,9 @@ A ruling at the far end held. One made with the link down did not, as its author
 Real binaries of both releases refused each other plainly, at home and across a link. But 0.1.0, started on an upgraded directory, rewrote `documents` without those that it could not read, and only then refused. One store refills from its
 peers. A whole network that was rolled back by mistake would have lost them. Renaming the file would have broken what operators already do with it, so the name of that release's draft now leads to a folder. It was first the folder itself,
 which broke `rm DIR/*` in two tests of recovery, and is now a link.
+
+## Where it ended
+
+Each of the four properties passed a million new seeds, with one fact in fifty through the codec. The simulation passed 200 new seeds of summaries under faults, 100 more through a relay, and 60 of its general story. No honest network was accused.
+
+Not done: no relayed summary has been timed at full scale. A follower of the change feed who moves to a replica that has rebuilt its picture since a false summary went is not told that its invented facts have gone.
