@@ -122,9 +122,12 @@ func (im *importer) seekTable(ctx context.Context, need tableNeed) tableProgress
 
 // allowForTables changes what the scheduler may do while a table crosses, or is in use. The caller holds im.mu.
 func (im *importer) allowForTables(limits *schedule.Limits) {
-	limits.AwaitTable = im.awaitTable
+	// Waiting idles the links for some seconds. Above this rate, what begins meanwhile as stored soon ends, and wastes less.
+	const waitsBelow = 1 << 20
+	rate, _ := im.scheduler.Rate()
+	limits.AwaitTable = im.awaitTable && rate < waitsBelow
 	switch {
-	case im.order != nil && im.order.begun && im.order.packed != nil:
+	case limits.AwaitTable && im.order != nil && im.order.begun && im.order.packed != nil:
 		limits.Streams = streamsPerLink * len(limits.Links) // those of the peers, who wait
 	case im.tableName != tables.Name{}:
 		limits.Streams += limits.Streams / 3 // as each is idle while its blocks are recoded
