@@ -14,7 +14,7 @@ capacity; headers and acknowledgements take some of the rest. A message is *neve
 Cells give the range over the runs, of which up to 32 shared two cores of an AMD EPYC, on Linux 7.3. A first round, on cores busy with other work,
 is left out: on `storm` it ranked the transports alike, with lower shares and longer delays.
 
-    cd journal/experiments && sudo go run ./transport -links satellite -contenders bbr:6:1,cubic:6:1,quic:6:1,quics:6:1
+    cd journal/experiments && sudo go run ./transport -links satellite -queue 600ms -contenders bbr:6:1,cubic:6:1,quic:6:1,quics:6:1
 
 ## The contest
 
@@ -103,7 +103,7 @@ streams help. A smaller `TCP_NOTSENT_LOWAT` changed nothing. Taking the least of
 [Real machines](links.md#on-real-machines) had a shallower queue than any above, and gateways by then let only two fetches send at once. The rig
 reproduces the low share, but seldom a 99th percentile of 10 s. The runs below last 100 to 150 s, with up to 54 at once on four cores of a busy machine.
 
-    cd journal/experiments && sudo go run ./transport -links satellite -queue 0.085 -gap 500ms -live 27000 -contenders gateway:6:1
+    cd journal/experiments && sudo go run ./transport -links satellite -queue 50ms -gap 500ms -live 27000 -contenders gateway:6:1
 
 | Change | Runs | Share | Trickle: median | p99 |
 | --- | --- | --- | --- | --- |
@@ -124,7 +124,7 @@ Each "that" is four fetches in small pieces. Some thirty other mixes of these se
 Four was chosen, for its share: urgent things wait for that, and missed their goal by a third. It doubles the median delay of a new report, and does not cure the tail.
 The fixed rate shows what would: never overflowing. The pacer follows the bytes that arrive, which come in a burst after each stall, so it keeps asking for more than the link has.
 The ceiling was 95% of the best rate that had lasted five seconds, plus the pacer's boost. But jitter of 80 ms keeps the boost at zero, and held a modelled
-link to 45% for good. Every way out of that also let the shallow queue overflow again, so none was kept. What is missing is a measure of loss from gateway to gateway.
+link to 45% for good. Every way out of that also let the shallow queue overflow again, so none was kept. What seemed to be missing was a measure of loss from gateway to gateway. It was not: [the second pacer](link-pacer.md) found the cause in the sockets.
 
 `TestBacklogFillsALinkOfLongRoundTrips` gets 70–76% on the simulation's odd seeds, and 72–73% with pacing taken out. Those builds shrink a fetch to 48 records, so round trips
 are the limit there. The test is written for the product's own sizes, where it gets 87%.
@@ -140,4 +140,4 @@ held ten. A short cut after a long history has the same shape, and its fetches w
 | A 12-minute cut after a month: 26,545 observations, no other traffic | 2.30 MB | 0.80 MB |
 
 Of the 0.80 MB, blocks are 0.46, summaries and requests 0.10, offers and new reports 0.03, and most of the rest is 87 TLS handshakes. Seals cover records and not their packing, so the
-receiver splits a bundle and checks each block as before. One seal for a whole bulletin would save most of the 7.4 bytes, but a block could then not be relayed or shown as evidence alone.
+receiver splits a bundle and checks each block as before. One seal for a whole bulletin was thought to stop a block from being relayed or shown as evidence alone, and was [built later](joint-seals.md).

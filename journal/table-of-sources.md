@@ -45,14 +45,15 @@ Each change's own gain, by taking it out:
 | --- | --- | --- | --- | --- | --- |
 | Position and clock, with the table's anchors | 3.23 | about 2.9 | 3.36 | 3.23 | 4.93 |
 | Stamps, with the table's uploads | 0.07 | not in the floor | 0.07 | 0.21 | 0.14 |
-| Thing, who told, how often, attribute | 0.52 | | 0.52 | 0.77 | 1.49 |
-| Values | 0.44 | | 0.55 | 0.92 | 3.11 |
+| Thing, who told, how often, attribute | 0.52 | about 0.41 | 0.52 | 0.77 | 1.49 |
+| Values | 0.44 | 0.34 | 0.55 | 0.92 | 3.11 |
 | Confidence, and whether there is a rare part | 0.158 | 0.157 | 0.16 | 0.29 | 0.44 |
-| Notes, places, bulletins, repeats, rulings | 0.19 | 0.163, for notes | 0.24 | 0.54 | 0.97 |
+| Notes, places, bulletins, repeats, rulings | 0.19 | 0.173 | 0.24 | 0.54 | 0.97 |
 | Copies | | | | 0.60 | in every row |
 | Primer | 0.01 | | | 0.01 | |
 
-The floors that are given follow from the generator; those of the third and fourth rows were not worked out. Of the 0.3 above the floor in the first row,
+The floors follow from the generator, by arithmetic. That of values is a gauge's noise (0.31) and the wrong guesses at a status (0.03), for a reader who knows the world; learning the world costs most of the 0.10 above it.
+That of the third row is what is left of 3.98, and 0.12 of it is the attribute. Of the 0.3 above the floor in the first row,
 0.14 is the price of not knowing a report's neighbours, which a stride of 1 would save. The rest, 1.44 bits, is the price of saying a number at all, which only sorting the whole
 backlog would save. Against the full storm's 3.98, the link's 5.00 below is 26% over, with intervals, signatures, TLS and live traffic.
 
@@ -92,6 +93,34 @@ Since then the readers work beside the pool of cores, the exporter's other store
 goes ahead of other work. Their gains were not measured apart. Together, on a tenth of the storm over one simulated satellite link, the table was made in 8.5 s, while the
 summary crossed, and the link stayed full: the merge took 64 s, 1.15 times its wire time, against 79 s and 1.34 on a busier machine before.
 
+## Less processor time
+
+Measured on one store's blocks of the full storm, with four threads of a busy machine.
+
+| | Before | After | By |
+| --- | --- | --- | --- |
+| Reading 60 million records into the table | 75 core-seconds | 42 | Pages in a list and not a map, anchors written without being read, a lock for each source's run, and touching a run's pages together |
+| Recoding a record | 1.83 µs | 1.59 | Sorting keys and not reports, and finding all uploads in two short loops |
+| Restoring it | 2.18 µs | 1.98 | The same. A third of what is left is packing the stored body |
+
+The builder spent four fifths of its time waiting for memory. The table grew by 0.05%. Sampling one record in four would be quicker still, but would blur the ends of uploads, at an estimated 0.3 bytes a record. It was not tried.
+
+On `field` at full scale the maker spent another 257 core-seconds packing and sealing cut blocks, only to unpack them. It now reads the records, and packs just its four samples. That gain was not timed.
+
+Putting the readers behind the summary's judging was tried again, to spare the picture. On a busy machine the table then took 35 s in place of 16, so half of them take turns with the summary's pieces, and the rest use idle cores.
+Making it on every store, and merging their drafts, would by arithmetic take 1.4 s more off the merge on `storm`. It was not built.
+
+While the table crossed and was read, the links had idled. The urgent lane's small blocks now fill that gap, as stored, and the table's parts outrank them at the gateway.
+
+`TestHistoryCrossesASlowLinkRecoded` failed now and then because fetches that began in the second before the table was made went on as stored, and held it up for 20 s. Those with over 8 s to go are now recalled.
+With three stores, 47,713 to 72,000 of 72,000 records had been recoded, and in six runs since, all were.
+
+## Why `fibre` took more bytes than release 0.1.0
+
+The full storm took 7.2 to 7.4 bytes an observation, against 6.8, though the stored body had not changed. On the same fiftieth of the storm both releases took 7.23. The difference was in the logs: under a
+saturating storm a writer was often passed over as slow, so 3 to 10% of a partition's records lay in a second log, in blocks that cost 9 to 14 bytes a record. Among up to five stores a writer must now be five times
+slower than the median, not twice. The full storm was not run again to confirm the gain.
+
 ## Each workload
 
 Whole drills on seed 41, at a scale of 0.02 with 80 sources, five at a time on one overloaded machine. The first column is the link's bytes for each observation on `fibre`, where no table is made.
@@ -108,6 +137,8 @@ The second is all but the summary on one `thin` link. Both include TLS and live 
 | `loud` | 7.04 | 5.61 | |
 | `field` | 11.83 | 8.31 | 0.1.0 takes 13.67 on `fibre`, so this is 61% |
 | `field` with its copies, at 0.1, on `satellite` cut for 10 s in 60 | 13.03, bodies alone | 8.15 | 6.58 if every block were recoded; the table was late |
+
+Since new reports share signatures, `field` at 0.02 on seed 7411, with 20 writes a second, took 12.60 as stored and 7.88 recoded on `thin`. Release 0.1.0 took 15.46 on `fibre`, so that is 51%. The summary added 2.28.
 
 Another run of `field` at 0.1 had three links and 500 writes a second, with six stores on eight cores. It was short of processor time, and took 14.9. A store in that state stops recoding.
 
