@@ -43,6 +43,7 @@ func TiesOf(c *Claim) (t Ties) {
 		t.Has = [2]Tie{tieOf(aNumber, source, c.Seq), tieOf(aBulletin, maphash.String(tieSeed, c.Ref), 0)}
 		t.Needs[0], t.Unseats = t.Has[0], t.Has[1]
 	default:
+		t.Needs[0] = tieOf(aNumber, source, c.Seq) // a repeat of it is no echo once it is superseded
 	}
 	return t
 }
