@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	busySeeds     = flag.Uint64("busy-seeds", 20, "random facts on which to compare judging the live claims with judging all")
+	busySeeds     = flag.Uint64("busy-seeds", 30, "random facts on which to compare judging the live claims with judging all")
 	firstBusySeed = flag.Uint64("first-busy-seed", 0, "the seed of the first of those")
 )
 
