@@ -5,7 +5,7 @@ var mutations = map[string][]patch{
 	// "Saved" is said before the bytes are synced.
 	"no-sync": {{"entente/internal/shelf/append.go", "err = seg.file.Sync()", "err = nil"}},
 	// A retry that lands in a second log counts again.
-	"no-dedup": {{"entente/internal/ledger/counter.go", "if len(c.things) == 0 {", "if true {"}},
+	"no-dedup": {{"entente/internal/ledger/counter.go", "if c.endFact(); len(c.things) == 0 {", "if c.endFact(); true {"}},
 	// A store answers without first catching up with a majority.
 	"no-catch-up": {{"entente/internal/store/query.go", "if !req.Stale {", "if false {"}},
 	// An import point moves when records are offered, not when they are held.
