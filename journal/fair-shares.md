@@ -61,10 +61,32 @@ Throughput holds for the heavy kinds, and refusals are quick. The aim of 100 ms 
 waited for the processor, but two thirds of the median was the outbox: they waited for the beat of a rush, once to be handed on and once to be appended. An outbox of their own gave the figures above.
 What is left is probably Go's run queue and the shared sync. A narrower window would shorten both, at a price in throughput wherever a disk or a network is slow. That has not been tried.
 
-## The drill still holds uploads back
+### A second round
 
-Its swarms let only 24,000 reports for each store be under way. Without that limit every run passed its check, but the drill was slower in both seeds tried
-(`--scale 0.03 --step 2h --link fibre`, everything on eight cores): uploads took 19.7 and 21.2 s against 18.1 and 19.3, and the merge 5.3 and 6.4 s against 3.5 and 4.8. Why the merge suffers is not known. The limit stays.
+The same trial ([the program](experiments/calls/flood.go)), with the single writes from ten sources. Each cell is the share of the best rate that was kept, and the single writes' median and 99% in ms. One run each:
+
+| Step | Uploads | Reads | Single writes | Searches |
+| --- | --- | --- | --- | --- |
+| Writes and reads in narrow pools of their own; newcomers first | 82%; 138, 505 | 77%; 6, 300 | 93%; 26, 193 | 66%; 16, 69 |
+| One upload stamped at a time | 98%; 135, 458 | 68%; 8, 288 | 93%; 26, 133 | 79%; 27, 95 |
+| No brake on single writes | 83%; 144, 391 | 69%; 8, 136 | | |
+| That, with one spare thread | 81%; 81, 366 | | | |
+| **That, with three (kept)** | 81%; 30, 199 | 58%; 6, 198 | | |
+| Four spare threads, with none of the two steps before | 68%; 51, 389 | 53%; 13, 243 | 70%; 78, 332 | |
+
+Medians fell by two to a hundred times. **The aim of 100 ms at the 99th percentile is still met only beside searches,** and reads keep under 80%.
+The guess was that the brake delayed single writes, and it made no difference. They wait for Go's scheduler: with packing, judging and the collector on two threads, each of a write's ten or so
+wake-ups can cost 10 ms. With spare threads the kernel decides instead, and prefers a thread that has slept. They also raised the best rate of uploads from 283 to 320 a second, and of reads from 12,200 to 16,600, so the shares fell as the flooded rates rose.
+The tail beside reads was not explained. The callers had only two cores, and so the store's 4,000 connections may not be the only cause.
+
+A narrow pool must not let a few stuck calls hold up the rest, as reads of a partition with no majority would. So a call that has lingered gives up its place, and counts only against a wide pool.
+
+## Devices that return in a merge
+
+8,000 devices emptied outboxes of 300 while their three stores imported 6 million records over a link of 15 Mbit/s ([the program](experiments/calls/rush.go), without TLS).
+With the import counted in, a report cost 30 µs when all came at once, and 43 µs at 30 a time, when calls are smaller and the run is twice as long. Every outbox drained, in 15 and 29 s.
+
+The drill's swarms used to hold uploads back for the stores' sake. They no longer do; [the rehearsal](rehearsal.md) has what that took.
 
 ## Pages
 

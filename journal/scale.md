@@ -1,7 +1,7 @@
 # Scaling out on real machines
 
 The question was what breaks between three stores on one machine and a hundred a side on their own. The machines were
-one-core virtual ones unless said, with tunnels that make each packet dear. [Sizing](../docs/sizing.md) has today's figures.
+one-core virtual ones unless said, with tunnels that make each packet dear. [Sizing](../docs/sizing.md) has today's figures, and [the rehearsal](rehearsal.md) what came after this.
 
 ## Runs
 

@@ -102,3 +102,31 @@ With cores to spare (`satellite`, a tenth of the storm, half the traffic on one 
 
 The public API's own HTTP, at both ends, and the runtime's waking and sleeping are now over half of the cost. Untried: touching
 the heap's spare room ahead of need from a thread that holds no processor, and opening the import's window gradually.
+
+## A second round
+
+The aim was half of release 0.1.0's processor time for a single write. **It was not reached: it is 0.74 at three stores, and 0.73 at forty.**
+[The program](experiments/calls/main.go) makes 5,000 writes a second from 1,000 sources, on a machine of eight cores that does nothing else.
+
+| Three stores, one run each | µs a write | Median; 99% |
+| --- | --- | --- |
+| 0.1.0, twice | 590, 621 | 12; 19 ms |
+| Before | 656 | 15; 36 ms |
+| One beat for all stores' rounds of time; the trunk without `gob` or headers | 455 | 17; 29 ms |
+| No maps, contexts or timers for a write of one partition | 441 | 17; 28 ms |
+| The same, with brisk admission and other work | 461 | 17; 27 ms |
+
+The beat replaces three waits by one. Each store used to hold its rounds at its own times, so handing on and appending each had to wait for a crowd again. Stores know the
+era's time to a millisecond or so, and now round at its multiples of 16 ms. Their writes reach each writer together, and its appends reach each replica together.
+
+A mistake measured the floor. Sent a batch of a newer version, 0.1.0 refused every write, and that cost it **337 µs** each: `net/http`, the token and waking a thread. That is already over
+half of a saved write, so the aim needs another HTTP server, or clients that batch.
+
+At forty stores one machine is saturated, and then hides the cost, since calls grow as they wait: 1,269 against 1,353 µs. So the drill ran on ten machines for each release, with 5,000 writes a second on each side
+and the link up, and then with the machines swapped. The stores used 26.0 and 24.9 cores, against 35.0 and 34.4, at a median of 37 ms against 29. Two changes serve that size:
+
+- A round asks two witnesses, and the third only if they fail it.
+- The placement keeps stores to few partners. A writer copied to about twelve stores, so no two writes shared an append; now it copies to two to five. The price is that a lost store is
+  refilled from fewer, and that each of its two heirs takes half of its writes. Fewer sets of two stores can take a majority with them, too.
+
+Not built: sending the third copy late, in larger calls. A read at that replica would then have to fetch.
