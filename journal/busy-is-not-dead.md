@@ -42,6 +42,25 @@ which packing and judging already give way to, and the beat of uploads grows by 
 
 The result is over 10% because calls grow as they get fewer, and because judging is put off, for at most ten minutes. Reads settle what they need.
 
+## Once writes were cheaper
+
+| Trial | Uploads while slow | From 4 s afterwards | Crossed twice |
+| --- | --- | --- | --- |
+| One store, with the lease as it was | 68%, 79% | 100%, 100% | 0 |
+| The same, with replicas scattered as they used to be | 90% | 102% | 0 |
+| **One store, with a longer lease on relapse** | 98%, 100% | 106%, 105% | 0 |
+| All slow | 10.0% | 97% | 0 |
+| The hot partition's replicas | 8.2%, 7.8% | 112%, 60% | 0 |
+
+A store that is spared now needs less than its tenth of a core, so it passed its checks, got its writes back, and was slow again. Keeping stores to few partners made that cost more.
+So a relapse within 15 s is acted on at once, and the lease is four times as long.
+
+The hot trial had been slowing the wrong stores. It paired figures in the order of the stores' names with stores in the order of their numbers, which differ from ten stores up. So the *Hot* column
+above is of three ordinary stores. That trial now keeps 79 to 117%, and 61 to 95% afterwards, while those three catch up on shared cores. Its rate before the slow spell varies from 250,000 to 460,000 a second, with
+whether packing has begun, and the 60% is against the highest.
+
+Braking sooner under strain was tried against the low rate afterwards, on the guess that put-off packing caused it. It gave 8.8% and 167% in the hot trial, and 61% afterwards in the old one. It was dropped.
+
 ## What `strain` does not see
 
 A test with a hundred spinning goroutines on one core never raised it: Go runs a goroutine that a timer has woken before those in the queue. So it shows only time that the machine withholds.

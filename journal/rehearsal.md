@@ -46,7 +46,12 @@ Before that, 40 stores a side on one machine took 82 s to upload 6 million, and 
 - **Calls are about half of the stores' time.** At 20 writes a second a store, nothing shares a call.
 - **A rush is mostly refusals:** 3.1 million for 230,000 uploads, and 880,000 probes. A longer `Retry-After` would spare them, and [slow the recovery](fair-shares.md#one-rule-for-every-pool).
 - **0.3% cross twice,** against an aim of 0.1. A retry is appended again if it reaches another writer or has a narrower stamp.
-- **Twelve stores against three** was not run again, and neither was the small quadratic term of an export removed.
+- **An export** still reads each block once for every window, which is a small quadratic term.
+
+## Twelve stores against three
+
+With a machine of four cores for each store, twelve stores and gateways merged the full storm in 8.8 s, and three in 39.1 s: 4.4 times as fast, in one run each (seed 4, `fibre`, the usual traffic).
+No record crossed twice among twelve. The three's run was stopped before its check. In hourly steps their uploads sometimes fell to a tenth for ten seconds, probably while a step's last devices waited out a refusal.
 
 ## Wrong guesses
 

@@ -58,6 +58,50 @@ These ran side by side on 359 one-core machines, which were about twice as fast 
 | The full storm on twelve | `84eb539` | 18.8 s; from the snapshot, 22.1 and 21.1 s. Passed. |
 | Five networks | `84eb539` | 52.9 s. Passed. |
 
+## The ceiling, on release 0.1.0
+
+The machines had one core and 4 GiB, and their traffic went
+through tunnels on that core, so a store under load kept about half of it.
+
+2 × 600 million observations about 20 million things, on 285 machines. Each side has 100 stores, 12 gateways on `fibre`
+links, and 30 swarms of 16,667 field nodes, each node with its own TLS connection and clock. Clocks drift, some node is paused
+every 10 s, and every link is cut every 30 s.
+
+    entente drill --hosts … --scale 10 --sources 500000 --stores 100 --gateways 12 --step 36h --link fibre --pause-every 10s --drop-every 30s
+
+Enrolling and connecting the million took 142 s. They then all uploaded their outboxes, up to 15,000 a side at a time, in 719 s.
+The rate fell from 5.9 million a second, with the largest outboxes, to under a million with those of a few hundred.
+
+| Traffic a side, each second | Commit | Merge | Half the stores | Writes, 99% | Reads, 99% | Check |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 writes, 1,000 reads | `84eb539` | **364 s** | 158 s | 2.5 s | 7.3 s; 437 of 727,860 failed | Stopped: its exports ran stores out of memory, which `2401b68` fixes |
+| 100 writes, 20 reads (`--again --writes 100`) | `327ff3e` and that fix | 102 s | 68 s | 0.6 s | 1.1 s | Passed, in 651 s |
+
+Both keep the promise of 600 s. Under the standard traffic the merge **misses** its goal of 120 s, for want of processors:
+the links needed 33 s. The second merge began from the first's snapshot, so with restarted stores and without the field nodes' idle connections.
+Of the records that crossed in it, 2.7% were redundant. No run has used more machines; the rest of a thousand would be more swarms.
+
+## Growth, on release 0.1.0
+
+Three or twelve of both stores and gateways a side, on 17 or 57 machines: `--step 12h --writes 100`, at `84eb539`. Every run passed its check.
+
+| Scale | A side | Link | Merge | From the snapshot | |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 | 3 | `open` | 10.0 s | | |
+| 1 | 3 | `open` | 62.7 s | 81.8 s* | Ten times the data: 6.3 times the time, 2.5 times the memory |
+| 1 | 3 | `storm` | | 86.7 s | The smallest deployment; its links needed 81 s |
+| 1 | 12 | `open` | 18.8 s | 22.1 and 21.1 s | Four times the nodes: 3.3 times as fast, and 3.7 to 3.9 from the snapshot |
+
+\* At `327ff3e`. The slowest machine decides each merge; the slower 12-store figures against the faster 3-store one give 2.8 and 3.0.
+
+**Five networks**, fully linked, converged in 53 s on 41 machines (`84eb539`, `--networks a,b,c,d,e --scale 0.1 --step 12h
+--writes 100`). Of 120 million records that crossed a link, 2,492 were redundant. The links carried 8.30 bytes for each
+observation delivered, against 8.25 between two networks.
+
+**From 4 stores to 6, 12 and 4**, with a store killed in each move, took 3.4, 4.6 and 4.6 s. None of 2,511 reads or 12,554
+writes failed, and nothing was lost; the slowest write took 0.8 s. This ran on eight cores of one machine (`6126865`,
+`--scale 0.05 --step 3h --stores 4 --resize 6,12,4 --writes 500`).
+
 ## Bottlenecks
 
 | What | How it showed | What was done |
