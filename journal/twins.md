@@ -44,6 +44,21 @@ The queue, exports and webhooks read every pair, at about 47 µs each. Two netwo
 - The same seed found a follower left with an old count of inputs. The feed read a fact's twins at any replica, and one that was behind on an import overwrote what the follower
   had just been sent. Twins are now read where the cursor counts, and if another replica answers, that partition is sent again.
 
+## A twin that has just been imported
+
+Each store looked for new names every 0.3 s for each store of the network. With three, a reader in a tight loop after a heal got an unflagged all-clear for 0.4 to 1.0 s,
+under an import point later than the twin's closure (six cuts).
+
+| Option | Why not, or why |
+| --- | --- |
+| Look before every read | It goes through 256 partitions, and in a large network calls a third of the stores. Not built. |
+| Show the whole network's import point on a read of one thing | It would be exact, but each thing would wait for the slowest partition of a merge. Not built. |
+| **Look if the picture has taken in a name that could make a twin, within a budget** | A network with no odd names pays two atomic loads. |
+
+In six more cuts, no read was unflagged once the store held the twin. For 0.03 to 0.25 s the twin's partition was still crossing after the thing's own had its new point.
+
+The same review found a depth of 2 in no queue beside a twin's `very deep`, and a ruling's dry run that foretold `clear` where the ruling did not give it.
+
 ## Left
 
 A ruling on the queued fact does not clear it, because it cannot name the twin's reports, and so cannot show that its author saw them. Things that really differ only

@@ -13,11 +13,12 @@ import (
 // Trial returns the verdict that a fact would have if some stamped records of it,
 // all from one network, were saved. It saves nothing.
 func (r *Reader) Trial(ctx context.Context, records []record.Record) (answer.Verdict, error) {
-	parts, _, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, pack(records))
+	parts, fresh, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, pack(records))
 	if err != nil {
 		return answer.Verdict{}, err
 	}
-	return parts[0], nil
+	err = r.flagVerdicts(ctx, parts[:1], false, &fresh)
+	return parts[0], err
 }
 
 func pack(run []record.Record) packedRun {

@@ -12,6 +12,7 @@ import (
 	"entente/internal/service/spelling"
 	"entente/internal/storage/picture"
 	"entente/internal/store"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -131,10 +132,17 @@ func (r *Reader) readKin(ctx context.Context, things []string, prefer func(recor
 		unclear := warningAmong(twins, func(s *answer.Summary) bool {
 			return s.Rank > 0 || !s.Clear && s.Status == verdict.Settled.String()
 		})
+		rule := r.store.Policy().Rule(folded.Thing, folded.Attribute)
+		uncertain := warningAmong(twins, func(s *answer.Summary) bool { return s.Rank > 0 || rule.Sense(s.Value).Warns() })
 		for _, s := range twins {
-			twin := hazard
-			if s.Clear && (twin == nil || twin.HomeOnly && unclear != nil) {
+			var twin *answer.Summary
+			if s.Clear {
 				twin = unclear
+			} else if s.Rank == 0 && rule.Sense(s.Value) == treaty.Clear {
+				twin = uncertain
+			}
+			if hazard != nil && (twin == nil || !hazard.HomeOnly) {
+				twin = hazard
 			}
 			if twin != nil && !s.Hazard {
 				k.doubts[s.Key] = doubt{twin.Key, rank, twin.HomeOnly}
@@ -173,6 +181,9 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, st
 	facts := make([]answer.Summary, len(verdicts))
 	for i := range verdicts {
 		facts[i] = verdicts[i].Summary
+	}
+	if slices.ContainsFunc(facts, func(s answer.Summary) bool { return !s.Hazard }) {
+		r.Speller.Hasten(ctx)
 	}
 	k, err := r.kinOf(ctx, facts, nil, stale, fresh)
 	for i := range verdicts {

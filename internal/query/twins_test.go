@@ -102,6 +102,49 @@ func TestNoReadGivesAnAllClearBesideAClosedTwin(t *testing.T) {
 	})
 }
 
+func TestAReadOfOneThingKnowsOfATwinThatHasJustCome(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		for _, pair := range [][2]string{{"road/a1", "road/A1"}, {"road/B1", "road/b1"}, {"road/Cc", "road/cC"}} {
+			ask := query.FactRequest{Thing: pair[0], Attribute: "status"}
+			n.save(n.report("office", 2, pair[0], "open"))
+			time.Sleep(5 * time.Second)
+			n.save(n.report("crew", 2, pair[1], "closed"))
+			time.Sleep(20 * time.Millisecond) // for the third replica
+			for i := range n.stores {
+				// Until a network has an odd name, a store watches only its own partitions this closely.
+				if pair[0] == "road/a1" && !n.holds(i, pair[1]) {
+					continue
+				}
+				if f := must(n.stores[i].API.Reader.Fact(n.Context(), ask))(n); f.Clear || f.Rank == 0 {
+					n.Errorf("store %d shows %+v", i, f.Summary)
+				}
+			}
+		}
+	})
+}
+
+func (n *network) holds(i int, thing string) bool {
+	state := n.stores[i].Store.Board.State()
+	return slices.Contains(state.Map(state.Home()).Replicas(record.PartitionOf(thing)), storeName(i))
+}
+
+func TestNoValueThatIsHarmlessStandsBesideATwinThatWarns(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		shallow, deep := n.report("office", 2, "road/a2", "2"), n.report("crew", 2, "road/A2", "very deep")
+		shallow.Attribute, deep.Attribute = "water_depth_cm", "water_depth_cm"
+		restricted := n.report("office", 2, "road/a1", "restricted")
+		n.save(shallow, deep, restricted, n.report("crew", 2, "road/A1", "clsoed"))
+		for _, r := range []record.Record{shallow, restricted} {
+			if f := must(n.reader(0).Fact(n.Context(), query.FactRequest{Thing: r.Thing, Attribute: r.Attribute}))(n); !slices.Contains(f.Reasons, answer.ReasonTwin) {
+				n.Errorf("it shows %+v", f.Summary)
+			}
+		}
+		if v := must(n.reader(0).Trial(n.Context(), []record.Record{n.report("office", 2, "road/a1", "open")}))(n); v.Clear {
+			n.Errorf("a trial shows %+v", v.Summary)
+		}
+	})
+}
+
 func TestAStoreThatHasJustStartedKnowsOfTwins(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.save(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"entente/internal/answer"
 	"entente/internal/host"
 	"entente/internal/record"
@@ -21,9 +23,35 @@ func (s *Speller) Run(ctx context.Context) {
 		state := s.store.Board.State()
 		if m := state.Map(state.Home()); m != nil {
 			stores = max(len(m.Stores), 1)
+			s.hastened.SetLimit(rate.Limit(hastenedCalls / float64(stores*stores)))
 			s.CatchUp(ctx)
 		}
 	}
+}
+
+const (
+	// A round may call every store, so this many calls a second are shared by a whole network's reads.
+	hastenedCalls = 300
+	hastenedBurst = 16
+	hastenedWait  = 250 * time.Millisecond
+)
+
+// Hasten is CatchUp for a read of one thing, which must stay cheap. It does nothing
+// unless a name may have come that makes a twin, or once reads have had their share of rounds.
+func (s *Speller) Hasten(ctx context.Context) {
+	was, now := s.gains.Load(), s.store.Gains()
+	if (now.Odd != was.Odd || s.names.used.Load() && (now.All != was.All || !s.holdsAll())) && s.hastened.Allow() {
+		ctx, cancel := context.WithTimeout(ctx, hastenedWait)
+		defer cancel()
+		s.CatchUp(ctx)
+	}
+}
+
+// holdsAll reports whether every name that comes to the network comes to this store.
+func (s *Speller) holdsAll() bool {
+	state := s.store.Board.State()
+	m := state.Map(state.Home())
+	return m == nil || len(m.Stores) <= m.Copies
 }
 
 // CatchUp learns the names that the partitions in reach held when it was called.
@@ -37,7 +65,7 @@ func (s *Speller) CatchUp(ctx context.Context) {
 	if s.ended.Load() > before {
 		return
 	}
-	round := s.begun.Add(1)
+	round, gains := s.begun.Add(1), s.store.Gains()
 	for more := true; more; {
 		pages, _ := s.oddQuery().Glance(ctx, s.store, nil, maps.Clone(s.read))
 		more = false
@@ -50,6 +78,7 @@ func (s *Speller) CatchUp(ctx context.Context) {
 	}
 	if ctx.Err() == nil {
 		s.ended.Store(round)
+		s.gains.Store(&gains)
 	}
 }
 

@@ -16,10 +16,12 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 	"entente/internal/treaty"
 )
@@ -32,11 +34,15 @@ type Speller struct {
 	turn         *semaphore.Weighted // is held for a round of CatchUp
 	begun, ended atomic.Uint64       // rounds
 	read         bookmarks
+	gains        atomic.Pointer[picture.Gains] // when the last whole round began
+	hastened     *rate.Limiter
 }
 
 // New returns the Speller of a store.
 func New(s *store.Store) *Speller {
-	return &Speller{store: s, names: newDirectory(), turn: semaphore.NewWeighted(1), read: bookmarks{}}
+	speller := &Speller{store: s, names: newDirectory(), turn: semaphore.NewWeighted(1), read: bookmarks{}, hastened: rate.NewLimiter(1, hastenedBurst)}
+	speller.gains.Store(new(picture.Gains))
+	return speller
 }
 
 // Register lets other stores ask this one.

@@ -87,6 +87,7 @@ type Picture struct {
 	leftovers       leftovers
 	layouts         sync.Map // see Expect
 	judged, adopted atomic.Int64
+	gains           gains
 	crowd           crowd
 	sittings        *sittings
 }
