@@ -39,8 +39,11 @@ At first a repeat was looked for only on its own thing, and one that came before
 | --- | --- |
 | Keep it at home, and release it when the original proves shareable | The two forms have different ids, so a retry would count twice. Not built. |
 | Keep it at home only if its source has made home-only reports | A source's first one leaks. |
-| Keep them all at home | A radioed closure of a bridge that the partner shows open would never cross. |
-| **Keep it at home, unless it warns, of a thing that is already shared, for a source with no home-only reports** | Chosen. A sender that knows better says `shareable`. |
+| Keep it at home, unless it warns, of a thing that is already shared, for a source with no home-only reports | Built first. A review sent such a repeat with a note, and then its original as that source's first home-only report: the partner had the closure and the note. |
+| **Keep them all at home** | Chosen. A sender that knows better says `shareable`. |
+
+That has a price. A radioed closure of a bridge that the partner shows open does not cross until its original does, or someone rules. But its sender is warned and the fact is
+queued at home, so a person can mend that, and nobody can take back what has crossed.
 
 A repeat that is no warning changes no value, so holding it back costs little. The drill's and the simulation's devices repeat reports that are still in outboxes, and
 now say `shareable`, which leaves their records as they were. The fault drill's writers were missed at first, and it counted 95 reports as lost.

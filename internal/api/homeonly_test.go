@@ -96,8 +96,9 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(1)})
 	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(9999)})
 	send("desk", yes, client.Observation{Thing: "bridge/4", Value: open, Repeats: crews})
-	// A closure that was radioed in crosses, though its original never arrives.
-	send("desk", no, client.Observation{Thing: "bridge/4", Value: closed, Repeats: crews})
+	// The crew has made no home-only report so far, but this may be its first.
+	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: crews})
+	// A closure that was radioed in as shareable crosses, though its original never arrives.
 	send("desk", no, client.Observation{Thing: "bridge/5", Value: closed, Repeats: wardens(9999), Shareable: true})
 	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Repeats: wardens(1), Shareable: true})
 
@@ -112,6 +113,7 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 		client.Observation{Thing: "road/2", Value: client.Text(mention)}, client.Observation{Thing: "road/3", Value: closed, Cites: fmt.Appendf(nil, "%q", mention)},
 		client.Observation{Thing: "road/4", Value: closed, Ruling: &client.Ruling{Weighed: []client.ID{secret}}},
 		client.Observation{Thing: "road/5", Value: closed, Note: "as in report " + public.String()})
+	send("desk", yes, client.Observation{Thing: "road/6", Value: closed, Note: "id" + secret.String()})
 	if _, err := l.Operator("norvale").As(tokens["desk"]).Rule(t.Context(), client.Decision{Thing: "road/5", Attribute: "status", Value: &closed, Reason: mention}); err == nil || !strings.Contains(err.Error(), "reason: has the id") {
 		t.Errorf("a ruling whose reason has a home-only id gave %v", err)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A Citation names home-only reports of the citing record's own network: one by its id, one by its
-// source, boot and seq, all of a source, or the tellings of a bulletin on a thing.
+// source, boot and seq, or the tellings of a bulletin on a thing.
 type Citation struct {
 	ID              record.ID
 	Source, Boot    string
@@ -29,8 +29,11 @@ func IDsIn(text string) (all []Citation) {
 		return nil
 	}
 	for _, digits := range hexadecimal.FindAllString(text, -1) {
-		if id := new(record.ID); id.UnmarshalText([]byte(digits)) == nil {
-			all = append(all, Citation{ID: *id})
+		// A letter that touches it may pass for a digit, as in "id0f3…".
+		for _, end := range slices.Compact([]string{digits[:idLength], digits[len(digits)-idLength:]}) {
+			if id := new(record.ID); id.UnmarshalText([]byte(end)) == nil {
+				all = append(all, Citation{ID: *id})
+			}
 		}
 	}
 	return all
@@ -83,15 +86,11 @@ func (v Vouched) Citations(r *record.Record) (all []Citation) {
 }
 
 // Elsewhere returns the citations that the thing cannot vouch for: a record stays at home if one
-// of them is home-only. An original that has not arrived is like any report of its source.
+// of them is home-only.
 func (t *Thing) Elsewhere(r *record.Record) []Citation {
-	all := slices.DeleteFunc(t.Vouched.Citations(r), func(c Citation) bool {
+	return slices.DeleteFunc(t.Vouched.Citations(r), func(c Citation) bool {
 		return t.ids[c.ID].shared || t.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}].shared
 	})
-	if original, ok := t.unheard(r); ok {
-		all = append(all, Citation{Source: original.Source})
-	}
-	return all
 }
 
 // Shares reports whether the thing has a record as a shareable one.
@@ -112,10 +111,6 @@ func (x Index) Add(records []record.Record) {
 		names := []Citation{{ID: r.ID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}}
 		if isTelling(r) {
 			names = append(names, TellingsOf(r))
-		}
-		// A repeat is home-only for its original's sake, and says nothing of its source's habits.
-		if r.Extra == nil || r.Extra.Repeats == "" {
-			names = append(names, Citation{Source: r.Teller.Source})
 		}
 		for _, name := range names {
 			x[maphash.Comparable(seed, name)] = struct{}{}

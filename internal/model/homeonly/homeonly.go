@@ -57,7 +57,6 @@ type speaker struct{ network, source, witness, attribute string }
 type Thing struct {
 	Vouched Vouched
 
-	public   bool // a shareable record that is no repeat has made it known
 	tellings map[telling]presence
 	ids      map[record.ID]presence
 	reports  map[record.Reference]presence
@@ -73,7 +72,6 @@ func (t *Thing) Add(r *record.Record) {
 		t.sources, t.claims, t.values = map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}
 	}
 	by := r.Teller
-	t.public = t.public || !r.HomeOnly && (r.Extra == nil || r.Extra.Repeats == "")
 	if isTelling(r) {
 		note(t.tellings, telling{r.Extra.Bulletin, r.Attribute}, r)
 	}
@@ -125,10 +123,7 @@ func (t *Thing) keeps(r *record.Record, rule *treaty.Rule) bool {
 	switch {
 	case t.ids[r.ID()].shared:
 		return false
-	case t.ids[kept.ID()].home, slices.ContainsFunc(referencesOf(r), t.isHome), t.retellsHome(r):
-		return true
-	case unheard && (!t.public || !rule.Sense(r.Value).Warns()):
-		// Only a warning about a thing that partners know of is worth the risk.
+	case t.ids[kept.ID()].home, slices.ContainsFunc(referencesOf(r), t.isHome), t.retellsHome(r), unheard:
 		return true
 	case r.Value.Kind == record.Withdrawn && t.withdrawsAtHome(r):
 		return true
