@@ -25,6 +25,7 @@ type draft struct {
 	vouched homeonly.Vouched
 
 	doubtful []place // the reports whose names may be misspelt
+	slips    []place // the rulings whose values may be
 	respelt  []place // the reports that have a verbatim record
 	verbatim []record.Record
 }
@@ -46,7 +47,9 @@ func (d *draft) review(result int, o *intake.Observation) {
 	d.warn(result, o.Warnings()...)
 	if d.terms != nil {
 		if warning := d.terms.Warning(record.KindOf(r.Thing), r.Attribute, r.Value); warning != "" {
-			d.warn(result, warning)
+			if d.warn(result, warning); isSlip(d.terms, r) {
+				d.slips = append(d.slips, at)
+			}
 		}
 	}
 	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
@@ -73,11 +76,12 @@ func (d *draft) respell(ctx context.Context) error {
 		}
 	}
 	landErr := d.land(ctx)
-	if savedErr == nil && landErr == nil {
+	if savedErr == nil && landErr == nil && d.slips == nil {
 		return nil
 	}
 	d.putOff(d.respelt, savedErr)
 	d.putOff(d.doubtful, landErr)
+	d.refuseSlips(ctx)
 	if d.records = slices.DeleteFunc(d.records, func(r record.Record) bool { return r.Teller == nil }); len(d.records) == 0 {
 		return cmp.Or(savedErr, landErr)
 	}

@@ -31,6 +31,7 @@ func TestWriting(t *testing.T) {
 		"a misspelt closure finds its thing": (*writer).misspeltNames,
 		"twins are named":                    (*writer).twins,
 		"what does not fit is saved":         (*writer).misfits,
+		"a misspelt ruling hides no hazard":  (*writer).misspeltRulings,
 		"witnesses":                          (*writer).witnesses,
 		"a report typed in late":             (*writer).lateReport,
 		"a relay only retells":               (*writer).relay,
@@ -163,6 +164,29 @@ func (w *writer) misfits() {
 	}
 	if r := w.batch(`"time_token":"x",`, w.row("road/m", "status", `"value":"closed"`))[0]; r.Stamp.Earliest != nil || !strings.HasPrefix(r.Warnings[0], "time_token: ") {
 		w.t.Errorf("a damaged token: %+v", r)
+	}
+}
+
+func (w *writer) misspeltRulings() {
+	ruling := func(on intake.ShownResult) string {
+		return fmt.Sprintf(`"value":"clsoed","ruling":{"weighed":["%s"]}`, on.ID)
+	}
+	closure := w.say("bridge/s1", "status", `"value":"closed"`, "")
+	results := w.batch("", w.row("bridge/s1", "status", ruling(closure)), w.row("bridge/s3", "status", `"value":"open"`))
+	if !strings.Contains(results[0].Error, "hide a hazard") || results[0].Retry || results[1].Error != "" {
+		w.t.Errorf("a misspelt ruling on a closure, and another report, gave %+v", results)
+	}
+	w.shows("bridge/s1", "status", "closed")
+	w.shows("bridge/s3", "status", "open")
+
+	// On an open bridge it is a warning. Once saved it keeps its id.
+	row := w.row("bridge/s2", "status", ruling(w.say("bridge/s2", "status", `"value":"open"`, "")))
+	first := w.batch("", row)[0]
+	w.shows("bridge/s2", "status", "clsoed")
+	w.say("bridge/s2", "status", `"value":"closed"`, "")
+	w.shows("bridge/s2", "status", "closed")
+	if again := w.batch("", row)[0]; again.Error != "" || again.ID != first.ID {
+		w.t.Errorf("%+v was sent again, and gave %+v", first, again)
 	}
 }
 
