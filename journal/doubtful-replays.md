@@ -26,3 +26,6 @@ Editions ordered only names that end in a time. `nws:2027-0102-9`, typed in afte
 | Drop the late telling's earliest bound when it is saved | Every bulletin would need a read of its fact, and a partner's closure in a cut would be missed. |
 | Spare the warning, and let both stand | Step 5 sets the warning aside as soon as the other is ten minutes later. |
 | **Where number and stamps contradict each other, the all-clear answers nothing and queues the fact** | Chosen. The storm's bulletins are numbered in true order, so it never fires there. |
+
+At first only the last number counted, so yesterday's `nws:2027-0102-9` was of another series than today's `nws:2027-0103-1`, and still replaced it. A date before the number is now part of it.
+Only one that starts with its year is: with the day first, the first of a month would be below the last of the one before, and every such all-clear would be queued.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"entente/client"
@@ -73,6 +74,15 @@ func (l *listener) warns(m *Message) bool {
 	return !m.Withdrawn && (terms == nil || terms.Rule(record.KindOf(m.Thing), m.Attribute).Sense(m.Value).Warns())
 }
 
+// restricts takes a message that is no warning, and reports whether the treaty lists a less cautious value.
+func (l *listener) restricts(m *Message) bool {
+	if m.Withdrawn {
+		return false
+	}
+	rule := l.terms.Load().Rule(record.KindOf(m.Thing), m.Attribute)
+	return slices.Contains(rule.Clear, rule.Read(m.Value).Value) && !rule.AllClear(m.Value)
+}
+
 func factOf(m *Message) []byte {
 	sum := sha256.Sum256([]byte(m.Witness + "\x00" + m.Thing + "\x00" + m.Attribute))
 	return sum[:16]
@@ -93,7 +103,7 @@ func (l *listener) mayHide(t *txn, m *Message) bool {
 // speaks as another witness while the agent has no treaty, so that it can end no warning.
 func (l *listener) enter(t *txn, m Message, a arrival, mayBeOld bool) {
 	fact := factOf(&m)
-	if t.forget(doubtedTable, fact); l.warns(&m) {
+	if t.forget(doubtedTable, fact); l.warns(&m) || l.restricts(&m) {
 		t.put(warnedTable, fact, digestOf(m.Observation))
 	} else {
 		t.forget(warnedTable, fact)

@@ -24,7 +24,7 @@ const (
 	keyOrderTable                  // number -> a key of keysTable, to forget the oldest
 	deliveriesTable                // MQTT packet id -> a delivery
 	retainedTable                  // digest of an MQTT topic -> its topicState
-	warnedTable                    // digest of a topic and fact -> digest of its last report, if that warns
+	warnedTable                    // digest of a topic and fact -> digest of its last report, if that warns or restricts
 	doubtedTable                   // the same -> a warning from the broker's backlog that may have come before
 )
 

@@ -144,6 +144,16 @@ func TestARetainedAllClearThatMayBeOldNeverEndsAHazard(t *testing.T) {
 	f.expect(saying, "a open of any age", "a closed", "b closed")
 }
 
+func TestARetainedAllClearThatMayBeOldLiftsNoRestriction(t *testing.T) {
+	f := newFeed(t)
+	must(t, f.deliver(status("a", "restricted", 1, false), f.mark()))
+	if err := f.deliver(status("a", "open", 2, true), f.mark()); !errors.Is(err, errOvertaken) {
+		t.Errorf("it gave %v, and must be kept aside", err)
+	}
+	must(t, f.deliver(status("a", "open", 3, false), f.mark()))
+	f.expect(saying, "a restricted", "a open")
+}
+
 func TestAHazardThatLooksLikeAQueuedOneIsNotLost(t *testing.T) {
 	f := newFeed(t)
 	backlog := func(messages ...paho.Publish) {

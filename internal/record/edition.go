@@ -52,6 +52,7 @@ func (e Edition) Revises(old Edition) bool {
 }
 
 // SerialOf returns the whole number in which a bulletin's name ends, if it does, and the text before that.
+// A date just before the number is part of it, so that nws:2027-0103-1 follows nws:2027-0102-9.
 // It suggests an order and proves none, since a body may begin its numbering again.
 func SerialOf(bulletin string) (series string, number uint64, ok bool) {
 	series = strings.TrimRight(bulletin, "0123456789")
@@ -59,5 +60,28 @@ func SerialOf(bulletin string) (series string, number uint64, ok bool) {
 		return "", 0, false
 	}
 	number, err := strconv.ParseUint(bulletin[len(series):], 10, 64)
+	const perDay = 1e11
+	if before, date := cutDate(series); date > 0 && number < perDay {
+		series, number = before, date*perDay+number
+	}
 	return series, number, err == nil
+}
+
+// cutDate takes from the end of a series a year of this century, with or without two digits each of month and day.
+// It returns that as YYYYMMDD, or 0.
+func cutDate(series string) (before string, date uint64) {
+	const digits, marks = "0123456789", "-./_"
+	tail := strings.TrimLeft(series[len(strings.TrimRight(series, digits+marks)):], marks)
+	n := 0
+	for _, c := range []byte(tail) {
+		if '0' <= c && c <= '9' {
+			date, n = 10*date+uint64(c-'0'), n+1
+		}
+	}
+	if !strings.HasPrefix(tail, "20") || n != 4 && n != 8 {
+		return series, 0
+	} else if n == 4 {
+		date *= 10_000
+	}
+	return series[:len(series)-len(tail)], date
 }
