@@ -20,6 +20,18 @@ Each was read by a model that had not written it, against what it asserted befor
 
 The cause of the home-only mark had only been inferred. `TestAWithdrawalKeptAtHomeCanMarkAnotherFactByItsPlace` now produces it: the withdrawal overtakes a located report of its source.
 
+A third model then read the checks that the second had changed, and all that were changed while the merge was made faster.
+
+| Change | As strict? | Done |
+| --- | --- | --- |
+| The drill's and the simulation's repeats and rulings say `shareable` | The records are the same, and all must still cross. But those runs skip the look-ups for an original that is not at hand. | The audit's repeats do not say it. |
+| The busy facts' property has richer histories, on 20 seeds in place of 30 | No | It has 30 again. |
+| The swarms upload without regard to the stores; the pacer's share counts what arrives | Stricter | |
+| The audit damages only regular files, and checks twins | Yes. The only other entry is a link to an empty folder. | |
+| The model's bulletins and tied votes | They follow the page. The model shares the reading of a serial with the product. | |
+| A script's low teller has bulletin 19 in place of 17 | Stricter: the number no longer speaks against it. | |
+| Tests of gathering new reports, and of the oldest answer going first | Removed with what they tested. The second has a successor. | |
+
 ## Two flaky tests
 
 `TestCrossingsAreFewAndPrompt` failed 9 times in 150. Its simulated cut stopped only new calls, so a crossing that began in the instant of the cut went through it,
