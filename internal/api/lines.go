@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"entente/internal/answer"
+	"entente/internal/column"
 	"entente/internal/export"
 	"entente/internal/query"
 	"entente/internal/record"
@@ -18,6 +19,7 @@ type lineWriter struct {
 	w       io.Writer
 	runs    [][]record.Record
 	records int
+	size    int // of those runs, in bytes
 	pending []chan encodedLines // oldest first
 }
 
@@ -28,8 +30,11 @@ type encodedLines struct {
 
 // add takes a run, which must not change afterwards.
 func (l *lineWriter) add(run []record.Record) error {
-	const chunk = 2048
-	if l.runs, l.records = append(l.runs, run), l.records+len(run); l.records < chunk {
+	const chunkRecords, chunkBytes = 2048, 1 << 20
+	for i := range run {
+		l.size += column.Size(&run[i])
+	}
+	if l.runs, l.records = append(l.runs, run), l.records+len(run); l.records < chunkRecords && l.size < chunkBytes {
 		return nil
 	}
 	return l.flush(min(runtime.GOMAXPROCS(0)/2, 8))
@@ -40,7 +45,7 @@ func (l *lineWriter) flush(left int) error {
 	if len(l.runs) > 0 {
 		done := make(chan encodedLines, 1)
 		go func(runs [][]record.Record, records int) { done <- encodeLines(runs, records) }(l.runs, l.records)
-		l.runs, l.records, l.pending = nil, 0, append(l.pending, done)
+		l.runs, l.records, l.size, l.pending = nil, 0, 0, append(l.pending, done)
 	}
 	for ; len(l.pending) > left; l.pending = l.pending[1:] {
 		lines := <-l.pending[0]

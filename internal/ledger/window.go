@@ -4,8 +4,12 @@ import (
 	"slices"
 	"sort"
 
+	"entente/internal/column"
 	"entente/internal/record"
 )
+
+// usualRecord is a size in bytes. A record of several times that counts as several toward a window's limit.
+const usualRecord = 256
 
 // Window yields the next few records of a partition's history: about limit of
 // them, a thing at a time, in order, each observation once. It starts after those
@@ -80,7 +84,7 @@ type window struct {
 
 	taken   []record.Record // of the present source
 	kept    [][]record.Record
-	count   int
+	count   int // since the last sample
 	samples []record.Record
 	last    *record.Record // nothing past it is wanted; nil until the limit is reached
 }
@@ -110,10 +114,12 @@ func (w *window) wanted(run []record.Record) int {
 
 // keep ends a source, and lets go of what now lies past the limit.
 func (w *window) keep() {
-	for i := w.stride - 1 - w.count%w.stride; i < len(w.taken); i += w.stride {
-		w.samples = append(w.samples, w.taken[i])
+	for i := range w.taken {
+		for w.count += max(1, column.Size(&w.taken[i])/usualRecord); w.count >= w.stride; w.count -= w.stride {
+			w.samples = append(w.samples, w.taken[i])
+		}
 	}
-	w.kept, w.count, w.taken = append(w.kept, slices.Clone(w.taken)), w.count+len(w.taken), w.taken[:0]
+	w.kept, w.taken = append(w.kept, slices.Clone(w.taken)), w.taken[:0]
 	if most := w.limit / w.stride; len(w.samples) > most {
 		slices.SortFunc(w.samples, func(a, b record.Record) int { return record.Compare(&a, &b) })
 		w.samples, w.last = w.samples[:most], new(w.samples[most-1])

@@ -79,11 +79,12 @@ func twins(a, b *record.Record) bool {
 	return a.Seq == b.Seq && a.Teller.Session == b.Teller.Session && a.Attribute == b.Attribute
 }
 
-// A page of history ends at whichever of these it reaches first.
+// A page of history, and a run in it, ends at whichever of its limits it reaches first.
 const (
 	pageRecords = 600_000
 	pageBytes   = 64 << 20
 	longestRun  = 4096
+	runBytes    = 1 << 20
 )
 
 // A historyAsk asks for the history of Thing, or of all things if that is empty.
@@ -137,7 +138,7 @@ func (h *historyPage) add(records []record.Record, most int) bool {
 		network, n := records[0].Teller.Network, 1
 		h.buf = record.AppendRow(h.buf[:0], nil, &records[0])
 		for ; n < len(records) && records[n].Teller.Network == network; n++ {
-			if (n >= longestRun || len(h.buf) >= pageBytes/4) && !twins(&records[n-1], &records[n]) {
+			if (n >= longestRun || len(h.buf) >= runBytes) && !twins(&records[n-1], &records[n]) {
 				break
 			}
 			h.buf = record.AppendRow(h.buf, &records[n-1], &records[n])
@@ -155,7 +156,7 @@ var historyQuery = store.Query[historyAsk, historyPage]{
 			return page, nil
 		}
 		page.More, err = shards[0].Window(ctx, ask.Thing, ask.After.passed, pageRecords, func(run []record.Record) bool {
-			return page.add(run, pageBytes) && ctx.Err() == nil
+			return page.add(run, shards[0].Scale(pageBytes)) && ctx.Err() == nil
 		})
 		return page, cmp.Or(err, ctx.Err())
 	},

@@ -104,7 +104,7 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 		const overhead = 256 << 10
 		size := int64(overhead)
 		for _, b := range blocks {
-			size = min(size+int64(len(b.Body)), importRoom)
+			size = min(size+int64(len(b.Body)), s.importRoom())
 		}
 		if err := im.room.Acquire(s.ctx, size); err != nil {
 			return err

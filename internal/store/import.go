@@ -49,6 +49,9 @@ func (s *Store) runImports() {
 // has its own, since a partner can keep its blocks waiting.
 const importRoom = 32 << 20
 
+// importRoom is what the budget leaves of that. Each of those bytes is held several times over, on every replica.
+func (s *Store) importRoom() int64 { return s.Budget.Trim(importRoom) }
+
 // An importer pulls from one other network the partitions that this store leads
 // (handover.go). Nothing rests on its being the only one to do so. Its sessions
 // hear what there is (session.go), and its flights fetch that (flight.go).
@@ -72,7 +75,7 @@ type importer struct {
 
 func (s *Store) newImporter(partner string) *importer {
 	return &importer{
-		store: s, partner: partner, room: semaphore.NewWeighted(importRoom),
+		store: s, partner: partner, room: semaphore.NewWeighted(s.importRoom()),
 		sessions: map[string]*session{}, flights: map[*schedule.Flight]context.CancelFunc{},
 	}
 }

@@ -15,6 +15,9 @@ func (s *Store) reserve(bytes int64) (release func()) {
 	return s.Budget.Reserve(s.ctx, s.Budget.Scale(bytes))
 }
 
+// Scale returns the size of a page that would have so many bytes if memory were plentiful.
+func (sh Shard) Scale(bytes int) int { return int(sh.budget.Scale(int64(bytes))) }
+
 // Reserve waits for the memory to go through a shard, or for ctx to end.
 func (sh Shard) Reserve(ctx context.Context) (release func()) {
 	return sh.budget.Reserve(ctx, sh.budget.Scale(streamBytes))

@@ -15,9 +15,14 @@ import (
 // partials are the beginnings of bodies whose streams broke. With them even a
 // link that never stays up for one whole block makes progress.
 type partials struct {
+	limit int // of them all, in bytes
+
 	mu   sync.Mutex
 	list []partial // oldest first
 }
+
+// partialBytes is their limit if memory is plentiful.
+const partialBytes = 128 << 20
 
 type partial struct {
 	span frontier.Span
@@ -27,15 +32,15 @@ type partial struct {
 
 // set keeps the beginning of a body, or with none forgets it.
 func (p *partials) set(span frontier.Span, hash uint64, body []byte) {
-	const mostBytes = 128 << 20
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.list = slices.DeleteFunc(p.list, func(old partial) bool { return old.span == span })
 	if len(body) > 0 {
 		p.list = append(p.list, partial{span, hash, body})
 	}
+	// The newest is kept whatever its size, or a large block would never cross.
 	for i, size := len(p.list)-1, 0; i >= 0; i-- {
-		if size += cap(p.list[i].body); size > mostBytes {
+		if size += cap(p.list[i].body); size > p.limit && i < len(p.list)-1 {
 			p.list = slices.Delete(p.list, 0, i+1)
 			break
 		}

@@ -143,7 +143,7 @@ func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
 	storing.Go(func() (err error) {
 		for first := range arrivals {
 			some := []fetched{first}
-			for room := roomFor(first.Piece); len(arrivals) > 0 && room < pageBytes; room += roomFor(some[len(some)-1].Piece) {
+			for room := im.roomFor(first.Piece); len(arrivals) > 0 && room < pageBytes; room += im.roomFor(some[len(some)-1].Piece) {
 				some = append(some, <-arrivals)
 			}
 			err = errors.Join(err, im.admitPieces(from, some))
@@ -243,7 +243,7 @@ func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rp
 		}
 		p := c.piece
 		p.Tiers, p.Signed, p.By = requests[i].Tiers, signed, s.name
-		if err := im.room.Acquire(s.ctx, roomFor(&p)); err != nil {
+		if err := im.room.Acquire(s.ctx, im.roomFor(&p)); err != nil {
 			return err
 		}
 		arrivals <- fetched{laidOut{Piece: &p}, c}
@@ -307,14 +307,16 @@ func pieceName(key summary.Key, tiers summary.Tiers) frontier.Span {
 }
 
 // roomFor returns about what a piece takes with its run.
-func roomFor(p *summary.Piece) int64 { return min(5*int64(len(p.Signed.Body)), importRoom) }
+func (im *importer) roomFor(p *summary.Piece) int64 {
+	return min(5*int64(len(p.Signed.Body)), im.store.importRoom())
+}
 
 // admitPieces checks pieces from the partner, and stores the good ones on a majority.
 func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	s := im.store
 	var vetting errgroup.Group
 	for i, p := range some {
-		defer im.room.Release(roomFor(p.Piece))
+		defer im.room.Release(im.roomFor(p.Piece))
 		vetting.Go(func() error {
 			if err := s.vetPiece(from, &some[i].laidOut); err != nil {
 				im.mu.Lock()

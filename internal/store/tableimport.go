@@ -92,10 +92,11 @@ func (im *importer) waitsForWire() bool {
 	if len(im.store.layout().now.Stores) >= manyStores && im.began.IsZero() {
 		return false
 	}
-	if rate, _ := im.scheduler.Rate(); rate > float64(recodeRate*im.store.bulkCores()) || !im.room.TryAcquire(importRoom/2) {
+	half := im.store.importRoom() / 2
+	if rate, _ := im.scheduler.Rate(); rate > float64(recodeRate*im.store.bulkCores()) || !im.room.TryAcquire(half) {
 		return false
 	}
-	im.room.Release(importRoom / 2)
+	im.room.Release(half)
 	return true
 }
 

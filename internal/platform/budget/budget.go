@@ -76,6 +76,9 @@ func (b *Budget) Scale(bytes int64) int64 {
 	return bytes * b.limit / roomy
 }
 
+// Trim is Scale for a size that half the memory can afford whole.
+func (b *Budget) Trim(size int64) int64 { return min(size, b.Scale(2*size)) }
+
 func (b *Budget) share(mark int64) int64 { return (b.limit - outsideHeap) / 100 * mark }
 
 // Room fails with rpc.ErrOverloaded while the heap is so full that the collector has too little to work in.

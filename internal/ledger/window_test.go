@@ -1,0 +1,39 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+
+	"entente/internal/frontier"
+	"entente/internal/record"
+)
+
+func TestAWindowOfLargeRecordsHasFewerOfThem(t *testing.T) {
+	const count, noteBytes, limit = 200, 60_000, 4096
+	f := newFixture(t, "a", 1)
+	records := make([]record.Record, count)
+	for i := range records {
+		records[i] = record.Record{
+			Thing: things[0], Attribute: "status", Seq: uint64(i + 1), Teller: record.Intern("a", "crew", "b", "x", "l"),
+			Value: record.TextValue("open"), Extra: &record.Extra{Note: strings.Repeat("n", noteBytes)},
+		}
+	}
+	span := frontier.Span{Log: frontier.Log{Origin: "a", Life: 100}, Range: frontier.Range{To: count}}
+	f.must(f.Append(NewBatch([]frontier.Span{span}, records)))
+	var last uint64
+	for more := true; more; {
+		from := last
+		var err error
+		more, err = f.Window(0, things[0], func(r *record.Record) bool { return r.Seq <= from }, limit, func(run []record.Record) bool {
+			last += uint64(len(run))
+			return true
+		})
+		f.must(err)
+		if got := int(last - from); more && got == 0 || (got-1)*noteBytes > limit*usualRecord {
+			t.Fatalf("a window has %d records of %d bytes", got, noteBytes)
+		}
+	}
+	if last != count {
+		t.Errorf("the windows have %d of %d records", last, count)
+	}
+}
