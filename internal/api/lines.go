@@ -19,7 +19,7 @@ type lineWriter struct {
 	w       io.Writer
 	runs    [][]record.Record
 	records int
-	size    int // of those runs, in bytes
+	size    int                 // of those runs, in bytes
 	pending []chan encodedLines // oldest first
 }
 
