@@ -17,6 +17,10 @@ const (
 
 	// A longer wait would spare more refusals, and leave callers away long after there is room again.
 	shortestRetry, longestRetry = time.Second, 4 * time.Second
+
+	// Callers that come straight back can take all of a store with their refusals. So past
+	// quickRefusals in a second, a source that already has a queue hears only after heldRefusal.
+	quickRefusals, heldRefusal = 3000, time.Second
 )
 
 // Full is the error of a caller that was refused.
@@ -43,7 +47,9 @@ type Pool struct {
 	turns, newcomers list.List // of the shares that have a queue; each is in one
 	newcomersTurn    bool
 	stay             time.Duration // the running mean of how long a pass is held
-	booked           time.Time     // when the last caller that was refused is due back
+	counting         time.Time     // since when refusals have been counted
+	refusals         int
+	booked           time.Time // when the last caller that was refused is due back
 }
 
 // A share is what one source holds and waits for.
@@ -79,8 +85,12 @@ func (p *Pool) Enter(ctx context.Context, source string, weight int64) (*Pass, e
 	s := pass.share
 	defer p.forget(s)
 	// Each other source that waits gets as many turns as this one needs.
+	patience := LongestWait
 	if ahead := min(p.waiting, (s.queue.Len()+1)*(p.turns.Len()+p.newcomers.Len())); time.Duration(ahead)*p.pace() > worthWaiting {
-		return nil, p.refuse()
+		if !p.refusingMany() || s.queue.Len() == 0 {
+			return nil, p.refuse()
+		}
+		patience = heldRefusal
 	}
 	pass.called = make(chan struct{})
 	place := s.queue.PushBack(pass)
@@ -92,7 +102,7 @@ func (p *Pool) Enter(ctx context.Context, source string, weight int64) (*Pass, e
 		}
 	}
 	p.mu.Unlock()
-	timer := time.NewTimer(LongestWait)
+	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {
 	case <-pass.called:
@@ -206,6 +216,15 @@ func (p *Pool) forget(s *share) {
 
 // pace is the time from one pass's leaving to the next, by Little's law.
 func (p *Pool) pace() time.Duration { return p.stay / time.Duration(max(p.inside, 1)) }
+
+// refusingMany counts a caller that is not worth its wait, and reports whether there have been many lately.
+func (p *Pool) refusingMany() bool {
+	if time.Since(p.counting) >= time.Second {
+		p.counting, p.refusals = time.Now(), 0
+	}
+	p.refusals++
+	return p.refusals > quickRefusals
+}
 
 func (p *Pool) refuse() Full {
 	wait := min(max(time.Until(p.booked)+p.pace(), shortestRetry), longestRetry)

@@ -156,3 +156,30 @@ func TestCallsThatLingerMakeWayUpToALimit(t *testing.T) {
 		}
 	})
 }
+
+func TestCallersThatComeStraightBackAreRefusedOnlySoOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callers, seconds = 500, 10
+		ctx, stop := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer stop()
+		var all sync.WaitGroup
+		var done, refused atomic.Int64
+		p := New(2)
+		for range callers {
+			all.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+					if pass, err := p.Enter(ctx, "loop", 1); err != nil {
+						refused.Add(1)
+					} else {
+						time.Sleep(work)
+						pass.Leave()
+						done.Add(1)
+					}
+				}
+			})
+		}
+		if all.Wait(); refused.Load() > 2*seconds*(callers+quickRefusals) || done.Load() < 90 {
+			t.Errorf("%d calls were refused, and %d of a possible 100 were done", refused.Load(), done.Load())
+		}
+	})
+}
