@@ -31,6 +31,9 @@ over 4 µs a record on each of three replicas, for bytes that the next join thre
 | The stores in all | 736 | 551 |
 | The drill's figure for packing, which is 710 for release 0.1.0 | 1,500 | 995 |
 
+A rush on the same facts is also judged less often now: after four records for each claim that was judged again, where it was one. We could not see that in the drill's figure.
+Two later pairs gave 1,268 against 0.1.0's 905, and 991 against 734, so packing still costs 1.4 times as much.
+
 ## Not done
 
 - **Drafts with no seal** would save another twentieth. Receipts and the check for forks rely on every block having one.
