@@ -22,7 +22,7 @@ A profile said only that settling was a quarter of the time. A line of log for e
 | Verdicts go before other imports | 2.3 million | 3.8 million | 21 |
 | And wait for the partition's backlog | 2.1 million | 3.9 million | 20 |
 
-The second row to the third spans other work on the rule and the runs, which made each fact cheaper. The counts owe nothing to that.
+The step from 58 to 21 spans other work on the rule and the runs, which made each fact cheaper. The counts owe nothing to that.
 
 **Adoption failed under load.** Cores were handed out in order of asking, so an importer's verdicts waited behind every pass that it had fetched: 13 s, in the partition that was traced.
 The other replicas gave up after 10 s, judged for themselves, and later went through the offer as well. Verdicts now get a core first. They are work that must be done anyway.
@@ -73,7 +73,7 @@ whatever can change its role: its witness, its number, its original or its bulle
 
 A fact also records only the frost that its frozen claims need, with a quarter of the window to spare. It used to record all that there was, so a withdrawal of the newest report thawed everything.
 
-**Places.** A quarter of that 120 ms chose the thing's place, from all its sightings. The best sixteen are now kept, with each teller's highest number and each witness's last withdrawal, which
+**Places.** A fifth of that 120 ms chose the thing's place, from all its sightings. The best sixteen are now kept, with each teller's highest number and each witness's last withdrawal, which
 show whether a new one can be weighed without the rest.
 
 **What the property test found.** It compares every answer with that of judging all, after each arrival.
@@ -114,6 +114,6 @@ An execution trace of one store showed where calls waited.
 
 ## Wrong guesses
 
-- That busy facts were the regression, as the first profile suggested. They were a twentieth of it on the reference. They do decide `field`.
+- That busy facts were the regression, as the first profile suggested. They were a tenth of it on the reference. They do decide `field`.
 - That a better page cache was wanted. Reading pages is under a twentieth of a read.
 - That a tenth of the storm with few writes would show what a merge judges. Adoption worked there, because nothing waited 10 s.
