@@ -112,6 +112,18 @@ An execution trace of one store showed where calls waited.
   99th percentile, and a write has about six such steps. 0.1.0 suffers the same there.
 - Not for the disk: a sync mostly took 1 to 3 ms.
 
+## While every picture is rebuilt
+
+After an upgrade, each read rebuilt its own partition, so that all 256 were under way at once. On the full storm, with a merge beside that, writes waited 12 s and a store took 3.2 GiB.
+Half the cores may now rebuild. That favours writes and memory over reads. One run of each:
+
+| | Writes at 99% | Reads at 99% | Peak, MiB | Merge |
+| --- | --- | --- | --- | --- |
+| No bound | 5.1 s | 3.0 s | 1,206 | 23 s |
+| Half the cores | 0.9 s | 7.2 s | 991 | 32 s |
+
+The work is the same, and the merge times are within the machine's spread, but one pair cannot show that the bound costs the merge nothing.
+
 ## Wrong guesses
 
 - That busy facts were the regression, as the first profile suggested. They were a tenth of it on the reference. They do decide `field`.

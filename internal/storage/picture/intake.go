@@ -201,6 +201,10 @@ func (p *partition) pull(generation uint64, spans []frontier.Span) error {
 			return err
 		}
 	}
+	// Under traffic, readers would otherwise rebuild every partition at once, and none would be done until all were.
+	if frontier.Count(spans) >= 16*p.picture.FewRecords {
+		defer p.picture.rebuilding.take()()
+	}
 	return p.build(spans, func(l *layer) error { return p.addLayer(generation, l) })
 }
 

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -90,6 +91,7 @@ type Picture struct {
 	gains           gains
 	crowd           crowd
 	sittings        *sittings
+	rebuilding      turn // for pulling many records; half the cores may have it
 }
 
 var (
@@ -106,6 +108,7 @@ func Open(c Config, policy *verdict.Policy) *Picture {
 	c.Limits = c.orDefaults()
 	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
 	p.crowd.limit, p.crowd.facts = c.CacheBytes, map[run.Key]*busy{}
+	p.rebuilding = make(turn, max(1, runtime.GOMAXPROCS(0)/2))
 	p.edition.Store(newEdition(policy, 1))
 	return p
 }
