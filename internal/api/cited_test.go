@@ -29,9 +29,9 @@ func TestAWithdrawalKeptAtHomeCanMarkAnotherFactByItsPlace(t *testing.T) {
 	office, warden := &writer{site: s, t: t, token: s.source(t, "office")}, &writer{site: s, t: t, token: s.source(t, "warden")}
 	const at = `,"location":{"type":"Point","coordinates":[%d,60]}`
 	office.say("road/1", "water_depth_cm", fmt.Sprintf(`"value":5`+at, 10), "")
-	time.Sleep(time.Second)
+	time.Sleep(3 * time.Second)
 	warden.say("road/1", "status", `"value":"open","home_only":true`, "")
-	late := warden.row("road/1", "status", fmt.Sprintf(`"value":"closed"`+at, 11))
+	late := warden.row("road/1", "status", fmt.Sprintf(`"value":"closed","age_seconds":2`+at, 11))
 	warden.say("road/1", "status", `"withdrawn":true`, intake.KeptHome)
 	if office.shows("road/1", "water_depth_cm", "5").HomeOnly {
 		t.Error("a withdrawal that takes back no place marks another fact")
