@@ -67,6 +67,10 @@ The profile of the full field storm had two costs that the benchmark lacks, sinc
 A count of each pass then showed that **half of the claims judged in a field merge were judged for nothing.** The link's first crossing made every replica judge the facts that span eras, which are the
 busiest, and the partner's revocations made it do so again, seconds before the import changed them anyway. At 0.08 of the storm that was 10.0 million claims, beside the import's 9.8.
 
+A crossing now defers a partition's verdicts until its backlog is in, and adopting stays cheap when it carries the change of policy. Settling in that merge went from 26 core-seconds to 17, in one run each.
+The merge's total did not move: 83 in both, and 104 in a run between them on a slower machine. One pass for a crossing is left on every replica, of 4.1 million claims. The count began when the stores
+started, so that pass may come before link-up, and then so did 4.4 of the 10.0. That was not looked into.
+
 ## What failed, or was not built
 
 | Idea | Why not |
