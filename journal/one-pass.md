@@ -66,7 +66,7 @@ Times on these machines vary by a tenth, so later steps were counted in instruct
 No function has over a tenth. Keeping records as the decoder's own cells to the end might save a fifth, at the price of a second reducer and a second counter, and was not built.
 
 With a fifth of the storm on 8 cores, feeds, packed runs and some first work on the rule together took the quiet merge from 64.5 core-seconds to 34.1. Release 0.1.0 took 53.1 there.
-Two later pairs, on new seeds and while that machine was slower, gave 41.6 against 67.8 and 45.0 against 60.5. So at that size **the aim of half is still missed**. Work for each teller of each block, and for each file, is about a quarter of the merge there.
+Two later pairs, on new seeds and while that machine was slower, gave 41.6 against 67.8 and 45.0 against 60.5. So at that size **the aim of half is still missed**. Work for each teller of each block, and for each file, is about a sixth of the merge there.
 
 ## What each change gained at first
 
