@@ -77,7 +77,17 @@ The machine's speed varied by a third between runs, so the profiles of the last 
 | Of that, bringing verdicts up to date | 23.3, 20.7 | 8.9, 13.3 |
 
 So adopting takes about half off judging, where two thirds is the limit, and a fifth off the merge. 0.1.0 took 44 core-seconds in one run on that machine, so the aim of half is missed:
-what adopting saves, the dearer rule and the runs' decoding spend. It has not been run on separate machines. An offer is thrown away if the two policies differ, and the verdicts
-that a summary or a new treaty calls for are still judged by every replica.
+what adopting saves, the dearer rule and the runs' decoding spend. An offer is thrown away if the two policies differ, and the verdicts
+that a new treaty calls for are still judged by every replica.
+
+The contest was run again at `265f52c`, after [judging became cheaper](cost-of-judging.md), with each store on a machine of its own (4 cores). It was 0.3 of the storm, quiet, on `open`,
+in turns from one snapshot, and every run passed its check.
+
+| | Each replica judges | Adopted |
+| --- | --- | --- |
+| Merge, seconds | 6.7, 6.3, 6.7 | 5.7, 4.8, 5.4 |
+| Stores' core-seconds | 85, 87, 86 | 67, 62, 69 |
+
+Adopting takes a fifth off each, even with the verdicts crossing a real network. A first try at full scale was thrown away: its snapshot had sheets of an older version, so both sides spent a third of their time rebuilding.
 
 The audit gives the saving back within the hour, and more: each replica unpacks and judges what it adopted, and compares. The gain is in the merge's time, and not in the total.
