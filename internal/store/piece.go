@@ -160,12 +160,15 @@ func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
 	defer im.wake.Raise()
 	defer im.mu.Unlock()
 	for _, w := range f.Job {
-		const fruitless = 3
+		const fruitless, steady = 3, 5 * time.Second
 		c := w.Commission.(*commission)
 		if !im.wants(w) || c.missing&c.tiersOf(w.Kind) == 0 {
 			continue
 		}
-		if !recalled && f.Bytes() == 0 {
+		// A link that keeps dropping says nothing against a summary, and would carry its history no better.
+		if time.Since(im.flipped) < steady {
+			w.Mishaps = 0
+		} else if !recalled && f.Bytes() == 0 {
 			w.Mishaps++
 		}
 		if unstored != nil || errors.Is(err, rpc.ErrRefused) || w.Mishaps > fruitless {

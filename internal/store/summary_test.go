@@ -220,6 +220,14 @@ func TestASummarySurvives(t *testing.T) {
 			n.stores[1].disk = memdisk.New(2, time.Millisecond)
 			restart(n, n.stores[1], time.Second)
 		},
+		"a link that is never up for long enough": func(origin, n *network) {
+			for range 12 {
+				n.cut(origin, n, memnet.Reset)
+				time.Sleep(500 * time.Millisecond)
+				n.cut(origin, n, memnet.Whole)
+				time.Sleep(1200 * time.Millisecond)
+			}
+		},
 		"a flapping link": func(origin, n *network) {
 			for range 4 {
 				n.cut(origin, n, memnet.Reset)
