@@ -76,24 +76,26 @@ A coder of its own, with no branches, was about a sixth quicker than the one tha
 
 ## Distance from the floor
 
-The floor is what the generator's choices cost to someone who knows how it makes them, and not its seed. For times, widths and the small columns no such figure was worked out.
+The floor is what the generator's choices cost to someone who knows how it makes them, and not its seed. Where no such figure could be worked out, it is *fitted*: the column's own
+entropy over 24 partitions of a new seed, 8103, in contexts that cost nothing to learn (`experiments/link-bytes/fitted-floors.patch`). That is an estimate and no bound, since better contexts may exist. The coder takes up to 2% more on that seed.
 *One body* is the same coder over all four partitions together, so it shows what learning and naming sources again costs.
 
 | Column, reference | Bodies | One body | Floor | The floor is |
 | --- | --- | --- | --- | --- |
-| Latest bounds | 13.50 | 13.34 | | |
+| Latest bounds | 13.50 | 13.34 | 13.15 | fitted, knowing how often the generator reports on each thing |
 | Sources, and their names | 14.26 | 13.31 | 11.9 | 8.25 million pairs of thing and source, at 11.6 bits |
 | Numbers | 5.87 | 5.80 | 5.3 | each level once, and then 2% of noise |
 | Things | 5.36 | 4.66 | 4.9 | 7,800 of a billion numbers, and a kind. One body is denser, and has no tiers. |
-| Widths | 1.63 | 1.62 | | |
-| Forms, counts and attributes | 1.89 | 1.79 | | |
-| Words | 0.99 | 1.03 | | |
+| Widths | 1.63 | 1.62 | 1.65 | fitted; the coder takes 1.67 on that seed |
+| Forms, counts and attributes | 1.89 | 1.79 | 1.52 | fitted, knowing the same rate |
+| Words | 0.99 | 1.03 | 1.0 | fitted, by kind, last word, gap and class |
 | Bulletins | 0.87 | 0.83 | 0.35 | one number for each thing; the hour is in the stamp |
 | Confidences | 0.75 | 0.74 | 0.74 | 51 values |
-| All | 45.1 | 43.1 | | |
+| All | 45.1 | 43.1 | 40.5 | |
 
-So the columns with a floor are 17% above it, and the whole perhaps 10%. On `field` the columns are: bounds 22.9, sources 18.0, numbers 12.8, things 9.0, forms, counts and attributes 4.5, places 3.7, rulings 2.5, bulletins 2.3,
+So the whole is 11% above the floor, and half of that is in naming sources. On `field` the columns are: bounds 22.9, sources 18.0, numbers 12.8, things 9.0, forms, counts and attributes 4.5, places 3.7, rulings 2.5, bulletins 2.3,
 confidences 1.9 and words 1.7. Seven of the numbers' megabytes are the last digits of floats, which a verdict must show exactly.
+Of its columns only three have a floor, all fitted: latest bounds are 3% above it, words 1%, and forms, counts and attributes 22%.
 
 **The workload flatters one column.** Each body names its own sources, so that any replica can make it from one partition alone, and the storm's names are a word and a small number. With random
 serial numbers of 12 hex digits, the bodies are 54.8 and 89.3, or 0.91 bytes an observation on the reference. One table for all partitions would mend that. It would have to be signed, fetched first and made
