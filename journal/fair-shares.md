@@ -71,13 +71,19 @@ The same trial ([the program](experiments/calls/flood.go)), with the single writ
 | One upload stamped at a time | 98%; 135, 458 | 68%; 8, 288 | 93%; 26, 133 | 79%; 27, 95 |
 | No brake on single writes | 83%; 144, 391 | 69%; 8, 136 | | |
 | That, with one spare thread | 81%; 81, 366 | | | |
-| **That, with three (kept)** | 81%; 30, 199 | 58%; 6, 198 | | |
+| That, with three | 81%; 30, 199 | 58%; 6, 198 | | |
 | Four spare threads, with none of the two steps before | 68%; 51, 389 | 53%; 13, 243 | 70%; 78, 332 | |
+| Three spare threads again, an hour's other work later | 53%; 46, 475 and 68%; 26, 239 | 32%; 149, 495 and 8%; 241, 744 | 125%; 39, 153 | 62%; 12, 53 |
+| Refusals held for a second, past 200 a second | 60%; 30, 469 | 52%; 7, 34 | | 69%; 12, 50 |
+| **Past 3,000 a second (kept)** | 90%; 23, 131 | 77%; 11, 86 and 57%; 10, 141 | 87%; 35, 117 | 83%; 10, 32 |
 
-Medians fell by two to a hundred times. **The aim of 100 ms at the 99th percentile is still met only beside searches,** and reads keep under 80%.
+**The aim of 100 ms at the 99th percentile is still met for certain only beside searches,** and reads keep under 80%. The noise is large: the last step changes nothing for uploads, which kept 53 to 90% on the same rules.
+
+Reads could collapse. Refusing 17,000 a second slowed the work, the slower work made more callers not worth their wait, and these came straight back. So past a rate, a source that already has a queue is held for a second first.
+At 200 a second that made most refusals of uploads and searches slow, for nothing.
+
 The guess was that the brake delayed single writes, and it made no difference. They wait for Go's scheduler: with packing, judging and the collector on two threads, each of a write's ten or so
-wake-ups can cost 10 ms. With spare threads the kernel decides instead, and prefers a thread that has slept. They also raised the best rate of uploads from 283 to 320 a second, and of reads from 12,200 to 16,600, so the shares fell as the flooded rates rose.
-The tail beside reads was not explained. The callers had only two cores, and so the store's 4,000 connections may not be the only cause.
+wake-ups can cost 10 ms. With spare threads the kernel decides instead, and prefers a thread that has slept. They also raised the best rate of uploads from 283 to 320 a second, and of reads from 12,200 to 16,600.
 
 A narrow pool must not let a few stuck calls hold up the rest, as reads of a partition with no majority would. So a call that has lingered gives up its place, and counts only against a wide pool.
 
