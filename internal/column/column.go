@@ -47,6 +47,13 @@ func Size(r *record.Record) int {
 	return n
 }
 
+// Bulky reports whether so many records, whose Sizes add up to plain, are too large to
+// gather more with. Ordinary records never are, since their number is limit enough.
+func Bulky(records, plain int) bool {
+	const ordinary, leeway = 1 << 10, 4 << 20
+	return plain > leeway+ordinary*records
+}
+
 // Fit returns how many records from the front of a slice fit in one body.
 // Whether a whole set fits does not depend on its order.
 func Fit(records []record.Record) int {

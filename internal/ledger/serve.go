@@ -116,7 +116,9 @@ func (g *gatherer) flush() {
 	g.sets, g.records, g.plain = nil, 0, 0
 }
 
-func fits(records, plain int) bool { return records <= column.MaxRecords && plain <= column.MaxPlain }
+func fits(records, plain int) bool {
+	return records <= column.MaxRecords && plain <= column.MaxPlain && !column.Bulky(records, plain)
+}
 
 var errNotHeld = errors.New("that exact span is not held")
 

@@ -161,8 +161,10 @@ func (l *Ledger) countStock(of *partition, s stock, trust func(Tally) bool) (t T
 	for len(fresh) > 0 {
 		// The imprints take memory, so a long history is counted in stages.
 		n := 0
-		for records := 0; n < len(fresh) && records < 2*column.MaxRecords; n++ {
-			records += fresh[n].Len()
+		for records, plain := 0, 0; n < len(fresh) && records < 2*column.MaxRecords && !column.Bulky(records, plain); n++ {
+			if records += fresh[n].Len(); fresh[n].piece != nil {
+				plain += fresh[n].piece.plain
+			}
 		}
 		feeds, err := l.feedsOf(fresh[:n])
 		if err == nil {

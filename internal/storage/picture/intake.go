@@ -248,6 +248,7 @@ func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error
 		return yield(&layer{p.spill(b.Finish(p.picture.dir)), contents{Origin: spans[0].Log.Origin, Spans: spans}})
 	}
 	var small column.Pile
+	plain := 0 // the size of its records
 	piled, built := coverage{}, coverage{}
 	finishSmall := func() error {
 		if len(piled) == 0 {
@@ -256,6 +257,7 @@ func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error
 		b.AddPile(&small)
 		spans := piled.spans()
 		clear(piled)
+		plain = 0
 		return finish(spans)
 	}
 	take := func(span frontier.Span, things Things) error {
@@ -272,7 +274,10 @@ func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error
 		piled.add(span)
 		all := make([]record.Record, 0, span.Len())
 		err := things(func(records []record.Record) bool { all = append(all, records...); return true })
-		if small.Add(all); err != nil || small.Len() < manyRecords {
+		for i := range all {
+			plain += column.Size(&all[i])
+		}
+		if small.Add(all); err != nil || small.Len() < manyRecords && !column.Bulky(small.Len(), plain) {
 			return err
 		}
 		return finishSmall()

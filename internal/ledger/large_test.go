@@ -37,3 +37,15 @@ func TestAWindowOfLargeRecordsHasFewerOfThem(t *testing.T) {
 		t.Errorf("the windows have %d of %d records", last, count)
 	}
 }
+
+func TestLargeRecordsAreJoinedOnlyIntoSmallBlocks(t *testing.T) {
+	for size, want := range map[int]int{200: 100_000, 60_000: 70} {
+		var pieces []*piece
+		for i := range uint64(10_000) {
+			pieces = append(pieces, &piece{span: frontier.Span{Range: frontier.Range{From: 10 * i, To: 10*i + 10}}, plain: 10 * size})
+		}
+		if r, _ := (Thrift{Growth: 1, Pieces: 2}).choose(pieces); r.Len() != want {
+			t.Errorf("%d records of %d bytes are joined; want %d", r.Len(), size, want)
+		}
+	}
+}
