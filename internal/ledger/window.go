@@ -85,8 +85,15 @@ type window struct {
 	taken   []record.Record // of the present source
 	kept    [][]record.Record
 	count   int // since the last sample
-	samples []record.Record
+	samples []sample
+	sampled int            // the total of their counts
 	last    *record.Record // nothing past it is wanted; nil until the limit is reached
+}
+
+// A sample stands for so many usual records.
+type sample struct {
+	record.Record
+	count int
 }
 
 // reached reports whether the window starts at or after a thing, by asking about the least record that it could have.
@@ -115,14 +122,19 @@ func (w *window) wanted(run []record.Record) int {
 // keep ends a source, and lets go of what now lies past the limit.
 func (w *window) keep() {
 	for i := range w.taken {
-		for w.count += max(1, column.Size(&w.taken[i])/usualRecord); w.count >= w.stride; w.count -= w.stride {
-			w.samples = append(w.samples, w.taken[i])
+		if w.count += max(1, column.Size(&w.taken[i])/usualRecord); w.count >= w.stride {
+			w.samples = append(w.samples, sample{w.taken[i], w.count})
+			w.sampled, w.count = w.sampled+w.count, 0
 		}
 	}
 	w.kept, w.taken = append(w.kept, slices.Clone(w.taken)), w.taken[:0]
-	if most := w.limit / w.stride; len(w.samples) > most {
-		slices.SortFunc(w.samples, func(a, b record.Record) int { return record.Compare(&a, &b) })
-		w.samples, w.last = w.samples[:most], new(w.samples[most-1])
+	if w.sampled > w.limit {
+		slices.SortFunc(w.samples, func(a, b sample) int { return record.Compare(&a.Record, &b.Record) })
+		n := len(w.samples)
+		for ; w.sampled > w.limit && n > 1; n-- {
+			w.sampled -= w.samples[n-1].count
+		}
+		w.samples, w.last = w.samples[:n], new(w.samples[n-1].Record)
 		for i, records := range w.kept {
 			if w.kept[i] = records[:w.wanted(records)]; len(w.kept[i]) < cap(records)/2 {
 				w.kept[i] = slices.Clone(w.kept[i])
