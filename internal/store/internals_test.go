@@ -57,10 +57,18 @@ func (s *Store) Advance(origin string, p record.Partition, to Point, fresh bool)
 
 // RefillAndPack ends a partition's refill, and has packing save the notes before their own loop does.
 func (s *Store) RefillAndPack(p record.Partition) error {
-	s.standing.doubt([]record.Partition{p})
+	s.standing.mu.Lock()
+	s.standing.makeOld([]record.Partition{p})
+	s.standing.mu.Unlock()
 	s.saveNotes()
 	s.hear(s.layout(), p, s.standing.lossCounts()[p], "", witness{})
 	return s.ledger.Flush()
+}
+
+// BeginDrop leaves the store as it is when a map brings back a stray that it is dropping.
+func (s *Store) BeginDrop(p record.Partition) (end func()) {
+	s.beginDrop(s.layout(), []record.Partition{p})
+	return func() { s.standing.endDrop([]record.Partition{p}) }
 }
 
 // Falsify has the store's summaries made from altered records.
