@@ -47,6 +47,7 @@ type spell struct {
 	swollen      bool    // the queue has been over its aim since then
 	mark         echo    // since which the bytes received are being counted
 	marked       float64 // the target then
+	uncut        *spell  // as it was before the cut, if that was for a queue so slight that it may have been jitter
 	// window bounds the bytes that no sounding has yet followed across, unless it is 0. A rate cannot do that:
 	// before its first echo came back, a thin link would have been given minutes of work.
 	window int64
@@ -117,6 +118,11 @@ func (p *pace) learn(e echo, roundTrip time.Duration) {
 			p.slow(e, received, rough)
 		}
 	case p.queue <= p.aim():
+		// A sounding that left before the cut took effect would have met a real queue.
+		if p.uncut != nil && e.Sent-p.cut.Sent < roundTrip {
+			p.uncut.window = p.window
+			p.spell = *p.uncut
+		}
 		p.quicken(r, answer)
 	case !p.swollen && (p.ceiling == 0 || since > answer):
 		p.stepBack(e, r)
@@ -158,12 +164,15 @@ func (p *pace) quicken(r reading, answer time.Duration) {
 
 // stepBack takes the first reading of a queue. A busy processor at either end looks like one too, so the ceiling falls little.
 func (p *pace) stepBack(e echo, r reading) {
-	before, doubt := p.ceiling, max(p.growth()/12, p.doubt/3)
+	before, slight, doubt := p.spell, p.queue <= 2*p.aim(), max(p.growth()/12, p.doubt/3)
 	if p.proven == 0 {
 		doubt = rough
 	}
 	p.slow(e, min(p.target, max(r.carried, p.proven)), doubt)
-	p.ceiling += max(before-p.ceiling, 0) * 2 / 3
+	p.ceiling += max(before.ceiling-p.ceiling, 0) * 2 / 3
+	if before.uncut = nil; slight {
+		p.uncut = &before
+	}
 }
 
 // growth is least near the ceiling.
@@ -174,6 +183,6 @@ func (p *pace) growth() float64 {
 // slow takes a rate that has made a queue.
 func (p *pace) slow(e echo, rate, doubt float64) {
 	p.ceiling, p.doubt = max(rate, leastRate), max(doubt, leastGrowth)
-	p.target, p.cut, p.swollen = 0.98*p.ceiling, e, true
+	p.target, p.cut, p.swollen, p.uncut = 0.98*p.ceiling, e, true, nil
 	p.proven = min(p.proven, p.target)
 }

@@ -26,7 +26,11 @@ type bottleneck struct {
 // saturate sends a paced backlog for two minutes, over a link that may change. It
 // returns, for the second minute, the share of the link used and its longest queue.
 func saturate(seed uint64, link func(passed time.Duration) bottleneck) (share float64, longest time.Duration) {
-	const half = time.Minute
+	return saturateFor(time.Minute, seed, link)
+}
+
+// saturateFor is saturate with halves of any length.
+func saturateFor(half time.Duration, seed uint64, link func(passed time.Duration) bottleneck) (share float64, longest time.Duration) {
 	type arrival struct {
 		at    time.Duration
 		bytes int64 // so far
