@@ -116,6 +116,20 @@ func TestPacerFillsALinkButNotItsQueue(t *testing.T) {
 	}
 }
 
+// Two or three soundings in a row are now and then late by chance. A start that believed them would take a minute to recover.
+func TestJitterDoesNotEndAStartEarly(t *testing.T) {
+	for seed := uint64(1); seed <= 30; seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			share, _ := saturateFor(10*time.Second, seed, func(time.Duration) bottleneck {
+				return bottleneck{rate: 625e3, delay: 300 * time.Millisecond, jitter: 20 * time.Millisecond}
+			})
+			if share < 0.9 {
+				t.Errorf("seed %d: %.0f%% of the link", seed, 100*share)
+			}
+		})
+	}
+}
+
 func TestCallsPassABacklogOnALinkWithOneQueue(t *testing.T) {
 	const rate = 625_000
 	withPair(t, memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: rate}, nil, func(p pair) {
