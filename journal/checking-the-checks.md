@@ -30,7 +30,7 @@ A third model then read the checks that the second had changed, and all that wer
 | The audit damages only regular files, and checks twins | Yes. The only other entry is a link to an empty folder. | |
 | The model's bulletins and tied votes | They follow the page. The model shares the reading of a serial with the product. | |
 | A script's low teller has bulletin 19 in place of 17 | Stricter: the number no longer speaks against it. | |
-| The simulated transfers have the product's pool of connections, in place of three | Easier by 3 points of a link, though true to the product. `TestBacklogFillsALinkOfLongRoundTrips` failed 4 times in 16 with three, and 2 in 16 with the product's. | Kept. The cause of the slow runs is not known. |
+| The simulated transfers have the product's pool of connections, in place of three | Easier by 3 points of a link, though true to the product. `TestBacklogFillsALinkOfLongRoundTrips` failed 4 times in 16 with three, and 2 in 16 with the product's. | Kept. The slow runs had [another cause](bugs/jitter-taken-for-a-full-link.md), which the 3 points partly hid. With that mended, three connections give 79.6 to 81.6%, and fail once in 16. |
 | Tests of gathering new reports, and of the oldest answer going first | Removed with what they tested. The second has a successor. | |
 
 ## Two flaky tests

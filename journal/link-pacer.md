@@ -61,6 +61,7 @@ There is a cliff 3% above the best rate: what is dropped is sent again, on top o
 | **Ask for one more late sounding for each 4 ms of jitter** | 89–90% | |
 
 The same mistake came twice, once each way, and either lasts. Over 96 modelled runs with jitter of 10 to 200 ms the share is now at least 92%, and the queue at most 350 ms.
+That is the second minute. Jitter could still [spoil the first](bugs/jitter-taken-for-a-full-link.md), so a cut that the next soundings belie is now taken back.
 
 ## Other links
 
