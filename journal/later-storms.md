@@ -34,3 +34,5 @@ Four storms of a twentieth on 8 cores, one run each. The machine was a quarter s
 Peak memory rose by 1.14 times, and a restart after the fourth took 0.37 s.
 
 The aim of 1.4 is still **missed**, at 1.7. The importer's work no longer grows. Judging does: a tenth of all reports are from passers-by, whom nobody supersedes, so a fact has more claims after each storm, and a merge weighs them all.
+
+At 3% of the storm, where fixed costs hide much of that, three pairs of runs with one storm and with four gave 1.35, 0.89 and 1.44 for the merge, and 1.29, 1.26 and 1.12 for peak memory. Restarts took 0.3 to 0.5 s in all.
