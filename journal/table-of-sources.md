@@ -143,8 +143,8 @@ Since new reports share signatures, `field` at 0.02 on seed 7411, with 20 writes
 Another run of `field` at 0.1 had three links and 500 writes a second, with six stores on eight cores. It was short of processor time, and took 14.9. A store in that state stops recoding.
 
 With 12 stores a side, at a scale of 0.05 with uploads every 30 minutes, on one `satellite` link (seed 43), one table crossed each way and all but the summary took 5.44.
-At a scale of 0.02 on one `thin` link (seed 7412), 3 stores a side took 1.00 for the summary and 5.22 for all else, and 24 took 1.09 and 7.06, on an overloaded machine. The cause was not looked into.
-If it is a fixed cost of each store's watch and calls, it is 220 kB a store, and would add 0.18 to the full storm at 100 stores. A drill with 100 stores a side ran out of 32 GiB, so that figure is not known.
+At a scale of 0.02 on one `thin` link (seed 7412), 3 stores a side took 1.00 for the summary and 5.22 for all else, and 24 took 1.09 and 7.06, on an overloaded machine.
+[A later entry](link-bytes.md) has the cause, the full storm at 100 stores, and each workload beside release 0.1.0.
 
 ## Left undone
 
