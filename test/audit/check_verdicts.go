@@ -57,11 +57,29 @@ func (c *checker) checkWeights(read *Read) {
 		if row.Bulletin != "" {
 			witness = text([]any{row.Bulletin, row.Value})
 		}
-		c.expect(noEchoes, !witnesses[witness] || row.Weight == 0, "%v counts %s twice", read, witness)
+		c.expect(noEchoes, !witnesses[witness] || row.Weight == 0 || splitsOneVote(read, row), "%v counts %s twice", read, witness)
 		c.expect(noEchoes, row.Weight <= fullWeight(row), "%v gives %s, of class %s, weight %d", read, row.ID, row.Class, row.Weight)
 		witnesses[witness] = witnesses[witness] || row.Weight > 0
 	}
 	c.expect(noEchoes, onlyRepeats == (read.Answer.Status == "hearsay"), "%v is %v, and having only repeats is %v", read, read.Answer.Status, onlyRepeats)
+}
+
+// splitsOneVote reports whether a row's source has one vote, divided among different values. That is
+// right only while a graver report stands beside the source's entry in a summary, and the fact is queued.
+func splitsOneVote(read *Read, of Row) bool {
+	own := slices.DeleteFunc(slices.Clone(read.Answer.Rows), func(row Row) bool {
+		return row.Network != of.Network || row.Source != of.Source || row.Bulletin != "" || row.Weight == 0
+	})
+	values, summarised := map[string]bool{}, 0
+	for _, row := range own {
+		if values[text(row.Value)] || row.Weight*int64(len(own)) > fullWeight(row) {
+			return false
+		}
+		if values[text(row.Value)] = true; row.FromSummary {
+			summarised++
+		}
+	}
+	return of.Bulletin == "" && 0 < summarised && summarised < len(own) && slices.Contains(read.Answer.Reasons, "incomplete-summary")
 }
 
 // checkConflict: a tie is contested, and a credible hazard is never outvoted.
