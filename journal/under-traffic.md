@@ -124,6 +124,18 @@ Half the cores may now rebuild. That favours writes and memory over reads. One r
 
 The work is the same, and the merge times are within the machine's spread, but one pair cannot show that the bound costs the merge nothing.
 
+## Where it stands
+
+On a new seed, in turn with 0.1.0. The machine is saturated in every run, and the aim of 50 ms is missed by both.
+
+| | Merge, s | Core-seconds | Writes at 99%, ms | Reads at 99%, ms |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 17.0, 18.8, 18.5 | 114, 126, 121 | 582, 877, 959 | 221, 299, 385 |
+| Now | 17.9, 16.1, 14.5 | 115, 102, 91 | 471, 463, 504 | 236, 219, 262 |
+| Now, with a store killed | 20.4 | 117 | 557 | 270 |
+
+`field` over one link took 33 s. Two other runs, one with a store killed, asked for summaries although the backlog needed 16 s of wire, and took 122 and 182 s. Why they asked has not been found.
+
 ## Wrong guesses
 
 - That busy facts were the regression, as the first profile suggested. They were a tenth of it on the reference. They do decide `field`.
