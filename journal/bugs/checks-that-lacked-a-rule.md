@@ -9,3 +9,6 @@ each with its share of one vote at most, on a fact that is queued as `incomplete
 with "has an input that the model lacks". Every input that it named had no weight, and both networks agreed. Two were traced. Each was a retry that had been
 stamped again in a later era, after all the stores had been killed. The export shows the narrow first copy, which a higher number has outdone. The store keeps the second, as step 2 says, and it stands again by step 3.6.
 The model allows such a copy only as `replaced`. To allow any role would blunt it, so it needs every copy.
+
+`--seed 9114 --scale 0.02 --link satellite --step 2h` fails with the same words. Two of the inputs that it names have a small weight, 7 and 93, and none was traced.
+The drill lists only ten problems for each network, so these may hide others.
