@@ -140,3 +140,34 @@ Memory is the largest store's peak, and disk its files after the merge (`84eb539
 | 120 million | 8,000 | 3 | 2.6 GiB | 1,061 MiB | 107,000 |
 | 120 million | 8,000 | 12 | 1.3 GiB | 286 MiB | 272,000 |
 | 1,200 million | 1 million | 100 | 2.8 GiB | 439 MiB | 835,000 |
+
+## Beside other systems
+
+Measured at `8c5f500`. It is a tenth of the storm (2 x 6 million), on one 32-core machine.
+*Quiet* is `--writes 5 --reads 1`. The systems took turns on the same 16 cores, three times each.
+
+    entente drill --scale 0.1 --step 30m --seed 7243 --dir D --writes 5000 --reads 1000
+    taskset -c 0-15 entente drill --scale 0.1 --step 30m --seed 7243 --dir D --writes 5000 --reads 1000 --again --link open,fibre,storm
+
+| Seconds | Uncapped | `fibre` rate | `storm` rate | Link bytes an observation |
+| --- | --- | --- | --- | --- |
+| Entente, quiet | 2.25, 2.27, 2.27 | 2.66, 2.69, 2.54 | 8.77, 8.76, 8.70 | 7.6 |
+| Entente, with traffic | 3.26, 2.86, 2.91 | 3.47, 3.35, 3.92 | 9.05, 9.12, 9.14 | 7.6 to 7.7 |
+| NATS JetStream 2.15.3, one observation a message | 19.0, 12.8, 38.2 | not run | 50.3, 46.5, 46.9 | 43.0 to 43.7 |
+| NATS JetStream, packed blobs of 1,000, synced | 1.00, 0.94, 0.94 | 2.03, 2.05, 2.05 | 13.7, 14.3, 18.5 | 11.4 |
+| PostgreSQL 18.6, logical replication and a merge query | 18.6, 21.5, 18.5 | not run | 114, 115, 115 | 102 |
+| DuckDB 1.5.1: export Parquet, copy, merge query | 1.98, 2.05, 2.05 | 3.13, 3.35, 3.20 | 10.6, 11.0, 10.8 | 8.2 |
+
+The others ran through a loopback relay capped at the sum of three links, 300 or 45 Mbit/s each way, without the links' delay.
+They carry no traffic, have names coded as integers, and do no TLS, signatures or time intervals. NATS keeps three
+copies and merges nothing, and a packed report is unsaved until its blob fills. PostgreSQL and DuckDB keep one copy.
+Parquet's time includes its packing, which Entente does during the cut. Their harnesses are not in this repository.
+
+| Target, by medians | Quiet | With traffic |
+| --- | --- | --- |
+| 4 times as fast as NATS, one observation a message, uncapped | 8.4 times | 6.5 times; 3.9 for the worst pair of runs |
+| 4 times as fast as PostgreSQL, uncapped | 8.2 times | 6.4 times |
+| 4 times as fast as both at the `storm` rate | 5.4 and 13 times | 5.1 and 13 times |
+| No slower than Parquet at the `fibre` rate | 0.83 of its time | **missed**: 1.08 times its time |
+
+Packed NATS blobs are faster than Entente uncapped and at the `fibre` rate, and Parquet is faster uncapped. At the `storm` rate both are slower.

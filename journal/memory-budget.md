@@ -29,3 +29,8 @@ The first version made a status's extra workers give up when there was no room. 
 together, with a pass that no longer holds a busy thing whole. The machine was shared, and its load moved the second column a good deal.
 
 With reservations alone, the stores of the full merge under traffic stayed under 970 MiB of their 1 GiB.
+
+## Where it does not hold
+
+The full `field` storm with 1 GiB (`8615a0d`) peaked at 1,171 MiB, at some time between the first upload and the end of the merge. No heap profile was taken. Its sources' boots, and the directory
+of oddly spelt names, both grow with the data and are outside the budget. That budget also halves the table of recent writes: 22% of what crossed was then copies, against 9%.

@@ -47,7 +47,7 @@ A dictionary of claims' shapes, and a clock offset for each teller, might save a
 ## Under traffic
 
 All the tuning above was done on quiet merges, and at a fifth of the storm or less, where the whole cost 1.06 times 0.1.0's core-seconds. That hid the worst case. The full storm on `fibre`
-under 5,000 writes and 1,000 reads a second a side took [25 to 37 s against 14 to 18](../docs/performance.md#on-one-machine-beside-release-010).
+under 5,000 writes and 1,000 reads a second a side took [25 to 37 s against 14 to 18](merge-beside-0.1.0.md).
 
 One profile of it (seed 9047, on a machine that had other work), of 549 core-seconds:
 
