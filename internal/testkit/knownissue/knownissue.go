@@ -1,0 +1,20 @@
+// Package knownissue marks a test as expected to fail.
+package knownissue
+
+import (
+	"fmt"
+	"testing"
+)
+
+// Shows records that a test has met the open bug which the README's known issues list under name.
+// The test sets up as any other, and wrong says whether the product then misbehaved. Once it no
+// longer does, the test fails, so that the mark and the README's line go when the bug does.
+func Shows(t testing.TB, name string, wrong bool, format string, args ...any) {
+	t.Helper()
+	seen := fmt.Sprintf(format, args...)
+	if !wrong {
+		t.Errorf("the known issue %q did not show (%s). If it is mended, assert the right outcome here, and take it out of the README", name, seen)
+		return
+	}
+	t.Logf("expected failure, known issue %q: %s", name, seen)
+}
