@@ -61,6 +61,16 @@ func TestAnOldBundleStillVerifies(t *testing.T) {
 	}
 }
 
+func TestABundleOfRuleTwoStillVerifies(t *testing.T) {
+	text, err := os.ReadFile("testdata/2.json")
+	must(t, err)
+	c, err := evidence.Verify(text)
+	must(t, err)
+	if c.Recorded == nil || c.Recorded.RuleVersion != 2 || len(c.Recorded.Verdicts) != len(c.Verdicts) {
+		t.Errorf("it recorded %+v", c.Recorded)
+	}
+}
+
 func TestEvidence(t *testing.T) {
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	operator := l.Operator("norvale")

@@ -15,8 +15,8 @@ import (
 type Source struct{ Network, Name string }
 
 // RuleVersion numbers the rule of docs/verdict.md. It is part of every policy's
-// version. Release 0.1.0 had rule 1.
-const RuleVersion = 2
+// version, so verdicts and summaries that were stored under another rule are made again.
+const RuleVersion = 3
 
 // A Basis is everything besides claims that a verdict depends on.
 type Basis struct {
