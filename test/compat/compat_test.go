@@ -1,9 +1,10 @@
-// Package compat holds files as each release wrote them: in testdata a store's, and
-// in corpus all that two networks and their users keep. Every later version must
-// open them whole, so neither is ever changed. Each release adds its own:
+// Package compat holds files as each release wrote them: in testdata a store's,
+// in corpus all that two networks and their users keep, and in summaries a store in mid-merge.
+// Every later version must open them whole, so none is ever changed. Each release adds its own:
 //
 //	go test ./test/compat -add VERSION
 //	test/compat/freeze ENTENTE test/compat/corpus/VERSION
+//	test/compat/freeze-summary ENTENTE test/compat/summaries/VERSION
 package compat
 
 import (

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
-	eachRelease(t, func(t *testing.T, s *site) {
+	eachRelease(t, "corpus", func(t *testing.T, s *site) {
 		s.start()
 		s.holdsWhatItHeld("norvale")
 		s.holdsWhatItHeld("tessaly")
@@ -39,7 +40,11 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 		s.expect(`entente field report --state agent road/13 status closed --key road-13-closed`, "report 2")
 		// Its waiting reports are of another boot, so only time can put this one after them.
 		s.expect(`sleep 1.5 && entente field report --state agent road/13 water_depth_cm 60 && entente field status --state agent --json`, "report 4", `"waiting":0`)
-		s.expect(`entente why road/13`, "closed (SETTLED", "60 (SETTLED", "tablet-1")
+		if s.release == "0.1.0" {
+			s.expect(`entente why road/13`, "closed (SETTLED", "60 (SETTLED", "tablet-1")
+		} else { // later folders know where they were made, so this one sees that it is a copy
+			s.expect(`entente why road/13`, "closed (SETTLED", "60 (CONTESTED", "tablet-1, witness copy-")
+		}
 
 		// The carried file loads, and then the link brings the rest.
 		s.expect(`entente carry import for-norvale.entente && entente why bridge/51`, "closed (SETTLED", "patrol")
@@ -57,7 +62,7 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 }
 
 func TestEveryReleasesBackupRestores(t *testing.T) {
-	eachRelease(t, func(t *testing.T, s *site) {
+	eachRelease(t, "corpus", func(t *testing.T, s *site) {
 		for _, data := range must(filepath.Glob(s.path("lab/data/norvale-*")))(t) {
 			check(t, os.RemoveAll(data))
 		}
@@ -69,12 +74,34 @@ func TestEveryReleasesBackupRestores(t *testing.T) {
 }
 
 func TestEveryReleasesFilesVerify(t *testing.T) {
-	eachRelease(t, func(_ *testing.T, s *site) {
+	eachRelease(t, "corpus", func(_ *testing.T, s *site) {
 		const verify = `entente verify --root "$(cat lab/networks/norvale/root.pub)" --root "$(cat lab/networks/tessaly/root.pub)" `
 		for _, name := range []string{"norvale.entente", "for-norvale.entente", "lab/data/norvale-store-1", "lab/data/tessaly-store-3", "bundles/gauge-7.json", "bundles/bridge-1207.json"} {
 			s.expect(verify+name, "VERIFIED")
 		}
 		s.expect(verify+"bundles/bridge-30.json", "VERIFIED", "closed (SETTLED")
-		s.expect(verify+"bundles/bridge-40.json", "VERIFIED", "open (SETTLED", "version 1 of the verdict rule", "RECORDED")
+		if s.release == "0.1.0" {
+			s.expect(verify+"bundles/bridge-40.json", "VERIFIED", "open (SETTLED", "version 1 of the verdict rule", "RECORDED")
+		} else {
+			s.expect(verify+"bundles/bridge-40.json", "VERIFIED", "open (SETTLED", "QUEUED", "revoked, unanswered")
+		}
+	})
+}
+
+// The origin is away, so all that the store knows of these bridges is in the summary.
+func TestAStandingSummaryOutlivesAnUpgrade(t *testing.T) {
+	eachRelease(t, "summaries", func(t *testing.T, s *site) {
+		type list struct {
+			Facts []struct {
+				Thing, Value, Source string
+				FromSummary          bool `json:"from_summary"`
+			}
+		}
+		s.startOf("tessaly", 1)
+		then := decode[list](t, strings.NewReader(s.read("facts.json")))
+		now := decode[list](t, s.call("tessaly", s.lab.Networks["tessaly"].OperatorToken, "/v1/facts", ""))
+		if len(then.Facts) < 20 || !slices.Equal(now.Facts, then.Facts) {
+			t.Errorf("the store shows %v, and showed %v", now.Facts, then.Facts)
+		}
 	})
 }

@@ -27,27 +27,34 @@ const desk = "127.0.0.1:9398"
 // A site is a working copy of one release's corpus.
 type site struct {
 	t        *testing.T
+	release  string
 	dir, bin string
 	lab      *lab.Lab
 }
 
-// eachRelease runs a test on a copy of every folder in corpus.
-func eachRelease(t *testing.T, test func(*testing.T, *site)) {
+// eachRelease runs a test on a copy of every release's folder in a corpus.
+func eachRelease(t *testing.T, corpus string, test func(*testing.T, *site)) {
 	bin := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", bin, "entente/cmd/entente").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, out)
 	}
-	for _, release := range must(os.ReadDir("corpus"))(t) {
+	for _, release := range must(os.ReadDir(corpus))(t) {
 		t.Run(release.Name(), func(t *testing.T) {
-			s := &site{t: t, dir: t.TempDir(), bin: bin}
-			check(t, os.CopyFS(s.dir, os.DirFS(filepath.Join("corpus", release.Name()))))
+			s := &site{t: t, release: release.Name(), dir: t.TempDir(), bin: bin}
+			check(t, os.CopyFS(s.dir, os.DirFS(filepath.Join(corpus, release.Name()))))
+			for _, link := range must(filepath.Glob(s.path("lab/data/*/documents.new")))(t) { // git keeps no empty folder
+				check(t, os.Mkdir(filepath.Join(filepath.Dir(link), must(os.Readlink(link))(t)), 0o700))
+			}
 			test(t, s)
 		})
 	}
 }
 
 // start runs every node, with the link still cut.
-func (s *site) start() {
+func (s *site) start() { s.startOf("", 3) }
+
+// startOf runs the nodes of one network, or with no name of both.
+func (s *site) startOf(network string, stores int) {
 	var listener net.Listener
 	for deadline := time.Now().Add(5 * time.Minute); listener == nil; time.Sleep(100 * time.Millisecond) {
 		var err error
@@ -60,13 +67,13 @@ func (s *site) start() {
 
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	defer cancel()
-	s.lab = must(lab.Open(ctx, lab.Config{Dir: s.path("lab"), Layout: lab.Layout{Networks: []string{"norvale", "tessaly"}, Stores: 3, Gateways: 1}}))(s.t)
+	s.lab = must(lab.Open(ctx, lab.Config{Dir: s.path("lab"), Layout: lab.Layout{Networks: []string{"norvale", "tessaly"}, Stores: stores, Gateways: 1}}))(s.t)
 	s.t.Cleanup(s.lab.Close)
 	for name, n := range s.lab.Networks {
 		n.OperatorToken = s.read("lab/networks/" + name + "/operator.token")
 		s.lab.Networks[name] = n
 	}
-	check(s.t, s.lab.Start(ctx, s.lab.Nodes...))
+	check(s.t, s.lab.Start(ctx, s.lab.Select(network, "")...))
 	check(s.t, s.lab.Announce())
 }
 
