@@ -9,14 +9,14 @@ import (
 // A Decision asks for a ruling on a fact, or takes back the caller's rulings on it.
 //
 // A ruling overrules only what its author saw, which Weighed or Seen must say.
-// With neither, a store saves it only if it errs toward caution.
+// With neither, a store saves it only if it errs toward caution, and undoes nothing of its author's.
 type Decision struct {
 	Thing     string      `json:"thing"`
 	Attribute string      `json:"attribute"`
 	Value     *Value      `json:"value,omitzero" doc:"What the fact is ruled to be. Required unless withdrawn."`
 	Withdrawn bool        `json:"withdrawn,omitzero" doc:"Takes back the caller's rulings on this fact."`
 	Reason    string      `json:"reason"`
-	Weighed   []record.ID `json:"weighed,omitzero" doc:"The inputs that the caller looked at, with any ruling that this one replaces. Any other that disagrees reopens the fact."`
+	Weighed   []record.ID `json:"weighed,omitzero" doc:"The inputs that the caller looked at, with the caller's own last ruling or withdrawal. Any other that disagrees reopens the fact."`
 	Seen      string      `json:"seen,omitzero" doc:"In place of weighed: the inputs_digest of the fact as the caller read it. The ruling is refused if the inputs have changed."`
 	Lasts     int64       `json:"lasts_seconds,omitzero" doc:"The ruling ends this long after it is made, once a later report shows that time to have passed. The default is no end."`
 
@@ -32,15 +32,15 @@ const (
 	SharesNothing = "nothing"
 )
 
-// Ruled is the answer to a Decision.
+// Ruled is the answer to a Decision. It says what the fact has become only to a token that may read.
 type Ruled struct {
 	ID       record.ID `json:"id" doc:"The ruling, as an observation."`
-	Status   string    `json:"status" doc:"The fact's status with the ruling counted."`
-	Value    Value     `json:"value"`
+	Status   string    `json:"status,omitempty" doc:"The fact's status with the ruling counted. A source's token, which may not read, gets none of the verdict."`
+	Value    Value     `json:"value,omitzero"`
 	Hazard   bool      `json:"hazard,omitempty"`
 	Clear    bool      `json:"clear,omitempty"`
-	Rule     string    `json:"rule"`
-	Sentence string    `json:"sentence" doc:"What the fact now is and why, in plain words."`
+	Rule     string    `json:"rule,omitempty"`
+	Sentence string    `json:"sentence,omitempty" doc:"What the fact now is and why, in plain words."`
 	Shares   string    `json:"shares" enum:"all,value,nothing" doc:"What other networks learn: all of the ruling, its value without its reason, or nothing."`
 	Warning  string    `json:"warning,omitempty" doc:"Why the ruling may not hold. Show it to the author."`
 }

@@ -22,9 +22,19 @@ the safe error, but it would be in no queue.
 A store can also stall between reading the fact and saving. So it takes its time token before it reads: the ruling is then never
 provably later than one that it did not find, so it cannot replace that one.
 
-**Retries.** A ruling names its author's earlier ones, so the same request no longer gives the same record. It is taken for a
-retry if the author's last record has the same words and names all that it would, and the request does not show that record
-to have been seen.
+**Retries.** A ruling names its author's earlier ones, so the same request no longer gives the same record. At first a request was taken for a
+retry if the author's last record had the same words and named all that it would, and some replacements passed as harmless. A model acting as a tester
+found five ways through that, three of them to a false all-clear. The options then, none of them timed:
+
+| Option | Result |
+| --- | --- |
+| A request id from the client | Exact, but no program that exists sends one, so the guess would stay for them all. |
+| Compare with all the author's records | Finds a replay, and not a late request that was never made elsewhere. |
+| Save a request only if it names its author's last word | Chosen. Late and replayed requests are refused alike, with no need to tell them apart. |
+
+That leaves only the question of when to answer 200 and save nothing. With `seen` the mark is the request's identity, so the ruling cites it. Without, the words
+must be those of the author's last record, which must still hold. For a ruling with an end that is not enough: the same words 50 minutes into an hour are a renewal,
+and a 200 would let the closure lapse ten minutes later. No tester had found that one.
 
 **Showing the result first.** Withdrawing a closure revives an "open" that it had overruled. The console could not foresee that
 without a copy of the rule, so the store judges the fact's history with the unsaved records. The same dry run gives the dialog its

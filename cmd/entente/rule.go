@@ -35,7 +35,7 @@ type ruleCmd struct {
 }
 
 func (*ruleCmd) Help() string {
-	return `A ruling overrules only what you have seen. Read the fact with 'entente why', and pass the mark that it prints. With no mark, a ruling is saved only if it replaces no other and is more cautious than the reports against it.
+	return `A ruling overrules only what you have seen. Read the fact with 'entente why', and pass the mark that it prints. With no mark, a ruling is saved only if it undoes no other and is more cautious than the reports against it.
 
 It changes no report, and later evidence against it reopens the fact. The treaty says who may rule on what.
 
@@ -68,6 +68,11 @@ func (c *ruleCmd) Run(ctx context.Context) error {
 	ruled, err := author.Rule(ctx, d)
 	if err != nil {
 		return c.explain(ctx, reader, err)
+	}
+	if ruled.Status == "" { // the author may not read, and the reader may
+		if fact, err := reader.Fact(ctx, c.Thing, c.Attribute, client.Limit(1)); err == nil {
+			ruled.Status, ruled.Value, ruled.Hazard, ruled.Clear, ruled.Rule, ruled.Sentence = fact.Status, fact.Value, fact.Hazard, fact.Clear, fact.Rule, fact.Sentence
+		}
 	}
 	if c.JSON {
 		return terminal.JSON(os.Stdout, ruled)

@@ -26,6 +26,9 @@ type dossier struct {
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
 	changed     bool           // the inputs are not those that Seen stands for
 	onSummary   bool
+	urgent      bool
+	imports     map[string]answer.Import
+	stamp       record.Stamp // of the decision
 }
 
 func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.Claims) (*dossier, error) {
@@ -33,13 +36,14 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)
 	}
+	f.urgent = s.Board.State().Treaty().Urgent(record.KindOf(d.Thing))
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit}); ; {
 		fact, err := s.reader.Fact(ctx, req)
 		if err != nil {
 			return nil, err
 		}
 		f.changed = f.changed || d.Seen != "" && d.Seen != fact.InputsDigest
-		f.onSummary = f.onSummary || fact.OnSummary()
+		f.onSummary, f.imports = f.onSummary || fact.OnSummary(), fact.Imports
 		for _, in := range fact.Inputs {
 			if in.Ruling != nil && in.Network == f.network && in.Source == author.Name && in.Witness == "" {
 				f.own = append(f.own, in)
@@ -134,26 +138,6 @@ func (f *dossier) weighed() (pressing []answer.Input, _ error) {
 		return nil, errTooManyWeighed
 	}
 	return append(pressing, rest[:min(room, len(rest))]...), nil
-}
-
-// checkSeen refuses a decision that was made before its fact, or its author's last ruling,
-// became what it now is. The rulings that the decision has itself already made are exempt.
-func (f *dossier) checkSeen(made map[record.ID]bool) error {
-	if f.changed {
-		return problem(http.StatusConflict, "seen: the fact's inputs have changed since you read it, so read it again")
-	}
-	listed := idSet(f.Weighed)
-	for _, in := range f.own {
-		if f.Seen != "" || !stands(&in) || listed[in.ID] || made[in.ID] {
-			continue
-		}
-		// With nothing said of what was seen, a ruling may be said again, and an all-clear taken back.
-		harmless := f.rule.Read(*in.Value) == f.value || f.Withdrawn && f.rule.AllClear(*in.Value)
-		if len(listed) > 0 || !harmless {
-			return problem(http.StatusConflict, "weighed: this would replace your ruling %s, which it does not name. %s", in.ID, howToSay)
-		}
-	}
-	return nil
 }
 
 func idSet(ids []record.ID) map[record.ID]bool {

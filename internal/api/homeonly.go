@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"entente/internal/intake"
@@ -30,21 +29,6 @@ func (s *Server) saveKeepingHome(ctx context.Context, results []intake.Result, r
 		return s.saveUnreferring(ctx, records, err)
 	}
 	return s.Store.Save(ctx, records)
-}
-
-// checkReason refuses a ruling whose reason would take the id of a home-only report abroad.
-func (s *Server) checkReason(ctx context.Context, records []record.Record) error {
-	for _, r := range records {
-		if r.HomeOnly {
-			continue
-		}
-		if cited, err := s.reader.CitedAtHome(ctx, homeonly.IDsIn(r.Extra.Note)); err != nil {
-			return err
-		} else if len(cited) > 0 {
-			return problem(http.StatusBadRequest, "reason: has the id of a home-only report, which must not leave this network; leave it out, or set home_only")
-		}
-	}
-	return nil
 }
 
 // saveUnreferring saves the records that speak of no other, and fails the rest.

@@ -13,9 +13,8 @@ import (
 // deputyMark follows an operator's name in that of the officer as whom it rules.
 const deputyMark = " (operator, as "
 
-func isDeputy(c trust.Claims) bool {
-	return c.Role == trust.RoleOfficer && strings.Contains(c.Name, deputyMark)
-}
+// isDeputy goes by the name alone, since a source may rule too.
+func isDeputy(c trust.Claims) bool { return strings.Contains(c.Name, deputyMark) }
 
 // checkDeputy refuses the name under which another operator rules.
 func checkDeputy(ctx context.Context, c trust.Claims) error {

@@ -26,7 +26,7 @@ func TestNobodyElseGetsAnOfficersToken(t *testing.T) {
 		{"dahl", "officer", "first", http.StatusOK}, {"dahl", "officer", "first", http.StatusOK}, {"dahl", "officer", "second", http.StatusConflict},
 		{"gauge", "source", "", http.StatusOK}, {"gauge", "source", "", http.StatusOK},
 		{"operator (operator, as x)", "officer", "", http.StatusOK}, {"operator (operator, as x)", "officer", "", http.StatusOK},
-		{"lund (operator, as x)", "officer", "", http.StatusForbidden},
+		{"lund (operator, as x)", "officer", "", http.StatusForbidden}, {"lund (operator, as x)", "source", "", http.StatusForbidden},
 	} {
 		body := fmt.Sprintf(`{"name":%q,"role":%q,"authority":"Works","level":%q,"request":%q}`, c.name, c.role, home.Levels[0], c.request)
 		if status, text := s.call(t, "POST /v1/sources", s.token, body); status != c.status {

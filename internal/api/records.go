@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"entente/client"
 	"entente/internal/answer"
@@ -36,7 +37,6 @@ func unnamed(in answer.Input) bool { return in.ID == record.ID{} }
 // recordedDossier is dossier, from records if they can be had. A ruling that named only
 // what a summary showed would be reopened by the records behind it.
 func (s *Server) recordedDossier(ctx context.Context, d *client.Decision, author trust.Claims) (_ *dossier, warning string, _ error) {
-	d.Weighed = slices.DeleteFunc(d.Weighed, func(id record.ID) bool { return id == record.ID{} })
 	shown, err := s.dossier(ctx, d, author)
 	if err != nil || !shown.onSummary {
 		return shown, "", err
@@ -50,32 +50,21 @@ func (s *Server) recordedDossier(ctx context.Context, d *client.Decision, author
 		f.changed = false
 	}
 	if slices.ContainsFunc(f.others, unnamed) {
-		f.others, warning = slices.DeleteFunc(f.others, unnamed), mayReopen
+		warning = mayReopen
 	}
 	return f, warning, nil
 }
 
 // accountsFor reports whether an author who saw this dossier has seen all that a decision must name in a later one.
 func (f *dossier) accountsFor(later *dossier) bool {
-	type said struct {
-		network, source, witness string
-		value                    record.Value
-	}
-	saidBy := func(in *answer.Input) said {
-		s := said{in.Network, in.Source, in.Witness, record.Value{Kind: record.Withdrawn}}
-		if in.Value != nil {
-			s.value = *in.Value
-		}
-		return s
-	}
-	ids, entries := idSet(idsOf(slices.Concat(f.own, f.others), true)), map[said][]answer.Input{}
+	ids, entries := idSet(idsOf(slices.Concat(f.own, f.others), true)), map[saying][]answer.Input{}
 	for _, in := range f.others {
 		if unnamed(in) {
-			entries[saidBy(&in)] = append(entries[saidBy(&in)], in)
+			entries[sayingOf(&in)] = append(entries[sayingOf(&in)], in)
 		}
 	}
 	unseen := func(in answer.Input) bool {
-		return (unnamed(in) || !ids[in.ID]) && !slices.ContainsFunc(entries[saidBy(&in)], func(entry answer.Input) bool { return noLater(&in, &entry) })
+		return !ids[in.ID] && !slices.ContainsFunc(entries[sayingOf(&in)], func(entry answer.Input) bool { return f.standsFor(&entry, &in) })
 	}
 	// A summary leaves out what its network has set aside. The ruling leaves that unnamed, too.
 	if slices.ContainsFunc(later.own, unseen) || slices.ContainsFunc(later.others, func(in answer.Input) bool { return unseen(in) && later.presses(&in) }) {
@@ -85,7 +74,33 @@ func (f *dossier) accountsFor(later *dossier) bool {
 	return true
 }
 
-// noLater reports whether an input may be the report that a summary's entry stood for. If it is later, its source has said so again since.
-func noLater(in, entry *answer.Input) bool {
-	return in.Era == entry.Era && (entry.Latest == nil || in.Latest != nil && !in.Latest.After(*entry.Latest))
+// A saying is all that a summary's entry tells of an input, but for its time.
+type saying struct {
+	network, source, witness, era, bulletin string
+	value                                   record.Value
+	confidence                              uint8
+	ruling, repeat                          bool
+}
+
+func sayingOf(in *answer.Input) saying {
+	s := saying{in.Network, in.Source, in.Witness, in.Era, in.Bulletin, record.Value{Kind: record.Withdrawn}, in.Confidence, in.Ruling != nil, in.Repeats != nil}
+	if in.Value != nil {
+		s.value = *in.Value
+	}
+	return s
+}
+
+// standsFor reports whether an entry of this dossier was the summary of an input that says the same. Its bound is rounded
+// outward, so a restatement can fit it too. Only what was made before the summary's point is known to be no such thing.
+func (f *dossier) standsFor(entry, in *answer.Input) bool {
+	noLater := func(bound *time.Time) bool { return bound != nil && in.Latest != nil && !in.Latest.After(*bound) }
+	if unnamed(*in) {
+		return entry.Latest == nil || noLater(entry.Latest)
+	}
+	point := f.imports[in.Network]
+	made := point.PictureAsOf
+	if f.urgent {
+		made = point.UrgentAsOf
+	}
+	return (entry.Latest == nil || noLater(entry.Latest)) && point.PictureEra == in.Era && noLater(made)
 }

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/treaty"
@@ -13,16 +15,21 @@ func TestASummarysEntryStandsOnlyForTheReportThatItSummarised(t *testing.T) {
 	noon := time.Date(2027, 1, 2, 12, 0, 0, 0, time.UTC)
 	rule := &treaty.Rule{}
 	showing := func(id record.ID, era string, latest time.Duration) *dossier {
-		return &dossier{rule: rule, value: rule.Read(record.TextValue("open")), others: []answer.Input{{
+		point := map[string]answer.Import{"tessaly": {PictureEra: "1", PictureAsOf: new(noon.Add(-time.Second))}}
+		return &dossier{imports: point, rule: rule, value: rule.Read(record.TextValue("open")), others: []answer.Input{{
 			Provenance: answer.Provenance{ID: id, Network: "tessaly", Source: "crew", Era: era, Latest: new(noon.Add(latest))},
 			Value:      new(record.TextValue("closed")), Role: "supports",
 		}}}
 	}
+	ruling := showing(record.ID{2}, "1", -time.Second)
+	ruling.others[0].Ruling, ruling.others[0].Role = new(answer.Ruling), "ruling"
 	for name, c := range map[string]struct {
 		later *dossier
 		seen  bool
 	}{
 		"its record":                 {showing(record.ID{1}, "1", -time.Second), true},
+		"a restatement in its grain": {showing(record.ID{2}, "1", 0), false},
+		"a ruling in its grain":      {ruling, false},
 		"the entry itself":           {showing(record.ID{}, "1", 0), true},
 		"the same, said an hour on":  {showing(record.ID{2}, "1", time.Hour), false},
 		"the same, in a later patch": {showing(record.ID{}, "1", time.Hour), false},
@@ -31,5 +38,21 @@ func TestASummarysEntryStandsOnlyForTheReportThatItSummarised(t *testing.T) {
 		if seen := showing(record.ID{}, "1", 0).accountsFor(c.later); seen != c.seen {
 			t.Errorf("%s: seen is %v", name, seen)
 		}
+	}
+}
+
+func TestAnAllClearMustHaveSeenASummarysClosure(t *testing.T) {
+	rule, open := &treaty.Rule{}, record.TextValue("open")
+	f := &dossier{Decision: &client.Decision{Value: &open, AllowUnlisted: true}, rule: rule, value: rule.Read(open), others: []answer.Input{{Value: new(record.TextValue("closed")), Role: "supports"}}}
+	if _, err := f.plan(); err == nil || !strings.Contains(err.Error(), "without saying that you saw it") {
+		t.Errorf("with nothing said of what was seen: %v", err)
+	}
+	f.Seen = "mark"
+	p, err := f.plan()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if named, _ := record.Weighed(p.records[0].Extra.Ruling); len(named) > 0 {
+		t.Errorf("it names %v, and the entry has no id", named)
 	}
 }

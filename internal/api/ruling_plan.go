@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -19,7 +20,7 @@ const homeRulingBoot = "rulings at home"
 // A plan is the records that carry out a decision. On a fact with home-only inputs it
 // takes two: a shareable part that shows no sign of them, and a home-only part.
 type plan struct {
-	records []record.Record // unstamped; none if the decision has already been saved
+	records []record.Record // none if the decision has already been saved
 	id      record.ID       // of the part that decides at home
 	shares  string
 }
@@ -30,6 +31,7 @@ type part struct {
 	value    record.Value
 	note     string
 	weighed  []answer.Input
+	seen     string // the mark on which it was made, which tells a retry from a new request in the same words
 }
 
 func (f *dossier) plan() (p plan, _ error) {
@@ -39,17 +41,17 @@ func (f *dossier) plan() (p plan, _ error) {
 	}
 	var parts []part
 	if parts, p.shares = f.parts(weighed); len(parts) == 0 {
-		return p, problem(http.StatusConflict, "withdrawn: you have made no ruling on this fact")
+		return p, errNoRuling
 	}
-	made := map[record.ID]bool{}
-	for _, part := range parts {
-		last := f.last(part.homeOnly)
-		if last != nil && f.isRetry(part, last) {
-			p.id, made[last.ID] = last.ID, true
-			continue
-		}
+	parts[len(parts)-1].seen = f.Seen // the last part names all that the mark covers, so it gives nothing away
+	saved := f.alreadySaved(parts)
+	if len(saved) == len(parts) {
+		p.id = saved[len(saved)-1].ID
+		return p, nil
+	}
+	for _, part := range parts[len(saved):] {
 		seq, named := uint64(1), idsOf(slices.Concat(part.weighed, f.own), part.homeOnly)
-		if last != nil {
+		if last := f.last(part.homeOnly); last != nil {
 			seq = last.Seq + 1
 		}
 		if len(p.records) > 0 {
@@ -58,18 +60,17 @@ func (f *dossier) plan() (p plan, _ error) {
 		r := f.record(part, seq, named)
 		p.id, p.records = r.ID(), append(p.records, r)
 	}
-	if len(p.records) == 0 {
-		return p, nil
-	}
-	return p, f.checkSeen(made)
+	return p, f.checkSeen(parts, saved)
 }
+
+var errNoRuling = problem(http.StatusConflict, "withdrawn: you have made no ruling on this fact")
 
 func isHomeOnly(in answer.Input) bool { return in.HomeOnly }
 
 // parts returns the parts of the decision, the shareable one first, and what it shares.
 func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 	abroad := part{value: f.value.Value, note: f.Reason, weighed: weighed}
-	home := part{true, f.value.Value, f.Reason, weighed}
+	home := part{homeOnly: true, value: f.value.Value, note: f.Reason, weighed: weighed}
 	ruledAbroad := slices.ContainsFunc(f.own, func(in answer.Input) bool { return !in.HomeOnly })
 	asked := f.HomeOnly != nil
 	switch {
@@ -106,6 +107,23 @@ func (f *dossier) private() bool {
 	return values.Private(f.value.Value, f.rule)
 }
 
+// checkWords refuses a ruling whose reason or value would take the id of a home-only report abroad.
+func (s *Server) checkWords(ctx context.Context, records []record.Record) error {
+	for _, r := range records {
+		if r.HomeOnly {
+			continue
+		}
+		for _, words := range [][2]string{{"reason", r.Extra.Note}, {"value", r.Value.Text}} {
+			if cited, err := s.reader.CitedAtHome(ctx, homeonly.IDsIn(words[1])); err != nil {
+				return err
+			} else if len(cited) > 0 {
+				return problem(http.StatusBadRequest, "%s: has the id of a home-only report, which must not leave this network; leave it out, or set home_only", words[0])
+			}
+		}
+	}
+	return nil
+}
+
 func bootOf(homeOnly bool) string {
 	if homeOnly {
 		return homeRulingBoot
@@ -123,20 +141,10 @@ func (f *dossier) last(homeOnly bool) (last *answer.Input) {
 	return last
 }
 
-// isRetry reports whether the author's last record already says a part, as it does
-// when a client that is unsure of an answer sends its request again.
-func (f *dossier) isRetry(p part, last *answer.Input) bool {
-	if f.Seen != "" && !f.changed || slices.Contains(f.Weighed, last.ID) {
-		return false // the author had seen it
-	}
-	again, named := f.record(p, last.Seq, last.Ruling.Weighed), idSet(last.Ruling.Weighed)
-	return again.ID() == last.ID && !slices.ContainsFunc(idsOf(p.weighed, p.homeOnly), func(id record.ID) bool { return !named[id] })
-}
-
-// idsOf returns the ids of some inputs, with or without the home-only ones.
+// idsOf returns the ids of those of some inputs that have one, with or without the home-only ones.
 func idsOf(inputs []answer.Input, homeOnly bool) (ids []record.ID) {
 	for _, in := range inputs {
-		if homeOnly || !in.HomeOnly {
+		if !unnamed(in) && (homeOnly || !in.HomeOnly) {
 			ids = append(ids, in.ID)
 		}
 	}
@@ -149,9 +157,13 @@ func (f *dossier) record(p part, seq uint64, named []record.ID) record.Record {
 	if p.value.Kind == record.Withdrawn {
 		lasts = 0
 	}
+	var cites string
+	if p.seen != "" {
+		cites = `{"seen":"` + p.seen + `"}` // only a fact's own mark is ever saved, and that needs no escape
+	}
 	return record.Record{
-		Thing: f.Thing, Attribute: f.Attribute, Seq: seq, Value: p.value, ObservedAt: record.NoReading, HomeOnly: p.homeOnly,
+		Thing: f.Thing, Attribute: f.Attribute, Seq: seq, Value: p.value, ObservedAt: record.NoReading, Stamp: f.stamp, HomeOnly: p.homeOnly,
 		Teller: record.Intern(f.network, f.author.Name, bootOf(p.homeOnly), f.author.Authority, f.author.Level),
-		Extra:  &record.Extra{Note: p.note, Ruling: record.NewTimedRuling(slices.Compact(named), lasts)},
+		Extra:  &record.Extra{Note: p.note, Cites: cites, Ruling: record.NewTimedRuling(slices.Compact(named), lasts)},
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -33,36 +34,54 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	// The ruling goes on the fact that a read of these names shows, under that thing's mandate.
 	at := s.landing(ctx, answer.Key{Thing: d.Thing, Attribute: d.Attribute}, false)
 	d.Thing, d.Attribute = at.Thing, at.Attribute
-	dossier, warning, err := s.recordedDossier(ctx, d, author)
+	dossier, warning, err := s.dossierFor(ctx, d, author)
 	if err != nil {
 		return out, err
 	}
-	if err := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level); err != nil && !d.Withdrawn {
+	stamper, err := s.newStamper(ctx, author, &header)
+	if err != nil {
 		return out, err
 	}
+	var stamped record.Record
+	stamper.stamp(&stamped, new(intake.Observation))
+	dossier.stamp = stamped.Stamp
 	plan, err := dossier.plan()
 	if err == nil {
-		err = s.checkReason(ctx, plan.records)
+		err = s.checkWords(ctx, plan.records)
 	}
 	if err != nil {
 		return out, err
 	}
-	if len(plan.records) > 0 {
-		stamper, err := s.newStamper(ctx, author, &header)
-		if err != nil {
-			return out, err
-		}
-		var stamped record.Record
-		stamper.stamp(&stamped, new(intake.Observation))
-		for i := range plan.records {
-			plan.records[i].Stamp = stamped.Stamp
-		}
+	out = client.Ruled{ID: plan.id, Shares: plan.shares, Warning: warning}
+	if !mayRead(author) {
+		return out, cmp.Or(s.Store.Save(ctx, plan.records)...)
 	}
 	v, err := s.carryOut(ctx, d, plan.records)
-	return client.Ruled{
-		ID: plan.id, Shares: plan.shares, Warning: warning,
-		Status: v.Status, Value: v.Value, Hazard: v.Hazard, Clear: v.Clear, Rule: v.Rule, Sentence: v.Sentence,
-	}, err
+	out.Status, out.Value, out.Hazard, out.Clear, out.Rule, out.Sentence = v.Status, v.Value, v.Hazard, v.Clear, v.Rule, v.Sentence
+	return out, err
+}
+
+func mayRead(caller trust.Claims) bool { return slices.Contains(Readers, caller.Role) }
+
+// dossierFor is recordedDossier for those whom the treaty empowers. Anyone may take back a ruling of
+// their own, but if they may not read either, no answer depends on what others have said of the fact.
+func (s *Server) dossierFor(ctx context.Context, d *client.Decision, author trust.Claims) (_ *dossier, warning string, _ error) {
+	powerless := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level)
+	switch {
+	case powerless == nil || d.Withdrawn && mayRead(author):
+		return s.recordedDossier(ctx, d, author)
+	case !d.Withdrawn:
+		return nil, "", powerless
+	}
+	d.Seen, d.HomeOnly = "", new(true)
+	f, err := s.dossier(ctx, d, author)
+	if errors.Is(err, query.ErrNotFound) {
+		return nil, "", errNoRuling
+	} else if err != nil {
+		return nil, "", err
+	}
+	f.others = nil
+	return f, "", nil
 }
 
 // carryOut saves a decision's records, unless it is a dry run, and returns the verdict with them.
@@ -92,7 +111,7 @@ func checkDecision(d *client.Decision, author trust.Claims) error {
 		return errTooManyWeighed
 	case d.Lasts < 0 || d.Lasts > int64(record.MaxLasts/time.Second) || d.Lasts > 0 && d.Withdrawn:
 		return problem(http.StatusBadRequest, "lasts_seconds: must be from 1 to %d, and only on a ruling", record.MaxLasts/time.Second)
-	case d.DryRun && !slices.Contains(Readers, author.Role):
+	case d.DryRun && !mayRead(author):
 		return problem(http.StatusForbidden, "dry_run: reads the fact, so it needs the token of an officer")
 	}
 	o := intake.Observation{Thing: d.Thing, Attribute: d.Attribute, Withdrawn: d.Withdrawn}

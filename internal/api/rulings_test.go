@@ -25,6 +25,7 @@ func TestRulings(t *testing.T) {
 	for name, test := range map[string]func(court, *testing.T){
 		"refusals": court.refusals, "only what was seen": court.onlyWhatWasSeen, "withdrawals": court.withdrawals,
 		"together": court.together, "home-only inputs": court.homeOnlyInputs, "home-only values": court.homeOnlyValues,
+		"late requests": court.lateRequests, "retries": court.retries, "the powerless": court.powerless, "ids in values": court.idsInValues,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := court{Lab: l, home: l.Reporter("norvale", "crew "+name, "Roads"), abroad: l.Reporter("tessaly", "patrol "+name, "Police")}
@@ -171,7 +172,8 @@ func (c court) withdrawals(t *testing.T) {
 		t.Errorf("a dry run gave %+v, or changed the fact", foretold)
 	}
 	rule(t, c.chief, c.seen(t, "bridge/3", ""), `Settled as "open" by a ruling`)
-	rule(t, deputy, decision("bridge/3", ""), "Contested")
+	refused(t, deputy, decision("bridge/3", ""), 409, "replace your ruling")
+	rule(t, deputy, c.weighing(t, "bridge/3", ""), "Contested")
 
 	var history answer.History
 	norvale := c.Networks["norvale"]
@@ -193,7 +195,12 @@ func (c court) together(t *testing.T) {
 	rule(t, c.chief, decision("shelter/4", "full"), "Contested")
 	c.Settle()
 	// A source that may not read can still rule on the side of caution.
-	rule(t, c.abroad.Client, decision("shelter/4", "full"), `Settled as "full" by a ruling`)
+	if ruled := rule(t, c.abroad.Client, decision("shelter/4", "full"), ""); *ruled != (client.Ruled{ID: ruled.ID, Shares: client.SharesAll}) {
+		t.Errorf("a source was told %+v", ruled)
+	}
+	if fact := c.fact(t, "tessaly", "shelter/4"); !strings.Contains(fact.Sentence, `Settled as "full" by a ruling`) {
+		t.Errorf("the fact is %s", fact.Sentence)
+	}
 }
 
 // rulingsAbroad returns the rulings on a thing that the partner holds, and checks that they name nothing else.

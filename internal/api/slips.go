@@ -11,9 +11,10 @@ import (
 	"entente/internal/treaty"
 )
 
-// isSlip reports whether a record is a ruling whose value does not fit, and is no hazard.
+// isSlip reports whether a record is a ruling whose value does not fit, and is no hazard. One that the treaty
+// does not empower hides nothing, and its sender must not learn from a refusal what the fact is.
 func isSlip(terms *treaty.Treaty, r *record.Record) bool {
-	if r.Extra == nil || r.Extra.Ruling == "" {
+	if r.Extra == nil || r.Extra.Ruling == "" || !terms.MayRule(record.KindOf(r.Thing), r.Teller.Network, r.Teller.Level) {
 		return false
 	}
 	rule := terms.Rule(record.KindOf(r.Thing), r.Attribute)

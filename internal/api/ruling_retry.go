@@ -1,0 +1,102 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/verdict"
+)
+
+// A request can be sent again, or arrive after its author has moved on. So it is saved only if it
+// shows that its author knew of their own last word, and is answered as a retry only if it is that word.
+
+// alreadySaved returns the author's records that are the first parts of this very request, while they hold.
+func (f *dossier) alreadySaved(parts []part) (saved []*answer.Input) {
+	for _, p := range parts {
+		last := f.last(p.homeOnly)
+		if last == nil || !f.isRetry(p, last) {
+			break
+		}
+		saved = append(saved, last)
+	}
+	if len(saved) > 0 && !f.holds(saved[len(saved)-1]) { // a later part overrules the one before
+		return nil
+	}
+	return saved
+}
+
+// isRetry reports whether one of the author's records may have come from this request.
+func (f *dossier) isRetry(p part, own *answer.Input) bool {
+	if f.Seen != "" && !f.changed || slices.Contains(f.Weighed, own.ID) {
+		return false // the author had seen it
+	}
+	if again := f.record(p, own.Seq, own.Ruling.Weighed); again.ID() != own.ID {
+		return false
+	}
+	named := idSet(own.Ruling.Weighed)
+	return len(f.Weighed) == 0 || !slices.ContainsFunc(idsOf(p.weighed, p.homeOnly), func(id record.ID) bool { return !named[id] })
+}
+
+// holds reports whether one of the author's records still does what this request asks.
+func (f *dossier) holds(own *answer.Input) bool {
+	if own.Value == nil {
+		return slices.ContainsFunc(f.lastWords(), func(last answer.Input) bool { return last.ID == own.ID })
+	}
+	if f.Lasts == 0 || f.Seen != "" {
+		return stands(own)
+	}
+	// The same words may also renew a ruling that is running out, and its old end would then come unannounced.
+	_, now := f.stamp.Labels()
+	return stands(own) && own.Era == f.stamp.Era.Name() && own.Earliest != nil && now != nil && now.Sub(*own.Earliest) < time.Duration(f.Lasts)*time.Second/10
+}
+
+// checkSeen refuses a decision that was made before its fact, or its author's last word on it,
+// became what it now is. What the decision has itself already saved is exempt.
+func (f *dossier) checkSeen(parts []part, saved []*answer.Input) error {
+	if f.changed {
+		return problem(http.StatusConflict, "seen: the fact's inputs have changed since you read it, so read it again")
+	}
+	if f.Seen != "" {
+		return nil
+	}
+	known := idSet(f.Weighed)
+	for _, in := range saved {
+		known[in.ID] = true
+	}
+	// A request that says nothing of what was seen may still add words that are new, and undo nothing.
+	adds := len(f.Weighed) == 0 && !f.Withdrawn && !slices.ContainsFunc(f.own, func(in answer.Input) bool {
+		return !known[in.ID] && f.isRetry(parts[len(parts)-1], &in)
+	})
+	for _, in := range f.lastWords() {
+		if !known[in.ID] && (!adds || f.undoes(&in)) {
+			return problem(http.StatusConflict, "weighed: this would replace your %s %s, which it does not name. %s", kindOf(&in), in.ID, howToSay)
+		}
+	}
+	return nil
+}
+
+// undoes reports whether the decision would take anything away from one of its author's records.
+func (f *dossier) undoes(own *answer.Input) bool {
+	return own.Value == nil || stands(own) && (f.rule.Read(*own.Value) != f.value || f.Lasts > 0 || own.Ruling.Lasts > 0)
+}
+
+// lastWords returns those of the author's records that no later one has taken the place of.
+func (f *dossier) lastWords() []answer.Input {
+	named := map[record.ID]bool{}
+	for _, in := range f.own {
+		for _, id := range in.Ruling.Weighed {
+			named[id] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(f.own), func(in answer.Input) bool { return named[in.ID] || in.Role == verdict.RoleReplaced.String() })
+}
+
+func kindOf(own *answer.Input) string {
+	if own.Value == nil {
+		return verdict.RoleWithdrawal.String()
+	}
+	return verdict.RoleRuling.String()
+}
