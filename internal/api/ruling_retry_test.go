@@ -12,8 +12,8 @@ func naming(d client.Decision, ids ...client.ID) client.Decision {
 	return d
 }
 
-func lasting(d client.Decision, seconds int64) client.Decision {
-	d.Lasts = seconds
+func forAnHour(d client.Decision) client.Decision {
+	d.Lasts = 3600
 	return d
 }
 
@@ -32,7 +32,7 @@ func (c court) lateRequests(t *testing.T) {
 	refused(t, c.chief, decision("bridge/20", ""), 409, "replace your ruling")
 
 	c.home.Say(client.Observation{Thing: "bridge/21", Value: client.Text("open")})
-	brief, first, second := lasting(decision("bridge/21", "closed"), 3600), decision("bridge/21", "closed"), decision("bridge/21", "closed")
+	brief, first, second := forAnHour(decision("bridge/21", "closed")), decision("bridge/21", "closed"), decision("bridge/21", "closed")
 	second.Reason = "inspected again"
 	rule(t, c.chief, first, "by a ruling")
 	rule(t, c.chief, second, "by a ruling")
@@ -51,8 +51,8 @@ func (c court) retries(t *testing.T) {
 
 	// A new request in the same words is no retry: on a later mark, once the first is overruled, or as it runs out.
 	c.home.Say(client.Observation{Thing: "bridge/23", Value: client.Text("open")})
-	rule(t, c.chief, lasting(c.seen(t, "bridge/23", "closed"), 3600), "by a ruling")
-	renewal := lasting(c.seen(t, "bridge/23", "closed"), 3600)
+	rule(t, c.chief, forAnHour(c.seen(t, "bridge/23", "closed")), "by a ruling")
+	renewal := forAnHour(c.seen(t, "bridge/23", "closed"))
 	c.home.Say(client.Observation{Thing: "bridge/23", Value: client.Text("open")})
 	refused(t, c.chief, renewal, 409, "have changed")
 
@@ -62,7 +62,7 @@ func (c court) retries(t *testing.T) {
 	rule(t, c.member(t, "relief", 0), c.seen(t, "bridge/24", "open"), `Settled as "open" by a ruling`)
 	refused(t, c.chief, closure, 409, "replace your ruling")
 
-	brief := lasting(decision("bridge/25", "closed"), 3600)
+	brief := forAnHour(decision("bridge/25", "closed"))
 	rule(t, c.chief, brief, "by a ruling")
 	c.Do("advance", "50m")
 	refused(t, c.chief, brief, 409, "replace your ruling")
@@ -74,17 +74,23 @@ func (c court) powerless(t *testing.T) {
 	must(t, err)
 	caller := c.Operator("norvale").As(token)
 	c.home.Say(client.Observation{Thing: "bridge/26", Value: client.Text("closed"), HomeOnly: true})
+	c.abroad.Say(client.Observation{Thing: "bridge/26", Value: client.Text("open")})
+	c.Settle()
 	var shares []string
 	for i, thing := range []string{"bridge/26", "bridge/27"} {
 		refused(t, caller, decision(thing, "closed"), 403, "needs class")
 		refused(t, caller, decision(thing, ""), 409, "no ruling")
-		receipt, err := caller.Report(t.Context(), &client.Batch{Header: intake.Header{Boot: "b"}, Observations: []client.Observation{
-			{Seq: uint64(i + 1), Thing: thing, Attribute: "status", Value: client.Text("x"), Note: "x", Ruling: &intake.Ruling{Weighed: []client.ID{{1}}}},
-		}})
-		if must(t, err); receipt.Results[0].Error != "" {
-			t.Fatalf("on %s: %s", thing, receipt.Results[0].Error)
+		send := func(seq int, value string) client.ID {
+			receipt, err := caller.Report(t.Context(), &client.Batch{Header: intake.Header{Boot: "b"}, Observations: []client.Observation{
+				{Seq: uint64(seq), Thing: thing, Attribute: "status", Value: client.Text(value), Note: "x", Ruling: &intake.Ruling{Weighed: []client.ID{{1}}}},
+			}})
+			if must(t, err); receipt.Results[0].Error != "" {
+				t.Fatalf("on %s: %s", thing, receipt.Results[0].Error)
+			}
+			return receipt.Results[0].ID
 		}
-		ruled := rule(t, caller, naming(decision(thing, ""), receipt.Results[0].ID), "")
+		ruled := rule(t, caller, naming(decision(thing, ""), send(2*i+1, "open")), "")
+		send(2*i+2, "a misfit")
 		if shares = append(shares, ruled.Shares); *ruled != (client.Ruled{ID: ruled.ID, Shares: shares[0]}) {
 			t.Errorf("on %s it was told %+v", thing, ruled)
 		}
