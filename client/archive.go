@@ -21,13 +21,15 @@ type Loaded = answer.Loaded
 // Backup writes an archive of all that the network had saved before the call.
 // Like the other calls on archives, it needs an operator's token.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	return c.download(ctx, w, "/v1/backup", nil)
+	_, err := c.download(ctx, w, "/v1/backup", nil, archive.ReadToEnd)
+	return err
 }
 
 // CarryOut writes an archive of what a partner was last known to lack, or with
 // all of everything shareable.
 func (c *Client) CarryOut(ctx context.Context, w io.Writer, partner string, all bool) error {
-	return c.download(ctx, w, "/v1/carry", url.Values{"partner": {partner}, "all": {strconv.FormatBool(all)}})
+	_, err := c.download(ctx, w, "/v1/carry", url.Values{"partner": {partner}, "all": {strconv.FormatBool(all)}}, archive.ReadToEnd)
+	return err
 }
 
 // Restore adds a backup to what the network holds. After an error, Loaded says

@@ -6,6 +6,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"entente/internal/answer"
 )
@@ -17,33 +20,77 @@ func WithHomeOnly() ReadOption { return Param("home_only", "true") }
 // off is an error, never a short file. Show the warnings to whoever asked: they say
 // what was left out as home-only, and which parts of the filter nothing passes.
 func (c *Client) Export(ctx context.Context, w io.Writer, format string, options ...ReadOption) (warnings []string, err error) {
-	header, err := c.downloadWithHeader(ctx, w, "/v1/export", query(options, Param("format", format)))
+	readToEnd := readJSON
+	if format != "geojson" {
+		readToEnd = func(io.Reader) error { return nil } // CSV has no mark at its end
+	}
+	header, err := c.download(ctx, w, "/v1/export", query(options, Param("format", format)), readToEnd)
 	return header.Values(answer.WarningHeader), err
 }
 
 // Evidence copies a thing's signed evidence bundle to w.
 func (c *Client) Evidence(ctx context.Context, w io.Writer, thing string, options ...ReadOption) error {
-	return c.download(ctx, w, "/v1/evidence", query(options, About(thing)))
+	_, err := c.download(ctx, w, "/v1/evidence", query(options, About(thing)), readJSON)
+	return err
 }
 
 // Prov copies a thing's lineage to w, as W3C PROV-JSON.
 func (c *Client) Prov(ctx context.Context, w io.Writer, thing string, options ...ReadOption) error {
-	return c.download(ctx, w, "/v1/prov", query(options, About(thing)))
-}
-
-func (c *Client) download(ctx context.Context, w io.Writer, path string, q url.Values) error {
-	_, err := c.downloadWithHeader(ctx, w, path, q)
+	_, err := c.download(ctx, w, "/v1/prov", query(options, About(thing)), readJSON)
 	return err
 }
 
-func (c *Client) downloadWithHeader(ctx context.Context, w io.Writer, path string, q url.Values) (http.Header, error) {
-	r, err := c.call(ctx, &request{method: http.MethodGet, path: path, query: q, streamed: true})
+func readJSON(r io.Reader) error {
+	return jsontext.NewDecoder(r, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)).SkipValue()
+}
+
+// download copies an answer to w. readToEnd sees it pass, and says if it is not whole: a proxy may make one that broke off look finished.
+func (c *Client) download(ctx context.Context, w io.Writer, path string, q url.Values, readToEnd func(io.Reader) error) (http.Header, error) {
+	r, err := c.stream(ctx, path, q)
 	if err != nil {
 		return nil, err
 	}
 	defer r.stream.Close()
-	if _, err := io.Copy(w, r.stream); err != nil {
+	if err = readToEnd(io.TeeReader(r.stream, w)); err == nil {
+		_, err = io.Copy(w, r.stream)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("copy %s: %w", path, err)
 	}
 	return r.header, nil
+}
+
+// stream makes a GET whose answer is read as it comes. A read fails once it has waited for twice the client's timeout.
+func (c *Client) stream(ctx context.Context, path string, q url.Values) (reply, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	r, err := c.call(ctx, &request{method: http.MethodGet, path: path, query: q, streamed: true})
+	if err != nil {
+		cancel(nil)
+		return r, err
+	}
+	r.stream = &watchedStream{r.stream, 2 * c.timeout, cancel}
+	return r, nil
+}
+
+var errSilent = fmt.Errorf("the store fell silent in the middle of its answer: %w", context.DeadlineExceeded)
+
+// A watchedStream counts only the time that its reader spends waiting, so a slow reader is not cut off.
+type watchedStream struct {
+	io.ReadCloser
+	patience time.Duration
+	cancel   context.CancelCauseFunc
+}
+
+func (s *watchedStream) Read(p []byte) (int, error) {
+	timer := time.AfterFunc(s.patience, func() { s.cancel(errSilent) })
+	n, err := s.ReadCloser.Read(p)
+	if !timer.Stop() && err != nil {
+		err = errSilent
+	}
+	return n, err
+}
+
+func (s *watchedStream) Close() error {
+	defer s.cancel(nil)
+	return s.ReadCloser.Close()
 }

@@ -163,7 +163,7 @@ func (c *Client) export(ctx context.Context, path string, q url.Values, open fun
 	// Nothing is yielded until this much has come, so a short stream fails over like any call.
 	const head = 64 << 10
 	for try := 1; ; try++ {
-		r, err := c.call(ctx, &request{method: http.MethodGet, path: path, query: q, streamed: true})
+		r, err := c.stream(ctx, path, q)
 		if err != nil {
 			return err
 		}

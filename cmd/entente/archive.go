@@ -136,9 +136,6 @@ type carryExportCmd struct {
 }
 
 func (c *carryExportCmd) Run(ctx context.Context) error {
-	if _, err := readExtent(c.File); err == nil {
-		return fmt.Errorf("%s is a backup, which a file for a partner must not replace; give another name", c.File)
-	}
 	api, err := c.connect()
 	if err != nil {
 		return err

@@ -37,11 +37,13 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	}
 	var kept error
 	path := c.File
-	err = writeWholeAs(path, func(w io.Writer) error { return api.Backup(ctx, w) }, func(draft string) string {
-		if why := supersedes(draft, c.File); why != nil {
-			path += time.Now().UTC().Format(".20060102T150405Z")
-			kept = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file; if not, move it away", c.File, why)
+	err = writeWholeAs(path, func(w io.Writer) error { return api.Backup(ctx, w) }, func(draft, target string) string {
+		why := supersedes(draft, target)
+		if why == nil {
+			return target
 		}
+		path = target + time.Now().UTC().Format(".20060102T150405Z")
+		kept = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file; if not, move it away", c.File, why)
 		return path
 	})
 	if err != nil {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -9,15 +11,48 @@ import (
 	"entente/internal/host"
 )
 
-// writeWhole replaces a file only once write has succeeded.
+// writeWhole replaces a file only once write has succeeded, and never a backup.
 func writeWhole(path string, write func(io.Writer) error) error {
-	return writeWholeAs(path, write, func(string) string { return path })
+	return writeWholeAs(path, func(w io.Writer) error {
+		if _, err := readExtent(path); err == nil {
+			return fmt.Errorf("%s is a backup, which another kind of file must not replace; give another name", path)
+		}
+		return write(w)
+	}, func(_, target string) string { return target })
 }
 
-// writeWholeAs writes a draft beside path, and then lets name look at it and choose its name.
-func writeWholeAs(path string, write func(io.Writer) error, name func(draft string) string) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file", path)
+// linkTarget follows symbolic links to the file that path stands for, which need not exist yet.
+func linkTarget(path string) (string, error) {
+	const mostLinks = 40
+	for range mostLinks {
+		// Cleaning a ".." that follows a link would lead elsewhere, so nothing here joins paths before they are resolved.
+		dir, name := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(cmp.Or(dir, "."))
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(dir, name)
+		if info, err := os.Lstat(path); err != nil || info.Mode()&os.ModeSymlink == 0 {
+			return path, nil //nolint:nilerr // it is new, or writing it will say what is wrong
+		}
+		if path, err = os.Readlink(path); err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(path) {
+			path = dir + string(filepath.Separator) + path
+		}
+	}
+	return "", errors.New("too many symbolic links")
+}
+
+// writeWholeAs writes a draft beside the target of a path, and then lets name look at it and choose its name.
+func writeWholeAs(given string, write func(io.Writer) error, name func(draft, target string) string) error {
+	if info, err := os.Stat(given); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", given)
+	}
+	path, err := linkTarget(given)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", given, err)
 	}
 	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
@@ -31,7 +66,7 @@ func writeWholeAs(path string, write func(io.Writer) error, name func(draft stri
 	if err := draft.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(draft.Name(), name(draft.Name())); err != nil {
+	if err := os.Rename(draft.Name(), name(draft.Name(), path)); err != nil {
 		return err
 	}
 	return host.Dir(filepath.Dir(path)).Sync() // the drive may be pulled as soon as the command ends

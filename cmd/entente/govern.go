@@ -17,6 +17,7 @@ type governed struct {
 	URL     []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
 
 	voids bool // the command voids each of a key's documents that it has not seen
+	final bool // it cannot be undone, so it must know all that a majority knows
 }
 
 // change brings the folder up to date, runs act, then saves and publishes the
@@ -46,7 +47,7 @@ func (g *governed) read(ctx context.Context, look func(*found.Session) error) er
 	}
 	defer s.Close()
 	if !g.Offline {
-		if err := s.Fetch(ctx, g.URL, g.voids); err != nil {
+		if err := s.Fetch(ctx, g.URL, g.voids || g.final); err != nil {
 			if g.voids {
 				return fmt.Errorf("%w; nothing was changed; --offline would void what the key has signed that this folder lacks, revocations included", err)
 			}

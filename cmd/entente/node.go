@@ -222,7 +222,7 @@ Examples:
 }
 
 func (c *nodeRetireCmd) Run(ctx context.Context) error {
-	c.voids = c.Stolen
+	c.voids, c.final = c.Stolen, true
 	return c.change(ctx, func(n *found.Network) (string, error) {
 		if !c.Stolen && !c.Abandon && !n.InUse(c.Name) && slices.ContainsFunc(n.State.Keys(), func(key charter.Key) bool {
 			return key.Node == c.Name && mustHandOver(n, key)

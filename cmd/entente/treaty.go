@@ -137,6 +137,7 @@ func (g *governed) vote(ctx context.Context, path string, act func(n *found.Netw
 	if err != nil {
 		return err
 	}
+	g.final = true
 	return g.change(ctx, func(n *found.Network) (string, error) {
 		if err := act(n, text); err != nil {
 			return "", err

@@ -18,7 +18,7 @@ type carryQuery struct {
 
 // An upload is a request whose body is read as it comes.
 type upload struct {
-	Damaged bool `query:"damaged" doc:"This is a part of an archive, and some of an earlier part was left out. It then ends no loss."`
+	Damaged bool `query:"damaged" doc:"This is a part of an archive, and some of an earlier part was left out. It then ends no loss, and moves no import point."`
 	body    io.Reader
 }
 

@@ -119,6 +119,12 @@ func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (clien
 	for _, d := range in.Body.Documents {
 		documents = append(documents, d)
 	}
+	// A rotation is weighed against all that the network holds, and not only what this store has heard.
+	if s.Board.State().Rotates(documents) {
+		if err := s.Store.GatherDocuments(ctx); err != nil {
+			return client.Published{}, fmt.Errorf("documents: %w", err)
+		}
+	}
 	if len(s.Board.State().Rivals(documents)) > 0 {
 		return client.Published{}, problem(http.StatusConflict,
 			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")

@@ -56,6 +56,22 @@ func NewReader(r io.Reader) (*Reader, error) {
 	return a, nil
 }
 
+// ReadToEnd says why an archive is not whole, and as its maker signed it. It needs no key.
+func ReadToEnd(r io.Reader) error {
+	a, err := NewReader(r)
+	for err == nil {
+		_, err = a.NextFrame()
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	if a.Label.Key == nil {
+		return nil // format 1 has no signature
+	}
+	_, err = a.Maker()
+	return err
+}
+
 // Offset returns the number of bytes read so far.
 func (a *Reader) Offset() int64 { return a.offset }
 

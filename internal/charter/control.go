@@ -118,9 +118,9 @@ func (s *State) Pauses() (docs []Document) {
 }
 
 // Withholds reports whether no member may pass on a network's records to a partner: it
-// has paused that partner, or was left out of the treaty before the partner joined.
+// has paused that partner, or was left behind without its signature and never had a treaty with it.
 func (s *State) Withholds(origin, partner string) bool {
-	if agreed := s.audiences[origin]; agreed != nil && agreed.Member(partner) == nil {
+	if s.confined[origin] && !s.signedTogether(origin, partner) {
 		return true
 	}
 	return slices.ContainsFunc(s.controls[controlKey{kindPause, origin, partner}], func(c *control) bool { return c.Paused })

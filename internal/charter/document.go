@@ -132,6 +132,11 @@ type Held struct {
 // Governs reports whether the document is anything but a Statement.
 func (h Held) Governs() bool { return h.Kind != kindStatement && h.Kind != kindMemo }
 
+// OfTreaty reports whether the document is a treaty's text, or a signature or refusal of one.
+func (h Held) OfTreaty() bool {
+	return h.Kind == kindTreaty || h.Kind == kindSignature || h.Kind == kindRefusal
+}
+
 func (e *entry) rules() *kind { return &kinds[e.rank] }
 
 func (e *entry) refuse(err error) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"entente/internal/placement"
 	"entente/internal/trust"
 )
 
@@ -15,12 +16,64 @@ import (
 
 // Admit is Add for documents that no home store has vouched for. It also leaves
 // out a rival of a rotation that is held, whatever a replaced root has signed
-// without its successor's word, and what is past a budget.
-func (s *State) Admit(docs ...Document) (*State, error) { return s.add(docs, atDoor) }
+// without its successor's word, what is past a budget, and a rotation that is ErrBehind.
+func (s *State) Admit(docs ...Document) (*State, error) { return s.admit(docs, atDoor) }
+
+func (s *State) admit(docs []Document, by way) (*State, error) {
+	next, refused := s.add(docs, by)
+	why := s.undoneBy(next)
+	if why == nil {
+		return next, refused
+	}
+	next, _ = s.add(slices.DeleteFunc(slices.Clone(docs), s.isNewRotation), by) // what the new root has signed is refused for the same reason
+	return next, why
+}
+
+// Rotates reports whether any of docs is a rotation of home's root that is not held.
+func (s *State) Rotates(docs []Document) bool { return slices.ContainsFunc(docs, s.isNewRotation) }
+
+func (s *State) isNewRotation(doc Document) bool {
+	if s.Has(doc.ID()) {
+		return false
+	}
+	c, err := doc.Open()
+	return err == nil && c.Kind == trust.KindRotation && c.Anchor == s.home
+}
+
+// ErrBehind means that a rotation of home's root was signed in a folder that had not heard of something on which the network depends.
+var ErrBehind = errors.New("the root was rotated in a folder that was behind")
+
+// undoneBy says what a rotation that next has gained would undo, and no store could sign again.
+func (s *State) undoneBy(next *State) error {
+	before, after := s.parties[s.home], next.parties[s.home]
+	if before.root == after.root {
+		return nil
+	}
+	for _, h := range s.Held() {
+		if e := s.held[h.ID]; e.Anchor == s.home && before.roots[e.signer] && !before.disowns(e) && after.disowns(e) && s.dependsOn(e) {
+			return fmt.Errorf("%w, and would void a document of the kind %q that is in use; "+
+				"replace that folder's documents with a store's, rotate again, and sign again whatever the new root has signed", ErrBehind, e.Kind)
+		}
+	}
+	return nil
+}
+
+func (s *State) dependsOn(e *entry) bool {
+	switch b := e.body.(type) {
+	case *layout, *addresses:
+		return true
+	case *credential:
+		key, _ := s.Key(s.Home(), b.Key.ID())
+		return !key.Retired && slices.ContainsFunc(s.MapsAhead(), func(m *placement.Map) bool { _, ok := m.Node(b.Node); return ok })
+	case *control:
+		return controlKinds[e.Kind] == kindPause && !s.Paused(b.Partner) && slices.Contains(s.standing(kindPause, b.Partner), b)
+	}
+	return false
+}
 
 // AddShared is Admit for documents that came from another network. It also leaves
 // out those that never cross a link.
-func (s *State) AddShared(docs ...Document) (*State, error) { return s.add(docs, overLink) }
+func (s *State) AddShared(docs ...Document) (*State, error) { return s.admit(docs, overLink) }
 
 // A way is how documents came.
 type way int

@@ -1,5 +1,7 @@
 package charter
 
+import "slices"
+
 // GoverningDocuments returns the shared documents that verdicts rest on. It leaves
 // out drafts that never came into force, and networks that never joined. With
 // homeOnly, it also has the names of the sources that were revoked under an alias.
@@ -18,6 +20,6 @@ func (s *State) GoverningDocuments(homeOnly bool) []Document {
 		default:
 			return h.Shared && s.members[h.Anchor.Network] == h.Anchor
 		}
-		return draft != nil && (draft.Status == InForce || draft.Status == Superseded)
+		return slices.Contains(s.history, draft)
 	})
 }

@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"reflect"
@@ -15,6 +16,7 @@ import (
 // and limits. A root that was offline cannot have known of them. Nothing that
 // allows more is signed again, so a thief gains nothing by this but what it had already.
 // A map that was settled stays so, since old copies have been deleted on that word.
+// A loss stays declared, and one that had ended stays ended.
 func (s *State) Reinstate(by trust.Signer, once []Document) (docs []Document) {
 	var controls []*entry
 	names := map[string][]string{}
@@ -35,7 +37,7 @@ func (s *State) Reinstate(by trust.Signer, once []Document) (docs []Document) {
 					names[e.Kind] = append(names[e.Kind], name)
 				}
 			}
-		case *settled, *homeRevocation:
+		case *settled, *homeRevocation, *Loss, *lossEnd:
 			if !slices.ContainsFunc(s.byKind[e.Kind], func(o *entry) bool { return o.Anchor == s.home && reflect.DeepEqual(o.body, b) }) {
 				docs = append(docs, by.Document(e.Kind, b))
 			}
@@ -64,11 +66,25 @@ func (c control) again(by trust.Signer, kind string) Document {
 	return by.Document(kind, c)
 }
 
-// SharePauses signs again, for relays to see, each pause that stands only in the first format, which stayed home.
+// SharePauses keeps a copy for relays to see of each pause in the first format, which stayed home.
+// It signs the copy, and ends it when a later turn has taken the pause's place.
 func (s *State) SharePauses(by trust.Signer) (docs []Document) {
 	for _, partner := range s.partners {
-		if standing := s.standing(kindPause, partner); len(standing) == 1 && standing[0].Turn > 0 && standing[0].Paused {
-			docs = append(docs, standing[0].again(by, kindPause))
+		standing := s.standing(kindPause, partner)
+		i := slices.IndexFunc(standing, func(c *control) bool { return c.Turn > 0 })
+		if i < 0 {
+			continue
+		}
+		next := *standing[i]
+		for _, c := range standing {
+			var turn int32
+			if _, err := fmt.Sscanf(c.Nonce, "turn %d", &turn); err == nil && turn < next.Turn {
+				next.Replaces = append(next.Replaces, c.Nonce)
+			}
+		}
+		if slices.Sort(next.Replaces); len(next.Replaces) > 0 || len(standing) == 1 && next.Paused {
+			next.Turn, next.Replaces = 0, slices.Compact(next.Replaces)
+			docs = append(docs, by.Document(kindPause, next))
 		}
 	}
 	return docs

@@ -3,6 +3,7 @@ package charter
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -72,18 +73,33 @@ func (s *State) readDraft(text []byte) (*treatyText, error) {
 		return nil, errors.New("it is not UTF-8")
 	}
 	// A text proves itself by its digest, so an unknown network's copy will do.
-	parent := s.texts()[t.treaty.Parent]
+	texts := s.texts()
 	for _, e := range s.waiting {
-		if other, ok := e.body.(*treatyText); ok && other.digest == t.treaty.Parent {
-			parent = other
+		if other, ok := e.body.(*treatyText); ok {
+			texts[other.digest] = other
 		}
 	}
-	signers, err := t.signers(parent)
+	signers, err := t.signers(texts[t.treaty.Parent])
 	if err != nil {
 		return nil, err
 	}
 	if !slices.Contains(signers, s.home) {
 		return nil, fmt.Errorf("it does not name %s with its root key, %s", s.Home(), s.home)
 	}
-	return t, nil
+	return t, s.checkNames(t, texts)
+}
+
+// checkNames says why a draft would give one name to two networks. Records, seals and
+// revocations are kept for ever under the name alone, so the second would take over the first one's.
+func (s *State) checkNames(t *treatyText, texts map[string]*treatyText) error {
+	known := maps.Clone(s.members)
+	for ; t != nil; t = texts[t.treaty.Parent] {
+		for _, a := range t.anchors {
+			if other, named := known[a.Network]; named && other != a {
+				return fmt.Errorf("the name %s has belonged to a member with another root key; a network that is founded again needs a new name", a.Network)
+			}
+			known[a.Network] = a
+		}
+	}
+	return nil
 }

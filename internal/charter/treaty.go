@@ -86,8 +86,10 @@ type treaties struct {
 	members  map[string]trust.Anchor // home, and all who are or were members
 	others   []string                // members but home, sorted
 	partners []string
-	// audiences has, for each member that was left out without its signature, those whom it had agreed to share with.
-	audiences   map[string]*treaty.Treaty
+	// history has the treaty in force, its ancestors, and those that bound home before it joined them, by version.
+	history []*Draft
+	// confined has the former members that never agreed to go on sharing with whoever joins.
+	confined    map[string]bool
 	budgetScale int // the highest of the treaty in force and its ancestors
 }
 
@@ -227,7 +229,7 @@ func (s *State) deriveTreaties() {
 }
 
 func (s *State) deriveLineage() {
-	s.members, s.audiences = map[string]trust.Anchor{s.Home(): s.home}, map[string]*treaty.Treaty{}
+	s.members, s.confined = map[string]trust.Anchor{s.Home(): s.home}, map[string]bool{}
 	if s.inForce == nil {
 		return
 	}
@@ -236,19 +238,17 @@ func (s *State) deriveLineage() {
 			d.Status = Overtaken
 		}
 	}
-	for d := s.inForce; d != nil; d = s.Draft(d.Treaty.Parent) {
+	var child *Draft
+	for d := s.inForce; d != nil; child, d = d, s.Draft(d.Treaty.Parent) {
 		d.Status, s.budgetScale = Superseded, max(s.budgetScale, d.Treaty.BudgetScale)
-		for _, network := range d.Without {
-			if _, back := s.members[network]; !back {
-				s.audiences[network] = s.Draft(d.Treaty.Parent).Treaty
-			}
-		}
-		for _, a := range d.text.anchors {
-			if _, named := s.members[a.Network]; !named {
-				s.members[a.Network] = a
-			}
+		s.takeIntoHistory(d, func(network string) bool { return child == nil || slices.Contains(child.Signed, network) })
+	}
+	for _, last := range slices.Backward(s.drafts) {
+		for d := last; last.complete && d != nil && !slices.Contains(s.history, d); d = s.Draft(d.Treaty.Parent) {
+			s.takeIntoHistory(d, func(string) bool { return false })
 		}
 	}
+	s.history = slices.DeleteFunc(slices.Clone(s.drafts), func(d *Draft) bool { return !slices.Contains(s.history, d) })
 	s.inForce.Status = InForce
 	s.others = slices.DeleteFunc(slices.Sorted(maps.Keys(s.members)), func(network string) bool { return network == s.Home() })
 	if slices.Contains(s.inForce.text.anchors, s.home) {
@@ -259,6 +259,26 @@ func (s *State) deriveLineage() {
 		}
 		slices.Sort(s.partners)
 	}
+}
+
+// takeIntoHistory is called for the newest first. agreed says which of a treaty's members signed what came after it.
+func (s *State) takeIntoHistory(d *Draft, agreed func(network string) bool) {
+	s.history = append(s.history, d)
+	for _, a := range d.text.anchors {
+		if _, named := s.members[a.Network]; !named {
+			s.members[a.Network], s.confined[a.Network] = a, !agreed(a.Network)
+		}
+	}
+}
+
+// signedTogether reports whether a treaty of the history has had both networks as members.
+func (s *State) signedTogether(a, b string) bool {
+	return slices.ContainsFunc(s.history, func(d *Draft) bool { return d.Treaty.Member(a) != nil && d.Treaty.Member(b) != nil })
+}
+
+// SignedWith reports whether another network is or once was home's partner.
+func (s *State) SignedWith(network string) bool {
+	return network != s.Home() && s.signedTogether(s.Home(), network)
 }
 
 // Treaty returns the treaty in force, or nil before any.

@@ -2,6 +2,7 @@ package found
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,23 +38,46 @@ func (n *Network) PublicFile() string { return n.Name() + ".public" }
 // NodeFolder returns where Save puts a node's folder.
 func NodeFolder(dir, name string) string { return filepath.Join(dir, nodesDir, name) }
 
-// Save writes the network's folder, and in it the folder of each node.
+// Save writes the network's folder, and in it the folder of each node. Wherever it is cut short, every
+// key is on disk before a document needs it, and no node's folder has a document that the network's lacks.
 func (n *Network) Save(dir string) error {
-	err := writeFiles(dir,
-		file{rootKeyFile(len(n.State.Rotations())), n.Root.PrivatePEM()},
-		file{caKeyFile, n.CA.Private}, file{CAFile, n.CA.Public})
-	// A node's key is safe on disk before the map that needs it.
-	for name, node := range n.Nodes {
-		err = errors.Join(err, node.Save(NodeFolder(dir, name)))
-	}
-	if err != nil {
+	if err := n.saveRootKey(dir); err != nil {
 		return err
 	}
-	return writeFiles(dir,
+	if err := writeFiles(dir, file{caKeyFile, n.CA.Private}, file{CAFile, n.CA.Public}); err != nil {
+		return err
+	}
+	for name, node := range n.Nodes {
+		if err := node.saveKeys(NodeFolder(dir, name)); err != nil {
+			return err
+		}
+	}
+	err := writeFiles(dir,
 		file{documentsFile, trust.Join(n.State.Documents())},
 		file{n.PublicFile(), trust.Join(n.Public())},
 		file{TokenFile, []byte(n.OperatorToken() + "\n")},
 		file{PublicKeyFile, []byte(n.Root.Anchor().String() + "\n")})
+	if err != nil {
+		return err
+	}
+	for name, node := range n.Nodes {
+		err = errors.Join(err, node.saveDocuments(NodeFolder(dir, name)))
+	}
+	return err
+}
+
+// saveRootKey keeps under another name any key that it replaces. That one's rotation never reached
+// this folder's documents, or was taken out of them, but may have reached a node.
+func (n *Network) saveRootKey(dir string) error {
+	files := []file{{rootKeyFile(len(n.State.Rotations())), n.Root.PrivatePEM()}}
+	old, err := os.ReadFile(filepath.Join(dir, files[0].name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil && !bytes.Equal(old, files[0].bytes) {
+		files = []file{{fmt.Sprintf("root-unused-%.8x.key", sha256.Sum256(old)), old}, files[0]}
+	}
+	return writeFiles(dir, files...)
 }
 
 // Load reads what Save wrote.

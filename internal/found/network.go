@@ -161,13 +161,18 @@ func (n *Network) Rekey(name string) error {
 	if err != nil {
 		return err
 	}
-	node.Identity = id
+	node.Identity, node.replaces = id, nil
+	for _, key := range n.State.Keys() {
+		if key.Node == name {
+			node.replaces = append(node.replaces, key.Key.ID().String())
+		}
+	}
 	return n.Add(id.Proof.Documents...)
 }
 
 // Retire shuts out a node's keys, and returns how many. Of a node that is in
-// use it spares the key in its folder, which Rekey made. A stolen key's tokens
-// become void too.
+// use it spares the key in its folder, which Rekey must have made after the others.
+// A stolen key's tokens become void too.
 func (n *Network) Retire(name string, stolen bool) (int, error) {
 	node := n.Nodes[name]
 	if n.InUse(name) && node == nil && !stolen {
@@ -175,10 +180,15 @@ func (n *Network) Retire(name string, stolen bool) (int, error) {
 	}
 	var docs []charter.Document
 	for _, key := range n.State.Keys() {
-		spared := n.InUse(name) && node != nil && node.Identity.PublicKey() == key.Key
-		if key.Node == name && !spared && (!key.Retired || stolen && !key.Stolen) {
-			docs = append(docs, n.State.Retire(n.Root, key.Key, stolen))
+		sparing := n.InUse(name) && node != nil
+		if key.Node != name || sparing && node.Identity.PublicKey() == key.Key || key.Retired && (!stolen || key.Stolen) {
+			continue
 		}
+		if sparing && !key.Retired && !slices.Contains(node.replaces, key.Key.ID().String()) {
+			return 0, fmt.Errorf("%s has the key %s, which may be newer than the one in this folder: retire from the folder that made it, "+
+				"or rekey the node from this one first", name, key.Key.ID())
+		}
+		docs = append(docs, n.State.Retire(n.Root, key.Key, stolen))
 	}
 	switch {
 	case len(docs) == 0 && n.InUse(name):

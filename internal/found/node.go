@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -22,6 +23,7 @@ const (
 	configFile    = "node.toml"
 	nodeKeyFile   = "node.key" // the private key and then its proof, so that both change at once
 	documentsFile = "documents"
+	replacesFile  = "replaces" // Node.replaces, one to a line
 	apiCertFile   = "api.pem"
 	apiKeyFile    = "api.key"
 )
@@ -32,6 +34,8 @@ type Node struct {
 	Identity    *trust.Identity
 	Documents   []charter.Document // the first ones; the rest come from peers
 	Certificate *trust.Certificate // of the public API; nil for plain HTTP on loopback
+
+	replaces []string // the IDs of the keys that the node had when Rekey made this one
 }
 
 func (n *Node) check() error {
@@ -89,6 +93,8 @@ func loadNode(folder string) (*Node, error) {
 	if n.Identity, err = trust.LoadIdentity(files[nodeKeyFile], trust.Split(proof)); err != nil {
 		return nil, fmt.Errorf("%s: %w", nodeKeyFile, err)
 	}
+	replaces, _ := os.ReadFile(filepath.Join(folder, replacesFile)) // without it, Retire refuses
+	n.replaces = append(n.replaces, strings.Fields(string(replaces))...)
 	if _, err := os.Stat(filepath.Join(folder, apiCertFile)); !errors.Is(err, fs.ErrNotExist) {
 		if files, err = readFiles(folder, apiCertFile, apiKeyFile); err != nil {
 			return nil, err
@@ -98,15 +104,28 @@ func loadNode(folder string) (*Node, error) {
 	return n, n.check()
 }
 
-// Save writes the node's folder. It leaves alone a node.toml that already says
-// the same, which keeps an operator's comments.
+// Save writes the node's folder.
 func (n *Node) Save(folder string) error {
+	if err := n.saveKeys(folder); err != nil {
+		return err
+	}
+	return n.saveDocuments(folder)
+}
+
+func (n *Node) saveDocuments(folder string) error {
+	return writeFiles(folder, file{documentsFile, trust.Join(n.Documents)})
+}
+
+// saveKeys writes all but the documents. It leaves alone a node.toml that already says
+// the same, which keeps an operator's comments.
+func (n *Node) saveKeys(folder string) error {
 	if err := n.check(); err != nil {
 		return fmt.Errorf("node %s: %w", n.Node, err)
 	}
-	files := []file{
-		{nodeKeyFile, append(n.Identity.PrivatePEM(), trust.Join(n.Identity.Proof.Documents)...)},
-		{documentsFile, trust.Join(n.Documents)},
+	files := []file{{nodeKeyFile, append(n.Identity.PrivatePEM(), trust.Join(n.Identity.Proof.Documents)...)}}
+	// It follows the key, or it would have the old key spared and a newer one retired.
+	if len(n.replaces) > 0 {
+		files = append(files, file{replacesFile, []byte(strings.Join(n.replaces, "\n") + "\n")})
 	}
 	if n.Certificate != nil {
 		files = append(files, file{apiKeyFile, n.Certificate.Private}, file{apiCertFile, n.Certificate.Public})

@@ -41,7 +41,7 @@ type Session struct {
 	first *trust.Root // the root when the session began
 
 	urls []string
-	live map[trust.DocumentID]bool // what the running network holds
+	live map[trust.DocumentID]bool // what the store that answered holds
 }
 
 // Begin loads a folder, and keeps other commands out of it until Close.
@@ -168,7 +168,7 @@ func (s *Session) Silent(ctx context.Context) (nodes []string, err error) {
 	return nodes, err
 }
 
-// Commit saves the folder. After Fetch, it then publishes what the running network lacks.
+// Commit saves the folder. After Fetch, it then sees that a majority of the stores have all that the folder has decided.
 func (s *Session) Commit(ctx context.Context) error {
 	if s.Root != s.first {
 		tokens := strings.Join(append(s.formerTokens(), commandToken(s.first)), "\n")
@@ -186,8 +186,19 @@ func (s *Session) Commit(ctx context.Context) error {
 }
 
 func (s *Session) publish(ctx context.Context) error {
-	missing := slices.DeleteFunc(s.State.Documents(), func(doc trust.Document) bool { return s.live[doc.ID()] })
-	return s.call(func(api *client.Client) error { return Publish(ctx, api, missing) })
+	unsure := s.Unconfirmed(func(id trust.DocumentID) bool { return s.live[id] })
+	return s.call(func(api *client.Client) error { return Publish(ctx, api, unsure) })
+}
+
+// Unconfirmed returns the documents to publish, given those that one store has shown. That is no
+// proof that a majority holds them, so whatever governs the network is published again.
+func (n *Network) Unconfirmed(shown func(trust.DocumentID) bool) (docs []trust.Document) {
+	for _, h := range n.State.Held() {
+		if !shown(h.ID) || h.Governs() && h.Anchor == n.State.Anchor() || h.OfTreaty() {
+			docs = append(docs, h.Document)
+		}
+	}
+	return docs
 }
 
 // Publish hands documents to a running network, those that others depend on first.

@@ -28,8 +28,8 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) error {
 // Carry writes an archive of the shareable records that a partner's last known
 // inventory lacks, or of all of them.
 func (s *Store) Carry(ctx context.Context, w io.Writer, partner string, all bool) error {
-	if !slices.Contains(s.Board.State().Others(), partner) {
-		return fmt.Errorf("%w: partner: %s has no treaty in force with %.70q", rpc.ErrRefused, s.home, partner)
+	if !s.Board.State().SignedWith(partner) {
+		return fmt.Errorf("%w: partner: %s has no treaty in force with %.70q, and never had one", rpc.ErrRefused, s.home, partner)
 	}
 	theirs := inventory.Held{}
 	if !all {
@@ -56,10 +56,7 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 		return err
 	}
 	for _, l := range listings {
-		// Carrying home's own records to a paused partner is its operator's choice. Carrying a third network's is not.
-		allowed := slices.DeleteFunc(omit.Lacks(l.Spans), func(span frontier.Span) bool {
-			return !s.isHome(span.Log) && s.Board.State().Withholds(span.Log.Origin, partner)
-		})
+		allowed := slices.DeleteFunc(omit.Lacks(l.Spans), func(span frontier.Span) bool { return !s.mayCarry(span.Log.Origin, partner) })
 		for _, spans := range inventory.ByPartition(allowed) {
 			if err := out.blocks(ctx, l.Store, spans); err != nil {
 				return err
@@ -71,11 +68,19 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 	}
 	// Those of third networks go along, so that their import points can too.
 	for _, v := range append(s.partnerInventories(), own) {
-		if v.Subject.Network != partner && v.Verify(out.told) == nil {
+		if v.Subject.Network != partner && s.mayCarry(v.Subject.Network, partner) && v.Verify(out.told) == nil {
 			_ = out.Write(archive.Entry{Inventory: v}) // Close reports it
 		}
 	}
 	return out.Close()
+}
+
+// mayCarry reports whether a file for a partner may have an origin's records. A backup, which is for none, has all.
+// Carrying home's own to a paused or former partner is its operator's choice. Carrying a third network's is not.
+func (s *Store) mayCarry(origin, partner string) bool {
+	state := s.Board.State()
+	return partner == "" || origin == s.home || origin == partner ||
+		slices.Contains(state.Partners(), partner) && !state.Withholds(origin, partner)
 }
 
 // An archiver writes one archive.

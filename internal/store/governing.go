@@ -61,8 +61,13 @@ func (s *Store) runGoverning() {
 func (s *Store) signOwed() {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
+	// A store that was away may hold a pause that has ended since.
+	mayShare := len(s.Board.State().SharePauses(s.Identity)) > 0 && s.GatherDocuments(ctx) == nil
 	state := s.Board.State()
-	docs := state.SharePauses(s.Identity)
+	var docs []charter.Document
+	if mayShare {
+		docs = state.SharePauses(s.Identity)
+	}
 	for _, name := range state.Undisclosed() {
 		docs = append(docs, state.Disclosure(s.Identity, name, s.governing.meter.Shares(name))...)
 	}

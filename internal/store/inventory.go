@@ -10,7 +10,9 @@ import (
 
 	"entente/internal/charter"
 	"entente/internal/frontier"
+	"entente/internal/host"
 	"entente/internal/inventory"
+	"entente/internal/record"
 	"entente/internal/rpc"
 )
 
@@ -197,8 +199,9 @@ func (s *Store) serveInventory(ctx context.Context, req inventoryRequest) (*inve
 
 // A listing is what one store holds of the partitions that it answered for.
 type listing struct {
-	Store string
-	Spans []frontier.Span
+	Store      string
+	Partitions []record.Partition
+	Spans      []frontier.Span
 }
 
 func (s *Store) listQuery() Query[inventory.Scope, listing] {
@@ -206,7 +209,7 @@ func (s *Store) listQuery() Query[inventory.Scope, listing] {
 		out := listing{Store: s.name}
 		for _, shard := range shards {
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
-			out.Spans = append(out.Spans, held.Minus(nil)...)
+			out.Partitions, out.Spans = append(out.Partitions, shard.Partition), append(out.Spans, held.Minus(nil)...)
 		}
 		return out, nil
 	}}
@@ -220,6 +223,9 @@ func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inve
 		return nil, nil, err
 	}
 	listings, _, err := s.listQuery().Ask(ctx, s, nil, false, scope)
+	if err == nil && scope == inventory.Whole {
+		listings, err = s.listAtMajorities(ctx, listings)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -228,4 +234,42 @@ func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inve
 		spans = append(spans, l.Spans...)
 	}
 	return inventory.Sign(s.Identity, inventory.Subject{Network: s.home, Scope: scope}, now.Era, now.Earliest, spans), listings, nil
+}
+
+// listAtMajorities adds listings of every log until a majority of each partition's replicas have given one, since the
+// barrier covers only what was saved at home. Each span is left in the first listing that has it.
+func (s *Store) listAtMajorities(ctx context.Context, listings []listing) ([]listing, error) {
+	const patience = 20 * time.Second
+	for turn, start := 0, time.Now(); ; turn++ {
+		l := s.layout()
+		var silent [record.Partitions][]string
+		for p := range silent {
+			silent[p] = slices.Clone(l.now.Replicas(record.Partition(p)))
+		}
+		for _, heard := range listings {
+			for _, p := range heard.Partitions {
+				silent[p] = slices.DeleteFunc(silent[p], func(name string) bool { return name == heard.Store })
+			}
+		}
+		short := partitionsWhere(func(p record.Partition) bool {
+			return len(l.now.Replicas(p))-len(silent[p]) < majority(l.now.Replicas(p))
+		})
+		if len(short) == 0 {
+			break
+		}
+		if turn > 0 && (time.Since(start) > patience || !host.Sleep(ctx, 100*time.Millisecond)) {
+			return nil, fmt.Errorf("%w: a majority of the replicas of partition %d did not say what they have imported", rpc.ErrUnavailable, short[0])
+		}
+		more, _, err := s.listQuery().AskAt(ctx, s, func(p record.Partition) string { return silent[p][turn%len(silent[p])] }, short, false, inventory.Whole)
+		if err != nil {
+			return nil, err
+		}
+		listings = append(listings, more...)
+	}
+	listed := inventory.Held{}
+	for i := range listings {
+		listings[i].Spans = listed.Lacks(listings[i].Spans)
+		listed.Add(listings[i].Spans...)
+	}
+	return listings, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -85,11 +86,16 @@ func (u *unloader) refuse(why error) { u.result.Add(answer.Loaded{Refused: []str
 // documents leaves out, as an exchange with a partner does, those that do not count here.
 func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 	state := u.store.Board.State()
-	add := state.Admit
+	var next *charter.State
+	var refused error
 	if u.carried {
-		add = state.AddShared
+		next, refused = state.AddShared(docs...)
+	} else {
+		next, refused = state.Restore(u.store.Identity, docs...)
+		if err := u.store.unlessShutOut(state, next, refused); err != nil {
+			return err
+		}
 	}
-	next, refused := add(docs...)
 	if refused != nil {
 		u.store.Log.Warn("left out some documents of an archive", "error", refused)
 	}
@@ -104,6 +110,31 @@ func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 		u.store.documentsArrived("", "", added)
 	}
 	return err
+}
+
+// unlessShutOut fails if a backup's documents would shut out a store that is running, as
+// when the network was started again from an old copy of its folder.
+func (s *Store) unlessShutOut(now, restored *charter.State, refused error) error {
+	if errors.Is(refused, charter.ErrBehind) {
+		return fmt.Errorf("%w: the backup has a rotation of the root: %w", rpc.ErrRefused, refused)
+	}
+	live := map[string]bool{} // whether each store that has a key now keeps one
+	for _, key := range now.Keys() {
+		if after, _ := restored.Key(s.home, key.Key.ID()); !key.Retired && (key.Node != s.name || key.Key == s.Identity.PublicKey()) {
+			live[key.Node] = live[key.Node] || !after.Retired
+		}
+	}
+	var out []string
+	for _, node := range s.layout().now.Stores {
+		if keeps, has := live[node.Name]; has && !keeps && !s.peer(node.Name).dead() {
+			out = append(out, node.Name)
+		}
+	}
+	if len(out) > 0 {
+		return fmt.Errorf("%w: the backup retires the keys with which these stores run: %s; give each a new one with 'entente node rekey', restart it, and restore again",
+			rpc.ErrRefused, strings.Join(out, ", "))
+	}
+	return nil
 }
 
 func (u *unloader) block(ctx context.Context, b *block.Block) error {
@@ -202,7 +233,8 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 			return err
 		}
 	}
-	req := tallyRequest{*v, u.carried}
+	// What was left out may have been a revocation.
+	req := tallyRequest{*v, u.carried, u.damaged || len(u.result.Refused) > 0}
 	lacking, err := s.tallyAt(ctx, 0, req, of.Network == u.maker)
 	if err != nil || of.Network != u.maker {
 		return err
@@ -216,7 +248,7 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 	u.result.Lacking = lacking
 	if u.carried {
 		u.result.Order = s.describeOrder(of.Network, timeOf(v.Head))
-	} else if u.result.Lacking == 0 && len(u.result.Refused) == 0 && !u.damaged {
+	} else if u.result.Lacking == 0 && !req.Damaged {
 		if err := s.EndLoss(ctx, charter.Restored); !errors.Is(err, ErrNoLoss) {
 			return err
 		}
@@ -246,6 +278,7 @@ func (s *Store) tallyAt(ctx context.Context, replica int, req tallyRequest, pati
 type tallyRequest struct {
 	Inventory inventory.Inventory // verified
 	Carried   bool
+	Damaged   bool // some of its archive was left out, so it moves no import point
 }
 
 // tallyQuery returns how many records of an inventory are lacking. Where none of
@@ -260,13 +293,13 @@ func (s *Store) tallyQuery() Query[tallyRequest, int] {
 			p := shard.Partition
 			spans := s.ledger.Lacks(groups[p]...)
 			if origin != s.home {
-				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 {
+				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 && !req.Damaged {
 					s.advance(origin, p, losses[p], at, false)
 				}
 			}
 			lacking += frontier.Count(spans)
 		}
-		if origin != s.home && v.Subject.Scope == inventory.Shared {
+		if origin != s.home && v.Subject.Scope == inventory.Shared && !req.Damaged {
 			s.noteInventory(v)
 			s.saveInventories()
 			s.saveNotes()
