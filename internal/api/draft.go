@@ -8,7 +8,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/model/geometry"
-	"entente/internal/model/homeonly"
 	"entente/internal/record"
 	"entente/internal/service/spelling"
 	"entente/internal/treaty"
@@ -22,7 +21,7 @@ type draft struct {
 	screen  spelling.Screen
 	results []intake.Result // one for each observation
 	records []record.Record // one for each result that has no error
-	vouched homeonly.Vouched
+	vouched map[int]bool    // the results whose observations say shareable
 
 	doubtful []place // the reports whose names may be misspelt
 	slips    []place // the rulings whose values may be
@@ -56,7 +55,7 @@ func (d *draft) review(result int, o *intake.Observation) {
 		d.warn(result, "location: is empty or 0,0, so it does not place the thing")
 	}
 	if o.Shareable {
-		d.vouched.Add(r)
+		d.vouched[result] = true
 	}
 	if d.screen.Doubtful(keyOf(r)) {
 		d.doubtful = append(d.doubtful, at)

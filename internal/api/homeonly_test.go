@@ -88,24 +88,35 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 	// The partner must hear that the report it holds is taken back.
 	send("warden", no, client.Observation{Thing: "bridge/3", Withdrawn: true})
 
-	// A repeat may come before its original, or name another thing.
-	crews := &client.Reference{Network: "norvale", Source: "crew", Boot: "b", Seq: 1}
-	send("desk", yes, client.Observation{Thing: "refuge/5", Value: closed, Repeats: crews})
+	// A repeat may name another thing. One that was radioed in crosses, though its original never arrives.
 	send("desk", yes, client.Observation{Thing: "refuge/five", Value: open, Repeats: wardens(1)})
 	send("desk", no, client.Observation{Thing: "bridge/4", Value: open})
-	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(1)})
-	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(9999)})
-	send("desk", yes, client.Observation{Thing: "bridge/4", Value: open, Repeats: crews})
-	// The crew has made no home-only report so far, but this may be its first.
-	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: crews})
-	// A closure that was radioed in as shareable crosses, though its original never arrives.
-	send("desk", no, client.Observation{Thing: "bridge/5", Value: closed, Repeats: wardens(9999), Shareable: true})
+	send("desk", yes, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(1), Shareable: true})
+	send("desk", no, client.Observation{Thing: "bridge/4", Value: closed, Repeats: wardens(9999)})
+	send("desk", no, client.Observation{Thing: "bridge/5", Value: closed, Repeats: &client.Reference{Network: "norvale", Source: "crew", Boot: "b", Seq: 1}})
+	send("desk", no, client.Observation{Thing: "refuge/1", Value: closed, Repeats: wardens(9998), Shareable: true})
 	send("desk", yes, client.Observation{Thing: "refuge/1", Value: open, Repeats: wardens(1), Shareable: true})
 
 	send("warden", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6", HomeOnly: true})
 	send("desk", yes, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6"})
 	send("desk", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:7"})
+	// A row vouches only for itself.
+	send("desk", []bool{true, false}, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6"},
+		client.Observation{Thing: "bridge/6", Value: open, Bulletin: "police:6", Shareable: true})
 	send("desk", no, client.Observation{Thing: "refuge/6", Value: open, Bulletin: "police:6", Shareable: true})
+	send("desk", []bool{false, true}, client.Observation{Thing: "refuge/7", Value: open, Bulletin: "police:7", HomeOnly: true},
+		client.Observation{Thing: "refuge/7", Value: open, Bulletin: "police:7"})
+
+	// Each of these is kept for the one before, by turns on another thing and on its own.
+	desks := func(n uint64) *client.Reference {
+		return &client.Reference{Network: "norvale", Source: "desk", Boot: "b", Seq: seq + n}
+	}
+	var chain []client.Observation
+	for n := range uint64(6) {
+		thing := fmt.Sprint("lane/", n)
+		chain = append(chain, client.Observation{Thing: thing, Value: closed, Repeats: desks(2 * n)}, client.Observation{Thing: thing, Withdrawn: true})
+	}
+	send("desk", slices.Repeat(yes, len(chain)), chain...)
 
 	mention := fmt.Sprintf("as in report #%s.", strings.ToUpper(secret.String()))
 	send("desk", []bool{true, true, true, true, true, false}, client.Observation{Thing: "road/1", Value: closed, Note: mention},
@@ -154,12 +165,12 @@ func TestWhatSpeaksOfAHomeOnlyReportStaysHome(t *testing.T) {
 		if result.Saved() {
 			saved++
 		}
-		if batch.Observations[i].Withdrawn && !result.Retry {
-			t.Errorf("a withdrawal that could not be checked gave %+v", result)
+		if result.Retry == result.Saved() || batch.Observations[i].Withdrawn && result.Retry != receipt.Results[i-1].Retry {
+			t.Errorf("%+v gave %+v, unlike the other report on its thing", batch.Observations[i], result)
 		}
 	}
-	if saved == 0 {
-		t.Error("no closure was saved")
+	if saved == 0 || saved == len(receipt.Results) {
+		t.Errorf("%d reports were saved", saved)
 	}
 }
 

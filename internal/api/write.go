@@ -114,7 +114,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		return nil, err
 	}
 	d := draft{
-		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact,
+		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, vouched: map[int]bool{},
 		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
 	}
 	d.screen = s.speller.Screen(d.terms)
@@ -126,7 +126,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 	}
 	if len(d.records) > 0 {
 		s.meters.stamped(d.records[0].Stamp)
-		if err := s.settle(d.results, d.records, s.saveKeepingHome(ctx, d.results, d.records, d.vouched)); err != nil {
+		if err := s.settle(d.results, d.records, d.commit(ctx)); err != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"entente/internal/answer"
 	"entente/internal/frontier"
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
@@ -54,24 +55,83 @@ func (r *Reader) CitedAtHome(ctx context.Context, cited []homeonly.Citation) (ma
 	return home, err
 }
 
-// citeHome returns those of a batch's records whose citations name a home-only report, of the batch or held.
-func (r *Reader) citeHome(ctx context.Context, records []record.Record, citing []citing) (kept []int, _ error) {
-	if len(citing) == 0 {
-		return nil, nil
+// A citing is a record's index in its batch, and what it names outside its thing.
+type citing struct {
+	Place int
+	Cited []homeonly.Citation
+}
+
+// citeHome keeps at home those of a batch's records whose citations name a home-only report, of the batch or held.
+// It reports whether it kept any that others may speak of.
+func (r *Reader) citeHome(ctx context.Context, records []record.Record, citations []citing, admissions []Admission) (more bool) {
+	if len(citations) == 0 {
+		return false
 	}
 	var cited []homeonly.Citation
-	for _, c := range citing {
+	for _, c := range citations {
 		cited = append(cited, c.Cited...)
 	}
 	home, err := r.CitedAtHome(ctx, cited)
+	if err != nil {
+		putOff(records, citations, admissions, err)
+		return false
+	}
 	batch := homeonly.Index{}
 	batch.Add(records)
-	for _, c := range citing {
+	for _, c := range citations {
 		if slices.ContainsFunc(c.Cited, func(name homeonly.Citation) bool { return home[name] || batch.Has(name) }) {
-			kept = append(kept, c.Place)
+			records[c.Place].HomeOnly, admissions[c.Place].Kept, more = true, true, true
+			batch.Add(records[c.Place : c.Place+1])
 		}
 	}
-	return kept, err
+	return more && len(records) > 1
+}
+
+// putOff fails some unchecked records, and those that follow one on its thing and may speak of it.
+func putOff(records []record.Record, unchecked []citing, admissions []Admission, err error) {
+	first := map[string]int{}
+	for _, c := range slices.Backward(unchecked) {
+		first[records[c.Place].Thing] = c.Place
+	}
+	for i := range records {
+		if from, ok := first[records[i].Thing]; ok && i >= from && homeonly.NeedsCheck(&records[i]) {
+			admissions[i].Err = err
+		}
+	}
+}
+
+// mayReveal reports whether any of a thing's unsaved records could give a home-only report away.
+// It spares most a look at their thing's history.
+func (r *Reader) mayReveal(ctx context.Context, shard store.Shard, run []record.Record, vouched []bool) (bool, error) {
+	var sources map[string]bool
+	var tellings []homeonly.Citation
+	marked := slices.ContainsFunc(run, func(rec record.Record) bool { return rec.HomeOnly })
+	for i := range run {
+		rec := &run[i]
+		if marked && !rec.HomeOnly {
+			return true, nil
+		}
+		if homeonly.Retells(rec) {
+			tellings = append(tellings, homeonly.TellingsOf(rec))
+		}
+		if !homeonly.Refers(rec) {
+			continue
+		}
+		if sources == nil {
+			sources = shard.Picture.HomeOnlySources(rec.Thing)
+		}
+		if homeonly.MayReveal(rec, sources) || len(homeonly.Citations(rec, vouched[i])) > 0 {
+			return true, nil
+		}
+		if original, ok := homeonly.Original(rec); ok && !shard.Picture.Claims(answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, original) {
+			return true, nil
+		}
+	}
+	if tellings == nil {
+		return false, nil
+	}
+	held, err := r.heldAtHome(ctx, shard, tellings)
+	return len(held) > 0, err
 }
 
 func (r *Reader) citedQuery() store.Query[[]homeonly.Citation, []homeonly.Citation] {

@@ -62,6 +62,10 @@ func (s Stamp) width() int64 {
 	return int64(s.Latest) - int64(s.Earliest)
 }
 
+// MayPrecedeItsEra reports whether the report may have been made before the stamp's era began, as any with
+// no earliest may. If it is a retry, it is then looser than the first copy's in a way that a verdict can see.
+func (s Stamp) MayPrecedeItsEra() bool { return s.Earliest <= 0 }
+
 // AddsNothingTo reports whether a copy of an observation under this stamp can change no verdict beside
 // one under first. With no earliest it can: when it arrived is then the only sign that
 // its device has restarted its numbering, and is saying it anew.

@@ -73,7 +73,7 @@ func (d *device) inventOn(things []string, count int) {
 		case 6:
 			o.Bulletin = fmt.Sprint("urn:bulletin:", r.IntN(3))
 		case 7:
-			o.Repeats, o.Shareable = &client.Reference{Network: w.networks[0].name, Source: "crew-0", Boot: "0", Seq: 1}, true
+			o.Repeats = &client.Reference{Network: w.networks[0].name, Source: "crew-0", Boot: "0", Seq: 1}
 		case 8:
 			o.Note, o.Confidence = " ünïcode\r\n\u202e ", 1+r.IntN(100)
 		}

@@ -124,7 +124,7 @@ func (w *writer) observe() client.Observation {
 	case 1:
 		o.Bulletin = fmt.Sprint("urn:bulletin:", w.IntN(3))
 	case 2:
-		o.Repeats, o.Shareable = &client.Reference{Network: w.Lab.Order[0], Source: field.ErraticPrefix + "0", Boot: field.Boot, Seq: 1}, true
+		o.Repeats = &client.Reference{Network: w.Lab.Order[0], Source: field.ErraticPrefix + "0", Boot: field.Boot, Seq: 1}
 	case 3:
 		o.Confidence, o.Note = 1+w.IntN(100), " odd\tspaces, 七尾 and \u202e marks "
 	case 4:

@@ -51,8 +51,7 @@ func (h *hearsay) hear(source *Source, e *client.Entry, id client.ID) {
 	})
 }
 
-// twist leaves a report first-hand if there is nothing to repeat or to rule on. What a device hears of
-// may still be in an outbox, but is never home-only.
+// twist leaves a report first-hand if there is nothing to repeat or to rule on.
 func (h *hearsay) twist(o *client.Observation, how storm.Twist) {
 	switch how {
 	case storm.Withdrawal:
@@ -60,10 +59,10 @@ func (h *hearsay) twist(o *client.Observation, how storm.Twist) {
 	case storm.Repeat, storm.Ruling:
 		h.at(o, func(slot *heard, fact uint64) {
 			if slot.fact == fact && how == storm.Repeat {
-				o.Value, o.Repeats, o.Shareable = slot.value, new(slot.last), true
+				o.Value, o.Repeats = slot.value, new(slot.last)
 			} else if slot.fact == fact {
 				weighed := slices.DeleteFunc(slices.Clone(slot.ids[:]), func(id client.ID) bool { return id == client.ID{} })
-				o.Ruling, o.Note, o.Shareable = &client.Ruling{Weighed: weighed}, "seen on site", true
+				o.Ruling, o.Note = &client.Ruling{Weighed: weighed}, "seen on site"
 			}
 		})
 	}

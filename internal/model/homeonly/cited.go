@@ -64,7 +64,8 @@ func texts(r *record.Record) [4]string {
 }
 
 // Citations returns what a record cites or mentions that could be a home-only report, on any thing.
-func (v Vouched) Citations(r *record.Record) (all []Citation) {
+// That leaves out what it repeats, and what it weighs if it is vouched for.
+func Citations(r *record.Record, vouched bool) (all []Citation) {
 	for _, text := range texts(r) {
 		all = append(all, IDsIn(text)...)
 	}
@@ -76,7 +77,7 @@ func (v Vouched) Citations(r *record.Record) (all []Citation) {
 			all = append(all, Citation{Source: ref.Source, Boot: ref.Boot, Seq: ref.Seq})
 		}
 	}
-	if !v.Covers(r) {
+	if !vouched {
 		weighed, _ := record.Weighed(r.Extra.Ruling)
 		for _, id := range weighed {
 			all = append(all, Citation{ID: id})
@@ -84,17 +85,6 @@ func (v Vouched) Citations(r *record.Record) (all []Citation) {
 	}
 	return all
 }
-
-// Elsewhere returns the citations that the thing cannot vouch for: a record stays at home if one
-// of them is home-only.
-func (t *Thing) Elsewhere(r *record.Record) []Citation {
-	return slices.DeleteFunc(t.Vouched.Citations(r), func(c Citation) bool {
-		return t.ids[c.ID].shared || t.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}].shared
-	})
-}
-
-// Shares reports whether the thing has a record as a shareable one.
-func (t *Thing) Shares(r *record.Record) bool { return t.ids[r.ID()].shared }
 
 // An Index has a hash of every Citation of some home-only records. Make it before use.
 type Index map[uint64]struct{}

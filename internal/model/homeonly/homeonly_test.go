@@ -5,6 +5,7 @@ import (
 
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -22,23 +23,65 @@ func TestAReportSentAgainKeepsItsID(t *testing.T) {
 		"saved as shareable by 0.1.0":       {[]record.Record{report(1, open, true), report(2, withdrawn, false)}, false},
 		"kept, before a shareable one came": {[]record.Record{report(1, open, true), report(2, withdrawn, true), report(3, open, false)}, true},
 	} {
-		var thing homeonly.Thing
-		for i := range c.held {
-			thing.Add(&c.held[i])
-		}
 		batch := []record.Record{report(2, withdrawn, false)}
-		if kept := thing.Admit(batch, policy); batch[0].HomeOnly != c.kept || (len(kept) == 1) != c.kept {
+		if kept := homeonly.NewThing(policy, c.held).Admit(batch, []bool{false})[0].Kept; batch[0].HomeOnly != c.kept || kept != c.kept {
 			t.Errorf("a withdrawal that is %s: kept home is %t, %v", name, batch[0].HomeOnly, kept)
 		}
 	}
 }
 
-func TestAWithdrawalOfNothingDoesNotNameAHomeOnlySource(t *testing.T) {
-	warden := record.Intern("norvale", "warden", "b", "Care", "crew")
-	var thing homeonly.Thing
-	thing.Add(&record.Record{Thing: "refuge/1", Attribute: "status", Teller: warden, Seq: 1, Value: record.TextValue("open"), HomeOnly: true})
-	batch := []record.Record{{Thing: "refuge/1", Attribute: "state", Teller: warden, Seq: 2, Value: record.Value{Kind: record.Withdrawn}}}
-	if thing.Admit(batch, verdict.NewPolicy(verdict.Basis{})); !batch[0].HomeOnly {
-		t.Error("the withdrawal may leave the network")
+// Each story's last record is sent alone, and then in one batch with the others.
+func TestWhatIsKeptOnEvidence(t *testing.T) {
+	type row struct {
+		source, attribute string
+		seq               uint64
+		value, bulletin   string // no value withdraws
+		homeOnly          bool
 	}
+	for name, c := range map[string]struct {
+		rows []row
+		kept bool
+	}{
+		"a withdrawal that overtakes its report": {[]row{{"crew", "description", 1, "gate code", "", true}, {"crew", "status", 3, "", "", false}}, false},
+		"a withdrawal of a home-only telling":    {[]row{{"desk", "status", 1, "closed", "police:17", true}, {"desk", "status", 2, "", "", false}}, true},
+		"a withdrawal beside another issuer's bulletin": {
+			[]row{{"desk", "status", 1, "closed", "police:17", true}, {"radio", "status", 1, "closed", "met:3", false}, {"desk", "status", 2, "", "police:18", false}}, true,
+		},
+		"a withdrawal of a shareable bulletin": {
+			[]row{{"desk", "status", 1, "closed", "police:17", true}, {"radio", "status", 1, "closed", "police:18", false}, {"desk", "status", 2, "", "police:19", false}}, false,
+		},
+		"a retelling":                   {[]row{{"desk", "status", 1, "closed", "police:17", true}, {"radio", "status", 1, "closed", "police:17", false}}, true},
+		"an all-clear that came late":   {[]row{{"crew", "status", 1, "closed", "", true}, {"crew", "status", 3, "", "", false}, {"crew", "status", 2, "open", "", false}}, true},
+		"a closure that came late":      {[]row{{"crew", "status", 1, "open", "", true}, {"crew", "status", 3, "", "", false}, {"crew", "status", 2, "closed", "", false}}, false},
+		"an all-clear that comes after": {[]row{{"crew", "status", 1, "closed", "", true}, {"crew", "status", 2, "", "", false}, {"crew", "status", 3, "open", "", false}}, false},
+	} {
+		var batch, held []record.Record
+		for _, x := range c.rows {
+			r := record.Record{
+				Thing: "bridge/7", Attribute: x.attribute, Teller: record.Intern("norvale", x.source, "b", "Care", "crew"), Seq: x.seq,
+				Value: record.TextValue(x.value), HomeOnly: x.homeOnly, Stamp: record.Stamp{Earliest: record.NoEarliest},
+			}
+			if x.value == "" {
+				r.Value = record.Value{Kind: record.Withdrawn}
+			}
+			if x.bulletin != "" {
+				r.Extra = &record.Extra{Bulletin: x.bulletin}
+			}
+			one := []record.Record{r}
+			homeonly.NewThing(examplePolicy(t), held).Admit(one, []bool{false})
+			batch, held = append(batch, r), append(held, one[0])
+		}
+		homeonly.NewThing(examplePolicy(t), nil).Admit(batch, make([]bool, len(batch)))
+		if last := len(batch) - 1; held[last].HomeOnly != c.kept || batch[last].HomeOnly != c.kept {
+			t.Errorf("%s is kept at home: %t alone, and %t in a batch", name, held[last].HomeOnly, batch[last].HomeOnly)
+		}
+	}
+}
+
+func examplePolicy(t *testing.T) *verdict.Policy {
+	terms, err := treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "n"}, {Name: "tessaly", RootKey: "t"}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return verdict.NewPolicy(verdict.Basis{Treaty: terms})
 }

@@ -1,0 +1,195 @@
+package homeonly
+
+import (
+	"cmp"
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// A presence says in which lanes something occurs.
+type presence struct{ home, shared bool }
+
+func note[K comparable](in map[K]presence, key K, r *record.Record) {
+	p := in[key]
+	in[key] = presence{p.home || r.HomeOnly, p.shared || !r.HomeOnly}
+}
+
+func (p presence) onlyHome() bool { return p.home && !p.shared }
+
+// A speaker is a source, one of its witnesses, or a bulletin's issuer, on one attribute.
+type speaker struct{ network, source, witness, issuer, attribute string }
+
+// A telling is of a bulletin on one attribute.
+type telling struct{ bulletin, attribute string }
+
+// A stream is one session's first-hand reports on one attribute.
+type stream struct {
+	session   uint32
+	attribute string
+}
+
+// A Thing is the records of one thing.
+type Thing struct {
+	policy *verdict.Policy
+
+	tellings map[telling]presence
+	ids      map[record.ID]presence
+	reports  map[record.Reference]presence
+	sources  map[speaker]presence
+	claims   map[speaker]presence     // by claimant, withdrawals aside
+	values   map[string]*Values       // by attribute
+	last     map[stream]record.Record // the highest-numbered withdrawal or shareable report
+}
+
+// NewThing returns a thing with the records that are held of it, of any network.
+func NewThing(policy *verdict.Policy, held []record.Record) *Thing {
+	t := &Thing{
+		policy, map[telling]presence{}, map[record.ID]presence{}, map[record.Reference]presence{},
+		map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}, map[stream]record.Record{},
+	}
+	for i := range held {
+		t.add(&held[i])
+	}
+	return t
+}
+
+func (t *Thing) add(r *record.Record) {
+	t.addNames(r)
+	if isTelling(r) {
+		note(t.tellings, telling{r.Extra.Bulletin, r.Attribute}, r)
+	}
+	note(t.sources, speaker{network: r.Teller.Network, source: r.Teller.Source, attribute: r.Attribute}, r)
+	withdraws := r.Value.Kind == record.Withdrawn
+	if !withdraws {
+		note(t.claims, t.claimant(r), r)
+	}
+	if s, firstHand := streamOf(r); firstHand && (withdraws || !r.HomeOnly) && r.Seq >= t.last[s].Seq {
+		t.last[s] = *r
+	}
+	if t.values[r.Attribute] == nil {
+		t.values[r.Attribute] = new(Values)
+	}
+	t.values[r.Attribute].Add(r.Value, r.HomeOnly)
+}
+
+func (t *Thing) addNames(r *record.Record) {
+	by := r.Teller
+	note(t.ids, r.ID(), r)
+	note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
+}
+
+func streamOf(r *record.Record) (s stream, firstHand bool) {
+	lineage, _ := verdict.LineageOf(r)
+	return stream{r.Teller.Session, r.Attribute}, lineage == verdict.FirstHand
+}
+
+// claimant returns whose claim a record makes or withdraws. Any teller can withdraw an issuer's bulletin.
+func (t *Thing) claimant(r *record.Record) speaker {
+	if isTelling(r) {
+		issuer, _ := cmp.Or(t.policy.Treaty, new(treaty.Treaty)).IssuerOf(r.Extra.Bulletin)
+		return speaker{issuer: issuer.Prefix, attribute: r.Attribute}
+	}
+	return speaker{network: r.Teller.Network, source: r.Teller.Source, witness: r.Teller.WitnessName, attribute: r.Attribute}
+}
+
+// An Admission is what a thing makes of a record that is about to be saved.
+type Admission struct {
+	Kept bool // it is now marked home-only
+	// Elsewhere is what it names that the thing does not have as shareable. It stays at home if one of those is home-only.
+	Elsewhere []Citation
+}
+
+// Admit adds a batch's records as if each came by itself, but a marked one may be named before
+// its turn. It marks as home-only those that would give a home-only one away. Those that are
+// vouched for have a sender who knows that what they repeat, tell or weigh is shareable.
+func (t *Thing) Admit(batch []record.Record, vouched []bool) []Admission {
+	for i := range batch {
+		if batch[i].HomeOnly {
+			t.addNames(&batch[i])
+		}
+	}
+	admissions := make([]Admission, len(batch))
+	for i := range batch {
+		// One that is already held stays as it was saved, since being home-only is part of its id.
+		if r, a := &batch[i], &admissions[i]; !r.HomeOnly && !t.ids[r.ID()].shared {
+			if a.Kept = t.keeps(r, vouched[i]); a.Kept {
+				r.HomeOnly = true
+			} else {
+				a.Elsewhere = t.elsewhere(r, vouched[i])
+			}
+		}
+		t.add(&batch[i])
+	}
+	return admissions
+}
+
+// keeps reports whether a record that is not held as shareable must be saved as home-only.
+func (t *Thing) keeps(r *record.Record, vouched bool) bool {
+	rule := t.policy.Rule(r.Thing, r.Attribute)
+	if t.withdrawnAtHome(r, rule) {
+		return true
+	}
+	kept, references := *r, referencesOf(r)
+	kept.HomeOnly = true
+	switch {
+	case !NeedsCheck(r):
+		return false
+	case t.ids[kept.ID()].home, slices.ContainsFunc(references, func(ref record.Reference) bool { return t.isHome(ref, r.Attribute, vouched) }):
+		return true
+	case isTelling(r) && !vouched && t.tellings[telling{r.Extra.Bulletin, r.Attribute}].onlyHome():
+		return true
+	case r.Value.Kind == record.Withdrawn && t.withdrawsAtHome(r):
+		return true
+	case slices.ContainsFunc(references, isUnnamed):
+		// A system that writes the picture back may be echoing any report.
+		return t.values[r.Attribute].Private(r.Value, rule)
+	case r.Extra == nil || r.Extra.Ruling == "":
+		return false
+	}
+	weighed, _ := record.Weighed(r.Extra.Ruling)
+	return slices.ContainsFunc(weighed, func(id record.ID) bool { return t.ids[id].home }) ||
+		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].Private(r.Value, rule)
+}
+
+// withdrawnAtHome reports whether a report that gives no warning has been overtaken
+// by a withdrawal that stays at home. Abroad, nothing would ever take it back.
+func (t *Thing) withdrawnAtHome(r *record.Record, rule *treaty.Rule) bool {
+	s, firstHand := streamOf(r)
+	last := t.last[s]
+	renumbered := r.Stamp.Era == last.Stamp.Era && r.Stamp.Earliest > last.Stamp.Latest || r.Stamp.Era > last.Stamp.Era && !r.Stamp.MayPrecedeItsEra()
+	return firstHand && last.HomeOnly && r.Seq < last.Seq && !renumbered && rule.Sense(r.Value) == treaty.Clear
+}
+
+// withdrawsAtHome reports whether a withdrawal takes back only home-only claims. One
+// that takes back nothing is like all that its source has said on the fact.
+func (t *Thing) withdrawsAtHome(r *record.Record) bool {
+	if p, held := t.claims[t.claimant(r)]; held {
+		return p.onlyHome()
+	}
+	return t.sources[speaker{network: r.Teller.Network, source: r.Teller.Source, attribute: r.Attribute}].onlyHome()
+}
+
+// isHome reports whether a reference names a home-only report. Unless it is vouched for,
+// one that has yet to arrive is taken to be like all that its source has said on the fact.
+func (t *Thing) isHome(ref record.Reference, attribute string, vouched bool) bool {
+	if ref.ID != (record.ID{}) {
+		return t.ids[ref.ID].home
+	}
+	if p, held := t.reports[ref]; held {
+		return p.home
+	}
+	return !vouched && t.sources[speaker{network: ref.Network, source: ref.Source, attribute: attribute}].onlyHome()
+}
+
+func (t *Thing) elsewhere(r *record.Record, vouched bool) []Citation {
+	cited := Citations(r, vouched)
+	if original, ok := Original(r); ok {
+		cited = append(cited, Citation{Source: original.Source, Boot: original.Boot, Seq: original.Seq})
+	}
+	return slices.DeleteFunc(cited, func(c Citation) bool {
+		return t.ids[c.ID].shared || t.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}].shared
+	})
+}

@@ -1,0 +1,32 @@
+package homeonly
+
+import (
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// Values are those reported on one fact. The zero value, and nil, have none.
+type Values struct{ home, shared []record.Value }
+
+// Add takes in the value of a report.
+func (v *Values) Add(value record.Value, homeOnly bool) {
+	if homeOnly {
+		v.home = append(v.home, value)
+	} else {
+		v.shared = append(v.shared, value)
+	}
+}
+
+// Private reports whether a ruling or an echo may have its value from home-only reports
+// alone. A value that the treaty does not list may be one of theirs, reworded.
+func (v *Values) Private(value record.Value, rule *treaty.Rule) bool {
+	if v == nil || len(v.home) == 0 {
+		return false
+	}
+	ruled := rule.Read(value)
+	says := func(said record.Value) bool { return rule.Read(said) == ruled }
+	listed := slices.Contains(rule.Hazards, ruled.Value) || slices.Contains(rule.Clear, ruled.Value)
+	return !slices.ContainsFunc(v.shared, says) && (len(v.shared) == 0 || !listed || slices.ContainsFunc(v.home, says))
+}

@@ -1,0 +1,178 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"entente/internal/model/homeonly"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/store"
+)
+
+// An Admission is what Admit made of one record.
+type Admission struct {
+	Kept bool  // it has been marked home-only
+	Err  error // it could not be checked, and must not be saved
+}
+
+// mostRounds bounds the looks at one batch, in which a record that is kept at home may keep another there.
+const mostRounds = 4
+
+var errTangled = fmt.Errorf("%w: the batch's reports speak of each other's home-only ones, and are checked a part at a time", rpc.ErrUnavailable)
+
+// Admit decides the lane and the stamp of a source's unsaved records, behind a barrier. It marks as
+// home-only those that would give a home-only report away, and gives one that is already held the
+// lane and the stamp that it has. It returns nil, and asks nothing, if no record is in question.
+func (r *Reader) Admit(ctx context.Context, records []record.Record, vouched []bool) []Admission {
+	if !slices.ContainsFunc(records, func(rec record.Record) bool { return inQuestion(&rec) }) {
+		return nil
+	}
+	admissions := make([]Admission, len(records))
+	for range mostRounds {
+		citations := r.askThings(ctx, records, vouched, admissions)
+		if !r.citeHome(ctx, records, citations, admissions) {
+			return admissions
+		}
+	}
+	// Those that are kept get saved, so the rest have less to wait for when they come again.
+	for i := range records {
+		if homeonly.NeedsCheck(&records[i]) {
+			admissions[i].Err = errTangled
+		}
+	}
+	return admissions
+}
+
+func inQuestion(r *record.Record) bool { return homeonly.NeedsCheck(r) || r.Stamp.MayPrecedeItsEra() }
+
+// askThings judges each record by its own thing. It returns those that name something else, in order.
+func (r *Reader) askThings(ctx context.Context, records []record.Record, vouched []bool, admissions []Admission) (citations []citing) {
+	ask := admitAskOf(records, vouched, admissions)
+	replies, err := r.admitQuery().AskEach(ctx, r.store, slices.Sorted(maps.Keys(ask)), ask)
+	var answered [record.Partitions]bool
+	for _, reply := range replies {
+		for _, p := range reply.Partitions {
+			answered[p] = true
+		}
+		for _, i := range reply.Kept {
+			records[i].HomeOnly, admissions[i].Kept = true, true
+		}
+		for i, stamp := range reply.Stamps {
+			records[i].Stamp = stamp
+		}
+		citations = append(citations, reply.Elsewhere...)
+	}
+	for p, runs := range ask {
+		// What was lost may have been home-only. It may have been a plain report's first copy too, but no loss stops those.
+		lost := r.store.Lost(p)
+		for _, run := range runs {
+			for _, i := range run.Places {
+				if rec := &records[i]; !answered[p] && inQuestion(rec) {
+					admissions[i].Err = cmp.Or(err, rpc.ErrUnavailable)
+				} else if homeonly.NeedsCheck(rec) {
+					admissions[i].Err = lost
+				}
+			}
+		}
+	}
+	slices.SortFunc(citations, func(a, b citing) int { return cmp.Compare(a.Place, b.Place) })
+	return citations
+}
+
+// A placedRun is a batch's records of one thing, and their indexes in the batch.
+type placedRun struct {
+	Run     packedRun
+	Places  []int
+	Vouched []bool
+}
+
+type admitAsk map[record.Partition][]placedRun
+
+// admitAskOf takes all the records of each thing that has one in question, since a report may come with its repeat or withdrawal.
+func admitAskOf(records []record.Record, vouched []bool, admissions []Admission) admitAsk {
+	things := map[string][]int{}
+	for i := range records {
+		if admissions[i].Err == nil && inQuestion(&records[i]) {
+			things[records[i].Thing] = nil
+		}
+	}
+	for i := range records {
+		if places, asked := things[records[i].Thing]; asked && admissions[i].Err == nil {
+			things[records[i].Thing] = append(places, i)
+		}
+	}
+	ask := admitAsk{}
+	for thing, places := range things {
+		run, placed, p := make([]record.Record, len(places)), placedRun{Places: places, Vouched: make([]bool, len(places))}, record.PartitionOf(thing)
+		for n, i := range places {
+			run[n], placed.Vouched[n] = records[i], vouched[i]
+		}
+		placed.Run = pack(run)
+		ask[p] = append(ask[p], placed)
+	}
+	return ask
+}
+
+// Share keeps each store from being sent the records of all the others.
+func (ask admitAsk) Share(parts []record.Partition) admitAsk { return store.ShareOf(ask, parts) }
+
+// An admitReply names records by their indexes in the batch.
+type admitReply struct {
+	Partitions []record.Partition // that it answers for
+	Kept       []int
+	Stamps     map[int]record.Stamp // of those that are held
+	Elsewhere  []citing
+}
+
+func (r *Reader) admitQuery() store.Query[admitAsk, admitReply] {
+	return store.Query[admitAsk, admitReply]{
+		Name: "admit",
+		Run: func(ctx context.Context, shards []store.Shard, ask admitAsk) (admitReply, error) {
+			reply := admitReply{Stamps: map[int]record.Stamp{}}
+			for _, shard := range shards {
+				if err := r.admit(ctx, shard, ask[shard.Partition], &reply); err != nil {
+					return admitReply{}, err
+				}
+				reply.Partitions = append(reply.Partitions, shard.Partition)
+			}
+			return reply, nil
+		},
+	}
+}
+
+func (r *Reader) admit(ctx context.Context, shard store.Shard, runs []placedRun, reply *admitReply) error {
+	doubtful, placings := map[string][]record.Record{}, map[string]placedRun{}
+	for _, placed := range runs {
+		run, err := placed.Run.unpack()
+		if err != nil {
+			return err
+		}
+		if reveals, err := r.mayReveal(ctx, shard, run, placed.Vouched); err != nil {
+			return err
+		} else if name := run[0].Thing; reveals || mayBeLate(shard, run) {
+			doubtful[name], placings[name] = run, placed
+		}
+	}
+	histories, err := shard.Histories(slices.Sorted(maps.Keys(doubtful)))
+	if err != nil {
+		return err
+	}
+	for name, run := range doubtful {
+		placed := placings[name]
+		for n, a := range homeonly.NewThing(shard.Picture.Policy(), histories[name]).Admit(run, placed.Vouched) {
+			if a.Kept {
+				reply.Kept = append(reply.Kept, placed.Places[n])
+			} else if len(a.Elsewhere) > 0 {
+				reply.Elsewhere = append(reply.Elsewhere, citing{placed.Places[n], a.Elsewhere})
+			}
+		}
+		for n, stamp := range heldStamps(histories[name], run) {
+			reply.Stamps[placed.Places[n]] = stamp
+		}
+	}
+	return nil
+}
