@@ -61,7 +61,7 @@ func (c *linkTestCmd) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	for i, g := range layout.Gateways {
 		wg.Go(func() {
-			stats, err := gateway.Report.Call(ctx, rpc.Endpoint{Transport: transport, URL: "https://" + g.Address}, struct{}{})
+			stats, err := gateway.Report.Call(ctx, rpc.At(transport, g.Name, g.Address), struct{}{})
 			if reports[i] = (gatewayReport{Gateway: g.Name, Stats: stats}); err != nil {
 				reports[i].Error = err.Error()
 			}

@@ -47,6 +47,9 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	if s.Board.Drained() {
 		return trust.Claims{}, errDrained
 	}
+	if err := s.Store.Moved(); err != nil {
+		return trust.Claims{}, problem(http.StatusServiceUnavailable, "this process no longer serves its store: %v", err)
+	}
 	if !s.Store.Informed() {
 		return trust.Claims{}, errStarting
 	}

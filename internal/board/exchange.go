@@ -178,10 +178,11 @@ type flight struct {
 // route.Table.Endpoint. Calls that arrive while one is running share the next.
 func (b *Board) SyncWith(ctx context.Context, to rpc.Endpoint) error {
 	b.mu.Lock()
-	f := b.flights[to.URL]
+	key := to.Node + " " + to.URL
+	f := b.flights[key]
 	if f == nil {
 		f = &flight{turn: make(chan struct{}, 1)}
-		b.flights[to.URL] = f
+		b.flights[key] = f
 	}
 	f.users++
 	before := f.started
@@ -190,7 +191,7 @@ func (b *Board) SyncWith(ctx context.Context, to rpc.Endpoint) error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		if f.users--; f.users == 0 {
-			delete(b.flights, to.URL)
+			delete(b.flights, key)
 		}
 	}()
 
@@ -222,7 +223,7 @@ func (b *Board) peerAt(to rpc.Endpoint) peer {
 	}
 	for _, m := range homeMaps(b.State()) {
 		for _, gateway := range m.Gateways {
-			if b.endpoint(gateway.Address).URL == to.URL {
+			if b.endpoint(gateway).URL == to.URL {
 				return peer{gateway: true}
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,8 +33,8 @@ const (
 	witnesses = 3
 )
 
-func (b *Board) endpoint(address string) rpc.Endpoint {
-	return rpc.Endpoint{Transport: b.c.Transport, URL: "https://" + address}
+func (b *Board) endpoint(n placement.Node) rpc.Endpoint {
+	return rpc.At(b.c.Transport, n.Name, n.Address)
 }
 
 // homeMaps returns the maps that are in use in any of the states.
@@ -49,20 +50,25 @@ func homeMaps(states ...*charter.State) []*placement.Map {
 	return maps
 }
 
-// otherStores returns the addresses of the home stores, in a random order.
-func (b *Board) otherStores() []string {
-	addresses := slices.Clone(b.c.Seeds)
-	for _, m := range homeMaps(b.State()) {
+// otherStores returns the home stores and the seeds, which have no names, in a random order.
+func (b *Board) otherStores() []placement.Node {
+	names := map[string]string{}
+	for _, address := range b.c.Seeds {
+		names[address] = ""
+	}
+	for _, m := range b.State().MapsAhead() {
 		for _, store := range m.Stores {
 			if store.Name != b.c.Identity.Node {
-				addresses = append(addresses, store.Address)
+				names[store.Address] = store.Name
 			}
 		}
 	}
-	slices.Sort(addresses)
-	addresses = slices.Compact(addresses)
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return addresses
+	var stores []placement.Node
+	for _, address := range slices.Sorted(maps.Keys(names)) {
+		stores = append(stores, placement.Node{Name: names[address], Address: address})
+	}
+	rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	return stores
 }
 
 type result struct {
@@ -123,7 +129,7 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, savedHere 
 	rest = pushes{make(chan result, len(nodes)), len(nodes)}
 	results := rest.results
 	for n := range nodes {
-		go func() { results <- result{n.Name, b.push(life, b.endpoint(n.Address), docs)} }()
+		go func() { results <- result{n.Name, b.push(life, b.endpoint(n), docs)} }()
 	}
 	saved := map[string]bool{b.c.Identity.Node: savedHere}
 	cause := errors.New("this store cannot save them")
@@ -200,7 +206,7 @@ func (b *Board) gossip(ctx context.Context) {
 	for host.Sleep(ctx, jitter(gossipEvery)) {
 		if stores := b.otherStores(); len(stores) > 0 {
 			if err := b.exchange(ctx, b.endpoint(stores[0]), peer{}, manner{}); err != nil {
-				b.c.Log.Debug("gossip failed", "store", stores[0], "error", err)
+				b.c.Log.Debug("gossip failed", "store", stores[0].Address, "error", err)
 			}
 		}
 	}
@@ -216,7 +222,7 @@ func (b *Board) visitGateways(ctx context.Context) {
 			continue
 		}
 		gateway := m.Gateways[rand.IntN(len(m.Gateways))]
-		if err := b.exchange(ctx, b.endpoint(gateway.Address), peer{gateway: true}, manner{}); err != nil {
+		if err := b.exchange(ctx, b.endpoint(gateway), peer{gateway: true}, manner{}); err != nil {
 			b.c.Log.Debug("gossip failed", "gateway", gateway.Name, "error", err)
 		}
 	}
@@ -228,8 +234,8 @@ func (b *Board) catchUp(ctx context.Context) {
 		stores := b.otherStores()
 		stores = stores[:min(len(stores), witnesses)]
 		results := make(chan error, len(stores))
-		for _, address := range stores {
-			go func() { results <- b.SyncWith(ctx, b.endpoint(address)) }()
+		for _, store := range stores {
+			go func() { results <- b.SyncWith(ctx, b.endpoint(store)) }()
 		}
 		answered := len(stores) == 0
 		for range stores {

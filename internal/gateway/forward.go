@@ -26,6 +26,9 @@ const (
 	chunk = 32 << 10
 	// maxHeader bounds a partner's HTTP headers. Honest ones are under 100 bytes.
 	maxHeader = 4 << 10
+	// linkCalls stands for rpc.Version on a link. Calls between networks have a version of
+	// their own, so that a change to those at home lets each network upgrade when it likes.
+	linkCalls = "/2/"
 )
 
 var methodName = regexp.MustCompile(`^[\w-][\w.-]*(/[\w-][\w.-]*)*$`)
@@ -43,7 +46,7 @@ func (g *Gateway) callOut(w http.ResponseWriter, r *http.Request) {
 	defer stop()
 	hop{
 		// The link has one far end, so its host name can be as short as any.
-		to:     rpc.Endpoint{Transport: l.transport, URL: "http://l/" + url.PathEscape(r.PathValue("store"))},
+		to:     rpc.Endpoint{Transport: l.transport, URL: "http://l/" + url.PathEscape(r.PathValue("store")) + linkCalls},
 		header: http.Header{},
 		ask:    l.partner.outward, answer: l.partner.inward, turn: turn, piece: wholeChunks, pieceTime: 50 * time.Millisecond,
 	}.forward(w, r, open)
@@ -72,7 +75,7 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 	l.partner.callsIn.Add(1)
 	turn, piece := c.turnsFor(r.PathValue("method"))
 	hop{
-		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address},
+		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address + rpc.Version},
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
 		ask:    l.partner.inward, answer: l.partner.outward, turn: turn, piece: piece, pieceTime: time.Second,
 	}.forward(w, r, open, alive)
@@ -82,7 +85,7 @@ type connKey struct{}
 
 func (g *Gateway) partnerServer() *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST /{store}"+rpc.Version+"{method...}", g.callIn)
+	mux.HandleFunc("POST /{store}"+linkCalls+"{method...}", g.callIn)
 	mux.HandleFunc("POST "+proofPath, servePadding)
 	return &http.Server{
 		Handler:        mux,
@@ -97,7 +100,7 @@ func (g *Gateway) partnerServer() *http.Server {
 // A hop is the next leg of a call. Only the method's name, the two bodies and
 // the status are passed on, so no header or path of a caller's means anything beyond it.
 type hop struct {
-	to          rpc.Endpoint
+	to          rpc.Endpoint // up to the method's name
 	header      http.Header
 	ask, answer *rate.Limiter
 	turn        turn
@@ -143,7 +146,7 @@ func (h hop) send(ctx context.Context, r *http.Request) (*http.Response, error) 
 	if err := underCap(ctx, h.ask, len(body)); err != nil {
 		return nil, err
 	}
-	next, err := http.NewRequestWithContext(ctx, http.MethodPost, h.to.URL+rpc.Version+method, bytes.NewReader(body))
+	next, err := http.NewRequestWithContext(ctx, http.MethodPost, h.to.URL+method, bytes.NewReader(body))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}

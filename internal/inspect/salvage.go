@@ -19,7 +19,7 @@ import (
 // The store's own key seals what had no seal yet. It returns how many records it wrote,
 // and what it could not read.
 func Salvage(w io.Writer, disk host.Disk, id *trust.Identity, known []charter.Document) (records int, unread []error, _ error) {
-	if err := store.CheckFounding(disk, id.Anchor()); err != nil {
+	if err := store.CheckOwner(disk, id); err != nil {
 		return 0, nil, err
 	}
 	file, err := host.ReadFile(disk, board.FileName)

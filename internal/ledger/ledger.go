@@ -105,6 +105,14 @@ func (l *Ledger) Frontier(p record.Partition) frontier.Frontier {
 	return part.frontier
 }
 
+// Shown returns what is held of a partition's home logs, with all that the picture has been offered of them.
+func (l *Ledger) Shown(p record.Partition) frontier.Frontier {
+	turn := l.partitions[p].homeTurn
+	turn <- struct{}{}
+	<-turn
+	return l.Frontier(p).Only(func(log frontier.Log) bool { return log.Origin == l.Home })
+}
+
 // Lacks returns the parts of spans that are not held.
 func (l *Ledger) Lacks(spans ...frontier.Span) (out []frontier.Span) {
 	for _, s := range spans {

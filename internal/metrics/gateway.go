@@ -27,7 +27,7 @@ func (out sink) gateways(s *api.Server) {
 	var asking sync.WaitGroup
 	for _, g := range layout.Gateways {
 		asking.Go(func() {
-			stats, err := gateway.Report.Call(ctx, rpc.Endpoint{Transport: s.Store.Transport, URL: "https://" + g.Address}, struct{}{})
+			stats, err := gateway.Report.Call(ctx, rpc.At(s.Store.Transport, g.Name, g.Address), struct{}{})
 			out := out.with("gateway", g.Name)
 			if out.put("gateway_up", "1 if the gateway answered this store.", truth(err == nil)); err == nil {
 				out.gateway(stats)

@@ -72,7 +72,7 @@ func (n *Node) catchUp(ctx context.Context, c Config) {
 		stores := append(slices.Sorted(maps.Values(termsOf(n.Board.State()).Stores)), c.Seeds...)
 		if len(stores) > 0 {
 			call, cancel := context.WithTimeout(ctx, perTry)
-			err := n.Board.SyncWith(call, rpc.Endpoint{Transport: c.Transport, URL: "https://" + stores[try%len(stores)]})
+			err := n.Board.SyncWith(call, rpc.At(c.Transport, "", stores[try%len(stores)]))
 			if cancel(); err == nil {
 				return
 			}

@@ -22,6 +22,7 @@ import (
 	"entente/internal/placement"
 	"entente/internal/platform/alarm"
 	"entente/internal/platform/budget"
+	"entente/internal/rpc"
 	"entente/internal/storage/picture"
 	"entente/internal/store"
 	"entente/internal/timekeeper"
@@ -82,6 +83,7 @@ func New(c Config) (*Node, error) {
 	if err := open(n, c); err != nil {
 		return nil, fmt.Errorf("open %s %s: %w", c.Identity.Role, c.Identity.Node, err)
 	}
+	n.Home = rpc.OnlyFor(c.Identity.Node, n.Home)
 	return n, nil
 }
 

@@ -24,6 +24,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/platform/budget"
 	"entente/internal/platform/strain"
+	"entente/internal/rpc"
 	"entente/internal/trunk"
 	"entente/internal/trust"
 	"entente/internal/uptime"
@@ -147,7 +148,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate
 			return nil
 		})
 	}
-	start(tls.NewListener(home, gate.Config("")), &http.Server{Handler: trunk.Handler(life, gate, n.Home, log), ReadHeaderTimeout: homeHandshake})
+	start(tls.NewListener(home, gate.Config("")), &http.Server{Handler: rpc.OnlyFor(setup.Node, trunk.Handler(life, gate, n.Home, log)), ReadHeaderTimeout: homeHandshake})
 	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {
 		log.Warn("no profiles", "error", err) // the folder may well be read-only
 	} else {

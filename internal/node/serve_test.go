@@ -144,7 +144,7 @@ func TestOnlyAGatewayCallsForAPartner(t *testing.T) {
 		{trust.RoleStore, []string{"b"}, ""},
 	} {
 		ctx := rpc.WithCaller(t.Context(), rpc.Peer{Network: "a", Node: "n", Role: c.role})
-		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/2/x", nil)
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, rpc.Version+"x", nil)
 		for _, name := range c.header {
 			r.Header.Add(route.CallerHeader, name)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"entente/internal/api"
 	"entente/internal/board"
+	"entente/internal/charter"
 	"entente/internal/console"
 	"entente/internal/host"
 	"entente/internal/metrics"
@@ -36,7 +37,7 @@ func (n *Node) treatyAlarms() map[string]string {
 }
 
 func (n *Node) openStore(c Config) (err error) {
-	if err := store.CheckFounding(c.Disk, c.Identity.Anchor()); err != nil {
+	if err := store.CheckOwner(c.Disk, c.Identity); err != nil {
 		return err
 	}
 	routes := route.New(c.Transport, c.Log)
@@ -53,7 +54,7 @@ func (n *Node) openStore(c Config) (err error) {
 		return err
 	}
 	if n.Store, err = store.Open(store.Config{
-		Identity: c.Identity, Disk: c.Disk,
+		Identity: c.Identity, Address: c.address(), Disk: c.Disk,
 		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores, Budget: c.Budget,
 		Summaries: c.Summaries, PictureLimits: c.PictureLimits,
 		Capacity: func() int64 { _, size := host.Dir(c.DataDir).Space(); return size },
@@ -91,6 +92,17 @@ func (n *Node) openStore(c Config) (err error) {
 	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run)
 	n.tasks = append(n.tasks, n.Store.Run)
 	return nil
+}
+
+// address returns the node's own, by the documents that it starts from.
+func (c Config) address() string {
+	state, _ := charter.Build(c.Identity.Anchor(), c.Documents...) // the board reports those that are left out
+	for _, m := range state.MapsAhead() {
+		if node, ok := m.Node(c.Identity.Node); ok {
+			return node.Address
+		}
+	}
+	return ""
 }
 
 // divide gives the calls that a gateway makes for a partner to the partner mux,

@@ -172,7 +172,7 @@ func (t *Table) Run(ctx context.Context) {
 func (t *Table) follow(ctx context.Context, name, address string) {
 	run, end := context.WithCancelCause(ctx)
 	defer end(fmt.Errorf("%w: gateway %s stopped answering", rpc.ErrUnavailable, name))
-	to := rpc.Endpoint{Transport: t.transport, URL: "https://" + address}
+	to := rpc.At(t.transport, name, address)
 	// No gateway has these links, so the first answer comes at once.
 	known := Links{"": Down}
 	for {

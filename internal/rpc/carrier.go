@@ -11,8 +11,8 @@ import (
 // A Carrier is a transport that makes some calls more cheaply than by an HTTP exchange each.
 type Carrier interface {
 	http.RoundTripper
-	// Carry sends the parts of a request to a method of the node at a URL. It returns ErrNotCarried for one that is to go by HTTP.
-	Carry(ctx context.Context, url, name string, request [][]byte) (*Answer, error)
+	// Carry sends the parts of a request to a method of a node. It returns ErrNotCarried for one that is to go by HTTP.
+	Carry(ctx context.Context, to Endpoint, name string, request [][]byte) (*Answer, error)
 }
 
 // ErrNotCarried means that a call is not one for a Carrier.

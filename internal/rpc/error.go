@@ -60,6 +60,8 @@ func (e remoteError) Unwrap() error { return e.kind }
 func ReadError(resp *http.Response) error {
 	if resp.StatusCode == http.StatusNotFound {
 		return ErrVersion
+	} else if resp.StatusCode == http.StatusMisdirectedRequest {
+		return ErrMisdirected
 	}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048)) // the status alone is enough
 	e := remoteError{text: strings.TrimSpace(string(text))}

@@ -22,6 +22,7 @@ const MaxMessage = 128 << 20
 type Endpoint struct {
 	Transport http.RoundTripper
 	URL       string // scheme, host and any path prefix, with no slash at the end
+	Node      string // the only node that may answer; empty for any
 }
 
 // A Peer is the proven identity of a caller.
@@ -56,7 +57,7 @@ func (m Method[Req, Resp]) Call(ctx context.Context, to Endpoint, req Req) (resp
 		return resp, fmt.Errorf("%s: %w", m, err)
 	}
 	if carrier, ok := to.Transport.(Carrier); ok {
-		answer, err := carrier.Carry(ctx, to.URL, string(m), parts)
+		answer, err := carrier.Carry(ctx, to, string(m), parts)
 		if err == nil {
 			err = answer.read(&resp)
 		}
@@ -120,6 +121,7 @@ func post(ctx context.Context, to Endpoint, name string, parts [][]byte) (*http.
 	// Neither header is sent. The second lets net/http resend a call that met a
 	// kept-alive connection which had died.
 	r.Header = http.Header{"User-Agent": {""}, "Idempotency-Key": nil}
+	to.Address(r)
 	resp, err := to.Transport.RoundTrip(r)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)

@@ -14,6 +14,7 @@ var (
 	alarmDiskRefuses  = alarm.Declare("disk_refuses", alarm.Page)
 	alarmPartnerFault = alarm.Declare("partner_fault", alarm.Ticket)
 	alarmNoMajority   = alarm.Declare("no_majority", alarm.Page)
+	alarmMoved        = alarm.Declare("store_moved", alarm.Ticket)
 	alarmFork         = alarm.Declare("fork", alarm.Page)
 )
 

@@ -133,7 +133,11 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
 		return errNotReady(p.name)
 	}
-	lacking := slices.DeleteFunc(s.ledger.Lacks(reply.Offers...), func(span frontier.Span) bool { return !mine[span.Log.Partition] })
+	return s.pull(ctx, l, p, slices.DeleteFunc(s.ledger.Lacks(reply.Offers...), func(span frontier.Span) bool { return !mine[span.Log.Partition] }))
+}
+
+// pull fetches from a replica some spans for which a read is waiting.
+func (s *Store) pull(ctx context.Context, l layout, p *peer, lacking []frontier.Span) error {
 	if len(lacking) == 0 {
 		return nil
 	}

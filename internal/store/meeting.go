@@ -99,7 +99,7 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 	all.next, all.began = nil, time.Now()
 	all.mu.Unlock()
 	parts := partitionsWhere(func(p record.Partition) bool { return m.parts[p] })
-	if m.reply, m.err = call(ctx, p, callCompare, compareRequest{Holding: s.holding(parts, s.isHome)}); m.err != nil && ctx.Err() != nil {
+	if m.reply, m.err = call(ctx, p, callCompare, compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome)}); m.err != nil && ctx.Err() != nil {
 		m.err = errLeft
 	}
 }

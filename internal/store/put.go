@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -74,6 +75,7 @@ func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
+	req.From = p.store.address()
 	return ask(ctx, p, (*peer).storesNothing, callPut, nil, req)
 }
 
@@ -90,6 +92,7 @@ const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 type putRequest struct {
 	rpc.Cargo  `cbor:"-"` // each parcel's body, then the reduction's run
+	From       string     // see checkEnds
 	Map        placement.ID
 	Parcels    []parcel
 	Reduction  *ledger.Reduction `cbor:",omitempty"`
@@ -136,7 +139,7 @@ func (req *putRequest) consignment() (c consignment, _ error) {
 
 func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	c, err := req.consignment()
-	if err != nil {
+	if err = cmp.Or(err, s.checkEnds(ctx, req.From)); err != nil {
 		return receipt{}, err
 	}
 	if req.Map > s.layout().id() {

@@ -118,7 +118,7 @@ func (k *Keeper) endpoint(store string) (rpc.Endpoint, error) {
 	if !ok {
 		return rpc.Endpoint{}, fmt.Errorf("%s is not in the map", store)
 	}
-	return rpc.Endpoint{Transport: k.c.Transport, URL: "https://" + node.Address}, nil
+	return rpc.At(k.c.Transport, node.Name, node.Address), nil
 }
 
 const readCall rpc.Method[readRequest, readAnswer] = "time/read"

@@ -24,25 +24,25 @@ type Transport struct {
 	brief []string
 
 	mu     sync.Mutex
-	trunks map[string]*trunk // by URL
+	trunks map[[2]string]*trunk // by URL and node
 }
 
 // NewTransport returns a transport whose trunks end with ctx. The methods that it
 // names must be idempotent.
 func NewTransport(ctx context.Context, under http.RoundTripper, brief ...string) *Transport {
-	return &Transport{RoundTripper: under, life: ctx, brief: brief, trunks: map[string]*trunk{}}
+	return &Transport{RoundTripper: under, life: ctx, brief: brief, trunks: map[[2]string]*trunk{}}
 }
 
 // Carry implements rpc.Carrier.
-func (t *Transport) Carry(ctx context.Context, url, name string, request [][]byte) (*rpc.Answer, error) {
+func (t *Transport) Carry(ctx context.Context, to rpc.Endpoint, name string, request [][]byte) (*rpc.Answer, error) {
 	if rpc.Size(request) > maxRequest || !slices.Contains(t.brief, name) {
 		return nil, rpc.ErrNotCarried
 	}
 	req := &Request{name: name, parts: request}
-	a, err := t.to(url).call(ctx, req)
+	a, err := t.to(to).call(ctx, req)
 	if errors.Is(err, errBroken) {
 		// The store may have restarted since the trunk was last used.
-		a, err = t.to(url).call(ctx, req)
+		a, err = t.to(to).call(ctx, req)
 	}
 	if err == nil && a.Status == tooLarge {
 		return nil, rpc.ErrNotCarried
@@ -51,15 +51,16 @@ func (t *Transport) Carry(ctx context.Context, url, name string, request [][]byt
 }
 
 // to returns the trunk to a node, which may still be opening.
-func (t *Transport) to(url string) *trunk {
+func (t *Transport) to(node rpc.Endpoint) *trunk {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tr := t.trunks[url]
+	key := [2]string{node.URL, node.Node}
+	tr := t.trunks[key]
 	if tr == nil || tr.ctx.Err() != nil {
 		tr = &trunk{opened: make(chan struct{})}
 		tr.ctx, tr.close = context.WithCancel(t.life)
-		t.trunks[url] = tr
-		go tr.run(t.RoundTripper, url+path)
+		t.trunks[key] = tr
+		go tr.run(t.RoundTripper, node)
 	}
 	return tr
 }
@@ -81,12 +82,12 @@ type trunk struct {
 	err    error
 }
 
-func (tr *trunk) run(under http.RoundTripper, url string) {
+func (tr *trunk) run(under http.RoundTripper, to rpc.Endpoint) {
 	trace := &httptrace.ClientTrace{
 		TLSHandshakeStart: func() { tr.reached.Store(true) },
 		GotConn:           func(got httptrace.GotConnInfo) { tr.socket.Store(&got.Conn) },
 	}
-	conn, err := upgrade(httptrace.WithClientTrace(tr.ctx, trace), under, url)
+	conn, err := upgrade(httptrace.WithClientTrace(tr.ctx, trace), under, to)
 	if err != nil {
 		if tr.err = err; tr.ctx.Err() != nil {
 			tr.err = errBroken
@@ -103,12 +104,13 @@ func (tr *trunk) run(under http.RoundTripper, url string) {
 	tr.out.drain(tr.ctx)
 }
 
-func upgrade(ctx context.Context, under http.RoundTripper, url string) (io.ReadWriteCloser, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func upgrade(ctx context.Context, under http.RoundTripper, to rpc.Endpoint) (io.ReadWriteCloser, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, to.URL+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	r.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
+	to.Address(r)
 	resp, err := under.RoundTrip(r)
 	if err != nil {
 		return nil, err

@@ -122,7 +122,7 @@ func (s *Service) ask(ctx context.Context, n placement.Node) (map[string]client.
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return callSenders.Call(ctx, rpc.Endpoint{Transport: s.store.Transport, URL: "https://" + n.Address}, struct{}{})
+	return callSenders.Call(ctx, rpc.At(s.store.Transport, n.Name, n.Address), struct{}{})
 }
 
 // coveredEarlier reports whether a candidate before this store is seeing to a hook.

@@ -35,7 +35,7 @@ func Gather(ctx context.Context, transport http.RoundTripper, nodes map[string]s
 	)
 	for name, address := range nodes {
 		asking.Go(func() {
-			list, err := callList.Call(ctx, rpc.Endpoint{Transport: transport, URL: "https://" + address}, struct{}{})
+			list, err := callList.Call(ctx, rpc.At(transport, name, address), struct{}{})
 			if now := time.Now().UTC(); err != nil {
 				list = []Alarm{{
 					Node: name, Kind: NodeSilent.Name, Severity: NodeSilent.Severity, Subject: name, Since: now, At: now,

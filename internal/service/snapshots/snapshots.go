@@ -86,7 +86,7 @@ func (m *Memory) Exchange(ctx context.Context, l Load) ([]Load, error) {
 			if name == m.store.Identity.Node {
 				r.loads, r.err = m.exchange(l)
 			} else {
-				r.loads, r.err = callExchange.Call(ctx, rpc.Endpoint{Transport: m.store.Transport, URL: "https://" + node.Address}, l)
+				r.loads, r.err = callExchange.Call(ctx, rpc.At(m.store.Transport, node.Name, node.Address), l)
 			}
 			replies <- r
 		}()

@@ -59,7 +59,7 @@ func (s *Speller) Announce(ctx context.Context, landings map[answer.Key]Landing)
 		node, _ := layout.Store(name) // a map's replicas are its own stores
 		calls.Go(func() {
 			// A store that does not hear finds the names by itself.
-			_, _ = callAnnounce.Call(lasting, rpc.Endpoint{Transport: s.store.Transport, URL: "https://" + node.Address}, keys)
+			_, _ = callAnnounce.Call(lasting, rpc.At(s.store.Transport, node.Name, node.Address), keys)
 		})
 	}
 	go func() { calls.Wait(); cancel() }()

@@ -11,9 +11,10 @@ import (
 	"entente/internal/wire"
 )
 
-// CheckFounding refuses a directory that belongs to another founding, even one
-// of the same name. It writes nothing, so call it before anything opens the directory.
-func CheckFounding(disk host.Disk, ours trust.Anchor) error {
+// CheckOwner refuses a directory that belongs to another store, or to another founding,
+// even one of the same name. It writes nothing, so call it before anything opens the directory.
+func CheckOwner(disk host.Disk, id *trust.Identity) error {
+	ours := id.Anchor()
 	var saved notes
 	if b, err := ledger.ReadNotes(disk); err != nil {
 		return err
@@ -33,6 +34,9 @@ func CheckFounding(disk host.Disk, ours trust.Anchor) error {
 	if theirs != "" && theirs != ours.String() {
 		return fmt.Errorf("the data directory belongs to the network founded as %s, and this node to %s. "+
 			"If it is left from a rehearsal, empty it; it has not been changed", theirs, ours)
+	}
+	if saved.Owner != "" && saved.Owner != id.Node {
+		return fmt.Errorf("the data directory belongs to %s, and this node is %s. Give each store its own; it has not been changed", saved.Owner, id.Node)
 	}
 	return nil
 }

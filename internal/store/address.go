@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"entente/internal/frontier"
+	"entente/internal/rpc"
+)
+
+// A store that is moved keeps its key, so the machine that it has left can still run under its name. Only
+// the process at the address in force is the store. Any other stands down, and its peers refuse it.
+
+// address returns where this process is known to be, or "" if its folder does not say.
+func (s *Store) address() string { return *s.at.Load() }
+
+// Moved fails if the store's address is no longer that of this process.
+func (s *Store) Moved() error { return s.checkAddress(s.name, s.address()) }
+
+func (s *Store) checkAddress(name, address string) error {
+	if now := s.layout().address(name); now != address && now != "" && address != "" {
+		return fmt.Errorf("%w: %s has been moved from %s to %s", rpc.ErrOutdated, name, address, now)
+	}
+	return nil
+}
+
+// checkEnds fails if either end of a call, whose caller says where it is, has been moved.
+func (s *Store) checkEnds(ctx context.Context, from string) error {
+	if err := s.Moved(); err != nil {
+		return err
+	}
+	if from == s.address() { // its own call, perhaps on another's behalf
+		return nil
+	}
+	return s.checkAddress(rpc.Caller(ctx).Node, from)
+}
+
+const callLife rpc.Method[struct{}, frontier.Life] = "store/life"
+
+// runAddress takes up a new address that leads to this very process, as another name for its machine does.
+func (s *Store) runAddress() {
+	s.Alarms.Watch(alarmMoved, func() map[string]string {
+		if err := s.Moved(); err != nil {
+			return map[string]string{s.name: fmt.Sprintf("This process serves nothing (%v). Stop it, and run the store there from its new folder.", err)}
+		}
+		return nil
+	})
+	for {
+		changed, wait := s.Board.Changed(), time.Hour
+		if to := s.layout().address(s.name); s.Moved() != nil {
+			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+			life, err := callLife.Call(ctx, rpc.At(s.Transport, s.name, to), struct{}{})
+			if wait = time.Second; err == nil && life == s.life {
+				s.at.Store(&to)
+			}
+			cancel()
+		}
+		if !pause(s.ctx, wait, changed) {
+			return
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"entente/internal/frontier"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// A replica holds a record before a majority does, and the write may then fail. Readers act on what they are
+// shown, and writers skip what they find there. So a default read ends by making sure that all which it may have
+// shown of home's logs is saved. What was once saved stays so, and is not asked about again.
+
+var errUnsaved = fmt.Errorf("%w: this store has reports that no majority of their replicas has taken, so it gives only stale answers", rpc.ErrUnavailable)
+
+// shown is what reads may have seen of the home logs of some partitions.
+type shown map[record.Partition]frontier.Frontier
+
+func (s *Store) shown(parts []record.Partition) shown {
+	all := make(shown, len(parts))
+	for _, p := range parts {
+		all[p] = s.ledger.Shown(p)
+	}
+	return all
+}
+
+// unsaved returns the spans that are not known to be saved.
+func (s *Store) unsaved(all shown) (spans []frontier.Span) {
+	for p := range record.Partitions {
+		if f := all[record.Partition(p)]; len(f) > 0 {
+			var saved frontier.Frontier
+			if known := s.saved[p].Load(); known != nil {
+				saved = *known
+			}
+			spans = append(spans, f.Minus(saved)...)
+		}
+	}
+	return spans
+}
+
+// ensureSaved returns once a majority of each partition's replicas has all that was shown. With
+// insist, those that lack some of it fetch that from this store.
+func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist bool) error {
+	spans := s.unsaved(all)
+	if len(spans) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	short, why := s.quorum(l, spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
+		req := holdsRequest{From: s.address(), Map: l.id(), Spans: pick(spans, share), Fetch: insist && !to.self()}
+		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
+			return ask(ctx, to, (*peer).stalled, callHolds, s.serveHolds, req)
+		})
+		reply.Receipt.Uncounted = append(reply.Receipt.Uncounted, partitionsOf(reply.Lacking)...)
+		return reply.Receipt, err
+	})
+	lacksMajority := setOf(short)
+	for _, p := range partitionsOf(spans) {
+		if f := all[p]; !lacksMajority[p] {
+			s.saved[p].Store(&f)
+		}
+	}
+	if len(short) > 0 {
+		return fmt.Errorf("%s: %w (%v)", s.name, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
+	}
+	return nil
+}
+
+// obtain gets spans that a peer is about to show. They are usually on their way from their writer.
+func (s *Store) obtain(ctx context.Context, from *peer, spans []frontier.Span) error {
+	const onItsWay = 200 * time.Millisecond
+	uncounted := setOf(s.standing.uncounted(partitionsOf(spans)))
+	spans = slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return uncounted[span.Log.Partition] })
+	for until := time.Now().Add(onItsWay); time.Now().Before(until); {
+		changed := s.ledger.Changed()
+		if spans = s.ledger.Lacks(spans...); len(spans) == 0 || !pause(ctx, time.Until(until), changed) {
+			return ctx.Err()
+		}
+	}
+	return s.pull(ctx, s.layout(), from, spans)
+}
+
+// runSaved learns what is saved as it goes, so that no read waits for a replica that has come back to catch up on it.
+func (s *Store) runSaved() {
+	var before shown
+	for pause(s.ctx, time.Second+4*s.slack(), nil) {
+		l := s.layout()
+		_ = s.ensureSaved(s.ctx, l, before, false) // the next round or read asks again
+		before = s.shown(partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) }))
+	}
+}
