@@ -32,6 +32,8 @@ func ReadJSON(body []byte) (*Reader, error) {
 	in := struct {
 		Header
 		Boot         jsontext.Value `json:"boot"`
+		SentAt       clockText      `json:"sent_at"`
+		TimeTokenAt  clockText      `json:"time_token_at"`
 		Observations rawRows        `json:"observations"`
 	}{Observations: rawRows{body: body}}
 	if err := json.Unmarshal(body, &in, envelope); errors.Is(err, ErrTooManyRows) {
@@ -45,6 +47,7 @@ func ReadJSON(body []byte) (*Reader, error) {
 			return nil, explain("boot", err)
 		}
 	}
+	in.Header.SentAt, in.Header.TimeTokenAt = time.Time(in.SentAt), time.Time(in.TimeTokenAt)
 	rows := in.Observations.rows
 	if rows == nil {
 		return nil, bad("observations", "is required")
@@ -109,6 +112,7 @@ type jsonRow struct {
 	Seq        *uint64        `json:"seq"`
 	Value      jsontext.Value `json:"value"`
 	Confidence jsontext.Value `json:"confidence"`
+	ObservedAt clockText      `json:"observed_at"`
 }
 
 // MaxRow bounds one observation in JSON. It leaves room for every field at its limit, indented.
@@ -130,7 +134,7 @@ func (r *jsonRow) read(raw []byte, outer any, o *Observation) error {
 		return err
 	}
 	*o = r.Observation
-	if r.Seq != nil {
+	if o.ObservedAt = time.Time(r.ObservedAt); r.Seq != nil {
 		o.Seq = *r.Seq
 	}
 	if err := o.readConfidence(r.Confidence); err != nil {
@@ -171,7 +175,7 @@ func mendNote(raw []byte) []byte {
 	return bytes.Replace(raw, row.Note, mended, 1)
 }
 
-// readConfidence reads a percentage, or a fraction that is written as one.
+// readConfidence reads a percentage, or a fraction of 1. That includes 1, which is how JavaScript writes 1.0.
 func (o *Observation) readConfidence(raw jsontext.Value) error {
 	if kind := raw.Kind(); kind == 0 || kind == 'n' {
 		return nil
@@ -180,7 +184,7 @@ func (o *Observation) readConfidence(raw jsontext.Value) error {
 	if err != nil || percent <= 0 || percent > 100 {
 		return errConfidence
 	}
-	if o.share = percent <= 1 && string(raw) != "1"; o.share {
+	if o.share, o.bareOne = percent <= 1, string(raw) == "1"; o.share {
 		percent *= 100
 	}
 	o.Confidence = max(1, int(math.Round(percent)))
@@ -213,7 +217,7 @@ func spell(t reflect.Type) string {
 	switch t {
 	case nil:
 		return "of another type"
-	case reflect.TypeFor[time.Time]():
+	case reflect.TypeFor[time.Time](), reflect.TypeFor[clockText]():
 		return "an RFC 3339 time, such as 2027-01-02T03:10:07Z"
 	case reflect.TypeFor[record.ID]():
 		return "an observation's id, of 32 hexadecimal digits"
