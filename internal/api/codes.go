@@ -71,7 +71,7 @@ func (s *Server) redeem(ctx context.Context, in *redemption) (none client.Enroll
 	switch c, err := s.roster.Redeem(ctx, in.Body.Code, in.Body.Secret); {
 	case errors.Is(err, roster.ErrNoCode):
 		return none, problem(http.StatusNotFound, "%v", err)
-	case errors.Is(err, roster.ErrTaken):
+	case errors.Is(err, roster.ErrTaken), errors.Is(err, roster.ErrExpired):
 		return none, problem(http.StatusConflict, "%v", err)
 	case err != nil:
 		return none, err

@@ -55,7 +55,7 @@ func (a *audit) look(ctx context.Context) {
 	for _, thing := range slices.Sorted(maps.Keys(lasting)) {
 		if name := lasting[thing].Name; strings.HasPrefix(thing, sourcePrefix) {
 			troubles[name] = fmt.Sprintf("%q is enrolled with two standings, and either may have a token. Enrol it again as it should be, or revoke it.", name)
-		} else if current, err := a.roster.isCurrent(ctx, lasting[thing], thing); current || err != nil {
+		} else if _, current, err := a.roster.currentIssue(ctx, lasting[thing], thing); current || err != nil {
 			troubles[name] = fmt.Sprintf("Two devices have redeemed the code of %q, and either may have a token. Revoke the name, or if both are yours issue a new code.", name)
 		}
 	}

@@ -9,9 +9,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"entente/internal/control/setting"
+	"entente/internal/record"
 	"entente/internal/store"
+	"entente/internal/timeline"
 	"entente/internal/trust"
 )
 
@@ -20,10 +23,16 @@ const (
 	holderAttribute = "holder 1"
 	// issueAttribute is of a name's own thing. Its values are issues, in JSON.
 	issueAttribute = "issue 1"
+
+	// codeLife is how long after its issue a code can be redeemed, by the network's time.
+	codeLife = 30 * 24 * time.Hour
 )
 
 // ErrNoCode means that this network never issued a code.
 var ErrNoCode = errors.New("code: was not issued by this network; check for a typing mistake")
+
+// ErrExpired means that a code was not redeemed in time.
+var ErrExpired = errors.New("code: has expired; ask for a new one")
 
 // newCode returns 80 random bits as four groups of four letters and digits.
 func newCode() string {
@@ -43,17 +52,29 @@ func codeThing(code string) string { return codePrefix + digest(typed.Replace(st
 type issue struct {
 	setting.Edit
 	Code string `json:"code"` // its thing
+	// Era and MS are the latest that it can have been issued. Earlier releases gave no time.
+	Era record.Era `json:"era,omitempty"`
+	MS  int64      `json:"ms,omitempty"`
 }
 
-func standingIssues(entries []entry) []issue {
-	var issues []issue
+func issuesOf(entries []entry) (issues []issue) {
 	for _, value := range standing(entries, issueAttribute) {
 		var i issue
 		if json.Unmarshal([]byte(value), &i) == nil {
 			issues = append(issues, i)
 		}
 	}
-	return setting.Standing(issues)
+	return issues
+}
+
+// editFor returns the edit of a request. One that comes again keeps its place among the others, however late it is.
+func editFor(nonce string, issues []issue) setting.Edit {
+	if i := slices.IndexFunc(issues, func(i issue) bool { return i.Nonce == nonce }); i >= 0 {
+		return issues[i].Edit
+	}
+	edit := setting.Replace(setting.Standing(issues))
+	edit.Nonce = nonce
+	return edit
 }
 
 // Issue returns a new one-time code for each enrolment, and voids its name's older
@@ -68,14 +89,17 @@ func (r *Roster) Issue(ctx context.Context, all []trust.Claims, request string) 
 	if err != nil {
 		return nil, fmt.Errorf("issue codes: %w", err)
 	}
+	now, err := r.store.Keeper.Now(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("issue codes: %w", err)
+	}
 	nonce := rand.Text()
 	if request != "" {
 		nonce = digest(request)[:len(nonce)]
 	}
 	var entries []entry
 	for i, c := range all {
-		next := issue{setting.Replace(slices.DeleteFunc(standingIssues(held[things[i]]), func(i issue) bool { return i.Nonce == nonce })), codeThing(codes[i])}
-		next.Nonce = nonce
+		next := issue{editFor(nonce, issuesOf(held[things[i]])), codeThing(codes[i]), now.Era, now.Latest}
 		value, _ := json.Marshal(next) // it holds only text
 		entries = append(entries, entry{key: key{next.Code, standingAttribute}, Value: standingOf(c)}, entry{key: key{things[i], issueAttribute}, Value: string(value)})
 	}
@@ -85,14 +109,37 @@ func (r *Roster) Issue(ctx context.Context, all []trust.Claims, request string) 
 	return codes, nil
 }
 
-// isCurrent reports whether a code is still good for its enrolment: no newer code has voided it,
-// and nobody has enrolled over it. The first release recorded no issues, so its codes last until the name has one.
-func (r *Roster) isCurrent(ctx context.Context, c trust.Claims, code string) (bool, error) {
+// currentIssue returns a code's issue, unless a newer code has voided it or somebody has enrolled over it.
+// The first release recorded no issues, so its codes last until the name has one.
+func (r *Roster) currentIssue(ctx context.Context, c trust.Claims, code string) (_ issue, current bool, _ error) {
 	held, err := r.read(ctx, sourcePrefix+c.Name)
 	entries := held[sourcePrefix+c.Name]
-	issues := standingIssues(entries)
-	return slices.Contains(standing(entries, standingAttribute), standingOf(c)) &&
-		(len(issues) == 0 || slices.ContainsFunc(issues, func(i issue) bool { return i.Code == code })), err
+	if !slices.Contains(standing(entries, standingAttribute), standingOf(c)) {
+		return issue{}, false, err
+	}
+	issues := issuesOf(entries)
+	for _, i := range setting.Standing(issues) {
+		if i.Code == code {
+			return i, true, err
+		}
+	}
+	return issue{}, len(issues) == 0, err
+}
+
+// unlessExpired counts only the time that is proven to have passed, and so none while every store was off.
+func (r *Roster) unlessExpired(ctx context.Context, i issue) error {
+	if i.Era == 0 {
+		return nil
+	}
+	now, err := r.store.Keeper.Now(ctx)
+	if err != nil {
+		return fmt.Errorf("redeem code: %w", err)
+	}
+	key := func(era record.Era) timeline.EraKey { return timeline.EraKey{Network: r.teller.Network, Era: era} }
+	if reached, related := r.store.Keeper.Order().Floor(key(now.Era), now.Earliest, key(i.Era)); related && reached-i.MS > codeLife.Milliseconds() {
+		return ErrExpired
+	}
+	return nil
 }
 
 // Redeem gives a code to the first holder of a secret who asks, and to nobody
@@ -108,10 +155,18 @@ func (r *Roster) Redeem(ctx context.Context, code, secret string) (none trust.Cl
 		return none, ErrNoCode
 	}
 	c := claimsOf(issued[0])
-	if current, err := r.isCurrent(ctx, c, thing); err != nil {
+	made, current, err := r.currentIssue(ctx, c, thing)
+	if err != nil {
 		return none, fmt.Errorf("redeem code: %w", err)
-	} else if !current {
+	}
+	if !current {
 		return none, fmt.Errorf("code: its place is %w by a newer code or enrolment of the same name; ask for the newest code", ErrTaken)
+	}
+	// Its holder may ask again at any time, since the answer may have been lost.
+	if !slices.Contains(standing(held[thing], holderAttribute), digest(secret)) {
+		if err := r.unlessExpired(ctx, made); err != nil {
+			return none, err
+		}
 	}
 	rivals, err := r.claim(ctx, []entry{{key: key{thing, holderAttribute}, Value: digest(secret)}}, false)
 	if err != nil {
