@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 
 	"entente/internal/charter"
@@ -59,7 +60,23 @@ func (n *Network) Add(docs ...charter.Document) (err error) {
 	for _, node := range n.Nodes {
 		node.Documents = all
 	}
-	return err
+	return errors.Join(err, n.constrainCA())
+}
+
+// constrainCA has the authority vouch for the stores that are in use, and for no other site.
+func (n *Network) constrainCA() error {
+	var hosts []string
+	for _, address := range n.URLs() {
+		if u, err := url.Parse(address); err == nil && u.Scheme == "https" {
+			hosts = append(hosts, u.Hostname())
+		}
+	}
+	ca, err := n.CA.For(hosts)
+	if err != nil {
+		return fmt.Errorf("%s: %w", CAFile, err)
+	}
+	n.CA = ca
+	return nil
 }
 
 // A Change is the difference between one map and the next.

@@ -10,19 +10,81 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
+	"strings"
 )
 
 // A Certificate is an X.509 certificate and its private key, both in PEM. These
 // serve only the public API, and use P-256 because browsers refuse Ed25519.
 type Certificate struct{ Public, Private []byte }
 
-// NewCA returns a network's certificate authority. Clients pin its Public half.
+const caSuffix = " Entente API"
+
+// NewCA returns a network's certificate authority, which vouches for no host until it is given some with For. Clients pin its Public half.
 func NewCA(network string) (Certificate, error) {
-	return issue(&x509.Certificate{
-		Subject:  pkix.Name{CommonName: network + " Entente API"},
-		KeyUsage: x509.KeyUsageCertSign,
-		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
-	}, nil)
+	return issue(authority(pkix.Name{CommonName: network + caSuffix}, nil), nil)
+}
+
+// authority has name constraints (RFC 5280, 4.2.1.10). A kind of name that they do not
+// mention is free, so each is always mentioned. A host name also permits the names under it.
+func authority(subject pkix.Name, hosts []string) *x509.Certificate {
+	ca := &x509.Certificate{
+		Subject:  subject,
+		KeyUsage: x509.KeyUsageCertSign, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		PermittedDNSDomainsCritical: true,
+	}
+	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
+		if ip, err := netip.ParseAddr(host); err == nil {
+			ip = ip.Unmap()
+			ca.PermittedIPRanges = append(ca.PermittedIPRanges, &net.IPNet{IP: ip.AsSlice(), Mask: net.CIDRMask(ip.BitLen(), ip.BitLen())})
+		} else {
+			ca.PermittedDNSDomains = append(ca.PermittedDNSDomains, strings.TrimSuffix(host, "."))
+		}
+	}
+	if ca.PermittedDNSDomains == nil {
+		ca.PermittedDNSDomains = []string{"invalid"}
+	}
+	if ca.PermittedIPRanges == nil {
+		ca.PermittedIPRanges = []*net.IPNet{{IP: net.IPv4zero.To4(), Mask: net.CIDRMask(32, 32)}}
+	}
+	return ca
+}
+
+// For returns the authority with the same key and name, vouching for just these host names and IP addresses.
+func (c Certificate) For(hosts []string) (Certificate, error) {
+	ca, err := c.TLS()
+	if err != nil {
+		return Certificate{}, err
+	}
+	next := authority(ca.Leaf.Subject, hosts)
+	sameRange := func(a, b *net.IPNet) bool { return a.String() == b.String() }
+	if slices.Equal(next.PermittedDNSDomains, ca.Leaf.PermittedDNSDomains) && slices.EqualFunc(next.PermittedIPRanges, ca.Leaf.PermittedIPRanges, sameRange) {
+		return c, nil
+	}
+	next.NotBefore, next.NotAfter, next.SubjectKeyId = always, never, ca.Leaf.SubjectKeyId
+	der, err := x509.CreateCertificate(rand.Reader, next, next, ca.Leaf.PublicKey, ca.PrivateKey)
+	if err != nil {
+		return Certificate{}, fmt.Errorf("make certificate: %w", err)
+	}
+	return Certificate{pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), c.Private}, nil
+}
+
+// Pinned returns the authorities of a PEM file, for a client that calls only one network's stores. It drops the name
+// constraints of that network's own, so that a device need not have a new file to reach a store that is added.
+func Pinned(file []byte) (*x509.CertPool, bool) {
+	pool, found := x509.NewCertPool(), false
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if ca, err := x509.ParseCertificate(block.Bytes); err == nil {
+			if strings.HasSuffix(ca.Subject.CommonName, caSuffix) {
+				ca.PermittedDNSDomains, ca.PermittedIPRanges = nil, nil
+			}
+			pool.AddCert(ca)
+			found = true
+		}
+	}
+	return pool, found
 }
 
 // Issue returns a server's certificate for a host name or IP address.

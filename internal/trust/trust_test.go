@@ -174,7 +174,7 @@ func TestTheLongestChainAllowedPassesAHandshake(t *testing.T) {
 }
 
 func TestAPICertificateHoldsOnAResetClock(t *testing.T) {
-	ca := must(NewCA("norvale"))
+	ca := must(must(NewCA("norvale")).For([]string{"10.0.0.1", "store-1.example"}))
 	pool := x509.NewCertPool()
 	pool.AppendCertsFromPEM(ca.Public)
 	for _, host := range []string{"10.0.0.1", "store-1.example"} {
