@@ -10,4 +10,7 @@ were no longer members. A model acting as tester showed both. None of the option
 | Name them in the joining treaty | Safe, but the drafter has only the joiner's key, and it changes the treaty's format |
 | **Each network keeps what was complete with its own signature** | Chosen. Nothing at home changes in silence, and nobody gains a power abroad |
 
+At the other members such a ruling has no mandate, so it would leave a road settled open that the joiner shows closed. It therefore queues the fact there, until a steward names it. That gives the joiner no more
+than a report of the hazard would.
+
 The price is that the joiner's policy version is not the others', and says so. Summaries between them are not used, and records cross as usual. Its former partners' records are withheld from the new members, who do not know their keys.

@@ -60,7 +60,7 @@ func ProvenanceOf(r *record.Record, id record.ID) Provenance {
 		p.Repeats, p.Cites, p.Bulletin = rawJSON(e.Repeats), rawJSON(e.Cites), e.Bulletin
 		if weighed, ok := record.Weighed(e.Ruling); ok {
 			lasts, _ := record.Lasts(e.Ruling)
-			p.Ruling = &Ruling{Weighed: weighed, Lasts: int64(lasts / time.Second)}
+			p.Ruling = &Ruling{Weighed: weighed, Lasts: int64(lasts / time.Second), Treaty: record.MadeUnder(e.Ruling)}
 		}
 	}
 	return p

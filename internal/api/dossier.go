@@ -21,6 +21,7 @@ type dossier struct {
 	network string
 	author  trust.Claims
 	rule    *treaty.Rule
+	treaty  int            // the version that its ruling must state, if any
 	value   treaty.Reading // of the decision
 
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
@@ -36,6 +37,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)
 	}
+	f.treaty = s.Store.Policy().VersionToState(d.Thing)
 	f.urgent = s.Board.State().Treaty().Urgent(record.KindOf(d.Thing))
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit}); ; {
 		fact, err := s.reader.Fact(ctx, req)

@@ -129,6 +129,10 @@ func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (clien
 		return client.Published{}, problem(http.StatusConflict,
 			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")
 	}
+	// They may end the caller's own token, as a rotation does. If it were cut off for that, it could never learn that they took effect.
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		c.last.Store(nil)
+	}
 	if err := s.Board.Publish(ctx, documents...); err != nil {
 		return client.Published{}, fmt.Errorf("documents: %w", err)
 	}

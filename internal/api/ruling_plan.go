@@ -57,7 +57,7 @@ func (f *dossier) plan() (p plan, _ error) {
 		if len(p.records) > 0 {
 			named = append(named, p.id)
 		}
-		r := f.record(part, seq, named)
+		r := f.record(part, seq, named, f.treaty)
 		p.id, p.records = r.ID(), append(p.records, r)
 	}
 	return p, f.checkSeen(parts, saved)
@@ -151,7 +151,7 @@ func idsOf(inputs []answer.Input, homeOnly bool) (ids []record.ID) {
 	return ids
 }
 
-func (f *dossier) record(p part, seq uint64, named []record.ID) record.Record {
+func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) record.Record {
 	named = slices.SortedFunc(slices.Values(named), func(a, b record.ID) int { return bytes.Compare(a[:], b[:]) })
 	lasts := time.Duration(f.Lasts) * time.Second
 	if p.value.Kind == record.Withdrawn {
@@ -164,6 +164,6 @@ func (f *dossier) record(p part, seq uint64, named []record.ID) record.Record {
 	return record.Record{
 		Thing: f.Thing, Attribute: f.Attribute, Seq: seq, Value: p.value, ObservedAt: record.NoReading, Stamp: f.stamp, HomeOnly: p.homeOnly,
 		Teller: record.Intern(f.network, f.author.Name, bootOf(p.homeOnly), f.author.Authority, f.author.Level),
-		Extra:  &record.Extra{Note: p.note, Cites: cites, Ruling: record.NewTimedRuling(slices.Compact(named), lasts)},
+		Extra:  &record.Extra{Note: p.note, Cites: cites, Ruling: record.NewRulingUnder(treaty, slices.Compact(named), lasts)},
 	}
 }

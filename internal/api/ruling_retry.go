@@ -33,7 +33,7 @@ func (f *dossier) isRetry(p part, own *answer.Input) bool {
 	if f.Seen != "" && !f.changed || slices.Contains(f.Weighed, own.ID) {
 		return false // the author had seen it
 	}
-	if again := f.record(p, own.Seq, own.Ruling.Weighed); again.ID() != own.ID {
+	if again := f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty); again.ID() != own.ID {
 		return false
 	}
 	named := idSet(own.Ruling.Weighed)

@@ -59,3 +59,13 @@ func TestALaterTurnEndsTheSharedCopyOfAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestARotationThatAnEmptyStoreLetInVoidsNoMap(t *testing.T) {
+	a, _ := allies()
+	_, behind := a.State.Rotate(a.Root)
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	check(a.Add(charter.NewSettled(store(a), a.State.LatestMap().ID)))
+	if m := must(a.State.Add(behind)).Map("norvale"); m.Version != 2 {
+		t.Errorf("map %d is in force again, though its copies may have been deleted", m.Version)
+	}
+}

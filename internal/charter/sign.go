@@ -42,8 +42,13 @@ func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]
 		return nil, nil
 	case d != nil && slices.Contains(d.Signed, s.Home()):
 		return docs, nil
-	case s.inForce != nil && t.treaty.Parent != s.inForce.Digest && (len(s.partners) > 0 || t.treaty.Version <= s.inForce.Treaty.Version):
-		return nil, fmt.Errorf("its parent must be the treaty in force, version %d, %s", s.inForce.Treaty.Version, s.inForce.Digest)
+	case s.inForce == nil || t.treaty.Parent == s.inForce.Digest:
+	case len(s.partners) > 0:
+		return nil, fmt.Errorf("its parent must be the treaty in force, version %d, %s; to join other networks, first leave this one",
+			s.inForce.Treaty.Version, s.inForce.Digest)
+	case t.treaty.Version <= s.inForce.Treaty.Version:
+		return nil, fmt.Errorf("its parent must be the treaty in force, version %d, %s; to join other networks, have them sign versions until theirs is as high",
+			s.inForce.Treaty.Version, s.inForce.Digest)
 	}
 	if rival := s.findDraft(func(d *Draft) bool { return d.Status == Waiting && slices.Contains(d.Signed, s.Home()) }); rival != nil {
 		return nil, fmt.Errorf("%s has signed the draft %s, which must be refused before it signs another", s.Home(), rival.Digest)

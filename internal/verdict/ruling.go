@@ -9,6 +9,40 @@ import (
 
 // applyRulings is step 9.
 func (h *hearing) applyRulings(v *Verdict) {
+	h.settleByRulings(v)
+	if h.shown.Sense != treaty.Hazard && h.joinerHasRuled() {
+		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
+	}
+}
+
+// joinerHasRuled reports whether a network that was not always a member has an unanswered ruling of hazard that no
+// treaty here empowers. It may have been made under one of that network's own, and still hold there.
+func (h *hearing) joinerHasRuled() bool {
+	var unauthorised []int32
+	for _, i := range h.rulings {
+		network := h.claims[i].Teller.Network
+		if h.inputs[i].Role == RoleUnauthorised && h.values[i].Sense == treaty.Hazard && !h.ended(i) &&
+			slices.ContainsFunc(h.treaties(), func(t *treaty.Treaty) bool { return t.Member(network) == nil }) {
+			unauthorised = append(unauthorised, i)
+		}
+	}
+	if len(unauthorised) == 0 {
+		return false
+	}
+	byID, answered := h.byID(unauthorised), map[int32]bool{}
+	for _, by := range h.rulings {
+		for _, i := range h.named(by, byID) {
+			own := h.claims[by].Teller.Network == h.claims[i].Teller.Network && h.standings[by]&isOverdrawn == 0
+			answered[i] = answered[i] || own || h.inputs[by].Role == RoleRuling
+		}
+	}
+	for _, i := range unauthorised {
+		h.flagUnanswered(i)
+	}
+	return slices.ContainsFunc(unauthorised, func(i int32) bool { return !answered[i] })
+}
+
+func (h *hearing) settleByRulings(v *Verdict) {
 	left := h.rulingsLeft()
 	if len(left) == 0 {
 		return
@@ -127,8 +161,9 @@ func (h *hearing) grave(i int32) bool {
 // overruled reports whether the rulings that name one end it. Where all must rule
 // together, no network alone can strike out another's ruling.
 func (h *hearing) overruled(i int32, namers []int32) bool {
+	grave := h.grave(i)
 	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {
-		return h.sufficeUnder(t, namers) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
+		return h.sufficeUnder(t, namers) && (!grave || !h.fellShort(t, namers)) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
 	})
 }
 
@@ -141,7 +176,36 @@ func (h *hearing) ended(i int32) bool {
 
 // suffice reports whether some rulings of one value settle a fact. Grave ones do if they ever did.
 func (h *hearing) suffice(rulings []int32, grave bool) bool {
-	return slices.ContainsFunc(h.treaties()[when(!grave, h.terms.place):], func(t *treaty.Treaty) bool { return h.sufficeUnder(t, rulings) })
+	if !grave {
+		return h.sufficeUnder(h.terms.Treaty, rulings) && !h.fellShort(h.terms.Treaty, rulings)
+	}
+	return slices.ContainsFunc(h.treaties(), func(t *treaty.Treaty) bool { return h.sufficeUnder(t, rulings) })
+}
+
+// fellShort reports whether some rulings may all have been made under a treaty that needed more networks to agree
+// than t does, and lacked that agreement. A change of treaty must not complete them with nobody looking again.
+func (h *hearing) fellShort(t *treaty.Treaty, rulings []int32) bool {
+	made := 0
+	for _, i := range rulings {
+		made = max(made, record.MadeUnder(h.claims[i].Ref))
+	}
+	treaties := h.treaties()
+	return slices.ContainsFunc(treaties[:slices.Index(treaties, t)], func(earlier *treaty.Treaty) bool {
+		return earlier.Version >= made && needsMore(earlier, t, h.kind) && !h.sufficeUnder(earlier, rulings) &&
+			slices.ContainsFunc(rulings, func(i int32) bool { return h.mayRule(earlier, i) })
+	})
+}
+
+// needsMore reports whether one treaty needs the agreement of a network that another does not, to rule on a kind of thing.
+func needsMore(t, than *treaty.Treaty, kind string) bool {
+	m, other := t.Mandate(kind), than.Mandate(kind)
+	return m != nil && other != nil && m.Together && len(m.By) > 1 &&
+		slices.ContainsFunc(m.By, func(network string) bool { return !other.Together || !slices.Contains(other.By, network) })
+}
+
+// VersionToState returns the version of the treaty in force if a new ruling on a thing must state it, and otherwise zero.
+func (p *Policy) VersionToState(thing string) int {
+	return when(slices.ContainsFunc(p.Earlier, func(t *treaty.Treaty) bool { return needsMore(t, p.terms.Treaty, record.KindOf(thing)) }), p.terms.Version)
 }
 
 func (h *hearing) sufficeUnder(t *treaty.Treaty, rulings []int32) bool {

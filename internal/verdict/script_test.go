@@ -30,7 +30,7 @@ var update = flag.Bool("update", false, "rewrite the expected output of the scri
 //	cap NETWORK TIME
 //	decide                      print the verdict; the indented lines are the expected output
 //
-// The keys are seq, boot, era, reads (the device's clock), confidence, copies (from that many sources), cites, repeats, bulletin, weighed, lasts and unknown.
+// The keys are seq, boot, era, reads (the device's clock), confidence, copies (from that many sources), cites, repeats, bulletin, weighed, lasts, under and unknown.
 // A ruling that lasts, even 0s, is in format 2. What a repeat names is a report, or any other word.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
@@ -91,6 +91,7 @@ func (s *script) run(words []string) string {
 	case words[0] == "amend":
 		s.edits = append(s.edits, strings.Split(strings.Join(words[1:], " "), " => ")...)
 		s.basis.Earlier, s.basis.Treaty = append(s.basis.Earlier, s.basis.Treaty), exampleTreaty(s.t, s.edits...)
+		s.basis.Treaty.Version += len(s.basis.Earlier)
 	case words[0] == "apart":
 		s.evidence.Crossings = nil
 	case words[0] == "cap":
@@ -130,6 +131,9 @@ func (s *script) report(name string, words []string) {
 		extra.Ruling = record.NewRuling(ids)
 		if lasts, ok := keys["lasts"]; ok {
 			extra.Ruling = record.NewTimedRuling(ids, must(time.ParseDuration(lasts)))
+		}
+		if version, ok := keys["under"]; ok {
+			extra.Ruling = record.NewRulingUnder(must(strconv.Atoi(version)), ids, 0)
 		}
 	}
 	if i := slices.Index(s.names, extra.Repeats); i >= 0 {

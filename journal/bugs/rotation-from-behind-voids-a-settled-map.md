@@ -9,6 +9,7 @@
 **Fix.** The door refuses a rotation of home's root that would void a map, a move, the end of a pause or the key of a node in use, and the API first
 gathers a majority's documents. Making maps last was not enough, since the new stores' credentials go too; making those last would let a thief's
 outlive a rotation. An empty store that starts from such a folder has nothing to check it against, and still lets it in.
+Maps therefore last as well, so that reads then fail and do not lack reports.
 
 **Test.** `TestARotationFromBehindUndoesNothingThatIsInUse`.
 

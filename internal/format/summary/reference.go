@@ -15,7 +15,7 @@ type referenceModel struct {
 	knownID  [2]arith.Bit
 	idBack   ladder
 	idCount  ladder
-	headByte [5][256]arith.Bit
+	headByte [7][256]arith.Bit
 	refs     [verdict.Unreadable + 1]*speller
 }
 
@@ -48,7 +48,7 @@ func (b *body) ref(e *verdict.Entry) {
 	var out []byte
 	for i := 0; i < head; i++ {
 		out = append(out, byte(b.below(b.headByte[i][:], uint64(at(in, i)), 256)))
-		head = 1 + 4*one(out[0] != 1)
+		head = record.RulingHeader(out[0])
 	}
 	for n := b.small(&b.idCount, len(in)/size); n > 0 && b.spend(size); n-- {
 		var id record.ID
