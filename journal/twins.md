@@ -59,6 +59,22 @@ In six more cuts, no read was unflagged once the store held the twin. For 0.03 t
 
 The same review found a depth of 2 in no queue beside a twin's `very deep`, and a ruling's dry run that foretold `clear` where the ruling did not give it.
 
+## Behind the barrier
+
+The budgeted look gave false all-clears at a store that had been paused, and at any store once the budget was spent. A model acting as a tester showed the first.
+Only the last option was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Save an index of spellings in the partition of the folded name | A read would stay cheap. But it is a record for every capitalised or padded name, and imports and old data would still need the look. |
+| Announce each odd name to a majority of that partition, and read a majority | It covers no import, and a restarted replica must look everywhere all the same. |
+| Look only after a gap in contact | A store cannot tell that it missed one announcement. |
+| **Look in every partition, behind a barrier, before every possible all-clear** | Exact, for imports too, and it removes the budget and the counters of gains. |
+
+Readers share a round, and a store has one in flight. It rests 2 ms between rounds for each store past the third, so a read at 256 stores waits up to half a second more; that was not run.
+Refusing every all-clear while any partition lacks a majority would have let two dead stores of 256 stop them all. Such an answer is given, and queued.
+The round also yields the points that all partitions bear out, and an answer with a harmless value shows no later ones. So a twin that is still crossing is no longer behind its label.
+
 ## Left
 
 A ruling on the queued fact does not clear it, because it cannot name the twin's reports, and so cannot show that its author saw them. Things that really differ only

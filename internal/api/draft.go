@@ -91,18 +91,23 @@ func (d *draft) land(ctx context.Context) error {
 	if len(d.doubtful) == 0 {
 		return nil
 	}
-	keys := make([]answer.Key, len(d.doubtful))
+	keys, records := make([]answer.Key, len(d.doubtful)), make([]*record.Record, len(d.doubtful))
 	for i, at := range d.doubtful {
-		keys[i] = keyOf(&d.records[at.record])
+		records[i] = &d.records[at.record]
+		keys[i] = keyOf(records[i])
 		d.speller.Expect(d.terms, keys[i])
 	}
 	landings, err := d.speller.Land(ctx, d.terms, keys, d.exact)
 	if err != nil {
 		return err
 	}
+	placed, err := d.speller.Place(ctx, records, landings)
+	if err != nil {
+		return err
+	}
 	d.speller.Announce(ctx, landings)
 	for i, at := range d.doubtful {
-		l, r := landings[keys[i]], &d.records[at.record]
+		l, r := placed[i], records[i]
 		r.Thing, r.Attribute = l.Thing, l.Attribute
 		d.warn(at.result, l.Warnings(keys[i])...)
 	}

@@ -12,6 +12,7 @@ import (
 	"entente/internal/intake"
 	"entente/internal/query"
 	"entente/internal/record"
+	"entente/internal/service/spelling"
 )
 
 const (
@@ -40,7 +41,9 @@ func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error
 	parts, err := in.partitions()
 	if in.Thing != "" {
 		if err = cmp.Or(err, intake.CheckThing(in.Thing)); err == nil {
-			in.Thing = s.landing(ctx, answer.Key{Thing: in.Thing}, in.Exact).Thing
+			var at spelling.Landing
+			at, err = s.landing(ctx, answer.Key{Thing: in.Thing}, in.Exact)
+			in.Thing = at.Thing
 		}
 	}
 	if err != nil {

@@ -25,6 +25,9 @@ func (s *Server) history(ctx context.Context, in *historyQuery) (answer.History,
 	if err := cmp.Or(intake.CheckThing(in.Thing), intake.CheckName("attribute", in.Attribute, intake.MaxName)); err != nil {
 		return answer.History{}, err
 	}
-	key := s.landing(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, false).Key
-	return s.reader.Newest(ctx, query.NewestRequest{Key: key, Limit: in.Limit, NotesOf: in.NotesOf, Stale: in.Stale})
+	at, err := s.landing(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, false)
+	if err != nil {
+		return answer.History{}, err
+	}
+	return s.reader.Newest(ctx, query.NewestRequest{Key: at.Key, Limit: in.Limit, NotesOf: in.NotesOf, Stale: in.Stale})
 }

@@ -98,15 +98,18 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 	if err = cmp.Or(intake.CheckThing(in.Thing), intake.CheckName("attribute", in.Attribute, intake.MaxName), err); err != nil {
 		return answer.Fact{}, err
 	}
-	at := s.landing(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact)
-	s.awaitRecords(ctx, in.RecordsParam, at.Thing)
-	fact, err := s.reader.Fact(ctx, query.FactRequest{
-		Thing: at.Thing, Attribute: at.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
+	var fact answer.Fact
+	twins, err := s.readLanded(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact, in.Stale, func(at answer.Key) (err error) {
+		s.awaitRecords(ctx, in.RecordsParam, at.Thing)
+		fact, err = s.reader.Fact(ctx, query.FactRequest{
+			Thing: at.Thing, Attribute: at.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
+		})
+		return err
 	})
-	if fact.Twins = at.Twins; text != nil || awaitsHistory(fact.Verdict) {
+	if fact.Twins = twins; text != nil || awaitsHistory(fact.Verdict) {
 		fact.Freshness = fact.Unpictured()
 	}
-	tellOfTwins(&fact.Verdict, at.Twins)
+	tellOfTwins(&fact.Verdict, twins)
 	return fact, missing(err, fact.Freshness)
 }
 
@@ -125,14 +128,17 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 	if err = cmp.Or(intake.CheckThing(in.Thing), err); err != nil {
 		return answer.Thing{}, err
 	}
-	at := s.landing(ctx, answer.Key{Thing: in.Thing}, in.Exact)
-	s.awaitRecords(ctx, in.RecordsParam, at.Thing)
-	thing, err := s.reader.Thing(ctx, query.ThingRequest{Thing: at.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
-	if thing.Twins = at.Twins; text != nil || slices.ContainsFunc(thing.Facts, awaitsHistory) {
+	var thing answer.Thing
+	twins, err := s.readLanded(ctx, answer.Key{Thing: in.Thing}, in.Exact, in.Stale, func(at answer.Key) (err error) {
+		s.awaitRecords(ctx, in.RecordsParam, at.Thing)
+		thing, err = s.reader.Thing(ctx, query.ThingRequest{Thing: at.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
+		return err
+	})
+	if thing.Twins = twins; text != nil || slices.ContainsFunc(thing.Facts, awaitsHistory) {
 		thing.Freshness = thing.Unpictured()
 	}
 	for i := range thing.Facts {
-		tellOfTwins(&thing.Facts[i], at.Twins)
+		tellOfTwins(&thing.Facts[i], twins)
 	}
 	return thing, missing(err, thing.Freshness)
 }

@@ -32,7 +32,10 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	// is not provably later than one that it did not find.
 	header := intake.Header{Boot: record.RulingBoot, TimeToken: s.Keeper.Token()}
 	// The ruling goes on the fact that a read of these names shows, under that thing's mandate.
-	at := s.landing(ctx, answer.Key{Thing: d.Thing, Attribute: d.Attribute}, false)
+	at, err := s.landing(ctx, answer.Key{Thing: d.Thing, Attribute: d.Attribute}, false)
+	if err != nil {
+		return out, err
+	}
 	d.Thing, d.Attribute = at.Thing, at.Attribute
 	dossier, warning, err := s.dossierFor(ctx, d, author)
 	if err != nil {

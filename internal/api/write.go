@@ -117,7 +117,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, vouched: map[int]bool{},
 		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
 	}
-	d.screen = s.speller.Screen(d.terms)
+	d.screen = s.speller.Screen(ctx, d.terms)
 	if err := d.read(batch, stamper, source); err != nil {
 		return nil, err
 	}

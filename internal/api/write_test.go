@@ -29,6 +29,8 @@ func TestWriting(t *testing.T) {
 	for name, test := range map[string]func(*writer){
 		"a respelt retry keeps its id":       (*writer).respeltRetries,
 		"a misspelt closure finds its thing": (*writer).misspeltNames,
+		"a report follows its witness":       (*writer).followsItsWitness,
+		"a 404 names the twins":              (*writer).twinsOfTheUnreported,
 		"twins are named":                    (*writer).twins,
 		"what does not fit is saved":         (*writer).misfits,
 		"a misspelt ruling hides no hazard":  (*writer).misspeltRulings,
@@ -124,13 +126,33 @@ func (w *writer) misspeltNames() {
 	w.shows("Bridge/9", "status", "open")
 }
 
+// The name as it was sent comes to be held, by someone else's exact report.
+func (w *writer) followsItsWitness() {
+	other := &writer{site: w.site, t: w.t, token: w.source(w.t, "exact clerk")}
+	for _, c := range [][4]string{{"Bridge/70", "status", "bridge/70", "status"}, {"bridge/71", "Status", "bridge/71", "status"}} {
+		first := w.say(c[0], c[1], `"value":"open"`, "saved as")
+		other.batch(`"exact_names":true,`, other.row(c[0], c[1], `"value":"open"`))
+		w.seq--
+		if retry := w.say(c[0], c[1], `"value":"open"`, "saved as"); retry.ID != first.ID {
+			w.t.Errorf("a retry on %q has another id", c[:2])
+		}
+		w.say(c[0], c[1], `"value":"closed"`, "saved as")
+		w.shows(c[2], c[3], "closed")
+	}
+}
+
+func (w *writer) twinsOfTheUnreported() {
+	w.say("bridge/0072", "status", `"value":"closed"`, "")
+	for _, request := range []string{"GET /v1/fact?thing=bridge/72&attribute=status", "GET /v1/thing?thing=bridge/72"} {
+		if status, text := w.call(w.t, request, w.site.token, ""); status != 404 || !strings.Contains(text, "bridge/0072") {
+			w.t.Errorf("%s gave %d, %s", request, status, text)
+		}
+	}
+}
+
 func (w *writer) twins() {
 	w.say("road/a12", "status", `"value":"open"`, "")
 	w.say("road/A12", "status", `"value":"closed"`, `"road/a12" differs only in spelling`)
-	// The store that took the reports knows at once. Others learn within a round, as of the partner's below.
-	var err error
-	w.operator, err = client.New(client.Config{URLs: []string{w.url}, Token: w.site.token})
-	must(w.t, err)
 	for thing, twin := range map[string][2]string{"road/a12": {"open", "road/A12"}, "road/A12": {"closed", "road/a12"}} {
 		if f := w.shows(thing, "status", twin[0]); len(f.Twins) != 1 || f.Twins[0].Thing != twin[1] || !strings.Contains(f.Sentence, twin[1]) {
 			w.t.Errorf("%s names no twin: %s", thing, f.Sentence)

@@ -40,8 +40,15 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		return changes, err
 	}
 	cursor, losses, _ := strings.Cut(req.Cursor, lossMark)
+	cursor, doubted, _ := strings.Cut(cursor, doubtMark)
 	if ask.feed, err = decodeFeed(cursor); err != nil {
 		return changes, err
+	}
+	var held doubtDigests
+	if digests, err := decodeCursor[doubtDigests](changesCursor, doubted); err != nil {
+		return changes, err
+	} else if digests != nil {
+		held = *digests
 	}
 	began := r.lossDigest()
 	prefer := func(p record.Partition) string { return ask.Stores[p] }
@@ -68,8 +75,10 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 			next.Turn = s.Partition + 1
 		}
 	}
-	err = r.withTwins(ctx, &changes, &next, req.Stale)
-	changes.Cursor = next.encode()
+	held, err = r.withTwins(ctx, &changes, &next, held, req)
+	if changes.Cursor = next.encode(); len(held) > 0 {
+		changes.Cursor += doubtMark + encodeCursor(changesCursor, held)
+	}
 	if began != "" {
 		changes.Cursor += lossMark + began
 	}
@@ -81,6 +90,9 @@ var ErrStartAgain = errors.New("cursor: the network has lost data since it was g
 
 // lossMark parts a cursor from the digest of the losses that came before it, if any did.
 const lossMark = "."
+
+// doubtMark parts it from the digests of its follower's doubts, if there are any.
+const doubtMark = "~"
 
 func (r *Reader) lossDigest() string {
 	var disks []string

@@ -159,9 +159,6 @@ func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) 
 	}
 	part, fresh, err = listQuery.ask(ctx, r, req.Partitions, req.Stale, ask)
 	if fresh.Stale = fresh.Stale || twins.Stale; err == nil && ask.Kind != listOfEscalated {
-		if len(req.Partitions) == 0 {
-			r.Speller.CatchUp(ctx)
-		}
 		err = r.flagTwins(ctx, part.Facts, ask.Kind == listOfThings, req.Stale, &fresh)
 	}
 	return part, fresh, err

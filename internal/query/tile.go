@@ -54,7 +54,6 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 		tile.Things = filled(part.Things)
 		slices.SortFunc(tile.Things, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
 		if err == nil {
-			r.Speller.CatchUp(ctx)
 			err = r.flagTwins(ctx, tile.Things, true, req.Stale, &tile.Freshness)
 		}
 		return tile, err

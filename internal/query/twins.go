@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -9,6 +11,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/record"
+	"entente/internal/rpc"
 	"entente/internal/service/spelling"
 	"entente/internal/storage/picture"
 	"entente/internal/store"
@@ -78,26 +81,50 @@ type kin struct {
 	facts   map[answer.Key][]answer.Summary // by folded key
 	doubts  doubts
 	marks   map[record.Partition]picture.Mark // of the replicas that were read
-	dangers map[string][]answer.Summary       // the facts that cast a doubt or are hazards, by folded thing
+	dangers map[string][]answer.Summary       // the facts that cast a doubt or leave room for danger, by folded thing
 }
 
-// kinOf reads the twins of some facts, which have just been read.
-func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, prefer func(record.Partition) string, stale bool, fresh *answer.Freshness) (kin, error) {
+// excuse returns a failure to find every name, unless stale allows it. Then it says so in fresh.
+func excuse(err error, stale bool, fresh *answer.Freshness) error {
+	if err == nil || !stale {
+		return err
+	}
+	fresh.Stale = true
+	return nil
+}
+
+// spellingsOf returns the names under which the twins of some facts, which have just been read, may be held.
+// Those may still be crossing, so it lowers the points in fresh to what every partition bears out.
+func (r *Reader) spellingsOf(ctx context.Context, facts []answer.Summary, stale bool, fresh *answer.Freshness) (_ []string, err error) {
+	everywhere, missed := r.Speller.CatchUp(ctx, stale)
+	if missed == nil && slices.ContainsFunc(facts, r.mayClear) {
+		if fresh.Imports, err = r.store.NoLaterThan(fresh.Imports, everywhere); err != nil {
+			return nil, err
+		}
+	}
 	keys := make([]answer.Key, len(facts))
 	for i := range facts {
 		keys[i] = facts[i].Key
 	}
 	things, err := r.Speller.Kin(ctx, keys)
-	if err != nil && !stale {
+	return things, excuse(cmp.Or(missed, err), stale, fresh)
+}
+
+// kinOf reads the twins of some facts, which have just been read.
+func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, stale bool, fresh *answer.Freshness) (kin, error) {
+	things, err := r.spellingsOf(ctx, facts, stale, fresh)
+	if err != nil {
 		return kin{}, err
 	}
-	fresh.Stale = fresh.Stale || err != nil
-	return r.readKin(ctx, things, prefer, stale, fresh)
+	return r.readKin(ctx, things, nil, stale, fresh)
 }
 
 // allDoubts returns the doubts about every fact.
 func (r *Reader) allDoubts(ctx context.Context, stale bool, fresh *answer.Freshness) (doubts, error) {
-	k, err := r.readKin(ctx, r.Speller.AllKin(ctx), nil, stale, fresh)
+	if _, err := r.Speller.CatchUp(ctx, stale); excuse(err, stale, fresh) != nil {
+		return nil, err
+	}
+	k, err := r.readKin(ctx, r.Speller.AllKin(), nil, stale, fresh)
 	return k.doubts, err
 }
 
@@ -118,16 +145,18 @@ func (r *Reader) readKin(ctx context.Context, things []string, prefer func(recor
 	for _, part := range parts {
 		all = append(all, part.Facts...)
 		maps.Copy(k.marks, part.Marks)
+		for _, i := range part.Unsafe {
+			folded := record.FoldThing(part.Facts[i].Thing)
+			k.dangers[folded] = append(k.dangers[folded], part.Facts[i])
+		}
 	}
 	slices.SortFunc(all, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
 	for _, s := range all {
 		folded := spelling.Folded(s.Key)
-		if k.facts[folded] = append(k.facts[folded], s); s.Hazard {
-			k.dangers[folded.Thing] = append(k.dangers[folded.Thing], s)
-		}
+		k.facts[folded] = append(k.facts[folded], s)
 	}
 	for folded, twins := range k.facts {
-		rank := verdict.RankOfDanger(r.store.Policy().Treaty, record.KindOf(folded.Thing))
+		rank := r.rankOfTwins(folded.Thing)
 		hazard := warningAmong(twins, func(s *answer.Summary) bool { return s.Hazard })
 		unclear := warningAmong(twins, func(s *answer.Summary) bool {
 			return s.Rank > 0 || !s.Clear && s.Status == verdict.Settled.String()
@@ -165,7 +194,7 @@ func warningAmong(twins []answer.Summary, warns func(*answer.Summary) bool) (fou
 
 // flagTwins flags facts. If each stands for its thing, none is clear while any fact of a twin shows danger.
 func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things, stale bool, fresh *answer.Freshness) error {
-	k, err := r.kinOf(ctx, facts, nil, stale, fresh)
+	k, err := r.kinOf(ctx, facts, stale, fresh)
 	for i := 0; i < len(facts) && k.facts != nil; i++ {
 		s := &facts[i]
 		k.doubts.flag(s)
@@ -176,55 +205,44 @@ func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things, 
 	return err
 }
 
-// flagVerdicts flags the verdicts of one thing.
+// flagVerdicts flags the verdicts of one thing. A twin may lie in any partition. While one cannot
+// be read, the thing's own is still answered for, but whatever could be an all-clear is queued.
 func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) error {
-	facts := make([]answer.Summary, len(verdicts))
+	var facts []answer.Summary
 	for i := range verdicts {
-		facts[i] = verdicts[i].Summary
-	}
-	if slices.ContainsFunc(facts, func(s answer.Summary) bool { return !s.Hazard }) {
-		r.Speller.Hasten(ctx)
-	}
-	k, err := r.kinOf(ctx, facts, nil, stale, fresh)
-	for i := range verdicts {
-		v := &verdicts[i]
-		if d, ok := k.doubts[v.Key]; ok && !v.Hazard {
-			k.doubts.flag(&v.Summary)
-			v.Sentence += fmt.Sprintf(" It is queued while %+.200q of %+.200q shows more danger.", d.Twin.Attribute, d.Twin.Thing)
+		if !verdicts[i].Hazard {
+			facts = append(facts, verdicts[i].Summary)
 		}
 	}
-	return err
-}
-
-// withTwins flags the facts of a stretch of the feed, and adds their twins, which may have entered or left the queue.
-// They are read where the feed has counted their changes. Any other replica may be behind the follower, who is then sent that partition again.
-func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *feed, stale bool) error {
-	k, err := r.kinOf(ctx, changes.Facts, func(p record.Partition) string { return next.Stores[p] }, stale, &changes.Freshness)
-	if k.facts == nil {
+	if len(facts) == 0 {
+		return nil
+	}
+	k, err := r.kinOf(ctx, facts, stale, fresh)
+	if err != nil && (stale || ctx.Err() != nil || !errors.Is(err, rpc.ErrUnavailable)) {
 		return err
 	}
-	for p, mark := range k.marks {
-		if held := next.Marks[p]; mark.Life != held.Life && mark.State != held.State {
-			next.Marks[p], changes.More = picture.Mark{}, true
+	for i := range verdicts {
+		v := &verdicts[i]
+		switch d, doubted := k.doubts[v.Key]; {
+		case v.Hazard:
+		case doubted:
+			k.doubts.flag(&v.Summary)
+			v.Sentence += fmt.Sprintf(" It is queued while %+.200q of %+.200q shows more danger.", d.Twin.Attribute, d.Twin.Thing)
+		case err != nil && r.mayClear(v.Summary):
+			doubts{v.Key: {Rank: r.rankOfTwins(v.Thing)}}.flag(&v.Summary)
+			v.Sentence += " It is queued while part of the network cannot be read, since a name that is spelt alike may show danger there."
 		}
 	}
-	var twins []answer.Summary
-	sent := map[answer.Key]bool{}
-	changes.Facts = slices.DeleteFunc(changes.Facts, func(s answer.Summary) bool {
-		folded := spelling.Folded(s.Key)
-		if !slices.ContainsFunc(k.facts[folded], func(twin answer.Summary) bool { return twin.Key == s.Key }) {
-			return false
-		}
-		if !sent[folded] {
-			twins, sent[folded] = append(twins, k.facts[folded]...), true
-		}
-		return true
-	})
-	for i := range twins {
-		k.doubts.flag(&twins[i])
-	}
-	changes.Facts = append(changes.Facts, twins...)
-	return err
+	return nil
+}
+
+// mayClear reports whether a fact shows a value that the treaty takes for harmless.
+func (r *Reader) mayClear(s answer.Summary) bool {
+	return !s.Hazard && r.store.Policy().Rule(s.Thing, s.Attribute).Sense(s.Value) == treaty.Clear
+}
+
+func (r *Reader) rankOfTwins(thing string) int {
+	return verdict.RankOfDanger(r.store.Policy().Treaty, record.KindOf(record.FoldThing(thing)))
 }
 
 type kinAsk map[record.Partition][]string
@@ -233,8 +251,9 @@ type kinAsk map[record.Partition][]string
 func (ask kinAsk) Share(parts []record.Partition) kinAsk { return store.ShareOf(ask, parts) }
 
 type kinPart struct {
-	Facts []answer.Summary
-	Marks map[record.Partition]picture.Mark
+	Facts  []answer.Summary
+	Unsafe []int // those of them that leave room for danger
+	Marks  map[record.Partition]picture.Mark
 }
 
 var kinQuery = store.Query[kinAsk, kinPart]{
@@ -246,6 +265,9 @@ var kinQuery = store.Query[kinAsk, kinPart]{
 				part.Marks[shard.Partition] = v.Now()
 				for _, thing := range ask[shard.Partition] {
 					for row := range v.Facts(picture.Filter{Key: answer.Key{Thing: thing}}) {
+						if row.Unsafe() {
+							part.Unsafe = append(part.Unsafe, len(part.Facts))
+						}
 						part.Facts = append(part.Facts, row.Summary())
 					}
 				}

@@ -1,7 +1,9 @@
 package query_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,12 +111,7 @@ func TestAReadOfOneThingKnowsOfATwinThatHasJustCome(t *testing.T) {
 			n.save(n.report("office", 2, pair[0], "open"))
 			time.Sleep(5 * time.Second)
 			n.save(n.report("crew", 2, pair[1], "closed"))
-			time.Sleep(20 * time.Millisecond) // for the third replica
 			for i := range n.stores {
-				// Until a network has an odd name, a store watches only its own partitions this closely.
-				if pair[0] == "road/a1" && !n.holds(i, pair[1]) {
-					continue
-				}
 				if f := must(n.stores[i].API.Reader.Fact(n.Context(), ask))(n); f.Clear || f.Rank == 0 {
 					n.Errorf("store %d shows %+v", i, f.Summary)
 				}
@@ -123,9 +120,64 @@ func TestAReadOfOneThingKnowsOfATwinThatHasJustCome(t *testing.T) {
 	})
 }
 
-func (n *network) holds(i int, thing string) bool {
-	state := n.stores[i].Store.Board.State()
-	return slices.Contains(state.Map(state.Home()).Replicas(record.PartitionOf(thing)), storeName(i))
+func (n *network) replicas(thing string) []string {
+	state := n.stores[0].Store.Board.State()
+	return state.Map(state.Home()).Replicas(record.PartitionOf(thing))
+}
+
+// Any partition may hold a twin. The thing's own has a majority throughout.
+func TestAnAllClearIsQueuedWhileATwinCouldNotBeSeen(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		var open, closed string
+		for i := 0; closed == ""; i++ {
+			if thing := fmt.Sprint("road/", i); slices.Contains(n.replicas(thing), storeName(0)) && slices.Contains(n.replicas(thing), storeName(1)) {
+				open, closed = thing, open
+			}
+		}
+		n.save(n.report("office", 2, open, "open"), n.report("crew", 2, closed, "closed"))
+		read := func(thing string) answer.Fact {
+			return must(n.stores[0].API.Reader.Fact(n.Context(), query.FactRequest{Thing: thing, Attribute: "status"}))(n)
+		}
+		n.stores[3].stop()
+		if f := read(open); !f.Clear {
+			n.Errorf("with one store down it shows %+v", f.Summary)
+		}
+		n.stores[4].stop()
+		if f := read(open); f.Clear || f.Rank == 0 || f.Stale {
+			n.Errorf("while some partitions have no majority it shows %+v", f)
+		}
+		if f := read(closed); !f.Hazard || f.Rank != 0 {
+			n.Errorf("a closure shows %+v", f.Summary)
+		}
+	})
+}
+
+func TestAThingIsNotClearBesideATwinThatLeavesRoomForDanger(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.located("office", answer.Key{Thing: "road/A7", Attribute: "status"}, "open"), n.located("crew", answer.Key{Thing: "road/a7", Attribute: "water_depth_cm"}, "very deep"))
+		things := must(n.reader(0).Things(n.Context(), query.ListRequest{}))(n).Facts
+		if len(things) != 2 || things[0].Clear || things[1].Clear {
+			n.Errorf("the things are %+v", things)
+		}
+	})
+}
+
+// The follower was sent both twins by stores that knew nothing of each other's.
+func TestAFollowerIsSentTheDoubtsThatItLacks(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.report("office", 2, "road/A1", "open"), n.report("crew", 2, "road/a1", "closed"))
+		poll := func(i int, cursor string) answer.Changes {
+			return must(n.stores[i].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: cursor}))(n)
+		}
+		whole := poll(0, "")
+		if again := poll(1, whole.Cursor); len(again.Facts) > 0 {
+			n.Errorf("with no news it was sent %+v", again.Facts)
+		}
+		unaware, _, _ := strings.Cut(whole.Cursor, "~")
+		if sent := poll(1, unaware).Facts; len(sent) != 2 || sent[0].Clear || sent[0].Rank == 0 {
+			n.Errorf("it was sent %+v", sent)
+		}
+	})
 }
 
 func TestNoValueThatIsHarmlessStandsBesideATwinThatWarns(t *testing.T) {
@@ -164,6 +216,39 @@ func TestAHomeOnlyTwinIsNeitherGivenAwayNorHidden(t *testing.T) {
 		}
 		if cases := must(n.reader(0).OpenCases(n.Context(), false))(n); len(cases) != 1 || !cases[0].Withheld {
 			n.Errorf("a webhook is told of %+v", cases)
+		}
+	})
+}
+
+func TestAStoreThatHasJustStartedLandsANameWhereItIsHeld(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.report("office", 2, "road/A7", "open"))
+		sent, terms := answer.Key{Thing: "road/A7 ", Attribute: "status"}, n.stores[3].Store.Policy().Treaty
+		if landed := must(n.reader(3).Speller.Land(n.Context(), terms, []answer.Key{sent}, false))(n)[sent]; landed.Thing != "road/A7" {
+			n.Errorf("it lands on %q", landed.Thing)
+		}
+	})
+}
+
+func TestACutOffStoreFindsANameWhereItWasSaved(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		sent := answer.Key{Thing: "Road/5", Attribute: "status"}
+		secret := n.report("crew", 2, "road/5", "a secret")
+		secret.Attribute, secret.HomeOnly = "name", true
+		n.save(n.report("crew", 2, "road/5", "closed"), secret)
+		time.Sleep(time.Second)
+		var last *machine // of five stores, one is a replica of both spellings
+		for i := range n.stores {
+			if last == nil && slices.Contains(n.replicas("road/5"), storeName(i)) && slices.Contains(n.replicas(sent.Thing), storeName(i)) {
+				last = &n.stores[i]
+			} else {
+				n.stores[i].stop()
+			}
+		}
+		time.Sleep(11 * time.Minute)
+		landings := must(last.API.Reader.Speller.Land(n.Context(), last.Store.Policy().Treaty, []answer.Key{sent}, false))(n)
+		if landings[sent].Thing != "road/5" {
+			n.Errorf("it is looked for under %q", landings[sent].Thing)
 		}
 	})
 }

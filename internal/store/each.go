@@ -9,7 +9,7 @@ import (
 // AskEach is Ask for a write, whose partitions succeed or fail apart. With an error it still
 // returns the responses of those that were answered. An open loss does not stop it: see Lost.
 func (q Query[Req, Resp]) AskEach(ctx context.Context, s *Store, parts []record.Partition, req Req) ([]Resp, error) {
-	replies, _, err := q.gather(ctx, s, func(record.Partition) string { return s.name }, queryRequest[Req]{Partitions: parts, Request: req}, false)
+	replies, _, err := q.gather(ctx, s, func(record.Partition) string { return s.name }, queryRequest[Req]{Partitions: parts, Request: req})
 	responses := make([]Resp, len(replies))
 	for i := range replies {
 		responses[i] = replies[i].Response

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -117,6 +118,24 @@ func (s *Store) imports(r reach) map[string]Import {
 		out[partner] = shown
 	}
 	return out
+}
+
+// NoLaterThan lowers an answer's points to those of other verdicts on which it also rests.
+func (s *Store) NoLaterThan(own, others map[string]Import) (map[string]Import, error) {
+	r, err := reachShown(own)
+	bound, errOthers := reachShown(others)
+	if err = cmp.Or(err, errOthers); err != nil {
+		return nil, err
+	}
+	for origin, shown := range own {
+		line, most := s.line(origin), bound.picture(origin)
+		picture := line.Together(r.picture(origin), most)
+		picture.Summary, picture.ToCome = shown.Summary, shown.HistoryToCome
+		at := line.Shared(r.Imports[origin], most.All)
+		at.Carried = shown.Carried || others[origin].Carried
+		r.Imports[origin], r.Pictures[origin] = at, picture
+	}
+	return s.imports(r), nil
 }
 
 // reachShown undoes imports.

@@ -2,84 +2,127 @@ package spelling
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"entente/internal/answer"
 	"entente/internal/host"
 	"entente/internal/record"
+	"entente/internal/rpc"
 	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 
-// turnOfEachStore paces Run, so that a store makes as many calls a second in a network of any size.
-const turnOfEachStore = 300 * time.Millisecond
+const (
+	// These pace the rounds, by the number of stores, since each round may call them all.
+	turnOfEachStore = 300 * time.Millisecond // between those of Run
+	restOfEachStore = 2 * time.Millisecond   // between any two, for each store past the replicas of one partition
+
+	pageTimeout = 10 * time.Second
+	// patience is how long a partition must have been out of reach before callers do without it.
+	patience = 2 * time.Second
+)
+
+// A round is one look at the new names of every partition.
+type round struct {
+	number       uint64
+	began, ended time.Time
+	imports      map[string]answer.Import // of the partitions that answered
+	err          error                    // why some names may be missing
+	failingSince time.Time                // if err is not nil
+}
+
+func (s *Speller) stores() (n, copies int) {
+	state := s.store.Board.State()
+	if m := state.Map(state.Home()); m != nil {
+		return max(len(m.Stores), 1), m.Copies
+	}
+	return 1, 1
+}
 
 // Run follows the names of every partition, until ctx ends.
 func (s *Speller) Run(ctx context.Context) {
-	for stores := 1; host.Sleep(ctx, time.Duration(stores)*turnOfEachStore); {
-		state := s.store.Board.State()
-		if m := state.Map(state.Home()); m != nil {
-			stores = max(len(m.Stores), 1)
-			s.hastened.SetLimit(rate.Limit(hastenedCalls / float64(stores*stores)))
-			s.CatchUp(ctx)
+	for stores := 1; host.Sleep(ctx, time.Duration(stores)*turnOfEachStore); stores, _ = s.stores() {
+		_, _ = s.CatchUp(ctx, true) // what one round leaves out, the next brings
+	}
+}
+
+// refresh is CatchUp for a store that has just started or woken, and otherwise does nothing.
+func (s *Speller) refresh(ctx context.Context) {
+	stores, _ := s.stores()
+	if time.Since(s.last.Load().began) > 2*time.Duration(stores)*turnOfEachStore+time.Second {
+		s.learnWhatItCan(ctx)
+	}
+}
+
+// learnWhatItCan is CatchUp for a write, which must not wait long for any partition but its own.
+func (s *Speller) learnWhatItCan(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, _ = s.CatchUp(ctx, true)
+}
+
+// CatchUp learns every name that was saved at home before it was called, or abroad before the points that it returns. If a partition has
+// no majority, it learns what it can, and fails: at once with hasty, and otherwise once that has lasted. Callers that wait together share a round.
+func (s *Speller) CatchUp(ctx context.Context, hasty bool) (map[string]answer.Import, error) {
+	for {
+		r, err := s.roundAfter(ctx, s.begun.Load())
+		if err != nil {
+			return nil, err
 		}
+		if r.err == nil || hasty || time.Since(r.failingSince) > patience {
+			return r.imports, r.err
+		}
+		host.Sleep(ctx, patience/20)
 	}
 }
 
-const (
-	// A round may call every store, so this many calls a second are shared by a whole network's reads.
-	hastenedCalls = 300
-	hastenedBurst = 16
-	hastenedWait  = 250 * time.Millisecond
-)
-
-// Hasten is CatchUp for a read of one thing, which must stay cheap. It does nothing
-// unless a name may have come that makes a twin, or once reads have had their share of rounds.
-func (s *Speller) Hasten(ctx context.Context) {
-	was, now := s.gains.Load(), s.store.Gains()
-	if (now.Odd != was.Odd || s.names.used.Load() && (now.All != was.All || !s.holdsAll())) && s.hastened.Allow() {
-		ctx, cancel := context.WithTimeout(ctx, hastenedWait)
-		defer cancel()
-		s.CatchUp(ctx)
-	}
-}
-
-// holdsAll reports whether every name that comes to the network comes to this store.
-func (s *Speller) holdsAll() bool {
-	state := s.store.Board.State()
-	m := state.Map(state.Home())
-	return m == nil || len(m.Stores) <= m.Copies
-}
-
-// CatchUp learns the names that the partitions in reach held when it was called.
-// Callers that wait together share one round. What a failure leaves out, the next round brings.
-func (s *Speller) CatchUp(ctx context.Context) {
-	before := s.begun.Load()
-	if s.turn.Acquire(ctx, 1) != nil {
-		return
+func (s *Speller) roundAfter(ctx context.Context, before uint64) (*round, error) {
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
 	defer s.turn.Release(1)
-	if s.ended.Load() > before {
-		return
+	last := s.last.Load()
+	if last.number > before {
+		return last, nil
 	}
-	round, gains := s.begun.Add(1), s.store.Gains()
-	for more := true; more; {
-		pages, _ := s.oddQuery().Glance(ctx, s.store, nil, maps.Clone(s.read))
-		more = false
-		for _, page := range pages {
-			if s.learn(ctx, page.Keys) == nil {
-				maps.Copy(s.read, page.Read)
-				more = more || page.More
-			}
+	stores, copies := s.stores()
+	if rest := time.Duration(stores-copies) * restOfEachStore; time.Since(last.ended) < rest {
+		host.Sleep(ctx, rest-time.Since(last.ended))
+	}
+	r := &round{number: s.begun.Add(1), began: time.Now(), failingSince: last.failingSince}
+	if last.err == nil {
+		r.failingSince = r.began
+	}
+	for more := true; more && ctx.Err() == nil; {
+		more, r.imports, r.err = s.readPage(ctx)
+	}
+	if r.ended = time.Now(); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	s.last.Store(r)
+	return r, nil
+}
+
+// readPage serves every caller that waits, so of the one that runs it, it heeds only the end.
+func (s *Speller) readPage(caller context.Context) (more bool, _ map[string]answer.Import, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), pageTimeout)
+	defer cancel()
+	defer context.AfterFunc(caller, cancel)()
+	pages, imports, missed := s.oddQuery().Sweep(ctx, s.store, maps.Clone(s.read))
+	for _, page := range pages {
+		if err := s.learn(ctx, page.Keys); err != nil {
+			missed = err
+			continue
 		}
+		maps.Copy(s.read, page.Read)
+		more = more || page.More
 	}
-	if ctx.Err() == nil {
-		s.ended.Store(round)
-		s.gains.Store(&gains)
+	if missed != nil {
+		missed = fmt.Errorf("%w: names that are spelt alike could not be looked for: %s", rpc.ErrUnavailable, missed.Error())
 	}
+	return more, imports, missed
 }
 
 // learn notes keys that are held. Once for each odd one, it looks for the plain forms.
@@ -100,11 +143,11 @@ func (s *Speller) learn(ctx context.Context, keys []answer.Key) error {
 			asked = append(asked, search{key, fact})
 		}
 	}
-	found, err := ask(ctx, s.store, s.searchQuery(), asked, func(q search) string { return q.Plain.Thing })
+	plain, err := ask(ctx, s.store, s.searchQuery(), asked, func(q search) string { return q.Plain.Thing })
 	if err != nil {
 		return err
 	}
-	for _, key := range found {
+	for _, key := range plain {
 		s.names.note(key)
 	}
 	for _, key := range odd {
@@ -117,10 +160,10 @@ func (s *Speller) learn(ctx context.Context, keys []answer.Key) error {
 type search struct{ Odd, Plain answer.Key }
 
 // searchQuery returns the plain forms that are held. The replica watches for the others from then on.
-func (s *Speller) searchQuery() store.Query[questions[search], []answer.Key] {
-	return store.Query[questions[search], []answer.Key]{
+func (s *Speller) searchQuery() store.Query[questions[search], found[answer.Key]] {
+	return store.Query[questions[search], found[answer.Key]]{
 		Name: "plain-forms",
-		Run: func(_ context.Context, shards []store.Shard, asked questions[search]) (held []answer.Key, _ error) {
+		Run: func(_ context.Context, shards []store.Shard, asked questions[search]) (held found[answer.Key], _ error) {
 			for _, shard := range shards {
 				for _, q := range asked[shard.Partition] {
 					if s.names.note(q.Odd); shard.Picture.Holds(q.Plain) {
@@ -134,19 +177,14 @@ func (s *Speller) searchQuery() store.Query[questions[search], []answer.Key] {
 }
 
 // Kin returns every spelling of those of some held keys' things that may have twins, or twin attributes.
+// It knows of those that CatchUp has learnt.
 func (s *Speller) Kin(ctx context.Context, keys []answer.Key) ([]string, error) {
-	if s.ended.Load() == 0 {
-		s.CatchUp(ctx) // the store has just started
-	}
 	err := s.learn(ctx, keys)
 	return s.names.kin(keys), err
 }
 
 // AllKin is Kin of every thing.
-func (s *Speller) AllKin(ctx context.Context) []string {
-	s.CatchUp(ctx)
-	return s.names.allKin()
-}
+func (s *Speller) AllKin() []string { return s.names.allKin() }
 
 type bookmarks map[record.Partition]picture.Bookmark
 

@@ -16,12 +16,10 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
-	"entente/internal/storage/picture"
 	"entente/internal/store"
 	"entente/internal/treaty"
 )
@@ -31,17 +29,16 @@ type Speller struct {
 	store *store.Store
 	names *directory
 
-	turn         *semaphore.Weighted // is held for a round of CatchUp
-	begun, ended atomic.Uint64       // rounds
-	read         bookmarks
-	gains        atomic.Pointer[picture.Gains] // when the last whole round began
-	hastened     *rate.Limiter
+	turn  *semaphore.Weighted // is held for a round
+	begun atomic.Uint64       // rounds
+	last  atomic.Pointer[round]
+	read  bookmarks
 }
 
 // New returns the Speller of a store.
 func New(s *store.Store) *Speller {
-	speller := &Speller{store: s, names: newDirectory(), turn: semaphore.NewWeighted(1), read: bookmarks{}, hastened: rate.NewLimiter(1, hastenedBurst)}
-	speller.gains.Store(new(picture.Gains))
+	speller := &Speller{store: s, names: newDirectory(), turn: semaphore.NewWeighted(1), read: bookmarks{}}
+	speller.last.Store(new(round))
 	return speller
 }
 
@@ -52,13 +49,15 @@ func (s *Speller) Register(home *http.ServeMux) {
 	callAnnounce.Handle(home, s.serveAnnounce)
 	holdsQuery.Register(s.store, home)
 	savedQuery.Register(s.store, home)
+	spokenQuery.Register(s.store, home)
 }
 
 // A Landing is where a report on some key belongs.
 type Landing struct {
 	answer.Key
-	Twins []answer.Key // other held things, and other facts of this one, that are spelt almost alike
-	fresh bool         // it is odd or has twins, and may not be held yet
+	Twins   []answer.Key // other held things, and other facts of this one, that are spelt almost alike
+	fresh   bool         // it is odd or has twins, and may not be held yet
+	earlier []answer.Key // where else it may have landed, when fewer names were held
 }
 
 // A Screen picks out the keys that need Land. It asks no other store, and is for one batch.
@@ -69,7 +68,10 @@ type Screen struct {
 }
 
 // Screen returns a Screen under a treaty, which may be nil.
-func (s *Speller) Screen(terms *treaty.Treaty) Screen { return Screen{speller: s, terms: terms} }
+func (s *Speller) Screen(ctx context.Context, terms *treaty.Treaty) Screen {
+	s.refresh(ctx)
+	return Screen{speller: s, terms: terms}
+}
 
 // Doubtful reports whether a key needs Land.
 func (s *Screen) Doubtful(key answer.Key) bool {
@@ -111,6 +113,7 @@ func (s *Speller) Expect(terms *treaty.Treaty, key answer.Key) {
 // Land returns a Landing for each key, which may have no attribute. With exact, every key stays as it is.
 // If a store that it has to ask is down, it fails.
 func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.Key, exact bool) (map[answer.Key]Landing, error) {
+	s.learnWhatItCan(ctx)
 	things, attributes := map[string]*choice{}, map[string]*choice{}
 	var asked []answer.Key
 	for _, key := range keys {
@@ -157,6 +160,9 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 			l.Twins = append(l.Twins, answer.Key{Thing: l.Thing, Attribute: twin})
 		}
 		l.fresh = l.fresh || len(twins) > 0 && !held[l.Key]
+		if !exact {
+			l.earlier = alternatives(terms, key, l, attributes[key.Attribute].spellings, len(twins) > 0)
+		}
 		if landings[key] = l; len(l.Twins) > 0 {
 			for _, twin := range append(slices.Clip(l.Twins), l.Key) {
 				s.names.note(twin)

@@ -8,6 +8,9 @@ import (
 	"entente/internal/verdict"
 )
 
+// Unsafe reports whether the fact leaves room for danger, so that its thing is not clear.
+func (r Row) Unsafe() bool { return r.concern == verdict.Unread || r.concern > verdict.AllClear }
+
 // Things yields, for each thing that has facts which pass the filter, the one of
 // them that tells most of danger. Its summary is clear only if no fact of the thing,
 // whether it passes or not, leaves room for danger.
@@ -26,7 +29,7 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 			if r.key.Thing != thing && !end() {
 				return
 			}
-			thing, unsafe = r.key.Thing, unsafe || r.concern == verdict.Unread || r.concern > verdict.AllClear
+			thing, unsafe = r.key.Thing, unsafe || Row{r}.Unsafe()
 			if n := attention(r.concern, r.rank > 0); s.fact(r) && (n > most || n == most && r.before(&best)) {
 				best, most = *r, n
 				best.unread = inputs.Of(r.unread)

@@ -50,9 +50,7 @@ func (p *partition) add(origin string, records []record.Record) *table {
 	}
 	p.serial++
 	t.serial = p.serial
-	odd := t.OddCount()
 	addThings(&t.Table, records, t.serial)
-	p.picture.gains.count(t.OddCount() > odd)
 	return t
 }
 
@@ -125,7 +123,6 @@ func (p *Picture) AddRun(spans []frontier.Span, b []byte, adopted bool, tellers 
 }
 
 func (p *partition) addLayer(generation uint64, l *layer) error {
-	odd := l.mayHaveOddNames()
 	p.mu.Lock()
 	fresh, current := frontier.Count(p.seen.lacks(l.Spans...)), p.generation.Load() == generation
 	if fresh > 0 && current {
@@ -134,7 +131,6 @@ func (p *partition) addLayer(generation uint64, l *layer) error {
 		p.layers, p.unsaved = append(slices.Clip(p.layers), l), true
 		p.seen.add(l.Spans...)
 		p.unjudged += fresh
-		p.picture.gains.count(odd)
 		p.mu.Unlock()
 		return nil
 	}

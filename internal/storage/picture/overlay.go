@@ -100,7 +100,6 @@ type change struct {
 
 // swap makes a change, and takes over the hold on its fresh layers, even if it fails.
 func (p *partition) swap(generation uint64, c change) error {
-	odd := slices.ContainsFunc(layersOf(c.fresh), (*layer).mayHaveOddNames)
 	p.mu.Lock()
 	if p.generation.Load() != generation {
 		p.mu.Unlock()
@@ -108,7 +107,6 @@ func (p *partition) swap(generation uint64, c change) error {
 		return errReset
 	}
 	p.serial++
-	p.picture.gains.count(odd)
 	overlays := slices.DeleteFunc(slices.Clone(p.overlays), func(o overlay) bool { return slices.Contains(c.covered, o.layer) })
 	for i, o := range overlays {
 		if slices.Contains(c.gone, o.layer) {

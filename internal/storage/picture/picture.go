@@ -88,7 +88,6 @@ type Picture struct {
 	leftovers       leftovers
 	layouts         sync.Map // see Expect
 	judged, adopted atomic.Int64
-	gains           gains
 	crowd           crowd
 	sittings        *sittings
 	rebuilding      turn // for pulling many records; half the cores may have it

@@ -89,6 +89,19 @@ func (p *Partition) Holds(key answer.Key) (held bool) {
 	return held
 }
 
+// HasWitness reports whether a teller's witness has a claim on a fact, in any boot.
+func (p *Partition) HasWitness(key answer.Key, teller *record.Teller) bool {
+	var e run.Entry
+	_, err := p.entry(&e, keyOf(key))
+	p.note(err)
+	for i := range e.Claims {
+		if e.Claims[i].Teller.Witness == teller.Witness {
+			return true
+		}
+	}
+	return false
+}
+
 // HighestSeq returns the highest number under which a teller's session has reported on a fact.
 func (p *Partition) HighestSeq(key answer.Key, teller *record.Teller) (seq uint64, reported bool) {
 	var e run.Entry

@@ -80,9 +80,6 @@ func (t *Table) Rows() iter.Seq[*Row] { return slices.Values(t.all) }
 // OddRows yields the rows whose keys are odd.
 func (t *Table) OddRows() iter.Seq[*Row] { return slices.Values(t.odd) }
 
-// OddCount returns how many those are.
-func (t *Table) OddCount() int { return len(t.odd) }
-
 // RowsOf yields the rows of one thing.
 func (t *Table) RowsOf(thing string) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {

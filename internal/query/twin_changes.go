@@ -1,0 +1,78 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/service/spelling"
+	"entente/internal/storage/picture"
+)
+
+// A doubt can come or go with no change to the fact that it is about: its twin is learnt of late, or a treaty
+// moves its rank. So a cursor also has digests of the doubts that its follower holds, by the hash of their folded names.
+type doubtDigests map[uint8]uint32
+
+func bucketOf(key answer.Key) uint8 {
+	const buckets = 64
+	return uint8(xxh3.HashString(record.FoldThing(key.Thing)) % buckets)
+}
+
+func (all doubts) digests() doubtDigests {
+	digests := doubtDigests{}
+	for key, d := range all {
+		digests[bucketOf(key)] += uint32(xxh3.HashString(fmt.Sprintf("%q %d %t", key, d.Rank, d.HomeOnly)))
+	}
+	return digests
+}
+
+// withTwins flags the facts of a stretch of the feed, and adds their twins, which may have entered or left the queue. The last stretch
+// also has the twins whose doubts the follower lacks. They are read where the feed has counted their changes. Any other replica
+// may be behind the follower, who is then sent that partition again.
+func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *feed, held doubtDigests, req ChangesRequest) (doubtDigests, error) {
+	things, err := r.spellingsOf(ctx, changes.Facts, req.Stale, &changes.Freshness)
+	if err != nil {
+		return nil, err
+	}
+	last := !changes.More
+	if last {
+		things = r.Speller.AllKin()
+	}
+	k, err := r.readKin(ctx, things, func(p record.Partition) string { return next.Stores[p] }, req.Stale, &changes.Freshness)
+	if err != nil {
+		return nil, err
+	}
+	now, due := held, map[answer.Key]bool{}
+	if last {
+		now = k.doubts.digests()
+	}
+	for folded := range k.facts {
+		if b := bucketOf(folded); now[b] != held[b] && !req.FromNow {
+			due[folded] = true
+		}
+	}
+	changes.Facts = slices.DeleteFunc(changes.Facts, func(s answer.Summary) bool {
+		folded := spelling.Folded(s.Key)
+		read := slices.ContainsFunc(k.facts[folded], func(twin answer.Summary) bool { return twin.Key == s.Key })
+		if read {
+			due[folded] = true
+		}
+		return read
+	})
+	for _, folded := range slices.SortedFunc(maps.Keys(due), compareKeys) {
+		for _, s := range k.facts[folded] {
+			k.doubts.flag(&s)
+			changes.Facts = append(changes.Facts, s)
+			p := record.PartitionOf(s.Thing)
+			if read, counted := k.marks[p], next.Marks[p]; read.Life != counted.Life && read.State != counted.State {
+				next.Marks[p], changes.More = picture.Mark{}, true
+			}
+		}
+	}
+	return now, nil
+}
