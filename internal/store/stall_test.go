@@ -126,7 +126,10 @@ func TestWhatCannotBeStoredIsNotFetched(t *testing.T) {
 func TestImportPointsMoveWhereTheExporterHasAMajority(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(5)
-		a.populate(200)
+		// A closure is labelled by its own partition. An all-clear rests on them all, as any may hold its twin.
+		for i := 0; i < 200; i += 2 {
+			a.save(a.report("crew", 2, fmt.Sprint("road/", i), "closed"), a.report("crew", 2, fmt.Sprint("bridge/", i+1), "open"))
+		}
 		w.await(time.Minute, b.holds(counts{a.name: 200}))
 		a.stores[3].stop()
 		a.stores[4].stop()
@@ -138,6 +141,9 @@ func TestImportPointsMoveWhereTheExporterHasAMajority(t *testing.T) {
 			lost := layout.Holds(a.stores[3].name, p) && layout.Holds(a.stores[4].name, p)
 			if asOf := b.fact(thing).Imports[a.name].AsOf; asOf.After(since) == lost {
 				w.Errorf("%s has lost its majority: %t; its import point is %s, and the stores died at %s", thing, lost, asOf, since)
+			}
+			if asOf := b.fact(fmt.Sprint("bridge/", i+1)).Imports[a.name].AsOf; asOf.After(since) {
+				w.Errorf("an all-clear has the import point %s, and the stores died at %s", asOf, since)
 			}
 		}
 	})
