@@ -1,0 +1,130 @@
+package store_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"entente/internal/archive"
+	"entente/internal/charter"
+	"entente/internal/control/account"
+	"entente/internal/memnet"
+	"entente/internal/testkit/knownissue"
+)
+
+func TestWhoeverWasRevokedSinceTheBackupStaysOutAfterARestore(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		file := n.backup()
+		dismissed := n.dismiss()
+		n.loseEveryDisk()
+		n.restore(file)
+		_, err := dismissed.Status(w.Context())
+		knownissue.Shows(w.T, "revocation-lost-with-every-disk", err == nil, "the revoked reader gets %v", err)
+	})
+}
+
+func TestABackupThatLacksARevocationIsSeenToLackSomething(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		extent := func() *archive.Extent {
+			in, err := archive.NewReader(bytes.NewReader(n.backup()))
+			w.must(err)
+			return in.Label.Extent
+		}
+		n.publish(charter.NewTokenRevocation(n.operator.Root, "night-shift"))
+		before := extent()
+		n.loseEveryDisk()
+		time.Sleep(5 * time.Second)
+		w.must(n.api().AcceptLoss(w.Context()))
+		records, documents := before.Beyond(extent())
+		knownissue.Shows(w.T, "revocation-lost-with-every-disk", records == 0 && documents == 0, "it is thought to lack %d records and %d documents", records, documents)
+	})
+}
+
+func TestALeaversLastReportsCrossByLink(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, leaver := w.pair(1)
+		w.cut(a, leaver, memnet.Reset)
+		leaver.populate(5)
+		w.agree(withoutStewards(a.without(leaver)), a, leaver)
+		w.cut(a, leaver, memnet.Whole)
+		time.Sleep(2 * time.Minute)
+		err := a.holds(counts{leaver.name: 5})()
+		knownissue.Shows(w.T, "leavers-last-reports", err != nil, "%v", err)
+		a.carryIn(leaver.carryOut(a, false))
+		w.must(a.holds(counts{leaver.name: 5})())
+	})
+}
+
+func TestAnHonestPartnerNeverStopsAtItsAccountsLimit(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		a.publish(a.state().NewLimits(a.operator.Root, b.name, account.Amount{Sources: 1}))
+		b.populate(5)
+		w.await(time.Minute, a.raised("account_full", true))
+		b.populate(5)
+		time.Sleep(2 * time.Minute)
+		err := a.holds(counts{b.name: 10})()
+		knownissue.Shows(w.T, "limits-last-a-lifetime", err != nil, "%v", err)
+	})
+}
+
+func TestABudgetOfDocumentsIsRenewed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		flooder := n.flooder()
+		n.publish(flooder.Credential()...)
+		for i := range 26 {
+			n.publish(flooder.Document("revocation", i))
+		}
+		time.Sleep(time.Minute)
+		err := n.state().MaySign(charter.NewRevocation(n.identity(), "thief"))
+		knownissue.Shows(w.T, "limits-last-a-lifetime", err != nil, "%v", err)
+	})
+}
+
+func TestAnEmptiedNetworkTakesBackWhatItsStolenKeyHonestlySealed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		a.populate(5)
+		w.await(time.Minute, b.holds(counts{a.name: 5}))
+		a.loseKey()
+		a.loseEveryDisk()
+		time.Sleep(5 * time.Second)
+		w.must(a.api().AcceptLoss(w.Context()))
+		time.Sleep(2 * time.Minute)
+		err := a.holds(counts{a.name: 5})()
+		knownissue.Shows(w.T, "stolen-keys-seals", err != nil, "%v", err)
+	})
+}
+
+func TestAFileBringsNothingThatAStolenKeyHasForged(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		forged := a.seal(1, 0, a.report("chief", 4, thing, "open"))
+		file := rewrite(a, a.carryOut(b, false), func(all []archive.Entry) []archive.Entry {
+			return slices.Insert(all, 1, archive.Entry{Block: &forged})
+		})
+		a.loseKey()
+		w.await(time.Minute, b.imported(a, a.now()))
+		loaded := b.carryIn(file)
+		knownissue.Shows(w.T, "stolen-keys-seals", loaded.Added > 0, "the import gives %+v", loaded)
+	})
+}
+
+func TestACodeIsNeverGrantedTwice(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		code := n.code(n.source("crew"))
+		var errs []error
+		n.twice(func(at *machine, turn int) { errs = append(errs, n.redeem(at, code, fmt.Sprint(turn))) })
+		knownissue.Shows(w.T, "code-granted-twice", errs[0] == nil && errs[1] == nil, "the two devices get %v", errs)
+	})
+}
