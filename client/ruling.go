@@ -32,10 +32,11 @@ const (
 	SharesNothing = "nothing"
 )
 
-// Ruled is the answer to a Decision. It says what the fact has become only to a token that may read.
+// Ruled is the answer to a Decision. A source's token may not read, so it gets no
+// sentence, no value but that of its own ruling once it settles the fact, and no verdict for a withdrawal.
 type Ruled struct {
 	ID       record.ID `json:"id" doc:"The ruling, as an observation."`
-	Status   string    `json:"status,omitempty" doc:"The fact's status with the ruling counted. A source's token, which may not read, gets none of the verdict."`
+	Status   string    `json:"status,omitempty" doc:"The fact's status with the ruling counted."`
 	Value    Value     `json:"value,omitzero"`
 	Hazard   bool      `json:"hazard,omitempty"`
 	Clear    bool      `json:"clear,omitempty"`

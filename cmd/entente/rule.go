@@ -69,9 +69,11 @@ func (c *ruleCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return c.explain(ctx, reader, err)
 	}
-	if ruled.Status == "" { // the author may not read, and the reader may
+	if ruled.Sentence == "" { // the author may not read, and the reader may
 		if fact, err := reader.Fact(ctx, c.Thing, c.Attribute, client.Limit(1)); err == nil {
 			ruled.Status, ruled.Value, ruled.Hazard, ruled.Clear, ruled.Rule, ruled.Sentence = fact.Status, fact.Value, fact.Hazard, fact.Clear, fact.Rule, fact.Sentence
+		} else if ruled.Status != "" {
+			ruled.Sentence = fmt.Sprintf("The fact is %s (rule: %s).", ruled.Status, ruled.Rule)
 		}
 	}
 	if c.JSON {

@@ -17,6 +17,7 @@ import (
 	"entente/internal/record"
 	"entente/internal/treaty"
 	"entente/internal/trust"
+	"entente/internal/verdict"
 )
 
 func (s *Server) routeRulings() {
@@ -56,11 +57,17 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 		return out, err
 	}
 	out = client.Ruled{ID: plan.id, Shares: plan.shares, Warning: warning}
-	if !mayRead(author) {
+	if d.Withdrawn && !mayRead(author) {
 		return out, cmp.Or(s.Store.Save(ctx, plan.records)...)
 	}
 	v, err := s.carryOut(ctx, d, plan.records)
-	out.Status, out.Value, out.Hazard, out.Clear, out.Rule, out.Sentence = v.Status, v.Value, v.Hazard, v.Clear, v.Rule, v.Sentence
+	// A source that may not read learns whether its ruling holds, and no value but its own.
+	if out.Status, out.Rule = v.Status, v.Rule; mayRead(author) || v.Value == dossier.value.Value && v.Rule == verdict.Ruled.String() {
+		out.Value, out.Hazard, out.Clear = v.Value, v.Hazard, v.Clear
+	}
+	if mayRead(author) {
+		out.Sentence = v.Sentence
+	}
 	return out, err
 }
 

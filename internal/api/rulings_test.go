@@ -195,11 +195,13 @@ func (c court) together(t *testing.T) {
 	rule(t, c.chief, decision("shelter/4", "full"), "Contested")
 	c.Settle()
 	// A source that may not read can still rule on the side of caution.
-	if ruled := rule(t, c.abroad.Client, decision("shelter/4", "full"), ""); *ruled != (client.Ruled{ID: ruled.ID, Shares: client.SharesAll}) {
+	if ruled := rule(t, c.abroad.Client, decision("shelter/4", "full"), ""); ruled.Rule != "ruled" || ruled.Value != client.Text("full") || ruled.Sentence != "" {
 		t.Errorf("a source was told %+v", ruled)
 	}
-	if fact := c.fact(t, "tessaly", "shelter/4"); !strings.Contains(fact.Sentence, `Settled as "full" by a ruling`) {
-		t.Errorf("the fact is %s", fact.Sentence)
+	// It is not told the value that others have reported.
+	c.home.Say(client.Observation{Thing: "bridge/4", Value: client.Text("closed"), HomeOnly: true})
+	if ruled := rule(t, c.home.Client, naming(decision("bridge/4", "open"), client.ID{1}), ""); ruled.Status != "contested" || ruled.Value != (client.Value{}) || ruled.Hazard {
+		t.Errorf("a source was told %+v", ruled)
 	}
 }
 
