@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 )
 
@@ -17,10 +16,10 @@ const (
 	leastBytes = 4 << 10
 	// mostBytes keeps a batch of long notes and shapes far below the request limit.
 	mostBytes = 4 << 20
-	// An observation with over heavyBytes goes alone, and after the lighter ones behind it.
+	// An observation with over heavyBytes goes alone, and after the lighter ones that are waiting behind it.
 	heavyBytes = 64 << 10
-	// lookAhead is how many entries are searched for a light one, at the least.
-	lookAhead = 64
+	// leastPage is how many entries are read at once, however small batches are.
+	leastPage = 64
 )
 
 // A batchSize is how much a device's next batch may hold. It follows what the path can carry.
@@ -35,23 +34,40 @@ func sizeOf(e *Entry) int {
 	return numbers + len(e.Thing) + len(e.Attribute) + len(e.Witness) + len(e.Value.Text) + len(e.Note) + len(e.Location) + len(e.Cites)
 }
 
-// choose returns the longest run of entries that fit, and can share the first one's
+func heavy(e *Entry) bool { return sizeOf(e) > heavyBytes }
+
+// choose returns how many entries, from the first, fit in a batch and can share the first one's
 // header. Entries are in the order made, so its token was held before all of them.
-func (s *batchSize) choose(entries []Entry) (from, to, bytes int) {
-	from = max(0, slices.IndexFunc(entries, func(e Entry) bool { return sizeOf(&e) <= heavyBytes }))
-	first := &entries[from]
-	for to, bytes = from+1, sizeOf(first); to < len(entries) && to-from < s.rows; to++ {
-		e := &entries[to]
-		if size := sizeOf(e); size > heavyBytes || bytes+size > s.bytes {
+func (s *batchSize) choose(entries []Entry, stays func(*Entry) bool) (count, bytes int) {
+	if len(entries) == 0 {
+		return 0, 0
+	}
+	first := &entries[0]
+	timed := first.timedFromToken()
+	for count, bytes = 1, sizeOf(first); count < min(len(entries), s.rows) && !heavy(first); count++ {
+		e := &entries[count]
+		if heavy(e) || bytes+sizeOf(e) > s.bytes || stays(e) {
 			break
 		}
-		if e.Boot != first.Boot || e.Steady != first.Steady || e.Waited != first.Waited ||
+		if e.Boot != first.Boot || e.Steady != first.Steady || e.Waited != first.Waited || e.timedFromToken() != timed ||
 			(e.Token.Text == "") != (first.Token.Text == "") || e.Token.At.Sub(first.Token.At).Abs() > tokenSlack {
 			break
 		}
 		bytes += sizeOf(e)
 	}
-	return from, to, bytes
+	return count, bytes
+}
+
+// learn follows each batch.
+func (s *batchSize) learn(rows, bytes int, took, timeout time.Duration, err error) {
+	switch {
+	case err != nil:
+		s.shrink(rows, bytes, err)
+	case took < timeout/4:
+		s.grow(rows, bytes)
+	case took > timeout && rows > 1: // a link that drops would lose all of so long an upload
+		s.halve(bytes)
+	}
 }
 
 // grow follows a batch that was saved in good time. A batch waits for its slowest

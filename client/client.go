@@ -163,7 +163,9 @@ type request struct {
 	contentType  string
 	body         []byte
 	streamed     bool // the caller reads the answer as it comes
-	progress     *progress
+	// fits, if set, reports whether an answer is of the kind that a store gives.
+	fits     func(body []byte) bool
+	progress *progress
 }
 
 // A reply is the body of a successful answer: all of it, or the stream.
@@ -212,6 +214,9 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	if _, err := buf.ReadFrom(metered{resp.Body, r.progress}); err != nil {
 		return reply{}, fmt.Errorf("read answer of %s: %w", s.url, err)
 	}
+	if r.fits != nil && !r.fits(buf.Bytes()) {
+		return reply{}, &Error{Status: resp.StatusCode, Detail: fmt.Sprintf("%s does not answer as a store does: %.80q", s.url, buf.Bytes()), foreign: true}
+	}
 	return reply{from: s, body: buf.Bytes()}, nil
 }
 
@@ -230,6 +235,7 @@ func post[Out any](ctx context.Context, c *Client, path string, in any) (*Out, e
 }
 
 func callJSON[Out any](ctx context.Context, c *Client, r *request) (*Out, error) {
+	r.fits = fast.Valid
 	got, err := c.call(ctx, r)
 	if err != nil {
 		return nil, err

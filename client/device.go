@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
-	"fmt"
-	"slices"
 	"sync"
 	"time"
 )
@@ -35,6 +32,8 @@ type Device struct {
 
 	flushing sync.Mutex
 	size     batchSize
+	retried  map[entryKey]bool // the entries whose last result said Retry
+	broken   map[entryKey]bool // heavy entries whose upload failed, until the others have had a turn
 }
 
 // NewDevice returns a device that reports as c's source.
@@ -105,74 +104,21 @@ func (d *Device) hold(token string) error {
 	})
 }
 
-// Flush sends the outbox until it is empty. It calls settled, if not nil, for each
-// entry that is saved or refused for good. After an error the rest stay in the outbox.
-func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error {
-	d.flushing.Lock()
-	defer d.flushing.Unlock()
-	for {
-		entries, err := d.outbox.Oldest(max(d.size.rows, lookAhead))
-		if err != nil || len(entries) == 0 {
-			return err
-		}
-		from, to, bytes := d.size.choose(entries)
-		entries = entries[from:to]
-		batch, err := d.batch(entries)
-		if err != nil {
-			return err
-		}
-		start := time.Now()
-		receipt, err := d.client.Report(ctx, batch)
-		switch took := time.Since(start); {
-		case err != nil:
-			d.size.shrink(len(entries), bytes, err)
-		case took < d.client.timeout/4:
-			d.size.grow(len(entries), bytes)
-		case took > d.client.timeout && len(entries) > 1: // a link that drops would lose all of so long an upload
-			d.size.halve(bytes)
-		}
-		switch {
-		case tooLarge(err) && len(entries) > 1:
-			continue
-		case tooLarge(err):
-			receipt = &Receipt{Results: []Result{{Error: "too large for the way to the stores: " + err.Error()}}}
-		case err != nil:
-			return err
-		}
-		var unsaved error
-		for i, result := range receipt.Results {
-			if result.Retry {
-				unsaved = fmt.Errorf("save %.80q: %s", entries[i].Thing, result.Error)
-			} else if settled != nil {
-				settled(&entries[i], result)
-			}
-		}
-		results := receipt.Results
-		if from > 0 {
-			results = append(slices.Repeat([]Result{{Error: "not sent yet", Retry: true}}, from), results...)
-		}
-		if err := errors.Join(d.outbox.Settle(results), d.hold(receipt.TimeToken), unsaved); err != nil {
-			return err
-		}
-	}
-}
-
-// batch puts entries under the header of the first.
-func (d *Device) batch(entries []Entry) (*Batch, error) {
+// batch puts entries under the header of the first. With no time of sending given, it reads the clock.
+func (d *Device) batch(entries []Entry, now time.Time) (*Batch, error) {
 	first := &entries[0]
 	b := &Batch{Observations: make([]Observation, len(entries))}
 	b.Boot, b.Steady, b.TimeToken = first.Boot, first.Steady, first.Token.Text
-	// Time that an observation may have spent waiting does not count as having passed before it.
-	if at := first.Token.At.Add(first.Waited); b.TimeToken != "" && (first.Waited == 0 || at.Before(first.ObservedAt)) {
-		b.TimeTokenAt = at
+	if first.timedFromToken() {
+		b.TimeTokenAt = first.Token.At.Add(first.Waited)
 	}
 	for i := range entries {
 		b.Observations[i] = entries[i].Observation
 	}
 	return b, d.outbox.Update(func(s *State) []Entry {
 		// The clock of a later boot says nothing about how long ago an earlier one ran.
-		if now := d.clock(); s.Boot == first.Boot || s.OneClock {
-			b.SentAt = now
+		if s.Boot == first.Boot || s.OneClock {
+			b.SentAt = cmp.Or(now, d.clock())
 		}
 		return nil
 	})

@@ -130,16 +130,19 @@ func TestABacklogFitsThroughAProxy(t *testing.T) {
 		n.mostBytes = 20_000
 		d, err := NewDevice(c, DeviceConfig{})
 		must(t, err, d.Observe(noted("never fits", 30_000)), d.Observe(slices.Repeat([]Observation{noted("road", 900), sample("bridge")}, 2000)...))
-		saved, refused := 0, ""
-		must(t, d.Flush(t.Context(), func(e *Entry, r Result) {
-			if r.Saved() {
-				saved++
-			} else {
-				refused += e.Thing
+		saved := 0
+		count := func(_ *Entry, r Result) {
+			if !r.Saved() {
+				t.Errorf("a proxy's answer was taken as final: %s", r.Error)
 			}
-		}))
-		if saved != 4000 || refused != "never fits" || n.sent() > 400 {
-			t.Errorf("saved %d and refused %q, in %d uploads", saved, refused, n.sent())
+			saved++
+		}
+		if err := d.Flush(t.Context(), count); saved != 4000 || !strings.Contains(fmt.Sprint(err), "never fits") || n.sent() > 400 {
+			t.Errorf("saved %d in %d uploads, with %v", saved, n.sent(), err)
+		}
+		n.mostBytes = 0
+		if must(t, d.Flush(t.Context(), count)); saved != 4001 {
+			t.Errorf("saved %d once the limit was raised", saved)
 		}
 	})
 }

@@ -18,6 +18,8 @@ const (
 	maxAnswered = 3 // stores that may say "unavailable" in one round
 	firstPause  = 50 * time.Millisecond
 	maxPause    = 4 * time.Second
+	// maxAsked is more than any store asks for. A proxy may ask for hours, and be back in a minute.
+	maxAsked = 30 * time.Second
 
 	minPatience = 20 * time.Millisecond // before a quiet store is probed
 	maxPatience = 200 * time.Millisecond
@@ -65,7 +67,7 @@ func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 func Backoff(failures int, err error) time.Duration {
 	pause := min(firstPause<<min(failures, 10), maxPause)
 	if e, ok := errors.AsType[*Error](err); ok {
-		pause = max(pause, e.RetryAfter)
+		pause = max(pause, min(e.RetryAfter, maxAsked))
 	}
 	return pause + rand.N(pause)
 }
@@ -141,6 +143,12 @@ func (c *Client) race(parent context.Context, r *request) (reply, error) {
 				next()
 			}
 		}
+	}
+	// A proxy speaks for its own address, and the others may be back sooner.
+	if e, said := errors.AsType[*Error](failure); said && e.foreign && len(tried) > 1 {
+		prompt := *e
+		prompt.RetryAfter = 0
+		return reply{}, &prompt
 	}
 	return reply{}, failure
 }

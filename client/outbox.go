@@ -22,6 +22,12 @@ type Entry struct {
 	Waited time.Duration
 }
 
+// timedFromToken reports whether the clock shows any time to have passed from the token to the
+// observation. Time that the observation may have spent waiting does not count.
+func (e *Entry) timedFromToken() bool {
+	return e.Token.Text != "" && (e.Waited == 0 || e.Dated || e.Token.At.Add(e.Waited).Before(e.ObservedAt))
+}
+
 // State is what a device remembers between observations.
 type State struct {
 	Boot   string    `json:"boot"`

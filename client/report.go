@@ -94,16 +94,13 @@ func (c *Client) report(ctx context.Context, b *Batch) (*Receipt, error) {
 		// A store would hang up in mid-request, which looks like a dead store.
 		return nil, &Error{Status: http.StatusRequestEntityTooLarge, Detail: fmt.Sprintf("batch is over %d MiB", intake.MaxBody>>20)}
 	}
-	answer, err := c.call(ctx, &request{method: http.MethodPost, path: "/v1/observations", contentType: intake.CompactType, body: body})
+	fits := func(answer []byte) bool {
+		receipt, err := intake.ReadReceipt(answer)
+		return err == nil && len(receipt.Results) == len(b.Observations)
+	}
+	answer, err := c.call(ctx, &request{method: http.MethodPost, path: "/v1/observations", contentType: intake.CompactType, body: body, fits: fits})
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := intake.ReadReceipt(answer.body)
-	if err != nil {
-		return nil, fmt.Errorf("read receipt: %w", err)
-	}
-	if len(receipt.Results) != len(b.Observations) {
-		return nil, fmt.Errorf("read receipt: %d results for %d observations", len(receipt.Results), len(b.Observations))
-	}
-	return receipt, nil
+	return intake.ReadReceipt(answer.body)
 }
