@@ -40,6 +40,11 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 	}
 }
 
+// Unsaved is Flush's error when it has sent all that it could, and some entry is to be sent again later.
+type Unsaved struct{ Thing, Cause string }
+
+func (u *Unsaved) Error() string { return fmt.Sprintf("save %.80q: %s", u.Thing, u.Cause) }
+
 // A flush is one call of Flush. It goes through the outbox in two lanes.
 type flush struct {
 	*Device
@@ -189,7 +194,7 @@ func (f *flush) send(ctx context.Context, l *lane, p *Stretch, from, to, bytes i
 	for i, result := range receipt.Results {
 		e := &entries[i]
 		if result.Retry {
-			f.unsaved, f.retried = fmt.Errorf("save %.80q: %s", e.Thing, result.Error), with(f.retried, keyOf(e))
+			f.unsaved, f.retried = &Unsaved{e.Thing, result.Error}, with(f.retried, keyOf(e))
 			l.leave(e)
 			continue
 		}

@@ -52,6 +52,7 @@ func (f *agentFolder) with(do func(*field.Agent) error) error {
 		return err
 	}
 	defer agent.Close()
+	defer suspendBetween(agent)()
 	return do(agent)
 }
 
@@ -67,7 +68,10 @@ func refresh(ctx context.Context, agent *field.Agent) { _ = brief(ctx, 2*time.Se
 
 // sendBefore tries to empty the outbox before the command ends. It fails only if waiting will not help.
 func sendBefore(ctx context.Context, limit time.Duration, agent *field.Agent) error {
-	switch err := brief(ctx, limit, agent.Send); {
+	err := brief(ctx, limit, agent.Send)
+	switch own := agent.Refused(); {
+	case own != nil:
+		return own
 	case errors.Is(err, field.ErrRefused):
 		return err
 	case client.Refused(err):
@@ -180,12 +184,12 @@ func (c *fieldPipeCmd) Run(ctx context.Context) error {
 
 type fieldRunCmd struct {
 	agentFolder
-	MQTT     *url.URL          `help:"An MQTT 5 broker: mqtt://HOST:PORT, or mqtts:// for TLS." name:"mqtt" placeholder:"URL"`
-	Topic    []string          `help:"A topic filter whose messages are JSON observations. May be repeated." sep:"none" placeholder:"FILTER"`
-	Mapping  map[string]string `help:"A topic filter whose messages are in a sensor's own format, and the import mapping that reads them. May be repeated." mapsep:"none" placeholder:"FILTER=FILE"`
-	Username string            `name:"mqtt-username" env:"ENTENTE_MQTT_USERNAME" help:"The broker's user name."`
-	Password string            `name:"mqtt-password" env:"ENTENTE_MQTT_PASSWORD" help:"The broker's password."`
-	CA       []byte            `name:"mqtt-ca" type:"filecontent" placeholder:"FILE" help:"The broker's CA certificate."`
+	MQTT     *url.URL `help:"An MQTT 5 broker: mqtt://HOST:PORT, or mqtts:// for TLS." name:"mqtt" placeholder:"URL"`
+	Topic    []string `help:"A topic filter whose messages are JSON observations. May be repeated." sep:"none" placeholder:"FILTER"`
+	Mapping  []string `help:"A topic filter whose messages are in a sensor's own format, and the import mapping that reads them. May be repeated." sep:"none" placeholder:"FILTER=FILE"`
+	Username string   `name:"mqtt-username" env:"ENTENTE_MQTT_USERNAME" help:"The broker's user name."`
+	Password string   `name:"mqtt-password" env:"ENTENTE_MQTT_PASSWORD" help:"The broker's password."`
+	CA       []byte   `name:"mqtt-ca" type:"filecontent" placeholder:"FILE" help:"The broker's CA certificate."`
 }
 
 func (c *fieldRunCmd) Run(ctx context.Context) error {
@@ -200,7 +204,11 @@ func (c *fieldRunCmd) Run(ctx context.Context) error {
 		for _, filter := range c.Topic {
 			broker.Topics = append(broker.Topics, field.Topic{Filter: filter})
 		}
-		for filter, file := range c.Mapping {
+		for _, flag := range c.Mapping {
+			filter, file, ok := strings.Cut(flag, "=")
+			if !ok {
+				return fmt.Errorf("--mapping %q: want FILTER=FILE", flag)
+			}
 			m, err := mapping.Load(file)
 			if err != nil {
 				return err
@@ -212,7 +220,7 @@ func (c *fieldRunCmd) Run(ctx context.Context) error {
 			if !authority.AppendCertsFromPEM(c.CA) || c.MQTT.Scheme != "mqtts" {
 				return errors.New("--mqtt-ca: needs a PEM certificate, and an mqtts:// broker")
 			}
-			broker.TLS = field.PinnedTLS(authority, c.MQTT.Hostname())
+			broker.TLS = field.PinnedTLS(authority, c.MQTT.Hostname(), agent.NetworkDate)
 		}
 		return sending(ctx, agent, func() error { return agent.Listen(ctx, broker) })
 	})
@@ -242,6 +250,12 @@ func (c *fieldStatusCmd) Run() error {
 		}
 		if why := status.Trouble; why != nil && status.Waiting > 0 {
 			t.Row("cannot send", "since "+why.At.Format(time.DateTime)+": "+why.Text)
+		}
+		if status.Lost > 0 {
+			t.Row("lost to damage", status.Lost)
+		}
+		if status.Dropped > 0 {
+			t.Row("dropped by the broker", status.Dropped)
 		}
 		if status.Repeats > 0 {
 			t.Row("sent again by the broker", fmt.Sprint(status.Repeats, ", and counted once"))

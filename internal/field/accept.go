@@ -1,8 +1,8 @@
 package field
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"strings"
 	"time"
@@ -16,6 +16,9 @@ type Message struct {
 	client.Observation
 	// Key, if set, makes handing the same report over again harmless, among the last keysKept keys.
 	Key string
+
+	accuracy time.Duration // of its ObservedAt, by its mapping
+	dateLost bool          // its mapping expects a date, and it has none that can be read
 }
 
 // Check says why the network would never save the message.
@@ -35,11 +38,12 @@ type Accepted struct {
 	Again bool `json:"again,omitempty"`
 }
 
-const keysKept = 100_000
-
 // Accept puts messages in the outbox, all or none. When it returns they are on
 // the disk, and the agent answers for them.
-func (a *Agent) Accept(messages ...Message) ([]Accepted, error) {
+func (a *Agent) Accept(messages ...Message) ([]Accepted, error) { return a.acceptAll(messages, nil) }
+
+// acceptAll is Accept for messages that came at the given times. With none, they are made now.
+func (a *Agent) acceptAll(messages []Message, times []timing) ([]Accepted, error) {
 	for i := range messages {
 		if err := messages[i].Check(); err != nil {
 			return nil, err
@@ -47,36 +51,36 @@ func (a *Agent) Accept(messages ...Message) ([]Accepted, error) {
 	}
 	all := make([]Accepted, len(messages))
 	err := a.outbox.change(func(t *txn) error {
+		when := timing{t.mark(0), t.Clock.Uptime.Elapsed}
 		for i, m := range messages {
-			all[i] = a.accept(t, m, t.now, func(*client.Entry) {})
+			if times != nil {
+				when = times[i]
+			}
+			if all[i] = (Accepted{t.spentOn(m.key()), true}); all[i].Seq == 0 {
+				all[i] = Accepted{Seq: t.accept(m, when, "")}
+			}
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	a.own.add(all)
 	a.accepted.Raise()
 	return all, nil
 }
 
-// accept enters a checked message, which came when the steady clock read at. date may loosen how its entry is dated.
-func (a *Agent) accept(t *txn, m Message, at time.Time, date func(*client.Entry)) Accepted {
-	var key []byte
-	if m.Key != "" {
-		// A producer that restarts may count from 1 again, so a key alone proves nothing.
-		key = append([]byte(m.Key), digestOf(m.Observation)...)
-		if seq := t.get(keysTable, key); seq != nil {
-			return Accepted{binary.BigEndian.Uint64(seq), true}
-		}
-	}
+// accept enters a checked message, in the given boot or else the device's, and returns its number.
+func (t *txn) accept(m Message, when timing, boot string) uint64 {
+	key, at := m.key(), t.now.Add(when.came-t.Clock.Uptime.Elapsed)
 	m.Seq, m.Witness = 0, witnessName(t.Witness, m.Witness)
-	t.withdrawInherited(&a.outbox.inherited, &m.Observation)
 	e := t.State.Enter(&m.Observation, at)
-	date(&e)
+	e.Boot = cmp.Or(boot, e.Boot)
+	when.date(&e, at, m.accuracy)
 	if t.enqueue(&e); key != nil {
 		t.rememberKey(key, number(e.Seq))
 	}
-	return Accepted{Seq: e.Seq}
+	return e.Seq
 }
 
 // digestOf covers all that a producer says of a report.
@@ -84,13 +88,6 @@ func digestOf(o client.Observation) []byte {
 	o.Seq, o.Dated = 0, false
 	sum := sha256.Sum256((&client.Batch{Observations: []client.Observation{o}}).AppendCompact(nil))
 	return sum[:16]
-}
-
-func (t *tables) rememberKey(key, seq []byte) {
-	if oldest := t.push(keyOrderTable, key, keysKept); oldest != nil {
-		t.remove(keysTable, oldest)
-	}
-	t.put(keysTable, key, seq)
 }
 
 // witnessName joins names. One that would be too long ends in a digest of the whole.

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/gofrs/flock"
 
 	"entente/client"
 	"entente/internal/host"
@@ -31,6 +30,8 @@ type Agent struct {
 	outbox   *outbox
 	log      *slog.Logger
 	accepted host.Signal
+	own      ownReports
+	turn     turn
 
 	mu     sync.Mutex
 	sender *sender
@@ -41,13 +42,14 @@ type sender struct {
 	member membership
 	client *client.Client
 	device *client.Device
+	queue  *queue
 }
 
 // Open opens the agent in dir. It makes no call.
 func Open(dir string, log *slog.Logger) (*Agent, error) { return open(newOutbox(dir), log) }
 
 func open(box *outbox, log *slog.Logger) (*Agent, error) {
-	a := &Agent{outbox: box, log: log}
+	a := &Agent{outbox: box, log: log, turn: turn{path: box.path("send.lock"), beat: time.Second}}
 	_, err := a.connect()
 	return a, err
 }
@@ -57,7 +59,7 @@ func (a *Agent) connect() (*sender, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var m membership
-	if err := a.outbox.change(func(t *txn) error { m = t.membership(); return nil }); err != nil {
+	if err := a.outbox.look(func(t *txn) error { m = t.membership(); return nil }); err != nil {
 		return nil, err
 	}
 	if m.Token == "" {
@@ -73,11 +75,12 @@ func (a *Agent) connect() (*sender, error) {
 		return nil, err
 	}
 	// A Device reads its clock only inside Update.
-	device, err := client.NewDevice(c, client.DeviceConfig{Outbox: a.outbox, Steady: true, Clock: func() time.Time { return a.outbox.now }})
+	q := &queue{outbox: a.outbox, token: m.Token}
+	device, err := client.NewDevice(c, client.DeviceConfig{Outbox: q, Steady: true, Clock: func() time.Time { return a.outbox.now }})
 	if err != nil {
 		return nil, err
 	}
-	a.sender = &sender{m, c, device}
+	a.sender = &sender{m, c, device, q}
 	return a.sender, nil
 }
 
@@ -89,40 +92,49 @@ func (a *Agent) Close() {
 	a.sender.client.Close()
 }
 
-// lockSending keeps out other senders, and a new enrolment. A second sender could empty the outbox,
-// and so let the clock be set, between this one's reading of an entry and its reading of the clock.
-func (f *folder) lockSending(ctx context.Context) (*flock.Flock, error) {
-	only := flock.New(f.path("send.lock"))
-	if _, err := only.TryLockContext(ctx, 50*time.Millisecond); err != nil {
-		return nil, fmt.Errorf("wait for the other agent that is sending: %w", err)
-	}
-	return only, nil
+// Between runs do while this process is in no transaction, so that do may suspend it and keep no other waiting.
+func (a *Agent) Between(do func()) {
+	a.outbox.mu.Lock()
+	defer a.outbox.mu.Unlock()
+	do()
 }
 
-// ErrRefused means that the outbox is empty, but that the network would not have some of it.
+// ErrRefused means that the network would not have some report.
 var ErrRefused = errors.New("the network refused a report; 'entente field status' lists it")
 
 // Send empties the outbox, or says why it could not.
 func (a *Agent) Send(ctx context.Context) error {
-	only, err := a.outbox.lockSending(ctx)
+	end, err := a.turn.take(ctx)
 	if err != nil {
 		return err
 	}
-	defer unlock(only)
-	s, err := a.connect()
-	if err != nil {
-		return err
-	}
+	defer end()
 	var refusal error
-	err = s.device.Flush(ctx, func(e *client.Entry, r client.Result) {
-		if !r.Saved() {
-			refusal = fmt.Errorf("%w: report %d: %s", ErrRefused, e.Seq, r.Error)
-		}
-	})
+	for waiting := true; waiting && (err == nil || errors.Is(err, errEnrolledAgain)); {
+		waiting, err = a.flush(ctx, func(e *client.Entry, r client.Result) {
+			if !r.Saved() {
+				refusal = fmt.Errorf("%w: report %d: %s", ErrRefused, e.Seq, r.Error)
+				a.log.Error(refusal.Error())
+			}
+		})
+	}
 	if a.noteTrouble(err); err != nil {
 		return err
 	}
 	return refusal
+}
+
+// flush goes through the outbox once, and reports whether anything waits. If the outbox was rebuilt meanwhile, it may.
+func (a *Agent) flush(ctx context.Context, settled func(*client.Entry, client.Result)) (waiting bool, _ error) {
+	s, err := a.connect()
+	if err != nil {
+		return false, err
+	}
+	if err := cmp.Or(s.device.Flush(ctx, settled), s.queue.write()); err != nil {
+		return true, err
+	}
+	err = a.outbox.look(func(t *txn) error { waiting = t.Waiting > 0; return nil })
+	return waiting, err
 }
 
 // noteTrouble keeps, for Status, the first of a run of failures, or the network's own refusal.
@@ -145,8 +157,8 @@ func (a *Agent) noteTrouble(failure error) {
 func (a *Agent) Refresh(ctx context.Context) error {
 	var stale bool
 	var discovered, now time.Time
-	if err := a.outbox.change(func(t *txn) error {
-		now, stale = t.now, t.State.Token.Text == "" || t.now.Sub(t.State.Token.At) > tokenAge
+	if err := a.outbox.look(func(t *txn) error {
+		now, stale = t.now, t.State.Token.Text == "" || t.State.Token.Text == t.OldToken || t.now.Sub(t.State.Token.At) > tokenAge
 		t.getJSON(metaTable, discoveredKey, &discovered)
 		return nil
 	}); err != nil {
@@ -181,13 +193,14 @@ func (a *Agent) Refresh(ctx context.Context) error {
 func (a *Agent) Run(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
 		accepted := a.accepted.Wait()
+		a.logNotices()
 		err := a.Send(ctx)
 		if errors.Is(err, ErrRefused) {
-			a.log.Error(err.Error())
 			err = nil
 		}
-		if a.logNotices(); err == nil {
-			err = a.Refresh(ctx)
+		// One report that must wait is no reason to let the token grow old.
+		if _, unsaved := errors.AsType[*client.Unsaved](err); err == nil || unsaved {
+			err = cmp.Or(a.Refresh(ctx), err)
 		}
 		if err != nil {
 			if failures == 0 && ctx.Err() == nil {

@@ -89,19 +89,15 @@ func Enrol(ctx context.Context, dir string, config client.Config, code string) (
 	if !(trust.Claims{Role: me.Role}).Reports() {
 		return "", fmt.Errorf("this token has the role %q, which cannot report", me.Role)
 	}
-	// A running agent must not send under the old name what is accepted under the new.
-	only, err := f.lockSending(ctx)
-	if err != nil {
-		return "", err
-	}
-	defer unlock(only)
 	err = f.change(func(t *txn) error {
 		if m = t.membership(); m.Network != me.Network || m.Source != me.Name {
 			// A report is in its source's name for ever, so it may not change hands on the way.
 			if t.Waiting > 0 {
 				return fmt.Errorf("%s still holds reports of %q; send them first, or enrol in another folder", dir, m.Source)
 			}
-			t.Witness, m.First = "", t.Last+1
+			// What the folder remembers was said in the other name.
+			t.Witness, t.Pool, t.FormerSeq, m.First = "", word{}, t.State.Seq, t.Last+1
+			t.empty(wordsTable, heardTable, factOrderTable)
 		}
 		m = membership{Network: me.Network, Source: me.Name, Seeds: config.URLs, CA: config.CA, Token: config.Token, Secret: m.Secret, Code: code, First: m.First}
 		t.putJSON(metaTable, membershipKey, m)

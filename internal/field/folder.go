@@ -3,7 +3,7 @@
 package field
 
 import (
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,19 +12,21 @@ import (
 	"runtime/debug"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"entente/internal/host"
 )
 
 const (
 	databaseName = "agent.db"
-	// lockName also holds the number of the last commit.
+	// lockName also holds a note of the last commit.
 	lockName = "agent.lock"
 	// format is the version of the folder's files, tables and values.
-	format = 2
+	format = 3
 )
 
 // A folder is the agent's directory. The database is opened for each transaction,
@@ -117,18 +119,20 @@ func (f *folder) update(do func(*tables) error) error {
 }
 
 func (f *folder) transact(do func(*tables) error) error {
-	return f.withDatabase(func(db *bbolt.DB) error {
-		var commit int
+	last := f.readNote()
+	return f.withDatabase(last, func(db *bbolt.DB, file *os.File) error {
+		var next note
 		err := db.Update(func(tx *bbolt.Tx) error {
 			t := &tables{tx: tx}
 			if err := t.checkFormat(); err != nil {
 				return err
 			}
 			// When its newest root is damaged, bbolt goes back one commit without a word.
-			if commit = tx.ID(); commit <= f.lastCommit() {
+			if uint64(tx.ID()) <= last.commit {
 				return errDamaged
 			}
-			switch err := do(t); {
+			err := do(t)
+			switch next.memory = bytes.Clone(t.get(metaTable, []byte(memoryKey))); {
 			case t.err != nil:
 				return t.err
 			case err == nil && !t.changed:
@@ -138,7 +142,8 @@ func (f *folder) transact(do func(*tables) error) error {
 			}
 		})
 		if err == nil {
-			f.noteCommit(commit)
+			next.commit, next.freeList = sumFreeList(file)
+			f.writeNote(next)
 		} else if errors.Is(err, errUnchanged) {
 			return nil
 		}
@@ -147,44 +152,37 @@ func (f *folder) transact(do func(*tables) error) error {
 }
 
 // withDatabase turns each way in which bbolt meets a damaged page into errDamaged.
-func (f *folder) withDatabase(use func(*bbolt.DB) error) (err error) {
+func (f *folder) withDatabase(last note, use func(*bbolt.DB, *os.File) error) (err error) {
+	file, err := os.OpenFile(f.path(databaseName), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if commit, sum := sumFreeList(file); last.whole && commit == last.commit && sum != last.freeList {
+		return errDamaged
+	}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
+			releaseLock(file)
 			err = fmt.Errorf("%w: %v", errDamaged, cause)
 		}
 	}()
-	db, err := bbolt.Open(f.path(databaseName), 0o600, &bbolt.Options{OpenFile: openExisting})
-	if _, system := errors.AsType[syscall.Errno](err); system {
-		return err
+	// The folder's lock keeps other agents out, so only a stranger, such as a tool that reads the file, can be in the way.
+	db, err := bbolt.Open(file.Name(), 0o600, &bbolt.Options{
+		Timeout: 10 * time.Second, OpenFile: func(string, int, os.FileMode) (*os.File, error) { return file, nil },
+	})
+	if _, system := errors.AsType[syscall.Errno](err); system || errors.Is(err, bolterrors.ErrTimeout) {
+		return fmt.Errorf("open %s: %w", file.Name(), err)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	defer func() { _ = db.Close() }() // a commit has synced already
-	return use(db)
-}
-
-func (f *folder) lastCommit() int {
-	if b, _ := os.ReadFile(f.path(lockName)); len(b) == 8 {
-		return int(binary.BigEndian.Uint64(b))
-	}
-	return 0
-}
-
-// noteCommit is not synced, so the note may be behind the database and is never ahead.
-func (f *folder) noteCommit(commit int) {
-	if note, err := os.OpenFile(f.path(lockName), os.O_WRONLY, 0); err == nil {
-		_, _ = note.Write(number(uint64(commit))) // without it, one kind of damage passes unseen
-		note.Close()
-	}
+	return use(db, file)
 }
 
 func (f *folder) notEnrolled() error {
 	return fmt.Errorf("no agent is enrolled in %s; run 'entente field enrol' first", f.dir)
-}
-
-func openExisting(name string, flags int, mode os.FileMode) (*os.File, error) {
-	return os.OpenFile(name, flags&^os.O_CREATE, mode)
 }
 
 // unlock cannot leave a lock held: the system drops it when its file is closed.

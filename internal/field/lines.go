@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"entente/internal/intake"
 )
@@ -43,26 +44,34 @@ func gather[T any](ctx context.Context, items <-chan T) (group []T) {
 type line struct {
 	Ack
 	message Message
+	timing
 }
 
 // ReadLines accepts one observation in JSON from each line of r, until r or ctx
 // ends. It calls ack for each line that is not blank, in order, once the line is safe.
 func (a *Agent) ReadLines(ctx context.Context, r io.Reader, ack func(Ack) error) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	in, err := a.watch(ctx, r, &watching)
+	if err != nil {
+		return err
+	}
 	lines, ended := make(chan line, groupSize), make(chan error, 1)
 	go func() {
 		defer close(lines)
-		ended <- scan(ctx, r, lines)
+		ended <- a.scan(ctx, in, lines)
 	}()
 	for group := gather(ctx, lines); group != nil; group = gather(ctx, lines) {
 		var messages []Message
+		var times []timing
 		for _, l := range group {
 			if l.Error == "" {
-				messages = append(messages, l.message)
+				messages, times = append(messages, l.message), append(times, l.timing)
 			}
 		}
-		accepted, err := a.Accept(messages...)
+		accepted, err := a.acceptAll(messages, times)
 		if err != nil {
 			return fmt.Errorf("accept line %d: %w", group[0].Line, err)
 		}
@@ -81,7 +90,7 @@ func (a *Agent) ReadLines(ctx context.Context, r io.Reader, ack func(Ack) error)
 	return <-ended
 }
 
-func scan(ctx context.Context, r io.Reader, lines chan<- line) error {
+func (a *Agent) scan(ctx context.Context, r *input, lines chan<- line) error {
 	in := bufio.NewReader(r)
 	for n := 1; ; n++ {
 		text, err := readLine(in)
@@ -89,7 +98,7 @@ func scan(ctx context.Context, r io.Reader, lines chan<- line) error {
 			return fmt.Errorf("read line %d: %w", n, err)
 		}
 		if len(bytes.TrimSpace(text)) > 0 {
-			l := line{Ack: Ack{Line: n}}
+			l := line{Ack: Ack{Line: n}, timing: timing{r.written, a.outbox.uptime().Elapsed}}
 			var bad error
 			if l.message.Observation, l.Key, bad = intake.ReadMessage(text); bad != nil {
 				l.Error = bad.Error()

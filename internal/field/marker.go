@@ -1,17 +1,14 @@
 package field
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/autopaho"
 	"github.com/eclipse/paho.golang/paho"
 
-	"entente/client"
 	"entente/internal/host"
 )
 
@@ -22,8 +19,7 @@ import (
 const (
 	markerPrefix = "entente/field/"
 	markEvery    = 5 * time.Second
-	// waitStep is what waits are rounded up to, so that the messages between many markers can share a batch.
-	waitStep = 2 * markEvery
+	waitStep     = 2 * markEvery
 )
 
 func (l *listener) markerTopic() string { return markerPrefix + l.id }
@@ -34,61 +30,10 @@ func isMarker(p *paho.Publish) bool {
 	return strings.HasPrefix(p.Topic, markerPrefix+"entente") && strings.Trim(string(p.Payload), randomText) == ""
 }
 
-// A mark is a moment, and the token that the device held by then.
-type mark struct {
-	uptime   time.Duration
-	token    string
-	tokenAge time.Duration
-}
-
-func (t *txn) mark() *mark {
-	return &mark{t.Clock.Uptime.Elapsed, t.State.Token.Text, t.now.Sub(t.State.Token.At)}
-}
-
-// date bounds an entry from below, given the uptime at which its message came. With no mark, it may be of any age.
-func (m *mark) date(e *client.Entry, came time.Duration, at time.Time) {
-	if e.Token = (client.TimeToken{}); m == nil || m.token == "" {
-		return
-	}
-	waited := came - m.uptime
-	if e.Token = (client.TimeToken{Text: m.token, At: at.Add(-waited - m.tokenAge)}); !e.Dated {
-		e.Waited = waited.Truncate(waitStep) + waitStep
-	}
-}
-
-// A connection is one connection to the broker.
-type connection struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	marker atomic.Pointer[marker] // on its way round
-	floor  atomic.Pointer[mark]   // of the last that came back; nil while the backlog drains
-}
-
 type marker struct {
 	*mark
 	payload string
 	back    chan struct{}
-}
-
-func newConnection(ctx context.Context) *connection {
-	c := new(connection)
-	c.ctx, c.cancel = context.WithCancel(ctx)
-	return c
-}
-
-func (c *connection) end() {
-	if c != nil {
-		c.cancel()
-	}
-}
-
-// pass is told of each message in order, and returns the mark that it came after.
-func (c *connection) pass(p *paho.Publish) *mark {
-	if m := c.marker.Load(); m != nil && string(p.Payload) == m.payload && c.marker.CompareAndSwap(m, nil) {
-		c.floor.Store(m.mark)
-		close(m.back)
-	}
-	return c.floor.Load()
 }
 
 // keepMarking sends markers until the connection ends.
@@ -96,8 +41,8 @@ func (l *listener) keepMarking(c *connection, manager *autopaho.ConnectionManage
 	// A full queue drops a marker, and a long one delays it, so each is given longer than the last.
 	for patience, warned := time.Second, false; c.ctx.Err() == nil; {
 		m := &marker{payload: rand.Text(), back: make(chan struct{})}
-		err := l.outbox.change(func(t *txn) error { m.mark = t.mark(); return nil })
-		if err == nil {
+		var err error
+		if m.mark, err = l.outbox.mark(waitStep); err == nil {
 			c.marker.Store(m)
 			_, err = manager.Publish(c.ctx, &paho.Publish{Topic: l.markerTopic(), QoS: 1, Payload: []byte(m.payload)})
 		}
@@ -111,9 +56,6 @@ func (l *listener) keepMarking(c *connection, manager *autopaho.ConnectionManage
 			host.Sleep(c.ctx, markEvery)
 		case <-time.After(patience):
 			patience = min(2*patience, time.Hour)
-			if len(l.arrivals) == 0 {
-				l.endBacklog() // which no marker may ever end
-			}
 		case <-c.ctx.Done():
 		}
 	}

@@ -126,7 +126,7 @@ func TestALostSessionIsNoticed(t *testing.T) {
 
 func TestOverlappingTopicsAreRefused(t *testing.T) {
 	for filters, overlapping := range map[string]bool{
-		"a/# a/b": true, "a/# a": true, "+/b a/+": true, "a c a": true, "# x/y": true,
+		"a/# a/b": true, "a/# a": true, "+/b a/+": true, "a c a": true, "# x/y": true, "$share/g/a/# a/b": true,
 		"a/# b/#": false, "a/+ a": false, "a/+ a/b/c": false, "a/b a/c": false,
 	} {
 		if err := checkTopics(strings.Fields(filters)); (err != nil) != overlapping {

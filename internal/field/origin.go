@@ -29,14 +29,29 @@ func (t *txn) settleIn(o *outbox) {
 		return
 	}
 	now.Folder, now.Hardware = birthOf(o.dir), o.hardware()
-	t.Origin, t.Inherited, t.changed = now, t.Last, true
+	// The clock may have stood still, so the token is older than it seems.
+	t.Origin, t.OldToken, t.changed = now, t.State.Token.Text, true
 	t.State.Boot, t.State.Steady, t.State.OneClock = client.NewBoot(), true, true
 	if t.Session == "" {
 		t.Session = t.State.Boot
 	}
 	if was.Life != "" && (was.Folder != now.Folder || !sameMachine(was.Hardware, now.Hardware)) {
-		t.Witness = "copy-" + strings.ToLower(t.State.Boot[:6])
-		t.notify(t.wall, "this folder is a copy, or has moved to another machine, so it now reports as the witness %q; enrol each device under a name of its own", t.Witness)
+		t.becomeCopy()
+	}
+}
+
+// becomeCopy leaves to the original its name as a witness, and its session at the broker.
+func (t *txn) becomeCopy() {
+	t.Witness, t.Session, t.Pool = "copy-"+strings.ToLower(t.State.Boot[:6]), t.State.Boot, word{}
+	left := ""
+	if t.get(metaTable, []byte(topicsKey)) != nil {
+		left = ". It leaves its session at the broker to the original: if there is none, the messages queued there are lost"
+	}
+	t.notify("this folder is a copy, or has moved to another machine, so it now reports as the witness %q; enrol each device under a name of its own%s", t.Witness, left)
+	t.newSession()
+	t.empty(retainedTable, heardTable)
+	for _, key := range []string{topicsKey, subscribedKey, homeOnlyKey} {
+		t.remove(metaTable, []byte(key))
 	}
 }
 

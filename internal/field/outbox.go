@@ -11,16 +11,14 @@ import (
 	"entente/internal/uptime"
 )
 
-// An outbox is a client.Outbox in a folder.
+// An outbox is a folder with the device's clocks.
 type outbox struct {
 	*folder
 	uptime   func() uptime.Reading
 	wall     func() time.Time
 	hardware func() map[string][]string
 
-	now       time.Time // the steady clock, during a transaction of change
-	oldest    [][]byte  // the keys of the entries that Oldest last returned
-	inherited inheritance
+	now time.Time // the steady clock, during a transaction of change
 }
 
 func newOutbox(dir string) *outbox {
@@ -37,14 +35,31 @@ type memory struct {
 	Witness string       `json:"witness"` // if the folder is a copy
 	Session string       `json:"session"` // names it to a broker
 
-	// Waiting entries have numbers from First to Last. Those up to Inherited are of earlier boots.
-	First     uint64 `json:"first"`
-	Inherited uint64 `json:"inherited"`
-	Last      uint64 `json:"last"`
-	Waiting   int    `json:"waiting"`
+	// OldToken is the time token that the device held when its boot began.
+	OldToken string `json:"old_token,omitzero"`
+	// Pool stands for the reports of a folder of format 1 that listened to a broker.
+	Pool word `json:"pool,omitzero"`
 
-	Deliveries uint64 `json:"deliveries"` // from the broker, ever
-	Repeats    uint64 `json:"repeats"`    // of those, the ones that it had sent before
+	counts
+}
+
+// counts are the parts of memory that change without any table.
+type counts struct {
+	// Waiting entries have places from First to Last.
+	First   uint64 `json:"first"`
+	Last    uint64 `json:"last"`
+	Waiting int    `json:"waiting"`
+	// Reports with numbers up to Settled are saved or refused. Those up to FormerSeq were another source's.
+	Settled   uint64 `json:"settled"`
+	FormerSeq uint64 `json:"former_seq,omitzero"`
+
+	Lost         uint64 `json:"lost,omitzero"`    // reports, to damage
+	Dropped      uint64 `json:"dropped,omitzero"` // messages, by the broker
+	RefusedBytes int    `json:"refused_bytes,omitzero"`
+
+	Deliveries uint64    `json:"deliveries"` // from the broker, ever
+	Repeats    uint64    `json:"repeats"`    // of those, the ones that it had sent before
+	Numbering  numbering `json:"numbering"`
 }
 
 // A txn is a transaction with the device's memory at hand, and its clock brought up to date.
@@ -52,6 +67,12 @@ type txn struct {
 	*tables
 	memory
 	now, wall time.Time
+
+	// What the broker's messages have brought in this transaction:
+	aside    string          // a boot for those in doubt
+	doubtful map[string]bool // the topics that have used it
+	suspects bool
+	dropped  int
 }
 
 func (o *outbox) change(do func(*txn) error) error {
@@ -62,12 +83,27 @@ func (o *outbox) change(do func(*txn) error) error {
 		t.Clock.advance(o.uptime(), t.wall, t.Waiting == 0, &t.State.Token)
 		t.now, o.now = t.Clock.Reads, t.Clock.Reads
 		t.settleIn(o)
-		if err := do(t); err != nil || !t.changed && t.State == before.State && t.Deliveries == before.Deliveries && t.Repeats == before.Repeats {
+		if err := do(t); err != nil || !t.changed && t.State == before.State && t.counts == before.counts {
 			return err
 		}
 		t.putJSON(metaTable, memoryKey, t.memory)
 		return nil
 	})
+}
+
+// look is change for a caller that can go on if nothing is written, as on a full disk.
+func (o *outbox) look(do func(*txn) error) error {
+	seen := false
+	err := o.change(func(t *txn) error {
+		seen = false
+		err := do(t)
+		seen = err == nil && t.err == nil
+		return err
+	})
+	if seen {
+		return nil
+	}
+	return err
 }
 
 func (t *txn) enqueue(e *client.Entry) {
@@ -79,64 +115,10 @@ func (t *txn) enqueue(e *client.Entry) {
 // entry reads a value of the outbox, whose checksum has held.
 func (t *txn) entry(value []byte) client.Entry {
 	e, err := readEntry(value)
-	t.fail(err)
+	if err != nil {
+		t.fail(errDamaged)
+	}
 	return e
-}
-
-// Update implements client.Outbox.
-func (o *outbox) Update(change func(*client.State) []client.Entry) error {
-	return o.change(func(t *txn) error {
-		for _, e := range change(&t.State) {
-			t.enqueue(&e)
-		}
-		return nil
-	})
-}
-
-// Oldest implements client.Outbox.
-func (o *outbox) Oldest(limit int) (entries []client.Entry, err error) {
-	const mostBytes = 8 << 20
-	err = o.change(func(t *txn) error {
-		size := 0
-		entries, o.oldest = nil, nil
-		for key, value := range t.all(outboxTable) {
-			if len(entries) == limit || size >= mostBytes {
-				return nil
-			}
-			entries, o.oldest, size = append(entries, t.entry(value)), append(o.oldest, bytes.Clone(key)), size+len(value)
-		}
-		if len(entries) != t.Waiting {
-			return errDamaged // a page hides some
-		}
-		return nil
-	})
-	return entries, err
-}
-
-// Settle implements client.Outbox.
-func (o *outbox) Settle(results []client.Result) error {
-	return o.change(func(t *txn) error {
-		for i, r := range results {
-			value := t.get(outboxTable, o.oldest[i])
-			if r.Retry || value == nil {
-				continue
-			}
-			if !r.Saved() {
-				t.refuse(Refusal{Reason: r.Error, Report: string(t.marshal(t.entry(value).Observation))})
-			}
-			for _, warning := range r.Warnings {
-				t.notify(t.wall, "report %d was saved, but: %s", t.entry(value).Seq, warning)
-			}
-			t.remove(outboxTable, o.oldest[i])
-			t.Waiting--
-		}
-		t.First = t.Last + 1
-		for key := range t.all(outboxTable) {
-			t.First = binary.BigEndian.Uint64(key)
-			break
-		}
-		return nil
-	})
 }
 
 // encodeEntry spells an entry as the milliseconds that it may have waited, and then a compact batch of one.

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"entente/internal/importer/mapping"
 	"entente/internal/importer/table"
 	"entente/internal/intake"
@@ -20,11 +22,14 @@ func (b *Broker) read(topic string, payload []byte) ([]Message, error) {
 	if len(payload) > intake.MaxRow {
 		return nil, fmt.Errorf("the message is over %d MiB", intake.MaxRow>>20)
 	}
-	if i := slices.IndexFunc(b.Topics, func(t Topic) bool { return matches(t.Filter, topic) }); i >= 0 && b.Topics[i].Mapping != nil {
+	i := slices.IndexFunc(b.Topics, func(t Topic) bool { return matches(t.Filter, topic) })
+	if i < 0 {
+		return nil, errors.New("it was queued under a filter that this run leaves out, so nothing says how to read it, or whether it is home-only")
+	} else if b.Topics[i].Mapping != nil {
 		return readMapped(b.Topics[i].Mapping, topic, payload)
 	}
 	o, key, err := intake.ReadMessage(payload)
-	m := Message{o, key}
+	m := Message{Observation: o, Key: key}
 	if err = cmp.Or(err, m.Check()); err != nil {
 		return nil, fmt.Errorf("%w; a sensor's own format needs --mapping", err)
 	}
@@ -33,6 +38,12 @@ func (b *Broker) read(topic string, payload []byte) ([]Message, error) {
 
 // readMapped reads a message as a small file. A column whose name starts with $ is the same in each of its rows.
 func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Message, problems error) {
+	payload = bytes.TrimPrefix(payload, []byte("\ufeff"))
+	// A path finds whatever it can in a message that was cut short.
+	byPath := m.File.Field != "" || slices.ContainsFunc(m.Shape, func(c table.Column) bool { return strings.HasPrefix(c.Name, "$.") })
+	if byPath && !jsontext.Value(payload).IsValid() {
+		return nil, errors.New("it is not whole JSON, or has a name twice")
+	}
 	shape, fixed := slices.Clone(m.Shape), map[int]table.Cell{}
 	for i, column := range shape {
 		if name, ok := strings.CutPrefix(column.Name, "$"); ok {
@@ -49,16 +60,18 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 		var r mapping.Reading
 		err := row.Err
 		if err == nil {
+			m.DropBadTime(row.Cells, never) // no write is refused for its clock
 			err = m.Read(&r, row.Cells, never)
 		}
 		for _, o := range r.Observations {
-			if o.ObservedAt.IsZero() && stated != "" && err == nil {
-				o.ObservedAt, err = m.When(table.Find(payload, stated), never)
-			} else if o.ObservedAt.IsZero() && m.TimesRows() {
-				err = cmp.Or(err, errors.New("it has no time"))
+			if o.ObservedAt.IsZero() && stated != "" {
+				if at, unreadable := m.When(table.Find(payload, stated), never); unreadable == nil {
+					o.ObservedAt = at
+				}
 			}
 			if err = cmp.Or(err, o.Check()); err == nil {
-				messages = append(messages, Message{Observation: o})
+				lost := o.ObservedAt.IsZero() && (stated != "" || m.TimesRows())
+				messages = append(messages, Message{Observation: o, accuracy: m.Accuracy, dateLost: lost})
 			}
 		}
 		if err != nil && problems == nil {

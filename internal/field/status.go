@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	refusalsKept = 10_000
-	noticesKept  = 100
+	noticesKept  = 1000
+	warningsKept = 100
 	troubleKey   = "trouble"
 )
 
@@ -25,14 +25,9 @@ type Status struct {
 	Repeats  uint64    `json:"repeats"`  // messages that a broker sent again, and that counted once
 	Refusals uint64    `json:"refusals"` // ever
 	Refused  []Refusal `json:"refused"`  // the last refusalsKept of them
-	Notices  []Notice  `json:"notices"`  // the last noticesKept
-}
-
-// A Refusal is a report, or a broker's message, that will never be saved as it is. The agent keeps it for a person to see.
-type Refusal struct {
-	Reason string `json:"reason"`
-	Topic  string `json:"topic,omitempty"`
-	Report string `json:"report"`
+	Lost     uint64    `json:"lost"`     // accepted reports that damage is known to have taken, ever
+	Dropped  uint64    `json:"dropped"`  // messages that the broker is known to have dropped, ever
+	Notices  []Notice  `json:"notices"`  // the last warnings, and then the last notices of losses, which no warning pushes out
 }
 
 // A Notice is something that a person should know, dated by the device's own clock.
@@ -41,10 +36,13 @@ type Notice struct {
 	Text string    `json:"text"`
 }
 
-func (t *tables) refuse(r Refusal) { t.push(refusedTable, t.marshal(r), refusalsKept) }
+// notify tells of something that has been lost, or may have been.
+func (t *txn) notify(format string, args ...any) {
+	t.push(noticesTable, t.marshal(Notice{t.wall.UTC(), fmt.Sprintf(format, args...)}), noticesKept)
+}
 
-func (t *tables) notify(at time.Time, format string, args ...any) {
-	t.push(noticesTable, t.marshal(Notice{at.UTC(), fmt.Sprintf(format, args...)}), noticesKept)
+func (t *txn) warn(format string, args ...any) {
+	t.push(warningsTable, t.marshal(Notice{t.wall.UTC(), fmt.Sprintf(format, args...)}), warningsKept)
 }
 
 func list[T any](t *tables, of tableID) []T {
@@ -59,11 +57,12 @@ func list[T any](t *tables, of tableID) []T {
 
 // Status makes no call.
 func (a *Agent) Status() (s Status, err error) {
-	err = a.outbox.change(func(t *txn) error {
+	err = a.outbox.look(func(t *txn) error {
 		m := t.membership()
 		s = Status{
 			Network: m.Network, Source: m.Source, Witness: t.Witness, Stores: m.urls(), Accepted: t.State.Seq, Waiting: t.Waiting,
-			Repeats: t.Repeats, Refusals: t.count(refusedTable), Refused: list[Refusal](t.tables, refusedTable), Notices: list[Notice](t.tables, noticesTable),
+			Repeats: t.Repeats, Refusals: t.count(refusedTable), Refused: list[Refusal](t.tables, refusedTable),
+			Lost: t.Lost, Dropped: t.Dropped, Notices: append(list[Notice](t.tables, warningsTable), list[Notice](t.tables, noticesTable)...),
 		}
 		t.getJSON(metaTable, troubleKey, &s.Trouble)
 		return nil
@@ -73,18 +72,23 @@ func (a *Agent) Status() (s Status, err error) {
 
 // logNotices logs those that no process has logged yet.
 func (a *Agent) logNotices() {
-	const loggedKey = "logged"
 	var fresh []Notice
-	_ = a.outbox.update(func(t *tables) error { // the next use of the folder reports a failure
-		var logged uint64
-		t.getJSON(metaTable, loggedKey, &logged)
-		if n := t.count(noticesTable); n > logged {
-			fresh = list[Notice](t, noticesTable)
-			fresh = fresh[len(fresh)-min(len(fresh), int(n-logged)):]
-			t.putJSON(metaTable, loggedKey, n)
+	err := a.outbox.update(func(t *tables) error {
+		fresh = nil
+		for of, key := range map[tableID]string{noticesTable: "logged", warningsTable: "warnings logged"} {
+			var logged uint64
+			t.getJSON(metaTable, key, &logged)
+			if n := t.count(of); n > logged {
+				all := list[Notice](t, of)
+				fresh = append(fresh, all[len(all)-min(len(all), int(n-logged)):]...)
+				t.putJSON(metaTable, key, n)
+			}
 		}
 		return nil
 	})
+	if err != nil {
+		return // the next use of the folder reports it
+	}
 	for _, n := range fresh {
 		a.log.Warn(n.Text)
 	}

@@ -24,11 +24,14 @@ const (
 	keyOrderTable                  // number -> a key of keysTable, to forget the oldest
 	deliveriesTable                // MQTT packet id -> a delivery
 	retainedTable                  // digest of an MQTT topic -> its topicState
-	warnedTable                    // digest of a topic and fact -> digest of its last report, if that warns or restricts
-	doubtedTable                   // the same -> a warning from the broker's backlog that may have come before
+	heardTable                     // digest of a topic and fact -> digest of its last report
+	doubtedTable                   // the same -> a message that has come before, and may be new all the same
+	wordsTable                     // digest of a witness and fact -> its words
+	factOrderTable                 // number -> a table and a key of heardTable or wordsTable, to forget the oldest
+	warningsTable                  // number -> Notice
 )
 
-var tableNames = [...]string{"meta", "outbox", "refused", "notices", "keys", "key order", "deliveries", "retained", "warned", "doubted"}
+var tableNames = [...]string{"meta", "outbox", "refused", "notices", "keys", "key order", "deliveries", "retained", "warned", "doubted", "words", "fact order", "warnings"}
 
 // tables is a transaction. Its first error sticks, and undoes it.
 type tables struct {
@@ -41,7 +44,7 @@ func (t *tables) fail(err error) { t.err = cmp.Or(t.err, err) }
 
 func (t *tables) create() {
 	for _, name := range tableNames {
-		_, err := t.tx.CreateBucket([]byte(name))
+		_, err := t.tx.CreateBucketIfNotExists([]byte(name))
 		t.fail(err)
 	}
 	// It has no envelope, so that every release can read it.
@@ -57,6 +60,10 @@ func (t *tables) checkFormat() error {
 	switch version {
 	case format:
 		return nil
+	case 2: // it only lacks some tables
+		t.create()
+		t.changed = true
+		return nil
 	case 1:
 		return errFormat1
 	}
@@ -67,11 +74,11 @@ func (t *tables) checkFormat() error {
 func (t *tables) bucket(of tableID) *bbolt.Bucket { return t.tx.Bucket([]byte(tableNames[of])) }
 
 // get returns nil if the key has no value.
-func (t *tables) get(of tableID, key []byte) []byte { return t.open(key, t.bucket(of).Get(key)) }
+func (t *tables) get(of tableID, key []byte) []byte { return t.open(of, key, t.bucket(of).Get(key)) }
 
-func (t *tables) open(key, stored []byte) []byte {
+func (t *tables) open(of tableID, key, stored []byte) []byte {
 	e, size := readEnvelope(stored)
-	if stored != nil && (size == 0 || !bytes.Equal(e.key, key)) {
+	if stored != nil && (size == 0 || e.table != of || !bytes.Equal(e.key, key)) {
 		t.fail(errDamaged)
 	}
 	return e.value
@@ -95,15 +102,35 @@ func (t *tables) forget(of tableID, key []byte) {
 }
 
 // all yields a table's keys and values in order. They last until the table changes.
-func (t *tables) all(of tableID) iter.Seq2[[]byte, []byte] {
+func (t *tables) all(of tableID) iter.Seq2[[]byte, []byte] { return t.from(of, nil) }
+
+// from is all, for the keys from one on.
+func (t *tables) from(of tableID, first []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		c := t.bucket(of).Cursor()
-		for key, stored := c.First(); key != nil; key, stored = c.Next() {
-			if value := t.open(key, stored); t.err != nil || !yield(key, value) {
+		for key, stored := c.Seek(first); key != nil; key, stored = c.Next() {
+			if value := t.open(of, key, stored); t.err != nil || !yield(key, value) {
 				return
 			}
 		}
 	}
+}
+
+// size returns how many keys a table has.
+func (t *tables) size(of tableID) (n int) {
+	c := t.bucket(of).Cursor()
+	for key, _ := c.First(); key != nil; key, _ = c.Next() {
+		n++
+	}
+	return n
+}
+
+func (t *tables) empty(all ...tableID) {
+	t.changed = true
+	for _, of := range all {
+		t.fail(t.tx.DeleteBucket([]byte(tableNames[of])))
+	}
+	t.create()
 }
 
 // count returns how many values have ever been pushed to a table.

@@ -2,7 +2,6 @@ package field
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -15,45 +14,38 @@ import (
 // An arrival is a message from the broker.
 type arrival struct {
 	paho.PublishReceived
-	uptime time.Duration
-	after  *mark
+	timing
+	first   bool // of its connection, among those with a packet id
+	anew    bool // and of a new session
+	doubled bool // it has just come by another subscription
 }
-
-// Nothing tells a bridge that replays this from a sensor that means it.
-var errOvertaken = errors.New("it is a retained message that may be older than the topic's last, which was not retained, and it brings no new warning; if it is news, have the sensor retain all of its messages or none")
 
 // crowd is how many messages at once suggest that the broker is queueing others behind them.
 const crowd = 16
 
+// takeAll takes arrivals until ctx ends.
+func (l *listener) takeAll(ctx context.Context) {
+	l.inBacklog, l.suspects, l.suspected = true, true, l.outbox.uptime().Elapsed // a run that was killed may have left some
+	for ctx.Err() == nil {
+		wait, cancel := context.WithTimeout(ctx, map[bool]time.Duration{true: runGap / 2, false: time.Hour}[l.inBacklog || l.suspects])
+		if group := gather(wait, l.arrivals); group != nil {
+			l.take(ctx, group)
+		}
+		cancel()
+		l.catchUp()
+	}
+}
+
 // take accepts a group of messages and then acknowledges them. It holds them while the disk fails.
 func (l *listener) take(ctx context.Context, group []arrival) {
-	const markersAtOnce = 1000
 	if len(group)+len(l.arrivals) >= crowd {
 		l.crowdedUntil = l.outbox.uptime().Elapsed
 	}
-	messages := slices.DeleteFunc(slices.Clone(group), func(a arrival) bool { return isMarker(a.Packet) })
-	l.markers += uint64(len(group) - len(messages))
-	for failures := 0; len(messages) > 0 || l.markers >= markersAtOnce; failures++ {
-		var refused []Refusal
-		err := l.outbox.change(func(t *txn) error {
-			refused, t.Deliveries = nil, t.Deliveries+l.markers
-			for _, a := range messages {
-				if err := l.takeOne(t, a); err != nil {
-					// Left unacknowledged, it would come back for ever and hold up the rest.
-					const mostKept = 64 << 10
-					p := a.Packet
-					refused = append(refused, Refusal{Reason: err.Error(), Topic: p.Topic, Report: string(p.Payload[:min(len(p.Payload), mostKept)])})
-					t.refuse(refused[len(refused)-1])
-				}
-			}
-			return nil
-		})
+	// Markers alone are seldom worth wearing the flash for.
+	l.unwritten = append(l.unwritten, group...)
+	for failures := 0; l.worthWriting(); failures++ {
+		err := l.write()
 		if err == nil {
-			for _, r := range refused {
-				l.log.Error("kept a message aside; 'entente field status' lists it", "topic", r.Topic, "err", r.Reason)
-			}
-			l.markers = 0
-			l.accepted.Raise()
 			break
 		}
 		l.log.Error("cannot write to the outbox; the broker keeps the messages", "err", err)
@@ -61,73 +53,149 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 			return
 		}
 	}
-	l.countBacklog(group)
 	for _, a := range group {
-		_ = a.Client.Ack(a.Packet) // fails if the connection has gone, and then the broker sends it again
+		if a.Client != nil {
+			_ = a.Client.Ack(a.Packet) // fails if the connection has gone, and then the broker sends it again
+		}
+		if a.after == nil {
+			l.inBacklog = true
+		}
+		l.live = a.after != nil
 	}
+	l.taken = l.outbox.uptime().Elapsed
+}
+
+func (l *listener) worthWriting() bool {
+	last := l.writtenID
+	return len(l.unwritten) >= mostUnwritten || slices.ContainsFunc(l.unwritten, func(a arrival) bool {
+		gap := skipped(last, a.Packet.PacketID)
+		last = a.Packet.PacketID
+		return !isMarker(a.Packet) || a.first || gap != 0 && !l.reusesIDs
+	})
+}
+
+func (l *listener) write() error {
+	var refused []Refusal
+	var written *txn
+	err := l.outbox.change(func(t *txn) error {
+		refused, written = nil, t
+		for _, a := range l.unwritten {
+			if err := l.takeOne(t, a); err != nil {
+				// Left unacknowledged, it would come back for ever and hold up the rest.
+				refused = append(refused, refusalOf(a.Packet, err))
+				t.refuse(refused[len(refused)-1])
+			}
+		}
+		if t.dropped > 0 {
+			t.notify("the broker has dropped about %d messages, which are lost; raise its limit, such as max_queued_messages", t.dropped)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, r := range refused {
+		l.log.Error("kept a message aside; 'entente field status' lists it", "topic", r.Topic, "err", r.Reason, "message", clip(r.Report, briefReport))
+	}
+	l.unwritten, l.writtenID, l.reusesIDs = nil, written.Numbering.Last, written.Numbering.Reused
+	if written.suspects {
+		l.suspects, l.suspected = true, l.outbox.uptime().Elapsed
+	}
+	l.accepted.Raise()
+	return nil
 }
 
 // takeOne accepts what can be read of a message, and says what cannot.
 func (l *listener) takeOne(t *txn, a arrival) error {
 	p := a.Packet
+	if a.anew {
+		t.newSession()
+	}
+	if isMarker(p) {
+		if p.QoS > 0 {
+			t.follow(&a, false)
+			t.Deliveries++
+		}
+		return nil
+	}
 	if p.QoS == 0 && !l.toldOfQoS {
 		l.toldOfQoS = true
-		t.notify(t.wall, "%.100q is published with QoS 0, so the broker drops its messages whenever this agent is away; publish with QoS 1", p.Topic)
+		t.warn("%.100q is published with QoS 0, so the broker drops its messages whenever this agent is away; publish with QoS 1", p.Topic)
 	}
-	again := t.redelivered(p, a.after == nil, a.after == nil || a.after.uptime < l.crowdedUntil)
+	delivery := t.delivered(&a, a.after == nil || a.after.uptime < l.crowdedUntil)
+	if a.doubled {
+		return nil
+	}
 	messages, problems := l.read(p.Topic, p.Payload)
 	for i := range messages {
-		messages[i].Witness = witnessName(p.Topic, messages[i].Witness)
+		m := &messages[i]
+		m.Witness = witnessName(p.Topic, m.Witness)
+		m.HomeOnly = m.HomeOnly || a.after == nil && slices.ContainsFunc(l.wereHomeOnly, func(f string) bool { return matches(f, p.Topic) })
 	}
-	if again {
-		for i := 0; i < len(messages) && !p.Duplicate(); i++ {
-			l.suspect(t, &messages[i])
+	if delivery == replayed {
+		for i := range messages {
+			t.suspects = t.suspect(&messages[i]) || t.suspects
 		}
 		t.Repeats++
 		return nil
 	}
-	kind, note := t.retention(p)
-	if kind == replayed {
+	dated := len(messages) > 0 && !slices.ContainsFunc(messages, func(m Message) bool { return m.ObservedAt.IsZero() })
+	boot := ""
+	switch t.retention(p, dated, delivery == doubtful) {
+	case replayed:
 		t.Repeats++
-	}
-	if kind == replayed || kind == cleared {
-		note(true)
 		return nil
-	}
-	if kind != news {
+	case cleared:
+		return nil
+	case doubtful:
+		a.after, boot = nil, t.doubtBoot(p.Topic)
+	case ofAnyAge:
 		a.after = nil
 	}
-	whole := true
 	for _, m := range messages {
-		if kind == overtaken && !l.mayWarnAnew(t, &m) || kind == unseen && l.mayHide(t, &m) {
-			whole, problems = false, errOvertaken
-		} else {
-			l.enter(t, m, a, kind == overtaken)
+		switch {
+		case t.spentOn(m.key()) != 0:
+			t.suspects = t.suspect(&m) || t.suspects
+			t.Repeats++
+		case m.dateLost && boot == "":
+			// Such reports are in order among themselves, but not with those that have dates.
+			t.enter(m, timing{came: a.came}, t.State.Boot+doubtSuffix)
+			if !l.toldOfDate {
+				l.toldOfDate = true
+				t.warn("a message on %.100q has no time that its mapping can read, so it was sent as of any age: %.200s", p.Topic, p.Payload)
+			}
+		default:
+			t.enter(m, a.timing, boot)
 		}
 	}
-	note(whole)
 	return problems
 }
 
-// countBacklog ends the broker's backlog once a marker has come through it.
-func (l *listener) countBacklog(group []arrival) {
-	const usualLimit = 1000
-	for _, a := range group {
-		if a.after == nil {
-			l.backlog++
-			continue
-		}
-		if l.backlog == 0 {
-			continue
-		}
-		if n := l.backlog; usualLimit <= n && n < usualLimit+2*inFlight {
-			_ = l.outbox.change(func(t *txn) error { // the next message meets the same failure, and logs it
-				t.notify(t.wall, "the broker had queued %d messages, about as many as brokers keep by default, so it may have dropped later ones; raise its limit, such as max_queued_messages", n)
-				return nil
-			})
-			l.logNotices()
-		}
-		l.backlog = 0
+// catchUp does what waits for the broker's backlog, or a run of repeats, to end.
+func (l *listener) catchUp() {
+	// No marker may ever come back. But a broker that has answered a ping, and sent no message, has none queued.
+	now, heard := l.outbox.uptime().Elapsed, time.Duration(l.heard.Load())
+	if drained := heard > l.taken+time.Second && now > heard+time.Second && len(l.arrivals) == 0; l.inBacklog && (l.live || drained && l.taken > 0) {
 		l.endBacklog()
+	}
+	if waited := now - l.suspected; l.suspects && (!l.inBacklog && waited >= runGap || waited >= longestRun) {
+		l.sendSuspects()
+	}
+}
+
+func (l *listener) endBacklog() {
+	const usualLimit = 1000
+	err := l.outbox.change(func(t *txn) error {
+		if n := t.Numbering.Backlog; usualLimit <= n && n < usualLimit+2*inFlight {
+			t.notify("the broker had queued %d messages, about as many as brokers keep by default, so it may have dropped later ones; raise its limit, such as max_queued_messages", n)
+		}
+		t.Numbering = numbering{Last: t.Numbering.Last, Reused: t.Numbering.Reused}
+		if len(l.wereHomeOnly) > 0 {
+			t.putJSON(metaTable, homeOnlyKey, l.homeOnly())
+		}
+		return nil
+	})
+	if err == nil { // or else the next message meets the same failure, and logs it
+		l.inBacklog, l.wereHomeOnly = false, nil
 	}
 }

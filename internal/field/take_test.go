@@ -1,7 +1,7 @@
 package field
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 	"net/url"
 	"os"
@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"entente/internal/importer/mapping"
-	"entente/internal/treaty"
 	"entente/internal/uptime"
 )
 
@@ -33,24 +33,53 @@ func newFeed(t *testing.T, topics ...Topic) *feed {
 	box.wall = func() time.Time { return start.Add(f.elapsed) }
 	a, err := open(box, quiet)
 	must(t, err, a.Refresh(t.Context()))
+	if topics == nil {
+		topics = []Topic{{Filter: "#"}}
+	}
 	f.listener = &listener{Agent: a, Broker: Broker{Topics: topics}}
-	terms, err := treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "k"}}))
-	must(t, err)
-	f.terms.Store(terms)
 	return f
 }
 
-func (f *feed) mark() (m *mark) {
-	must(f.t, f.outbox.change(func(t *txn) error { m = t.mark(); return nil }))
+func (f *feed) mark() *mark {
+	m, err := f.outbox.mark(waitStep)
+	must(f.t, err)
 	return m
 }
 
+func (f *feed) arrival(p paho.Publish, after *mark) arrival {
+	return arrival{PublishReceived: paho.PublishReceived{Packet: &p}, timing: timing{after, f.elapsed}}
+}
+
 func (f *feed) deliver(p paho.Publish, after *mark) (problem error) {
-	must(f.t, f.outbox.change(func(t *txn) error {
-		problem = f.takeOne(t, arrival{paho.PublishReceived{Packet: &p}, f.elapsed, after})
-		return nil
-	}))
+	must(f.t, f.outbox.change(func(t *txn) error { problem = f.takeOne(t, f.arrival(p, after)); return nil }))
 	return problem
+}
+
+// live takes messages as they are published, and then lets a moment pass.
+func (f *feed) live(messages ...paho.Publish) { f.connection(false, nil, messages) }
+
+// backlog connects again, takes messages that the broker had queued, and then the marker that ends them.
+func (f *feed) backlog(messages ...paho.Publish) {
+	id := messages[len(messages)-1].PacketID + 1
+	f.connection(true, messages, []paho.Publish{{Topic: markerPrefix + "entente", QoS: 1, PacketID: id, Payload: []byte("MARKER")}})
+}
+
+func (f *feed) connection(anew bool, queued, live []paho.Publish) {
+	var group []arrival
+	marked := f.mark()
+	for i, p := range slices.Concat(queued, live) {
+		group = append(group, f.arrival(p, map[bool]*mark{true: marked}[i >= len(queued)]))
+	}
+	group[0].first = anew
+	f.take(f.t.Context(), group)
+	f.elapsed += time.Second
+	f.catchUp()
+}
+
+func (f *feed) notices() string {
+	s, err := f.Status()
+	must(f.t, err)
+	return fmt.Sprint(s.Notices)
 }
 
 func (f *feed) expect(describe func(saved) string, want ...string) {
@@ -70,6 +99,12 @@ func status(topic, value string, id uint16, retain bool) paho.Publish {
 }
 
 func saying(s saved) string {
+	switch doubted := strings.HasSuffix(s.Boot, doubtSuffix); {
+	case s.Withdrawn:
+		return s.Witness + " withdrawn" + map[bool]string{true: " in doubt"}[doubted]
+	case doubted && s.TimeToken == "":
+		return s.Witness + " " + s.Value.Text + " in doubt"
+	}
 	return fmt.Sprint(s.Witness, " ", s.Value.Text, map[bool]string{true: " of any age"}[s.TimeToken == ""])
 }
 
@@ -79,107 +114,193 @@ func TestWhatABrokerOrBridgeSendsAgainCountsOnce(t *testing.T) {
 	must(t, f.deliver(status("a", "open", 1, false), nil), f.deliver(status("a", "closed", 2, false), live), f.deliver(status("b", "open", 3, false), live))
 	must(t, f.deliver(status("a", "open", 1, false), nil)) // the broker has gone back to its saved queue
 	must(t, f.deliver(status("a", "closed", 2, false), live))
+	f.sendSuspects()
 	f.expect(saying, "a open of any age", "a closed", "b open", "a closed")
 
-	must(t, f.deliver(status("c", "open", 4, true), live), f.deliver(status("c", "closed", 5, false), live))
-	must(t, f.deliver(status("d", "open", 6, true), live), f.deliver(status("d", "closed", 7, true), live), f.deliver(status("d", "closed", 8, true), live))
+	f.live(status("d", "open", 3, true), status("d", "closed", 4, true), status("d", "closed", 5, true))
 	f.elapsed += time.Hour
-	if err := f.deliver(status("c", "open", 9, true), f.mark()); !errors.Is(err, errOvertaken) {
-		t.Errorf("an overtaken message gave %v, and must be kept aside", err)
-	}
-	must(t, f.deliver(status("d", "closed", 10, true), f.mark()))
-	f.expect(saying, "c open of any age", "c closed", "d open of any age", "d closed", "d closed of any age")
+	f.live(status("d", "closed", 6, true))
+	f.expect(saying, "d open of any age", "d closed", "d closed of any age")
 	if s, err := f.Status(); err != nil || s.Repeats != 2 {
 		t.Errorf("the status is %+v, %v", s, err)
 	}
 }
 
-func TestANewMessageUnderAnOldPacketIDIsNews(t *testing.T) {
-	f := newFeed(t)
-	live := f.mark()
-	must(t, f.deliver(status("a", "closed", 1, false), live), f.deliver(status("a", "open", 2, false), live))
-	must(t, f.deliver(status("a", "closed", 1, false), nil)) // the broker has crashed, and numbers from where it last saved
-	f.expect(saying, "a closed", "a open", "a closed of any age")
-
-	f.crowdedUntil = time.Second // so this one may have been in the queue that it saved
-	must(t, f.deliver(status("a", "open", 3, false), live), f.deliver(status("a", "open", 3, false), nil))
-	f.expect(saying, "a open")
+func TestANewMessageUnderAnOldPacketIDIsSent(t *testing.T) {
+	for _, flagged := range []bool{false, true} {
+		for _, values := range [][]string{{"closed", "open"}, {"open", "closed"}} {
+			f := newFeed(t)
+			f.live(status("a", values[0], 1, false), status("a", values[1], 2, false))
+			// The broker has crashed, and numbers from where it last saved. If the link then drops, it flags the message.
+			again := new(status("a", values[0], 1, false)).Packet()
+			again.Duplicate, again.Properties = flagged, new(packets.Properties)
+			f.backlog(*paho.PublishFromPacketPublish(again))
+			f.expect(saying, "a "+values[0], "a "+values[1], "a "+values[0]+" in doubt")
+		}
+	}
 }
 
 func TestABridgeThatFlagsOnlyItsReplaysAddsNothing(t *testing.T) {
 	f := newFeed(t)
 	for i, value := range []string{"closed", "open", "closed"} {
 		id := uint16(2 * i)
-		must(t, f.deliver(status("a", value, id+1, false), f.mark()), f.deliver(status("a", value, id+2, true), f.mark()))
+		f.live(status("a", value, id+1, false), status("a", value, id+2, true))
 	}
 	// A closure that was published while the bridge was down comes only as a replay.
-	must(t, f.deliver(status("a", "open", 7, false), f.mark()), f.deliver(status("a", "closed", 8, true), f.mark()))
-	f.expect(saying, "a closed", "a open", "a closed", "a open", "a closed of any age")
+	f.live(status("a", "open", 7, false), status("a", "closed", 8, true))
+	f.expect(saying, "a closed", "a open", "a closed", "a open", "a closed in doubt")
 }
 
-func TestARetainedHazardThatReturnsIsHeard(t *testing.T) {
-	f := newFeed(t)
-	must(t, f.deliver(status("a", "closed", 1, true), f.mark()), f.deliver(status("a", "open", 2, false), f.mark()))
-	must(t, f.deliver(status("a", "closed", 3, true), f.mark()), f.deliver(status("a", "closed", 4, true), f.mark()))
-	f.expect(saying, "a closed of any age", "a open", "a closed of any age")
-
-	f.terms.Store(nil)
-	must(t, f.deliver(status("b", "open", 5, true), f.mark()), f.deliver(status("b", "closed", 6, false), f.mark()))
-	must(t, f.deliver(status("b", "open", 7, true), f.mark()))
-	f.expect(saying, "b open of any age", "b closed", "b (sent again) open of any age")
-}
-
-func TestARetainedAllClearThatMayBeOldNeverEndsAHazard(t *testing.T) {
-	f := newFeed(t)
-	must(t, f.deliver(status("a", "open", 1, true), f.mark()), f.deliver(status("a", "closed", 2, false), f.mark()))
-	must(t, f.deliver(status("b", "closed", 3, false), f.mark())) // its all-clear was retained before the agent came
-	for id := uint16(4); id < 10; id += 2 {
-		f.elapsed += restateAfter
-		for i, topic := range []string{"a", "b"} {
-			if err := f.deliver(status(topic, "open", id+uint16(i), true), f.mark()); !errors.Is(err, errOvertaken) {
-				t.Errorf("%s's replay gave %v, and must be kept aside", topic, err)
-			}
-		}
+func TestARetainedMessageThatMayBeOldIsSentAndReplacesNothing(t *testing.T) {
+	for name, before := range map[string][]paho.Publish{
+		"it was retained before":         {status("a", "open", 1, true)},
+		"it is the first to be retained": nil,
+		"it first came without its flag": {status("a", "restricted", 1, true), status("a", "open", 2, false)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, id := newFeed(t), uint16(len(before))
+			f.live(append(before, status("a", "closed", id+1, false))...)
+			must(t, f.Send(t.Context()))
+			f.store.forget()
+			f.live(status("a", "open", id+2, true), status("a", "open", id+3, true))
+			f.elapsed += restateAfter
+			f.live(status("a", "open", id+4, true))
+			f.expect(saying, "a open in doubt", "a open in doubt")
+			f.live(status("a", "closed", id+5, false)) // which ends the doubt
+			f.expect(saying, "a closed", "a withdrawn in doubt", "a withdrawn in doubt")
+		})
 	}
-	f.expect(saying, "a open of any age", "a closed", "b closed")
 }
 
-func TestARetainedAllClearThatMayBeOldLiftsNoRestriction(t *testing.T) {
+func TestARetainedMessageWithATimeCountsOnce(t *testing.T) {
 	f := newFeed(t)
-	must(t, f.deliver(status("a", "restricted", 1, false), f.mark()))
-	if err := f.deliver(status("a", "open", 2, true), f.mark()); !errors.Is(err, errOvertaken) {
-		t.Errorf("it gave %v, and must be kept aside", err)
-	}
-	must(t, f.deliver(status("a", "open", 3, false), f.mark()))
-	f.expect(saying, "a restricted", "a open")
+	dated := status("a", "open", 1, true)
+	dated.Payload = append(dated.Payload[:len(dated.Payload)-1], `,"observed_at":"2027-01-02T03:04:05Z"}`...)
+	f.live(dated, status("a", "closed", 2, false))
+	dated.PacketID = 3
+	f.live(dated)
+	f.expect(saying, "a open of any age", "a closed")
 }
 
 func TestAHazardThatLooksLikeAQueuedOneIsNotLost(t *testing.T) {
 	f := newFeed(t)
-	backlog := func(messages ...paho.Publish) {
-		for _, p := range messages {
-			must(t, f.deliver(p, nil))
-		}
-		f.countBacklog(append(make([]arrival, len(messages)), arrival{after: f.mark()}))
-	}
 	queue := []paho.Publish{status("a", "closed", 1, false), status("a", "open", 2, false), status("b", "closed", 3, false)}
-	backlog(queue...)
-	backlog(queue...) // the broker has gone back to this queue
+	f.backlog(queue...)
+	f.backlog(queue...) // the broker has gone back to this queue
 	f.expect(saying, "a closed of any age", "a open of any age", "b closed of any age")
-	backlog(queue[0]) // it has lost it, and numbers a new closure as it did the old
-	f.expect(saying, "a closed of any age")
+	f.backlog(queue[0]) // it has lost it, and numbers a new closure as it did the old
+	f.expect(saying, "a closed in doubt")
+}
+
+// The broker's saved queue may be from before its ids last went round, so that the agent remembers nothing of it.
+func TestAQueueFromLongAgoEndsNothing(t *testing.T) {
+	for _, between := range []int{deliveriesKept + 1000, packetIDs + 5000} {
+		f := newFeed(t)
+		f.backlog(status("a", "open", 1, false))
+		var others []paho.Publish
+		for i := range between + 1 {
+			others = append(others, paho.Publish{Topic: "other", QoS: 1, PacketID: uint16((i+2)%packetIDs + 1), Retain: true})
+		}
+		others[between] = status("a", "closed", others[between].PacketID, false)
+		for group := range slices.Chunk(others, 4*groupSize) {
+			f.live(group...)
+		}
+		f.backlog(status("a", "open", 1, false))
+		f.backlog(status("b", "open", 3, false)) // the next backlog is an ordinary one
+		f.expect(saying, "a open of any age", "a closed", "a open in doubt", "b open of any age")
+	}
+}
+
+func TestAKeyThatComesAgainAfterAnotherWord(t *testing.T) {
+	f, id := newFeed(t), uint16(0)
+	keyed := func(value, key string) paho.Publish {
+		id++
+		p := status("a", value, id, false)
+		p.Payload = fmt.Appendf(p.Payload[:len(p.Payload)-1], `,"key":%q}`, key)
+		return p
+	}
+	f.live(keyed("closed", "1"), keyed("open", "2"))
+	f.live(keyed("closed", "1"), keyed("open", "2")) // the sensor missed its acknowledgements
+	f.expect(saying, "a closed", "a open")
+	f.live(keyed("closed", "1")) // it has restarted, or has not
+	f.live(keyed("closed", "1"))
+	f.expect(saying, "a closed in doubt")
+}
+
+func TestWhatABrokerDropsIsCounted(t *testing.T) {
+	f := newFeed(t)
+	f.live(status("a", "open", packetIDs-1, false), status("a", "open", packetIDs, false), status("a", "open", 1, false))
+	f.backlog(status("a", "closed", 1+mostUnwritten, false)) // the ids of some markers were never written
+	if got := f.notices(); got != "[]" {
+		t.Errorf("a false alarm: %s", got)
+	}
+	f.live(status("a", "open", 503+mostUnwritten, false))
+	if s, err := f.Status(); err != nil || s.Dropped != 500 || !strings.Contains(f.notices(), "dropped about 500") {
+		t.Errorf("the status is %+v, %v", s, err)
+	}
+	if f.backlog(status("b", "open", 9000, false)); !strings.Contains(f.notices(), "has jumped") {
+		t.Errorf("the notices are %s", f.notices())
+	}
+
+	f = newFeed(t) // of a broker that takes the lowest id that is free
+	f.live(status("a", "1", 1, false), status("a", "2", 1, false), status("a", "3", 7, false))
+	if f.backlog(status("a", "4", 300, false)); f.notices() != "[]" {
+		t.Errorf("a false alarm: %s", f.notices())
+	}
 }
 
 func TestWhatABrokerMayDropIsNoted(t *testing.T) {
-	f := newFeed(t)
-	for _, n := range []int{10, 1000, 20_000} {
-		f.countBacklog(append(make([]arrival, n), arrival{after: f.mark()}))
+	f, id := newFeed(t), uint16(0)
+	queue := func(n int) (all []paho.Publish) {
+		for range n {
+			id++
+			all = append(all, paho.Publish{Topic: "a", QoS: 1, PacketID: id, Retain: true})
+		}
+		return all
 	}
+	for _, n := range []int{10, 20_000} {
+		f.backlog(queue(n)...)
+		id++
+	}
+	f.connection(true, queue(400), nil)
+	f.listener = &listener{Agent: f.Agent, Broker: f.Broker} // the agent restarts
+	f.backlog(queue(600)...)
 	unsure := status("a", "open", 0, false)
 	unsure.QoS = 0
 	must(t, f.deliver(unsure, f.mark()), f.deliver(unsure, f.mark()))
-	if s, err := f.Status(); err != nil || len(s.Notices) != 2 || !strings.Contains(s.Notices[0].Text, "queued 1000") || !strings.Contains(s.Notices[1].Text, "QoS 0") {
+	if s, err := f.Status(); err != nil || len(s.Notices) != 2 || !strings.Contains(s.Notices[1].Text, "queued 1000") || !strings.Contains(s.Notices[0].Text, "QoS 0") {
 		t.Errorf("the status is %+v, %v", s, err)
+	}
+}
+
+func TestAQueueFromUnderAHomeOnlyMappingStaysAtHome(t *testing.T) {
+	f := newFeed(t, Topic{Filter: "refuges/#"})
+	must(t, f.outbox.change(func(t *txn) error {
+		t.noteHomeOnly([]string{"refuges/#", "wards/#"})
+		f.wereHomeOnly = t.noteHomeOnly(f.homeOnly())
+		return nil
+	}))
+	f.backlog(status("refuges/1", "open", 1, false), status("wards/1", "open", 2, false))
+	f.backlog(status("refuges/2", "open", 4, false))
+	f.expect(func(s saved) string { return fmt.Sprint(s.Witness, " ", s.HomeOnly) }, "refuges/1 true", "refuges/2 false")
+	if s, err := f.Status(); err != nil || len(s.Refused) != 1 || s.Refused[0].Topic != "wards/1" {
+		t.Errorf("the status is %+v, %v", s, err)
+	}
+}
+
+func TestRefusedMessagesTakeBoundedRoom(t *testing.T) {
+	f := newFeed(t)
+	for i := range uint16(30) {
+		var group []paho.Publish
+		for j := range uint16(10) {
+			group = append(group, paho.Publish{Topic: "camera", QoS: 1, PacketID: 10*i + j + 1, Payload: bytes.Repeat([]byte{byte(j % 2 * 200)}, 64<<10)})
+		}
+		f.live(group...)
+	}
+	info, err := os.Stat(f.outbox.path(databaseName))
+	s, failure := f.Status()
+	if must(t, err, failure); info.Size() > 4*mostRefusedBytes+1<<20 || len(s.Refused) != 300 {
+		t.Errorf("%d refusals take %d MiB", len(s.Refused), info.Size()>>20)
 	}
 }
 
@@ -208,6 +329,9 @@ func TestSensorsOwnFormats(t *testing.T) {
 		load("gates/+", `thing = {prefix = "road/", id = "$topic.1"}
 			time = {zone = "UTC", accuracy = "1m"}
 			attribute = [{name = "status", column = "$payload", values = {UP = "open", DOWN = "closed"}}]`),
+		load("fords/+", `thing = {prefix = "road/", id = "$topic.1"}
+			time = {zone = "UTC", accuracy = "1m"}
+			attribute = [{name = "water_depth_cm", column = "$.cm", type = "number"}]`),
 		load("logger", `thing = {prefix = "gauge/", id = ["$.site", "probe"]}
 			file = {rows = "readings"}
 			time = {zone = "UTC", accuracy = "1m", field = "at", dates = "unix-milliseconds"}
@@ -217,8 +341,10 @@ func TestSensorsOwnFormats(t *testing.T) {
 		{"gates/12", "DOWN\n", ""},
 		{"logger", `{"site": "weir", "at": 1798859407000, "readings": [{"probe": 1, "cm": 5}, {"probe": 2, "cm": "n/a"}, {"probe": 3, "cm": 7.5}]}`, "row 2: cm"},
 		{"gauges/7/up", `{"ts": 1798859407, "battery": 3.5}`, "none of the mapping's attributes"},
-		{"gauges/7/up", `{"depth": 3}`, "no time"},
-		{"gauges/7/up", `{"ts": 1798859407000, "depth": 3}`, "ts"},
+		{"gauges/7/up", `{"depth": 3}`, ""},
+		{"gauges/7/up", `{"ts": 1798859407000, "depth": 4}`, ""},
+		{"gauges/7/up", `{"ts": 95, "depth": 190}`, ""},
+		{"fords/1", `{"status": "open", "cm": 12`, "not whole JSON"},
 		{"gauges/7/up", `{"ts": `, "JSON"},
 		{"gates/12", "STUCK", "STUCK"},
 		{"plain/1", `{"thing": "refuge/1", "attribute": "status", "value": "open", "homeonly": true}`, "homeonly"},
@@ -228,8 +354,9 @@ func TestSensorsOwnFormats(t *testing.T) {
 		}
 	}
 	f.expect(func(s saved) string {
-		return fmt.Sprint(s.Witness, " ", s.Thing, " ", s.Value, map[bool]string{true: s.ObservedAt.UTC().Format(" 15:04:05")}[s.Dated])
-	}, "gauges/7/up gauge/7 180 03:10:07", "gates/12 road/12 closed", "logger gauge/weir/1 5 03:10:07", "logger gauge/weir/3 7.5 03:10:07")
+		return fmt.Sprint(s.Witness, " ", s.Thing, " ", s.Value, map[bool]string{true: s.ObservedAt.UTC().Format(" 15:04:05")}[s.Dated], map[bool]string{true: " of any age"}[s.TimeToken == ""])
+	}, "gauges/7/up gauge/7 180 03:10:07", "gates/12 road/12 closed", "logger gauge/weir/1 5 03:10:07", "logger gauge/weir/3 7.5 03:10:07",
+		"gauges/7/up gauge/7 3 of any age", "gauges/7/up gauge/7 4 of any age", "gauges/7/up gauge/7 190 of any age")
 }
 
 func TestAPasswordNeverTravelsInTheClear(t *testing.T) {

@@ -23,10 +23,14 @@ func TestAPinnedBrokerIsTrustedWhateverTheDate(t *testing.T) {
 	}
 	future, authority := issue(time.Now().AddDate(30, 0, 0))
 	stranger, _ := issue(time.Now())
+	var passed time.Time
 	verify := func(c *x509.Certificate, host string) error {
-		return PinnedTLS(authority, host).VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{c}})
+		return PinnedTLS(authority, host, func() time.Time { return passed }).VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{c}})
 	}
 	if must(t, verify(future, "broker")); verify(future, "other") == nil || verify(stranger, "broker") == nil {
 		t.Error("another name or another authority is trusted")
+	}
+	if passed = future.NotAfter.Add(time.Hour); verify(future, "broker") == nil {
+		t.Error("a certificate is trusted that has expired by the network's clocks")
 	}
 }

@@ -11,7 +11,7 @@ import (
 func checkTopics(filters []string) error {
 	for i, a := range filters {
 		for _, b := range filters[:i] {
-			if overlap(strings.Split(a, "/"), strings.Split(b, "/")) {
+			if overlap(levelsOf(a), levelsOf(b)) {
 				return fmt.Errorf("the topics %q and %q overlap, so a message could be reported twice", b, a)
 			}
 		}
@@ -31,21 +31,38 @@ func overlap(a, b []string) bool {
 	}
 }
 
-// matches reports whether a topic falls under a filter.
-func matches(filter, topic string) bool {
-	if parts := strings.SplitN(filter, "/", 3); len(parts) == 3 && parts[0] == "$share" {
-		filter = parts[2]
+const sharePrefix = "$share/"
+
+// levelsOf leaves out the group of a shared subscription.
+func levelsOf(filter string) []string {
+	levels := strings.Split(filter, "/")
+	if len(levels) > 2 && strings.HasPrefix(filter, sharePrefix) {
+		return levels[2:]
 	}
-	return overlap(strings.Split(filter, "/"), strings.Split(topic, "/"))
+	return levels
 }
 
-const topicsKey = "topics"
+// matches reports whether a topic falls under a filter.
+func matches(filter, topic string) bool { return overlap(levelsOf(filter), strings.Split(topic, "/")) }
+
+const (
+	topicsKey   = "topics"
+	homeOnlyKey = "home only"
+)
 
 // noteTopics records filters that the broker's session is about to have, and
 // returns the others that it may still have from earlier runs.
-func (t *txn) noteTopics(filters []string) (former []string) {
-	t.getJSON(metaTable, topicsKey, &former)
-	former = slices.DeleteFunc(former, func(f string) bool { return slices.Contains(filters, f) })
-	t.putJSON(metaTable, topicsKey, slices.Concat(filters, former))
+func (t *txn) noteTopics(filters []string) (former []string) { return t.widen(topicsKey, filters) }
+
+// noteHomeOnly records the filters that have home-only mappings, and returns the others that had since the broker's queue was last empty.
+func (t *txn) noteHomeOnly(filters []string) (former []string) { return t.widen(homeOnlyKey, filters) }
+
+func (t *txn) widen(key string, filters []string) (former []string) {
+	var was []string
+	t.getJSON(metaTable, key, &was)
+	former = slices.DeleteFunc(slices.Clone(was), func(f string) bool { return slices.Contains(filters, f) })
+	if now := slices.Concat(filters, former); !slices.Equal(now, was) {
+		t.putJSON(metaTable, key, now)
+	}
 	return former
 }

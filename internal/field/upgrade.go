@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 // in a CRC-32, and its keys said nothing of their reports.
 func (f *folder) upgrade() error {
 	var member membership
-	err := f.withDatabase(func(db *bbolt.DB) error {
+	err := f.withDatabase(note{}, func(db *bbolt.DB, _ *os.File) error {
 		return db.View(func(tx *bbolt.Tx) error {
 			old := &tables{tx: tx}
 			return f.replace(func(t *tables) { member = t.fillFromFormat1(old) })
@@ -47,6 +48,9 @@ func (t *tables) fillFromFormat1(old *tables) (member membership) {
 	each(refusedTable, func(key, value []byte) { t.put(refusedTable, key, value) })
 
 	m.Session, m.Last, m.Deliveries = m.State.Boot, old.bucket(outboxTable).Sequence(), old.bucket(deliveriesTable).Sequence()
+	if m.Deliveries > 0 || old.bucket(metaTable).Get([]byte(topicsKey)) != nil {
+		m.Pool = word{Pooled: true, Boot: m.State.Boot, Seq: m.State.Seq, Date: time.Now()}
+	}
 	digests := map[string][]byte{} // of the waiting reports, by seq
 	each(outboxTable, func(key, value []byte) {
 		batch, sum := value[:max(len(value)-crc32.Size, 0)], value[max(len(value)-crc32.Size, 0):]
@@ -55,7 +59,7 @@ func (t *tables) fillFromFormat1(old *tables) (member membership) {
 			err = errors.New("damaged on this device's disk")
 		}
 		if err != nil {
-			t.refuse(Refusal{Reason: err.Error(), Report: fmt.Sprintf("%q", value)})
+			t.push(refusedTable, t.marshal(Refusal{Reason: err.Error(), Report: fmt.Sprintf("%q", value)}), refusalsKept)
 			return
 		}
 		t.put(outboxTable, key, encodeEntry(&e))

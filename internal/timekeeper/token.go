@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -115,9 +116,23 @@ func (k *Keeper) checkToken(s string) (tokenBody, error) {
 	if err := k.c.Board.State().Verify(k.c.Identity.Network, key, tokenPurpose, b[:tokenSigned], b[tokenSigned:]); err != nil {
 		return body, err
 	}
-	body = tokenBody{record.Era(binary.BigEndian.Uint64(b[1:])), int32(binary.BigEndian.Uint32(b[9:]))}
+	body = bodyOf(b)
 	c.mu.Lock()
 	c.note(strings.Clone(s), body)
 	c.mu.Unlock()
 	return body, nil
+}
+
+func bodyOf(token []byte) tokenBody {
+	return tokenBody{record.Era(binary.BigEndian.Uint64(token[1:])), int32(binary.BigEndian.Uint32(token[9:]))}
+}
+
+// TokenLabel returns the date by which the network knows a token's moment, or the zero time. It checks no signature.
+func TokenLabel(s string) time.Time {
+	b, err := tokenEncoding.DecodeString(s)
+	if err != nil || len(b) != tokenSize || b[0] != tokenFormat {
+		return time.Time{}
+	}
+	body := bodyOf(b)
+	return body.era.Label(time.Duration(body.tick) * record.Tick)
 }

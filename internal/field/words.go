@@ -1,0 +1,125 @@
+package field
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"entente/client"
+	"entente/internal/record"
+)
+
+// A report replaces its witness's last by a higher number in one boot, or by being provably
+// later. Across boots it may be neither, and the device would contest itself. So once a report is
+// saved that would have replaced another within one boot, the agent withdraws that other in its own
+// boot. The withdrawal takes the very next number, which outnumbers nothing that a copy of the folder
+// has said since, and has no earliest time, so that it can replace nothing else.
+
+// A word is the last saved report of one boot and witness on one fact.
+type word struct {
+	Place uint64       `json:"place"` // that it had in the outbox
+	Boot  string       `json:"boot"`
+	Seq   uint64       `json:"seq"`
+	Value string       `json:"value,omitzero"` // a digest; none if it is a withdrawal
+	Date  time.Time    `json:"date,omitzero"`  // if its producer gave one
+	Stamp record.Stamp `json:"stamp"`
+
+	Fresh  bool `json:"fresh,omitzero"`  // it has no age, and is not in doubt
+	Token  bool `json:"token,omitzero"`  // it was made after a time token
+	Shared bool `json:"shared,omitzero"` // it may leave the network
+	Abroad bool `json:"abroad,omitzero"` // it, or an earlier report of its boot, may have left
+
+	// Pooled says that it stands for whatever format 1 said, which named no witness. Each topic then replaced all the others.
+	Pooled bool `json:"pooled,omitzero"`
+}
+
+// wordsKept bounds the boots that are remembered for one fact. One that is forgotten stands until a report is provably later.
+const wordsKept = 8
+
+func factOf(o *client.Observation) []byte {
+	sum := sha256.Sum256([]byte(o.Witness + "\x00" + o.Thing + "\x00" + o.Attribute))
+	return sum[:16]
+}
+
+func wordOf(place uint64, e *client.Entry, r *client.Result) word {
+	keptHome := slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.HasPrefix(w, "home_only") })
+	w := word{
+		Place: place, Boot: e.Boot, Seq: e.Seq, Stamp: r.Stamp,
+		Fresh: e.Age == 0 && !strings.HasSuffix(e.Boot, doubtSuffix), Token: e.Token.Text != "", Shared: !e.HomeOnly && !keptHome,
+	}
+	if w.Abroad = w.Shared; !e.Withdrawn {
+		w.Value = fmt.Sprintf("%.8x", digestOf(client.Observation{Value: e.Value}))
+	}
+	if e.Dated {
+		w.Date = e.ObservedAt
+	}
+	return w
+}
+
+// follows reports whether y is known to be later than x, wherever x can be seen.
+func (y *word) follows(x *word) bool {
+	if y.Place <= x.Place || !y.Fresh || !y.Date.IsZero() && (x.Date.IsZero() || !y.Date.After(x.Date)) {
+		return false
+	}
+	return x.Pooled || y.Token && (y.Shared || !x.Abroad)
+}
+
+// stand notes a report that has been saved, and withdraws the words of other boots that it replaces.
+func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
+	// Only the withdrawals that are made here have no reading.
+	if e.Repeats != nil || e.Ruling != nil || e.Bulletin != "" || e.ObservedAt.IsZero() {
+		return
+	}
+	fact, next := factOf(&e.Observation), wordOf(place, e, r)
+	var words []word
+	t.getJSON(wordsTable, string(fact), &words)
+	if words == nil && t.Pool.Pooled && t.get(heardTable, fact) != nil {
+		words = append(words, t.Pool)
+	}
+	if i := slices.IndexFunc(words, func(w word) bool { return w.Boot == next.Boot }); i < 0 {
+		words = append(words, next)
+	} else if abroad := words[i].Abroad || next.Abroad; words[i].Seq < next.Seq {
+		words[i], words[i].Abroad = next, abroad
+	} else {
+		words[i].Abroad = abroad
+	}
+	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Place, b.Place) })
+	last := words[len(words)-1]
+	words = slices.DeleteFunc(words, func(x word) bool {
+		switch {
+		case !last.follows(&x):
+			return false
+		case x.Pooled:
+			t.withdraw(e, &x, "", !last.Shared)
+		case x.Value == "", last.Stamp.Era == x.Stamp.Era && last.Stamp.Earliest > x.Stamp.Latest: // the rule needs no help
+		case x.Value == last.Value:
+			return false
+		default:
+			t.withdraw(e, &x, e.Witness, !x.Abroad)
+		}
+		return true
+	})
+	t.remember(wordsTable, fact, t.marshal(words[max(len(words)-wordsKept, 0):]))
+}
+
+func (t *txn) withdraw(fact *client.Entry, w *word, witness string, homeOnly bool) {
+	t.enqueue(&client.Entry{Boot: w.Boot, Observation: client.Observation{
+		Seq: w.Seq + 1, Thing: fact.Thing, Attribute: fact.Attribute, Witness: witness, Withdrawn: true, HomeOnly: homeOnly,
+	}})
+}
+
+// factsKept bounds the values of wordsTable and heardTable together.
+const factsKept = 200_000
+
+// remember puts a value that the agent can do without, at the price of a contested fact.
+func (t *tables) remember(of tableID, fact, value []byte) {
+	if t.get(of, fact) == nil {
+		if oldest := t.push(factOrderTable, append([]byte{byte(of)}, fact...), factsKept); oldest != nil {
+			t.remove(tableID(oldest[0]), oldest[1:])
+		}
+	}
+	t.put(of, fact, value)
+}
