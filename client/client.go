@@ -163,6 +163,7 @@ type request struct {
 	contentType  string
 	body         []byte
 	streamed     bool // the caller reads the answer as it comes
+	once         bool // a round in which the stores say that they are unavailable is the last
 	// fits, if set, reports whether an answer is of the kind that a store gives.
 	fits     func(body []byte) bool
 	progress *progress

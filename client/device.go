@@ -32,8 +32,8 @@ type Device struct {
 
 	flushing sync.Mutex
 	size     batchSize
-	retried  map[entryKey]bool // the entries whose last result said Retry
-	broken   map[entryKey]bool // heavy entries whose upload failed, until the others have had a turn
+	retried  entrySet // that a store could not save
+	broken   entrySet // that ended a Flush, until the others have had a turn
 }
 
 // NewDevice returns a device that reports as c's source.

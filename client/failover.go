@@ -55,7 +55,7 @@ func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 			failures++
 		}
 		pause := Backoff(round, err)
-		if failures == maxRounds || pause > r.progress.timeToRetry(c.timeout) || !host.Sleep(ctx, pause) {
+		if failures == maxRounds || r.once && unavailable(err) || pause > r.progress.timeToRetry(c.timeout) || !host.Sleep(ctx, pause) {
 			return reply{}, err
 		}
 	}

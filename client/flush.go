@@ -1,12 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"net/http"
 	"slices"
 	"time"
 
+	"entente/internal/host"
 	"entente/internal/record"
 )
 
@@ -34,16 +38,24 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 		if !found && f.prompt.behind == nil {
 			d.retried, d.broken = nil, nil // something else may have settled them
 		}
-		if !tried && (!found || f.unsaved != nil) {
+		switch {
+		case tried, found && f.unsaved == nil:
+		case f.unsaved == nil || f.rounds == maxRounds-1 || tooLarge(f.unsaved) || !host.Sleep(ctx, Backoff(f.rounds, nil)):
 			return f.unsaved
+		default:
+			f.late, f.rounds = lane{}, f.rounds+1
 		}
 	}
 }
 
 // Unsaved is Flush's error when it has sent all that it could, and some entry is to be sent again later.
-type Unsaved struct{ Thing, Cause string }
+type Unsaved struct {
+	Thing string
+	Cause error
+}
 
-func (u *Unsaved) Error() string { return fmt.Sprintf("save %.80q: %s", u.Thing, u.Cause) }
+func (u *Unsaved) Error() string { return fmt.Sprintf("save %.80q: %v", u.Thing, u.Cause) }
+func (u *Unsaved) Unwrap() error { return u.Cause }
 
 // A flush is one call of Flush. It goes through the outbox in two lanes.
 type flush struct {
@@ -54,7 +66,12 @@ type flush struct {
 	prompt  lane  // takes all that is not put off
 	late    lane  // follows it, and takes the rest
 	unsaved error // why some entry stays
+	rounds  int   // that the late lane has finished
+	failed  int   // batches in a row of which nothing was saved
 }
+
+// mostFailed is how many batches in a row suggest that the whole network is unavailable, and not just their partitions.
+const mostFailed = 3
 
 // A lane is a way through the outbox, from its front.
 type lane struct {
@@ -86,9 +103,10 @@ func (l *lane) mustFollow(e *Entry) bool {
 }
 
 // next returns the lane's next batch from a page, and leaves behind the entries before it.
-func (l *lane) next(p *Stretch, size *batchSize, skip func(*Entry) bool) (from, to, bytes int) {
+// No entry that it must skip is in the batch, and none that it would rather not begins it.
+func (l *lane) next(p *Stretch, size *batchSize, skip, ratherNot func(*Entry) bool) (from, to, bytes int) {
 	stays := func(e *Entry) bool { return skip(e) || l.mustFollow(e) }
-	for ; from < len(p.Entries) && stays(&p.Entries[from]); from++ {
+	for ; from < len(p.Entries) && (stays(&p.Entries[from]) || ratherNot(&p.Entries[from])); from++ {
 		l.leave(&p.Entries[from])
 		l.after = p.Places[from]
 	}
@@ -96,17 +114,35 @@ func (l *lane) next(p *Stretch, size *batchSize, skip func(*Entry) bool) (from, 
 	return from, from + count, bytes
 }
 
-// An entryKey tells a device's entries apart.
-type entryKey struct {
-	boot, thing string
-	seq         uint64
+// An entrySet holds digests of entries, and of their things. One that is taken for another is only sent later.
+type entrySet map[uint64]bool
+
+func keyOf(e *Entry) uint64   { return maphash.Comparable(rankSeed, [2]string{e.Boot, e.Thing}) + e.Seq }
+func thingOf(e *Entry) uint64 { return maphash.String(rankSeed, e.Thing) }
+
+func (s *entrySet) has(e *Entry) bool      { return len(*s) > 0 && (*s)[keyOf(e)] }
+func (s *entrySet) hasThing(e *Entry) bool { return len(*s) > 0 && (*s)[thingOf(e)] }
+
+func (s *entrySet) add(e *Entry) {
+	if *s == nil {
+		*s = entrySet{}
+	}
+	// What keeps a light entry waiting is most often its thing's partition.
+	if (*s)[keyOf(e)] = true; !heavy(e) && !leans(e) {
+		(*s)[thingOf(e)] = true
+	}
 }
 
-func keyOf(e *Entry) entryKey { return entryKey{e.Boot, e.Thing, e.Seq} }
+func (s *entrySet) remove(e *Entry) {
+	if len(*s) > 0 {
+		delete(*s, keyOf(e))
+		delete(*s, thingOf(e))
+	}
+}
 
 // sweep sends what is not put off, as far as the outbox went when its end came in sight.
 func (f *flush) sweep(ctx context.Context) (found bool, _ error) {
-	putOff := func(e *Entry) bool { return heavy(e) || f.retried[keyOf(e)] }
+	putOff := func(e *Entry) bool { return heavy(e) || f.retried.has(e) }
 	for end := ^uint64(0); f.prompt.after < end; found = true {
 		p, err := f.page(&f.prompt, end)
 		if err != nil || len(p.Entries) == 0 {
@@ -115,7 +151,7 @@ func (f *flush) sweep(ctx context.Context) (found bool, _ error) {
 		if !p.More {
 			end = p.Places[len(p.Places)-1]
 		}
-		if from, to, bytes := f.prompt.next(p, &f.size, putOff); from < to {
+		if from, to, bytes := f.prompt.next(p, &f.size, putOff, f.retried.hasThing); from < to {
 			if err := f.send(ctx, &f.prompt, p, from, to, bytes); err != nil {
 				return true, err
 			}
@@ -137,24 +173,18 @@ func (f *flush) catchUp(ctx context.Context) (tried bool, _ error) {
 			f.broken, f.late = nil, lane{}
 			continue
 		}
-		from, to, bytes := f.late.next(p, &f.size, func(e *Entry) bool { return f.broken[keyOf(e)] })
+		from, to, bytes := f.late.next(p, &f.size, f.broken.has, f.broken.hasThing)
 		if from == to {
 			continue
 		}
-		if err = f.send(ctx, &f.late, p, from, to, bytes); err != nil && heavy(&p.Entries[from]) {
-			f.broken = with(f.broken, keyOf(&p.Entries[from]))
+		if err = f.send(ctx, &f.late, p, from, to, bytes); err != nil && (heavy(&p.Entries[from]) || unavailable(err)) {
+			for i := from; i < to; i++ {
+				f.broken.add(&p.Entries[i])
+			}
 		}
 		return true, err
 	}
 	return false, nil
-}
-
-func with(set map[entryKey]bool, key entryKey) map[entryKey]bool {
-	if set == nil {
-		set = map[entryKey]bool{}
-	}
-	set[key] = true
-	return set
 }
 
 // page returns the entries that a lane comes to next, up to a place.
@@ -175,30 +205,35 @@ func (f *flush) send(ctx context.Context, l *lane, p *Stretch, from, to, bytes i
 	if err != nil {
 		return err
 	}
-	report := f.client.Report
-	if len(f.retried) > 0 {
-		report = f.client.report // to ask again at once would only keep the others waiting
-	}
 	start := time.Now()
-	receipt, err := report(ctx, batch)
+	receipt, err := f.client.report(ctx, batch, true) // to ask again at once would keep the others waiting
 	f.size.learn(len(entries), bytes, time.Since(start), f.client.timeout, err)
 	switch {
 	case tooLarge(err) && len(entries) > 1:
 		return nil
 	case tooLarge(err):
 		// Only a store's refusal is final. A proxy's limit may be raised, or there may be another way.
-		receipt = &Receipt{Results: []Result{{Error: "too large for the way to the stores: " + err.Error(), Retry: !Refused(err)}}}
+		err = fmt.Errorf("too large for the way to the stores: %w", err)
+		receipt = &Receipt{Results: []Result{{Error: err.Error(), Retry: !Refused(err)}}}
+	case unavailable(err):
+		// A store says so, too, when the batch has nothing but reports that must wait.
+		for i := range entries {
+			f.putOff(l, &entries[i])
+		}
+		if l.after, f.failed = p.Places[to-1], f.failed+1; f.failed < mostFailed && host.Sleep(ctx, Backoff(f.failed, err)) {
+			f.unsaved = &Unsaved{entries[0].Thing, err}
+			return nil
+		}
+		return err
 	case err != nil:
 		return err
 	}
+	f.failed = 0
 	for i, result := range receipt.Results {
-		e := &entries[i]
-		if result.Retry {
-			f.unsaved, f.retried = &Unsaved{e.Thing, result.Error}, with(f.retried, keyOf(e))
-			l.leave(e)
-			continue
-		}
-		if delete(f.retried, keyOf(e)); f.settled != nil {
+		if e := &entries[i]; result.Retry {
+			f.putOff(l, e)
+			f.unsaved = &Unsaved{e.Thing, cmp.Or(err, errors.New(result.Error))}
+		} else if f.retried.remove(e); f.settled != nil {
 			f.settled(e, result)
 		}
 	}
@@ -206,6 +241,16 @@ func (f *flush) send(ctx context.Context, l *lane, p *Stretch, from, to, bytes i
 		f.unsaved = nil
 	}
 	return errors.Join(f.pager.Settle(afterKeeping(from, receipt.Results)), f.hold(receipt.TimeToken))
+}
+
+func (f *flush) putOff(l *lane, e *Entry) {
+	f.retried.add(e)
+	l.leave(e)
+}
+
+func unavailable(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && !e.foreign && e.Status >= http.StatusInternalServerError
 }
 
 // afterKeeping returns results for Settle that leave the first n entries alone.

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -85,6 +87,35 @@ func TestReportsThatMustWaitHoldUpNoOther(t *testing.T) {
 		n.judge = nil
 		if order, err := flushed(t, d); err != nil || len(order) != 100 || !slices.IsSorted(order) {
 			t.Errorf("at last saved %v, with %v", order, err)
+		}
+	})
+}
+
+// A store answers 503 to a batch of which it can save nothing.
+func TestABatchThatIsWhollyUnavailableHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := newNetwork(t)
+		dead := true
+		d := detour{n, func(w http.ResponseWriter, r *http.Request) (bool, error) {
+			if r.Method != http.MethodPost || !dead {
+				return false, nil
+			}
+			again, _ := r.GetBody()
+			body, err := io.ReadAll(again)
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return bytes.Contains(body, []byte("dead")), err
+		}}.device(t)
+		for _, thing := range append(slices.Repeat([]string{"dead"}, 50), "healthy") {
+			time.Sleep(time.Minute) // so that no two share a batch
+			must(t, d.Sync(t.Context()), d.Observe(sample(thing)))
+		}
+		if order, err := flushed(t, d); err == nil || !slices.Equal(order, []uint64{51}) {
+			t.Errorf("saved %v, with %v", order, err)
+		}
+		dead = false
+		if order, err := flushed(t, d); err != nil || len(order) != 50 {
+			t.Errorf("then saved %v, with %v", order, err)
 		}
 	})
 }

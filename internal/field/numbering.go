@@ -2,8 +2,8 @@ package field
 
 import "math"
 
-// A numbering is what the packet ids of a session have shown. Mosquitto gives each message the next
-// id, even one that it drops. So a gap counts a loss, and a jump between connections shows a crash.
+// A numbering is what the packet ids of a session have shown. Many a broker gives each message the
+// next id, even one that it drops. So a gap counts a loss, and a jump between connections shows a crash.
 type numbering struct {
 	Last uint16 `json:"last"` // 0 before the first
 	// Reused says that this broker takes any id that is free, so that ids show nothing.

@@ -18,6 +18,16 @@ type device struct {
 	dir, boot, network string
 }
 
+func enrolDevice(t *testing.T, l labtest.Lab, name string) *device {
+	access := l.Networks["norvale"].Access()
+	var err error
+	access.Token, err = l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: name, Authority: "Roads", Level: "officer"})
+	d := &device{t: t, dir: filepath.Join(t.TempDir(), name), boot: "first"}
+	_, enrolled := Enrol(t.Context(), d.dir, access, "")
+	must(t, err, enrolled, d.open().Refresh(t.Context()))
+	return d
+}
+
 func (d *device) open() *Agent {
 	box := newOutbox(d.dir)
 	box.uptime = func() uptime.Reading { return uptime.Reading{Boot: d.boot, Elapsed: uptime.Now().Elapsed} }
@@ -51,15 +61,7 @@ func (d *device) image() (restore func()) {
 func TestRebootsRestoresAndClones(t *testing.T) {
 	l := labtest.Start(t, 1, 1, "norvale")
 	operator := l.Operator("norvale")
-	enrol := func(name string) *device {
-		access := l.Networks["norvale"].Access()
-		var err error
-		access.Token, err = operator.Enrol(t.Context(), client.Enrolment{Name: name, Authority: "Roads", Level: "officer"})
-		d := &device{t: t, dir: filepath.Join(t.TempDir(), name), boot: "first"}
-		_, enrolled := Enrol(t.Context(), d.dir, access, "")
-		must(t, err, enrolled, d.open().Refresh(t.Context()))
-		return d
-	}
+	enrol := func(name string) *device { return enrolDevice(t, l, name) }
 	expect := func(why, thing, want string) {
 		t.Helper()
 		fact, err := operator.Fact(t.Context(), thing, "status")

@@ -93,7 +93,7 @@ func (l *listener) beginSession(t *txn, c *connection) {
 	}
 }
 
-// standIn ends subscriptions, so that they can be made anew: Mosquitto keeps the options of one that exists, and an earlier
+// standIn ends subscriptions, so that they can be made anew: a broker may keep the options of one that exists, and an earlier
 // release asked for no retain flags. Shared subscriptions, in a group of this session alone, bring their messages meanwhile.
 func (l *listener) standIn(c *connection, manager *autopaho.ConnectionManager, filters, standIns []string) (ended bool) {
 	request := subscription(standIns)
