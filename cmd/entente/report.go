@@ -36,6 +36,10 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The machine's boot and uptime number the report, so that of two commands in a
+	// row the second replaces the first, however close together they are.
+	up := uptime.Now()
+	o.Seq = uint64(up.Elapsed.Microseconds())
 	caller, err := c.connect()
 	if err != nil {
 		return err
@@ -44,10 +48,6 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The machine's boot and uptime number the report, so that of two commands in a
-	// row the second replaces the first, however close together they are.
-	up := uptime.Now()
-	o.Seq = uint64(up.Elapsed.Microseconds())
 	now, err := source.Time(ctx)
 	if err != nil {
 		return err
@@ -55,6 +55,8 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	header := client.Header{Boot: up.Boot, TimeToken: now.Token}
 	if !o.ObservedAt.IsZero() {
 		header.TimeTokenAt, header.SentAt, header.Accuracy = time.Now(), time.Now(), wristwatch.Seconds()
+	} else if waited := uptime.Now().Elapsed - up.Elapsed; waited > time.Second {
+		o.Age += waited.Seconds() // the report is older than its token
 	}
 	receipt, err := source.Report(ctx, &client.Batch{Header: header, Observations: []client.Observation{o}})
 	if err != nil {

@@ -110,7 +110,7 @@ func typedValue(s string, text bool) client.Value {
 	return client.Text(s)
 }
 
-// typedTime takes a time of day to be the nearest one, which near midnight is yesterday's.
+// typedTime takes a time of day to be the nearest one, which near midnight is yesterday's or tomorrow's.
 func typedTime(s string, now time.Time) (time.Time, error) {
 	if s = strings.TrimSpace(s); s == "" {
 		return time.Time{}, nil
@@ -120,6 +120,11 @@ func typedTime(s string, now time.Time) (time.Time, error) {
 		at, err = time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), 0, 0, now.Location()), nil
 		if at.Sub(now) > 12*time.Hour {
 			at = at.AddDate(0, 0, -1)
+		} else if tomorrow := at.AddDate(0, 0, 1); tomorrow.Sub(now) <= slowClock {
+			at = tomorrow
+		}
+		if comesTwice(at) {
+			return at, fmt.Errorf("%s comes twice as the clocks go back: give its offset, as in %s, or use --ago", s, at.Format(time.RFC3339))
 		}
 	}
 	switch {
@@ -129,6 +134,17 @@ func typedTime(s string, now time.Time) (time.Time, error) {
 		return at, fmt.Errorf("is still to come by this machine's clock, which reads %s; --ago needs no clock", now.Format(time.RFC3339))
 	}
 	return at, nil
+}
+
+// slowClock is how far a machine's clock may be behind the watch of the person who types.
+const slowClock = 2 * time.Hour
+
+// comesTwice reports whether a time of day is in the stretch that is repeated when summer time ends.
+func comesTwice(at time.Time) bool {
+	_, before := at.Add(-12 * time.Hour).Zone()
+	_, after := at.Add(12 * time.Hour).Zone()
+	shift, clock := time.Duration(before-after)*time.Second, at.Format(time.TimeOnly)
+	return shift > 0 && (at.Add(shift).Format(time.TimeOnly) == clock || at.Add(-shift).Format(time.TimeOnly) == clock)
 }
 
 var (

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata"
 
 	"github.com/alecthomas/kong"
 )
@@ -66,5 +67,17 @@ func TestATimeOfDayIsTheNearestOne(t *testing.T) {
 	}
 	if _, err := typedTime("00:30", now); err == nil {
 		t.Error("a time to come was accepted")
+	}
+	if at, err := typedTime("00:02", now.Add(-13*time.Minute)); err == nil {
+		t.Errorf("at 23:57, 00:02 is %v", at)
+	}
+	oslo, err := time.LoadLocation("Europe/Oslo")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for text, twice := range map[string]bool{"01:59": false, "02:00": true, "02:59": true, "03:00": false} {
+		if at, err := typedTime(text, time.Date(2027, 10, 31, 6, 0, 0, 0, oslo)); (err != nil) != twice {
+			t.Errorf("as summer time ends, %s is %v, %v", text, at, err)
+		}
 	}
 }

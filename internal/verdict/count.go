@@ -28,7 +28,7 @@ func (h *hearing) count(v *Verdict) {
 	v.Opposition = h.scale.of(ballots[:leader.from], ballots[leader.to:])
 	switch {
 	case v.Support == 0 || 100*v.Support < int64(h.rule.Margin)*v.Opposition,
-		h.shown.Sense != treaty.Hazard && v.Support < clearMargin*v.Opposition && v.Support < clearMargin*h.scale.where(ballots, true):
+		h.shown.Sense != treaty.Hazard && v.Support < clearMargin*v.Opposition && v.Support < clearMargin*h.scale.where(ballots, (*ballot).isHazard):
 		v.Rule = NoMargin
 	case h.strongDissent(leader):
 		v.Rule = StrongDissent

@@ -63,23 +63,24 @@ func (h *hearing) troubles(i int32) bool {
 	return true
 }
 
-// mayBeStale weighs the ballots again, with each that is no hazard as old as its
-// stamp allows, and reports whether the hazards then weigh as much as the rest.
-// A hazard's weight is already the most that its stamp allows.
+// mayBeStale weighs the ballots again, with each that is no more cautious than the value shown as old as its
+// stamp allows, and reports whether the more cautious ones then weigh as much as the rest.
+// Their own weight is already the most that their stamps allow.
 func (h *hearing) mayBeStale() bool {
-	if h.scale.where(h.ballots, true) == 0 {
+	warier := func(b *ballot) bool { return h.values[b.claim].Compare(&h.shown) < 0 && !h.agrees(b.claim, &h.shown) }
+	if h.scale.where(h.ballots, warier) == 0 {
 		return false
 	}
 	h.later.reset()
-	for _, b := range h.ballots {
-		if n := &h.notes[b.claim]; b.sense == treaty.Hazard {
+	for k := range h.ballots {
+		if n := &h.notes[h.ballots[k].claim]; warier(&h.ballots[k]) {
 			h.later.add(n.era, n.latest)
 		}
 	}
 	const weightless = 63
 	for k := range h.ballots {
 		b := &h.ballots[k]
-		if b.sense == treaty.Hazard {
+		if warier(b) {
 			continue
 		}
 		n := &h.notes[b.claim]
@@ -92,7 +93,7 @@ func (h *hearing) mayBeStale() bool {
 		}
 	}
 	h.vote()
-	return h.scale.where(h.ballots, true) >= h.scale.where(h.ballots, false)
+	return h.scale.where(h.ballots, warier) >= h.scale.where(h.ballots, func(b *ballot) bool { return !warier(b) })
 }
 
 // heed queues the fact for what a hearing under an earlier treaty left unanswered,

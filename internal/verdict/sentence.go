@@ -62,7 +62,7 @@ var reasonClauses = [...]string{
 	"an outside body that the treaty does not list says otherwise",
 	"a credible source that spoke on it has been revoked",
 	"a credible source of an overdrawn network spoke on it",
-	"it may be much older than a report of danger",
+	"it may be much older than a more cautious report",
 	"an earlier treaty would not have let it pass",
 	"it rests on a summary, and more of the history could change it",
 }

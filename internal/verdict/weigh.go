@@ -256,13 +256,15 @@ func (s *scale) of(lists ...[]ballot) int64 {
 	return s.strength
 }
 
-// where returns the strength of the ballots that are hazards, or of those that are not.
-func (s *scale) where(ballots []ballot, hazard bool) int64 {
+// where returns the strength of some ballots.
+func (s *scale) where(ballots []ballot, wanted func(*ballot) bool) int64 {
 	s.reset()
 	for i := range ballots {
-		if (ballots[i].sense == treaty.Hazard) == hazard {
+		if wanted(&ballots[i]) {
 			s.add(&ballots[i])
 		}
 	}
 	return s.strength
 }
+
+func (b *ballot) isHazard() bool { return b.sense == treaty.Hazard }

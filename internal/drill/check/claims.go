@@ -248,12 +248,22 @@ func (m *Model) flag(told []*claim) {
 			newest = max(newest, y.ObservedAt)
 			cameLast = cameLast && (x.Stamp.Era > y.Stamp.Era || x.Stamp.Era == y.Stamp.Era && x.Stamp.Latest > y.Stamp.Latest)
 		}
-		if newest != record.NoReading && x.ObservedAt > newest {
+		stampedLater := len(higher) > 0 && !slices.ContainsFunc(higher, func(y *claim) bool { return !x.stampedAfter(y) })
+		if newest != record.NoReading && x.ObservedAt > newest || stampedLater {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {
 			x.flag = "arrived-later"
 		}
 	}
+}
+
+// stampedAfter reports whether a claim's stamp begins after another's, and has its middle over 5 s after.
+func (c *claim) stampedAfter(y *claim) bool {
+	whole := func(s record.Stamp) bool {
+		return s.Earliest != record.NoEarliest && s.Latest != record.NoLatest && s.Earliest <= s.Latest
+	}
+	middleMS := func(s record.Stamp) int64 { return (int64(s.Earliest) + int64(s.Latest)) * tickMS / 2 }
+	return whole(c.Stamp) && whole(y.Stamp) && c.Stamp.Era == y.Stamp.Era && c.Stamp.Earliest > y.Stamp.Earliest && middleMS(c.Stamp) > middleMS(y.Stamp)+5000
 }
 
 // restated is step 3.6.

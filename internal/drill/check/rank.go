@@ -47,7 +47,7 @@ func (j *judgement) rank(all []*claim) {
 	give("opposes", opposing)
 
 	causes, contested := j.causes(), j.Status == "contested"
-	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r)
+	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r, j.Value)
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
 	inDoubt := contested || stale || pending
 	add := func(points int, earned bool) {

@@ -49,10 +49,10 @@ func (m *Model) weigh(counted []*claim, halvings map[*claim]int64) {
 }
 
 // mayBeStale is the test of unknown age in step 10. It leaves the weights as they were.
-func (m *Model) mayBeStale(counted []*claim, r rule) bool {
+func (m *Model) mayBeStale(counted []*claim, r rule, shown record.Value) bool {
 	k, halvings := m.coarse(), m.halvings(counted, r)
 	defer m.weigh(counted, m.halvings(counted, r))
-	split := groupBy(counted, func(c *claim) bool { return r.hazard(c.value) })
+	split := groupBy(counted, func(c *claim) bool { return r.caution(c.value, shown) < 0 && !r.agrees(c.value, shown) })
 	newest := greatest(split[true], func(c *claim) (int64, bool) {
 		if to, ends := k.latest(c); ends {
 			return to, true
