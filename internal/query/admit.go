@@ -20,7 +20,7 @@ type Admission struct {
 }
 
 // mostRounds bounds the looks at one batch, in which a record that is kept at home may keep another there.
-const mostRounds = 4
+const mostRounds = 5
 
 var errTangled = fmt.Errorf("%w: the batch's reports speak of each other's home-only ones, and are checked a part at a time", rpc.ErrUnavailable)
 
@@ -32,9 +32,11 @@ func (r *Reader) Admit(ctx context.Context, records []record.Record, vouched []b
 		return nil
 	}
 	admissions := make([]Admission, len(records))
-	for range mostRounds {
-		citations := r.askThings(ctx, records, vouched, admissions)
-		if !r.citeHome(ctx, records, citations, admissions) {
+	for round := range mostRounds {
+		// Few citations name a home-only report, so no history is read for their sake until one has.
+		thorough := round > 0
+		citations := r.askThings(ctx, records, admitAskOf(records, vouched, admissions, thorough), admissions)
+		if !r.citeHome(ctx, records, citations, admissions, thorough) {
 			return admissions
 		}
 	}
@@ -50,8 +52,7 @@ func (r *Reader) Admit(ctx context.Context, records []record.Record, vouched []b
 func inQuestion(r *record.Record) bool { return homeonly.NeedsCheck(r) || r.Stamp.MayPrecedeItsEra() }
 
 // askThings judges each record by its own thing. It returns those that name something else, in order.
-func (r *Reader) askThings(ctx context.Context, records []record.Record, vouched []bool, admissions []Admission) (citations []citing) {
-	ask := admitAskOf(records, vouched, admissions)
+func (r *Reader) askThings(ctx context.Context, records []record.Record, ask admitAsk, admissions []Admission) (citations []citing) {
 	replies, err := r.admitQuery().AskEach(ctx, r.store, slices.Sorted(maps.Keys(ask)), ask)
 	var answered [record.Partitions]bool
 	for _, reply := range replies {
@@ -85,15 +86,16 @@ func (r *Reader) askThings(ctx context.Context, records []record.Record, vouched
 
 // A placedRun is a batch's records of one thing, and their indexes in the batch.
 type placedRun struct {
-	Run     packedRun
-	Places  []int
-	Vouched []bool
+	Run      packedRun
+	Places   []int
+	Vouched  []bool
+	Thorough bool // the thing's history is to be read if any of them names another report
 }
 
 type admitAsk map[record.Partition][]placedRun
 
 // admitAskOf takes all the records of each thing that has one in question, since a report may come with its repeat or withdrawal.
-func admitAskOf(records []record.Record, vouched []bool, admissions []Admission) admitAsk {
+func admitAskOf(records []record.Record, vouched []bool, admissions []Admission, thorough bool) admitAsk {
 	things := map[string][]int{}
 	for i := range records {
 		if admissions[i].Err == nil && inQuestion(&records[i]) {
@@ -107,7 +109,7 @@ func admitAskOf(records []record.Record, vouched []bool, admissions []Admission)
 	}
 	ask := admitAsk{}
 	for thing, places := range things {
-		run, placed, p := make([]record.Record, len(places)), placedRun{Places: places, Vouched: make([]bool, len(places))}, record.PartitionOf(thing)
+		run, placed, p := make([]record.Record, len(places)), placedRun{Places: places, Vouched: make([]bool, len(places)), Thorough: thorough}, record.PartitionOf(thing)
 		for n, i := range places {
 			run[n], placed.Vouched[n] = records[i], vouched[i]
 		}
@@ -144,35 +146,38 @@ func (r *Reader) admitQuery() store.Query[admitAsk, admitReply] {
 	}
 }
 
+// A candidate is a placedRun, unpacked.
+type candidate struct {
+	placedRun
+	records []record.Record
+	late    []int // see lateAmong
+}
+
 func (r *Reader) admit(ctx context.Context, shard store.Shard, runs []placedRun, reply *admitReply) error {
-	doubtful, placings := map[string][]record.Record{}, map[string]placedRun{}
-	for _, placed := range runs {
-		run, err := placed.Run.unpack()
+	candidates := make([]candidate, len(runs))
+	for i, placed := range runs {
+		records, err := placed.Run.unpack()
 		if err != nil {
 			return err
 		}
-		if reveals, err := r.mayReveal(ctx, shard, run, placed.Vouched); err != nil {
-			return err
-		} else if name := run[0].Thing; reveals || mayBeLate(shard, run) {
-			doubtful[name], placings[name] = run, placed
-		}
+		candidates[i] = candidate{placed, records, lateAmong(shard, records)}
 	}
-	histories, err := shard.Histories(slices.Sorted(maps.Keys(doubtful)))
-	if err != nil {
+	if err := r.keepHome(ctx, shard, candidates, reply); err != nil {
 		return err
 	}
-	for name, run := range doubtful {
-		placed := placings[name]
-		for n, a := range homeonly.NewThing(shard.Picture.Policy(), histories[name]).Admit(run, placed.Vouched) {
-			if a.Kept {
-				reply.Kept = append(reply.Kept, placed.Places[n])
-			} else if len(a.Elsewhere) > 0 {
-				reply.Elsewhere = append(reply.Elsewhere, citing{placed.Places[n], a.Elsewhere})
-			}
-		}
-		for n, stamp := range heldStamps(histories[name], run) {
-			reply.Stamps[placed.Places[n]] = stamp
+	// Being home-only is part of an id, so this comes second.
+	var late []record.Record
+	var places []int
+	for _, c := range candidates {
+		for _, n := range c.late {
+			late, places = append(late, c.records[n]), append(places, c.Places[n])
 		}
 	}
-	return nil
+	stamps, err := shard.Stamps(late)
+	for i := range late {
+		if stamp, held := stamps[late[i].ID()]; held {
+			reply.Stamps[places[i]] = stamp
+		}
+	}
+	return err
 }

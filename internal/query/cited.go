@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"entente/internal/answer"
 	"entente/internal/frontier"
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
@@ -61,9 +60,9 @@ type citing struct {
 	Cited []homeonly.Citation
 }
 
-// citeHome keeps at home those of a batch's records whose citations name a home-only report, of the batch or held.
-// It reports whether it kept any that others may speak of.
-func (r *Reader) citeHome(ctx context.Context, records []record.Record, citations []citing, admissions []Admission) (more bool) {
+// citeHome finds those of a batch's records whose citations name a home-only report, of the batch or held. If their
+// things have been asked thoroughly, it keeps them at home. It reports whether the batch needs another look.
+func (r *Reader) citeHome(ctx context.Context, records []record.Record, citations []citing, admissions []Admission, thorough bool) (again bool) {
 	if len(citations) == 0 {
 		return false
 	}
@@ -79,12 +78,16 @@ func (r *Reader) citeHome(ctx context.Context, records []record.Record, citation
 	batch := homeonly.Index{}
 	batch.Add(records)
 	for _, c := range citations {
-		if slices.ContainsFunc(c.Cited, func(name homeonly.Citation) bool { return home[name] || batch.Has(name) }) {
-			records[c.Place].HomeOnly, admissions[c.Place].Kept, more = true, true, true
-			batch.Add(records[c.Place : c.Place+1])
+		if !slices.ContainsFunc(c.Cited, func(name homeonly.Citation) bool { return home[name] || batch.Has(name) }) {
+			continue
 		}
+		if !thorough {
+			return true // it may be held as shareable already
+		}
+		records[c.Place].HomeOnly, admissions[c.Place].Kept, again = true, true, len(records) > 1
+		batch.Add(records[c.Place : c.Place+1])
 	}
-	return more && len(records) > 1
+	return again
 }
 
 // putOff fails some unchecked records, and those that follow one on its thing and may speak of it.
@@ -98,40 +101,6 @@ func putOff(records []record.Record, unchecked []citing, admissions []Admission,
 			admissions[i].Err = err
 		}
 	}
-}
-
-// mayReveal reports whether any of a thing's unsaved records could give a home-only report away.
-// It spares most a look at their thing's history.
-func (r *Reader) mayReveal(ctx context.Context, shard store.Shard, run []record.Record, vouched []bool) (bool, error) {
-	var sources map[string]bool
-	var tellings []homeonly.Citation
-	marked := slices.ContainsFunc(run, func(rec record.Record) bool { return rec.HomeOnly })
-	for i := range run {
-		rec := &run[i]
-		if marked && !rec.HomeOnly {
-			return true, nil
-		}
-		if homeonly.Retells(rec) {
-			tellings = append(tellings, homeonly.TellingsOf(rec))
-		}
-		if !homeonly.Refers(rec) {
-			continue
-		}
-		if sources == nil {
-			sources = shard.Picture.HomeOnlySources(rec.Thing)
-		}
-		if homeonly.MayReveal(rec, sources) || len(homeonly.Citations(rec, vouched[i])) > 0 {
-			return true, nil
-		}
-		if original, ok := homeonly.Original(rec); ok && !shard.Picture.Claims(answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, original) {
-			return true, nil
-		}
-	}
-	if tellings == nil {
-		return false, nil
-	}
-	held, err := r.heldAtHome(ctx, shard, tellings)
-	return len(held) > 0, err
 }
 
 func (r *Reader) citedQuery() store.Query[[]homeonly.Citation, []homeonly.Citation] {

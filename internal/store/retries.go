@@ -161,6 +161,11 @@ func (s *Store) unconfirmed(l layout, spans []frontier.Span) (short []record.Par
 	return short
 }
 
+// Stamps returns the stamp of a held copy of each of some home records that has one, by id.
+func (s Shard) Stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
+	return s.ledger.Stamps(records)
+}
+
 // promptly makes a call for a receipt, which is worth nothing if it is read late.
 func promptly[Reply any](ctx context.Context, call func(context.Context) (Reply, error)) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

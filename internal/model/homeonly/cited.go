@@ -1,7 +1,6 @@
 package homeonly
 
 import (
-	"encoding/json"
 	"hash/maphash"
 	"regexp"
 	"slices"
@@ -63,8 +62,8 @@ func texts(r *record.Record) [4]string {
 	return [4]string{r.Value.Text}
 }
 
-// Citations returns what a record cites or mentions that could be a home-only report, on any thing.
-// That leaves out what it repeats, and what it weighs if it is vouched for.
+// Citations returns what a record repeats, cites or mentions that could be a home-only report, on any thing.
+// Unless it is vouched for, that includes what it weighs.
 func Citations(r *record.Record, vouched bool) (all []Citation) {
 	for _, text := range texts(r) {
 		all = append(all, IDsIn(text)...)
@@ -72,7 +71,7 @@ func Citations(r *record.Record, vouched bool) (all []Citation) {
 	if r.Extra == nil {
 		return all
 	}
-	for _, ref := range record.References(json.RawMessage(r.Extra.Cites)) {
+	for _, ref := range referencesOf(r) {
 		if ref.Network == r.Teller.Network {
 			all = append(all, Citation{Source: ref.Source, Boot: ref.Boot, Seq: ref.Seq})
 		}

@@ -45,12 +45,3 @@ func referencesOf(r *record.Record) []record.Reference {
 	}
 	return append(record.References(json.RawMessage(r.Extra.Repeats)), record.References(json.RawMessage(r.Extra.Cites))...)
 }
-
-// Original returns the report of its own network that a record repeats.
-func Original(r *record.Record) (original record.Reference, ok bool) {
-	if r.Extra == nil || r.Extra.Repeats == "" {
-		return original, false
-	}
-	err := json.Unmarshal([]byte(r.Extra.Repeats), &original)
-	return original, err == nil && original.Network == r.Teller.Network
-}

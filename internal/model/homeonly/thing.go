@@ -185,11 +185,7 @@ func (t *Thing) isHome(ref record.Reference, attribute string, vouched bool) boo
 }
 
 func (t *Thing) elsewhere(r *record.Record, vouched bool) []Citation {
-	cited := Citations(r, vouched)
-	if original, ok := Original(r); ok {
-		cited = append(cited, Citation{Source: original.Source, Boot: original.Boot, Seq: original.Seq})
-	}
-	return slices.DeleteFunc(cited, func(c Citation) bool {
+	return slices.DeleteFunc(Citations(r, vouched), func(c Citation) bool {
 		return t.ids[c.ID].shared || t.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}].shared
 	})
 }

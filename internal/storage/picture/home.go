@@ -3,9 +3,7 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/answer"
 	"entente/internal/frontier"
-	"entente/internal/record"
 	"entente/internal/storage/run"
 )
 
@@ -29,16 +27,4 @@ func (p *Partition) HomeOnlySources(name string) map[string]bool {
 		})
 	}))
 	return sources
-}
-
-// Claims reports whether a report is among a fact's claims. One that has been superseded is not.
-func (p *Partition) Claims(key answer.Key, report record.Reference) bool {
-	b := takeBench()
-	defer benches.GiveBack(b)
-	found, err := p.entry(&b.entry, keyOf(key))
-	p.note(err)
-	return found && slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool {
-		t := c.Teller
-		return c.Seq == report.Seq && t.Network == report.Network && t.Source == report.Source && t.Boot == report.Boot
-	})
 }
