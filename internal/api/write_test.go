@@ -179,8 +179,7 @@ func (w *writer) misfits() {
 	w.say("road/m", "water_depth_cm", `"value":"75 cm"`, "")
 	w.say("road/m", "status", `"value":"closed","note":"tree down \ud83c"`, "note: had a broken character")
 	w.say("road/m", "status", `"value":"closed","location":{"type":"Point","coordinates":[0,0]}`, "does not place")
-	w.say("road/m", "status", `"value":"closed","confidence":0.01`, "read as 1")
-	w.say("road/m", "status", `"value":"closed","confidence":1`, "read as 100")
+	w.say("road/m", "status", `"value":"closed","confidence":1`, "weighs almost nothing")
 	w.say("road/m", "status", `"value":"closed","confidence":1.0`, "read as 100")
 	if in := w.shows("road/m", "status", "closed").Inputs[0]; in.Confidence != 100 {
 		w.t.Errorf("a confidence of 1.0 is %d", in.Confidence)

@@ -50,7 +50,7 @@ type Observation struct {
 	Dated      bool            `json:"dated,omitzero" doc:"observed_at is a date from some other clock than the sender's. It can only make the report older than it would be without one."`
 	Age        float64         `json:"age_seconds,omitzero" minimum:"0" doc:"The thing was seen this long before the observation was made, to within a tenth: as for a radio message that is typed in late."`
 	Witness    string          `json:"witness,omitzero" doc:"Who or what, behind this source, saw it: such as one sensor. One witness's report never replaces another's."`
-	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100" doc:"In percent. A number up to 1 is read as a fraction, so 1 is certainty."`
+	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100" doc:"In percent. A number with a decimal point, up to 1.0, is read as a fraction."`
 	Withdrawn  bool            `json:"withdrawn,omitzero" doc:"The source takes back its claim on this fact."`
 	HomeOnly   bool            `json:"home_only,omitzero" doc:"Never leaves this network."`
 	Shareable  bool            `json:"shareable,omitzero" doc:"The sender knows that what this repeats, tells or weighs may leave the network, though the network cannot tell."`
@@ -62,7 +62,6 @@ type Observation struct {
 	Ruling     *Ruling         `json:"ruling,omitzero" doc:"Makes this a ruling. Give the reason in note."`
 
 	share   bool          // its confidence came as a fraction of 1
-	bareOne bool          // as 1, which earlier releases read as 1%
 	cutNote bool          // its note was not UTF-8
 	spelt   *record.Extra // as sent, where Record has respelt it
 }

@@ -53,15 +53,13 @@ func compareNames(a, b string) int {
 	return cmp.Or(cmp.Compare(uint(slices.Index(leadingNames, a)), uint(slices.Index(leadingNames, b))), strings.Compare(a, b))
 }
 
-// Verbatim takes the observation's Record, and returns the one that an earlier release made of
+// Verbatim takes the observation's Record, and returns the one that release 0.1.0 made of
 // it, if that differs. A network that holds that one must save it again, not its twin.
 func (o *Observation) Verbatim(r *record.Record) (verbatim record.Record, differs bool) {
+	if o.spelt == nil {
+		return verbatim, false
+	}
 	verbatim = *r
-	if o.spelt != nil {
-		verbatim.Extra = o.spelt
-	}
-	if o.bareOne {
-		verbatim.Confidence = 1
-	}
-	return verbatim, o.spelt != nil || o.bareOne
+	verbatim.Extra = o.spelt
+	return verbatim, true
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"entente/internal/intake"
-	"entente/internal/record"
 )
 
 // readOne returns a batch's header and its one observation, with some more fields in each.
@@ -31,16 +30,5 @@ func TestEveryReadingThatRFC3339AllowsIsRead(t *testing.T) {
 		if !h.SentAt.Equal(want) || !h.TimeTokenAt.Equal(want) || !o.ObservedAt.Equal(want) {
 			t.Errorf("%s was read as %v, %v and %v", text, h.SentAt, h.TimeTokenAt, o.ObservedAt)
 		}
-	}
-}
-
-func TestAConfidenceOfOneIsCertainty(t *testing.T) {
-	var r record.Record
-	_, o := readOne(t, "", `"confidence":1`)
-	if err := o.Record(&r); err != nil || r.Confidence != 100 {
-		t.Errorf("it is %d%%: %v", r.Confidence, err)
-	}
-	if before, differs := o.Verbatim(&r); !differs || before.Confidence != 1 {
-		t.Errorf("a retry of what an earlier release saved would be looked for as %+v", before)
 	}
 }

@@ -175,7 +175,7 @@ func mendNote(raw []byte) []byte {
 	return bytes.Replace(raw, row.Note, mended, 1)
 }
 
-// readConfidence reads a percentage, or a fraction of 1. That includes 1, which is how JavaScript writes 1.0.
+// readConfidence reads a percentage, or a fraction that is written as one.
 func (o *Observation) readConfidence(raw jsontext.Value) error {
 	if kind := raw.Kind(); kind == 0 || kind == 'n' {
 		return nil
@@ -184,7 +184,7 @@ func (o *Observation) readConfidence(raw jsontext.Value) error {
 	if err != nil || percent <= 0 || percent > 100 {
 		return errConfidence
 	}
-	if o.share, o.bareOne = percent <= 1, string(raw) == "1"; o.share {
+	if o.share = percent <= 1 && string(raw) != "1"; o.share {
 		percent *= 100
 	}
 	o.Confidence = max(1, int(math.Round(percent)))
