@@ -11,7 +11,7 @@ copies from a majority of every map since the last settled one* was safe. It had
 | **The word of a rival comes with the witness** | **Broke the first reading.** The model learns and concludes in one step. A real round of repair fixes its layout first, and the map in force is the same afterwards, so it would conclude without the rival. A round is now void unless the whole list of maps is unchanged |
 | **A `settled` of 0.1.0, which has no digest** | **Broke it.** Read as "any map of that version", a late, higher rival is in force and settled at once, with nothing copied. It is read as the lowest, so stores copy from too many at worst |
 | Rivals that differ only in gateways or addresses | The digest covers only where partitions are, so they are one map to the fence, and a partner's roster has the same id |
-| **The higher rival names stores that are dead** | **Safe, but it can stop writes,** and a third map must copy from it too. So a known rival is refused when published, and withdrawn from its folder. If one gets in by a node's folder, the way out is that of any lost majority |
+| **The higher rival names stores that are dead** | **Safe, but it can stop writes,** and a third map must copy from it too. So a known rival is refused when published, and withdrawn from its folder. If one gets in by a node's folder, it now [never begins](maps-that-wait.md) |
 | A store's `Copied` is a version | It became the ordered id, version then digest in one integer, so the comparisons stayed as they were |
 
 These were reasoned from the code. The scenario `TestRivalMapsLoseNothing` then ran the rule under load, with one store cut from most others and

@@ -34,7 +34,7 @@ type nodeCmd struct {
 }
 
 func (*nodeCmd) Help() string {
-	return `Maps take effect one at a time, while the network runs. Keep a drained store running until 'node list' shows that it has handed over.
+	return `Maps take effect one at a time, while the network runs, and only once enough of their stores are running. Keep a drained store running until 'node list' shows that it has handed over.
 
 Examples:
 
@@ -278,7 +278,9 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 			}
 		}
 		t.Row()
-		if previous == nil {
+		if previous == nil && latest != now {
+			t.Row(fmt.Sprintf("Map %d waits until a majority of each partition's replicas, old and new, runs and can write. Until then map %d is in force.", latest.Version, now.Version))
+		} else if previous == nil {
 			t.Row(fmt.Sprintf("Map %d is settled.", now.Version))
 		} else {
 			t.Row(fmt.Sprintf("Map %d is moving %d replicas, and %d more maps wait.", now.Version, placement.Moves(previous, now), latest.Version-now.Version))

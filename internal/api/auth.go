@@ -38,7 +38,7 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 }
 
 // A store that has left the map hears no more documents, so it cannot judge a token.
-var errDrained = problem(http.StatusServiceUnavailable, "this store is no longer part of its network")
+var errDrained = problem(http.StatusServiceUnavailable, "this store is no longer part of its network, or not yet")
 
 // Nor can one that may have missed a revocation while it was down.
 var errStarting = problem(http.StatusServiceUnavailable, "this store is starting, and has yet to meet the others")
@@ -57,6 +57,7 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	if !ok {
 		return trust.Claims{}, problem(http.StatusUnauthorized, "Authorization: send the header as: Bearer TOKEN")
 	}
+	behind := s.Store.Current(r.Context())
 	claims, err := s.Board.CheckToken(token)
 	if errors.Is(err, trust.ErrTokenKey) {
 		// The key may be among the documents that have yet to arrive, and no client fails over from a 401.
@@ -73,6 +74,10 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	}
 	if !slices.Contains(access, claims.Role) {
 		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access, " or "), claims.Role)
+	}
+	// A read finds this out for itself, as it may ask for a stale answer.
+	if behind != nil && r.Method != http.MethodGet && !slices.Contains(access, trust.RoleOperator) {
+		return claims, problem(http.StatusServiceUnavailable, "%v", behind)
 	}
 	return claims, nil
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"entente/internal/charter"
 	"entente/internal/host"
@@ -43,8 +44,10 @@ type Board struct {
 	arrived  func(partner, gateway string, added []charter.Held)
 	declined declined
 
-	writing chan struct{} // held while documents are added; a channel, as it spans disk calls
+	adding  sync.Mutex
+	writing chan struct{} // held while the file is written; a channel, as it spans disk calls
 	file    *file
+	saved   atomic.Pointer[charter.State] // what a restart would find
 
 	mu      sync.Mutex
 	flights map[string]*flight
@@ -64,6 +67,7 @@ func Open(c Config) (*Board, error) {
 	}
 	// What was stored comes first, so that it stands against any rival.
 	state, err := charter.Build(c.Identity.Anchor(), stored...)
+	b.saved.Store(state)
 	state, moreErr := state.Admit(slices.Concat(c.Documents, c.Identity.Proof.Documents)...)
 	if err = errors.Join(err, moreErr); err != nil {
 		c.Log.Warn("left out some documents", "error", err)
@@ -76,6 +80,8 @@ func Open(c Config) (*Board, error) {
 	if b.file != nil {
 		if err := b.file.save(state, nil); err != nil {
 			c.Log.Warn("cannot save documents", "error", err)
+		} else {
+			b.saved.Store(state)
 		}
 		b.watchState()
 	}
@@ -88,6 +94,9 @@ func (b *Board) Damage() string { return b.damage }
 
 // Mended tells the board that it has been refilled from enough peers.
 func (b *Board) Mended() error {
+	if err := b.save(context.Background()); err != nil {
+		return err
+	}
 	b.writing <- struct{}{}
 	defer func() { <-b.writing }()
 	return b.file.mended()
@@ -151,31 +160,20 @@ func (b *Board) CheckToken(token string) (trust.Claims, error) {
 type intake struct {
 	added   []charter.Held
 	refused error // why some were left out
-	unsaved error // why what is held is not all on disk
 }
 
 // An adder is one of the State's ways to take documents, which says how far their bearer is trusted.
 type adder func(*charter.State, ...charter.Document) (*charter.State, error)
 
-// take adds documents. They count even if the disk is full: a revocation must
-// not wait for room.
-func (b *Board) take(ctx context.Context, docs []charter.Document, add adder) (in intake) {
-	select {
-	case b.writing <- struct{}{}:
-		defer func() { <-b.writing }()
-	case <-ctx.Done():
-		return intake{unsaved: ctx.Err()}
-	}
+// take adds documents. They count before they are saved: a revocation must not wait for a full or hung disk.
+func (b *Board) take(docs []charter.Document, add adder) (in intake) {
+	b.adding.Lock()
+	defer b.adding.Unlock()
 	old := b.now.Load()
 	state, refused := add(old.state, docs...)
 	state = b.reinstate(state, old.state.Voided(state))
 	if in.refused = refused; state != old.state {
 		in.added = state.Since(old.state)
-	}
-	if b.file != nil {
-		in.unsaved = b.file.save(state, in.added)
-	}
-	if state != old.state {
 		b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	}
 	if len(in.added) > 0 {
@@ -185,11 +183,12 @@ func (b *Board) take(ctx context.Context, docs []charter.Document, add adder) (i
 }
 
 // Publish adds documents, and returns once a majority of the home stores have
-// them on disk. They go on to the other nodes and to partners behind it. If any
+// them on disk. If they govern, every other store then has them too, or its Lease has
+// run out. They go on to the other nodes and to partners behind it. If any
 // is invalid the error wraps rpc.ErrRefused, and the valid ones still spread.
 func (b *Board) Publish(ctx context.Context, docs ...charter.Document) error {
 	before := b.State()
-	in := b.take(ctx, docs, (*charter.State).Admit)
+	in := b.take(docs, (*charter.State).Admit)
 	state := b.State()
 	var held []charter.Document
 	for _, doc := range docs {
@@ -198,16 +197,31 @@ func (b *Board) Publish(ctx context.Context, docs ...charter.Document) error {
 		}
 	}
 	b.post(in.added, state.Partners()...)
-	rest, err := b.spread(ctx, held, in.unsaved == nil && b.file != nil, before, state)
-	// An operator's next call may go to any store, and should find the change there.
-	if err == nil && slices.ContainsFunc(in.added, charter.Held.Governs) {
-		rest.await(ctx, stragglerGrace)
+	rest, err := b.spread(ctx, held, before, state)
+	if err == nil && govern(state, held) {
+		rest.await(ctx, b.Lease())
 	}
 	// An operator's folder may hold more of an overdrawn partner's documents than these stores do.
 	if in.refused != nil && !errors.Is(in.refused, charter.ErrOverdraft) {
 		return fmt.Errorf("%w: %w", rpc.ErrRefused, in.refused)
 	}
 	return err
+}
+
+// govern reports whether any of some documents that state holds is more than a statement.
+func govern(state *charter.State, docs []charter.Document) bool {
+	ids := map[trust.DocumentID]bool{}
+	for _, doc := range docs {
+		ids[doc.ID()] = true
+	}
+	return slices.ContainsFunc(state.Held(), func(h charter.Held) bool { return h.Governs() && ids[h.ID] })
+}
+
+// Lease is how long a store may act on the documents of a majority of the stores after it began to take them.
+// It is longer in a large network, where that takes many calls.
+func (b *Board) Lease() time.Duration {
+	const least, most, perStore = 1500 * time.Millisecond, 4 * time.Second, 10 * time.Millisecond
+	return min(least+time.Duration(len(b.homeStores()))*perStore, most)
 }
 
 // Register serves the board's calls. A gateway passes no partner mux.
@@ -239,11 +253,15 @@ func (b *Board) Run(ctx context.Context) {
 		wg.Go(func() { b.visitGateways(ctx) })
 		wg.Go(func() { b.tellHome(ctx) })
 	}
+	if b.file != nil {
+		wg.Go(func() { b.keepSaved(ctx) })
+	}
 	if b.c.Routes != nil {
 		wg.Go(func() { b.meetPartners(ctx) })
 	}
 	wg.Wait()
 	if b.file != nil {
+		_ = b.save(context.WithoutCancel(ctx)) // what was acknowledged is saved already
 		b.writing <- struct{}{}
 		b.file.close()
 		<-b.writing

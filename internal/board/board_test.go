@@ -90,7 +90,7 @@ func TestGossipRepairsWhatAPushMissed(t *testing.T) {
 	inWorld(t, 30, []string{"norvale"}, func(w *world) {
 		one := w.nodes["norvale-s7"]
 		doc := charter.NewRevocation(one.id, "crew")
-		one.take(w.t.Context(), []charter.Document{doc}, (*charter.State).Add)
+		one.take([]charter.Document{doc}, (*charter.State).Add)
 		w.await(time.Minute, doc)
 		before := w.homeCalls.Load()
 		time.Sleep(time.Minute)
@@ -158,8 +158,8 @@ func TestLinkUpWithBothFirstEnvoysDead(t *testing.T) {
 		w.stop("norvale-s0")
 		w.stop("tessaly-s0")
 		doc := charter.NewRevocation(w.nodes["norvale-s0"].id, "crew")
-		must(w.nodes["norvale-s4"].spread(w.t.Context(), []charter.Document{doc}, true, w.nodes["norvale-s4"].State()))
-		w.nodes["norvale-s4"].take(w.t.Context(), []charter.Document{doc}, (*charter.State).Add)
+		must(w.nodes["norvale-s4"].spread(w.t.Context(), []charter.Document{doc}, w.nodes["norvale-s4"].State()))
+		w.nodes["norvale-s4"].take([]charter.Document{doc}, (*charter.State).Add)
 		w.link("norvale", "tessaly")
 		w.await(envoyGap+3*roundTrip, doc, "tessaly-s1", "tessaly-g")
 	})

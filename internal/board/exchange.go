@@ -77,12 +77,9 @@ func (b *Board) receive(ctx context.Context, docs []charter.Document, from peer)
 	if from.partner != "" {
 		docs = b.judgeable(ctx, docs)
 	}
-	in := b.take(ctx, docs, from.adder())
+	in := b.take(docs, from.adder())
 	if in.refused != nil && !errors.Is(in.refused, charter.ErrUnknownKey) {
 		b.c.Log.Warn("refused documents", "partner", from.partner, "error", in.refused)
-	}
-	if in.unsaved != nil && ctx.Err() == nil {
-		b.c.Log.Warn("cannot save documents", "error", in.unsaved)
 	}
 	if from.partner == "" {
 		return len(in.added) > 0, nil
@@ -114,7 +111,7 @@ func (b *Board) judgeable(ctx context.Context, docs []charter.Document) []charte
 type manner struct {
 	news     []charter.Document // that the peer is thought to lack; opening with it often saves a round trip
 	detail   bool               // a difference is likely
-	onlyTake bool               // give the peer nothing, and so never wait for its disk
+	onlyTake bool               // give the peer nothing
 }
 
 // exchange brings this node and a peer to the same documents.

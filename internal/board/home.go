@@ -27,7 +27,7 @@ const (
 	watchHold   = 10 * time.Second
 	firstRetry  = 50 * time.Millisecond
 	lastRetry   = 2 * time.Second
-	// stragglerGrace is how long a publisher waits, after the majority, for the rest.
+	// stragglerGrace is how long a publisher waits, after the majority, for nodes that need no lease.
 	stragglerGrace = 250 * time.Millisecond
 	// witnesses is how many stores a starting store asks at once.
 	witnesses = 3
@@ -80,14 +80,25 @@ type result struct {
 type pushes struct {
 	results chan result
 	pending int
+	untold  map[string]bool // the other stores that have not acknowledged
 }
 
-func (p pushes) await(ctx context.Context, limit time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+func (p *pushes) note(r result) {
+	if p.pending--; r.err == nil {
+		delete(p.untold, r.node)
+	}
+}
+
+// await waits until every store has the documents, or can no longer act without asking for them.
+func (p *pushes) await(ctx context.Context, lease time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, lease)
 	defer cancel()
-	for range p.pending {
+	for grace := time.After(stragglerGrace); len(p.untold) > 0 || p.pending > 0 && grace != nil; {
 		select {
-		case <-p.results:
+		case r := <-p.results:
+			p.note(r)
+		case <-grace:
+			grace = nil
 		case <-ctx.Done():
 			return
 		}
@@ -97,25 +108,27 @@ func (p pushes) await(ctx context.Context, limit time.Duration) {
 // spread makes documents durable. It pushes them twice, since a store may acknowledge
 // them, lose its disk and refill before any other has them. Whoever refills after the
 // first round finds them, and whoever did so before it ended gets them from the second.
-func (b *Board) spread(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) (pushes, error) {
-	if rest, err := b.pushAll(ctx, docs, savedHere, states...); err != nil {
+func (b *Board) spread(ctx context.Context, docs []charter.Document, states ...*charter.State) (pushes, error) {
+	if rest, err := b.pushAll(ctx, docs, states...); err != nil {
 		return rest, err
 	}
-	return b.pushAll(ctx, docs, savedHere, states...)
+	return b.pushAll(ctx, docs, states...)
 }
 
 // pushAll pushes documents to every home node, and returns when a majority of
 // one map's stores have saved them. Any map will do: the stores that a new one
 // adds may not have started, and those that it removes may be dead.
-func (b *Board) pushAll(ctx context.Context, docs []charter.Document, savedHere bool, states ...*charter.State) (rest pushes, err error) {
+func (b *Board) pushAll(ctx context.Context, docs []charter.Document, states ...*charter.State) (rest pushes, err error) {
 	if len(docs) == 0 {
 		return rest, nil
 	}
-	maps, nodes := homeMaps(states...), map[placement.Node]bool{}
+	self, maps, nodes, untold := b.c.Identity.Node, homeMaps(states...), map[placement.Node]bool{}, map[string]bool{}
 	for _, m := range maps {
-		for _, n := range slices.Concat(m.Stores, m.Gateways) {
-			if n.Name != b.c.Identity.Node {
-				nodes[placement.Node{Name: n.Name, Address: n.Address}] = true
+		for i, n := range slices.Concat(m.Stores, m.Gateways) {
+			if n.Name != self {
+				if nodes[placement.Node{Name: n.Name, Address: n.Address}] = true; i < len(m.Stores) {
+					untold[n.Name] = true
+				}
 			}
 		}
 	}
@@ -126,19 +139,25 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, savedHere 
 	if life == nil {
 		life = ctx
 	}
-	rest = pushes{make(chan result, len(nodes)), len(nodes)}
+	rest = pushes{make(chan result, len(nodes)+1), len(nodes) + 1, untold}
 	results := rest.results
+	go func() {
+		saving, cancel := context.WithTimeout(life, homeTimeout)
+		defer cancel()
+		results <- result{self, b.save(saving)}
+	}()
 	for n := range nodes {
 		go func() { results <- result{n.Name, b.push(life, b.endpoint(n), docs)} }()
 	}
-	saved := map[string]bool{b.c.Identity.Node: savedHere}
-	cause := errors.New("this store cannot save them")
-	for ; !slices.ContainsFunc(maps, func(m *placement.Map) bool { return majority(m, saved) }); rest.pending-- {
+	saved := map[string]bool{}
+	cause := errors.New("no map names one")
+	for !slices.ContainsFunc(maps, func(m *placement.Map) bool { return majority(m, saved) }) {
 		if rest.pending == 0 {
 			return rest, fmt.Errorf("%w: documents are not yet on a majority of stores: %s", rpc.ErrUnavailable, cause.Error())
 		}
 		select {
 		case r := <-results:
+			rest.note(r)
 			if saved[r.node] = saved[r.node] || r.err == nil; r.err != nil {
 				cause = fmt.Errorf("%s: %w", r.node, r.err)
 			}
@@ -177,9 +196,9 @@ func (b *Board) push(ctx context.Context, to rpc.Endpoint, docs []charter.Docume
 }
 
 func (b *Board) servePush(ctx context.Context, docs []charter.Document) (bool, error) {
-	in := b.take(ctx, docs, homeCaller(ctx).adder())
-	if in.unsaved != nil {
-		return false, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, in.unsaved)
+	in := b.take(docs, homeCaller(ctx).adder())
+	if err := b.save(ctx); err != nil {
+		return false, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, err)
 	}
 	return in.refused == nil, nil
 }
@@ -188,7 +207,7 @@ func (b *Board) servePush(ctx context.Context, docs []charter.Document) (bool, e
 func (b *Board) tellHome(ctx context.Context) {
 	for {
 		posted := b.posted.Wait()
-		if _, err := b.pushAll(ctx, b.takeNews(""), true, b.State()); err != nil {
+		if _, err := b.pushAll(ctx, b.takeNews(""), b.State()); err != nil {
 			b.c.Log.Debug("a partner's documents are left to gossip", "error", err)
 		}
 		select {

@@ -15,6 +15,7 @@ import (
 type layout struct {
 	Version    int              `json:"version"`
 	Copies     int              `json:"copies"`
+	Waits      bool             `json:"waits,omitempty"`
 	Stores     []placement.Node `json:"stores"`
 	Gateways   []placement.Node `json:"gateways,omitempty"`
 	Weights    []int            `json:"weights,omitempty"`
@@ -24,7 +25,7 @@ type layout struct {
 }
 
 func (l *layout) check() error {
-	l.m = &placement.Map{Version: l.Version, Copies: l.Copies, Stores: l.Stores, Gateways: l.Gateways, Weights: l.Weights}
+	l.m = &placement.Map{Version: l.Version, Copies: l.Copies, Waits: l.Waits, Stores: l.Stores, Gateways: l.Gateways, Weights: l.Weights}
 	if len(l.Partitions) != record.Partitions {
 		return fmt.Errorf("it places %d partitions, not %d", len(l.Partitions), record.Partitions)
 	}
@@ -47,7 +48,7 @@ func (l *layout) check() error {
 
 // NewMap returns the two documents that publish a map.
 func NewMap(root *trust.Root, m *placement.Map) []Document {
-	roster := layout{Version: m.Version, Copies: m.Copies}
+	roster := layout{Version: m.Version, Copies: m.Copies, Waits: m.Waits}
 	for _, store := range m.Stores {
 		roster.Stores = append(roster.Stores, placement.Node{Name: store.Name})
 	}
@@ -65,6 +66,8 @@ func NewMap(root *trust.Root, m *placement.Map) []Document {
 
 type settled struct {
 	Map int `json:"map"`
+	// Begun is given in place of Map, for one that has only taken effect. Earlier releases pass over that.
+	Begun int `json:"begun,omitempty"`
 	// Digest tells rivals apart. Release 0.1.0 gave none, which is read as the lowest
 	// map of that version: a store then copies from too many, never from too few.
 	Digest string `json:"digest,omitempty"`
@@ -74,7 +77,12 @@ func (*settled) check() error { return nil }
 
 // NewSettled returns a store's word that every partition has moved to where a map puts it.
 func NewSettled(id *trust.Identity, m placement.ID) Document {
-	return id.Document(kindSettled, settled{m.Version(), m.Digest()})
+	return id.Document(kindSettled, settled{Map: m.Version(), Digest: m.Digest()})
+}
+
+// NewBegun returns a store's word that a map which waits can be served, and so takes effect.
+func NewBegun(id *trust.Identity, m placement.ID) Document {
+	return id.Document(kindSettled, settled{Begun: m.Version(), Digest: m.Digest()})
 }
 
 type layouts struct {
@@ -112,18 +120,20 @@ func (s *State) deriveLayouts() {
 	}
 }
 
-// mapsInUse returns the part of a network's maps, which are sorted by ID, from the highest
-// that is settled to the highest whose turn has come. That is when one of the version before is settled.
+// mapsInUse returns the part of a network's maps, which are sorted by ID, that are in use: the highest
+// that is settled, and the later ones that have begun. One that does not wait begins when one of the version before is settled.
 func mapsInUse(all []*placement.Map, done []settled) []*placement.Map {
 	for i, m := range slices.Backward(all) {
 		lowest := i == 0 || all[i-1].Version < m.Version
 		// The first map had nothing to move.
-		if m.Version == 1 || slices.Contains(done, settled{m.Version, m.ID.Digest()}) || lowest && slices.Contains(done, settled{Map: m.Version}) {
-			end := i + 1
-			for end < len(all) && all[end].Version <= m.Version+1 {
-				end++
+		if m.Version == 1 || slices.Contains(done, settled{Map: m.Version, Digest: m.ID.Digest()}) || lowest && slices.Contains(done, settled{Map: m.Version}) {
+			inUse := []*placement.Map{m}
+			for _, later := range all[i+1:] {
+				if !later.Waits && later.Version <= m.Version+1 || slices.Contains(done, settled{Begun: later.Version, Digest: later.ID.Digest()}) {
+					inUse = append(inUse, later)
+				}
 			}
-			return all[i:end:end]
+			return slices.Clip(inUse)
 		}
 	}
 	return nil
@@ -136,12 +146,23 @@ func (s *State) Map(network string) *placement.Map { return s.maps[network] }
 // something may have been saved since, and last the one in force. The caller must not change the slice.
 func (s *State) MapsInUse() []*placement.Map { return s.inUse }
 
-// MapsAhead is MapsInUse, followed by those that wait for their turn.
+// MapsAhead is MapsInUse, with those that wait for their turn.
 func (s *State) MapsAhead() []*placement.Map {
 	if len(s.inUse) == 0 {
 		return nil
 	}
 	return s.signed[slices.Index(s.signed, s.inUse[0]):]
+}
+
+// MapsDue returns the home maps that may begin now, lowest first. While partitions move, only a rival may.
+func (s *State) MapsDue() (due []*placement.Map) {
+	now := s.Map(s.Home())
+	for _, m := range s.MapsAhead() {
+		if m.ID > now.ID && (len(s.inUse) == 1 || m.Version == now.Version) {
+			due = append(due, m)
+		}
+	}
+	return due
 }
 
 // PreviousMap returns the last home map that was settled while partitions are moving, or else nil.

@@ -13,7 +13,7 @@ func TestMapsTakeTurns(t *testing.T) {
 	a, b := allies()
 	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
 	check(a.Change(found.Change{Drain: []string{"s2"}}))
-	for _, want := range [][]int{{1, 2}, {2, 3}, {3}} {
+	for _, want := range [][]int{{1}, {1, 2}, {2}, {2, 3}, {3}} {
 		meet(a, b)
 		var got []int
 		for _, m := range a.State.MapsInUse() {
@@ -23,11 +23,20 @@ func TestMapsTakeTurns(t *testing.T) {
 		if !slices.Equal(got, want) || seen.ID != now.ID || !slices.Equal(seen.Replicas(7), now.Replicas(7)) {
 			t.Errorf("maps %v are in use, want %v; the partner sees %s", got, want, seen.ID)
 		}
-		check(a.Add(charter.NewSettled(store(a), now.ID)))
+		if due := a.State.MapsDue(); len(due) > 0 {
+			check(a.Add(charter.NewBegun(store(a), due[0].ID)))
+		} else {
+			check(a.Add(charter.NewSettled(store(a), now.ID)))
+		}
 	}
 }
 
 func TestTheHighestRivalIsInForceAndTheOthersStayInUse(t *testing.T) {
+	t.Run("begun", func(t *testing.T) { testRivals(t, true) })
+	t.Run("signed by an earlier release", func(t *testing.T) { testRivals(t, false) })
+}
+
+func testRivals(t *testing.T, wait bool) {
 	a, _ := allies()
 	first := a.State.LatestMap()
 	var rivals []*placement.Map
@@ -39,7 +48,13 @@ func TestTheHighestRivalIsInForceAndTheOthersStayInUse(t *testing.T) {
 	if rivals[0].ID > rivals[1].ID {
 		slices.Reverse(rivals)
 	}
-	low, high := charter.NewMap(a.Root, rivals[0]), charter.NewMap(a.Root, rivals[1])
+	publish := func(m *placement.Map) []charter.Document {
+		if m.Waits = wait; wait {
+			return append(charter.NewMap(a.Root, m), charter.NewBegun(store(a), m.ID))
+		}
+		return charter.NewMap(a.Root, m)
+	}
+	low, high := publish(rivals[0]), publish(rivals[1])
 	settled := func(i int) []charter.Document { return []charter.Document{charter.NewSettled(store(a), rivals[i].ID)} }
 	undigested := []charter.Document{store(a).Document("settled", map[string]int{"map": 2})}
 	for name, c := range map[string]struct {

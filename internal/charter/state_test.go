@@ -111,6 +111,7 @@ func TestAPartnerGovernsOnlyItself(t *testing.T) {
 	}
 	check(a.Add(charter.NewRevocation(b.Root, "crew"), charter.NewSettled(store(b), a.State.LatestMap().ID), b.State.NewPause(b.Root, "tessaly", true)))
 	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	check(a.Add(charter.NewBegun(store(a), a.State.LatestMap().ID), charter.NewSettled(store(b), a.State.LatestMap().ID)))
 	if a.State.SourceRevoked("norvale", "crew") || !a.State.SourceRevoked("tessaly", "crew") || a.State.PreviousMap() == nil || a.State.Paused("tessaly") {
 		t.Error("the partner's word counted at home")
 	}

@@ -344,10 +344,10 @@ func TestTwoHistoriesOfOneLog(t *testing.T) {
 
 func TestALaterFormatIsRefused(t *testing.T) {
 	disk := memdisk.New(1, 0).Mount()
-	if err := host.WriteFile(disk, StateFile, []byte{3, 0x4b, 0x0b, 0xbe, 0x37}); err != nil {
+	if err := host.WriteFile(disk, StateFile, []byte{4, 0xd5, 0x6f, 0x2b, 0x94}); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := Open(Config{Disk: disk}); StateFormat != 2 || err == nil || !strings.Contains(err.Error(), "format 3") {
+	if _, _, err := Open(Config{Disk: disk}); StateFormat != 3 || err == nil || !strings.Contains(err.Error(), "format 4") {
 		t.Fatalf("Open gave %v", err)
 	}
 }

@@ -24,18 +24,19 @@ var ErrGone = errors.New("the process has ended")
 type Disk struct {
 	resumed, syncing host.Signal
 
-	mu       sync.Mutex
-	syncTime time.Duration
-	random   *rand.Rand
-	life     int // of the process that may use it
-	paused   bool
-	failing  bool   // syncs of files
-	room     int64  // bytes by which files may still grow; negative for no limit
-	spared   string // see Spare
-	names    map[string]*inode
-	durable  map[string]*inode
-	unsynced []func(map[string]*inode) // changes of names, in order
-	settled  int                       // how many such changes have been synced
+	mu         sync.Mutex
+	syncTime   time.Duration
+	random     *rand.Rand
+	life       int // of the process that may use it
+	paused     bool
+	unreadable bool   // reads wait
+	failing    bool   // syncs of files
+	room       int64  // bytes by which files may still grow; negative for no limit
+	spared     string // see Spare
+	names      map[string]*inode
+	durable    map[string]*inode
+	unsynced   []func(map[string]*inode) // changes of names, in order
+	settled    int                       // how many such changes have been synced
 }
 
 type inode struct {
@@ -215,13 +216,21 @@ func (f *file) do(op func() error) error {
 }
 
 func (f *file) ReadAt(b []byte, at int64) (n int, err error) {
-	err = f.do(func() error {
-		if n = copy(b, f.bytes[min(at, int64(len(f.bytes))):]); n < len(b) {
-			return io.EOF
+	for {
+		var resumed <-chan struct{}
+		err = f.do(func() error {
+			if f.d.unreadable {
+				resumed = f.d.resumed.Wait()
+			} else if n = copy(b, f.bytes[min(at, int64(len(f.bytes))):]); n < len(b) {
+				return io.EOF
+			}
+			return nil
+		})
+		if resumed == nil {
+			return n, err
 		}
-		return nil
-	})
-	return n, err
+		<-resumed
+	}
 }
 
 func (f *file) WriteAt(b []byte, at int64) (n int, err error) {

@@ -20,6 +20,9 @@ func (d *Disk) Unmount() { d.change(func() { d.life, d.paused = d.life+1, false 
 // Pause holds every sync, or lets them go.
 func (d *Disk) Pause(paused bool) { d.change(func() { d.paused = paused }) }
 
+// PauseReads holds every read, or lets them go.
+func (d *Disk) PauseReads(paused bool) { d.change(func() { d.unreadable = paused }) }
+
 // FailSyncs makes the syncs of files fail as Linux's do: what they were to write stays
 // readable, but no later sync writes it, or says so.
 func (d *Disk) FailSyncs(failing bool) { d.change(func() { d.failing = failing }) }

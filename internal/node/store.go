@@ -40,21 +40,22 @@ func (n *Node) openStore(c Config) (err error) {
 	if err := store.CheckOwner(c.Disk, c.Identity); err != nil {
 		return err
 	}
+	disk := host.Watch(c.Disk)
 	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = board.Open(board.Config{
-		Identity: c.Identity, Documents: c.Documents, Disk: c.Disk,
+		Identity: c.Identity, Documents: c.Documents, Disk: disk,
 		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log, Alarms: n.Alarms,
 	}); err != nil {
 		return err
 	}
 	if n.Keeper, err = timekeeper.New(timekeeper.Config{
-		Identity: c.Identity, Clock: c.Clock, Disk: c.Disk,
+		Identity: c.Identity, Clock: c.Clock, Disk: disk,
 		Transport: c.Transport, Board: n.Board, Routes: routes, Log: c.Log,
 	}); err != nil {
 		return err
 	}
 	if n.Store, err = store.Open(store.Config{
-		Identity: c.Identity, Address: c.address(), Disk: c.Disk,
+		Identity: c.Identity, Address: c.address(), Disk: disk,
 		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores, Budget: c.Budget,
 		Summaries: c.Summaries, PictureLimits: c.PictureLimits,
 		Capacity: func() int64 { _, size := host.Dir(c.DataDir).Space(); return size },

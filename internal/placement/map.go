@@ -27,6 +27,8 @@ type Map struct {
 	Version          int // 1 for the first, and one more for each change
 	ID               ID  // see Identify
 	Stores, Gateways []Node
+	// Waits means that the map takes effect only once a store has found that its stores can serve it.
+	Waits bool
 	// Copies is 3 or 5: the replicas of each partition, if there are that many stores.
 	Copies int
 	// Weights says how busy each partition is, from 1 to MaxWeight. Nil means all alike.

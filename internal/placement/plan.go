@@ -24,7 +24,7 @@ func Plan(previous *Map, want Map) (*Map, error) {
 	if previous == nil {
 		previous = &Map{}
 	}
-	m.Version += previous.Version
+	m.Version, m.Waits = m.Version+previous.Version, previous.Version > 0
 	if err := m.checkNodes(); err != nil {
 		return nil, err
 	}

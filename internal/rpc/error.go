@@ -58,9 +58,10 @@ func (e remoteError) Unwrap() error { return e.kind }
 
 // ReadError returns the error that WriteError sent.
 func ReadError(resp *http.Response) error {
-	if resp.StatusCode == http.StatusNotFound {
+	switch resp.StatusCode {
+	case http.StatusNotFound:
 		return ErrVersion
-	} else if resp.StatusCode == http.StatusMisdirectedRequest {
+	case http.StatusMisdirectedRequest:
 		return ErrMisdirected
 	}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048)) // the status alone is enough

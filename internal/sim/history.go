@@ -29,6 +29,7 @@ type report struct {
 	authority, level string
 	made             span
 	saved            time.Duration
+	shown            time.Duration // when a default read at home first showed it; 0 if none has
 	id               client.ID
 	hiddenUntil      time.Duration // see hide
 }

@@ -95,6 +95,8 @@ func anyStory(w *world) {
 	}
 	if r.IntN(8) == 0 && !w.t.Failed() {
 		first.rollBackInAMove()
+	} else if r.IntN(8) == 0 && !w.t.Failed() {
+		first.fillDiskInAMove()
 	}
 	stop()
 	w.converge()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ var errBadBlock = errors.New("block refused")
 // admit checks blocks from another network, and stores the good ones on a
 // majority of replicas. done is called once the slowest replica has finished with
 // them, which may be after it returns. Blocks from an archive have no partner, and
-// no endpoint to ask for an unknown key.
+// their endpoint only names the archive's maker: it cannot be asked for an unknown key.
 func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) error {
 	var users sync.WaitGroup
 	defer func() { go func() { users.Wait(); done() }() }()
@@ -78,7 +79,7 @@ func (s *Store) admitChecked(partner string, from rpc.Endpoint, checks []*block.
 		if err := s.vet(from, c, reseals[c.Block.Span]); err != nil {
 			return err
 		}
-		return s.checkReturned(partner, c.Block)
+		return s.checkReturned(cmp.Or(partner, from.Node), c.Block)
 	})
 	return errors.Join(err, s.apart(vetted, func(some []*block.Check) error {
 		good, err := sift(s, partner, some, func(c *block.Check) error { return s.checkHistory(c.Block) })

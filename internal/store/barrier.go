@@ -96,24 +96,18 @@ var errStuck = errors.New("a write has yet to finish")
 // as hung only after longer than a client waits, and a write may be waiting for this read.
 func (s *Store) keepUnlessStuck(l layout, blocks []block.Block) error {
 	const patience = 2 * time.Second
-	kept := make(chan error, 1)
-	go func() {
-		err := s.keep(blocks)
-		if err != nil {
-			s.noteRefusal(err)
-		}
-		kept <- err
-	}()
-	for {
-		select {
-		case err := <-kept:
-			return err
-		case <-time.After(patience / 4):
-		}
+	_, err := unlessStuck(func() error {
 		if s.ledger.Stuck(patience) && s.othersKeep(l, blocks[0].Span.Log.Partition) {
 			return errStuck
 		}
-	}
+		return nil
+	}, func() (none struct{}, err error) {
+		if err = s.keep(blocks); err != nil {
+			s.noteRefusal(err)
+		}
+		return none, err
+	})
+	return err
 }
 
 // meet catches up with one replica's home logs.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"entente/internal/answer"
@@ -15,58 +14,9 @@ import (
 	"entente/internal/trust"
 )
 
-const (
-	// heedAfter is how long a store may go without its peers' documents before it
-	// asks for them ahead of an import or export. Repair brings them more often.
-	heedAfter = 3 * time.Second
-	// homeOnlyGrace is how long a store that has no majority goes on showing what is
-	// home-only to tokens that may since have been revoked.
-	homeOnlyGrace = 10 * time.Minute
-)
-
-func (g *governing) noteLearnt(peer string) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.learnt[peer] = time.Now()
-}
-
-// currentWithin reports whether, that long ago or less, this store held the
-// documents of as many peers as make a majority of a partition's replicas with it.
-func (s *Store) currentWithin(d time.Duration) bool {
-	need := majority(s.layout().now.Replicas(0)) - 1
-	g := &s.governing
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, at := range g.learnt {
-		if time.Since(at) <= d {
-			need--
-		}
-	}
-	return need <= 0
-}
-
-// heed has a store that was cut off take the documents of the peers that are back in reach.
-func (s *Store) heed() {
-	if s.currentWithin(heedAfter) {
-		return
-	}
-	_, _, _ = s.governing.heeding.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-		defer cancel()
-		l := s.layout()
-		var wg sync.WaitGroup
-		for _, name := range replicasOf(l, partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })) {
-			wg.Go(func() {
-				p := s.peer(name)
-				if reply, err := ask(ctx, p, (*peer).stalled, callCompare, s.serveCompare, compareRequest{}); err == nil {
-					_ = s.learnFrom(ctx, p, reply.Governance) // one that fails is still out of reach
-				}
-			})
-		}
-		wg.Wait()
-		return nil, nil
-	})
-}
+// homeOnlyGrace is how long a store that has no majority goes on showing what is
+// home-only to tokens that may since have been revoked.
+const homeOnlyGrace = 10 * time.Minute
 
 // unlessPaused fails if the link to a partner is paused. Its gateway enforces
 // that too, but may hear of it later than the records made since. So may the partner
@@ -90,7 +40,8 @@ func (s *Store) unlessPaused(partner string) error {
 }
 
 func (s *Store) linkOpen(partner string) error {
-	if s.heed(); s.Board.State().Paused(partner) {
+	_ = s.Current(s.ctx) // with no majority, it goes by what it has
+	if s.Board.State().Paused(partner) {
 		return fmt.Errorf("%w: %s has paused its link to %s", rpc.ErrUnavailable, s.home, partner)
 	}
 	return nil
@@ -111,7 +62,7 @@ type Discreet interface{ ShowsHomeOnly() bool }
 
 // withhold says why an answer without a majority may not be given.
 func (s *Store) withhold(response any, parts []record.Partition) error {
-	if s.currentWithin(homeOnlyGrace) {
+	if s.currentSince(time.Now().Add(-homeOnlyGrace)) {
 		return nil
 	}
 	var shows bool

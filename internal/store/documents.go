@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"entente/internal/placement"
@@ -13,15 +14,10 @@ import (
 // learnFrom takes a peer's documents, unless its digest of governance shows that
 // there is nothing new. A store that was away then obeys a revocation or a treaty
 // before it answers, and not only once gossip has reached it.
-func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) (err error) {
+func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error {
 	if p.self() {
 		return nil
 	}
-	defer func() {
-		if err == nil {
-			s.governing.noteLearnt(p.name)
-		}
-	}()
 	known := func() bool { return governance == s.Board.Governance() || governance == p.taught.Load() }
 	if known() {
 		return nil
@@ -72,7 +68,7 @@ func (s *Store) meetMost(ctx context.Context, stores []placement.Node) bool {
 	for _, node := range stores {
 		go func() {
 			p := s.peer(node.Name)
-			reply, err := ask(ctx, p, (*peer).dead, callCompare, s.serveCompare, compareRequest{})
+			reply, err := ask(ctx, p, (*peer).dead, callCompare, s.serveCompare, compareRequest{From: s.address()})
 			if err == nil && !p.self() {
 				// The digest of governance leaves out statements, so it is no shortcut here.
 				err = cmp.Or(s.Board.TakeFrom(ctx, p.endpoint()), ctx.Err())
@@ -94,4 +90,10 @@ func (s *Store) meetMost(ctx context.Context, stores []placement.Node) bool {
 
 // doubted reports whether this store may lack a document that it acknowledged. Where it has
 // refilled from only some of the stores, that lasts until runAbsolution has asked a majority of all.
-func (s *Store) doubted() bool { return len(s.standing.uncounted(allPartitions())) > 0 }
+func (s *Store) doubted() bool {
+	st := &s.standing
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.refilling = st.refilling && slices.Contains(st.Old[:], true)
+	return !st.checked || st.refilling
+}

@@ -60,7 +60,7 @@ func newTarget(f *testing.F) *target {
 		must(err)
 	}
 	must(found.Agree(nil, networks[:]...))
-	c := Config{Identity: networks[0].Nodes["s"].Identity, Disk: memdisk.New(1, 0).Mount(), Transport: noNetwork{}, Log: slog.New(slog.DiscardHandler)}
+	c := Config{Identity: networks[0].Nodes["s"].Identity, Disk: host.Watch(memdisk.New(1, 0).Mount()), Transport: noNetwork{}, Log: slog.New(slog.DiscardHandler)}
 	must(Provision(c.Disk))
 	c.Routes = route.New(c.Transport, c.Log)
 	var err error

@@ -19,14 +19,15 @@ type governing struct {
 	diskBytes atomic.Int64
 
 	mu      sync.Mutex
-	learnt  map[string]time.Time // when each peer's documents were last all held
+	lessons map[string]lesson         // the latest from each store
+	current atomic.Pointer[time.Time] // the latest time for which currentSince has held
 	heeding singleflight.Group
 	told    sync.Map // partner -> a digest of the pauses that it has been sent
 }
 
 // openGoverning follows the opening of the ledger.
 func (s *Store) openGoverning() {
-	s.governing.meter, s.governing.learnt = s.ledger.NewMeter(), map[string]time.Time{}
+	s.governing.meter, s.governing.lessons = s.ledger.NewMeter(), map[string]lesson{}
 	s.governing.usage.Store(new(map[string]ledger.Usage))
 	s.watchAccounts()
 }

@@ -168,7 +168,7 @@ func (s *Store) leads(p record.Partition) (led bool) {
 // leavesToOthers reports whether this store should pass on reads of a partition. With
 // a disk that takes no writes it falls behind on imports, which no barrier makes up for.
 func (s *Store) leavesToOthers(l layout, p record.Partition) bool {
-	return s.ledger.Failing() && s.othersKeep(l, p)
+	return s.failing() && s.othersKeep(l, p)
 }
 
 func (s *Store) othersKeep(l layout, p record.Partition) bool {
@@ -179,7 +179,7 @@ func (s *Store) othersKeep(l layout, p record.Partition) bool {
 func (s *Store) keeps(l layout, name string, p record.Partition) bool {
 	peer := s.peer(name)
 	if peer.self() {
-		return s.ready(l, p) && !s.ledger.Failing()
+		return s.ready(l, p) && !s.failing()
 	}
 	peer.mu.Lock()
 	unready := peer.unready[p]

@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"entente/internal/charter"
 	"entente/internal/placement"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -81,6 +79,11 @@ func (l layout) holds(store string, p record.Partition) bool {
 	return l.now.Holds(store, p) || slices.ContainsFunc(l.before, func(m *placement.Map) bool { return m.Holds(store, p) })
 }
 
+// names reports whether a store is in any of the maps.
+func (l layout) names(store string) bool {
+	return slices.ContainsFunc(l.maps(), func(m *placement.Map) bool { _, ok := m.Store(store); return ok })
+}
+
 func (l layout) address(store string) string {
 	node, ok := l.now.Store(store)
 	for i := 0; !ok && i < len(l.before); i++ {
@@ -103,6 +106,12 @@ func replicasOf(l layout, parts []record.Partition) (names []string) {
 
 func majority(replicas []string) int { return len(replicas)/2 + 1 }
 
+// hasSaved reports whether this store would still know of a layout's map after a restart.
+func (s *Store) hasSaved(l layout) bool {
+	m := s.Board.Saved().Map(s.home)
+	return m != nil && m.ID >= l.id()
+}
+
 // catchUpMap learns the map of a peer that is ahead, or teaches one that is behind.
 func (s *Store) catchUpMap(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -114,73 +123,4 @@ func (s *Store) catchUpMap(ctx context.Context, name string) {
 
 func errOtherMap(name string, theirs, ours placement.ID) error {
 	return fmt.Errorf("%w: %s has map %s, not %s", rpc.ErrOutdated, name, theirs, ours)
-}
-
-// callMoved asks which partitions a store has all of under a map.
-const callMoved rpc.Method[placement.ID, []record.Partition] = "store/moved"
-
-func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partition, error) {
-	// Such a store may never finish copying, so it holds up a map no more than a dead one.
-	if s.ledger.Failing() {
-		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, s.name)
-	}
-	if l := s.layout(); l.id() == id {
-		return partitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
-	}
-	return nil, nil
-}
-
-// runSettleMap declares a new map settled once its replicas have copied their
-// partitions. Only then are old copies handed over and deleted, and only then may another map follow.
-func (s *Store) runSettleMap() {
-	for wait := time.Duration(0); ; {
-		changed := s.Board.Changed()
-		l := s.layout()
-		if wait = time.Minute; !l.settled() {
-			wait = 250 * time.Millisecond
-			first := slices.IndexFunc(l.now.Stores, func(n placement.Node) bool { return !s.peer(n.Name).dead() })
-			if first >= 0 && l.now.Stores[first].Name != s.name {
-				s.peer(l.now.Stores[first].Name).probe()
-			} else if s.moved(l) {
-				if err := s.Board.Publish(s.ctx, charter.NewSettled(s.Identity, l.id())); err != nil {
-					s.Log.Warn("declare the map settled", "map", l.id(), "error", err)
-				}
-			}
-		}
-		if !pause(s.ctx, wait, changed) {
-			return
-		}
-	}
-}
-
-// moved reports whether each partition is whole on a majority of its new
-// replicas, and on every one of them that answers.
-func (s *Store) moved(l layout) bool {
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-	defer cancel()
-	var answers sync.Map
-	var wg sync.WaitGroup
-	for _, node := range l.now.Stores {
-		wg.Go(func() {
-			if parts, err := ask(ctx, s.peer(node.Name), (*peer).dead, callMoved, s.serveMoved, l.id()); err == nil {
-				answers.Store(node.Name, new(setOf(parts)))
-			}
-		})
-	}
-	wg.Wait()
-	for _, p := range allPartitions() {
-		whole := 0
-		for _, name := range l.now.Replicas(p) {
-			if set, ok := answers.Load(name); ok {
-				if !set.(*partitionSet)[p] {
-					return false
-				}
-				whole++
-			}
-		}
-		if whole < majority(l.now.Replicas(p)) {
-			return false
-		}
-	}
-	return true
 }

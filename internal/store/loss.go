@@ -109,8 +109,35 @@ func describeLoss(home string, open []charter.Loss) string {
 func (s *Store) lossAlarms() map[string]string {
 	if open := s.Board.State().OpenLosses(); len(open) > 0 {
 		return map[string]string{s.home: describeLoss(s.home, open) + "."}
+	} else if err := s.unlessStranded(); err != nil {
+		return map[string]string{s.home: strings.TrimPrefix(err.Error(), rpc.ErrUnavailable.Error()+": ") + "."}
 	}
 	return nil
+}
+
+// unlessStranded fails at a store that has lost its documents, and is the only one in the map of its folder. It cannot tell
+// a network that has lost its one disk from one that has since grown, so it waits for a peer or for the operator.
+func (s *Store) unlessStranded() error {
+	l := s.layout()
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	if s.standing.stranded(l) {
+		return fmt.Errorf("%w: the disk of %s was empty or damaged, and it knows of no other store. If %s has others, start them. If not, it has lost its data. %s",
+			rpc.ErrUnavailable, s.name, s.home, lossWayOut)
+	}
+	return nil
+}
+
+func (st *standing) stranded(l layout) bool { return st.Blank && l.settled() && len(l.now.Stores) == 1 }
+
+// trustMap takes an operator's attempt to end a loss as word that the map in force here is the network's.
+func (st *standing) trustMap() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.Blank {
+		st.Blank, st.dirty = false, true
+		st.changed.Raise()
+	}
 }
 
 // unlessLost fails if some open loss passes a test.
@@ -118,7 +145,7 @@ func (s *Store) unlessLost(matters func(charter.Loss) bool) error {
 	if open := s.Board.State().OpenLosses(); slices.ContainsFunc(open, matters) {
 		return fmt.Errorf("%w: %s", rpc.ErrUnavailable, describeLoss(s.home, open))
 	}
-	return nil
+	return s.unlessStranded()
 }
 
 // unlessWhole fails while any of some partitions may lack something that was saved.
@@ -136,6 +163,9 @@ func (s *Store) KnowsRevocations() error {
 
 // lastLoss labels answers with an open loss, or else the latest. It is nil if there has been none.
 func (s *Store) lastLoss() (last *answer.Loss) {
+	if s.unlessStranded() != nil {
+		return &answer.Loss{At: s.life.Began().UTC()}
+	}
 	state := s.Board.State()
 	losses := state.OpenLosses()
 	if len(losses) == 0 {

@@ -73,7 +73,7 @@ func (n *network) answersAfterLoss(how string) {
 }
 
 func TestAnEmptiedNetworkSaysSoUntilItIsRestored(t *testing.T) {
-	for name, stores := range map[string]int{"one store": 1, "three": 3, "seven": 7} {
+	for name, stores := range map[string]int{"two stores": 2, "three": 3, "seven": 7} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				a, b := w.pair(stores)

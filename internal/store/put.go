@@ -41,7 +41,7 @@ func (s *Store) put(c consignment, users *sync.WaitGroup) error {
 		if err == nil {
 			s.activity.imported.Add(int64(countOf(c.blocks)))
 		}
-		if err == nil || !kept || try == tries || s.ledger.Failing() || !pause(s.ctx, 100*time.Millisecond, nil) {
+		if err == nil || !kept || try == tries || s.failing() || !pause(s.ctx, 100*time.Millisecond, nil) {
 			return err
 		}
 	}

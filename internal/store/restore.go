@@ -171,7 +171,7 @@ func (u *unloader) flush(ctx context.Context) error {
 			continue
 		}
 		g.Go(func() error {
-			results, _, err := s.loadQuery().AskAt(ctx, s, s.importerOf, []record.Partition{record.Partition(p)}, false, blocks)
+			results, _, err := s.loadQuery().AskAt(ctx, s, s.importerOf, []record.Partition{record.Partition(p)}, false, loadRequest{u.maker, blocks})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, r := range results {
@@ -184,9 +184,15 @@ func (u *unloader) flush(ctx context.Context) error {
 	return g.Wait()
 }
 
+type loadRequest struct {
+	Maker  string // the network whose archive it is
+	Blocks []block.Block
+}
+
 // loadQuery admits blocks of one partition.
-func (s *Store) loadQuery() Query[[]block.Block, answer.Loaded] {
-	return Query[[]block.Block, answer.Loaded]{"load", func(_ context.Context, _ []Shard, blocks []block.Block) (out answer.Loaded, _ error) {
+func (s *Store) loadQuery() Query[loadRequest, answer.Loaded] {
+	return Query[loadRequest, answer.Loaded]{"load", func(_ context.Context, _ []Shard, req loadRequest) (out answer.Loaded, _ error) {
+		blocks := req.Blocks
 		spans := spansOf(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))
 		admit := func(blocks ...block.Block) error {
@@ -196,7 +202,7 @@ func (s *Store) loadQuery() Query[[]block.Block, answer.Loaded] {
 					blocks[i].Seal = new(*b.Seal) // Verify writes to it, and a query may run twice at once
 				}
 			}
-			return s.admit("", rpc.Endpoint{}, blocks, func() {})
+			return s.admit("", rpc.Endpoint{Node: req.Maker}, blocks, func() {})
 		}
 		if err := admit(blocks...); errors.Is(err, errBadBlock) {
 			// One bad block must not keep out those after it.

@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"entente/internal/block"
 	"entente/internal/charter"
@@ -17,9 +19,9 @@ var alarmReturned = alarm.Declare("reports_returned", alarm.Ticket)
 
 var errUnexplained = fmt.Errorf("%w: reports have been handed back, and a store that may hold them is away", rpc.ErrUnavailable)
 
-// checkReturned looks into a verified block from a partner, if it is home's own.
+// checkReturned looks into a verified block from a partner, by link or on a drive, if it is home's own.
 func (s *Store) checkReturned(partner string, b *block.Block) error {
-	if partner == "" || !s.isHome(b.Span.Log) || len(s.Board.State().OpenLosses()) > 0 {
+	if partner == s.home || !s.isHome(b.Span.Log) || len(s.Board.State().OpenLosses()) > 0 {
 		return nil
 	}
 	return s.explainReturn(partner, b)
@@ -32,7 +34,9 @@ func (s *Store) checkReturned(partner string, b *block.Block) error {
 // The wall clocks in lives only choose between the ways to tell the operator.
 func (s *Store) explainReturn(partner string, b *block.Block) error {
 	state, l, life := s.Board.State(), s.layout(), b.Span.Log.Life
-	if slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return mayHaveLost(frontier.Life(loss.Life), life) }) {
+	if slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool {
+		return mayHaveLost(frontier.Life(loss.Life), life) && !followed(loss, life)
+	}) {
 		return nil
 	}
 	lacking, held, unsure := s.lookFor(l, b.Span)
@@ -43,8 +47,9 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	reply, asked := lacking[key.Node]
 	sealer, disk := reply.Receipt, cmp.Or(reply.Caught, &reply.Receipt.Incarnation)
 	// A report can cross before it is saved, so one lost disk explains this much.
-	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses+disk.Losses > 0 || mayHaveLost(disk.Disk, life)
-	copied := life.Began().After(sealer.Mark.Life.Began())
+	together := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return followed(loss, life) && followed(loss, disk.Disk) })
+	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses+disk.Losses > 0 || mayHaveLost(disk.Disk, life) && !together
+	copied := life.Began().After(reply.Life.Began())
 	switch {
 	case unsure && (excused || copied || !l.settled()):
 	// One old disk explains it too, as a store that is away may have the block. Storing it
@@ -65,10 +70,11 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 			"%s holds reports under the key of %s that it never made, so a copy of %s is running and linked. Switch the copy off, and revoke the sources that it used.",
 			partner, key.Node, s.home)
 	default:
-		s.declare(charter.Loss{
-			Disks:      []string{fmt.Sprintf("%s/%016x", key.Node, uint64(sealer.Mark.Life))},
-			Partitions: allPartitions(), Documents: true, RolledBack: true,
-		})
+		loss := charter.Loss{Partitions: allPartitions(), Documents: true, RolledBack: true}
+		for _, name := range slices.Sorted(maps.Keys(lacking)) {
+			loss.Disks = append(loss.Disks, diskName(name, incarnation{Disk: lacking[name].Life}))
+		}
+		s.declare(loss)
 	}
 	return nil
 }
@@ -79,7 +85,7 @@ func (s *Store) caughtOut(shown bool) *incarnation {
 	st.mu.Lock()
 	news := shown && st.caught == nil
 	if before := st.Incarnation; news {
-		st.doubtDisk(freshIncarnation())
+		st.doubtDisk(s.life)
 		st.caught = &before
 	}
 	caught := st.caught
@@ -122,4 +128,9 @@ func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]holdsR
 // mayHaveLost reports whether a disk that was put in doubt as one life began may have held the logs of another.
 func mayHaveLost(doubted, other frontier.Life) bool {
 	return other != doubted && !other.Began().After(doubted.Began())
+}
+
+// followed reports whether a life began on one of the disks of a loss, which therefore took nothing that it wrote.
+func followed(loss charter.Loss, life frontier.Life) bool {
+	return slices.ContainsFunc(loss.Disks, func(disk string) bool { return strings.Contains(disk, fmt.Sprintf("/%016x", uint64(life))) })
 }

@@ -66,7 +66,7 @@ func (s *Store) Stats() Stats {
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
 		Unpacked:     tail + int64(s.uncounted()) + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
 		SummaryBytes: s.activity.summaryBytes.Load(), SummariesCompared: s.activity.compared.Load(),
-		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.ledger.Failing(),
+		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
 		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},
 		Imports: s.imports(reached), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
 	}

@@ -74,7 +74,7 @@ func (s *Store) runUpkeep() {
 			wait = 200 * time.Millisecond
 		}
 	}
-	if s.ledger.Unlisted() > 0 && !s.ledger.Failing() {
+	if s.ledger.Unlisted() > 0 && !s.failing() {
 		_ = s.ledger.Checkpoint() // the next start is only slower
 	}
 }

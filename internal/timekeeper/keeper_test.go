@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/host"
 	"entente/internal/memnet"
@@ -266,7 +267,8 @@ func TestCommitteeFollowsTheMap(t *testing.T) {
 		if err := site.network.Change(found.Change{Add: []found.Spec{site.addStore(9, 1), site.addStore(9, 2)}}); err != nil {
 			w.t.Fatal(err)
 		}
-		if err := site.Publish(w.t.Context(), site.network.State.Documents()...); err != nil {
+		begun := charter.NewBegun(site.network.Nodes[site.stores[0].node].Identity, site.network.State.LatestMap().ID)
+		if err := site.Publish(w.t.Context(), append(site.network.State.Documents(), begun)...); err != nil {
 			w.t.Fatal(err)
 		}
 		site.stores[1].start()

@@ -11,4 +11,4 @@ deleted it. An old store counts as a lost disk, so one real fault made two.
 
 **Fix.** The drop begins only if the map is unchanged, and until it ends the partition can become neither whole nor a witness. The store has then acknowledged nothing,
 so it comes out like any new replica. A write that began under another map is refused, since a whole drop could have passed during it.
-`TestAStrayThatIsBeingDroppedIsNoSecondLostDisk` gave the same alarm before. A crash in the middle of a drop still leaves the partition old, which is the safe side.
+`TestAStrayThatIsBeingDroppedIsNoSecondLostDisk` gave the same alarm before. A crash in the middle of a drop [was mended later](crash-in-a-drop-looked-like-a-lost-disk.md).

@@ -8,6 +8,10 @@ var mutations = map[string][]patch{
 	"no-dedup": {{"entente/internal/ledger/counter.go", "if c.endFact(); len(c.things) == 0 {", "if c.endFact(); true {"}},
 	// A store answers without first catching up with a majority.
 	"no-catch-up": {{"entente/internal/store/query.go", "if !req.Stale {", "if false {"}},
+	// A default read shows what one replica holds.
+	"no-ensure": {{"entente/internal/store/query.go", "if !req.Stale && err == nil {", "if false {"}},
+	// A store answers the calls that are meant for another.
+	"no-names": {{"entente/internal/rpc/addressee.go", `to != "" && to != name {`, `false && to != name {`}},
 	// An import point moves when records are offered, not when they are held.
 	"early-import": {{"entente/internal/store/debt.go", "len(g.needs) == 0 {", "true {"}},
 	// picture_as_of moves when a summary's first piece has come, not its last.

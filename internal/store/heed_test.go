@@ -1,0 +1,83 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/charter"
+	"entente/internal/memnet"
+	"entente/internal/treaty"
+	"entente/internal/trust"
+)
+
+// deviceAt returns a client of one store, with the token of a new source.
+func (n *network) deviceAt(name string, at *machine) *client.Device {
+	token, err := n.api().Enrol(n.Context(), client.Enrolment{Name: name, Authority: "crew", Level: treaty.ExampleLevel(n.name, 2)})
+	n.must(err)
+	d, err := client.NewDevice(n.client(token, at), client.DeviceConfig{Boot: "b1"})
+	n.must(err)
+	return d
+}
+
+func (n *network) takesReportFrom(d *client.Device) (saved bool) {
+	n.must(d.Observe(client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text("open")}))
+	_ = d.Flush(n.Context(), func(_ *client.Entry, r client.Result) { saved = saved || r.Saved() })
+	return saved
+}
+
+func TestARetiredTokenSavesNothingAtAStoreThatWasNotTold(t *testing.T) {
+	for name, harm := range map[string]func(n *network, m *machine, harmed bool){
+		"hung disk": func(_ *network, m *machine, harmed bool) { m.disk.Pause(harmed) },
+		"cut off": func(n *network, m *machine, harmed bool) {
+			n.isolate(m, map[bool]memnet.Cut{true: memnet.Reset}[harmed])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 3)
+				w.boot()
+				ill := n.stores[2]
+				crew := n.deviceAt("crew", ill)
+				if !n.takesReportFrom(crew) {
+					w.Fatal("the source cannot report")
+				}
+				harm(n, ill, true)
+				defer harm(n, ill, false)
+				_, err := n.client(n.operator.OperatorToken(), n.stores[0]).Retire(w.Context(), "crew")
+				if w.must(err); name == "cut off" {
+					harm(n, ill, false)
+				}
+				if n.takesReportFrom(crew) {
+					w.Error("a retired token saved a report")
+				}
+			})
+		})
+	}
+}
+
+func TestAMinorityOfTheStoresGivesNoDefaultReadOfItsPartitions(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 5)
+		w.boot()
+		n.populate(100)
+		token, err := n.api().Enrol(w.Context(), client.Enrolment{Name: "press", Role: trust.RoleReader})
+		w.must(err)
+		for _, few := range n.stores[:2] {
+			for _, most := range append(n.stores[2:5:5], n.gateway) {
+				w.net.Cut(few.name, most.name, memnet.Reset)
+				w.net.Cut(most.name, few.name, memnet.Reset)
+			}
+		}
+		w.must(n.stores[4].Board.Publish(w.Context(), charter.NewTokenRevocation(n.identity(), "press")))
+		for i := 0; i < 100; i += 2 {
+			ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+			_, err := n.client(token, n.stores[0]).Fact(ctx, fmt.Sprint("road/", i), "status")
+			if cancel(); err == nil {
+				w.Fatalf("a revoked reader got a default read of road/%d", i)
+			}
+		}
+	})
+}
