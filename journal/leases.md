@@ -13,6 +13,9 @@ A lease runs from the moment that a comparison was sent, so a slow answer shorte
 however long it takes, so slow networks are not shut out. Among a few stores, repair renews the lease and it costs no calls. Among many, a store asks all the others
 at half its lease, and only while it has callers.
 
+My first version counted stores. With four in three zones, the loss of the zone of two then stopped every read, as it already stopped revocations and backups.
+So a store has one vote for each replica that it holds. If every partition has its majority, so has the sum. A fixed partition's replicas would have let two stores of a hundred stop all.
+
 The replica that answers a read holds the lease. The store that checks the token takes that replica's documents, as it did before.
 
 It trusts monotonic clocks for a second or two: a machine whose counter stood still while it was suspended can use the rest of its lease when it wakes.

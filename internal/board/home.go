@@ -115,7 +115,7 @@ func (b *Board) spread(ctx context.Context, docs []charter.Document, states ...*
 	return b.pushAll(ctx, docs, states...)
 }
 
-// pushAll pushes documents to every home node, and returns when a majority of
+// pushAll pushes documents to every home node, and returns when a quorum of
 // one map's stores have saved them. Any map will do: the stores that a new one
 // adds may not have started, and those that it removes may be dead.
 func (b *Board) pushAll(ctx context.Context, docs []charter.Document, states ...*charter.State) (rest pushes, err error) {
@@ -149,33 +149,26 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, states ...
 	for n := range nodes {
 		go func() { results <- result{n.Name, b.push(life, b.endpoint(n), docs)} }()
 	}
-	saved := map[string]bool{}
+	var polls []*placement.Poll
+	for _, m := range maps {
+		polls = append(polls, m.Poll())
+	}
 	cause := errors.New("no map names one")
-	for !slices.ContainsFunc(maps, func(m *placement.Map) bool { return majority(m, saved) }) {
+	for {
 		if rest.pending == 0 {
 			return rest, fmt.Errorf("%w: documents are not yet on a majority of stores: %s", rpc.ErrUnavailable, cause.Error())
 		}
 		select {
 		case r := <-results:
-			rest.note(r)
-			if saved[r.node] = saved[r.node] || r.err == nil; r.err != nil {
+			if rest.note(r); r.err != nil {
 				cause = fmt.Errorf("%s: %w", r.node, r.err)
+			} else if slices.ContainsFunc(polls, func(p *placement.Poll) bool { return p.Count(r.node) }) {
+				return rest, nil
 			}
 		case <-ctx.Done():
 			return rest, fmt.Errorf("%w: publish documents: %w", rpc.ErrUnavailable, ctx.Err())
 		}
 	}
-	return rest, nil
-}
-
-func majority(m *placement.Map, saved map[string]bool) bool {
-	n := 0
-	for _, store := range m.Stores {
-		if saved[store.Name] {
-			n++
-		}
-	}
-	return n > len(m.Stores)/2
 }
 
 func (b *Board) push(ctx context.Context, to rpc.Endpoint, docs []charter.Document) error {

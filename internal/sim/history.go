@@ -147,7 +147,7 @@ func (h *history) keptHome(r *report) {
 }
 
 // mayStayHome reports whether a report repeats or withdraws what a source has said of its
-// thing, some of which is home-only. A repeat may be so before its receipt has said it.
+// thing, some of which is home-only, or names a home-only report on another. A repeat may be so before its receipt has said it.
 // It must cross if what it repeats, or a claim that it withdraws, had been saved as shareable.
 func (h *history) mayStayHome(r *report) bool {
 	shared := func(said *report) bool {
@@ -161,8 +161,10 @@ func (h *history) mayStayHome(r *report) bool {
 	}
 	return !slices.ContainsFunc(h.reports, shared) && slices.ContainsFunc(h.reports, func(said *report) bool {
 		switch {
-		case said == r || said.network != r.network || said.Thing != r.Thing:
+		case said == r || said.network != r.network:
 			return false
+		case said.Thing != r.Thing:
+			return said.HomeOnly && r.Repeats != nil && said.key == key{r.Repeats.Network, r.Repeats.Source, r.Repeats.Boot, r.Repeats.Seq}
 		case r.Repeats != nil:
 			return said.network == r.Repeats.Network && said.source == r.Repeats.Source && said.HomeOnly
 		}

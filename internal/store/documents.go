@@ -41,7 +41,7 @@ func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error
 }
 
 // GatherDocuments returns once this store has every document that was published
-// before the call. Each is on a majority of the stores of a map in use. One that may
+// before the call. Each is on a quorum of the stores of a map in use. One that may
 // have lost its disk is no witness, unless every store answers.
 func (s *Store) GatherDocuments(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -52,7 +52,7 @@ func (s *Store) GatherDocuments(ctx context.Context) error {
 			return errNotReady(s.name)
 		}
 		for _, m := range l.maps() {
-			if !s.meetMost(ctx, m.Stores) {
+			if !s.meetMost(ctx, m) {
 				return fmt.Errorf("%w: a majority of the stores of map %d cannot be reached, or is still catching up", rpc.ErrUnavailable, m.Version)
 			}
 		}
@@ -62,8 +62,12 @@ func (s *Store) GatherDocuments(ctx context.Context) error {
 	}
 }
 
-func (s *Store) meetMost(ctx context.Context, stores []placement.Node) bool {
-	type outcome struct{ met, sound bool }
+func (s *Store) meetMost(ctx context.Context, m *placement.Map) bool {
+	type outcome struct {
+		store      string
+		met, sound bool
+	}
+	stores := m.Stores
 	outcomes := make(chan outcome, len(stores))
 	for _, node := range stores {
 		go func() {
@@ -73,16 +77,14 @@ func (s *Store) meetMost(ctx context.Context, stores []placement.Node) bool {
 				// The digest of governance leaves out statements, so it is no shortcut here.
 				err = cmp.Or(s.Board.TakeFrom(ctx, p.endpoint()), ctx.Err())
 			}
-			outcomes <- outcome{err == nil, err == nil && !reply.Doubted}
+			outcomes <- outcome{node.Name, err == nil, err == nil && !reply.Doubted}
 		}()
 	}
-	all, sound := true, 0
+	all, sound := true, m.Poll()
 	for range stores {
 		o := <-outcomes
-		if all = all && o.met; o.sound {
-			if sound++; sound > len(stores)/2 {
-				return true
-			}
+		if all = all && o.met; o.sound && sound.Count(o.store) {
+			return true
 		}
 	}
 	return all

@@ -10,8 +10,8 @@ import (
 	"entente/internal/rpc"
 )
 
-// A document is published on a majority of all the stores, which need not be among the replicas that a read or
-// a write meets. So a store acts only within the board's lease of having taken the documents of such a majority,
+// A document is published on a quorum of all the stores, which need not be among the replicas that a read or
+// a write meets. So a store acts only within the board's lease of having taken the documents of such a quorum,
 // and whoever publishes one waits out that lease for each store that it could not tell.
 
 // A lesson is a comparison with a peer, all of whose documents this store then took.
@@ -34,7 +34,7 @@ func (s *Store) takeLesson(ctx context.Context, p *peer, began time.Time, reply 
 	return nil
 }
 
-// currentSince reports whether this store has every governing document that was on a majority at a time.
+// currentSince reports whether this store has every governing document that was on a quorum at a time.
 func (s *Store) currentSince(t time.Time) bool {
 	g := &s.governing
 	if known := g.current.Load(); known != nil && !known.Before(t) {
@@ -45,7 +45,7 @@ func (s *Store) currentSince(t time.Time) bool {
 	defer g.mu.Unlock()
 	g.lessons[s.name] = lesson{at, own}
 	for _, m := range s.layout().maps() {
-		if since := g.majoritySince(m.Stores); since.Before(at) {
+		if since := g.quorumSince(m); since.Before(at) {
 			at = since
 		}
 	}
@@ -55,21 +55,15 @@ func (s *Store) currentSince(t time.Time) bool {
 	return !at.Before(t)
 }
 
-// majoritySince returns the latest time since which a sound majority of some stores has given a lesson, or else all of them.
-func (g *governing) majoritySince(stores []placement.Node) (since time.Time) {
-	var sound []time.Time
-	for i, node := range stores {
+// quorumSince returns the latest time since which a sound quorum of a map's stores has given a lesson, or else all of them.
+func (g *governing) quorumSince(m *placement.Map) (since time.Time) {
+	latestFirst := func(a, b placement.Node) int { return g.lessons[b.Name].began.Compare(g.lessons[a.Name].began) }
+	sound := m.Poll()
+	for _, node := range slices.SortedFunc(slices.Values(m.Stores), latestFirst) {
 		l := g.lessons[node.Name]
-		if i == 0 || l.began.Before(since) {
-			since = l.began
+		if since = l.began; !l.doubted && sound.Count(node.Name) {
+			break
 		}
-		if !l.doubted {
-			sound = append(sound, l.began)
-		}
-	}
-	slices.SortFunc(sound, func(a, b time.Time) int { return b.Compare(a) })
-	if half := len(stores) / 2; len(sound) > half && sound[half].After(since) {
-		return sound[half]
 	}
 	return since
 }

@@ -81,3 +81,21 @@ func TestAMinorityOfTheStoresGivesNoDefaultReadOfItsPartitions(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLossOfTheLargestZoneStopsNeitherReadsNorRevocations(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.foundIn("norvale", "north", "east", "south", "south")
+		w.boot()
+		n.populate(20)
+		n.stores[2].stop()
+		n.stores[3].stop()
+		time.Sleep(time.Minute)
+		crew := n.deviceAt("crew", n.stores[0])
+		if !n.takesReportFrom(crew) {
+			w.Error("no report is saved")
+		}
+		n.backup()
+		w.must(n.api().Revoke(w.Context(), "crew"))
+		n.isWhole(21)
+	})
+}

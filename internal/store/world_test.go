@@ -99,13 +99,18 @@ func (w *world) await(limit time.Duration, check func() error) {
 }
 
 func (w *world) found(name string, stores int) *network {
+	return w.foundIn(name, make([]string, stores)...)
+}
+
+// foundIn founds a network with a store in each of some zones.
+func (w *world) foundIn(name string, zones ...string) *network {
 	n := &network{world: w, name: name, gateway: &machine{name: name + "-gateway"}, clients: w.net.Start(name+"-clients", rpc.Peer{})}
 	specs := []found.Spec{{Name: n.gateway.name, Role: trust.RoleGateway, Address: n.gateway.name + ":1"}}
-	for i := range stores {
+	for i, zone := range zones {
 		m := &machine{name: fmt.Sprint(name, "-store-", i), disk: memdisk.New(1, time.Millisecond)}
 		w.must(store.Provision(m.disk.Mount()))
 		n.stores = append(n.stores, m)
-		specs = append(specs, found.Spec{Name: m.name, Role: trust.RoleStore, Address: m.name + ":1", URL: "https://" + m.name + ":2"})
+		specs = append(specs, found.Spec{Name: m.name, Role: trust.RoleStore, Zone: zone, Address: m.name + ":1", URL: "https://" + m.name + ":2"})
 	}
 	var err error
 	n.operator, err = found.New(name, 3, specs...)
