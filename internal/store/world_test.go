@@ -154,7 +154,7 @@ func (n *network) start() {
 	}
 	n.await(time.Minute, func() error {
 		for _, m := range n.stores {
-			if _, timed := m.Keeper.Floor(); !timed || !m.Store.Ready() {
+			if _, timed := m.Keeper.Floor(); !timed || !m.Store.Ready() && n.alarmed("knows of no other store")() != nil {
 				return fmt.Errorf("%s is not ready", m.name)
 			}
 		}
