@@ -42,10 +42,15 @@ func (s *Server) Links() answer.Links {
 		}
 		if linked, up := s.Store.LinkedFor(network); up {
 			const late = 15 * time.Second // several heartbeats, over the longest link
+			returned, heard, watching := s.Store.PartnerTime(network)
+			sameEra := heard.Label() != nil && heard.Era.Name() == cmp.Or(point.Era, point.PictureEra)
+			if sameEra && p.Now != nil && heard.Label().After(*p.Now) {
+				p.Now = heard.Label()
+			}
 			if p.Now != nil {
 				p.LinkedAt = new(p.Now.Add(-linked).Truncate(time.Millisecond))
 			}
-			p.Merging = p.AsOf == nil || p.Now == nil || p.Now.Sub(*p.AsOf) > min(linked, late)
+			p.Merging = p.AsOf == nil || p.Now == nil || p.Now.Sub(*p.AsOf) > min(linked, late) || watching && (!sameEra || p.AsOf.Before(*returned.Label()))
 		}
 		p.Stalls = append([]string{}, s.Store.Stalls(network)...)
 		out.Partners[network] = p

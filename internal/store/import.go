@@ -68,6 +68,7 @@ type importer struct {
 	sessions  map[string]*session // by the partner's store
 	scheduler schedule.Scheduler
 	flights   map[*schedule.Flight]context.CancelFunc // until stored or put back
+	heardTime heardTime
 	health
 	summarising
 	tabling

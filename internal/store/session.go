@@ -243,6 +243,9 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 			}
 		}
 	}
+	if d.at != (point{}) {
+		im.hearTime(d.at)
+	}
 	except := setOf(d.except)
 	for _, p := range se.plan.parts {
 		switch sh := &im.shares[p]; {
