@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"slices"
 
 	"entente/internal/answer"
 	"entente/internal/record"
@@ -36,18 +35,6 @@ var trialQuery = store.Query[packedRun, answer.Verdict]{
 		if err != nil {
 			return v, err
 		}
-		key, policy := answer.Key{Thing: added[0].Thing, Attribute: added[0].Attribute}, shards[0].Picture.Policy()
-		held, err := shards[0].History(key.Thing)
-		if err != nil {
-			return v, err
-		}
-		copied := picture.New(policy).Partition(shards[0].Partition)
-		for r := range slices.Chunk(append(held, added...), 1) {
-			if r[0].Attribute == key.Attribute {
-				copied.Apply(r)
-			}
-		}
-		v, _ = copied.Fact(policy, key, picture.Span{Limit: 1})
-		return v, nil
+		return shards[0].Picture.Trial(shards[0].Picture.Policy(), added, picture.Span{Limit: 1}), nil
 	},
 }

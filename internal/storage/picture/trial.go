@@ -1,0 +1,40 @@
+package picture
+
+import (
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/storage/run"
+	"entente/internal/verdict"
+)
+
+// Trial is Fact as it would be with some more records of that fact, from a network that has no summary here. It keeps nothing.
+func (p *Partition) Trial(policy *verdict.Policy, added []record.Record, inputs Span) answer.Verdict {
+	key := keyOf(answer.Key{Thing: added[0].Thing, Attribute: added[0].Attribute})
+	extra := []*run.Run{p.picture.load(p.joinBeside(nil, added))}
+	defer release(extra)
+	b := takeBench()
+	defer benches.GiveBack(b)
+	var verdicts []answer.Verdict
+	err := p.attempt(func() error {
+		s, err := p.at(key)
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		if _, err = s.gather(&b.entry, key); err != nil {
+			return err
+		}
+		c := extra[0].Scan()
+		c.Seek(key)
+		gatherPart(&b.entry, c, false)
+		verdicts = []answer.Verdict{b.explain(policy, inputs)}
+		return nil
+	})
+	if err == nil {
+		verdicts, err = p.situated(b, policy, verdicts)
+	}
+	if p.note(err); err != nil {
+		return answer.Verdict{}
+	}
+	return verdicts[0]
+}
