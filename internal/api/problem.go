@@ -74,6 +74,8 @@ func (s *Server) problemOf(err error) *Problem {
 		return problem(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, query.ErrStartAgain):
 		return problem(http.StatusGone, "%v", err)
+	case errors.Is(err, query.ErrNeedsHistory):
+		return problem(http.StatusConflict, "%v", err)
 	case errors.Is(err, query.ErrNotFound):
 		return problem(http.StatusNotFound, "%v", err)
 	case errors.Is(err, rpc.ErrOutdated), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):

@@ -116,11 +116,12 @@ var revocationKinds = []string{kindRevocation, kindHomeRevocation, kindTokenRevo
 type homeName struct{ kind, name string }
 
 type revocations struct {
-	sources map[verdict.Source]bool
-	sorted  []verdict.Source
-	digest  [sha256.Size]byte // of those that every member knows
-	named   map[homeName]*entry
-	atHome  map[string][]*entry // the home revocations of each name
+	sources  map[verdict.Source]bool
+	sorted   []verdict.Source
+	withheld []verdict.Source  // those that only home knows by name
+	digest   [sha256.Size]byte // of those that every member knows
+	named    map[homeName]*entry
+	atHome   map[string][]*entry // the home revocations of each name
 }
 
 func (s *State) deriveRevocations() {
@@ -145,7 +146,7 @@ func (s *State) deriveRevocations() {
 		b := e.body.(*homeRevocation)
 		r.atHome[b.Name] = append(r.atHome[b.Name], e)
 		if source := (verdict.Source{Network: s.Home(), Name: b.Name}); b.Alias != "" && r.named[homeName{kindRevocation, b.Alias}] != nil && !r.sources[source] {
-			r.sources[source], r.sorted = true, append(r.sorted, source)
+			r.sources[source], r.sorted, r.withheld = true, append(r.sorted, source), append(r.withheld, source)
 		}
 	}
 	slices.SortFunc(r.sorted, compareSources)

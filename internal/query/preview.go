@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -36,12 +37,29 @@ func (r *Reader) Preview(ctx context.Context, req PreviewRequest) (preview answe
 		return preview, err
 	}
 	preview, fresh, err := previewQuery.ask(ctx, r, nil, req.Stale, ask)
-	preview.Facts, preview.Freshness = filled(preview.Facts), fresh
+	if err == nil && fresh.OnSummary() {
+		if err = r.checkDraftOnSummary(req.Treaty); err != nil {
+			return answer.Preview{}, err
+		}
+	}
+	preview.Facts, preview.Freshness = filled(preview.Facts), fresh.Unpictured()
 	if len(preview.Facts) > ask.Limit {
 		preview.Facts = preview.Facts[:ask.Limit]
 		preview.Next = encodeCursor(nameCursor, listOfFacts.position(0, preview.Facts[ask.Limit-1].Key))
 	}
 	return preview, err
+}
+
+// ErrNeedsHistory means that the answer cannot be known from a summary. Ask again once the records have come.
+var ErrNeedsHistory = errors.New("a partner's summary stands in for its records, and leaves out reports that this draft may weigh; preview it once the history has come")
+
+// checkDraftOnSummary refuses a draft that may weigh what a summary's rows have left out.
+func (r *Reader) checkDraftOnSummary(text []byte) error {
+	draft, err := under(r.store.Policy(), text)
+	if err == nil && draft.TreatiesThatWeigh() > len(draft.Earlier) {
+		return ErrNeedsHistory
+	}
+	return err
 }
 
 type previewAsk struct {

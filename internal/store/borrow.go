@@ -27,6 +27,7 @@ type borrower struct {
 
 	places atomic.Pointer[schedule.Places] // of the origin's history
 	tiers  int                             // that its chains had, when last counted
+	grew   time.Time                       // when that last rose
 	moved  atomic.Pointer[time.Time]       // when the backlog was first seen, or a piece last came to any replica
 
 	seen       *inventory.Inventory
@@ -39,6 +40,10 @@ type borrower struct {
 	patchBytes int64   // of the last round
 	rate       float64 // the best of any round, in bytes a second
 
+	// An inventory gives no sizes, so they are taken from the relays' offers, or else from what is held.
+	offered [record.Partitions]int64
+	scale   float64 // of usualBytes
+
 	mu       sync.Mutex // guards the rest, during a round
 	bytes    int64      // of this round
 	refusals [record.Partitions]refusal
@@ -47,6 +52,7 @@ type borrower struct {
 type refusal struct {
 	times  int // in a row
 	until  time.Time
+	bulky  bool // first pieces were, so the wait does not hold back the patches of those that stand
 	astray bool // no way led to the origin, so a newer inventory ends the wait
 }
 
@@ -56,6 +62,14 @@ type loan struct {
 	basis         summary.Basis
 	most          int64
 	fresh         bool // its scope has yet to get its asks, or to give way to a relay's
+}
+
+// stage says in which round a loan is fetched. Patches go with whole summaries, after all first pieces.
+func (l *loan) stage() summary.Tiers {
+	if l.Scope.IsPatch() {
+		return summary.All
+	}
+	return l.Tiers
 }
 
 // relayedPlaces says how soon the history of each network with a borrower is needed.
@@ -70,11 +84,12 @@ func (s *Store) relayedPlaces() map[string]*schedule.Places {
 	return all
 }
 
+const piecePatience = time.Minute
+
 // stalled reports whether no piece has come for so long that the history should not wait, and another relay be tried.
 func (b *borrower) stalled() bool {
-	const patience = time.Minute
 	moved := b.moved.Load()
-	return moved != nil && time.Since(*moved) > patience
+	return moved != nil && time.Since(*moved) > piecePatience
 }
 
 func (b *borrower) run() {
@@ -106,7 +121,9 @@ func (b *borrower) place(led []record.Partition, loans []*loan, opening bool) {
 		last = schedule.Withheld
 	}
 	for _, l := range loans {
-		places[l.Scope.Key.Partition] = last
+		if !l.Scope.IsPatch() {
+			places[l.Scope.Key.Partition] = last
+		}
 	}
 	for _, p := range led {
 		if chain := b.store.summaries.Chain(summary.Key{Origin: b.origin, Partition: p}); chain != nil && chain.Tiers == summary.All {
@@ -116,7 +133,7 @@ func (b *borrower) place(led []record.Partition, loans []*loan, opening bool) {
 	b.places.Store(places)
 }
 
-// peersOpening reports whether some chain lacks a tier.
+// peersOpening reports whether some chain lacks a tier, while first pieces are still coming. One that saves too little never comes.
 func (b *borrower) peersOpening() (lacking bool) {
 	tiers := 0
 	for _, tip := range b.store.summaries.Tips() {
@@ -125,10 +142,11 @@ func (b *borrower) peersOpening() (lacking bool) {
 		}
 	}
 	if tiers > b.tiers {
-		b.moved.Store(new(time.Now()))
+		b.grew = time.Now()
+		b.moved.Store(new(b.grew))
 	}
 	b.tiers = tiers
-	return lacking
+	return lacking && time.Since(b.grew) < piecePatience
 }
 
 // round fetches the most pressing tier that is lacking, or else any patches that are due.
@@ -147,13 +165,13 @@ func (b *borrower) round() (got, failed bool) {
 	patch := time.Since(b.patched) >= s.Summaries.PatchEvery(b.patchBytes, max(f.Rate, b.rate))
 	var loans []*loan
 	for _, p := range led {
-		if l := b.loan(p, f, patch); l != nil && time.Now().After(b.refusals[p].until) {
+		if l := b.loan(p, f, patch); l != nil && (time.Now().After(b.refusals[p].until) || b.refusals[p].bulky && l.Scope.IsPatch()) {
 			loans = append(loans, l)
 		}
 	}
 	tiers := summary.All
 	for _, l := range loans {
-		tiers = min(tiers, l.Tiers)
+		tiers = min(tiers, l.stage())
 	}
 	if b.place(led, loans, b.peersOpening() || tiers != summary.All); len(loans) == 0 {
 		return false, false
@@ -161,7 +179,7 @@ func (b *borrower) round() (got, failed bool) {
 	start := time.Now()
 	ways := map[way][]*loan{}
 	for _, l := range loans {
-		if next, ok := s.wayTo(l.Scope.Key, nil, b.turn); ok && l.Tiers == tiers {
+		if next, ok := s.wayTo(l.Scope.Key, nil, b.turn); ok && l.stage() == tiers {
 			ways[next] = append(ways[next], l)
 		}
 	}
@@ -187,32 +205,39 @@ func (b *borrower) round() (got, failed bool) {
 // forecast goes by how fast the origin's records come, whichever link holds them up.
 func (b *borrower) forecast(led []record.Partition) (f summary.Forecast) {
 	s := b.store
-	var held, weight int64
+	var lacking [record.Partitions][]frontier.Span
 	var behind record.Partition
 	for _, p := range led {
-		key := summary.Key{Origin: b.origin, Partition: p}
-		if lacking := s.ledger.Lacks(b.listed[p]...); len(lacking) > 0 {
-			f.Bytes, f.Partitions, behind = f.Bytes+bytesOf(lacking), f.Partitions+1, p
+		if lacking[p] = s.ledger.Lacks(b.listed[p]...); len(lacking[p]) > 0 {
+			f.Partitions, behind = f.Partitions+1, p
 		}
-		f.Begun = f.Begun || s.summaries.Chain(key) != nil
+		f.Begun = f.Begun || s.summaries.Chain(summary.Key{Origin: b.origin, Partition: p}) != nil
 	}
-	// A little is lacking whenever reports are on their way.
-	if !f.Begun && s.Summaries.Most(f.Bytes/int64(max(f.Partitions, 1))) == 0 {
-		b.began, b.lends = time.Time{}, false
-		return summary.Forecast{}
+	var held, weight int64
+	if f.Partitions > 0 {
+		for _, p := range led {
+			for _, span := range s.frontier(p, summary.Key{Origin: b.origin, Partition: p}.Owns).Spans() {
+				held, weight = held+usualBytes(span), weight+s.ledger.Weigh(span)
+			}
+		}
+		b.offered, b.scale = s.offeredBy(b.origin), max(1, float64(weight)/float64(max(held, 1)))
 	}
 	for _, p := range led {
-		for _, span := range s.frontier(p, summary.Key{Origin: b.origin, Partition: p}.Owns).Spans() {
-			held, weight = held+usualBytes(span), weight+s.ledger.Weigh(span)
+		if len(lacking[p]) > 0 {
+			f.Bytes += b.weigh(p, lacking[p])
 		}
 	}
+	// A little is lacking whenever reports are on their way.
+	if f.Partitions == 0 || !f.Begun && s.Summaries.Most(f.Bytes/int64(f.Partitions)) == 0 {
+		b.began, b.lends = time.Time{}, false
+		return summary.Forecast{Begun: f.Begun}
+	}
 	if b.began.IsZero() {
-		b.began, b.before = time.Now(), held
+		b.began, b.before = time.Now(), weight
 		b.moved.Store(new(b.began))
 	}
 	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
-	scale := max(1, float64(weight)/float64(max(held, 1))) // an inventory gives no sizes
-	f.Bytes, f.Rate = int64(scale*float64(f.Bytes)), scale*float64(held-b.before)/max(f.Measured.Seconds(), 1)
+	f.Rate = float64(weight-b.before) / max(f.Measured.Seconds(), 1)
 	return f
 }
 
@@ -232,6 +257,25 @@ func (b *borrower) lendable(next way, parts []record.Partition) (lendable, error
 	return callLendable.Call(ctx, b.store.endpointOf(next), lendableRequest{b.origin, parts})
 }
 
+// weigh returns about how many bytes some of a partition's records that are lacking take.
+func (b *borrower) weigh(p record.Partition, spans []frontier.Span) int64 {
+	return max(int64(b.scale*float64(bytesOf(spans))), b.offered[p])
+}
+
+// offeredBy returns, by partition, the most bytes of an origin's history that any partner has offered, and that have yet to come.
+func (s *Store) offeredBy(origin string) (most [record.Partitions]int64) {
+	s.importers.Range(func(_, v any) bool {
+		im := v.(*importer)
+		im.mu.Lock()
+		defer im.mu.Unlock()
+		for p, bytes := range im.scheduler.Offered(origin) {
+			most[p] = max(most[p], bytes)
+		}
+		return true
+	})
+	return most
+}
+
 func bytesOf(spans []frontier.Span) (bytes int64) {
 	for _, span := range spans {
 		bytes += usualBytes(span)
@@ -244,7 +288,7 @@ func (b *borrower) loan(p record.Partition, f summary.Forecast, patch bool) *loa
 	s, key, at := b.store, summary.Key{Origin: b.origin, Partition: p}, timeOf(b.seen.Head)
 	chain, held, lacking := s.summaries.Chain(key), s.frontier(p, key.Owns), s.ledger.Lacks(b.listed[p]...)
 	basis, hopeful := s.summaries.Basis(b.origin), b.refusals[p].times < hopeless
-	l := &loan{Piece: summary.Piece{Tiers: summary.All, At: at}, most: s.Summaries.Most(bytesOf(lacking)), fresh: true}
+	l := &loan{Piece: summary.Piece{Tiers: summary.All, At: at}, most: s.Summaries.Most(b.weigh(p, lacking)), fresh: true}
 	switch {
 	case !s.later(b.origin, at, s.importPoint(key).Imported):
 		return nil
@@ -252,16 +296,16 @@ func (b *borrower) loan(p record.Partition, f summary.Forecast, patch bool) *loa
 		l.Scope, l.Tiers = summary.Opening(key, held, lacking), summary.Urgent
 	case chain == nil:
 		return nil
-	case chain.Tiers != summary.All && hopeful:
+	case chain.Tiers != summary.All && !chain.Patched() && hopeful && (!chain.Patchable() || !b.refusals[p].bulky && !s.Summaries.Needless(f)):
 		missing := summary.All &^ chain.Tiers
-		if l.Scope, l.Tiers, l.At, l.fresh = chain.Opening, missing&-missing, chain.At, false; s.Summaries.Needless(f) {
-			return nil
+		l.Scope, l.Tiers, l.At, l.fresh, l.most = chain.Opening, missing&-missing, chain.At, false, summary.MostBody
+		if chain.Patchable() {
+			l.most = s.Summaries.Most(b.weigh(p, chain.Opening.New))
 		}
-		l.most = s.Summaries.Most(bytesOf(chain.Opening.New))
 	case !patch && chain.At != point{}:
 		return nil
-	case chain.Basis == basis && hopeful:
-		l.Piece, l.basis, l.most = chain.Patch(held, lacking, at), basis, summary.MostBody
+	case chain.Basis == basis && hopeful && chain.Patchable():
+		l.Piece, l.basis, l.most, l.fresh = chain.Patch(held, lacking, at), basis, summary.MostBody, !chain.Halved()
 	case len(lacking) == 0:
 		return nil
 	default:
@@ -316,7 +360,7 @@ func (b *borrower) prepare(next way, loans []*loan) (ready []*loan, err error) {
 	s := b.store
 	var parts []record.Partition
 	for _, l := range loans {
-		if l.fresh && l.Tiers == summary.Urgent {
+		if l.fresh && l.stage() == summary.Urgent {
 			parts = append(parts, l.Scope.Key.Partition)
 		}
 	}
@@ -338,7 +382,8 @@ func (b *borrower) prepare(next way, loans []*loan) (ready []*loan, err error) {
 		case i < 0 && theirs.Soon:
 			continue
 		default:
-			if l.Scope.Asks, err = s.picture.Partition(key.Partition).Wanting(b.origin); err != nil {
+			// Any member may be on the way.
+			if err = s.setAsks(&l.Scope, l.most, s.Board.State().Partners()...); err != nil {
 				return nil, err
 			}
 		}
@@ -372,6 +417,6 @@ func (b *borrower) note(p *summary.Piece, why error) {
 		r.until, r.astray = time.Now().Add(time.Minute), true
 	default:
 		b.store.Log.Debug("relayed summary", "origin", b.origin, "partition", p.Scope.Key.Partition, "error", why)
-		r.times, r.until = r.times+1, time.Now().Add(afterDecline(r.times, why))
+		r.times, r.until, r.bulky = r.times+1, time.Now().Add(afterDecline(r.times, why)), !p.Scope.IsPatch() && errors.Is(why, summary.ErrBulky)
 	}
 }

@@ -17,12 +17,13 @@ import (
 
 // A commission is the pieces of one scope that are to be fetched. It outlasts a link, so that they resume at the byte.
 type commission struct {
-	piece   summary.Piece // lacks only the asks, the tiers and the origin's answer
+	piece   summary.Piece // lacks only the asks, the origin's answer and, if it is an opening, the tiers
 	basis   summary.Basis // see summary.Request
 	most    int64
 	missing summary.Tiers // im.mu guards it
 	opening bool          // it fetches a tier at a time
 	brief   bool          // but the later two together
+	kind    schedule.Kind // of its one want, if it is no opening
 
 	// Finding the asks takes too long for im.mu, so the first flight does it, in this turn.
 	asking chan struct{}
@@ -34,6 +35,8 @@ type commissions struct {
 	commission *commission
 	declines   int       // in a row
 	retryAt    time.Time // after one
+	bulkyUntil time.Time // no first pieces are asked for before this, since some would save too little
+	patched    time.Time // when its chain was last to be brought to a later point
 	since      time.Time // when its history began to wait for a summary
 	hastened   time.Time // until when somebody waits for its history
 }
@@ -165,15 +168,17 @@ func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r plannin
 	const pointPatience = 3 * time.Second
 	s, sh, key := im.store, &im.shares[p], summary.Key{Origin: im.partner, Partition: p}
 	chain := s.summaries.Chain(key)
-	if sh.commission != nil && sh.commission.opening && r.needless {
+	if sh.commission != nil && sh.commission.opening && r.needless && (chain == nil || chain.Patchable()) {
 		sh.commission, im.abandoned = nil, true
 	}
 	free := sh.commission == nil && r.now.After(sh.retryAt)
-	wanted := free && chain == nil && r.worth && s.Summaries.Most(backlog.All) > 0 && len(sh.debt.lacking) > 0
+	wanted := free && chain == nil && r.now.After(sh.bulkyUntil) && r.worth && s.Summaries.Most(backlog.All) > 0 && len(sh.debt.lacking) > 0
 	if wanted || free && chain != nil {
 		im.assign(key, chain, backlog, r)
 	}
-	deferred := sh.commission != nil || chain != nil && chain.Tiers == summary.All
+	// History need not hurry while a whole summary stands, unless that is of another policy and cannot be had again.
+	whole := chain != nil && chain.Tiers == summary.All && (sh.declines == 0 || chain.Basis == s.summaries.Basis(im.partner))
+	deferred := whole || sh.commission != nil && !sh.commission.piece.Scope.IsPatch()
 	if !deferred && !wanted {
 		sh.since = time.Time{}
 	} else if sh.since.IsZero() {
@@ -200,11 +205,20 @@ const hopeless = 3
 func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedule.Backlog, r planning) {
 	s, sh := im.store, &im.shares[key.Partition]
 	most := s.Summaries.Most(backlog.All)
-	if chain != nil && chain.Tiers != summary.All && sh.declines < hopeless {
-		if !r.needless {
+	if chain != nil && chain.Tiers != summary.All && !chain.Patched() && (r.now.After(sh.bulkyUntil) || !chain.Patchable()) && sh.declines < hopeless {
+		if !chain.Patchable() {
+			most = summary.MostBody // it has one of the later two, and cannot be kept up to date without the other
+		}
+		if !r.needless || !chain.Patchable() {
 			c := &commission{piece: summary.Piece{Scope: chain.Opening, At: chain.At}, most: most, missing: summary.All &^ chain.Tiers, opening: true, asked: true}
 			im.send(c, backlog)
+			return
 		}
+	}
+	basis := s.summaries.Basis(key.Origin)
+	patchable := chain != nil && chain.Patchable() && chain.Basis == basis && sh.declines < hopeless
+	if patchable && chain.Halved() {
+		im.send(&commission{piece: chain.Patch(nil, nil, point{}), basis: basis, most: summary.MostBody, missing: summary.Later, kind: schedule.HazardRows, asked: true}, backlog)
 		return
 	}
 	// The goal's proof carries over: all that was saved before its point is held or offered, unless something has been lost since.
@@ -215,17 +229,22 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 	if s.successionOf(key.Origin).hear(at, true); !s.later(key.Origin, at, s.importPoint(key).Imported) {
 		return
 	}
-	basis := s.summaries.Basis(key.Origin)
-	c := &commission{piece: summary.Piece{At: at}, most: most, missing: summary.All}
+	c := &commission{piece: summary.Piece{At: at, Tiers: summary.All}, most: most, missing: summary.All, kind: schedule.OtherRows}
 	switch {
 	case chain == nil:
 		c.piece.Scope, c.opening, c.brief = summary.Opening(key, held, sh.debt.lacking), true, r.brief
-	case chain.Basis == basis && sh.declines < hopeless:
-		c.piece, c.basis, c.most = chain.Patch(held, sh.debt.lacking, at), basis, summary.MostBody
-		size := frontier.Count(c.piece.Scope.New)
-		if backlog = (schedule.Backlog{All: usualBytes(frontier.Span{Range: frontier.Range{To: uint64(size)}})}); !r.patch && size < ledger.SmallBlock {
+	case patchable:
+		c.piece, c.basis, c.most, c.kind = chain.Patch(held, sh.debt.lacking, at), basis, summary.MostBody, schedule.Patch
+		news := c.piece.Scope.New
+		// After a cut, a patch may be as large as a first summary, so urgent things go first in it too.
+		if frontier.Count(news) >= ledger.SmallBlock || len(news) > 0 && sh.patched.Before(im.flipped) {
+			if c.kind = schedule.HazardRows; chain.Tiers&summary.Urgent != 0 && slices.ContainsFunc(news, func(span frontier.Span) bool { return span.Log.Lane == frontier.Urgent }) {
+				c.piece.Tiers, c.kind = summary.Urgent, schedule.UrgentRows
+			}
+		} else if !r.patch {
 			return
 		}
+		c.missing, backlog = c.piece.Tiers, schedule.Backlog{All: bytesOf(news)}
 	case r.patch:
 		// It comes in one piece, so that the old one stands until then.
 		c.piece.Scope, c.basis = summary.Opening(key, held, sh.debt.lacking), basis
@@ -233,6 +252,9 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 		return
 	}
 	if c.most > 0 && (len(c.piece.Scope.New) > 0 || c.piece.Scope.IsPatch()) {
+		if chain == nil || s.later(key.Origin, at, chain.At) {
+			sh.patched = r.now
+		}
 		im.send(c, backlog)
 	}
 }
@@ -241,8 +263,10 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 func (c *commission) tiersOf(kind schedule.Kind) summary.Tiers {
 	type byKind [schedule.Patch + 1]summary.Tiers
 	switch {
+	case !c.opening && kind == c.kind:
+		return c.piece.Tiers
 	case !c.opening:
-		return byKind{schedule.Patch: summary.All}[kind]
+		return 0
 	case c.brief:
 		return byKind{schedule.UrgentRows: summary.Urgent, schedule.HazardRows: summary.Later}[kind]
 	}
@@ -268,8 +292,12 @@ func (im *importer) decline(c *commission, why error) {
 	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c {
 		im.store.Log.Debug("summary", "partner", im.partner, "partition", c.piece.Scope.Key.Partition, "error", why)
 		im.declined++
-		sh.retryAt = time.Now().Add(afterDecline(sh.declines, why))
-		sh.commission, sh.declines, im.abandoned = nil, sh.declines+1, true
+		sh.commission, im.abandoned = nil, true
+		if until := time.Now().Add(afterDecline(sh.declines, why)); c.opening && c.most < summary.MostBody && errors.Is(why, summary.ErrBulky) {
+			sh.bulkyUntil = until // any tier that has come is still patched
+		} else {
+			sh.retryAt, sh.declines = until, sh.declines+1
+		}
 	}
 }
 

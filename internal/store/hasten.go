@@ -19,7 +19,7 @@ const (
 	// longestHaste is about what a partition's history takes on a link of 1 Mbit/s, and is within a client's patience.
 	longestHaste = 20 * time.Second
 	// hasteLasts leaves the fetch going for whoever asks again.
-	hasteLasts = 5 * time.Minute
+	hasteLasts = time.Minute
 )
 
 // AwaitRecords fetches the records that a summary stands in for, of a thing's partition, ahead of

@@ -84,8 +84,10 @@ func (s *Store) compareSummary(d summary.Due) {
 		s.Log.Warn("leave a summary to the other replicas to compare", "origin", key.Origin, "partition", key.Partition, "error", err)
 		return
 	} else if err != nil {
+		s.Log.Warn("a summary ends unproven", "origin", key.Origin, "partition", key.Partition, "error", err, "hazards", s.summaries.Hazards(d))
 		s.Alarms.Note(alarmSummaryUnproven, "partner "+key.Origin, "The summary of partition %d that %s signed could not be compared with its records: %v. "+
-			"It no longer counts. Unless %s has lost data, review what was decided on its word.", key.Partition, key.Origin, err, key.Origin)
+			"It no longer counts. The stores' logs list the hazards that it told of: have them checked, and reported again. "+
+			"Unless %s has lost data or left, review what was decided on its word.", key.Partition, key.Origin, err, key.Origin)
 		return
 	}
 	if s.activity.compared.Add(1); lie == nil {

@@ -218,8 +218,19 @@ func (s *Store) fillAsks(c *commission) (err error) {
 	defer func() { <-c.asking }()
 	if scope := &c.piece.Scope; !c.asked {
 		c.asked = true
-		scope.Asks, err = s.picture.Partition(scope.Key.Partition).Wanting(scope.Key.Origin)
+		err = s.setAsks(scope, c.most, scope.Key.Origin)
 	}
+	return err
+}
+
+// setAsks gives a scope its asks. They come of every network's rulings and repeats, but for those that withhold theirs from any who may read the request.
+func (s *Store) setAsks(scope *summary.Scope, most int64, readers ...string) error {
+	state := s.Board.State()
+	secret := slices.DeleteFunc(append(slices.Clone(state.Others()), s.home), func(network string) bool {
+		return network == scope.Key.Origin || !slices.ContainsFunc(readers, func(reader string) bool { return reader != network && state.Withholds(network, reader) })
+	})
+	asks, err := s.picture.Partition(scope.Key.Partition).Wanting(scope.Key.Origin, secret...)
+	scope.SetAsks(asks, most)
 	return err
 }
 

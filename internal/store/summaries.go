@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,13 +17,18 @@ import (
 
 func (s *Store) openSummaries() (err error) {
 	s.author = &summary.Author{Picture: s.picture, Signer: s.Identity}
-	s.summaries, err = summary.Open(summary.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen})
+	s.summaries, err = summary.Open(summary.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen, Left: s.hasLeft})
 	return err
 }
 
 func (s *Store) isStolen(origin string, id trust.KeyID) bool {
 	key, _ := s.Board.State().Key(origin, id)
 	return key.Stolen
+}
+
+func (s *Store) hasLeft(origin string) bool {
+	state := s.Board.State()
+	return slices.Contains(state.Others(), origin) && !slices.Contains(state.Partners(), origin)
 }
 
 // lookAt brings a partition's picture up to date with its summaries.

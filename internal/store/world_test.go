@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,8 +36,24 @@ type world struct {
 	net       *memnet.Net
 	between   memnet.Path // the gateways
 	summaries summary.Limits
+	leapt     atomic.Int64 // by every node's clock, in nanoseconds
 	networks  []*network
 	running   sync.WaitGroup
+}
+
+// A leapingClock lets hours pass for the timelines, and none for the timers.
+type leapingClock struct {
+	host.Clock
+	leapt *atomic.Int64
+}
+
+func (c leapingClock) Mono() time.Duration { return c.Clock.Mono() + time.Duration(c.leapt.Load()) }
+func (c leapingClock) Wall() time.Time     { return c.Clock.Wall().Add(time.Duration(c.leapt.Load())) }
+
+// leap moves every clock on, and waits for the nodes to agree on the time again.
+func (w *world) leap(d time.Duration) {
+	w.leapt.Add(int64(d))
+	time.Sleep(30 * time.Second)
 }
 
 type network struct {
@@ -167,7 +184,7 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	h := n.net.Start(m.name, identity.Proof.Peer())
 	c := node.Config{
 		Identity: identity, Documents: documents, Transport: h, Log: slog.New(slog.DiscardHandler),
-		Clock: host.SystemClock(), Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries,
+		Clock: leapingClock{host.SystemClock(), &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries,
 	}
 	if m == n.gateway {
 		c.Listener = h.Listen()

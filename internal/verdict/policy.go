@@ -26,6 +26,8 @@ type Basis struct {
 	Earlier []*treaty.Treaty
 	// Revoked are the sources whose past counts for nothing. A retired source is not among them.
 	Revoked []Source
+	// Withheld are those of them that only their own network knows by name.
+	Withheld []Source
 	// Overdrawn are the networks that have signed more than the others will hold.
 	// Which of their sources are revoked is then unknown, and is not read.
 	Overdrawn []string
@@ -42,6 +44,7 @@ type Policy struct {
 	history  []*treaty.Treaty // Earlier, and then that of terms
 	networks []string         // every network that is or was a member
 	revoked  map[Source]bool
+	shared   *Policy
 }
 
 // NewPolicy returns a policy. It keeps the basis's lists, which must not change.
@@ -66,7 +69,27 @@ func NewPolicy(b Basis) *Policy {
 			p.past = append(p.past, t)
 		}
 	}
+	if p.shared = p; len(b.Withheld) > 0 {
+		b.Revoked, b.Withheld = slices.DeleteFunc(slices.Clone(b.Revoked), func(s Source) bool { return slices.Contains(p.Withheld, s) }), nil
+		p.shared = NewPolicy(b)
+	}
 	return p
+}
+
+// Shared returns the policy as the other networks have it, for whatever they must be able to make again.
+func (p *Policy) Shared() *Policy { return p.shared }
+
+// TreatiesThatWeigh returns how many treaties, from the first, it takes to find every live entry.
+// Each later one weighs reports as one of those does.
+func (p *Policy) TreatiesThatWeigh() (n int) {
+	var known []*terms
+	for place := range p.history {
+		t := p.termsOf(place)
+		if !slices.ContainsFunc(known, func(u *terms) bool { return t.weighsAs(u) && t.Grain == u.Grain }) {
+			known, n = append(known, t), place+1
+		}
+	}
+	return n
 }
 
 // SameButTime reports whether two policies differ at most in their crossings.

@@ -1,6 +1,10 @@
 package verdict
 
-import "slices"
+import (
+	"slices"
+
+	"entente/internal/record"
+)
 
 // A fact may hold a network's row in place of that network's claims.
 
@@ -21,6 +25,20 @@ func (j *Judge) standIn() {
 	}
 }
 
+// An importer ends a row with this answer, to no question, if the treaty in force may weigh entries that the row has left out.
+func isOutdated(c *Claim) bool { return c.Marks.AnswersNames() && c.Ref == "" }
+
+// MarkOutdated returns a row that says so.
+func MarkOutdated(row []Entry) []Entry {
+	if slices.ContainsFunc(row, func(e Entry) bool { return isOutdated(&e.Claim) }) {
+		return row
+	}
+	return append(slices.Clip(row), Entry{Claim: Claim{
+		Teller: row[0].Teller, Stamp: record.Stamp{Era: row[0].Stamp.Era, Earliest: record.NoEarliest, Latest: record.NoLatest},
+		Value: record.Value{Kind: record.Withdrawn}, Reading: record.NoReading, Lineage: Unreadable, Marks: IsEntry | answersNames,
+	}})
+}
+
 // origins returns the networks that have a row.
 func (j *Judge) origins() []string {
 	j.withRows = j.withRows[:0]
@@ -34,12 +52,16 @@ func (j *Judge) origins() []string {
 
 func (j *Judge) hasHazards() bool { return len(j.rule.Hazards) > 0 || j.rule.HazardAt != nil }
 
+// hasCaution reports whether one value of the attribute can be safer to act on than another.
+func (j *Judge) hasCaution() bool { return j.hasHazards() || j.rule.Numeric }
+
 // incomplete reports whether the verdict must wait for more than the fact's rows say.
 func (j *Judge) incomplete(v *Verdict) bool {
-	revokedSince := func(i int32) bool {
-		return j.now.standings[i]&isRevoked != 0 && j.claims[i].Marks&wasRevoked == 0 && j.claims[i].Marks.IsClaim()
+	outdated := func(i int32) bool {
+		c := &j.claims[i]
+		return isOutdated(c) || j.now.standings[i]&isRevoked != 0 && c.Marks&wasRevoked == 0 && c.Marks.IsClaim()
 	}
-	if !v.Hazard && j.hasHazards() && slices.ContainsFunc(j.summarized, revokedSince) {
+	if !v.Hazard && j.hasCaution() && slices.ContainsFunc(j.summarized, outdated) {
 		return true
 	}
 	unknown, repeated := j.unknownNames(), j.now.reasons&ReasonRepeatedHazard != 0

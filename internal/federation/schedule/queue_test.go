@@ -94,3 +94,20 @@ func TestPlaces(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestHastenedHistoryWaitsForTheUrgentTierAndPatches(t *testing.T) {
+	var s Scheduler
+	for p, kind := range []Kind{OtherRows, Records, Patch, UrgentRows} {
+		w := want(record.Partition(p), frontier.Bulk, 1, 10)
+		w.Kind = kind
+		s.Put(w)
+	}
+	s.Place("", &Places{1: Hastened}, nil)
+	var got []Kind
+	for j := s.Take(time.Time{}, Size{1, 1}, free); j != nil; j = s.Take(time.Time{}, Size{1, 1}, free) {
+		got = append(got, j[0].Kind)
+	}
+	if want := []Kind{UrgentRows, Patch, Records, OtherRows}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -12,7 +12,7 @@ import (
 // A Kind says what a want is for.
 type Kind uint8
 
-// The kinds: records, the three tiers of a summary, a piece that brings a summary up to date,
+// The kinds: records, the three tiers of a summary, a small piece that brings a summary up to date,
 // and a part of the table against which records are recoded.
 const (
 	Records Kind = iota
@@ -43,13 +43,13 @@ type rank int
 
 const (
 	urgentNews rank = iota
-	hastened
 	urgentRows
+	patches
+	hastened
 	urgentBacklog
 	otherNews
 	hazardRows
 	otherRows
-	patches
 	tableParts
 	otherBacklog
 	deferredUrgent
@@ -171,6 +171,24 @@ func (s *Scheduler) Backlogs() [record.Partitions]Backlog {
 		}
 	}
 	return all
+}
+
+// Offered returns the bytes of an origin's history that are queued or in flight, by partition.
+func (s *Scheduler) Offered(origin string) (bytes [record.Partitions]int64) {
+	add := func(wants []Want) {
+		for _, w := range wants {
+			if w.Kind == Records && w.Span.Log.Origin == origin && (w.Old || !w.News) {
+				bytes[w.Span.Log.Partition] += min(w.Bytes, 1<<40)
+			}
+		}
+	}
+	for _, l := range s.lines {
+		add(l.wants)
+	}
+	for _, f := range s.flights {
+		add(f.Job)
+	}
+	return bytes
 }
 
 // Rate returns the bytes a second that the links have lately carried at best, and for how long they have been measured.

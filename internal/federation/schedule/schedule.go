@@ -242,7 +242,7 @@ func (s *Scheduler) lastRank() rank {
 
 // launch starts a job of a rank on the first of some links that can take one.
 func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, claim Claim) *Flight {
-	if limits.awaitsTable(r) || limits.AwaitSummary && r > otherRows && r != otherBacklog {
+	if limits.awaitsTable(r) || limits.AwaitSummary && (r == patches || r > otherRows && r != otherBacklog) {
 		return nil
 	}
 	for _, l := range links {

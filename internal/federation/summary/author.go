@@ -25,8 +25,8 @@ type Request struct {
 
 // Check says why a request makes no sense.
 func (r *Request) Check() error {
-	if !slices.Contains([]Tiers{Urgent, Hazards, Rest, Later, All}, r.Tiers) || r.Scope.IsPatch() && (r.Tiers != All || r.Basis == Basis{}) {
-		return errors.New("a piece is of one tier, of the later two or of all, and a patch is of all under a stated basis")
+	if !slices.Contains([]Tiers{Urgent, Hazards, Rest, Later, All}, r.Tiers) || r.Scope.IsPatch() && (r.Tiers == Hazards || r.Tiers == Rest || r.Basis == Basis{}) {
+		return errors.New("a piece is of one tier, of the later two or of all, and a patch has a stated basis and never parts the later two")
 	}
 	return r.Scope.Check()
 }
@@ -51,6 +51,7 @@ type Author struct {
 
 // Make returns a piece, or why it cannot be had from this store.
 func (a *Author) Make(policy *verdict.Policy, req *Request) (Signed, error) {
+	policy = policy.Shared()
 	p := Piece{Scope: req.Scope, Tiers: req.Tiers, Signed: Signed{Basis: format.Basis(policy, req.Scope.Key.Origin), Signer: a.Signer.KeyID()}}
 	if req.Basis != (Basis{}) && req.Basis != p.Signed.Basis {
 		return Signed{}, errors.New("the two networks' policies differ")

@@ -11,8 +11,8 @@ import (
 	"entente/internal/trust"
 )
 
-// A Chain is one summary of one partition: the tiers of its opening scope, in any order,
-// and once it has them all, its patches. It is never changed once built. Nil is the empty chain.
+// A Chain is one summary of one partition: the tiers of its opening scope, in any order, and then the patches
+// of the tiers that it has. A patch of all may come in halves, the urgent first. It is never changed once built. Nil is the empty chain.
 type Chain struct {
 	Opening Scope
 	Tiers   Tiers
@@ -24,13 +24,40 @@ type Chain struct {
 	owed    []frontier.Span // what was lacking of each piece's New when last seen, not joined
 	signers []trust.KeyID
 	links   []link
+	half    *half // if it has only the urgent half of its last patch
+}
+
+// A half is a patch that the later tiers have yet to get, and how far those have come without it.
+type half struct {
+	scope Scope
+	cut   frontier.Frontier
+	at    watermark.Point
 }
 
 // A link is one piece of a chain, on disk.
 type link struct {
 	place place
 	tiers Tiers
+	patch bool
+	basis Basis
 	state digest // of the chain, with this piece
+}
+
+// Patched reports whether the chain has a patch. It can then get no more tiers.
+func (c *Chain) Patched() bool { return c.links[len(c.links)-1].patch }
+
+// Patchable reports whether a patch could be of just the chain's tiers. A new report may move a thing between the later two.
+func (c *Chain) Patchable() bool { return c.Tiers&Later == 0 || c.Tiers&Later == Later }
+
+// Halved reports whether the chain has only the urgent half of its last patch.
+func (c *Chain) Halved() bool { return c.half != nil }
+
+// reach returns the cut and the point that all of its tiers have come to.
+func (c *Chain) reach() (frontier.Frontier, watermark.Point) {
+	if c.half != nil {
+		return c.half.cut, c.half.at
+	}
+	return c.cut, c.At
 }
 
 func (c *Chain) state() digest { return c.links[len(c.links)-1].state }
@@ -49,16 +76,22 @@ func (c *Chain) with(p *Piece, at place) *Chain {
 	case c == nil:
 		return nil
 	case p.Scope.IsPatch():
-		if p.Follows != c.state() || p.Signed.Basis != c.Basis {
+		if !c.takes(p) {
 			return nil
 		}
-		next = *c
+		if next = *c; c.half != nil {
+			next.half = nil
+			break
+		}
+		if p.Tiers != c.Tiers {
+			next.half = &half{p.Scope, c.cut, c.At}
+		}
 		next.At, next.cut, next.owed = p.At, p.Scope.Cut(), slices.Concat(c.owed, p.Scope.New)
 	case digestOf(p.Scope) != digestOf(c.Opening) || p.Tiers == All && p.Signed.Basis != c.Basis:
 		return nil
 	case c.Tiers&p.Tiers == p.Tiers:
 		return c
-	case p.Tiers == All:
+	case p.Tiers == All || c.Patched():
 		return nil
 	default:
 		if next = *c; p.Signed.Basis != c.Basis {
@@ -68,21 +101,47 @@ func (c *Chain) with(p *Piece, at place) *Chain {
 	next.Tiers |= p.Tiers
 	state := digestOf(next.Opening, next.Tiers, next.Basis)
 	if p.Scope.IsPatch() {
-		state = digestOf(p.Follows, p.Scope)
+		if state = digestOf(p.Follows, p.Scope); p.Tiers != All {
+			state = digestOf(state, p.Tiers)
+		}
 	}
-	next.links = append(slices.Clip(next.links), link{at, p.Tiers, state})
+	next.links = append(slices.Clip(next.links), link{at, p.Tiers, p.Scope.IsPatch(), p.Signed.Basis, state})
 	if !slices.Contains(next.signers, p.Signed.Signer) {
 		next.signers = append(slices.Clip(next.signers), p.Signed.Signer)
 	}
 	return &next
 }
 
-// Patch returns a piece, with nothing signed yet, that would extend a whole chain to
-// all that is held or offered. Those have everything saved before a point.
+// takes reports whether a patch is one that the chain can have next.
+func (c *Chain) takes(p *Piece) bool {
+	switch {
+	case p.Follows != c.state() || p.Signed.Basis != c.Basis:
+		return false
+	case c.half != nil:
+		return p.Tiers == Later && digestOf(p.Scope) == digestOf(c.half.scope)
+	}
+	return p.Tiers == c.Tiers || p.Tiers == Urgent && c.Tiers == All
+}
+
+// extended is with for several pieces.
+func (c *Chain) extended(pieces []*Piece, places []place) *Chain {
+	for i, p := range pieces {
+		if c = c.with(p, places[i]); c == nil {
+			break
+		}
+	}
+	return c
+}
+
+// Patch returns a piece, with nothing signed yet, that would extend a patchable chain to all that is held or offered.
+// Those have everything saved before a point. A halved chain gets its other half instead, with the asks of the first.
 func (c *Chain) Patch(held frontier.Frontier, offered []frontier.Span, at watermark.Point) Piece {
+	if c.half != nil {
+		return Piece{Scope: c.half.scope, Tiers: Later, At: c.At, Follows: c.state()}
+	}
 	base := frontier.Of(c.Opening.Base)
 	scope := Scope{Key: c.Opening.Key, Base: c.Opening.Base, Earlier: c.cut.Minus(base), New: frontier.Of(held.Spans(), offered).Minus(c.cut)}
-	return Piece{Scope: scope, Tiers: All, At: at, Follows: c.state()}
+	return Piece{Scope: scope, Tiers: c.Tiers, At: at, Follows: c.state()}
 }
 
 // Owed returns spans that end wherever one of the chain's pieces does, among the records that are still to come.
@@ -119,6 +178,7 @@ func (t Tip) beats(u Tip, current Basis, later func(a, b watermark.Point) bool) 
 		return 0
 	}
 	return cmp.Or(
+		cmp.Compare(t.Tiers&Urgent, u.Tiers&Urgent),
 		cmp.Compare(bits.OnesCount8(uint8(t.Tiers)), bits.OnesCount8(uint8(u.Tiers))),
 		count(t.Basis == current)-count(u.Basis == current),
 		count(later(t.At, u.At))-count(later(u.At, t.At)),

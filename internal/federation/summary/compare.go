@@ -11,6 +11,7 @@ import (
 	format "entente/internal/format/summary"
 	"entente/internal/model/watermark"
 	"entente/internal/storage/picture"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -29,7 +30,7 @@ func (h *Holder) InUse(key Key) bool {
 	return s != nil && (s.chain.Load() != nil || s.waiting.Load() > 0)
 }
 
-// Due returns the chains whose records have all come, or never will: an import point has long been past theirs.
+// Due returns the chains whose records have all come, or never will: their origin has left, or an import point has long been past theirs.
 func (h *Holder) Due(imported func(Key) watermark.Point) (ready []Due) {
 	const patience = 10 * time.Minute
 	for key, s := range h.slots {
@@ -39,7 +40,9 @@ func (h *Holder) Due(imported func(Key) watermark.Point) (ready []Due) {
 		point, release := imported(key), s.take()
 		for i, d := range s.due {
 			d.Lost = len(d.cut.Minus(h.Logs.Frontier(key.Partition))) > 0
-			if d.Lost && (s.chain.Load() != nil || h.Later(key.Origin, d.At, point)) {
+			if h.Left(key.Origin) {
+				ready = append(ready, d)
+			} else if d.Lost && (s.chain.Load() != nil || h.Later(key.Origin, d.At, point)) {
 				s.due[i].since = time.Now()
 			} else if !d.Lost || time.Since(d.since) > patience {
 				ready = append(ready, d)
@@ -183,4 +186,30 @@ func (h *Holder) compare(again *remaker, d Due, p *Piece, f *fit) ([]format.Diff
 		return nil, err
 	}
 	return h.unexplained(said, recorded, f)
+}
+
+// Hazards returns the facts on which some piece of a chain has a hazard, as far as the pieces can be read.
+func (h *Holder) Hazards(d Due) (facts []string) {
+	policy := h.Policy()
+	for _, l := range d.links {
+		p, err := h.files.read(l.place)
+		if err != nil {
+			continue
+		}
+		rows, err := p.Rows()
+		if err != nil {
+			continue
+		}
+		reader := rows.Read()
+		for t := reader.Next(); t != nil; t = reader.Next() {
+			for _, row := range t.Rows {
+				rule := policy.Rule(t.Name, row.Attribute)
+				if slices.ContainsFunc(row.Entries, func(e verdict.Entry) bool { return rule.Sense(e.Value) == treaty.Hazard }) {
+					facts = append(facts, t.Name+" "+row.Attribute)
+				}
+			}
+		}
+	}
+	slices.Sort(facts)
+	return slices.Compact(facts)
 }

@@ -25,6 +25,8 @@ type Config struct {
 	// Later reports whether one of an origin's points should replace another. It may guess.
 	Later  func(origin string, a, b watermark.Point) bool
 	Stolen func(origin string, key trust.KeyID) bool
+	// Left reports whether an origin is a member no longer.
+	Left func(origin string) bool
 }
 
 // A Holder is one replica's summaries of other networks. It is safe for concurrent use.
@@ -41,17 +43,22 @@ type Holder struct {
 type basisUnder struct {
 	policy *verdict.Policy
 	basis  Basis
+	// suffices says whether rows of some basis have every entry that the policy would weigh.
+	suffices func(Basis) bool
 }
 
 // Open finds the summaries that stood when the store last ran. They stand again when first looked at.
+//
+// A file outlasts the chains that have ended, while any other in it stands. Only pieces that changed the
+// standing chain were written, so of a partition's chains the one that was last written to is the one that stood.
 func Open(c Config) (*Holder, error) {
 	h := &Holder{Config: c, files: files{disk: c.Disk, live: map[string]int64{}}}
-	// A chain that was copied from a peer lies together, and may beat the one before only when whole.
+	chains := map[Key][]*Chain{} // in the order of their last pieces
 	var run []*Piece
 	var places []place
 	flush := func() {
 		if len(run) > 0 {
-			h.add(run, places)
+			chains[run[0].Scope.Key] = reload(chains[run[0].Scope.Key], run, places)
 		}
 		run, places = nil, nil
 	}
@@ -67,10 +74,28 @@ func Open(c Config) (*Holder, error) {
 		run, places = append(run, p), append(places, at)
 	})
 	flush()
+	for key, all := range chains {
+		for _, c := range all {
+			h.install(h.slotFor(key), c, true)
+		}
+	}
 	for _, f := range loaded {
 		h.files.use(f, -1)
 	}
 	return h, err
+}
+
+// reload gives some pieces that were written together to the last chain that they extend, or else to a new one. That goes last.
+func reload(chains []*Chain, pieces []*Piece, places []place) []*Chain {
+	for i, c := range slices.Backward(chains) {
+		if next := c.extended(pieces, places); next != nil {
+			return append(slices.Delete(chains, i, i+1), next)
+		}
+	}
+	if next := (*Chain)(nil).extended(pieces, places); next != nil {
+		return append(chains, next)
+	}
+	return chains
 }
 
 // Basis returns that of an origin's rows under the policy in force.
@@ -81,7 +106,7 @@ func (h *Holder) basis(origin string) basisUnder {
 	if known, ok := h.bases.Load(origin); ok && known.(basisUnder).policy == policy {
 		return known.(basisUnder)
 	}
-	now := basisUnder{policy, format.Basis(policy, origin)}
+	now := basisUnder{policy, format.Basis(policy, origin), format.Suffices(policy)}
 	h.bases.Store(origin, now)
 	return now
 }
@@ -167,18 +192,10 @@ func (h *Holder) Keep(pieces []*Piece) error {
 
 // next returns what some pieces make of a chain, and whether that is another one altogether.
 func (h *Holder) next(old *Chain, pieces []*Piece, places []place) (_ *Chain, rival bool) {
-	extend := func(c *Chain) *Chain {
-		for i, p := range pieces {
-			if c = c.with(p, places[i]); c == nil {
-				break
-			}
-		}
-		return c
-	}
-	if next := extend(old); next != nil {
+	if next := old.extended(pieces, places); next != nil {
 		return next, false
 	}
-	if next := extend(nil); next != nil && h.beats(next.Tip(), old) {
+	if next := (*Chain)(nil).extended(pieces, places); next != nil && h.beats(next.Tip(), old) {
 		return next, true
 	}
 	return old, false
@@ -189,8 +206,8 @@ func (h *Holder) beats(t Tip, old *Chain) bool {
 	return old == nil || t.beats(old.Tip(), h.Basis(origin), func(a, b watermark.Point) bool { return h.Later(origin, a, b) })
 }
 
-func (h *Holder) add(pieces []*Piece, places []place) {
-	key := pieces[0].Scope.Key
+// slotFor is slot for an origin that may be sending its first.
+func (h *Holder) slotFor(key Key) *slot {
 	if h.slot(key) == nil {
 		all := new([record.Partitions]slot)
 		for p := range all {
@@ -198,23 +215,30 @@ func (h *Holder) add(pieces []*Piece, places []place) {
 		}
 		h.origins.LoadOrStore(key.Origin, all)
 	}
-	s := h.slot(key)
+	return h.slot(key)
+}
+
+func (h *Holder) add(pieces []*Piece, places []place) {
+	s := h.slotFor(pieces[0].Scope.Key)
 	defer s.take()()
 	old := s.chain.Load()
-	next, rival := h.next(old, pieces, places)
-	if next == old {
-		return
+	if next, rival := h.next(old, pieces, places); next != old {
+		h.install(s, next, rival)
 	}
+}
+
+// install gives a slot a chain that extends its own, or a rival. The caller has the turn, or is alone.
+func (h *Holder) install(s *slot, next *Chain, rival bool) {
 	had := 0
 	if rival {
 		h.setAside(s)
-	} else if old != nil {
+	} else if old := s.chain.Load(); old != nil {
 		had = len(old.links)
 	}
 	for _, l := range next.links[had:] {
 		h.files.use(l.place.file, 1)
 	}
-	next.owed = h.Logs.Frontier(key.Partition).Lacks(next.owed...)
+	next.owed = h.Logs.Frontier(next.Opening.Key.Partition).Lacks(next.owed...)
 	s.chain.Store(next)
 }
 

@@ -109,6 +109,7 @@ type replica struct {
 	policy *verdict.Policy
 	known  Standing
 	stolen bool
+	left   bool
 }
 
 func newReplica(t *testing.T) *replica {
@@ -130,6 +131,7 @@ func (r *replica) start() {
 		Policy: func() *verdict.Policy { return r.policy },
 		Later:  func(_ string, a, b watermark.Point) bool { return a.MS > b.MS },
 		Stolen: func(string, trust.KeyID) bool { return r.stolen },
+		Left:   func(string) bool { return r.left },
 	})
 	r.must(err)
 }

@@ -18,10 +18,10 @@ func (h *Holder) Lend(req *Request) (_ *Signed, coming bool) {
 	if c == nil || req.Tiers == All || digestOf(c.Opening) != digestOf(req.Scope) {
 		return nil, false
 	}
-	if i := slices.IndexFunc(c.links, func(l link) bool { return l.tiers == req.Tiers }); i >= 0 {
+	if i := slices.IndexFunc(c.links, func(l link) bool { return l.tiers == req.Tiers && !l.patch }); i >= 0 {
 		if p, err := h.files.read(c.links[i].place); err == nil {
 			return &p.Signed, false
 		}
 	}
-	return nil, c.Tiers&req.Tiers == 0
+	return nil, c.Tiers&req.Tiers == 0 && !c.Patched()
 }

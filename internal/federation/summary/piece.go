@@ -83,15 +83,37 @@ func Opening(key Key, held frontier.Frontier, offered []frontier.Span) Scope {
 	return Scope{Key: key, New: cut.Spans()}
 }
 
+// SetAsks gives the scope those of some asks that are worth sending, for a piece of at most so many bytes.
+//
+// The asks of an opening are guesses, since the importer cannot know which things will have a row, and they cross with each
+// tier before any of it comes. So they are kept light. A fact that needs an answer is queued until a patch has asked.
+func (s *Scope) SetAsks(asks []format.Ask, most int64) {
+	const leastRoom, share = 512, 200
+	if s.Asks = asks[:min(len(asks), mostAsks)]; s.IsPatch() {
+		return
+	}
+	heavy := func() bool { return int64(len(wire.MustMarshal(s.Asks))) > max(leastRoom, most/share) }
+	if !heavy() {
+		return
+	}
+	s.Asks = slices.DeleteFunc(s.Asks, func(a format.Ask) bool {
+		return !slices.ContainsFunc(a.Facts, func(q format.Question) bool { return len(q.Names) > 0 })
+	})
+	if len(s.Asks) == 0 || heavy() {
+		s.Asks = nil
+	}
+}
+
 // IsPatch reports whether the scope extends a chain.
 func (s *Scope) IsPatch() bool { return len(s.Earlier) > 0 }
 
 // Cut returns all the records that the scope's rows reflect.
 func (s *Scope) Cut() frontier.Frontier { return frontier.Of(s.Base, s.Earlier, s.New) }
 
+const mostSpans, mostAsks = 1 << 12, 1 << 14
+
 // Check says why a scope that another network has sent makes no sense.
 func (s *Scope) Check() error {
-	const mostSpans, mostAsks = 1 << 12, 1 << 14
 	all := slices.Concat(s.Base, s.Earlier, s.New)
 	if len(all) > mostSpans || len(s.Asks) > mostAsks {
 		return fmt.Errorf("a summary has at most %d spans and %d asks", mostSpans, mostAsks)

@@ -21,6 +21,7 @@ type standing struct {
 
 	inPicture bool
 	began     watermark.Point   // the import point when it first stood
+	outdated  bool              // its rows are marked as made under a treaty that set more aside
 	links     int               // of the chain, that have been stood in
 	beside    frontier.Frontier // the chain's cut, and what has been put beside it
 	policy    *verdict.Policy   // one under which the chain was made, if any has been in force here
@@ -83,6 +84,9 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	if s.links == 0 {
 		s.began = floor()
 	}
+	if outdated := slices.ContainsFunc(c.links, func(l link) bool { return !now.suffices(l.basis) }); outdated != s.outdated {
+		s.outdated, s.links = outdated, 0
+	}
 	pointless := c.At == watermark.Point{}
 	passed := pointless && floor() != s.began || !pointless && !h.Later(key.Origin, c.At, floor())
 	switch {
@@ -90,8 +94,8 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 		if st.Losses == s.losses && h.Later(key.Origin, c.At, s.reached) {
 			s.reached = c.At
 		}
-	// An origin that has lost records will never send all of the cut.
-	case stolen || passed || h.stand(key, s, c, held) != nil:
+	// An origin that has lost records, or has left, will never send all of the cut.
+	case stolen || passed || h.Left(key.Origin) || h.stand(key, s, c, held) != nil:
 		s.turns++
 	default:
 		p := watermark.Imported(floor())
@@ -99,7 +103,7 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 			p = watermark.Picture{}
 		} else if len(held.Lacks(c.Opening.Base...)) == 0 && c.Tiers&Urgent != 0 {
 			if p.Urgent = c.At; c.Tiers == All {
-				p.All = c.At
+				_, p.All = c.reach()
 			}
 		}
 		p.Summary, p.ToCome = true, int64(frontier.Count(lacking))
@@ -126,7 +130,7 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 	}
 	anew := s.links < len(c.links)
 	if anew {
-		s.beside = c.cut
+		s.beside, _ = c.reach()
 	}
 	spans := held.Minus(s.beside)
 	if !anew && len(spans) == 0 {
@@ -144,6 +148,9 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 		p, err := h.files.read(c.links[s.links].place)
 		if err == nil {
 			rows, err = p.Rows()
+		}
+		if err == nil && s.outdated {
+			rows = rows.Outdated()
 		}
 		if err == nil {
 			err = part.StandIn(key.Origin, rows, beside, true)

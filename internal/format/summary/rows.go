@@ -18,6 +18,7 @@ type Rows struct {
 	origin    string
 	partition record.Partition
 	data      []byte
+	outdated  bool
 }
 
 // Open returns the rows of a body, which must never change. It reads only the format.
@@ -25,8 +26,14 @@ func Open(origin string, partition record.Partition, data []byte) (*Rows, error)
 	if len(data) == 0 || data[0] != Format {
 		return nil, fmt.Errorf("%w: it is not in format %d", ErrMalformed, Format)
 	}
-	return &Rows{origin, partition, data}, nil
+	return &Rows{origin: origin, partition: partition, data: data}, nil
 }
+
+// Outdated returns the same rows, as those of a basis that no longer Suffices.
+func (r *Rows) Outdated() *Rows { return &Rows{r.origin, r.partition, r.data, true} }
+
+// IsOutdated reports whether they come from Outdated.
+func (r *Rows) IsOutdated() bool { return r.outdated }
 
 // Size returns the bytes of the body.
 func (r *Rows) Size() int { return len(r.data) }

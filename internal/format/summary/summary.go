@@ -78,19 +78,34 @@ type Question struct {
 	verdict.Question
 }
 
-// Basis stands for all of a policy that an origin's rows depend on. It is the same in every
-// network that holds the same treaties and the same documents of that origin.
-func Basis(p *verdict.Policy, origin string) [16]byte {
+// Basis stands for all of a policy that an origin's rows depend on. It is the same in every network
+// that holds the same treaties and the same shared documents of that origin. Its first half stands for the treaties alone.
+func Basis(p *verdict.Policy, origin string) (basis [16]byte) {
 	var revoked []string
 	overdrawn := slices.Contains(p.Overdrawn, origin)
-	for _, s := range p.Revoked {
+	for _, s := range p.Shared().Revoked {
 		if s.Network == origin && !overdrawn {
 			revoked = append(revoked, s.Name)
 		}
 	}
 	slices.Sort(revoked)
-	sum := sha256.Sum256(wire.MustMarshal([]any{
-		Format, verdict.RuleVersion, origin, append(slices.Clip(p.Earlier), p.Treaty), slices.Compact(revoked), overdrawn, p.Order.HomeDigest(origin),
-	}))
-	return [16]byte(sum[:])
+	treaties := halfOf(append(slices.Clip(p.Earlier), p.Treaty))
+	rest := halfOf([]any{Format, verdict.RuleVersion, origin, slices.Compact(revoked), overdrawn, p.Order.HomeDigest(origin)})
+	return [16]byte(append(treaties[:], rest[:]...))
+}
+
+func halfOf(v any) [8]byte {
+	sum := sha256.Sum256(wire.MustMarshal(v))
+	return [8]byte(sum[:])
+}
+
+// Suffices returns the test of whether rows of some basis have every entry that a policy would weigh.
+// One that names no treaties of the policy's is taken for the first treaty's.
+func Suffices(p *verdict.Policy) func(basis [16]byte) bool {
+	all, needed := append(slices.Clip(p.Earlier), p.Treaty), p.TreatiesThatWeigh()
+	enough := map[[8]byte]bool{}
+	for n := needed; n <= len(all); n++ {
+		enough[halfOf(all[:n])] = true
+	}
+	return func(basis [16]byte) bool { return needed == 1 || enough[[8]byte(basis[:])] }
 }

@@ -196,10 +196,10 @@ func (m *maker) row(q verdict.Question) verdict.Row {
 }
 
 // placing returns those of an origin's sightings that can place a thing, whatever other
-// networks say, and whether any could.
+// networks say, and whether there are any at all. Mere withdrawals take back what the importer holds.
 func placing(policy *verdict.Policy, sightings []run.Sighting) (kept []summary.Sighting, placed bool) {
 	if !slices.ContainsFunc(sightings, func(s run.Sighting) bool { return s.Known() || s.Lineage == verdict.Bulletin }) {
-		return nil, false
+		return nil, len(sightings) > 0
 	}
 	bids := bidsOf(policy, sightings)
 	stands := standsAmong(policy, bids)

@@ -20,6 +20,7 @@ type rowWriter struct {
 	claims        []run.Claim
 	entries       []verdict.Entry
 	buf           []byte
+	outdated      bool // the body is
 }
 
 func (w *rowWriter) take(reader *summary.Reader) error {
@@ -39,6 +40,9 @@ func (w *rowWriter) take(reader *summary.Reader) error {
 			entries, err := row.Apply(w.entries)
 			if err != nil {
 				return errors.Join(w.held.Err(), fmt.Errorf("%.80q of %.80q: %w", key.Attribute, key.Thing, err))
+			}
+			if w.outdated {
+				entries = verdict.MarkOutdated(entries)
 			}
 			w.Entries(entries)
 			w.End(key, summary.Label(entries))

@@ -158,13 +158,15 @@ func (p *partition) joinBeside(held []byte, records []record.Record) []byte {
 // The newest are taken into it while they are small or no larger, so that patches leave few.
 func (p *partition) withRows(origin string, held []*layer, rows *summary.Rows) (_ *layer, from int, _ error) {
 	from, size := len(held), 0
-	if l := p.expected(origin, rows); l != nil {
-		return l, from, nil
+	if !rows.IsOutdated() {
+		if l := p.expected(origin, rows); l != nil {
+			return l, from, nil
+		}
 	}
 	for from > 0 && held[from-1].Size() <= max(size, p.picture.SmallRun) {
 		from, size = from-1, size+held[from-1].Size()
 	}
-	w := rowWriter{Writer: writers.Take(), held: scans(runsOf(held))}
+	w := rowWriter{Writer: writers.Take(), held: scans(runsOf(held)), outdated: rows.IsOutdated()}
 	defer writers.GiveBack(w.Writer)
 	w.covered = w.held[from:]
 	err := w.take(rows.Read())

@@ -298,3 +298,24 @@ func TestAFilterFindsAnAuthorityThatARowLeavesOut(t *testing.T) {
 		t.Errorf("%+v", v)
 	}
 }
+
+func TestASummaryTakesBackAPlaceThatIsHeld(t *testing.T) {
+	crew := tellerOf(1, 1, 3)
+	records := []record.Record{report(crew, 1, 0, "closed"), report(crew, 2, 60, "")}
+	records[0].Extra, records[1].Value = &record.Extra{Location: `{"type":"Point","coordinates":[7,50]}`}, record.Value{Kind: record.Withdrawn}
+	p := filled(policyWith(t, "v1", inStep()), records[0])
+	summarize(t, p, summary.All, nil, records, nil)
+	sameGists(t, "on the summary", p, records)
+}
+
+func TestNoAskComesOfASecretNetwork(t *testing.T) {
+	ruling := report(tellerOf(0, 2, 4), 1, 11, "open")
+	ruling.Extra = &record.Extra{Ruling: record.NewTimedRuling([]record.ID{{1}}, 0)}
+	p := filled(policyWith(t, "v1", inStep()), ruling)
+	for range 2 { // before there is a row, and with one
+		if asks, err := p.Wanting(partner, ruling.Teller.Network); err != nil || len(asks) > 0 || len(wanting(t, p)) != 1 {
+			t.Errorf("it asks %+v: %v", asks, err)
+		}
+		summarize(t, p, summary.All, nil, []record.Record{report(tellerOf(1, 7, 3), 4, 10, "closed")}, nil)
+	}
+}

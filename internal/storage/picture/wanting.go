@@ -11,8 +11,9 @@ import (
 
 // Wanting returns what must be asked of an origin, in order of thing, because rulings and repeats that
 // are held here may name its claims. Before it has any rows, that takes a pass through the other claims.
-func (p *Partition) Wanting(origin string) ([]summary.Ask, error) {
-	a := asker{bench: takeBench(), policy: p.Policy(), origin: origin}
+// No question comes of the claims of some networks, which are not for the origin to know.
+func (p *Partition) Wanting(origin string, secret ...string) ([]summary.Ask, error) {
+	a := asker{bench: takeBench(), policy: p.Policy(), origin: origin, secret: secret}
 	defer benches.GiveBack(a.bench)
 	held := p.overlaysOf(origin, standsIn)
 	if release(held); len(held) > 0 {
@@ -37,6 +38,7 @@ type asker struct {
 	*bench
 	policy *verdict.Policy
 	origin string
+	secret []string
 	asks   []summary.Ask
 }
 
@@ -56,7 +58,12 @@ func (a *asker) ask() {
 	if !slices.ContainsFunc(a.entry.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling || c.Lineage == verdict.Repeat }) {
 		return
 	}
-	a.keepShareable() // a question tells the origin what has been said here
+	// A question tells the origin what has been said here.
+	a.keepShareable()
+	a.entry.Claims = slices.DeleteFunc(a.entry.Claims, func(c run.Claim) bool { return slices.Contains(a.secret, c.Teller.Network) })
+	if len(a.entry.Claims) == 0 {
+		return
+	}
 	key := a.entry.Key
 	q := a.judge.Ask(a.policy, key.Thing, key.Attribute, a.lay(), a.idOf, a.origin)
 	if q.Empty() {

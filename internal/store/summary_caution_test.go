@@ -1,0 +1,283 @@
+package store_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/memnet"
+	"entente/internal/record"
+	"entente/internal/treaty"
+	"entente/internal/trust"
+)
+
+// summarised has a partner report during a cut, and returns once a summary stands for that, whose history is kept back.
+func (w *world) summarised(report func(origin, n *network)) (origin, n *network) {
+	w.lingering(10 * time.Minute)
+	n, origin = w.pair(3)
+	w.await(time.Minute, n.imported(origin, time.Time{}))
+	w.cut(origin, n, memnet.Reset)
+	report(origin, n)
+	time.Sleep(10 * time.Second)
+	w.cut(origin, n, memnet.Whole)
+	w.await(20*time.Second, n.reflects(origin, origin.now()))
+	return origin, n
+}
+
+// reflects is a check that a summary has brought the picture past a time.
+func (n *network) reflects(origin *network, after time.Time) func() error {
+	return func() error {
+		if point := n.status().Imports[origin.name]; !point.Summary || point.PictureAsOf == nil || !point.PictureAsOf.After(after) {
+			return fmt.Errorf("it is at %+v, and not past %v by a summary", point, after)
+		}
+		return nil
+	}
+}
+
+func (n *network) officer() *client.Client {
+	return n.client(n.enrol(client.Enrolment{Name: "chief", Authority: "roads", Level: treaty.ExampleLevel(n.name, 4), Role: trust.RoleOfficer}), n.stores...)
+}
+
+// reopened has a closure that a report of 15 minutes later sets aside.
+func reopened(origin, _ *network) {
+	origin.save(origin.report("inspector", 3, "bridge/1", "closed"))
+	origin.leap(15 * time.Minute)
+	origin.save(origin.report("crew", 3, "bridge/1", "open"))
+}
+
+// withLongerWindow returns the next treaty, under which that closure still holds.
+func (n *network) withLongerWindow() []byte {
+	text, err := n.operator.Draft()
+	n.must(err)
+	return bytes.ReplaceAll(text, []byte(`window = "10m"`), []byte(`window = "1h"`))
+}
+
+func TestAStricterTreatyQueuesWhatASummaryShowsClear(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.summarised(reopened)
+		w.cut(origin, n, memnet.Reset)
+		w.agree(nil, n, origin)
+		time.Sleep(5 * time.Second)
+		if f := n.fact("bridge/1"); !f.Clear || !f.FromSummary {
+			w.Fatalf("under a treaty that weighs alike: %s", f.Sentence)
+		}
+		w.agree(n.withLongerWindow(), n, origin)
+		queued := func(when string) {
+			time.Sleep(5 * time.Second)
+			queue, err := n.api().Contested(w.Context())
+			if w.must(err); n.fact("bridge/1").Clear || len(queue.Facts) != 1 || !origin.fact("bridge/1").Hazard {
+				w.Errorf("%s, %d facts are queued: %s", when, len(queue.Facts), n.fact("bridge/1").Sentence)
+			}
+		}
+		queued("under the stricter treaty")
+		n.halt()
+		n.start()
+		queued("after a restart")
+		w.cut(origin, n, memnet.Whole)
+		w.await(30*time.Second, n.reflects(origin, origin.now()))
+		if f := n.fact("bridge/1"); !f.Hazard || slices.Contains(f.Reasons, "incomplete-summary") {
+			w.Errorf("on the new summary: %s", f.Sentence)
+		}
+	})
+}
+
+func TestAPreviewWaitsForWhatASummaryLeavesOut(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.summarised(reopened)
+		if p, err := n.api().Preview(w.Context(), n.withLongerWindow()); !hasStatus(err, http.StatusConflict) {
+			w.Errorf("%+v, %v", p, err)
+		}
+		alike, err := n.operator.Draft()
+		w.must(err)
+		p, err := n.api().Preview(w.Context(), alike)
+		if w.must(err); p.Examined != 1 || p.Imports[origin.name].PictureAsOf != nil {
+			w.Errorf("%+v", p)
+		}
+	})
+}
+
+func TestADryRunWeighsASummary(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var officer *client.Client
+		origin, n := w.summarised(func(origin, n *network) {
+			origin.save(origin.report("crew", 3, "bridge/1", "open"))
+			n.save(n.report("passer-by", 0, "bridge/1", "open"))
+			officer = n.officer()
+			_, err := officer.Rule(w.Context(), client.Decision{Thing: "bridge/1", Attribute: "status", Value: new(client.Text("restricted")), Reason: "scour"})
+			w.must(err)
+			origin.save(origin.report("crew", 3, "bridge/1", "closed"))
+		})
+		w.cut(origin, n, memnet.Reset)
+		time.Sleep(10 * time.Second)
+		d := client.Decision{Thing: "bridge/1", Attribute: "status", Withdrawn: true, Reason: "tidying up", Seen: n.fact("bridge/1").InputsDigest, DryRun: true}
+		tried, err := officer.Rule(w.Context(), d)
+		w.must(err)
+		d.DryRun = false
+		made, err := officer.Rule(w.Context(), d)
+		if w.must(err); !tried.Hazard || tried.Sentence != made.Sentence {
+			w.Errorf("the dry run said: %s It became: %s", tried.Sentence, made.Sentence)
+		}
+	})
+}
+
+func TestARevocationThatNamesNobodySpoilsNoSummary(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.summarised(func(origin, _ *network) {
+			origin.enrol(origin.source("spare-tablet"))
+			_, err := origin.api().RevokeAs(w.Context(), client.Revocation{Name: "spare-tablet"})
+			w.must(err)
+			origin.save(origin.report("crew", 3, "bridge/1", "closed"))
+		})
+		if n.state().SourceRevoked(origin.name, "spare-tablet") || !origin.state().SourceRevoked(origin.name, "spare-tablet") {
+			w.Fatal("the name is not one that only its own network knows")
+		}
+		origin.save(origin.report("crew", 3, "bridge/1", "open"))
+		w.await(20*time.Second, n.pictured(origin))
+	})
+}
+
+func TestASummaryEndsWhenItsOriginLeaves(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lingering(10 * time.Minute)
+		a, b, leaver := w.triangle()
+		w.cut(a, leaver, memnet.Reset)
+		w.cut(b, leaver, memnet.Reset)
+		w.cut(a, b, memnet.Reset)
+		leaver.save(leaver.report("crew", 3, "bridge/1", "closed"))
+		time.Sleep(10 * time.Second)
+		w.cut(a, leaver, memnet.Whole)
+		w.await(20*time.Second, a.reflects(leaver, leaver.now()))
+		w.cut(a, leaver, memnet.Reset)
+		w.agree(a.without(leaver), a, b, leaver)
+		w.cut(a, b, memnet.Whole)
+		w.await(2*time.Minute, a.raised("summary_unproven", true))
+		w.await(time.Minute, onePicture(a, b))
+	})
+}
+
+// noted returns reports with notes that do not pack.
+func (n *network) noted(count, bytes int, thing, value string) (records []record.Record) {
+	for range count {
+		r := n.report("crew", 3, thing, value)
+		for r.Extra = new(record.Extra); len(r.Extra.Note) < bytes; {
+			r.Extra.Note += rand.Text()
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+// described returns reports on a thing, of which a summary could leave out nothing.
+func (n *network) described(count int, thing string) []record.Record {
+	records := n.noted(count, 1000, thing, "")
+	for i := range records {
+		r := &records[i]
+		r.Attribute, r.Value, r.Extra = fmt.Sprint("gauge-", r.Seq), record.TextValue(r.Extra.Note), nil
+	}
+	return records
+}
+
+// besides returns a thing of some kind that is in another's partition.
+func besides(thing, kind string) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(kind, "/", i); record.PartitionOf(name) == record.PartitionOf(thing) {
+			return name
+		}
+	}
+}
+
+func (n *network) settles(thing, value string) func() error {
+	return func() error {
+		f, err := n.api().Fact(n.Context(), thing, "status")
+		if err == nil && (f.Value.Text != value || f.Rank > 0) {
+			return fmt.Errorf("%s: %s", thing, f.Sentence)
+		}
+		return err
+	}
+}
+
+func TestTheUrgentTierIsPatchedWhenItStandsAlone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true}
+		origin, n := w.apart(1, 0)
+		origin.save(origin.noted(20, 4000, "bridge/1", "closed")...)
+		origin.save(origin.described(2500, besides("bridge/1", "road"))...)
+		time.Sleep(10 * time.Second)
+		w.cut(origin, n, memnet.Whole)
+		w.await(30*time.Second, n.settles("bridge/1", "closed"))
+		time.Sleep(10 * time.Second)
+		origin.save(origin.report("crew", 3, "bridge/1", "open"))
+		w.await(40*time.Second, n.settles("bridge/1", "open"))
+		if f := n.fact("bridge/1"); !f.FromSummary {
+			w.Errorf("the history came first: %+v", f.Imports)
+		}
+	})
+}
+
+func TestUrgentThingsCrossFirstAfterASecondCut(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true}
+		road := besides("bridge/1", "road")
+		origin, n := w.summarised(func(origin, _ *network) { origin.save(origin.report("crew", 3, road, "open")) })
+		w.cut(origin, n, memnet.Reset)
+		origin.save(origin.noted(40, 4000, "bridge/1", "closed")...)
+		origin.save(origin.described(1000, road)...)
+		time.Sleep(time.Minute)
+		saved := origin.now()
+		w.cut(origin, n, memnet.Whole)
+		w.await(20*time.Second, n.settles("bridge/1", "closed"))
+		w.await(3*time.Minute, n.reflects(origin, saved))
+	})
+}
+
+func TestHeavyReportsAreSummarisedBehindARelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		row := w.inARow(0, "norvale", "tessaly", "aldmoor")
+		origin, relay, far := row[0], row[1], row[2]
+		origin.save(origin.noted(400, 6000, "road/a", "closed")...)
+		w.cut(origin, relay, memnet.Whole)
+		relay.merges(origin, time.Minute)
+		slow := memnet.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true}
+		w.net.Set(relay.gateway.name, far.gateway.name, slow)
+		w.net.Set(far.gateway.name, relay.gateway.name, slow)
+		w.cut(relay, far, memnet.Whole)
+		w.await(40*time.Second, far.pictured(origin))
+	})
+}
+
+func TestAMergeIsSeenAfterABriefCut(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 40 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true}
+		n, origin := w.found("norvale", 1), w.found("tessaly", 1)
+		w.link(n, origin)
+		w.boot()
+		merging := func() bool {
+			links, err := n.api().Links(w.Context())
+			w.must(err)
+			return links.Partners[origin.name].Link != "up" || links.Partners[origin.name].Merging
+		}
+		w.await(time.Minute, n.imported(origin, origin.now()))
+		w.leap(16 * time.Hour) // the recorded crossing loses 23 s by drift, too little for another to be recorded
+		if merging() {
+			w.Error("an idle link is merging")
+		}
+		w.cut(origin, n, memnet.Reset)
+		origin.save(origin.noted(25, 6000, "road/1", "closed")...)
+		time.Sleep(2 * time.Second)
+		w.cut(origin, n, memnet.Whole)
+		w.await(time.Minute, func() error {
+			calm, err := !merging(), n.holds(counts{origin.name: 25})()
+			if calm && err != nil {
+				w.Fatalf("it is not merging, yet %v", err)
+			} else if !calm {
+				return fmt.Errorf("it is merging: %w", err)
+			}
+			return nil
+		})
+	})
+}
