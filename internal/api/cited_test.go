@@ -2,11 +2,14 @@ package api_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"entente/client"
 	"entente/internal/intake"
 	"entente/internal/lab/labtest"
+	"entente/internal/testkit/knownissue"
 )
 
 func TestCitingAHomeOnlyReportOfAnotherThing(t *testing.T) {
@@ -40,4 +43,42 @@ func TestAWithdrawalKeptAtHomeCanMarkAnotherFactByItsPlace(t *testing.T) {
 	if f := office.shows("road/1", "water_depth_cm", "5"); !f.HomeOnly || f.Position.Lon != 10 {
 		t.Errorf("the partner will place the road elsewhere, and at home it is %+v", f.Summary)
 	}
+}
+
+func TestARepeatBeforeItsHomeOnlyOriginalStaysHome(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, labtest.Start(t, 1, 1, "norvale"), 4, "desk")
+	saved := f.save("desk", client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{
+		{Seq: 1, Thing: "refuge/1", Attribute: "status", Value: client.Text("open"), Repeats: &client.Reference{Network: "norvale", Source: "desk", Boot: "early", Seq: 1}},
+	}})
+	f.save("desk", client.Batch{Header: client.Header{Boot: "early"}, Observations: []client.Observation{
+		{Seq: 1, Thing: "refuge/1", Attribute: "status", Value: client.Text("open"), HomeOnly: true},
+	}})
+	crosses := false
+	must(t, f.Operator("norvale").Observations(t.Context(), func(o *client.Saved) error {
+		crosses = crosses || o.ID == saved[0].ID && !o.HomeOnly
+		return nil
+	}))
+	knownissue.Shows(t, "early-repeat-of-a-secret-crosses", crosses, "the repeat %v is shareable", saved[0].ID)
+}
+
+func TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	home := l.Networks["norvale"]
+	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	l.Do("advance", "1m")
+	now, err := s.operator.Time(t.Context())
+	must(t, err)
+	keptHome := func(thing, header string) bool {
+		crew.say(thing, "status", `"value":"closed","home_only":true`, "")
+		late := crew.row(thing, "status", `"value":"open"`)
+		crew.say(thing, "status", `"withdrawn":true`, intake.KeptHome)
+		return slices.Contains(crew.batch(header, late)[0].Warnings, intake.KeptHome)
+	}
+	if !keptHome("bridge/1", "") {
+		t.Error("with no time token it crosses")
+	}
+	knownissue.Shows(t, "late-all-clear-crosses-without-its-withdrawal", !keptHome("bridge/2", `"time_token":"`+now.Token+`",`), "with a time token it crosses")
 }

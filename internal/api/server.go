@@ -84,6 +84,7 @@ func New(c Config) *Server {
 	s.routeArchives()
 	s.routeFiles()
 	s.routeWebhooks()
+	s.routeHeldBack()
 	return s
 }
 

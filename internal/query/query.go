@@ -63,7 +63,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, pingQuery,
-		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
 	} {
 		q.Register(r.store, home)
 	}

@@ -131,10 +131,13 @@ func (h *hearing) hold(v *Verdict) {
 // holdIfUnanswered takes a warning that step 5 has left. An unlisted value holds against no other.
 func (h *hearing) holdIfUnanswered(i int32) {
 	n := &h.notes[i]
-	answered := h.rule.AnyClassAnswers && h.overtaken(n, uint8(h.tierOf(int8(h.terms.CredibleClass))))
-	if n.credible && !answered && (h.values[i].Sense == treaty.Hazard || h.shown.Sense != treaty.Unlisted) {
+	if n.credible && !h.answeredByAnyClass(n) && (h.values[i].Sense == treaty.Hazard || h.shown.Sense != treaty.Unlisted) {
 		n.holds, h.holding = true, append(h.holding, i)
 	}
+}
+
+func (h *hearing) answeredByAnyClass(n *note) bool {
+	return h.rule.AnyClassAnswers && h.overtaken(n, uint8(h.tierOf(int8(h.terms.CredibleClass))))
 }
 
 // heard returns the claims that a ruling has to answer: the counted and the holding.

@@ -56,7 +56,7 @@ func TestOrderAndDuplicationChangeNothing(t *testing.T) {
 		doubled := append(w.shuffled(records)[:w.IntN(len(records))], records...)
 		return w.sameOutcome(records, w.policy, w.shuffled(doubled))
 	})
-	if reasons != 2*verdict.ReasonEarlierTreaty-1 {
+	if reasons != 2*verdict.ReasonUnsureHazard-1-verdict.ReasonIncompleteSummary {
 		t.Errorf("random facts were queued only for %v", reasons.Names())
 	}
 	for rule := verdict.NoEvidence; rule <= verdict.Reopened; rule++ {

@@ -1,6 +1,10 @@
 package verdict
 
-import "entente/internal/treaty"
+import (
+	"slices"
+
+	"entente/internal/treaty"
+)
 
 // What each circumstance adds to the rank of an escalated fact.
 const (
@@ -40,9 +44,18 @@ func (h *hearing) queue(v *Verdict) {
 			h.danger = h.danger || h.values[i].Sense == treaty.Hazard
 		}
 	}
+	if !v.Hazard && v.Rule != Ruled && slices.ContainsFunc(h.ballots, h.mayBeSure) {
+		h.reasons, h.danger = h.reasons|ReasonUnsureHazard, true
+	}
 	if v.Rule == Margin && !v.Hazard && h.mayBeStale() {
 		h.reasons, h.danger = h.reasons|ReasonUnknownAge, true
 	}
+}
+
+// mayBeSure reports whether a ballot is a hazard that would hold, but for a confidence of 1. That is how JavaScript writes 1.0.
+func (h *hearing) mayBeSure(b ballot) bool {
+	n := &h.notes[b.claim]
+	return b.isHazard() && n.confidence == 1 && int(n.voice) >= h.least && !h.answeredByAnyClass(n)
 }
 
 func (h *hearing) flagUnanswered(i int32) {

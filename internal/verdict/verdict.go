@@ -128,12 +128,13 @@ const (
 	ReasonUnknownAge                // the value may be much older than a more cautious one that it outweighs
 	ReasonEarlierTreaty             // an earlier treaty would not have let it pass
 	ReasonIncompleteSummary         // it rests on a summary that lacks something that could change it
+	ReasonUnsureHazard              // a hazard has a confidence of 1, which may have been meant as certainty
 )
 
 // Names returns the reasons as the API spells them.
 func (r Reasons) Names() []string {
 	return namesOf(uint16(r), "contested", "pending-ruling", "unmapped", "unreadable", "unheard", "repeated-hazard",
-		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty", "incomplete-summary")
+		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty", "incomplete-summary", "unsure-hazard")
 }
 
 // A Role is what became of a claim.

@@ -168,7 +168,7 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 				result := answer.Results[i]
 				try.ID, try.Error, try.Refused = result.ID, result.Error, result.ID == "" && !result.Retry
 				final = final && !result.Retry
-				if slices.ContainsFunc(result.Warnings, keptHome) && d.run.withdrawsHomeOnly(report, call) {
+				if slices.ContainsFunc(result.Warnings, keptHome) && (d.run.withdrawsHomeOnly(report, call) || d.run.withdrawnAtHome(report)) {
 					report.HomeOnly = true
 				}
 			}
@@ -183,6 +183,14 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 }
 
 func keptHome(warning string) bool { return strings.HasPrefix(warning, "home_only:") }
+
+// withdrawnAtHome reports whether a higher number of a report's boot has withdrawn it, and may stay at home. The caller holds the lock.
+func (r *run) withdrawnAtHome(report *Report) bool {
+	return !report.Withdrawn && slices.ContainsFunc(r.record.Reports, func(other *Report) bool {
+		return other.Teller == report.Teller && other.Thing == report.Thing && other.Attribute == report.Attribute && other.Seq > report.Seq &&
+			other.Withdrawn && len(other.Tries) > 0 && (other.HomeOnly || r.withdrawsHomeOnly(other, other.Tries[0]))
+	})
+}
 
 // withdrawsHomeOnly reports whether a store may keep a report at home unasked: it is a withdrawal, and its source
 // has made a home-only report on that fact, and had saved no claim that a partner holds. The caller holds the lock.

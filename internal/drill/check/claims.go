@@ -228,6 +228,11 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 		if told[0].lineage() == "first-hand" {
 			m.flag(told)
 			latest := left(told)
+			for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" }) {
+				x.outdone = x.outdone || slices.ContainsFunc(told, func(y *claim) bool {
+					return y.Boot == x.Boot && y.Seq > x.Seq && y.Stamp.Era < x.Stamp.Era && y.confidence >= x.confidence
+				})
+			}
 			give("", where(told, func(x *claim) bool { return x.role == "replaced" && m.restated(x, latest) }))
 		} else if isRuling(told[0]) {
 			keepReplacedRulings(told)

@@ -15,7 +15,12 @@ func (j *judgement) causes() []*claim {
 	revoked := func(c *claim) bool {
 		return c.role == "revoked" && c.lineage() != "repeat" && !c.cold && !r.hazard(j.Value) && c.class >= r.CredibleClass && !j.overtaken(c, c.class)
 	}
+	unsure := func(c *claim) bool {
+		return r.hazard(c.value) && !r.hazard(j.Value) && c.confidence == 1 && c.class >= r.CredibleClass &&
+			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
+	}
 	return where(slices.Concat(
+		where(j.counted, unsure),
 		where(j.doubted, j.disagrees),
 		where(j.inputs, func(c *claim) bool { return c.role == "unmapped" || repeatedHazard(c) || revoked(c) }),
 	), func(c *claim) bool {
