@@ -134,7 +134,7 @@ func (b *tab) until(expression string, args ...string) {
 	b.t.Helper()
 	for deadline := time.Now().Add(45 * time.Second); b.run("!!("+expression+")", args...) != "true"; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			b.t.Fatalf("never true: %s\nwith %q, on this page:\n%s", expression, args, b.run("document.body.innerText"))
+			b.t.Fatalf("never true: %s\nwith %q, on this page:\n%.3000s", expression, args, b.run("document.body.innerText"))
 		}
 	}
 }

@@ -156,6 +156,21 @@ func TestAVerdictSaysWhenItHasAHomeOnlyInput(t *testing.T) {
 	}
 }
 
+func TestTheLeadingInputReportsTheVeryNumberShown(t *testing.T) {
+	for _, depths := range [][2]int64{{40, 44}, {44, 40}} {
+		p, said := filled(policyWith(t, "1", inStep())), map[string]record.Value{}
+		for source, depth := range depths {
+			r := report(tellerOf(0, source, 3), 1, 0, "")
+			r.Attribute, r.Value = "water_depth_cm", record.NumberValue(depth, 0)
+			said[r.Teller.Source] = r.Value
+			p.Apply([]record.Record{r})
+		}
+		if s := look(p).Stored[answer.Key{Thing: bridge.Thing, Attribute: "water_depth_cm"}]; s.Value != said[s.Source] {
+			t.Errorf("%v is credited to %s, which reported %v", s.Value, s.Source, said[s.Source])
+		}
+	}
+}
+
 func TestARestartedCountIsHeard(t *testing.T) {
 	crew := tellerOf(0, 1, 3)
 	v := look(filled(policyWith(t, "1", inStep()), report(crew, 900, 0, "open"), report(crew, 1, 60, "closed"))).Verdicts[bridge]

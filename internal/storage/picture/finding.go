@@ -76,7 +76,9 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 			lead = i
 		}
 	}
-	if inputs[lead].Role == verdict.RoleOpposes || !inputs[lead].Role.Counted() && f.Status == verdict.Contested {
+	// A number that supports the value may only be within tolerance of it.
+	if inputs[lead].Role == verdict.RoleOpposes || inputs[lead].Role == verdict.RoleSupports && claims[lead].Value != f.Value ||
+		!inputs[lead].Role.Counted() && f.Status == verdict.Contested {
 		lead = b.firstToSay(policy.Rule(key.Thing, key.Attribute), &f)
 	}
 	if f.Status != verdict.Unknown {

@@ -50,7 +50,9 @@ async function send(path: string, { params, signal, body, token, patience = 15_0
   }
   if (response.ok) return { content, headers: response.headers };
   const text = await content.text();
-  const detail = content.type.includes("json") ? (JSON.parse(text) as { detail: string }).detail : text.trim();
+  const own = content.type.includes("problem+json");
+  if (!own && path.startsWith("/v1/")) throw new Failure(0, `The store did not answer; something on the way to it said ${response.status}.`);
+  const detail = own ? (JSON.parse(text) as { detail: string }).detail : text.trim();
   if (response.status === 401 && token === undefined) credentials.refused?.(detail);
   throw new Failure(response.status, detail);
 }

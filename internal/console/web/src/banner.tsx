@@ -14,10 +14,10 @@ export function Banner() {
   const partners = Object.entries(links.data?.partners ?? {});
   const stores = useLive<{ urls: string[] }>("/v1/stores", {}, 300_000).data?.urls ?? [];
   const others = stores.filter((url) => URL.canParse(url) && /^https?:/.test(url) && new URL(url).origin !== location.origin).slice(0, 3);
-  const silent = links.error?.status === 0;
   const loss = situation.overview.data?.loss;
   // An open loss makes answers stale too, and is then the better explanation.
   const alone = isAlone(situation) && (!loss || !!loss.ended);
+  const silent = links.error !== undefined && !(alone && links.error.status === 503);
   return (
     <section class="banner" aria-label="Links to other networks">
       <div class="partners">
@@ -64,25 +64,29 @@ function Alarms() {
 
 function PartnerState({ name, partner: p }: { name: string; partner: Partner }) {
   const situation = useSituation();
-  const age = ageOn(situation, name, p.as_of, p.era);
+  const overview = situation.overview.data;
+  // The link's own point is that of one store, and can be ahead of what a read gives.
+  const point = own(overview?.imports, name) ?? p;
+  const age = ageOn(situation, name, point.as_of, point.era);
   const least = p.now === null && `, at least ${span(1000 * (p.age_at_least_seconds ?? 0))} ago and perhaps much more`;
   const ago = age === undefined ? least : `, ${span(age)} ago`;
   const behind = isBehind(p);
   const doubtful = isAlone(situation);
-  const overview = situation.overview.data;
   const peak = useRef(0);
   const { merging } = p;
   peak.current = merging ? Math.max(peak.current, p.backlog) : 0;
-  const arrived = useArrivals(behind || merging || isBehind(p, own(overview?.imports, name)), p.link === "up", own(overview?.observations, name));
-  const state = p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging ? "Merging" : behind ? "Link up, catching up" : "Link up";
+  const arrived = useArrivals(behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up", own(overview?.observations, name));
+  const moving = useMoving(`${p.link} ${p.backlog} ${p.as_of} ${p.picture_as_of} ${p.urgent_as_of} ${own(overview?.observations, name)}`);
+  const progress = moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
+  const state = p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging || behind ? progress : "Link up";
   return (
     <div class={`partner ${behind || doubtful ? "hatched" : ""}`} data-partner={name}>
       {behind || doubtful ? <Icon name="stale" /> : <span class="pulse" />}
       <b>{name}</b>
       <b role="status">{state}</b>
-      {p.summary ? <Summarised point={own(overview?.imports, name)?.summary ? own(overview?.imports, name) : p} /> : p.as_of ? (
+      {point.summary ? <Summarised point={point} /> : point.as_of ? (
         <span title={`Everything that ${name} saved before this time, on its own timeline, is here.`}>
-          Complete up to {moment(p.as_of)} {zone}{ago}.{behind && " Anything since may be missing."}
+          Complete up to {moment(point.as_of)} {zone}{ago}.{isBehind(p, point) && " Anything since may be missing."}
         </span>
       ) : <span>No complete import yet, so any of its reports may be missing.</span>}
       {merging && p.backlog > 0 && (
@@ -98,8 +102,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
 }
 
 /** Says how far a partner's summary has brought the picture, while its history crosses. */
-function Summarised({ point }: { point?: Import }) {
-  if (!point) return null;
+function Summarised({ point }: { point: Import }) {
   const { picture_as_of: all, urgent_as_of: urgent } = point;
   return (
     <span class="summarised" title="The verdicts rest on that network's signed summary, and are compared with its records when those arrive.">
@@ -109,6 +112,13 @@ function Summarised({ point }: { point?: Import }) {
       {plural(point.history_to_come ?? 0, "report")} of history still to come.
     </span>
   );
+}
+
+/** Reports whether some sign of progress has changed of late. */
+function useMoving(sign: string) {
+  const last = useRef({ sign, at: Date.now() });
+  if (last.current.sign !== sign) last.current = { sign, at: Date.now() };
+  return Date.now() - last.current.at < 10_000;
 }
 
 /** Returns, for a while after a cut that this page saw, how many reports have come since. */

@@ -2,22 +2,25 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { call, saveAs } from "./api";
 import { count } from "./format";
 import { useAction } from "./live";
-import { Problem, Shown } from "./marks";
+import { Name, Problem, Shown } from "./marks";
 import { whyHref } from "./route";
 import type { Preview } from "./types";
 
 /** The last preview, so that it outlasts a look at one of its facts. */
-let kept: { text: string; preview: Preview } | undefined;
+let kept: { text: string; against?: string; preview: Preview } | undefined;
+
+type Props = { text: string; caption: string; inForce?: string; edit: (text: string) => void; mayPreview: boolean };
 
 /** A treaty's text, and for an operator the facts that it would change. */
-export function Draft({ text, edit, mayPreview }: { text: string; edit: (text: string) => void; mayPreview: boolean }) {
-  const [result, setResult] = useState(kept);
-  useEffect(() => void (kept = result), [result]);
+export function Draft({ text, caption, inForce, edit, mayPreview }: Props) {
+  const [last, setResult] = useState(kept);
+  useEffect(() => void (kept = last), [last]);
+  const result = last?.against === inForce ? last : undefined;
   const action = useAction();
   const preview = (treaty: string, earlier?: Preview) => action.run(async () => {
     if (!earlier) setResult(undefined);
     const page = await call<Preview>("/v1/preview", { params: { cursor: earlier?.next, limit: 200 }, body: JSON.stringify({ treaty }), patience: 300_000 });
-    setResult({ text: treaty, preview: { ...page, facts: [...(earlier?.facts ?? []), ...page.facts] } });
+    setResult({ text: treaty, against: inForce, preview: { ...page, facts: [...(earlier?.facts ?? []), ...page.facts] } });
   });
   const choose = (input: HTMLInputElement) => {
     const file = input.files?.[0];
@@ -32,6 +35,7 @@ export function Draft({ text, edit, mayPreview }: { text: string; edit: (text: s
         {mayPreview ? <>Edit the text, or open a file, to see which facts it would change. Nothing takes effect until every member has signed it with <code>entente treaty sign</code>.</>
           : "An operator can preview which facts a draft would change."}
       </p>
+      <p class="caption">{caption}</p>
       <textarea class="code" aria-label="Treaty text" rows={16} spellcheck={false} readOnly={!mayPreview} value={text} onInput={(e) => edit(e.currentTarget.value)} />
       <div class="actions">
         {mayPreview && <button class="primary" disabled={action.busy} onClick={() => preview(text)}>{action.busy ? "Judging every fact…" : "Preview"}</button>}
@@ -60,8 +64,8 @@ function Differences({ preview: p, more }: { preview: Preview; more?: () => void
           <tbody>
             {p.facts.map((d) => (
               <tr key={whyHref(d)}>
-                <td><a data-row href={whyHref(d)}><bdi>{d.thing}</bdi></a></td>
-                <td class="quiet"><bdi>{d.attribute}</bdi></td>
+                <td><a data-row href={whyHref(d)}><Name of={d.thing} /></a></td>
+                <td class="quiet"><Name of={d.attribute} /></td>
                 <td><Shown outcome={d.now} /></td>
                 <td><Shown outcome={d.draft} /></td>
               </tr>

@@ -8,6 +8,9 @@ export const roughly = (n: number) => (n < 1000 ? String(n) : brief.format(n));
 export const plural = (n: number, noun: string) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const listed = (items: string[], type: Intl.ListFormatType = "conjunction") => new Intl.ListFormat("en", { type }).format(items);
 
+/** Shows the marks that reorder text as their numbers. Left in, they let one word pass for another. */
+export const plain = (text: string) => text.replace(/\p{Bidi_Control}/gu, (mark) => `‹U+${mark.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
+
 /** Spells a span of time in its two largest units. */
 export function span(ms: number) {
   const s = Math.max(0, Math.round(ms / 1000));

@@ -1,6 +1,6 @@
 // Each state has a shape of its own, so that none depends on colour.
 import { messageOf } from "./api";
-import { clock } from "./format";
+import { clock, plain } from "./format";
 import type { Live } from "./live";
 import { markNames, markOf, type Mark } from "./meaning";
 import type { Outcome, Value } from "./types";
@@ -34,11 +34,26 @@ export function Tag({ name }: { name: Sign }) {
   return <span class={`tag ${name}`}><Icon name={name} />{name === "stale" ? "Stale" : markNames[name]}</span>;
 }
 
-/** A reported value. Its writing direction cannot leak into what surrounds it. */
-export function Said({ value }: { value: Value | null | undefined }) {
+/** Users' text. It reads in its own direction, which cannot leak into what surrounds it. */
+export function Name({ of, class: kind }: { of: string; class?: string }) {
+  return <bdi class={kind}>{plain(of)}</bdi>;
+}
+
+const excerptLength = 200;
+
+/** A reported value. Of a long one, it shows the start, or the part that tells it from some others. */
+export function Said({ value, beside = [] }: { value: Value | null | undefined; beside?: Value[] }) {
   if (value === null || value === undefined) return <i class="quiet">no value</i>;
   const text = String(value);
-  return <bdi class="value">{text.length > 200 ? `${text.slice(0, 200)}…` : text.trim() ? text : JSON.stringify(text)}</bdi>;
+  if (text.length <= excerptLength) return <Name class="value" of={text.trim() ? text : JSON.stringify(text)} />;
+  const shared = (other: string) => {
+    let n = 0;
+    while (n < text.length && text[n] === other[n]) n++;
+    return n;
+  };
+  const partings = beside.map(String).filter((other) => other !== text).map(shared).filter((n) => n >= excerptLength);
+  const parts = [text.slice(0, excerptLength), ...[...new Set(partings)].sort((a, b) => a - b).map((n) => text.slice(n - 20, n + 40))];
+  return <Name class="value" of={`${parts.join("…")}…`} />;
 }
 
 /** A verdict in one line: its shape, its value, and its status unless it is settled. */

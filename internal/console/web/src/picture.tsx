@@ -1,11 +1,11 @@
-import { useState } from "preact/hooks";
+import { useCallback, useRef, useState } from "preact/hooks";
 import { download } from "./api";
 import { FactTable, pageSize } from "./facts";
 import { filterOf, Filters, setFilter } from "./filters";
 import { useAction, useLive } from "./live";
 import { MapPanel } from "./map/panel";
 import { Icon, Problem } from "./marks";
-import { adjust, type Route } from "./route";
+import { adjust, current, type Route } from "./route";
 import { useSituation } from "./situation";
 import type { Page, Summary, Terms } from "./types";
 
@@ -20,16 +20,23 @@ function questions(terms: Terms | undefined) {
 /** The map, and the table of facts beside it. */
 export function Picture({ params }: { params: Route["params"] }) {
   const { terms } = useSituation();
-  const [view, setView] = useState<string>();
+  const view = useRef<{ bbox: string; camera: string } | undefined>(undefined);
   const [pointed, setPointed] = useState<Summary>();
   const filter = filterOf(params);
-  const inView = params.area === "map";
+  // The area is in the address, so that it gives the same rows in any window. Only moving the map changes it.
+  const area = params.area?.includes(",") ? params.area : undefined;
+  const inView = params.area !== undefined;
+  const moved = useCallback((bbox: string, camera: string) => {
+    const asked = current().params.area;
+    if (asked && (view.current ? view.current.camera !== camera : !asked.includes(","))) adjust({ area: bbox });
+    view.current = { bbox, camera };
+  }, []);
   const query = { ...filter, cursor: params.cursor, limit: pageSize, stale: true };
-  const live = useLive<Page>("/v1/facts", { ...query, bbox: inView ? view : undefined }, 3000, JSON.stringify(query));
+  const live = useLive<Page>("/v1/facts", { ...query, bbox: area }, 3000, JSON.stringify(query));
   const saving = useAction();
   const [omitted, setOmitted] = useState<string>();
   const save = (homeOnly?: true) => saving.run(async () => {
-    setOmitted(await download(homeOnly ? "facts.home-only.csv" : "facts.csv", "/v1/export", { ...filter, bbox: inView ? view : undefined, home_only: homeOnly }));
+    setOmitted(await download(homeOnly ? "facts.home-only.csv" : "facts.csv", "/v1/export", { ...filter, bbox: area, home_only: homeOnly }));
   });
   const narrowed = inView || Object.keys(filter).length > 0;
   return (
@@ -43,13 +50,13 @@ export function Picture({ params }: { params: Route["params"] }) {
           })}
         </span>
       </Filters>
-      <MapPanel filter={filter} pointed={pointed?.position} moved={setView} />
+      <MapPanel filter={filter} pointed={pointed?.position} area={area} moved={moved} />
       <FactTable
         live={live} cursor={params.cursor} noun="fact" pointed={setPointed}
         empty={narrowed ? "No fact passes these filters. That is not an all-clear: a thing that nobody has reported on is not listed." : "Nothing has been reported yet."}
       >
         <label class="check">
-          <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : "map", cursor: undefined })} /> Only what the map shows
+          <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : (view.current?.bbox ?? "map"), cursor: undefined })} /> Only what the map shows
         </label>
         <button class="plain" title="Save all these facts for a spreadsheet" disabled={saving.busy} onClick={() => save()}>CSV</button>
         <Problem error={saving.error} />

@@ -9,7 +9,7 @@ export const href = (page: string, params?: Params) => withParams(`#/${page}`, p
 
 export const whyHref = ({ thing, attribute }: Key, treaty?: string) => href("why", { thing, attribute, treaty });
 
-function current(): Route {
+export function current(): Route {
   const [page = "", ...query] = location.hash.replace(/^#\/?/, "").split("?");
   return { page, params: Object.fromEntries(new URLSearchParams(query.join("?"))) };
 }

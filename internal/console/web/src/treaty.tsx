@@ -1,24 +1,36 @@
 import { useEffect, useState } from "preact/hooks";
 import { call } from "./api";
+import { closeDialog, Dialog } from "./dialog";
 import { Draft } from "./draft";
-import { listed } from "./format";
+import { listed, plain } from "./format";
 import { useAction, useLive } from "./live";
 import { Caveat, Problem } from "./marks";
 import { describeMandate } from "./meaning";
 import { useSituation } from "./situation";
 import type { Standing, Terms, Treaties } from "./types";
 
-const draftKey = "entente.draft";
+const draftKey = "entente.edits";
+
+/** A text in the editor, with the version that it came from and that version's own text. */
+type Opened = { version: number; original: string; text: string };
+
+const opening = ({ version, text }: Terms): Opened => ({ version, original: text, text });
 
 /** The treaty in force, its other versions, and what a draft would change. */
 export function Treaty() {
   const { me, terms } = useSituation();
   const all = useLive<Treaties & { stale?: never }>("/v1/treaties", {}, 5000);
-  const [edited, setEdited] = useState(() => sessionStorage.getItem(draftKey) ?? undefined);
-  useEffect(() => void (edited !== undefined && sessionStorage.setItem(draftKey, edited)), [edited]);
+  const [opened, setOpened] = useState(() => (JSON.parse(sessionStorage.getItem(draftKey) ?? "null") as Opened | null) ?? undefined);
+  const edited = opened !== undefined && opened.text !== opened.original;
+  useEffect(() => (edited ? sessionStorage.setItem(draftKey, JSON.stringify(opened)) : sessionStorage.removeItem(draftKey)), [edited, opened]);
+  // The editor follows the treaty in force, unless it has edits.
+  useEffect(() => setOpened((last) => (last?.text === last?.original ? undefined : last)), [terms?.digest]);
+  const shown = opened ?? (terms && opening(terms));
+  const [asking, setAsking] = useState<Standing>();
   const action = useAction();
   const load = (t: Standing) => action.run(async () => {
-    setEdited((await call<Terms>("/v1/treaty", { params: { digest: t.digest } })).text);
+    closeDialog();
+    setOpened(opening(await call<Terms>("/v1/treaty", { params: { digest: t.digest } })));
     document.querySelector("textarea")?.focus();
   });
   return (
@@ -39,17 +51,29 @@ export function Treaty() {
                   <td><code title={t.digest}>{t.digest.slice(0, 12)}</code></td>
                   <td>
                     {t.status}{t.status === "waiting" && ` for ${listed(t.unsigned ?? [])}`}
-                    {Object.entries(t.refusals ?? {}).map(([network, why]) => <blockquote key={network} dir="auto">{network}: {why}</blockquote>)}
+                    {Object.entries(t.refusals ?? {}).map(([network, why]) => <blockquote key={network} dir="auto">{network}: {plain(why)}</blockquote>)}
                   </td>
                   <td>{listed(t.signed ?? [])}</td>
-                  <td class="number"><button onClick={() => load(t)}>Open the text</button></td>
+                  <td class="number"><button onClick={() => (edited ? setAsking(t) : load(t))}>Open the text</button></td>
                 </tr>
               ))}
             </tbody>
           </table>
         </div>
       </section>
-      <Draft text={edited ?? terms?.text ?? ""} edit={setEdited} mayPreview={me.role === "operator"} />
+      <Draft
+        text={shown?.text ?? ""} edit={(text) => setOpened({ version: 0, original: "", ...shown, text })} mayPreview={me.role === "operator"} inForce={terms?.digest}
+        caption={shown?.version ? `${edited ? "Your edits of" : "The text of"} version ${shown.version}${shown.original === terms?.text ? ", which is in force" : ", which is not in force"}.` : ""}
+      />
+      {asking && (
+        <Dialog title="Discard your edits?" closed={() => setAsking(undefined)}>
+          <p>The text of version {asking.version} would take their place.</p>
+          <footer>
+            <button class="primary" onClick={closeDialog}>Keep them</button>
+            <button onClick={() => load(asking)}>Discard them</button>
+          </footer>
+        </Dialog>
+      )}
     </article>
   );
 }

@@ -7,12 +7,12 @@ import { whyHref } from "../route";
 import { themeChanges } from "../theme";
 import type { Imports, Point, Summary } from "../types";
 import { openBasemap, type Basemap } from "./basemap";
-import { collection, features, graticule, graticuleLayers, images, layers, pixelRatio, pointFeature } from "./layers";
+import { collection, features, graticule, graticuleLayers, images, label, labelMark, layers, pixelRatio, pointFeature } from "./layers";
 import { cover, extent, project, read, unproject, type Contents } from "./tiles";
 
 export type Hover = { x: number; y: number; fact?: Summary; stale?: boolean; text?: string };
 type Listener = {
-  moved: (bbox: string) => void;
+  moved: (bbox: string, camera: string) => void;
   hovered: (h?: Hover) => void;
   notice: (text: string) => void;
   /** Returns the networks whose reports may be missing from a tile with these import points. */
@@ -36,14 +36,18 @@ export class Chart {
   private basemap?: Basemap;
   private stopReading?: () => void;
 
-  constructor(private readonly container: HTMLElement, private readonly listener: Listener) {
+  constructor(private readonly container: HTMLElement, private readonly listener: Listener, area?: string) {
     const camera = JSON.parse(sessionStorage.getItem(cameraKey) ?? "null") as { center: [number, number]; zoom: number } | null;
     const source = () => ({ type: "geojson", data: collection([]) }) as const;
     const map = (this.map = new Map({
       container, zoom: 1, ...camera, attributionControl: false, dragRotate: false, maxPitch: 0, fadeDuration: 0,
       style: { version: 8, sources: { grid: source(), picture: source(), pointed: source() }, layers: [] },
     }));
-    this.placed = camera !== null;
+    const [west = NaN, south = NaN, east = NaN, north = NaN] = area?.split(",").map(Number) ?? [];
+    const boxed = Number.isFinite(west + east) && Math.abs(south) <= 90 && Math.abs(north) <= 90;
+    if (boxed) map.fitBounds([west, south, east < west ? east + 360 : east, north], { animate: false });
+    this.placed = boxed || camera !== null;
+    map.on("styleimagemissing", ({ id }: { id: string }) => id.startsWith(labelMark) && map.addImage(id, label(id.slice(labelMark.length)), { pixelRatio }));
     map.touchZoomRotate.disableRotation();
     map.keyboard.disableRotation();
     map.addControl(new ScaleControl({}), "bottom-right");
@@ -116,6 +120,7 @@ export class Chart {
 
   private paint() {
     for (const id of this.map.getLayersOrder()) this.map.removeLayer(id);
+    for (const id of this.map.listImages()) if (id.startsWith(labelMark)) this.map.removeImage(id);
     for (const [name, image] of images()) {
       if (this.map.hasImage(name)) this.map.updateImage(name, image);
       else this.map.addImage(name, image, { pixelRatio });
@@ -168,8 +173,9 @@ export class Chart {
     const [west, south, east, north] = this.bounds();
     const wrap = (lon: number) => ((((lon + 180) % 360) + 360) % 360) - 180;
     const [from, to] = east - west >= 360 ? [-180, 180] : [wrap(west), wrap(east)];
-    this.listener.moved([from, south, to, north].map((degrees) => degrees.toFixed(6)).join());
-    sessionStorage.setItem(cameraKey, JSON.stringify({ center: this.map.getCenter().toArray(), zoom: this.map.getZoom() }));
+    const camera = JSON.stringify({ center: this.map.getCenter().toArray(), zoom: this.map.getZoom() });
+    this.listener.moved([from, south, to, north].map((degrees) => degrees.toFixed(6)).join(), camera);
+    sessionStorage.setItem(cameraKey, camera);
     const [a, b] = [project(west, north), project(east, south)];
     // At this zoom a cell is 45 to 90 pixels wide, which leaves room for its counts.
     const contents = await read(cover({ left: a.x, top: a.y, right: b.x, bottom: b.y }, this.map.getZoom() - 1.5), this.filter, signal);

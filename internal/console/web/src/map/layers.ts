@@ -1,7 +1,7 @@
 // How things and groups of things are drawn.
 import type { Feature, FeatureCollection } from "geojson";
 import type { LayerSpecification } from "maplibre-gl";
-import { roughly } from "../format";
+import { plain, roughly } from "../format";
 import { symbols, type Sign } from "../marks";
 import { markNames, markOf, type Mark } from "../meaning";
 import { colour } from "../theme";
@@ -38,6 +38,25 @@ export function images() {
   }));
 }
 
+/** Starts the id of the image of a name. */
+export const labelMark = "name:";
+
+/** The map lays text out left to right, letter by letter, which will not do for these scripts. */
+const rightToLeft = /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]/;
+
+/** Has the browser draw a name, in its own direction and with its letters joined. */
+export function label(name: string) {
+  const [size, margin] = [11 * pixelRatio, 3 * pixelRatio];
+  const pen = document.createElement("canvas").getContext("2d")!;
+  const style = { font: `${size}px ${font.join()}`, textBaseline: "middle", lineJoin: "round", lineWidth: margin, strokeStyle: colour("land"), fillStyle: colour("quiet") };
+  const isolated = `\u2068${name}\u2069`;
+  const [width, height] = [Math.ceil(Object.assign(pen, style).measureText(isolated).width) + 2 * margin, size + 2 * margin];
+  Object.assign(pen.canvas, { width, height }); // which resets the pen
+  Object.assign(pen, style).strokeText(isolated, margin, height / 2);
+  pen.fillText(isolated, margin, height / 2);
+  return pen.getImageData(0, 0, width, height);
+}
+
 /** Marks that need attention are drawn over the others. */
 const stacking: Mark[] = ["other", "clear", "hearsay", "unknown", "hazard", "contested"];
 
@@ -48,7 +67,8 @@ export function features({ things, cells }: Contents, isStale: (network?: string
     ...things.flatMap((f, index) => {
       const mark = markOf(f);
       const image = isStale(f.network) ? `${mark}-stale` : mark;
-      return f.position ? [pointFeature(f.position, { index, image, order: stacking.indexOf(mark), name: f.thing.slice(0, 40) })] : [];
+      const name = plain(f.thing.slice(0, 40));
+      return f.position ? [pointFeature(f.position, { index, image, order: stacking.indexOf(mark), ...(rightToLeft.test(name) ? { label: labelMark + name } : { name }) })] : [];
     }),
     ...cells.map((c, index) => pointFeature(c.position, {
       index, total: roughly(sizes[index] ?? 0), radius: 12 + 11 * Math.sqrt((sizes[index] ?? 0) / largest),
@@ -81,6 +101,7 @@ export function layers(): LayerSpecification[] {
       id: "names", type: "symbol", source: "picture", filter: ["has", "name"], minzoom: 11.5, paint: { ...halo, "text-color": colour("quiet") },
       layout: { "text-field": ["get", "name"], "text-font": font, "text-size": 11, "text-anchor": "top", "text-offset": [0, 0.9] },
     },
+    { id: "labels", type: "symbol", source: "picture", filter: ["has", "label"], minzoom: 11.5, layout: { "icon-image": ["get", "label"], "icon-anchor": "top", "icon-offset": [0, 7] } },
     {
       id: "things", type: "symbol", source: "picture", filter: ["has", "image"],
       layout: { "icon-image": ["get", "image"], "icon-allow-overlap": true, "icon-ignore-placement": true, "symbol-sort-key": ["get", "order"] },

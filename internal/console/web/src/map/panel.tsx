@@ -1,15 +1,15 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { messageOf } from "../api";
-import { Icon, Shown, Tag } from "../marks";
+import { Icon, Name, Shown, Tag } from "../marks";
 import { markNames, type Mark } from "../meaning";
 import { staleNetworks, useSituation } from "../situation";
 import type { Imports, Point } from "../types";
 import type { Chart, Hover } from "./chart";
 
-type Props = { filter: Record<string, string>; pointed?: Point; moved: (bbox: string) => void };
+type Props = { filter: Record<string, string>; pointed?: Point; area?: string; moved: (bbox: string, camera: string) => void };
 
 /** The map with its controls. Its code loads after the table, which never waits for it. */
-export function MapPanel({ filter, pointed, moved }: Props) {
+export function MapPanel({ filter, pointed, area, moved }: Props) {
   const situation = useSituation();
   const { features } = situation;
   const frame = useRef<HTMLDivElement>(null);
@@ -20,6 +20,7 @@ export function MapPanel({ filter, pointed, moved }: Props) {
   const stale = staleNetworks(situation).join(" ");
   const latest = useRef(situation);
   latest.current = situation;
+  const first = useRef(area);
   const wanted = JSON.stringify(filter);
 
   useEffect(() => {
@@ -27,7 +28,7 @@ export function MapPanel({ filter, pointed, moved }: Props) {
     let gone = false;
     import("./chart").then(({ Chart }) => {
       const listener = { moved, hovered: setHover, notice: setNotice, stale: (imports: Imports) => staleNetworks(latest.current, imports) };
-      if (!gone && frame.current) setChart((made = new Chart(frame.current, listener)));
+      if (!gone && frame.current) setChart((made = new Chart(frame.current, listener, first.current)));
     }).catch(() => setNotice("The map could not start; it needs a browser with WebGL. The table lists everything."));
     return () => {
       gone = true;
@@ -57,7 +58,7 @@ export function MapPanel({ filter, pointed, moved }: Props) {
         <div class={`hover ${hover.x > (frame.current?.clientWidth ?? 0) / 2 ? "left" : ""}`} style={{ left: `${hover.x}px`, top: `${hover.y}px` }}>
           {hover.fact ? (
             <>
-              <b><bdi>{hover.fact.thing}</bdi></b> <bdi class="quiet">{hover.fact.attribute}</bdi>
+              <b><Name of={hover.fact.thing} /></b> <Name class="quiet" of={hover.fact.attribute} />
               <div><Shown outcome={hover.fact} /> {hover.stale && <Tag name="stale" />}</div>
             </>
           ) : hover.text}

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { call } from "../api";
-import { useAction } from "../live";
+import { refresh, useAction } from "../live";
 import { Problem } from "../marks";
 import { describeMandate, mandateOf, rulingLevels } from "../meaning";
 import { useSituation } from "../situation";
@@ -18,6 +18,21 @@ async function authorFor(me: Member, level: string): Promise<Author> {
   return { name, token };
 }
 
+/**
+ * Returns the fact as a ruling may claim to have weighed it. The page has only some of a long list of inputs, and no ids for
+ * a summary's. The rest count as seen only if they are still those behind the page.
+ */
+async function asSeen(shown: Verdict & Freshness, me: Member, author: Author): Promise<Verdict> {
+  if (shown.inputs.length === shown.input_count && !Object.values(shown.imports).some((point) => point.summary)) return shown;
+  const whole = await call<Verdict>("/v1/fact", { params: { thing: shown.thing, attribute: shown.attribute, limit: 10_000, records: true }, patience: 40_000 });
+  if (whole.inputs_digest === shown.inputs_digest) return whole;
+  refresh();
+  if (shown.inputs.some((i) => i.from_summary)) throw new Error("Its reports have come, and they may say more than the summary did. Read them below, and then rule.");
+  const ids = new Set(shown.inputs.map((i) => i.id));
+  const own = whole.inputs.filter((i) => i.ruling && i.network === me.network && i.source === author.name && !ids.has(i.id));
+  return { ...shown, inputs: [...shown.inputs, ...own], input_count: ids.size + own.length, next_offset: undefined };
+}
+
 /** Offers a ruling to those whom the treaty empowers, and tells others who may rule. */
 export function Decide({ fact }: { fact: Verdict & Freshness }) {
   const { me, terms } = useSituation();
@@ -28,10 +43,8 @@ export function Decide({ fact }: { fact: Verdict & Freshness }) {
   const levels = rulingLevels(terms, me.network, fact.thing);
   const level = me.role === "operator" ? levels[0] : me.role === "officer" ? levels.find((l) => l === me.level) : undefined;
   const open = (at: string) => action.run(async () => {
-    // A ruling names reports, so it needs those that a summary stands in for.
-    const whole = fact.inputs.length === fact.input_count && !Object.values(fact.imports).some((point) => point.summary);
-    const seen = whole ? fact : await call<Verdict>("/v1/fact", { params: { thing: fact.thing, attribute: fact.attribute, limit: 10_000, records: true }, patience: 40_000 });
-    setOpened({ seen, author: await authorFor(me, at) });
+    const author = await authorFor(me, at);
+    setOpened({ seen: await asSeen(fact, me, author), author });
   });
   return terms ? (
     <div class="decide">

@@ -1,6 +1,6 @@
 import { count, interval, zone } from "../format";
 import type { Live } from "../live";
-import { Caveat } from "../marks";
+import { Caveat, Name } from "../marks";
 import type { History as Past } from "../types";
 import { Remarks, Says, Teller } from "./report";
 
@@ -21,7 +21,7 @@ export function History({ live, more }: { live: Live<Past>; more?: () => void })
                   <td class="time">{interval(o)}</td>
                   <td><Says report={o} /></td>
                   <td>{o.network}</td>
-                  <td title={`Report ${o.seq.digits} of boot ${o.boot}, id ${o.id}`}><Teller report={o} /><div class="quiet small"><bdi>{o.authority}</bdi>, <bdi>{o.level}</bdi></div></td>
+                  <td title={`Report ${o.seq.digits} of boot ${o.boot}, id ${o.id}`}><Teller report={o} /><div class="quiet small"><Name of={o.authority} />, <Name of={o.level} /></div></td>
                   <td><Remarks report={o} /></td>
                 </tr>
               ))}

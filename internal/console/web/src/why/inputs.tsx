@@ -1,5 +1,5 @@
 import { count, interval, span, zone } from "../format";
-import { Tag } from "../marks";
+import { Name, Tag } from "../marks";
 import { own } from "../meaning";
 import { adjust } from "../route";
 import { staleNetworks, useSituation } from "../situation";
@@ -83,12 +83,12 @@ function Row({ fact, input: i, note, lane, heaviest }: { fact: Verdict; input: I
         <td><Says report={i} /></td>
         <td title={meaning}><span class="role">{i.role.replace("-", " ")}</span>{remark && <div class="quiet small">{remark}</div>}</td>
         <td class="weight">{i.weight > 0 ? <>{count(i.weight)}<b style={{ width: `${(100 * i.weight) / heaviest}%` }} /></> : <span class="quiet">none</span>}</td>
-        <td title={i.from_summary ? "From its network's summary" : `Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><bdi>{i.authority}</bdi></div></td>
-        <td><bdi>{i.level}</bdi><div class="quiet small">{i.class ? `counts as ${i.class}` : "has no class"}</div></td>
+        <td title={i.from_summary ? "From its network's summary" : `Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><Name of={i.authority} /></div></td>
+        <td><Name of={i.level} /><div class="quiet small">{i.class ? `counts as ${i.class}` : "has no class"}</div></td>
         <td>
           <Bar report={i} window={lane} />
           <div class="quiet small">{interval(i)}</div>
-          {before && <div class="small order">At least {span(before.gap)} after <bdi>{before.input.source}</bdi></div>}
+          {before && <div class="small order">At least {span(before.gap)} after <Name of={before.input.source} /></div>}
         </td>
       </tr>
       {(note || lineage(i).length > 0) && <tr class="remarks"><td /><td colSpan={5}><Remarks report={i} note={note} /></td></tr>}

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { count, listed, moment } from "../format";
 import { useLive } from "../live";
-import { Caveat, Icon, Shown, Tag } from "../marks";
+import { Caveat, Icon, Name, Shown, Tag } from "../marks";
 import { markOf, own, reasonsOf } from "../meaning";
 import { adjust, whyHref, type Route } from "../route";
 import { staleNetworks, useSituation } from "../situation";
@@ -18,13 +18,13 @@ export function Why({ params: { thing = "", attribute, treaty, offset } }: { par
   return (
     <article class="page">
       <header>
-        <h1><bdi>{thing}</bdi></h1>
+        <h1><Name of={thing} /></h1>
         <Share thing={thing} known={live.data} />
       </header>
       <nav class="tabs" aria-label="Attributes">
         {live.data?.facts.map((f) => (
           <a key={f.attribute} href={whyHref(f, treaty)} aria-current={f.attribute === open ? "page" : undefined}>
-            <bdi class="quiet">{f.attribute}</bdi> <Shown outcome={f} />
+            <Name class="quiet" of={f.attribute} /> <Shown outcome={f} />
           </a>
         ))}
         {live.data?.next && <span class="quiet">The picture's table lists its other attributes.</span>}

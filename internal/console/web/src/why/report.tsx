@@ -1,5 +1,5 @@
-import { moment, plural, span } from "../format";
-import { Icon, Said } from "../marks";
+import { moment, plain, plural, span } from "../format";
+import { Icon, Name, Said } from "../marks";
 import { own } from "../meaning";
 import { useSituation } from "../situation";
 import { Decimal, type Glossary, type Report } from "../types";
@@ -45,13 +45,13 @@ export function Remarks({ report, note = report.note }: { report: Report; note?:
   const { glossary } = useSituation();
   return (
     <>
-      {note && <blockquote dir="auto">{note}</blockquote>}
-      {lineage(report, glossary).map((line) => <div key={line} class="lineage quiet small">{line}</div>)}
+      {note && <blockquote dir="auto">{plain(note)}</blockquote>}
+      {lineage(report, glossary).map((line) => <div key={line} class="lineage quiet small">{plain(line)}</div>)}
     </>
   );
 }
 
 /** A report's source, with the witness behind it if it names one. */
 export function Teller({ report }: { report: Report }) {
-  return <><bdi>{report.source}</bdi>{report.witness && <div class="small">witness <bdi>{report.witness}</bdi></div>}</>;
+  return <><Name of={report.source} />{report.witness && <div class="small">witness <Name of={report.witness} /></div>}</>;
 }

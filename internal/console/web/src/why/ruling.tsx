@@ -2,8 +2,8 @@ import { useEffect, useState } from "preact/hooks";
 import { call, Failure } from "../api";
 import { closeDialog, Dialog } from "../dialog";
 import { listed, plural, span } from "../format";
-import { refresh, useAction } from "../live";
-import { Icon, Problem, Said, Shown, Tag } from "../marks";
+import { refresh, repeat, useAction } from "../live";
+import { Icon, Name, Problem, Said, Shown, Tag } from "../marks";
 import { mandateOf, scaleOf } from "../meaning";
 import { staleNetworks, useSituation } from "../situation";
 import { Decimal, type Input, type Ruled, type Value, type Verdict } from "../types";
@@ -39,19 +39,23 @@ function send(what: string, rest: object, token?: string, signal?: AbortSignal) 
   return call<Ruled>("/v1/rulings", { body: `{${what},${JSON.stringify(rest).slice(1)}`, token, signal, patience: 60_000 });
 }
 
-/** Asks what a decision would do, and again whenever the fact's inputs change. */
+const mayPass = (error: unknown) => error instanceof Failure && (error.status === 0 || error.status >= 429);
+
+/** Asks what a decision would do, and again whenever the fact's inputs change, or the store could not say. */
 function useTrial(what: string | undefined, terms: string, token: string | undefined, digest: string) {
   const about = `${what} ${terms}`;
   const [trial, setTrial] = useState<{ about: string; ruled?: Ruled; error?: unknown }>();
   useEffect(() => {
     if (!what) return;
-    const attempt = new AbortController();
-    const show = (outcome: object) => attempt.signal.aborted || setTrial({ about, ...outcome });
-    const timer = setTimeout(() => {
-      send(what, { ...(JSON.parse(terms) as object), reason: "trial", dry_run: true }, token, attempt.signal).then((ruled) => show({ ruled }), (error: unknown) => show({ error }));
-    }, 200);
+    let stop: (() => void) | undefined;
+    const ask = async (signal: AbortSignal) => {
+      const outcome = await send(what, { ...(JSON.parse(terms) as object), reason: "trial", dry_run: true }, token, signal).then((ruled) => ({ ruled }), (error: unknown) => ({ error }));
+      if (!signal.aborted) setTrial({ about, ...outcome });
+      return !("error" in outcome && mayPass(outcome.error));
+    };
+    const timer = setTimeout(() => (stop = repeat(Infinity, ask)), 200);
     return () => {
-      attempt.abort();
+      stop?.();
       clearTimeout(timer);
     };
   }, [about, what, terms, token, digest]);
@@ -88,26 +92,32 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
   // While the ruling is being saved, the change of inputs is its own.
   const trial = useTrial(what, JSON.stringify(request), author.token, action.busy ? "" : now.inputs_digest);
   const questioned = trial?.error instanceof Failure && trial.error.status === 422;
-  const unsure = action.error instanceof Failure && (action.error.status === 0 || action.error.status >= 500);
+  const unsure = mayPass(action.error);
+  // If the first try was saved after all, a trial is refused, and only the same request is answered.
+  const [tried, setTried] = useState<string>();
+  const asked = JSON.stringify([what, request, reason]);
+  const ready = !!trial?.ruled || (unsure && tried === asked);
 
   const submit = (e: Event) => {
     e.preventDefault();
-    if (!what || !trial?.ruled) return;
+    if (!what || !ready) return;
+    setTried(asked);
     action.run(async () => {
       await send(what, { ...request, reason }, author.token);
       closed();
       refresh();
     });
   };
+  const options = choices(seen.inputs, [...(scale?.hazards ?? []), ...(scale?.clear ?? [])]);
   const radio = (name: string) => <input type="radio" name="choice" value={name} required checked={choice === name} onChange={() => setChoice(name)} />;
   return (
-    <Dialog title={<>Rule on <bdi>{seen.thing}</bdi> <bdi class="quiet">{seen.attribute}</bdi></>} closed={closed} locked={action.busy}>
+    <Dialog title={<>Rule on <Name of={seen.thing} /> <Name class="quiet" of={seen.attribute} /></>} closed={closed} locked={action.busy}>
       <form onSubmit={submit} inert={action.busy}>
         <fieldset>
           <legend>It is</legend>
-          {choices(seen.inputs, [...(scale?.hazards ?? []), ...(scale?.clear ?? [])]).map(([key, { value, hazard, backers }]) => (
+          {options.map(([key, { value, hazard, backers }]) => (
             <label key={key} class="choice">
-              {radio(key)} {hazard && <Icon name="hazard" />}<Said value={value} />
+              {radio(key)} {hazard && <Icon name="hazard" />}<Said value={value} beside={options.map(([, other]) => other.value)} />
               <span class="quiet small">{backers.length ? `${plural(backers.length, "input")} from ${listed([...new Set(backers.map((b) => b.network))])}` : "no report that counts"}</span>
             </label>
           ))}
@@ -148,7 +158,7 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
           <textarea name="reason" rows={2} required value={reason} onInput={(e) => setReason(e.currentTarget.value)} />
         </label>
         <p class="quiet small">
-          You rule as <bdi>{author.name}</bdi>. The ruling weighs {plural(seen.input_count, "input")} and changes none. Later evidence against it reopens the fact.
+          You rule as <Name of={author.name} />. The ruling weighs {plural(seen.input_count, "input")} and changes none. Later evidence against it reopens the fact.
           {awaited.length > 0 && ` It takes effect once ${listed(awaited)} has ruled alike.`}
         </p>
         {now.inputs_digest !== seen.inputs_digest && !action.busy && !unsure && (
@@ -159,7 +169,7 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
         {unsure && <p class="notice">The ruling may yet take effect. Saving it again makes no second one.</p>}
         <footer>
           {!action.busy && <button type="button" onClick={closeDialog}>{unsure ? "Close" : "Cancel"}</button>}
-          <button class="primary" disabled={action.busy ?? !trial?.ruled}>{action.busy ? "Saving…" : withdrawn ? "Take it back" : "Save the ruling"}</button>
+          <button class="primary" disabled={action.busy ?? !ready}>{action.busy ? "Saving…" : withdrawn ? "Take it back" : "Save the ruling"}</button>
         </footer>
       </form>
     </Dialog>
