@@ -27,7 +27,7 @@ func (q *Question) Empty() bool { return len(q.Names) == 0 && len(q.Originals) =
 
 // add adds what a claim answers, if it is an answer.
 func (q *Question) add(c *Claim) {
-	if c.Marks&answersOriginal != 0 {
+	if c.Marks&answersOriginal != 0 && !Overdue.is(c) {
 		q.Originals = append(q.Originals, c.Ref)
 	}
 	for rest := c.Ref; c.Marks&answersNames != 0 && rest != ""; rest = rest[prefixSize:] {

@@ -174,10 +174,14 @@ func (j *Judge) addTokens() {
 
 // addBlank adds to the row something that is no claim.
 func (j *Judge) addBlank(teller *record.Teller, marks Marks, ref string) {
-	j.row.Entries = append(j.row.Entries, Entry{Claim: Claim{
-		Teller: teller, Stamp: record.Stamp{Era: j.row.Entries[0].Stamp.Era, Earliest: record.NoEarliest, Latest: record.NoLatest},
+	j.row.Entries = append(j.row.Entries, blank(teller, j.row.Entries[0].Stamp.Era, marks, ref))
+}
+
+func blank(teller *record.Teller, era record.Era, marks Marks, ref string) Entry {
+	return Entry{Claim: Claim{
+		Teller: teller, Stamp: record.Stamp{Era: era, Earliest: record.NoEarliest, Latest: record.NoLatest},
 		Value: record.Value{Kind: record.Withdrawn}, Reading: record.NoReading, Lineage: Unreadable, Marks: IsEntry | marks, Ref: ref,
-	}})
+	}}
 }
 
 // newestFirst is the order of a row, for entries of one network. A row carries neither exact

@@ -1,10 +1,6 @@
 package verdict
 
-import (
-	"slices"
-
-	"entente/internal/record"
-)
+import "slices"
 
 // A fact may hold a network's row in place of that network's claims.
 
@@ -25,18 +21,25 @@ func (j *Judge) standIn() {
 	}
 }
 
-// An importer ends a row with this answer, to no question, if the treaty in force may weigh entries that the row has left out.
-func isOutdated(c *Claim) bool { return c.Marks.AnswersNames() && c.Ref == "" }
+// A Notice is what an importer knows of a row, and its origin did not. It stands among the row's answers, as one to no question.
+type Notice Marks
 
-// MarkOutdated returns a row that says so.
-func MarkOutdated(row []Entry) []Entry {
-	if slices.ContainsFunc(row, func(e Entry) bool { return isOutdated(&e.Claim) }) {
+// The notices.
+const (
+	// Outdated says that the treaty in force may weigh entries that the row has left out.
+	Outdated = Notice(answersNames)
+	// Overdue says that a claim beside the row has waited too long for its patch. The patch drops the notice.
+	Overdue = Notice(answersOriginal)
+)
+
+func (n Notice) is(c *Claim) bool { return c.Marks&Marks(n) != 0 && c.Ref == "" }
+
+// On returns a row with the notice.
+func (n Notice) On(row []Entry) []Entry {
+	if slices.ContainsFunc(row, func(e Entry) bool { return n.is(&e.Claim) }) {
 		return row
 	}
-	return append(slices.Clip(row), Entry{Claim: Claim{
-		Teller: row[0].Teller, Stamp: record.Stamp{Era: row[0].Stamp.Era, Earliest: record.NoEarliest, Latest: record.NoLatest},
-		Value: record.Value{Kind: record.Withdrawn}, Reading: record.NoReading, Lineage: Unreadable, Marks: IsEntry | answersNames,
-	}})
+	return append(slices.Clip(row), blank(row[0].Teller, row[0].Stamp.Era, Marks(n), ""))
 }
 
 // origins returns the networks that have a row.
@@ -59,7 +62,7 @@ func (j *Judge) hasCaution() bool { return j.hasHazards() || j.rule.Numeric }
 func (j *Judge) incomplete(v *Verdict) bool {
 	outdated := func(i int32) bool {
 		c := &j.claims[i]
-		return isOutdated(c) || j.now.standings[i]&isRevoked != 0 && c.Marks&wasRevoked == 0 && c.Marks.IsClaim()
+		return Outdated.is(c) || j.now.standings[i]&isRevoked != 0 && c.Marks&wasRevoked == 0 && c.Marks.IsClaim()
 	}
 	if !v.Hazard && j.hasCaution() && slices.ContainsFunc(j.summarized, outdated) {
 		return true

@@ -24,6 +24,9 @@ type standing struct {
 	outdated  bool              // its rows are marked as made under a treaty that set more aside
 	links     int               // of the chain, that have been stood in
 	beside    frontier.Frontier // the chain's cut, and what has been put beside it
+	noted     frontier.Frontier // some records that wait beside it
+	notedAt   time.Time         // since when, or when they were last called overdue
+	called    int               // how many have been called so
 	policy    *verdict.Policy   // one under which the chain was made, if any has been in force here
 	turns     int
 }
@@ -98,6 +101,7 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	case stolen || passed || h.Left(key.Origin) || h.stand(key, s, c, held) != nil:
 		s.turns++
 	default:
+		h.review(key, s, c)
 		p := watermark.Imported(floor())
 		if c.Basis != now.basis || pointless {
 			p = watermark.Picture{}
@@ -131,6 +135,7 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 	anew := s.links < len(c.links)
 	if anew {
 		s.beside, _ = c.reach()
+		s.called = 0
 	}
 	spans := held.Minus(s.beside)
 	if !anew && len(spans) == 0 {
@@ -160,6 +165,20 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 		}
 	}
 	return nil
+}
+
+// review tells the picture once some record has lain beside the rows for longer than any round of patches takes.
+func (h *Holder) review(key Key, s *slot, c *Chain) {
+	cut, _ := c.reach()
+	beside := s.beside.Minus(cut)
+	if len(s.noted.Minus(cut)) == 0 {
+		s.noted, s.notedAt = frontier.Of(beside), time.Now()
+	}
+	// Each call reads all that waits, and leaves a layer until the next patch.
+	n := frontier.Count(beside)
+	if n > s.called && time.Since(s.notedAt) > latestPatch && h.Picture.Partition(key.Partition).Overdue(key.Origin) == nil {
+		s.called, s.notedAt = n, time.Now()
+	}
 }
 
 // recordsOf returns the records of some spans, and any others of their blocks. One of the cut can only queue its fact.

@@ -42,7 +42,7 @@ func (w *rowWriter) take(reader *summary.Reader) error {
 				return errors.Join(w.held.Err(), fmt.Errorf("%.80q of %.80q: %w", key.Attribute, key.Thing, err))
 			}
 			if w.outdated {
-				entries = verdict.MarkOutdated(entries)
+				entries = verdict.Outdated.On(entries)
 			}
 			w.Entries(entries)
 			w.End(key, summary.Label(entries))
@@ -51,6 +51,21 @@ func (w *rowWriter) take(reader *summary.Reader) error {
 	}
 	w.copyUpTo(nil)
 	return errors.Join(reader.Err(), w.held.Err())
+}
+
+// markOverdue writes each row that is held of some records' facts, with the notice that says so.
+func (w *rowWriter) markOverdue(beside *run.Cursor) error {
+	for beside.Seek(run.Key{}); beside.Valid; beside.Next() {
+		if key := beside.Key; key.Fact {
+			w.held.Seek(key)
+			if w.read(w.held.Last(key)); len(w.entries) > 0 {
+				entries := verdict.Overdue.On(w.entries)
+				w.Entries(entries)
+				w.End(key, summary.Label(entries))
+			}
+		}
+	}
+	return w.held.Err()
 }
 
 func (w *rowWriter) read(c *run.Cursor) {

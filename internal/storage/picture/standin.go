@@ -10,8 +10,9 @@ import (
 
 // A standIn is all that an origin's overlays are made from. They are made again if the partition is reset.
 type standIn struct {
-	bodies []*summary.Rows // the oldest first
-	beside []byte          // a run, or nil
+	bodies  []*summary.Rows // the oldest first
+	beside  []byte          // a run, or nil
+	overdue bool            // those records have been called so
 }
 
 // StandIn takes the next body of an origin's summary, or nil, and some of its records that lie beyond
@@ -45,7 +46,7 @@ func (p *Partition) StandIn(origin string, rows *summary.Rows, beside []record.R
 			old := p.overlaysOf(origin, standsNext)
 			defer release(old)
 			if afresh {
-				s.beside, c.gone = nil, old
+				s.beside, s.overdue, c.gone = nil, false, old
 			} else {
 				c.covered = slices.Concat(c.covered, old)
 			}
@@ -57,6 +58,46 @@ func (p *Partition) StandIn(origin string, rows *summary.Rows, beside []record.R
 		}
 		return err
 	})
+}
+
+// Overdue says that the records beside an origin's rows have waited too long for their patch.
+// Until it comes, each fact that they might change is queued. Call it again if there are more.
+func (p *Partition) Overdue(origin string) error {
+	return p.attempt(func() error {
+		generation, err := p.catchUp()
+		if err != nil {
+			return err
+		}
+		defer p.standing.take()()
+		if p.overlaid.Load() != generation {
+			return errReset
+		}
+		s := p.standIns[origin]
+		if s.beside == nil {
+			return nil
+		}
+		held := p.overlaysOf(origin, standsIn)
+		defer release(held)
+		l, err := p.overdueRows(origin, held, s.beside)
+		if err == nil {
+			err = p.swap(generation, change{fresh: []overlay{{l, standsIn}}})
+		}
+		if err == nil {
+			s.overdue = true
+			p.standIns[origin] = s
+		}
+		return err
+	})
+}
+
+// overdueRows returns the layer that gives that notice to some rows.
+func (p *partition) overdueRows(origin string, held []*layer, beside []byte) (*layer, error) {
+	records := []*run.Run{p.picture.load(beside)}
+	defer release(records)
+	w := rowWriter{Writer: writers.Take(), held: scans(runsOf(held))}
+	defer writers.GiveBack(w.Writer)
+	err := w.markOverdue(records[0].Scan())
+	return p.rowLayer(origin, w.Close(), held, err)
 }
 
 // Retire ends an origin's summary, in one step. Its facts are judged from the logs again.
@@ -102,6 +143,14 @@ func (p *partition) overlayAfresh(generation uint64, origin string, s standIn) e
 		}
 		release(layers[from:])
 		layers = append(layers[:from], l)
+	}
+	if s.overdue {
+		l, err := p.overdueRows(origin, layers, s.beside)
+		if err != nil {
+			release(layers)
+			return err
+		}
+		layers = append(layers, l)
 	}
 	c := change{gone: p.standingOverlays(origin)}
 	defer release(c.gone)
@@ -170,9 +219,14 @@ func (p *partition) withRows(origin string, held []*layer, rows *summary.Rows) (
 	defer writers.GiveBack(w.Writer)
 	w.covered = w.held[from:]
 	err := w.take(rows.Read())
-	b := w.Close()
-	if err != nil {
-		return nil, 0, err
+	l, err := p.rowLayer(origin, w.Close(), held, err)
+	return l, from, err
+}
+
+// rowLayer returns the layer of some rows that were written from those held, unless that failed.
+func (p *partition) rowLayer(origin string, rows []byte, held []*layer, failed error) (*layer, error) {
+	if failed != nil {
+		return nil, failed
 	}
-	return &layer{p.spill(p.picture.load(b)), contents{Origin: origin, Unchecked: slices.ContainsFunc(held, isUnchecked)}}, from, nil
+	return &layer{p.spill(p.picture.load(rows)), contents{Origin: origin, Unchecked: slices.ContainsFunc(held, isUnchecked)}}, nil
 }
