@@ -99,4 +99,4 @@ which broke `rm DIR/*` in two tests of recovery, and is now a link.
 
 Each of the four properties passed a million new seeds, with one fact in fifty through the codec. The simulation passed 200 new seeds of summaries under faults, 100 more through a relay, and 60 of its general story. No honest network was accused.
 
-Not done: no relayed summary has been timed at full scale. A follower of the change feed who moves to a replica that has rebuilt its picture since a false summary went is not told that its invented facts have gone.
+Not done: no relayed summary has been timed at full scale.

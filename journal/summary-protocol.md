@@ -50,7 +50,7 @@ and one 1.2, which for the full storm would have begun a summary at every store.
 
 A wait of 30 s is not enough by itself. Half a megabyte on 50 kbit/s passes that test, but only a few partitions had enough for a piece, and the picture waited for the others' history anyway.
 The pieces' calls also filled a queue that heartbeats share, so the link was dropped for silence, and 4 runs of the simulation's slow flapping link lost a whole round or the link. With no summary
-under 2 MiB, 32 of 32 passed, but that also denied one to a backlog on six things, which gains most. So the least is 32 KiB for each partition that has any; 8 KiB still failed once in nine. A larger backlog on such a link has not been tried.
+under 2 MiB, 32 of 32 passed, but that also denied one to a backlog on six things, which gains most. So the least is 32 KiB for each partition that has any; 8 KiB still failed once in nine. A backlog of 19 MB on such a link, in simulated time, kept it up and gave the picture in 145 s. It has not been tried on a real one.
 
 ## On real links
 

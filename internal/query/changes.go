@@ -56,10 +56,10 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	if err != nil {
 		return changes, err
 	}
-	if cursor != "" && losses != r.lossDigest() {
+	stretches := slices.Concat(parts...)
+	if cursor != "" && losses != r.lossDigest() || slices.ContainsFunc(stretches, func(s stretch) bool { return s.Broken }) {
 		return changes, ErrStartAgain
 	}
-	stretches := slices.Concat(parts...)
 	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
 	changes = answer.Changes{Facts: []answer.Summary{}, More: len(stretches) < record.Partitions, Freshness: fresh}
 	next, bytes := ask.feed, maxPageBytes
@@ -86,7 +86,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 }
 
 // ErrStartAgain means that a follower may hold facts that the network no longer has.
-var ErrStartAgain = errors.New("cursor: the network has lost data since it was given; forget every fact, and start again without one")
+var ErrStartAgain = errors.New("cursor: the network has lost data since it was given, or no longer knows what a summary then said; forget every fact, and start again without one")
 
 // lossMark parts a cursor from the digest of the losses that came before it, if any did.
 const lossMark = "."
@@ -118,9 +118,12 @@ func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, 
 type packedFeed struct {
 	_        struct{} `cbor:",toarray"`
 	Counters []counter
-	Marks    [][4]uint64 // an index of Counters, and the rest of a Mark
+	Marks    [][4]uint64 // an index of Counters, plus onSummary if the Mark says so, and the rest of it
 	Turn     record.Partition
 }
+
+// onSummary is above any index of a cursor's counters.
+const onSummary = record.Partitions
 
 type counter struct {
 	_     struct{} `cbor:",toarray"`
@@ -135,7 +138,11 @@ func (f *feed) encode() string {
 		if !slices.Contains(packed.Counters, c) {
 			packed.Counters = append(packed.Counters, c)
 		}
-		packed.Marks = append(packed.Marks, [4]uint64{uint64(slices.Index(packed.Counters, c)), m.Count, m.State, m.Began})
+		index := slices.Index(packed.Counters, c)
+		if m.OnSummary {
+			index += onSummary
+		}
+		packed.Marks = append(packed.Marks, [4]uint64{uint64(index), m.Count, m.State, m.Began})
 	}
 	return encodeCursor(changesCursor, packed)
 }
@@ -149,11 +156,11 @@ func decodeFeed(cursor string) (f feed, err error) {
 		return f, errBadCursor
 	}
 	for p, m := range packed.Marks {
-		if m[0] >= uint64(len(packed.Counters)) {
+		if m[0]%onSummary >= uint64(len(packed.Counters)) {
 			return f, errBadCursor
 		}
-		c := packed.Counters[m[0]]
-		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2], Began: m[3]}, c.Store
+		c := packed.Counters[m[0]%onSummary]
+		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2], Began: m[3], OnSummary: m[0] >= onSummary}, c.Store
 	}
 	f.Turn = packed.Turn
 	return f, nil
@@ -172,6 +179,7 @@ type stretch struct {
 	Facts     []answer.Summary
 	Mark      picture.Mark
 	More      bool
+	Broken    bool // the follower cannot go on from its mark
 }
 
 // changesQuery reads partitions in turn, and leaves out those past the limit.
@@ -187,6 +195,7 @@ var changesQuery = store.Query[changesAsk, []stretch]{
 			s := stretch{Partition: shard.Partition, Store: shard.Store}
 			shard.Picture.Read(func(v picture.View) {
 				if s.Mark = v.Now(); !ask.FromNow {
+					s.Broken = !v.Continues(ask.Marks[s.Partition])
 					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], room)
 				}
 				var n int

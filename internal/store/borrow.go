@@ -286,7 +286,9 @@ func bytesOf(spans []frontier.Span) (bytes int64) {
 // loan returns a partition's next piece, or nil.
 func (b *borrower) loan(p record.Partition, f summary.Forecast, patch bool) *loan {
 	s, key, at := b.store, summary.Key{Origin: b.origin, Partition: p}, timeOf(b.seen.Head)
-	chain, held, lacking := s.summaries.Chain(key), s.frontier(p, key.Owns), s.ledger.Lacks(b.listed[p]...)
+	// In this order, a record that comes meanwhile is in both lists. In the other it would be in neither, though the point claims it.
+	lacking := s.ledger.Lacks(b.listed[p]...)
+	chain, held := s.summaries.Chain(key), s.frontier(p, key.Owns)
 	basis, hopeful := s.summaries.Basis(b.origin), b.refusals[p].times < hopeless
 	l := &loan{Piece: summary.Piece{Tiers: summary.All, At: at}, most: s.Summaries.Most(b.weigh(p, lacking)), fresh: true}
 	switch {

@@ -281,3 +281,56 @@ func TestAMergeIsSeenAfterABriefCut(t *testing.T) {
 		})
 	})
 }
+
+func TestAFollowerKeepsNoFactThatASummaryInvented(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lingering(20 * time.Second)
+		origin, n := w.apart(1, 0)
+		origin.save(origin.report("crew", 3, "bridge/1", "closed"))
+		time.Sleep(10 * time.Second)
+		for _, m := range origin.stores {
+			m.Store.Falsify(func(r *record.Record) { r.Attribute = "invented" })
+		}
+		w.cut(origin, n, memnet.Whole)
+		w.await(15*time.Second, n.reflects(origin, origin.now()))
+		early, err := n.api().Changes(w.Context())
+		if w.must(err); len(early.Facts) != 1 || early.Facts[0].Attribute != "invented" {
+			w.Fatalf("the lie was not told: %+v", early.Facts)
+		}
+		n.merges(origin, time.Minute)
+		late, err := n.api().Changes(w.Context(), client.Cursor(early.Cursor))
+		if w.must(err); len(late.Facts) != 2 {
+			w.Errorf("one who keeps up is told %+v", late.Facts)
+		}
+		n.halt()
+		n.start()
+		if told, err := n.api().Changes(w.Context(), client.Cursor(early.Cursor)); !client.StartAgain(err) {
+			w.Errorf("one who was away is told %+v, %v", told, err)
+		}
+		origin.save(origin.report("crew", 3, "bridge/1", "open"))
+		w.await(time.Minute, n.settles("bridge/1", "open"))
+		_, err = n.api().Changes(w.Context(), client.Cursor(late.Cursor))
+		w.must(err)
+	})
+}
+
+func TestALargeSummaryKeepsAVeryThinLinkUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 50_000 / 8}
+		origin, n := w.apart(1, 0)
+		for i := range 300 {
+			origin.save(origin.noted(8, 8000, fmt.Sprint([]string{"road/", "bridge/"}[i%2], i), "closed")...)
+		}
+		time.Sleep(10 * time.Second)
+		saved, start := origin.now(), time.Now()
+		w.cut(origin, n, memnet.Whole)
+		time.Sleep(15 * time.Second)
+		w.await(10*time.Minute, func() error {
+			if linked, up := n.stores[0].Store.LinkedFor(origin.name); !up || linked < time.Since(start)-15*time.Second {
+				w.Fatalf("after %s, the link has been up for %s", time.Since(start), linked)
+			}
+			return n.reflects(origin, saved)()
+		})
+		w.Log(time.Since(start))
+	})
+}

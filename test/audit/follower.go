@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -33,7 +34,16 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 		query.Set("cursor", cursor)
 	}
 	var p page
-	if err := f.api.json(ctx, readLimit, store+path+"?"+query.Encode(), f.api.Operator, "", &p); err != nil {
+	got, err := f.api.call(ctx, readLimit, store+path+"?"+query.Encode(), f.api.Operator, "")
+	if err != nil {
+		return p, err
+	}
+	// A store that has restarted since a summary ended tells a follower of that time to start again.
+	if got.code == http.StatusGone && f.run.backlog > 0 {
+		clear(into)
+		return page{More: true}, nil
+	}
+	if err := got.decode(&p); err != nil {
 		return p, err
 	}
 	for _, raw := range p.Facts {

@@ -16,11 +16,19 @@ type Mark struct {
 	Count uint64
 	State uint64 // a digest of all that the follower then held, or zero if it was not caught up
 	Began uint64 // the count at which it began with nothing, until it has caught up
+	// OnSummary means that the follower may hold facts that only a summary had.
+	OnSummary bool
 }
 
 // Now returns the mark of a follower who holds all that the view shows.
 func (v View) Now() Mark {
-	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News}
+	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News, OnSummary: v.onSummary}
+}
+
+// Continues reports whether Changes can bring a follower up to date. A picture that has been
+// made since a summary ended cannot say which of the facts that the follower holds went with it.
+func (v View) Continues(after Mark) bool {
+	return !after.OnSummary || v.read.summarised.Load() || after.State == v.feed.News
 }
 
 // Changes returns up to limit facts that changed after a mark, oldest change
@@ -41,7 +49,7 @@ func (v View) Changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 }
 
 func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark, more bool, _ error) {
-	end := v.Now()
+	end, onSummary := v.Now(), after.OnSummary
 	switch {
 	case after.State == end.State && end.State != 0:
 		return nil, end, false, nil
@@ -69,7 +77,7 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	}
 	changed := page.Sorted()
 	if more = len(changed) > limit; more {
-		changed, end = changed[:limit], Mark{Life: end.Life, Count: changed[limit-1].count, Began: after.Began}
+		changed, end = changed[:limit], Mark{Life: end.Life, Count: changed[limit-1].count, Began: after.Began, OnSummary: end.OnSummary || onSummary}
 	}
 	byKey, summaries := slices.Clone(changed), make(map[uint64]answer.Summary, len(changed))
 	slices.SortFunc(byKey, func(a, b change) int { return a.key.Compare(b.key) })

@@ -79,6 +79,12 @@ func (p *partition) takeGone(d *docket) (gone []*layer) {
 	return gone
 }
 
+func (p *partition) hasOverlays() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.overlays) > 0
+}
+
 // overlaysOf returns an origin's overlays of one use, held, the oldest first.
 func (p *partition) overlaysOf(origin string, u use) (layers []*layer) {
 	p.mu.Lock()
@@ -117,6 +123,7 @@ func (p *partition) swap(generation uint64, c change) error {
 		o.Serial = p.serial
 	}
 	p.overlays = append(overlays, c.fresh...)
+	p.summarised.Store(true)
 	p.mu.Unlock()
 	release(c.covered)
 	return nil

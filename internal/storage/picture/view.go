@@ -20,6 +20,7 @@ type view struct {
 	docket     *docket
 	feed       standing // of the partition's own docket, which may be under a later policy
 	reopened   int
+	onSummary  bool // some of its verdicts may rest on one
 }
 
 // Read settles the partition and shows it to look. The view is valid only until look returns.
@@ -34,6 +35,8 @@ func (p *Partition) Read(look func(View)) {
 // open leaves the view empty if it fails.
 func (v *view) open() (ok bool) {
 	p := v.read
+	v.onSummary = p.hasOverlays()
+	defer func() { v.onSummary = v.onSummary || p.hasOverlays() }()
 	err := p.attempt(func() (err error) {
 		v.generation = p.generation.Load()
 		if v.docket, err = p.settle(v.edition, false); err != nil {

@@ -1,0 +1,13 @@
+# A follower kept a summary's invented fact
+
+**What.** A follower that was away when a false summary ended kept its invented facts for good, if the stores had restarted meanwhile.
+
+**Found by** the model that built summaries, by reading the code.
+
+**Cause.** Only a picture in which the summary stood knows which facts went with it.
+
+**Fix.** A cursor says in which partitions a summary stood. A picture that has had none there since it was made answers such a cursor with a 410, unless its state is the follower's.
+
+**Test.** `TestAFollowerKeepsNoFactThatASummaryInvented`.
+
+**Cost.** Such a follower reads everything again, even if the summary was true. Old cursors still work. A picture that has since had another summary in that partition still carries on.
