@@ -191,7 +191,9 @@ func besides(thing, kind string) string {
 	}
 }
 
-func (n *network) settles(thing, value string) func() error {
+// bridgeSettles is a check that the first bridge shows a value, and is in no queue.
+func (n *network) bridgeSettles(value string) func() error {
+	const thing = "bridge/1"
 	return func() error {
 		f, err := n.api().Fact(n.Context(), thing, "status")
 		if err == nil && (f.Value.Text != value || f.Rank > 0) {
@@ -209,10 +211,10 @@ func TestTheUrgentTierIsPatchedWhenItStandsAlone(t *testing.T) {
 		origin.save(origin.described(2500, besides("bridge/1", "road"))...)
 		time.Sleep(10 * time.Second)
 		w.cut(origin, n, memnet.Whole)
-		w.await(30*time.Second, n.settles("bridge/1", "closed"))
+		w.await(30*time.Second, n.bridgeSettles("closed"))
 		time.Sleep(10 * time.Second)
 		origin.save(origin.report("crew", 3, "bridge/1", "open"))
-		w.await(40*time.Second, n.settles("bridge/1", "open"))
+		w.await(40*time.Second, n.bridgeSettles("open"))
 		if f := n.fact("bridge/1"); !f.FromSummary {
 			w.Errorf("the history came first: %+v", f.Imports)
 		}
@@ -230,7 +232,7 @@ func TestUrgentThingsCrossFirstAfterASecondCut(t *testing.T) {
 		time.Sleep(time.Minute)
 		saved := origin.now()
 		w.cut(origin, n, memnet.Whole)
-		w.await(20*time.Second, n.settles("bridge/1", "closed"))
+		w.await(20*time.Second, n.bridgeSettles("closed"))
 		w.await(3*time.Minute, n.reflects(origin, saved))
 	})
 }
@@ -308,7 +310,7 @@ func TestAFollowerKeepsNoFactThatASummaryInvented(t *testing.T) {
 			w.Errorf("one who was away is told %+v, %v", told, err)
 		}
 		origin.save(origin.report("crew", 3, "bridge/1", "open"))
-		w.await(time.Minute, n.settles("bridge/1", "open"))
+		w.await(time.Minute, n.bridgeSettles("open"))
 		_, err = n.api().Changes(w.Context(), client.Cursor(late.Cursor))
 		w.must(err)
 	})
