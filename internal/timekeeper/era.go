@@ -32,16 +32,24 @@ type mark struct {
 func majority(n int) int { return n/2 + 1 }
 
 // committeeSize is odd where it can be: a fourth member would tolerate no more faults.
-func committeeSize(stores int) int {
-	if stores == 4 {
+// It is five only if three stores are left when any one zone fails, or if not even two would be.
+func committeeSize(m *placement.Map) int {
+	largest, zones := 1, map[string]int{}
+	for _, s := range m.Stores {
+		if s.Zone != "" {
+			zones[s.Zone]++
+			largest = max(largest, zones[s.Zone])
+		}
+	}
+	if len(m.Stores) == 4 || len(m.Stores)-largest == 2 {
 		return 3
 	}
-	return min(stores, 5)
+	return min(len(m.Stores), 5)
 }
 
 // suits reports whether the era's committee is one that the map would give.
 func (e era) suits(m *placement.Map) bool {
-	return len(e.Members) == committeeSize(len(m.Stores)) && !slices.ContainsFunc(e.Members, func(name string) bool {
+	return len(e.Members) == committeeSize(m) && !slices.ContainsFunc(e.Members, func(name string) bool {
 		_, ok := m.Store(name)
 		return !ok
 	})

@@ -27,8 +27,8 @@ const (
 	// maxRest bounds the wait between eras while two clocks keep parting and no
 	// third can settle it. Readings meanwhile are true, only wider.
 	maxRest = 30 * time.Minute
-	// maxHeadStart bounds how far before its zero an era may begin.
-	maxHeadStart = 366 * 24 * time.Hour
+	// maxHeadStart bounds how far before its zero an era may begin. A stamp reaches back 17 years.
+	maxHeadStart = 15 * 365 * 24 * time.Hour
 )
 
 // A founder replaces an era that cannot be read. No agreement is needed: two eras
@@ -44,8 +44,8 @@ type founder struct {
 // recover reports whether this store has entered another era.
 func (f *founder) recover(ctx context.Context, h health) bool {
 	k := f.k
-	stores := candidates(k.homeMap())
-	size := committeeSize(len(stores))
+	m := k.homeMap()
+	stores, size := candidates(m), committeeSize(m)
 	live := k.survey(ctx, stores, size)
 
 	current, _ := k.currentEra()
@@ -176,6 +176,12 @@ func (k *Keeper) found(ctx context.Context, members []string, live []reply[surve
 		if floors != nil {
 			e.After = append(e.After, mark{old.ID, slices.Max(floors)})
 		}
+		// That era may have ended before it could record what it followed.
+		for _, m := range old.After {
+			if k.Order().Relation(k.key(old.ID), k.key(m.Era)) == nil && !slices.Contains(e.After, m) {
+				e.After = append(e.After, m)
+			}
+		}
 	}
 	// An era whose zero had to be labelled ahead of the wall clock starts below
 	// zero, so that its readings are still labelled with the date.
@@ -208,15 +214,24 @@ func (k *Keeper) found(ctx context.Context, members []string, live []reply[surve
 }
 
 // agreedWall returns the median of the stores' wall clocks, so that one wrong
-// clock does not mislabel an era. Nothing but labels depends on it.
+// clock does not mislabel an era. Of two in the middle it takes the earlier, unless
+// that is before a time which has been told. Nothing but labels depends on it.
 func (k *Keeper) agreedWall(live []reply[surveyAnswer], mono time.Duration) time.Time {
 	own := k.c.Clock.Wall()
 	var walls []time.Time
+	var told time.Time
 	for _, r := range live {
+		if r.resp.Floor != nil && r.resp.Era.ID.Label(*r.resp.Floor).After(told) {
+			told = r.resp.Era.ID.Label(*r.resp.Floor)
+		}
 		walls = append(walls, time.UnixMilli(r.resp.WallMS).Add(mono-r.got))
 	}
 	slices.SortFunc(walls, time.Time.Compare)
-	if median := walls[len(walls)/2]; median.Sub(own).Abs() > sameWall {
+	median := walls[len(walls)/2]
+	if earlier := walls[(len(walls)-1)/2]; !told.IsZero() && earlier.After(told) {
+		median = earlier
+	}
+	if median.Sub(own).Abs() > sameWall {
 		return median
 	}
 	return own

@@ -57,6 +57,8 @@ type Config struct {
 type Keeper struct {
 	c Config
 
+	recalled []mark // reached before this store started; only relateEras uses them from then on
+
 	mu        sync.Mutex
 	tracks    map[record.Era]*track
 	current   *track // nil until this store has heard of an era

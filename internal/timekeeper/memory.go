@@ -63,7 +63,9 @@ func (k *Keeper) recall() error {
 		k.current = k.trackOf(*m.Era)
 		if m.Floor != nil {
 			k.current.raiseFloor(*m.Floor)
+			k.recalled = append(k.recalled, mark{m.Era.ID, *m.Floor})
 		}
+		k.recalled = append(k.recalled, m.Era.After...)
 	}
 	return nil
 }

@@ -37,6 +37,12 @@ func (k *Keeper) relateEras(ctx context.Context) {
 				})
 			}
 		}
+		// The founder knew only of the stores that were up by then. Those that knew as much leave it the first turn.
+		if turn := 1 + max(slices.Index(candidates(k.homeMap()), k.c.Identity.Node), 0)%max(len(e.Members), 1); time.Since(entered) >= time.Duration(turn)*dutyTurn {
+			k.recalled = slices.DeleteFunc(k.recalled, func(m mark) bool {
+				return m.Era != e.ID && k.Follow(ctx, m.Era, (m.At-margin).Milliseconds()) == nil
+			})
+		}
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 // Two eras of one network are related by that network's crossings alone, so no
 // partner can move them. Two eras of different networks are related by all the
 // crossings between those networks, each carried to the pair through the home
-// crossings of its two ends. Only where there is none does a path through other
-// networks count.
+// crossings of its two ends. Only for an era that none reaches without a gap does
+// a path through other networks count.
 type Order struct {
 	digest   [32]byte
 	home     map[EraKey][]Crossing            // by each of their two eras
@@ -28,6 +28,7 @@ type Order struct {
 
 	// Pairs are worked out when first asked for: most never are.
 	pairs, cones sync.Map // [2]EraKey to *Relation, with and without ceilings
+	shortests    sync.Map // likewise, with no way round
 	floors       sync.Map // EraKey to map[record.Era]point
 }
 

@@ -122,6 +122,22 @@ func TestThirdNetwork(t *testing.T) {
 	wantFloor(t, orderOf(append(diamond, met(n1, 0, t1, 7*hour))...), n1, 0, t1, 7*hour, 100)
 }
 
+// n and t met once. Then their link was lost, and t's power was off for ten hours.
+func TestARelayRelatesAnEraThatItsNetworkHasNotShown(t *testing.T) {
+	before := []Crossing{met(n1, 0, t1, 0), met(n1, 0, p1, 0), met(p1, 0, t1, 0), {A: t1, B: t2, Sent: hour, OneWay: true}}
+	if _, ok := orderOf(before...).Floor(n1, 35*hour, t2); ok {
+		t.Error("nothing has crossed with the new era, and it is related")
+	}
+	wantFloor(t, orderOf(before...), t2, hour, n1, 2*hour, 10_000)
+	relayed := append(before, met(p1, 11*hour, t2, 0))
+	wantFloor(t, orderOf(relayed...), n1, 35*hour, t2, 24*hour, 100_000)
+	wantFloor(t, orderOf(relayed...), t2, hour, n1, 12*hour, 100_000)
+	// The relay has no say between eras that have met.
+	lying := append(before, met(p1, 0, t2, year), met(n1, 11*hour, t2, 0))
+	wantFloor(t, orderOf(lying...), n1, 12*hour, t2, hour, 10_000)
+	wantFloor(t, orderOf(lying...), t2, hour, n1, 12*hour, 10_000)
+}
+
 func TestCeilingOnlyLowers(t *testing.T) {
 	o := NewOrder(Evidence{
 		Crossings: []Crossing{met(n1, 0, t1, 0), met(n2, 0, n1, 2*hour), met(p1, 0, t1, 0)},

@@ -8,9 +8,30 @@ import (
 	"entente/internal/record"
 )
 
-// cone returns the Relation of two different eras by crossings alone.
+// cone returns the Relation of two different eras by crossings alone. Where one of them has had no
+// meeting with the other's network, as after a power cut with their link down, it goes round by others.
 func (o *Order) cone(from, to EraKey) *Relation {
+	if from.Network == to.Network {
+		return o.shortest(from, to)
+	}
 	return memo(&o.cones, [2]EraKey{from, to}, func() *Relation {
+		if o.hasMet(from, to.Network) && o.hasMet(to, from.Network) {
+			return o.shortest(from, to)
+		}
+		part := o.cone
+		if len(o.between[from.Network][to.Network]) > 0 {
+			part = o.shortest // a way round takes no further way round, which could lead back here
+		}
+		if r := o.relayed(from, to, part); r != nil {
+			return r
+		}
+		return o.shortest(from, to)
+	})
+}
+
+// shortest is cone with no way round: networks that have ever met are related by their own crossings.
+func (o *Order) shortest(from, to EraKey) *Relation {
+	return memo(&o.shortests, [2]EraKey{from, to}, func() *Relation {
 		if from.Network == to.Network {
 			if p, ok := o.homeFloors(from)[to.Era]; ok {
 				return &Relation{knots: []knot{{point: p}}}
@@ -21,7 +42,14 @@ func (o *Order) cone(from, to EraKey) *Relation {
 			r, _ := o.direct(from, to)
 			return r
 		}
-		return o.relayed(from, to)
+		return o.relayed(from, to, o.shortest)
+	})
+}
+
+// hasMet reports whether an era has crossed with a network, or one has from which no gap of unknown length parts it.
+func (o *Order) hasMet(era EraKey, network string) bool {
+	return slices.ContainsFunc(o.between[era.Network][network], func(c Crossing) bool {
+		return c.A == era || o.shortest(era, c.A) != nil && o.shortest(c.A, era) != nil
 	})
 }
 
@@ -102,10 +130,10 @@ func (o *Order) direct(from, to EraKey, more ...Crossing) (r *Relation, breaks i
 	return relate(sightings)
 }
 
-// relayed relates the eras of two networks that never met, with one route for
-// each neighbour that lies on a shortest path between them.
-func (o *Order) relayed(from, to EraKey) *Relation {
-	hops := o.hopsTo(to.Network)
+// relayed relates the eras of two networks as if those had never met, with one route for
+// each neighbour that lies on a shortest path between them. part relates a route's two halves.
+func (o *Order) relayed(from, to EraKey, part func(from, to EraKey) *Relation) *Relation {
+	hops := o.hopsTo(to.Network, from.Network)
 	var routes [][2]*Relation
 	for _, network := range slices.Sorted(maps.Keys(o.between[from.Network])) {
 		if n, ok := hops[network]; !ok || n != hops[from.Network]-1 {
@@ -116,7 +144,7 @@ func (o *Order) relayed(from, to EraKey) *Relation {
 		var route [2]*Relation
 		best, t := int64(math.MinInt64), o.lastSeen(from)
 		for _, via := range o.erasMet(from.Network, network) {
-			first, second := o.cone(from, via), o.cone(via, to)
+			first, second := part(from, via), part(via, to)
 			if first == nil || second == nil {
 				continue
 			}
@@ -134,11 +162,12 @@ func (o *Order) relayed(from, to EraKey) *Relation {
 	return &Relation{routes: routes}
 }
 
-func (o *Order) hopsTo(network string) map[string]int {
+// hopsTo counts the meetings from each network to one, leaving out its meeting with another.
+func (o *Order) hopsTo(network, but string) map[string]int {
 	hops := map[string]int{network: 0}
 	for queue := []string{network}; len(queue) > 0; queue = queue[1:] {
 		for next := range o.between[queue[0]] {
-			if _, ok := hops[next]; !ok {
+			if _, ok := hops[next]; !ok && (queue[0] != network || next != but) {
 				hops[next] = hops[queue[0]] + 1
 				queue = append(queue, next)
 			}
