@@ -128,16 +128,21 @@ func (c *Client) Node(ctx context.Context, into any) error {
 // Observations yields each observation once, until yield fails. A stream that
 // breaks off is an error, never a short list.
 func (c *Client) Observations(ctx context.Context, yield func(*Saved) error, options ...ReadOption) error {
-	return c.export(ctx, "/v1/observations", query(options), func(r *bufio.Reader) func() error {
+	return c.export(ctx, "/v1/observations", query(options), eachLine(yield))
+}
+
+// eachLine reads a stream of NDJSON.
+func eachLine[T any](yield func(*T) error) func(*bufio.Reader) func() error {
+	return func(r *bufio.Reader) func() error {
 		lines := json.NewDecoder(r)
 		return func() error {
-			var o Saved
-			if err := lines.Decode(&o); err != nil {
+			var line T
+			if err := lines.Decode(&line); err != nil {
 				return err
 			}
-			return yield(&o)
+			return yield(&line)
 		}
-	})
+	}
 }
 
 // Records is Observations for checkers and bulk readers: it yields one partition's

@@ -13,25 +13,30 @@ import (
 // One with an Extra is no report, but a notice that the bulletin before it has been
 // overtaken; see docs/api.md.
 func (c *Client) Reported(ctx context.Context, boot string, first, last int, yield func([]Record) error) error {
-	return c.Recall(ctx, boot, "", first, last, yield)
+	return c.frames(ctx, "/v1/reported", recallQuery(boot, first, last), yield)
 }
 
-// Recall is Reported for the feed of an issuer, which may be "self". Its notices give
-// the issuer's newest bulletin, whoever told it, and say if another witness has
-// since said otherwise.
-func (c *Client) Recall(ctx context.Context, boot, issuer string, first, last int, yield func([]Record) error) error {
-	query := url.Values{"boot": {boot}, "issuer": {issuer}, "first": {strconv.Itoa(first)}, "last": {strconv.Itoa(last)}}
-	return c.frames(ctx, "/v1/reported", query, yield)
+func recallQuery(boot string, first, last int) url.Values {
+	return url.Values{"boot": {boot}, "first": {strconv.Itoa(first)}, "last": {strconv.Itoa(last)}}
+}
+
+// Listed yields what an imported feed says in partitions first to last, whoever loaded it. The issuer may be "self".
+func (c *Client) Listed(ctx context.Context, boot, issuer string, first, last int, yield func(*FeedPage) error) error {
+	query := recallQuery(boot, first, last)
+	query.Set("issuer", issuer)
+	return c.export(ctx, "/v1/reported/feed", query, eachLine(yield))
 }
 
 type (
-	// A Snapshot names a feed, and perhaps a snapshot of it that the caller has loaded.
+	// A FeedPage is what a feed says in one partition.
+	FeedPage = answer.FeedPage
+	// A Snapshot names a feed.
 	Snapshot = answer.Snapshot
 	// Snapshots says how new a snapshot of a feed has been loaded.
 	Snapshots = answer.Snapshots
 )
 
-// Loaded tells the network of a snapshot, unless its AsOf is zero, and asks for the feed's newest.
+// Loaded asks for the newest snapshot of a feed that was loaded before reports cited their lists.
 func (c *Client) Loaded(ctx context.Context, s Snapshot) (*Snapshots, error) {
 	return post[Snapshots](ctx, c, "/v1/snapshots", s)
 }

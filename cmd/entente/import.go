@@ -92,6 +92,12 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, give --whole", file.Name, err)
 	case errors.Is(err, importer.ErrOtherList):
 		return fmt.Errorf("%s: %w, so nothing was reported; give another list a feed of its own, or if this is the same one, give --replace", file.Name, err)
+	case errors.Is(err, importer.ErrUnordered) && file.Own:
+		return fmt.Errorf("%s: %w; an earlier edit of yours still stands, so take it back with entente report", file.Name, err)
+	case errors.Is(err, importer.ErrUnordered):
+		return fmt.Errorf("%s: %w; if it is the newest list, give a later --as-of, or --as-of now", file.Name, err)
+	case errors.Is(err, importer.ErrOvertaken):
+		return fmt.Errorf("%s: %w; load the newest list again", file.Name, err)
 	case err != nil && !c.DryRun:
 		return fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
 	case err != nil:
@@ -193,9 +199,6 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 	if s.Late {
 		notes = append(notes, "A newer snapshot of this feed has been loaded, so this one changes nothing.")
 	}
-	if f.Apart {
-		notes = append(notes, "Another source of your authority has loaded an unlike list under this feed's name, and its things were left alone. If it is the same list, give --replace.")
-	}
 	if f.Unended != "" {
 		notes = append(notes, "No line end follows the file's last cell, so check that it is whole: "+f.Unended)
 	}
@@ -216,9 +219,9 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		{f.Unplaced.Count(), "Wrong locations left out"},
 		{f.Strays.Count(), "Points far from the others"},
 		{f.Warned.Count(), "Rows saved with a warning"},
-		{s.Older, "Values left out because the feed has newer ones"},
-		{s.Stranded, "Values that have gone, but that only the source who reported them can withdraw (give the attribute a gone value)"},
-		{s.Redated, "Changes dated by this import, as release 0.1.0 dated what they replace"},
+		{s.Older, "Values left out because the feed has a newer list"},
+		{s.Stranded, "Values that have gone, but that a source of a higher class reported, and yours is too low to end"},
+		{f.Unnamed, "Rows passed over because they came from a summary, and name no observation"},
 		{f.Unlisted, "Rows that keep their own ids, because the crosswalk lacks them"},
 	} {
 		if note.count > 0 {

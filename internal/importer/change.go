@@ -1,13 +1,13 @@
 package importer
 
 import (
-	"fmt"
-
-	"github.com/zeebo/xxh3"
+	"slices"
+	"time"
 
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
 // An Outcome is what becomes of a row's word on one fact, or of a fact that has no row.
@@ -18,10 +18,10 @@ const (
 	New       Outcome = "new"
 	Changed   Outcome = "changed"
 	Gone      Outcome = "gone"
-	Restated  Outcome = "restated" // unchanged, but another witness has since said otherwise
+	Restated  Outcome = "restated" // unchanged, but other claims stand against it
 	Unchanged Outcome = "unchanged"
-	Older     Outcome = "older"    // than what the feed has already said
-	Stranded  Outcome = "stranded" // gone, but a colleague's to withdraw
+	Older     Outcome = "older" // than what the feed has said, or may have confirmed
+	Held      Outcome = "held"  // less cautious than the feed, and not known to be newer
 )
 
 // A dating is how a report's stamp is to be made. A batch has only one.
@@ -29,7 +29,7 @@ type dating int
 
 const (
 	stated   dating = iota // from the file's time and the mapping's accuracy
-	imported               // between the import's time token and its arrival
+	imported               // between the time token taken before the file was read, and its arrival
 	undated                // only before its arrival
 	datings
 )
@@ -39,109 +39,267 @@ type Report struct {
 	intake.Observation
 	Outcome Outcome `json:"outcome"`
 	Row     int     `json:"row,omitempty"`
-	// Redated marks a change to a bulletin that release 0.1.0 dated by its import. Under
-	// its stated time it would lose to what it replaces, so it is dated by this import.
-	Redated bool `json:"redated,omitempty"`
 
-	dating dating
+	dating   dating
+	original []byte        // the id that a crosswalk replaced, as it is cited
+	stranded bool          // see Summary
+	lifts    *record.Value // the graver word that it ends, if any
 }
 
-// A comparison decides what to report. It does no input or output.
-type comparison struct {
-	*File
-	teller string // the network and source
+// restateAfter is how often a list repeats a value that the verdict goes on outweighing.
+const restateAfter = 10 * time.Minute
+
+// A decision is about one word of the file on one fact. It does no input or output.
+type decision struct {
+	*pass
+	Report
+	history  *answer.Listed
+	rule     *treaty.Rule
+	value    record.Value
+	list     answer.List // the file's or, if that has no time, the row's
+	timed    bool        // the row has a time of its own
+	standing []answer.Listing
 }
 
-// row compares a statement with the history of its fact.
-func (c *comparison) row(s *statement, h *history) Report {
-	// What only a lesser source has told does not stand in for this one's telling.
-	if h.by == answer.ToldByLesser {
-		h = &history{ended: h.ended}
+func (p *pass) decide(r Report, h *answer.Listed) *decision {
+	d := &decision{pass: p, Report: r, history: h, value: r.Value, list: p.list, timed: !r.ObservedAt.IsZero()}
+	d.rule, d.standing = p.treaty.Rule(record.KindOf(r.Thing), r.Attribute), h.Standing
+	if r.Withdrawn {
+		d.value = record.Value{Kind: record.Withdrawn}
 	}
-	r := Report{Observation: *s, Row: int(s.Seq), Outcome: Changed}
-	value, ownTime, repeat := s.Value, !s.ObservedAt.IsZero(), s.Repeats != nil
-	if s.Withdrawn {
-		value = record.Value{Kind: record.Withdrawn}
+	if !d.timed && r.Repeats == nil {
+		d.ObservedAt = p.asOf
 	}
-	// A colleague's word must be answered, but cannot be withdrawn, nor stand in for the source's own.
-	if theirs := h.handedOver(); theirs != nil && !s.Withdrawn && theirs.last.value != value {
-		h = theirs
+	if d.list.At.IsZero() {
+		d.list.At = d.ObservedAt
 	}
-	// A row that comes back was last changed before it went, so the file dates its return.
-	if !repeat && (!ownTime || h.last.seq.gone()) {
-		r.ObservedAt = c.asOf
+	if r.HomeOnly { // it can change nothing in a partner's picture
+		d.standing = slices.DeleteFunc(slices.Clone(h.Standing), func(l answer.Listing) bool { return l.OnlyAbroad })
 	}
-	// Exports of one report differ in its location, so repeats compare values only.
-	same := value == h.last.value && (repeat || h.last.seq.describes(s) || value == h.own.value && h.own.seq.describes(s))
+	return d
+}
+
+// row compares a statement with what the feed says of its fact.
+func (p *pass) row(s *statement, h *answer.Listed) Report {
+	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Changed, original: s.Cites}, h)
 	switch {
-	case s.Withdrawn && (!h.exists() || value == h.last.value):
+	case len(d.standing) > 0:
+	case s.Withdrawn:
 		return Report{}
-	case !h.exists():
-		r.Outcome = New
-	// Repeats are other people's words, which nothing corrects at the same time.
-	case !same && (h.outdates(r.ObservedAt) || repeat && ownTime && r.ObservedAt.Equal(h.last.at)):
-		return Report{Outcome: Older}
-	// A row's own later time is a new sighting. A new file's is not, or every poll would report all its rows.
-	case !same || ownTime && !repeat && s.ObservedAt.After(h.last.at):
-	case h.contradicted && !ownTime && !c.Own && (c.asOf.IsZero() || c.asOf.After(h.last.at)):
-		r.Outcome = Restated
-	default:
+	case h.Ended != nil && h.Ended.Value == d.value && d.place(h.Ended) == same:
 		return Report{Outcome: Unchanged}
+	default:
+		d.Outcome = New
 	}
-	c.finish(&r, h)
-	r.HomeOnly = r.HomeOnly || r.Outcome == Restated && h.onlyAtHome
-	return r
+	if d.settle(); s.Withdrawn && d.Outcome == Unchanged {
+		return Report{stranded: d.stranded}
+	}
+	return d.Report
 }
 
 // missing decides about a fact that the feed has reported, and on which the file has no row.
 // That a thing has gone is said once: it is no sighting, so it answers no other witness.
-func (c *comparison) missing(key answer.Key, h *history) Report {
-	value := c.mapping.Gone(key.Attribute)
-	stands := func(h *history) bool {
-		return h != nil && h.exists() && !h.last.seq.gone() && value != h.last.value && !h.outdates(c.asOf)
+func (p *pass) missing(h *answer.Listed) Report {
+	d := p.decide(Report{Outcome: Gone, Observation: intake.Observation{
+		Thing: h.Thing, Attribute: h.Attribute, HomeOnly: p.mapping.HomeOnly || h.KeptHome,
+	}}, h)
+	d.say(p.mapping.Gone(h.Attribute))
+	// It has left one list, which is no all-clear for what the body's other lists still say.
+	if slices.ContainsFunc(h.Siblings, func(v record.Value) bool { return d.graver(v, d.value) }) {
+		d.say(record.Value{Kind: record.Withdrawn})
 	}
-	if theirs := h.handedOver(); !stands(h) && (!stands(theirs) || theirs.last.value.Kind == record.Withdrawn) {
+	if len(d.standing) == 0 && (h.Ended == nil || d.says(h.Ended)) {
 		return Report{}
-	} else if !stands(h) && value.Kind == record.Withdrawn {
-		return Report{Outcome: Stranded}
 	}
-	r := Report{Outcome: Gone, Observation: intake.Observation{
-		Thing: key.Thing, Attribute: key.Attribute, ObservedAt: c.asOf, HomeOnly: c.mapping.HomeOnly || h.keptHome,
-	}}
-	if r.Withdrawn = value.Kind == record.Withdrawn; !r.Withdrawn {
-		r.Value = value
+	if d.settle(); d.Outcome == Unchanged || d.Outcome == Older {
+		return Report{stranded: d.stranded}
 	}
-	c.finish(&r, h)
-	return r
+	return d.Report
 }
 
-// finish numbers, cites and dates a report, and names its bulletin.
-func (c *comparison) finish(r *Report, h *history) {
-	number := h.own.seq.next(&r.Observation, r.Outcome == Gone)
-	r.Seq, r.Cites = uint64(number), c.cite(r)
+func (d *decision) say(v record.Value) {
+	if d.value, d.Value, d.Withdrawn = v, v, v.Kind == record.Withdrawn; d.Withdrawn {
+		d.Value = record.Value{}
+	}
+}
+
+// settle gives the report its outcome and, if it is one to send, its number and name.
+func (d *decision) settle() {
+	newest, agreed := earlier, false
+	for i := range d.standing {
+		if l := &d.standing[i]; !l.Weak {
+			newest, agreed = max(newest, d.place(l)), agreed || d.says(l)
+			d.stranded = d.stranded || l.Firm && !d.says(l) && (d.Withdrawn || d.Outcome == Gone)
+		}
+	}
+	unproven := newest == unordered || d.line.unordered
+	inDoubt := unproven || d.line.behind
+	if d.timed && !d.mapping.Snapshot { // a list that confirmed the row would have had the time that stands
+		inDoubt = !d.isNewSighting() && (inDoubt || slices.ContainsFunc(d.standing, d.sawLater))
+	}
+	switch copied, lifts := d.otherCopy(), d.gravest(); {
+	case newest == later && !agreed:
+		d.Outcome = Older
+	case newest == later || copied != "" && agreed:
+		d.Outcome = Unchanged
+	case d.isShown():
+		d.restate(inDoubt)
+	case copied != "":
+		d.finish()
+		d.Bulletin = copied
+	case !inDoubt || lifts == nil:
+		d.lifts = lifts
+		d.finish()
+	case agreed:
+		d.Outcome = Unchanged
+	case unproven:
+		d.Outcome = Held
+	default:
+		d.Outcome = Older
+	}
+}
+
+func (d *decision) place(l *answer.Listing) place { return d.placeOf(d.listOf(l), d.list, d.present) }
+
+func (d *decision) graver(x, y record.Value) bool {
+	return new(d.rule.Read(x)).Graver(new(d.rule.Read(y)))
+}
+
+// says reports whether a claim has the file's value.
+func (d *decision) says(l *answer.Listing) bool {
+	return l.Value == d.value || d.Outcome == Gone && seq(l.Seq).gone()
+}
+
+func (d *decision) sawLater(l answer.Listing) bool {
+	return !l.Weak && l.ObservedAt.After(d.ObservedAt)
+}
+
+// isNewSighting reports whether the row's own time is after those of all that stands.
+func (d *decision) isNewSighting() bool {
+	return len(d.standing) > 0 && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return l.ObservedAt.IsZero() || !d.ObservedAt.After(l.ObservedAt)
+	})
+}
+
+// standsFor reports whether a claim does all that the report would.
+func (d *decision) standsFor(l *answer.Listing) bool {
 	switch {
-	case r.Repeats != nil:
-		r.dating = undated
-	case r.ObservedAt.IsZero():
-		r.dating = imported
-	case h.redated && !c.options.Clock.provablyAfter(r.ObservedAt, c.mapping.Accuracy, h.ended):
-		r.dating, r.Redated = imported, true
+	case !d.says(l) || l.HomeOnly && !d.HomeOnly:
+		return false
+	case d.Outcome == Gone || d.Withdrawn || l.Seq == 0: // a summary's entry has no seq
+		return true
+	case l.Lesser || !seq(l.Seq).describes(&d.Observation):
+		return false
 	}
-	issuer := c.mapping.Issuer
-	if issuer == "" {
+	// A row's own later time is a new sighting. A new file's is not, or every poll would report all its rows.
+	mended := d.mapping.Snapshot && !l.List.At.IsZero() && d.ObservedAt.Before(l.ObservedAt)
+	return !d.timed || !d.ObservedAt.After(l.ObservedAt) && !mended
+}
+
+// isShown reports whether some claim stands for the report, and it would replace none that says otherwise.
+func (d *decision) isShown() bool {
+	shown, told, opposed := false, false, false
+	for i := range d.standing {
+		l := &d.standing[i]
+		if d.standsFor(l) {
+			// A second telling of one list outranks nothing that the first did not.
+			shown, told = true, told || d.series != "" && d.place(l) == same
+		}
+		opposed = opposed || !d.says(l) && !l.Firm && !d.ignores(l)
+	}
+	return shown && (told || !opposed)
+}
+
+// ignores reports whether a claim is the bulletin of a later list, by a teller who can hold none back.
+func (d *decision) ignores(l *answer.Listing) bool {
+	edition, _ := record.EditionOf(l.Bulletin)
+	from, _ := interval(d.list)
+	return l.Weak && l.Bulletin != "" && edition.Stated > from.UnixMicro()
+}
+
+// gravest returns the most cautious thing that the feed says, if that is more so than the report.
+func (d *decision) gravest() (lifts *record.Value) {
+	consider := func(v record.Value) {
+		if d.graver(v, d.value) && (lifts == nil || d.graver(v, *lifts)) {
+			lifts = &v
+		}
+	}
+	said := false
+	for _, l := range d.standing {
+		if !l.Weak {
+			said = true
+			consider(l.Value)
+		}
+	}
+	if !said && (d.mapping.Snapshot || d.refusing) { // silence says that the thing has gone
+		consider(d.mapping.Gone(d.Attribute))
+	}
+	return lifts
+}
+
+// otherCopy returns the name of the bulletin that stands, if that is another loader's copy of this very edition.
+// Nothing says which is right, so the report takes that name too, and the fact is contested.
+func (d *decision) otherCopy() string {
+	if d.series == "" || d.list.Now || d.Withdrawn {
+		return ""
+	}
+	name := record.FeedEdition(d.series, d.list.At).Name()
+	agreed := slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.Value == d.value })
+	differs := func(l answer.Listing) bool { return l.Value != d.standing[0].Value }
+	if slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return l.Bulletin != name || l.Weak || l.HomeOnly != d.HomeOnly || l.Value.Kind == record.Withdrawn || !l.ObservedAt.Equal(d.ObservedAt)
+	}) || !agreed && slices.ContainsFunc(d.standing, differs) ||
+		!slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.place(&l) == unordered }) {
+		return ""
+	}
+	return name
+}
+
+// restate reports an unchanged value again, if other claims stand against it and this list is news.
+func (d *decision) restate(inDoubt bool) {
+	prompting := answer.Displaced
+	if !d.timed && d.Outcome != Gone && !d.Withdrawn {
+		prompting |= answer.Contradicted | answer.Outweighed
+	}
+	for i := range d.standing {
+		switch l := &d.standing[i]; {
+		case !d.says(l) || l.Weak:
+		case d.place(l) != earlier || inDoubt && !d.rule.Sense(d.value).Warns():
+			prompting = 0
+		case d.list.At.Sub(d.listOf(l).At).Abs() < restateAfter:
+			prompting &^= answer.Outweighed
+		}
+	}
+	shared := d.history.Abroad&prompting != 0 && !d.HomeOnly
+	if d.history.Here&prompting == 0 && !shared {
+		d.Outcome = Unchanged
 		return
 	}
-	r.Shareable = !r.HomeOnly // it comes from the file, whoever else has told it at home
-	// No name has a : or / after the issuer's own.
-	if r.dating != stated {
-		r.Bulletin = fmt.Sprintf("%sloaded-%08x-%d", issuer, uint32(xxh3.HashString(c.teller+c.mapping.Feed)), number.revision())
+	d.finish()
+	d.Outcome, d.HomeOnly, d.Shareable = Restated, !shared, shared && d.Shareable
+}
+
+// finish numbers, cites and dates the report, and names its bulletin.
+func (d *decision) finish() {
+	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
+	d.Cites = d.cite(&d.Report, d.pass.list)
+	switch {
+	case d.Repeats != nil: // no list of the loader's dates it
+		d.Cites, d.dating = d.cite(&d.Report, answer.List{}), undated
+	case d.ObservedAt.IsZero():
+		d.dating = imported
+	}
+	if d.series == "" {
 		return
 	}
-	// The same stated time gives the same name in every network, so that the second telling
-	// is a retelling. If two sources' copies differ, nothing says which is the correction.
-	edition := record.Edition{Series: issuer, Stated: r.ObservedAt.UnixMicro()}
-	if h.by == answer.ToldByCaller && r.ObservedAt.Equal(h.last.at) {
-		edition.Correction = h.correction + 1
+	// The same stated time gives the same name in every network, so that the second telling is a retelling.
+	// A list that is known to follow an edition is its correction, whatever the clocks have said.
+	from, _ := interval(d.list)
+	edition := record.FeedEdition(d.series, from)
+	for i := range d.standing {
+		if old, ok := record.EditionOf(d.standing[i].Bulletin); ok && old.Compare(edition) >= 0 && !d.ignores(&d.standing[i]) {
+			edition.Stated, edition.Correction = old.Stated, old.Correction+1
+		}
 	}
-	r.Bulletin = edition.Name()
+	d.Bulletin, d.Shareable = edition.Name(), !d.HomeOnly // it comes from the file, whoever else has told it at home
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"entente/client"
-	"entente/internal/timeline"
 )
 
 // A Clock reads two wall clocks, this machine's and the one that labels a network's
@@ -13,9 +12,11 @@ import (
 // a stamp, only if it is so by both. The zero Clock knows only this machine's.
 type Clock struct {
 	ahead time.Duration // of this machine's, the network's is
+	read  client.Time   // the network's, when they were compared
 }
 
-// ReadClock compares this machine's clock with a network's.
+// ReadClock compares this machine's clock with a network's. Call it before the file is read:
+// a file that is true now is dated from that moment, however long its import then stalls.
 func ReadClock(ctx context.Context, source *client.Client) (Clock, error) {
 	asked := time.Now()
 	now, err := source.Time(ctx)
@@ -23,7 +24,7 @@ func ReadClock(ctx context.Context, source *client.Client) (Clock, error) {
 		return Clock{}, err
 	}
 	// Only what the length of the call cannot explain is a difference.
-	return Clock{max(0, time.Until(now.Earliest)) + min(0, now.Latest.Sub(asked))}, nil
+	return Clock{max(0, time.Until(now.Earliest)) + min(0, now.Latest.Sub(asked)), *now}, nil
 }
 
 // Apart returns how far the two clocks disagree.
@@ -31,16 +32,3 @@ func (c Clock) Apart() time.Duration { return c.ahead.Abs() }
 
 // latest returns the later of the two readings.
 func (c Clock) latest() time.Time { return time.Now().Add(max(0, c.ahead)) }
-
-// network returns the network's reading.
-func (c Clock) network() time.Time { return time.Now().Add(c.ahead) }
-
-// earliest returns the least that either clock read when the network's read label.
-func (c Clock) earliest(label time.Time) time.Time { return label.Add(-max(0, c.ahead)) }
-
-// provablyAfter reports whether the stamp of a stated time will begin after a label.
-func (c Clock) provablyAfter(stated time.Time, accuracy time.Duration, label time.Time) bool {
-	const rounding = 3 * time.Second // more than ticks, readings cut to the second, and a token's age add
-	drift := c.network().Sub(stated).Abs() / 1e6 * timeline.DriftPPM
-	return stated.Sub(label) > accuracy+c.Apart()+drift+rounding
-}

@@ -34,16 +34,18 @@ func (f *File) noteEnd(row *table.Row, r *mapping.Reading) {
 func (f *File) checkEnd(ctx context.Context, source *client.Client) error {
 	for _, s := range f.ending {
 		p := int(record.PartitionOf(s.Thing))
-		histories, err := f.recall(ctx, source, share{first: p, last: p})
+		known, err := f.recall(ctx, source, share{first: p, last: p})
 		if err != nil {
 			return err
 		}
-		h := histories[answer.Key{Thing: s.Thing, Attribute: s.Attribute}]
-		if h == nil || !h.exists() || h.last.value.Kind >= record.Withdrawn {
+		h := known.facts[answer.Key{Thing: s.Thing, Attribute: s.Attribute}]
+		if h == nil {
 			continue
 		}
-		if was, is := h.last.value.String(), s.Value.String(); s.Withdrawn || len(is) < len(was) && strings.HasPrefix(was, is) {
-			return fmt.Errorf("%w: no line end follows %s, where the feed has %.40q", ErrCutCell, f.Unended, was)
+		for _, l := range h.Standing {
+			if was, is := l.Value.String(), s.Value.String(); l.Value.Kind < record.Withdrawn && (s.Withdrawn || len(is) < len(was) && strings.HasPrefix(was, is)) {
+				return fmt.Errorf("%w: no line end follows %s, where the feed has %.40q", ErrCutCell, f.Unended, was)
+			}
 		}
 	}
 	return nil

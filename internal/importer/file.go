@@ -14,7 +14,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -46,7 +45,7 @@ type File struct {
 	Own      bool     // it is one of Entente's own exports, so its rows are repeats
 	Edited   int      // rows of an export that somebody has changed, which are first-hand
 	Unproven int      // rows of an export that have no checksum to show that
-	Apart    bool     // colleagues have loaded an unlike list under the feed's name, which is left alone
+	Unnamed  int      // rows of an export that name no observation to repeat
 	Unended  string   // the last cell, if it is reported and the file may have been cut inside it
 	Absent   []string // columns that the mapping names, and the file lacks
 	Problems Problems // the rows that cannot be reported
@@ -62,11 +61,10 @@ type File struct {
 	totals  totals
 	ending  []statement // those that Unended may have given
 
-	asOf      time.Time // zero if it is unknown, or now
-	newestRow time.Time // of those with times of their own
-	untimed   int       // the first row with no time of its own
-	values    int       // cells that are not blank
-	things    int
+	asOf    time.Time // zero if it is unknown, or now
+	untimed int       // the first row with no time of its own
+	values  int       // cells that are not blank
+	things  int
 }
 
 // Open reads a file. Rows that are wrong are no error, but are among its Problems.
@@ -164,7 +162,7 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 		return errors.New("it has no rows")
 	case f.Rows == 0 && !f.options.Whole && !f.options.Replace:
 		return errors.New("it has no rows; if the list is truly empty, --whole takes everything to have gone")
-	case f.Rows > 0 && f.values == 0 && f.Problems.Count() == 0:
+	case f.Rows > 0 && f.values+f.Unnamed == 0 && f.Problems.Count() == 0:
 		return fmt.Errorf("none of its %d rows has a value to report", f.Rows)
 	case f.Own:
 		f.mapping = mapping.Own
@@ -183,6 +181,8 @@ func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
 		return errors.New("it has been edited since it was exported: to report that as your own word, say when it was true, with --as-of now or --as-of 2027-01-31T14:30Z")
 	case r.Edited:
 		f.Edited++
+	case r.Unnamed:
+		f.Unnamed++
 	case r.Unproven:
 		f.Unproven++
 	}
@@ -210,27 +210,12 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 		}
 		if f.untimed == 0 && s.ObservedAt.IsZero() {
 			f.untimed = row
-		} else if s.ObservedAt.After(f.newestRow) {
-			f.newestRow = s.ObservedAt
 		}
 		if err := f.spool.add(s); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// cite names a report's place in the file, after the manner of RFC 7111, and the id that a crosswalk replaced.
-func (f *File) cite(r *Report) []byte {
-	b := append(append(make([]byte, 0, 48), `["`...), f.Digest...)
-	if r.Outcome == Gone {
-		return append(b, `#missing"]`...)
-	}
-	b = append(strconv.AppendInt(append(b, "#row="...), int64(r.Row), 10), '"')
-	if len(r.Cites) > 0 {
-		b = append(append(b, ','), r.Cites...)
-	}
-	return append(b, ']')
 }
 
 // date settles when the file was true. That is never assumed to be now: yesterday's
@@ -242,7 +227,7 @@ func (f *File) date(now time.Time) (err error) {
 		field, from = table.Cell{Text: asOf}, "--as-of"
 	}
 	switch {
-	case f.options.AsOf == Now || f.Own && f.Edited == 0:
+	case f.options.AsOf == Now || f.Own && f.options.AsOf == "":
 	case field.Text != "":
 		if f.asOf, err = m.When(field, now); err != nil {
 			return fmt.Errorf("%s: %w", from, err)

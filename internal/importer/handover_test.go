@@ -30,21 +30,23 @@ func testNextShiftOfOwnList(d *desk, l labtest.Lab) {
 	day, night, depot := d.source, enrol(d, l, "norvale", "second shift"), enrol(d, l, "norvale", "depot")
 	d.load("1.json", strings.Replace(list(0, 3), `"open"`, `"open", "people": 4`, 1), ago(90), 4)
 	d.source = night
-	if s := d.load("2.json", list(1, 3), ago(80), 3); s.Gone != 1 || s.Stranded != 1 {
+	if s := d.load("2.json", list(1, 3), ago(80), 2); s.Gone != 2 || s.Stranded != 0 {
 		d.Errorf("the next shift's list gave %+v", s)
 	}
 	d.expect("000", "status", "settled closed")
 	d.load("2.json", list(1, 3), ago(70), 0)
 	d.source = day
-	d.load("3.json", list(0, 3), ago(60), 2)
+	d.load("3.json", list(0, 3), ago(60), 1)
 	d.expect("000", "status", "settled open")
 	d.source = night
 	d.load("4.json", list(1, 3), ago(50), 1)
 	d.expect("000", "status", "settled closed")
 
+	d.expect("000", "people", "unknown")
+
 	// Another list under the same name closes nothing of this one.
 	d.source = depot
-	d.load("depot.json", list(50, 55), ago(4), 5)
+	d.refuse("depot.json", list(50, 55), ago(4), importer.ErrOtherList)
 	d.expect("001", "status", "settled open")
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/answer"
 	"entente/internal/export"
 	"entente/internal/importer"
 	"entente/internal/lab/labtest"
@@ -72,11 +73,14 @@ func newDesk(t *testing.T, l labtest.Lab, network, kind, issuer string, edits ..
 	return &desk{t, enrol(t, l, network, "clerk"), l.Operator(network), kind, importer.Options{Mapping: m}}
 }
 
-// held counts the observations on the desk's things.
+// isTrace reports whether an observation says only that a list has been loaded.
+func isTrace(o *client.Saved) bool { return bytes.Contains(o.Cites, []byte(answer.TraceMark)) }
+
+// held counts the reports on the desk's things.
 func (d *desk) held() (n int) {
 	d.Helper()
 	if err := d.reader.Observations(d.Context(), func(o *client.Saved) error {
-		if strings.HasPrefix(o.Thing, d.kind+"/") {
+		if strings.HasPrefix(o.Thing, d.kind+"/") && !isTrace(o) {
 			n++
 		}
 		return nil
@@ -302,7 +306,7 @@ func testBothSides(t *testing.T, l labtest.Lab) {
 	l.Settle()
 	here.expect("001", "status", "settled full")
 	here.load("2.csv", rows(2, 1), ago(2), 0)
-	here.load("same time.csv", rows(2, 1), ago(1), 0)
+	here.refuse("same time.csv", rows(2, 1), ago(1), importer.ErrUnordered)
 	here.load("3.csv", rows(2, 1), ago(0), 1)
 	here.load("3.csv", rows(2, 1), ago(0), 0)
 	l.Settle()

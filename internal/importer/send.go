@@ -5,76 +5,163 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"entente/client"
 	"entente/internal/answer"
-	"entente/internal/host"
+	"entente/internal/intake"
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
-// batchWeight keeps a batch far below the request limit, and quick on a thin link.
-const batchWeight = 2 << 20
+// The reasons for which an import fails although its more cautious values have been saved.
+var (
+	// ErrUnordered means that the file would lift a warning, and nothing shows it to be newer than the feed's.
+	ErrUnordered = errors.New("nothing shows that it is newer than what the feed says")
+	// ErrOvertaken means that another list of the feed was loaded at the same time.
+	ErrOvertaken = errors.New("another list of the feed was loaded meanwhile")
+)
+
+// rounds is how often a list is sent while another import goes on undoing it.
+const rounds = 3
+
+// A comparison is one import of a file.
+type comparison struct {
+	*File
+	source *client.Client // nil if the feed is taken to be new
+	me     client.Reference
+	treaty *treaty.Treaty
+	series string      // of its bulletins, if it is an outside feed
+	read   client.Time // the network's time before the file was read
+	list   answer.List // as its reports cite it; it has no time if only the rows have
+	places sync.Map    // see placeBesideNow
+
+	line     line
+	refusing bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
+	lifted   lifted
+}
 
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
 // if there are any it takes no thing to have gone. After an error some of the
 // file may have been saved, and sending it again adds only the rest. After
 // ErrCutShort or ErrOtherList none has been.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
-	s, err := f.compare(ctx, source, workers, nil)
-	if err == nil && f.mapping.Snapshot && !s.Late && f.Problems.Count() == 0 {
-		err = f.leaveTrace(ctx, source)
+	c, s, err := f.compare(ctx, source)
+	if err != nil || c.line.late {
+		return s.Summary, err
 	}
-	return s, err
+	// Two imports may overlap. Each looks again after it has saved, so at least one sees the other.
+	total := s.Summary
+	for round := 0; ; round++ {
+		sent, err := c.send(ctx, &s)
+		if round == 0 {
+			total = sent
+		} else {
+			total.add(Summary{New: sent.New, Changed: sent.Changed, Gone: sent.Gone, Restated: sent.Restated})
+		}
+		if err != nil || f.Own || sent.Reports() == 0 && c.line.traced {
+			return total, cmp.Or(err, total.held())
+		}
+		before := c.line
+		if s, err = c.survey(ctx); err != nil {
+			return total, err
+		}
+		switch {
+		case c.line.inDoubt() && !before.inDoubt():
+			return total, c.undo(ctx)
+		case c.line.late || s.Reports() == 0:
+			return total, total.held()
+		case round == rounds-1:
+			return total, ErrOvertaken
+		}
+	}
 }
 
 // Preview shows what Send would report. With no source, the feed is taken to be new.
 func (f *File) Preview(ctx context.Context, source *client.Client, show func(*Report) error) (Summary, error) {
-	return f.compare(ctx, source, 1, show)
+	c, s, err := f.compare(ctx, source)
+	if err != nil || c.line.late {
+		return s.Summary, err
+	}
+	total, err := c.eachPass(ctx, 1, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
+		p.take = func(_ context.Context, r *Report) error { return show(r) }
+		return p.run(ctx, statements)
+	})
+	return total, cmp.Or(err, total.held())
 }
 
-func (f *File) boot() string { return answer.ImportBoot + f.mapping.Feed }
+func (f *File) boot() string {
+	if f.Own {
+		return record.ImportBoot + f.mapping.Feed
+	}
+	return record.ListBoot + f.mapping.Feed
+}
 
-func (f *File) compare(ctx context.Context, source *client.Client, workers int, show func(*Report) error) (total Summary, err error) {
-	c, heard := &comparison{File: f}, source != nil
+// isWhole reports whether the file speaks for every thing of its feed.
+func (f *File) isWhole() bool { return f.mapping.Snapshot && f.Problems.Count() == 0 }
+
+// compare finds the file's place among its feed's lists, and what it would change.
+func (f *File) compare(ctx context.Context, source *client.Client) (c *comparison, s survey, err error) {
+	c = &comparison{File: f, source: source, treaty: new(treaty.Treaty), read: f.options.Clock.read}
+	if f.mapping.Issuer != "" {
+		c.series = record.FeedSeries(f.mapping.Issuer, f.mapping.Feed)
+	}
 	if source != nil {
-		me, err := source.Me(ctx)
-		if err != nil {
-			return total, err
-		}
-		c.teller = me.Network + "\n" + me.Name + "\n"
-		if err := f.checkEnd(ctx, source); err != nil {
-			return total, err
+		if err := c.meet(ctx); err != nil {
+			return c, s, err
 		}
 	}
-	if source != nil && f.mapping.Snapshot {
-		s, err := c.survey(ctx, source)
-		if err != nil {
-			return total, err
-		}
-		if f.late(&s) {
-			return Summary{Unchanged: s.Unchanged, Older: f.values - s.Unchanged, Late: true}, nil
-		}
-		if err := f.doubt(&s); err != nil {
-			return total, err
-		}
-		if heard = !s.unheard; s.Reports() == 0 && s.known == f.things {
-			return s.Summary, nil
-		}
+	if c.list = (answer.List{File: f.Digest, At: f.asOf}); f.options.AsOf == Now {
+		c.list.At, c.list.Now, c.list.Ahead = c.read.Earliest, true, f.options.Clock.ahead.Round(time.Second)
 	}
+	if source == nil {
+		return c, survey{unheard: true}, nil
+	}
+	if s, err = c.survey(ctx); err != nil {
+		return c, s, err
+	}
+	if c.refusing = s.Held > 0; c.line.late {
+		s.Summary = Summary{Unchanged: s.Unchanged, Older: f.values - s.Unchanged, Late: true}
+		return c, s, nil
+	}
+	if err := f.doubt(&s); err != nil {
+		return c, survey{}, err
+	}
+	return c, s, nil
+}
+
+// meet asks the network what every pass needs.
+func (c *comparison) meet(ctx context.Context) error {
+	if c.read.Token == "" {
+		now, err := c.source.Time(ctx)
+		if err != nil {
+			return err
+		}
+		c.read = *now
+	}
+	me, err := c.source.Me(ctx)
+	if err != nil {
+		return err
+	}
+	c.me = client.Reference{Network: me.Network, Source: me.Name, Boot: c.boot()}
+	if c.treaty, err = readTreaty(ctx, c.source); err != nil {
+		return fmt.Errorf("read the treaty: %w", err)
+	}
+	return c.checkEnd(ctx, c.source)
+}
+
+// eachPass does some work on each share, and adds up the summaries.
+func (c *comparison) eachPass(ctx context.Context, workers int, recall bool, work func(context.Context, *pass, []*statement) error) (total Summary, err error) {
 	var mu sync.Mutex
-	err = f.eachShare(ctx, workers, func(ctx context.Context, sh share) error {
-		p := &pass{comparison: c, source: source, show: show}
-		statements, err := f.load(sh)
-		if err == nil && heard {
-			p.histories, err = f.recall(ctx, source, sh)
+	err = c.eachShare(ctx, workers, func(ctx context.Context, sh share) error {
+		p := &pass{comparison: c}
+		statements, err := c.load(sh)
+		if err == nil && recall {
+			p.recollection, err = c.recall(ctx, c.source, sh)
 		}
 		if err == nil {
-			err = p.run(ctx, statements)
+			err = work(ctx, p, statements)
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -84,146 +171,52 @@ func (f *File) compare(ctx context.Context, source *client.Client, workers int, 
 	return total, err
 }
 
-// A pass imports one share.
-type pass struct {
-	*comparison
-	source    *client.Client
-	show      func(*Report) error // in place of sending
-	histories map[answer.Key]*history
-	summary   Summary
-
-	ended   time.Time // the latest that any history has
-	token   client.TimeToken
-	batches [datings][]client.Observation
-	rows    [datings][]int // of the batches' observations
-	weight  int
-}
-
-func (p *pass) run(ctx context.Context, statements []*statement) error {
-	for _, h := range p.histories {
-		if h.ended.After(p.ended) {
-			p.ended = h.ended
-		}
-	}
-	for rows := range runs(statements, sameFact) {
-		key := answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}
-		var h history
-		if known := p.histories[key]; known != nil {
-			h = *known
-			delete(p.histories, key)
-		}
-		if err := p.fact(ctx, rows, &h); err != nil {
-			return err
-		}
-	}
-	// A wrong row may be that of any thing that seems to have gone.
-	if p.mapping.Snapshot && p.Problems.Count() == 0 {
-		for _, key := range slices.SortedFunc(maps.Keys(p.histories), func(a, b answer.Key) int {
-			return cmp.Or(strings.Compare(a.Thing, b.Thing), strings.Compare(a.Attribute, b.Attribute))
-		}) {
-			r := p.missing(key, p.histories[key])
-			if err := p.report(ctx, &r); err != nil {
+// send saves what a survey has found to differ, and leaves a trace of the list. A snapshot's last report
+// waits for all the others and says that the list is whole, so that one which changes anything needs no other.
+func (c *comparison) send(ctx context.Context, s *survey) (total Summary, err error) {
+	var last *Report
+	whole := c.isWhole() && s.Held == 0
+	if total = s.Summary; s.Reports() > 0 {
+		total, err = c.eachPass(ctx, workers, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
+			out := &sender{comparison: c}
+			p.take = func(ctx context.Context, r *Report) error {
+				if c.lifted.note(r); whole && r.key() == s.last && r.HomeOnly == c.mapping.HomeOnly {
+					last = r
+					return nil
+				}
+				return out.add(ctx, r)
+			}
+			if err := p.run(ctx, statements); err != nil {
 				return err
 			}
-		}
+			return out.flush(ctx)
+		})
 	}
-	return p.flush(ctx)
+	list := c.list
+	switch list.Whole = whole && total.Held == 0; {
+	case err != nil:
+		return total, err
+	case last != nil:
+		last.Cites = c.cite(last, list)
+	case c.Own || list.At.IsZero() || c.line.traced || total.Held > 0 || !whole && total.Reports() > 0:
+		c.line.traced = true
+		return total, nil
+	default:
+		last = c.trace(s.anchor, list)
+	}
+	out := &sender{comparison: c}
+	return total, cmp.Or(out.add(ctx, last), out.flush(ctx))
 }
 
-// fact reports the rows on one fact, oldest first. Only the source's own dated rows
-// are history worth keeping. Of any others, the newest is all that the feed says.
-func (p *pass) fact(ctx context.Context, rows []*statement, h *history) error {
-	if undated := rows[0].ObservedAt.IsZero(); undated || p.Own || p.mapping.Issuer != "" || p.mapping.Snapshot {
-		newest := len(rows) - 1
-		if edited := slices.IndexFunc(rows, func(s *statement) bool { return s.Repeats == nil }); p.Own && edited >= 0 {
-			newest = edited
-		} else if undated && !p.Own {
-			newest = 0 // it is as of the file itself
-		}
-		for i, s := range rows {
-			if i != newest && sameMoment(s, rows[newest]) {
-				p.summary.Unchanged++
-			} else if i != newest {
-				p.summary.Older++
-			}
-		}
-		rows = rows[newest : newest+1]
+// trace returns what says that a list has been loaded, where no report does: the withdrawal of a repeat that was
+// never made. It is saved, backed up and shared like any observation, and takes no part in its fact's verdict.
+func (c *comparison) trace(on anchor, list answer.List) *Report {
+	if on.Thing == "" {
+		on.Key = answer.Key{Thing: "feed/" + c.mapping.Feed, Attribute: "loaded"}
 	}
-	for _, s := range rows {
-		r := p.row(s, h)
-		if err := p.report(ctx, &r); err != nil {
-			return err
-		}
-		if r.Seq != 0 {
-			h.own = told{seq: seq(r.Seq), value: r.Value, at: r.ObservedAt}
-			h.last, h.by = h.own, answer.ToldByCaller
-		}
-	}
-	return nil
-}
-
-func (p *pass) report(ctx context.Context, r *Report) error {
-	if !p.summary.count(r) {
-		return nil
-	}
-	if p.show != nil {
-		return p.show(new(*r))
-	}
-	p.batches[r.dating], p.rows[r.dating] = append(p.batches[r.dating], r.Observation), append(p.rows[r.dating], r.Row)
-	if p.weight += weight(&r.Observation); p.weight < batchWeight {
-		return nil
-	}
-	return p.flush(ctx)
-}
-
-func (p *pass) flush(ctx context.Context) error {
-	for d, observations := range p.batches {
-		if len(observations) == 0 {
-			continue
-		}
-		header, err := p.header(ctx, dating(d))
-		if err != nil {
-			return err
-		}
-		receipt, err := p.source.Report(ctx, &client.Batch{Header: header, Observations: observations})
-		if err != nil {
-			return err
-		}
-		for i, result := range receipt.Results {
-			if !result.Saved() {
-				return fmt.Errorf("save %.80q: %s", observations[i].Thing, result.Error)
-			}
-			if len(result.Warnings) > 0 {
-				p.Warned.add(p.rows[d][i], errors.New(strings.Join(result.Warnings, "; ")))
-			}
-		}
-		p.batches[d], p.rows[d] = observations[:0], p.rows[d][:0]
-	}
-	p.weight = 0
-	return nil
-}
-
-func (p *pass) header(ctx context.Context, d dating) (client.Header, error) {
-	// The feed's last words are looked up under the names sent, and a respelt one would seem to have gone.
-	h := client.Header{Boot: p.boot(), Exact: true}
-	if d == undated {
-		return h, nil
-	}
-	// A bulletin with no edition replaces the last one only if its token is ticks later than that one's stamp.
-	const gap = 4 * record.Tick
-	if wait := min(p.ended.Sub(p.options.Clock.network())+gap, 2*gap); d == imported && p.mapping.Issuer != "" && wait > 0 {
-		host.Sleep(ctx, wait)
-		p.ended, p.token = time.Time{}, client.TimeToken{}
-	}
-	if p.token.Text == "" {
-		now, err := p.source.Time(ctx)
-		if err != nil {
-			return h, err
-		}
-		p.token = client.TimeToken{Text: now.Token, At: time.Now()}
-	}
-	if h.TimeToken = p.token.Text; d == stated {
-		h.TimeTokenAt, h.SentAt, h.Accuracy = p.token.At, time.Now(), p.mapping.Accuracy.Seconds()
-	}
-	return h, nil
+	homeOnly := c.mapping.HomeOnly || on.keptHome
+	return &Report{dating: undated, Observation: intake.Observation{
+		Thing: on.Thing, Attribute: on.Attribute, Seq: uint64(max(1, list.At.Unix())), ObservedAt: list.At,
+		Withdrawn: true, Repeats: &c.me, HomeOnly: homeOnly, Shareable: !homeOnly, Cites: citesOf(c.Digest+answer.TraceMark, nil, list),
+	}}
 }

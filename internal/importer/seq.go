@@ -6,13 +6,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"entente/internal/intake"
+	"entente/internal/record"
 )
 
 // A seq is packed, so that the number alone, which is all that the network
 // recalls beside the value and time, tells whether a row has changed:
 //
 //	bits 60-63   the format, 0
-//	bits 32-59   how many times the source has reported on this fact for the feed
+//	bits 32-59   its revision: one more than the highest of the feed's earlier reports on this fact
 //	bits 1-31    a hash of the fact's name, the location, the note and home_only
 //	bit 0        set if the report says that the thing has gone from the feed
 //
@@ -20,24 +21,20 @@ import (
 type seq uint64
 
 const (
-	seqFormat     = 0
-	formatShift   = 60
-	revisionShift = 32
-	goneBit       = 1
+	seqFormat   = 0
+	formatShift = 60
 )
 
-func (s seq) revision() uint64 { return uint64(s >> revisionShift) }
-
-func (s seq) gone() bool { return s&goneBit != 0 }
+func (s seq) gone() bool { return s&record.GoneBit != 0 }
 
 // describes reports whether the report with this seq had an observation's location and note.
 func (s seq) describes(o *intake.Observation) bool { return uint32(s) == fingerprint(o) }
 
-// next returns the seq of the report that follows this one, which is zero for none.
-func (s seq) next(o *intake.Observation, gone bool) seq {
-	s = seq(s.revision()+1)<<revisionShift | seq(fingerprint(o))
+// nextSeq returns the seq of the report that follows a revision, which is zero for none.
+func nextSeq(revision uint64, o *intake.Observation, gone bool) seq {
+	s := seq(revision+1)<<record.RevisionShift | seq(fingerprint(o))
 	if gone {
-		s |= goneBit
+		s |= record.GoneBit
 	}
 	return s
 }
@@ -54,5 +51,5 @@ func fingerprint(o *intake.Observation) uint32 {
 	if o.HomeOnly {
 		h = ^h
 	}
-	return uint32(h) &^ goneBit
+	return uint32(h) &^ record.GoneBit
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"entente/internal/intake"
+	"entente/internal/record"
 )
 
 // The numbers are those that release 0.1.0 gave. Were they to change, every stored row would be reported again.
@@ -15,11 +16,11 @@ func TestSeqsKeepTheirFormat(t *testing.T) {
 		Location: []byte(`{"type":"Point","coordinates":[-77.11,38.87]}`),
 	}
 	for want, o := range map[seq]*intake.Observation{8009251256: &plain, 7859924454: &full} {
-		first := seq(0).next(o, false)
-		if first != want || first.revision() != 1 || !first.describes(o) || first.gone() || first.check() != nil {
+		first := nextSeq(0, o, false)
+		if first != want || record.Revision(uint64(first)) != 1 || !first.describes(o) || first.gone() || first.check() != nil {
 			t.Errorf("%s is numbered %d, want %d", o.Thing, first, want)
 		}
-		if gone := first.next(o, true); gone != want+1<<32+1 || !gone.gone() || gone.describes(o) {
+		if gone := nextSeq(1, o, true); gone != want+1<<32+1 || !gone.gone() || gone.describes(o) {
 			t.Errorf("%s goes as %d", o.Thing, gone)
 		}
 	}

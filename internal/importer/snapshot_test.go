@@ -24,7 +24,7 @@ func TestFeedsAmongOtherWitnesses(t *testing.T) {
 	for name, test := range map[string]func(*desk, labtest.Lab){
 		"pages": testPages, "other-list": testOtherList, "late": testLate, "next-shift": testNextShift, "lesser": testLesserTeller,
 		"restating": testRestating, "kept-home": testKeptHome, "stated-times": testStatedTimes, "edited": testEditedExport,
-		"redated": testRedatedByOldRelease, "quiet": testQuietSnapshot, "own-shift": testNextShiftOfOwnList, "cut-cell": testCutCell, "lines": testEditedLines,
+		"quiet": testQuietSnapshot, "own-shift": testNextShiftOfOwnList, "cut-cell": testCutCell, "lines": testEditedLines,
 	} {
 		desks.Go(func() {
 			t.Run(name, func(t *testing.T) { test(newDesk(t, l, "norvale", name, outside), l) })
@@ -71,7 +71,7 @@ func (d *desk) say(source *client.Client, id, status string, homeOnly bool) {
 func (d *desk) saved(id string) (all []client.Saved) {
 	d.Helper()
 	if err := d.reader.Observations(d.Context(), func(o *client.Saved) error {
-		if strings.HasPrefix(o.Boot, "import:") {
+		if strings.HasPrefix(o.Boot, "import:") && !isTrace(o) {
 			all = append(all, *o)
 		}
 		return nil
@@ -188,7 +188,7 @@ func testKeptHome(d *desk, l labtest.Lab) {
 	d.options.Mapping = private
 	d.load("2.json", list(0, 3), importer.Now, 3)
 	d.options.Mapping = shared
-	d.load("3.json", list(1, 2), importer.Now, 3)
+	d.load("3.json", list(1, 2), importer.Now, 2)
 	for id, home := range map[string]bool{"000": false, "002": true} {
 		for _, o := range d.saved(id) {
 			if *o.Value == client.Text("closed") && o.HomeOnly != home {
@@ -210,25 +210,6 @@ func testStatedTimes(d *desk, l labtest.Lab) {
 			d.Errorf("a row of %s is stamped %s to %s", o.ObservedAt, o.Earliest, o.Latest)
 		}
 	}
-}
-
-// Release 0.1.0 dated a correction by its import. The next change must still replace it.
-func testRedatedByOldRelease(d *desk, _ labtest.Lab) {
-	d.load("1.csv", "id,status\n1,open\n", ago(9), 1)
-	stated, _ := time.Parse(time.RFC3339, ago(9))
-	now, err := d.source.Time(d.Context())
-	if err == nil {
-		_, err = d.source.Report(d.Context(), &client.Batch{Header: client.Header{Boot: "import:" + d.kind, TimeToken: now.Token}, Observations: []client.Observation{
-			{Seq: 2 << 32, Thing: d.kind + "/1", Attribute: "status", Value: client.Text("full"), ObservedAt: stated, Bulletin: outside + "loaded-0badcafe-2"},
-		}})
-	}
-	if err != nil {
-		d.Fatal(err)
-	}
-	if s := d.load("2.csv", "id,status\n1,open\n", ago(8), 1); s.Redated != 1 {
-		d.Errorf("the change gave %+v", s)
-	}
-	d.expect("1", "status", "settled open")
 }
 
 func testEditedExport(d *desk, l labtest.Lab) {

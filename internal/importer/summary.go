@@ -1,5 +1,7 @@
 package importer
 
+import "fmt"
+
 // A Summary counts outcomes, one for each fact of each row.
 type Summary struct {
 	New       int `json:"new"`
@@ -8,8 +10,9 @@ type Summary struct {
 	Restated  int `json:"restated"`
 	Unchanged int `json:"unchanged"`
 	Older     int `json:"older"`
-	Stranded  int `json:"stranded"`
-	Redated   int `json:"redated"` // of the reports; see Report
+	Held      int `json:"held"`
+	// Stranded counts the values that have gone, but that the loader's class is too low to end.
+	Stranded int `json:"stranded"`
 
 	// Late means that the file is a snapshot, and that a newer one has been loaded.
 	Late bool `json:"late,omitempty"`
@@ -18,16 +21,24 @@ type Summary struct {
 // Reports returns how many observations were, or would be, added.
 func (s Summary) Reports() int { return s.New + s.Changed + s.Gone + s.Restated }
 
+// held returns ErrUnordered if any value was held back.
+func (s Summary) held() error {
+	if s.Held == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, so %d less cautious values were left out, and %d others reported", ErrUnordered, s.Held, s.Reports())
+}
+
 func (s *Summary) add(t Summary) {
 	s.New, s.Changed, s.Gone, s.Restated = s.New+t.New, s.Changed+t.Changed, s.Gone+t.Gone, s.Restated+t.Restated
-	s.Unchanged, s.Older, s.Redated = s.Unchanged+t.Unchanged, s.Older+t.Older, s.Redated+t.Redated
+	s.Unchanged, s.Older, s.Held = s.Unchanged+t.Unchanged, s.Older+t.Older, s.Held+t.Held
 	s.Stranded += t.Stranded
 }
 
 // count tallies an outcome, and reports whether it is one to send.
 func (s *Summary) count(r *Report) bool {
-	if r.Redated {
-		s.Redated++
+	if r.stranded {
+		s.Stranded++
 	}
 	before := s.Reports()
 	switch r.Outcome {
@@ -43,8 +54,8 @@ func (s *Summary) count(r *Report) bool {
 		s.Unchanged++
 	case Older:
 		s.Older++
-	case Stranded:
-		s.Stranded++
+	case Held:
+		s.Held++
 	}
 	return s.Reports() > before
 }

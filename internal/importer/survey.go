@@ -1,15 +1,15 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
-	"time"
 
 	"entente/client"
 	"entente/internal/answer"
+	"entente/internal/record"
 )
 
 // The reasons for which nothing of a snapshot is sent until its loader vouches for it.
@@ -30,73 +30,59 @@ const (
 	unlike = 10
 )
 
-// A survey is what a whole snapshot would do to its feed. It counts things, not facts.
+// A survey is what a file would do to its feed. It counts things, not facts.
 type survey struct {
 	Summary
+	line    line
 	known   int        // in the file, that the feed has ever reported
 	going   int        // that the file lacks, and that would go
-	theirs  int        // facts that colleagues have reported
-	common  int        // of those, that the file or its loader has too
+	theirs  int        // of those, that only colleagues have listed
+	apart   int        // that colleagues listed when each source's list was its own
+	common  int        // of those, that the file has too
 	lacks   answer.Key // the first fact that would go
-	newest  time.Time  // a snapshot at least this new has been loaded
-	unheard bool       // the feed has said nothing
+	last    answer.Key // the last that would be reported
+	anchor  anchor
+	unheard bool // the feed has said nothing
 }
 
-// survey goes through a snapshot without sending any of it. What colleagues have
-// loaded under the feed's name is taken for this list unless the two are unlike.
-func (c *comparison) survey(ctx context.Context, source *client.Client) (survey, error) {
-	loaded, err := source.Loaded(ctx, c.snapshot())
-	if err != nil {
-		return survey{}, fmt.Errorf("ask for the feed's newest snapshot: %w", err)
-	}
-	c.Apart = false
-	s, err := c.surveyShares(ctx, source)
-	if err == nil && s.theirs > 0 && !c.options.Replace && s.common*unlike < max(1, min(c.values, s.theirs)) {
-		c.Apart = true
-		s, err = c.surveyShares(ctx, source)
-	} else if s.theirs > 0 {
-		c.noteLoad(&s, loaded.Colleagues)
-	}
-	c.noteLoad(&s, loaded.Feed)
-	return s, err
+// An anchor is a fact of the feed on which a list can leave its trace.
+type anchor struct {
+	answer.Key
+	keptHome bool
 }
 
-// noteLoad takes in the time of a snapshot that may have changed nothing. One that
-// lies in the future came from a wrong clock.
-func (f *File) noteLoad(s *survey, at time.Time) {
-	if at.After(s.newest) && at.Sub(f.options.Clock.latest()) <= f.mapping.Accuracy {
-		s.newest = at
+// or chooses the same anchor each time, so that one trace supersedes the last.
+func (a anchor) or(b anchor) anchor {
+	if a.Thing == "" || b.Thing != "" && (a.keptHome && !b.keptHome || a.keptHome == b.keptHome && compareKeys(b.Key, a.Key) < 0) {
+		return b
+	}
+	return a
+}
+
+// survey goes through the file without sending any of it. Any share may show that the list
+// is not the newest, and then all are compared again.
+func (c *comparison) survey(ctx context.Context) (survey, error) {
+	for {
+		s, err := c.surveyShares(ctx)
+		assumed := c.line
+		c.line = c.line.join(s.line)
+		if assumed.traced = c.line.traced; err != nil || c.line == assumed || c.line.late {
+			return s, err
+		}
 	}
 }
 
-func (f *File) snapshot() client.Snapshot {
-	return client.Snapshot{Boot: f.boot(), Issuer: cmp.Or(f.mapping.Issuer, answer.SelfIssuer)}
-}
-
-// leaveTrace tells the network how new a snapshot has been loaded.
-func (f *File) leaveTrace(ctx context.Context, source *client.Client) error {
-	s := f.snapshot()
-	if s.AsOf = f.asOf; s.AsOf.IsZero() {
-		s.AsOf = f.options.Clock.earliest(f.options.Clock.network()).Add(-f.mapping.Accuracy) // as a file that is true now might state it
-	}
-	if _, err := source.Loaded(ctx, s); err != nil {
-		return fmt.Errorf("record the snapshot's time: %w", err)
-	}
-	return nil
-}
-
-func (c *comparison) surveyShares(ctx context.Context, source *client.Client) (survey, error) {
-	all := survey{unheard: true}
+func (c *comparison) surveyShares(ctx context.Context) (all survey, err error) {
 	var mu sync.Mutex
-	err := c.eachShare(ctx, workers, func(ctx context.Context, sh share) error {
-		histories, err := c.recall(ctx, source, sh)
+	if all.unheard = true; c.mapping.Snapshot {
+		loaded, err := c.source.Loaded(ctx, client.Snapshot{Boot: record.ImportBoot + c.mapping.Feed, Issuer: c.issuer()})
 		if err != nil {
-			return err
+			return all, fmt.Errorf("ask for the feed's newest snapshot: %w", err)
 		}
-		s := survey{unheard: len(histories) == 0}
-		if !s.unheard {
-			err = c.surveyShare(ctx, &s, sh, histories)
-		}
+		all.line = c.lineOf(answer.List{At: loaded.Feed, Whole: true, Mine: true}, c.read.Latest)
+	}
+	all.Summary, err = c.eachPass(ctx, workers, true, func(ctx context.Context, p *pass, statements []*statement) error {
+		s, err := p.surveyShare(ctx, statements)
 		mu.Lock()
 		defer mu.Unlock()
 		all.merge(&s)
@@ -105,69 +91,72 @@ func (c *comparison) surveyShares(ctx context.Context, source *client.Client) (s
 	return all, err
 }
 
-func (c *comparison) surveyShare(ctx context.Context, s *survey, sh share, histories map[answer.Key]*history) error {
-	statements, err := c.load(sh)
-	if err != nil {
-		return err
-	}
-	for key, h := range histories {
-		if h.colleague.seq != 0 {
-			if s.theirs++; h.exists() || lists(statements, key.Thing) {
-				s.common++
+func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey, error) {
+	s := survey{unheard: len(p.facts) == 0}
+	apart, mine := map[string]bool{}, map[string]bool{}
+	for key, h := range p.facts {
+		s.anchor = s.anchor.or(anchor{key, h.KeptHome})
+		for i := range h.Standing {
+			l := &h.Standing[i]
+			uncited := l.List.At.IsZero()
+			if uncited && !l.Weak && (p.mapping.Snapshot || !p.mapping.TimesRows()) {
+				p.lists[p.listOf(l)] = true
+			}
+			if l.List.Mine || p.series != "" {
+				mine[key.Thing] = true
+			} else if uncited && !seq(l.Seq).gone() {
+				apart[key.Thing] = true
 			}
 		}
-		if theirs := h.handedOver(); theirs != nil && !h.junior {
-			h = theirs
-		}
-		at := h.last.at
-		if !h.last.stated {
-			at = at.Add(-c.mapping.Accuracy) // as a file that was true then might state it
-		}
-		if (h.by == answer.ToldByCaller || h.by == answer.ToldByPeer) && at.After(s.newest) {
-			s.newest = at
+	}
+	for list := range p.lists {
+		if !p.Own && !p.list.At.IsZero() {
+			s.line = s.line.join(p.lineOf(list, p.present))
 		}
 	}
 	for rows := range runs(statements, sameThing) {
-		for _, row := range rows {
-			if histories[answer.Key{Thing: row.Thing, Attribute: row.Attribute}] != nil {
-				s.known++
-				break
-			}
+		if slices.ContainsFunc(rows, func(row *statement) bool {
+			return p.facts[answer.Key{Thing: row.Thing, Attribute: row.Attribute}] != nil
+		}) {
+			s.known++
+		}
+		if apart[rows[0].Thing] {
+			s.common++
 		}
 	}
+	s.apart = len(apart)
 	var previous string
-	p := &pass{comparison: c, histories: histories, show: func(r *Report) error {
-		if r.Outcome == Gone && r.Thing != previous {
-			if previous = r.Thing; s.lacks.Thing == "" {
-				s.lacks = answer.Key{Thing: r.Thing, Attribute: r.Attribute}
-			}
-			if !lists(statements, r.Thing) {
-				s.going++
+	p.take = func(_ context.Context, r *Report) error {
+		if compareKeys(r.key(), s.last) > 0 {
+			s.last = r.key()
+		}
+		if r.Outcome != Gone || r.Thing == previous {
+			return nil
+		}
+		if previous = r.Thing; s.lacks.Thing == "" {
+			s.lacks = r.key()
+		}
+		if !lists(statements, r.Thing) {
+			if s.going++; !mine[r.Thing] {
+				s.theirs++
 			}
 		}
 		return nil
-	}}
-	err = p.run(ctx, statements)
-	s.Summary = p.summary
-	return err
+	}
+	err := p.run(ctx, statements)
+	return s, err
 }
 
 func (s *survey) merge(t *survey) {
-	s.add(t.Summary)
-	s.theirs, s.common = s.theirs+t.theirs, s.common+t.common
+	s.line, s.anchor = s.line.join(t.line), s.anchor.or(t.anchor)
+	s.theirs, s.apart, s.common = s.theirs+t.theirs, s.apart+t.apart, s.common+t.common
 	s.known, s.going, s.unheard = s.known+t.known, s.going+t.going, s.unheard && t.unheard
 	if t.lacks.Thing != "" && (s.lacks.Thing == "" || t.lacks.Thing < s.lacks.Thing) {
 		s.lacks = t.lacks
 	}
-	if t.newest.After(s.newest) {
-		s.newest = t.newest
+	if compareKeys(t.last, s.last) > 0 {
+		s.last = t.last
 	}
-}
-
-// late reports whether a newer snapshot has been loaded. That one spoke for
-// every thing, also by leaving it out, so nothing in this one is news.
-func (f *File) late(s *survey) bool {
-	return !f.asOf.IsZero() && s.newest.After(f.asOf) && s.newest.After(f.newestRow)
 }
 
 // doubt returns why the things that a snapshot lacks cannot be taken to have gone, or nil.
@@ -179,6 +168,8 @@ func (f *File) doubt(s *survey) error {
 		return nil
 	case !vouched && f.things > 0 && s.going >= leastOtherList && s.known*unlike < min(f.things, s.going):
 		return fmt.Errorf("%w: the feed knows %d of its %d things, and %d others would go", ErrOtherList, s.known, f.things, s.going)
+	case !f.options.Replace && s.theirs > 0 && (s.known*unlike < min(f.things, s.theirs) || s.common*unlike < min(f.things, s.apart)):
+		return fmt.Errorf("%w: %d things that other sources of your authority listed under its feed would go, such as %.80q", ErrOtherList, s.theirs, s.lacks.Thing)
 	case f.options.Whole || f.options.Replace:
 		return nil
 	case f.about.Page != "":

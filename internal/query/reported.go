@@ -2,25 +2,42 @@ package query
 
 import (
 	"context"
+	"errors"
 
+	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 
-// Reported streams what a feed last said on each fact of some partitions. It reads
+// ErrRelisted means that a feed has been loaded by a later release, whose reports replace all that the caller could make.
+var ErrRelisted = errors.New("this feed has been loaded by a newer entente import: upgrade this one")
+
+// Reported streams what a boot last said on each fact of some partitions. It reads
 // the picture, not the logs.
 func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func([]record.Record) error) error {
-	teller := recall.Teller
-	ask := reportedAsk{teller.Network, teller.Source, teller.JoinedBoot, teller.Authority, teller.Level, recall.Issuer, recall.Era}
-	return ahead(ctx, eachPartition(parts), func(page packedRun) error {
-		records, err := record.ReadRows(page.Network, page.Rows, page.Count)
+	return recallEach(ctx, r, reportedQuery, recall, parts, func(page reportedPage) error {
+		if page.Relisted {
+			return ErrRelisted
+		}
+		records, err := page.Run.unpack()
 		if err != nil {
 			return err
 		}
 		return yield(records)
-	}, func(ctx context.Context, p record.Partition, emit func(packedRun) error) error {
-		pages, _, err := reportedQuery.Ask(ctx, r.store, []record.Partition{p}, false, ask)
+	})
+}
+
+// Listed streams what a feed says in each of some partitions.
+func (r *Reader) Listed(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func(answer.FeedPage) error) error {
+	return recallEach(ctx, r, listedQuery, recall, parts, yield)
+}
+
+func recallEach[Page any](ctx context.Context, r *Reader, q store.Query[recallAsk, Page], recall picture.Recall, parts []record.Partition, yield func(Page) error) error {
+	teller := recall.Teller
+	ask := recallAsk{teller.Network, teller.Source, teller.JoinedBoot, teller.Authority, teller.Level, recall.Issuer, recall.Era}
+	return ahead(ctx, eachPartition(parts), yield, func(ctx context.Context, p record.Partition, emit func(Page) error) error {
+		pages, _, err := q.Ask(ctx, r.store, []record.Partition{p}, false, ask)
 		if err != nil {
 			return err
 		}
@@ -28,16 +45,31 @@ func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []re
 	})
 }
 
-type reportedAsk struct {
+type recallAsk struct {
 	Network, Source, Boot, Authority, Level, Issuer string
 	Era                                             record.Era
 }
 
-var reportedQuery = store.Query[reportedAsk, packedRun]{
-	Name: "reported",
-	Run: func(_ context.Context, shards []store.Shard, ask reportedAsk) (packedRun, error) {
-		teller := record.Intern(ask.Network, ask.Source, ask.Boot, ask.Authority, ask.Level)
-		records := shards[0].Picture.Reported(picture.Recall{Teller: teller, Issuer: ask.Issuer, Era: ask.Era})
-		return packedRun{Network: ask.Network, Count: len(records), Rows: record.AppendRows(nil, records)}, nil
+func (ask recallAsk) recall() picture.Recall {
+	return picture.Recall{Teller: record.Intern(ask.Network, ask.Source, ask.Boot, ask.Authority, ask.Level), Issuer: ask.Issuer, Era: ask.Era}
+}
+
+type reportedPage struct {
+	Run      packedRun
+	Relisted bool
+}
+
+var reportedQuery = store.Query[recallAsk, reportedPage]{
+	Name: "last-reported",
+	Run: func(_ context.Context, shards []store.Shard, ask recallAsk) (reportedPage, error) {
+		records, relisted := shards[0].Picture.Reported(ask.recall())
+		return reportedPage{packedRun{Network: ask.Network, Count: len(records), Rows: record.AppendRows(nil, records)}, relisted}, nil
+	},
+}
+
+var listedQuery = store.Query[recallAsk, answer.FeedPage]{
+	Name: "listed",
+	Run: func(_ context.Context, shards []store.Shard, ask recallAsk) (answer.FeedPage, error) {
+		return shards[0].Picture.Listed(ask.recall()), nil
 	},
 }

@@ -8,11 +8,11 @@ import (
 )
 
 // An Edition is an outside body's own numbering of a bulletin, as a seq is a device's.
-// A name has one if it ends, after its last : or /, in the time that the body
+// A name has one if it ends, after its last :, / or @, in the time that the body
 // states, and perhaps the number of a correction: urn:bulletin:fema:20220928T120000Z-2.
 // It orders the bulletins of one series, and nothing else.
 type Edition struct {
-	Series     string // the name up to and including its last : or /
+	Series     string // the name up to and including its last :, / or @
 	Stated     int64  // in Unix microseconds
 	Correction uint32
 }
@@ -21,7 +21,7 @@ const editionLayout = "20060102T150405.999999Z"
 
 // EditionOf returns the edition in a bulletin's name, if it has one.
 func EditionOf(bulletin string) (Edition, bool) {
-	cut := strings.LastIndexAny(bulletin, ":/") + 1
+	cut := strings.LastIndexAny(bulletin, ":/@") + 1
 	stated, number, corrected := strings.Cut(bulletin[cut:], "-")
 	if !strings.HasSuffix(stated, "Z") {
 		return Edition{}, false
@@ -48,7 +48,12 @@ func (e Edition) Name() string {
 
 // Revises reports whether e is a later edition of the same series as old.
 func (e Edition) Revises(old Edition) bool {
-	return e.Series == old.Series && cmp.Or(cmp.Compare(e.Stated, old.Stated), cmp.Compare(e.Correction, old.Correction)) > 0
+	return e.Series == old.Series && e.Compare(old) > 0
+}
+
+// Compare orders editions by their times and corrections, whatever their series.
+func (e Edition) Compare(other Edition) int {
+	return cmp.Or(cmp.Compare(e.Stated, other.Stated), cmp.Compare(e.Correction, other.Correction))
 }
 
 // SerialOf returns the whole number in which a bulletin's name ends, if it does, and the text before that.

@@ -46,6 +46,17 @@ const (
 // IsNumber reports whether the reading is on the rule's scale of numbers.
 func (x *Reading) IsNumber() bool { return x.tier == tierHazardousNumber || x.tier == tierNumber }
 
+// Graver reports whether x is more cautious than y, where null lies between the warnings and the clear values.
+func (x *Reading) Graver(y *Reading) bool {
+	switch {
+	case x.Sense == NoValue:
+		return y.Sense == Clear
+	case y.Sense == NoValue:
+		return x.Sense.Warns()
+	}
+	return x.Compare(y) < 0
+}
+
 // Compare orders readings from the most cautious. It is 0 only for equal ones.
 func (x *Reading) Compare(y *Reading) int {
 	if x.tier != y.tier {

@@ -97,6 +97,8 @@ func (j *Judge) mayUpset(origin string, beside []int32, inSight bool) bool {
 			return false
 		case c.Lineage == Bulletin:
 			return inSight && row.told[c.Ref] // it may be a copy, which another stamp times
+		case j.isOwnListing(b) && row.reporting[c.Teller.Authority]:
+			return true // a row does not say which of its entries are of that feed
 		case c.Lineage == Ruling || inSight && !j.afterCold(c.Stamp, row.newest):
 			return true
 		default:
@@ -112,11 +114,12 @@ func (j *Judge) mayUpset(origin string, beside []int32, inSight bool) bool {
 type rowIndex struct {
 	byWitness map[uint32][]int32
 	told      map[string]bool // the names of its bulletins
+	reporting map[string]bool // the authorities of its first-hand entries
 	newest    record.Stamp    // the one that begins last, in its highest era
 }
 
 func (j *Judge) indexOf(origin string) rowIndex {
-	row := rowIndex{map[uint32][]int32{}, map[string]bool{}, record.Stamp{Earliest: record.NoEarliest}}
+	row := rowIndex{map[uint32][]int32{}, map[string]bool{}, map[string]bool{}, record.Stamp{Earliest: record.NoEarliest}}
 	for _, i := range j.summarized {
 		c := &j.claims[i]
 		if c.Teller.Network != origin || !c.Marks.IsClaim() {
@@ -124,6 +127,8 @@ func (j *Judge) indexOf(origin string) rowIndex {
 		}
 		if row.byWitness[c.Teller.Witness] = append(row.byWitness[c.Teller.Witness], i); c.Lineage == Bulletin {
 			row.told[c.Ref] = true
+		} else if c.Lineage == FirstHand {
+			row.reporting[c.Teller.Authority] = true
 		}
 		if cmp.Or(cmp.Compare(c.Stamp.Era, row.newest.Era), cmp.Compare(c.Stamp.Earliest, row.newest.Earliest)) > 0 {
 			row.newest = c.Stamp

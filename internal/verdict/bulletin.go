@@ -44,15 +44,31 @@ func (h *hearing) countBulletins() {
 			for k, b := range issued {
 				issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
 			}
-			issued = h.dropEarlier(h.dropOutOfTurn(issued))
-			if slices.ContainsFunc(issued, hasEdition) {
-				issued = h.dropRevised(issued)
-			}
+			issued = h.dropOutdated(issued)
 		}
 		for _, b := range issued {
 			h.stand(b, issuer)
 		}
 	}
+}
+
+// dropOutdated is steps 4.2 to 4.6, for one issuer's bulletins from the highest teller down.
+func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
+	var listings []bulletin
+	for _, b := range issued {
+		if isListed(b) {
+			listings = append(listings, b)
+		}
+	}
+	issued = h.dropEarlier(h.dropOutOfTurn(slices.DeleteFunc(issued, isListed)))
+	if slices.ContainsFunc(issued, hasEdition) {
+		issued = h.dropRevised(issued)
+	}
+	if listings == nil {
+		return issued
+	}
+	slices.SortStableFunc(issued, func(a, b bulletin) int { return cmp.Compare(b.teller, a.teller) })
+	return h.dropRelisted(listings, issued)
 }
 
 func (h *hearing) byMessage(x, y int32) int {

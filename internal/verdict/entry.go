@@ -93,13 +93,16 @@ func (era *era) read(claims []Claim, standings []standing, entries []entry, inpu
 
 // findEntries is steps 1 to 3.
 func (j *Judge) findEntries() {
-	if j.findCrowd(); len(j.crowd)+len(j.odd)+len(j.summarized) == 0 {
+	if j.findCrowd(); len(j.crowd)+len(j.odd)+len(j.summarized) == 0 && !j.now.mayList {
 		return
 	}
 	j.odd = append(slices.DeleteFunc(j.odd, func(i int32) bool { return j.entries[i].crowded }), j.crowd...)
 	giveRole(j.inputs, j.odd, undecided)
 	if j.takeLatest(); len(j.summarized) > 0 {
 		j.standIn()
+	}
+	if j.now.mayList {
+		j.replaceRelisted()
 	}
 	warned := false
 	for _, i := range j.odd {

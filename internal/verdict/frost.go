@@ -11,7 +11,7 @@ import (
 // A claim is *frozen* if it changes nothing, and keeps its role, until a claim that is tied to it
 // arrives or the frost recedes. So a busy fact can be judged without such claims. They are:
 //
-//   - a first-hand claim in no doubt, far behind the credible reports of its own era;
+//   - a first-hand claim in no doubt and of no feed, far behind the credible reports of its own era;
 //   - an echo, while its era has a credible report;
 //   - a retelling, if an earlier telling and one of as high a class are left in its era.
 
@@ -41,7 +41,7 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 	frozen := make([]bool, len(claims))
 	for i := range frozen {
 		e := &j.entries[i]
-		frozen[i] = claims[i].Lineage == FirstHand && e.doubt == 0
+		frozen[i] = claims[i].Lineage == FirstHand && e.doubt == 0 && j.now.standings[i]&isImporter == 0
 	}
 	for _, i := range j.live {
 		frozen[i] = false

@@ -18,6 +18,7 @@ type hearing struct {
 	tiers         int   // see row
 	least, sure   int   // the credible class and confidence
 	mayBar        bool  // some teller is unmapped or overdrawn
+	mayList       bool  // some teller makes listings
 
 	// By claim.
 	standings []standing
@@ -81,7 +82,7 @@ func (h *hearing) begin(f *fact, t *terms) {
 		h.standings[i] = t.standing(claims[i].Teller)
 		some |= h.standings[i]
 	}
-	h.mayBar = some&(isUnmapped|isOverdrawn) != 0
+	h.mayBar, h.mayList = some&(isUnmapped|isOverdrawn) != 0, some&isLister != 0
 }
 
 func (h *hearing) readValue(i int32) { h.rule.ReadInto(&h.values[i], &h.claims[i].Value) }

@@ -60,6 +60,12 @@ func (j *Judge) takeLatestOf(stream []int32) {
 		if session, more = j.cut(more, sameSession); len(session) > 1 {
 			session = j.foldCopies(j.dropSuperseded(session))
 		}
+		if j.isOwnListing(session[0]) {
+			for _, i := range session {
+				j.inputs[i].Role = when(j.entries[i].lag > 0 && ordered, RoleReplaced)
+			}
+			continue
+		}
 		if j.told = append(j.told, session...); ordered && len(session) > 1 {
 			j.doubt(session)
 			session = j.latestOfSession(session)

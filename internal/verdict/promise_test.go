@@ -59,7 +59,7 @@ func TestACredibleHazardHoldsUntilItIsAnswered(t *testing.T) {
 
 func TestAHazardOutlastsANextReportThatItsDeviceDatesEarlier(t *testing.T) {
 	eachClaim(t, func(w *world, _ verdict.Verdict, i int, records []record.Record) (bool, bool) {
-		if x := &records[i]; w.sense(x) != treaty.Hazard || !alone(x, records) || x.ObservedAt == record.NoReading {
+		if x := &records[i]; w.sense(x) != treaty.Hazard || !alone(x, records) || x.ObservedAt == record.NoReading || isListing(x) {
 			return false, false
 		}
 		next := records[i]
@@ -204,7 +204,7 @@ func TestSayingItAgainChangesNothing(t *testing.T) {
 			if w.revoked(x) || !want.Inputs[slices.IndexFunc(records, func(r record.Record) bool { return r == *x })].Role.IsInput() {
 				return nil
 			}
-		case alone(x, records): // less surely, or without its token, or after a reboot
+		case alone(x, records) && !isListing(x): // less surely, or without its token, or after a reboot
 			again.Teller = record.Intern(x.Teller.Network, x.Teller.Source, pick(w, x.Teller.Boot, "next"), "test", x.Teller.Level)
 			again.Seq, again.Confidence, again.Stamp.Earliest = x.Seq+1, pick(w, x.Confidence, 1), pick(w, x.Stamp.Earliest, record.NoEarliest)
 		default:
@@ -229,7 +229,8 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 				return false
 			}
 			other, _ := w.policy.Treaty.IssuerOf(y.Extra.Bulletin)
-			return other == body && w.tellerClass(y) >= w.tellerClass(x)
+			credibleList := strings.Contains(y.Extra.Bulletin, "@") && w.tellerClass(y) >= w.rule().CredibleClass
+			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList)
 		})
 	})
 }
@@ -265,6 +266,9 @@ func TestARepeatChangesNoValueAndQueuesAnUnheardHazard(t *testing.T) {
 
 func TestWitnessesOfOneSourceAreAsSeparateSources(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
+		if w.lists {
+			return nil // a feed is one witness, whichever sources load it
+		}
 		records = without(records, verdict.Repeat, verdict.Bulletin) // whose tellers break ties by name
 		p := w.with(func(b *verdict.Basis) { b.Revoked = nil })
 		want := decide(&sharedJudge, p, records)

@@ -77,6 +77,8 @@ const (
 	isRevoked
 	isOverdrawn
 	isUnmapped
+	isImporter // its boot names a feed
+	isLister   // and is one of listings
 
 	isBarred standing = 1 << 31 // in a hearing, of one claim; see barred
 	anyClass standing = 0xff
@@ -127,6 +129,8 @@ func (t *terms) standing(teller *record.Teller) standing {
 	s := isKnown | standing(1+slices.Index(t.policy.networks, teller.Network))<<8 | standing(uint8(class)) | when(!mapped, isUnmapped) |
 		when(t.policy.revoked[Source{teller.Network, teller.Source}], isRevoked) |
 		when(slices.Contains(t.policy.Overdrawn, teller.Network), isOverdrawn)
+	_, lists, imports := record.FeedOf(teller)
+	s |= when(imports, isImporter) | when(lists, isLister)
 	table[teller.Index].Store(uint32(s))
 	return s
 }

@@ -24,6 +24,8 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 	}
 	for _, issued := range groupBy(left(tellings), func(c *claim) [2]string { return c.witness }) {
 		warns := func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) }
+		listings := where(issued, isListed)
+		issued = where(issued, func(c *claim) bool { return !isListed(c) })
 		late := where(issued, func(x *claim) bool {
 			top := highestNumbered(x, issued, r)
 			return top != nil && !warns(x) && warns(top) && m.exact().leadOf([]*claim{x})(top) > 0
@@ -46,6 +48,7 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		give("replaced", where(issued, func(x *claim) bool {
 			return slices.ContainsFunc(asHigh(x), func(y *claim) bool { return revises(y, x) })
 		}))
+		m.latestLists(listings, left(issued), r)
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
 }

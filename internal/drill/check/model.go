@@ -47,7 +47,8 @@ func (m *Model) Decide(held []Held) Verdict {
 func (j *judgement) count() {
 	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
 	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
-	j.latestOfWitnesses(where(left(j.inputs), func(c *claim) bool { return !isTelling(c) }))
+	j.latestOfWitnesses(where(left(j.inputs), func(c *claim) bool { return !isTelling(c) && !isOwnListing(c) }))
+	j.latestOfFeeds(j.inputs, j.rule)
 	j.cool(j.inputs, j.rule)
 	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule)
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"entente/internal/answer"
 	"entente/internal/export"
 	"entente/internal/importer/table"
 	"entente/internal/intake"
@@ -42,7 +43,7 @@ const (
 // Own is the mapping of Entente's own exports. Any file that names a fact and an
 // observation on each row is one, whatever else has been removed from it.
 var Own = func() *Mapping {
-	m := &Mapping{Feed: "entente-export", time: none, Accuracy: time.Minute}
+	m := &Mapping{Feed: answer.ExportFeed, time: none, Accuracy: time.Minute}
 	m.place = place{geometry: ownGeometry, longitude: ownLongitude, latitude: ownLatitude, box: none}
 	for i, name := range []string{
 		"thing", "attribute", "network", "source", "boot", "seq", "value", "value_type", export.Marker,
@@ -85,6 +86,10 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if r.Edited {
 		o.Note, o.HomeOnly = "edited in an export", !strings.EqualFold(cells[ownHomeOnly].Text, "false") && cells[ownNetwork].Text != ""
 		r.Observations = append(r.Observations, o)
+		return nil
+	}
+	if cells[ownBoot].Text == "" && cells[ownRepeats].Text == "" {
+		r.Unnamed = true
 		return nil
 	}
 	if o.Repeats, err = reference(cells); err != nil {

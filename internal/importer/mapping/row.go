@@ -27,6 +27,7 @@ type Reading struct {
 	MaybeTotal   bool // it has no place, and is named as a row of totals might be
 	Edited       bool // it is a row of an export that somebody has changed
 	Unproven     bool // it is a row of an export that has no checksum
+	Unnamed      bool // it is a row of an export that rests on a summary, and so names no observation
 }
 
 // ErrTotal means that a row is one of totals, and is to be passed over.

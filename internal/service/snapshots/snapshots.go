@@ -1,5 +1,5 @@
-// Package snapshots remembers how new a snapshot each source has loaded of each
-// feed. One that changes nothing adds no report, and this is its only trace.
+// Package snapshots reads the note that the release before this one kept of how new a snapshot each source
+// had loaded. For one that changed nothing, that is the only trace. Nothing adds to it any more.
 package snapshots
 
 import (
@@ -22,8 +22,6 @@ import (
 
 const (
 	fileName = "snapshots-1.json" // the number is its format
-	// maxLoads bounds a store's memory. Those that were heard of longest ago are forgotten.
-	maxLoads = 4096
 	// askTimeout is how long a silent store holds an import up.
 	askTimeout = 2 * time.Second
 )
@@ -35,7 +33,7 @@ type Load struct {
 	Source    string `json:"source"`
 	Authority string `json:"authority"`
 	Level     string `json:"level"`
-	AsOf      int64  `json:"as_of"` // Unix microseconds; record.NoReading only asks
+	AsOf      int64  `json:"as_of"` // Unix microseconds
 }
 
 func (l Load) sameFeed(m Load) bool { return l.Boot == m.Boot && l.Issuer == m.Issuer }
@@ -59,13 +57,13 @@ func (m *Memory) Register(home *http.ServeMux) {
 		if rpc.Caller(ctx).Role != trust.RoleStore {
 			return nil, fmt.Errorf("%w: only a store may ask about snapshots", rpc.ErrForbidden)
 		}
-		return m.exchange(l)
+		return m.held(l), nil
 	})
 }
 
-// Exchange tells a feed's stores of a load, and returns all that they know of that feed.
-// It needs a majority of them, as a report does, so that it meets every earlier load.
-func (m *Memory) Exchange(ctx context.Context, l Load) ([]Load, error) {
+// Of returns all that a feed's stores know of its loads. It needs a majority of them, as each load did.
+func (m *Memory) Of(ctx context.Context, boot, issuer string) ([]Load, error) {
+	l := Load{Boot: boot, Issuer: issuer, AsOf: record.NoReading}
 	layout := m.store.Board.State().Map(m.store.Identity.Network)
 	if layout == nil {
 		return nil, fmt.Errorf("%w: this store has no map yet", rpc.ErrUnavailable)
@@ -79,12 +77,11 @@ func (m *Memory) Exchange(ctx context.Context, l Load) ([]Load, error) {
 	for _, name := range names {
 		node, _ := layout.Store(name) // a map's replicas are its own stores
 		go func() {
-			// The last store is still told after the others have answered.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
 			var r reply
 			if name == m.store.Identity.Node {
-				r.loads, r.err = m.exchange(l)
+				r.loads = m.held(l)
 			} else {
 				r.loads, r.err = callExchange.Call(ctx, rpc.At(m.store.Transport, node.Name, node.Address), l)
 			}
@@ -103,26 +100,16 @@ func (m *Memory) Exchange(ctx context.Context, l Load) ([]Load, error) {
 	return all, nil
 }
 
-func (m *Memory) exchange(l Load) ([]Load, error) {
+func (m *Memory) held(l Load) []Load {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.loads == nil {
 		m.loads = m.read()
 	}
-	mine := func(old Load) bool { return old.sameFeed(l) && old.Source == l.Source }
-	if i := slices.IndexFunc(m.loads, mine); l.AsOf != record.NoReading && (i < 0 || m.loads[i].AsOf < l.AsOf) {
-		next := append(slices.DeleteFunc(slices.Clone(m.loads), mine), l)
-		next = next[max(0, len(next)-maxLoads):]
-		text, _ := json.Marshal(next) // text and numbers always encode
-		if err := host.WriteFile(m.store.Disk, fileName, text); err != nil {
-			return nil, fmt.Errorf("save %s: %w", fileName, err)
-		}
-		m.loads = next
-	}
-	return slices.DeleteFunc(slices.Clone(m.loads), func(old Load) bool { return !old.sameFeed(l) }), nil
+	return slices.DeleteFunc(slices.Clone(m.loads), func(old Load) bool { return !old.sameFeed(l) })
 }
 
-// read returns what the file holds. Each feed's next load mends a damaged one.
+// read returns what the file holds.
 func (m *Memory) read() []Load {
 	loads := []Load{}
 	text, err := host.ReadFile(m.store.Disk, fileName)

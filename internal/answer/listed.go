@@ -1,0 +1,118 @@
+package answer
+
+import (
+	"encoding/json"
+	"strings"
+	"time"
+
+	"entente/internal/record"
+)
+
+// SelfIssuer is the issuer of a feed whose witness is the authority that loads it.
+const SelfIssuer = "self"
+
+// ExportFeed is the feed under which Entente's own exports are loaded back. Each source's is its own.
+const ExportFeed = "entente-export"
+
+// A FeedPage is what a feed says in one partition: a line of GET /v1/reported/feed.
+type FeedPage struct {
+	Facts []Listed `json:"facts,omitempty"`
+	// Lists are the newest that are cited there, of those who can hold the caller's back.
+	Lists []List `json:"lists,omitempty"`
+}
+
+// Listed is what a feed says of one fact.
+type Listed struct {
+	Thing     string `json:"thing"`
+	Attribute string `json:"attribute"`
+	// Standing are the feed's claims that the verdict has not replaced, here or in a partner's picture.
+	Standing []Listing `json:"standing,omitempty"`
+	// Ended is the feed's last claim, if the verdict has replaced them all by something else.
+	Ended *Listing `json:"ended,omitempty"`
+	// Repeat is the caller's last repeat under the feed.
+	Repeat   *Listing `json:"repeat,omitempty"`
+	Revision uint64   `json:"revision,omitempty"`  // the highest that the feed's next report must pass
+	KeptHome bool     `json:"kept_home,omitempty"` // nothing that the feed has said on the fact leaves the network
+	// Siblings are what the other feeds of the issuer, or of the caller's authority, still list.
+	Siblings []record.Value `json:"siblings,omitempty"`
+	// Here is how the feed fares in this network's picture, and Abroad in one without home-only reports.
+	Here   Challenge `json:"here,omitempty"`
+	Abroad Challenge `json:"abroad,omitempty"`
+}
+
+// A Challenge is a sign that other claims stand against a feed's, without whose or what.
+type Challenge uint8
+
+// The challenges.
+const (
+	Contradicted Challenge = 1 << iota // another witness has since said otherwise
+	Outweighed                         // the verdict is less cautious than the feed, and no ruling's
+	Displaced                          // the feed says otherwise in a telling that the caller may not see
+)
+
+// A Listing is one claim of a feed, without its teller.
+type Listing struct {
+	Value      record.Value `json:"value"`
+	Seq        uint64       `json:"seq,omitempty"`
+	ObservedAt time.Time    `json:"observed_at,omitzero"`
+	Earliest   time.Time    `json:"earliest,omitzero"` // its stamp on this network's timeline, if it has no ObservedAt
+	Latest     time.Time    `json:"latest,omitzero"`
+	Bulletin   string       `json:"bulletin,omitempty"`
+	List       List         `json:"list,omitzero"` // with no time, if it cites none
+	HomeOnly   bool         `json:"home_only,omitempty"`
+	// OnlyAbroad says that a home-only report has replaced it here.
+	OnlyAbroad bool `json:"only_abroad,omitempty"`
+	// Lesser says that its teller is of a lower class than the caller, and Weak that it is not credible either.
+	Lesser bool `json:"lesser,omitempty"`
+	Weak   bool `json:"weak,omitempty"`
+	// Firm says that the caller's class is too low to replace it.
+	Firm bool `json:"firm,omitempty"`
+}
+
+// A List is one file of a feed, as the reports that it made cite it.
+type List struct {
+	File string `json:"file,omitempty"` // its digest
+	// At is the time that it states or, if Now, the label of the network's timeline just before it was read.
+	At    time.Time     `json:"at,omitzero"`
+	Now   bool          `json:"now,omitempty"`
+	Ahead time.Duration `json:"ahead,omitempty"` // of the loader's clock, that label was
+	Whole bool          `json:"whole,omitempty"` // it is a snapshot, and all that it changed has been saved
+	Mine  bool          `json:"mine,omitempty"`  // the caller loaded it
+}
+
+// TraceMark follows a file's digest in the cites of an observation that says only that the file was loaded.
+const TraceMark = "#list"
+
+const listCite = "list="
+
+// Cite returns the item of a report's cites that names the list, such as "list=2027-01-31T14:30:00Z whole".
+func (l List) Cite() string {
+	text := listCite + l.At.UTC().Format(time.RFC3339Nano)
+	if l.Now {
+		text += " now=" + l.Ahead.String()
+	}
+	if l.Whole {
+		text += " whole"
+	}
+	return text
+}
+
+// ListOf returns the list that an import's report cites. It has no time if the report cites none.
+func ListOf(cites string) (l List) {
+	var items []string
+	if json.Unmarshal([]byte(cites), &items) != nil || len(items) == 0 {
+		return l
+	}
+	l.File, _, _ = strings.Cut(items[0], "#")
+	text, cited := strings.CutPrefix(items[len(items)-1], listCite)
+	if !cited {
+		return l
+	}
+	text, l.Whole = strings.CutSuffix(text, " whole")
+	text, ahead, now := strings.Cut(text, " now=")
+	// Any source can write these words, and what is malformed is then no time.
+	l.At, _ = time.Parse(time.RFC3339Nano, text)
+	l.Ahead, _ = time.ParseDuration(ahead)
+	l.Now = now
+	return l
+}

@@ -1,0 +1,27 @@
+package importer
+
+import (
+	"strconv"
+
+	"entente/internal/answer"
+)
+
+// cite names a report's place in the file, after the manner of RFC 7111, the id that a crosswalk replaced, and the list.
+func (f *File) cite(r *Report, list answer.List) []byte {
+	if r.Row == 0 {
+		return citesOf(f.Digest+"#missing", nil, list)
+	}
+	return citesOf(f.Digest+"#row="+strconv.Itoa(r.Row), r.original, list)
+}
+
+// citesOf takes a place that needs no escapes, and a JSON string or nil.
+func citesOf(place string, original []byte, list answer.List) []byte {
+	b := append(append(append(make([]byte, 0, 80), `["`...), place...), '"')
+	if len(original) > 0 {
+		b = append(append(b, ','), original...)
+	}
+	if !list.At.IsZero() {
+		b = append(append(append(b, `,"`...), list.Cite()...), '"')
+	}
+	return append(b, ']')
+}

@@ -1,0 +1,46 @@
+package importer
+
+import (
+	"entente/internal/answer"
+	"entente/internal/intake"
+	"entente/internal/record"
+)
+
+// repeat compares an unedited row of an export with the loader's last repeat.
+// Exports of one report differ in its location, so only values are compared.
+func (p *pass) repeat(s *statement, h *answer.Listed) Report {
+	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Changed}, h)
+	switch last := h.Repeat; {
+	case s.Withdrawn && (last == nil || last.Value == d.value):
+		return Report{}
+	case last == nil:
+		d.Outcome = New
+	case last.Value == d.value:
+		return Report{Outcome: Unchanged}
+	case d.timed && !s.ObservedAt.After(last.ObservedAt): // other people's words, which nothing corrects at the same time
+		return Report{Outcome: Older}
+	}
+	d.finish()
+	return d.Report
+}
+
+// putBack decides about the loader's earlier edit of a row that is now as it was exported.
+// An old export looks the same, so an edit is withdrawn only if that is the cautious course.
+func (p *pass) putBack(s *statement, h *answer.Listed) Report {
+	if p.options.AsOf == "" || len(h.Standing) == 0 || s.Withdrawn {
+		return Report{}
+	}
+	edit := &h.Standing[0]
+	d := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
+		Thing: s.Thing, Attribute: s.Attribute, Withdrawn: true, HomeOnly: edit.HomeOnly,
+	}}, h)
+	switch {
+	case edit.Value == s.Value || edit.Value.Kind == record.Withdrawn || d.place(edit) == later:
+	case d.graver(s.Value, edit.Value):
+		d.finish()
+		return d.Report
+	case h.Here == 0:
+		return Report{Outcome: Held}
+	}
+	return Report{}
+}

@@ -1,0 +1,266 @@
+package importer_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/importer"
+	"entente/internal/lab/labtest"
+)
+
+// The levels of the example treaty, from the lowest. Responders are the first that are credible.
+const (
+	volunteer = 1 + iota
+	responder
+	officer
+	commander
+)
+
+const feedMapping = `format = 1
+feed = "NAME"
+issuer = "ISSUER"
+missing = "gone"
+note = "note"
+[thing]
+prefix = "shelter/THINGS-"
+id = "id"
+[time]
+zone = "UTC"
+accuracy = "10m"
+[[attribute]]
+name = "status"
+column = "status"
+type = "text"
+gone = "closed"
+[[attribute]]
+name = "free_beds"
+column = "beds"
+type = "count"
+`
+
+// Edits of feedMapping.
+var (
+	noGoneValue = []string{`gone = "closed"`, ""}
+	partial     = []string{`missing = "gone"`, `missing = "unchanged"`, `gone = "closed"`, ""}
+	timedRows   = []string{"[time]", "[time]\ncolumn = 'updated'"}
+	homeOnly    = []string{"[thing]", "home_only = true\n[thing]"}
+)
+
+// A room is two networks, and the people who load lists into them.
+type room struct {
+	labtest.Lab
+	day, night, junior, chief, partner *client.Client
+	here, there                        *client.Client // readers
+}
+
+func newRoom(t *testing.T) *room {
+	r := &room{Lab: labtest.Start(t, 3, 1, "norvale", "tessaly")}
+	r.day, r.night = r.person(t, "norvale", "day", officer), r.person(t, "norvale", "night", officer)
+	r.junior, r.chief = r.person(t, "norvale", "junior", responder), r.person(t, "norvale", "chief", commander)
+	r.partner, r.here, r.there = r.person(t, "tessaly", "partner", commander), r.Operator("norvale"), r.Operator("tessaly")
+	return r
+}
+
+func (r *room) tokenOf(t *testing.T, network, name string, level int) string {
+	t.Helper()
+	token, err := r.Operator(network).Enrol(t.Context(), client.Enrolment{Name: name, Authority: "County", Level: r.Networks[network].Levels[level]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return token
+}
+
+func (r *room) person(t *testing.T, network, name string, level int) *client.Client {
+	return r.Operator(network).As(r.tokenOf(t, network, name, level))
+}
+
+// A feed is a list of shelters of its own, with the columns id, status, beds, updated and note.
+type feed struct {
+	*testing.T
+	*room
+	name, things, issuer string
+	edits                []string
+}
+
+func (r *room) feed(t *testing.T, issuer string) feed {
+	name := strings.NewReplacer("/", "-", ":", "").Replace(t.Name())
+	return feed{T: t, room: r, name: name, things: name, issuer: issuer}
+}
+
+func (f feed) with(edits ...string) feed {
+	f.edits = append(f.edits[:len(f.edits):len(f.edits)], edits...)
+	return f
+}
+
+// other returns another feed of the same issuer, about the same things.
+func (f feed) other() feed {
+	f.name += "-other"
+	return f
+}
+
+func (f feed) thing(id string) string { return "shelter/" + f.things + "-" + id }
+
+// read opens a file of rows such as "A,open,40", whose last cells may be left out.
+func (f feed) read(source *client.Client, asOf string, rows ...string) *importer.File {
+	f.Helper()
+	text := "id,status,beds,updated,note\n"
+	for _, row := range rows {
+		text += row + strings.Repeat(",", 4-strings.Count(row, ",")) + "\n"
+	}
+	m := load(f, strings.NewReplacer(append(f.edits[:len(f.edits):len(f.edits)], "NAME", f.name, "THINGS", f.things, "ISSUER", f.issuer)...).Replace(feedMapping))
+	clock, err := importer.ReadClock(f.Context(), source)
+	if err != nil {
+		f.Fatal(err)
+	}
+	file, err := importer.Open(f.Context(), write(f, "list.csv", text), importer.Options{Mapping: m, AsOf: asOf, Whole: true, Replace: true, Clock: clock})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(file.Close)
+	return file
+}
+
+func (f feed) attempt(source *client.Client, asOf string, rows ...string) (importer.Summary, error) {
+	f.Helper()
+	return f.read(source, asOf, rows...).Send(f.Context(), source)
+}
+
+func (f feed) load(source *client.Client, asOf string, rows ...string) importer.Summary {
+	f.Helper()
+	s, err := f.attempt(source, asOf, rows...)
+	if err != nil {
+		f.Fatalf("the list of %s: %v", asOf, err)
+	}
+	return s
+}
+
+// fails checks why an import does.
+func (f feed) fails(why error, source *client.Client, asOf string, rows ...string) {
+	f.Helper()
+	if _, err := f.attempt(source, asOf, rows...); !errors.Is(err, why) {
+		f.Fatalf("the list of %s gave %v, want %v", asOf, err, why)
+	}
+}
+
+// shown returns a fact's value, with a ? after it if it is contested, or "-" if it has none.
+func (f feed) shown(reader *client.Client, id, attribute string) string {
+	f.Helper()
+	fact, err := reader.Fact(f.Context(), f.thing(id), attribute)
+	switch {
+	case client.NotFound(err) || err == nil && fact.Status == "unknown":
+		return "-"
+	case err != nil:
+		f.Fatal(err)
+	case fact.Status != "settled":
+		return fact.Value.String() + "?"
+	}
+	return fact.Value.String()
+}
+
+// showsAt checks rows such as "A,closed,-".
+func (f feed) showsAt(reader *client.Client, rows ...string) {
+	f.Helper()
+	for _, want := range rows {
+		id, _, _ := strings.Cut(want, ",")
+		if got := fmt.Sprintf("%s,%s,%s", id, f.shown(reader, id, "status"), f.shown(reader, id, "free_beds")); got != want {
+			f.Errorf("the picture shows %s, want %s", got, want)
+		}
+	}
+}
+
+func (f feed) shows(rows ...string) {
+	f.Helper()
+	f.showsAt(f.here, rows...)
+}
+
+// count returns how many observations a network holds of some things.
+func (f feed) count(reader *client.Client, ids string, options ...client.ReadOption) (n int) {
+	f.Helper()
+	for _, id := range ids {
+		if err := reader.Observations(f.Context(), func(*client.Saved) error { n++; return nil }, append(options, client.About(f.thing(string(id))))...); err != nil {
+			f.Fatal(err)
+		}
+	}
+	return n
+}
+
+// crossed waits until both networks hold all that is shared of some things.
+func (f feed) crossed(ids string) {
+	f.Helper()
+	shared := client.Param("shareable", "true")
+	for end := time.Now().Add(2 * time.Minute); f.count(f.here, ids, shared) != f.count(f.there, ids, shared); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(end) {
+			f.Fatal("the lists did not cross")
+		}
+	}
+}
+
+// report saves observations as another program would. Those with a time are dated by it.
+func (f feed) report(source *client.Client, boot string, dated bool, observations ...client.Observation) {
+	f.Helper()
+	now, err := source.Time(f.Context())
+	if err != nil {
+		f.Fatal(err)
+	}
+	h := client.Header{Boot: boot, TimeToken: now.Token}
+	if dated {
+		h.TimeTokenAt, h.SentAt, h.Accuracy = time.Now(), time.Now(), 600
+	}
+	if _, err := source.Report(f.Context(), &client.Batch{Header: h, Observations: observations}); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func hoursAgo(hours float64) time.Time {
+	return began.Add(-time.Duration(hours * float64(time.Hour))).UTC().Truncate(time.Second)
+}
+
+// saw reports the status of A at first hand.
+func (f feed) saw(source *client.Client, status string, hours float64) {
+	f.Helper()
+	f.report(source, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text(status), ObservedAt: hoursAgo(hours)})
+}
+
+// A gate holds back the batches of a source, as a bad link would.
+type gate struct {
+	once          sync.Once
+	reached, open chan struct{}
+}
+
+func (g *gate) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost && r.URL.Path == "/v1/observations" {
+		g.once.Do(func() { close(g.reached) })
+		<-g.open
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+// slowly starts an import by the day shift. Its first batch lands when the function returned is called.
+func (f feed) slowly(asOf string, rows ...string) (land func() error) {
+	f.Helper()
+	g, done := &gate{reached: make(chan struct{}), open: make(chan struct{})}, make(chan error, 1)
+	source, err := client.New(client.Config{URLs: f.Networks["norvale"].URLs, Token: f.tokenOf(f.T, "norvale", "day", officer), Transport: g})
+	if err != nil {
+		f.Fatal(err)
+	}
+	file := f.read(source, asOf, rows...)
+	go func() {
+		_, err := file.Send(f.Context(), source)
+		done <- err
+	}()
+	select {
+	case <-g.reached:
+	case err := <-done:
+		f.Fatalf("the import sent nothing: %v", err)
+	}
+	return func() error {
+		close(g.open)
+		return <-done
+	}
+}

@@ -1,0 +1,314 @@
+package importer_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/client"
+	"entente/internal/importer"
+	"entente/internal/testkit/knownissue"
+)
+
+var monday, tuesday, wednesday, thursday = ago(73), ago(49), ago(25), ago(1)
+
+// stories each hold for an own feed and for an outside one.
+var stories = map[string]func(f feed){
+	"a junior ends what an officer loaded": func(f feed) {
+		f.load(f.day, monday, "A,open,40", "B,open,9")
+		f.load(f.junior, tuesday, "B,open")
+		f.shows("A,closed,-", "B,open,-")
+		f.load(f.junior, wednesday, "A,open,40", "B,open,9")
+		f.load(f.day, thursday, "B,open,9")
+		f.shows("A,closed,-", "B,open,9")
+	},
+	"a loader who is not credible ends nothing of an officer's": func(f feed) {
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		helper := f.person(f.T, "norvale", "helper", volunteer)
+		if s := f.load(helper, wednesday, "A,open,40"); s.Stranded != 2 {
+			f.Errorf("the helper's list gave %+v", s)
+		}
+		fact, err := f.here.Fact(f.Context(), f.thing("A"), "status")
+		if err != nil {
+			f.Fatal(err)
+		}
+		for _, in := range fact.Inputs {
+			if in.Source == "day" && in.Role != "supports" && in.Role != "opposes" {
+				f.Errorf("the officer's closure is %s", in.Role)
+			}
+		}
+		if s := f.load(f.day, tuesday, "A,full,0", "B,open,9"); s.Late {
+			f.Errorf("the helper's list made the officer's late")
+		}
+	},
+	"a withdrawal uncovers no earlier shift's word": func(f feed) {
+		f = f.with(noGoneValue...)
+		f.load(f.day, monday, "A,open,40", "B,open,9", "C,open,5")
+		f.load(f.night, tuesday, "A,closed,0", "B,open,9", "C,open,5")
+		f.load(f.night, wednesday, "B,full")
+		f.shows("A,-,-", "B,full,-", "C,-,-")
+	},
+	"one feed ends nothing of another's": func(f feed) {
+		planned, floods := f.with(noGoneValue...), f.other()
+		planned.load(f.day, ago(90), "A,closed", "B,closed")
+		floods.load(f.day, monday, "A,closed")
+		planned.load(f.day, tuesday, "B,closed")
+		f.shows("A,closed,-")
+	},
+	"leaving one list is no all-clear while another has the hazard": func(f feed) {
+		planned, floods := f.with(`gone = "closed"`, `gone = "open"`), f.other()
+		planned.load(f.day, ago(90), "A,closed", "B,closed")
+		floods.load(f.day, monday, "A,closed")
+		planned.load(f.day, tuesday)
+		f.shows("A,closed,-", "B,open,-")
+	},
+	"another loader's copy can end a row, but not a warning": func(f feed) {
+		f = f.with(noGoneValue...)
+		f.load(f.day, monday, "A,open,40", "B,closed,0")
+		f.fails(importer.ErrUnordered, f.night, monday)
+		f.shows("A,-,-", "B,closed,0")
+	},
+	"the next shift corrects a correction": func(f feed) {
+		f.load(f.day, wednesday, "A,open,40")
+		f.load(f.day, wednesday, "A,open,30")
+		f.load(f.night, wednesday, "A,open,0")
+		f.shows("A,open,0")
+	},
+	"what went at home goes abroad with the next shared list": func(f feed) {
+		f.load(f.day, monday, "A,open,40", "B,open,9")
+		f.with(homeOnly...).load(f.day, tuesday, "B,open,9")
+		f.load(f.day, wednesday, "B,open,9")
+		f.crossed("AB")
+		f.showsAt(f.there, "A,closed,-", "B,open,9")
+	},
+	"a row's time does not order lists": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, ago(8), "A,open,40,"+ago(30))
+		f.load(f.day, ago(7))
+		f.load(f.night, ago(6), "A,open,40,"+ago(30))
+		f.shows("A,open,40")
+		f.load(f.day, ago(5), "A,closed,0,"+ago(40))
+		f.shows("A,closed,0")
+	},
+	"a row that comes back keeps its age": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, tuesday, "A,open,40,"+monday)
+		f.saw(f.junior, "closed", 25)
+		f.load(f.day, ago(2))
+		f.load(f.day, ago(1), "A,open,40,"+monday)
+		f.shows("A,closed,40")
+	},
+	"rows dated after their list make no list late": func(f feed) {
+		f = f.with(timedRows...).with(`"10m"`, `"13h"`)
+		f.load(f.day, ago(9), "A,open,40,"+ago(4), "B,open,9,"+ago(4))
+		f.load(f.day, ago(7), "B,full,0,"+ago(4))
+		f.load(f.day, ago(8), "A,open,40,"+ago(4), "B,open,9,"+ago(4))
+		f.shows("A,closed,-", "B,full,0")
+	},
+	"an old file is no correction": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, ago(8), "A,open,40,"+ago(9))
+		f.load(f.day, ago(7), "A,full,0,"+ago(9))
+		f.load(f.day, ago(8), "A,open,40,"+ago(9))
+		f.shows("A,full,0")
+	},
+	"a late list undoes no closure that a newer one may have confirmed": func(f feed) {
+		f = f.with(partial...)
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		f.load(f.day, wednesday, "A,closed,0")
+		f.load(f.night, tuesday, "A,open,40", "B,closed,0", "C,open,5")
+		f.shows("A,closed,0", "B,closed,0", "C,open,5")
+	},
+	"a list with a wrong row makes no list late, and lets none open anything": func(f feed) {
+		f.load(f.day, monday, "A,open,40", "B,closed,0", "C,open,5")
+		f.load(f.day, wednesday, "B,closed,0", "C,open,4", "D,open,five")
+		f.load(f.day, tuesday, "B,open,9", "C,open,5")
+		f.shows("A,closed,-", "B,closed,0", "C,open,4")
+	},
+	"a senior's old list is late": func(f feed) {
+		f.load(f.junior, wednesday, "B,open,9")
+		if s := f.load(f.chief, monday, "A,open,40", "B,open,9"); !s.Late {
+			f.Errorf("the old list gave %+v", s)
+		}
+		f.shows("A,-,-")
+	},
+	"a list that is empty from the first makes an older one late": func(f feed) {
+		f.load(f.day, wednesday)
+		f.load(f.day, tuesday, "A,open,40")
+		f.shows("A,-,-")
+	},
+	"a stated time that a load of now overlaps closes, and does not open": func(f feed) {
+		f.load(f.day, importer.Now, "A,open,40", "B,closed,0", "C,open,5")
+		f.fails(importer.ErrUnordered, f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "A,closed,0", "B,open,9", "D,open,7")
+		f.shows("A,closed,0", "B,closed,0", "C,closed,-", "D,-,-")
+		f.load(f.day, importer.Now, "B,open,9")
+		f.shows("B,open,9")
+	},
+	"a slow import that a newer list overtakes opens nothing": func(f feed) {
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		land := f.slowly(tuesday, "A,open,40", "B,open,9", "C,open,70")
+		f.load(f.night, wednesday, "A,closed,0", "B,open,9")
+		if err := land(); !errors.Is(err, importer.ErrOvertaken) {
+			f.Errorf("the slow import gave %v", err)
+		}
+		f.shows("A,closed,0", "B,open,9", "C,closed,-")
+	},
+	"a slow import ends what an older list said meanwhile": func(f feed) {
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		land := f.slowly(wednesday, "A,closed,0", "B,open,8")
+		f.load(f.night, tuesday, "A,open,40", "B,open,9", "C,open,70")
+		if err := land(); err != nil {
+			f.Error(err)
+		}
+		f.shows("A,closed,0", "B,open,8", "C,closed,-")
+	},
+	"two reports of one revision hide no later closure": func(f feed) {
+		all := func(rest string) (rows []string) {
+			for i := range 10 {
+				rows = append(rows, fmt.Sprint(i, ",", rest))
+			}
+			return rows
+		}
+		f.load(f.day, ago(90), all("closed,0")...)
+		land := f.slowly(monday, all("full,0,,no room")...)
+		f.load(f.day, tuesday, all("open,40")...)
+		_ = land() // whatever it leaves, the next list is shown
+		f.load(f.day, wednesday, all("full,0,,no room")...)
+		f.shows(all("full,0")...)
+	},
+	"an unchanged list adds one trace, and the same list nothing": func(f feed) {
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		for _, source := range []*client.Client{f.day, f.day, f.night} {
+			if s := f.load(source, tuesday, "B,open,9", "A,closed,0"); s.Reports() != 0 || f.count(f.here, "AB") != 5 {
+				f.Errorf("it gave %+v, and %d observations are held", s, f.count(f.here, "AB"))
+			}
+		}
+		f.shows("A,closed,0", "B,open,9")
+	},
+	"a closure that the verdict outweighs is said again": func(f feed) {
+		f.saw(f.chief, "open", 73.5)
+		f.load(f.day, monday, "A,closed,0")
+		f.load(f.day, wednesday, "A,closed,0")
+		if got := f.shown(f.here, "A", "status"); !strings.HasPrefix(got, "closed") {
+			f.Errorf("it is %s", got)
+		}
+	},
+	"a feed of an earlier release carries on": func(f feed) {
+		f.loadAsBefore(f.day, 3, 73, "A", "open", false)
+		f.loadAsBefore(f.day, 1, 73, "B", "closed", false)
+		f.loadAsBefore(f.night, 1, 49, "A", "full", false)
+		f.load(f.day, ago(60), "A,open", "B,open")
+		f.shows("A,full,-", "B,closed,-")
+		f.with(noGoneValue...).load(f.night, wednesday, "B,open")
+		f.shows("A,-,-", "B,open,-")
+		err := f.day.Reported(f.Context(), "import:"+f.name, 0, 255, func([]client.Record) error { return nil })
+		if err == nil || !strings.Contains(err.Error(), "upgrade") {
+			f.Errorf("an earlier importer was told %v", err)
+		}
+	},
+}
+
+// outsideStories are those that only an outside feed has.
+var outsideStories = map[string]func(f feed){
+	"a partner's old list is late": func(f feed) {
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
+		f.crossed("AB")
+		if s := f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70"); !s.Late {
+			f.Errorf("the old list gave %+v", s)
+		}
+		f.showsAt(f.there, "A,closed,0", "C,-,-")
+	},
+	"a typed bulletin dates no list": func(f feed) {
+		f.load(f.day, ago(90), "A,full,0")
+		f.report(f.night, "radio", true, client.Observation{
+			Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed"), ObservedAt: hoursAgo(73), Bulletin: f.issuer + "phone-17",
+		})
+		f.saw(f.junior, "closed", 4)
+		f.load(f.day, hoursAgo(72.9).Format(time.RFC3339), "A,open,40")
+		f.shows("A,closed,40")
+	},
+	"a change to what was dated by its import keeps its stated time": func(f feed) {
+		f.loadAsBefore(f.day, 2, 73, "A", "open", true)
+		f.load(f.day, tuesday, "A,full")
+		f.shows("A,full,-")
+		f.saw(f.junior, "closed", 4)
+		f.load(f.day, wednesday, "A,open")
+		f.shows("A,closed,-")
+	},
+}
+
+// loadAsBefore reports a status as earlier releases' imports did. The first dated some changes by their import.
+func (f feed) loadAsBefore(source *client.Client, revision uint64, hours float64, id, status string, redated bool) {
+	f.Helper()
+	o := client.Observation{Seq: revision << 32, Thing: f.thing(id), Attribute: "status", Value: client.Text(status), ObservedAt: hoursAgo(hours)}
+	if redated {
+		o.Bulletin = fmt.Sprint(f.issuer, "loaded-0badcafe-", revision)
+	} else if f.issuer != "self" {
+		o.Bulletin = f.issuer + o.ObservedAt.Format("20060102T150405Z")
+	}
+	f.report(source, "import:"+f.name, !redated, o)
+}
+
+func TestTheNewestListWins(t *testing.T) {
+	r := newRoom(t)
+	var group errgroup.Group
+	group.SetLimit(4)
+	tell := func(stories map[string]func(feed), kind, issuer string) {
+		for name, story := range stories {
+			group.Go(func() error {
+				t.Run(kind+"/"+name, func(t *testing.T) { story(r.feed(t, issuer)) })
+				return nil
+			})
+		}
+	}
+	tell(stories, "own", "self")
+	tell(stories, "outside", outside)
+	tell(outsideStories, "outside", outside)
+	_ = group.Wait() // the tests report for themselves
+
+	t.Run("cut", func(t *testing.T) { testOlderListAcrossACut(r.feed(t, outside)) })
+	t.Run("stall", func(t *testing.T) { testStalledImport(r.feed(t, "self")) })
+	t.Run("clocks", func(t *testing.T) { testListsByClocksThatDiffer(r.feed(t, "self")) })
+}
+
+// No import runs after the merge, and no verdict on one fact can know of a list that said nothing new of it.
+func testOlderListAcrossACut(f feed) {
+	f.load(f.day, monday, "A,closed,0", "B,open,9")
+	f.Settle()
+	f.Do("cut")
+	f.load(f.day, wednesday, "A,closed,0", "B,open,8")
+	f.load(f.partner, tuesday, "A,open,40", "B,open,7", "C,open,70")
+	f.Do("heal")
+	f.Settle()
+	f.shows("B,open,8")
+	a, c := f.shown(f.here, "A", "status"), f.shown(f.here, "C", "status")
+	knownissue.Shows(f.T, "older-list-unseen-by-a-newer", a == "open" || c == "open", "the newest list has A as closed and lacks C, and they show %s and %s", a, c)
+	f.load(f.day, wednesday, "A,closed,0", "B,open,8")
+	f.shows("A,closed,0", "C,closed,-")
+}
+
+func testStalledImport(f feed) {
+	file := f.read(f.day, importer.Now, "A,open,40")
+	f.Do("advance", "2h")
+	f.report(f.junior, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed")})
+	f.Do("advance", "1h")
+	if _, err := file.Send(f.Context(), f.day); err != nil {
+		f.Fatal(err)
+	}
+	f.shows("A,closed?,40")
+}
+
+// The network's clocks are by now hours ahead of this machine's.
+func testListsByClocksThatDiffer(f feed) {
+	soon := time.Now().Add(time.Hour).Format(time.RFC3339)
+	f.load(f.day, importer.Now, "A,closed,0", "B,open,9")
+	f.fails(importer.ErrUnordered, f.day, soon, "A,open,40", "B,closed,0")
+	f.shows("A,closed,0", "B,closed,0")
+	f.load(f.day, importer.Now, "A,open,40", "B,open,9")
+	f.shows("A,open,40", "B,open,9")
+}

@@ -1,0 +1,93 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+)
+
+// A pass compares one share with the feed.
+type pass struct {
+	*comparison
+	recollection
+	take    func(context.Context, *Report) error // is given each report
+	summary Summary
+}
+
+func compareKeys(a, b answer.Key) int {
+	return cmp.Or(strings.Compare(a.Thing, b.Thing), strings.Compare(a.Attribute, b.Attribute))
+}
+
+func (r *Report) key() answer.Key { return answer.Key{Thing: r.Thing, Attribute: r.Attribute} }
+
+// run takes the facts that the file has rows on out of the recollection.
+func (p *pass) run(ctx context.Context, statements []*statement) error {
+	for rows := range runs(statements, sameFact) {
+		key := answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}
+		h := cmp.Or(p.facts[key], new(answer.Listed))
+		delete(p.facts, key)
+		if err := p.fact(ctx, rows, h); err != nil {
+			return err
+		}
+	}
+	// A wrong row may be that of any thing that seems to have gone.
+	if !p.isWhole() {
+		return nil
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(p.facts), compareKeys) {
+		if err := p.report(ctx, p.missing(p.facts[key]), p.facts[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fact reports the rows on one fact, oldest first. Only the source's own dated rows
+// are history worth keeping. Of any others, the newest is all that the feed says.
+func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) error {
+	newest, undated := len(rows)-1, rows[0].ObservedAt.IsZero()
+	if edited := slices.IndexFunc(rows, func(s *statement) bool { return s.Repeats == nil }); p.Own && edited >= 0 {
+		newest = edited
+	} else if undated && !p.Own {
+		newest = 0 // it is as of the file itself
+	}
+	isLog := !undated && !p.Own && p.series == "" && !p.mapping.Snapshot
+	for i, s := range rows {
+		r := Report{Outcome: Older}
+		switch {
+		case i == newest:
+			continue
+		case sameMoment(s, rows[newest]):
+			r.Outcome = Unchanged
+		case isLog && (len(h.Standing) == 0 || p.decide(Report{Observation: *s}, h).isNewSighting()):
+			r = p.row(s, h)
+		}
+		if err := p.report(ctx, r, h); err != nil {
+			return err
+		}
+	}
+	s := rows[newest]
+	if s.Repeats == nil {
+		return p.report(ctx, p.row(s, h), h)
+	}
+	if err := p.report(ctx, p.putBack(s, h), h); err != nil {
+		return err
+	}
+	return p.report(ctx, p.repeat(s, h), h)
+}
+
+// report counts an outcome. If it is a report, that is from then on what the feed says.
+func (p *pass) report(ctx context.Context, r Report, h *answer.Listed) error {
+	if !p.summary.count(&r) {
+		return nil
+	}
+	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: r.ObservedAt, HomeOnly: r.HomeOnly, List: p.list}
+	told.List.Mine = true
+	h.Revision, h.Standing = record.Revision(r.Seq), []answer.Listing{told}
+	return p.take(ctx, &r)
+}

@@ -1,0 +1,249 @@
+package picture
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"entente/internal/answer"
+	"entente/internal/intake"
+	"entente/internal/record"
+	"entente/internal/storage/run"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// Listed returns what a feed says in the partition. The recall's teller has the boot under which it would import.
+// Which claims stand is the verdict's to say, so that an import leaves out only what the picture already shows.
+func (p *Partition) Listed(ask Recall) answer.FeedPage {
+	b := takeBench()
+	defer benches.GiveBack(b)
+	r := feedRecall{recall: recall{Recall: ask, policy: p.Policy()}, bench: b, lists: map[answer.List]bool{}}
+	r.feed, _, _ = record.FeedOf(ask.Teller)
+	r.class, r.counts = r.policy.Counts(ask.Teller)
+	if ask.Issuer != answer.SelfIssuer {
+		r.series = record.FeedSeries(ask.Issuer, r.feed)
+	}
+	leads := func(l *layer) (bool, error) {
+		// A summary's entries have no boots, but its bulletins have their names.
+		return l.HasTeller(func(t *record.Teller) bool { return r.loads(t) || r.series != "" && t.Boot == "" })
+	}
+	p.note(p.facts(&b.entry, walk{leads: leads}, func() bool {
+		if slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return r.loads(c.Teller) || r.isFeeds(&c) }) {
+			b.entry.Claims = run.PruneClaims(b.entry.Claims)
+			r.listFact()
+		}
+		return true
+	}))
+	r.page.Lists = newestLists(r.lists)
+	return r.page
+}
+
+type feedRecall struct {
+	recall
+	*bench
+	feed   string
+	series string // of an outside feed's bulletins
+	counts bool   // the caller's claims do
+	rule   *treaty.Rule
+	lists  map[answer.List]bool
+	page   answer.FeedPage
+}
+
+// loads reports whether a teller is one of the feed's loaders.
+func (r *feedRecall) loads(t *record.Teller) bool {
+	feed, _, imports := record.FeedOf(t)
+	return imports && feed == r.feed && (r.series != "" || r.isColleague(t)) && (feed != answer.ExportFeed || r.isCaller(t))
+}
+
+func (r *feedRecall) isColleague(t *record.Teller) bool {
+	return t.Network == r.Teller.Network && t.Authority == r.Teller.Authority
+}
+
+func (r *feedRecall) isCaller(t *record.Teller) bool { return t.Witness == r.Teller.Witness }
+
+// isFeeds reports whether a claim is the feed's word.
+func (r *feedRecall) isFeeds(c *run.Claim) bool {
+	if r.series == "" {
+		return c.Lineage == verdict.FirstHand && r.loads(c.Teller)
+	}
+	return c.Lineage == verdict.Bulletin && (strings.HasPrefix(c.Ref, r.series) || r.loads(c.Teller) && strings.HasPrefix(c.Ref, r.Issuer))
+}
+
+// isSibling reports whether a claim that is not the feed's is a row of another feed of the same body.
+func (r *feedRecall) isSibling(c *run.Claim) bool {
+	_, _, imports := record.FeedOf(c.Teller)
+	if r.series != "" {
+		return imports && c.Seq&record.GoneBit == 0 && c.Lineage == verdict.Bulletin && strings.HasPrefix(c.Ref, r.Issuer)
+	}
+	return imports && c.Seq&record.GoneBit == 0 && c.Lineage == verdict.FirstHand && r.isColleague(c.Teller)
+}
+
+// maySee keeps from a source, which may not read the picture, other authorities' home-only reports.
+func (r *feedRecall) maySee(c *run.Claim) bool { return !c.HomeOnly || r.isColleague(c.Teller) }
+
+// heeded reports whether a claim is the caller's, or counts.
+func (r *feedRecall) heeded(c *run.Claim) bool {
+	_, counts := r.policy.Counts(c.Teller)
+	return r.isCaller(c.Teller) || counts && r.maySee(c)
+}
+
+func (r *feedRecall) listFact() {
+	key := r.key()
+	r.rule = r.policy.Rule(key.Thing, key.Attribute)
+	f := answer.Listed{Thing: key.Thing, Attribute: key.Attribute, KeptHome: true}
+	var last, own, repeat *run.Claim
+	higher := func(held, c *run.Claim) *run.Claim {
+		if held == nil {
+			return c
+		}
+		if current := c.Teller.Boot == r.Teller.Boot; current && held.Teller.Boot != r.Teller.Boot || c.Teller.Boot == held.Teller.Boot && c.Seq > held.Seq {
+			return c
+		}
+		return held
+	}
+	for i := range r.entry.Claims {
+		c := &r.entry.Claims[i]
+		isTrace := c.Lineage == verdict.Repeat && c.Extra != nil && strings.Contains(c.Extra.Cites, answer.TraceMark+`"`)
+		if !r.loads(c.Teller) && !r.isFeeds(c) || !r.heeded(c) {
+			continue
+		}
+		if l := r.listing(c); !l.Weak && !l.List.At.IsZero() {
+			r.lists[l.List] = true
+		}
+		switch {
+		case isTrace:
+			continue
+		case r.isFeeds(c):
+			if last = higher(last, c); r.isCaller(c.Teller) {
+				own = higher(own, c)
+			}
+		case c.Lineage == verdict.Repeat && r.isCaller(c.Teller):
+			repeat = higher(repeat, c)
+		}
+		if f.KeptHome = f.KeptHome && c.HomeOnly; c.Teller.Boot == r.Teller.Boot && (r.series == "" || r.isCaller(c.Teller)) {
+			f.Revision = max(f.Revision, record.Revision(c.Seq))
+		}
+	}
+	if repeat != nil {
+		f.Repeat = new(r.listing(repeat))
+	}
+	switch {
+	case !r.counts && own != nil: // the verdict does not order them
+		f.Standing = []answer.Listing{r.listing(own)}
+	case last != nil:
+		ended := r.listing(last)
+		if r.judgeFact(&f); len(f.Standing) == 0 {
+			f.Ended = &ended
+		}
+	case repeat == nil:
+		return
+	}
+	r.page.Facts = append(r.page.Facts, f)
+}
+
+// judgeFact finds what stands at home and then, if that may differ, what stands for a partner.
+func (r *feedRecall) judgeFact(f *answer.Listed) {
+	f.Here = r.findStanding(f)
+	f.Abroad = f.Here
+	held, here := len(r.entry.Claims), len(f.Standing)
+	if r.keepShareable(); len(r.entry.Claims) < held {
+		if f.Abroad = 0; len(r.entry.Claims) > 0 {
+			f.Abroad = r.findStanding(f)
+		}
+	}
+	for i := range f.Standing[here:] {
+		f.Standing[here+i].OnlyAbroad = true
+	}
+}
+
+// findStanding judges the fact, adds the feed's claims that stand, and returns what stands against them.
+func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge) {
+	v, claims := r.decide(r.policy), r.entry.Claims
+	type message struct {
+		name  string
+		value treaty.Reading
+	}
+	stands := map[message]bool{}
+	var feeds, hidden, others []*run.Claim
+	for i, in := range v.Inputs {
+		if c := &claims[i]; c.Lineage == verdict.Bulletin && isStanding(in.Role) {
+			stands[message{c.Ref, r.rule.Read(c.Value)}] = true
+		}
+	}
+	for i, in := range v.Inputs {
+		c := &claims[i]
+		switch retold := in.Role == verdict.RoleRetelling && stands[message{c.Ref, r.rule.Read(c.Value)}]; {
+		case !isStanding(in.Role) && !retold || c.Lineage != verdict.FirstHand && c.Lineage != verdict.Bulletin:
+		case r.isFeeds(c) && r.maySee(c):
+			feeds = append(feeds, c)
+		case r.isFeeds(c):
+			hidden = append(hidden, c)
+		case c.Value.Kind != record.Withdrawn:
+			others = append(others, c)
+		}
+	}
+	shown := r.rule.Read(v.Value)
+	for _, c := range feeds {
+		if l := r.listing(c); !slices.Contains(f.Standing, l) {
+			f.Standing = append(f.Standing, l)
+		}
+		said := r.rule.Read(c.Value)
+		if v.Rule != verdict.Ruled && v.Status == verdict.Settled && said.Graver(&shown) && !r.rule.Agrees(&said, &shown) {
+			challenge |= answer.Outweighed
+		}
+	}
+	if len(hidden) > 0 {
+		challenge |= answer.Displaced
+	}
+	for _, c := range others {
+		if r.isSibling(c) && r.maySee(c) && !slices.Contains(f.Siblings, c.Value) {
+			f.Siblings = append(f.Siblings, c.Value)
+		}
+		said := r.rule.Read(c.Value)
+		answers := func(w *run.Claim) bool { return r.rule.Agrees(&said, new(r.rule.Read(w.Value))) || r.later(w, c) }
+		if len(feeds) > 0 && !slices.ContainsFunc(feeds, answers) {
+			challenge |= answer.Contradicted
+		}
+	}
+	return challenge
+}
+
+// isStanding reports whether a claim's witness has said nothing since. A later claim may have set it aside.
+func isStanding(role verdict.Role) bool {
+	return role.Counted() || role == verdict.RoleSetAside || role == verdict.RoleWithdrawal || role == verdict.RoleAwaiting
+}
+
+func (r *feedRecall) listing(c *run.Claim) answer.Listing {
+	class, _ := r.policy.Counts(c.Teller)
+	credible := r.rule.CredibleClass
+	l := answer.Listing{
+		Value: c.Value, Seq: c.Seq, ObservedAt: intake.Instant(c.Reading), HomeOnly: c.HomeOnly,
+		Lesser: class < r.class, Weak: int(class) < min(int(r.class), credible), Firm: int(r.class) < min(int(class), credible),
+	}
+	if c.Lineage == verdict.Bulletin {
+		l.Bulletin = c.Ref
+	} else {
+		l.Firm = !r.policy.MayRelist(record.KindOf(r.entry.Key.Thing), r.entry.Key.Attribute, r.Teller, c.Teller)
+	}
+	if c.Extra != nil {
+		l.List = answer.ListOf(c.Extra.Cites)
+	}
+	l.List.Mine = r.isCaller(c.Teller)
+	if earliest, latest := r.stampAtHome(c).Labels(); l.ObservedAt.IsZero() && earliest != nil && latest != nil {
+		l.Earliest, l.Latest = *earliest, *latest
+	}
+	return l
+}
+
+// newestLists returns a few of each kind, since the very newest may be dated by a wrong clock.
+func newestLists(all map[answer.List]bool) (newest []answer.List) {
+	const few = 8
+	taken := map[answer.List]int{}
+	for _, l := range slices.SortedFunc(maps.Keys(all), func(a, b answer.List) int { return b.At.Compare(a.At) }) {
+		if kind := (answer.List{Now: l.Now, Whole: l.Whole, Mine: l.Mine}); taken[kind] < few {
+			taken[kind], newest = taken[kind]+1, append(newest, l)
+		}
+	}
+	return newest
+}

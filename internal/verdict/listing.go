@@ -1,0 +1,144 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// A listing is what an imported list says of a fact. Its stamp is the age of its row, which says nothing
+// of which list is the newer. So only its feed's own numbering orders it, whoever loaded the list.
+
+// isOwnListing reports whether a claim is a listing of an authority's own feed, and no entry of a row.
+func (j *Judge) isOwnListing(i int32) bool {
+	return j.isImported(i) && j.now.standings[i]&isLister != 0
+}
+
+// isImported is isOwnListing, but is also true of what earlier releases imported.
+func (j *Judge) isImported(i int32) bool {
+	return j.now.standings[i]&isImporter != 0 && j.claims[i].Lineage == FirstHand && j.claims[i].Marks == 0
+}
+
+// replaceRelisted is step 3.8. It adds the claims that it looks at to the odd ones.
+func (j *Judge) replaceRelisted() {
+	j.own = j.own[:0]
+	for n := range j.claims {
+		i := int32(n)
+		if !j.isImported(i) || j.now.standings[i]&isRevoked != 0 {
+			continue
+		}
+		if j.inputs[i].Role == RoleSetAside { // no step has had a reason to look at it
+			j.inputs[i].Role, j.odd = undecided, append(j.odd, i)
+		}
+		if role := j.inputs[i].Role; role == undecided || role == RoleReplaced {
+			j.own = append(j.own, i)
+		}
+	}
+	byFeed := func(x, y int32) int {
+		a, b := j.claims[x].Teller, j.claims[y].Teller
+		mine, _, _ := record.FeedOf(a)
+		theirs, _, _ := record.FeedOf(b)
+		return cmp.Or(strings.Compare(a.Network, b.Network), strings.Compare(a.Authority, b.Authority), strings.Compare(mine, theirs))
+	}
+	slices.SortFunc(j.own, func(x, y int32) int { return cmp.Or(byFeed(x, y), cmp.Compare(j.revision(y), j.revision(x))) })
+	var feed []int32
+	for rest := j.own; len(rest) > 0; {
+		feed, rest = cutFunc(rest, func(x, y int32) bool { return byFeed(x, y) == 0 })
+		j.told = j.told[:0] // the newest listing of each level
+		for _, x := range feed {
+			if slices.ContainsFunc(j.told, func(y int32) bool {
+				return j.revision(y) > j.revision(x) && j.policy.MayRelist(j.kind, j.attribute, j.claims[y].Teller, j.claims[x].Teller)
+			}) {
+				j.inputs[x].Role, j.entries[x].doubt = RoleReplaced, 0
+				j.inputs[x].Flags &= Twin
+			}
+			sameLevel := func(y int32) bool { return j.claims[y].Teller.Level == j.claims[x].Teller.Level }
+			if j.isOwnListing(x) && j.entries[x].lag == 0 && j.claims[x].confidence() == 100 && j.now.standings[x]&isUnmapped == 0 && !slices.ContainsFunc(j.told, sameLevel) {
+				j.told = append(j.told, x)
+			}
+		}
+	}
+}
+
+// revision is above 0 for a listing, and 0 for what an earlier release imported.
+func (j *Judge) revision(i int32) uint64 {
+	return when(j.isOwnListing(i), 1+record.Revision(j.claims[i].Seq))
+}
+
+// MayRelist reports whether, under every treaty that has been in force, y is credible for an attribute or of as high a class as x.
+func (p *Policy) MayRelist(kind, attribute string, y, x *record.Teller) bool {
+	mayNot := func(t *terms) bool {
+		return int(t.standing(y).class()) < min(int(t.standing(x).class()), t.Rule(kind, attribute).CredibleClass)
+	}
+	return !mayNot(p.terms) && !slices.ContainsFunc(p.past, mayNot)
+}
+
+func isListed(b bulletin) bool { return b.edition.OfFeed() }
+
+// dropRelisted is steps 4.5 and 4.6, for one issuer's listings, and those of its other bulletins that are left.
+func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
+	isNull := func(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+	slices.SortFunc(listings, func(a, b bulletin) int {
+		return cmp.Or(b.edition.Compare(a.edition), count(isNull(b))-count(isNull(a)), h.byMessage(a.telling, b.telling))
+	})
+	newest := leaders{}
+	for _, y := range listings {
+		newest.add(y.edition.Series, y)
+		newest.add(record.Folder(y.edition.Series), y)
+	}
+	// The stamps show that x, which is the graver, is also the later, whatever the names say.
+	spared := func(x, y bulletin) bool {
+		return h.values[x.telling].Graver(&h.values[y.telling]) && h.eras.lead(&h.entries[x.telling].span, &h.entries[y.telling].span) > 0
+	}
+	others = slices.DeleteFunc(others, func(x bulletin) bool {
+		name := h.claims[x.telling].Ref
+		y, found := newest.over(record.Folder(name), min(int(x.teller), h.rule.CredibleClass))
+		return found && (record.IsLoaded(name) || hasEdition(x) && y.edition.Compare(x.edition) >= 0) && !spared(x, y)
+	})
+	var kept, peers []bulletin
+	for rest := others; len(rest) > 0; {
+		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
+		h.later.reset()
+		for _, y := range listings {
+			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !isNull(y) {
+				h.later.add(e.era, e.earliest)
+			}
+		}
+		for _, x := range peers {
+			if h.later.lead(&h.eras, &h.entries[x.telling].span) == 0 {
+				kept = append(kept, x)
+			}
+		}
+	}
+	for _, x := range listings {
+		y, _ := newest.over(x.edition.Series, min(int(x.teller), h.rule.CredibleClass))
+		abroad := h.claims[x.telling].Teller.Network != h.claims[y.telling].Teller.Network
+		if y.edition == x.edition && (!isNull(y) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) {
+			kept = append(kept, x)
+		}
+	}
+	return kept
+}
+
+// leaders are, for each series or folder, the listings that have a higher teller than all newer ones.
+type leaders map[string][]bulletin
+
+// add takes listings from the newest down.
+func (l leaders) add(key string, y bulletin) {
+	if all := l[key]; len(all) == 0 || y.teller > all[len(all)-1].teller {
+		l[key] = append(all, y)
+	}
+}
+
+// over returns the newest whose teller is of a class or higher.
+func (l leaders) over(key string, class int) (bulletin, bool) {
+	for _, y := range l[key] {
+		if int(y.teller) >= class {
+			return y, true
+		}
+	}
+	return bulletin{}, false
+}
