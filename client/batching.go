@@ -36,26 +36,28 @@ func sizeOf(e *Entry) int {
 
 func heavy(e *Entry) bool { return sizeOf(e) > heavyBytes }
 
-// choose returns how many entries, from the first, fit in a batch and can share the first one's
-// header. Entries are in the order made, so its token was held before all of them.
-func (s *batchSize) choose(entries []Entry, stays func(*Entry) bool) (count, bytes int) {
-	if len(entries) == 0 {
-		return 0, 0
-	}
+// choose returns which entries, from the first, fit in a batch and can share the first one's header. Entries are in
+// the order made, so its token was held before all of them. Those of other boots are left for batches of their own.
+func (s *batchSize) choose(entries []Entry, stays func(*Entry) bool) (chosen []int, bytes int) {
 	first := &entries[0]
-	timed := first.timedFromToken()
-	for count, bytes = 1, sizeOf(first); count < min(len(entries), s.rows) && !heavy(first); count++ {
-		e := &entries[count]
-		if heavy(e) || bytes+sizeOf(e) > s.bytes || stays(e) {
+	timed, others := first.timedFromToken(), lane{}
+	chosen, bytes = append(make([]int, 0, min(len(entries), s.rows)), 0), sizeOf(first)
+	for i := 1; i < len(entries) && len(chosen) < s.rows && !heavy(first); i++ {
+		e := &entries[i]
+		if e.Boot != first.Boot {
+			others.leave(e)
+			continue
+		}
+		if heavy(e) || bytes+sizeOf(e) > s.bytes || stays(e) || others.mustFollow(e) {
 			break
 		}
-		if e.Boot != first.Boot || e.Steady != first.Steady || e.Waited != first.Waited || e.timedFromToken() != timed ||
+		if e.Steady != first.Steady || e.Waited != first.Waited || e.Accuracy != first.Accuracy || e.timedFromToken() != timed ||
 			(e.Token.Text == "") != (first.Token.Text == "") || e.Token.At.Sub(first.Token.At).Abs() > tokenSlack {
 			break
 		}
-		bytes += sizeOf(e)
+		chosen, bytes = append(chosen, i), bytes+sizeOf(e)
 	}
-	return count, bytes
+	return chosen, bytes
 }
 
 // learn follows each batch.

@@ -108,7 +108,7 @@ func (d *Device) hold(token string) error {
 func (d *Device) batch(entries []Entry, now time.Time) (*Batch, error) {
 	first := &entries[0]
 	b := &Batch{Observations: make([]Observation, len(entries))}
-	b.Boot, b.Steady, b.TimeToken = first.Boot, first.Steady, first.Token.Text
+	b.Boot, b.Steady, b.TimeToken, b.Accuracy = first.Boot, first.Steady, first.Token.Text, first.Accuracy.Seconds()
 	if first.timedFromToken() {
 		b.TimeTokenAt = first.Token.At.Add(first.Waited)
 	}

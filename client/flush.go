@@ -104,14 +104,37 @@ func (l *lane) mustFollow(e *Entry) bool {
 
 // next returns the lane's next batch from a page, and leaves behind the entries before it.
 // No entry that it must skip is in the batch, and none that it would rather not begins it.
-func (l *lane) next(p *Stretch, size *batchSize, skip, ratherNot func(*Entry) bool) (from, to, bytes int) {
+func (l *lane) next(p *Stretch, size *batchSize, skip, ratherNot func(*Entry) bool) (s selection) {
+	from := 0
 	stays := func(e *Entry) bool { return skip(e) || l.mustFollow(e) }
 	for ; from < len(p.Entries) && (stays(&p.Entries[from]) || ratherNot(&p.Entries[from])); from++ {
 		l.leave(&p.Entries[from])
 		l.after = p.Places[from]
 	}
-	count, bytes := size.choose(p.Entries[from:], stays)
-	return from, from + count, bytes
+	if from == len(p.Entries) {
+		return s
+	}
+	s.at, s.bytes = size.choose(p.Entries[from:], stays)
+	if last := from + s.at[len(s.at)-1]; last-from+1 == len(s.at) {
+		s.entries = p.Entries[from : last+1]
+	}
+	for i := range s.at {
+		if s.at[i] += from; s.at[i] == from+i {
+			s.through = p.Places[from+i]
+		}
+		if len(s.entries) == i {
+			s.entries = append(s.entries, p.Entries[s.at[i]])
+		}
+	}
+	return s
+}
+
+// A selection is the entries of a page that make one batch.
+type selection struct {
+	entries []Entry
+	at      []int  // where each is in the page
+	through uint64 // the place up to which it leaves none out
+	bytes   int
 }
 
 // An entrySet holds digests of entries, and of their things. One that is taken for another is only sent later.
@@ -151,8 +174,8 @@ func (f *flush) sweep(ctx context.Context) (found bool, _ error) {
 		if !p.More {
 			end = p.Places[len(p.Places)-1]
 		}
-		if from, to, bytes := f.prompt.next(p, &f.size, putOff, f.retried.hasThing); from < to {
-			if err := f.send(ctx, &f.prompt, p, from, to, bytes); err != nil {
+		if s := f.prompt.next(p, &f.size, putOff, f.retried.hasThing); s.entries != nil {
+			if err := f.send(ctx, &f.prompt, s, p.Now); err != nil {
 				return true, err
 			}
 		}
@@ -173,13 +196,13 @@ func (f *flush) catchUp(ctx context.Context) (tried bool, _ error) {
 			f.broken, f.late = nil, lane{}
 			continue
 		}
-		from, to, bytes := f.late.next(p, &f.size, f.broken.has, f.broken.hasThing)
-		if from == to {
+		s := f.late.next(p, &f.size, f.broken.has, f.broken.hasThing)
+		if s.entries == nil {
 			continue
 		}
-		if err = f.send(ctx, &f.late, p, from, to, bytes); err != nil && (heavy(&p.Entries[from]) || unavailable(err)) {
-			for i := from; i < to; i++ {
-				f.broken.add(&p.Entries[i])
+		if err = f.send(ctx, &f.late, s, p.Now); err != nil && (heavy(&s.entries[0]) || unavailable(err)) {
+			for i := range s.entries {
+				f.broken.add(&s.entries[i])
 			}
 		}
 		return true, err
@@ -198,16 +221,16 @@ func (f *flush) page(l *lane, end uint64) (*Stretch, error) {
 	return &p, err
 }
 
-// send makes one batch of a run of a page's entries, and settles them. If it is too large, the lane stays where it is.
-func (f *flush) send(ctx context.Context, l *lane, p *Stretch, from, to, bytes int) error {
-	entries := p.Entries[from:to]
-	batch, err := f.batch(entries, p.Now)
+// send makes a batch and settles its entries. If it is too large, the lane stays where it is.
+func (f *flush) send(ctx context.Context, l *lane, s selection, now time.Time) error {
+	entries := s.entries
+	batch, err := f.batch(entries, now)
 	if err != nil {
 		return err
 	}
 	start := time.Now()
 	receipt, err := f.client.report(ctx, batch, true) // to ask again at once would keep the others waiting
-	f.size.learn(len(entries), bytes, time.Since(start), f.client.timeout, err)
+	f.size.learn(len(entries), s.bytes, time.Since(start), f.client.timeout, err)
 	switch {
 	case tooLarge(err) && len(entries) > 1:
 		return nil
@@ -220,7 +243,7 @@ func (f *flush) send(ctx context.Context, l *lane, p *Stretch, from, to, bytes i
 		for i := range entries {
 			f.putOff(l, &entries[i])
 		}
-		if l.after, f.failed = p.Places[to-1], f.failed+1; f.failed < mostFailed && host.Sleep(ctx, Backoff(f.failed, err)) {
+		if l.after, f.failed = s.through, f.failed+1; f.failed < mostFailed && host.Sleep(ctx, Backoff(f.failed, err)) {
 			f.unsaved = &Unsaved{entries[0].Thing, err}
 			return nil
 		}
@@ -237,10 +260,10 @@ func (f *flush) send(ctx context.Context, l *lane, p *Stretch, from, to, bytes i
 			f.settled(e, result)
 		}
 	}
-	if l.after = p.Places[to-1]; len(f.retried) == 0 {
+	if l.after = s.through; len(f.retried) == 0 {
 		f.unsaved = nil
 	}
-	return errors.Join(f.pager.Settle(afterKeeping(from, receipt.Results)), f.hold(receipt.TimeToken))
+	return errors.Join(f.pager.Settle(spread(receipt.Results, s.at)), f.hold(receipt.TimeToken))
 }
 
 func (f *flush) putOff(l *lane, e *Entry) {
@@ -253,10 +276,16 @@ func unavailable(err error) bool {
 	return ok && !e.foreign && e.Status >= http.StatusInternalServerError
 }
 
-// afterKeeping returns results for Settle that leave the first n entries alone.
-func afterKeeping(n int, results []Result) []Result {
-	if n == 0 {
+// spread returns results for Settle, given where each belongs. The entries between them are left alone.
+func spread(results []Result, at []int) []Result {
+	if at[len(at)-1] == len(at)-1 {
 		return results
 	}
-	return append(slices.Repeat([]Result{{Error: "not sent yet", Retry: true}}, n), results...)
+	all := keeping(at[len(at)-1] + 1)
+	for i, r := range results {
+		all[at[i]] = r
+	}
+	return all
 }
+
+func keeping(n int) []Result { return slices.Repeat([]Result{{Error: "not sent yet", Retry: true}}, n) }

@@ -193,3 +193,31 @@ func TestAProxysRetryAfterDoesNotKeepADeviceFromItsOtherStores(t *testing.T) {
 		}
 	})
 }
+
+func TestAProxys404IsNoWordOnAFact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		n.set(parked, "a", "b", "c")
+		if _, err := c.Fact(t.Context(), "bridge/1", "status"); err == nil || NotFound(err) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestBootsThatTakeTurnsStillShareBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		var box MemoryOutbox
+		d, err := NewDevice(c, DeviceConfig{Outbox: &box})
+		must(t, err, box.Update(func(s *State) (entries []Entry) {
+			for i, o := range append(slices.Repeat([]Observation{sample("gauge")}, 100), withdrawal("gauge")) {
+				entries = append(entries, s.Enter(&o, time.Now()))
+				entries[i].Boot = fmt.Sprint(i % 2)
+			}
+			return entries
+		}))
+		if order, err := flushed(t, d); err != nil || len(order) != 101 || order[100] != 101 || len(n.batches) != 3 {
+			t.Errorf("sent %v in %d batches, with %v", order, len(n.batches), err)
+		}
+	})
+}

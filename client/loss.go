@@ -16,5 +16,5 @@ func (c *Client) AcceptLoss(ctx context.Context) error {
 // the change feed was given. Forget every fact, and follow again with no cursor.
 func StartAgain(err error) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Status == http.StatusGone
+	return ok && !e.foreign && e.Status == http.StatusGone
 }

@@ -20,6 +20,8 @@ type Entry struct {
 	Token  TimeToken // held before the observation was made; zero if none was
 	// Waited is how long before ObservedAt it may have been made, as by a sensor behind a broker.
 	Waited time.Duration
+	// Accuracy, if positive, is its maker's word that ObservedAt is a date that is right to within this much.
+	Accuracy time.Duration
 }
 
 // timedFromToken reports whether the clock shows any time to have passed from the token to the

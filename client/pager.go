@@ -54,5 +54,8 @@ func (f *frontPager) Settle(results []Result) error {
 		}
 	}
 	f.places = append(kept, f.places[f.skipped+len(results):]...)
-	return f.Outbox.Settle(afterKeeping(f.skipped, results))
+	if f.skipped > 0 {
+		results = append(keeping(f.skipped), results...)
+	}
+	return f.Outbox.Settle(results)
 }

@@ -76,7 +76,7 @@ func query(options []ReadOption, more ...ReadOption) url.Values {
 // NotFound reports whether err says that nobody has reported on a fact or thing.
 func NotFound(err error) bool {
 	e, ok := errors.AsType[*Error](err)
-	return ok && e.Status == http.StatusNotFound
+	return ok && !e.foreign && e.Status == http.StatusNotFound
 }
 
 // Fact returns the verdict on one attribute of a thing.

@@ -120,14 +120,15 @@ func (c *fieldReportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.with(func(agent *field.Agent) error {
-		if c.Wait > 0 {
-			refresh(ctx, agent)
-		}
-		accepted, err := agent.Accept(field.Message{Observation: o, Key: c.Key})
+		accepted, err := agent.AcceptAfter(func() {
+			if c.Wait > 0 {
+				refresh(ctx, agent)
+			}
+		}, field.Message{Observation: o, Key: c.Key, Accuracy: wristwatch, Vouched: true})
 		if err != nil {
 			return err
 		}
-		if fmt.Println("accepted as report", accepted[0].Seq); accepted[0].Again {
+		if fmt.Println("accepted as report", accepted.Seq); accepted.Again {
 			fmt.Fprintln(os.Stderr, "this key came with the same report before, so nothing was added; if it is news, give another key")
 		}
 		if c.Wait == 0 {
@@ -192,6 +193,24 @@ type fieldRunCmd struct {
 	CA       []byte   `name:"mqtt-ca" type:"filecontent" placeholder:"FILE" help:"The broker's CA certificate."`
 }
 
+func (c *fieldRunCmd) topics() (all []field.Topic, _ error) {
+	for _, filter := range c.Topic {
+		all = append(all, field.Topic{Filter: filter})
+	}
+	for _, flag := range c.Mapping {
+		filter, file, ok := strings.Cut(flag, "=")
+		if !ok {
+			return nil, fmt.Errorf("--mapping %q: want FILTER=FILE", flag)
+		}
+		m, err := mapping.Load(file)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, field.Topic{Filter: filter, Mapping: m})
+	}
+	return all, nil
+}
+
 func (c *fieldRunCmd) Run(ctx context.Context) error {
 	return c.with(func(agent *field.Agent) error {
 		if (c.MQTT == nil) != (len(c.Topic)+len(c.Mapping) == 0) {
@@ -200,21 +219,11 @@ func (c *fieldRunCmd) Run(ctx context.Context) error {
 			agent.Run(ctx)
 			return nil
 		}
-		broker := field.Broker{URL: c.MQTT, Username: c.Username, Password: c.Password}
-		for _, filter := range c.Topic {
-			broker.Topics = append(broker.Topics, field.Topic{Filter: filter})
+		topics, err := c.topics()
+		if err != nil {
+			return err
 		}
-		for _, flag := range c.Mapping {
-			filter, file, ok := strings.Cut(flag, "=")
-			if !ok {
-				return fmt.Errorf("--mapping %q: want FILTER=FILE", flag)
-			}
-			m, err := mapping.Load(file)
-			if err != nil {
-				return err
-			}
-			broker.Topics = append(broker.Topics, field.Topic{Filter: filter, Mapping: m})
-		}
+		broker := field.Broker{URL: c.MQTT, Topics: topics, Username: c.Username, Password: c.Password}
 		if len(c.CA) > 0 {
 			authority := x509.NewCertPool()
 			if !authority.AppendCertsFromPEM(c.CA) || c.MQTT.Scheme != "mqtts" {

@@ -17,7 +17,11 @@ type Message struct {
 	// Key, if set, makes handing the same report over again harmless, among the last keysKept keys.
 	Key string
 
-	accuracy time.Duration // of its ObservedAt, by its mapping
+	// Accuracy is how far off its ObservedAt may be. It only makes the report older, unless a person vouches for it.
+	Accuracy time.Duration
+	Vouched  bool
+
+	overdue  time.Duration // it was made this long before it came
 	dateLost bool          // its mapping expects a date, and it has none that can be read
 }
 
@@ -41,6 +45,31 @@ type Accepted struct {
 // Accept puts messages in the outbox, all or none. When it returns they are on
 // the disk, and the agent answers for them.
 func (a *Agent) Accept(messages ...Message) ([]Accepted, error) { return a.acceptAll(messages, nil) }
+
+// AcceptAfter is Accept for a report that is made now, but that first lets refresh try for a newer time token.
+func (a *Agent) AcceptAfter(refresh func(), m Message) (Accepted, error) {
+	const keystroke = 500 * time.Millisecond
+	made, err := a.outbox.mark(0)
+	if err != nil {
+		return Accepted{}, err
+	}
+	refresh()
+	now, err := a.outbox.mark(0)
+	if err != nil {
+		return Accepted{}, err
+	}
+	when := timing{made, made.uptime}
+	if waited := now.uptime - made.uptime; now.token != made.token {
+		if when = (timing{now, now.uptime}); waited > keystroke {
+			m.overdue = waited // it is older than its token
+		}
+	}
+	all, err := a.acceptAll([]Message{m}, []timing{when})
+	if err != nil {
+		return Accepted{}, err
+	}
+	return all[0], nil
+}
 
 // acceptAll is Accept for messages that came at the given times. With none, they are made now.
 func (a *Agent) acceptAll(messages []Message, times []timing) ([]Accepted, error) {
@@ -74,9 +103,18 @@ func (a *Agent) acceptAll(messages []Message, times []timing) ([]Accepted, error
 func (t *txn) accept(m Message, when timing, boot string) uint64 {
 	key, at := m.key(), t.now.Add(when.came-t.Clock.Uptime.Elapsed)
 	m.Seq, m.Witness = 0, witnessName(t.Witness, m.Witness)
+	if m.ObservedAt.IsZero() {
+		m.Age += m.overdue.Seconds()
+	}
 	e := t.State.Enter(&m.Observation, at)
-	e.Boot = cmp.Or(boot, e.Boot)
-	when.date(&e, at, m.accuracy)
+	if e.Dated {
+		// The rule compares the readings of one boot, and a date is no reading of the steady clock.
+		e.Boot = fmt.Sprintf("%s@%.0f", e.Boot, m.Accuracy.Seconds())
+	}
+	if e.Boot = cmp.Or(boot, e.Boot); e.Dated && m.Vouched {
+		e.Accuracy, m.Accuracy = m.Accuracy, 0
+	}
+	when.date(&e, at, m.Accuracy)
 	if t.enqueue(&e); key != nil {
 		t.rememberKey(key, number(e.Seq))
 	}

@@ -28,6 +28,7 @@ import (
 type pretendStore struct {
 	url     string
 	offline atomic.Bool
+	tokens  atomic.Int64 // handed out on request
 
 	mu    sync.Mutex
 	ids   map[record.ID]bool
@@ -54,7 +55,7 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	source := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if r.Method == http.MethodGet {
-		fmt.Fprintf(w, `{"network":"norvale","name":%q,"role":"source","token":"time","urls":[]}`, source)
+		fmt.Fprintf(w, `{"network":"norvale","name":%q,"role":"source","token":"time %d","urls":[]}`, source, s.tokens.Add(1))
 		return
 	}
 	body, _ := io.ReadAll(r.Body)
@@ -72,7 +73,7 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			panic(http.ErrAbortHandler)
 		}
 		rec.Teller = record.Intern("norvale", source, record.JoinBoot(batch.Boot, o.Witness), "", "")
-		if id := rec.ID(); o.Thing == "unwelcome" {
+		if id := rec.ID(); o.Thing == "unwelcome" || o.Note == "unwelcome" {
 			receipt.Results[i].Error = "thing: unwelcome"
 		} else if !s.ids[id] {
 			s.ids[id], s.saved = true, append(s.saved, saved{batch.Header, o, source})

@@ -4,6 +4,7 @@ package field
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,6 +35,8 @@ const (
 type folder struct {
 	dir string
 	mu  sync.Mutex // keeps this process's waiters in line, and off threads of their own
+
+	failure error // if a test sets it, every commit fails with it
 }
 
 func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
@@ -138,7 +141,7 @@ func (f *folder) transact(do func(*tables) error) error {
 			case err == nil && !t.changed:
 				return errUnchanged
 			default:
-				return err
+				return cmp.Or(err, f.failure)
 			}
 		})
 		if err == nil {

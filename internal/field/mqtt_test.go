@@ -14,8 +14,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/eclipse/paho.golang/autopaho"
+	"github.com/eclipse/paho.golang/paho"
 
 	"entente/internal/lab/ports"
 )
@@ -178,5 +182,90 @@ func TestMosquitto(t *testing.T) {
 	}
 	if count != queued {
 		t.Errorf("%d of %d queued messages arrived", count, queued)
+	}
+}
+
+func TestACopyLeavesTheOriginalItsSession(t *testing.T) {
+	address, publish := startBroker(t)
+	store := newStore(t)
+	north, south := store.enrol(t), filepath.Join(t.TempDir(), "south")
+	store.listen(t, north, address, "reports/#", "first", func() { publish(reading("first", 0)) })
+	must(t, os.CopyFS(south, os.DirFS(north)))
+	store.listen(t, south, address, "south/#", "south", func() { publish(reading("south", 0), "-t", "south/gauge") })
+	publish(reading("queued", 0))
+	store.listen(t, north, address, "reports/#", "last", func() { publish(reading("last", 0)) })
+	if !slices.ContainsFunc(store.all(), func(s saved) bool { return s.Thing == "queued" }) {
+		t.Error("the original's message is lost")
+	}
+}
+
+// Release 0.1.0 asked for no retain flags, and Mosquitto keeps the options of a subscription that exists.
+func TestAnOldSubscriptionIsRenewedWithNoGap(t *testing.T) {
+	address, publish := startBroker(t)
+	store := newStore(t)
+	dir := store.enrol(t)
+	var session string
+	must(t, mustOpen(t, dir).outbox.look(func(t *txn) error { session = t.Session; return nil }))
+	host, port, _ := net.SplitHostPort(address)
+	must(t, exec.Command(program(t, "mosquitto_sub"), "-h", host, "-p", port, "-V", "5", "-i", "entente"+session, "-c", "-x", "3600", "-q", "1", "-t", "reports/#", "-E").Run())
+
+	var stream sync.WaitGroup
+	var renewed atomic.Bool
+	count := 0
+	stream.Go(func() {
+		for ; !renewed.Load(); count += 200 {
+			var lines strings.Builder
+			for i := range 200 {
+				lines.WriteString(reading("stream", count+i))
+			}
+			publish(lines.String())
+		}
+	})
+	store.listen(t, dir, address, "reports/#", "first", func() {
+		must(t, mustOpen(t, dir).outbox.look(func(t *txn) error { renewed.Store(t.get(metaTable, []byte(flaggedKey)) != nil); return nil }))
+		if renewed.Load() {
+			stream.Wait()
+			publish(reading("first", 0))
+		}
+	})
+	publish(reading("retained", 0), "-r")
+	store.listen(t, dir, address, "reports/#", "last", func() { publish(reading("last", 0)) })
+	flagged := false
+	for _, s := range store.all() {
+		if flagged = flagged || s.Thing == "retained" && strings.HasSuffix(s.Boot, doubtSuffix); s.Thing == "stream" {
+			count--
+		}
+	}
+	if !flagged || count != 0 {
+		t.Errorf("the retain flag came: %v; messages missing: %d", flagged, count)
+	}
+}
+
+type countingPinger struct {
+	paho.Pinger
+	answers int
+}
+
+func (p *countingPinger) PingResp() { p.answers++ }
+
+// The broker's answer to a ping may be behind a message that needs minutes.
+func TestPartOfAMessageAnswersAPing(t *testing.T) {
+	broker, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer broker.Close()
+	pinger, config := new(countingPinger), autopaho.ClientConfig{ConnectTimeout: time.Minute}
+	config.PingHandler = pinger
+	l := newFeed(t).listener
+	l.URL = &url.URL{Scheme: "mqtt", Host: broker.Addr().String()}
+	near, err := l.config(t.Context(), nil).AttemptConnection(t.Context(), config, l.URL)
+	must(t, err)
+	defer near.Close()
+	far, err := broker.Accept()
+	must(t, err)
+	defer far.Close()
+	_, written := far.Write([]byte{0x32})
+	_, err = near.Read(make([]byte, 1))
+	if must(t, written, err); pinger.answers != 1 {
+		t.Errorf("%d answers", pinger.answers)
 	}
 }

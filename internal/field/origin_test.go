@@ -28,8 +28,11 @@ func enrolDevice(t *testing.T, l labtest.Lab, name string) *device {
 	return d
 }
 
-func (d *device) open() *Agent {
+func (d *device) open() *Agent { return d.openOn(func(*outbox) {}) }
+
+func (d *device) openOn(prepare func(*outbox)) *Agent {
 	box := newOutbox(d.dir)
+	prepare(box)
 	box.uptime = func() uptime.Reading { return uptime.Reading{Boot: d.boot, Elapsed: uptime.Now().Elapsed} }
 	box.hardware = func() map[string][]string { return map[string][]string{"image": {"the same"}, "card": {d.network}} }
 	a, err := open(box, quiet)

@@ -125,6 +125,7 @@ func (t *txn) entry(value []byte) client.Entry {
 func encodeEntry(e *client.Entry) []byte {
 	b := client.Batch{Observations: []client.Observation{e.Observation}}
 	b.Boot, b.Steady, b.TimeToken, b.TimeTokenAt = e.Boot, e.Steady, e.Token.Text, e.Token.At
+	b.Accuracy = e.Accuracy.Seconds()
 	return b.AppendCompact(binary.AppendUvarint(nil, uint64(e.Waited.Milliseconds())))
 }
 
@@ -138,6 +139,7 @@ func readEntry(value []byte) (e client.Entry, err error) {
 		return e, err
 	}
 	e = client.Entry{Boot: r.Boot, Steady: r.Steady, Token: client.TimeToken{Text: r.TimeToken, At: r.TimeTokenAt}, Waited: time.Duration(waited) * time.Millisecond}
+	e.Accuracy = time.Duration(r.Accuracy * float64(time.Second))
 	err = r.Next(&e.Observation)
 	return e, err
 }

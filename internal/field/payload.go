@@ -71,7 +71,7 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 			}
 			if err = cmp.Or(err, o.Check()); err == nil {
 				lost := o.ObservedAt.IsZero() && (stated != "" || m.TimesRows())
-				messages = append(messages, Message{Observation: o, accuracy: m.Accuracy, dateLost: lost})
+				messages = append(messages, Message{Observation: o, Accuracy: m.Accuracy, dateLost: lost})
 			}
 		}
 		if err != nil && problems == nil {

@@ -177,9 +177,10 @@ func TestARetainedMessageWithATimeCountsOnce(t *testing.T) {
 	dated := status("a", "open", 1, true)
 	dated.Payload = append(dated.Payload[:len(dated.Payload)-1], `,"observed_at":"2027-01-02T03:04:05Z"}`...)
 	f.live(dated, status("a", "closed", 2, false))
+	f.expect(saying, "a open of any age", "a closed", "a withdrawn") // the first is of another boot
 	dated.PacketID = 3
 	f.live(dated)
-	f.expect(saying, "a open of any age", "a closed")
+	f.expect(saying)
 }
 
 func TestAHazardThatLooksLikeAQueuedOneIsNotLost(t *testing.T) {
@@ -355,7 +356,7 @@ func TestSensorsOwnFormats(t *testing.T) {
 	}
 	f.expect(func(s saved) string {
 		return fmt.Sprint(s.Witness, " ", s.Thing, " ", s.Value, map[bool]string{true: s.ObservedAt.UTC().Format(" 15:04:05")}[s.Dated], map[bool]string{true: " of any age"}[s.TimeToken == ""])
-	}, "gauges/7/up gauge/7 180 03:10:07", "gates/12 road/12 closed", "logger gauge/weir/1 5 03:10:07", "logger gauge/weir/3 7.5 03:10:07",
+	}, "gauges/7/up gauge/7 180 03:10:07", "logger gauge/weir/1 5 03:10:07", "logger gauge/weir/3 7.5 03:10:07", "gates/12 road/12 closed",
 		"gauges/7/up gauge/7 3 of any age", "gauges/7/up gauge/7 4 of any age", "gauges/7/up gauge/7 190 of any age")
 }
 

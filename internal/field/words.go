@@ -20,12 +20,13 @@ import (
 
 // A word is the last saved report of one boot and witness on one fact.
 type word struct {
-	Place uint64       `json:"place"` // that it had in the outbox
-	Boot  string       `json:"boot"`
-	Seq   uint64       `json:"seq"`
-	Value string       `json:"value,omitzero"` // a digest; none if it is a withdrawal
-	Date  time.Time    `json:"date,omitzero"`  // if its producer gave one
-	Stamp record.Stamp `json:"stamp"`
+	Place    uint64        `json:"place"` // that it had in the outbox
+	Boot     string        `json:"boot"`
+	Seq      uint64        `json:"seq"`
+	Value    string        `json:"value,omitzero"`    // a digest; none if it is a withdrawal
+	Date     time.Time     `json:"date,omitzero"`     // if its producer gave one
+	Accuracy time.Duration `json:"accuracy,omitzero"` // the most that Date may be ahead
+	Stamp    record.Stamp  `json:"stamp"`
 
 	Fresh  bool `json:"fresh,omitzero"`  // it has no age, and is not in doubt
 	Token  bool `json:"token,omitzero"`  // it was made after a time token
@@ -54,15 +55,20 @@ func wordOf(place uint64, e *client.Entry, r *client.Result) word {
 		w.Value = fmt.Sprintf("%.8x", digestOf(client.Observation{Value: e.Value}))
 	}
 	if e.Dated {
-		w.Date = e.ObservedAt
+		w.Date, w.Accuracy = e.ObservedAt, e.Accuracy+e.Waited
 	}
 	return w
 }
 
 // follows reports whether y is known to be later than x, wherever x can be seen.
 func (y *word) follows(x *word) bool {
-	if y.Place <= x.Place || !y.Fresh || !y.Date.IsZero() && (x.Date.IsZero() || !y.Date.After(x.Date)) {
+	if y.Place <= x.Place || !y.Fresh {
 		return false
+	}
+	if _, latest := x.Stamp.Labels(); !y.Date.IsZero() {
+		if x.Date.IsZero() && (latest == nil || !y.Date.Add(-y.Accuracy).After(*latest)) || !y.Date.After(x.Date) {
+			return false
+		}
 	}
 	return x.Pooled || y.Token && (y.Shared || !x.Abroad)
 }
@@ -93,22 +99,24 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 		case !last.follows(&x):
 			return false
 		case x.Pooled:
-			t.withdraw(e, &x, "", !last.Shared)
+			t.withdraw(e, &x, &last, "", !last.Shared)
 		case x.Value == "", last.Stamp.Era == x.Stamp.Era && last.Stamp.Earliest > x.Stamp.Latest: // the rule needs no help
 		case x.Value == last.Value:
 			return false
 		default:
-			t.withdraw(e, &x, e.Witness, !x.Abroad)
+			t.withdraw(e, &x, &last, e.Witness, !x.Abroad)
 		}
 		return true
 	})
 	t.remember(wordsTable, fact, t.marshal(words[max(len(words)-wordsKept, 0):]))
 }
 
-func (t *txn) withdraw(fact *client.Entry, w *word, witness string, homeOnly bool) {
-	t.enqueue(&client.Entry{Boot: w.Boot, Observation: client.Observation{
-		Seq: w.Seq + 1, Thing: fact.Thing, Attribute: fact.Attribute, Witness: witness, Withdrawn: true, HomeOnly: homeOnly,
-	}})
+func (t *txn) withdraw(fact *client.Entry, w, later *word, witness string, homeOnly bool) {
+	o := client.Observation{Seq: w.Seq + 1, Thing: fact.Thing, Attribute: fact.Attribute, Witness: witness, Withdrawn: true, HomeOnly: homeOnly}
+	if later.Value != "" {
+		o.Note = record.ReplacedNote
+	}
+	t.enqueue(&client.Entry{Boot: w.Boot, Observation: o})
 }
 
 // factsKept bounds the values of wordsTable and heardTable together.

@@ -24,6 +24,9 @@ var (
 
 var errTooLarge = fmt.Errorf("message is over %d MiB", MaxMessage>>20)
 
+// errCutShort is the link's fault, and says nothing of the message.
+var errCutShort = errors.New("message is cut short")
+
 var statuses = []struct {
 	err    error
 	status int

@@ -140,7 +140,9 @@ func handle[Req any](mux *http.ServeMux, name string, serve func(context.Context
 			w.Header()["Date"], w.Header()["Content-Type"] = nil, nil
 		}
 		var req Req
-		if err := readMessage(r.Body, r.ContentLength, &req); err != nil {
+		if err := readMessage(r.Body, r.ContentLength, &req); errors.Is(err, errCutShort) {
+			WriteError(w, fmt.Errorf("%w: read request: %w", ErrUnavailable, err))
+		} else if err != nil {
 			WriteError(w, fmt.Errorf("%w: read request: %w", ErrRefused, err))
 		} else if err := serve(r.Context(), req, w); err != nil {
 			WriteError(w, err)
@@ -162,7 +164,7 @@ func readMessage(r io.Reader, size int64, into any) error {
 	}
 	buf := bytes.NewBuffer(make([]byte, 0, min(max(size, 0), trustedSize)+bytes.MinRead))
 	if _, err := buf.ReadFrom(io.LimitReader(r, MaxMessage+1)); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errCutShort, err)
 	}
 	if buf.Len() > MaxMessage {
 		return errTooLarge

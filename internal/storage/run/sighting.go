@@ -44,7 +44,10 @@ func LabelMS(s record.Stamp) int64 {
 }
 
 func speaksOfPlace(r *record.Record) bool {
-	return r.Value.Kind == record.Withdrawn || r.Extra != nil && r.Extra.Location != ""
+	if r.Value.Kind == record.Withdrawn {
+		return r.Extra == nil || r.Extra.Note != record.ReplacedNote
+	}
+	return r.Extra != nil && r.Extra.Location != ""
 }
 
 // appendSighting takes a record that speaksOfPlace. A location that is nowhere says nothing.
