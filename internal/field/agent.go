@@ -17,7 +17,7 @@ import (
 const (
 	// tokenAge is how old a token may grow. Each minute widens a report's interval by about 2.4 s.
 	tokenAge = time.Minute
-	// discoverEvery is how often the list of stores is fetched.
+	// discoverEvery is how often the treaty and the list of stores are fetched.
 	discoverEvery = 30 * time.Minute
 	// pollEvery is how soon a running agent notices what another process accepted.
 	pollEvery = time.Second
@@ -153,7 +153,7 @@ func (a *Agent) noteTrouble(failure error) {
 	})
 }
 
-// Refresh fetches a time token if the one held is old, and the list of stores if that is.
+// Refresh fetches a time token if the one held is old, and the treaty and the list of stores if those are.
 func (a *Agent) Refresh(ctx context.Context) error {
 	var stale bool
 	var discovered, now time.Time
@@ -175,8 +175,9 @@ func (a *Agent) Refresh(ctx context.Context) error {
 	if err != nil || known {
 		return err
 	}
+	unread := a.fetchVocabulary(ctx, s.client)
 	listed, err := s.client.Discover(ctx)
-	if err != nil {
+	if err = cmp.Or(err, unread); err != nil {
 		return err
 	}
 	return a.outbox.update(func(t *tables) error {

@@ -21,6 +21,7 @@ import (
 	"entente/client"
 	"entente/internal/intake"
 	"entente/internal/record"
+	"entente/internal/treaty"
 	"entente/internal/uptime"
 )
 
@@ -54,6 +55,10 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	source := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if r.URL.Path == "/v1/vocabulary" {
+		_ = json.NewEncoder(w).Encode(client.Vocabulary{Digest: "d", Treaty: string(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "k"}}))})
+		return
+	}
 	if r.Method == http.MethodGet {
 		fmt.Fprintf(w, `{"network":"norvale","name":%q,"role":"source","token":"time %d","urls":[]}`, source, s.tokens.Add(1))
 		return

@@ -3,6 +3,7 @@ package field
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"entente/client"
@@ -24,12 +25,22 @@ func (t *txn) doubtBoot(topic string) string {
 	return t.aside
 }
 
+var errUnopposed = errors.New("it may be older than its topic's withdrawal, and is no warning; if it is news, have the sensor give it a time, and retain all of its messages or none")
+
 // enter accepts a message as its topic's last word on its fact, in the given boot or else the device's.
-func (t *txn) enter(m Message, when timing, boot string) {
-	fact := factOf(&m.Observation)
+func (t *txn) enter(m Message, when timing, boot string) error {
+	fact, heard := factOf(&m.Observation), digestOf(m.Observation)
 	t.forget(doubtedTable, fact)
-	t.remember(heardTable, fact, digestOf(m.Observation))
+	// A withdrawal contests nothing, so after one an all-clear in doubt would be settled.
+	if afterWithdrawal := len(t.get(heardTable, fact)) > len(heard); afterWithdrawal && boot != "" && t.isClear(&m.Observation) {
+		return errUnopposed
+	}
+	if m.Withdrawn {
+		heard = append(heard, 0)
+	}
+	t.remember(heardTable, fact, heard)
 	t.accept(m, when, boot)
+	return nil
 }
 
 // suspect takes a message that has come before, under the same packet id or key. After a broker's crash or a sensor's
@@ -37,7 +48,7 @@ func (t *txn) enter(m Message, when timing, boot string) {
 // so the message is set aside until the run has ended. One with a time of its own is a mere copy.
 func (t *txn) suspect(m *Message) (setAside bool) {
 	fact := factOf(&m.Observation)
-	if !m.ObservedAt.IsZero() || bytes.Equal(t.get(heardTable, fact), digestOf(m.Observation)) {
+	if !m.ObservedAt.IsZero() || bytes.HasPrefix(t.get(heardTable, fact), digestOf(m.Observation)) {
 		t.forget(doubtedTable, fact)
 		return false
 	}
@@ -62,7 +73,9 @@ func (l *listener) sendSuspects() {
 		}
 		boot := client.NewBoot() + doubtSuffix
 		for _, m := range suspects {
-			t.enter(m, timing{came: t.Clock.Uptime.Elapsed}, boot)
+			if err := t.enter(m, timing{came: t.Clock.Uptime.Elapsed}, boot); err != nil {
+				t.refuse(Refusal{Reason: err.Error(), Topic: m.Witness, Report: string(t.marshal(m.Observation))})
+			}
 		}
 		return nil
 	})

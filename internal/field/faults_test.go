@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -113,6 +114,9 @@ func TestADamagedListOfFreePagesLosesNothing(t *testing.T) {
 			file[int(word(root[48:]))*page+16+bit/8] ^= 1 << (bit % 8)
 			return file
 		})
+		if len(statusOf(t, a).Notices) != 1 {
+			t.Errorf("with bit %d flipped, the outbox was not rebuilt before it was next written", bit)
+		}
 		must(t, accept(a, "bridge/1"), accept(a, "bridge/2"), a.Send(t.Context()))
 		if len(store.all()) != 302 || statusOf(t, a).Lost != 0 {
 			t.Errorf("with bit %d flipped, %d of 302 were saved", bit, len(store.all()))
@@ -213,4 +217,14 @@ func TestALineIsDatedFromWhenTheInputWasLastEmpty(t *testing.T) {
 	if _, err := marked.Read(make([]byte, 100)); err != nil || marked.written != before {
 		t.Errorf("the line is dated from %+v", marked.written)
 	}
+}
+
+func TestAListenerOutlastsAFullDisk(t *testing.T) {
+	d := newStore(t).device(t)
+	d.boot = "second"
+	a := d.openOn(func(box *outbox) { box.failure = errors.New("no space left on device") })
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	// The command would end with it, and so would its sending.
+	must(t, a.Listen(ctx, Broker{URL: &url.URL{Scheme: "mqtt", Host: "127.0.0.1:1"}, Topics: []Topic{{Filter: "#"}}}))
 }

@@ -108,11 +108,12 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 	}
 	defer unlock(only)
 	l := &listener{Agent: a, Broker: b, arrivals: make(chan arrival, inFlight)}
-	if err := a.outbox.change(func(t *txn) error {
+	begin := func(t *txn) error {
 		l.id, l.wereHomeOnly = "entente"+t.Session, t.noteHomeOnly(b.homeOnly())
 		return nil
-	}); err != nil {
-		return err
+	}
+	if !l.persist(ctx, func() error { return a.outbox.change(begin) }) {
+		return nil
 	}
 	parent := ctx
 	ctx, fail := context.WithCancelCause(ctx)

@@ -191,8 +191,8 @@ func TestACopyLeavesTheOriginalItsSession(t *testing.T) {
 	north, south := store.enrol(t), filepath.Join(t.TempDir(), "south")
 	store.listen(t, north, address, "reports/#", "first", func() { publish(reading("first", 0)) })
 	must(t, os.CopyFS(south, os.DirFS(north)))
-	store.listen(t, south, address, "south/#", "south", func() { publish(reading("south", 0), "-t", "south/gauge") })
 	publish(reading("queued", 0))
+	store.listen(t, south, address, "south/#", "south", func() { publish(reading("south", 0), "-t", "south/gauge") })
 	store.listen(t, north, address, "reports/#", "last", func() { publish(reading("last", 0)) })
 	if !slices.ContainsFunc(store.all(), func(s saved) bool { return s.Thing == "queued" }) {
 		t.Error("the original's message is lost")

@@ -8,6 +8,7 @@ import (
 
 	"entente/client"
 	"entente/internal/intake"
+	"entente/internal/treaty"
 	"entente/internal/uptime"
 )
 
@@ -73,6 +74,8 @@ type txn struct {
 	doubtful map[string]bool // the topics that have used it
 	suspects bool
 	dropped  int
+
+	terms *treaty.Treaty // once isClear has read it
 }
 
 func (o *outbox) change(do func(*txn) error) error {

@@ -22,7 +22,7 @@ import (
 	"entente/internal/lab/ports"
 )
 
-var seeds = flag.Int("seeds", 3, "how many seeds TestSeededFaults runs")
+var seeds = flag.Int("seeds", 4, "how many seeds TestSeededFaults runs")
 
 // A savingBroker is a real Mosquitto that keeps its sessions on disk, when it is told to.
 type savingBroker struct {
@@ -164,6 +164,10 @@ func (s *site) step() {
 		s.say(by, value, roll < 3)
 	case roll < 11 && by.retained != "": // a bridge reconnects
 		s.broker.publish(by.topic, by.retained, "-r")
+		if by.last == "closed" {
+			s.drain()
+			s.checkClosures()
+		}
 	case roll < 12:
 		by.count = 0
 	case roll < 13:

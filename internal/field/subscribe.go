@@ -34,7 +34,7 @@ func subscription(filters []string) *paho.Subscribe {
 func (l *listener) subscribe(c *connection, manager *autopaho.ConnectionManager, ack *paho.Connack) error {
 	var former, unflagged, standIns []string
 	filters := l.filters()
-	if err := l.outbox.change(func(t *txn) error {
+	note := func(t *txn) error {
 		if unflagged, standIns = nil, nil; !ack.SessionPresent {
 			l.beginSession(t, c)
 		} else if t.get(metaTable, []byte(flaggedKey)) == nil && ack.Properties.SharedSubAvailable && ack.Properties.SubIDAvailable {
@@ -45,8 +45,9 @@ func (l *listener) subscribe(c *connection, manager *autopaho.ConnectionManager,
 		}
 		former = append(t.noteTopics(slices.Concat(filters, standIns)), standIns...)
 		return nil
-	}); err != nil {
-		return err
+	}
+	if !l.persist(c.ctx, func() error { return l.outbox.change(note) }) {
+		return c.ctx.Err()
 	}
 	l.logNotices()
 	flagged := len(unflagged) == 0 || l.standIn(c, manager, unflagged, standIns)

@@ -24,7 +24,7 @@ const (
 	keyOrderTable                  // number -> a key of keysTable, to forget the oldest
 	deliveriesTable                // MQTT packet id -> a delivery
 	retainedTable                  // digest of an MQTT topic -> its topicState
-	heardTable                     // digest of a topic and fact -> digest of its last report
+	heardTable                     // digest of a topic and fact -> digest of its last report, and one more byte if that is a withdrawal
 	doubtedTable                   // the same -> a message that has come before, and may be new all the same
 	wordsTable                     // digest of a witness and fact -> its words
 	factOrderTable                 // number -> a table and a key of heardTable or wordsTable, to forget the oldest

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -27,7 +28,10 @@ const crowd = 16
 func (l *listener) takeAll(ctx context.Context) {
 	l.inBacklog, l.suspects, l.suspected = true, true, l.outbox.uptime().Elapsed // a run that was killed may have left some
 	for ctx.Err() == nil {
-		wait, cancel := context.WithTimeout(ctx, map[bool]time.Duration{true: runGap / 2, false: time.Hour}[l.inBacklog || l.suspects])
+		wait, cancel := ctx, func() {}
+		if l.inBacklog || l.suspects {
+			wait, cancel = context.WithTimeout(ctx, runGap/2)
+		}
 		if group := gather(wait, l.arrivals); group != nil {
 			l.take(ctx, group)
 		}
@@ -43,15 +47,8 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 	}
 	// Markers alone are seldom worth wearing the flash for.
 	l.unwritten = append(l.unwritten, group...)
-	for failures := 0; l.worthWriting(); failures++ {
-		err := l.write()
-		if err == nil {
-			break
-		}
-		l.log.Error("cannot write to the outbox; the broker keeps the messages", "err", err)
-		if !host.Sleep(ctx, client.Backoff(failures, nil)) {
-			return
-		}
+	if l.worthWriting() && !l.persist(ctx, l.write) {
+		return
 	}
 	for _, a := range group {
 		if a.Client != nil {
@@ -63,6 +60,20 @@ func (l *listener) take(ctx context.Context, group []arrival) {
 		l.live = a.after != nil
 	}
 	l.taken = l.outbox.uptime().Elapsed
+}
+
+// persist tries to write until it can, or ctx ends. Sending goes on meanwhile, and may make room.
+func (l *listener) persist(ctx context.Context, write func() error) (written bool) {
+	for failures := 0; ; failures++ {
+		err := write()
+		if err == nil {
+			return true
+		}
+		l.log.Error("cannot write to the outbox; the broker keeps the messages", "err", err)
+		if !host.Sleep(ctx, client.Backoff(failures, nil)) {
+			return false
+		}
+	}
 }
 
 func (l *listener) worthWriting() bool {
@@ -159,13 +170,13 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 			t.Repeats++
 		case m.dateLost && boot == "":
 			// Such reports are in order among themselves, but not with those that have dates.
-			t.enter(m, timing{came: a.came}, t.State.Boot+doubtSuffix)
+			problems = cmp.Or(problems, t.enter(m, timing{came: a.came}, t.State.Boot+doubtSuffix))
 			if !l.toldOfDate {
 				l.toldOfDate = true
 				t.warn("a message on %.100q has no time that its mapping can read, so it was sent as of any age: %.200s", p.Topic, p.Payload)
 			}
 		default:
-			t.enter(m, a.timing, boot)
+			problems = cmp.Or(problems, t.enter(m, a.timing, boot))
 		}
 	}
 	return problems

@@ -172,6 +172,20 @@ func TestARetainedMessageThatMayBeOldIsSentAndReplacesNothing(t *testing.T) {
 	}
 }
 
+func TestAnAllClearInDoubtDoesNotUndoAWithdrawal(t *testing.T) {
+	f := newFeed(t)
+	withdrawal := func(topic string, id uint16) paho.Publish {
+		return paho.Publish{Topic: topic, QoS: 1, PacketID: id, Payload: []byte(`{"thing":"road/1","attribute":"status","withdrawn":true}`)}
+	}
+	f.live(status("a", "open", 1, true), withdrawal("a", 2), status("b", "closed", 3, true), withdrawal("b", 4))
+	f.expect(saying, "a open of any age", "a withdrawn", "b closed of any age", "b withdrawn")
+	f.live(status("a", "open", 5, true), status("b", "closed", 6, true))
+	f.expect(saying, "b closed in doubt")
+	if s := statusOf(t, f.Agent); len(s.Refused) != 1 || s.Refused[0].Topic != "a" {
+		t.Errorf("the status is %+v", s)
+	}
+}
+
 func TestARetainedMessageWithATimeCountsOnce(t *testing.T) {
 	f := newFeed(t)
 	dated := status("a", "open", 1, true)

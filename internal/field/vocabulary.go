@@ -1,0 +1,34 @@
+package field
+
+import (
+	"context"
+
+	"entente/client"
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+const vocabularyKey = "vocabulary"
+
+// fetchVocabulary brings the folder's copy of the treaty up to the network's.
+func (a *Agent) fetchVocabulary(ctx context.Context, c *client.Client) error {
+	var held client.Vocabulary
+	if err := a.outbox.look(func(t *txn) error { t.getJSON(metaTable, vocabularyKey, &held); return nil }); err != nil {
+		return err
+	}
+	v, err := c.Vocabulary(ctx, held.Digest)
+	if err != nil || v.Treaty == "" {
+		return err
+	}
+	return a.outbox.update(func(t *tables) error { t.putJSON(metaTable, vocabularyKey, v); return nil })
+}
+
+// isClear reports whether the folder has a treaty that reads a report as no warning.
+func (t *txn) isClear(o *client.Observation) bool {
+	if t.terms == nil {
+		var v client.Vocabulary
+		t.getJSON(metaTable, vocabularyKey, &v)
+		t.terms, _ = treaty.Parse([]byte(v.Treaty)) // with none, any value may be a warning
+	}
+	return t.terms != nil && !o.Withdrawn && !t.terms.Rule(record.KindOf(o.Thing), o.Attribute).Sense(o.Value).Warns()
+}
