@@ -2,6 +2,8 @@
 
 ## MQTT
 
+The choice below lost all-clears and still let some replays through, and [has been replaced](agent-judges-nothing.md).
+
 Three messages cannot be told from a replay: a retained one that returns after an unretained one, a topic's first retained one, and one with a queued one's packet id
 and content after the broker has crashed. The agent treated closures and all-clears alike, so each choice lost one way. Keeping the first aside lost a closure.
 It was taken if it came again ten minutes later, and that let a bridge which reconnected twice reopen a road. A report with no earliest time had been thought

@@ -22,7 +22,7 @@ allow, since they read only "at least this long passed". It would fall ever furt
 the outbox is empty, and the token's reading moves with it. That is a step, but never between two readings of one batch.
 
 Reading the code again found one way for it to be so. With two senders, one could empty the outbox while the other still held an
-entry and had yet to read `sent_at`. Senders now take a lock.
+entry and had yet to read `sent_at`. Senders took a lock, and now read the clock with the entries.
 
 `entente report` keeps no folder. It uses the machine's boot id as its boot, and the uptime as its number.
 
@@ -40,7 +40,7 @@ reboot: the files, the inodes and the machine are the same, and only the boot id
 | A new boot, and rely on the stamps | Across a reboot the downtime widens both stamps, so "closed, reboot, open" contests itself. |
 | **A new boot, and a withdrawal of the waiting report in its own boot** | Chosen. |
 
-The withdrawal's number is the waiting report's plus one. The first draft took the folder's next number, and that can be higher than a closure that the
+Withdrawing for any later report erased closures, and [now waits for the receipt](agent-judges-nothing.md#ending-a-word-of-another-boot). The withdrawal's number is the waiting report's plus one. The first draft took the folder's next number, and that can be higher than a closure that the
 lost self sent, which it would erase. With plus one, the worst is a twin, which is queued.
 
 A new boot is not enough for a clone, because a source's provably later report replaces its earlier one across boots. A clone has to be another

@@ -155,22 +155,22 @@ func TestAFullDiskStopsNoSending(t *testing.T) {
 func TestASuspendedSenderIsNotWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "send.lock")
-		take := func() (end func(), _ error) {
+		take := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			return (&turn{path: path, beat: time.Second}).take(ctx)
+			_, err := (&turn{path: path, beat: time.Second}).take(ctx)
+			return err
 		}
 		end, err := (&turn{path: path, beat: time.Second}).take(t.Context())
 		must(t, err)
-		if _, err := take(); err == nil {
+		if take() == nil {
 			t.Error("it did not wait for a sender that is running")
 		}
 		end()
 		suspended := flock.New(path)
 		must(t, suspended.Lock())
 		defer unlock(suspended)
-		_, err = take()
-		must(t, err)
+		must(t, take())
 	})
 }
 

@@ -108,11 +108,7 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 	}
 	defer unlock(only)
 	l := &listener{Agent: a, Broker: b, arrivals: make(chan arrival, inFlight)}
-	begin := func(t *txn) error {
-		l.id, l.wereHomeOnly = "entente"+t.Session, t.noteHomeOnly(b.homeOnly())
-		return nil
-	}
-	if !l.persist(ctx, func() error { return a.outbox.change(begin) }) {
+	if !l.record(ctx, func(t *txn) { l.id, l.wereHomeOnly = "entente"+t.Session, t.noteHomeOnly(b.homeOnly()) }) {
 		return nil
 	}
 	parent := ctx

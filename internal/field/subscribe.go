@@ -34,7 +34,7 @@ func subscription(filters []string) *paho.Subscribe {
 func (l *listener) subscribe(c *connection, manager *autopaho.ConnectionManager, ack *paho.Connack) error {
 	var former, unflagged, standIns []string
 	filters := l.filters()
-	note := func(t *txn) error {
+	if !l.record(c.ctx, func(t *txn) {
 		if unflagged, standIns = nil, nil; !ack.SessionPresent {
 			l.beginSession(t, c)
 		} else if t.get(metaTable, []byte(flaggedKey)) == nil && ack.Properties.SharedSubAvailable && ack.Properties.SubIDAvailable {
@@ -44,9 +44,7 @@ func (l *listener) subscribe(c *connection, manager *autopaho.ConnectionManager,
 			standIns = append(standIns, sharePrefix+l.id+"/"+filter)
 		}
 		former = append(t.noteTopics(slices.Concat(filters, standIns)), standIns...)
-		return nil
-	}
-	if !l.persist(c.ctx, func() error { return l.outbox.change(note) }) {
+	}) {
 		return c.ctx.Err()
 	}
 	l.logNotices()

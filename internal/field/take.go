@@ -76,6 +76,11 @@ func (l *listener) persist(ctx context.Context, write func() error) (written boo
 	}
 }
 
+// record is persist for one transaction.
+func (l *listener) record(ctx context.Context, do func(*txn)) (written bool) {
+	return l.persist(ctx, func() error { return l.outbox.change(func(t *txn) error { do(t); return nil }) })
+}
+
 func (l *listener) worthWriting() bool {
 	last := l.writtenID
 	return len(l.unwritten) >= mostUnwritten || slices.ContainsFunc(l.unwritten, func(a arrival) bool {

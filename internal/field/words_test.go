@@ -21,8 +21,8 @@ func (s *pretendStore) device(t *testing.T) *device {
 	return d
 }
 
-func onBridge(value string) client.Observation {
-	return client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text(value)}
+func allClear() client.Observation {
+	return client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text("open")}
 }
 
 func TestOnlyASavedAndLaterReportWithdrawsOneOfAnotherBoot(t *testing.T) {
@@ -44,7 +44,7 @@ func TestOnlyASavedAndLaterReportWithdrawsOneOfAnotherBoot(t *testing.T) {
 				d.send()
 			}
 			d.boot = "second"
-			a, next := d.open(), onBridge("open")
+			a, next := d.open(), allClear()
 			c.change(&next)
 			_, err := a.Accept(Message{Observation: next})
 			must(t, err)
@@ -73,7 +73,7 @@ func TestATokenFromBeforeARebootIsStale(t *testing.T) {
 // The steady clock may be far from the date, as after a power-off, so the rule must not compare a date with its readings.
 func TestADatedReportIsNotNumberedAmongTheOthers(t *testing.T) {
 	store := newStore(t)
-	a, typed := store.device(t).say("bridge/1", "closed").open(), onBridge("open")
+	a, typed := store.device(t).say("bridge/1", "closed").open(), allClear()
 	typed.ObservedAt = time.Unix(0, 0)
 	_, err := a.Accept(Message{Observation: typed, Accuracy: time.Minute, Vouched: true})
 	must(t, err, a.Send(t.Context()))
@@ -90,7 +90,7 @@ func TestAReportIsNoYoungerForWaitingForAToken(t *testing.T) {
 			if f.elapsed += 2 * time.Second; comes {
 				must(t, f.Refresh(t.Context()))
 			}
-		}, Message{Observation: onBridge("open")})
+		}, Message{Observation: allClear()})
 		must(t, err)
 		f.expect(func(s saved) string {
 			return fmt.Sprint(s.SentAt.Sub(s.ObservedAt).Round(time.Second).Seconds() + s.Age)
@@ -106,7 +106,7 @@ func TestASensorsStampHoldsItsTrueTimeWhateverTheDevicesDate(t *testing.T) {
 		box.wall = func() time.Time { return time.Now().Add(off) }
 		a, err := open(box, quiet)
 		must(t, err)
-		seen, o := time.Now().Add(-held), onBridge("open")
+		seen, o := time.Now().Add(-held), allClear()
 		o.ObservedAt = seen.Add(fast)
 		_, err = a.Accept(Message{Observation: o, Accuracy: accuracy})
 		must(t, err)

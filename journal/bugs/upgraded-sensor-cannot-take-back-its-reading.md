@@ -1,0 +1,13 @@
+# An upgraded sensor could not take back its reading
+
+**What.** A sensor that had reported through 0.1.0 withdrew its `open`, and the bridge stayed settled open.
+
+**Found by** a model acting as a tester, on running programs.
+
+**Cause.** The old claims were the bare source's, and the new ones a topic's.
+
+**Fix.** In a folder of format 1 that has listened to a broker, a topic's first saved report on a fact withdraws the bare source's claim.
+
+**Test.** `TestATopicsFirstReportWithdrawsWhatFormat1SaidOfItsFact`.
+
+**Cost.** Nothing records which topic made an old claim, so any topic ends it, as under 0.1.0. Each new fact of such a folder gets one needless withdrawal. A folder that 46fe55e had already upgraded cannot be told from a new one, and is not helped.
