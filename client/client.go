@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +25,7 @@ import (
 	fast "github.com/segmentio/encoding/json"
 
 	"entente/internal/answer"
+	"entente/internal/trust"
 	"entente/internal/host"
 	"entente/internal/socket"
 )
@@ -59,7 +59,8 @@ func New(c Config) (*Client, error) {
 	}
 	secure := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if len(c.CA) > 0 {
-		if secure.RootCAs = x509.NewCertPool(); !secure.RootCAs.AppendCertsFromPEM(c.CA) {
+		var found bool
+		if secure.RootCAs, found = trust.Pinned(c.CA); !found {
 			return nil, errors.New("read CA: no PEM certificate in it")
 		}
 	}
@@ -190,6 +191,9 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
 	if r.method == http.MethodGet {
 		header[answer.SeenHeader] = c.seen.header(s)
+	}
+	if r.streamed {
+		header["Accept-Encoding"] = []string{"gzip"}
 	}
 	if r.body != nil {
 		header["Content-Type"] = []string{r.contentType}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ func WithHomeOnly() ReadOption { return Param("home_only", "true") }
 func (c *Client) Export(ctx context.Context, w io.Writer, format string, options ...ReadOption) (warnings []string, err error) {
 	readToEnd := readJSON
 	if format != "geojson" {
-		readToEnd = func(io.Reader) error { return nil } // CSV has no mark at its end
+		readToEnd = func(io.Reader) error { return nil } // gzip marks its end
 	}
 	header, err := c.download(ctx, w, "/v1/export", query(options, Param("format", format)), readToEnd)
 	return header.Values(answer.WarningHeader), err
@@ -69,6 +70,17 @@ func (c *Client) stream(ctx context.Context, path string, q url.Values) (reply, 
 		return r, err
 	}
 	r.stream = &watchedStream{r.stream, 2 * c.timeout, cancel}
+	if r.header.Get("Content-Encoding") == "gzip" {
+		plain, err := gzip.NewReader(r.stream)
+		if err != nil {
+			r.stream.Close()
+			return reply{}, fmt.Errorf("read answer to %s: %w", path, err)
+		}
+		r.stream = struct {
+			io.Reader
+			io.Closer
+		}{plain, r.stream}
+	}
 	return r, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"entente/client"
 	"entente/internal/archive"
 	"entente/internal/found"
+	"entente/internal/host"
 	"entente/internal/terminal"
 	"entente/internal/trust"
 )
@@ -78,9 +79,12 @@ func (c *loadFlags) load(ctx context.Context, load func(*client.Client, context.
 		return err
 	}
 	var file io.Reader = f
+	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+		file = io.NewSectionReader(host.PastBadSectors(f, func(error) {}), 0, info.Size()) // the zeros are reported as damage
+	}
 	ring, stores, err := c.keyring()
 	if ring != nil {
-		file, err = archive.Readdress(f, ring, stores)
+		file, err = archive.Readdress(file, ring, stores)
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", c.File, err)

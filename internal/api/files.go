@@ -44,6 +44,8 @@ func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuer
 	if in.Format == "geojson" {
 		start = export.NewGeoJSON
 		out.w.Header().Set("Content-Type", export.GeoJSONType)
+	} else {
+		out.markEnd()
 	}
 	var file export.Writer
 	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Stale: in.Stale},

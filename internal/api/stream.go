@@ -1,8 +1,11 @@
 package api
 
 import (
+	"compress/gzip"
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -41,8 +44,11 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 			}
 			defer leave()
 			w.Header().Set("Content-Type", types[0])
-			out := &stream{w: w}
-			if err := write(ctx, out, in); err != nil && out.started {
+			out := &stream{w: w, acceptsGzip: slices.Contains(strings.Split(strings.ReplaceAll(r.Header.Get("Accept-Encoding"), " ", ""), ","), "gzip")}
+			if err = write(ctx, out, in); err == nil && out.gzip != nil {
+				err = out.gzip.Close()
+			}
+			if err != nil && out.started {
 				// The status has gone out, so only a broken stream can say that this is not all.
 				panic(http.ErrAbortHandler)
 			} else if err != nil {
@@ -55,14 +61,30 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 
 // A stream is the body of such an answer.
 type stream struct {
-	w       http.ResponseWriter
-	started bool
+	w           http.ResponseWriter
+	started     bool
+	acceptsGzip bool
+	gzip        *gzip.Writer
+}
+
+// markEnd has a body whose format has no end of its own go in gzip, if the caller takes that.
+// Its trailer shows that the body is whole, even through a proxy that ends answers by hanging up.
+func (s *stream) markEnd() {
+	if s.acceptsGzip {
+		s.gzip, _ = gzip.NewWriterLevel(s.w, gzip.NoCompression) // the level is valid
+	}
 }
 
 func (s *stream) Write(p []byte) (int, error) {
+	if !s.started && s.gzip != nil {
+		s.w.Header().Set("Content-Encoding", "gzip")
+	}
 	s.started = true
 	control := http.NewResponseController(s.w)
 	_ = control.SetWriteDeadline(time.Now().Add(readerStall)) // a simulated connection has none
+	if s.gzip != nil {
+		return s.gzip.Write(p)
+	}
 	return s.w.Write(p)
 }
 

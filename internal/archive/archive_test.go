@@ -86,6 +86,27 @@ func TestDamageCostsOneEntry(t *testing.T) {
 	}
 }
 
+func TestABadSectorCostsOnlyTheEntriesInIt(t *testing.T) {
+	const entries, sector = 100, 512
+	var file bytes.Buffer
+	w, _ := NewWriter(&file, Label{Network: "norvale"}, maker, []trust.PublicKey{tessaly.PublicKey()})
+	first := file.Len()/sector + 1
+	for range entries {
+		_ = w.Write(Entry{Block: &block.Block{Body: make([]byte, sector/4)}})
+	}
+	last := file.Len()
+	_ = w.Close()
+	for at := first * sector; at+sector < last; at += sector {
+		for _, fill := range []byte{0, 1, 0xff} {
+			spoilt := slices.Clone(file.Bytes())
+			copy(spoilt[at:], bytes.Repeat([]byte{fill}, sector))
+			if got, err := read(spoilt); !errors.Is(err, ErrDamaged) || len(got) < entries-4 {
+				t.Fatalf("with the sector at %d full of %d, %d entries are read: %v", at, fill, len(got), err)
+			}
+		}
+	}
+}
+
 func TestOnlyARecipientReadsIt(t *testing.T) {
 	file := example()
 	r, _ := NewReader(bytes.NewReader(file))

@@ -10,6 +10,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 
 	"entente/internal/wire"
@@ -99,7 +100,7 @@ func damagedAt(offset int64) error {
 
 // NextFrame is Next for a reader that has no key.
 func (a *Reader) NextFrame() (Frame, error) {
-	// A spoiled length makes nonsense of all that follows.
+	// Each may have claimed much of the file, which is then read again.
 	const mostDamaged = 100
 	f, err := a.frame()
 	if errors.Is(err, ErrDamaged) {
@@ -112,7 +113,7 @@ func (a *Reader) NextFrame() (Frame, error) {
 		a.signed.Write(f.payload)
 		return f, err
 	}
-	if *f.End != a.entries {
+	if *f.End != a.entries && a.damaged == 0 { // one stretch of damage may cover many
 		return Frame{}, fmt.Errorf("the archive was written with %d entries, and has %d", *f.End, a.entries)
 	}
 	if _, err := a.r.Peek(1); err == nil {
@@ -129,17 +130,47 @@ func (a *Reader) frame() (f Frame, err error) {
 		return f, err
 	}
 	size := binary.BigEndian.Uint32(header)
-	if size > maxEntry {
-		return f, fmt.Errorf("the archive cannot be read past byte %d: an entry claims over %d MiB", f.offset, maxEntry>>20)
+	if size <= maxEntry {
+		f.payload, err = a.read(int64(size))
+		if err == nil && crc32.Checksum(f.payload, castagnoli) == binary.BigEndian.Uint32(header[4:]) && wire.Unmarshal(f.payload, &f.frame) == nil {
+			return f, nil
+		}
 	}
-	if f.payload, err = a.read(int64(size)); err != nil {
-		return f, err
+	if err != nil && !errors.Is(err, errCutShort) {
+		return Frame{}, err
 	}
-	if crc32.Checksum(f.payload, castagnoli) != binary.BigEndian.Uint32(header[4:]) || wire.Unmarshal(f.payload, &f.frame) != nil {
-		return Frame{}, damagedAt(f.offset)
+	// The length may be what is damaged, so the next frame may begin anywhere.
+	a.r, a.offset = bufio.NewReader(io.MultiReader(bytes.NewReader(header[1:]), bytes.NewReader(f.payload), a.r)), f.offset+1
+	if found, failure := a.findFrame(); failure != nil {
+		return Frame{}, failure
+	} else if !found && err != nil {
+		return Frame{}, err
 	}
-	return f, nil
+	return Frame{}, damagedAt(f.offset)
 }
+
+// firstKeys are those with which the CBOR map of a frame after the label can begin, each after the byte that gives its length.
+var firstKeys = []string{"\x69Encrypted", "\x63End", "\x69Documents", "\x65Block", "\x69Inventory"}
+
+// findFrame passes over bytes until what follows looks like a frame.
+func (a *Reader) findFrame() (found bool, _ error) {
+	const mapOfOne, mapOfTwo, longestKey = 0xa1, 0xa2, 10
+	for ; ; a.offset++ {
+		ahead, err := a.r.Peek(headerSize + 1 + longestKey)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return false, fmt.Errorf("read archive at byte %d: %w", a.offset, err)
+		} else if len(ahead) == 0 {
+			return false, nil
+		}
+		if payload := ahead[min(headerSize, len(ahead)):]; len(payload) > 0 && (payload[0] == mapOfOne || payload[0] == mapOfTwo) &&
+			slices.ContainsFunc(firstKeys, func(key string) bool { return strings.HasPrefix(string(payload[1:]), key) }) {
+			return true, nil
+		}
+		_, _ = a.r.Discard(1) // it has been peeked
+	}
+}
+
+var errCutShort = errors.New("the archive is cut short")
 
 // read takes memory only as bytes arrive.
 func (a *Reader) read(size int64) ([]byte, error) {
@@ -149,7 +180,7 @@ func (a *Reader) read(size int64) ([]byte, error) {
 	if a.offset += n; err != nil {
 		return nil, fmt.Errorf("read archive at byte %d: %w", a.offset, err)
 	} else if n < size {
-		return nil, fmt.Errorf("the archive is cut short at byte %d", a.offset)
+		return buf.Bytes(), fmt.Errorf("%w at byte %d", errCutShort, a.offset)
 	}
 	return buf.Bytes(), nil
 }

@@ -18,7 +18,8 @@ import (
 // Salvage writes all that a stopped store holds as an archive that its network can restore.
 // The store's own key seals what had no seal yet. It returns how many records it wrote,
 // and what it could not read.
-func Salvage(w io.Writer, disk host.Disk, id *trust.Identity, known []charter.Document) (records int, unread []error, _ error) {
+func Salvage(w io.Writer, from host.Disk, id *trust.Identity, known []charter.Document) (records int, unread []error, _ error) {
+	disk := &dyingDisk{Disk: from, failed: map[string]error{}}
 	if err := store.CheckOwner(disk, id); err != nil {
 		return 0, nil, err
 	}
@@ -60,5 +61,5 @@ func Salvage(w io.Writer, disk host.Disk, id *trust.Identity, known []charter.Do
 			records += span.Len()
 		}
 	}
-	return records, unread, out.Close()
+	return records, append(unread, disk.failures()...), out.Close()
 }

@@ -81,6 +81,17 @@ func TestADroppedMembersReportsAreBackedUpAndItIsCarriedNobodyElses(t *testing.T
 	})
 }
 
+func TestAStoreShutsOutADroppedMemberWhateverItsGatewayKnows(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		a.gateway.stop()
+		w.must(a.stores[0].Store.LinkOpen(b.name))
+		if w.drop(b, a); a.stores[0].Store.LinkOpen(b.name) == nil {
+			w.Error("the store would still serve a member that has been dropped")
+		}
+	})
+}
+
 func TestABackupThroughAStoreThatWasAwayHasWhatWasImported(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)

@@ -39,8 +39,12 @@ func (s *Store) unlessPaused(partner string) error {
 	return nil
 }
 
+// linkOpen does not rely on the gateway either to know who is still a member.
 func (s *Store) linkOpen(partner string) error {
 	_ = s.Current(s.ctx) // with no majority, it goes by what it has
+	if !slices.Contains(s.Board.State().Partners(), partner) {
+		return fmt.Errorf("%w: %s has no treaty in force with %.70q", rpc.ErrUnavailable, s.home, partner)
+	}
 	if s.Board.State().Paused(partner) {
 		return fmt.Errorf("%w: %s has paused its link to %s", rpc.ErrUnavailable, s.home, partner)
 	}

@@ -7,7 +7,7 @@
 **Cause.** The client took the end of the stream for the end of the file, and the command compared only labels.
 
 **Fix.** The client reads an archive to its signature as it copies it, and a JSON file to the end of its value. No other command's file may replace a
-backup. A CSV export has no mark at its end, so this does not cover it.
+backup. A CSV export has no mark at its end, so it is sent in gzip, whose trailer is one (`TestHalfASpreadsheetIsAnError`).
 
 **Test.** `TestAFileThatAProxyEndsEarlyIsAnError`, `TestAnArchiveThatBreaksOffIsNotWhole`.
 
