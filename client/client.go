@@ -25,9 +25,9 @@ import (
 	fast "github.com/segmentio/encoding/json"
 
 	"entente/internal/answer"
-	"entente/internal/trust"
 	"entente/internal/host"
 	"entente/internal/socket"
+	"entente/internal/trust"
 )
 
 // Config says which network to call, and as whom.
