@@ -150,6 +150,7 @@ func (s *Store) pageQuery() Query[[]frontier.Span, []block.Block] {
 				return nil, err
 			}
 			for _, b := range blocks {
+				s.vouchFor(&b)
 				if page, size = append(page, b), size+len(b.Body); size >= pageBytes {
 					return page, nil
 				}

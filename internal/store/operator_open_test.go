@@ -104,16 +104,15 @@ func TestAnEmptiedNetworkTakesBackWhatItsStolenKeyHonestlySealed(t *testing.T) {
 	})
 }
 
-func TestAFileBringsNothingThatAStolenKeyHasForged(t *testing.T) {
+func TestAFileHandsBackNothingThatAStolenKeyHasForged(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(1)
 		forged := a.seal(1, 0, a.report("chief", 4, thing, "open"))
-		file := rewrite(a, a.carryOut(b, false), func(all []archive.Entry) []archive.Entry {
-			return slices.Insert(all, 1, archive.Entry{Block: &forged})
-		})
 		a.loseKey()
 		w.await(time.Minute, b.imported(a, a.now()))
-		loaded := b.carryIn(file)
+		loaded := a.carryIn(rewrite(b, b.carryOut(a, false), func(all []archive.Entry) []archive.Entry {
+			return slices.Insert(all, 1, archive.Entry{Block: &forged})
+		}))
 		knownissue.Shows(w.T, "stolen-keys-seals", loaded.Added > 0, "the import gives %+v", loaded)
 	})
 }

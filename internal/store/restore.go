@@ -189,10 +189,29 @@ type loadRequest struct {
 	Blocks []block.Block
 }
 
+// unlessCarriable says why a partner's file may not bring a block that a link could not. Home takes back its own whatever sealed them.
+func (s *Store) unlessCarriable(maker string, b block.Block) error {
+	origin := b.Span.Log.Origin
+	switch {
+	case maker == s.home || origin == s.home || len(s.ledger.Lacks(b.Span)) == 0:
+		return nil
+	case b.Seal != nil && s.byStolenKey(b.Span, b.Seal):
+		return fmt.Errorf("%s %w", b.Span, errUnvouched)
+	}
+	return s.Account(origin).Check()
+}
+
 // loadQuery admits blocks of one partition.
 func (s *Store) loadQuery() Query[loadRequest, answer.Loaded] {
 	return Query[loadRequest, answer.Loaded]{"load", func(_ context.Context, _ []Shard, req loadRequest) (out answer.Loaded, _ error) {
-		blocks := req.Blocks
+		blocks := slices.DeleteFunc(slices.Clone(req.Blocks), func(b block.Block) bool {
+			why := s.unlessCarriable(req.Maker, b)
+			// A third network's records wait, as on a link, and hold up nothing of the maker's.
+			if why != nil && b.Span.Log.Origin == req.Maker {
+				out.Add(answer.Loaded{Refused: []string{why.Error()}})
+			}
+			return why != nil
+		})
 		spans := spansOf(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))
 		admit := func(blocks ...block.Block) error {

@@ -71,3 +71,13 @@ func (s *Store) replaceStolenSeal(b *block.Block, seal *block.Seal) error {
 	b.Seal = seal
 	return nil
 }
+
+// vouchFor seals again a block of home's that a stolen key has sealed. Whoever loads a file cannot ask for that.
+func (s *Store) vouchFor(b *block.Block) {
+	if !s.isHome(b.Span.Log) || b.Seal == nil || !s.byStolenKey(b.Span, b.Seal) {
+		return
+	}
+	if seal, err := s.ledger.Seal(b.Span); err == nil && b.Has(seal.Digest) {
+		b.Seal = seal
+	}
+}
