@@ -336,3 +336,27 @@ func TestALargeSummaryKeepsAVeryThinLinkUp(t *testing.T) {
 		w.Log(time.Since(start))
 	})
 }
+
+func TestAReportWhosePatchIsOverdueQueuesItsFact(t *testing.T) {
+	inWorld(t, func(w *world) {
+		same := besides("bridge/1", "road")
+		origin, n := w.summarised(func(origin, _ *network) {
+			origin.save(origin.report("crew", 3, "bridge/1", "closed"), origin.report("crew", 3, same, "open"))
+		})
+		w.await(5*time.Second, n.pictured(origin)) // and so a round has just ended
+		time.Sleep(500 * time.Millisecond)
+		origin.save(origin.report("crew", 3, "bridge/1", "open"), origin.report("warden", 3, same, "open"))
+		time.Sleep(300 * time.Millisecond)
+		w.cut(origin, n, memnet.Reset)
+		if f := n.fact("bridge/1"); f.InputCount != 2 || !f.Hazard || f.Rank > 0 {
+			w.Fatalf("the report is not awaiting its patch: %+v", f.Verdict)
+		}
+		time.Sleep(105 * time.Second)
+		queue, err := n.api().Contested(w.Context())
+		if w.must(err); len(queue.Facts) != 1 || !slices.Contains(n.fact("bridge/1").Reasons, "incomplete-summary") {
+			w.Errorf("%+v is queued, and the bridge is: %s", queue.Facts, n.fact("bridge/1").Sentence)
+		}
+		w.cut(origin, n, memnet.Whole)
+		w.await(time.Minute, n.bridgeSettles("open"))
+	})
+}

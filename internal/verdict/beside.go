@@ -36,23 +36,38 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 		return all
 	}
 	v := j.decideOthers(thing)
-	if j.hasHazards() && j.now.graverThan(&b.judge.now) {
+	if j.hasCaution() && j.now.graverThan(&b.judge.now) {
 		j.now.conclude(&all, true)
 		return all
 	}
-	if !v.Hazard && j.hasHazards() && j.mayFreeHazard(origins) {
+	if shown := &b.judge.now.shown; !v.Hazard && j.hasCaution() && j.mayFreeRisk(origins, shown) || j.overdueAgainst(shown) {
 		b.judge.now.conclude(&v, true)
 	}
 	for k, i := range b.others {
 		j.inputs[i] = v.Inputs[k]
 	}
+	named := j.entryIDs()
 	for _, i := range b.beside {
 		if j.inputs[i].Role.IsInput() {
 			j.inputs[i] = Input{Role: RoleAwaiting, Class: j.inputs[i].Class}
+			if len(named) > 0 && named[j.idOf(int(i))] {
+				j.inputs[i].Role = RoleCopy
+			}
 		}
 	}
 	v.Inputs = j.inputs
 	return v
+}
+
+// entryIDs returns the ids that the rows' entries have.
+func (j *Judge) entryIDs() map[record.ID]bool {
+	var ids []record.ID
+	for _, i := range j.summarized {
+		if id := j.idOf(int(i)); id != (record.ID{}) {
+			ids = append(ids, id)
+		}
+	}
+	return setOf(ids)
 }
 
 func (j *Judge) decideOthers(thing string) Verdict {
@@ -72,17 +87,27 @@ func (h *hearing) graverThan(other *hearing) bool {
 	if h.danger && !other.danger && was.Sense != treaty.Hazard {
 		return true
 	}
-	return now.Compare(was) < 0 && !h.rule.Agrees(now, was) && (now.Sense.Warns() || was.Sense == treaty.Clear && !now.IsNumber())
+	return now.Compare(was) < 0 && !h.rule.Agrees(now, was) && (now.Sense.Warns() || was.Sense == treaty.Clear)
 }
 
-// mayFreeHazard reports whether the claims beside the rows might show a hazard, if they
-// could replace their entries, or be replaced by what they have left out.
-func (j *Judge) mayFreeHazard(origins []string) bool {
+// overdueAgainst reports whether a row's patch is overdue, and a claim beside it does not agree with the value shown.
+func (j *Judge) overdueAgainst(shown *treaty.Reading) bool {
+	return slices.ContainsFunc(j.summarized, func(i int32) bool { return Overdue.is(&j.claims[i]) }) && slices.ContainsFunc(j.beside, func(i int32) bool {
+		return j.inputs[i].Role.IsInput() && !j.rule.Agrees(new(j.rule.Read(j.claims[i].Value)), shown)
+	})
+}
+
+// mayFreeRisk reports whether the claims beside the rows might show a risk, if they could replace their entries,
+// or be replaced by what they have left out. A risk is a hazard, or any value more cautious than the one shown.
+func (j *Judge) mayFreeRisk(origins []string, shown *treaty.Reading) bool {
 	beside := slices.DeleteFunc(slices.Clone(j.beside), func(i int32) bool { return !j.inputs[i].Role.IsInput() })
-	// A hazard in sight can be freed by a mere change of weights. One that the origin has
+	// A risk in sight can be freed by a mere change of weights. One that the origin has
 	// set aside is freed only if a credible report goes, and none takes its place.
-	isHazard := func(i int32) bool { return j.rule.Sense(j.claims[i].Value) == treaty.Hazard }
-	inSight := slices.ContainsFunc(j.live, isHazard) || slices.ContainsFunc(j.summarized, isHazard) || slices.ContainsFunc(beside, isHazard)
+	risky := func(i int32) bool {
+		said := j.rule.Read(j.claims[i].Value)
+		return said.Sense == treaty.Hazard || said.Value.Kind != record.Withdrawn && said.Compare(shown) < 0 && !j.rule.Agrees(&said, shown)
+	}
+	inSight := slices.ContainsFunc(j.live, risky) || slices.ContainsFunc(j.summarized, risky) || slices.ContainsFunc(beside, risky)
 	if inSight && len(beside) > 1 {
 		return true // some may be retries, and the fact has been judged only with all of them and with none
 	}
@@ -142,7 +167,7 @@ func (j *Judge) afterCold(s, newest record.Stamp) bool {
 	return s.Era == newest.Era && s.Earliest != record.NoEarliest && int64(s.Earliest) >= int64(newest.Earliest)-int64(j.rule.Window/record.Tick)
 }
 
-// succeeds reports whether a claim beside a row does all that an entry of its witness does to keep a hazard down.
+// succeeds reports whether a claim beside a row does all that an entry of its witness does to keep a risk down.
 func (j *Judge) succeeds(beside, entry int32, inSight bool) bool {
 	b, e := &j.entries[beside], &j.entries[entry]
 	if b.era != e.era || b.earliest <= e.latest {

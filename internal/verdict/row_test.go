@@ -218,7 +218,18 @@ func (m *merge) isRightOrQueued(before, after []record.Record) error {
 		return nil
 	}
 	counted := slices.Concat(before, slices.DeleteFunc(slices.Clone(after[len(before):]), func(r record.Record) bool { return m.rows[r.Teller.Network] != nil }))
-	return errors.Join(m.equalsWhole(counted), m.hidesNoHazard(after))
+	return errors.Join(m.equalsWhole(counted), m.hidesNoHazard(after), m.hidesNoLimit(after))
+}
+
+// hidesNoLimit is hidesNoHazard for a number or a listed value that is merely more cautious.
+func (m *merge) hidesNoLimit(records []record.Record) error {
+	rule := m.policy.Rule(m.thing, m.attribute)
+	want := rule.Read(m.decide(records).Value)
+	got := m.early()
+	if shown := rule.Read(got.Value); got.Rank == 0 && want.Sense == treaty.Clear && shown.Sense == treaty.Clear && want.Compare(&shown) < 0 && !rule.Agrees(&want, &shown) {
+		return fmt.Errorf("at %s the early picture is %s, and in no queue, where the records give %v", m.home, gist(got), want.Value)
+	}
+	return nil
 }
 
 func TestEarlyPictureEqualsTheWholeMerge(t *testing.T) {
@@ -391,5 +402,32 @@ func TestARetryBesideARowHidesNoNewHazard(t *testing.T) {
 	err := m.fetch(records[:1])
 	if m.beside = records[1:]; errors.Join(err, m.hidesNoHazard(records)) != nil || !m.decide(records).Hazard {
 		t.Error(err, gist(m.early()), gist(m.decide(records)))
+	}
+}
+
+func TestALowerLimitBesideARowCountsOrIsQueued(t *testing.T) {
+	for _, c := range []struct {
+		tonnes     int64
+		confidence uint8
+		queued     bool
+	}{{3, 0, true}, {3, 1, true}, {40, 0, false}, {60, 0, false}} {
+		m := plainMerge(t)
+		m.thing, m.attribute = "bridge/1", "load_limit_t"
+		was, news := m.says("s1", "a", 3, "40", 1, nil), m.says("s1", "a", 3, fmt.Sprint(c.tonnes), 2, nil)
+		news.Seq, news.Confidence = 1, c.confidence
+		err := m.fetch([]record.Record{was})
+		m.beside = []record.Record{news}
+		if v := m.early(); err != nil || (v.Rank > 0) != c.queued {
+			t.Errorf("%+v: %v, %s, rank %d", c, err, gist(v), v.Rank)
+		}
+	}
+}
+
+func TestAnEntrysOwnRecordIsNotListedBesideIt(t *testing.T) {
+	m := plainMerge(t)
+	records := []record.Record{m.says("s1", "a", 3, "open", 1, nil), m.says("s2", "a", 3, "open", 2, nil)}
+	err := errors.Join(m.fetch(records[:1]), m.patch("norvale", records[:1], records, verdict.Question{}))
+	if m.beside = records[1:]; err != nil || m.early().Inputs[0].Role != verdict.RoleCopy {
+		t.Error(err, m.early().Inputs)
 	}
 }

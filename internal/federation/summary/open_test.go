@@ -18,3 +18,13 @@ func TestASilenceIsFoundUnderAnotherPolicy(t *testing.T) {
 	lie, err := r.compared()
 	knownissue.Shows(t, "false-summary-not-found-out", lie == nil && err == nil, "the comparison gives %v, %v", lie, err)
 }
+
+func TestASummaryTakesBackNoReportThatCounted(t *testing.T) {
+	r := newReplica(t)
+	r.receive(6, 8)
+	before := r.verdict(bridge)
+	r.keep(r.opening(All, 0, 6))
+	r.Look(key, r.known)
+	after := r.verdict(bridge)
+	knownissue.Shows(t, "summary-takes-back-harmless-news", before.Clear && !after.Clear, "the newest report gave %v, and with an older summary it is %v", before.Value, after.Value)
+}
