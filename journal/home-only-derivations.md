@@ -40,17 +40,15 @@ At first a repeat was looked for only on its own thing, and one that came before
 | Keep it at home, and release it when the original proves shareable | The two forms have different ids, so a retry would count twice. Not built. |
 | Keep it at home only if its source has made home-only reports | A source's first one leaks. |
 | Keep it at home, unless it warns, of a thing that is already shared, for a source with no home-only reports | Built first. A review sent such a repeat with a note, and then its original as that source's first home-only report: the partner had the closure and the note. |
-| **Keep them all at home** | Chosen. A sender that knows better says `shareable`. |
+| Keep them all at home, unless the sender says `shareable` | Released, and wrong: 588 saved reports of one workload never crossed, and a partner showed a closed bridge open. The test devices had been changed to say `shareable`, which hid it. |
+| Hold it for some minutes, and then decide | Not built. Being home-only is part of the id, so a held record would be a third kind in every format. And an import point promises all that was saved before it, so each partner's would wait too. |
+| **Let it cross, unless what is held speaks against it** | Chosen. A saved report must cross. |
 
-That has a price. A radioed closure of a bridge that the partner shows open does not cross until its original does, or someone rules. But its sender is warned and the fact is
-queued at home, so a person can mend that, and nobody can take back what has crossed.
-
-A repeat that is no warning changes no value, so holding it back costs little. The drill's and the simulation's devices repeat reports that are still in outboxes, and
-now say `shareable`, which leaves their records as they were. The fault drill's writers were missed at first, and it counted 95 reports as lost.
+That has a price: a repeat that comes before its home-only original crosses. It stays only if all that its source has said on that fact is home-only, or the original is in the same batch.
+A withdrawal of nothing used to be judged by all that its source had said of the thing, and is now judged by the fact alone, for the same reason.
 
 Ids in free text, and citations of other things, are looked up in an index of each partition's home-only records. It replaced a reading of them all for each batch.
-Bulletins are a hundredth of the storm, too many for a barrier, so they are looked up without one, and the rare home-only telling is pushed to every replica before it is
-answered. A replica that was away then can miss it until its next repair. In a profile of the `field` storm, all this checking took 1.2% of the store that takes the batch, not counting its queries.
+Bulletins were at first looked up with no barrier, and an error was dropped. That leaked four ways, so they now wait for the barrier like the rest. See [the bug](bugs/retelling-crosses-when-its-sender-hangs-up.md).
 
 ## Rulings
 

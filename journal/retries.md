@@ -37,7 +37,7 @@ the narrower stamp stands for both. That can be checked from the two stamps alon
 ## What was built
 
 A retry is skipped if its id, authority and level are the same, and `Stamp.AddsNothingTo` the first. `TestARetryThatAddsNothingChangesNothing` holds the rule to that.
-A device with no time token gets every retry appended, as before.
+A retry with no time token is first [given the stamp that is held](retries-keep-their-stamp.md), and is then skipped like any other.
 
 The writer remembers only where it put each record, and nothing about receipts. For a retry it waits for the writes under way in that partition, and then **asks the
 replicas whether they hold that position**, with the call that a store makes before it deletes a partition. Their receipts go through the same ballot as an

@@ -48,4 +48,4 @@ A report that 0.1.0 saved in an odd spelling, and that is then retried in anothe
 ## Confidence
 
 `1.0` looked like the fault, but 0.1.0 refused it. What it saved as 1% was the `1` that JavaScript writes for 1.0, and that is also a documented percentage.
-So `1.0` is now 100, and `1` is still 1, with a warning.
+So `1.0` is now 100, and `1` is still 1, with a warning. A hazard that has it [queues its fact](bugs/confidence-of-one-hid-a-closure.md).

@@ -16,6 +16,7 @@ func (j *Judge) discountLate() {
 	for rest := j.told; len(rest) > 0; {
 		if session, rest = j.cut(rest, sameSession); len(j.eras.here) > 1 {
 			j.outdoAcrossEras(session)
+			j.dropLateAllClears(session)
 		}
 	}
 	for k, i := range j.told {
@@ -46,6 +47,23 @@ func (j *Judge) outdoAcrossEras(session []int32) {
 			for c := y.confidence(); c > 0 && lowest[c] > y.Stamp.Era; c-- {
 				lowest[c] = y.Stamp.Era
 			}
+		}
+	}
+}
+
+// dropLateAllClears takes for a copy an all-clear that arrived later, and says only what its session's highest number
+// said in a lower era. Were it new, it could only question a more cautious value. Any other value stays in sight.
+func (j *Judge) dropLateAllClears(session []int32) {
+	highest, rest := j.cut(session, sameSeq)
+	said := record.Era(math.MaxUint64) // the lowest era in which that number gave the all-clear
+	for _, i := range highest {
+		if y := &j.claims[i]; j.rule.AllClear(y.Value) {
+			said = min(said, y.Stamp.Era)
+		}
+	}
+	for _, i := range rest {
+		if e, x := &j.entries[i], &j.claims[i]; e.doubt == ArrivedLater && e.lag >= outdone && said < x.Stamp.Era && j.rule.AllClear(x.Value) {
+			j.inputs[i].Role, j.inputs[i].Flags, e.doubt = RoleCopy, 0, 0
 		}
 	}
 }

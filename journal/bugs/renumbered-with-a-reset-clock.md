@@ -9,7 +9,7 @@ reports were pruned as old ones that came late. "Closed" showed only in the thin
 coordinate of a product order, so pruning stays transitive. The claim is still replaced, so no value or weight changes, but it is flagged
 `arrived-later` and escalates the fact if it disagrees.
 
-**Cost.** A true late delivery or retry with no token now raises the same alarm, until that device's next report on the fact. Three
+**Cost.** A true late delivery with no token now raises the same alarm, as a retry did [until it kept its stamp](../retries-keep-their-stamp.md), until that device's next report on the fact. Three
 worked scenarios changed so. A batch that is sent again whole raises none. The drill's model sees one copy of each report, so on a
 fact with an unbounded stamp it no longer compares replaced inputs or the rank, as was already so across eras.
 

@@ -232,6 +232,9 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 				x.outdone = x.outdone || slices.ContainsFunc(told, func(y *claim) bool {
 					return y.Boot == x.Boot && y.Seq > x.Seq && y.Stamp.Era < x.Stamp.Era && y.confidence >= x.confidence
 				})
+				if x.flag == "arrived-later" && x.outdone && m.saidBefore(x, told) {
+					x.flag = "" // it is taken for a copy, as any replaced claim may be
+				}
 			}
 			give("", where(told, func(x *claim) bool { return x.role == "replaced" && m.restated(x, latest) }))
 		} else if isRuling(told[0]) {
@@ -260,6 +263,14 @@ func (m *Model) flag(told []*claim) {
 			x.flag = "arrived-later"
 		}
 	}
+}
+
+// saidBefore reports whether a claim is an all-clear, as its session's highest number was in a lower era.
+func (m *Model) saidBefore(x *claim, told []*claim) bool {
+	r, session := m.ruleFor(x.Thing, x.Attribute), where(told, func(y *claim) bool { return y.Boot == x.Boot })
+	highest := slices.MaxFunc(session, func(a, b *claim) int { return cmp.Compare(a.Seq, b.Seq) }).Seq
+	return len(r.Clear) > 0 && x.value == r.Clear[len(r.Clear)-1] &&
+		slices.ContainsFunc(session, func(y *claim) bool { return y.Seq == highest && y.Stamp.Era < x.Stamp.Era && y.value == x.value })
 }
 
 // stampedAfter reports whether a claim's stamp begins after another's, and has its middle over 5 s after.
