@@ -17,28 +17,31 @@ const briefWrite = 1 << 10
 
 // pools keep each kind of work from crowding out the others, and each source from crowding out the rest.
 type pools struct {
-	writes  *admission.Brisk // of brief batches
-	calls   *admission.Brisk // reads of one thing, and all else that is brief
-	uploads *gate            // by bytes
-	readers chan struct{}    // one for each upload that is being checked and stamped
-	bodies  *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
-	scans   *admission.Pool  // by number: reads of many things
-	streams *admission.Pool  // by number
-	codes   *admission.Pool  // by number, and shared between addresses: one-time codes that are being tried
+	writes          *admission.Brisk // of brief batches
+	calls           *admission.Brisk // reads of one thing, and all else that is brief
+	uploads         *gate            // by bytes
+	readers         chan struct{}    // one for each upload that is being checked and stamped
+	bodies          *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
+	scans           *admission.Pool  // by number: reads of many things
+	pages, verdicts *admission.Pool  // by bytes: the answers of scans, and of reads of one thing, that are being sent
+	streams         *admission.Pool  // by number
+	codes           *admission.Pool  // by number, and shared between addresses: one-time codes that are being tried
 }
 
 func newPools(b *budget.Budget, share int) pools {
 	cores := int64(cmp.Or(share, runtime.GOMAXPROCS(0)))
 	return pools{
 		// Writes spend most of their time waiting for the beat of the network, and for its disks.
-		writes:  admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
-		calls:   admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
-		uploads: newGate(b.Scale(maxWindow)),
-		readers: make(chan struct{}, max(1, cores/2)),
-		bodies:  admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
-		scans:   admission.New(max(4, min(cores/2, b.Scale(16)))),
-		streams: admission.New(b.Scale(64)),
-		codes:   admission.New(64),
+		writes:   admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
+		calls:    admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
+		uploads:  newGate(b.Scale(maxWindow)),
+		readers:  make(chan struct{}, max(1, cores/2)),
+		bodies:   admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
+		scans:    admission.New(max(4, min(cores/2, b.Scale(16)))),
+		pages:    admission.New(b.Scale(384 << 20)),
+		verdicts: admission.New(b.Scale(128 << 20)),
+		streams:  admission.New(b.Scale(64)),
+		codes:    admission.New(64),
 	}
 }
 
@@ -60,15 +63,20 @@ func oneOf(pool *admission.Pool) entrance {
 
 // entranceOf returns that of a route whose answer is JSON.
 func (p pools) entranceOf(pattern string) entrance {
-	if scanRoutes[pattern] {
-		return oneOf(p.scans)
+	switch {
+	case scanRoutes[pattern]:
+		return p.scan()
+	case pattern == "GET /v1/fact" || pattern == "GET /v1/thing":
+		return sending(p.verdicts, p.calls.Enter)
 	}
 	return p.calls.Enter
 }
 
+func (p pools) scan() entrance { return sending(p.pages, oneOf(p.scans)) }
+
 // AdmitScan waits for a turn to read many things, for a request that has passed Guard.
 func (s *Server) AdmitScan(ctx context.Context) (leave func(), _ error) {
-	return admit(ctx, oneOf(s.pools.scans))
+	return admit(ctx, s.pools.scan())
 }
 
 // admit waits for room for a request. One that needs no token, such as a probe, waits for nothing.

@@ -195,6 +195,33 @@ func (s site) refusals(t *testing.T) {
 	}
 }
 
+// The bodies never end, so whichever is answered was refused for want of room.
+func TestUnfinishedBodiesOfAnyRouteAreCounted(t *testing.T) {
+	t.Setenv("ENTENTE_MEMORY", "256MiB")
+	l := labtest.Start(t, 1, 1, "norvale")
+	home := l.Networks["norvale"]
+	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[0]}
+	token, answers := s.source(t, "stuck"), make(chan string, 16)
+	for range cap(answers) {
+		conn := s.dial(t)
+		go fmt.Fprintf(conn, "POST /v1/rulings HTTP/1.1\r\nHost: store\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", token, 12<<20, strings.Repeat(" ", 11<<20))
+		go func() {
+			line, _ := bufio.NewReader(conn).ReadString('\n')
+			answers <- line
+		}()
+	}
+	for late := time.After(45 * time.Second); ; {
+		select {
+		case line := <-answers:
+			if strings.Contains(line, "429") {
+				return
+			}
+		case <-late:
+			t.Fatal("a store of 256 MiB took 176 MiB of one source's unfinished bodies")
+		}
+	}
+}
+
 func (s site) dial(t *testing.T) net.Conn {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
 	must(t, err)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"entente/internal/platform/budget"
 	"entente/internal/trust"
 )
 
@@ -24,21 +25,26 @@ type connections struct {
 }
 
 type connection struct {
+	conn net.Conn
 	last atomic.Pointer[string] // the token that was last used on it
 	idle *fifo.Element
 }
 
 type connectionKey struct{}
 
-// newConnections leaves half of a process's files, or 8,192 if that is fewer, to its disk and its peers.
-func newConnections(files int) *connections {
-	return &connections{most: files - min(files/2, 8192), open: map[net.Conn]*connection{}}
+// connectionSize is about what an idle one takes, in buffers and stack.
+const connectionSize = 32 << 10
+
+// newConnections leaves half of a process's files, or 8,192 if that is fewer, to its disk and its peers. It takes a sixth of its memory.
+func newConnections(files int, b *budget.Budget) *connections {
+	most := min(int64(files-min(files/2, 8192)), b.Limit()/6/connectionSize)
+	return &connections{most: int(most), open: map[net.Conn]*connection{}}
 }
 
 func (cs *connections) opened(ctx context.Context, conn net.Conn) context.Context {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c := new(connection)
+	c := &connection{conn: conn}
 	cs.open[conn], c.idle = c, cs.idle.PushBack(conn)
 	if len(cs.open) > cs.most {
 		idlest := cs.idle.Front().Value.(net.Conn) // the newcomer itself, if all others are at work

@@ -8,7 +8,6 @@ import (
 	"path"
 	"reflect"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -99,7 +98,7 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 	op := huma.Operation{
 		OperationID: strings.ToLower(method) + strings.ReplaceAll(strings.TrimPrefix(route, "/v1"), "/", "-"),
 		Method:      method, Path: route, Summary: summary, DefaultStatus: http.StatusOK,
-		MaxBodyBytes: maxRequest, BodyReadTimeout: 2 * time.Minute,
+		MaxBodyBytes: maxRequest, BodyReadTimeout: -1, // the exchange bounds each wait
 		// Handlers check their own input, and name the field as a batch's results do.
 		SkipValidateBody: true,
 	}
@@ -115,7 +114,7 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 // route serves a route whose answer is JSON.
 func route[In, Out any](s *Server, pattern string, access Access, summary string, serve func(context.Context, *In) (Out, error)) {
 	op := operation(pattern, access, summary)
-	op.Middlewares = s.guard(access)
+	op.Middlewares = append(s.guard(access), s.counted)
 	enter := s.pools.entranceOf(pattern)
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
 		leave, err := admit(ctx, enter)

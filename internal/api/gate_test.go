@@ -1,7 +1,7 @@
 package api
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -64,13 +64,13 @@ func TestBodiesAreReadInBoundedMemory(t *testing.T) {
 		want         error
 	}{
 		{0, 0, nil}, {bodyChunk - 1, 0, nil}, {bodyChunk, bodyChunk, nil}, {intake.MaxBody, 2 * intake.MaxBody, nil},
-		{intake.MaxBody + 1, 2 * intake.MaxBody, errTooLarge}, {1 << 20, 1 << 20, admission.Full{RetryAfter: time.Second}},
+		{intake.MaxBody + 1, 2 * intake.MaxBody, tooLarge(intake.MaxBody)}, {1 << 20, 1 << 20, admission.Full{RetryAfter: time.Second}},
 	} {
 		room, text := admission.New(int64(c.budget)), strings.Repeat("x", c.size)
 		// The second would find no room if the first kept any.
 		for _, body := range []io.Reader{strings.NewReader(text), io.MultiReader(strings.NewReader(text))} { // of known size, and not
-			got, release, err := readBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body), room, "van")
-			if release(); !errors.Is(err, c.want) || err == nil && string(got) != text {
+			got, release, err := readBody(httptest.NewRequest(http.MethodPost, "/", body), intake.MaxBody, room, "van")
+			if release(); fmt.Sprint(err) != fmt.Sprint(c.want) || err == nil && string(got) != text {
 				t.Errorf("%d bytes: read %d, with %v", c.size, len(got), err)
 			}
 		}
@@ -84,7 +84,7 @@ func TestSlowUploadsLeaveRoomForOthers(t *testing.T) {
 		read := func(source string, body io.Reader) error {
 			r := httptest.NewRequest(http.MethodPost, "/", body)
 			r.ContentLength = intake.MaxBody
-			_, release, err := readBody(httptest.NewRecorder(), r, room, source)
+			_, release, err := readBody(r, intake.MaxBody, room, source)
 			release()
 			return err
 		}
@@ -102,7 +102,7 @@ func TestSlowUploadsLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
-	cs := newConnections(6)
+	cs := newConnections(6, nil)
 	var conns []net.Conn
 	open := func(states ...http.ConnState) {
 		conn, _ := net.Pipe()

@@ -65,7 +65,7 @@ func New(c Config) *Server {
 		Mux: http.NewServeMux(), Config: c,
 		reader: c.Reader, roster: roster.New(c.Store, c.Identity.Network),
 		speller: c.Reader.Speller, loads: snapshots.New(c.Store),
-		connections: newConnections(host.OpenFiles()), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
+		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}
@@ -129,6 +129,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(answer.SlowHeader, "1")
 	}
 	start := time.Now()
-	s.Mux.ServeHTTP(w, r)
+	x, r := s.connections.exchange(w, r)
+	defer x.end()
+	s.Mux.ServeHTTP(x, r)
 	s.meters.answered(r.Pattern, start)
 }

@@ -66,7 +66,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return problem(http.StatusUnsupportedMediaType, "Content-Encoding: send the batch uncompressed")
 	}
-	body, release, err := readBody(w, r, s.pools.bodies, source.Name)
+	body, release, err := readBody(r, intake.MaxBody, s.pools.bodies, source.Name)
 	defer release()
 	if err != nil {
 		return err

@@ -23,3 +23,15 @@ func TestASetKeepsWhatSortingWould(t *testing.T) {
 		}
 	}
 }
+
+func TestASetOfLargeItemsKeepsWhatFillsItsRoomAndOneMore(t *testing.T) {
+	set := New(1000, cmp.Compare[int]).Within(100, func(int) int { return 30 })
+	for _, item := range rand.Perm(500) {
+		if set.Add(item); len(set.items) > 7 {
+			t.Fatalf("it holds %d items", len(set.items))
+		}
+	}
+	if got := set.Sorted(); !slices.Equal(got, []int{0, 1, 2, 3, 4}) {
+		t.Errorf("it kept %v", got)
+	}
+}

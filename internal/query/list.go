@@ -167,7 +167,7 @@ func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) 
 func (ask listAsk) positionOf(s *answer.Summary) position { return ask.Kind.position(s.Rank, s.Key) }
 
 func (ask listAsk) newPage() *least.Set[*answer.Summary] {
-	return least.New(ask.Limit+1, func(a, b *answer.Summary) int { return ask.positionOf(a).compare(ask.positionOf(b)) })
+	return least.New(ask.Limit+1, func(a, b *answer.Summary) int { return ask.positionOf(a).compare(ask.positionOf(b)) }).Within(maxPageBytes, summarySize)
 }
 
 // partOf cuts facts to a page. If end is not nil, facts after it may be missing.

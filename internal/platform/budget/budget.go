@@ -5,6 +5,7 @@ package budget
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -66,6 +67,14 @@ func New(size Size) (*Budget, error) {
 		size = Size(max(all/5*4, least))
 	}
 	return &Budget{limit: int64(size)}, nil
+}
+
+// Limit returns the whole budget, in bytes.
+func (b *Budget) Limit() int64 {
+	if b == nil {
+		return math.MaxInt64
+	}
+	return b.limit
 }
 
 // Scale returns the size of a queue or cache that would have so many bytes if memory were plentiful.
