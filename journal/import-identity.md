@@ -1,5 +1,7 @@
 # What makes an imported row the same row
 
+The comparison with one last word, described here, gave false all-clears. [The newest list wins](newest-list-wins.md) has what replaced it.
+
 ## The problem
 
 An observation's id is a digest of everything that its source said, lineage included. An import has to meet five demands

@@ -1,5 +1,7 @@
 # An import speaks for its feed
 
+The comparison with one last word, described here, gave false all-clears. [The newest list wins](newest-list-wins.md) has what replaced it.
+
 ## The problem
 
 In 0.1.0 an import compared a file with what the same *source* had last said, fact by fact. FEMA's two lists of Hurricane

@@ -92,6 +92,8 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, give --whole", file.Name, err)
 	case errors.Is(err, importer.ErrOtherList):
 		return fmt.Errorf("%s: %w, so nothing was reported; give another list a feed of its own, or if this is the same one, give --replace", file.Name, err)
+	case errors.Is(err, importer.ErrNoColumn):
+		return fmt.Errorf("%s: %w, and nothing was reported; if it has been renamed, mend the mapping, or if they have ended, give --replace", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered) && file.Own:
 		return fmt.Errorf("%s: %w; an earlier edit of yours still stands, so take it back with entente report", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered):
@@ -213,6 +215,7 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		text  string
 	}{
 		{f.Edited, "Edited rows, taken as your own word"},
+		{f.AtHome, "Of those, saved as home-only, which no partner will see (to share one, make its home_only false)"},
 		{f.Unproven, "Rows with no " + export.CheckColumn + ", in which an edit would not count (report it with entente report)"},
 		{f.Problems.Count(), "Wrong rows skipped"},
 		{f.Asides, "Totals and remarks passed over"},

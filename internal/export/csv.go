@@ -16,6 +16,10 @@ import (
 // CSVType is the media type of what NewCSV writes.
 const CSVType = "text/csv; charset=utf-8"
 
+// LongestNumber is the most characters of a number that every spreadsheet saves as it found them.
+// A longer value is written as text, since a rounded one would look edited.
+const LongestNumber = 11
+
 type csvWriter struct {
 	out   *csv.Writer
 	row   row
@@ -40,6 +44,8 @@ func (c *csvWriter) Write(facts []answer.Summary) error {
 			cell := column.cell(&c.row)
 			if column.kind == foreign || column.kind == value && facts[i].Value.Kind == record.Text {
 				cell = guard(cell)
+			} else if len(cell) > LongestNumber && column.kind == value {
+				cell = "'" + cell
 			}
 			c.cells = append(c.cells, cell)
 		}
@@ -56,7 +62,7 @@ func (c *csvWriter) Close() error {
 }
 
 // guard puts an apostrophe before text that a spreadsheet would run as a formula,
-// or turn into a number, date or boolean. Text that starts with one gets another,
+// trim, or turn into a number, date or boolean. Text that starts with one gets another,
 // so that Unguard is exact.
 func guard(text string) string {
 	if !utf8.ValidString(text) {
@@ -64,7 +70,7 @@ func guard(text string) string {
 	}
 	bare := strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) })
 	first, _ := utf8.DecodeRuneInString(bare)
-	if bare != "" && (strings.ContainsRune(`=+-@'"＝＋－＠`, first) || numeric(bare) || datelike(bare) ||
+	if bare != "" && (strings.Trim(text, " ") != text || strings.ContainsRune(`=+-@'"＝＋－＠`, first) || numeric(bare) || datelike(bare) ||
 		strings.EqualFold(bare, "true") || strings.EqualFold(bare, "false")) {
 		return "'" + text
 	}

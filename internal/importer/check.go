@@ -125,9 +125,10 @@ func (f *File) check(ctx context.Context) error {
 		}
 		things.Add(n)
 		for run := range runs(statements, sameMoment) {
-			first := run[0]
+			// Repeats are other people's words, which may differ.
+			first := run[max(0, slices.IndexFunc(run, func(s *statement) bool { return s.Repeats == nil }))]
 			rival := slices.IndexFunc(run, func(s *statement) bool {
-				return s.Value != first.Value || s.Withdrawn != first.Withdrawn || s.Note != first.Note || !bytes.Equal(s.Location, first.Location)
+				return s.Repeats == nil && (s.Value != first.Value || s.Withdrawn != first.Withdrawn || s.Note != first.Note || !bytes.Equal(s.Location, first.Location))
 			})
 			for i, s := range run {
 				if _, stray := f.area.mend(s.Location); stray != nil {
@@ -135,7 +136,7 @@ func (f *File) check(ctx context.Context) error {
 				}
 				if err := s.Check(); err != nil {
 					f.Problems.add(int(s.Seq), err)
-				} else if rival >= 0 && !f.Own {
+				} else if rival >= 0 && s.Repeats == nil {
 					other := first
 					if i < rival {
 						other = run[rival]

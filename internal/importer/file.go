@@ -44,6 +44,7 @@ type File struct {
 	Unlisted int      // rows whose ids the crosswalk lacks
 	Own      bool     // it is one of Entente's own exports, so its rows are repeats
 	Edited   int      // rows of an export that somebody has changed, which are first-hand
+	AtHome   int      // those of them that are home-only
 	Unproven int      // rows of an export that have no checksum to show that
 	Unnamed  int      // rows of an export that name no observation to repeat
 	Unended  string   // the last cell, if it is reported and the file may have been cut inside it
@@ -180,7 +181,9 @@ func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
 	case r.Edited && f.options.AsOf == "":
 		return errors.New("it has been edited since it was exported: to report that as your own word, say when it was true, with --as-of now or --as-of 2027-01-31T14:30Z")
 	case r.Edited:
-		f.Edited++
+		if f.Edited++; r.Observations[0].HomeOnly {
+			f.AtHome++
+		}
 	case r.Unnamed:
 		f.Unnamed++
 	case r.Unproven:

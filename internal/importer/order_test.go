@@ -197,6 +197,16 @@ var stories = map[string]func(f feed){
 			f.Errorf("it is %s", got)
 		}
 	},
+	"one change that two imports send at once weighs as one": func(f feed) {
+		land := f.slowly(monday, "A,closed", "B,closed")
+		f.load(f.day, monday, "B,closed", "A,closed")
+		if err := land(); err != nil {
+			f.Error(err)
+		}
+		f.shows("A,closed,-", "B,closed,-")
+		held := f.count(f.here, "A")
+		knownissue.Shows(f.T, "overlapping-imports-save-twins", held > 1, "one row is held as %d observations", held)
+	},
 	"a feed of an earlier release carries on": func(f feed) {
 		f.loadAsBefore(f.day, 3, 73, "A", "open", false)
 		f.loadAsBefore(f.day, 1, 73, "B", "closed", false)

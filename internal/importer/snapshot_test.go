@@ -24,7 +24,7 @@ func TestFeedsAmongOtherWitnesses(t *testing.T) {
 	for name, test := range map[string]func(*desk, labtest.Lab){
 		"pages": testPages, "other-list": testOtherList, "late": testLate, "next-shift": testNextShift, "lesser": testLesserTeller,
 		"restating": testRestating, "kept-home": testKeptHome, "stated-times": testStatedTimes, "edited": testEditedExport,
-		"quiet": testQuietSnapshot, "own-shift": testNextShiftOfOwnList, "cut-cell": testCutCell, "lines": testEditedLines,
+		"column": testRenamedColumn, "quiet": testQuietSnapshot, "own-shift": testNextShiftOfOwnList, "cut-cell": testCutCell, "lines": testEditedLines,
 	} {
 		desks.Go(func() {
 			t.Run(name, func(t *testing.T) { test(newDesk(t, l, "norvale", name, outside), l) })
@@ -111,6 +111,15 @@ func testOtherList(d *desk, _ labtest.Lab) {
 	d.refuse("theirs.csv", "id,status\n100,open\n", ago(3), importer.ErrOtherList)
 	d.options.Replace = true
 	d.load("all new.csv", "id,status\n100,open\n", ago(3), 6)
+}
+
+func testRenamedColumn(d *desk, l labtest.Lab) {
+	d = newDesk(d.T, l, "norvale", d.kind, outside, `gone = "closed"`, "optional = true")
+	const roads = `[{"id": "1", "status": "closed", "people": 3}]`
+	d.load("1.json", roads, ago(3), 2)
+	d.refuse("2.json", strings.Replace(roads, "status", "state", 1), ago(2), importer.ErrNoColumn)
+	d.options.Whole = true
+	d.load("2.json", strings.Replace(roads, "status", "state", 1), ago(2), 1)
 }
 
 func testLate(d *desk, _ labtest.Lab) {

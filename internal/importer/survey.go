@@ -20,6 +20,9 @@ var (
 	// ErrOtherList means that it has next to nothing in common with its feed.
 	// Options.Replace answers it.
 	ErrOtherList = errors.New("it looks like another list")
+	// ErrNoColumn means that it lacks an optional column in which its feed has warnings.
+	// Options.Replace answers it.
+	ErrNoColumn = errors.New("it lacks a column")
 )
 
 const (
@@ -41,6 +44,7 @@ type survey struct {
 	common  int        // of those, that the file has too
 	lacks   answer.Key // the first fact that would go
 	last    answer.Key // the last that would be reported
+	dropped string     // an attribute whose warnings would end because the file lacks its column
 	anchor  anchor
 	unheard bool // the feed has said nothing
 }
@@ -130,6 +134,9 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		if compareKeys(r.key(), s.last) > 0 {
 			s.last = r.key()
 		}
+		if r.Outcome == Changed && r.lifts != nil && p.mapping.Lacks(p.about.Absent, r.Attribute) {
+			s.dropped = max(s.dropped, r.Attribute)
+		}
 		if r.Outcome != Gone || r.Thing == previous {
 			return nil
 		}
@@ -148,7 +155,7 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 }
 
 func (s *survey) merge(t *survey) {
-	s.line, s.anchor = s.line.join(t.line), s.anchor.or(t.anchor)
+	s.line, s.anchor, s.dropped = s.line.join(t.line), s.anchor.or(t.anchor), max(s.dropped, t.dropped)
 	s.theirs, s.apart, s.common = s.theirs+t.theirs, s.apart+t.apart, s.common+t.common
 	s.known, s.going, s.unheard = s.known+t.known, s.going+t.going, s.unheard && t.unheard
 	if t.lacks.Thing != "" && (s.lacks.Thing == "" || t.lacks.Thing < s.lacks.Thing) {
@@ -164,6 +171,8 @@ func (f *File) doubt(s *survey) error {
 	// --whole is routine for a format that marks no end, so there it vouches for nothing else.
 	vouched := f.options.Replace || f.options.Whole && f.about.Ends
 	switch {
+	case !vouched && s.dropped != "":
+		return fmt.Errorf("%w: %.80q, so the feed's warnings in it would be withdrawn", ErrNoColumn, f.mapping.ColumnOf(s.dropped))
 	case s.Gone == 0:
 		return nil
 	case !vouched && f.things > 0 && s.going >= leastOtherList && s.known*unlike < min(f.things, s.going):

@@ -14,3 +14,5 @@ Wednesday, Tuesday, they left the road open, in no queue.
 | A file on the importing machine | The next shift has another machine, and against a rebuilt network the file would turn good lists away. |
 
 The note does not reach partners, and does not follow a feed to other stores under a new map until its next load.
+
+That gave false all-clears, so the first option has since been taken, in a form that adds no fact: see [the newest list wins](../newest-list-wins.md).

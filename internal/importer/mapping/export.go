@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf16"
 
 	"github.com/go-json-experiment/json"
 
@@ -83,10 +85,14 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if r.Edited, r.Unproven, err = edited(&o, cells); err != nil {
 		return err
 	}
-	if r.Edited {
-		o.Note, o.HomeOnly = "edited in an export", !strings.EqualFold(cells[ownHomeOnly].Text, "false") && cells[ownNetwork].Text != ""
+	if cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation]); r.Edited {
+		marked, exported := cells[ownHomeOnly].Text, cells[ownNetwork].Text+cells[ownCheck].Text != ""
+		o.Note, o.HomeOnly = "edited in an export", !strings.EqualFold(marked, "false") && (marked != "" || exported)
+		if !exported { // any other row's place is somebody else's word
+			o.Location, err = Own.locate(r, cells)
+		}
 		r.Observations = append(r.Observations, o)
-		return nil
+		return err
 	}
 	if cells[ownBoot].Text == "" && cells[ownRepeats].Text == "" {
 		r.Unnamed = true
@@ -100,7 +106,6 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 			return Own.inColumn(ownReportedBy, err)
 		}
 	}
-	cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation])
 	if o.Location, err = Own.locate(r, cells); err != nil {
 		return err
 	}
@@ -116,17 +121,23 @@ func edited(o *intake.Observation, cells []table.Cell) (edited, unproven bool, e
 	if edited && (o.Withdrawn || cells[ownValue].Text == "") {
 		return false, false, errors.New("value: it has been made blank since it was exported: fill it in, or remove the row")
 	}
-	if n, err := record.ParseNumber(cmp.Or(cells[ownNumber].Number, cells[ownNumber].Text)); !edited && check != "" && err == nil && o.Value.Kind == record.Number && !sameDigits(n, o.Value) {
+	if edited && len(utf16.Encode([]rune(o.Value.Text))) == longestCell {
+		return false, false, errors.New("value: a spreadsheet has cut it short: remove the row")
+	}
+	if n, err := record.ParseNumber(cmp.Or(cells[ownNumber].Number, cells[ownNumber].Text)); !edited && check != "" && err == nil && o.Value.Kind == record.Number && !isRounded(n, o.Value) {
 		o.Value, edited = n, true
 	}
 	return edited, !edited && check == "", nil
 }
 
-// sameDigits reports whether two numbers agree in the 15 digits that a spreadsheet keeps.
-func sameDigits(a, b record.Value) bool {
-	x, _ := strconv.ParseFloat(a.String(), 64)
-	y, _ := strconv.ParseFloat(b.String(), 64)
-	return fmt.Sprintf("%.14e", x) == fmt.Sprintf("%.14e", y)
+// longestCell is the most UTF-16 units that a workbook's cell holds.
+const longestCell = 32767
+
+// isRounded reports whether a spreadsheet may have saved n for a value. Of a long number it may keep only five digits.
+func isRounded(n, value record.Value) bool {
+	x, _ := strconv.ParseFloat(n.String(), 64)
+	y, _ := strconv.ParseFloat(value.String(), 64)
+	return x == y || len(value.String()) > export.LongestNumber && math.Abs(x-y) <= 1e-4*math.Abs(y)
 }
 
 // reference names the row's observation or, if that is itself a repeat, the original.

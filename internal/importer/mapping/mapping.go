@@ -204,6 +204,11 @@ func (m *Mapping) ColumnOf(name string) string {
 	return m.Shape[m.attributes[slices.IndexFunc(m.attributes, func(a attribute) bool { return a.name == name })].column].Name
 }
 
+// Lacks reports whether the column that gives an attribute is among the absent ones.
+func (m *Mapping) Lacks(absent []int, name string) bool {
+	return slices.ContainsFunc(m.attributes, func(a attribute) bool { return a.name == name && slices.Contains(absent, a.column) })
+}
+
 // Gone returns what an attribute becomes when its thing leaves a snapshot.
 func (m *Mapping) Gone(name string) record.Value {
 	if i := slices.IndexFunc(m.attributes, func(a attribute) bool { return a.name == name }); i >= 0 {

@@ -1,0 +1,165 @@
+package importer_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+	"testing"
+
+	"entente/client"
+	"entente/internal/export"
+	"entente/internal/importer"
+	"entente/internal/testkit/knownissue"
+)
+
+// A sheet is an export's rows by thing, and then by column.
+type sheet map[string]map[string]string
+
+func (f feed) export() sheet {
+	f.Helper()
+	page, err := f.here.Facts(f.Context(), client.Param("kind", "shelter"))
+	if err != nil {
+		f.Fatal(err)
+	}
+	var out bytes.Buffer
+	w := export.NewCSV(&out, page.Freshness)
+	err = errors.Join(w.Write(page.Facts), w.Close())
+	rows, failure := csv.NewReader(&out).ReadAll()
+	if err := errors.Join(err, failure); err != nil {
+		f.Fatal(err)
+	}
+	s := sheet{}
+	for _, cells := range rows[1:] {
+		row := map[string]string{}
+		for i, name := range export.Columns() {
+			row[name] = cells[i]
+		}
+		if id, ours := strings.CutPrefix(row["thing"], f.thing("")); ours {
+			s[id] = row
+		}
+	}
+	return s
+}
+
+func (f feed) openSheet(s sheet) *importer.File {
+	f.Helper()
+	rows := [][]string{export.Columns()}
+	for _, row := range s {
+		var cells []string
+		for _, name := range rows[0] {
+			cells = append(cells, row[name])
+		}
+		rows = append(rows, cells)
+	}
+	var text strings.Builder
+	_ = csv.NewWriter(&text).WriteAll(rows) // a Builder never fails
+	file, err := importer.Open(f.Context(), write(f, "sheet.csv", text.String()), importer.Options{AsOf: importer.Now})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(file.Close)
+	return file
+}
+
+// loadSheet loads a sheet as the day shift, as of now.
+func (f feed) loadSheet(s sheet) *importer.File {
+	f.Helper()
+	file := f.openSheet(s)
+	if _, err := file.Send(f.Context(), f.day); err != nil || file.Problems.Count() > 0 {
+		f.Fatal(err, file.Problems.First)
+	}
+	return file
+}
+
+func (s sheet) with(id, value string) sheet {
+	edited := maps.Clone(s)
+	edited[id] = maps.Clone(s[id])
+	edited[id]["value"] = value
+	return edited
+}
+
+func TestEditsOfExports(t *testing.T) {
+	r := newRoom(t)
+	for name, story := range map[string]func(feed){
+		"put back": func(f feed) {
+			f.saw(f.junior, "closed", 1)
+			s := f.export()
+			f.loadSheet(s.with("A", "open"))
+			f.shows("A,open,-")
+			f.loadSheet(s)
+			f.shows("A,closed,-")
+		},
+		"put back to an all-clear": func(f feed) {
+			f.saw(f.junior, "open", 1)
+			s := f.export()
+			f.loadSheet(s.with("A", "closed"))
+			if _, err := f.openSheet(s).Send(f.Context(), f.day); !errors.Is(err, importer.ErrUnordered) {
+				f.Errorf("it gave %v", err)
+			}
+			f.shows("A,closed,-")
+		},
+		"from a summary": func(f feed) {
+			f.saw(f.junior, "closed", 1)
+			s := f.export()
+			s["A"]["boot"], s["A"]["seq"] = "", "0"
+			if file := f.loadSheet(s); file.Unnamed != 1 || f.count(f.here, "A") != 1 {
+				f.Errorf("%d rows were passed over", file.Unnamed)
+			}
+		},
+		"rounded by a spreadsheet": func(f feed) {
+			f.report(f.junior, "gauge", false,
+				client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "depth", Value: client.Number(12300000190734863, -15)},
+				client.Observation{Seq: 1, Thing: f.thing("B"), Attribute: "name", Value: client.Text(" hall")})
+			s := f.export()
+			for _, row := range s {
+				for name, cell := range row {
+					if n, err := strconv.ParseFloat(cell, 64); err == nil && len(cell) > export.LongestNumber {
+						cell = fmt.Sprintf("%.9g", n)
+					}
+					row[name] = strings.TrimSpace(cell)
+				}
+			}
+			if file := f.loadSheet(s); file.Edited > 0 {
+				f.Errorf("%d untouched rows were taken for edits", file.Edited)
+			}
+		},
+		"added": func(f feed) {
+			f.loadSheet(sheet{
+				"A": {"thing": f.thing("A"), "attribute": "status", "value": "closed", "longitude": "10.2", "latitude": "60.2"},
+				"B": {"thing": f.thing("B"), "attribute": "status", "value": "closed", "home_only": "true"},
+			})
+			if s := f.export(); s["A"]["longitude"] != "10.2" || s["A"]["home_only"] == "true" || s["B"]["home_only"] != "true" {
+				f.Errorf("they were saved as %v", s)
+			}
+		},
+		"added twice": func(f feed) {
+			row := map[string]string{"thing": f.thing("A"), "attribute": "status"}
+			if file := f.openSheet(sheet{"1": row, "2": row}.with("1", "open").with("2", "closed")); file.Problems.Count() != 2 {
+				f.Errorf("two rows that disagree gave %v", file.Problems.First)
+			}
+		},
+		"after a round of edits": func(f feed) {
+			f.saw(f.junior, "open", 1)
+			f.loadSheet(f.export())
+			file := f.loadSheet(f.export().with("A", "closed"))
+			knownissue.Shows(f.T, "loaded-export-marks-facts-home-only", file.AtHome == 1, "nobody reported anything as home-only, and %d edits stay at home", file.AtHome)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { story(r.feed(t, "self")) })
+	}
+	t.Run("again", func(t *testing.T) {
+		f := r.feed(t, "self")
+		for seq := range uint64(2) {
+			f.report(f.night, "radio", false, client.Observation{Seq: seq + 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("open")})
+			f.Do("advance", "1h")
+			f.shows("A,open,-")
+			f.loadSheet(f.export().with("A", "closed"))
+			f.Do("advance", "1h")
+			f.shows("A,closed,-")
+		}
+	})
+}

@@ -1,0 +1,28 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
+	"entente/internal/timeline"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+// Monday's all-clear is typed in an hour after Tuesday's closure, with no age.
+func TestAnOldBulletinThatIsTypedInLate(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{})})
+	desk := record.Intern("norvale", "desk", "a", "test", treaty.ExampleLevel("norvale", 3))
+	told := func(hour int32, name, status string) record.Record {
+		at := hour * 60 * ticksPerMinute
+		return record.Record{Thing: "road/1", Attribute: "status", Teller: desk, Seq: uint64(hour), Value: record.TextValue(status), ObservedAt: record.NoReading,
+			Stamp: record.Stamp{Era: 1, Earliest: at, Latest: at + 40}, Extra: &record.Extra{Bulletin: "urn:bulletin:county:" + name}}
+	}
+	old := told(2, "monday", "open")
+	if v := decide(new(verdict.Judge), policy, []record.Record{told(1, "roads@20270105T120000Z", "closed"), old}); v.Inputs[0].Role == verdict.RoleReplaced {
+		t.Errorf("it replaced a list's closure: %s", gist(v))
+	}
+	v := decide(new(verdict.Judge), policy, []record.Record{told(1, "tuesday", "closed"), old})
+	knownissue.Shows(t, "unnumbered-bulletin-typed-late", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+}

@@ -1,0 +1,72 @@
+# The newest list wins
+
+## The problem
+
+A model acting as tester found over thirty ways in which `entente import` left "open" or "has room" against the newest list. Its
+random runs of lists ended in a false all-clear 19 times in 296. Earlier fixes had been made one at a time, and had given the importer
+a verdict rule of its own. There were three causes:
+
+- The importer compared with one recalled word, while the verdict counted several.
+- One time was both a row's age and its list's place in line.
+- A list that changed nothing left nothing in the record.
+
+## Options
+
+Only the last was built. The others were weighed on paper, against the tester's cases.
+
+| Option | Why not |
+| --- | --- |
+| Keep the rule, and send every hazard and every "gone" again in each list | A report for each closed thing at each poll, and still no withdrawal between shifts or ranks. |
+| An edition fact for each feed, which the verdict reads | A verdict reads one fact, so editions would have to be in the policy. Each poll would change its version. The fact would also be in every export. |
+| Own lists as bulletins | One step would order both kinds, but nothing could end a colleague's stored first-hand report, and bulletins are never pruned. |
+| The list's time in the seq | It needs 19 digits, which spreadsheets round, and half of the row's hash. |
+| **The verdict orders a feed by its own numbering, and the importer orders lists** | Chosen. |
+
+## What was built
+
+- **In the verdict** a feed is a witness. An own feed's reports are ordered by a revision that all shifts share, and an outside feed's by an edition
+  with the feed's name in it, which two networks can give without meeting. Stamps order neither, so a row keeps its true age.
+- **The store** runs the verdict on each of the feed's facts and returns the claims that stand, at home and without home-only claims.
+- **Each report cites its list.** A snapshot's last report says that it is whole. A list that changes nothing withdraws a repeat that was never made:
+  that has no weight, makes no entry and no new fact, and the next one supersedes it.
+- **Where order is unknown,** the treaty's order of caution decides what is sent, and the import fails if it held anything back.
+- **Each import looks again after it has saved,** so of two that overlap, one sees the other.
+
+A new boot tells listings from what earlier releases imported, whose revisions were counted for each source and cannot be compared.
+
+## Results
+
+All the tester's cases of these causes pass, but for the cut that is described below. 70 random runs that began on commit 46fe55e, and ended after an upgrade of stores and importer, gave the newest list exactly.
+
+An unchanged outside snapshot of 20,000 rows and 40,000 facts, with a later time, into three stores. Four loads each, on 32 cores with a load average of about 160, so the wall times say little:
+
+| | Wall | Importer's CPU | All nodes' CPU | Observations added |
+| --- | --- | --- | --- | --- |
+| Commit 46fe55e | 0.8 to 1.6 s | 0.4 to 0.6 s | 0.3 to 0.5 s | 0 |
+| Now | 1.6 to 2.5 s | 1.3 to 1.6 s | 1.5 to 2.9 s | 1 |
+
+That is about 5% of one core for a poll each minute. It compares twice, judges each fact, and reads JSON where it read rows. The first load took 4.4 s against 2.2 s.
+A million rows were not measured again.
+
+Other costs: the verdict rule's version; a report by hand no longer replaces its author's list; a lower class that changes a row takes the place of a higher one's claim, at its own weight;
+and in a feed with `missing = "unchanged"`, an older file opens nothing even where no newer one named the thing.
+
+## What is still wrong
+
+**An older list that a newer one never saw.** During a cut, one side loads Wednesday's list, which confirms a closure, and the other Tuesday's, which opens it. After the merge
+Tuesday's claim is the newest on that fact. The next load on either side mends it, even of Wednesday's file again. An import that dies just as its delayed batch lands leaves the same.
+
+No import runs at the merge, and no verdict on one fact can know of a list that said nothing there. These were thought through, and not built:
+
+| Option | Why not yet |
+| --- | --- |
+| While a partner is out of reach, restate each warning in each list | It breaks "an unchanged list adds no report", and misses a thing that only the older list names. |
+| Put in the policy, for each feed, the editions that a newer whole list did not see | It would change only after such a cut, but every node must derive it alike, under summaries too, and judge again in mid-merge. |
+| Have a store end those claims after a merge | It would speak in a loader's name, or need a source of its own. |
+
+The second looks right. The trace would have to say which of the partner's editions its list had seen.
+
+## Wrong guesses
+
+- The model was to be tried on the design first. It drives real programs, so it could only be run once the design was built. The paper cases stood in for it.
+- Two listings of one revision first both stood. A property test showed that a device's clock then decided a weight, through step 1. An outnumbered listing is now replaced.
