@@ -157,6 +157,16 @@ var stories = map[string]func(f feed){
 		}
 		f.shows("A,closed,0", "B,open,9", "C,closed,-")
 	},
+	"a slow import of now that another overtakes opens nothing": func(f feed) {
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		land := f.slowly(importer.Now, "A,open,40", "B,open,9", "C,open,70")
+		time.Sleep(time.Second) // so that the network's clock tells the two apart
+		f.load(f.night, importer.Now, "A,closed,0", "B,open,9")
+		if err := land(); !errors.Is(err, importer.ErrOvertaken) {
+			f.Errorf("the slow import gave %v", err)
+		}
+		f.shows("A,closed,0", "B,open,9", "C,closed,-")
+	},
 	"a slow import ends what an older list said meanwhile": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
 		land := f.slowly(wednesday, "A,closed,0", "B,open,8")

@@ -8,6 +8,6 @@
 
 **Fix.** It judges the same claims as the picture, summaries included.
 
-**Test.** No test of the project's own has a summary under an import. The tester's script passes.
+**Test.** `TestAFeedIsRecalledBesideASummary` in `internal/storage/picture`.
 
 **Cost.** Not measured by itself. See [the newest list wins](../newest-list-wins.md).
