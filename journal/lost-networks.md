@@ -36,8 +36,8 @@ saved, and one wiped disk then explains it.
 
 "Every peer" was at first only the replicas of the map in force, which [raised a false alarm](bugs/one-old-disk-taken-for-all.md).
 
-That compares the wall-clock halves of lives, which elsewhere decide nothing. Here they choose only among three alarms. A life that began after the sealer's
-present one cannot have been rolled away, so it is a copy's.
+That compares the wall-clock halves of lives, which elsewhere decide nothing. They also told a copy from a rollback, until
+[a slow clock hid a loss](bugs/rollback-with-a-slow-clock-declares-no-loss.md).
 
 ## Copies
 

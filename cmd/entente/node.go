@@ -11,6 +11,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/placement"
+	"entente/internal/platform/alarm"
 	"entente/internal/record"
 	"entente/internal/store"
 	"entente/internal/terminal"
@@ -46,13 +47,22 @@ Examples:
 
 // remap signs and publishes the next map, and says what it moves.
 func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Network) (found.Change, error)) error {
-	var down []string
+	var alarms []alarm.Alarm
 	if !g.Offline {
 		if err := g.read(ctx, func(s *found.Session) (err error) {
-			down, err = s.Silent(ctx)
+			alarms, err = s.Alarms(ctx)
 			return err
 		}); err != nil {
 			return err
+		}
+	}
+	var down []string
+	for _, a := range alarms {
+		switch a.Kind {
+		case alarm.NodeSilent.Name:
+			down = append(down, a.Node)
+		case store.AlarmNoMajority.Name:
+			return fmt.Errorf("nothing was changed, as the move could never finish: %s", a.Message)
 		}
 	}
 	act := func(n *found.Network) (string, error) {

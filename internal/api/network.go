@@ -43,6 +43,9 @@ func (s *Server) ready(ctx context.Context, _ *struct{}) (Health, error) {
 	if !s.Store.Ready() {
 		return Health{}, problem(http.StatusServiceUnavailable, "this store is catching up")
 	}
+	if !s.Store.HasAnyMajority() {
+		return Health{}, problem(http.StatusServiceUnavailable, "none of this store's partitions has a majority")
+	}
 	// Telling the time takes a majority. So to a client's probe, a store that is cut
 	// off from its peers is as silent as a paused one, and is passed over as soon.
 	_, err := s.Keeper.Now(ctx)

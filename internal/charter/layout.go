@@ -182,6 +182,12 @@ func (s *State) LatestMap() *placement.Map {
 	return s.signed[len(s.signed)-1]
 }
 
+// MapDocuments returns the documents from which it follows where home's nodes are.
+func (s *State) MapDocuments() []Document {
+	kinds := []string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindAddresses}
+	return s.documents(func(h Held) bool { return h.Anchor == s.home && slices.Contains(kinds, h.Kind) })
+}
+
 // EverHeld returns the stores to which any home map has given a partition, by name.
 func (s *State) EverHeld(p record.Partition) (names []string) {
 	for _, m := range s.signed {

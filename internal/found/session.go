@@ -154,18 +154,16 @@ func (s *Session) call(try func(*client.Client) error) error {
 	return fmt.Errorf("the stores do not know this root key; either the folder is older than a rotation, or they have lost their disks and need nodes/NAME/documents from it: %w", err)
 }
 
-// Silent returns the nodes in use that the running network cannot reach. Call Fetch first.
-func (s *Session) Silent(ctx context.Context) (nodes []string, err error) {
+// Alarms returns those of the running network. Call Fetch first.
+func (s *Session) Alarms(ctx context.Context) (raised []alarm.Alarm, err error) {
 	err = s.call(func(api *client.Client) error {
 		all, err := api.Alarms(ctx)
-		for i := 0; err == nil && i < len(all.Alarms); i++ {
-			if a := all.Alarms[i]; a.Kind == alarm.NodeSilent.Name {
-				nodes = append(nodes, a.Node)
-			}
+		if err == nil {
+			raised = all.Alarms
 		}
 		return err
 	})
-	return nodes, err
+	return raised, err
 }
 
 // Commit saves the folder. After Fetch, it then sees that a majority of the stores have all that the folder has decided.

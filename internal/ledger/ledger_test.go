@@ -342,6 +342,18 @@ func TestTwoHistoriesOfOneLog(t *testing.T) {
 	}
 }
 
+func TestAMarkCoversPacksToo(t *testing.T) {
+	origin, f := newFixture(t, "norvale", 1), newFixture(t, "tessaly", 2)
+	origin.must(origin.Append(newWorld(1).batch(5)))
+	image := f.disk.Copy()
+	f.pull(rand.New(rand.NewPCG(1, 1)), origin)
+	late := f.Mark()
+	f.disk.Restore(image)
+	if f.reopen(); f.Reached(late) {
+		t.Error("a disk that lacks imported blocks has reached the mark that acknowledged them")
+	}
+}
+
 func TestALaterFormatIsRefused(t *testing.T) {
 	disk := memdisk.New(1, 0).Mount()
 	if err := host.WriteFile(disk, StateFile, []byte{4, 0xd5, 0x6f, 0x2b, 0x94}); err != nil {

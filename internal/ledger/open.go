@@ -92,7 +92,7 @@ func Open(c Config) (*Ledger, Found, error) {
 func (l *Ledger) beginLife(lives []Mark) {
 	const remembered = 1024
 	if n := len(lives); n > 0 {
-		lives[n-1].End = l.wal.End()
+		lives[n-1].End = l.end()
 	}
 	l.lives = append(lives[max(len(lives)-remembered, 0):], Mark{Life: l.Life})
 }

@@ -28,7 +28,7 @@ type state struct {
 	Notes      []byte
 }
 
-// A Mark says how far one life of a store had got with its write-ahead shelf.
+// A Mark says how far one life of a store had got with its two shelves.
 // Peers remember the marks on its acknowledgements.
 type Mark struct {
 	_    struct{} `cbor:",toarray"`
@@ -124,12 +124,15 @@ func retire(before, now []uint32) []uint32 {
 func (l *Ledger) Mark() Mark {
 	switch {
 	case l.lifeSaved.Load():
-		return Mark{Life: l.Life, End: l.wal.End()}
+		return Mark{Life: l.Life, End: l.end()}
 	case len(l.lives) > 1:
 		return l.lives[len(l.lives)-2]
 	}
 	return Mark{}
 }
+
+// end rises with each synced write to either shelf. A restore or a hand-over is acknowledged with only packs written.
+func (l *Ledger) end() uint64 { return l.wal.End() + l.packs.End() }
 
 // Reached reports whether this disk has everything that was written up to a
 // mark. If not, it is an older copy, or another disk altogether.

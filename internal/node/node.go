@@ -42,6 +42,7 @@ type Config struct {
 	Cores   int // a store's share of the machine; 0 for all of it
 	Budget  *budget.Budget
 	Disk    host.Disk
+	Folder  host.Disk // its own, for MapsFile; may be nil
 	Console console.Config
 	DataDir string            // where Disk is, if on a file system
 	Outside http.RoundTripper // to the receivers of webhooks; nil sends none

@@ -78,7 +78,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 			return err
 		}
 		defer lock.Close()
-		c.DataDir, c.Outside = dir, http.DefaultTransport
+		c.DataDir, c.Folder, c.Outside = dir, host.Dir(folder), http.DefaultTransport
 		if c.Disk = host.Dir(dir); hooks.WrapDisk != nil {
 			c.Disk = hooks.WrapDisk(c.Disk)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"entente/internal/api"
@@ -26,6 +27,7 @@ import (
 
 var (
 	alarmRivalTreaties = alarm.Declare("rival_treaties", alarm.Ticket)
+	alarmFolderRefuses = alarm.Declare("folder_refuses", alarm.Ticket)
 	alarmMemoryShort   = alarm.Declare("memory_short", alarm.Page)
 )
 
@@ -43,7 +45,7 @@ func (n *Node) openStore(c Config) (err error) {
 	disk := host.Watch(c.Disk)
 	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = board.Open(board.Config{
-		Identity: c.Identity, Documents: c.Documents, Disk: disk,
+		Identity: c.Identity, Documents: slices.Concat(c.Documents, c.notedMaps()), Disk: disk,
 		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log, Alarms: n.Alarms,
 	}); err != nil {
 		return err
@@ -90,6 +92,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.follow(func() {
 		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))
 	})
+	n.noteMaps(c)
 	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run)
 	n.tasks = append(n.tasks, n.Store.Run)
 	return nil

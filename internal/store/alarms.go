@@ -13,10 +13,12 @@ var (
 	alarmDiskDamaged  = alarm.Declare("disk_damaged", alarm.Ticket)
 	alarmDiskRefuses  = alarm.Declare("disk_refuses", alarm.Page)
 	alarmPartnerFault = alarm.Declare("partner_fault", alarm.Ticket)
-	alarmNoMajority   = alarm.Declare("no_majority", alarm.Page)
 	alarmMoved        = alarm.Declare("store_moved", alarm.Ticket)
 	alarmFork         = alarm.Declare("fork", alarm.Page)
 )
+
+// AlarmNoMajority is raised while some partition takes no writes, for want of stores.
+var AlarmNoMajority = alarm.Declare("no_majority", alarm.Page)
 
 func (s *Store) noteDamage(what any) {
 	s.Alarms.Note(alarmDiskDamaged, "disk", "%v. %s is refilling from its peers. Check its disk.", what, s.name)
@@ -39,13 +41,43 @@ func (s *Store) peersDown(l layout) []string {
 // HasMajority reports whether, as far as this store knows, every partition has one.
 func (s *Store) HasMajority() bool { return len(s.majorityAlarms()) == 0 }
 
-func (s *Store) majorityAlarms() map[string]string {
+// HasAnyMajority reports whether, as far as this store knows, some partition that it holds has one.
+func (s *Store) HasAnyMajority() bool {
 	l := s.layout()
-	down := s.peersDown(l)
-	if len(down) == 0 || l.now.WithoutMajority(down) == 0 {
+	stuck, _ := s.withoutMajority(l)
+	set := setOf(stuck)
+	return len(stuck) == 0 || slices.ContainsFunc(allPartitions(), func(p record.Partition) bool { return l.holds(s.name, p) && !set[p] })
+}
+
+// withoutMajority returns the partitions that have none while some peers are down.
+func (s *Store) withoutMajority(l layout) (stuck []record.Partition, down []string) {
+	if down = s.peersDown(l); len(down) == 0 {
+		return nil, nil
+	}
+	return partitionsWhere(func(p record.Partition) bool {
+		replicas := l.now.Replicas(p)
+		return len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
+			return slices.Contains(down, name) || !s.peer(name).counts(p)
+		})) < majority(replicas)
+	}), down
+}
+
+func (s *Store) majorityAlarms() map[string]string {
+	stuck, down := s.withoutMajority(s.layout())
+	if len(stuck) == 0 {
 		return nil
 	}
-	return map[string]string{s.home: fmt.Sprintf("%s cannot reach %.200s, so %d partitions have no majority, and take no writes. "+
+	return map[string]string{s.home: fmt.Sprintf("%s cannot reach %.200s, so %d partitions have no majority, and take no writes. A store that is refilling counts toward none. "+
 		"Bring those stores back, on other machines and empty disks if need be; do not replace them.",
-		s.name, strings.Join(down, ", "), l.now.WithoutMajority(down))}
+		s.name, strings.Join(down, ", "), len(stuck))}
+}
+
+// counts reports whether the peer is believed to count toward a partition's majority, if it is up.
+func (p *peer) counts(part record.Partition) bool {
+	if p.self() {
+		return len(p.store.standing.uncounted([]record.Partition{part})) == 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.uncounted[part]
 }

@@ -32,6 +32,8 @@ type hearsay struct {
 	at time.Time
 }
 
+const hearsayLasts = 30 * time.Second
+
 // linkSpread is the most by which the stores' news of a link's coming or going is apart.
 const linkSpread = 3 * time.Second
 
@@ -72,8 +74,7 @@ func (s *Store) hearImports(peer string, reports map[string]importReport) {
 func (im *importer) heard() map[string]importReport {
 	reports := map[string]importReport{}
 	im.peers.Range(func(name, v any) bool {
-		const stale = 30 * time.Second
-		if h := v.(hearsay); h.at.Sub(im.flipped) > linkSpread && time.Since(h.at) < stale && !im.store.peer(name.(string)).dead() {
+		if h := v.(hearsay); h.at.Sub(im.flipped) > linkSpread && time.Since(h.at) < hearsayLasts && !im.store.peer(name.(string)).dead() {
 			reports[name.(string)] = h.importReport
 		}
 		return true
@@ -91,7 +92,40 @@ func (im *importer) fitness() map[string]fitness {
 	for name, report := range im.heard() {
 		all[name] = report.Fitness
 	}
+	im.store.peers.Range(func(_, v any) bool {
+		if p := v.(*peer); p.restless() {
+			all[p.name] = max(all[p.name], aside)
+		}
+		return true
+	})
 	return all
+}
+
+// linked reports whether a store reaches a gateway that has a link to a partner. With no word from it, it is taken to be as this one.
+func (s *Store) linked(store, partner string) bool {
+	if im, ok := s.importers.Load(partner); ok {
+		if h, ok := im.(*importer).peers.Load(store); ok && time.Since(h.(hearsay).at) < hearsayLasts {
+			return h.(hearsay).Fitness != unlinked
+		}
+	}
+	return len(s.Routes.Gateways(partner)) > 0
+}
+
+// envoy returns the store that asks other networks about an origin: the first live one of those with the best link.
+func (s *Store) envoy(origin string) (best string) {
+	partners, bestRank := s.Board.State().Partners(), 0
+	for _, node := range s.layout().now.Stores {
+		rank := 1
+		if origin == s.home || s.linked(node.Name, origin) {
+			rank = 3
+		} else if slices.ContainsFunc(partners, func(partner string) bool { return s.linked(node.Name, partner) }) {
+			rank = 2
+		}
+		if p := s.peer(node.Name); rank > bestRank && !p.down() && !p.dead() {
+			best, bestRank = node.Name, rank
+		}
+	}
+	return best
 }
 
 // linkedPeer returns a peer that has a link to the partner while this store has none, if there is one.

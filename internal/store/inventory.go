@@ -89,15 +89,11 @@ func (s *Store) freshInventory(ctx context.Context, of inventory.Subject, path [
 	return s.knownInventory(of)
 }
 
-// inquiries says whom to ask: the first live store, and from there the origin, or
+// inquiries says whom to ask: home's envoy, and from there the origin, or
 // failing a link every other network, since any one of them may be holding back.
 func (s *Store) inquiries(of inventory.Subject, path []string) (all []inquiry) {
-	for _, node := range s.layout().now.Stores {
-		if p := s.peer(node.Name); p.self() {
-			break
-		} else if !p.down() && !p.dead() {
-			return []inquiry{{of, s.home, p.name}}
-		}
+	if envoy := s.envoy(of.Network); envoy != "" && envoy != s.name {
+		return []inquiry{{of, s.home, envoy}}
 	}
 	if of.Network == s.home || len(s.Routes.Gateways(of.Network)) > 0 {
 		return []inquiry{{subject: of, network: of.Network}}

@@ -2,13 +2,18 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"entente/client"
+	"entente/internal/archive"
+	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/found"
+	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
@@ -226,6 +231,71 @@ func TestAnEmptiedNetworkOfOneStoreWaitsForItsOperator(t *testing.T) {
 				a.populate(2)
 				w.await(time.Minute, func() error { return errors.Join(a.holds(counts{a.name: 52})(), b.holds(counts{a.name: 52})()) })
 				w.await(time.Minute, b.imported(a, a.now()))
+			})
+		})
+	}
+}
+
+// The lost run's wall clock was ahead of that of the stores which have been put back.
+func TestARollbackIsDeclaredWhateverTheWallClocksSay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		time.Sleep(5 * time.Second)
+		w.cut(a, b, memnet.Reset)
+		lost := block.Set{
+			Span:    frontier.Span{Log: frontier.Log{Origin: a.name, Life: frontier.NewLife(time.Now().Add(time.Hour), 1), Partition: record.PartitionOf(thing)}, Range: frontier.Range{To: 1}},
+			Records: []record.Record{a.report("crew", 2, thing, "closed")},
+		}
+		sealed := lost.Pack()
+		sealed.Seal = lost.Sign(a.identity())
+		b.carryIn(rewrite(b, a.carryOut(b, true), func(all []archive.Entry) []archive.Entry {
+			return slices.Insert(all, 1, archive.Entry{Block: &sealed})
+		}))
+		a.rollBack(a.snapshot())
+		w.cut(a, b, memnet.Whole)
+		a.refusesAsLost("has been rolled back")
+	})
+}
+
+func (w *world) rollBackFiveWithOneAway(reports int) *network {
+	a, b := w.found("norvale", 5), w.found("tessaly", 3)
+	w.must(a.operator.Change(found.Change{Copies: 5}))
+	w.link(a, b)
+	w.boot()
+	a.settle(2)
+	images := a.snapshot()
+	a.populate(reports)
+	w.await(time.Minute, b.holds(counts{a.name: int64(reports)}))
+	a.halt()
+	a.stores = a.stores[:4]
+	a.rollBack(images)
+	return a
+}
+
+func TestARollbackOfFiveIsDeclaredWithOneAway(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.rollBackFiveWithOneAway(300)
+		w.await(time.Minute, n.alarmed("has been rolled back"))
+		if s, err := n.api().Status(w.Context()); err == nil {
+			w.Errorf("four old disks answer with %v", s.Observations)
+		}
+	})
+}
+
+func TestACarriedImportPointOutlivesAnyOneDisk(t *testing.T) {
+	for lost := range 3 {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b := w.found("norvale", 3), w.found("tessaly", 3)
+				w.boot()
+				b.populate(20)
+				before := b.now()
+				time.Sleep(time.Second)
+				a.carryIn(b.carryOut(a, false))
+				images := a.snapshot()
+				images[lost] = nil
+				a.rollBack(images)
+				w.await(10*time.Second, a.imported(b, before))
 			})
 		})
 	}

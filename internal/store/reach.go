@@ -74,6 +74,11 @@ func (s *Store) throughout(r *reach, turns int, parts []record.Partition) bool {
 	after, turnsAfter := s.pictures(parts, s.summaries.Look)
 	for origin, now := range after {
 		after[origin] = s.line(origin).Throughout(r.picture(origin), now)
+		// Across a change of era, that can be short of the import point, which is never shown ahead of it.
+		if all, at := after[origin].All, r.Imports[origin]; all != (point{}) && all.Era == at.Era && all.MS < at.MS {
+			at.MS = all.MS
+			r.Imports[origin] = at
+		}
 	}
 	r.Pictures = after
 	return turns == turnsAfter

@@ -126,3 +126,40 @@ func TestAHungDiskHoldsUpNoMap(t *testing.T) {
 		n.isWhole(400)
 	})
 }
+
+func TestEmptiedStoresDoNotMeetUnderAMapThatIsPast(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		for _, m := range n.stores {
+			m.folder = memdisk.New(4, time.Millisecond)
+		}
+		w.boot()
+		founders, copied := n.stores, n.operator.State.Documents()
+		reports := []client.Record{n.report("crew", 2, "bridge/1", "closed")}
+		for _, m := range n.add(3, founders[0].name, founders[1].name, founders[2].name) {
+			n.install(m)
+		}
+		n.settle(2)
+		n.halt()
+		for _, m := range founders {
+			m.disk.Restore(nil)
+			n.launch(m, copied)
+		}
+		time.Sleep(time.Minute)
+		if founders[0].Store.Save(w.Context(), reports) == nil || len(founders[0].Board.State().Losses()) > 0 {
+			w.Error("stores that had been replaced saved a report, or declared a loss")
+		}
+	})
+}
+
+func TestAnEmptiedStoreBesideADeadOneIsNoMajority(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.stores[2].stop()
+		n.restart(n.stores[1], emptied)
+		if s := n.stores[0].Store; s.HasMajority() || s.HasAnyMajority() {
+			w.Error("the last whole store thinks that it has a majority")
+		}
+	})
+}

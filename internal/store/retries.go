@@ -141,24 +141,13 @@ func (s *Store) savedBefore(l layout, records []record.Record, parts []record.Pa
 		case <-patience.Done():
 		}
 	}
-	short := setOf(s.unconfirmed(l, frontier.Union(copies)))
+	// An old receipt would not do: that disk may have been lost since, or the partition have moved.
+	unconfirmed, _ := s.unconfirmed(s.ctx, l, frontier.Union(copies), (*peer).suspect, false)
+	short := setOf(unconfirmed)
 	for i, p := range parts {
 		saved[i] = saved[i] && !short[p]
 	}
 	return saved
-}
-
-// unconfirmed returns the partitions in which no majority gives a receipt for some spans. An old receipt
-// would not do: that disk may have been lost since, or the partition have moved.
-func (s *Store) unconfirmed(l layout, spans []frontier.Span) (short []record.Partition) {
-	short, _ = s.quorum(l, spans, nil, func(ctx context.Context, to *peer, share []int) (receipt, error) {
-		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
-			return ask(ctx, to, (*peer).suspect, callHolds, s.serveHolds, holdsRequest{Map: l.id(), Spans: pick(spans, share)})
-		})
-		reply.Receipt.Uncounted = append(reply.Receipt.Uncounted, partitionsOf(reply.Lacking)...)
-		return reply.Receipt, err
-	})
-	return short
 }
 
 // Stamps returns the stamp of a held copy of each of some home records that has one, by id.

@@ -6,11 +6,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/frontier"
 	"entente/internal/platform/alarm"
+	"entente/internal/record"
 	"entente/internal/route"
 	"entente/internal/rpc"
 )
@@ -30,8 +32,6 @@ func (s *Store) checkReturned(partner string, b *block.Block) error {
 // explainReturn tells the operator why a partner has handed back a block, if no store has it.
 // The store that sealed it once held it. Unless that store's disk is known to have been lost
 // since, it is older than it thinks, and so is every store that would have noticed.
-//
-// The wall clocks in lives only choose between the ways to tell the operator.
 func (s *Store) explainReturn(partner string, b *block.Block) error {
 	state, l, life := s.Board.State(), s.layout(), b.Span.Log.Life
 	if slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool {
@@ -49,7 +49,11 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	// A report can cross before it is saved, so one lost disk explains this much.
 	together := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return followed(loss, life) && followed(loss, disk.Disk) })
 	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses+disk.Losses > 0 || mayHaveLost(disk.Disk, life) && !together
-	copied := life.Began().After(reply.Life.Began())
+	copied := s.madeSinceAStart(b, lacking)
+	// Whoever is away, a majority of old disks is a loss.
+	replicas := l.now.Replicas(b.Span.Log.Partition)
+	old := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return !lacking[name].Lately })
+	unsure = unsure && len(old) < majority(replicas)
 	switch {
 	case unsure && (excused || copied || !l.settled()):
 	// One old disk explains it too, as a store that is away may have the block. Storing it
@@ -79,22 +83,51 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	return nil
 }
 
-// caughtOut doubts the disk if a partner has just shown it to be old. It returns standing.caught.
-func (s *Store) caughtOut(shown bool) *incarnation {
+// madeSinceAStart reports whether a block has a record that is provably later than the start of
+// a store that is still running. No rollback can then have taken it away.
+func (s *Store) madeSinceAStart(b *block.Block, replies map[string]holdsReply) bool {
+	const slackMS = 2000 // by which a stamp's latest bound can be past the truth
+	set, _ := b.Open()   // it has been verified
+	line := s.line(s.home)
+	return slices.ContainsFunc(set.Records, func(r record.Record) bool {
+		made := point{Era: r.Stamp.Era, MS: int64(r.Stamp.Latest)*record.Tick.Milliseconds() - slackMS}
+		for _, reply := range replies {
+			if reply.Started != nil && r.Stamp.Latest != record.NoLatest && line.Covers(made, *reply.Started) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// noteStart takes the first reading of the network's time in this life.
+func (s *Store) noteStart() {
+	for pause(s.ctx, 100*time.Millisecond, nil) {
+		if now, err := s.Keeper.Now(s.ctx); err == nil {
+			s.started.Store(&point{Era: now.Era, MS: now.Latest})
+			return
+		}
+	}
+}
+
+// caughtOut doubts the disk if a partner has just shown it to be old. It returns standing.caught,
+// and whether that is recent enough to be of one event with what another store is caught in now.
+func (s *Store) caughtOut(shown bool) (_ *incarnation, lately bool) {
+	const oneEvent = 10 * time.Minute
 	st := &s.standing
 	st.mu.Lock()
 	news := shown && st.caught == nil
 	if before := st.Incarnation; news {
 		st.doubtDisk(s.life)
-		st.caught = &before
+		st.caught, st.caughtAt = &before, time.Now()
 	}
-	caught := st.caught
+	caught, at := st.caught, st.caughtAt
 	st.mu.Unlock()
 	if news {
 		s.noteDamage("the disk lacks reports that it once sent to a partner")
 		s.saveNotes()
 	}
-	return caught
+	return caught, caught != nil && time.Since(at) < oneEvent
 }
 
 // lookFor asks every store that may have a span, and returns the replies of those that

@@ -51,14 +51,7 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	short, why := s.quorum(l, spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
-		req := holdsRequest{From: s.address(), Map: l.id(), Spans: pick(spans, share), Fetch: insist && !to.self()}
-		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
-			return ask(ctx, to, (*peer).stalled, callHolds, s.serveHolds, req)
-		})
-		reply.Receipt.Uncounted = append(reply.Receipt.Uncounted, partitionsOf(reply.Lacking)...)
-		return reply.Receipt, err
-	})
+	short, why := s.unconfirmed(ctx, l, spans, (*peer).stalled, insist)
 	lacksMajority := setOf(short)
 	for _, p := range partitionsOf(spans) {
 		if f := all[p]; !lacksMajority[p] {
@@ -69,6 +62,18 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 		return fmt.Errorf("%s: %w (%v)", s.name, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
 	}
 	return nil
+}
+
+// unconfirmed returns the partitions in which no majority gives a receipt for some spans now.
+func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span, giveUp func(*peer) bool, fetch bool) ([]record.Partition, error) {
+	return s.quorum(l, spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
+		req := holdsRequest{From: s.address(), Map: l.id(), Spans: pick(spans, share), Fetch: fetch && !to.self()}
+		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
+			return ask(ctx, to, giveUp, callHolds, s.serveHolds, req)
+		})
+		reply.Receipt.Uncounted = append(reply.Receipt.Uncounted, partitionsOf(reply.Lacking)...)
+		return reply.Receipt, err
+	})
 }
 
 // obtain gets spans that a peer is about to show. They are usually on their way from their writer.

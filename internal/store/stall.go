@@ -114,7 +114,7 @@ func (im *importer) examine() {
 	rate, trickles := im.scheduler.Trickle()
 	var worst error
 	shunned := false
-	var watched, untold, stalled int
+	var watched, untold, stalled, unstorable int
 	for p := range im.shares {
 		sh := &im.shares[p]
 		if !sh.led {
@@ -128,6 +128,9 @@ func (im *importer) examine() {
 			stalled, worst = stalled+1, cmp.Or(worst, why)
 		}
 		if sh.from == "" {
+			if still >= stallAfter {
+				unstorable++ // its peers may reach each other, and it may be the one that cannot call
+			}
 			continue
 		}
 		if watched++; im.linkTime-sh.told >= asideFor {
@@ -148,7 +151,7 @@ func (im *importer) examine() {
 	if stalled > 0 {
 		im.stall = fmt.Sprintf("%s gets no further with %d partitions of %s: %.300q", s.name, stalled, im.partner, worst)
 	}
-	if stalled > 0 && (trickles || untold == watched && watched > 0) {
+	if stalled > 0 && (trickles || unstorable > 0 || untold == watched && watched > 0) {
 		im.aside, im.whyAside = im.linkTime+asideFor, im.stall
 	}
 	if im.stall == "" && watched == 0 && im.linkTime < im.aside {

@@ -71,6 +71,7 @@ type machine struct {
 	*node.Node
 	name    string
 	disk    *memdisk.Disk
+	folder  *memdisk.Disk // if it has one
 	targets []gateway.Target
 	stop    func()
 }
@@ -190,6 +191,9 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 		c.Listener = h.Listen()
 	} else {
 		c.Disk = m.disk.Mount()
+	}
+	if m.folder != nil {
+		c.Folder = m.folder.Mount()
 	}
 	running, err := node.New(c)
 	n.must(err)
