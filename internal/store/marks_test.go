@@ -162,6 +162,10 @@ func TestARollbackIsDeclaredAfterAnEarlierLoss(t *testing.T) {
 		a.loseEveryDisk()
 		for range 2 { // the second follows a rollback
 			a.refusesAsLost("accept-loss")
+			board := a.stores[0].Board
+			again := board.State().OpenLosses()[0]
+			again.Life++ // another store that started in the same second has declared it too
+			w.must(board.Publish(w.Context(), charter.NewLoss(a.identity(), again)))
 			w.must(a.api().AcceptLoss(w.Context()))
 			time.Sleep(5 * time.Second)
 			images, held := a.snapshot(), b.status().Observations[a.name]
