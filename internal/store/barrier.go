@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,16 +93,23 @@ var errCannotKeep = fmt.Errorf("%w: its disk cannot take reports that another re
 
 var errStuck = errors.New("a write has yet to finish")
 
+// patienceKey holds how long a barrier waits for one write, if that is less than usual.
+type patienceKey struct{}
+
 // keepUnlessStuck is keep for a caller that another replica could serve. A disk counts
 // as hung only after longer than a client waits, and a write may be waiting for this read.
-func (s *Store) keepUnlessStuck(l layout, blocks []block.Block) error {
-	const patience = 2 * time.Second
-	_, err := unlessStuck(func() error {
-		if s.ledger.Stuck(patience) && s.othersKeep(l, blocks[0].Span.Log.Partition) {
+func (s *Store) keepUnlessStuck(ctx context.Context, l layout, blocks []block.Block) error {
+	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
+	stuck := func() error {
+		if s.ledger.Stuck(cmp.Or(patience, 2*time.Second)) && s.othersKeep(l, blocks[0].Span.Log.Partition) {
 			return errStuck
 		}
 		return nil
-	}, func() (none struct{}, err error) {
+	}
+	if err := stuck(); err != nil {
+		return err
+	}
+	_, err := unlessStuck(stuck, func() (none struct{}, err error) {
 		if err = s.keep(blocks); err != nil {
 			s.noteRefusal(err)
 		}
@@ -147,7 +155,7 @@ func (s *Store) pull(ctx context.Context, l layout, p *peer, lacking []frontier.
 		return nil
 	}
 	if err := s.fetch(ctx, p.endpoint(), lacking, func(blocks []block.Block) error {
-		if err := s.keepUnlessStuck(l, blocks); err != nil {
+		if err := s.keepUnlessStuck(ctx, l, blocks); err != nil {
 			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)
 		}
 		return nil

@@ -47,7 +47,7 @@ func (im *importer) report() importReport {
 }
 
 func (im *importer) ownFitness() fitness {
-	if im.linkTime < im.aside {
+	if im.linkTime < im.aside || im.unstorable {
 		return aside
 	}
 	return fit

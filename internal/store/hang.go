@@ -40,7 +40,7 @@ func unlessStuck[T any](giveUp func() error, work func() (T, error)) (none T, _ 
 		}()
 		o.value, o.err = work()
 	}()
-	for looks := time.Tick(500 * time.Millisecond); ; {
+	for looks := time.Tick(100 * time.Millisecond); ; {
 		select {
 		case o := <-done:
 			if o.panicked != "" {

@@ -204,6 +204,9 @@ func (s *Store) listQuery() Query[inventory.Scope, listing] {
 	return Query[inventory.Scope, listing]{"inventory", func(_ context.Context, shards []Shard, scope inventory.Scope) (listing, error) {
 		out := listing{Store: s.name}
 		for _, shard := range shards {
+			if !s.ready(s.layout(), shard.Partition) {
+				return out, errNotReady(s.name)
+			}
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
 			out.Partitions, out.Spans = append(out.Partitions, shard.Partition), append(out.Spans, held.Minus(nil)...)
 		}
@@ -256,11 +259,18 @@ func (s *Store) listAtMajorities(ctx context.Context, listings []listing) ([]lis
 		if turn > 0 && (time.Since(start) > patience || !host.Sleep(ctx, 100*time.Millisecond)) {
 			return nil, fmt.Errorf("%w: a majority of the replicas of partition %d did not say what they have imported", rpc.ErrUnavailable, short[0])
 		}
-		more, _, err := s.listQuery().AskAt(ctx, s, func(p record.Partition) string { return silent[p][turn%len(silent[p])] }, short, false, inventory.Whole)
-		if err != nil {
-			return nil, err
+		shares, q := map[string][]record.Partition{}, s.listQuery()
+		for _, p := range short {
+			name := silent[p][turn%len(silent[p])]
+			shares[name] = append(shares[name], p)
 		}
-		listings = append(listings, more...)
+		for name, parts := range shares {
+			// With no barrier, which a full disk could not pass.
+			req := queryRequest[inventory.Scope]{Partitions: parts, Stale: true, Request: inventory.Whole}
+			if reply, err := ask(ctx, s.peer(name), (*peer).stalled, q.method(), q.server(s), req); err == nil {
+				listings = append(listings, reply.Response)
+			}
+		}
 	}
 	listed := inventory.Held{}
 	for i := range listings {

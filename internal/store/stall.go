@@ -33,8 +33,10 @@ type health struct {
 	linkTime time.Duration
 	aside    time.Duration // the link time until which peers should import in this store's place
 	whyAside string
-	letDowns int    // each has the next session begin with another gateway
-	stall    string // where and why the backlog stands still, or empty
+	// unstorable means that it has long reached no majority for a partition that it leads. Its peers may, as when it alone cannot call.
+	unstorable bool
+	letDowns   int    // each has the next session begin with another gateway
+	stall      string // where and why the backlog stands still, or empty
 }
 
 // progress is how one partition is getting on. Its times are link times.
@@ -114,7 +116,8 @@ func (im *importer) examine() {
 	rate, trickles := im.scheduler.Trickle()
 	var worst error
 	shunned := false
-	var watched, untold, stalled, unstorable int
+	var watched, untold, stalled int
+	im.unstorable = false
 	for p := range im.shares {
 		sh := &im.shares[p]
 		if !sh.led {
@@ -128,9 +131,7 @@ func (im *importer) examine() {
 			stalled, worst = stalled+1, cmp.Or(worst, why)
 		}
 		if sh.from == "" {
-			if still >= stallAfter {
-				unstorable++ // its peers may reach each other, and it may be the one that cannot call
-			}
+			im.unstorable = im.unstorable || still >= stallAfter
 			continue
 		}
 		if watched++; im.linkTime-sh.told >= asideFor {
@@ -151,7 +152,7 @@ func (im *importer) examine() {
 	if stalled > 0 {
 		im.stall = fmt.Sprintf("%s gets no further with %d partitions of %s: %.300q", s.name, stalled, im.partner, worst)
 	}
-	if stalled > 0 && (trickles || unstorable > 0 || untold == watched && watched > 0) {
+	if stalled > 0 && (trickles || untold == watched && watched > 0) {
 		im.aside, im.whyAside = im.linkTime+asideFor, im.stall
 	}
 	if im.stall == "" && watched == 0 && im.linkTime < im.aside {

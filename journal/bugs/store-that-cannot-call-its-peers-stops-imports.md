@@ -10,4 +10,4 @@
 
 **Test.** `store` `TestImportsLeaveAStoreThatCannotCallItsPeers`.
 
-**Cost.** Those partitions wait 30 s, and again each time that it comes to lead them.
+**Cost.** Those partitions wait 30 s.
