@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,4 +82,22 @@ func TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome(t *testing.T) {
 		t.Error("with no time token it crosses")
 	}
 	knownissue.Shows(t, "late-all-clear-crosses-without-its-withdrawal", !keptHome("bridge/2", `"time_token":"`+now.Token+`",`), "with a time token it crosses")
+}
+
+func TestAPlaceThatIsWithdrawnOnlyAtHomeMarksItsThing(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	home := l.Networks["norvale"]
+	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	crew.say("road/1", "water_depth_cm", `"value":5`, "")
+	crew.say("road/1", "status", `"value":"open","location":{"type":"Point","coordinates":[10,60]}`, "")
+	l.Do("advance", "1m")
+	crew.say("road/1", "status", `"withdrawn":true,"home_only":true`, "")
+	if f := crew.shows("road/1", "water_depth_cm", "5"); !f.HomeOnly || f.Position != nil {
+		t.Errorf("the partner will place the road, and at home it is %+v", f.Summary)
+	}
+	if _, list := s.call(t, "GET /v1/facts", s.token, ""); strings.Count(list, `"home_only":true`) != 2 {
+		t.Errorf("the list is %s", list)
+	}
 }

@@ -75,7 +75,6 @@ func (j *Judge) doubt(session []int32) {
 
 // flagDoubted is steps 3.4 and 3.5, for the witness in hand.
 func (j *Judge) flagDoubted() {
-	defer j.discountLate()
 	if len(j.doubted) == 0 {
 		return
 	}

@@ -20,7 +20,7 @@ type choice struct{ shown, shared geometry.Place }
 
 // hash is the choice's part in what the change feed tells.
 func (c *choice) hash(thing string) uint64 {
-	if !c.shown.Known() {
+	if !c.shown.Known() && !c.shared.Known() {
 		return 0
 	}
 	b := make([]byte, 0, 32)
@@ -37,11 +37,12 @@ func (c *choice) hash(thing string) uint64 {
 }
 
 // situate gives a summary its thing's position. One that only home-only reports
-// give makes the whole summary home-only.
+// give, or take away, makes the whole summary home-only.
 func (c *choice) situate(s *answer.Summary) {
 	if at := c.shown.Point; c.shown.Known() {
-		s.Position, s.HomeOnly = &answer.Point{Lon: at.Lon(), Lat: at.Lat()}, s.HomeOnly || c.shown != c.shared
+		s.Position = &answer.Point{Lon: at.Lon(), Lat: at.Lat()}
 	}
+	s.HomeOnly = s.HomeOnly || c.shown != c.shared
 }
 
 // A bid is a sighting that counts.
