@@ -51,8 +51,6 @@ Entente speaks neither CAP nor server-sent events. bbolt, kong, gjson, xxh3, flo
 - PROV-JSON's own examples type a qualified name as `xsd:QName`. We write `prov:QUALIFIED_NAME`, because both Debian's and the newest
   Python `prov` resolve that, and the other only since July 2026.
 - Excel's formats 34 and 35 are dates in Japanese and Korean, and times in Chinese. Such a cell is refused as a time.
-- A location is checked with a parser that minds letter case, and placed with one that does not. A foreign member named
-  `Coordinates` can therefore move its own report's point.
 - A node's certificate holds its documents as plain text in an extension, not as DER. Only Entente reads it.
 
 ## Files as people save them

@@ -16,8 +16,8 @@ WGS 84, six zones):
 | Austrian and British transverse Mercator | 38 m and 43 m |
 | California Albers | No number at all, so it is left out |
 
-The library's inverse transverse Mercator raises a term to `3/2`, which in Go is 1. That probably explains errors that grow
-away from the central meridian. They are small beside a refused closure list, and the manual states them. Any other system is refused by name.
+The library's inverse transverse Mercator raises a term to `3/2`, which in Go is 1. That explained these errors, and
+[it is now allowed for](bugs/grids-land-45-m-off.md). Any other system is refused by name.
 
 JSON may name its system after its rows, so such a file is read twice. Converting later, from the working file, would have split the checking of a location in two.
 

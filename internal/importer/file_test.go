@@ -181,6 +181,8 @@ func TestWorkbooksKeepWhatCellsShowAndHold(t *testing.T) {
 	must(book.SetCellValue("Sites", "C7", 0), book.SetCellFormula("Sites", "C7", "200-80"), book.SetCalcProps(&excelize.CalcPropsOptions{FullCalcOnLoad: new(true)}))
 	expect("row 7: free beds: its formula has never been worked out")
 	must(book.SetCellFormula("Sites", "C7", "80-80"))
+	expect("row 7: free beds: its formula has never been worked out")
+	must(book.SetCalcProps(&excelize.CalcPropsOptions{FullCalcOnLoad: new(false)}))
 	expect("shelter/Annex free_beds=0")
 	must(book.SetCellValue("Sites", "C6", time.Date(2026, 1, 2, 0, 0, 0, 0, time.UTC)))
 	expect("is a date, not a number")

@@ -47,6 +47,9 @@ func (m *Mapping) readAttribute(s settings.Setting, seen map[string]bool) {
 			gone.Fail(`needs missing = "gone"`)
 		}
 	}
+	if a.column != none && a.kind != "text" {
+		m.Shape[a.column].Fits = func(c table.Cell) bool { return m.fits(&a, c) }
+	}
 	m.attributes = append(m.attributes, a)
 }
 
@@ -115,6 +118,15 @@ func (m *Mapping) value(a *attribute, c table.Cell) (record.Value, error) {
 	default:
 		return cell.Number(c.Text, m.decimal)
 	}
+}
+
+// fits reports whether a cell has one of an attribute's values.
+func (m *Mapping) fits(a *attribute, c table.Cell) bool {
+	c, err := m.tidy(c)
+	if err == nil && c.Text != "" {
+		_, err = m.value(a, c)
+	}
+	return err == nil
 }
 
 // typedNumber reads a number as JSON spells it. One with more digits than a value

@@ -42,10 +42,20 @@ func crsNamed(name string) crs {
 		const geocentric, californiaAlbers = 4978, 6414 // the one needs heights; the library gives no number for the other
 		code, _ := strconv.Atoi(m[1])
 		if c.name = "EPSG:" + m[1]; code != geocentric && code != californiaAlbers && systems().Code(code) != nil {
-			c.transform = wgs84.From(systems().Code(code))
+			c.transform = inverse(systems().Code(code))
 		}
 	}
 	return c
+}
+
+// inverse returns the conversion from a system to WGS 84. The library's own is tens of metres out far from a transverse
+// Mercator's meridian, while that to the system is right. So its miss is measured by the way back, and allowed for.
+func inverse(system wgs84.CoordinateReferenceSystem) wgs84.Func {
+	from, to := wgs84.From(system), wgs84.To(system)
+	return func(x, y, z float64) (lon, lat, height float64) {
+		backX, backY, _ := to(from(x, y, z))
+		return from(x+(x-backX), y+(y-backY), z)
+	}
 }
 
 // degrees returns a position's longitude and latitude. 0, 0 stays as it is: it is no place in any system.

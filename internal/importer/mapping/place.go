@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -163,6 +164,29 @@ func (s *shape) convert(system crs) error {
 	return err
 }
 
+// strays reports whether a line or a ring has a vertex at 0, 0, which stands for no fix, and another that is far from it.
+func strays(g orb.Geometry) bool {
+	switch g := g.(type) {
+	case orb.LineString:
+		return slices.Contains(g, orb.Point{}) && slices.ContainsFunc(g, func(p orb.Point) bool { return math.Hypot(p[0], p[1]) > 1 })
+	case orb.MultiLineString:
+		return anyStrays(g)
+	case orb.Ring:
+		return strays(orb.LineString(g))
+	case orb.Polygon:
+		return anyStrays(g)
+	case orb.MultiPolygon:
+		return anyStrays(g)
+	case orb.Collection:
+		return anyStrays(g)
+	}
+	return false
+}
+
+func anyStrays[Part orb.Geometry](parts []Part) bool {
+	return slices.ContainsFunc(parts, func(part Part) bool { return strays(part) })
+}
+
 // shape respells a geometry, so that other spacing or another order of keys is no change.
 // It returns nil for one that is empty.
 func (p *place) shape(r *Reading, text string) ([]byte, error) {
@@ -183,6 +207,9 @@ func (p *place) shape(r *Reading, text string) ([]byte, error) {
 	g, err := geometry.Parse(string(location))
 	if err != nil {
 		return nil, fmt.Errorf("location: %w", err)
+	}
+	if strays(g) {
+		return nil, errors.New("location: one of its vertices is 0, 0, which is no place: remove that vertex")
 	}
 	if r.Point, r.Pointed = g.(orb.Point); g == nil {
 		return nil, nil

@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/paulmach/orb"
 
 	"entente/internal/importer/table"
 	"entente/internal/intake"
+	"entente/internal/record"
 )
 
 // A Reading is what one row says.
@@ -24,7 +27,7 @@ type Reading struct {
 	Unplaced     error  // why its location was left out
 	Point        orb.Point
 	Pointed      bool // its location is that one point
-	MaybeTotal   bool // it has no place, and is named as a row of totals might be
+	MaybeTotal   bool // it has no place or state, and is named as a row of totals might be
 	Edited       bool // it is a row of an export that somebody has changed
 	Unproven     bool // it is a row of an export that has no checksum
 	Unnamed      bool // it is a row of an export that rests on a summary, and so names no observation
@@ -42,8 +45,8 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		}
 	}
 	id, err := m.readID(cells)
-	if errors.Is(err, ErrTotal) && at(cells, m.place.geometry).Text+at(cells, m.place.latitude).Text != "" {
-		return errors.New("it is named like a row of totals, but has a place: remove it, or if it is a thing, let pattern under [thing] fit its id")
+	if errors.Is(err, ErrTotal) && (at(cells, m.place.geometry).Text+at(cells, m.place.latitude).Text != "" || m.hasState(cells)) {
+		return errors.New("it is named like a row of totals, but has a place or a state: remove it, or if it is a thing, let pattern under [thing] fit its id")
 	} else if err != nil {
 		return err
 	}
@@ -62,7 +65,6 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 	if r.Unplaced = err; err != nil && !m.place.lenient {
 		return err
 	}
-	r.MaybeTotal = location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwW") && totalLike.MatchString(id)
 	note := at(cells, m.note).Text
 	for i := range m.attributes {
 		a, o := &m.attributes[i], o
@@ -77,7 +79,24 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			r.Observations = append(r.Observations, o)
 		}
 	}
+	if location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwW") && !m.hasState(cells) {
+		// Zeros are the sum of any other zeros, which proves nothing of a name like Total Fitness.
+		r.MaybeTotal = totalLike.MatchString(id) || totalWord.MatchString(id) && slices.ContainsFunc(r.Observations, func(o intake.Observation) bool {
+			return o.Value.Kind == record.Number && o.Value.Mant != 0
+		})
+	}
 	return nil
+}
+
+// hasState reports whether a row says what no total does, such as closed.
+func (m *Mapping) hasState(cells []table.Cell) bool {
+	for i := range m.attributes {
+		a, c := &m.attributes[i], cells[m.attributes[i].column]
+		if a.words != nil && c.Text != "" && m.fits(a, c) || a.kind == "text" && strings.ContainsFunc(c.Text, unicode.IsLetter) && !totals.MatchString(c.Text) && !totalLike.MatchString(c.Text) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Mapping) inColumn(column int, err error) error {
@@ -99,11 +118,17 @@ func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
 	return c, nil
 }
 
+const month = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
+
 var (
 	// rewritten matches what spreadsheets make of an id that they take for a number.
 	rewritten = regexp.MustCompile(`^(\d+\.0+|\d(\.\d+[eE]\+?|[eE]\+)\d+|[1-9]\d{0,2}(,\d{3})+)$`)
 	totals    = regexp.MustCompile(`(?i)^((grand |sub[- ]?)?totals?|sum|summe|gesamt|totale|totaal|合計|合计|総計|小計):?$`)
-	totalLike = regexp.MustCompile(`(?i)\b(sub)?totals?\b|^((state|nation|system)-?wide|overall|all( \pL+)?)$`)
+	totalWord = regexp.MustCompile(`(?i)\b(sub)?totals?\b`)
+	totalLike = regexp.MustCompile(`(?i)\b(sub)?totals?\b[^\pL]*(\(.*\))?$|^((state|nation|system)-?wide|overall|all( (site|shelter|centre|center|facilitie|location|` +
+		`countie|citie|town|municipalitie|parishe|district|region|area|zone|state|province|utilitie|customer|outage|road|bridge|station|hospital|school)s)?)$`)
+	// dated matches what spreadsheets make of an id like 3-12.
+	dated = regexp.MustCompile(`^(\d\d?-` + month + `(-\d\d)?|` + month + `-\d\d)$`)
 )
 
 func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
@@ -114,7 +139,11 @@ func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 			return "", ErrTotal
 		case part == "":
 			err = errors.New("it is blank, so the row names no thing")
+		case showsAnother(cells[column]):
+			err = fmt.Errorf("it shows %.40q, but holds %s: give the column the Text format, and check its ids", part, cells[column].Number)
 		case m.idPattern != nil:
+		case !cells[column].Date.IsZero() || strings.Contains(part, "-") && dated.MatchString(part):
+			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a date; if it is right, set pattern under [thing]", part)
 		case strings.ContainsAny(part, ".,+") && rewritten.MatchString(part):
 			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a number; if it is right, set pattern under [thing]", part)
 		case part[0] > '9' && totals.MatchString(part):
@@ -135,4 +164,14 @@ func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 		return "", fmt.Errorf("the id %.40q does not fit the pattern %s", id, m.idPattern)
 	}
 	return id, nil
+}
+
+// showsAnother reports whether a cell shows another number than it holds.
+func showsAnother(c table.Cell) bool {
+	if c.Number == "" || c.Number == c.Text {
+		return false
+	}
+	shown, err := strconv.ParseFloat(c.Text, 64)
+	held, _ := strconv.ParseFloat(c.Number, 64)
+	return err == nil && shown != held
 }

@@ -8,11 +8,15 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
+	"strings"
 )
 
 const (
 	headBytes = 256 << 10 // in which the header must end
 	maxRow    = 8 << 20
+
+	separators = ",;\t|"
 )
 
 // remark matches a line of one cell that is a comment, a footnote or a count of rows. Any
@@ -28,46 +32,43 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 		return about, err
 	}
 	above := bytes.Count(head[:end], []byte("\n"))
+	if err := refuseRowsAbove(head[:end], h, separator, yield); err != nil {
+		return about, err
+	}
 	if _, err := in.Discard(end); err != nil {
 		return about, err
 	}
 	records, shape := newReader(in, separator), shapes[h.shape]
 	row := Row{Shape: h.shape, Cells: make([]Cell, len(shape))}
 	about.Absent = h.absent()
-	usual := 0
+	var ends rowEnds
 	for {
 		source.sinceRow = 0
 		record, err := records.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			row.Number, row.Err = above+bad.StartLine, fmt.Errorf("%w: put the whole cell in quotes, and double any quote inside it", bad.Err)
 		} else if errors.Is(err, io.EOF) {
-			return about, nil
+			return about, ends.check(h, separator)
 		} else if err != nil {
 			return about, fmt.Errorf("after row %d: %w", max(row.Number, above), err)
 		} else if h.skips(record) {
 			continue
-		} else if len(record) == 1 && h.width > 1 && remark.MatchString(record[0]) {
+		} else if h.isRemark(record) || isHashtags(record) {
 			about.Remarks++
 			continue
 		} else {
 			line, _ := records.FieldPos(0)
-			if row.Number, row.Err = above+line, nil; usual == 0 {
-				usual = len(record)
-			}
-			// Only a separator that ends every row may make rows longer than the header.
-			if len(record) < h.width || width(record) > len(h.names) || len(record) > len(h.names) && len(record) != usual {
-				row.Err = fmt.Errorf("it has %d cells where the header has %d: is it cut short, or is there a %q in a cell without quotes?",
-					len(record), len(h.names), separator)
+			row.Number, row.Err = above+line, nil
+			if len(record) < h.width || width(record) > len(h.names) || !ends.allow(h, row.Number, record) {
+				row.Err = errCells(h, len(record), separator)
+			} else if n := h.swallowed(record, separator); n > 0 {
+				row.Err = fmt.Errorf(`a quote mark in it takes line %d, which reads as a row, into one cell: write a quote mark as "", in a cell that is in quotes`, row.Number+n)
 			}
 			_, more := in.Peek(1)
 			unended := errors.Is(more, io.EOF) && source.last != '\n' && source.last != '"'
-			for i, place := range h.places {
-				if row.Cells[i] = (Cell{}); place >= 0 && place < len(record) {
-					row.Cells[i].Text = shape[i].text(record[place])
-				}
-				if unended && place == len(record)-1 {
-					row.Unended = &LastCell{shape[i].Name, row.Cells[i].Text}
-				}
+			h.fill(row.Cells, record)
+			if i := slices.Index(h.places, len(record)-1); unended && i >= 0 {
+				row.Unended = &LastCell{shape[i].Name, row.Cells[i].Text}
 			}
 			row.checkText(shape)
 		}
@@ -77,11 +78,92 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 	}
 }
 
+func errCells(h *header, cells int, separator rune) error {
+	return fmt.Errorf("it has %d cells where the header has %d: is it cut short, or is there a %q in a cell without quotes?", cells, len(h.names), separator)
+}
+
+// refuseRowsAbove yields as wrong the rows of data in the text up to the header's end, as sorting may leave them.
+func refuseRowsAbove(text []byte, h *header, separator rune, yield func(*Row) error) error {
+	records := newReader(bytes.NewReader(text), separator)
+	for records.InputOffset() < int64(len(text)) {
+		record, err := records.Read()
+		if err != nil || records.InputOffset() == int64(len(text)) || !h.readsAsData(record) {
+			continue
+		}
+		line, _ := records.FieldPos(0)
+		if err := yield(&Row{Number: line, Shape: h.shape, Cells: make([]Cell, len(h.places)), Err: errAboveHeader}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isRemark reports whether a record is a remark, and no row that has other separators or is wholly in quotes.
+func (h *header) isRemark(record []string) bool {
+	if len(record) > 1 || h.width == 1 || !remark.MatchString(record[0]) {
+		return false
+	}
+	return !strings.ContainsFunc(separators, func(separator rune) bool {
+		return h.readsAsData(strings.Split(strings.ReplaceAll(record[0], `"`, ""), string(separator)))
+	})
+}
+
+// swallowed returns which later line of a record is a row of its own, or 0. Two stray quote
+// marks, such as for ditto or inches, make one cell of all that is between them.
+func (h *header) swallowed(record []string, separator rune) int {
+	if !slices.ContainsFunc(record, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+		return 0
+	}
+	n := 0
+	for line := range strings.SplitSeq(strings.Join(record, string(separator)), "\n") {
+		cells := strings.Split(line, string(separator))
+		if whole := len(cells) >= h.width; n == 0 && !whole {
+			break
+		} else if n > 0 && whole && width(cells) <= len(h.names) && h.readsAsData(cells) {
+			return n
+		}
+		n++
+	}
+	return 0
+}
+
+// rowEnds tells a separator that ends every row from one that has split a cell, and pushed out a blank last one.
+type rowEnds struct {
+	first, cells int  // the first row, and its length
+	others       bool // some later row has that length too
+	shorter      bool // some row is no longer than the header
+	unsplit      bool // some row has no two cells that could be one number
+}
+
+var splitNumber = regexp.MustCompile(`(^|\n)-?\d{1,3}\n\d{3}(\n|$)`)
+
+// allow reports whether a row's length is right, so far as the rows before it show.
+func (e *rowEnds) allow(h *header, number int, record []string) bool {
+	if e.first == 0 {
+		e.first, e.cells = number, len(record)
+	}
+	if len(record) <= len(h.names) {
+		e.shorter = true
+		return true
+	}
+	e.others = e.others || number != e.first && len(record) == e.cells
+	e.unsplit = e.unsplit || !splitNumber.MatchString(strings.Join(record, "\n"))
+	return len(record) == e.cells
+}
+
+// check fails if the first row was longer than the header, and the others have not borne it out.
+func (e *rowEnds) check(h *header, separator rune) error {
+	if e.cells > len(h.names) && (e.shorter || !e.others || !e.unsplit) {
+		return fmt.Errorf("row %d: %w", e.first, errCells(h, e.cells, separator))
+	}
+	return nil
+}
+
 // findHeader takes as the separator the one under which some row has the wanted
 // columns, so nothing is guessed from the data. It returns where that row ends.
 func findHeader(head []byte, shapes []Shape) (h *header, separator rune, end int, err error) {
 	s := search{shapes: shapes}
-	for _, separator := range ",;\t|" {
+	for _, separator := range separators {
 		records := newReader(bytes.NewReader(head), separator)
 		for range headRows {
 			record, err := records.Read()

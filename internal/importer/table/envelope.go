@@ -21,17 +21,39 @@ func CRSOf(object []byte) string {
 	return ""
 }
 
-// The names by which services say that a list is one page of several, in lower case and with only their letters.
+// What services call the members that show a list to be one page of several, in lower case and with only their
+// letters. No list of whole names is complete, and a doubt costs less than rows that are taken to have gone.
 var (
-	otherPage = regexp.MustCompile(`^((odata|hydra)?(has|is)?(next|prev|previous)(page)?(ur[il]|link|href|token|cursor|offset|recordsurl)?|` +
-		`(has|is)?more(results|records|pages)?|exceededtransferlimit|(is)?truncated|continuation(token)?|offset|resultoffset|skip)$`)
-	pageNumber = regexp.MustCompile(`^((current|last)?page(number)?|(total|num)?pages|pagecount)$`)
-	rowCount   = regexp.MustCompile(`^((odata)?count|(hydra)?total(count|items|results|records|rows|features|elements|entries|size)?|numbermatched|numfound|nhits)$`)
+	otherPage  = regexp.MustCompile(`next|prev(ious|page|link|url|cursor|token|$)|more|cursor|continu|resumption|scroll|pagetoken|truncat|partial|incomplete|exceed|remaining|offset|^(skip|after|bookmark)$`)
+	lastPage   = regexp.MustCompile(`^(is)?(last(page)?|done|complete|finished|endofrecords)$`)
+	pageNumber = regexp.MustCompile(`^((current|last)?page(number|num|no|index)?|pagecount|.*pages|start(index|record|row|position|at)?)$`)
+	pageLength = regexp.MustCompile(`limit$|pagesize|perpage|^max(record|result|feature|row|item)`)
+	rowCount   = regexp.MustCompile(`total|count([^yri]|$)|matche[ds]|found|hits|^(n|num|number)(of)?(records|results|rows|items|features)$`)
+	// otherMatter matches names that have such a word, and are about something else.
+	otherMatter = regexp.MustCompile(`update|refresh|poll|time|utc|zone|seconds|info$|customer|population|capacity|beds|bytes|account|quota|ratelimit`)
 )
+
+// showsPage reports whether a member of a list's envelope shows that there are other rows.
+func showsPage(name string, v gjson.Result, rows float64) bool {
+	n := max(v.Float(), v.Get("value").Float())
+	switch {
+	case otherMatter.MatchString(name):
+		return false
+	case otherPage.MatchString(name) && isSet(v):
+		return true
+	case lastPage.MatchString(name) && v.Type == gjson.False:
+		return true
+	case pageNumber.MatchString(name):
+		return n > 1 && n < 1e9 // a larger start is a time
+	case pageLength.MatchString(name):
+		return n > 0 && n == rows
+	}
+	return rowCount.MatchString(name) && n > rows
+}
 
 // pageMark returns the member of a list's envelope that shows the list to be one page of several, or "".
 func pageMark(envelope gjson.Result, rows int, depth int) (mark string) {
-	const deepest = 3
+	const deepest = 5
 	if depth > deepest || !envelope.IsObject() && !envelope.IsArray() {
 		return ""
 	}
@@ -40,7 +62,7 @@ func pageMark(envelope gjson.Result, rows int, depth int) (mark string) {
 		if name == "rel" { // a link, which names its relation in a value
 			key, name = v, strings.Map(lowerLetter, v.Str)
 		}
-		if otherPage.MatchString(name) && isSet(v) || pageNumber.MatchString(name) && v.Float() > 1 || rowCount.MatchString(name) && v.Float() > float64(rows) {
+		if showsPage(name, v, float64(rows)) {
 			mark = `"` + key.Str + `"`
 		} else {
 			mark = pageMark(v, rows, depth+1)
@@ -58,7 +80,7 @@ func lowerLetter(r rune) rune {
 }
 
 func isSet(v gjson.Result) (set bool) {
-	if v.IsObject() {
+	if v.IsObject() || v.IsArray() {
 		v.ForEach(func(_, member gjson.Result) bool { set = isSet(member); return !set })
 		return set
 	}

@@ -3,6 +3,7 @@ package table
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,10 +15,11 @@ const headRows = 50
 
 // A header says where a grid holds a shape's columns.
 type header struct {
-	shape  int
-	names  []string // as the file has them
-	width  int      // of names
-	places []int    // for each column of the shape; -1 if absent
+	shape   int
+	columns Shape
+	names   []string // as the file has them
+	width   int      // of names
+	places  []int    // for each column of the shape; -1 if absent
 }
 
 // A search looks for the header among a grid's first rows, and remembers the
@@ -36,7 +38,7 @@ func (s *search) try(row []string) (*header, error) {
 	}
 	var missing []string
 	for n, shape := range s.shapes {
-		h := &header{shape: n, names: slices.Clone(row), width: width(row)}
+		h := &header{shape: n, columns: shape, names: slices.Clone(row), width: width(row)}
 		var twice error
 		missing = nil
 		for _, column := range shape {
@@ -84,6 +86,54 @@ func (h *header) skips(row []string) bool {
 }
 
 const edges = " \t\ufeff"
+
+var errAboveHeader = errors.New("it reads as a row of data, but is above the header: move the header to the top, or remove this row")
+
+// fill sets cells to a row's text in each column.
+func (h *header) fill(cells []Cell, row []string) []Cell {
+	for i, place := range h.places {
+		if cells[i] = (Cell{}); place >= 0 && place < len(row) {
+			cells[i].Text = h.columns[i].text(row[place])
+		}
+	}
+	return cells
+}
+
+// isData reports whether cells read as a row of data, and not as a title or a label and its value:
+// two or more are filled, and some fits its column, or none could be told not to.
+func (h *header) isData(cells []Cell) bool {
+	filled, fit, unfit := 0, false, false
+	for i, c := range cells {
+		if c.Text == "" || strings.HasSuffix(c.Text, ":") && h.places[i] == 0 {
+			continue
+		}
+		if filled++; h.columns[i].Fits != nil {
+			fits := h.columns[i].Fits(c)
+			fit, unfit = fit || fits, unfit || !fits
+		}
+	}
+	return filled >= 2 && (fit || !unfit)
+}
+
+// readsAsData is isData for a row's text.
+func (h *header) readsAsData(row []string) bool {
+	return h.isData(h.fill(make([]Cell, len(h.places)), row))
+}
+
+var hashtag = regexp.MustCompile(`^#[a-zA-Z]\w*(\s*\+\w+)*$`)
+
+// isHashtags reports whether a row tags its columns in the Humanitarian Exchange Language.
+func isHashtags(row []string) bool {
+	tags := 0
+	for _, cell := range row {
+		if cell = Clean(cell); strings.HasPrefix(cell, "#") && hashtag.MatchString(cell) {
+			tags++
+		} else if cell != "" {
+			return false
+		}
+	}
+	return tags >= 2
+}
 
 // absent returns the columns of the shape that the grid lacks.
 func (h *header) absent() (columns []int) {

@@ -22,7 +22,8 @@ type document struct {
 
 	row    Row
 	seen   []bool // whether any row has had each column
-	listed bool   // whether the list of rows was found
+	listed int    // how many lists of rows were found
+	loose  bool   // whether any row was in none
 	lists  []string
 	about  About
 }
@@ -39,13 +40,13 @@ func readJSON(text io.Reader, o Options, shapes []Shape, yield func(*Row) error)
 		if column := shapes[d.row.Shape][i]; !seen && (column.Optional || column.Sparse) {
 			d.about.Absent = append(d.about.Absent, i)
 		} else if !seen {
-			if !d.listed && len(d.lists) > 0 {
+			if d.listed == 0 && len(d.lists) > 0 {
 				return About{}, fmt.Errorf("%w: the file has no list %q: under [file], set rows to one of %q", ErrColumns, d.listPath(), d.lists)
 			}
 			return About{}, fmt.Errorf("%w: no row has the field %q", ErrColumns, column.Name)
 		}
 	}
-	d.about.Ends = d.listed
+	d.about.Ends = d.listed > 0 && !d.loose
 	return d.about, nil
 }
 
@@ -60,10 +61,13 @@ func (d *document) read() (err error) {
 			err = d.list()
 		case '{':
 			var rest []byte
+			lists, rows := d.listed, d.row.Number
 			if rest, err = d.object(""); err == nil && d.Field != "" && d.about.Field.Text == "" {
 				d.about.Field = Find(rest, d.Field)
 			}
-			if err == nil && !d.listed {
+			// A row may have an empty list under the name that an envelope gives to its rows.
+			if err == nil && (d.listed == 0 || d.row.Number == rows && d.hasColumns(rest, 1+d.listed-lists)) {
+				d.listed, d.loose = lists, true
 				err = d.emit(rest)
 			} else if err == nil {
 				d.about.Page = cmp.Or(d.about.Page, pageMark(gjson.ParseBytes(rest), d.row.Number, 0))
@@ -79,6 +83,16 @@ func (d *document) read() (err error) {
 		return nil
 	}
 	return err
+}
+
+// hasColumns reports whether an object has at least so many of the columns that the last shape requires.
+func (d *document) hasColumns(object []byte, least int) bool {
+	for _, c := range d.shapes[len(d.shapes)-1] {
+		if !c.Optional && property(gjson.ParseBytes(object), c.Name).Exists() {
+			least--
+		}
+	}
+	return least <= 0
 }
 
 // object reads the rows inside an object, and returns the object without them.
@@ -118,7 +132,7 @@ func (d *document) object(path string) (rest []byte, err error) {
 }
 
 func (d *document) list() error {
-	d.listed = true
+	d.listed++
 	_, err := d.in.ReadToken()
 	for err == nil && d.in.PeekKind() != ']' {
 		var value []byte

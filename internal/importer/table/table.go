@@ -27,7 +27,7 @@ var ErrColumns = errors.New("columns not found")
 // Options say where in a file the rows are.
 type Options struct {
 	Encoding encoding.Encoding // of CSV and JSON with no byte order mark; nil is UTF-8
-	Sheet    string            // of a workbook; "" is the only one that has the columns
+	Sheet    string            // of a workbook; "" is the only visible one that has the columns
 	Rows     string            // the path of a JSON file's list; "" is the top, or "features"
 	Field    string            // the path of one value outside a JSON file's list, to return
 }
@@ -39,6 +39,10 @@ type Column struct {
 	Optional bool
 	Sparse   bool // a grid must have it, but JSON rows may all leave it out
 	Verbatim bool // a program wrote it, so its spaces and accents are meant
+
+	// Fits, unless any text will do, reports whether a cell that is not blank is a value
+	// of the column. That tells a row which is out of its place from a title or a remark.
+	Fits func(Cell) bool
 }
 
 func (c Column) text(s string) string {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -8,13 +9,14 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/xuri/excelize/v2"
 
 	"entente/internal/record"
 )
 
-// maxUnzipped bounds a workbook, which the library holds in some 25 times as much memory.
+// maxUnzipped bounds a workbook, which is held in memory.
 const maxUnzipped = 64 << 20
 
 // A sheet is the part of a workbook that has the wanted columns.
@@ -26,10 +28,18 @@ type sheet struct {
 	from1904  bool
 	// uncalculated means that its writer left formulas to the next spreadsheet that opens it.
 	uncalculated bool
+
+	*worksheet
+	formats   map[int]format // by style
+	formatter formatter
 }
 
 func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
-	book, err := excelize.OpenReader(io.LimitReader(r, maxUnzipped), excelize.Options{UnzipSizeLimit: maxUnzipped})
+	zipped, err := io.ReadAll(io.LimitReader(r, maxUnzipped))
+	if err != nil {
+		return About{}, err
+	}
+	book, err := excelize.OpenReader(bytes.NewReader(zipped), excelize.Options{UnzipSizeLimit: maxUnzipped})
 	if err != nil {
 		return About{}, fmt.Errorf("open as an .xlsx workbook of up to %d MiB unzipped (save a larger one as CSV): %w", maxUnzipped>>20, err)
 	}
@@ -48,20 +58,61 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 		return About{}, err
 	}
 	s.uncalculated = calculation.FullCalcOnLoad != nil && *calculation.FullCalcOnLoad
-	shape := shapes[s.header.shape]
-	row := Row{Shape: s.header.shape, Cells: make([]Cell, len(shape))}
-	return About{Ends: true, Absent: s.header.absent()}, eachRow(book, s.name, func(number int, shown []string) (bool, error) {
-		if number <= s.headerRow || s.header.skips(shown) {
-			return true, nil
+	for _, listed := range book.WorkBook.Sheets.Sheet {
+		if listed.Name == s.name {
+			s.worksheet, err = readWorksheet(zipped, listed.ID, func(column int) bool { return slices.Contains(s.header.places, column) })
 		}
+	}
+	if err != nil {
+		return About{}, fmt.Errorf("sheet %q cannot be read (open the workbook in a spreadsheet, and save it): %w", s.name, err)
+	}
+	return s.readRows(yield)
+}
+
+// A cover is a merged range, which shows its first cell in each of the others, whatever they hold.
+type cover struct {
+	span
+	shown []string // the text of its first row
+}
+
+func (s *sheet) readRows(yield func(*Row) error) (About, error) {
+	h := s.header
+	about, covers := About{Ends: true, Absent: h.absent()}, make([]cover, len(h.columns))
+	row, formulas := Row{Shape: h.shape, Cells: make([]Cell, len(h.columns))}, map[int]bool{}
+	for at, c := range s.cells {
+		if c.Formula != nil && s.neverWorkedOut(c) {
+			formulas[at.row] = true
+		}
+	}
+	err := eachRow(s.book, s.name, func(number int, shown []string) (bool, error) {
 		row.Number, row.Err = number, nil
-		for i, place := range s.header.places {
-			if row.Cells[i], err = s.cell(shape[i], number, place, shown); err != nil {
-				row.Err = fmt.Errorf("%s: %w", shape[i].Name, err)
+		for i, place := range h.places {
+			for _, merged := range s.merged[number] {
+				if merged.first.column <= place && place <= merged.last.column {
+					covers[i] = cover{merged, shown}
+				}
 			}
+			at, text := address{number, place}, shown
+			if s.headerRow < number && number <= covers[i].last.row {
+				at, text = covers[i].first, covers[i].shown
+			}
+			var err error
+			if row.Cells[i], err = s.cell(h.columns[i], at, text); err != nil {
+				row.Err = fmt.Errorf("%s: %w", h.columns[i].Name, err)
+			}
+		}
+		switch {
+		case number < s.headerRow && h.isData(row.Cells):
+			row.Err = errAboveHeader
+		case number <= s.headerRow || h.skips(shown) && !formulas[number]:
+			return true, nil
+		case isHashtags(shown):
+			about.Remarks++
+			return true, nil
 		}
 		return true, yield(&row)
 	})
+	return about, err
 }
 
 func findSheet(book *excelize.File, want string, shapes []Shape) (*sheet, error) {
@@ -72,6 +123,8 @@ func findSheet(book *excelize.File, want string, shapes []Shape) (*sheet, error)
 			return nil, fmt.Errorf("the workbook has no sheet %q, only %q", want, names)
 		}
 		names = names[i : i+1]
+	} else { // a hidden sheet may be last week's
+		names = slices.DeleteFunc(names, func(name string) bool { visible, _ := book.GetSheetVisible(name); return !visible })
 	}
 	var found *sheet
 	s := search{shapes: shapes}
@@ -84,7 +137,7 @@ func findSheet(book *excelize.File, want string, shapes []Shape) (*sheet, error)
 			if found != nil {
 				return false, fmt.Errorf("sheets %q and %q both have the columns: name one as sheet under [file]", found.name, name)
 			}
-			found = &sheet{book: book, name: name, header: h, headerRow: number}
+			found = &sheet{book: book, name: name, header: h, headerRow: number, formats: map[int]format{}}
 			return false, err
 		}); err != nil {
 			return nil, err
@@ -115,81 +168,70 @@ func eachRow(book *excelize.File, name string, visit func(number int, shown []st
 	return rows.Error()
 }
 
+var errHidden = errors.New("its number format hides what it holds: give the cell the General format, or clear it")
+
 // cell keeps both what a cell shows, which has an id's leading zeros, and what it
 // holds, which has the digits that its format rounds away.
-func (s *sheet) cell(column Column, row, place int, shown []string) (c Cell, err error) {
-	if place < 0 {
+func (s *sheet) cell(column Column, at address, shown []string) (c Cell, err error) {
+	if at.column < 0 {
 		return c, nil
 	}
-	if place < len(shown) {
-		c.Text = column.text(shown[place])
+	if at.column < len(shown) {
+		c.Text = column.text(shown[at.column])
 	}
-	at, err := excelize.CoordinatesToCellName(place+1, row)
-	if err != nil {
-		return c, err
+	h := s.cells[at]
+	if h.Formula != nil && s.neverWorkedOut(h) {
+		return c, errors.New("its formula has never been worked out: open the workbook in a spreadsheet, and save it")
 	}
-	if c.Text == "" { // it may be in a merged range, whose value only its first cell shows
-		if c.Text, err = s.book.GetCellValue(s.name, at); err != nil {
-			return c, err
+	f := s.format(h.Style)
+	if !h.isNumber() {
+		if len(f) > 3 && f[3].code == "" && (h.text() != "" || h.Kind == "inlineStr") {
+			return c, errHidden
 		}
+		return c, nil
+	}
+	n, err := strconv.ParseFloat(h.text(), 64)
+	if err != nil || h.Kind == "d" {
+		return Cell{Text: Clean(h.text())}, nil //nolint:nilerr // it is text, or a date spelt as text
+	}
+	section, asLibrary, err := f.section(n)
+	if err == nil && !asLibrary {
+		c.Text, err = s.formatter.show(n, section.code)
 		c.Text = column.text(c.Text)
 	}
-	raw, err := s.book.GetCellValue(s.name, at, excelize.Options{RawCellValue: true})
-	if err != nil {
-		return c, err
+	switch legible := strings.ContainsFunc(c.Text, func(r rune) bool { return !unicode.IsSpace(r) && !unicode.Is(unicode.Pd, r) }); {
+	case err != nil:
+	case !legible && n == 0: // a zero that is shown as a dash, or not at all, is no blank
+		c = Cell{Text: "0", Number: "0"}
+	case !legible:
+		err = errHidden
+	case section.shows == asDate:
+		c.Date, err = excelize.ExcelDateToTime(n, s.from1904)
+		c.Date = c.Date.Round(time.Second)
+	case section.shows == asNumber:
+		const spreadsheetDigits = 15
+		c.Number = strconv.FormatFloat(n, 'g', spreadsheetDigits, 64)
 	}
-	if raw == "" || raw == "0" && s.uncalculated {
-		if err := s.checkFormula(at, raw); err != nil || raw == "" {
-			return c, err
-		}
-	}
-	kind, err := s.book.GetCellType(s.name, at)
-	if err != nil || kind != excelize.CellTypeUnset && kind != excelize.CellTypeNumber && kind != excelize.CellTypeDate {
-		return c, err
-	}
-	held, err := strconv.ParseFloat(raw, 64)
-	if err != nil || kind == excelize.CellTypeDate {
-		return Cell{Text: Clean(raw)}, nil //nolint:nilerr // it is text, or a date spelt as text
-	}
-	const spreadsheetDigits = 15
-	if s.showsDate(at) {
-		date, err := excelize.ExcelDateToTime(held, s.from1904)
-		c.Date = date.Round(time.Second)
-		return c, err
-	}
-	c.Number = strconv.FormatFloat(held, 'g', spreadsheetDigits, 64)
-	return c, nil
+	return c, err
 }
 
-// checkFormula fails if a cell that holds nothing, or 0, has a formula that was never
-// worked out. Programs that write workbooks leave one of those in place of a result.
-// The library's own result is trusted only to confirm it: it lacks functions, and NOW would be wrong.
-func (s *sheet) checkFormula(at, held string) error {
-	formula, err := s.book.GetCellFormula(s.name, at)
-	if formula == "" {
-		return err
-	}
-	result, err := s.book.CalcCellValue(s.name, at, excelize.Options{RawCellValue: true})
-	if kind, _ := s.book.GetCellType(s.name, at); err != nil && !s.uncalculated && kind == excelize.CellTypeFormula {
-		return nil // a spreadsheet found it to be empty text
-	}
-	if err != nil || result != held {
-		return errors.New("its formula has never been worked out: open the workbook in a spreadsheet, and save it")
-	}
-	return nil
-}
-
-// showsDate reports whether a cell's number format has a date in it. The built-in
-// formats are known by the numbers that excelize.NewStyle lists.
-func (s *sheet) showsDate(at string) bool {
-	id, _ := s.book.GetCellStyle(s.name, at) // a failure gives the plain style
-	style, err := s.book.GetStyle(id)
-	if err != nil {
+// neverWorkedOut reports whether a formula's cell holds no result. Programs that write
+// workbooks leave nothing there, or 0. A spreadsheet stores even an empty result, as text.
+func (s *sheet) neverWorkedOut(h held) bool {
+	if h.Kind == "inlineStr" {
 		return false
 	}
-	if style.CustomNumFmt != nil {
-		return strings.Contains(strings.ToLower(*style.CustomNumFmt), "yy")
+	return h.Value == nil || h.text() == "" && (h.Kind != "str" || s.uncalculated) || h.text() == "0" && h.Kind != "s" && s.uncalculated
+}
+
+func (s *sheet) format(style int) format {
+	f, known := s.formats[style]
+	if !known {
+		f = format{{}} // as a style that the workbook lacks is shown
+		if found, err := s.book.GetStyle(style); err == nil {
+			f = formatOf(found)
+		}
+		s.formats[style] = f
 	}
-	n := style.NumFmt
-	return 14 <= n && n <= 17 || n == 22 || 27 <= n && n <= 31 || n == 36 || 50 <= n && n <= 58
+	return f
 }

@@ -1,0 +1,164 @@
+package table
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// A worksheet is what a sheet's cells hold, beside the text that they show. The library streams
+// only that text. To tell more of one cell it loads the sheet, and fills every row out to its last cell.
+type worksheet struct {
+	cells  map[address]held // the numbers, the formulas and the formatted cells of the wanted columns
+	merged map[int][]span   // the merged ranges, by their first row
+}
+
+// An address counts rows from 1, and columns from 0 as a header's places do.
+type address struct{ row, column int }
+
+type span struct{ first, last address }
+
+// held is a cell as ECMA-376 stores it.
+type held struct {
+	Style   int       `xml:"s,attr"`
+	Kind    string    `xml:"t,attr"`
+	Formula *struct{} `xml:"f"`
+	Value   *string   `xml:"v"`
+}
+
+// readWorksheet reads the sheet to which the workbook links under an id.
+func readWorksheet(workbook []byte, id string, wanted func(column int) bool) (*worksheet, error) {
+	parts, err := zip.NewReader(bytes.NewReader(workbook), int64(len(workbook)))
+	if err != nil {
+		return nil, err
+	}
+	name, err := linked(parts, "", func(l link) bool { return strings.HasSuffix(l.Type, "/officeDocument") })
+	if err == nil {
+		name, err = linked(parts, name, func(l link) bool { return l.ID == id })
+	}
+	if err != nil {
+		return nil, err
+	}
+	part, err := openPart(parts, name)
+	if err != nil {
+		return nil, err
+	}
+	defer part.Close()
+	w, in, at := &worksheet{map[address]held{}, map[int][]span{}}, xml.NewDecoder(part), address{}
+	for {
+		token, err := in.Token()
+		if errors.Is(err, io.EOF) {
+			return w, nil
+		}
+		if start, ok := token.(xml.StartElement); ok {
+			err = w.take(in, start, &at, wanted)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("row %d: %w", at.row, err)
+		}
+	}
+}
+
+// take reads one element. A row or a cell that does not say where it is follows the last.
+func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, wanted func(int) bool) (err error) {
+	var name string
+	for _, a := range start.Attr {
+		if a.Name.Local == "r" || a.Name.Local == "ref" {
+			name = a.Value
+		}
+	}
+	switch start.Name.Local {
+	case "row":
+		above := at.row
+		if at.row++; name != "" {
+			*at, err = addressOf("A" + name)
+		}
+		if at.column = -1; err == nil && at.row <= above {
+			return errors.New("the rows are stored out of order")
+		}
+	case "c":
+		left := *at
+		if at.column++; name != "" {
+			*at, err = addressOf(name)
+		}
+		if err == nil && (at.row != left.row || at.column <= left.column) {
+			return errors.New("its cells are stored out of order")
+		}
+		if err != nil || !wanted(at.column) {
+			return errors.Join(err, in.Skip())
+		}
+		var h held
+		if err = in.DecodeElement(&h, &start); h.Formula != nil || h.Style != 0 || h.isNumber() {
+			w.cells[*at] = h
+		}
+	case "mergeCell":
+		if from, to, isRange := strings.Cut(name, ":"); isRange {
+			first, badFirst := addressOf(from)
+			last, badLast := addressOf(to)
+			w.merged[first.row], err = append(w.merged[first.row], span{first, last}), errors.Join(badFirst, badLast)
+		}
+	}
+	return err
+}
+
+func addressOf(name string) (address, error) {
+	column, row, err := excelize.CellNameToCoordinates(name)
+	return address{row, column - 1}, err
+}
+
+func (h held) text() string {
+	if h.Value == nil {
+		return ""
+	}
+	return strings.TrimSpace(*h.Value)
+}
+
+func (h held) isNumber() bool {
+	return (h.Kind == "" || h.Kind == "n" || h.Kind == "d") && h.text() != ""
+}
+
+type link struct {
+	ID     string `xml:"Id,attr"`
+	Type   string `xml:"Type,attr"`
+	Target string `xml:"Target,attr"`
+}
+
+// linked returns the name of the part to which another links. The package itself is named "".
+func linked(parts *zip.Reader, from string, meant func(link) bool) (string, error) {
+	folder, file := path.Split(from)
+	part, err := openPart(parts, folder+"_rels/"+file+".rels")
+	if err != nil {
+		return "", err
+	}
+	defer part.Close()
+	var all struct {
+		Links []link `xml:"Relationship"`
+	}
+	if err := xml.NewDecoder(part).Decode(&all); err != nil {
+		return "", err
+	}
+	for _, l := range all.Links {
+		if target := strings.ReplaceAll(l.Target, `\`, "/"); meant(l) && path.IsAbs(target) {
+			return target[1:], nil
+		} else if meant(l) {
+			return path.Join(folder, target), nil
+		}
+	}
+	return "", errors.New("the workbook has no link to it")
+}
+
+func openPart(parts *zip.Reader, name string) (io.ReadCloser, error) {
+	for _, part := range parts.File {
+		if strings.EqualFold(strings.ReplaceAll(part.Name, `\`, "/"), name) {
+			return part.Open()
+		}
+	}
+	return nil, fmt.Errorf("the workbook lacks its part %q", name)
+}

@@ -1,0 +1,123 @@
+package importer_test
+
+import (
+	"archive/zip"
+	"fmt"
+	"html"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// workbookOf returns a workbook whose style 1 has a number format, with a visible sheet and then hidden ones.
+func workbookOf(t *testing.T, format string, sheets ...string) string {
+	t.Helper()
+	const base, kinds = "http://schemas.openxmlformats.org/", "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
+	const main = `xmlns="` + base + `spreadsheetml/2006/main"`
+	links := func(all string) string {
+		return `<Relationships xmlns="` + base + `package/2006/relationships">` + all + `</Relationships>`
+	}
+	parts := map[string]string{
+		"_rels/.rels": links(`<Relationship Id="r" Type="` + kinds + `/officeDocument" Target="xl/workbook.xml"/>`),
+		"xl/styles.xml": `<styleSheet ` + main + `><numFmts><numFmt numFmtId="164" formatCode="` + html.EscapeString(format) +
+			`"/></numFmts><cellXfs><xf numFmtId="0"/><xf numFmtId="164"/></cellXfs></styleSheet>`,
+	}
+	listed, linked, state := "", "", "visible"
+	for i, sheet := range sheets {
+		parts[fmt.Sprintf("xl/worksheets/sheet%d.xml", i+1)] = `<worksheet ` + main + `>` + sheet + `</worksheet>`
+		listed += fmt.Sprintf(`<sheet name="S%[1]d" sheetId="%[1]d" r:id="r%[1]d" state=%q/>`, i+1, state)
+		linked += fmt.Sprintf(`<Relationship Id="r%[1]d" Type="%s/worksheet" Target="worksheets/sheet%[1]d.xml"/>`, i+1, kinds)
+		state = "hidden"
+	}
+	parts["xl/workbook.xml"], parts["xl/_rels/workbook.xml.rels"] = `<workbook `+main+` xmlns:r="`+kinds+`"><sheets>`+listed+`</sheets></workbook>`, links(linked)
+	var zipped strings.Builder
+	w := zip.NewWriter(&zipped)
+	for name, text := range parts {
+		part, err := w.Create(name)
+		if err == nil {
+			_, err = part.Write([]byte(text))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return zipped.String()
+}
+
+// sheetOf takes rows of cells with bars between. A cell is XML, a number in style 1 after =, or text.
+func sheetOf(rows ...string) string {
+	var b strings.Builder
+	for i, row := range rows {
+		fmt.Fprintf(&b, `<row r="%d">`, i+1)
+		for cell := range strings.SplitSeq(row, "|") {
+			if number, ok := strings.CutPrefix(cell, "="); ok {
+				cell = `<c s="1"><v>` + number + `</v></c>`
+			} else if !strings.HasPrefix(cell, "<") {
+				cell = `<c t="inlineStr"><is><t>` + cell + `</t></is></c>`
+			}
+			b.WriteString(cell)
+		}
+		b.WriteString("</row>")
+	}
+	return "<sheetData>" + b.String() + "</sheetData>"
+}
+
+const sheetHead = "id|status|beds"
+
+func TestAWorkbookIsReadAsItIsSeen(t *testing.T) {
+	const never = "<c><f>B9</f><v/></c>"
+	for name, c := range map[string]struct{ format, sheet, want string }{
+		"a section for zero": {`"open";;"closed"`, sheetOf(sheetHead, "a|=1", "b|=0"), "a status=open|b status=closed"},
+		"conditions":         {`[=1]"open";[Red][>=2]"closed";General`, sheetOf(sheetHead, "a|=1", "b|=2"), "a status=open|b status=closed"},
+		"hidden zeros":       {`[=0]"";0`, sheetOf(sheetHead, "a||=3", "b||=0"), "a beds=3|b beds=0"},
+		"a dash for zero":    {`_(* #,##0_);_(* \(#,##0\);_(* "-"_);_(@_)`, sheetOf(sheetHead, "a||=-3", "b||=0"), "a beds=-3|b beds=0"},
+		"all is hidden":      {`;;;`, sheetOf(sheetHead, "a||=0", "b||=40"), "row 3: beds: its number format hides what it holds"},
+		"a percentage":       {`0%`, sheetOf(sheetHead, "a||=0.95"), "row 2: beds: 95% is not a number"},
+		"a time of day":      {`h:mm`, sheetOf(sheetHead, "a||=0.5"), "row 2: beds: 12:00 is not a number"},
+		"an id as a date":    {`d\.m\.`, sheetOf(sheetHead, "=46093|closed"), "row 2: id: 12.3. looks like an id that a spreadsheet has rewritten as a date"},
+		"a rounded id":       {`0`, sheetOf(sheetHead, "=101.25|closed"), "row 2: id: it shows 101, but holds 101.25"},
+		"above the header":   {`0`, sheetOf("a|closed", sheetHead, "b|open"), "row 1: it reads as a row of data"},
+		"hashtags":           {`0`, sheetOf(sheetHead, "#loc|#status", "b|open"), "b status=open"},
+		"only formulas":      {`0`, sheetOf(sheetHead, "a|open", never+"|"+never), "row 3: status: its formula has never been worked out"},
+		"cut short":          {`0`, strings.TrimSuffix(sheetOf(sheetHead, "a|open"), "</sheetData>"), "list: sheet S1 cannot be read"},
+		"under a merged cell": {`0`, sheetOf(sheetHead, "a|closed", "b|open", "c|open") + `<mergeCells><mergeCell ref="B2:B3"/></mergeCells>`,
+			"a status=closed|b status=closed|c status=open"},
+	} {
+		if got := reading(t, statusMapping, workbookOf(t, c.format, c.sheet)); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%s gave %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestAHiddenSheetIsReadOnlyByName(t *testing.T) {
+	book := workbookOf(t, "0", sheetOf("id|state|beds", "a|closed"), sheetOf(sheetHead, "a|open"))
+	if got := reading(t, statusMapping, book); !strings.Contains(got, "has [status]") {
+		t.Errorf("a visible sheet that lacks a column gave %q", got)
+	}
+	if got := reading(t, statusMapping+"[file]\nsheet = 'S2'\n", book); got != "a status=open" {
+		t.Errorf("by name: %q", got)
+	}
+}
+
+func TestAWorkbookCostsNoMoreThanItsCells(t *testing.T) {
+	for name, last := range map[string]string{
+		"a far cell":     `=5|<c r="XFD%d" s="1"/>`,
+		"blank formulas": `<c t="str"><f>IF(COUNTIF(A:A,A%d)=1,"",0)</f><v></v></c>`,
+	} {
+		rows := []string{sheetHead}
+		for row := 2; row <= 1000; row++ {
+			rows = append(rows, fmt.Sprintf("site-%d|closed|"+last, row, row))
+		}
+		book := workbookOf(t, "0", sheetOf(rows...))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		got := reading(t, statusMapping, book)
+		runtime.ReadMemStats(&after)
+		if used := (after.TotalAlloc - before.TotalAlloc) >> 20; used > 100 || strings.Count(got, "status=closed") != len(rows)-1 {
+			t.Errorf("%s took %d MiB, and gave %.100q", name, used, got)
+		}
+	}
+}
