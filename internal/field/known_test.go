@@ -51,3 +51,23 @@ func TestMoreRefusalsThanAreKept(t *testing.T) {
 	s := statusOf(t, a)
 	knownissue.Shows(t, "old-refusals-leave-the-status", uint64(len(s.Refused)) < s.Refusals, "status lists %d of %d refusals", len(s.Refused), s.Refusals)
 }
+
+// Format 2 kept no sign that a folder had been of format 1, whose reports named no witness.
+func TestAFolderThatFormat2HadUpgraded(t *testing.T) {
+	f := newFeed(t)
+	must(t, accept(f.Agent, "road/1"), f.Send(t.Context()))
+	must(t, f.outbox.update(func(t *tables) error {
+		for _, name := range tableNames[wordsTable:] {
+			t.fail(t.tx.DeleteBucket([]byte(name)))
+		}
+		t.changed = true
+		return t.bucket(metaTable).Put([]byte("format"), []byte("2"))
+	}))
+	f.live(status("a", "open", 1, false))
+	must(t, f.Send(t.Context()))
+	all := f.store.all()
+	if len(all) < 2 || all[1].Witness != "a" {
+		t.Fatalf("a folder of format 2 sent %+v", all)
+	}
+	knownissue.Shows(t, "pooled-claims-after-format-2", len(all) == 2, "the topic's report came with %d withdrawals of the bare source's", len(all)-2)
+}
