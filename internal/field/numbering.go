@@ -8,7 +8,7 @@ type numbering struct {
 	Last uint16 `json:"last"` // 0 before the first
 	// Reused says that this broker takes any id that is free, so that ids show nothing.
 	Reused bool `json:"reused,omitzero"`
-	// Rewound says that the backlog began with an earlier id, and Strange that it began with a message which is not remembered.
+	// Rewound says that the backlog began with an id from long ago, and Strange that it began with a message which is not remembered.
 	Rewound bool `json:"rewound,omitzero"`
 	Strange bool `json:"strange,omitzero"`
 	Backlog int  `json:"backlog,omitzero"` // messages taken from it so far
@@ -18,7 +18,7 @@ const (
 	packetIDs = math.MaxUint16 // 0 is none
 	// mostUnwritten is how many markers may be acknowledged before their ids are on the disk.
 	mostUnwritten = 12
-	// mostResent is how far a broker goes back to send again what was in flight.
+	// mostResent is how far back an id may be among those that were in flight.
 	mostResent = 4 * inFlight
 )
 
@@ -35,13 +35,13 @@ func (t *txn) newSession() {
 func (t *txn) follow(a *arrival, known bool) {
 	n, p := &t.Numbering, a.Packet
 	gap, last := skipped(n.Last, p.PacketID), n.Last
-	near := gap >= packetIDs-mostResent // a little way back
+	near, lately := gap >= packetIDs-mostResent, gap >= packetIDs-deliveriesKept // how far back
 	switch n.Last = p.PacketID; {
 	case last == 0:
 		n.Rewound = a.after == nil
 	case gap == 0, n.Reused, a.first && gap <= mostUnwritten:
-	case a.first && (known || near && isMarker(p)):
-		n.Rewound = n.Rewound || !near
+	case a.first && (known || isMarker(p) && (near || lately && p.Duplicate())):
+		n.Rewound = n.Rewound || !lately
 	case a.first:
 		n.Rewound, n.Strange = true, true
 		t.notify("the broker's numbering has jumped since this agent was last connected: it has crashed or dropped messages, and any that it had not saved are lost")

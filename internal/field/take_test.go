@@ -140,6 +140,14 @@ func TestANewMessageUnderAnOldPacketIDIsSent(t *testing.T) {
 	}
 }
 
+func TestAMessageThatCameInACrowdMayHaveBeenInTheSavedQueue(t *testing.T) {
+	f := newFeed(t)
+	f.crowdedUntil = time.Second
+	f.live(status("a", "open", 1, false))
+	f.backlog(status("a", "open", 1, false))
+	f.expect(saying, "a open")
+}
+
 func TestABridgeThatFlagsOnlyItsReplaysAddsNothing(t *testing.T) {
 	f := newFeed(t)
 	for i, value := range []string{"closed", "open", "closed"} {
