@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,7 +76,8 @@ type listener struct {
 	id         string // of the session, which the broker keeps while the agent is away
 	arrivals   chan arrival
 	connection atomic.Pointer[connection]
-	heard      atomic.Int64 // the uptime at which bytes last came
+	tending    sync.WaitGroup // one goroutine for each connection
+	heard      atomic.Int64   // the uptime at which bytes last came
 
 	// The rest is for the goroutine that takes messages.
 	unwritten             []arrival // markers that are acknowledged, and then the messages in hand
@@ -121,6 +123,7 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 	l.takeAll(ctx)
 	fail(nil)
 	<-manager.Done()
+	l.tending.Wait()
 	if parent.Err() == nil {
 		return context.Cause(ctx)
 	}
@@ -149,7 +152,8 @@ func (l *listener) config(ctx context.Context, fail func(error)) autopaho.Client
 		},
 		OnConnectionUp: func(manager *autopaho.ConnectionManager, ack *paho.Connack) {
 			complained.Store(false)
-			go func(c *connection) {
+			c := l.connection.Load()
+			l.tending.Go(func() {
 				err := l.subscribe(c, manager, ack)
 				if err == nil {
 					failures.Store(0)
@@ -158,7 +162,7 @@ func (l *listener) config(ctx context.Context, fail func(error)) autopaho.Client
 				} else if c.ctx.Err() == nil {
 					fail(err)
 				}
-			}(l.connection.Load())
+			})
 		},
 		ClientConfig: paho.ClientConfig{
 			ClientID: l.id, PingHandler: paho.NewDefaultPinger(), EnableManualAcknowledgment: true, SendAcksInterval: 20 * time.Millisecond,
