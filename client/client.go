@@ -126,6 +126,8 @@ type Error struct {
 	Status     int           // the HTTP status
 	Detail     string        // the cause, in the store's words
 	RetryAfter time.Duration // how long the store asked to be left alone
+	// Freshness says how far "nothing has been reported" can be trusted. Other errors have none.
+	Freshness *answer.Freshness
 
 	foreign bool    // it came from something on the way, such as a proxy, so another store may do better
 	loaded  *Loaded // of an archive that was loaded in part
@@ -148,13 +150,14 @@ func readError(resp *http.Response) error {
 	var problem struct {
 		Detail string
 		*Loaded
+		*answer.Freshness
 	}
 	foreign := resp.Header.Get("Content-Type") != "application/problem+json"
 	if json.Unmarshal(text, &problem) != nil || problem.Detail == "" {
 		problem.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(text))
 	}
 	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // none is no wait
-	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second, foreign, problem.Loaded}
+	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second, problem.Freshness, foreign, problem.Loaded}
 }
 
 // A request is a call, ready to go to any store.

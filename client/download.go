@@ -3,6 +3,7 @@ package client
 import (
 	"compress/gzip"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,12 +22,28 @@ func WithHomeOnly() ReadOption { return Param("home_only", "true") }
 // off is an error, never a short file. Show the warnings to whoever asked: they say
 // what was left out as home-only, and which parts of the filter nothing passes.
 func (c *Client) Export(ctx context.Context, w io.Writer, format string, options ...ReadOption) (warnings []string, err error) {
+	exported, err := c.ExportLabelled(ctx, w, format, options...)
+	return exported.Warnings, err
+}
+
+// Exported is what comes beside a file. A CSV file with no rows has its Freshness nowhere else.
+type Exported struct {
+	Warnings []string
+	answer.Freshness
+}
+
+// ExportLabelled is Export, and also says how fresh the file is.
+func (c *Client) ExportLabelled(ctx context.Context, w io.Writer, format string, options ...ReadOption) (Exported, error) {
 	readToEnd := readJSON
 	if format != "geojson" {
 		readToEnd = func(io.Reader) error { return nil } // gzip marks its end
 	}
 	header, err := c.download(ctx, w, "/v1/export", query(options, Param("format", format)), readToEnd)
-	return header.Values(answer.WarningHeader), err
+	exported := Exported{Warnings: header.Values(answer.WarningHeader)}
+	if label := header.Get(answer.FreshnessHeader); label != "" {
+		err = json.Unmarshal([]byte(label), &exported.Freshness)
+	}
+	return exported, err
 }
 
 // Evidence copies a thing's signed evidence bundle to w.

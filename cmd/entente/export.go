@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,32 +34,39 @@ func (f *fileFlags) fetch(options []client.ReadOption, copyTo func(*client.Clien
 	if f.Stale {
 		options = append(options, client.Stale())
 	}
-	if f.Out == "" || f.Out == "-" {
-		return copyTo(reader, safeStdout(), options)
+	if f.Out != "" && f.Out != "-" {
+		return writeWhole(f.Out, func(w io.Writer) error { return copyTo(reader, w, options) })
 	}
-	return writeWhole(f.Out, func(w io.Writer) error { return copyTo(reader, w, options) })
+	if info, err := os.Stdout.Stat(); err != nil || info.Mode()&os.ModeCharDevice == 0 {
+		return copyTo(reader, os.Stdout, options)
+	}
+	screen := &escaper{w: os.Stdout}
+	return errors.Join(copyTo(reader, screen, options), screen.Close())
 }
 
-// safeStdout passes bytes through to a pipe or file, and escapes them for a terminal.
-func safeStdout() io.Writer {
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-		return &escaper{}
-	}
-	return os.Stdout
+// An escaper makes text safe for a terminal. It prints whole lines, so that no character is split between two writes.
+type escaper struct {
+	w    io.Writer
+	rest string
 }
-
-// An escaper prints whole lines, so that no character is split between two writes.
-type escaper struct{ rest string }
 
 func (e *escaper) Write(p []byte) (int, error) {
 	lines := strings.Split(e.rest+string(p), "\n")
 	e.rest = lines[len(lines)-1]
 	for _, line := range lines[:len(lines)-1] {
-		if _, err := fmt.Println(terminal.Text(line)); err != nil {
+		if _, err := fmt.Fprintln(e.w, terminal.Text(line)); err != nil {
 			return 0, err
 		}
 	}
 	return len(p), nil
+}
+
+// Close prints a last line that has no end.
+func (e *escaper) Close() (err error) {
+	if e.rest != "" {
+		_, err = e.Write([]byte("\n"))
+	}
+	return err
 }
 
 type exportCmd struct {
@@ -101,12 +110,29 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		filter = append(filter, client.WithHomeOnly())
 	}
 	return c.fetch(filter, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
-		warnings, err := reader.Export(ctx, w, c.Format, options...)
-		for _, warning := range warnings {
+		lines := &lineCounter{Writer: w}
+		exported, err := reader.ExportLabelled(ctx, lines, c.Format, options...)
+		if err == nil && lines.n == 1 { // a CSV file's labels are in its rows
+			t := terminal.NewTable(os.Stderr)
+			t.Row("The file has no rows.")
+			printFreshness(t, exported.Freshness)
+			err = t.Flush()
+		}
+		for _, warning := range exported.Warnings {
 			fmt.Fprintln(os.Stderr, "warning:", terminal.Text(warning))
 		}
 		return err
 	})
+}
+
+type lineCounter struct {
+	io.Writer
+	n int
+}
+
+func (c *lineCounter) Write(p []byte) (int, error) {
+	c.n += bytes.Count(p, []byte("\n"))
+	return c.Writer.Write(p)
 }
 
 type evidenceCmd struct {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -22,6 +23,9 @@ func TestTakingDataOutFromATerminal(t *testing.T) {
 	l.Settle()
 	for _, step := range [][2]string{
 		{`entente export --kind bridge --bbox=-78,38,-77,39`, "bridge/1,bridge,status,closed,text,,contested"},
+		{`entente export --value flooded 2>&1`, "import from tessaly"},
+		{`! entente why bridge/2`, "import from tessaly"},
+		{`! entente why bridge/2 --json`, `"imports":{"tessaly"`},
 		{`entente export -o picture.geojson && cat picture.geojson`, `"coordinates":[-77.04,38.91]`},
 		{`! entente export --status fine -o picture.geojson && grep -c Feature picture.geojson`, "is not one of"},
 		{`entente webhook add desk "$RECEIVER"`, "whsec_"},
@@ -37,5 +41,14 @@ func TestTakingDataOutFromATerminal(t *testing.T) {
 		if out := person.must(step[0]); !strings.Contains(out, step[1]) {
 			t.Errorf("%s\nprinted %q, want %q", step[0], out, step[1])
 		}
+	}
+}
+
+func TestATerminalIsShownALastLineWithNoEnd(t *testing.T) {
+	var screen strings.Builder
+	e := &escaper{w: &screen}
+	_, err := e.Write([]byte("one\ntwo"))
+	if err = errors.Join(err, e.Close()); err != nil || screen.String() != "one\ntwo\n" {
+		t.Errorf("it shows %q (%v)", screen.String(), err)
 	}
 }

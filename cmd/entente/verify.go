@@ -114,6 +114,9 @@ func (c *verifyCmd) printCase(proven *evidence.Case) error {
 	t.Row("exported by", proven.Store+" of "+proven.Network())
 	t.Row("observations", fmt.Sprintf("%d, in %d receipts", len(observations), proven.Receipts()))
 	t.Row("home-only reports", homeOnlyText(proven))
+	if proven.Doubts == nil {
+		t.Row("twins", "the bundle is too old to say if a name that is spelt alike showed more danger")
+	}
 	t.Row("treaty version", proven.Treaty())
 	printFreshness(t, proven.Freshness)
 	for _, a := range anchors {

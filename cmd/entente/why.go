@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -35,7 +36,9 @@ func (c *whyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	thing, err := c.read(ctx, reader)
-	if err != nil {
+	if missing, ok := errors.AsType[*client.Error](err); ok && missing.Freshness != nil {
+		return errors.Join(err, c.printUnreported(*missing.Freshness))
+	} else if err != nil {
 		return err
 	}
 	if c.JSON {
@@ -64,6 +67,16 @@ func (c *whyCmd) Run(ctx context.Context) error {
 	}
 	printAlarms(os.Stdout, alarms)
 	return nil
+}
+
+// printUnreported says how far "nothing has been reported" can be trusted.
+func (c *whyCmd) printUnreported(f answer.Freshness) error {
+	if c.JSON {
+		return terminal.JSON(os.Stdout, client.Thing{Thing: c.Thing, Facts: []answer.Verdict{}, Freshness: f})
+	}
+	t := terminal.NewTable(os.Stdout)
+	printFreshness(t, f)
+	return t.Flush()
 }
 
 // read returns the one fact asked for, or every page of the thing's facts.

@@ -3,6 +3,9 @@ package answer
 // SeenHeader carries, in a read, the imports of an answer that another store gave.
 const SeenHeader = "Entente-Seen"
 
+// FreshnessHeader carries the Freshness of a stream, as JSON.
+const FreshnessHeader = "Entente-Freshness"
+
 // ImportPoints lets a client take the imports of any answer that has a Freshness.
 func (f *Freshness) ImportPoints() map[string]Import { return f.Imports }
 

@@ -15,10 +15,15 @@ import (
 	"entente/internal/service/spelling"
 )
 
-const (
-	linesType       = "application/x-ndjson"
-	freshnessHeader = "Entente-Freshness"
-)
+const linesType = "application/x-ndjson"
+
+var freshnessHeader = &huma.Param{Description: "The answer's imports, policy_version, stale and loss, as JSON.", Schema: &huma.Schema{Type: "string"}}
+
+// label says how fresh a stream is, even if it turns out empty.
+func (s *stream) label(f answer.Freshness) {
+	text, _ := json.Marshal(f) // plain data always encodes
+	s.w.Header().Set(answer.FreshnessHeader, string(text))
+}
 
 type exportQuery struct {
 	Thing     string `query:"thing" doc:"Only this thing's observations."`
@@ -32,9 +37,7 @@ type exportQuery struct {
 func (s *Server) routeExport() {
 	described := routeStream(s, "GET /v1/observations", Readers, "Stream each observation once", s.export, linesType, intake.RowsType)
 	described.Content[linesType] = media[answer.Observation](s)
-	described.Headers = map[string]*huma.Param{freshnessHeader: {
-		Description: "The answer's imports, policy_version and stale, as JSON.", Schema: &huma.Schema{Type: "string"},
-	}}
+	described.Headers = map[string]*huma.Param{answer.FreshnessHeader: freshnessHeader}
 }
 
 func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error {
@@ -51,10 +54,7 @@ func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error
 	}
 	read := func(yield func([]record.Record) error) error {
 		req := query.ObservationsRequest{Thing: in.Thing, Partitions: parts, Stale: in.Stale}
-		return s.reader.Records(ctx, req, func(f answer.Freshness) {
-			text, _ := json.Marshal(f) // plain data always encodes
-			out.w.Header().Set(freshnessHeader, string(text))
-		}, func(run []record.Record) error {
+		return s.reader.Records(ctx, req, out.label, func(run []record.Record) error {
 			if in.Shareable {
 				run = slices.DeleteFunc(slices.Clone(run), func(r record.Record) bool { return r.HomeOnly })
 			}

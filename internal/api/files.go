@@ -25,7 +25,7 @@ const (
 
 func (s *Server) routeFiles() {
 	described := routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", s.exportFacts, export.CSVType, export.GeoJSONType)
-	described.Headers = map[string]*huma.Param{answer.WarningHeader: {
+	described.Headers = map[string]*huma.Param{answer.FreshnessHeader: freshnessHeader, answer.WarningHeader: {
 		Description: "One for each part of the filter that no fact passes, and for what is left out as home-only.", Schema: &huma.Schema{Type: "string"},
 	}}
 	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", s.evidence, jsonType)
@@ -50,6 +50,7 @@ func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuer
 	var file export.Writer
 	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Stale: in.Stale},
 		func(f answer.Freshness, warnings []string) {
+			out.label(f)
 			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f)
 		},
 		func(facts []answer.Summary) error { return file.Write(facts) })
@@ -97,6 +98,12 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 		if c.Receipts() == 0 {
 			return nil, missing(fmt.Errorf("%w on %.100q but home-only reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
 		}
+		doubts, err := s.reader.Doubts(ctx, c.Verdicts, in.Stale, &fresh)
+		if err != nil {
+			return nil, err
+		}
+		c.Freshness = fresh.Unpictured()
+		c.Doubt(doubts)
 		return render(c)
 	}()
 	if err == nil {

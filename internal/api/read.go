@@ -179,7 +179,7 @@ func (s *Server) contested(ctx context.Context, in *contestedQuery) (answer.Page
 }
 
 type changesQuery struct {
-	FromNow bool `query:"from_now" doc:"Send no facts, only a cursor from which later changes follow."`
+	FromNow bool `query:"from_now" doc:"Send no facts, only a cursor from which later changes follow. Beside a cursor it is ignored."`
 	PageParams
 }
 

@@ -27,8 +27,9 @@ import (
 
 // A format names the layout of a bundle, and is the purpose of its signature.
 const (
-	format      = "entente evidence 2"
-	firstFormat = "entente evidence 1" // has no rule_version, which is then 1, and no omission
+	format       = "entente evidence 3"
+	secondFormat = "entente evidence 2" // has no doubts, and says nothing of twins
+	firstFormat  = "entente evidence 1" // has no rule_version, which is then 1, and no omission
 )
 
 // MaxSize bounds a bundle, in bytes.
@@ -51,6 +52,8 @@ type Contents struct {
 	// are those that a partner reaches.
 	HomeOnly bool      `json:"home_only"`
 	Omission *Omission `json:"omission,omitzero"`
+	// Doubts is what twins held against the verdicts, by attribute. It is nil in a bundle that is too old to say.
+	Doubts map[string]answer.Doubt `json:"doubts"`
 	answer.Freshness
 	RuleVersion int       `json:"rule_version"` // of the rule that gave the verdicts
 	Verdicts    []Finding `json:"verdicts"`
@@ -93,9 +96,9 @@ func (c *Case) Findings() (all []Finding) {
 		}
 		value := ""
 		if v.Value.Kind < record.Withdrawn {
-			value = string([]rune(v.Value.String()))
+			value = spelt(v.Value.String())
 		}
-		all = append(all, Finding{string([]rune(v.Attribute)), v.Status, value, v.Rule, v.InputCount, hex.EncodeToString(sum.Sum(nil))})
+		all = append(all, Finding{spelt(v.Attribute), v.Status, value, v.Rule, v.InputCount, hex.EncodeToString(sum.Sum(nil))})
 	}
 	return all
 }
@@ -103,7 +106,7 @@ func (c *Case) Findings() (all []Finding) {
 // Bundle returns the case as a bundle, signed by a store of the network that judged it.
 func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 	contents := Contents{
-		Thing: c.Thing, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Freshness: c.Freshness,
+		Thing: c.Thing, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Doubts: c.Doubts, Freshness: c.Freshness,
 		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(c.state),
 	}
 	for _, d := range c.state.GoverningDocuments(c.HomeOnly) {
@@ -168,6 +171,7 @@ func Verify(text []byte) (*Case, error) {
 		return nil, errors.New("the records do not give the verdicts that the bundle states")
 	}
 	c.Store, c.Omission, c.Freshness = signer, contents.Omission, contents.Freshness
+	c.heed(contents.Doubts)
 	return c, nil
 }
 
@@ -177,7 +181,7 @@ func open(text []byte) (c Contents, state *charter.State, store string, err erro
 	if err := json.Unmarshal(text, &b); err != nil {
 		return c, nil, "", fmt.Errorf("not an evidence bundle: %w", err)
 	}
-	if b.Format != format && b.Format != firstFormat {
+	if b.Format != format && b.Format != secondFormat && b.Format != firstFormat {
 		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads up to %q", b.Format, format)
 	}
 	if err := json.Unmarshal(text, new(bundle), json.RejectUnknownMembers(true)); err != nil {

@@ -20,9 +20,10 @@ import (
 // A Case is one thing's proven records, and the verdicts that follow from them.
 type Case struct {
 	Thing    string
-	HomeOnly bool      // home-only reports are included
-	Store    string    // that signed the bundle, if the case came from one
-	Omission *Omission // nil if the bundle is too old to say
+	HomeOnly bool                    // home-only reports are included
+	Store    string                  // that signed the bundle, if the case came from one
+	Omission *Omission               // nil if the bundle is too old to say
+	Doubts   map[string]answer.Doubt // that twins cast on the verdicts, by attribute; nil if that is not known
 	answer.Freshness
 	Verdicts []answer.Verdict // each with all its inputs
 	Recorded *Recorded        // if the bundle states verdicts that are not by today's rule
@@ -83,11 +84,41 @@ func (c *Case) Shareable() (*Case, error) {
 	}
 	for _, v := range shared.Verdicts {
 		if v.Outcome().Differs(atHome[v.Attribute].Outcome()) {
-			shared.Omission.ShownOtherwise = append(shared.Omission.ShownOtherwise, string([]rune(v.Attribute)))
+			shared.Omission.ShownOtherwise = append(shared.Omission.ShownOtherwise, spelt(v.Attribute))
 		}
 	}
 	return shared, nil
 }
+
+// Doubt queues the verdicts that twins contradict, as every other read does. Of a doubt
+// that rests on home-only reports, a case without those says only that it is left out.
+func (c *Case) Doubt(all map[string]answer.Doubt) {
+	shown := map[string]answer.Doubt{}
+	for _, v := range c.Verdicts {
+		d, doubted := all[v.Attribute]
+		switch attribute := spelt(v.Attribute); {
+		case !doubted:
+		case c.HomeOnly || !d.HomeOnly:
+			d.Twin = answer.Key{Thing: spelt(d.Twin.Thing), Attribute: spelt(d.Twin.Attribute)}
+			shown[attribute] = d
+		case v.Rank == 0 && !slices.Contains(c.Omission.ShownOtherwise, attribute):
+			c.Omission.HomeOnly, c.Omission.ShownOtherwise = true, append(c.Omission.ShownOtherwise, attribute)
+		}
+	}
+	c.heed(shown)
+}
+
+func (c *Case) heed(doubts map[string]answer.Doubt) {
+	c.Doubts = doubts
+	for i := range c.Verdicts {
+		if d, ok := doubts[spelt(c.Verdicts[i].Attribute)]; ok {
+			d.Explain(&c.Verdicts[i])
+		}
+	}
+}
+
+// spelt returns a name as JSON will spell it.
+func spelt(name string) string { return string([]rune(name)) }
 
 // Superseded returns, by attribute, the reports of a hazard that are no longer inputs,
 // since their sources have spoken again. They are aligned as the inputs are.

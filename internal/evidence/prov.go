@@ -182,18 +182,25 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 	a := attributes{
 		"prov:type": qualified("entente:Verdict"), "prov:label": v.Sentence,
 		"entente:thing": v.Thing, "entente:attribute": v.Attribute, "entente:status": v.Status, "entente:rule": v.Rule,
+		"entente:hazard": v.Hazard, "entente:clear": v.Clear, "entente:home_only": v.HomeOnly,
+	}
+	if v.Rank > 0 {
+		a["entente:rank"], a["entente:reasons"] = v.Rank, v.Reasons
 	}
 	if answer.ValueOf(v.Value) != nil {
 		a["prov:value"] = literal(v.Value)
 	}
 	d.add("entity", id, a)
 	circumstances := attributes{"prov:type": qualified("entente:Judging"), "entente:stale": c.Stale}
+	if c.Loss != nil {
+		circumstances["entente:loss"] = typed(c.Loss.At.Format(time.RFC3339Nano), "xsd:dateTime")
+	}
 	if c.Omission != nil && c.Omission.HomeOnly {
 		circumstances["entente:home_only_left_out"] = true
 		circumstances["entente:shown_otherwise"] = slices.Contains(c.Omission.ShownOtherwise, v.Attribute)
 	}
 	for network, point := range c.Imports {
-		if point.AsOf != nil {
+		if circumstances[name("link", network)] = point.Link; point.AsOf != nil {
 			circumstances[name("as_of", network)] = typed(point.AsOf.Format(time.RFC3339Nano), "xsd:dateTime")
 		}
 	}

@@ -46,7 +46,7 @@ const (
 // A row is a fact, and the cells that all rows of one answer share.
 type row struct {
 	*answer.Summary
-	imports, policy, stale string
+	imports, policy, stale, loss string
 }
 
 var valueTypes = map[record.Kind]string{record.Text: "text", record.Number: "number", record.Bool: "boolean"}
@@ -100,6 +100,7 @@ var columns = []column{
 	{"clear", boolean, func(r *row) string { return strconv.FormatBool(r.Clear) }},
 	{CheckColumn, label, func(r *row) string { return Check(r.Thing, r.Attribute, r.Value) }},
 	{"wkt", place, (*row).wkt},
+	{"loss", label, func(r *row) string { return r.loss }},
 }
 
 // jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.
@@ -157,8 +158,12 @@ func rowOf(f answer.Freshness) row {
 		}
 		points = append(points, text)
 	}
+	loss := ""
+	if f.Loss != nil {
+		loss = "reports from before " + instant(&f.Loss.At, "") + " may be lost"
+	}
 	// A semicolon would split the cell in spreadsheets that take it for the separator.
-	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale)}
+	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale), loss: loss}
 }
 
 func instant(t *time.Time, none string) string {

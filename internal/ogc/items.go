@@ -37,7 +37,8 @@ func (c call) read(req query.ListRequest) (answer.Page, error) {
 	}
 	list := c.reader.Facts
 	if c.collection.perThing {
-		list = c.reader.Things
+		// GDAL hands a filter on a column to the parameter of that name, so it must change no feature.
+		list, req.Chosen = c.reader.Things, true
 	}
 	page, err := list(c.Context(), req)
 	for i := 0; i < len(page.Facts) && req.Sort != 0; i++ {
@@ -86,7 +87,9 @@ func item(c call) (any, error) {
 		return nil, err
 	}
 	if len(page.Facts) == 0 || c.collection.idOf(page.Facts[0].Key) != id {
-		return nil, notFound("feature", id)
+		missing := notFound("feature", id)
+		missing.Freshness = &page.Freshness
+		return nil, missing
 	}
 	parent := c.urlOf(c.collection)
 	links, err := json.Marshal([]link{{parent + "/items/" + id, "self", export.GeoJSONType}, {parent, "collection", jsonType}})

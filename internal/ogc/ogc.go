@@ -73,7 +73,7 @@ func resources() []resource {
 		{"/collections/{collectionId}", "One collection", jsonType, nil, func(c call) (any, error) { return c.describe(c.collection), nil }},
 		{"/collections/{collectionId}/schema", "The types of a feature's properties", schemaType, nil, schema},
 		{"/collections/{collectionId}/items", "A page of features", export.GeoJSONType, itemParameters, items},
-		{"/collections/{collectionId}/items/{featureId}", "One feature", export.GeoJSONType, []parameter{staleParameter}, item},
+		{"/collections/{collectionId}/items/{featureId}", "One feature", export.GeoJSONType, staleParameters, item},
 	}
 }
 
@@ -148,7 +148,7 @@ func (res resource) answer(c call) (any, error) {
 	return res.get(c)
 }
 
-func notFound(what, id string) error {
+func notFound(what, id string) *api.Problem {
 	return &api.Problem{Status: http.StatusNotFound, Title: "Not Found", Detail: fmt.Sprintf("there is no %s %.100q", what, id)}
 }
 

@@ -39,19 +39,23 @@ var formatParameter = parameter{name: "f", description: "JSON is the only format
 
 var formats = []string{"json", "geojson"}
 
-var staleParameter = parameter{"stale", "Accept an answer labelled stale when there is no majority.", object{"type": "boolean"},
-	func(req *query.ListRequest, text string) (err error) {
-		if req.Stale, err = strconv.ParseBool(text); err != nil {
-			return errors.New("want true or false")
-		}
-		return nil
-	},
+// "stale" is taken too, but the definition leaves it out: GDAL would send a filter on that column here, and get every row.
+var staleParameters = []parameter{
+	{"allow_stale", "Accept an answer labelled stale when there is no majority.", object{"type": "boolean"}, setStale},
+	{name: "stale", set: setStale},
+}
+
+func setStale(req *query.ListRequest, text string) (err error) {
+	if req.Stale, err = strconv.ParseBool(text); err != nil {
+		return errors.New("want true or false")
+	}
+	return nil
 }
 
 var limitParameter = parameter{"limit", "The most features on a page.",
 	object{"type": "integer", "minimum": 1, "maximum": query.MaxLimit, "default": query.DefaultLimit}, setLimit}
 
-var itemParameters = []parameter{
+var itemParameters = append([]parameter{
 	limitParameter,
 	{"bbox", "West, south, east and north in degrees. Features with no geometry always match.",
 		object{"type": "array", "minItems": 4, "maxItems": 6, "items": object{"type": "number"}}, setBox},
@@ -64,8 +68,7 @@ var itemParameters = []parameter{
 	// Not "authority": GDAL would send a filter on that column here, and get other rows too.
 	textParameter("input_authority", "An input from any of these authorities, with commas between.", func(r *query.ListRequest) *string { return &r.Authority }),
 	textParameter("cursor", "Where the page before ended. Follow the next link.", func(r *query.ListRequest) *string { return &r.Cursor }),
-	staleParameter,
-}
+}, staleParameters...)
 
 // checkQuery refuses what the definition does not list, as the standard requires.
 func checkQuery(raw string, known []parameter) error {
@@ -156,7 +159,9 @@ func definition(c call) (any, error) {
 			}
 		}
 		for _, p := range append([]parameter{formatParameter}, res.parameters...) {
-			parameters = append(parameters, p.described())
+			if p.schema != nil {
+				parameters = append(parameters, p.described())
+			}
 		}
 		paths["/"+strings.TrimPrefix(res.path, "/")] = object{"get": object{
 			"summary": res.summary, "parameters": parameters,

@@ -175,3 +175,18 @@ func TestAnExportIsFitForAPartnerAndSaysWhatItLacks(t *testing.T) {
 		t.Errorf("the shareable observations are %s", body)
 	}
 }
+
+// GDAL hands a filter on a column to any parameter that the definition lists under its name.
+func TestAFilterChangesNoFeature(t *testing.T) {
+	t.Parallel()
+	s, crew := startSite(t, 1)
+	crew.Say(at("road/1", 10, 60), at("road/2", 11, 60), client.Observation{Thing: "road/2", Attribute: "water_depth_cm", Value: client.Number(120, 0)})
+	for filter, want := range map[string]string{"value=open": "road/1", "attribute=status&allow_stale=true": "road/1", "value=120": "road/2"} {
+		if page := s.read(t, s.url+"/ogc/collections/things/items?"+filter); !slices.Equal(page.things(), []string{want}) || page.NumberMatched != 1 {
+			t.Errorf("%s gives %q", filter, page.things())
+		}
+	}
+	if _, _, definition := s.Get(s.url+"/ogc/api", s.token); bytes.Contains(definition, []byte(`"stale"`)) {
+		t.Error("a parameter has the name of the column stale, and another meaning")
+	}
+}

@@ -21,7 +21,7 @@ type OpenCase struct {
 // OpenCases returns every escalated fact, in no order. Without homeOnly, each is
 // as picture.Row.Shareable gives it.
 func (r *Reader) OpenCases(ctx context.Context, homeOnly bool) ([]OpenCase, error) {
-	ask, err := r.queueAsk(ctx, homeOnly)
+	ask, _, err := r.queueAsk(ctx, homeOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -40,19 +40,23 @@ type CasesRequest struct {
 
 // Cases returns the facts of some cases, in no order.
 func (r *Reader) Cases(ctx context.Context, req CasesRequest) ([]answer.Summary, answer.Freshness, error) {
-	ask, err := r.queueAsk(ctx, req.HomeOnly)
+	ask, twins, err := r.queueAsk(ctx, req.HomeOnly)
 	if err != nil {
 		return nil, answer.Freshness{}, err
 	}
 	if len(req.Closed) > 0 {
 		ask.Kind = listOfFacts
 	}
-	return casesQuery.ask(ctx, r, nil, false, casesAsk{req, ask})
+	facts, fresh, err := casesQuery.ask(ctx, r, nil, false, casesAsk{req, ask})
+	if err == nil {
+		fresh, err = r.heed(fresh, twins)
+	}
+	return facts, fresh, err
 }
 
-func (r *Reader) queueAsk(ctx context.Context, homeOnly bool) (listAsk, error) {
-	doubts, err := r.allDoubts(ctx, false, new(answer.Freshness))
-	return listAsk{Kind: listOfEscalated, Shareable: !homeOnly, Doubts: doubts}, err
+func (r *Reader) queueAsk(ctx context.Context, homeOnly bool) (listAsk, answer.Freshness, error) {
+	doubts, fresh, err := r.allDoubts(ctx, false)
+	return listAsk{Kind: listOfEscalated, Shareable: !homeOnly, Doubts: doubts}, fresh, err
 }
 
 type casesAsk struct {

@@ -20,6 +20,7 @@ import (
 type ChangesRequest struct {
 	Cursor string // from the answer before, a few kilobytes long; empty to be sent every fact
 	// FromNow asks for no facts, only a cursor from which later changes follow.
+	// Beside a Cursor it means nothing, so a follower may send it at every poll.
 	// To follow a list, take that cursor first and read the list afterwards.
 	FromNow bool
 	Limit   int // MaxLimit if zero
@@ -35,6 +36,7 @@ type ChangesRequest struct {
 // that the client lacks nothing, and otherwise sends the partition again. Changes
 // does not wait for news: poll it.
 func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answer.Changes, err error) {
+	req.FromNow = req.FromNow && req.Cursor == ""
 	ask := changesAsk{FromNow: req.FromNow}
 	if ask.Limit, err = pageSize(req.Limit, MaxLimit); err != nil {
 		return changes, err

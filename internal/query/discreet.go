@@ -20,7 +20,13 @@ func (tally) ShowsHomeOnly() bool { return false }
 func (p listPart) ShowsHomeOnly() bool { return anyHomeOnly(p.Facts) }
 
 // ShowsHomeOnly implements store.Discreet.
-func (p tilePart) ShowsHomeOnly() bool { return anyHomeOnly(p.Things) }
+func (p tilePart) ShowsHomeOnly() bool { return p.HomeOnly }
+
+// ShowsHomeOnly implements store.Discreet.
+func (m matches) ShowsHomeOnly() bool { return slices.Contains(m, matchedAtHome) }
+
+// ShowsHomeOnly implements store.Discreet.
+func (n census) ShowsHomeOnly() bool { return n.LeftOut+n.Moved+n.Otherwise+n.HomeOnly > 0 }
 
 // ShowsHomeOnly implements store.Discreet.
 func (p kinPart) ShowsHomeOnly() bool { return anyHomeOnly(p.Facts) }

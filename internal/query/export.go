@@ -29,7 +29,8 @@ type ExportRequest struct {
 // has changed and a store has forgotten it, it fails with rpc.ErrOutdated, rather than mix two.
 //
 // Without HomeOnly the facts are fit for another network. Each is as it would be
-// without home-only reports, and is left out if that is not what readers here see.
+// without home-only reports, and the filter is applied to that. It is left out
+// if that is no hazard, and not what readers here see.
 // The warnings say so, and are not for the other network.
 func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f answer.Freshness, warnings []string), yield func([]answer.Summary) error) error {
 	filter, err := req.check()
@@ -39,11 +40,14 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	parts := eachPartition(req.Partitions)
 	var twins answer.Freshness
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
-	if first.Doubts, err = r.allDoubts(ctx, req.Stale, &twins); err != nil {
+	first.Filter.Shareable = first.Shareable
+	if first.Doubts, twins, err = r.allDoubts(ctx, req.Stale); err != nil {
 		return err
 	}
 	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, first)
-	began.Stale = began.Stale || twins.Stale
+	if err == nil {
+		began, err = r.heed(began, twins)
+	}
 	if err != nil {
 		return err
 	}
@@ -56,6 +60,9 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	}
 	if count.Moved > 0 {
 		warnings = append(warnings, fmt.Sprintf("given without their home-only places: %d of %d facts", count.Moved, count.Facts))
+	}
+	if count.Otherwise > 0 {
+		warnings = append(warnings, fmt.Sprintf("given as hazards, though home-only reports give them another verdict here: %d of %d facts", count.Otherwise, count.Facts))
 	}
 	begin(began, warnings)
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
@@ -77,22 +84,30 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 }
 
 // A census counts the facts of an export, and those that home-only reports change.
-type census struct{ Facts, LeftOut, Hazards, Moved int64 }
+type census struct{ Facts, LeftOut, Hazards, Moved, Otherwise, HomeOnly int64 }
 
 var leftOutQuery = newSurvey("left-out",
 	func(ask listAsk, shards iter.Seq[store.Shard]) (n census, _ error) {
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for row := range v.Facts(ask.Filter) {
-					if n.Facts++; !ask.Shareable || row.Shared() && !ask.Doubts[row.Key()].HomeOnly {
+					if row.Shared() && !ask.Doubts[row.Key()].HomeOnly {
+						n.Facts++
 						continue
 					}
 					s, kept := ask.summary(row)
-					switch {
+					if !kept && !row.Passes() {
+						continue
+					}
+					switch n.Facts++; {
+					case !ask.Shareable:
+						n.HomeOnly++
 					case !kept && row.Hazard():
 						n.LeftOut, n.Hazards = n.LeftOut+1, n.Hazards+1
 					case !kept:
 						n.LeftOut++
+					case s.Status != row.Status().String() || s.Value != row.Summary().Value:
+						n.Otherwise++
 					case s.Place() != row.Place():
 						n.Moved++
 					}
@@ -103,7 +118,7 @@ var leftOutQuery = newSurvey("left-out",
 	},
 	func(_ listAsk, parts []census) (n census) {
 		for _, p := range parts {
-			n = census{n.Facts + p.Facts, n.LeftOut + p.LeftOut, n.Hazards + p.Hazards, n.Moved + p.Moved}
+			n = census{n.Facts + p.Facts, n.LeftOut + p.LeftOut, n.Hazards + p.Hazards, n.Moved + p.Moved, n.Otherwise + p.Otherwise, n.HomeOnly + p.HomeOnly}
 		}
 		return n
 	})

@@ -22,6 +22,7 @@ type ListRequest struct {
 	Shapes     bool               // give each fact its thing's Geometry; a page may then end before Limit
 	Unplaced   bool               // things without a position pass BBox too
 	Sort       geometry.Sort      // if given, only things whose shapes have such parts
+	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
 	Numbers    bool               // only facts whose value is a number
 	Partitions []record.Partition // all if empty
 	Cursor     string             // the Next of the page before, under the same filter
@@ -90,8 +91,9 @@ type listAsk struct {
 	Limit     int
 	Counted   bool // the total is known, so a list by name need read only this page's rows
 	Shapes    bool
-	Shareable bool // see picture.Row.Shareable
-	Doubts    doubts
+	Shareable bool   // see picture.Row.Shareable
+	Doubts    doubts // flag the facts
+	Raised    doubts // only choose the fact of a thing
 }
 
 type listPart struct {
@@ -111,7 +113,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	if ask.Filter, err = req.check(); err != nil {
 		return page, err
 	}
-	ask.Filter.Sort, ask.Filter.Numbers = req.Sort, req.Numbers
+	ask.Filter.Sort, ask.Filter.Numbers, ask.Filter.Chosen = req.Sort, req.Numbers, req.Chosen
 	// An empty part of the network says nothing of a filter.
 	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}
 	if ask.Filter.Key, ask.Filter.Unplaced = req.Key, req.Unplaced; req.Key.Thing != "" {
@@ -149,16 +151,24 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	return page, err
 }
 
-// listFlagged reads a page with the doubts that twins cast. The queue must know of them all beforehand.
+// listFlagged reads a page with the doubts that twins cast. The queue and the choice of a thing's fact must know of them all beforehand.
 func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) (part listPart, fresh answer.Freshness, err error) {
 	var twins answer.Freshness
-	if ask.Kind == listOfEscalated {
-		if ask.Doubts, err = r.allDoubts(ctx, req.Stale, &twins); err != nil {
-			return part, fresh, err
-		}
+	switch ask.Kind {
+	case listOfEscalated:
+		ask.Doubts, twins, err = r.allDoubts(ctx, req.Stale)
+	case listOfThings:
+		ask.Raised, err = r.doubtsOfThings(ctx, req.Stale)
 	}
-	part, fresh, err = listQuery.ask(ctx, r, req.Partitions, req.Stale, ask)
-	if fresh.Stale = fresh.Stale || twins.Stale; err == nil && ask.Kind != listOfEscalated {
+	if err != nil {
+		return part, fresh, err
+	}
+	if part, fresh, err = listQuery.ask(ctx, r, req.Partitions, req.Stale, ask); err != nil {
+		return part, fresh, err
+	}
+	if ask.Kind == listOfEscalated {
+		fresh, err = r.heed(fresh, twins)
+	} else {
 		err = r.flagTwins(ctx, part.Facts, ask.Kind == listOfThings, req.Stale, &fresh)
 	}
 	return part, fresh, err
@@ -187,7 +197,10 @@ func (ask listAsk) partOf(page *least.Set[*answer.Summary], end *position, total
 // summary returns false for a row that is left out for resting on home-only reports.
 func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 	if ask.Shareable && !row.Shared() {
-		s, kept = row.Shareable(ask.Filter.Box)
+		var alike bool
+		// A file lacks no hazard that a partner may be told of. A case is another matter: it may not be one to them.
+		s, kept, alike = row.Shareable()
+		kept = kept && (alike || s.Hazard && ask.Filter.Shareable)
 	} else if s, kept = row.Summary(), true; ask.Shapes {
 		s.Geometry = row.Place().Shape
 	}
@@ -199,15 +212,15 @@ func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 
 // rows yields a shard's rows of the list, each with its rank if that orders the list.
 func (ask listAsk) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
-	rows := v.Facts
+	rows := v.Facts(ask.Filter)
 	switch ask.Kind {
 	case listOfEscalated:
 		return ask.Doubts.queue(shard, v, ask.Filter)
 	case listOfThings:
-		rows = v.Things
+		rows = v.ThingsInDoubt(ask.Filter, ask.Raised)
 	}
 	return func(yield func(picture.Row, int) bool) {
-		rows(ask.Filter)(func(row picture.Row) bool { return yield(row, 0) })
+		rows(func(row picture.Row) bool { return yield(row, 0) })
 	}
 }
 

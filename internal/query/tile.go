@@ -29,7 +29,7 @@ const (
 
 // A TileRequest asks for one Web Mercator tile, numbered from the north-west.
 type TileRequest struct {
-	Filter  // its BBox is not used
+	Filter
 	Z, X, Y int
 	Stale   bool
 }
@@ -47,7 +47,10 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 	if err != nil {
 		return answer.Tile{}, err
 	}
-	ask := tileAsk{filter, maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
+	ask := tileAsk{Filter: filter, Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
+	if ask.Raised, err = r.doubtsOfThings(ctx, req.Stale); err != nil {
+		return answer.Tile{}, err
+	}
 	part, fresh, err := tileQuery.ask(ctx, r, nil, req.Stale, ask)
 	tile := answer.Tile{Things: []answer.Summary{}, Cells: []answer.Cell{}, Total: part.Total, Freshness: fresh}
 	if part.Total <= MaxTileThings {
@@ -73,12 +76,14 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 type tileAsk struct {
 	Filter picture.Filter
 	Tile   maptile.Tile
+	Raised doubts
 }
 
 type tilePart struct {
-	Things []answer.Summary // complete only while Total is at most MaxTileThings
-	Cells  []cell           // those that are not empty, in order
-	Total  int64
+	Things   []answer.Summary // complete only while Total is at most MaxTileThings
+	Cells    []cell           // those that are not empty, in order
+	Total    int64
+	HomeOnly bool // some thing's fact or place is
 }
 
 // Positions are summed in whole numbers, so that a mean does not depend on which
@@ -168,16 +173,18 @@ var tileQuery = newSurvey("tile",
 	func(ask tileAsk, shards iter.Seq[store.Shard]) (tilePart, error) {
 		g, edges := new(grid), rulerOf(ask.Tile)
 		bound := edges.bound()
+		box := ask.Filter.Box
 		ask.Filter.Box = geometry.Box{bound}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
-				for row := range v.Things(ask.Filter) {
+				for row := range v.ThingsInDoubt(ask.Filter, ask.Raised) {
 					within, _ := row.Place().Within(bound)
 					p := answer.Point{Lon: within.Lon(), Lat: within.Lat()}
 					at, inside := edges.cellAt(p)
-					if !inside {
+					if !inside || box != nil && !box.Touches(row.Place()) {
 						continue
 					}
+					g.HomeOnly = g.HomeOnly || !row.Shared()
 					c := cell{At: at, Lon: int64(math.Round(p.Lon * microdegrees)), Lat: int64(math.Round(p.Lat * microdegrees))}
 					if c.ByStatus[row.Status()] = 1; row.Hazard() {
 						c.Hazards = 1
@@ -195,6 +202,7 @@ var tileQuery = newSurvey("tile",
 	func(_ tileAsk, parts []tilePart) tilePart {
 		g := new(grid)
 		for _, part := range parts {
+			g.HomeOnly = g.HomeOnly || part.HomeOnly
 			for _, c := range part.Cells {
 				g.add(c)
 			}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -22,25 +21,13 @@ import (
 // Twins are facts whose names are spelt alike. They may be one fact or two, and lie in different
 // partitions, so each is judged by itself. A read then queues one that shows less danger than its twin.
 
-// A doubt is what a fact's twins hold against it.
-type doubt struct {
-	Twin     answer.Key
-	Rank     int
-	HomeOnly bool // only twins that rest on home-only reports do
-}
-
-type doubts map[answer.Key]doubt
+type doubts map[answer.Key]answer.Doubt
 
 // flag queues a fact that is in doubt.
 func (all doubts) flag(s *answer.Summary) {
-	d, ok := all[s.Key]
-	if !ok || s.Hazard {
-		return
+	if d, ok := all[s.Key]; ok {
+		d.Flag(s)
 	}
-	if s.Rank == 0 {
-		s.Rank, s.Case = d.Rank, s.CaseID().String()
-	}
-	s.Clear, s.Reasons, s.HomeOnly = false, append(slices.Clip(s.Reasons), answer.ReasonTwin), s.HomeOnly || d.HomeOnly
 }
 
 // raised yields the rows that pass a filter, and that only a doubt puts in the queue.
@@ -119,13 +106,34 @@ func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, stale bool, 
 	return r.readKin(ctx, things, nil, stale, fresh)
 }
 
-// allDoubts returns the doubts about every fact.
-func (r *Reader) allDoubts(ctx context.Context, stale bool, fresh *answer.Freshness) (doubts, error) {
-	if _, err := r.Speller.CatchUp(ctx, stale); excuse(err, stale, fresh) != nil {
-		return nil, err
+// allDoubts returns the doubts about every fact, for a read that has yet to be made. That must then heed their freshness.
+func (r *Reader) allDoubts(ctx context.Context, stale bool) (_ doubts, fresh answer.Freshness, err error) {
+	everywhere, missed := r.Speller.CatchUp(ctx, stale)
+	if missed == nil {
+		fresh.Imports = everywhere
+	} else if excuse(missed, stale, &fresh) != nil {
+		return nil, fresh, missed
 	}
-	k, err := r.readKin(ctx, r.Speller.AllKin(), nil, stale, fresh)
-	return k.doubts, err
+	k, err := r.readKin(ctx, r.Speller.AllKin(), nil, stale, &fresh)
+	return k.doubts, fresh, err
+}
+
+// heed returns the freshness of an answer that also rests on doubts which were read before it.
+func (r *Reader) heed(fresh, twins answer.Freshness) (_ answer.Freshness, err error) {
+	if fresh.Stale = fresh.Stale || twins.Stale; twins.Imports != nil {
+		fresh.Imports, err = r.store.NoLaterThan(fresh.Imports, twins.Imports)
+	}
+	return fresh, err
+}
+
+// doubtsOfThings returns the doubts by which a fact comes to stand for its thing. A stale read
+// goes on without any that cannot be had, since flagTwins has the last word on each fact that it shows.
+func (r *Reader) doubtsOfThings(ctx context.Context, stale bool) (doubts, error) {
+	all, _, err := r.allDoubts(ctx, stale)
+	if stale {
+		return all, nil
+	}
+	return all, err
 }
 
 // readKin says in fresh if it was answered without a majority, as stale allows.
@@ -156,30 +164,43 @@ func (r *Reader) readKin(ctx context.Context, things []string, prefer func(recor
 		k.facts[folded] = append(k.facts[folded], s)
 	}
 	for folded, twins := range k.facts {
-		rank := r.rankOfTwins(folded.Thing)
-		hazard := warningAmong(twins, func(s *answer.Summary) bool { return s.Hazard })
-		unclear := warningAmong(twins, func(s *answer.Summary) bool {
-			return s.Rank > 0 || !s.Clear && s.Status == verdict.Settled.String()
-		})
-		rule := r.store.Policy().Rule(folded.Thing, folded.Attribute)
-		uncertain := warningAmong(twins, func(s *answer.Summary) bool { return s.Rank > 0 || rule.Sense(s.Value).Warns() })
-		for _, s := range twins {
-			var twin *answer.Summary
-			if s.Clear {
-				twin = unclear
-			} else if s.Rank == 0 && rule.Sense(s.Value) == treaty.Clear {
-				twin = uncertain
-			}
-			if hazard != nil && (twin == nil || !hazard.HomeOnly) {
-				twin = hazard
-			}
-			if twin != nil && !s.Hazard {
-				k.doubts[s.Key] = doubt{twin.Key, rank, twin.HomeOnly}
+		against := r.against(folded, twins)
+		for i := range twins {
+			if twin := against(&twins[i]); twin != nil {
+				k.doubts[twins[i].Key] = r.doubtOf(twin)
 				k.dangers[folded.Thing] = append(k.dangers[folded.Thing], *twin)
 			}
 		}
 	}
 	return k, err
+}
+
+// against returns a function that finds, among some twins, one that shows more danger than a fact of their folded name.
+func (r *Reader) against(folded answer.Key, twins []answer.Summary) func(*answer.Summary) *answer.Summary {
+	rule := r.store.Policy().Rule(folded.Thing, folded.Attribute)
+	hazard := warningAmong(twins, func(s *answer.Summary) bool { return s.Hazard })
+	unclear := warningAmong(twins, func(s *answer.Summary) bool {
+		return s.Rank > 0 || !s.Clear && s.Status == verdict.Settled.String()
+	})
+	uncertain := warningAmong(twins, func(s *answer.Summary) bool { return s.Rank > 0 || rule.Sense(s.Value).Warns() })
+	return func(s *answer.Summary) (twin *answer.Summary) {
+		switch {
+		case s.Hazard:
+			return nil
+		case s.Clear:
+			twin = unclear
+		case s.Rank == 0 && rule.Sense(s.Value) == treaty.Clear:
+			twin = uncertain
+		}
+		if hazard != nil && (twin == nil || !hazard.HomeOnly) {
+			return hazard
+		}
+		return twin
+	}
+}
+
+func (r *Reader) doubtOf(twin *answer.Summary) answer.Doubt {
+	return answer.Doubt{Twin: twin.Key, Rank: r.rankOfTwins(twin.Thing), HomeOnly: twin.HomeOnly}
 }
 
 // warningAmong returns a twin that warns, if it can a shareable one.
@@ -205,9 +226,21 @@ func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things, 
 	return err
 }
 
-// flagVerdicts flags the verdicts of one thing. A twin may lie in any partition. While one cannot
-// be read, the thing's own is still answered for, but whatever could be an all-clear is queued.
+// flagVerdicts flags the verdicts of one thing.
 func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) error {
+	all, err := r.Doubts(ctx, verdicts, stale, fresh)
+	for i := range verdicts {
+		if d, ok := all[verdicts[i].Attribute]; ok {
+			d.Explain(&verdicts[i])
+		}
+	}
+	return err
+}
+
+// Doubts returns, by attribute, what twins hold against some verdicts on one thing, which have just been
+// reached, and amends their freshness. A twin may lie in any partition. While one cannot be read,
+// the thing's own is still answered for, but whatever could be an all-clear is in doubt.
+func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
 	var facts []answer.Summary
 	for i := range verdicts {
 		if !verdicts[i].Hazard {
@@ -215,25 +248,24 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, st
 		}
 	}
 	if len(facts) == 0 {
-		return nil
+		return nil, nil
 	}
 	k, err := r.kinOf(ctx, facts, stale, fresh)
 	if err != nil && (stale || ctx.Err() != nil || !errors.Is(err, rpc.ErrUnavailable)) {
-		return err
+		return nil, err
 	}
-	for i := range verdicts {
-		v := &verdicts[i]
-		switch d, doubted := k.doubts[v.Key]; {
-		case v.Hazard:
-		case doubted:
-			k.doubts.flag(&v.Summary)
-			v.Sentence += fmt.Sprintf(" It is queued while %+.200q of %+.200q shows more danger.", d.Twin.Attribute, d.Twin.Thing)
-		case err != nil && r.mayClear(v.Summary):
-			doubts{v.Key: {Rank: r.rankOfTwins(v.Thing)}}.flag(&v.Summary)
-			v.Sentence += " It is queued while part of the network cannot be read, since a name that is spelt alike may show danger there."
+	all := map[string]answer.Doubt{}
+	for _, s := range facts {
+		// The verdict may not be the picture's, which is no twin of it.
+		folded := spelling.Folded(s.Key)
+		twins := slices.DeleteFunc(slices.Clone(k.facts[folded]), func(twin answer.Summary) bool { return twin.Key == s.Key })
+		if twin := r.against(folded, twins)(&s); twin != nil {
+			all[s.Attribute] = r.doubtOf(twin)
+		} else if err != nil && r.mayClear(s) {
+			all[s.Attribute] = answer.Doubt{Rank: r.rankOfTwins(s.Thing)}
 		}
 	}
-	return nil
+	return all, nil
 }
 
 // mayClear reports whether a fact shows a value that the treaty takes for harmless.

@@ -10,6 +10,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/query"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 // shown returns a fact as each way of reading it through a store shows it. The queue is left out if it lacks the fact.
@@ -250,5 +251,30 @@ func TestACutOffStoreFindsANameWhereItWasSaved(t *testing.T) {
 		if landings[sent].Thing != "road/5" {
 			n.Errorf("it is looked for under %q", landings[sent].Thing)
 		}
+	})
+}
+
+func TestAFactThatIsQueuedForATwinStandsForItsThing(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		depth := func(thing string) answer.Key { return answer.Key{Thing: thing, Attribute: "water_depth_cm"} }
+		shallow, deep := n.located("office", depth("road/A7"), ""), n.located("crew", depth("road/a7"), "")
+		shallow.Value, deep.Value = must(record.ParseNumber("2"))(n), must(record.ParseNumber("120"))(n)
+		n.save(n.located("office", answer.Key{Thing: "road/A7", Attribute: "status"}, "open"), shallow, deep)
+		for way, things := range map[string][]answer.Summary{
+			"list": must(n.reader(0).Things(n.Context(), query.ListRequest{}))(n).Facts,
+			"tile": must(n.reader(1).Tile(n.Context(), query.TileRequest{}))(n).Things,
+		} {
+			if len(things) != 2 || things[0].Key != depth("road/A7") || things[0].Rank == 0 {
+				n.Errorf("the %s has %+v", way, things)
+			}
+		}
+	})
+}
+
+func TestTheStatusCountsAFactThatIsQueuedForATwin(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))
+		queue, status := must(n.reader(0).Escalated(n.Context(), query.ListRequest{}))(n), must(n.reader(0).Status(n.Context(), query.StatusRequest{}))(n)
+		knownissue.Shows(n, "twins-stay-queued", queue.Total != status.Contested, "the queue has %d, and the status counts %d", queue.Total, status.Contested)
 	})
 }

@@ -62,38 +62,51 @@ func (r *Reader) warnings(ctx context.Context, f picture.Filter, found, stale bo
 	for i, t := range terms {
 		switch {
 		case t.Warning == "":
-			oneWord[t.Name] = matched[i]
-		case !matched[i] && !oneWord[t.Name]:
+			oneWord[t.Name] = matched[i] != unmatched
+		case matched[i] == unmatched && !oneWord[t.Name]:
 			warnings = append(warnings, t.Warning)
 		}
 	}
 	return warnings, err
 }
 
+// A match says what passes a term.
+type match int
+
+const (
+	unmatched     match = iota
+	matchedAtHome       // only facts that rest on home-only reports
+	matchedOpenly
+)
+
+type matches []match
+
 // matchedQuery says which terms some fact passes.
 var matchedQuery = newSurvey("matched",
-	func(terms []term, shards iter.Seq[store.Shard]) ([]bool, error) {
-		matched := make([]bool, len(terms))
+	func(terms []term, shards iter.Seq[store.Shard]) (matches, error) {
+		matched := make(matches, len(terms))
 		for shard := range shards {
 			for i, t := range terms {
-				if matched[i] {
+				if matched[i] == matchedOpenly {
 					continue
 				}
 				shard.Picture.Read(func(v picture.View) {
-					for range v.Facts(t.Filter) {
-						matched[i] = true
-						break
+					for row := range v.Facts(t.Filter) {
+						if matched[i] = matchedAtHome; row.Shared() {
+							matched[i] = matchedOpenly
+							break
+						}
 					}
 				})
 			}
 		}
 		return matched, nil
 	},
-	func(terms []term, parts [][]bool) []bool {
-		matched := make([]bool, len(terms))
+	func(terms []term, parts []matches) matches {
+		matched := make(matches, len(terms))
 		for _, part := range parts {
 			for i := range part {
-				matched[i] = matched[i] || part[i]
+				matched[i] = max(matched[i], part[i])
 			}
 		}
 		return matched

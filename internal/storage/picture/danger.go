@@ -1,9 +1,9 @@
 package picture
 
 import (
-	"cmp"
 	"iter"
 
+	"entente/internal/answer"
 	"entente/internal/storage/run"
 	"entente/internal/verdict"
 )
@@ -14,14 +14,17 @@ func (r Row) Unsafe() bool { return r.concern == verdict.Unread || r.concern > v
 // Things yields, for each thing that has facts which pass the filter, the one of
 // them that tells most of danger. Its summary is clear only if no fact of the thing,
 // whether it passes or not, leaves room for danger.
-func (v View) Things(filter Filter) iter.Seq[Row] {
+func (v View) Things(filter Filter) iter.Seq[Row] { return v.ThingsInDoubt(filter, nil) }
+
+// ThingsInDoubt is Things, where a fact that is in doubt counts as queued.
+func (v View) ThingsInDoubt(filter Filter, doubts map[answer.Key]answer.Doubt) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		s := sieveOf(filter)
 		var best listed
 		var inputs run.Copy
-		thing, most, unsafe := "", -1, false
+		thing, most, bestRank, passes, unsafe := "", -1, 0, false, false
 		end := func() bool {
-			found := most >= 0
+			found := most >= 0 && passes
 			most, best.unsafe, unsafe = -1, unsafe, false
 			return !found || yield(Row{&best})
 		}
@@ -30,8 +33,14 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 				return
 			}
 			thing, unsafe = r.key.Thing, unsafe || Row{r}.Unsafe()
-			if n := attention(r.concern, r.rank > 0); s.fact(r) && (n > most || n == most && r.before(&best)) {
-				best, most = *r, n
+			rank := int(r.rank)
+			if rank == 0 && len(doubts) > 0 {
+				rank = doubts[Row{r}.Key()].Rank
+			}
+			if n := attention(r.concern, rank > 0); n < most || n == most && (rank < bestRank || rank == bestRank && !r.before(&best)) {
+				continue
+			} else if ok := s.fact(r); ok || s.Chosen {
+				best, most, bestRank, passes = *r, n, rank, ok
 				best.unread = inputs.Of(r.unread)
 			}
 		}
@@ -51,11 +60,11 @@ func attention(c verdict.Concern, queued bool) int {
 	return 2 * int(c)
 }
 
-// before orders facts that need as much attention: by rank, then a state such as
+// before orders facts that need as much attention, and have one rank: a state such as
 // "closed" before a gauge, since it says more at a glance, then by name.
 func (l *listed) before(b *listed) bool {
-	if isText := run.HasText(l.value.Kind); l.rank == b.rank && isText != run.HasText(b.value.Kind) {
+	if isText := run.HasText(l.value.Kind); isText != run.HasText(b.value.Kind) {
 		return isText
 	}
-	return cmp.Or(cmp.Compare(b.rank, l.rank), cmp.Compare(l.key.Attribute, b.key.Attribute)) < 0
+	return l.key.Attribute < b.key.Attribute
 }

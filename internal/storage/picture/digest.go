@@ -82,5 +82,6 @@ func hashExtra(e *run.Extra) uint64 {
 func hashVerdict(key answer.Key, v *verdict.Verdict, inputs uint64) uint64 {
 	h := mix(mix(inputs, xxh3.HashString(key.Thing)), xxh3.HashString(key.Attribute))
 	h = mix(mix(mix(h, xxh3.HashString(v.Value.Text)), uint64(v.Value.Mant)), uint64(v.Reasons))
+	h = mix(h, uint64(v.Concern)<<8|uint64(mark(v.Hazard, 1))) // a treaty can change these alone
 	return fold(mix(h, uint64(uint16(v.Value.Exp))<<40|uint64(v.Rank)<<24|uint64(v.Value.Kind)<<16|uint64(v.Status)<<8|uint64(v.Rule))) | 1
 }

@@ -27,6 +27,10 @@ type Filter struct {
 	Numbers   bool             // the verdict's value is a number
 	Whole     bool             // each list is only one word, commas and all
 	Unplaced  bool             // a thing with no place passes Box too
+	// Shareable also yields the rows that may pass only without their home-only reports. See Row.Shareable.
+	Shareable bool
+	// Chosen has View.Things choose among all of a thing's facts, and only then apply the filter.
+	Chosen bool
 }
 
 // Items returns what a list has between its commas, without the spaces around each.
@@ -92,19 +96,26 @@ func ValueOf(item string) record.Value {
 	return record.TextValue(item)
 }
 
-func (s *sieve) thing(name string, place geometry.Place) bool {
+func (s *sieve) thing(name string, place *choice) bool {
 	return (s.Key.Thing == "" || name == s.Key.Thing) &&
 		(s.things == nil || slices.Contains(s.things, name)) &&
 		(s.kinds == nil || s.kinds.has(record.KindOf(name))) &&
 		(s.Text == "" || strings.Contains(strings.ToLower(name), s.Text)) &&
-		(s.Sort == 0 || place.Shape.Has(s.Sort)) &&
-		(s.Box == nil || s.Unplaced && !place.Known() || s.Box.Touches(place))
+		(s.placed(place.shown) || s.Shareable && place.shared != place.shown && s.placed(place.shared))
+}
+
+func (s *sieve) placed(place geometry.Place) bool {
+	return (s.Sort == 0 || place.Shape.Has(s.Sort)) && (s.Box == nil || s.Unplaced && !place.Known() || s.Box.Touches(place))
 }
 
 func (s *sieve) fact(r *listed) bool {
 	return (s.Key.Attribute == "" || r.key.Attribute == s.Key.Attribute) &&
 		(s.attributes == nil || s.attributes.has(r.key.Attribute)) &&
-		(len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
+		(s.Shareable && r.marks&revealsHome != 0 || s.verdict(r))
+}
+
+func (s *sieve) verdict(r *listed) bool {
+	return (len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
 		(!s.Numbers || r.value.Kind == record.Number) &&
 		(s.values == nil || s.hasValue(r.value)) &&
 		(s.authorities == nil || slices.ContainsFunc(r.whole().authorities, s.authorities.has))

@@ -137,7 +137,8 @@ func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {
 					t.Errorf("%v is at %v and not marked, but a partner has it at %v", seen.Key, seen.Position, theirs.Position)
 				}
 				alike := seen.Status == theirs.Status && seen.Value == theirs.Value && (seen.Rank > 0) == (theirs.Rank > 0)
-				if s, kept := row.Shareable(nil); kept != alike || kept && !reflect.DeepEqual(s, theirs) {
+				s, passes, same := row.Shareable()
+				if kept := passes && same; kept != alike || kept && !reflect.DeepEqual(s, theirs) {
 					t.Errorf("shown as %+v, and shareable (%v) as %+v, but a partner sees %+v", seen, kept, s, theirs)
 				}
 			}

@@ -1,34 +1,41 @@
 package picture
 
 import (
+	"slices"
+
 	"entente/internal/answer"
-	"entente/internal/model/geometry"
 )
 
 // Shared reports whether the row rests on no home-only report, for its verdict or its place.
 func (r Row) Shared() bool { return r.marks&revealsHome == 0 && r.place.shown == r.place.shared }
 
-// Shareable returns the row as it would be without home-only reports, with its
-// thing's shape. It returns false if that row would tell its reader something else:
-// another status or value, no need for a decision, or a place outside box.
-func (r Row) Shareable(box geometry.Box) (answer.Summary, bool) {
-	s := r.Summary()
+// Passes reports whether the row passes its filter as readers at home see it. Only under Filter.Shareable may it not.
+func (r Row) Passes() bool {
+	return r.sieve.placed(r.place.shown) && r.sieve.verdict(r.listed)
+}
+
+// Shareable returns the row as it would be without home-only reports, with its thing's shape.
+// It passes if there is such a row, and that passes the filter. It is alike unless
+// it would tell its reader something else: another status or value, or another need for a decision.
+func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
+	s, alike = r.Summary(), true
+	shared := r.listed
 	if r.marks&revealsHome != 0 {
 		b, policy := takeBench(), r.view.edition.policy
 		defer benches.GiveBack(b)
 		found, err := r.view.read.entry(&b.entry, r.key)
 		r.view.read.note(err)
 		if b.keepShareable(); !found || len(b.entry.Claims) == 0 {
-			return answer.Summary{}, false
+			return answer.Summary{}, false, false
 		}
 		f := b.weigh(policy)
-		if f.Status != r.Status() || f.Value != s.Value || (f.Rank > 0) != (s.Rank > 0) {
-			return answer.Summary{}, false
-		}
+		alike = f.Status == r.Status() && f.Value == s.Value && (f.Rank > 0) == (s.Rank > 0)
+		shared = new(listed)
+		shared.outcome, shared.authorities = f.outcome(), slices.Clone(b.authorities.names)
 		s = b.present(policy, &f, Span{Offset: int(f.inputs)}).Summary
 	}
 	place := detached(r.place.shared)
 	s.Position, s.Geometry, s.HomeOnly = nil, place.Shape, false
 	(&choice{place, place}).situate(&s)
-	return s, box == nil || box.Touches(place)
+	return s, r.sieve.placed(place) && r.sieve.verdict(shared), alike
 }

@@ -80,6 +80,7 @@ type Row struct{ *listed }
 
 type listed struct {
 	view  View
+	sieve *sieve
 	key   run.Key
 	place choice
 	row
@@ -144,7 +145,7 @@ func (v View) facts(filter Filter, marks uint8) iter.Seq[Row] {
 // rows yields the facts that have some marks, of the things that pass a sieve.
 func (v View) rows(s *sieve, marks uint8) iter.Seq[*listed] {
 	return func(yield func(*listed) bool) {
-		r := &listed{view: v, key: run.Key{Thing: max(s.Key.Thing, s.From)}}
+		r := &listed{view: v, sieve: s, key: run.Key{Thing: max(s.Key.Thing, s.From)}}
 		for {
 			if err := v.scan(s, marks, r, yield); err == nil || !v.reopen(err) {
 				return
@@ -174,12 +175,12 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 		case c.Size() == 0:
 		case !key.Fact:
 			if r.place.read(c); marks == 0 {
-				sifted, passes = true, s.thing(thing, r.place.shown)
+				sifted, passes = true, s.thing(thing, &r.place)
 			}
 		case sifted && !passes, marks != 0 && !has(c, marks), after.Fact && key.Compare(after) <= 0:
 		default:
 			if !sifted {
-				sifted, passes = true, s.thing(thing, r.place.shown)
+				sifted, passes = true, s.thing(thing, &r.place)
 			}
 			if passes { // a row with no inputs is left by a fact that only a summary had
 				r.key.Thing, r.key.Attribute, r.key.Fact = key.Thing, key.Attribute, true

@@ -1,0 +1,67 @@
+package query_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"entente/internal/answer"
+	"entente/internal/query"
+	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
+)
+
+func at(r record.Record, lon, lat float64) record.Record {
+	r.Extra = &record.Extra{Location: fmt.Sprintf(`{"type":"Point","coordinates":[%g,%g]}`, lon, lat)}
+	return r
+}
+
+func homeOnly(r record.Record) record.Record {
+	r.HomeOnly = true
+	return r
+}
+
+func (n *network) exportOf(filter query.Filter) (things, warnings []string) {
+	n.check(n.reader(0).Export(n.Context(), query.ExportRequest{Filter: filter}, func(_ answer.Freshness, w []string) { warnings = w }, func(facts []answer.Summary) error {
+		for _, f := range facts {
+			things = append(things, f.Thing)
+		}
+		return nil
+	}))
+	slices.Sort(things)
+	return things, warnings
+}
+
+func TestAnExportIsFilteredAsItsReaderSeesIt(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		cordon := homeOnly(at(n.report("police", 3, "road/1", "Cordon"), 11, 60))
+		cordon.Attribute = "name"
+		n.save(at(n.report("crew", 2, "road/1", "closed"), 10, 60), cordon,
+			n.report("crew", 2, "shelter/7", "open"), homeOnly(n.report("unit", 2, "shelter/7", "open")),
+			n.report("passer-by", 1, "road/2", "closed"), homeOnly(n.report("police", 3, "road/2", "open")))
+		for _, c := range []struct {
+			filter query.Filter
+			want   []string
+			warns  bool
+		}{
+			{query.Filter{BBox: []float64{9.9, 59, 10.1, 61}}, []string{"road/1"}, true},
+			{query.Filter{BBox: []float64{10.9, 59, 11.1, 61}}, nil, true},
+			{query.Filter{Authority: "unit-authority"}, nil, true},
+			{query.Filter{Authority: "crew-authority", Kind: "shelter"}, []string{"shelter/7"}, false},
+			{query.Filter{Value: "closed", Status: "settled"}, []string{"road/1", "road/2"}, true},
+			{query.Filter{Value: "open"}, []string{"shelter/7"}, false},
+		} {
+			if got, warnings := n.exportOf(c.filter); !slices.Equal(got, c.want) || c.warns && warnings == nil {
+				n.Errorf("%+v gave %q, and warned %q", c.filter, got, warnings)
+			}
+		}
+	})
+}
+
+func TestAFileForAPartnerLacksAHomeOnlyClosure(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.report("crew", 2, "road/1", "open"), homeOnly(n.report("police", 3, "road/1", "closed")))
+		got, _ := n.exportOf(query.Filter{})
+		knownissue.Shows(n, "export-omits-home-only-closures", got == nil, "the file has %q", got)
+	})
+}
