@@ -39,5 +39,8 @@ func (s *Server) arrivals(ctx context.Context, in *arrivalsQuery) (answer.Arriva
 	if length := req.To.Sub(req.From); length <= 0 || length > time.Hour {
 		return answer.Arrivals{}, problem(http.StatusBadRequest, "to: must be after from, by an hour at most")
 	}
+	if req.From.Year() < 1970 || req.To.Year() > 2200 {
+		return answer.Arrivals{}, problem(http.StatusBadRequest, "from: must be in the years 1970 to 2200")
+	}
 	return s.reader.Arrivals(ctx, req)
 }

@@ -33,7 +33,12 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 			s.WriteError(w, err)
 			return
 		}
-		h.ServeHTTP(w, r.WithContext(s.checkingAgain(context.WithValue(r.Context(), claimsKey{}, claims), r)))
+		ctx, err := havingSeen(s.checkingAgain(context.WithValue(r.Context(), claimsKey{}, claims), r), r)
+		if err != nil {
+			s.WriteError(w, err)
+			return
+		}
+		h.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

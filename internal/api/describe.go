@@ -43,6 +43,7 @@ func describe(mux *http.ServeMux) huma.API {
 	schemas.RegisterTypeAlias(reflect.TypeFor[record.ID](), reflect.TypeFor[string]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[intake.Result](), reflect.TypeFor[intake.ShownResult]())
 	schemas.RegisterTypeAlias(reflect.TypeFor[geometry.Shape](), reflect.TypeFor[map[string]any]())
+	schemas.RegisterTypeAlias(reflect.TypeFor[huma.ErrorModel](), reflect.TypeFor[Problem]())
 	format := huma.Format{Marshal: writeJSON, Unmarshal: intake.Decode}
 	return humago.New(mux, huma.Config{
 		OpenAPI: &huma.OpenAPI{

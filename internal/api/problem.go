@@ -38,6 +38,12 @@ func problem(status int, format string, args ...any) *Problem {
 
 func (p *Problem) Error() string { return p.Detail }
 
+// TransformSchema implements huma.SchemaTransformer. What is embedded is there only at times.
+func (*Problem) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+	s.Required = []string{"status", "title", "detail"}
+	return s
+}
+
 // GetStatus implements huma.StatusError.
 func (p *Problem) GetStatus() int { return p.Status }
 

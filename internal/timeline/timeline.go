@@ -24,7 +24,7 @@ const MaxMS = 1 << 40
 // An EraKey names an era among those of all networks.
 type EraKey struct {
 	Network string
-	Era     record.Era
+	Era     record.Era `json:",string"` // since a JSON number cannot hold it exactly
 }
 
 func (k EraKey) compare(o EraKey) int {

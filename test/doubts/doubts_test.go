@@ -297,3 +297,34 @@ func TestACutOffStoreWithholdsOnlyWhatIsHomeOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherLanguagesCanReadWhatQualifiesAnAnswer(t *testing.T) {
+	t.Parallel()
+	s := site{labtest.Start(t, 1, 1, "norvale", "tessaly"), t}
+	var api struct {
+		Components struct {
+			Schemas map[string]struct {
+				Properties object
+				Required   []string
+			}
+		}
+	}
+	s.must(json.Unmarshal([]byte(s.read(way{route: "/v1/openapi.json"}, "", "").text), &api))
+	missing, schema := s.read(way{route: "/v1/thing", query: "thing=bridge/1"}, "", "").objects, api.Components.Schemas["Problem"]
+	for name := range missing[len(missing)-1] {
+		if schema.Properties[name] == nil || slices.Contains(schema.Required, "imports") {
+			t.Errorf("a 404 has %s, and its schema is %v", name, schema)
+		}
+	}
+	var crossings reply
+	labtest.Await(t, "a crossing", func() bool {
+		crossings = s.read(way{route: "/v1/crossings"}, "", "")
+		return crossings.says("Era")
+	})
+	if slices.ContainsFunc(crossings.objects, func(o object) bool { _, rounded := o["Era"].(float64); return rounded }) {
+		t.Errorf("an era is a number: %s", crossings.text)
+	}
+	if r := s.read(way{route: "/v1/arrivals", query: "from=9999-12-31T23:59:59Z"}, "", ""); r.status != http.StatusBadRequest {
+		t.Errorf("the last second of all got %d", r.status)
+	}
+}

@@ -77,7 +77,7 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"unmapped":               {all{said(unmapped, 1, 1, there)}, ""},
 		"withdrawn":              {all{said(crew, 1, 0, here), said(officer, 1, 1, there), withdrawn(said(officer, 2, 2, there))}, here},
 		"withdrawn, then silent": {all{said(officer, 1, 1, there), withdrawn(report(officer, 2, 2, "")), report(officer, 3, 3, "open")}, ""},
-		"replaced after a boot":  {all{said(officer, 1, 1, here), report(rebooted, 1, 2, "open"), told(withdrawn(report(officer, 2, 3, "")), record.Extra{Note: record.ReplacedNote})}, here},
+		"replaced after a boot":  {all{said(officer, 1, 1, here), report(rebooted, 1, 2, "open"), told(withdrawn(said(officer, 2, 3, "")), record.Extra{Note: record.ReplacedNote})}, here},
 		"withdrawn after a boot": {all{said(officer, 1, 1, there), withdrawn(report(rebooted, 1, 2, ""))}, ""},
 		"withdrawn, then said":   {all{withdrawn(report(officer, 1, 1, "")), said(rebooted, 1, 2, here)}, here},
 		"another's withdrawal":   {all{said(crew, 1, 0, here), withdrawn(report(officer, 1, 2, ""))}, here},
