@@ -396,7 +396,7 @@ func TestPagesOfLongValuesEndEarlyAndMissNothing(t *testing.T) {
 
 func TestATileHeedsABox(t *testing.T) {
 	withNetwork(t, func(n *network) {
-		n.save(at(n.report("crew", 2, "road/1", "open"), 10, 60), at(n.report("crew", 2, "road/2", "open"), 20, 60))
+		n.save(at(n.report("crew", 2, "road/1", "open"), 10), at(n.report("crew", 2, "road/2", "open"), 20))
 		if tile := must(n.reader(0).Tile(n.Context(), query.TileRequest{Filter: query.Filter{BBox: []float64{9, 59, 11, 61}}}))(n); tile.Total != 1 {
 			n.Errorf("it has %+v", tile.Things)
 		}

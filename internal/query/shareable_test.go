@@ -11,8 +11,8 @@ import (
 	"entente/internal/testkit/knownissue"
 )
 
-func at(r record.Record, lon, lat float64) record.Record {
-	r.Extra = &record.Extra{Location: fmt.Sprintf(`{"type":"Point","coordinates":[%g,%g]}`, lon, lat)}
+func at(r record.Record, lon float64) record.Record {
+	r.Extra = &record.Extra{Location: fmt.Sprintf(`{"type":"Point","coordinates":[%g,60]}`, lon)}
 	return r
 }
 
@@ -34,9 +34,9 @@ func (n *network) exportOf(filter query.Filter) (things, warnings []string) {
 
 func TestAnExportIsFilteredAsItsReaderSeesIt(t *testing.T) {
 	withNetwork(t, func(n *network) {
-		cordon := homeOnly(at(n.report("police", 3, "road/1", "Cordon"), 11, 60))
+		cordon := homeOnly(at(n.report("police", 3, "road/1", "Cordon"), 11))
 		cordon.Attribute = "name"
-		n.save(at(n.report("crew", 2, "road/1", "closed"), 10, 60), cordon,
+		n.save(at(n.report("crew", 2, "road/1", "closed"), 10), cordon,
 			n.report("crew", 2, "shelter/7", "open"), homeOnly(n.report("unit", 2, "shelter/7", "open")),
 			n.report("passer-by", 1, "road/2", "closed"), homeOnly(n.report("police", 3, "road/2", "open")))
 		for _, c := range []struct {
