@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// bodyStall is how long a client may send no bytes.
-	bodyStall = time.Minute
+	// bodyStall and readerStall are how long a client may send, or take, no bytes.
+	bodyStall   = time.Minute
+	readerStall = 5 * time.Minute
 	// answerChunk is as much as must be taken within readerStall.
 	answerChunk = 64 << 10
 )

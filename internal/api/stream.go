@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -14,9 +13,6 @@ import (
 	"entente/internal/intake"
 	"entente/internal/record"
 )
-
-// readerStall is how long a reader may take no bytes, while its pages sit in memory.
-const readerStall = 5 * time.Minute
 
 // HTTP/1.0 ends an answer by hanging up, so half of one would pass for the whole.
 var errNoChunks = problem(http.StatusHTTPVersionNotSupported, "request: a stream needs HTTP/1.1; behind nginx, set proxy_http_version 1.1")
@@ -80,8 +76,6 @@ func (s *stream) Write(p []byte) (int, error) {
 		s.w.Header().Set("Content-Encoding", "gzip")
 	}
 	s.started = true
-	control := http.NewResponseController(s.w)
-	_ = control.SetWriteDeadline(time.Now().Add(readerStall)) // a simulated connection has none
 	if s.gzip != nil {
 		return s.gzip.Write(p)
 	}

@@ -1,4 +1,4 @@
-import { useEffect } from "preact/hooks";
+import { useLayoutEffect } from "preact/hooks";
 import { closeDialog, Dialog } from "./dialog";
 
 const shortcuts = [
@@ -18,7 +18,7 @@ function step(by: number) {
 
 /** Makes a key press whichever control has it as data-key. */
 export function useShortcuts() {
-  useEffect(() => {
+  useLayoutEffect(() => {
     const press = (e: KeyboardEvent) => {
       const from = e.target as HTMLElement;
       const typing = from.matches("input:not([type=checkbox]), textarea, select");
