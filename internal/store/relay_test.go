@@ -179,3 +179,17 @@ func TestAStolenKeySignsNoInventory(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayedPointsGoOnWhenTheFirstStoreReachesNoGateway(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 3)
+		w.link(origin, relay)
+		w.link(relay, far)
+		w.boot()
+		w.await(time.Minute, far.imported(origin, origin.now()))
+		w.net.Cut(far.stores[0].name, far.gateway.name, memnet.Reset)
+		w.net.Cut(far.gateway.name, far.stores[0].name, memnet.Reset)
+		time.Sleep(10 * time.Second)
+		w.await(time.Minute, far.imported(origin, origin.now()))
+	})
+}
