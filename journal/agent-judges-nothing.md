@@ -16,7 +16,8 @@ only the chosen ones were built. No speed was measured.
 | **Send it with no earliest time, in a boot of its own** | Chosen. Two boots are not ordered, so the rule contests them, and one witness's weight is only divided. |
 
 The first draft deleted the agent's copy of the treaty. That was wrong in one corner: after a withdrawal nothing contests a replayed all-clear, and it would be
-settled. The treaty is kept for that alone.
+settled. A second corner showed in an older script: a bridge that replays the very all-clear which it had passed on before contested the fact at each
+reconnection, and must count once. The treaty is kept for those two, in which an all-clear is kept aside.
 
 A run that is really sent again ends on its topic's last word, so a message with a known packet id or key is still held until the run ends. Otherwise every
 restart of the agent would contest its sensors.
@@ -43,4 +44,5 @@ transaction as the entries, so the lock only saves the link, and a suspended hol
 - Damage takes a report's only copy. A second file on the same flash would double its wear, and often share its fate.
 - The clone of a running machine has the same boot id, files and hardware. Nothing local tells it from its original.
 - A bridge's replay of a topic's last message is the same bytes as a sensor that still sees its hazard, so it is taken once in 10 minutes. It adds no weight.
+- A sensor that retains only its all-clears cannot be told from such a bridge, so its second is kept aside and its closure stands.
 - A disk is finite, so the status lists only the last 10,000 refusals. All are counted and logged.

@@ -25,6 +25,8 @@ func (t *txn) doubtBoot(topic string) string {
 	return t.aside
 }
 
+var errOvertaken = errors.New("it is a copy of the message that was retained before the topic's last, and is no warning; if it is news, have the sensor give it a time, and retain all of its messages or none")
+
 var errUnopposed = errors.New("it may be older than its topic's withdrawal, and is no warning; if it is news, have the sensor give it a time, and retain all of its messages or none")
 
 // enter accepts a message as its topic's last word on its fact, in the given boot or else the device's.

@@ -40,6 +40,14 @@ func TestABridgesReplayOfATopicsLastMessage(t *testing.T) {
 	knownissue.Shows(t, "retained-message-is-restated", len(f.store.all()) > 1, "one message was saved as %d reports", len(f.store.all()))
 }
 
+// Nothing tells this from a bridge's replay, which must count once.
+func TestASensorThatRetainsOnlyItsAllClears(t *testing.T) {
+	f := newFeed(t)
+	f.live(status("a", "open", 1, true), status("a", "closed", 2, false), status("a", "open", 3, true))
+	must(t, f.Send(t.Context()))
+	knownissue.Shows(t, "returning-all-clear-is-kept-aside", len(f.store.all()) == 2, "%d of 3 messages were sent", len(f.store.all()))
+}
+
 func TestMoreRefusalsThanAreKept(t *testing.T) {
 	a := mustOpen(t, newStore(t).enrol(t))
 	must(t, a.outbox.change(func(t *txn) error {

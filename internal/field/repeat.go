@@ -14,11 +14,12 @@ import (
 type novelty int
 
 const (
-	news     novelty = iota
-	ofAnyAge         // it is its topic's last word, but may have been retained long ago
-	doubtful         // it may be older than its topic's last word
-	replayed         // it has come before
-	cleared          // it only empties the topic
+	news      novelty = iota
+	ofAnyAge          // it is its topic's last word, but may have been retained long ago
+	doubtful          // it may be older than its topic's last word
+	overtaken         // it is doubtful, and the very message that was retained before that word
+	replayed          // it has come before
+	cleared           // it only empties the topic
 )
 
 // deliveriesKept is half the range of packet ids. It cannot be just inFlight,
@@ -69,11 +70,12 @@ const restateAfter = 10 * time.Minute
 
 // A topicState has the digests of a topic's last message and of its last retained one.
 type topicState struct {
-	Last     []byte    `json:"last"`
-	At       time.Time `json:"at"` // of Last
-	Retained []byte    `json:"retained,omitempty"`
-	Plain    bool      `json:"plain,omitzero"`   // Last came with no retain flag
-	Doubted  bool      `json:"doubted,omitzero"` // Last was in doubt
+	Last      []byte    `json:"last"`
+	At        time.Time `json:"at"` // of Last
+	Retained  []byte    `json:"retained,omitempty"`
+	Plain     bool      `json:"plain,omitzero"`     // Last came with no retain flag
+	Doubted   bool      `json:"doubted,omitzero"`   // Last was in doubt
+	Overtaken bool      `json:"overtaken,omitzero"` // and had been retained before
 }
 
 // retention compares a retained message with its topic's last of either kind, and notes it. A bridge between brokers
@@ -93,13 +95,15 @@ func (t *txn) retention(p *paho.Publish, dated, doubted bool) (result novelty) {
 		was.Retained = digest[:]
 		return t.noteTopic(topic, was, replayed)
 	case same:
-		result, now.Plain, doubted = ofAnyAge, was.Plain, doubted || was.Doubted
+		result, now.Plain, now.Overtaken, doubted = ofAnyAge, was.Plain, was.Overtaken, doubted || was.Doubted
 	case was.Plain:
-		doubted = true
+		doubted, now.Overtaken = true, bytes.Equal(was.Retained, digest[:])
 	case was.Last == nil, was.Doubted:
 		result = ofAnyAge
 	}
-	if now.Doubted = doubted; doubted {
+	if now.Doubted = doubted; now.Overtaken {
+		result = overtaken
+	} else if doubted {
 		result = doubtful
 	}
 	return t.noteTopic(topic, now, result)

@@ -156,14 +156,14 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 		return nil
 	}
 	dated := len(messages) > 0 && !slices.ContainsFunc(messages, func(m Message) bool { return m.ObservedAt.IsZero() })
-	boot := ""
-	switch t.retention(p, dated, delivery == doubtful) {
+	boot, kind := "", t.retention(p, dated, delivery == doubtful)
+	switch kind {
 	case replayed:
 		t.Repeats++
 		return nil
 	case cleared:
 		return nil
-	case doubtful:
+	case doubtful, overtaken:
 		a.after, boot = nil, t.doubtBoot(p.Topic)
 	case ofAnyAge:
 		a.after = nil
@@ -173,6 +173,8 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 		case t.spentOn(m.key()) != 0:
 			t.suspects = t.suspect(&m) || t.suspects
 			t.Repeats++
+		case kind == overtaken && t.isClear(&m.Observation):
+			problems = errOvertaken // or each reconnection of a bridge would contest the fact
 		case m.dateLost && boot == "":
 			// Such reports are in order among themselves, but not with those that have dates.
 			problems = cmp.Or(problems, t.enter(m, timing{came: a.came}, t.State.Boot+doubtSuffix))

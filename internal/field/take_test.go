@@ -161,7 +161,6 @@ func TestABridgeThatFlagsOnlyItsReplaysAddsNothing(t *testing.T) {
 
 func TestARetainedMessageThatMayBeOldIsSentAndReplacesNothing(t *testing.T) {
 	for name, before := range map[string][]paho.Publish{
-		"it was retained before":         {status("a", "open", 1, true)},
 		"it is the first to be retained": nil,
 		"it first came without its flag": {status("a", "restricted", 1, true), status("a", "open", 2, false)},
 	} {
@@ -180,13 +179,29 @@ func TestARetainedMessageThatMayBeOldIsSentAndReplacesNothing(t *testing.T) {
 	}
 }
 
+func TestARetainedMessageThatReturnsIsSentUnlessItIsAnAllClear(t *testing.T) {
+	f := newFeed(t)
+	f.live(status("a", "open", 1, true), status("a", "closed", 2, false), status("b", "closed", 3, true), status("b", "open", 4, false))
+	f.live(status("c", "restricted", 5, true), status("c", "open", 6, false))
+	must(t, f.Send(t.Context()))
+	f.store.forget()
+	for id := uint16(7); id < 13; id += 3 {
+		f.live(status("a", "open", id, true), status("b", "closed", id+1, true), status("c", "restricted", id+2, true))
+		f.expect(saying, "b closed in doubt", "c restricted in doubt")
+		f.elapsed += restateAfter
+	}
+	if s := statusOf(t, f.Agent); len(s.Refused) != 2 || s.Refused[1].Reason != errOvertaken.Error() {
+		t.Errorf("the status is %+v", s)
+	}
+}
+
 func TestAnAllClearInDoubtDoesNotUndoAWithdrawal(t *testing.T) {
 	f := newFeed(t)
 	withdrawal := func(topic string, id uint16) paho.Publish {
 		return paho.Publish{Topic: topic, QoS: 1, PacketID: id, Payload: []byte(`{"thing":"road/1","attribute":"status","withdrawn":true}`)}
 	}
-	f.live(status("a", "open", 1, true), withdrawal("a", 2), status("b", "closed", 3, true), withdrawal("b", 4))
-	f.expect(saying, "a open of any age", "a withdrawn", "b closed of any age", "b withdrawn")
+	f.live(status("a", "open", 1, false), withdrawal("a", 2), status("b", "closed", 3, true), withdrawal("b", 4))
+	f.expect(saying, "a open", "a withdrawn", "b closed of any age", "b withdrawn")
 	f.live(status("a", "open", 5, true), status("b", "closed", 6, true))
 	f.expect(saying, "b closed in doubt")
 	if s := statusOf(t, f.Agent); len(s.Refused) != 1 || s.Refused[0].Topic != "a" {

@@ -2,6 +2,7 @@ package field
 
 import (
 	"context"
+	"slices"
 
 	"entente/client"
 	"entente/internal/record"
@@ -23,12 +24,17 @@ func (a *Agent) fetchVocabulary(ctx context.Context, c *client.Client) error {
 	return a.outbox.update(func(t *tables) error { t.putJSON(metaTable, vocabularyKey, v); return nil })
 }
 
-// isClear reports whether the folder has a treaty that reads a report as no warning.
+// isClear reports whether the folder has a treaty that reads a report as no warning, and as no restriction such as "restricted".
 func (t *txn) isClear(o *client.Observation) bool {
 	if t.terms == nil {
 		var v client.Vocabulary
 		t.getJSON(metaTable, vocabularyKey, &v)
 		t.terms, _ = treaty.Parse([]byte(v.Treaty)) // with none, any value may be a warning
 	}
-	return t.terms != nil && !o.Withdrawn && !t.terms.Rule(record.KindOf(o.Thing), o.Attribute).Sense(o.Value).Warns()
+	if t.terms == nil || o.Withdrawn {
+		return false
+	}
+	rule := t.terms.Rule(record.KindOf(o.Thing), o.Attribute)
+	read := rule.Read(o.Value)
+	return !read.Sense.Warns() && (rule.AllClear(o.Value) || !slices.Contains(rule.Clear, read.Value))
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The agent decided by the treaty what to drop.
 
-**Fix.** A message in doubt is sent with no earliest time in a boot of its own, where it replaces nothing; see [the design](../agent-judges-nothing.md).
+**Fix.** A message in doubt is sent with no earliest time in a boot of its own, where it replaces nothing; see [the design](../agent-judges-nothing.md). An all-clear that is an exact copy of the earlier retained message is still kept aside.
 
 **Test.** `TestARetainedMessageThatMayBeOldIsSentAndReplacesNothing`, `TestANewMessageUnderAnOldPacketIDIsSent`, `TestAnAllClearInDoubtDoesNotUndoAWithdrawal`.
 
