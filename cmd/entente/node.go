@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -256,6 +257,11 @@ func (*nodeListCmd) Help() string { return "Examples:\n\n  entente node list nor
 func (c *nodeListCmd) Run(ctx context.Context) error {
 	return c.read(ctx, func(s *found.Session) error {
 		now, previous, latest := s.State.Map(s.Name()), s.State.PreviousMap(), s.State.LatestMap()
+		var alarms []alarm.Alarm
+		unasked := errors.New("--offline")
+		if !c.Offline {
+			alarms, unasked = s.Alarms(ctx)
+		}
 		t := terminal.NewTable(os.Stdout)
 		t.Row("NODE", "ROLE", "STATE", "ZONE", "ADDRESS", "REPLICAS", "WRITES", "KEY")
 		for _, key := range s.State.Keys() {
@@ -273,6 +279,9 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 					state, node = "draining", n
 				}
 			}
+			if slices.ContainsFunc(alarms, func(a alarm.Alarm) bool { return a.Kind == alarm.NodeSilent.Name && a.Node == key.Node }) {
+				state += ", not answering"
+			}
 			replicas, writes := 0, 0
 			for _, stores := range now.Partitions {
 				if i := slices.Index(stores, key.Node); i == 0 {
@@ -288,6 +297,9 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 			}
 		}
 		t.Row()
+		if unasked != nil {
+			t.Row(fmt.Sprintf("It is not known which nodes answer: %v.", unasked))
+		}
 		if previous == nil && latest != now {
 			t.Row(fmt.Sprintf("Map %d waits until a majority of each partition's replicas, old and new, runs and can write. Until then map %d is in force.", latest.Version, now.Version))
 		} else if previous == nil {

@@ -42,6 +42,7 @@ func TestMovingReplacingAndSalvagingStores(t *testing.T) {
 	l.Do("kill", "norvale-store-2")
 	l.Do("kill", "norvale-store-3")
 	expect(`! entente node replace $N norvale-store-3 new.toml && [ ! -e $N/nodes/new ]`, "256 partitions have no majority")
+	expect(`entente node list $N | grep norvale-store-2`, "not answering")
 	expect(`! entente status`, "ALARM", "norvale-store-2 does not answer")
 	l.Do("kill", "norvale-store-1")
 

@@ -15,6 +15,9 @@ import (
 	"entente/internal/store"
 )
 
+// maxWarnings bounds those on the filter of an export. Each is a header, and a proxy refuses an answer with very many.
+const maxWarnings = 10
+
 // An ExportRequest asks for every fact that passes a filter.
 type ExportRequest struct {
 	Filter
@@ -54,6 +57,9 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	warnings, err := r.warnings(ctx, filter, count.Facts > 0, req.Stale)
 	if err != nil {
 		return err
+	}
+	if more := len(warnings) - maxWarnings; more > 0 {
+		warnings = append(warnings[:maxWarnings], fmt.Sprintf("and no fact passes %d more parts of the filter", more))
 	}
 	if count.LeftOut > 0 {
 		warnings = append(warnings, fmt.Sprintf("left out for resting on home-only reports: %d of %d facts, %d of them hazards; ask for home-only data to include them", count.LeftOut, count.Facts, count.Hazards))
@@ -106,7 +112,7 @@ var leftOutQuery = newSurvey("left-out",
 						n.LeftOut, n.Hazards = n.LeftOut+1, n.Hazards+1
 					case !kept:
 						n.LeftOut++
-					case s.Status != row.Status().String() || s.Value != row.Summary().Value:
+					case s.Hazard && (s.Status != row.Status().String() || s.Value != row.Summary().Value || (s.Rank > 0) != (row.Rank() > 0)):
 						n.Otherwise++
 					case s.Place() != row.Place():
 						n.Moved++

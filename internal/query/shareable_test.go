@@ -3,6 +3,7 @@ package query_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"entente/internal/answer"
@@ -63,5 +64,13 @@ func TestAFileForAPartnerLacksAHomeOnlyClosure(t *testing.T) {
 		n.save(n.report("crew", 2, "road/1", "open"), homeOnly(n.report("police", 3, "road/1", "closed")))
 		got, _ := n.exportOf(query.Filter{})
 		knownissue.Shows(n, "export-omits-home-only-closures", got == nil, "the file has %q", got)
+	})
+}
+
+func TestAnExportHasFewWarnings(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		if _, warnings := n.exportOf(query.Filter{Kind: strings.Repeat("x,", 100)}); len(warnings) != 11 || !strings.Contains(warnings[10], "90 more") {
+			n.Errorf("it warns %q", warnings)
+		}
 	})
 }

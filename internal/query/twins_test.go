@@ -278,3 +278,12 @@ func TestTheStatusCountsAFactThatIsQueuedForATwin(t *testing.T) {
 		knownissue.Shows(n, "twins-stay-queued", queue.Total != status.Contested, "the queue has %d, and the status counts %d", queue.Total, status.Contested)
 	})
 }
+
+func TestAFilterFindsAClosureWhoseNameHasAStraySpace(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.located("crew", answer.Key{Thing: "road /3", Attribute: "status"}, "closed"), n.located("crew", answer.Key{Thing: "road/4", Attribute: "status "}, "closed"))
+		if page := must(n.reader(0).Facts(n.Context(), query.ListRequest{Filter: query.Filter{Kind: "road", Attribute: "status"}}))(n); page.Total != 2 {
+			n.Errorf("it finds %+v", page.Facts)
+		}
+	})
+}

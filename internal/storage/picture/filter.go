@@ -62,6 +62,15 @@ func (words anyOf) has(word string) bool {
 	return slices.ContainsFunc(words, func(w string) bool { return strings.EqualFold(w, word) })
 }
 
+// hasName is has, for a name that may have been saved with stray spaces or marks.
+func (words anyOf) hasName(name string) bool {
+	if words.has(name) {
+		return true
+	}
+	folded := record.Fold(name)
+	return folded != name && words.has(folded)
+}
+
 // A sieve is a Filter made ready for use.
 type sieve struct {
 	Filter
@@ -99,7 +108,7 @@ func ValueOf(item string) record.Value {
 func (s *sieve) thing(name string, place *choice) bool {
 	return (s.Key.Thing == "" || name == s.Key.Thing) &&
 		(s.things == nil || slices.Contains(s.things, name)) &&
-		(s.kinds == nil || s.kinds.has(record.KindOf(name))) &&
+		(s.kinds == nil || s.kinds.hasName(record.KindOf(name))) &&
 		(s.Text == "" || strings.Contains(strings.ToLower(name), s.Text)) &&
 		(s.placed(place.shown) || s.Shareable && place.shared != place.shown && s.placed(place.shared))
 }
@@ -110,7 +119,7 @@ func (s *sieve) placed(place geometry.Place) bool {
 
 func (s *sieve) fact(r *listed) bool {
 	return (s.Key.Attribute == "" || r.key.Attribute == s.Key.Attribute) &&
-		(s.attributes == nil || s.attributes.has(r.key.Attribute)) &&
+		(s.attributes == nil || s.attributes.hasName(r.key.Attribute)) &&
 		(s.Shareable && r.marks&revealsHome != 0 || s.verdict(r))
 }
 

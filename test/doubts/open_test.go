@@ -1,0 +1,57 @@
+package doubts_test
+
+import (
+	"testing"
+
+	"entente/client"
+	"entente/internal/lab/labtest"
+	"entente/internal/testkit/knownissue"
+)
+
+func TestAnEarlierTreatyGivesWhatWasShownThen(t *testing.T) {
+	t.Parallel()
+	s := site{labtest.Start(t, 1, 1, "norvale"), t}
+	s.Reporter("norvale", "crew", "Roads").Say(placed("bridge/1", "open"))
+	operator := s.Operator("norvale")
+	then, err := operator.Fact(t.Context(), "bridge/1", "status")
+	s.must(err)
+	terms, err := operator.Vocabulary(t.Context(), "")
+	s.must(err)
+	s.must(operator.Revoke(t.Context(), "crew"))
+	replayed, err := operator.Fact(t.Context(), "bridge/1", "status", client.Under(terms.Digest))
+	s.must(err)
+	knownissue.Shows(t, "no-past-verdicts", replayed.Status != then.Status, "it was %s, and is replayed as %s", then.Status, replayed.Status)
+}
+
+func TestAMemberThatIsReachedByRelayIsNotCalledDown(t *testing.T) {
+	t.Parallel()
+	s := site{labtest.Start(t, 1, 1, "norvale", "tessaly", "ormond"), t}
+	s.Settle()
+	s.Do("cut", "ormond", "norvale")
+	s.Reporter("ormond", "crew", "Roads").Say(placed("bridge/1", "closed"))
+	var link string
+	labtest.Await(t, "the closure to be relayed", func() bool {
+		f, err := s.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+		if err == nil {
+			link = f.Imports["ormond"].Link
+		}
+		return err == nil && link != "up"
+	})
+	knownissue.Shows(t, "relayed-member-shows-as-down", link == "down", "its closure came, and its link is %s", link)
+}
+
+// QGIS draws only the type of a layer's first features.
+func TestTheLayerOfThingsHasOneTypeOfShape(t *testing.T) {
+	t.Parallel()
+	s := site{labtest.Start(t, 1, 1, "norvale"), t}
+	point, line := placed("bridge/1", "open"), placed("road/1", "closed")
+	point.Location, line.Location = []byte(`{"type":"Point","coordinates":[1,2]}`), []byte(`{"type":"LineString","coordinates":[[6,6],[7,7]]}`)
+	s.Reporter("norvale", "crew", "Roads").Say(point, line)
+	types := map[any]bool{}
+	for _, o := range s.read(way{route: "/ogc/collections/things/items"}, "", "").objects {
+		if o["coordinates"] != nil {
+			types[o["type"]] = true
+		}
+	}
+	knownissue.Shows(t, "qgis-drops-shapes", len(types) > 1, "it has %v", types)
+}
