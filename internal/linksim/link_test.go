@@ -150,3 +150,22 @@ func BenchmarkRate(b *testing.B) {
 		})
 	}
 }
+
+// A child that is being started has a copy of every socket.
+func TestAClosedLinksPortIsFreeWhileAChildHoldsItsSocket(t *testing.T) {
+	old, next := New(Profile{}), New(Profile{})
+	defer next.Close()
+	address, err := old.Forward(A, "127.0.0.1:0", "127.0.0.1:1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	inherited, err := old.listeners[0].(*net.TCPListener).File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer inherited.Close()
+	old.Close()
+	if _, err := next.Forward(A, address, "127.0.0.1:1"); err != nil {
+		t.Error(err)
+	}
+}
