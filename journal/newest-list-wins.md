@@ -36,7 +36,9 @@ A new boot tells listings from what earlier releases imported, whose revisions w
 
 ## Results
 
-All the tester's cases of these causes pass, but for the cut that is described below. 70 random runs that began on commit 46fe55e, and ended after an upgrade of stores and importer, gave the newest list exactly.
+All the tester's cases of these causes pass, but for the cut that is described below. The model, with all its habits, gave no false all-clear in 2,000 runs
+(`go test ./internal/importer -run RandomLists -seeds 2000 -first-seed 1000 -timeout 0`). 70 runs of lists in order that began on commit 46fe55e, and ended after
+an upgrade of stores and importer, gave the newest list's values. 70 that began on release 0.1.0 gave no false all-clear.
 
 An unchanged outside snapshot of 20,000 rows and 40,000 facts, with a later time, into three stores. Four loads each, on 32 cores with a load average of about 160, so the wall times say little:
 
@@ -46,7 +48,8 @@ An unchanged outside snapshot of 20,000 rows and 40,000 facts, with a later time
 | Now | 1.6 to 2.5 s | 1.3 to 1.6 s | 1.5 to 2.9 s | 1 |
 
 That is about 5% of one core for a poll each minute. It compares twice, judges each fact, and reads JSON where it read rows. The first load took 4.4 s against 2.2 s.
-A million rows were not measured again.
+A million rows (`BenchmarkImport`, once, on the same busy machine) took 31 s, and 7 s again. They had taken 11 to 15 s and 6 s on six
+quieter cores, with 211 MB in the importer and 470 MB in each store's heap. Memory was not measured again.
 
 Other costs: the verdict rule's version; a report by hand no longer replaces its author's list; a lower class that changes a row takes the place of a higher one's claim, at its own weight;
 and in a feed with `missing = "unchanged"`, an older file opens nothing even where no newer one named the thing.
