@@ -16,6 +16,9 @@ type Escalation struct {
 	Closed   int `json:"closed"`             // cases that have left the queue, whatever their facts now say
 	Withheld int `json:"withheld,omitempty"` // those raised that rest on home-only reports, and so are only counted
 
+	// AfterLoss says that the network has lost data since the last message, and may have forgotten cases that it named.
+	AfterLoss bool `json:"after_loss,omitempty"`
+
 	Cases       []Summary    `json:"cases"`        // the most urgent of those raised
 	ClosedCases []string     `json:"closed_cases"` // those closed that an earlier message had in Cases
 	Resolved    []Resolution `json:"resolved"`     // what became of closed cases, hazards first

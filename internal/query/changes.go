@@ -52,14 +52,14 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	} else if digests != nil {
 		held = *digests
 	}
-	began := r.lossDigest()
+	began := r.Losses()
 	prefer := func(p record.Partition) string { return ask.Stores[p] }
 	parts, fresh, err := changesQuery.AskAt(ctx, r.store, prefer, nil, req.Stale, ask)
 	if err != nil {
 		return changes, err
 	}
 	stretches := slices.Concat(parts...)
-	if cursor != "" && losses != r.lossDigest() || slices.ContainsFunc(stretches, func(s stretch) bool { return s.Broken }) {
+	if cursor != "" && losses != r.Losses() || slices.ContainsFunc(stretches, func(s stretch) bool { return s.Broken }) {
 		return changes, ErrStartAgain
 	}
 	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
@@ -96,7 +96,8 @@ const lossMark = "."
 // doubtMark parts it from the digests of its follower's doubts, if there are any.
 const doubtMark = "~"
 
-func (r *Reader) lossDigest() string {
+// Losses returns a digest of the times that the network has lost data, or "" if it never has.
+func (r *Reader) Losses() string {
 	var disks []string
 	for _, loss := range r.store.Board.State().Losses() {
 		disks = append(disks, loss.Disks...)

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/store"
 	"entente/internal/wire"
@@ -16,7 +18,12 @@ const (
 	meantAttribute = "meant 1"
 	toldAttribute  = "told 1"
 	// Before that, the draft that gives it its id is recorded.
-	draftAttribute = "draft 1"
+	draftAttribute = "draft 2"
+	// bareDraftAttribute has a draft with no freshness. Its message's id was made in another way, so it is passed over.
+	bareDraftAttribute = "draft 1"
+	// A receipt is recorded after a delivery, and falls whenever they are seen.
+	receiptAttribute = "receipt 1"
+	fellAttribute    = "fell 1"
 	// pageLength is how many messages one private thing records, so that checking
 	// for another store's messages reads few, however many there have been.
 	pageLength = 32
@@ -29,28 +36,49 @@ type account struct {
 	told   told
 	sent   uint64  // how many
 	drafts []draft // of the next message
+
+	last   time.Time       // when the last was delivered, or else when this store learnt of it
+	lastAt int64           // the same, as it was recorded
+	heard  map[string]bool // the digests of losses after which one was delivered
+}
+
+func newAccount(h hook) account {
+	return account{hook: h.id(), told: told{}, heard: map[string]bool{"": true, h.Losses: true}}
+}
+
+// A receipt says that a message was delivered.
+type receipt struct {
+	At     int64  // in Unix milliseconds, by its store's clock
+	Losses string // the network's, when it was composed
 }
 
 // A draft is one version of a message that a sender was about to post.
 type draft struct {
-	_      struct{} `cbor:",toarray"`
 	Round  uint64   // how many other versions came before it
 	Digest [16]byte // of its news
+	Made   int64    // in Unix milliseconds, by its store's clock
+	// Freshness is the one part of a body that changes while the news does not.
+	Freshness answer.Freshness
 }
 
 // draft returns the draft of a message with this news. It is the last one again if that
 // had the same news, so that the receiver can drop a repeat. Otherwise it is a new one,
 // even if an earlier had the same news: the receiver may have heard the opposite since.
-func (a *account) draft(digest [16]byte) draft {
-	next := draft{Digest: digest}
+func (a *account) draft(next draft) draft {
 	for _, d := range a.drafts {
-		if d.Digest == digest {
+		if d.Digest == next.Digest {
 			next.Round = max(next.Round, d.Round)
 		} else {
 			next.Round = max(next.Round, d.Round+1)
 		}
 	}
 	return next
+}
+
+// first returns the earliest recorded draft of the same round and news, so that senders agree on a body.
+func (a *account) first(own draft) draft {
+	alike := slices.DeleteFunc(slices.Clone(a.drafts), func(d draft) bool { return d.Round != own.Round || d.Digest != own.Digest })
+	return slices.MinFunc(append(alike, own), func(a, b draft) int { return cmp.Compare(a.Made, b.Made) })
 }
 
 func (a *account) page() string {
@@ -62,10 +90,17 @@ type pageAsk struct {
 	From  uint64
 }
 
+// An entry is packed changes.
+type entry struct {
+	Changes []byte
+	Falls   bool
+}
+
 type pagePart struct {
-	Changes []byte // packed, in order
-	Sent    uint64
-	Drafts  []draft // of the message after those
+	Entries  []entry // in order
+	Receipts []receipt
+	Sent     uint64
+	Drafts   []draft // of the message after those
 }
 
 var pageQuery = store.Query[pageAsk, pagePart]{
@@ -76,15 +111,19 @@ var pageQuery = store.Query[pageAsk, pagePart]{
 		slices.SortStableFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Seq, b.Seq) }) // told stays last
 		for _, r := range records {
 			switch {
-			case r.Seq < ask.From:
+			case r.Seq < ask.From || r.Attribute == bareDraftAttribute:
 			case r.Attribute == draftAttribute:
 				var d draft
 				err = cmp.Or(err, wire.Unmarshal([]byte(r.Value.Text), &d))
 				part.Drafts = append(part.Drafts, d)
+			case r.Attribute == receiptAttribute:
+				var delivered receipt
+				err = cmp.Or(err, wire.Unmarshal([]byte(r.Value.Text), &delivered))
+				part.Receipts = append(part.Receipts, delivered)
 			case r.Attribute == toldAttribute:
-				part.Changes, part.Sent, part.Drafts = append(part.Changes, r.Value.Text...), r.Seq+1, nil
+				part.Entries, part.Sent, part.Drafts = append(part.Entries, entry{Changes: []byte(r.Value.Text)}), r.Seq+1, nil
 			default:
-				part.Changes = append(part.Changes, r.Value.Text...)
+				part.Entries = append(part.Entries, entry{[]byte(r.Value.Text), r.Attribute == fellAttribute})
 			}
 		}
 		return part, err
@@ -98,7 +137,7 @@ func (a *account) catchUp(ctx context.Context, s *store.Store) error {
 		if err != nil {
 			return err
 		}
-		a.told.apply(part.Changes)
+		a.take(part)
 		if a.drafts = part.Drafts; part.Sent == a.sent {
 			return nil
 		}
@@ -106,11 +145,33 @@ func (a *account) catchUp(ctx context.Context, s *store.Store) error {
 	}
 }
 
-// note records the next message as meant or as told, and catches up. So of two stores
+func (a *account) take(part pagePart) {
+	for _, e := range part.Entries {
+		if e.Falls {
+			a.told.lower(e.Changes)
+		} else {
+			a.told.apply(e.Changes)
+		}
+	}
+	for _, r := range part.Receipts {
+		a.heard[r.Losses] = true
+	}
+	// A receipt from a clock that is ahead holds a message up by one interval at most.
+	if n := len(part.Receipts); n > 0 && part.Receipts[n-1].At != a.lastAt {
+		a.lastAt = part.Receipts[n-1].At
+		a.last = time.Now().Add(-max(0, time.Since(time.UnixMilli(a.lastAt))))
+	}
+}
+
+// note records falls, or the next message as meant or as told, and catches up. So of two stores
 // that do so at once, one sees the other. If only some chunks are saved, the cases of
 // the others are news again.
 func (a *account) note(ctx context.Context, s *Service, attribute string, packed []byte) error {
-	if err := s.save(ctx, a.page(), attribute, a.sent, slices.Collect(slices.Chunk(packed, chunkSize))...); err != nil {
+	chunks := slices.Collect(slices.Chunk(packed, chunkSize))
+	if chunks == nil { // a message after a loss may have no changes, and still takes its number
+		chunks = [][]byte{nil}
+	}
+	if err := s.save(ctx, a.page(), attribute, a.sent, chunks...); err != nil {
 		return err
 	}
 	return a.catchUp(ctx, s.store)

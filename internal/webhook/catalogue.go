@@ -23,7 +23,8 @@ const (
 	hooksThing = store.PrivatePrefix + "webhooks"
 	// The attributes of private things carry the version of their values.
 	numberedAttribute = "hook 1" // a hook, of which the highest number stands; release 0.1.0 wrote these
-	editAttribute     = "hook 2" // an edit
+	unlinkedAttribute = "hook 2" // an edit whose hook names no account
+	editAttribute     = "hook 3" // an edit
 
 	maxNonce = 64
 )
@@ -71,7 +72,7 @@ func catalogueOf(records []record.Record) (catalogue, error) {
 		var e edit
 		c.Next = max(c.Next, r.Seq+1)
 		switch stored := []byte(r.Value.Text); {
-		case r.Attribute == editAttribute && wire.Unmarshal(stored, &e) == nil:
+		case (r.Attribute == editAttribute || r.Attribute == unlinkedAttribute) && wire.Unmarshal(stored, &e) == nil:
 		case r.Attribute == numberedAttribute && wire.Unmarshal(stored, &e.Hook) == nil:
 			if r.Seq < highest[e.Hook.Name] {
 				continue
@@ -109,8 +110,7 @@ func (s *Service) hooks(ctx context.Context) (catalogue, error) {
 
 // Set adds a hook, in place of any with its name.
 func (s *Service) Set(ctx context.Context, w client.Webhook) error {
-	h := hook(w)
-	h.EverySeconds, h.Nonce = cmp.Or(h.EverySeconds, DefaultEvery), ""
+	h := hook{Name: w.Name, URL: w.URL, Secret: w.Secret, EverySeconds: cmp.Or(w.EverySeconds, DefaultEvery), HomeOnly: w.HomeOnly}
 	if err := h.check(); err != nil {
 		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
@@ -136,14 +136,19 @@ func (s *Service) change(ctx context.Context, h hook, nonce string) error {
 	}
 	edits := c.Edits[h.Name]
 	e := edit{h, setting.Replace(setting.Standing(edits)), time.Now().UnixMilli()}
+	e.Nonce = cmp.Or(nonce, e.Nonce)
+	if was := c.Hooks[h.Name]; h.URL != "" && was.URL == h.URL {
+		e.Hook.Account, e.Hook.Losses = was.id(), was.Losses
+	} else if h.URL != "" {
+		e.Hook.Account, e.Hook.Losses = fmt.Sprintf("%.12x", sha256.Sum256([]byte(h.Name+"\n"+h.URL+"\n"+e.Nonce))), s.reader.Losses()
+	}
 	if i := slices.IndexFunc(edits, func(e edit) bool { return e.Nonce == nonce }); i >= 0 {
-		if edits[i].Hook != h {
+		if h.Account, h.Losses = edits[i].Hook.Account, edits[i].Hook.Losses; edits[i].Hook != h {
 			return fmt.Errorf("%w: nonce: another change of this webhook had it", rpc.ErrRefused)
 		}
 		e = edits[i] // saved again, since the first attempt may have reached no majority
 	} else if _, held := c.Hooks[h.Name]; !held && h.URL != "" && len(c.Hooks) >= MaxHooks {
 		return fmt.Errorf("%w: name: a network may have %d webhooks; remove one first", rpc.ErrRefused, MaxHooks)
 	}
-	e.Nonce = cmp.Or(nonce, e.Nonce)
 	return s.save(ctx, hooksThing, editAttribute, c.Next, wire.MustMarshal(e))
 }

@@ -30,12 +30,25 @@ const (
 )
 
 // A hook is a client.Webhook as it is stored. One with no URL has been removed.
-type hook client.Webhook
+type hook struct {
+	Name         string `json:"name"`
+	URL          string `json:"url"`
+	Secret       string `json:"secret"`
+	EverySeconds int    `json:"every_seconds,omitempty"`
+	HomeOnly     bool   `json:"home_only,omitempty"`
 
-// id tells hooks apart. A new secret or interval keeps what the receiver was told.
+	// These last for as long as it has the same URL and is not removed.
+	Account string `json:"account,omitempty"` // its id
+	Losses  string `json:"losses,omitempty"`  // those that came before it was added
+}
+
+// id names the record of what a receiver was told. A hook that is stored with none has that of its settings.
 func (h hook) id() string {
+	if h.Account != "" {
+		return h.Account
+	}
 	text := h.Name + "\n" + h.URL
-	if h.HomeOnly { // it has yet to be told the names that were withheld
+	if h.HomeOnly {
 		text += "\nhome-only"
 	}
 	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text)))

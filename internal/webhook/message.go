@@ -30,47 +30,60 @@ const (
 // A message is sent as it is until it is delivered.
 type message struct {
 	number    uint64
-	id        string // the same from any store that has the same news
+	says      answer.Escalation
+	losses    string // the network's, when it was composed
+	id        string // a digest, so that one id has one body
 	body      []byte
 	draft     draft
 	changes   []change
 	delivered bool
 }
 
-// compose returns the account's next message.
-func (s *Service) compose(ctx context.Context, h hook, a *account, n news) (*message, error) {
+// compose returns the account's next message, to be sealed, or nil if the news has passed.
+func (s *Service) compose(ctx context.Context, h hook, a *account, n news, losses string) (*message, error) {
 	facts, fresh, err := s.reader.Cases(ctx, query.CasesRequest{Open: n.describe, Closed: n.resolve, HomeOnly: h.HomeOnly})
 	if err != nil {
 		return nil, err
 	}
+	if n.describedAs(facts); len(n.changes) == 0 && a.heard[losses] {
+		return nil, nil
+	}
 	e := answer.Escalation{
 		Type: answer.EscalationType, Network: s.store.Identity.Network, Hook: h.Name, Number: a.sent + 1,
-		Open: n.open, Raised: n.raised, Closed: n.closed, Withheld: n.withheld,
-		Cases: []answer.Summary{}, ClosedCases: n.closedIDs, Resolved: []answer.Resolution{}, Freshness: fresh,
+		Open: n.open, Raised: n.raised, Closed: n.closed, Withheld: n.withheld, AfterLoss: !a.heard[losses],
+		Cases: []answer.Summary{}, ClosedCases: n.closedIDs, Resolved: []answer.Resolution{},
 	}
 	harmless := map[bool]int{false: 1}
 	slices.SortFunc(facts, func(a, b answer.Summary) int {
 		return cmp.Or(b.Rank-a.Rank, harmless[a.Hazard]-harmless[b.Hazard], cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
 	})
-	said := pack(n.changes)
 	for _, f := range facts {
 		if len(f.Value.Text) > maxValue && f.Value.Kind == record.Text {
 			f.Value = record.TextValue(fmt.Sprintf("%.*s…", maxValue/4, f.Value.Text))
 		}
 		id := f.CaseID()
-		if said = fmt.Appendf(said, "%s %s %q", id, f.Status, f.Value); n.describe[id] {
+		if n.describe[id] {
 			e.Cases = append(e.Cases, f)
 		} else {
 			e.Resolved = append(e.Resolved, answer.Resolution{Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, HomeOnly: f.HomeOnly})
 		}
 	}
 	e.Text = textOf(&e)
-	digest := sha256.Sum256(said)
-	m := &message{number: e.Number, draft: a.draft([16]byte(digest[:])), changes: n.changes}
-	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%d\n%x", e.Network, h.id(), m.number, m.draft.Round, digest)))
-	m.body, err = json.Marshal(e)
-	return m, err
+	said, err := json.Marshal(e)
+	digest := sha256.Sum256(append(said, pack(n.changes)...))
+	d := a.draft(draft{Digest: [16]byte(digest[:]), Made: time.Now().UnixMilli(), Freshness: fresh})
+	return &message{number: e.Number, says: e, losses: losses, draft: d, changes: n.changes}, err
 }
+
+// seal gives a message its body and id, which are those of any store that had the same news first.
+func (m *message) seal(a *account) (err error) {
+	m.says.Freshness = a.first(m.draft).Freshness
+	m.body, err = json.Marshal(m.says)
+	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%x\n%s", a.hook, m.losses, m.draft.Round, m.draft.Digest, m.body)))
+	return err
+}
+
+var errTooLarge = errors.New("the receiver answered 413 Request Entity Too Large")
 
 // post makes one attempt, signed as the Standard Webhooks specification says. It
 // follows no redirect. With an error it returns how long the receiver asked for.
@@ -88,6 +101,7 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 	if err != nil {
 		return 0, err
 	}
+	req.Close = true // a retry must not wait on the connection that may have swallowed the last attempt
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("User-Agent", "entente")
 	req.Header.Set(standardwebhooks.HeaderWebhookID, m.id)
@@ -104,7 +118,9 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 		return 0, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode/100 != 2 {
+	if resp.StatusCode == http.StatusRequestEntityTooLarge {
+		return waitAskedIn(resp.Header, now), errTooLarge
+	} else if resp.StatusCode/100 != 2 {
 		return waitAskedIn(resp.Header, now), fmt.Errorf("the receiver answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
 	}
 	return 0, nil

@@ -2,10 +2,12 @@ package webhook
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/record"
 )
@@ -37,5 +39,21 @@ func TestRetryAfter(t *testing.T) {
 		if got := waitAskedIn(http.Header{"Retry-After": {asked}, "Date": {date}}, time.Unix(0, 0)); got != want {
 			t.Errorf("%q is a wait of %v", asked, got)
 		}
+	}
+}
+
+func TestEachAttemptHasAConnectionOfItsOwn(t *testing.T) {
+	from := make(chan string, 2)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { from <- r.RemoteAddr }))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	for range cap(from) {
+		if _, err := post(t.Context(), server.Client().Transport, hook{URL: server.URL, Secret: client.NewSecret()}, &message{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if first := <-from; first == <-from {
+		t.Errorf("both came from %s", first)
 	}
 }

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	maxBackoff    = 5 * time.Minute
 	// giveWay is how long a store fails to deliver before the next one tries too.
 	giveWay = time.Minute
+	// maxHalvings leaves a message one case of each kind.
+	maxHalvings = 9
 )
 
 // A sender delivers one hook's messages, whenever it is this store's turn.
@@ -26,8 +29,9 @@ type sender struct {
 	hook    hook
 	stop    context.CancelFunc
 
-	account account
-	pending *message
+	account  account
+	pending  *message
+	halvings int // of the cases that a message names, since the receiver found one too large
 
 	mu       sync.Mutex
 	sent     uint64
@@ -89,6 +93,9 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 		return 0, err
 	}
 	if s.pending == nil {
+		if wait := time.Duration(s.hook.EverySeconds)*time.Second - time.Since(s.account.last); wait > 0 {
+			return wait, nil
+		}
 		start := time.Now()
 		if s.pending, err = s.look(ctx); s.pending == nil {
 			// A long queue is looked at less often, so that this stays a small share of a core.
@@ -100,13 +107,23 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 		if c, err := s.service.hooks(ctx); err != nil || c.Hooks[s.hook.Name] != s.hook {
 			return lookEvery, err
 		}
-		if retryAfter, err := post(ctx, s.service.outside, s.hook, s.pending); err != nil {
+		retryAfter, err := post(ctx, s.service.outside, s.hook, s.pending)
+		if errors.Is(err, errTooLarge) {
+			if s.pending = nil; s.halvings < maxHalvings {
+				s.halvings, err = s.halvings+1, nil
+			}
+			return min(retryAfter, maxBackoff), err
+		} else if err != nil {
 			return min(retryAfter, maxBackoff), err
 		}
-		s.pending.delivered = true
+		s.pending.delivered, s.halvings = true, max(0, s.halvings-1)
 		if err := s.catchUp(ctx); err != nil || s.pending == nil {
 			return 0, err
 		}
+	}
+	delivered := receipt{At: time.Now().UnixMilli(), Losses: s.pending.losses}
+	if err := s.service.save(ctx, s.account.page(), receiptAttribute, s.account.sent, wire.MustMarshal(delivered)); err != nil {
+		return 0, err
 	}
 	if err := s.account.note(ctx, s.service, toldAttribute, pack(s.pending.changes)); err != nil {
 		return 0, err
@@ -140,18 +157,31 @@ func (s *sender) look(ctx context.Context) (*message, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := s.account.told.news(queue)
-	if len(n.changes) == 0 {
+	a, losses := &s.account, s.service.reader.Losses()
+	known, sent := a.told, a.sent
+	if !a.heard[losses] { // the record may have lost messages that arrived
+		known = known.inDoubt()
+	}
+	n := known.news(queue, s.halvings)
+	if len(n.falls) > 0 {
+		if err := a.note(ctx, s.service, fellAttribute, pack(n.falls)); err != nil || a.sent != sent {
+			return nil, err
+		}
+	}
+	if len(n.changes) == 0 && a.heard[losses] {
 		return nil, nil
 	}
-	m, err := s.service.compose(ctx, s.hook, &s.account, n)
-	if err == nil {
-		err = s.service.save(ctx, s.account.page(), draftAttribute, s.account.sent, wire.MustMarshal(m.draft))
+	m, err := s.service.compose(ctx, s.hook, a, n, losses)
+	if m == nil || err != nil {
+		return nil, err
+	}
+	if err = s.service.save(ctx, a.page(), draftAttribute, sent, wire.MustMarshal(m.draft)); err == nil {
+		err = a.note(ctx, s.service, meantAttribute, pack(a.told.doubts(m.changes)))
 	}
 	if err == nil {
-		err = s.account.note(ctx, s.service, meantAttribute, pack(s.account.told.doubts(n.changes)))
+		err = m.seal(a)
 	}
-	if err != nil || m.number != s.account.sent+1 {
+	if err != nil || a.sent != sent {
 		return nil, err
 	}
 	return m, nil

@@ -95,7 +95,7 @@ func (s *Service) Run(ctx context.Context) {
 		for _, h := range c.Hooks {
 			if s.senders[h] == nil {
 				life, stop := context.WithCancel(ctx)
-				fresh := &sender{service: s, hook: h, stop: stop, account: account{hook: h.id(), told: told{}}}
+				fresh := &sender{service: s, hook: h, stop: stop, account: newAccount(h)}
 				s.senders[h] = fresh
 				running.Go(func() { fresh.run(life) })
 			}

@@ -20,13 +20,17 @@ const (
 // that is also what a bridge may be.
 func textOf(e *answer.Escalation) string {
 	lines := []string{fmt.Sprintf("Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", e.Network, e.Raised, e.Closed, e.Open)}
+	head := len(lines)
+	if e.AfterLoss {
+		lines, head = append(lines, "The network has lost data. Check any case that you still hold against the console."), head+1
+	}
 	for _, c := range e.Cases[:min(len(e.Cases), maxNamed)] {
 		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard)+why(c))
 	}
 	for _, r := range e.Resolved[:min(len(e.Resolved), maxNamed)] {
 		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard))
 	}
-	if more := e.Raised + e.Closed - (len(lines) - 1); more > 0 {
+	if more := e.Raised + e.Closed - (len(lines) - head); more > 0 {
 		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", more))
 	}
 	return strings.Join(lines, "\n")

@@ -3,6 +3,8 @@ package webhook
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
+	"maps"
 	"slices"
 
 	"entente/internal/answer"
@@ -16,7 +18,7 @@ const (
 	maxClosed = 1000
 )
 
-// A standing is what a receiver knows of a case: the tier at which it was raised,
+// A standing is what a receiver knows of a case: the tier from which a rise is news,
 // and whether a message named it or only counted it. Zero is a closed case.
 type standing uint8
 
@@ -25,10 +27,28 @@ const (
 	// doubted is in place of a tier: a message about the case may or may not have
 	// arrived. Whether it is open or closed is then news.
 	doubted standing = 0x40
+	// otherwise marks a named case that was withheld when it last rose, and an unnamed one that
+	// was not. An unnamed case with no mark may thus have been withheld, as in older records.
+	otherwise standing = 0x20
+	tiers              = otherwise - 1
 )
 
+// raisedTo returns the standing of a case that a message raises.
+func raisedTo(rank int, isNamed, withheld bool) standing {
+	to := tierOf(rank)
+	if isNamed {
+		to |= named
+	}
+	if isNamed == withheld {
+		to |= otherwise
+	}
+	return to
+}
+
+func (s standing) wasWithheld() bool { return (s&named != 0) == (s&otherwise != 0) }
+
 // tierOf leaves out the part of a rank that only orders cases of like danger.
-func tierOf(rank int) standing { return standing(rank/1000 + 1) }
+func tierOf(rank int) standing { return standing(min(rank/1000+1, int(tiers))) }
 
 // A change is the new standing of a case.
 type change struct {
@@ -42,6 +62,7 @@ type told map[answer.CaseID]standing
 // news is what a receiver has yet to be told.
 type news struct {
 	changes              []change // in order of id
+	falls                []change // to lower tiers, which are recorded and not sent
 	open, raised, closed int
 	withheld             int // of those raised
 	describe             map[answer.CaseID]bool
@@ -49,22 +70,25 @@ type news struct {
 	resolve              map[answer.CaseID]bool // the closed cases to describe, and whether each was named
 }
 
-func (t told) news(queue []query.OpenCase) news {
+// news halves, so many times, the number of cases that a message may name.
+func (t told) news(queue []query.OpenCase, halvings int) news {
 	n := news{open: len(queue), describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}}
-	urgent := least.New(maxCases, func(a, b query.OpenCase) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.ID, b.ID)) })
+	urgent := least.New(max(1, maxCases>>halvings), func(a, b query.OpenCase) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.ID, b.ID)) })
 	still := 0
 	for _, c := range queue {
 		was := t[c.ID]
 		if was != 0 {
 			still++
 		}
-		if tier := tierOf(c.Rank); tier > was&^(named|doubted) {
-			n.changes, n.raised = append(n.changes, change{c.ID, tier | was&named}), n.raised+1
+		if tier := tierOf(c.Rank); tier > was&tiers || was.wasWithheld() && !c.Withheld {
+			n.changes, n.raised = append(n.changes, change{c.ID, raisedTo(c.Rank, was&named != 0, c.Withheld)}), n.raised+1
 			if c.Withheld {
 				n.withheld++
 			} else {
 				urgent.Add(c)
 			}
+		} else if tier < was&tiers {
+			n.falls = append(n.falls, change{c.ID, tier})
 		}
 	}
 	for _, c := range urgent.Sorted() {
@@ -72,11 +96,11 @@ func (t told) news(queue []query.OpenCase) news {
 	}
 	for i, c := range n.changes {
 		if n.describe[c.id] {
-			n.changes[i].to |= named
+			n.changes[i].to = c.to&tiers | named
 		}
 	}
 	if still != len(t) {
-		n.close(t, queue)
+		n.close(t, queue, halvings)
 	}
 	slices.SortFunc(n.changes, func(a, b change) int { return cmp.Compare(a.id, b.id) })
 	return n
@@ -84,12 +108,12 @@ func (t told) news(queue []query.OpenCase) news {
 
 // close adds the cases that have left the queue. A receiver may hold a ticket for
 // each that was named, so those that do not fit wait for the next message.
-func (n *news) close(t told, queue []query.OpenCase) {
+func (n *news) close(t told, queue []query.OpenCase, halvings int) {
 	open := make(map[answer.CaseID]bool, len(queue))
 	for _, c := range queue {
 		open[c.ID] = true
 	}
-	listed, others := least.New(maxClosed, cmp.Compare[answer.CaseID]), least.New(maxCases, cmp.Compare[answer.CaseID])
+	listed, others := least.New(max(1, maxClosed>>halvings), cmp.Compare[answer.CaseID]), least.New(max(1, maxCases>>halvings), cmp.Compare[answer.CaseID])
 	for id, was := range t {
 		if !open[id] && was&named != 0 {
 			listed.Add(id)
@@ -105,6 +129,26 @@ func (n *news) close(t told, queue []query.OpenCase) {
 		n.changes, n.closed, n.closedIDs = append(n.changes, change{id: id}), n.closed+1, append(n.closedIDs, id.String())
 		n.resolve[id] = true
 	}
+}
+
+// describedAs fits the news to the facts, which were read after the queue. A case that has
+// since left it or been withheld is not raised, and one that has moved is told at its new tier.
+func (n *news) describedAs(facts []answer.Summary) {
+	ranks := map[answer.CaseID]int{}
+	for _, f := range facts {
+		ranks[f.CaseID()] = f.Rank
+	}
+	kept := n.changes[:0]
+	for _, c := range n.changes {
+		if rank, found := ranks[c.id]; n.describe[c.id] && !found {
+			n.raised--
+			continue
+		} else if n.describe[c.id] {
+			c.to = raisedTo(rank, true, false)
+		}
+		kept = append(kept, c)
+	}
+	n.changes = kept
 }
 
 // changeSize is the bytes of a packed change: the id, big-endian, and the standing.
@@ -127,18 +171,45 @@ func (t told) doubts(changes []change) []change {
 	return doubts
 }
 
+// inDoubt returns a copy in which every case is news.
+func (t told) inDoubt() told {
+	all := maps.Clone(t)
+	for id, was := range all {
+		all[id] = doubted | was&named
+	}
+	return all
+}
+
 // contradicted returns the changes that open a case which is closed, or the reverse.
 func (t told) contradicted(changes []change) []change {
 	return slices.DeleteFunc(slices.Clone(changes), func(c change) bool { return (c.to == 0) == (t[c.id] == 0) })
 }
 
+func unpack(packed []byte) iter.Seq2[answer.CaseID, standing] {
+	return func(yield func(answer.CaseID, standing) bool) {
+		for len(packed) >= changeSize && yield(answer.CaseID(binary.BigEndian.Uint64(packed)), standing(packed[changeSize-1])) {
+			packed = packed[changeSize:]
+		}
+	}
+}
+
+// lower applies falls. It gives the same whatever their order among themselves and the doubts.
+func (t told) lower(packed []byte) {
+	for id, tier := range unpack(packed) {
+		if was := t[id]; tier < was&tiers {
+			t[id] = was&^tiers | tier
+		}
+	}
+}
+
 func (t told) apply(packed []byte) {
-	for ; len(packed) >= changeSize; packed = packed[changeSize:] {
-		if id, to := answer.CaseID(binary.BigEndian.Uint64(packed)), standing(packed[changeSize-1]); to == 0 {
+	for id, to := range unpack(packed) {
+		switch {
+		case to == 0:
 			delete(t, id)
-		} else if to&doubted != 0 {
+		case to&doubted != 0:
 			t[id] = to | t[id]&named
-		} else {
+		default:
 			t[id] = to
 		}
 	}

@@ -18,7 +18,8 @@ func queueOf(n int) []query.OpenCase {
 }
 
 func (t told) tell(queue []query.OpenCase) news {
-	n := t.news(queue)
+	n := t.news(queue, 0)
+	t.lower(pack(n.falls))
 	t.apply(pack(n.changes))
 	return n
 }
@@ -68,9 +69,9 @@ func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
 		for _, c := range []struct{ before, meant []query.OpenCase }{{nil, open}, {open, nil}} {
 			known := told{}
 			known.tell(c.before)
-			meant := known.news(c.meant)
+			meant := known.news(c.meant, 0)
 			known.apply(pack(known.doubts(meant.changes)))
-			if again := known.news(c.meant); !slices.Equal(again.changes, meant.changes) {
+			if again := known.news(c.meant, 0); !slices.Equal(again.changes, meant.changes) {
 				t.Errorf("with no change since, %d changes became %d others", len(meant.changes), len(again.changes))
 			}
 			back := known.tell(c.before)
@@ -78,7 +79,7 @@ func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
 				t.Errorf("after %d were raised and %d closed and all changed back, %d are raised and %d closed, %d by name",
 					meant.raised, meant.closed, back.raised, back.closed, len(back.closedIDs))
 			}
-			if n := known.news(c.before); len(n.changes) > 0 {
+			if n := known.news(c.before, 0); len(n.changes) > 0 {
 				t.Errorf("%d cases stay in doubt", len(n.changes))
 			}
 		}
@@ -88,7 +89,7 @@ func TestAnUnconfirmedMessageLeavesNoCaseUntold(t *testing.T) {
 func TestAMessageThatMayHaveComeLateIsCorrected(t *testing.T) {
 	known, queue := told{}, queueOf(2)
 	known.tell(queue)
-	late := known.news(nil)
+	late := known.news(nil, 0)
 	known.tell(queue[:1])
 	known.apply(pack(known.doubts(known.contradicted(late.changes))))
 	if n := known.tell(queue[:1]); n.raised != 1 || !n.describe[queue[0].ID] || n.closed != 0 {
@@ -96,10 +97,47 @@ func TestAMessageThatMayHaveComeLateIsCorrected(t *testing.T) {
 	}
 }
 
+func TestACaseThatFallsAndRisesIsRaisedAgain(t *testing.T) {
+	known, queue := told{}, queueOf(1)
+	for i, rank := range []int{14_041, 2041, 14_041} {
+		queue[0].Rank = rank
+		if n := known.tell(queue); n.raised != 1-i%2 || len(n.changes) != n.raised {
+			t.Errorf("at step %d, rank %d raised %d", i, rank, n.raised)
+		}
+	}
+}
+
+func TestACaseIsNamedOnceItIsNoLongerWithheld(t *testing.T) {
+	known, queue := told{}, queueOf(1)
+	for _, rank := range []int{8001, 12_001} { // the second time it has been named before
+		queue[0].Rank, queue[0].Withheld = rank, true
+		if n, again := known.tell(queue), known.tell(queue); n.withheld != 1 || again.raised != 0 {
+			t.Errorf("withheld at rank %d: %+v, and then %+v", rank, n, again)
+		}
+		queue[0].Withheld = false
+		if n, again := known.tell(queue), known.tell(queue); !n.describe[queue[0].ID] || again.raised != 0 {
+			t.Errorf("no longer withheld at rank %d: %+v, and then %+v", rank, n, again)
+		}
+	}
+}
+
+func TestACaseThatFlapsWhileAMessageIsComposedIsStillNews(t *testing.T) {
+	fact := answer.Summary{Key: answer.Key{Thing: "bridge/7", Attribute: "status"}, Rank: 2041}
+	queue := []query.OpenCase{{ID: fact.CaseID(), Rank: 14_041}}
+	for _, found := range [][]answer.Summary{nil, {fact}} {
+		known := told{}
+		n := known.news(queue, 0)
+		n.describedAs(found)
+		if known.apply(pack(n.changes)); n.raised != len(found) || !known.tell(queue).describe[fact.CaseID()] {
+			t.Errorf("after it was found as %v, and raised %d times, it is no news", found, n.raised)
+		}
+	}
+}
+
 func BenchmarkNoNews(b *testing.B) {
 	known, queue := told{}, queueOf(250_000)
 	known.tell(queue)
 	for b.Loop() {
-		known.news(queue)
+		known.news(queue, 0)
 	}
 }

@@ -23,6 +23,7 @@ type desk struct {
 	mu       sync.Mutex
 	refusals int      // still to make
 	mute     bool     // it takes messages, but its sender never learns that
+	limit    int      // on a body, if any
 	ids      []string // of every attempt
 	bodies   string
 	messages []client.Escalation
@@ -31,7 +32,7 @@ type desk struct {
 func newDesk(t testing.TB, refusals int) *desk {
 	d := &desk{Webhook: client.Webhook{Name: "desk", Secret: client.NewSecret(), EverySeconds: 1}, refusals: refusals}
 	signer, _ := standardwebhooks.NewWebhook(d.Secret)
-	taken := map[string]bool{}
+	taken, bodyOf := map[string]bool{}, map[string]string{}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		var m client.Escalation
@@ -41,7 +42,13 @@ func newDesk(t testing.TB, refusals int) *desk {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		id := r.Header.Get("Webhook-Id")
-		if d.ids = append(d.ids, id); d.refusals > 0 {
+		if other, seen := bodyOf[id]; seen && other != string(body) {
+			t.Errorf("one id has two bodies:\n%s\n%s", other, body)
+		}
+		bodyOf[id] = string(body)
+		if d.ids = append(d.ids, id); d.limit > 0 && len(body) > d.limit {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		} else if d.refusals > 0 {
 			d.refusals--
 			w.WriteHeader(http.StatusBadGateway)
 		} else if !taken[id] {
