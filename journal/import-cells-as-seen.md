@@ -10,4 +10,5 @@ separators was rejected, since a note like "water, food, soap" has a row's worth
 merged ranges. Refusing by rows times width would have refused good workbooks, and left the rest. So one more pass over the sheet's XML gives what the wanted cells hold,
 and the library keeps the shared strings, the styles and the showing of numbers. Working formulas out again went altogether: it was quadratic, and only confirmed zeros and blanks.
 
-Hidden rows and columns are still read. A filter hides rows that have not gone, and people hide ids and coordinates to make room.
+Hidden rows are still read, since a filter hides rows that have not gone. So are hidden ids and coordinates, which people hide to make room.
+An attribute's hidden column is refused: like a hidden sheet, it may be last week's.

@@ -83,6 +83,8 @@ func TestAWorkbookIsReadAsItIsSeen(t *testing.T) {
 		"hashtags":           {`0`, sheetOf(sheetHead, "#loc|#status", "b|open"), "b status=open"},
 		"only formulas":      {`0`, sheetOf(sheetHead, "a|open", never+"|"+never), "row 3: status: its formula has never been worked out"},
 		"cut short":          {`0`, strings.TrimSuffix(sheetOf(sheetHead, "a|open"), "</sheetData>"), "list: sheet S1 cannot be read"},
+		"a hidden column":    {`0`, `<cols><col min="2" max="2" hidden="1"/></cols>` + sheetOf(sheetHead+"|status now", "a|open||closed"), "list: the column status is hidden"},
+		"a hidden id":        {`0`, `<cols><col min="1" max="1" hidden="true"/></cols>` + sheetOf(sheetHead, "a|open"), "a status=open"},
 		"under a merged cell": {`0`, sheetOf(sheetHead, "a|closed", "b|open", "c|open") + `<mergeCells><mergeCell ref="B2:B3"/></mergeCells>`,
 			"a status=closed|b status=closed|c status=open"},
 	} {

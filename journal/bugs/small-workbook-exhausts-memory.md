@@ -10,4 +10,4 @@
 
 **Test.** `TestAWorkbookCostsNoMoreThanItsCells`.
 
-**Cost.** A sheet whose rows or cells are stored out of order is refused.
+**Cost.** A dry run of 100,000 rows of six cells took 22 s and 248 MB, against 25 s and 623 MB before: one run each, on a busy machine. A sheet whose rows or cells are stored out of order is refused.

@@ -47,8 +47,11 @@ func (m *Mapping) readAttribute(s settings.Setting, seen map[string]bool) {
 			gone.Fail(`needs missing = "gone"`)
 		}
 	}
-	if a.column != none && a.kind != "text" {
-		m.Shape[a.column].Fits = func(c table.Cell) bool { return m.fits(&a, c) }
+	if a.column != none {
+		column := &m.Shape[a.column]
+		if column.Visible = true; a.kind != "text" {
+			column.Fits = func(c table.Cell) bool { return m.fits(&a, c) }
+		}
 	}
 	m.attributes = append(m.attributes, a)
 }

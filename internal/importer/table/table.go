@@ -39,6 +39,7 @@ type Column struct {
 	Optional bool
 	Sparse   bool // a grid must have it, but JSON rows may all leave it out
 	Verbatim bool // a program wrote it, so its spaces and accents are meant
+	Visible  bool // a workbook may not hide it
 
 	// Fits, unless any text will do, reports whether a cell that is not blank is a value
 	// of the column. That tells a row which is out of its place from a title or a remark.

@@ -66,6 +66,11 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 	if err != nil {
 		return About{}, fmt.Errorf("sheet %q cannot be read (open the workbook in a spreadsheet, and save it): %w", s.name, err)
 	}
+	for i, column := range s.header.columns {
+		if column.Visible && s.hides(s.header.places[i]) {
+			return About{}, fmt.Errorf("the column %q is hidden, so it may be out of date: show it, or remove it", column.Name)
+		}
+	}
 	return s.readRows(yield)
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -18,12 +19,24 @@ import (
 type worksheet struct {
 	cells  map[address]held // the numbers, the formulas and the formatted cells of the wanted columns
 	merged map[int][]span   // the merged ranges, by their first row
+	hidden []columns
 }
 
 // An address counts rows from 1, and columns from 0 as a header's places do.
 type address struct{ row, column int }
 
 type span struct{ first, last address }
+
+// columns are a run of a sheet's columns, counted from 1.
+type columns struct {
+	First  int  `xml:"min,attr"`
+	Last   int  `xml:"max,attr"`
+	Hidden bool `xml:"hidden,attr"`
+}
+
+func (w *worksheet) hides(place int) bool {
+	return slices.ContainsFunc(w.hidden, func(c columns) bool { return c.First <= place+1 && place+1 <= c.Last })
+}
 
 // held is a cell as ECMA-376 stores it.
 type held struct {
@@ -51,7 +64,7 @@ func readWorksheet(workbook []byte, id string, wanted func(column int) bool) (*w
 		return nil, err
 	}
 	defer part.Close()
-	w, in, at := &worksheet{map[address]held{}, map[int][]span{}}, xml.NewDecoder(part), address{}
+	w, in, at := &worksheet{cells: map[address]held{}, merged: map[int][]span{}}, xml.NewDecoder(part), address{}
 	for {
 		token, err := in.Token()
 		if errors.Is(err, io.EOF) {
@@ -97,6 +110,11 @@ func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, w
 		var h held
 		if err = in.DecodeElement(&h, &start); h.Formula != nil || h.Style != 0 || h.isNumber() {
 			w.cells[*at] = h
+		}
+	case "col":
+		var c columns
+		if err = in.DecodeElement(&c, &start); c.Hidden {
+			w.hidden = append(w.hidden, c)
 		}
 	case "mergeCell":
 		if from, to, isRange := strings.Cut(name, ":"); isRange {
