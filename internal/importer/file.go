@@ -157,6 +157,9 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 			return err
 		}
 	}
+	for _, row := range f.totals.doubtful {
+		f.Problems.add(row, errDoubtfulTotal)
+	}
 	f.Rows, f.Asides = f.Rows-f.totals.count, f.about.Remarks+f.totals.count
 	switch {
 	case f.Rows == 0 && (m == nil || !m.Snapshot):

@@ -65,6 +65,7 @@ func TestNoRowIsLostOrMisread(t *testing.T) {
 		"a name like a total":   {head + "a,closed,0,\nb,closed,0,\nAll Saints,closed,0,\n", "All Saints beds=0|All Saints status=closed"},
 		"a chance sum":          {head + "a,,1,\nb,,2,\nAll Saints,,3,\n", "All Saints beds=3"},
 		"a sum with a state":    {head + "a,,1,\nb,,2,\nTotal Wine,closed,3,\n", "Total Wine status=closed"},
+		"a sum in doubt":        {head + "a,,1,\nb,,2,\nTotal Wine,,3,\n", "row 4: its numbers are the sums of other rows"},
 		"a sum of zeros":        {head + "a,,0,\nb,,0,\nTotal Fitness,,0,\n", "Total Fitness beds=0"},
 		"a total with a state":  {head + oak + "Sum,closed,0,\n", "row 3: it is named like a row of totals, but has a place or a state"},
 		"an id saved as a date": {head + "12-Mar,closed,0,\n", "row 2: id: 12-Mar looks like an id that a spreadsheet has rewritten as a date"},

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ type totals struct {
 	count    int  // rows found to be totals
 	all, run sums // of the whole file, and since the last total
 	suspects []suspect
+	doubtful []int // rows that are sums, and are named as things might be
 }
 
 type suspect struct {
@@ -64,10 +66,21 @@ func (s *sums) are(r *mapping.Reading, counted int) (some bool) {
 // passed notes a row of totals.
 func (t *totals) passed() { t.count, t.run = t.count+1, sums{} }
 
+var errDoubtfulTotal = errors.New("its numbers are the sums of other rows: remove it if it is a total, or if it is a thing, let pattern under [thing] fit its id")
+
+// summed notes a row whose numbers are the sums of others.
+func (t *totals) summed(row int, r *mapping.Reading) {
+	if r.MaybeThing {
+		t.doubtful = append(t.doubtful, row)
+	} else {
+		t.passed()
+	}
+}
+
 // holds reports whether a row is a total, or has to wait until the file has been read.
 func (t *totals) holds(row int, r *mapping.Reading) bool {
 	if r.MaybeTotal && (t.all.are(r, 0) || t.run.are(r, 0)) {
-		t.passed()
+		t.summed(row, r)
 		return true
 	}
 	t.all.add(r)
@@ -85,7 +98,7 @@ func (t *totals) things() iter.Seq2[int, *mapping.Reading] {
 	return func(yield func(int, *mapping.Reading) bool) {
 		for _, s := range t.suspects {
 			if t.all.are(&s.reading, 1) {
-				t.passed()
+				t.summed(s.row, &s.reading)
 			} else if !yield(s.row, &s.reading) {
 				return
 			}

@@ -10,4 +10,4 @@
 
 **Test.** `TestNoRowIsLostOrMisread`.
 
-**Cost.** A total like "All wards" is now a thing. One like "Total Wine", with only numbers that are each the sum of the other rows, is still passed over and counted.
+**Cost.** A total like "All wards" is now a thing. One like "Total Wine", with only numbers that are each the sum of the other rows, is refused.

@@ -28,6 +28,7 @@ type Reading struct {
 	Point        orb.Point
 	Pointed      bool // its location is that one point
 	MaybeTotal   bool // it has no place or state, and is named as a row of totals might be
+	MaybeThing   bool // but so might a thing be, and sums do not settle it
 	Edited       bool // it is a row of an export that somebody has changed
 	Unproven     bool // it is a row of an export that has no checksum
 	Unnamed      bool // it is a row of an export that rests on a summary, and so names no observation
@@ -80,10 +81,13 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		}
 	}
 	if location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwW") && !m.hasState(cells) {
-		// Zeros are the sum of any other zeros, which proves nothing of a name like Total Fitness.
-		r.MaybeTotal = totalLike.MatchString(id) || totalWord.MatchString(id) && slices.ContainsFunc(r.Observations, func(o intake.Observation) bool {
+		r.MaybeTotal = totalLike.MatchString(id)
+		// Zeros are the sum of any other zeros, which says nothing of a name like Total Fitness.
+		if !r.MaybeTotal && totalWord.MatchString(id) && slices.ContainsFunc(r.Observations, func(o intake.Observation) bool {
 			return o.Value.Kind == record.Number && o.Value.Mant != 0
-		})
+		}) {
+			r.MaybeTotal, r.MaybeThing = true, true
+		}
 	}
 	return nil
 }
