@@ -268,6 +268,8 @@ func (s *Store) listAtMajorities(ctx context.Context, listings []listing) ([]lis
 			// With no barrier, which a full disk could not pass.
 			req := queryRequest[inventory.Scope]{Partitions: parts, Stale: true, Request: inventory.Whole}
 			if reply, err := ask(ctx, s.peer(name), (*peer).stalled, q.method(), q.server(s), req); err == nil {
+				// The first listings have all that is saved at home, and this one may have what never will be.
+				reply.Response.Spans = slices.DeleteFunc(reply.Response.Spans, func(span frontier.Span) bool { return s.isHome(span.Log) })
 				listings = append(listings, reply.Response)
 			}
 		}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,5 +54,23 @@ func TestAReadDoesNotWaitForAReplicaToCatchUpOnWhatIsSaved(t *testing.T) {
 		if fact := n.fact("bridge/1"); fact.Value.Text != "closed" {
 			w.Errorf("the bridge is %v", fact.Value)
 		}
+	})
+}
+
+func TestABackupOfFullDisksLeavesOutWhatNoMajorityTook(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(20)
+		time.Sleep(5 * time.Second)
+		for i, lucky := range n.stores {
+			for _, m := range n.stores {
+				m.disk.SetRoom(0)
+			}
+			lucky.disk.SetRoom(-1)
+			_ = lucky.Store.Save(w.Context(), []record.Record{n.report("crew", 2, fmt.Sprint("line/", i), "open")}) // it has no majority
+			lucky.disk.SetRoom(0)
+		}
+		n.backup()
 	})
 }
