@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -139,5 +140,44 @@ func BenchmarkNoNews(b *testing.B) {
 	known.tell(queue)
 	for b.Loop() {
 		known.news(queue, 0)
+	}
+}
+
+// Cases come, go, move and are withheld at random, and a sender may die before or after its message arrives.
+func TestAReceiverEndsEqualToTheQueue(t *testing.T) {
+	for seed := range uint64(2000) {
+		rng, known, tickets := rand.New(rand.NewPCG(seed, 1)), told{}, map[string]standing{}
+		var queue []query.OpenCase
+		send := func(arrives, recorded bool) {
+			n := known.news(queue, 0)
+			known.lower(pack(n.falls))
+			known.apply(pack(known.doubts(n.changes)))
+			for _, c := range queue {
+				if arrives && n.describe[c.ID] {
+					tickets[c.ID.String()] = tierOf(c.Rank)
+				}
+			}
+			maps.DeleteFunc(tickets, func(id string, _ standing) bool { return arrives && slices.Contains(n.closedIDs, id) })
+			if arrives && recorded {
+				known.apply(pack(n.changes))
+			}
+		}
+		for range 12 {
+			queue = slices.DeleteFunc(queueOf(4), func(query.OpenCase) bool { return rng.IntN(3) == 0 })
+			for i := range queue {
+				queue[i].Rank, queue[i].Withheld = 2001+6000*rng.IntN(3), rng.IntN(3) == 0
+			}
+			send(rng.IntN(4) > 0, rng.IntN(4) > 0)
+		}
+		send(true, true)
+		for _, c := range queue {
+			if held := tickets[c.ID.String()]; !c.Withheld && held < tierOf(c.Rank) {
+				t.Fatalf("seed %d: a case of rank %d is held at tier %d", seed, c.Rank, held)
+			}
+			delete(tickets, c.ID.String())
+		}
+		if len(tickets) > 0 {
+			t.Fatalf("seed %d: %v have left the queue", seed, tickets)
+		}
 	}
 }
