@@ -7,4 +7,4 @@ each with its share of one vote at most, on a fact that is queued as `incomplete
 
 **The drill's model was right.** `entente drill --faults --workload field --scale 0.005 --step 1h --seed 9112` failed with "has an input that the model lacks", and so did
 `--seed 9114 --scale 0.02 --link satellite --step 2h`. This entry once put that down to the model, which sees one copy of each report. It was the product: [a retry counted afresh](retry-after-a-power-cut-counts-afresh.md).
-Both seeds passed once that was mended, with no change to the model.
+Seed 9112 passed once that was mended, with no change to the model. Seed 9114 passed after the model had followed two other changes of the rule. It allows no more than it did.
