@@ -72,7 +72,10 @@ Only the last option was built.
 | **Look in every partition, behind a barrier, before every possible all-clear** | Exact, for imports too, and it removes the budget and the counters of gains. |
 
 Readers share a round, and a store has one in flight. It rests 2 ms between rounds for each store past the third, so a read at 256 stores waits up to half a second more; that was not run.
-Refusing every all-clear while any partition lacks a majority would have let two dead stores of 256 stop them all. Such an answer is given, and queued.
+While any partition lacks a majority an all-clear is refused, so two dead stores of 256 can stop them all but for stale reads. At first such an answer was given, and queued. Two scenarios of the
+simulation then found one set of inputs with two verdicts, which the guarantees forbid, and the check was left as it was. An index of spellings would end the refusals.
+At a tenth of the storm on `fibre`, under traffic, on 32 cores, three runs each: the median read went from 6.9 to 8.4 ms to 14.0 to 15.7, and the 99th percentile from 32 to 63 ms to 99 to 127.
+That is with the other fixes of the time, among them reads that wait for a majority to hold what they show.
 The round also yields the points that all partitions bear out, and an answer with a harmless value shows no later ones. So a twin that is still crossing is no longer behind its label.
 
 ## Left

@@ -7,7 +7,7 @@ import (
 
 // A Doubt is what a fact's twins hold against it.
 type Doubt struct {
-	Twin     Key  `json:"twin,omitzero"` // that shows more danger; none if twins could not be looked for
+	Twin     Key  `json:"twin"` // that shows more danger
 	Rank     int  `json:"rank"`
 	HomeOnly bool `json:"home_only,omitzero"` // only twins that rest on home-only reports do
 }
@@ -25,11 +25,7 @@ func (d Doubt) Flag(s *Summary) {
 
 // Explain is Flag for a verdict, whose sentence then says why.
 func (d Doubt) Explain(v *Verdict) {
-	switch d.Flag(&v.Summary); {
-	case v.Hazard:
-	case d.Twin == Key{}:
-		v.Sentence += " It is queued while part of the network cannot be read, since a name that is spelt alike may show danger there."
-	default:
+	if d.Flag(&v.Summary); !v.Hazard {
 		v.Sentence += fmt.Sprintf(" It is queued while %+.200q of %+.200q shows more danger.", d.Twin.Attribute, d.Twin.Thing)
 	}
 }

@@ -39,7 +39,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 	}
 	f.treaty = s.Store.Policy().VersionToState(d.Thing)
 	f.urgent = s.Board.State().Treaty().Urgent(record.KindOf(d.Thing))
-	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit}); ; {
+	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit, Alone: true}); ; {
 		fact, err := s.reader.Fact(ctx, req)
 		if err != nil {
 			return nil, err

@@ -40,7 +40,7 @@ func (d *draft) refuseSlips(ctx context.Context) {
 }
 
 func (d *draft) hidesHazard(ctx context.Context, r *record.Record) (bool, error) {
-	fact, err := d.reader.Fact(ctx, query.FactRequest{Thing: r.Thing, Attribute: r.Attribute, Limit: 1})
+	fact, err := d.reader.Fact(ctx, query.FactRequest{Thing: r.Thing, Attribute: r.Attribute, Limit: 1, Alone: true})
 	if errors.Is(err, query.ErrNotFound) {
 		return false, nil
 	} else if err != nil || !fact.Hazard {

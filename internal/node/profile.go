@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"net"
@@ -10,7 +11,7 @@ import (
 	"path/filepath"
 )
 
-// ProfileFile is the file in a running node's folder that holds the URL of its profiles:
+// ProfileFile is the file in a running node's folder, or under systemd in its RuntimeDirectory, that holds the URL of its profiles:
 //
 //	go tool pprof "$(cat FOLDER/pprof.url)/heap"
 //
@@ -29,7 +30,7 @@ func listenForProfiles(folder, address string) (net.Listener, http.Handler, erro
 		return nil, nil, err
 	}
 	url := fmt.Sprintf("http://%s%s/debug/pprof", listener.Addr(), secret)
-	if err := os.WriteFile(filepath.Join(folder, ProfileFile), []byte(url+"\n"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), folder), ProfileFile), []byte(url+"\n"), 0o600); err != nil {
 		listener.Close()
 		return nil, nil, err
 	}

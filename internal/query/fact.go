@@ -15,6 +15,8 @@ import (
 
 // A FactRequest asks for one fact and a page of its inputs.
 type FactRequest struct {
+	// Alone leaves out what its twins hold against it, for a caller that shows no verdict.
+	Alone            bool
 	Thing, Attribute string
 	Offset           int // inputs to pass over
 	Limit            int // inputs to return; DefaultInputs if zero
@@ -36,7 +38,7 @@ func (r *Reader) Fact(ctx context.Context, req FactRequest) (answer.Fact, error)
 		return answer.Fact{}, fmt.Errorf("%w: offset: must not be negative", rpc.ErrRefused)
 	}
 	verdicts, fresh, err := r.verdicts(ctx, req.Stale, factAsk{
-		Key: answer.Key{Thing: req.Thing, Attribute: req.Attribute}, Inputs: picture.Span{Offset: req.Offset, Limit: limit}, Treaty: req.Treaty,
+		Key: answer.Key{Thing: req.Thing, Attribute: req.Attribute}, Inputs: picture.Span{Offset: req.Offset, Limit: limit}, Treaty: req.Treaty, alone: req.Alone,
 	})
 	if err == nil && len(verdicts) == 0 {
 		err = fmt.Errorf("%w on %.100q of %.100q", ErrNotFound, req.Attribute, req.Thing)
@@ -87,6 +89,7 @@ type factAsk struct {
 	Following int // if not zero, this many facts after Key, in place of Key itself
 	Inputs    picture.Span
 	Treaty    []byte
+	alone     bool
 }
 
 func (r *Reader) verdicts(ctx context.Context, stale bool, ask factAsk) ([]answer.Verdict, answer.Freshness, error) {
@@ -95,7 +98,9 @@ func (r *Reader) verdicts(ctx context.Context, stale bool, ask factAsk) ([]answe
 		return nil, fresh, err
 	}
 	fresh.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty)
-	err = r.flagVerdicts(ctx, parts[0], stale, &fresh)
+	if !ask.alone {
+		err = r.flagVerdicts(ctx, parts[0], stale, &fresh)
+	}
 	return parts[0], fresh, err
 }
 

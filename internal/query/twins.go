@@ -239,7 +239,7 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, st
 
 // Doubts returns, by attribute, what twins hold against some verdicts on one thing, which have just been
 // reached, and amends their freshness. A twin may lie in any partition. While one cannot be read,
-// the thing's own is still answered for, but whatever could be an all-clear is in doubt.
+// it fails if a verdict could be an all-clear.
 func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
 	var facts []answer.Summary
 	for i := range verdicts {
@@ -251,7 +251,7 @@ func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bo
 		return nil, nil
 	}
 	k, err := r.kinOf(ctx, facts, stale, fresh)
-	if err != nil && (stale || ctx.Err() != nil || !errors.Is(err, rpc.ErrUnavailable)) {
+	if err != nil && (stale || !errors.Is(err, rpc.ErrUnavailable) || slices.ContainsFunc(facts, r.mayClear)) {
 		return nil, err
 	}
 	all := map[string]answer.Doubt{}
@@ -261,8 +261,6 @@ func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bo
 		twins := slices.DeleteFunc(slices.Clone(k.facts[folded]), func(twin answer.Summary) bool { return twin.Key == s.Key })
 		if twin := r.against(folded, twins)(&s); twin != nil {
 			all[s.Attribute] = r.doubtOf(twin)
-		} else if err != nil && r.mayClear(s) {
-			all[s.Attribute] = answer.Doubt{Rank: r.rankOfTwins(s.Thing)}
 		}
 	}
 	return all, nil

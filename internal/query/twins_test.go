@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/query"
 	"entente/internal/record"
+	"entente/internal/rpc"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -127,7 +129,7 @@ func (n *network) replicas(thing string) []string {
 }
 
 // Any partition may hold a twin. The thing's own has a majority throughout.
-func TestAnAllClearIsQueuedWhileATwinCouldNotBeSeen(t *testing.T) {
+func TestNoAllClearIsGivenWhileATwinCouldNotBeSeen(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		var open, closed string
 		for i := 0; closed == ""; i++ {
@@ -144,8 +146,14 @@ func TestAnAllClearIsQueuedWhileATwinCouldNotBeSeen(t *testing.T) {
 			n.Errorf("with one store down it shows %+v", f.Summary)
 		}
 		n.stores[4].stop()
-		if f := read(open); f.Clear || f.Rank == 0 || f.Stale {
+		ask := query.FactRequest{Thing: open, Attribute: "status"}
+		f, err := n.stores[0].API.Reader.Fact(n.Context(), ask)
+		if err == nil && f.Clear {
 			n.Errorf("while some partitions have no majority it shows %+v", f)
+		}
+		knownissue.Shows(n, "all-clears-need-every-partition", errors.Is(err, rpc.ErrUnavailable), "the read gave %v", err)
+		if ask.Stale = true; !must(n.stores[0].API.Reader.Fact(n.Context(), ask))(n).Stale {
+			n.Error("an answer that may lack a twin is not marked stale")
 		}
 		if f := read(closed); !f.Hazard || f.Rank != 0 {
 			n.Errorf("a closure shows %+v", f.Summary)

@@ -6,8 +6,8 @@
 
 **Cause.** The failure to read the twin was the read's.
 
-**Fix.** The thing is answered for. A hazard needs no twin, and a harmless value is queued.
+**Fix.** In part. A hazard needs no twin, so it is answered. A harmless value is still refused, and now while any partition has no majority: see [twins](../twins.md#behind-the-barrier).
 
-**Test.** `TestAnAllClearIsQueuedWhileATwinCouldNotBeSeen`.
+**Test.** `TestNoAllClearIsGivenWhileATwinCouldNotBeSeen`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Every read that could be an all-clear first learns the names of all partitions, behind a barrier. The budget, and the look with no barrier, are gone.
 
-**Test.** `TestAReadOfOneThingKnowsOfATwinThatHasJustCome`, which had excused the stores that lack the twin's partition, and `TestAnAllClearIsQueuedWhileATwinCouldNotBeSeen`.
+**Test.** `TestAReadOfOneThingKnowsOfATwinThatHasJustCome`, which had excused the stores that lack the twin's partition, and `TestNoAllClearIsGivenWhileATwinCouldNotBeSeen`.
 
-**Cost.** Each read that shows no hazard waits for one more round of calls, which concurrent readers share. See [twins](../twins.md#behind-the-barrier).
+**Cost.** Each read that shows no hazard waits for one more round of calls, which concurrent readers share, and a harmless value needs a majority in every partition. See [twins](../twins.md#behind-the-barrier).

@@ -6,10 +6,13 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"entente/internal/answer"
 	"entente/internal/model/geometry"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
+	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
 
@@ -124,6 +127,16 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		}
 		check(p)
 	}
+}
+
+// The partner's labels are 40 minutes ahead, and the crossings prove it.
+func TestAPlaceWhereLabelsMislead(t *testing.T) {
+	ahead := timeline.EraKey{Network: networks[1], Era: record.NewEra(epoch.Add(40*time.Minute), 0)}
+	older, newer := said(tellerOf(1, 1, 2), 1, 0, there), said(tellerOf(0, 2, 2), 1, 20, here)
+	older.Stamp.Era = ahead.Era
+	policy := policyWith(t, "1", timeline.Evidence{Crossings: []timeline.Crossing{{A: eraKey(0, 0), B: ahead, Earliest: 50, Latest: 50, Back: 100}}})
+	fact, _ := filled(policy, older, newer).Fact(policy, bridge, allOf)
+	knownissue.Shows(t, "place-goes-by-labels", fact.Place() == geometry.PlaceOf(there), "it is drawn at %v", fact.Position)
 }
 
 func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {
