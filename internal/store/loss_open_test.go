@@ -11,10 +11,11 @@ import (
 )
 
 // showsAsWhole marks a known issue if a default read counts fewer reports than were saved, and tells of no loss.
-func (n *network) showsAsWhole(issue string, saved int64) {
+func (n *network) showsAsWhole() {
+	const saved = 20
 	n.Helper()
 	s, err := n.api().Status(n.Context())
-	knownissue.Shows(n.T, issue, err == nil && s.Loss == nil && s.Observations[n.name] < saved, "of %d saved reports, the status is %+v, %v", saved, s, err)
+	knownissue.Shows(n.T, "unwitnessed-rollback", err == nil && s.Loss == nil && s.Observations[n.name] < saved, "of %d saved reports, the status is %+v, %v", saved, s, err)
 }
 
 func TestARollbackThatNoPartnerShowsIsDeclared(t *testing.T) {
@@ -25,7 +26,7 @@ func TestARollbackThatNoPartnerShowsIsDeclared(t *testing.T) {
 		n.populate(20)
 		n.rollBack(images)
 		time.Sleep(time.Minute)
-		n.showsAsWhole("unwitnessed-rollback", 20)
+		n.showsAsWhole()
 	})
 }
 
@@ -39,7 +40,7 @@ func TestAnOldDiskIsCaughtWhileTheOtherHolderIsAway(t *testing.T) {
 		n.stores[1].stop()
 		n.restart(n.stores[0], backTo(image))
 		n.restart(n.stores[2], asItIs)
-		n.showsAsWhole("unwitnessed-rollback", 20)
+		n.showsAsWhole()
 	})
 }
 
