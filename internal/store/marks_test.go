@@ -213,9 +213,15 @@ func TestAnEmptiedNetworkOfOneStoreWaitsForItsOperator(t *testing.T) {
 				w.await(time.Minute, b.holds(counts{a.name: 50}))
 				followed, err := a.api().Changes(w.Context())
 				w.must(err)
+				w.await(time.Minute, b.imported(a, time.Time{}))
 				for _, disk := range []func(*memdisk.Disk){emptied, asItIs} {
 					a.restart(a.stores[0], disk)
+					point := b.status().Imports[a.name].AsOf
 					a.refusesAsLost("it has lost its data")
+					time.Sleep(30 * time.Second)
+					if now := b.status().Imports[a.name].AsOf; now != nil && (point == nil || now.After(*point)) {
+						w.Errorf("the partner's import point has moved on to %s", now)
+					}
 					if _, err := dismissed.Status(w.Context(), client.Stale()); err == nil {
 						w.Error("a revoked reader is back in")
 					}

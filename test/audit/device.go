@@ -184,9 +184,13 @@ func (d *device) try(ctx context.Context, b batch, store int) bool {
 
 func keptHome(warning string) bool { return strings.HasPrefix(warning, "home_only:") }
 
-// withdrawnAtHome reports whether a higher number of a report's boot has withdrawn it, and may stay at home. The caller holds the lock.
+// withdrawnAtHome reports whether a first-hand report gives no warning, and a higher number of its boot
+// has withdrawn it and may stay at home. The caller holds the lock.
 func (r *run) withdrawnAtHome(report *Report) bool {
-	return !report.Withdrawn && slices.ContainsFunc(r.record.Reports, func(other *Report) bool {
+	const floodCM = 30 // the example treaty's hazard_at
+	depth, measured := report.Value.(float64)
+	harmless := report.Value == "open" || measured && depth >= 0 && depth < floodCM
+	return harmless && report.firstHand() && slices.ContainsFunc(r.record.Reports, func(other *Report) bool {
 		return other.Teller == report.Teller && other.Thing == report.Thing && other.Attribute == report.Attribute && other.Seq > report.Seq &&
 			other.Withdrawn && len(other.Tries) > 0 && (other.HomeOnly || r.withdrawsHomeOnly(other, other.Tries[0]))
 	})

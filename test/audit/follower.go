@@ -39,7 +39,7 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 		return p, err
 	}
 	// A store that has restarted since a summary ended tells a follower of that time to start again.
-	if got.code == http.StatusGone && f.run.backlog > 0 {
+	if got.code == http.StatusGone && f.run.backlog > 0 && path == "/v1/changes" && cursor != "" {
 		clear(into)
 		return page{More: true}, nil
 	}
