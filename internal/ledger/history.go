@@ -85,34 +85,34 @@ func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.
 	return eachThing(feeds, after, func(run []record.Record) bool { return yield(record.Distinct(run)) })
 }
 
-// Receipts returns a receipt from every block that mentions a thing.
-func (l *Ledger) Receipts(thing string) ([]block.Receipt, error) {
+// Receipts gives take a receipt from every block that mentions a thing, until it fails. It holds one block at a time.
+func (l *Ledger) Receipts(thing string, take func(block.Receipt) error) error {
 	defer l.readers.enter()()
 	pieces, tail := l.contents(record.PartitionOf(thing), lanesOf(thing))
-	var blocks []*block.Block
+	prove := func(b *block.Block) error {
+		r, err := b.Receipt(thing)
+		if err != nil || r == nil {
+			return err
+		}
+		return take(*r)
+	}
 	for _, p := range pieces {
 		b, err := l.read(p)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			err = prove(b)
 		}
-		blocks = append(blocks, b)
+		if err != nil {
+			return err
+		}
 	}
 	for _, s := range tail {
 		if len(about(s, thing)) > 0 {
-			blocks = append(blocks, l.sealed(*s))
+			if err := prove(l.sealed(*s)); err != nil {
+				return err
+			}
 		}
 	}
-	var receipts []block.Receipt
-	for _, b := range blocks {
-		r, err := b.Receipt(thing)
-		if err != nil {
-			return nil, err
-		}
-		if r != nil {
-			receipts = append(receipts, *r)
-		}
-	}
-	return receipts, nil
+	return nil
 }
 
 func (l *Ledger) sealed(s block.Set) *block.Block {

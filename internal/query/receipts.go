@@ -6,6 +6,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/block"
+	"entente/internal/platform/budget"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
@@ -20,7 +21,7 @@ type ReceiptsRequest struct {
 
 // Receipts returns a receipt from every block that mentions a thing, or ErrNotFound.
 func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) ([]block.Receipt, answer.Freshness, error) {
-	parts, fresh, err := receiptsQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, req)
+	parts, fresh, err := receiptsQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, receiptsAsk{req, r.store.Budget.Limit()})
 	if err != nil {
 		return nil, fresh, err
 	}
@@ -33,18 +34,39 @@ func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) ([]block.Rec
 // mostRowBytes leaves room in one message for the seals and proofs.
 const mostRowBytes = rpc.MaxMessage - 8<<20
 
-var receiptsQuery = store.Query[ReceiptsRequest, []block.Receipt]{
+// What it takes to judge a thing from its receipts and write its bundle, and how much of a budget may go to that.
+const (
+	memoryPerRowByte = 8
+	memoryPerRecord  = 250
+	casesPerBudget   = 2
+)
+
+type receiptsAsk struct {
+	ReceiptsRequest
+	Memory int64 // the asking store's budget
+}
+
+// receiptsQuery refuses as soon as it has read too much.
+var receiptsQuery = store.Query[receiptsAsk, []block.Receipt]{
 	Name: "receipts",
-	Run: func(_ context.Context, shards []store.Shard, req ReceiptsRequest) ([]block.Receipt, error) {
-		receipts, err := shards[0].Receipts(req.Thing)
-		records, size := 0, 0
-		for _, r := range receipts {
-			records, size = records+r.Count, size+len(r.Rows)+len(r.Body)
+	Run: func(_ context.Context, shards []store.Shard, ask receiptsAsk) ([]block.Receipt, error) {
+		var receipts []block.Receipt
+		records, size, memory := 0, int64(0), min(ask.Memory, shards[0].Memory())
+		err := shards[0].Receipts(ask.Thing, func(r block.Receipt) error {
+			receipts, records, size = append(receipts, r), records+r.Count, size+int64(len(r.Rows)+len(r.Body))
+			switch {
+			case records > ask.Most || size > mostRowBytes:
+				return fmt.Errorf("%w: thing: is past the limits here, of %d records and %d MiB; stream its observations instead",
+					rpc.ErrRefused, ask.Most, mostRowBytes>>20)
+			case size*memoryPerRowByte+int64(records)*memoryPerRecord > memory/casesPerBudget:
+				return fmt.Errorf("%w: thing: has more than a store with %s of memory can put together; raise --memory, or stream its observations instead",
+					rpc.ErrRefused, budget.Size(memory))
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		if records > req.Most || size > mostRowBytes {
-			return nil, fmt.Errorf("%w: thing: has %d records in %d MiB, and the limits here are %d and %d MiB; stream its observations instead",
-				rpc.ErrRefused, records, size>>20, req.Most, mostRowBytes>>20)
-		}
-		return receipts, err
+		return receipts, nil
 	},
 }

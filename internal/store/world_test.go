@@ -23,6 +23,7 @@ import (
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
 	"entente/internal/node"
+	"entente/internal/platform/budget"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
@@ -36,6 +37,7 @@ type world struct {
 	net       *memnet.Net
 	between   memnet.Path // the gateways
 	summaries summary.Limits
+	budget    *budget.Budget
 	leapt     atomic.Int64 // by every node's clock, in nanoseconds
 	networks  []*network
 	running   sync.WaitGroup
@@ -185,7 +187,7 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	h := n.net.Start(m.name, identity.Proof.Peer())
 	c := node.Config{
 		Identity: identity, Documents: documents, Transport: h, Log: slog.New(slog.DiscardHandler),
-		Clock: leapingClock{host.SystemClock(), &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries,
+		Clock: leapingClock{host.SystemClock(), &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries, Budget: n.budget,
 	}
 	if m == n.gateway {
 		c.Listener = h.Listen()

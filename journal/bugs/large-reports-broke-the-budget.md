@@ -23,4 +23,4 @@ Reports of under 1 KiB are joined and counted as before, and an import has all i
 **What failed.** Smaller blocks alone gained nothing (536 MiB), since the counter and the picture opened all of them together. A window that sampled a large
 record many times spent three quarters of its time comparing equal rows, so a sample now has a weight.
 
-**Left.** Each page of an export decodes its partition again, and keeps alive the text of the blocks that it touches. [Evidence](../../docs/evidence.md) is built in memory.
+**Left.** Each page of an export decodes its partition again, and keeps alive the text of the blocks that it touches. Evidence is built in memory, and [is now sized first](evidence-exhausts-memory.md).
