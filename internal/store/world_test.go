@@ -174,7 +174,7 @@ func (n *network) start() {
 	}
 	n.await(time.Minute, func() error {
 		for _, m := range n.stores {
-			if _, timed := m.Keeper.Floor(); !timed || !m.Store.Ready() && n.alarmed("knows of no other store")() != nil {
+			if _, timed := m.Keeper.Floor(); !timed || !m.Store.Ready() && (len(n.stores) > 1 || n.alarmed("knows of no other store")() != nil) {
 				return fmt.Errorf("%s is not ready", m.name)
 			}
 		}
