@@ -2,7 +2,7 @@ package verdict
 
 import (
 	"cmp"
-	"time"
+	"slices"
 
 	"entente/internal/record"
 )
@@ -19,29 +19,65 @@ func byArrival(a, b record.Stamp) int {
 	return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Latest, b.Latest))
 }
 
-// A sight is when some reports were most likely seen, at the latest. A sequence number is the order
-// of telling, and one that is told with an age or a date may have been seen before a lower number.
+// A sight is when some reports of one era were most likely seen, at the latest. A sequence number is the
+// order of telling, and one that is told with an age or a date may have been seen before a lower number.
 type sight struct {
-	era           record.Era
-	earliest, sum int64 // in ticks; the sum of the two bounds is twice the middle
-	placed        bool  // they have both bounds, and are of one era
+	earliest, middle int64 // in milliseconds
+	era              int32 // a place: see eras
 }
 
-// backdated is how far the middles of two stamps must be apart, in ticks. Two tokens never differ by as much.
-const backdated = int64(5 * time.Second / record.Tick)
-
-func sightOf(s record.Stamp) sight {
-	return sight{s.Era, int64(s.Earliest), int64(s.Earliest) + int64(s.Latest), s.Earliest != record.NoEarliest && s.Latest != record.NoLatest && s.Earliest <= s.Latest}
+// sights are those of a set of reports, by era.
+type sights struct {
+	byEra    [anchorsPerNetwork]sight
+	eras     int
+	unplaced bool // one of them lacks a bound, or they lie in more eras
 }
 
-func (s sight) isBeside(t sight) bool { return s.placed && t.placed && s.era == t.era }
+// backdatedMS is how far the middles of two stamps must be apart. Two tokens never differ by as much.
+const backdatedMS = 5000
 
-func (s sight) orLater(t sight) sight {
-	return sight{s.era, max(s.earliest, t.earliest), max(s.sum, t.sum), s.isBeside(t)}
+func (j *Judge) sightOf(i int32) (_ sight, placed bool) {
+	s := j.claims[i].Stamp
+	return sight{int64(s.Earliest) * tickMS, (int64(s.Earliest) + int64(s.Latest)) * tickMS / 2, j.entries[i].era},
+		s.Earliest != record.NoEarliest && s.Latest != record.NoLatest && s.Earliest <= s.Latest
 }
 
-func (s sight) follows(t sight) bool {
-	return s.isBeside(t) && s.earliest > t.earliest && s.sum > t.sum+2*backdated
+func (all *sights) add(s sight, placed bool) {
+	switch at := slices.IndexFunc(all.byEra[:all.eras], func(t sight) bool { return t.era == s.era }); {
+	case !placed || at < 0 && all.eras == len(all.byEra):
+		all.unplaced = true
+	case at < 0:
+		all.byEra[all.eras], all.eras = s, all.eras+1
+	default:
+		t := &all.byEra[at]
+		t.earliest, t.middle = max(t.earliest, s.earliest), max(t.middle, s.middle)
+	}
+}
+
+// seenAfter reports whether a claim was most likely seen after each of some others.
+func (j *Judge) seenAfter(i int32, others *sights) bool {
+	s, placed := j.sightOf(i)
+	return placed && !others.unplaced && !slices.ContainsFunc(others.byEra[:others.eras], func(t sight) bool { return !j.eras.follows(s, t) })
+}
+
+// follows compares two sights on the lower-numbered of their eras, since a gap
+// of unknown length relates only a later era to an earlier one.
+func (e *eras) follows(s, t sight) bool {
+	switch mine, theirs := e.at(s.era).Era, e.at(t.era).Era; {
+	case mine > theirs:
+		s = e.onto(s, t.era)
+	case mine < theirs:
+		beforeItsEra := t.middle < -backdatedMS
+		if t = e.onto(t, s.era); t.earliest == noEarliest {
+			return beforeItsEra
+		}
+	}
+	return s.earliest > t.earliest && s.middle > t.middle+backdatedMS
+}
+
+// onto returns the least that another era can have read at a sight. It has no earliest if they are not related.
+func (e *eras) onto(s sight, era int32) sight {
+	return sight{e.floor(s.era, s.earliest, era), e.floor(s.era, s.middle, era), era}
 }
 
 // narrowest returns the copy that times a doubted claim, so that a retry cannot undo a proof.
@@ -52,7 +88,7 @@ func (j *Judge) narrowest(i int32) int32 { return i + j.entries[i].toNarrowest }
 func (j *Judge) doubt(session []int32) {
 	var run []int32
 	newest, last := int64(record.NoReading), j.claims[j.narrowest(session[0])].Stamp
-	seen := sightOf(last)
+	var seen sights
 	for rest := session; len(rest) > 0; {
 		highest := len(rest) == len(session)
 		run, rest = j.cut(rest, sameSeq)
@@ -61,12 +97,13 @@ func (j *Judge) doubt(session []int32) {
 			reading, stamp := j.claims[i].Reading, j.claims[j.narrowest(i)].Stamp
 			switch {
 			case highest:
-			case reading > higher && higher != record.NoReading, sightOf(stamp).follows(seenHigher):
+			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher):
 				j.doubted = append(j.doubted, doubted{i, ReadsLater})
 			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
 				j.doubted = append(j.doubted, doubted{i, ArrivedLater})
 			}
-			if newest, seen = max(newest, reading), seen.orLater(sightOf(stamp)); byArrival(stamp, last) > 0 {
+			seen.add(j.sightOf(j.narrowest(i)))
+			if newest = max(newest, reading); byArrival(stamp, last) > 0 {
 				last = stamp
 			}
 		}

@@ -4,7 +4,7 @@
 
 **Cause.** Stamps that overlap were ordered by sequence number, which is the order of typing.
 
-**Fix.** A replaced report is flagged `reads-later` if its stamp begins after those of all higher numbers, and its middle is over 5 s later. The margin keeps two tokens from raising it. Stamps of two eras are not compared so.
+**Fix.** A replaced report is flagged `reads-later` if its stamp begins after those of all higher numbers, and its middle is over 5 s later. The margin keeps two tokens from raising it. For stamps of two eras, see [the next era](older-all-clear-in-a-new-era-ends-a-closure.md).
 
 **Test.** `verdict` `testdata/readings.txt`.
 

@@ -256,7 +256,8 @@ func (m *Model) flag(told []*claim) {
 			newest = max(newest, y.ObservedAt)
 			cameLast = cameLast && (x.Stamp.Era > y.Stamp.Era || x.Stamp.Era == y.Stamp.Era && x.Stamp.Latest > y.Stamp.Latest)
 		}
-		stampedLater := len(higher) > 0 && !slices.ContainsFunc(higher, func(y *claim) bool { return !x.stampedAfter(y) })
+		stampedLater := len(higher) > 0 && len(groupBy(higher, (*claim).era)) <= 4 &&
+			!slices.ContainsFunc(higher, func(y *claim) bool { return !m.stampedAfter(x, y) })
 		if newest != record.NoReading && x.ObservedAt > newest || stampedLater {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {
@@ -273,13 +274,30 @@ func (m *Model) saidBefore(x *claim, told []*claim) bool {
 		slices.ContainsFunc(session, func(y *claim) bool { return y.Seq == highest && y.Stamp.Era < x.Stamp.Era && y.value == x.value })
 }
 
-// stampedAfter reports whether a claim's stamp begins after another's, and has its middle over 5 s after.
-func (c *claim) stampedAfter(y *claim) bool {
+// stampedAfter reports whether, on the lower-numbered of their eras, a claim's stamp begins after another's, and has its middle over 5 s after.
+func (m *Model) stampedAfter(x, y *claim) bool {
 	whole := func(s record.Stamp) bool {
 		return s.Earliest != record.NoEarliest && s.Latest != record.NoLatest && s.Earliest <= s.Latest
 	}
-	middleMS := func(s record.Stamp) int64 { return (int64(s.Earliest) + int64(s.Latest)) * tickMS / 2 }
-	return whole(c.Stamp) && whole(y.Stamp) && c.Stamp.Era == y.Stamp.Era && c.Stamp.Earliest > y.Stamp.Earliest && middleMS(c.Stamp) > middleMS(y.Stamp)+5000
+	middleMS := func(c *claim) int64 { return (int64(c.Stamp.Earliest) + int64(c.Stamp.Latest)) * tickMS / 2 }
+	lower := Era{Network: x.Network, ID: min(x.era().ID, y.era().ID)}
+	onLower := func(c *claim) (earliest, middle int64, related bool) {
+		if earliest, middle = int64(c.Stamp.Earliest)*tickMS, middleMS(c); c.era() == lower {
+			return earliest, middle, true
+		}
+		earliest, related = m.Order.Floor(c.era(), earliest, lower)
+		middle, _ = m.Order.Floor(c.era(), middle, lower)
+		return earliest, middle, related
+	}
+	if !whole(x.Stamp) || !whole(y.Stamp) {
+		return false
+	}
+	xEarliest, xMiddle, xRelated := onLower(x)
+	yEarliest, yMiddle, yRelated := onLower(y)
+	if !yRelated {
+		return middleMS(y) < -5000
+	}
+	return xRelated && xEarliest > yEarliest && xMiddle > yMiddle+5000
 }
 
 // restated is step 3.6.
