@@ -67,7 +67,15 @@ No import runs at the merge, and no verdict on one fact can know of a list that 
 | Put in the policy, for each feed, the editions that a newer whole list did not see | It would change only after such a cut, but every node must derive it alike, under summaries too, and judge again in mid-merge. |
 | Have a store end those claims after a merge | It would speak in a loader's name, or need a source of its own. |
 
-The second looks right. The trace would have to say which of the partner's editions its list had seen.
+The first was later tried, at its strongest: each newer list of an outside feed restated every warning, cut or no cut. The confirmed closure then held, but the thing that only the
+older list names stayed open, and eight other importer tests failed on the reports that it added. It was not kept. Restating only in a cut could do no better, and would miss a cut that begins just after the load.
+
+No change to the importer, or to the rule as it reads one fact, can mend that second thing without a price. Its fact has one claim, the same whether or not the other side has a newer list,
+and the newer list's importer has never heard its name. So either no list opens anything during a cut, or something must read across facts after the merge. A doubt cast at read time, as for twins, would
+do that, but would leave the fact settled as open, if queued.
+
+The second option still looks right, and was not built: the policy so far comes from signed documents and crossings alone, and evidence bundles and summaries would have to carry the editions too.
+The trace would have to say which of the partner's editions its list had seen.
 
 ## Wrong guesses
 
