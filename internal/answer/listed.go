@@ -60,6 +60,8 @@ type Listing struct {
 	Bulletin   string       `json:"bulletin,omitempty"`
 	List       List         `json:"list,omitzero"` // with no time, if it cites none
 	HomeOnly   bool         `json:"home_only,omitempty"`
+	// Displaced is the latest time of the rows whose place it took, if that is after its own.
+	Displaced time.Time `json:"displaced,omitzero"`
 	// OnlyAbroad says that a home-only report has replaced it here.
 	OnlyAbroad bool `json:"only_abroad,omitempty"`
 	// Lesser says that its teller is of a lower class than the caller, and Weak that it is not credible either.
@@ -75,6 +77,7 @@ type List struct {
 	// At is the time that it states or, if Now, the label of the network's timeline just before it was read.
 	At    time.Time     `json:"at,omitzero"`
 	Now   bool          `json:"now,omitempty"`
+	Day   bool          `json:"day,omitempty"`   // it states a date alone, of which At is the noon
 	Ahead time.Duration `json:"ahead,omitempty"` // of the loader's clock, that label was
 	Whole bool          `json:"whole,omitempty"` // it is a snapshot, and all that it changed has been saved
 	Mine  bool          `json:"mine,omitempty"`  // the caller loaded it
@@ -91,10 +94,30 @@ func (l List) Cite() string {
 	if l.Now {
 		text += " now=" + l.Ahead.String()
 	}
+	if l.Day {
+		text += " day"
+	}
 	if l.Whole {
 		text += " whole"
 	}
 	return text
+}
+
+// DisplacedCite starts the item of a report's cites that has its Listing's Displaced.
+const DisplacedCite = "displaced="
+
+// DisplacedOf returns the time that a report cites under DisplacedCite, if any.
+func DisplacedOf(cites string) (t time.Time) {
+	var items []string
+	if !strings.Contains(cites, DisplacedCite) || json.Unmarshal([]byte(cites), &items) != nil {
+		return t
+	}
+	for _, item := range items {
+		if text, cited := strings.CutPrefix(item, DisplacedCite); cited {
+			t, _ = time.Parse(time.RFC3339Nano, text) // what is malformed is no time
+		}
+	}
+	return t
 }
 
 // ListOf returns the list that an import's report cites. It has no time if the report cites none.
@@ -109,6 +132,7 @@ func ListOf(cites string) (l List) {
 		return l
 	}
 	text, l.Whole = strings.CutSuffix(text, " whole")
+	text, l.Day = strings.CutSuffix(text, " day")
 	text, ahead, now := strings.Cut(text, " now=")
 	// Any source can write these words, and what is malformed is then no time.
 	l.At, _ = time.Parse(time.RFC3339Nano, text)

@@ -40,10 +40,11 @@ type Report struct {
 	Outcome Outcome `json:"outcome"`
 	Row     int     `json:"row,omitempty"`
 
-	dating   dating
-	original []byte        // the id that a crosswalk replaced, as it is cited
-	stranded bool          // see Summary
-	lifts    *record.Value // the graver word that it ends, if any
+	dating    dating
+	original  []byte        // the id that a crosswalk replaced, as it is cited
+	stranded  bool          // see Summary
+	lifts     *record.Value // the graver word that it ends, if any
+	displaced time.Time     // see answer.Listing
 }
 
 // restateAfter is how often a list repeats a value that the verdict goes on outweighing.
@@ -71,7 +72,7 @@ func (p *pass) decide(r Report, h *answer.Listed) *decision {
 		d.ObservedAt = p.asOf
 	}
 	if d.list.At.IsZero() {
-		d.list.At = d.ObservedAt
+		d.list.At, d.list.Day = d.ObservedAt, p.mapping.MayBeDate(d.ObservedAt)
 	}
 	if r.HomeOnly { // it can change nothing in a partner's picture
 		d.standing = slices.DeleteFunc(slices.Clone(h.Standing), func(l answer.Listing) bool { return l.OnlyAbroad })
@@ -134,13 +135,16 @@ func (d *decision) settle() {
 	}
 	unproven := newest == unordered || d.line.unordered
 	inDoubt := unproven || d.line.behind
+	superseded, lifts := newest == later, d.gravest()
 	if d.timed && !d.mapping.Snapshot { // a list that confirmed the row would have had the time that stands
-		inDoubt = !d.isNewSighting() && (inDoubt || slices.ContainsFunc(d.standing, d.sawLater))
+		sighted := d.isNewSighting()
+		inDoubt = !sighted && (inDoubt || slices.ContainsFunc(d.standing, d.sawLater))
+		superseded = superseded && (!sighted || lifts != nil)
 	}
-	switch copied, lifts := d.otherCopy(), d.gravest(); {
-	case newest == later && !agreed:
+	switch copied := d.otherCopy(); {
+	case superseded && !agreed:
 		d.Outcome = Older
-	case newest == later || copied != "" && agreed:
+	case superseded || copied != "" && agreed:
 		d.Outcome = Unchanged
 	case d.isShown():
 		d.restate(inDoubt)
@@ -170,14 +174,19 @@ func (d *decision) says(l *answer.Listing) bool {
 	return l.Value == d.value || d.Outcome == Gone && seq(l.Seq).gone()
 }
 
+// lastSeen returns the time of a claim's row, or of a later one that it displaced.
+func lastSeen(l answer.Listing) time.Time { return latest(l.ObservedAt, l.Displaced) }
+
 func (d *decision) sawLater(l answer.Listing) bool {
-	return !l.Weak && l.ObservedAt.After(d.ObservedAt)
+	return !l.Weak && lastSeen(l).After(d.ObservedAt)
 }
 
 // isNewSighting reports whether the row's own time is after those of all that stands.
 func (d *decision) isNewSighting() bool {
 	return len(d.standing) > 0 && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
-		return l.ObservedAt.IsZero() || !d.ObservedAt.After(l.ObservedAt)
+		seen := lastSeen(l)
+		return l.ObservedAt.IsZero() || !d.ObservedAt.After(seen) ||
+			(d.mapping.MayBeDate(seen) || d.mapping.MayBeDate(d.ObservedAt)) && d.mapping.SameDay(seen, d.ObservedAt)
 	})
 }
 
@@ -282,6 +291,12 @@ func (d *decision) restate(inDoubt bool) {
 // finish numbers, cites and dates the report, and names its bulletin.
 func (d *decision) finish() {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
+	// An old warning may take a later row's place. The rows between the two stay old.
+	for _, l := range d.standing {
+		if d.timed && !d.mapping.Snapshot && !d.Own && d.sawLater(l) && (d.HomeOnly || !l.HomeOnly) {
+			d.displaced = latest(d.displaced, lastSeen(l))
+		}
+	}
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {
 	case d.Repeats != nil: // no list of the loader's dates it

@@ -86,6 +86,7 @@ type feed struct {
 	*room
 	name, things, issuer string
 	edits                []string
+	unvouched            bool // its lists are loaded without --replace
 }
 
 func (r *room) feed(t *testing.T, issuer string) feed {
@@ -118,7 +119,7 @@ func (f feed) read(source *client.Client, asOf string, rows ...string) *importer
 	if err != nil {
 		f.Fatal(err)
 	}
-	file, err := importer.Open(f.Context(), write(f, "list.csv", text), importer.Options{Mapping: m, AsOf: asOf, Whole: true, Replace: true, Clock: clock})
+	file, err := importer.Open(f.Context(), write(f, "list.csv", text), importer.Options{Mapping: m, AsOf: asOf, Whole: true, Replace: !f.unvouched, Clock: clock})
 	if err != nil {
 		f.Fatal(err)
 	}

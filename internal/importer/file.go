@@ -62,10 +62,11 @@ type File struct {
 	totals  totals
 	ending  []statement // those that Unended may have given
 
-	asOf    time.Time // zero if it is unknown, or now
-	untimed int       // the first row with no time of its own
-	values  int       // cells that are not blank
-	things  int
+	asOf     time.Time // zero if it is unknown, or now
+	dateOnly bool      // asOf was given with no time of day
+	untimed  int       // the first row with no time of its own
+	values   int       // cells that are not blank
+	things   int
 }
 
 // Open reads a file. Rows that are wrong are no error, but are among its Problems.
@@ -238,6 +239,7 @@ func (f *File) date(now time.Time) (err error) {
 		if f.asOf, err = m.When(field, now); err != nil {
 			return fmt.Errorf("%s: %w", from, err)
 		}
+		f.dateOnly = m.IsDate(field)
 	case from != "":
 		return fmt.Errorf("it has no time in %q: %s", from, advice)
 	case !m.TimesRows():

@@ -37,7 +37,7 @@ const atOnce = 10 * time.Second
 // lineOf returns what one list means. The network's timeline has reached present.
 func (c *comparison) lineOf(theirs answer.List, present time.Time) line {
 	p, mine := c.placeOf(theirs, c.list, present), c.list
-	asNew := theirs.Now == mine.Now && (theirs.At.Equal(mine.At) || mine.Now && theirs.File == mine.File && mine.At.Sub(theirs.At).Abs() < atOnce)
+	asNew := theirs.Now == mine.Now && theirs.Day == mine.Day && (theirs.At.Equal(mine.At) || mine.Now && theirs.File == mine.File && mine.At.Sub(theirs.At).Abs() < atOnce)
 	return line{
 		late: p == later && theirs.Whole && c.mapping.Snapshot, behind: p == later, unordered: p == unordered,
 		traced: (asNew || p == later) && (theirs.Whole || !c.isWhole()),
@@ -45,13 +45,13 @@ func (c *comparison) lineOf(theirs answer.List, present time.Time) line {
 }
 
 // placeOf orders two lists by their own times. A body's stated times are its own
-// numbering, so they are compared as they are. A time of loading is an interval.
+// numbering, so they are compared as they are. A time of loading is an interval, and so is a date alone.
 func (c *comparison) placeOf(theirs, mine answer.List, present time.Time) place {
 	from, to := interval(theirs)
 	switch accuracy := c.mapping.Accuracy; {
 	case theirs.At.IsZero():
 		return earlier
-	case theirs.Now == mine.Now && theirs.At.Equal(mine.At):
+	case theirs.Now == mine.Now && theirs.Day == mine.Day && theirs.At.Equal(mine.At):
 		if theirs.Mine || theirs.File == mine.File {
 			return same
 		}
@@ -60,6 +60,8 @@ func (c *comparison) placeOf(theirs, mine answer.List, present time.Time) place 
 		return c.placeBesideNow(theirs, present)
 	case from.Sub(c.options.Clock.latest()) > accuracy: // no file is true yet at that time
 		return earlier
+	case !theirs.Now && theirs.Day != mine.Day && c.mapping.SameDay(theirs.At, mine.At):
+		return unordered
 	case !theirs.Now && from.After(mine.At), mine.At.Add(accuracy).Before(from):
 		return later
 	case !theirs.Now, mine.At.Add(-accuracy).After(to):
@@ -93,6 +95,7 @@ func (c *comparison) listOf(claim *answer.Listing) answer.List {
 	case c.list.At.IsZero() && !claim.ObservedAt.IsZero(): // each row is a list to itself
 		l.At, l.Now, l.Ahead = claim.ObservedAt, false, 0
 	case !l.At.IsZero():
+		return l
 	case edition.OfFeed():
 		l.At = time.UnixMicro(edition.Stated)
 	case claim.ObservedAt.IsZero():
@@ -102,5 +105,6 @@ func (c *comparison) listOf(claim *answer.Listing) answer.List {
 	default:
 		l.At = claim.ObservedAt
 	}
+	l.Day = !l.Now && c.mapping.MayBeDate(l.At)
 	return l
 }

@@ -116,6 +116,68 @@ var stories = map[string]func(f feed){
 		f.load(f.day, ago(8), "A,open,40,"+ago(9))
 		f.shows("A,full,0")
 	},
+	"a later closure in an earlier file is taken": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, importer.Now, "A,open,4,"+monday, "B,closed,0,"+monday, "C,closed,0,"+monday)
+		f.load(f.day, wednesday, "A,closed,0,"+wednesday, "B,open,9,"+wednesday, "C,closed,0,"+wednesday)
+		f.shows("A,closed,0", "B,closed,0", "C,closed,0")
+		f.load(f.day, importer.Now, "A,open,4,"+monday, "C,open,5,"+tuesday)
+		f.shows("A,closed,0", "C,closed,0")
+	},
+	"old rows do not step back to open": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, importer.Now, "A,full,2,"+thursday)
+		f.load(f.day, importer.Now, "A,closed,1,"+monday)
+		f.load(f.night, importer.Now, "A,closed,0,"+tuesday)
+		f.load(f.day, importer.Now, "A,open,8,"+ago(30), "A,open,9,"+wednesday)
+		f.shows("A,closed,0")
+		f.load(f.day, importer.Now, "A,full,2,"+thursday)
+		f.shows("A,full,2")
+		f.load(f.day, importer.Now, "A,open,9,"+ago(0))
+		f.shows("A,open,9")
+	},
+	"a date alone is neither before nor after that day's hours": func(f feed) {
+		f = f.with(`"10m"`, `"13h"`)
+		day := func(hours int) string { return ago(hours)[:len(time.DateOnly)] }
+		f.load(f.day, day(120)+" 15:00", "A,open,4", "B,closed,0")
+		f.load(f.day, day(120), "A,closed,0", "B,closed,0")
+		f.shows("A,closed,0")
+		f.load(f.day, day(96), "A,open,4", "B,closed,0")
+		f.load(f.day, day(96)+" 09:00", "A,closed,0", "B,closed,0")
+		f.fails(importer.ErrUnordered, f.day, day(96)+" 15:00", "A,closed,0", "B,open,9")
+		f.shows("A,closed,0", "B,closed,0")
+		f.load(f.day, day(72)+" 09:00", "A,closed,0", "B,closed,0")
+		f.fails(importer.ErrUnordered, f.day, day(72), "A,open,4", "B,closed,0")
+		f.shows("A,closed,0")
+		f.load(f.day, day(48)+" 12:00", "A,full,0", "B,closed,0") // a noon that is stated is no date
+		f.load(f.day, day(48)+" 13:00", "A,open,4", "B,closed,0")
+		f.shows("A,open,4")
+	},
+	"nor is a row's date, where the file has no time": func(f feed) {
+		f = f.with(partial...).with(timedRows...).with(`"10m"`, `"13h"`)
+		day := monday[:len(time.DateOnly)]
+		f.load(f.day, "", "A,open,4,"+day+" 15:00", "B,closed,0,"+day+" 09:00")
+		f.fails(importer.ErrUnordered, f.day, "", "A,closed,0,"+day, "B,open,9,"+day)
+		f.shows("A,closed,0", "B,closed,0")
+		f.load(f.day, "", "B,open,9,"+wednesday[:len(time.DateOnly)])
+		f.shows("B,open,9")
+	},
+	"another list is not taken for a late one": func(f feed) {
+		f.load(f.day, wednesday, "A,open,4", "B,open,4", "C,open,4")
+		f.unvouched = true
+		f.fails(importer.ErrOtherList, f.night, tuesday, "X,closed,0", "Y,closed,0")
+		if s := f.load(f.night, tuesday, "A,open,4", "Y,closed,0"); !s.Late {
+			f.Errorf("the old list gave %+v", s)
+		}
+	},
+	"the last claim of an earlier release leaves like any other": func(f feed) {
+		f.loadAsBefore(f.day, 1, 73, "A", "open", false)
+		f.loadAsBefore(f.day, 1, 73, "X", "open", false)
+		f.unvouched = true
+		f.load(f.night, tuesday, "A,full", "X,open")
+		f.load(f.night, wednesday, "A,full")
+		f.shows("A,full,-", "X,closed,-")
+	},
 	"a late list undoes no closure that a newer one may have confirmed": func(f feed) {
 		f = f.with(partial...)
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
@@ -292,6 +354,7 @@ func TestTheNewestListWins(t *testing.T) {
 	_ = group.Wait() // the tests report for themselves
 
 	t.Run("cut", func(t *testing.T) { testOlderListAcrossACut(r.feed(t, outside)) })
+	t.Run("apart", func(t *testing.T) { testListsThatWereKeptApart(r.feed(t, "self")) })
 	t.Run("stall", func(t *testing.T) { testStalledImport(r.feed(t, "self")) })
 	t.Run("clocks", func(t *testing.T) { testListsByClocksThatDiffer(r.feed(t, "self")) })
 }
@@ -310,6 +373,16 @@ func testOlderListAcrossACut(f feed) {
 	knownissue.Shows(f.T, "older-list-unseen-by-a-newer", a == "open" || c == "open", "the newest list has A as closed and lacks C, and they show %s and %s", a, c)
 	f.load(f.day, wednesday, "A,closed,0", "B,open,8")
 	f.shows("A,closed,0", "C,closed,-")
+}
+
+// Under earlier releases each source's list was its own, whatever its name.
+func testListsThatWereKeptApart(f feed) {
+	f.loadAsBefore(f.day, 1, 49, "A", "open", false)
+	f.loadAsBefore(f.night, 1, 90, "X", "open", false)
+	f.unvouched = true
+	f.load(f.night, monday, "X,full")
+	f.fails(importer.ErrOtherList, f.night, wednesday, "X,full")
+	f.shows("A,open,-")
 }
 
 func testStalledImport(f feed) {

@@ -86,7 +86,7 @@ func (p *pass) report(ctx context.Context, r Report, h *answer.Listed) error {
 	if !p.summary.count(&r) {
 		return nil
 	}
-	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: r.ObservedAt, HomeOnly: r.HomeOnly, List: p.list}
+	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: r.ObservedAt, Displaced: r.displaced, HomeOnly: r.HomeOnly, List: p.list}
 	told.List.Mine = true
 	h.Revision, h.Standing = record.Revision(r.Seq), []answer.Listing{told}
 	return p.take(ctx, &r)

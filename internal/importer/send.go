@@ -112,7 +112,7 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 			return c, s, err
 		}
 	}
-	if c.list = (answer.List{File: f.Digest, At: f.asOf}); f.options.AsOf == Now {
+	if c.list = (answer.List{File: f.Digest, At: f.asOf, Day: f.dateOnly}); f.options.AsOf == Now {
 		c.list.At, c.list.Now, c.list.Ahead = c.read.Earliest, true, f.options.Clock.ahead.Round(time.Second)
 	}
 	if source == nil {
@@ -122,6 +122,9 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 		return c, s, err
 	}
 	if c.refusing = s.Held > 0; c.line.late {
+		if err := f.doubtLikeness(&s, s.others); err != nil { // only a list of the same things makes one late
+			return c, survey{}, err
+		}
 		s.Summary = Summary{Unchanged: s.Unchanged, Older: f.values - s.Unchanged, Late: true}
 		return c, s, nil
 	}

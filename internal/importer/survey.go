@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"entente/client"
 	"entente/internal/answer"
@@ -38,15 +39,38 @@ type survey struct {
 	Summary
 	line    line
 	known   int        // in the file, that the feed has ever reported
-	going   int        // that the file lacks, and that would go
-	theirs  int        // of those, that only colleagues have listed
+	others  lacking    // that the feed lists, and the file lacks
+	going   lacking    // those of them that would go
 	apart   int        // that colleagues listed when each source's list was its own
 	common  int        // of those, that the file has too
+	apartAt time.Time  // of the newest of those lists
+	wholeAt time.Time  // of the newest whole list since, which had or ended all that was listed before it
 	lacks   answer.Key // the first fact that would go
 	last    answer.Key // the last that would be reported
 	dropped string     // an attribute whose warnings would end because the file lacks its column
 	anchor  anchor
 	unheard bool // the feed has said nothing
+}
+
+// lacking counts things that a file lacks.
+type lacking struct {
+	all    int
+	theirs int    // that only colleagues have listed
+	such   string // the first of those
+}
+
+func (l *lacking) count(thing string, mine bool) {
+	if mine {
+		l.all++
+	} else {
+		l.merge(lacking{1, 1, thing})
+	}
+}
+
+func (l *lacking) merge(m lacking) {
+	if l.all, l.theirs = l.all+m.all, l.theirs+m.theirs; m.such != "" && (l.such == "" || m.such < l.such) {
+		l.such = m.such
+	}
 }
 
 // An anchor is a fact of the feed on which a list can leave its trace.
@@ -83,7 +107,7 @@ func (c *comparison) surveyShares(ctx context.Context) (all survey, err error) {
 		if err != nil {
 			return all, fmt.Errorf("ask for the feed's newest snapshot: %w", err)
 		}
-		all.line = c.lineOf(answer.List{At: loaded.Feed, Whole: true, Mine: true}, c.read.Latest)
+		all.line = c.lineOf(answer.List{At: loaded.Feed, Day: c.mapping.MayBeDate(loaded.Feed), Whole: true, Mine: true}, c.read.Latest)
 	}
 	all.Summary, err = c.eachPass(ctx, workers, true, func(ctx context.Context, p *pass, statements []*statement) error {
 		s, err := p.surveyShare(ctx, statements)
@@ -97,7 +121,7 @@ func (c *comparison) surveyShares(ctx context.Context) (all survey, err error) {
 
 func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey, error) {
 	s := survey{unheard: len(p.facts) == 0}
-	apart, mine := map[string]bool{}, map[string]bool{}
+	apart, mine, others := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for key, h := range p.facts {
 		s.anchor = s.anchor.or(anchor{key, h.KeptHome})
 		for i := range h.Standing {
@@ -106,14 +130,20 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 			if uncited && !l.Weak && (p.mapping.Snapshot || !p.mapping.TimesRows()) {
 				p.lists[p.listOf(l)] = true
 			}
+			if p.mapping.Snapshot && !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn {
+				others[key.Thing] = true
+			}
 			if l.List.Mine || p.series != "" {
 				mine[key.Thing] = true
 			} else if uncited && !seq(l.Seq).gone() {
-				apart[key.Thing] = true
+				apart[key.Thing], s.apartAt = true, latest(s.apartAt, p.listOf(l).At)
 			}
 		}
 	}
 	for list := range p.lists {
+		if list.Whole {
+			s.wholeAt = latest(s.wholeAt, list.At)
+		}
 		if !p.Own && !p.list.At.IsZero() {
 			s.line = s.line.join(p.lineOf(list, p.present))
 		}
@@ -127,6 +157,10 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		if apart[rows[0].Thing] {
 			s.common++
 		}
+		delete(others, rows[0].Thing)
+	}
+	for thing := range others {
+		s.others.count(thing, mine[thing])
 	}
 	s.apart = len(apart)
 	var previous string
@@ -144,9 +178,7 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 			s.lacks = r.key()
 		}
 		if !lists(statements, r.Thing) {
-			if s.going++; !mine[r.Thing] {
-				s.theirs++
-			}
+			s.going.count(r.Thing, mine[r.Thing])
 		}
 		return nil
 	}
@@ -156,8 +188,10 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 
 func (s *survey) merge(t *survey) {
 	s.line, s.anchor, s.dropped = s.line.join(t.line), s.anchor.or(t.anchor), max(s.dropped, t.dropped)
-	s.theirs, s.apart, s.common = s.theirs+t.theirs, s.apart+t.apart, s.common+t.common
-	s.known, s.going, s.unheard = s.known+t.known, s.going+t.going, s.unheard && t.unheard
+	s.apartAt, s.wholeAt = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt)
+	s.known, s.apart, s.common, s.unheard = s.known+t.known, s.apart+t.apart, s.common+t.common, s.unheard && t.unheard
+	s.others.merge(t.others)
+	s.going.merge(t.going)
 	if t.lacks.Thing != "" && (s.lacks.Thing == "" || t.lacks.Thing < s.lacks.Thing) {
 		s.lacks = t.lacks
 	}
@@ -166,27 +200,46 @@ func (s *survey) merge(t *survey) {
 	}
 }
 
+func latest(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// isVouched reports whether the loader has said that the file is the feed's list.
+// --whole is routine for a format that marks no end, so there it vouches for nothing else.
+func (f *File) isVouched() bool { return f.options.Replace || f.options.Whole && f.about.Ends }
+
+// doubtLikeness returns ErrOtherList if a snapshot has next to nothing in common with its feed.
+func (f *File) doubtLikeness(s *survey, lacked lacking) error {
+	keptApart := s.wholeAt.Before(s.apartAt) && s.common*unlike < min(f.things, s.apart)
+	switch {
+	case !f.isVouched() && lacked.all >= leastOtherList && s.known*unlike < min(f.things, lacked.all):
+		return fmt.Errorf("%w: the feed knows %d of its %d things, and lists %d others", ErrOtherList, s.known, f.things, lacked.all)
+	case !f.options.Replace && lacked.theirs > 0 && (s.known*unlike < min(f.things, lacked.theirs) || keptApart):
+		return fmt.Errorf("%w: it lacks %d things that other sources of your authority listed under its feed, such as %.80q", ErrOtherList, lacked.theirs, lacked.such)
+	}
+	return nil
+}
+
 // doubt returns why the things that a snapshot lacks cannot be taken to have gone, or nil.
 func (f *File) doubt(s *survey) error {
-	// --whole is routine for a format that marks no end, so there it vouches for nothing else.
-	vouched := f.options.Replace || f.options.Whole && f.about.Ends
-	switch {
-	case !vouched && s.dropped != "":
+	switch unalike := f.doubtLikeness(s, s.going); {
+	case !f.isVouched() && s.dropped != "":
 		return fmt.Errorf("%w: %.80q, so the feed's warnings in it would be withdrawn", ErrNoColumn, f.mapping.ColumnOf(s.dropped))
 	case s.Gone == 0:
 		return nil
-	case !vouched && f.things > 0 && s.going >= leastOtherList && s.known*unlike < min(f.things, s.going):
-		return fmt.Errorf("%w: the feed knows %d of its %d things, and %d others would go", ErrOtherList, s.known, f.things, s.going)
-	case !f.options.Replace && s.theirs > 0 && (s.known*unlike < min(f.things, s.theirs) || s.common*unlike < min(f.things, s.apart)):
-		return fmt.Errorf("%w: %d things that other sources of your authority listed under its feed would go, such as %.80q", ErrOtherList, s.theirs, s.lacks.Thing)
+	case unalike != nil:
+		return unalike
 	case f.options.Whole || f.options.Replace:
 		return nil
 	case f.about.Page != "":
 		return fmt.Errorf("%w: its %.80s says that it is one page of a longer list, and it has no %s for %.80q", ErrCutShort, f.about.Page, s.lacks.Attribute, s.lacks.Thing)
 	case !f.about.Ends:
 		return fmt.Errorf("%w: it has no %s for %.80q", ErrCutShort, s.lacks.Attribute, s.lacks.Thing)
-	case s.going >= leastHalved && s.going > s.known:
-		return fmt.Errorf("%w, or filtered: it lacks %d of the feed's things, such as %.80q, and has only %d", ErrCutShort, s.going, s.lacks.Thing, s.known)
+	case s.going.all >= leastHalved && s.going.all > s.known:
+		return fmt.Errorf("%w, or filtered: it lacks %d of the feed's things, such as %.80q, and has only %d", ErrCutShort, s.going.all, s.lacks.Thing, s.known)
 	}
 	return nil
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestNoRowIsLostOrMisread`.
 
-**Cost.** A file of one row with a separator too many is refused.
+**Cost.** Some good files were refused, which [a later fix](good-csv-files-are-refused.md) narrowed.

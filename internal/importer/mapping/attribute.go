@@ -166,9 +166,31 @@ func (m *Mapping) instant(c table.Cell) (t time.Time, dateOnly bool, err error) 
 	}
 }
 
+const halfADay = 13 * time.Hour // on the day that the clocks go back
+
+// IsDate reports whether a cell has a date with no time of day.
+func (m *Mapping) IsDate(c table.Cell) bool {
+	_, dateOnly, err := m.instant(c)
+	return dateOnly && err == nil
+}
+
+// MayBeDate reports whether When gives a time for some date alone.
+func (m *Mapping) MayBeDate(t time.Time) bool {
+	if m.Accuracy < halfADay {
+		return false
+	}
+	year, month, day := t.In(m.Calendar.Zone).Date()
+	return t.Equal(time.Date(year, month, day, 12, 0, 0, 0, m.Calendar.Zone))
+}
+
+// SameDay reports whether two times have one date in the mapping's zone.
+func (m *Mapping) SameDay(a, b time.Time) bool {
+	a, b = a.In(m.Calendar.Zone), b.In(m.Calendar.Zone)
+	return a.Year() == b.Year() && a.YearDay() == b.YearDay()
+}
+
 // When reads the time of a row or a file, which cannot be after now.
 func (m *Mapping) When(c table.Cell, now time.Time) (time.Time, error) {
-	const halfADay = 13 * time.Hour // on the day that the clocks go back
 	t, dateOnly, err := m.instant(c)
 	switch {
 	case err != nil:

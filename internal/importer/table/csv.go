@@ -59,7 +59,7 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 		} else {
 			line, _ := records.FieldPos(0)
 			row.Number, row.Err = above+line, nil
-			if len(record) < h.width || width(record) > len(h.names) || !ends.allow(h, row.Number, record) {
+			if len(record) < h.width || width(record) > len(h.names) || !ends.allow(h, row.Number, record, separator) {
 				row.Err = errCells(h, len(record), separator)
 			} else if n := h.swallowed(record, separator); n > 0 {
 				row.Err = fmt.Errorf(`a quote mark in it takes line %d, which reads as a row, into one cell: write a quote mark as "", in a cell that is in quotes`, row.Number+n)
@@ -87,7 +87,7 @@ func refuseRowsAbove(text []byte, h *header, separator rune, yield func(*Row) er
 	records := newReader(bytes.NewReader(text), separator)
 	for records.InputOffset() < int64(len(text)) {
 		record, err := records.Read()
-		if err != nil || records.InputOffset() == int64(len(text)) || !h.readsAsData(record) {
+		if err != nil || records.InputOffset() == int64(len(text)) || !h.readsAsData(record) || h.isShortTitle(record) {
 			continue
 		}
 		line, _ := records.FieldPos(0)
@@ -132,13 +132,17 @@ type rowEnds struct {
 	first, cells int  // the first row, and its length
 	others       bool // some later row has that length too
 	shorter      bool // some row is no longer than the header
-	unsplit      bool // some row has no two cells that could be one number
+	unsplit      bool // some row has no two cells that could be one number's thousands
+	decimal      bool // some row has two that could be one number's whole part and fraction
 }
 
-var splitNumber = regexp.MustCompile(`(^|\n)-?\d{1,3}\n\d{3}(\n|$)`)
+var (
+	splitThousands = regexp.MustCompile(`(^|\n)-?[1-9]\d{0,2}\n\d{3}(\.\d+)?(\n|$)`)
+	splitDecimal   = regexp.MustCompile(`(^|\n)-?\d+\n\d{1,2}(\n|$)`)
+)
 
 // allow reports whether a row's length is right, so far as the rows before it show.
-func (e *rowEnds) allow(h *header, number int, record []string) bool {
+func (e *rowEnds) allow(h *header, number int, record []string, separator rune) bool {
 	if e.first == 0 {
 		e.first, e.cells = number, len(record)
 	}
@@ -147,14 +151,22 @@ func (e *rowEnds) allow(h *header, number int, record []string) bool {
 		return true
 	}
 	e.others = e.others || number != e.first && len(record) == e.cells
-	e.unsplit = e.unsplit || !splitNumber.MatchString(strings.Join(record, "\n"))
+	if !e.others || !e.unsplit {
+		cells := strings.Join(record, "\n")
+		e.unsplit = e.unsplit || separator != ',' || !splitThousands.MatchString(cells)
+		e.decimal = e.decimal || separator == ',' && splitDecimal.MatchString(cells)
+	}
 	return len(record) == e.cells
 }
 
-// check fails if the first row was longer than the header, and the others have not borne it out.
+// check fails if the first row was longer than the header, and nothing has borne it out.
 func (e *rowEnds) check(h *header, separator rune) error {
-	if e.cells > len(h.names) && (e.shorter || !e.others || !e.unsplit) {
+	switch {
+	case e.cells <= len(h.names):
+	case e.shorter:
 		return fmt.Errorf("row %d: %w", e.first, errCells(h, e.cells, separator))
+	case !e.unsplit || !e.others && (e.decimal || !h.showsAShift()):
+		return fmt.Errorf("row %d: %w If each row only ends with one, end the header with one too", e.first, errCells(h, e.cells, separator))
 	}
 	return nil
 }

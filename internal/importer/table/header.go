@@ -102,7 +102,12 @@ func (h *header) fill(cells []Cell, row []string) []Cell {
 // isData reports whether cells read as a row of data, and not as a title or a label and its value:
 // two or more are filled, and some fits its column, or none could be told not to.
 func (h *header) isData(cells []Cell) bool {
-	filled, fit, unfit := 0, false, false
+	filled, fit, unfit := h.weigh(cells)
+	return filled >= 2 && (fit || !unfit)
+}
+
+// weigh counts the cells that are filled, and reports whether some fits its column, and whether some does not.
+func (h *header) weigh(cells []Cell) (filled int, fit, unfit bool) {
 	for i, c := range cells {
 		if c.Text == "" || strings.HasSuffix(c.Text, ":") && h.places[i] == 0 {
 			continue
@@ -112,7 +117,25 @@ func (h *header) isData(cells []Cell) bool {
 			fit, unfit = fit || fits, unfit || !fits
 		}
 	}
-	return filled >= 2 && (fit || !unfit)
+	return filled, fit, unfit
+}
+
+// isShortTitle reports whether a record has too few cells for a row, and one that no row could have.
+func (h *header) isShortTitle(record []string) bool {
+	_, _, unfit := h.weigh(h.fill(make([]Cell, len(h.places)), record))
+	return unfit && len(record) < h.width
+}
+
+// showsAShift reports whether the last attribute's column takes only some values, so that
+// a cell which is split before it would make the row a wrong one.
+func (h *header) showsAShift() bool {
+	last, typed := -1, false
+	for i, column := range h.columns {
+		if column.Visible && h.places[i] > last {
+			last, typed = h.places[i], column.Fits != nil
+		}
+	}
+	return typed
 }
 
 // readsAsData is isData for a row's text.

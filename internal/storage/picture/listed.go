@@ -227,7 +227,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 		l.Firm = !r.policy.MayRelist(record.KindOf(r.entry.Key.Thing), r.entry.Key.Attribute, r.Teller, c.Teller)
 	}
 	if c.Extra != nil {
-		l.List = answer.ListOf(c.Extra.Cites)
+		l.List, l.Displaced = answer.ListOf(c.Extra.Cites), answer.DisplacedOf(c.Extra.Cites)
 	}
 	l.List.Mine = r.isCaller(c.Teller)
 	if earliest, latest := r.stampAtHome(c).Labels(); l.ObservedAt.IsZero() && earliest != nil && latest != nil {
