@@ -13,4 +13,5 @@ were no longer members. A model acting as tester showed both. None of the option
 At the other members such a ruling has no mandate, so it would leave a road settled open that the joiner shows closed. It therefore queues the fact there, until a steward names it. That gives the joiner no more
 than a report of the hazard would.
 
-The price is that the joiner's policy version is not the others', and says so. Summaries between them are not used, and records cross as usual. Its former partners' records are withheld from the new members, who do not know their keys.
+The price is that the joiner's policy version is not the others', and says so. It was first thought that summaries between them would not be used. They were, with no picture point. They are now made and checked without the joiner's own treaties where those
+weigh reports as a common one does and add no network. One version for both would need the joiner to give up its rulings of hazard, or the version to hide a real difference, so it stays open (`TestNetworksThatRanAloneComeToOnePolicy`). Its former partners' records are withheld from the new members, who do not know their keys.

@@ -38,10 +38,12 @@ type refusals struct {
 type terms struct {
 	treaty string
 	votes  int
+	// A rotation may keep what an earlier one left out.
+	rotations int
 }
 
 func termsOf(state *charter.State) terms {
-	t := terms{treaty: state.TreatyDigest()}
+	t := terms{treaty: state.TreatyDigest(), rotations: state.RotationsHeld()}
 	for _, d := range state.Drafts() {
 		if slices.Contains(d.Signed, state.Home()) {
 			t.votes++

@@ -6,6 +6,7 @@ import (
 
 	"entente/internal/charter"
 	"entente/internal/found"
+	"entente/internal/trust"
 )
 
 func TestARotationFromBehindUndoesNothingThatIsInUse(t *testing.T) {
@@ -67,5 +68,59 @@ func TestARotationThatAnEmptyStoreLetInVoidsNoMap(t *testing.T) {
 	check(a.Add(charter.NewSettled(store(a), a.State.LatestMap().ID)))
 	if m := must(a.State.Add(behind)).Map("norvale"); m.Version != 2 {
 		t.Errorf("map %d is in force again, though its copies may have been deleted", m.Version)
+	}
+}
+
+func TestAMapThatAnEarlierReleasesRotationVoidedStaysVoid(t *testing.T) {
+	a, _ := allies()
+	var keeps []trust.DocumentID
+	for _, h := range a.State.Held() {
+		keeps = append(keeps, h.ID)
+	}
+	rotation := a.Root.Document(trust.KindRotation, map[string]any{"key": must(trust.NewRoot("next")).PublicKey(), "keeps": keeps})
+	running := must(a.State.Add(rotation))
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	check(a.Add(charter.NewSettled(store(a), a.State.LatestMap().ID)))
+	told, _ := running.Add(a.State.Documents()...) // by a store that has started from its folder
+	for _, s := range []*charter.State{told, must(a.State.Add(rotation))} {
+		if m := s.LatestMap(); m.Version != 1 {
+			t.Errorf("map %d has come back, though the network has run without it", m.Version)
+		}
+	}
+}
+
+func TestASecondRotationKeepsWhatARefusedOneLeftOut(t *testing.T) {
+	a, b := allies()
+	check(a.Add(a.State.NewPause(a.Root, "tessaly", true)))
+	root, behind := a.State.Rotate(a.Root)
+	folder := must(a.State.Add(behind))
+	check(a.Rekey("g1"))
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	check(a.Add(a.State.NewPause(a.Root, "tessaly", false)))
+	meet(a, b)
+	check(b.Adopt(behind))
+	forged := charter.NewRevocation(a.Root, "crew")
+
+	_, again := folder.Rotate(root, a.State.Documents()...)
+	stores := must(a.State.Admit(behind, again))
+	check(stores.AdmitHome(a.Nodes["s4"].Identity.Proof))
+	check(b.Adopt(stores.SharedDocuments()...))
+	check(b.State.AdmitPartner(gateway(a).Proof))
+	if len(a.State.Voided(stores)) > 0 || len(stores.Rotations()) != 2 || len(b.State.RivalRoots()) > 0 || b.State.Withholds("norvale", "tessaly") {
+		t.Error("something was voided, or the partner follows another root")
+	}
+	refused(t, errOf(stores.Admit(forged)), "does not vouch")
+}
+
+func TestARestoreLeavesANetworkWithAsManyDocumentsAsItsBackup(t *testing.T) {
+	a := network("norvale")
+	copied := a.State
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	check(a.Add(charter.NewSettled(store(a), a.State.LatestMap().ID)))
+	for _, by := range []string{"s1", "s2"} {
+		copied = must(copied.Restore(a.Nodes[by].Identity, a.State.Documents()...))
+		if got, want := len(copied.Held()), len(a.State.Held()); got != want || copied.LatestMap().Version != 1 {
+			t.Errorf("restored at %s, it has %d documents of %d, and map %d", by, got, want, copied.LatestMap().Version)
+		}
 	}
 }

@@ -54,6 +54,7 @@ type kind struct {
 	homeOnly        bool // it never crosses a link
 	founding        bool // it decides which other documents count
 	lasting         bool // once it is held, no rotation voids it
+	places          bool // it says where nodes and partitions are, and is lasting if the rotation SparesMaps
 
 	// budgetMiB is the most of this kind that is admitted for one network. What stays home has
 	// none, and rotations have a bound of their own.
@@ -70,10 +71,10 @@ var kinds = []kind{
 	{name: kindTreaty, newBody: fresh[treatyText], byRoot: true, founding: true, lasting: true, budgetMiB: 8, vital: true},
 	{name: kindSignature, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindRefusal, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
-	{name: kindMap, newBody: fresh[layout], byRoot: true, lasting: true, homeOnly: true},
-	{name: kindRoster, newBody: fresh[layout], byRoot: true, lasting: true, budgetMiB: 8, vital: true},
+	{name: kindMap, newBody: fresh[layout], byRoot: true, places: true, homeOnly: true},
+	{name: kindRoster, newBody: fresh[layout], byRoot: true, places: true, budgetMiB: 8, vital: true},
 	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4, vital: true},
-	{name: kindAddresses, newBody: fresh[addresses], byRoot: true, lasting: true, homeOnly: true},
+	{name: kindAddresses, newBody: fresh[addresses], byRoot: true, places: true, homeOnly: true},
 	{name: kindLoss, newBody: fresh[Loss], byStore: true, homeOnly: true},
 	{name: kindLossEnd, newBody: fresh[lossEnd], byStore: true, homeOnly: true},
 	{name: kindHomeRevocation, newBody: fresh[homeRevocation], byRoot: true, byStore: true, homeOnly: true},

@@ -52,7 +52,7 @@ func (s *State) undoneBy(next *State) error {
 	for _, h := range s.Held() {
 		if e := s.held[h.ID]; e.Anchor == s.home && before.roots[e.signer] && !before.disowns(e) && after.disowns(e) && s.dependsOn(e) {
 			return fmt.Errorf("%w, and would void a document of the kind %q that is in use; "+
-				"replace that folder's documents with a store's, rotate again, and sign again whatever the new root has signed", ErrBehind, e.Kind)
+				"run 'entente rotate' on that folder once more, without --offline, which keeps all that the stores hold", ErrBehind, e.Kind)
 		}
 	}
 	return nil

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"entente/internal/charter"
+	"entente/internal/format/summary"
 	"entente/internal/found"
+	"entente/internal/treaty"
 )
 
 var stewards = regexp.MustCompile(`(?m)^by = .*$`)
@@ -64,5 +66,50 @@ func TestAJoinerKeepsTheTreatiesAndPartnersThatItHad(t *testing.T) {
 	}
 	if proven := must(charter.Build(s.Anchor(), s.GoverningDocuments(false)...)); proven.PolicyVersion(nil) != s.PolicyVersion(nil) {
 		t.Error("evidence would not bear out the policy")
+	}
+}
+
+func TestANameThatAnEarlierReleaseGaveToAnotherKeyStaysWithIt(t *testing.T) {
+	a, first := allies()
+	check(a.Sign(draftWithout(a, first), "tessaly"))
+	again := network("tessaly")
+	text := draft(a, "", again.Member())
+	for _, n := range []*found.Network{a, again} {
+		check(a.Add(n.Root.Document("treaty", map[string]any{"text": string(text)}), n.Root.Document("treaty-signature", map[string]any{"treaty": treaty.Digest(text)})))
+	}
+	wantStatus(t, text, charter.InForce, a)
+	check(a.Sign(draftWithout(a, again), "tessaly"))
+	refused(t, a.Sign(draft(a, "", first.Member())), "needs a new name")
+	check(a.Sign(draft(a, "", again.Member())))
+}
+
+// ranAlone returns two networks that each had a treaty of their own before the common one. amend changes the joiner's.
+func ranAlone(amend func([]byte) []byte) (host, joiner *found.Network) {
+	host, joiner = network("norvale"), network("tessaly")
+	check(found.Agree(nil, host))
+	check(found.Agree(amend(draft(joiner, "")), joiner))
+	check(found.Agree(nil, host, joiner))
+	return host, joiner
+}
+
+func TestAJoinersSummariesHaveTheCommonBasisUnlessItsPastWeighedOtherwise(t *testing.T) {
+	halfLives := regexp.MustCompile(`(?m)^half_life = .*$`)
+	for same, amend := range map[bool]func([]byte) []byte{
+		true:  bytes.Clone,
+		false: func(text []byte) []byte { return halfLives.ReplaceAll(text, []byte(`half_life = "97h"`)) },
+	} {
+		host, joiner := ranAlone(amend)
+		check(joiner.Add(charter.NewRevocation(joiner.Root, "crew")))
+		meet(host, joiner)
+		theirs, ours := host.State.Policy(nil), joiner.State.Policy(nil)
+		for _, origin := range []string{"norvale", "tessaly"} {
+			basis := summary.Basis(theirs, origin)
+			if (basis == summary.Basis(ours, origin)) != same || summary.Suffices(ours)(basis) != same {
+				t.Errorf("the host's rows of %s should do at the joiner: %t", origin, same)
+			}
+		}
+		if len(ours.Earlier) != 2 {
+			t.Error("the joiner judges without its own treaty")
+		}
 	}
 }

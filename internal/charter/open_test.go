@@ -1,6 +1,7 @@
 package charter_test
 
 import (
+	"bytes"
 	"testing"
 
 	"entente/internal/charter"
@@ -77,4 +78,10 @@ func TestAPartnerFollowsANetworkThatIsRestoredOntoEarlierStores(t *testing.T) {
 	check(b.Adopt(restored.SharedDocuments()...))
 	ours, theirs := restored.Map("norvale").Version, b.State.Map("norvale").Version
 	knownissue.Shows(t, "partner-keeps-a-lost-map", ours != theirs, "the network runs under map %d, and its partner calls the stores of map %d", ours, theirs)
+}
+
+func TestNetworksThatRanAloneComeToOnePolicy(t *testing.T) {
+	host, joiner := ranAlone(bytes.Clone)
+	ours, theirs := host.State.PolicyVersion(nil), joiner.State.PolicyVersion(nil)
+	knownissue.Shows(t, "joiner-keeps-another-policy", ours != theirs, "the policy versions are %s and %s", ours, theirs)
 }

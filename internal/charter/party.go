@@ -30,9 +30,17 @@ type retirement struct {
 func (*retirement) check() error { return nil }
 
 // Rotate returns the next root, and the document that hands the network to it.
-// Whatever the old root signed that s does not hold becomes void.
-func (s *State) Rotate(root *trust.Root) (*trust.Root, Document) {
-	return root.Rotate(s.signedBy(root.PublicKey()))
+// Whatever the old root signed that s does not hold becomes void. running is what the stores
+// hold, if that is known: what counts there, and a rotation which they lack has left out, is kept after all.
+func (s *State) Rotate(root *trust.Root, running ...Document) (*trust.Root, Document) {
+	keeps, here := s.signedBy(root.PublicKey()), s.parties[s.home]
+	stores, _ := Build(s.home, running...) // it is usable whatever it left out
+	for _, h := range stores.Held() {
+		if e := stores.held[h.ID]; e.Anchor == s.home && here.roots[e.signer] && here.disowns(e) && !stores.parties[s.home].disowns(e) {
+			keeps = append(keeps, e.ID)
+		}
+	}
+	return root.Rotate(keeps)
 }
 
 // Retire returns the document that shuts a node's key out. The records that
@@ -69,6 +77,8 @@ type party struct {
 	// keeps holds, for each former root and stolen key, its documents that still count.
 	keeps map[trust.PublicKey]map[trust.DocumentID]bool
 	roots map[trust.PublicKey]bool // present and former
+	// mapsVoided has the former roots whose rotation does not spare their maps.
+	mapsVoided map[trust.PublicKey]bool
 }
 
 // A Key is a certified key of a node. One whose credential a rotation left out is
@@ -84,6 +94,7 @@ func newParty(anchor trust.Anchor, entries []*entry, unvouched func(*entry) bool
 	p := &party{
 		anchor: anchor, root: anchor.Key, nodes: map[trust.KeyID]*Key{}, sealers: map[trust.KeyID][]trust.PublicKey{},
 		keeps: map[trust.PublicKey]map[trust.DocumentID]bool{}, roots: map[trust.PublicKey]bool{anchor.Key: true},
+		mapsVoided: map[trust.PublicKey]bool{},
 	}
 	var vouched, others []*entry
 	for _, e := range entries {
@@ -96,6 +107,7 @@ func newParty(anchor trust.Anchor, entries []*entry, unvouched func(*entry) bool
 	slices.SortFunc(vouched, compareEntries)
 	slices.SortFunc(others, compareEntries)
 	candidates := slices.Concat(vouched, others)
+	kept := map[trust.DocumentID]bool{} // one list for the whole chain, so that a rotation can add to an earlier one's
 	for size := 0; len(p.rotations) < trust.MaxRotations; {
 		i := slices.IndexFunc(candidates, func(e *entry) bool { return e.signer == p.root && !p.roots[e.body.(*rotation).Key] })
 		if i < 0 {
@@ -105,6 +117,7 @@ func newParty(anchor trust.Anchor, entries []*entry, unvouched func(*entry) bool
 		if size += len(e.Document); size > maxRotationBytes {
 			break
 		}
+		p.keeps[p.root], p.mapsVoided[p.root] = kept, !r.SparesMaps
 		p.keep(p.root, append(slices.Clip(r.Keeps), e.ID))
 		p.root, p.roots[r.Key], p.rotations = r.Key, true, append(p.rotations, e)
 	}
@@ -186,6 +199,11 @@ func (p *party) disowns(e *entry) bool {
 	return former && !keeps[e.ID]
 }
 
+// lasts reports whether a root's document that is held stays so, though it be disowned.
+func (p *party) lasts(e *entry) bool {
+	return e.Kind == trust.KindRotation || e.rules().lasting || e.rules().places && !p.mapsVoided[e.signer]
+}
+
 // judge says why the document's signer may not sign it.
 func (p *party) judge(e *entry) error {
 	if p.roots[e.signer] {
@@ -194,7 +212,7 @@ func (p *party) judge(e *entry) error {
 			return fmt.Errorf("%w, so it does not continue the chain of roots", ErrRivalRoot)
 		case !e.rules().byRoot:
 			return errors.New("only a store may sign it")
-		case p.disowns(e) && !e.rules().lasting && e.Kind != trust.KindRotation:
+		case p.disowns(e) && !p.lasts(e):
 			return errDisowned
 		}
 		return nil
@@ -324,6 +342,9 @@ func (s *State) Rotations() []Document {
 	}
 	return docs
 }
+
+// RotationsHeld counts the rotations of every network.
+func (s *State) RotationsHeld() int { return len(s.byKind[trust.KindRotation]) }
 
 // Networks returns the anchor of every network whose documents are accepted:
 // home, treaty members past and present, and those in drafts that home signed.

@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -8,8 +9,12 @@ import (
 	"entente/internal/trust"
 )
 
+// leftOut is the kind of the memo whose body is the ID of a document that a restore did not bring.
+const leftOut = "left out"
+
 // Restore is Admit for the documents of home's backup. The network stays on the machines that it has
 // now. What a key that has since been replaced had forbidden is signed again, as in Reinstate.
+// A memo stands for each document that is left out, so that the next backup is not taken to have lost it.
 func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 	var entries []*entry
 	var wanted []Document
@@ -20,9 +25,19 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 			wanted = append(wanted, doc)
 		}
 	}
-	entries = s.withoutOtherMachines(entries)
+	offered := entries
+	entries = s.withoutOtherMachines(slices.Clone(offered))
+	kept := map[*entry]bool{}
 	for _, e := range entries {
-		wanted = append(wanted, e.Document)
+		kept[e] = true
+	}
+	var memos []Document
+	for _, e := range offered {
+		if kept[e] {
+			wanted = append(wanted, e.Document)
+		} else if !slices.ContainsFunc(s.Statements(leftOut), func(m Statement) bool { return !m.Shared && bytes.Equal(m.Body, e.ID[:]) }) {
+			memos = append(memos, by.Document(kindMemo, statement{Kind: leftOut, Body: e.ID[:]}))
+		}
 	}
 	next, refused := s.Admit(wanted...)
 	var void []Document
@@ -31,7 +46,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 			void = append(void, e.Document)
 		}
 	}
-	next, err := next.Add(next.Reinstate(by, void)...)
+	next, err := next.Add(append(memos, next.Reinstate(by, void)...)...)
 	return next, errors.Join(refused, err)
 }
 

@@ -96,15 +96,21 @@ func (s *State) readDraft(text []byte) (*treatyText, error) {
 
 // checkNames says why a draft would give one name to two networks. Records, seals and
 // revocations are kept for ever under the name alone, so the second would take over the first one's.
-func (s *State) checkNames(t *treatyText, texts map[string]*treatyText) error {
-	known := maps.Clone(s.members)
-	for ; t != nil; t = texts[t.treaty.Parent] {
+// Where an earlier release let that happen, the name stays with the last key that had it.
+func (s *State) checkNames(draft *treatyText, texts map[string]*treatyText) error {
+	last := map[string]trust.Anchor{}
+	for t := texts[draft.treaty.Parent]; t != nil; t = texts[t.treaty.Parent] {
 		for _, a := range t.anchors {
-			if other, named := known[a.Network]; named && other != a {
-				return fmt.Errorf("the name %s has belonged to a member with another root key; a network that is founded again needs a new name", a.Network)
+			if _, named := last[a.Network]; !named {
+				last[a.Network] = a
 			}
-			known[a.Network] = a
 		}
+	}
+	for _, a := range slices.Concat(draft.anchors, slices.SortedFunc(maps.Values(s.members), compareAnchors)) {
+		if other, named := last[a.Network]; named && other != a {
+			return fmt.Errorf("the name %s has belonged to a member with another root key; a network that is founded again needs a new name", a.Network)
+		}
+		last[a.Network] = a
 	}
 	return nil
 }

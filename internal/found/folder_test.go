@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"entente/internal/testkit/knownissue"
 )
 
 func TestARotationThatIsCutShortReachesNoNodeAndLosesNoKey(t *testing.T) {
@@ -45,5 +47,35 @@ func TestOnlyTheFolderWithANodesNewestKeyRetiresTheOthers(t *testing.T) {
 	check(n.Save(dir))
 	if keys := must(must(Load(dir)).Retire("store-1", true)); keys != 2 {
 		t.Errorf("%d keys were retired", keys)
+	}
+}
+
+func TestARekeyByAnEarlierReleaseCanBeFinished(t *testing.T) {
+	dir, n := t.TempDir(), must(newFrom(someNodes))
+	check(n.Rekey("store-1"))
+	check(n.Save(dir))
+	check(os.Remove(filepath.Join(NodeFolder(dir, "store-1"), replacesFile)))
+	n = must(Load(dir))
+	_, err := n.Retire("store-1", true)
+	knownissue.Shows(t, "rekey-before-the-upgrade", err != nil, "retiring gives %v", err)
+	check(n.Rekey("store-1"))
+	if keys := must(n.Retire("store-1", true)); keys != 2 {
+		t.Errorf("after another rekey, %d keys were retired", keys)
+	}
+}
+
+func TestARotationTakesBackWhatAnUnpublishedOneLeftOut(t *testing.T) {
+	dir, n := t.TempDir(), must(newFrom(someNodes))
+	check(n.Save(dir))
+	copied := must(Load(dir))
+	check(copied.RotateRoot())
+	check(n.Rekey("store-1"))
+	check(n.Add(n.State.NewRateCap(n.Root, "tessaly", 1000)))
+	copied.running = n.State.Documents()
+	check(copied.RotateRoot())
+	check(copied.Save(dir))
+	copied = must(Load(dir))
+	if stores := must(n.State.Admit(copied.State.Documents()...)); len(stores.Held()) != len(copied.State.Held()) || len(n.State.Voided(stores)) > 0 {
+		t.Error("the folder and the stores differ, or something was voided")
 	}
 }

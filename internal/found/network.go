@@ -27,6 +27,8 @@ type Network struct {
 	// Nodes holds, by name, the nodes whose folders are still here. Their
 	// Documents follow State.
 	Nodes map[string]*Node
+
+	running []charter.Document // what the stores hold, if they have been asked
 }
 
 // New founds a network with its first nodes. copies is 3 or 5.
@@ -160,12 +162,16 @@ func (n *Network) InUse(name string) bool {
 // RotateRoot replaces the root key. Nodes go on as they are; tokens that the old
 // root minted stop working once the rotation is published.
 func (n *Network) RotateRoot() error {
-	root, rotation := n.State.Rotate(n.Root)
+	root, rotation := n.State.Rotate(n.Root, n.running...)
 	if err := root.Check(); err != nil {
 		return err
 	}
 	n.Root = root
-	return n.Add(rotation)
+	if err := n.Add(rotation); err != nil {
+		return err
+	}
+	n.State, _ = n.State.Add(n.running...) // what the rotation has kept after all; the rest is left out as in Fetch
+	return n.Add()
 }
 
 // Rekey gives a node a new key. Its old ones work until Retire.

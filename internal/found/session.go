@@ -100,6 +100,7 @@ func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
 	for i, doc := range docs {
 		fetched[i], s.live[trust.Document(doc).ID()] = doc, true
 	}
+	s.running = fetched
 	rotations := len(s.State.Rotations())
 	withdrawn := s.withdrawRivals(fetched)
 	// What an unpublished rotation or retirement has voided is rightly left out. A

@@ -80,7 +80,7 @@ func fromInside(a *archive.Reader) (*Report, error) {
 		case e.Inventory != nil:
 			if err := e.Inventory.Verify(keys); err != nil {
 				in.problem(err)
-			} else if of := e.Inventory.Subject; of.Network == a.Label.Network && (a.Label.For != "" || of.Scope == inventory.Whole) {
+			} else if of := e.Inventory.Subject; of.Network == a.Label.Network && (a.Label.For == "") == (of.Scope == inventory.Whole) {
 				signed = true
 				if lacking := held.Lacks(e.Inventory.Spans); a.Label.For == "" && len(lacking) > 0 {
 					in.problem(fmt.Errorf("the backup lacks %d records that its inventory lists, first in %s", frontier.Count(lacking), lacking[0]))

@@ -84,11 +84,11 @@ func (v *Inventory) text() []byte {
 }
 
 // Verify checks that a store of the network signed exactly this. Unlike a seal,
-// an inventory can be made again, so one by a stolen key is refused. A backup's cannot.
+// an inventory can be made again, so one by a stolen key is refused. That of home's own backup cannot.
 func (v *Inventory) Verify(keys *charter.State) error {
 	of := v.Subject
 	err := keys.Verify(of.Network, v.Head.Key, purpose, v.text(), v.Head.Signature)
-	if key, _ := keys.Key(of.Network, v.Head.Key); err == nil && key.Stolen && of.Scope != Whole {
+	if key, _ := keys.Key(of.Network, v.Head.Key); err == nil && key.Stolen && (of.Scope != Whole || of.Network != keys.Home()) {
 		err = fmt.Errorf("the key of %s was stolen", key.Node)
 	}
 	for i := 0; err == nil && i < len(v.Spans); i++ {

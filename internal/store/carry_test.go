@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/archive"
 	"entente/internal/control/account"
+	"entente/internal/inventory"
 	"entente/internal/ledger"
 	"entente/internal/memnet"
 	"entente/internal/record"
@@ -58,6 +59,30 @@ func TestAFileBringsNothingPastAnAccountsLimit(t *testing.T) {
 		w.await(5*time.Second, home.imported(relay, saved))
 		if loaded := home.carryIn(origin.carryOut(home, true)); loaded.Added > 0 || len(loaded.Refused) == 0 {
 			w.Errorf("the origin's own file gives %+v", loaded)
+		}
+	})
+}
+
+func TestAStolenKeyMovesNoImportPointByAFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.found("norvale", 1), w.found("tessaly", 1)
+		w.boot()
+		stolen := a.identity()
+		a.loseKey()
+		a.populate(5)
+		file := a.carryOut(b, false)
+		for _, scope := range []inventory.Scope{inventory.Own, inventory.Shared, inventory.Whole} {
+			loaded := b.carryIn(rewrite(a, file, func(all []archive.Entry) []archive.Entry {
+				for i, e := range all {
+					if v := e.Inventory; v != nil {
+						all[i].Inventory = inventory.Sign(stolen, inventory.Subject{Network: a.name, Scope: scope}, v.Head.Era, v.Head.MS, nil)
+					}
+				}
+				return slices.DeleteFunc(all, isBlock)
+			}))
+			if at := b.status().Imports[a.name].AsOf; at != nil || len(loaded.Refused) != 1 {
+				w.Errorf("an inventory of scope %d gives %+v, and the import point %v", scope, loaded, at)
+			}
 		}
 	})
 }

@@ -246,6 +246,10 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 	if err := u.flush(ctx); err != nil {
 		return err
 	}
+	if u.carried && of.Scope > inventory.Shared {
+		u.refuse(fmt.Errorf("the inventory of %.70q is a backup's, which no carried file may have", of.Network))
+		return nil
+	}
 	if err := v.Verify(s.Board.State()); err != nil {
 		// Another network's only saves time, and its signer may have been retired since.
 		if of.Network == u.maker {

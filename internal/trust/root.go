@@ -18,7 +18,10 @@ type Rotation struct {
 	Key PublicKey `json:"key"`
 	// Keeps names everything that the old root signed. With no clock to say what
 	// came after the rotation, this is what makes the old key useless to a thief.
+	// It may also name what an earlier rotation left out.
 	Keeps []DocumentID `json:"keeps"`
+	// SparesMaps is false in the rotations of earlier releases, which voided the maps that they left out.
+	SparesMaps bool `json:"spares_maps,omitempty"`
 }
 
 // The roles of nodes.
@@ -77,7 +80,7 @@ func LoadRoot(anchor Anchor, privatePEM []byte, rotations []Document) (*Root, er
 // signed, only the documents in keeps stay valid, and no token does.
 func (r *Root) Rotate(keeps []DocumentID) (*Root, Document) {
 	key := NewKey()
-	doc := r.Document(KindRotation, Rotation{publicOf(key), keeps})
+	doc := r.Document(KindRotation, Rotation{Key: publicOf(key), Keeps: keeps, SparesMaps: true})
 	return &Root{newKeyholder(r.anchor, key), append(slices.Clip(r.rotations), doc)}, doc
 }
 

@@ -24,6 +24,8 @@ type Basis struct {
 	// Earlier are the treaties that were in force before it, oldest first. They
 	// give former members their last classes.
 	Earlier []*treaty.Treaty
+	// Own are those of them that bound only this network's side before it joined, and that the others do not count.
+	Own []*treaty.Treaty
 	// Revoked are the sources whose past counts for nothing. A retired source is not among them.
 	Revoked []Source
 	// Withheld are those of them that only their own network knows by name.
@@ -71,12 +73,34 @@ func NewPolicy(b Basis) *Policy {
 	}
 	if p.shared = p; len(b.Withheld) > 0 {
 		b.Revoked, b.Withheld = slices.DeleteFunc(slices.Clone(b.Revoked), func(s Source) bool { return slices.Contains(p.Withheld, s) }), nil
-		p.shared = NewPolicy(b)
+		p.shared = NewPolicy(b).shared
+	} else if len(b.Own) > 0 {
+		b.Earlier, b.Own = slices.DeleteFunc(slices.Clone(b.Earlier), func(t *treaty.Treaty) bool { return slices.Contains(p.Own, t) }), nil
+		if common := NewPolicy(b); slices.Equal(p.networks, common.networks) && p.terms.weighsAs(common.terms) && p.weighsWithin(common) && common.weighsWithin(p) {
+			p.shared = common
+		}
 	}
 	return p
 }
 
+// weighsWithin reports whether each of a policy's treaties leaves the same entries live as one of another's does.
+func (p *Policy) weighsWithin(q *Policy) bool {
+	var theirs []*terms
+	for place := range q.history {
+		theirs = append(theirs, q.termsOf(place))
+	}
+	for place := range p.history {
+		if !slices.ContainsFunc(theirs, p.termsOf(place).sameEntries) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *terms) sameEntries(u *terms) bool { return t.weighsAs(u) && t.Grain == u.Grain }
+
 // Shared returns the policy as the other networks have it, for whatever they must be able to make again.
+// It keeps its Own treaties only if they weighed reports in a way that no common one does.
 func (p *Policy) Shared() *Policy { return p.shared }
 
 // TreatiesThatWeigh returns how many treaties, from the first, it takes to find every live entry.
@@ -85,7 +109,7 @@ func (p *Policy) TreatiesThatWeigh() (n int) {
 	var known []*terms
 	for place := range p.history {
 		t := p.termsOf(place)
-		if !slices.ContainsFunc(known, func(u *terms) bool { return t.weighsAs(u) && t.Grain == u.Grain }) {
+		if !slices.ContainsFunc(known, t.sameEntries) {
 			known, n = append(known, t), place+1
 		}
 	}

@@ -7,7 +7,7 @@
 **Cause.** Records and revocations go by the name alone, and only the parent treaty's keys were compared.
 
 **Fix.** Nobody signs a draft that gives a name of any ancestor, or of its own history, another key. A network where this has happened already is not
-mended.
+mended: the name stays with its last key.
 
 **Test.** `TestANameNeverPassesToAnotherRootKey`.
 

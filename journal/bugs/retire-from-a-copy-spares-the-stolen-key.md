@@ -10,4 +10,4 @@
 
 **Test.** `TestOnlyTheFolderWithANodesNewestKeyRetiresTheOthers`.
 
-**Cost.** A rekey by an earlier release must be repeated before its old key can be retired.
+**Cost.** A rekey by an earlier release must be repeated before its old key can be retired. Its folder cannot be told from a synced copy that has the older key, so this stays open (`TestARekeyByAnEarlierReleaseCanBeFinished`).

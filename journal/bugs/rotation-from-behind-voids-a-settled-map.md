@@ -13,4 +13,4 @@ Maps therefore last as well, so that reads then fail and do not lack reports.
 
 **Test.** `TestARotationFromBehindUndoesNothingThatIsInUse`.
 
-**Cost.** Such a rotation must be made again.
+**Cost.** Such a rotation must be followed by another, which keeps what it left out.

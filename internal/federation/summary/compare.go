@@ -160,7 +160,7 @@ type remaker struct {
 func (r *remaker) body(policy *verdict.Policy, scope *Scope, tiers Tiers) (_ []byte, err error) {
 	if name := digestOf(scope); r.made[tiers] == nil || r.policy != policy || r.scope != name {
 		r.policy, r.scope = policy, name
-		r.made, err = bodies(r.stock, policy, scope, tiers)
+		r.made, err = bodies(r.stock, policy.Shared(), scope, tiers)
 	}
 	return r.made[tiers], err
 }

@@ -81,9 +81,10 @@ type Question struct {
 // Basis stands for all of a policy that an origin's rows depend on. It is the same in every network
 // that holds the same treaties and the same shared documents of that origin. Its first half stands for the treaties alone.
 func Basis(p *verdict.Policy, origin string) (basis [16]byte) {
+	p = p.Shared()
 	var revoked []string
 	overdrawn := slices.Contains(p.Overdrawn, origin)
-	for _, s := range p.Shared().Revoked {
+	for _, s := range p.Revoked {
 		if s.Network == origin && !overdrawn {
 			revoked = append(revoked, s.Name)
 		}
@@ -102,6 +103,7 @@ func halfOf(v any) [8]byte {
 // Suffices returns the test of whether rows of some basis have every entry that a policy would weigh.
 // One that names no treaties of the policy's is taken for the first treaty's.
 func Suffices(p *verdict.Policy) func(basis [16]byte) bool {
+	p = p.Shared()
 	all, needed := append(slices.Clip(p.Earlier), p.Treaty), p.TreatiesThatWeigh()
 	enough := map[[8]byte]bool{}
 	for n := needed; n <= len(all); n++ {
