@@ -50,6 +50,20 @@ A withdrawal of nothing used to be judged by all that its source had said of the
 Ids in free text, and citations of other things, are looked up in an index of each partition's home-only records. It replaced a reading of them all for each batch.
 Bulletins were at first looked up with no barrier, and an error was dropped. That leaked four ways, so they now wait for the barrier like the rest. See [the bug](bugs/retelling-crosses-when-its-sender-hangs-up.md).
 
+## An all-clear that its withdrawal overtook
+
+A report with a time token of the present era passes no barrier, so it crosses although a withdrawal that stays at home has overtaken it. This is still open.
+
+| Option | Result |
+| --- | --- |
+| Release the withdrawal when the report comes | Nothing tells a withdrawal that a store kept from one that its sender marked. Not built. |
+| Check only reports with an old token | The token may be as new as the withdrawal. Not built. |
+| Send every shareable first-hand report that gives no warning through the barrier, and add each boot's withdrawals on a thing to the index of home-only records | Built, and not yet kept. |
+
+With the last, `TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome` keeps the report at home, and the tests of `api`, `query` and `homeonly` pass. In `BenchmarkKeepingHome`
+(medians of three, at a load average of 70 on 32 cores) a plain batch of 1 went from 4.9 to 6.8 ms, and one of 1,000 from 15 to 22 ms. That price would be paid. But it changes the path of most writes,
+and there was no time to run the simulation, its mutations or the drill on it. It would also leave a report that is checked just before its withdrawal is saved, and written just after.
+
 ## Rulings
 
 A ruling must name each report against it, or it is reopened. It must also hold on both sides.
