@@ -17,7 +17,8 @@ only the chosen ones were built. No speed was measured.
 
 The first draft deleted the agent's copy of the treaty. That was wrong in one corner: after a withdrawal nothing contests a replayed all-clear, and it would be
 settled. A second corner showed in an older script: a bridge that replays the very all-clear which it had passed on before contested the fact at each
-reconnection, and must count once. The treaty is kept for those two, in which an all-clear is kept aside.
+reconnection, and must count once. The treaty is kept for those two, in which an all-clear is kept aside, and for a third that a later test showed:
+a withdrawal must end its witness's all-clears in every boot, since it cannot contest them.
 
 A run that is really sent again ends on its topic's last word, so a message with a known packet id or key is still held until the run ends. Otherwise every
 restart of the agent would contest its sensors.

@@ -107,7 +107,7 @@ func (t *txn) accept(m Message, when timing, boot string) uint64 {
 		m.Age += m.overdue.Seconds()
 	}
 	e := t.State.Enter(&m.Observation, at)
-	if e.Dated {
+	if e.Dated && (t.DatesApart || m.Vouched) {
 		// The rule compares the readings of one boot, and a date is no reading of the steady clock.
 		e.Boot = fmt.Sprintf("%s@%.0f", e.Boot, m.Accuracy.Seconds())
 	}

@@ -228,7 +228,8 @@ func TestAnOldSubscriptionIsRenewedWithNoGap(t *testing.T) {
 			publish(reading("first", 0))
 		}
 	})
-	publish(reading("retained", 0), "-r")
+	publish(reading("retained", 0))
+	publish(reading("retained", 1), "-r") // in doubt, if its flag comes
 	store.listen(t, dir, address, "reports/#", "last", func() { publish(reading("last", 0)) })
 	flagged := false
 	for _, s := range store.all() {

@@ -30,7 +30,7 @@ func (t *txn) settleIn(o *outbox) {
 	}
 	now.Folder, now.Hardware = birthOf(o.dir), o.hardware()
 	// The clock may have stood still, so the token is older than it seems.
-	t.Origin, t.OldToken, t.changed = now, t.State.Token.Text, true
+	t.Origin, t.OldToken, t.DatesApart, t.changed = now, t.State.Token.Text, true, true
 	t.State.Boot, t.State.Steady, t.State.OneClock = client.NewBoot(), true, true
 	if t.Session == "" {
 		t.Session = t.State.Boot

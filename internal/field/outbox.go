@@ -38,6 +38,8 @@ type memory struct {
 
 	// OldToken is the time token that the device held when its boot began.
 	OldToken string `json:"old_token,omitzero"`
+	// DatesApart is false in a boot that format 2 began. Sensors' dated reports are in that boot itself, where their next must replace them.
+	DatesApart bool `json:"dates_apart,omitzero"`
 	// Pool stands for the reports of a folder of format 1 that listened to a broker.
 	Pool word `json:"pool,omitzero"`
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -76,30 +77,81 @@ type topicState struct {
 	Plain     bool      `json:"plain,omitzero"`     // Last came with no retain flag
 	Doubted   bool      `json:"doubted,omitzero"`   // Last was in doubt
 	Overtaken bool      `json:"overtaken,omitzero"` // and had been retained before
+
+	RetainedAt time.Time `json:"retained_at,omitzero"`
+	Unsure     bool      `json:"unsure,omitzero"` // Retained was in doubt
+	Since      spoken    `json:"since,omitzero"`  // by the messages with no flag, if Plain
+}
+
+// spoken is what some messages were about.
+type spoken struct {
+	Dates map[string]int64 `json:"dates,omitempty"` // of the last on each fact, in Unix milliseconds, or 0
+	Any   bool             `json:"any,omitzero"`    // the facts are too many, or not known
+}
+
+const spokenKept = 64
+
+func (m *Message) factAndDate() (fact string, date int64) {
+	if !m.ObservedAt.IsZero() {
+		date = m.ObservedAt.UnixMilli()
+	}
+	return hex.EncodeToString(factOf(&m.Observation)[:8]), date
+}
+
+func (s *spoken) add(messages []Message) {
+	if s.Dates == nil {
+		s.Dates = map[string]int64{}
+	}
+	for _, m := range messages {
+		fact, date := m.factAndDate()
+		s.Dates[fact] = date
+	}
+	if s.Any || len(s.Dates) > spokenKept {
+		*s = spoken{Any: true}
+	}
+}
+
+// mayFollow reports whether something was said, on a fact of these messages, that may be later than they are.
+func (s *spoken) mayFollow(messages []Message) bool {
+	return s.Any || slices.ContainsFunc(messages, func(m Message) bool {
+		fact, date := m.factAndDate()
+		last, said := s.Dates[fact]
+		return said && (last <= 0 || date <= last)
+	})
 }
 
 // retention compares a retained message with its topic's last of either kind, and notes it. A bridge between brokers
 // sends each topic's retained message again whenever it reconnects, and many pass the flag on only then.
-func (t *txn) retention(p *paho.Publish, dated, doubted bool) (result novelty) {
+func (t *txn) retention(p *paho.Publish, messages []Message, doubted bool) (result novelty) {
 	sum, digest := sha256.Sum256([]byte(p.Topic)), digestOfMessage(p)
 	topic, was := string(sum[:16]), topicState{}
 	t.getJSON(retainedTable, topic, &was)
-	was.Plain = was.Plain || !bytes.Equal(was.Last, was.Retained) // which is all that format 2 knew
-	now, same := topicState{Last: digest[:], At: t.now, Retained: digest[:]}, bytes.Equal(was.Last, digest[:])
+	if !was.Plain && !bytes.Equal(was.Last, was.Retained) { // which is all that format 2 knew
+		was.Plain, was.Since.Any = true, true
+	}
+	now := topicState{Last: digest[:], At: t.now, Retained: digest[:], RetainedAt: t.now}
+	same, returns := bytes.Equal(was.Last, digest[:]), bytes.Equal(was.Retained, digest[:])
+	dated := len(messages) > 0 && !slices.ContainsFunc(messages, func(m Message) bool { return m.ObservedAt.IsZero() })
 	switch {
 	case !p.Retain:
-		now.Retained, now.Plain = was.Retained, true
+		now.Retained, now.RetainedAt, now.Unsure, now.Plain, now.Since = was.Retained, was.RetainedAt, was.Unsure, true, was.Since
+		now.Since.add(messages)
 	case len(p.Payload) == 0:
 		return t.noteTopic(topic, now, cleared)
-	case same && t.now.Sub(was.At).Abs() < restateAfter, dated && (same || bytes.Equal(was.Retained, digest[:])):
+	case same && t.now.Sub(was.At).Abs() < restateAfter, dated && (same || returns):
 		was.Retained = digest[:]
 		return t.noteTopic(topic, was, replayed)
 	case same:
-		result, now.Plain, now.Overtaken, doubted = ofAnyAge, was.Plain, was.Overtaken, doubted || was.Doubted
-	case was.Plain:
-		doubted, now.Overtaken = true, bytes.Equal(was.Retained, digest[:])
-	case was.Last == nil, was.Doubted:
+		result, now.Plain, now.Since, now.Overtaken, doubted = ofAnyAge, was.Plain, was.Since, was.Overtaken, doubted || was.Doubted
+	case was.Since.mayFollow(messages), returns && was.Unsure:
+		doubted, now.Overtaken = true, returns
+	case returns && t.now.Sub(was.RetainedAt).Abs() < restateAfter: // the topic has since spoken only of other facts
+		return replayed
+	case returns, was.Retained == nil, was.Doubted, was.Unsure:
 		result = ofAnyAge
+	}
+	if p.Retain {
+		now.Unsure = doubted
 	}
 	if now.Doubted = doubted; now.Overtaken {
 		result = overtaken

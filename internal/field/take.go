@@ -155,8 +155,7 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 		t.Repeats++
 		return nil
 	}
-	dated := len(messages) > 0 && !slices.ContainsFunc(messages, func(m Message) bool { return m.ObservedAt.IsZero() })
-	boot, kind := "", t.retention(p, dated, delivery == doubtful)
+	boot, kind := "", t.retention(p, messages, delivery == doubtful)
 	switch kind {
 	case replayed:
 		t.Repeats++
@@ -184,6 +183,9 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 			}
 		default:
 			problems = cmp.Or(problems, t.enter(m, a.timing, boot))
+			if kind == ofAnyAge && !m.Withdrawn {
+				t.sparePool(factOf(&m.Observation))
+			}
 		}
 	}
 	return problems

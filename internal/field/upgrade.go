@@ -49,7 +49,7 @@ func (t *tables) fillFromFormat1(old *tables) (member membership) {
 
 	m.Session, m.Last, m.Deliveries = m.State.Boot, old.bucket(outboxTable).Sequence(), old.bucket(deliveriesTable).Sequence()
 	if m.Deliveries > 0 || old.bucket(metaTable).Get([]byte(topicsKey)) != nil {
-		m.Pool = word{Pooled: true, Boot: m.State.Boot, Seq: m.State.Seq, Date: time.Now()}
+		m.Pool = word{Pooled: true, Unread: true, Boot: m.State.Boot, Seq: m.State.Seq, Date: time.Now()}
 	}
 	digests := map[string][]byte{} // of the waiting reports, by seq
 	each(outboxTable, func(key, value []byte) {

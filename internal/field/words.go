@@ -32,6 +32,8 @@ type word struct {
 	Token  bool `json:"token,omitzero"`  // it was made after a time token
 	Shared bool `json:"shared,omitzero"` // it may leave the network
 	Abroad bool `json:"abroad,omitzero"` // it, or an earlier report of its boot, may have left
+	Clear  bool `json:"clear,omitzero"`  // the folder's treaty read it as an all-clear
+	Unread bool `json:"unread,omitzero"` // the folder had no treaty
 
 	// Pooled says that it stands for whatever format 1 said, which named no witness. Each topic then replaced all the others.
 	Pooled bool `json:"pooled,omitzero"`
@@ -73,6 +75,46 @@ func (y *word) follows(x *word) bool {
 	return x.Pooled || y.Token && (y.Shared || !x.Abroad)
 }
 
+// takesBack reports whether y is a withdrawal that ends x, even if it is not known to be later. A withdrawal
+// contests nothing, so an all-clear that it left would be settled. A warning is left unless y was made after it.
+func (y *word) takesBack(x *word) bool {
+	if y.Value != "" || y.Place <= x.Place {
+		return false
+	}
+	return x.Clear || y.Fresh && y.Date.IsZero() || x.Unread && !strings.HasSuffix(y.Boot, doubtSuffix) && !y.predates(x)
+}
+
+// predates reports whether y's date or age puts it before x.
+func (y *word) predates(x *word) bool {
+	earliest, _ := x.Stamp.Labels()
+	_, latest := y.Stamp.Labels()
+	if !x.Date.IsZero() {
+		earliest = new(x.Date.Add(-x.Accuracy))
+	}
+	if !y.Date.IsZero() {
+		latest = new(y.Date.Add(y.Accuracy + time.Second)) // it may have no fraction
+	}
+	return earliest != nil && latest != nil && latest.Before(*earliest)
+}
+
+func (t *txn) wordsOn(fact []byte) (words []word) {
+	t.getJSON(wordsTable, string(fact), &words)
+	if words == nil && t.Pool.Pooled && t.get(heardTable, fact) != nil {
+		words = append(words, t.Pool)
+	}
+	return words
+}
+
+// sparePool keeps the reports accepted so far from ending what format 1 said of a fact. That kept no
+// note of a topic's messages, so one that may have been retained long ago may be older than its last.
+func (t *txn) sparePool(fact []byte) {
+	words := t.wordsOn(fact)
+	if i := slices.IndexFunc(words, func(w word) bool { return w.Pooled }); i >= 0 {
+		words[i].Place = t.Last
+		t.remember(wordsTable, fact, t.marshal(words))
+	}
+}
+
 // stand notes a report that has been saved, and withdraws the words of other boots that it replaces.
 func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	// Only the withdrawals that are made here have no reading.
@@ -80,11 +122,9 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 		return
 	}
 	fact, next := factOf(&e.Observation), wordOf(place, e, r)
-	var words []word
-	t.getJSON(wordsTable, string(fact), &words)
-	if words == nil && t.Pool.Pooled && t.get(heardTable, fact) != nil {
-		words = append(words, t.Pool)
-	}
+	next.Clear = t.isClear(&e.Observation)
+	next.Unread = t.terms == nil
+	words := t.wordsOn(fact)
 	if i := slices.IndexFunc(words, func(w word) bool { return w.Boot == next.Boot }); i < 0 {
 		words = append(words, next)
 	} else if abroad := words[i].Abroad || next.Abroad; words[i].Seq < next.Seq {
@@ -96,10 +136,13 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	last := words[len(words)-1]
 	words = slices.DeleteFunc(words, func(x word) bool {
 		switch {
-		case !last.follows(&x):
+		case !last.follows(&x) && !last.takesBack(&x):
 			return false
 		case x.Pooled:
 			t.withdraw(e, &x, &last, "", !last.Shared)
+		case x.Value != "" && x.Abroad && !last.Shared: // as within one boot, it still stands abroad
+			t.withdraw(e, &x, &last, e.Witness, true)
+			return false
 		case x.Value == "", last.Stamp.Era == x.Stamp.Era && last.Stamp.Earliest > x.Stamp.Latest: // the rule needs no help
 		case x.Value == last.Value:
 			return false

@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/paho"
 	"go.etcd.io/bbolt"
 
 	"entente/client"
 	"entente/internal/lab/labtest"
 	"entente/internal/timekeeper"
+	"entente/internal/uptime"
 )
 
 func (s *pretendStore) device(t *testing.T) *device {
@@ -122,8 +124,8 @@ func TestASensorsStampHoldsItsTrueTimeWhateverTheDevicesDate(t *testing.T) {
 	}
 }
 
-// Format 1 reported every topic as the bare source.
-func TestATopicsFirstReportWithdrawsWhatFormat1SaidOfItsFact(t *testing.T) {
+// newFeedOfFormat1 has a folder whose boot "old" took 7 messages. Format 1 reported every topic as the bare source.
+func newFeedOfFormat1(t *testing.T) *feed {
 	f := newFeed(t)
 	var member membership
 	must(t, f.outbox.update(func(t *tables) error { member = t.membership(); return nil }))
@@ -139,11 +141,102 @@ func TestATopicsFirstReportWithdrawsWhatFormat1SaidOfItsFact(t *testing.T) {
 		return t.err
 	}), db.Close())
 	f.outbox.folder = old
+	return f
+}
+
+func TestATopicsFirstReportWithdrawsWhatFormat1SaidOfItsFact(t *testing.T) {
+	f := newFeedOfFormat1(t)
 	f.backlog(status("a", "open", 1, false), status("a", "closed", 2, false))
-	_, err = f.Accept(Message{Observation: client.Observation{Thing: "road/2", Attribute: "status", Value: client.Text("open"), Witness: "radio"}})
+	_, err := f.Accept(Message{Observation: client.Observation{Thing: "road/2", Attribute: "status", Value: client.Text("open"), Witness: "radio"}})
 	must(t, err)
 	f.expect(func(s saved) string {
 		return strings.TrimSpace(saying(s) + map[bool]string{true: " 8"}[s.Boot == "old" && s.Seq == 8])
 	},
 		"a open of any age", "a closed of any age", "radio open of any age", "withdrawn 8")
+}
+
+func TestAMessageThatMayHaveBeenRetainedLongAgoEndsNothingOfFormat1(t *testing.T) {
+	f := newFeedOfFormat1(t)
+	for id := range uint16(2) {
+		f.live(status("a", "open", id+1, true))
+		f.expect(saying, "a open of any age")
+		f.elapsed += restateAfter
+	}
+	f.backlog(status("a", "restricted", 3, true))
+	f.expect(saying, "a restricted of any age", " withdrawn")
+}
+
+func withDate(p paho.Publish, date string) paho.Publish {
+	p.Payload = fmt.Appendf(p.Payload[:len(p.Payload)-1], `,"observed_at":%q}`, date)
+	return p
+}
+
+func lastWill(id uint16, retain bool) paho.Publish {
+	return paho.Publish{Topic: "a", QoS: 1, PacketID: id, Retain: retain, Payload: []byte(`{"thing":"road/1","attribute":"status","withdrawn":true}`)}
+}
+
+func TestAQueuedWithdrawalEndsItsTopicsWordsInEveryBoot(t *testing.T) {
+	f := newFeed(t)
+	f.live(withDate(status("a", "open", 1, false), "2027-01-02T03:04:05Z"))
+	f.backlog(lastWill(2, false))
+	f.expect(func(s saved) string { return fmt.Sprint(s.Withdrawn, strings.Contains(s.Boot, "@")) }, "false true", "true false", "true true")
+
+	f = newFeed(t)
+	f.live(status("a", "closed", 1, false), status("a", "open", 2, true))
+	f.backlog(lastWill(3, false))
+	f.expect(saying, "a closed", "a open in doubt", "a withdrawn", "a withdrawn in doubt")
+}
+
+func TestAWithdrawalInDoubtEndsOnlyAnAllClear(t *testing.T) {
+	for value, ends := range map[string][]string{"open": {"a withdrawn"}, "closed": nil} {
+		f := newFeed(t)
+		f.live(status("a", value, 1, false), lastWill(2, true))
+		f.expect(saying, append([]string{"a " + value, "a withdrawn in doubt"}, ends...)...)
+	}
+}
+
+func TestAWithdrawalWithATypedTime(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	for i, c := range []struct {
+		value                    string
+		ago                      time.Duration
+		homeOnly, noTreaty, ends bool
+	}{
+		{value: "open", ends: true},
+		{value: "open", homeOnly: true, ends: true},
+		{value: "open", noTreaty: true, ends: true},
+		{value: "closed", ago: time.Hour},
+		{value: "closed", ago: time.Hour, noTreaty: true},
+	} {
+		thing := fmt.Sprint("bridge/", i)
+		d := enrolDevice(t, l, fmt.Sprint("crew", i))
+		must(t, d.open().Refresh(t.Context()))
+		a := d.say(thing, c.value).open()
+		if c.noTreaty {
+			must(t, a.outbox.update(func(t *tables) error { t.remove(metaTable, []byte(vocabularyKey)); return nil }))
+		}
+		o := client.Observation{Thing: thing, Attribute: "status", Withdrawn: true, HomeOnly: c.homeOnly, ObservedAt: time.Now().Add(-c.ago)}
+		_, err := a.Accept(Message{Observation: o, Accuracy: 2 * time.Minute, Vouched: true})
+		must(t, err, a.Send(t.Context()))
+		fact, err := l.Operator("norvale").Fact(t.Context(), thing, "status")
+		if must(t, err); (fact.Value.Text == "") != c.ends {
+			t.Errorf("%+v leaves the bridge %s %s", c, fact.Status, fact.Value.Text)
+		}
+	}
+}
+
+func TestASensorsDatedReportsStayInABootThatFormat2Began(t *testing.T) {
+	f := newFeed(t)
+	must(t, f.outbox.update(func(t *tables) error {
+		var m memory
+		t.getJSON(metaTable, memoryKey, &m)
+		t.putJSON(metaTable, memoryKey, map[string]any{"state": m.State, "clock": m.Clock, "origin": m.Origin, "session": m.Session})
+		return nil
+	}))
+	apart := func(s saved) string { return fmt.Sprint(strings.Contains(s.Boot, "@")) }
+	f.live(withDate(status("a", "open", 1, false), "2027-01-02T03:04:05Z"))
+	f.expect(apart, "false")
+	f.outbox.uptime = func() uptime.Reading { return uptime.Reading{Boot: "next", Elapsed: f.elapsed} }
+	f.live(withDate(status("b", "open", 2, false), "2027-01-02T03:04:05Z"))
+	f.expect(apart, "true")
 }

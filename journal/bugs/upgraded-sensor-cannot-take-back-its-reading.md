@@ -6,7 +6,7 @@
 
 **Cause.** The old claims were the bare source's, and the new ones a topic's.
 
-**Fix.** In a folder of format 1 that has listened to a broker, a topic's first saved report on a fact withdraws the bare source's claim.
+**Fix.** In a folder of format 1 that has listened to a broker, a topic's first saved report on a fact withdraws the bare source's claim, unless it is a value that may have been retained long ago.
 
 **Test.** `TestATopicsFirstReportWithdrawsWhatFormat1SaidOfItsFact`.
 
