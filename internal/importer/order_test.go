@@ -170,14 +170,6 @@ var stories = map[string]func(f feed){
 			f.Errorf("the old list gave %+v", s)
 		}
 	},
-	"the last claim of an earlier release leaves like any other": func(f feed) {
-		f.loadAsBefore(f.day, 1, 73, "A", "open", false)
-		f.loadAsBefore(f.day, 1, 73, "X", "open", false)
-		f.unvouched = true
-		f.load(f.night, tuesday, "A,full", "X,open")
-		f.load(f.night, wednesday, "A,full")
-		f.shows("A,full,-", "X,closed,-")
-	},
 	"a late list undoes no closure that a newer one may have confirmed": func(f feed) {
 		f = f.with(partial...)
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
@@ -355,6 +347,7 @@ func TestTheNewestListWins(t *testing.T) {
 
 	t.Run("cut", func(t *testing.T) { testOlderListAcrossACut(r.feed(t, outside)) })
 	t.Run("apart", func(t *testing.T) { testListsThatWereKeptApart(r.feed(t, "self")) })
+	t.Run("last-claim", func(t *testing.T) { testLastClaimOfAnEarlierRelease(r.feed(t, "self")) })
 	t.Run("stall", func(t *testing.T) { testStalledImport(r.feed(t, "self")) })
 	t.Run("clocks", func(t *testing.T) { testListsByClocksThatDiffer(r.feed(t, "self")) })
 }
@@ -383,6 +376,22 @@ func testListsThatWereKeptApart(f feed) {
 	f.load(f.night, monday, "X,full")
 	f.fails(importer.ErrOtherList, f.night, wednesday, "X,full")
 	f.shows("A,open,-")
+}
+
+func testLastClaimOfAnEarlierRelease(f feed) {
+	// With the seqs that an import gives, a row that has not changed is not reported again.
+	if _, err := f.read(f.day, monday, "A,open", "X,open").Preview(f.Context(), f.day, func(r *importer.Report) error {
+		f.report(f.day, "import:"+f.name, true, client.Observation{Seq: r.Seq, Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt})
+		return nil
+	}); err != nil {
+		f.Fatal(err)
+	}
+	f.unvouched = true
+	if s := f.load(f.night, tuesday, "A,full", "X,open"); s.Reports() != 1 {
+		f.Errorf("one change gave %+v", s)
+	}
+	f.load(f.night, wednesday, "A,full")
+	f.shows("A,full,-", "X,closed,-")
 }
 
 func testStalledImport(f feed) {

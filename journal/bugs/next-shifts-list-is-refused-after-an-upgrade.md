@@ -8,6 +8,6 @@
 
 **Fix.** They count as a list apart only until a whole list, no older than they are, has had or ended them.
 
-**Test.** `TestTheNewestListWins`, "the last claim of an earlier release leaves like any other".
+**Test.** `TestTheNewestListWins`, "last-claim". "apart" shows that two lists are still kept apart.
 
 **Cost.** None known.
