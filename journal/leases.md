@@ -14,7 +14,15 @@ however long it takes, so slow networks are not shut out. Among a few stores, re
 at half its lease, and only while it has callers.
 
 My first version counted stores. With four in three zones, the loss of the zone of two then stopped every read, as it already stopped revocations and backups.
-So a store has one vote for each replica that it holds. If every partition has its majority, so has the sum. A fixed partition's replicas would have let two stores of a hundred stop all.
+The second gave a store one vote for each replica that it holds. With five in zones of one, two and two, the loss of the lone store and one other then left 384 votes of 768, and stopped everything.
+A fixed partition's replicas would have let two stores of a hundred stop all.
+
+Now a quorum is stores that hold a majority of every partition, or most of the stores if they hold a majority of any. Two of the first kind, or one of each, share a replica of some partition; two of the second share a store.
+So neither the loss of a zone nor that of a minority of the stores stops a partition that keeps its majority.
+
+**What cannot be had.** With three stores of five down, the other two still hold majorities of some partitions, and before leases they served those. But they cannot tell dead stores from ones that are cut off,
+and those three can confirm a revocation. Either the two stand aside, or a revocation needs a majority of every partition, so that two dead stores prevent it; or a revoked token goes on reporting. The two stand aside.
+Their writes wait in the devices' outboxes, and their hazards need `stale=true`.
 
 The replica that answers a read holds the lease. The store that checks the token takes that replica's documents, as it did before.
 

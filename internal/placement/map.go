@@ -56,33 +56,6 @@ func (m *Map) WithoutMajority(down []string) (n int) {
 	return n
 }
 
-// A Poll counts stores toward a quorum of a map: those that hold over half of all its replicas. Any two quorums share
-// a store, and there is one whenever every partition has its majority, however unevenly the stores are spread over zones.
-type Poll struct {
-	votes map[string]int
-	short int
-}
-
-// Poll returns one in which no store has been counted.
-func (m *Map) Poll() *Poll {
-	p, all := &Poll{votes: map[string]int{}}, 0
-	for _, stores := range m.Partitions {
-		for _, name := range stores {
-			p.votes[name]++
-			all++
-		}
-	}
-	p.short = all/2 + 1
-	return p
-}
-
-// Count counts a store, once, and reports whether those so far are a quorum.
-func (p *Poll) Count(store string) bool {
-	p.short -= p.votes[store]
-	delete(p.votes, store)
-	return p.short <= 0
-}
-
 // Store finds a store by name.
 func (m *Map) Store(name string) (Node, bool) { return find(m.Stores, name) }
 

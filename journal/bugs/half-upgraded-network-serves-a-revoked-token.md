@@ -10,4 +10,4 @@
 
 **Test.** `store` `TestAMinorityOfTheStoresGivesNoDefaultReadOfItsPartitions`, `TestARetiredTokenSavesNothingAtAStoreThatWasNotTold`.
 
-**Cost.** Default reads and writes need the holders of over half of all replicas. While a store is out, a revocation takes 1.5 s or more.
+**Cost.** Default reads and writes need a quorum of all the stores. While a store is out, a revocation takes 1.5 s or more.

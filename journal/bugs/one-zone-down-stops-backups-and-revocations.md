@@ -6,7 +6,7 @@
 
 **Cause.** Documents needed a majority of the stores, whatever their zones.
 
-**Fix.** They need [stores that hold over half of all replicas](../leases.md).
+**Fix.** They need [a quorum, which there is whenever every partition has its majority](../leases.md).
 
 **Test.** `store` `TestTheLossOfTheLargestZoneStopsNeitherReadsNorRevocations`.
 
