@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"entente/internal/placement"
@@ -96,6 +95,6 @@ func (s *Store) doubted() bool {
 	st := &s.standing
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.refilling = st.refilling && slices.Contains(st.Old[:], true)
-	return !st.checked || st.refilling
+	st.noteRefill()
+	return !st.checked || !st.Refilled
 }
