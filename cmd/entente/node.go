@@ -68,6 +68,11 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Netw
 	}
 	act := func(n *found.Network) (string, error) {
 		before := n.State.LatestMap()
+		// Replicas that a waiting map only promises can be given up. Offline, it may have begun unseen.
+		held := len(before.Replicas(0))
+		if !g.Offline {
+			held = min(held, len(n.State.Map(n.State.Home()).Replicas(0)))
+		}
 		change, err := plan(n)
 		if err == nil {
 			err = n.Change(change)
@@ -76,7 +81,7 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Netw
 			return "", err
 		}
 		after := n.State.LatestMap()
-		if copies := len(after.Replicas(0)); copies < len(before.Replicas(0)) && copies < after.Copies {
+		if copies := len(after.Replicas(0)); copies < held && copies < after.Copies {
 			return "", fmt.Errorf("that would leave %d stores for %d replicas of each partition", len(after.Stores), after.Copies)
 		}
 		for _, m := range n.State.MapsAhead() {

@@ -62,3 +62,24 @@ func TestMovingReplacingAndSalvagingStores(t *testing.T) {
 		entente node salvage $N/nodes/norvale-store-3 rest.entente
 		entente restore rest.entente --json `+first, "retired: 1", `"added":0`)
 }
+
+func TestANetworkOfOneStoreCallsOffThoseThatWereNeverInstalled(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "N="+l.Networks["norvale"].Folder)
+	port, release, err := ports.Reserve(4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	for i := range 2 {
+		person.must(fmt.Sprintf(`printf '[[store]]\nname="new-%d"\naddress="127.0.0.1:%d"\nurl="http://127.0.0.1:%d"\n' >> new.toml`, i, port+2*i, port+2*i+1))
+	}
+	person.must(`entente node add $N new.toml`)
+	if out := person.must(`! entente node drain $N new-0 new-1 --offline`); !strings.Contains(out, "that would leave 1 stores") {
+		t.Errorf("offline, a drain printed %q", out)
+	}
+	person.must(`entente node drain $N new-0 new-1`)
+	person.must(`until entente node list $N | grep "Map 3 is settled"; do sleep 0.2; done`)
+}
