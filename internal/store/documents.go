@@ -91,10 +91,4 @@ func (s *Store) meetMost(ctx context.Context, m *placement.Map) bool {
 
 // doubted reports whether this store may lack a document that it acknowledged. Where it has
 // refilled from only some of the stores, that lasts until runAbsolution has asked a majority of all.
-func (s *Store) doubted() bool {
-	st := &s.standing
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	st.noteRefill()
-	return !st.checked || !st.Refilled
-}
+func (s *Store) doubted() bool { return !s.Informed() || !s.standing.refilled() }

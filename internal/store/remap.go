@@ -21,8 +21,13 @@ func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partiti
 	if s.failing() {
 		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, s.name)
 	}
-	if l := s.layout(); l.id() == id {
+	l := s.layout()
+	if l.id() == id {
 		return partitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
+	}
+	// Once a map names it, its empty disk would pass for a lost one. Until then runAbsolution can clear it.
+	if !l.names(s.name) && !s.standing.refilled() {
+		return nil, errNotReady(s.name)
 	}
 	return nil, s.Moved()
 }

@@ -163,3 +163,17 @@ func TestAnEmptiedStoreBesideADeadOneIsNoMajority(t *testing.T) {
 		}
 	})
 }
+
+func TestNewStoresThatWereNotProvisionedAreNoLoss(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(500)
+		for _, m := range n.add(3) {
+			n.stores = append(n.stores, m)
+			n.launch(m, n.operator.State.Documents())
+		}
+		n.settle(2)
+		n.isWhole(500)
+	})
+}
