@@ -10,6 +10,7 @@ import (
 	"entente/client"
 	"entente/internal/charter"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 // closesBridges has a source close a hundred bridges. It returns those that were saved, and of which a store then gave a default read.
@@ -57,6 +58,21 @@ func TestTwoStoresOfFiveStopOnlyTheirOwnPartitions(t *testing.T) {
 			w.Errorf("%d closures were saved and read, of %d whose partitions have a majority", got, want)
 		}
 		w.must(at.Board.Publish(w.Context(), charter.NewTokenRevocation(n.identity(), "press")))
+	})
+}
+
+func TestAMinorityOfTheStoresServesThePartitionsOfWhichItHasAMajority(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 5)
+		w.boot()
+		at := n.stores[4]
+		crew := n.deviceAt("crew", at)
+		for _, m := range n.stores[:3] {
+			m.stop()
+		}
+		time.Sleep(time.Minute)
+		got, want := len(n.closesBridges(crew, at)), n.bridgesWithAMajority(n.stores[:3]...)
+		knownissue.Shows(w.T, "no-quorum-stops-whole-partitions", got < want, "%d closures were saved and read, of %d whose partitions have a majority", got, want)
 	})
 }
 
