@@ -13,9 +13,9 @@ import (
 	"entente/internal/trust"
 )
 
-// deviceAt returns a client of one store, with the token of a new source.
-func (n *network) deviceAt(name string, at *machine) *client.Device {
-	token, err := n.api().Enrol(n.Context(), client.Enrolment{Name: name, Authority: "crew", Level: treaty.ExampleLevel(n.name, 2)})
+// crewAt returns a client of one store, with the token of a new source.
+func (n *network) crewAt(at *machine) *client.Device {
+	token, err := n.api().Enrol(n.Context(), client.Enrolment{Name: "crew", Authority: "crew", Level: treaty.ExampleLevel(n.name, 2)})
 	n.must(err)
 	d, err := client.NewDevice(n.client(token, at), client.DeviceConfig{Boot: "b1"})
 	n.must(err)
@@ -40,7 +40,7 @@ func TestARetiredTokenSavesNothingAtAStoreThatWasNotTold(t *testing.T) {
 				n := w.found("norvale", 3)
 				w.boot()
 				ill := n.stores[2]
-				crew := n.deviceAt("crew", ill)
+				crew := n.crewAt(ill)
 				if !n.takesReportFrom(crew) {
 					w.Fatal("the source cannot report")
 				}
@@ -90,7 +90,7 @@ func TestTheLossOfTheLargestZoneStopsNeitherReadsNorRevocations(t *testing.T) {
 		n.stores[2].stop()
 		n.stores[3].stop()
 		time.Sleep(time.Minute)
-		crew := n.deviceAt("crew", n.stores[0])
+		crew := n.crewAt(n.stores[0])
 		if !n.takesReportFrom(crew) {
 			w.Error("no report is saved")
 		}

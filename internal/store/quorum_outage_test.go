@@ -50,7 +50,7 @@ func TestTwoStoresOfFiveStopOnlyTheirOwnPartitions(t *testing.T) {
 		n := w.foundIn("norvale", "north", "east", "east", "south", "south")
 		w.boot()
 		at := n.stores[4]
-		crew := n.deviceAt("crew", at)
+		crew := n.crewAt(at)
 		n.stores[0].stop()
 		n.stores[1].stop()
 		time.Sleep(time.Minute)
@@ -66,7 +66,7 @@ func TestAMinorityOfTheStoresServesThePartitionsOfWhichItHasAMajority(t *testing
 		n := w.found("norvale", 5)
 		w.boot()
 		at := n.stores[4]
-		crew := n.deviceAt("crew", at)
+		crew := n.crewAt(at)
 		for _, m := range n.stores[:3] {
 			m.stop()
 		}
@@ -81,7 +81,7 @@ func TestOneBadBlockBesideADeadStoreStopsOnlyItsPartition(t *testing.T) {
 		n := w.found("norvale", 3)
 		w.boot()
 		at, hurt := n.stores[0], n.stores[1]
-		crew := n.deviceAt("crew", at)
+		crew := n.crewAt(at)
 		n.populate(20_000)
 		time.Sleep(time.Minute) // for packing
 		hurt.stop()
