@@ -103,13 +103,8 @@ func TestASlowStoreOnAnOlderDiskTellsNoTimeOfTheEraThatWasLeft(t *testing.T) {
 // Each of two stores that cannot reach each other wants the third in an era that it can read.
 func TestStoresThatShareOnlyAThirdDoNotChurnEras(t *testing.T) {
 	simulate(t, 2, []int{3}, func(w *world) {
-		stores := w.sites[0].stores
-		stores[0].now()
-		w.net.Cut(stores[0].node, stores[2].node, memnet.Silent)
-		w.net.Cut(stores[2].node, stores[0].node, memnet.Silent)
-		stores[2].kill()
-		stores[2].start()
-		stop := load(200*time.Millisecond, stores[1])
+		splitByAThird(w)
+		stop := load(200*time.Millisecond, w.sites[0].stores[1])
 		time.Sleep(10 * time.Minute)
 		if _, failed := stop(); failed > 0 || len(w.sites[0].eras()) > 40 {
 			w.t.Errorf("%d reads failed, in %d eras", failed, len(w.sites[0].eras()))
@@ -190,4 +185,14 @@ func (s *store) foundEra() {
 	if err := s.keeper.found(ctx, e.Members, s.keeper.survey(ctx, e.Members, len(e.Members))); err != nil {
 		s.w.t.Fatal(err)
 	}
+}
+
+// splitByAThird leaves the first and the last of three stores sharing only the second, and restarts the last.
+func splitByAThird(w *world) {
+	stores := w.sites[0].stores
+	stores[0].now()
+	w.net.Cut(stores[0].node, stores[2].node, memnet.Silent)
+	w.net.Cut(stores[2].node, stores[0].node, memnet.Silent)
+	stores[2].kill()
+	stores[2].start()
 }

@@ -1,0 +1,116 @@
+package store_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"entente/internal/found"
+	"entente/internal/memnet"
+	"entente/internal/record"
+	"entente/internal/rpc"
+	"entente/internal/store"
+	"entente/internal/testkit/knownissue"
+)
+
+func TestNetworksThatWereGivenTwoHistoriesComeToAgree(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, forker, b := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
+		w.link(a, b)
+		w.boot()
+		w.cut(a, b, memnet.Reset)
+		for i, n := range []*network{a, b} {
+			history := forker.seal(1, 0, forker.report("crew", 2, thing, []string{"closed", "open"}[i]))
+			to := rpc.Endpoint{Transport: w.net.Start("", n.identity().Proof.Peer()), URL: "https://" + n.stores[0].name + ":1"}
+			_, err := store.CallPut.Call(w.Context(), to, store.NewPut(n.state().Map(n.name).ID, history))
+			w.must(err)
+		}
+		w.cut(a, b, memnet.Whole)
+		w.await(8*time.Minute, b.alarmed("tessaly has signed two histories"))
+		time.Sleep(5 * time.Minute)
+		ours, theirs := a.fact(thing), b.fact(thing)
+		knownissue.Shows(w.T, "forks-are-kept", ours.Hazard != theirs.Hazard, "one says %q, and the other %q", ours.Sentence, theirs.Sentence)
+	})
+}
+
+func TestACopyThatComesFirstDoesNotShutOutTheRealNetwork(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		a.gateway.stop()
+		twin := &network{world: w, name: a.name, gateway: &machine{name: "twin-gateway", targets: a.gateway.targets}}
+		twin.operator = &found.Network{Nodes: map[string]*found.Node{twin.gateway.name: a.operator.Nodes[a.gateway.name]}}
+		twin.launch(twin.gateway, a.operator.State.Documents())
+		defer twin.halt()
+		time.Sleep(30 * time.Second)
+		a.launch(a.gateway, a.operator.State.Documents())
+		time.Sleep(30 * time.Second)
+		w.net.Cut(twin.gateway.name, a.stores[0].name, memnet.Reset) // a copy would have stores of its own
+		a.populate(5)
+		time.Sleep(time.Minute)
+		err := b.holds(counts{a.name: 5})()
+		knownissue.Shows(w.T, "first-copy-wins", err != nil, "%v", err)
+	})
+}
+
+func TestAPausedPartnersReportsDoNotComeThroughARelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, _, paused := w.triangle()
+		a.publish(a.state().NewPause(a.operator.Root, paused.name, true))
+		time.Sleep(10 * time.Second)
+		paused.populate(5)
+		time.Sleep(time.Minute)
+		held := a.status().Observations[paused.name]
+		knownissue.Shows(w.T, "pauses-leak", held > 0, "%d reports have come since the pause", held)
+	})
+}
+
+func TestARelayThatHasNotHeardOfAPausePassesNothingOn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, relay, paused := w.triangle()
+		w.cut(a, paused, memnet.Reset)
+		w.cut(relay, paused, memnet.Reset)
+		a.populate(5)
+		w.await(time.Minute, relay.holds(counts{a.name: 5}))
+		w.cut(a, relay, memnet.Reset)
+		a.publish(a.state().NewPause(a.operator.Root, paused.name, true))
+		w.cut(relay, paused, memnet.Whole)
+		time.Sleep(time.Minute)
+		held := paused.status().Observations[a.name]
+		knownissue.Shows(w.T, "pauses-leak", held > 0, "%d reports have reached it since the pause", held)
+	})
+}
+
+func TestADiskDoesNotGiveAwayAHomeOnlyReport(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		const secret = "the key is under the mat"
+		r := n.report("crew", 2, thing, secret)
+		r.HomeOnly = true
+		n.save(r)
+		var telling []string
+		for name, file := range n.stores[0].disk.Copy() {
+			if bytes.Contains(file, []byte(secret)) {
+				telling = append(telling, name)
+			}
+		}
+		knownissue.Shows(w.T, "disks-in-the-clear", len(telling) > 0, "it can be read in %v", telling)
+	})
+}
+
+func TestARefusedBlockLeavesNoNameInMemory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		victim, m := w.withMock()
+		// The name is put in after sealing, so that only the victim can have interned it.
+		sealed, forged := rand.Text(), rand.Text()
+		r := m.report(sealed, 2, thing, "closed")
+		b := m.seal(1, 0, r)
+		b.Body = bytes.ReplaceAll(b.Body, []byte(sealed), []byte(forged))
+		m.offer(nil, b)
+		w.await(time.Minute, victim.alarmed("signature is not that of"))
+		newest := record.Intern(m.name, rand.Text(), "", "", "").Index
+		index := record.Intern(m.name, forged, r.Teller.Boot, forged, r.Teller.Level).Index
+		knownissue.Shows(w.T, "names-are-never-freed", index < newest, "the refused source is teller %d of %d", index, newest)
+	})
+}
