@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"runtime"
+	"strings"
 	"time"
 
 	"entente/internal/intake"
@@ -17,31 +19,30 @@ const briefWrite = 1 << 10
 
 // pools keep each kind of work from crowding out the others, and each source from crowding out the rest.
 type pools struct {
-	writes          *admission.Brisk // of brief batches
-	calls           *admission.Brisk // reads of one thing, and all else that is brief
-	uploads         *gate            // by bytes
-	readers         chan struct{}    // one for each upload that is being checked and stamped
-	bodies          *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
-	scans           *admission.Pool  // by number: reads of many things
-	pages, verdicts *admission.Pool  // by bytes: the answers of scans, and of reads of one thing, that are being sent
-	streams         *admission.Pool  // by number
-	codes           *admission.Pool  // by number, and shared between addresses: one-time codes that are being tried
+	writes  *admission.Brisk // of brief batches
+	calls   *admission.Brisk // reads of one thing, and all else that is brief
+	uploads *gate            // by bytes
+	readers chan struct{}    // one for each upload that is being checked and stamped
+	bodies  *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
+	scans   *admission.Pool  // by number: reads of many things
+	answers answers
+	streams *admission.Pool // by number
+	codes   *admission.Pool // by number, and shared between addresses: one-time codes that are being tried
 }
 
 func newPools(b *budget.Budget, share int) pools {
 	cores := int64(cmp.Or(share, runtime.GOMAXPROCS(0)))
 	return pools{
 		// Writes spend most of their time waiting for the beat of the network, and for its disks.
-		writes:   admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
-		calls:    admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
-		uploads:  newGate(b.Scale(maxWindow)),
-		readers:  make(chan struct{}, max(1, cores/2)),
-		bodies:   admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
-		scans:    admission.New(max(4, min(cores/2, b.Scale(16)))),
-		pages:    admission.New(b.Scale(384 << 20)),
-		verdicts: admission.New(b.Scale(128 << 20)),
-		streams:  admission.New(b.Scale(64)),
-		codes:    admission.New(64),
+		writes:  admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
+		calls:   admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
+		uploads: newGate(b.Scale(maxWindow)),
+		readers: make(chan struct{}, max(1, cores/2)),
+		bodies:  admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
+		scans:   admission.New(max(4, min(cores/2, b.Scale(16)))),
+		answers: answers{admission.New(b.Scale(128 << 20)), admission.New(b.Scale(384 << 20))},
+		streams: admission.New(b.Scale(64)),
+		codes:   admission.New(64),
 	}
 }
 
@@ -62,21 +63,27 @@ func oneOf(pool *admission.Pool) entrance {
 }
 
 // entranceOf returns that of a route whose answer is JSON.
-func (p pools) entranceOf(pattern string) entrance {
+func (s *Server) entranceOf(pattern string) entrance {
 	switch {
 	case scanRoutes[pattern]:
-		return p.scan()
-	case pattern == "GET /v1/fact" || pattern == "GET /v1/thing":
-		return sending(p.verdicts, p.calls.Enter)
+		return s.reading(oneOf(s.pools.scans))
+	case strings.HasPrefix(pattern, http.MethodGet):
+		return s.reading(s.pools.calls.Enter)
 	}
-	return p.calls.Enter
+	return s.pools.calls.Enter
 }
 
-func (p pools) scan() entrance { return sending(p.pages, oneOf(p.scans)) }
+// reading is the entrance of a request that changes nothing, so that it may still be refused once its answer is known.
+func (s *Server) reading(next entrance) entrance {
+	return func(ctx context.Context, source string) (func(), error) {
+		s.pools.answers.count(ctx, source, s.WriteError)
+		return next(ctx, source)
+	}
+}
 
 // AdmitScan waits for a turn to read many things, for a request that has passed Guard.
 func (s *Server) AdmitScan(ctx context.Context) (leave func(), _ error) {
-	return admit(ctx, s.pools.scan())
+	return admit(ctx, s.reading(oneOf(s.pools.scans)))
 }
 
 // admit waits for room for a request. One that needs no token, such as a probe, waits for nothing.

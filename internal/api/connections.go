@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"entente/internal/platform/budget"
 	"entente/internal/trust"
@@ -21,16 +22,26 @@ type connections struct {
 
 	mu   sync.Mutex
 	open map[net.Conn]*connection
-	idle fifo.List // of net.Conn, longest first
+	// These are of net.Conn, longest first. Those that wait are in the middle of a request with a good token.
+	idle, waiting fifo.List
 }
 
 type connection struct {
-	conn net.Conn
-	last atomic.Pointer[string] // the token that was last used on it
-	idle *fifo.Element
+	conn  net.Conn
+	last  atomic.Pointer[string] // the token that was last used on it
+	line  *fifo.List             // idle, waiting or nil
+	place *fifo.Element
+	since time.Time
 }
 
 type connectionKey struct{}
+
+// stateWaiting is that of a connection whose request waits for the client to send or to take some bytes.
+// One with a good token counts as idle only once it has stalled, or a rush of slow uploads would cut each other off.
+const (
+	stateWaiting http.ConnState = -1
+	stalled                     = 3 * time.Second
+)
 
 // connectionSize is about what an idle one takes, in buffers and stack.
 const connectionSize = 32 << 10
@@ -45,9 +56,15 @@ func (cs *connections) opened(ctx context.Context, conn net.Conn) context.Contex
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c := &connection{conn: conn}
-	cs.open[conn], c.idle = c, cs.idle.PushBack(conn)
+	cs.open[conn] = c
+	c.join(&cs.idle)
 	if len(cs.open) > cs.most {
 		idlest := cs.idle.Front().Value.(net.Conn) // the newcomer itself, if all others are at work
+		if first := cs.waiting.Front(); first != nil {
+			if w := cs.open[first.Value.(net.Conn)]; time.Since(w.since) > stalled && w.since.Before(cs.open[idlest].since) {
+				idlest = w.conn
+			}
+		}
 		cs.forget(idlest)
 		cut(idlest)
 	}
@@ -60,24 +77,28 @@ func (cs *connections) changed(conn net.Conn, state http.ConnState) {
 	switch c := cs.open[conn]; {
 	case c == nil || state == http.StateNew:
 	case state == http.StateActive:
-		cs.wake(c)
-	case state == http.StateIdle:
-		cs.wake(c)
-		c.idle = cs.idle.PushBack(conn)
+		c.join(nil)
+	case state == stateWaiting && c.last.Load() != nil:
+		c.join(&cs.waiting)
+	case state == http.StateIdle || state == stateWaiting:
+		c.join(&cs.idle)
 	default:
 		cs.forget(conn)
 	}
 }
 
-func (cs *connections) wake(c *connection) {
-	if c.idle != nil {
-		cs.idle.Remove(c.idle)
-		c.idle = nil
+// join puts a connection at the back of a line, or with nil in none.
+func (c *connection) join(line *fifo.List) {
+	if c.line != nil {
+		c.line.Remove(c.place)
+	}
+	if c.line = line; line != nil {
+		c.place, c.since = line.PushBack(c.conn), time.Now()
 	}
 }
 
 func (cs *connections) forget(conn net.Conn) {
-	cs.wake(cs.open[conn])
+	cs.open[conn].join(nil)
 	delete(cs.open, conn)
 }
 

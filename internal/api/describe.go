@@ -116,7 +116,7 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 func route[In, Out any](s *Server, pattern string, access Access, summary string, serve func(context.Context, *In) (Out, error)) {
 	op := operation(pattern, access, summary)
 	op.Middlewares = append(s.guard(access), s.counted)
-	enter := s.pools.entranceOf(pattern)
+	enter := s.entranceOf(pattern)
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
 		leave, err := admit(ctx, enter)
 		if err != nil {

@@ -120,11 +120,15 @@ const howToSay = "Read the fact, and send the ids of the inputs that you looked 
 // weighed returns those of the other inputs that the decision names.
 func (f *dossier) weighed() (pressing []answer.Input, _ error) {
 	listed := idSet(f.Weighed)
+	// A source that may not read knows only its own ids. It is then as if it had said nothing of the reports.
+	onlyOwn := len(listed) > 0 && !slices.ContainsFunc(f.Weighed, func(id record.ID) bool {
+		return !slices.ContainsFunc(f.own, func(own answer.Input) bool { return own.ID == id })
+	})
 	var rest []answer.Input
 	for _, in := range f.others {
 		presses := !f.Withdrawn && f.presses(&in)
 		switch {
-		case f.Withdrawn || f.changed || len(listed) > 0 && !listed[in.ID]:
+		case f.Withdrawn || f.changed || len(listed) > 0 && !listed[in.ID] && (!onlyOwn || !f.outdoes(&in)):
 		case len(listed) == 0 && f.Seen == "" && !f.outdoes(&in):
 			if presses {
 				return nil, problem(http.StatusConflict, "weighed: this would overrule a ruling, or a report that may be more cautious, without saying that you saw it. %s", howToSay)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -18,13 +19,18 @@ const (
 )
 
 // An exchange is one request and its answer, on a client's connection. Every wait on the client has a
-// bound, and counts as idle, so that a store which is short of connections can hang up on it.
+// bound, and a store that is short of connections can hang up on one that has stalled.
 type exchange struct {
 	http.ResponseWriter
 	body    io.ReadCloser
 	control *http.ResponseController // its deadlines fail on a simulated connection, which has none
 	state   func(http.ConnState)
-	room    *admission.Pass // for the answer, until it has been sent; may be nil
+
+	// An answer that is made whole before it is sent needs room, and its status waits until it has that.
+	enter  func(bytes int) (*admission.Pass, error)
+	refuse func(http.ResponseWriter, error)
+	status int
+	room   *admission.Pass
 }
 
 type exchangeKey struct{}
@@ -44,7 +50,7 @@ func (cs *connections) exchange(w http.ResponseWriter, r *http.Request) (*exchan
 }
 
 func (x *exchange) Read(p []byte) (int, error) {
-	x.state(http.StateIdle)
+	x.state(stateWaiting)
 	defer x.state(http.StateActive)
 	_ = x.control.SetReadDeadline(time.Now().Add(bodyStall))
 	n, err := x.body.Read(p)
@@ -56,13 +62,35 @@ func (x *exchange) Read(p []byte) (int, error) {
 
 func (x *exchange) Close() error { return x.body.Close() }
 
+func (x *exchange) WriteHeader(status int) {
+	if x.status = status; x.enter == nil {
+		x.ResponseWriter.WriteHeader(status)
+	}
+}
+
+// begin takes room for an answer and sends its status, or else refuses the request.
+func (x *exchange) begin(bytes int) (err error) {
+	enter := x.enter
+	if enter == nil {
+		return nil
+	}
+	if x.enter = nil; bytes > answerChunk {
+		if x.room, err = enter(bytes); err != nil {
+			x.refuse(x, err)
+			return err
+		}
+	}
+	x.WriteHeader(cmp.Or(x.status, http.StatusOK))
+	return nil
+}
+
 func (x *exchange) Write(p []byte) (sent int, _ error) {
-	if x.room != nil {
-		x.room.Grow(2 * int64(len(p))) // what it was made from is held too
+	if err := x.begin(len(p)); err != nil {
+		return 0, err
 	}
 	defer x.state(http.StateActive)
 	for {
-		x.state(http.StateIdle)
+		x.state(stateWaiting)
 		_ = x.control.SetWriteDeadline(time.Now().Add(readerStall))
 		n, err := x.ResponseWriter.Write(p[sent:min(sent+answerChunk, len(p))])
 		if sent += n; err != nil || sent == len(p) {
@@ -76,21 +104,26 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 // end leaves the rest to the server, which may yet wait for the client to send or to take something.
 func (x *exchange) end() {
-	if x.room != nil {
+	if _ = x.begin(0); x.room != nil { // an empty answer needs no room
 		x.room.Leave()
 	}
 	_ = x.control.SetWriteDeadline(time.Now().Add(readerStall))
-	x.state(http.StateIdle)
+	x.state(stateWaiting)
 }
 
-// sending has a request first wait for room for its answer in a pool of bytes. It keeps that until the answer has been sent.
-func sending(answers *admission.Pool, next entrance) entrance {
-	return func(ctx context.Context, source string) (_ func(), err error) {
-		if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
-			if x.room, err = answers.Enter(ctx, source, 1); err != nil {
-				return nil, err
+// answers count the bytes of reads' answers until they have been sent. The large ones keep the others from no room.
+type answers struct{ middling, large *admission.Pool }
+
+// count has a request's answer take room. If there is none, refuse answers in its place.
+func (a answers) count(ctx context.Context, caller string, refuse func(http.ResponseWriter, error)) {
+	const large = 1 << 20
+	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
+		x.refuse, x.enter = refuse, func(bytes int) (*admission.Pass, error) {
+			pool := a.middling
+			if bytes > large {
+				pool = a.large
 			}
+			return pool.TryEnter(caller, 2*int64(bytes)) // what it was made from is held too
 		}
-		return next(ctx, source)
 	}
 }

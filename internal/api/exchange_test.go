@@ -2,14 +2,14 @@ package api
 
 import (
 	"bufio"
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"entente/internal/platform/admission"
@@ -78,22 +78,45 @@ func TestConnectionsFitInTheBudget(t *testing.T) {
 	}
 }
 
-func TestUnreadAnswersHoldUpOnlyTheirReader(t *testing.T) {
-	const size = 32 << 20 // more than a socket takes
-	enter := sending(admission.New(3*size), func(context.Context, string) (func(), error) { return func() {}, nil })
+func TestUnreadAnswersHoldUpOnlyOtherLargeOnes(t *testing.T) {
+	const large = 32 << 20 // more than a socket takes
+	room := answers{admission.New(4 << 20), admission.New(3 * large)}
 	begin := serveOn(t, newConnections(1024, nil), func(w http.ResponseWriter, r *http.Request) {
-		if _, err := enter(r.Context(), r.URL.Path); errors.As(err, new(admission.Full)) {
-			w.WriteHeader(http.StatusTooManyRequests)
-			return
-		}
+		room.count(r.Context(), r.URL.Path, func(w http.ResponseWriter, _ error) { w.WriteHeader(http.StatusTooManyRequests) })
+		size, _ := strconv.Atoi(r.URL.RawQuery)
+		w.WriteHeader(http.StatusOK)
 		_, _ = w.Write(make([]byte, size))
 	})
 	for _, c := range []struct {
-		reader string
-		want   int
-	}{{"gis", http.StatusOK}, {"gis", http.StatusTooManyRequests}, {"officer", http.StatusOK}} {
-		if status, err := statusOn(begin("GET /" + c.reader + " HTTP/1.1\r\nHost: store\r\n\r\n")); status != c.want {
-			t.Errorf("%s got %d, %v; want %d", c.reader, status, err, c.want)
+		reader     string
+		size, want int
+	}{
+		{"gis", large, http.StatusOK}, {"gis", large, http.StatusTooManyRequests}, {"map", large, http.StatusOK},
+		{"officer", large, http.StatusTooManyRequests}, {"officer", 500 << 10, http.StatusOK}, {"gis", 1000, http.StatusOK},
+	} {
+		if status, err := statusOn(begin(fmt.Sprintf("GET /%s?%d HTTP/1.1\r\nHost: store\r\n\r\n", c.reader, c.size))); status != c.want {
+			t.Errorf("%+v got %d, %v", c, status, err)
 		}
 	}
+}
+
+func TestOnlyAnUploadThatHasStalledIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cs := newConnections(2, nil)
+		open := func() (_ *connection, isCut func() bool) {
+			conn, _ := net.Pipe()
+			return cs.opened(t.Context(), conn).Value(connectionKey{}).(*connection), func() bool { return conn.SetDeadline(time.Time{}) != nil }
+		}
+		upload, uploadIsCut := open()
+		upload.last.Store(new("a good token"))
+		cs.changed(upload.conn, stateWaiting)
+		time.Sleep(stalled / 2)
+		if _, isCut := open(); !isCut() || uploadIsCut() {
+			t.Error("a newcomer took the place of an upload that was under way")
+		}
+		time.Sleep(stalled)
+		if _, isCut := open(); isCut() || !uploadIsCut() {
+			t.Error("an upload that had stalled kept a newcomer out")
+		}
+	})
 }

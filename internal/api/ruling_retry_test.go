@@ -27,6 +27,10 @@ func (c court) lateRequests(t *testing.T) {
 	refused(t, c.chief, opening, 409, withdrawn.ID.String())
 	refused(t, c.chief, decision("bridge/20", "closed"), 409, "your withdrawal")
 
+	// Naming the withdrawal is enough to close it again, over reports that are less cautious.
+	c.Reporter("norvale", "passer-by", "Roads").Say(client.Observation{Thing: "bridge/20", Value: client.Text("open")})
+	rule(t, c.chief, naming(decision("bridge/20", "closed"), withdrawn.ID), `Settled as "closed" by a ruling`)
+
 	rule(t, c.chief, c.weighing(t, "bridge/20", "open"), `Settled as "open" by a ruling`)
 	refused(t, c.chief, withdrawal, 409, "replace your ruling")
 	refused(t, c.chief, decision("bridge/20", ""), 409, "replace your ruling")

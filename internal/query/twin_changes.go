@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -51,9 +52,21 @@ func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *f
 	if last {
 		now = k.doubts.digests()
 	}
-	for folded := range k.facts {
-		if b := bucketOf(folded); now[b] != held[b] && !req.FromNow {
-			due[folded] = true
+	if last && !req.FromNow {
+		buckets, room := map[uint8][]answer.Key{}, cmp.Or(req.Limit, MaxLimit)-len(changes.Facts)
+		for folded := range k.facts {
+			if b := bucketOf(folded); now[b] != held[b] {
+				buckets[b] = append(buckets[b], folded)
+			}
+		}
+		for i, b := range slices.Sorted(maps.Keys(buckets)) {
+			if i > 0 && room <= 0 {
+				now[b], changes.More = held[b], true
+				continue
+			}
+			for _, folded := range buckets[b] {
+				due[folded], room = true, room-len(k.facts[folded])
+			}
 		}
 	}
 	changes.Facts = slices.DeleteFunc(changes.Facts, func(s answer.Summary) bool {

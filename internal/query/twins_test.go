@@ -229,6 +229,47 @@ func TestAHomeOnlyTwinIsNeitherGivenAwayNorHidden(t *testing.T) {
 	})
 }
 
+func TestTheDoubtsThatAFollowerLacksComeInPages(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		const pairs = 400
+		var records []record.Record
+		for i := range pairs {
+			records = append(records, n.report("office", 2, fmt.Sprint("road/A", i), "open"), n.report("crew", 2, fmt.Sprint("road/a", i), "closed"))
+		}
+		n.save(records...)
+		queued := map[answer.Key]bool{}
+		for page := (answer.Changes{More: true}); page.More; {
+			if page = must(n.stores[0].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: page.Cursor, Limit: 50}))(n); len(page.Facts) > 200 {
+				n.Fatalf("a page has %d facts", len(page.Facts))
+			}
+			for _, s := range page.Facts {
+				if s.Rank > 0 {
+					queued[s.Key] = true
+				}
+			}
+		}
+		if len(queued) != pairs {
+			n.Errorf("%d facts are queued", len(queued))
+		}
+	})
+}
+
+// The closure is shareable, and a home-only report outweighs it.
+func TestAFileForAPartnerBesideATwinThatIsOpenOnlyAtHome(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		reopened := n.report("crew", 2, "road/A1", "open")
+		closed := n.report("crew", 2, "road/A1", "closed")
+		reopened.HomeOnly, reopened.Seq, closed.Seq = true, closed.Seq, reopened.Seq
+		n.save(n.report("office", 2, "road/a1", "open"), closed, reopened)
+		exported := n.export(0)
+		if twin := exported[answer.Key{Thing: "road/A1", Attribute: "status"}]; !twin.Hazard {
+			n.Fatalf("the file has %+v", twin)
+		}
+		open := exported[answer.Key{Thing: "road/a1", Attribute: "status"}]
+		knownissue.Shows(n, "export-clears-a-twin-of-its-own-closure", open.Clear, "beside the closure the file has %+v", open)
+	})
+}
+
 func TestAStoreThatHasJustStartedLandsANameWhereItIsHeld(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.save(n.report("office", 2, "road/A7", "open"))

@@ -105,6 +105,7 @@ func (m *machine) run(ctx context.Context, h *memnet.Host, c node.Config) error 
 // stop kills the process. With a power cut, its peers are not told until it
 // starts again, and its disk forgets what was not synced.
 func (m *machine) stop(powerCut bool) {
+	m.noteLastEra()
 	m.w.mu.Lock()
 	defer m.w.mu.Unlock()
 	m.down++

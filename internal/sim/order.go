@@ -97,7 +97,7 @@ type span struct{ from, to time.Duration }
 func (w *world) followEras() {
 	h := w.history
 	var before []timeline.EraKey
-	for last := w.now(); w.sleep(100 * time.Millisecond); last = w.now() {
+	for last := w.now(); w.sleep(eraPoll); last = w.now() {
 		var eras []timeline.EraKey
 		for _, n := range w.networks {
 			for _, m := range n.allStores() {
@@ -108,13 +108,31 @@ func (w *world) followEras() {
 		}
 		h.mu.Lock()
 		for _, era := range append(before, eras...) {
-			if _, known := h.eras[era]; !known {
-				h.eras[era] = span{from: last}
-			}
-			h.eras[era] = span{h.eras[era].from, w.now()}
+			h.inUse(era, last)
 		}
 		h.mu.Unlock()
 		before = eras
+	}
+}
+
+const eraPoll = 100 * time.Millisecond
+
+// inUse notes an era that is in use now, and was not before since unless it is known. The caller holds h.mu.
+func (h *history) inUse(era timeline.EraKey, since time.Duration) {
+	if in, known := h.eras[era]; known {
+		since = in.from
+	}
+	h.eras[era] = span{since, h.w.now()}
+}
+
+// noteLastEra notes the era of a store that is about to stop. It may have begun since the
+// last poll, and would otherwise seem to begin when the store starts again and reads it from its disk.
+func (m *machine) noteLastEra() {
+	if running := m.running(); running != nil && running.Keeper != nil {
+		era, h := timeline.EraKey{Network: running.Store.Identity.Network, Era: running.Keeper.Stats().Era}, m.w.history
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.inUse(era, m.w.now()-eraPoll)
 	}
 }
 

@@ -74,11 +74,6 @@ func (s *Store) throughout(r *reach, turns int, parts []record.Partition) bool {
 	after, turnsAfter := s.pictures(parts, s.summaries.Look)
 	for origin, now := range after {
 		after[origin] = s.line(origin).Throughout(r.picture(origin), now)
-		// Across a change of era, that can be short of the import point, which is never shown ahead of it.
-		if all, at := after[origin].All, r.Imports[origin]; all != (point{}) && all.Era == at.Era && all.MS < at.MS {
-			at.MS = all.MS
-			r.Imports[origin] = at
-		}
 	}
 	r.Pictures = after
 	return turns == turnsAfter
@@ -110,6 +105,9 @@ func (s *Store) imports(r reach) map[string]Import {
 	// The replicas that answered may already know of a partner that this store does not.
 	for _, partner := range slices.AppendSeq(slices.Clip(s.Board.State().Partners()), maps.Keys(r.Imports)) {
 		at, picture := r.Imports[partner], s.line(partner).InOneEra(r.picture(partner))
+		// Each point is lowered by itself, and across a change of era not alike. None is shown ahead of the next.
+		picture.All = noLater(picture.All, picture.Urgent)
+		at = noLater(at, picture.All)
 		shown := Import{
 			AsOf: at.Label(), Link: s.Routes.Link(partner), Carried: at.Carried,
 			PictureAsOf: picture.All.Label(), UrgentAsOf: picture.Urgent.Label(), Summary: picture.Summary, HistoryToCome: picture.ToCome,
@@ -123,6 +121,13 @@ func (s *Store) imports(r reach) map[string]Import {
 		out[partner] = shown
 	}
 	return out
+}
+
+func noLater(p, bound point) point {
+	if p != (point{}) && bound != (point{}) && p.Era == bound.Era {
+		p.MS = min(p.MS, bound.MS)
+	}
+	return p
 }
 
 // NoLaterThan lowers an answer's points to those of other verdicts on which it also rests.

@@ -25,6 +25,12 @@ func HavingSeen(ctx context.Context, imports map[string]Import) (context.Context
 	return context.WithValue(ctx, seenKey{}, &seen), nil
 }
 
+// SeeingAs returns ctx for queries that are to show no less than those of a reader, and whether that one has seen anything.
+func SeeingAs(ctx, reader context.Context) (context.Context, bool) {
+	seen := seenBy(reader)
+	return context.WithValue(ctx, seenKey{}, seen), seen != nil
+}
+
 func seenBy(ctx context.Context) *reach {
 	seen, _ := ctx.Value(seenKey{}).(*reach)
 	return seen

@@ -8,6 +8,6 @@
 
 **Fix.** An answer's bytes are counted until it has been sent, with a share for each caller, and every answer has the deadline.
 
-**Test.** `TestUnreadAnswersHoldUpOnlyTheirReader`.
+**Test.** `TestUnreadAnswersHoldUpOnlyOtherLargeOnes`.
 
-**Cost.** A reader that leaves pages unread gets 429 for more.
+**Cost.** A reader that leaves pages unread gets 429 for more large ones.

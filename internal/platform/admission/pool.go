@@ -131,14 +131,6 @@ func (p *Pool) TryEnter(source string, weight int64) (*Pass, error) {
 	return pass, nil
 }
 
-// Grow adds to a pass's weight, for what its holder has taken and could not foresee. Those who come next wait for it.
-func (pass *Pass) Grow(by int64) {
-	p := pass.pool
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.used, pass.share.held, pass.weight = p.used+by, pass.share.held+by, pass.weight+by
-}
-
 // Leave gives a pass's room to those who wait.
 func (pass *Pass) Leave() {
 	p := pass.pool

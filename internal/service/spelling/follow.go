@@ -28,6 +28,7 @@ const (
 type round struct {
 	number       uint64
 	began, ended time.Time
+	moved        bool                     // it was for a reader who came from another store, so it also caught up with imports
 	imports      map[string]answer.Import // of the partitions that answered
 	err          error                    // why some names may be missing
 	failingSince time.Time                // if err is not nil
@@ -84,14 +85,15 @@ func (s *Speller) roundAfter(ctx context.Context, before uint64) (*round, error)
 	}
 	defer s.turn.Release(1)
 	last := s.last.Load()
-	if last.number > before {
+	_, moved := store.SeeingAs(ctx, ctx)
+	if last.number > before && (last.moved || !moved) {
 		return last, nil
 	}
 	stores, copies := s.stores()
 	if rest := time.Duration(stores-copies) * restOfEachStore; time.Since(last.ended) < rest {
 		host.Sleep(ctx, rest-time.Since(last.ended))
 	}
-	r := &round{number: s.begun.Add(1), began: time.Now(), failingSince: last.failingSince}
+	r := &round{number: s.begun.Add(1), began: time.Now(), moved: moved, failingSince: last.failingSince}
 	if last.err == nil {
 		r.failingSince = r.began
 	}
@@ -105,9 +107,10 @@ func (s *Speller) roundAfter(ctx context.Context, before uint64) (*round, error)
 	return r, nil
 }
 
-// readPage serves every caller that waits, so of the one that runs it, it heeds only the end.
+// readPage serves every caller that waits, so of the one that runs it, it heeds only the end, and what it has seen.
 func (s *Speller) readPage(caller context.Context) (more bool, _ map[string]answer.Import, _ error) {
-	ctx, cancel := context.WithTimeout(context.Background(), pageTimeout)
+	ctx, _ := store.SeeingAs(context.Background(), caller)
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	defer context.AfterFunc(caller, cancel)()
 	pages, imports, missed := s.oddQuery().Sweep(ctx, s.store, maps.Clone(s.read))

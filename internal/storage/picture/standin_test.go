@@ -180,6 +180,18 @@ func TestSummaryFollowsFromTheSetOfShareableRecords(t *testing.T) {
 	}
 }
 
+func TestTheOddNamesOfASummaryAreFound(t *testing.T) {
+	closed := report(tellerOf(1, 7, 3), 4, 10, "closed")
+	for i := 0; closed.Thing == bridge.Thing || record.PartitionOf(closed.Thing) != record.PartitionOf(bridge.Thing); i++ {
+		closed.Thing = fmt.Sprint("bridge/A", i)
+	}
+	p := filled(policyWith(t, "v1", inStep()))
+	summarize(t, p, summary.Urgent, nil, []record.Record{closed}, nil)
+	if keys, _ := p.OddNames(Bookmark{}, nil); len(keys) != 1 || keys[0].Thing != closed.Thing {
+		t.Errorf("its odd names are %v", keys)
+	}
+}
+
 func TestInputsOfASummarySayWhoSaidSo(t *testing.T) {
 	closed := report(tellerOf(1, 7, 3), 4, 10, "closed")
 	p := filled(policyWith(t, "v1", inStep()), report(tellerOf(0, 1, 1), 1, 9, "open"))

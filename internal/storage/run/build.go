@@ -51,7 +51,7 @@ func (b *Builder) AddPile(pile *column.Pile) {
 // Put takes the next entry as it is.
 func (b *Builder) Put(e *Entry) {
 	w := &b.writer
-	w.traits |= bit(e.Key.Fact && e.Key.IsOdd(), hasOddNames) | hasSieve
+	w.traits |= hasSieve
 	w.Claims(e.Claims)
 	w.Sightings(e.Sightings)
 	w.End(e.Key, e.Label)

@@ -190,6 +190,7 @@ func (w *Writer) eraID(e record.Era) int {
 
 // End makes an entry of what was written since the last. Its label loses its two low bytes.
 func (w *Writer) End(key Key, label uint64) {
+	w.traits |= bit(key.Fact && key.IsOdd(), hasOddNames)
 	if len(w.body) >= pageSize {
 		w.endPage() // so that its neighbours can be read without it
 	}
