@@ -74,6 +74,7 @@ func New(c Config) *Server {
 	s.routeReads()
 	s.routeExport()
 	s.routeReported()
+	s.routeSaid()
 	s.routeSources()
 	s.routeCodes()
 	s.routeNetwork()

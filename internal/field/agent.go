@@ -130,8 +130,12 @@ func (a *Agent) flush(ctx context.Context, settled func(*client.Entry, client.Re
 	if err != nil {
 		return false, err
 	}
-	if err := cmp.Or(s.device.Flush(ctx, settled), s.queue.write()); err != nil {
+	err = cmp.Or(s.device.Flush(ctx, settled), s.queue.write())
+	if _, unsaved := errors.AsType[*client.Unsaved](err); err != nil && !unsaved {
 		return true, err
+	}
+	if asked, failure := a.recall(ctx, s); asked || failure != nil || err != nil {
+		return true, cmp.Or(err, failure)
 	}
 	err = a.outbox.look(func(t *txn) error { waiting = t.Waiting > 0; return nil })
 	return waiting, err

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
 	"entente/internal/treaty"
@@ -30,6 +31,8 @@ type pretendStore struct {
 	url     string
 	offline atomic.Bool
 	tokens  atomic.Int64 // handed out on request
+	// earlier are the reports, by witness, that it had before the test began.
+	earlier map[string][]client.LastReport
 
 	mu    sync.Mutex
 	ids   map[record.ID]bool
@@ -57,6 +60,10 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	source := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if r.URL.Path == "/v1/vocabulary" {
 		_ = json.NewEncoder(w).Encode(client.Vocabulary{Digest: "d", Treaty: string(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "k"}}))})
+		return
+	}
+	if q := r.URL.Query(); r.URL.Path == "/v1/reported/fact" {
+		_ = json.NewEncoder(w).Encode(answer.Said{Reports: s.earlier[q.Get("witness")]})
 		return
 	}
 	if r.Method == http.MethodGet {

@@ -64,13 +64,7 @@ func TestMoreRefusalsThanAreKept(t *testing.T) {
 func TestAFolderThatFormat2HadUpgraded(t *testing.T) {
 	f := newFeed(t)
 	must(t, accept(f.Agent, "road/1"), f.Send(t.Context()))
-	must(t, f.outbox.update(func(t *tables) error {
-		for _, name := range tableNames[wordsTable:] {
-			t.fail(t.tx.DeleteBucket([]byte(name)))
-		}
-		t.changed = true
-		return t.bucket(metaTable).Put([]byte("format"), []byte("2"))
-	}))
+	toFormat2(t, f.outbox)
 	f.live(status("a", "open", 1, false))
 	must(t, f.Send(t.Context()))
 	all := f.store.all()

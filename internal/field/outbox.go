@@ -40,7 +40,7 @@ type memory struct {
 	OldToken string `json:"old_token,omitzero"`
 	// DatesApart is false in a boot that format 2 began. Sensors' dated reports are in that boot itself, where their next must replace them.
 	DatesApart bool `json:"dates_apart,omitzero"`
-	// Pool stands for the reports of a folder of format 1 that listened to a broker.
+	// Pool stands for the reports of a folder of format 1 that listened to a broker. If it is not Pooled, it is only a boot that may be theirs.
 	Pool word `json:"pool,omitzero"`
 
 	counts

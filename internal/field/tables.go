@@ -29,9 +29,10 @@ const (
 	wordsTable                     // digest of a witness and fact -> its words
 	factOrderTable                 // number -> a table and a key of heardTable or wordsTable, to forget the oldest
 	warningsTable                  // number -> Notice
+	recallsTable                   // number -> recall
 )
 
-var tableNames = [...]string{"meta", "outbox", "refused", "notices", "keys", "key order", "deliveries", "retained", "warned", "doubted", "words", "fact order", "warnings"}
+var tableNames = [...]string{"meta", "outbox", "refused", "notices", "keys", "key order", "deliveries", "retained", "warned", "doubted", "words", "fact order", "warnings", "recalls"}
 
 // tables is a transaction. Its first error sticks, and undoes it.
 type tables struct {
@@ -60,9 +61,8 @@ func (t *tables) checkFormat() error {
 	switch version {
 	case format:
 		return nil
-	case 2: // it only lacks some tables
-		t.create()
-		t.changed = true
+	case 2:
+		t.upgradeFormat2()
 		return nil
 	case 1:
 		return errFormat1

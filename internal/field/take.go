@@ -183,7 +183,7 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 			}
 		default:
 			problems = cmp.Or(problems, t.enter(m, a.timing, boot))
-			if kind == ofAnyAge && !m.Withdrawn {
+			if kind == ofAnyAge {
 				t.sparePool(factOf(&m.Observation))
 			}
 		}

@@ -29,6 +29,16 @@ func (f *folder) upgrade() error {
 	return f.copyMembership(member)
 }
 
+// upgradeFormat2 adds the tables that it lacks. It kept no sign of having been format 1, but if it was, its session is that one's boot.
+func (t *tables) upgradeFormat2() {
+	t.create()
+	var m memory
+	if t.getJSON(metaTable, memoryKey, &m); m.Session != m.State.Boot && m.Witness == "" {
+		m.Pool.Boot = m.Session
+	}
+	t.putJSON(metaTable, memoryKey, m)
+}
+
 func (t *tables) fillFromFormat1(old *tables) (member membership) {
 	each := func(of tableID, do func(key, value []byte)) {
 		t.fail(old.bucket(of).ForEach(func(key, value []byte) error { do(key, value); return nil }))

@@ -124,6 +124,9 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	fact, next := factOf(&e.Observation), wordOf(place, e, r)
 	next.Clear = t.isClear(&e.Observation)
 	next.Unread = t.terms == nil
+	if e.Withdrawn {
+		t.oweRecalls(e, next)
+	}
 	words := t.wordsOn(fact)
 	if i := slices.IndexFunc(words, func(w word) bool { return w.Boot == next.Boot }); i < 0 {
 		words = append(words, next)

@@ -1,0 +1,83 @@
+package field
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/lab/labtest"
+	"entente/internal/uptime"
+)
+
+// toFormat2 takes from a folder the tables that format 2 lacked.
+func toFormat2(t *testing.T, box *outbox) {
+	must(t, box.update(func(t *tables) error {
+		for _, name := range tableNames[wordsTable:] {
+			t.fail(t.tx.DeleteBucket([]byte(name)))
+		}
+		t.changed = true
+		return t.bucket(metaTable).Put([]byte("format"), []byte("2"))
+	}))
+}
+
+func TestAWithdrawalThatMayBeAReplayEndsOnlyAnAllClearOfFormat1(t *testing.T) {
+	for value, ends := range map[string][]string{"open": {" withdrawn"}, "closed": nil} {
+		f := newFeedOfFormat1(t)
+		f.store.earlier = map[string][]client.LastReport{"": {
+			{Boot: "old", Seq: 3, Value: client.Text(value)}, {Boot: "typed since", Seq: 9, Value: client.Text("open")},
+		}}
+		f.live(lastWill(1, true))
+		f.expect(saying, append([]string{"a withdrawn"}, ends...)...)
+	}
+}
+
+func TestATopicsWithdrawalEndsAnAllClearOfFormat1AfterFormat2(t *testing.T) {
+	f := newFeed(t)
+	var first string
+	must(t, f.outbox.look(func(t *txn) error { first = t.Session; return nil }))
+	f.outbox.uptime = func() uptime.Reading { return uptime.Reading{Boot: "next", Elapsed: f.elapsed} }
+	must(t, f.Refresh(t.Context()))
+	toFormat2(t, f.outbox)
+	f.store.earlier = map[string][]client.LastReport{"": {{Boot: first, Seq: 3, Value: client.Text("open")}}}
+	f.live(lastWill(1, false))
+	f.expect(saying, "a withdrawn", " withdrawn")
+}
+
+func TestAWithdrawalEndsTheAllClearsThatItsFolderHasForgotten(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	for i, c := range []struct {
+		value, after          string
+		restored, typed, ends bool
+	}{
+		{value: "open", ends: true},
+		{value: "open", typed: true, ends: true},
+		{value: "open", restored: true, ends: true},
+		{value: "open", typed: true, after: "open"},
+		{value: "closed", typed: true},
+	} {
+		thing := fmt.Sprint("Bridge/", i)
+		d := enrolDevice(t, l, fmt.Sprint("crew", i))
+		restore := d.image()
+		if d.say(thing, c.value).send(); c.restored {
+			restore()
+		} else {
+			toFormat2(t, d.open().outbox)
+		}
+		m := Message{Observation: client.Observation{Thing: thing, Attribute: "status", Withdrawn: true}}
+		if c.typed {
+			m.ObservedAt, m.Accuracy, m.Vouched = time.Now(), 2*time.Minute, true
+		} else {
+			d.boot = "second"
+		}
+		_, err := d.open().Accept(m)
+		if must(t, err); c.after != "" {
+			d.say(thing, c.after)
+		}
+		d.send()
+		fact, err := l.Operator("norvale").Fact(t.Context(), thing, "status")
+		if must(t, err); (fact.Value.Text == "") != c.ends || fact.Rank > 0 && c.value == "open" {
+			t.Errorf("%+v leaves the bridge %s %s, %v", c, fact.Status, fact.Value.Text, fact.Reasons)
+		}
+	}
+}
