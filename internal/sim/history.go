@@ -68,6 +68,7 @@ type history struct {
 	readings  []reading
 	orders    map[[32]byte]*timeline.Order
 	eras      map[timeline.EraKey]span
+	polled    time.Duration // when they were last looked for
 	breaches  int
 	tally     tally
 

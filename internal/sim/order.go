@@ -96,8 +96,11 @@ type span struct{ from, to time.Duration }
 // followEras notes when each era is in use, for as long as the world lasts.
 func (w *world) followEras() {
 	h := w.history
+	h.mu.Lock()
+	h.polled = w.now()
+	h.mu.Unlock()
 	var before []timeline.EraKey
-	for last := w.now(); w.sleep(eraPoll); last = w.now() {
+	for w.sleep(100 * time.Millisecond) {
 		var eras []timeline.EraKey
 		for _, n := range w.networks {
 			for _, m := range n.allStores() {
@@ -108,17 +111,17 @@ func (w *world) followEras() {
 		}
 		h.mu.Lock()
 		for _, era := range append(before, eras...) {
-			h.inUse(era, last)
+			h.inUse(era)
 		}
+		h.polled = w.now()
 		h.mu.Unlock()
 		before = eras
 	}
 }
 
-const eraPoll = 100 * time.Millisecond
-
-// inUse notes an era that is in use now, and was not before since unless it is known. The caller holds h.mu.
-func (h *history) inUse(era timeline.EraKey, since time.Duration) {
+// inUse notes an era that is in use now, and was not at the last poll unless it is known. The caller holds h.mu.
+func (h *history) inUse(era timeline.EraKey) {
+	since := h.polled
 	if in, known := h.eras[era]; known {
 		since = in.from
 	}
@@ -132,7 +135,7 @@ func (m *machine) noteLastEra() {
 		era, h := timeline.EraKey{Network: running.Store.Identity.Network, Era: running.Keeper.Stats().Era}, m.w.history
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.inUse(era, m.w.now()-eraPoll)
+		h.inUse(era)
 	}
 }
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"entente/internal/block"
 	"entente/internal/federation/attest"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
+	"entente/internal/model/watermark"
 	"entente/internal/placement"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -69,6 +71,30 @@ func (s *Store) RefillAndPack(p record.Partition) error {
 func (s *Store) BeginDrop(p record.Partition) (end func()) {
 	s.beginDrop(s.layout(), []record.Partition{p})
 	return func() { s.standing.endDrop([]record.Partition{p}) }
+}
+
+// Label returns some points of an origin as an answer would show them.
+func (s *Store) Label(origin string, imported, all, urgent Point) Import {
+	return s.imports(reach{map[string]point{origin: imported}, map[string]watermark.Picture{origin: {All: all, Urgent: urgent, Summary: true}}})[origin]
+}
+
+// Strays returns how many partitions the store has yet to drop.
+func (s *Store) Strays() int { return len(s.strays(s.layout())) }
+
+// Rush keeps the store merging for a few seconds more, so that it compares no summary.
+func (s *Store) Rush() { s.activity.prolong() }
+
+// DropAndCompare ends a rush, and drops the strays just after their summaries have been found due. It returns how many were.
+func (s *Store) DropAndCompare() int {
+	due := s.dueComparisons()
+	s.drop(s.layout(), s.strays(s.layout()))
+	s.activity.rush.mu.Lock()
+	s.activity.rush.last = time.Time{}
+	s.activity.rush.mu.Unlock()
+	for _, c := range due {
+		s.compareSummary(c)
+	}
+	return len(due)
 }
 
 // Falsify has the store's summaries made from altered records.

@@ -26,18 +26,35 @@ func (s *Store) serveCompared(_ context.Context, tips []summary.Tip) (all []summ
 	return all, nil
 }
 
+// A comparison is a summary that is due, and the standing's count of its partition's losses from before it was found so.
+type comparison struct {
+	summary.Due
+	losses int
+}
+
+// dueComparisons returns those of which this store's records can say something. Of a partition
+// that it has given up it gets no more, so it cannot say that any will never come.
+func (s *Store) dueComparisons() (due []comparison) {
+	l, losses := s.layout(), s.standing.lossCounts()
+	unready, doubted := setOf(s.unready(l)), setOf(s.standing.uncounted(allPartitions()))
+	for _, d := range s.summaries.Due(func(key summary.Key) point { return s.importPoint(key).Imported }) {
+		if p := d.Opening.Key.Partition; !unready[p] && !doubted[p] && (!d.Lost || l.holds(s.name, p)) {
+			due = append(due, comparison{d, losses[p]})
+		}
+	}
+	return due
+}
+
 // runComparisons compares retired summaries with the records that they stood in for. The store
 // that fetched one does so. Another replica keeps its own copy until then, in case that store never does.
 func (s *Store) runComparisons() {
 	for pause(s.ctx, time.Second, nil) {
-		l, others := s.layout(), map[string][]summary.Due{}
-		for _, d := range s.summaries.Due(func(key summary.Key) point { return s.importPoint(key).Imported }) {
-			switch p := d.Opening.Key.Partition; {
-			case l.holds(s.name, p) && !s.ready(l, p):
-			case d.By != s.name && s.keeps(l, d.By, p):
-				others[d.By] = append(others[d.By], d)
-			default:
-				s.compareSummary(d)
+		l, others := s.layout(), map[string][]comparison{}
+		for _, c := range s.dueComparisons() {
+			if c.By != s.name && s.keeps(l, c.By, c.Opening.Key.Partition) {
+				others[c.By] = append(others[c.By], c)
+			} else {
+				s.compareSummary(c)
 			}
 		}
 		for by, due := range others {
@@ -49,7 +66,7 @@ func (s *Store) runComparisons() {
 	}
 }
 
-func (s *Store) awaitComparisons(by string, due []summary.Due) {
+func (s *Store) awaitComparisons(by string, due []comparison) {
 	var tips []summary.Tip
 	for _, d := range due {
 		tips = append(tips, d.Tip())
@@ -60,7 +77,7 @@ func (s *Store) awaitComparisons(by string, due []summary.Due) {
 	for i, p := range progress[:min(len(progress), len(due))] {
 		switch p {
 		case summary.Compared:
-			s.summaries.Release(due[i])
+			s.summaries.Release(due[i].Due)
 		case summary.Unknown:
 			s.compareSummary(due[i])
 		case summary.Pending:
@@ -68,15 +85,15 @@ func (s *Store) awaitComparisons(by string, due []summary.Due) {
 	}
 }
 
-// compareSummary leaves it for later while a merge goes on.
-func (s *Store) compareSummary(d summary.Due) {
+// compareSummary leaves it for later while a merge goes on, or if the records have been dropped or damaged meanwhile.
+func (s *Store) compareSummary(c comparison) {
 	if s.ctx.Err() != nil || s.activity.merging() {
 		return
 	}
 	defer s.busy()()
-	key := d.Opening.Key
+	d, key := c.Due, c.Opening.Key
 	lie, err := s.summaries.Compare(s.ctx, d)
-	if s.ctx.Err() != nil {
+	if s.ctx.Err() != nil || s.standing.lossCounts()[key.Partition] != c.losses {
 		return
 	}
 	defer s.summaries.Release(d)
@@ -90,6 +107,7 @@ func (s *Store) compareSummary(d summary.Due) {
 			"Unless %s has lost data or left, review what was decided on its word.", key.Partition, key.Origin, err, key.Origin)
 		return
 	}
+	s.summaries.NoteCompared(d)
 	if s.activity.compared.Add(1); lie == nil {
 		return
 	}

@@ -118,3 +118,22 @@ func TestNoImportPointOfAPartnerStopsAStream(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAnswersPointsAreInOrder(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, origin := w.pair(1)
+		era := record.NewEra(time.Now(), 0)
+		at := func(ms int64) store.Point { return store.Point{Era: era, MS: ms} }
+		for _, c := range []struct{ known, shown [3]int64 }{ // as_of, picture_as_of and urgent_as_of
+			{[3]int64{1, 2, 3}, [3]int64{1, 2, 3}}, {[3]int64{1, 3, 2}, [3]int64{1, 2, 2}},
+			{[3]int64{2, 1, 3}, [3]int64{1, 1, 3}}, {[3]int64{2, 3, 1}, [3]int64{1, 1, 1}},
+		} {
+			got := n.stores[0].Store.Label(origin.name, at(c.known[0]), at(c.known[1]), at(c.known[2]))
+			for i, label := range []*time.Time{got.AsOf, got.PictureAsOf, got.UrgentAsOf} {
+				if !label.Equal(*at(c.shown[i]).Label()) {
+					w.Errorf("%v is shown as %+v, not as %v", c.known, got, c.shown)
+				}
+			}
+		}
+	})
+}

@@ -8,6 +8,6 @@
 
 **Fix.** They are put in order where they are labelled, in place of a first mend that covered one path.
 
-**Test.** `TestAPointIsShownNoLaterThanItsBoundInTheSameEra`, and the simulation's check of the order.
+**Test.** `TestAPointIsShownNoLaterThanItsBoundInTheSameEra`, `TestAnAnswersPointsAreInOrder`, and the simulation's check of the order.
 
 **Cost.** None.

@@ -80,6 +80,13 @@ func (h *Holder) Progress(t Tip, self string) Progress {
 	return Unknown
 }
 
+// NoteCompared says that this replica has compared a chain, so that the others need not.
+func (h *Holder) NoteCompared(d Due) {
+	s := h.slot(d.Opening.Key)
+	defer s.take()()
+	s.compared = d.Chain
+}
+
 // Release says that a chain has been compared, here or at another replica.
 func (h *Holder) Release(d Due) {
 	s := h.slot(d.Opening.Key)
@@ -115,12 +122,6 @@ var ErrUnreadable = errors.New("this replica cannot read it")
 // that they contradict, if any. An error means that some piece could not be compared.
 func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
 	key := d.Opening.Key
-	defer func() {
-		if s := h.slot(key); err == nil {
-			defer s.take()()
-			s.compared = d.Chain
-		}
-	}()
 	if d.Lost {
 		return nil, errors.New("some of its records have never come")
 	}
