@@ -88,9 +88,9 @@ func (s *Store) Rush() { s.activity.prolong() }
 func (s *Store) DropAndCompare() int {
 	due := s.dueComparisons()
 	s.drop(s.layout(), s.strays(s.layout()))
-	s.activity.rush.mu.Lock()
-	s.activity.rush.last = time.Time{}
-	s.activity.rush.mu.Unlock()
+	s.activity.mu.Lock()
+	s.activity.last = time.Time{}
+	s.activity.mu.Unlock()
 	for _, c := range due {
 		s.compareSummary(c)
 	}
