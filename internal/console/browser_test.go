@@ -26,7 +26,7 @@ type tab struct {
 	url string
 }
 
-func browse(t *testing.T, url string) *tab {
+func browse(t *testing.T, url string, more ...chromedp.ExecAllocatorOption) *tab {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("CI") == "true" {
@@ -40,7 +40,7 @@ func browse(t *testing.T, url string) *tab {
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		// WebGL in software, for the map.
 		chromedp.Flag("use-angle", "swiftshader"), chromedp.Flag("enable-unsafe-swiftshader", true))
-	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	t.Cleanup(stop)
 	return openTab(ctx, t, url)
 }

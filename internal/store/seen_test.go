@@ -38,6 +38,33 @@ func TestAPartnersClosureSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
 	})
 }
 
+func TestAPartnersTwinSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		a.save(a.report("crew", 4, "bridge/a7", "open"))
+		w.await(time.Minute, b.holds(counts{"norvale": 1}))
+
+		behind := a.stores[2]
+		a.isolate(behind, memnet.Reset)
+		b.save(b.report("crew", 4, "bridge/A7", "closed"))
+		a.net.Cut(a.name+"-clients", behind.name, memnet.Reset)
+		reader := a.client(a.operator.OperatorToken(), a.stores[0], behind)
+		queued := func() error {
+			fact, err := reader.Fact(w.Context(), "bridge/a7", "status")
+			if err == nil && fact.Clear {
+				err = fmt.Errorf("it is clear, with %+v", fact.Imports)
+			}
+			return err
+		}
+		w.await(time.Minute, queued)
+
+		a.isolate(behind, memnet.Whole)
+		a.net.Cut(a.name+"-clients", a.stores[0].name, memnet.Reset)
+		a.net.Cut(a.name+"-clients", behind.name, memnet.Whole)
+		w.must(queued())
+	})
+}
+
 // closedInABacklog has the origin close a bridge that the importer knows as open. Only a summary will say so, for a minute.
 func (w *world) closedInABacklog() (origin, importer *network) {
 	w.lingering(time.Minute)

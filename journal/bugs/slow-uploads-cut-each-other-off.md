@@ -11,3 +11,4 @@
 **Test.** `TestOnlyAnUploadThatHasStalledIsCutOff`.
 
 **Cost.** A source that trickles bytes on every connection can keep others out, as it could before.
+The 4,000 uploads are now all saved in 20 s, where `46fe55e` took 9 s with no bound on connections. On the way, 8,975 newcomers were hung up on, and tried again.
