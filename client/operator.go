@@ -158,6 +158,7 @@ type Amount struct {
 	Sources    int64 `json:"sources" doc:"Each boot of each source counts."`
 	Eras       int64 `json:"eras"`
 	Statements int64 `json:"statement_bytes" doc:"Of this network's statements about it."`
+	Names      int64 `json:"name_bytes" doc:"Of the store's memory, for the names of its sources' boots."`
 }
 
 // Accounts returns those of whichever store answers.

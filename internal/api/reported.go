@@ -42,7 +42,10 @@ func (s *Server) recall(ctx context.Context, in *recallQuery) (recall picture.Re
 		parts = append(parts, record.Partition(p))
 	}
 	source := ctx.Value(claimsKey{}).(trust.Claims)
-	teller := record.Intern(s.Identity.Network, source.Name, in.Boot, source.Authority, source.Level)
+	teller, err := s.tellerOf(source, in.Boot)
+	if err != nil {
+		return recall, nil, err
+	}
 	now, err := s.Keeper.Now(ctx)
 	return picture.Recall{Teller: teller, Issuer: in.Issuer, Era: now.Era}, parts, err
 }
@@ -87,7 +90,10 @@ func (s *Server) snapshot(ctx context.Context, in *body[answer.Snapshot]) (newes
 		return newest, err
 	}
 	source, policy := ctx.Value(claimsKey{}).(trust.Claims), s.Store.Policy()
-	caller := record.Intern(s.Identity.Network, source.Name, in.Body.Boot, source.Authority, source.Level)
+	caller, err := s.tellerOf(source, in.Body.Boot)
+	if err != nil {
+		return newest, err
+	}
 	loads, err := s.loads.Of(ctx, in.Body.Boot, in.Body.Issuer)
 	for _, l := range loads {
 		loader := record.Intern(s.Identity.Network, l.Source, l.Boot, l.Authority, l.Level)

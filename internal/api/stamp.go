@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 
 	"entente/internal/intake"
 	"entente/internal/record"
@@ -14,9 +15,21 @@ type stamper struct {
 	header  *intake.Header
 	token   *timeline.Reading // nil if the batch has none that proves anything
 	arrival timeline.Reading
-	teller  *record.Teller // of the last record
+	teller  *record.Teller // of the next record
 
 	unbounded []string // the warning for a stamp with no earliest
+}
+
+var errTooManyNames = problem(http.StatusTooManyRequests,
+	"boot: this source's boots and witnesses take their share of this store's memory; use earlier ones, or have the store started with more --memory")
+
+// tellerOf returns the teller of a caller's joined boot, or else errTooManyNames.
+func (s *Server) tellerOf(source trust.Claims, boot string) (*record.Teller, error) {
+	most, _ := s.Store.Budget.ForNames()
+	if t := record.InternWithin(most, s.Identity.Network, source.Name, boot, source.Authority, source.Level); t != nil {
+		return t, nil
+	}
+	return nil, errTooManyNames
 }
 
 func (s *Server) newStamper(ctx context.Context, source trust.Claims, h *intake.Header) (*stamper, error) {
@@ -24,7 +37,11 @@ func (s *Server) newStamper(ctx context.Context, source trust.Claims, h *intake.
 	if err != nil {
 		return nil, err
 	}
-	st := &stamper{header: h, arrival: arrival, teller: record.Intern(s.Identity.Network, source.Name, h.Boot, source.Authority, source.Level)}
+	teller, err := s.tellerOf(source, h.Boot)
+	if err != nil {
+		return nil, err
+	}
+	st := &stamper{header: h, arrival: arrival, teller: teller}
 	if h.TimeToken != "" {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
@@ -37,11 +54,20 @@ func (s *Server) newStamper(ctx context.Context, source trust.Claims, h *intake.
 	return st, nil
 }
 
+// turnTo gives the stamper the teller of one of its source's witnesses.
+func (s *Server) turnTo(st *stamper, source trust.Claims, witness string) error {
+	if st.teller.WitnessName == witness {
+		return nil
+	}
+	teller, err := s.tellerOf(source, record.JoinBoot(st.teller.Boot, witness))
+	if err == nil {
+		st.teller = teller
+	}
+	return err
+}
+
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
-	if t := s.teller; t.WitnessName != o.Witness {
-		s.teller = record.Intern(t.Network, t.Source, record.JoinBoot(t.Boot, o.Witness), t.Authority, t.Level)
-	}
 	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, s.header.Times(o))
 	if r.Stamp.Earliest == record.NoEarliest {
 		return s.unbounded

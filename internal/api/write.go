@@ -152,10 +152,15 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 			err = o.Record(r)
 		}
 		if err == nil {
+			err = d.turnTo(stamper, source, o.Witness)
+		}
+		if err == nil {
 			d.records, d.results[i].Warnings = d.records[:len(d.records)+1], stamper.stamp(r, &o)
 			d.review(i, &o)
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			d.results[i].Error = err.Error()
+		} else if errors.Is(err, errTooManyNames) {
+			d.results[i] = intake.Result{Error: err.Error(), Retry: true}
 		} else {
 			return malformed(err)
 		}

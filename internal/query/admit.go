@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,13 +11,14 @@ import (
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/storage/run"
 	"entente/internal/store"
 )
 
 // An Admission is what Admit made of one record.
 type Admission struct {
 	Kept bool  // it has been marked home-only
-	Err  error // it could not be checked, and must not be saved
+	Err  error // it is refused, or could not be checked, and must not be saved
 }
 
 // mostRounds bounds the looks at one batch, in which a record that is kept at home may keep another there.
@@ -26,7 +28,7 @@ var errTangled = fmt.Errorf("%w: the batch's reports speak of each other's home-
 
 // Admit decides the lane and the stamp of a source's unsaved records, behind a barrier. It marks as
 // home-only those that would give a home-only report away, and gives one that is already held the
-// lane and the stamp that it has. It returns nil, and asks nothing, if no record is in question.
+// lane and the stamp that it has. It refuses those that would overload their thing. It returns nil, and asks nothing, if no record is in question.
 func (r *Reader) Admit(ctx context.Context, records []record.Record, vouched []bool) []Admission {
 	if !slices.ContainsFunc(records, func(rec record.Record) bool { return inQuestion(&rec) }) {
 		return nil
@@ -42,14 +44,16 @@ func (r *Reader) Admit(ctx context.Context, records []record.Record, vouched []b
 	}
 	// Those that are kept get saved, so the rest have less to wait for when they come again.
 	for i := range records {
-		if homeonly.NeedsCheck(&records[i]) {
+		if homeonly.NeedsCheck(&records[i]) && !errors.Is(admissions[i].Err, errOverloading) {
 			admissions[i].Err = errTangled
 		}
 	}
 	return admissions
 }
 
-func inQuestion(r *record.Record) bool { return homeonly.NeedsCheck(r) || r.Stamp.MayPrecedeItsEra() }
+func inQuestion(r *record.Record) bool {
+	return homeonly.NeedsCheck(r) || r.Stamp.MayPrecedeItsEra() || run.IsLong(r)
+}
 
 // askThings judges each record by its own thing. It returns those that name something else, in order.
 func (r *Reader) askThings(ctx context.Context, records []record.Record, ask admitAsk, admissions []Admission) (citations []citing) {
@@ -65,6 +69,9 @@ func (r *Reader) askThings(ctx context.Context, records []record.Record, ask adm
 		for i, stamp := range reply.Stamps {
 			records[i].Stamp = stamp
 		}
+		for _, i := range reply.Overloading {
+			admissions[i].Err = errOverloading
+		}
 		citations = append(citations, reply.Elsewhere...)
 	}
 	for p, runs := range ask {
@@ -74,7 +81,7 @@ func (r *Reader) askThings(ctx context.Context, records []record.Record, ask adm
 			for _, i := range run.Places {
 				if rec := &records[i]; !answered[p] && inQuestion(rec) {
 					admissions[i].Err = cmp.Or(err, rpc.ErrUnavailable)
-				} else if homeonly.NeedsCheck(rec) {
+				} else if homeonly.NeedsCheck(rec) && admissions[i].Err == nil {
 					admissions[i].Err = lost
 				}
 			}
@@ -124,10 +131,11 @@ func (ask admitAsk) Share(parts []record.Partition) admitAsk { return store.Shar
 
 // An admitReply names records by their indexes in the batch.
 type admitReply struct {
-	Partitions []record.Partition // that it answers for
-	Kept       []int
-	Stamps     map[int]record.Stamp // of those that are held
-	Elsewhere  []citing
+	Partitions  []record.Partition // that it answers for
+	Kept        []int
+	Stamps      map[int]record.Stamp // of those that are held
+	Elsewhere   []citing
+	Overloading []int `cbor:",omitempty"`
 }
 
 func (r *Reader) admitQuery() store.Query[admitAsk, admitReply] {
@@ -154,13 +162,21 @@ type candidate struct {
 }
 
 func (r *Reader) admit(ctx context.Context, shard store.Shard, runs []placedRun, reply *admitReply) error {
-	candidates := make([]candidate, len(runs))
+	candidates, things := make([]candidate, len(runs)), make([]string, len(runs))
 	for i, placed := range runs {
 		records, err := placed.Run.unpack()
 		if err != nil {
 			return err
 		}
-		candidates[i] = candidate{placed, records, lateAmong(shard, records)}
+		candidates[i], things[i] = candidate{placedRun: placed, records: records}, records[0].Thing
+	}
+	release, err := shard.Picture.RoomFor(ctx, things)
+	if err != nil {
+		return err
+	}
+	defer release()
+	for i := range candidates {
+		candidates[i].late = lateAmong(shard, candidates[i].records)
 	}
 	if err := r.keepHome(ctx, shard, candidates, reply); err != nil {
 		return err
@@ -174,10 +190,13 @@ func (r *Reader) admit(ctx context.Context, shard store.Shard, runs []placedRun,
 		}
 	}
 	stamps, err := shard.Stamps(late)
+	if err != nil {
+		return err
+	}
 	for i := range late {
 		if stamp, held := stamps[late[i].ID()]; held {
 			reply.Stamps[places[i]] = stamp
 		}
 	}
-	return err
+	return refuseOverloading(shard, candidates, reply)
 }

@@ -86,6 +86,7 @@ var tellers struct {
 	sources     map[[2]string]uint32
 	witnesses   map[[2]string]uint32
 	authorities map[[2]string]uint32
+	bytes       map[[2]string]int64 // by network and source, and by network alone
 }
 
 // A tellerTable is an open-addressed hash table, at most half full, that is read
@@ -158,6 +159,7 @@ func internRow(network, row string) *Teller {
 		next = uint32(len(tellers.sources) + len(tellers.witnesses))
 		t.Witness = number(&tellers.witnesses, [2]string{t.Network, string(appendText(nil, t.Source)) + t.WitnessName}, next)
 	}
+	charge(t)
 	slot.Store(t.names)
 	return t
 }

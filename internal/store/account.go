@@ -5,6 +5,7 @@ import (
 
 	"entente/internal/control/account"
 	"entente/internal/platform/alarm"
+	"entente/internal/record"
 )
 
 var (
@@ -18,9 +19,12 @@ func (s *Store) Account(origin string) account.Account {
 	provoked, share := state.Provoked(origin)
 	defaults := account.Defaults(s.governing.diskBytes.Load(), len(state.Others()))
 	defaults.Statements = int64(share)
+	_, defaults.Names = s.Budget.ForNames()
 	return account.Account{
 		Origin: origin, Limits: state.Limits(origin).Or(defaults),
-		Used: account.Amount{Bytes: usage.Bytes, Sources: usage.Sessions, Eras: s.Keeper.Eras(origin), Statements: int64(provoked)},
+		Used: account.Amount{
+			Bytes: usage.Bytes, Sources: usage.Sessions, Eras: s.Keeper.Eras(origin), Statements: int64(provoked), Names: record.Footprint(origin, ""),
+		},
 	}
 }
 

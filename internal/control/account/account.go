@@ -18,6 +18,8 @@ type Amount struct {
 	// Statements is the bytes of this network's statements about it. Its limit is a
 	// share of the treaty's budget, and is not set by an operator.
 	Statements int64 `json:"-"`
+	// Names is the memory that its sources' names take, those of refused blocks too. Its limit follows the store's budget.
+	Names int64 `json:"-"`
 }
 
 // Stricter returns the lower of each limit, where zero means that none is set.
@@ -41,7 +43,7 @@ func (a Amount) Or(b Amount) Amount {
 }
 
 func combine(a, b Amount, f func(x, y int64) int64) Amount {
-	return Amount{f(a.Bytes, b.Bytes), f(a.Sources, b.Sources), f(a.Eras, b.Eras), f(a.Statements, b.Statements)}
+	return Amount{f(a.Bytes, b.Bytes), f(a.Sources, b.Sources), f(a.Eras, b.Eras), f(a.Statements, b.Statements), f(a.Names, b.Names)}
 }
 
 // defaultEras is twice as many as a timeline.Order relates.
@@ -104,6 +106,9 @@ func (a Account) reached(parts int64) string {
 		if line.used >= line.limit/parts {
 			return fmt.Sprintf("it has %d of %d %s. %s%s", line.used, line.limit, line.what, raise, line.remedy)
 		}
+	}
+	if a.Limits.Names > 0 && a.Used.Names >= a.Limits.Names/parts {
+		return fmt.Sprintf("the names of its sources' boots take %d of %d bytes of memory. Start this store again with more --memory", a.Used.Names, a.Limits.Names)
 	}
 	if a.Used.Statements >= a.Limits.Statements/parts {
 		return fmt.Sprintf("its clock or its forks have made this network publish %d of %d bytes. Tell its operator; a new treaty can raise budget_scale",

@@ -27,6 +27,8 @@ const (
 
 // The marks, in hundredths of what the budget leaves to the heap.
 const (
+	sourceMark  = 25 // the names of one source's boots and witnesses
+	originMark  = 40 // those of all of a partner's sources
 	scratchMark = 55 // scratch buffers are no longer kept
 	refuseMark  = 70
 	workMark    = 85 // with what bulk work has reserved
@@ -89,6 +91,14 @@ func (b *Budget) Scale(bytes int64) int64 {
 func (b *Budget) Trim(size int64) int64 { return min(size, b.Scale(2*size)) }
 
 func (b *Budget) share(mark int64) int64 { return (b.limit - outsideHeap) / 100 * mark }
+
+// ForNames returns how much the names of boots and witnesses, which are never freed, may take: of one source, and of one partner.
+func (b *Budget) ForNames() (source, origin int64) {
+	if b == nil {
+		return math.MaxInt64, math.MaxInt64
+	}
+	return b.share(sourceMark), b.share(originMark)
+}
 
 // Room fails with rpc.ErrOverloaded while the heap is so full that the collector has too little to work in.
 func (b *Budget) Room() error {

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/record"
@@ -90,7 +92,8 @@ type Picture struct {
 	judged, adopted atomic.Int64
 	crowd           crowd
 	sittings        *sittings
-	rebuilding      turn // for pulling many records; half the cores may have it
+	reading         *semaphore.Weighted // see RoomFor
+	rebuilding      turn                // for pulling many records; half the cores may have it
 }
 
 var (
@@ -107,6 +110,7 @@ func Open(c Config, policy *verdict.Policy) *Picture {
 	c.Limits = c.orDefaults()
 	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
 	p.crowd.limit, p.crowd.facts = c.CacheBytes, map[run.Key]*busy{}
+	p.reading = semaphore.NewWeighted(int64(c.CacheBytes))
 	p.rebuilding = make(turn, max(1, runtime.GOMAXPROCS(0)/2))
 	p.edition.Store(newEdition(policy, 1))
 	return p

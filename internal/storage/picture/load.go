@@ -1,0 +1,91 @@
+package picture
+
+import (
+	"context"
+	"slices"
+
+	"entente/internal/record"
+	"entente/internal/storage/run"
+)
+
+// MostLoad bounds the long texts and shapes that one source has standing on one thing, which is judged and
+// summarised in memory. It follows no budget, since a partner's stores may have the least.
+const MostLoad = 16 << 20
+
+// Overloads reports whether some unsaved records, of one source and thing, would add to that source's load on it, and leave it past MostLoad.
+func (p *Partition) Overloads(records []record.Record) bool {
+	thing, source := records[0].Thing, records[0].Teller.SourceIndex
+	var fresh run.Table
+	fresh.Add(records, 0)
+	if p.bulk(thing)+fresh.Size() < MostLoad/2 {
+		return false
+	}
+	var e run.Entry
+	// loadOf returns the load of a key's held claims, without the records and with them.
+	loadOf := func() (before, after int) {
+		e.Claims = slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return c.Teller.SourceIndex != source || c.Marks != 0 })
+		e.Sightings = slices.DeleteFunc(e.Sightings, func(s run.Sighting) bool { return s.Teller.SourceIndex != source })
+		e.Prune()
+		before = e.Load()
+		if row := fresh.Get(e.Key); row != nil {
+			e.Claims, e.Sightings = append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...)
+			row.Claims, row.Sightings = nil, nil
+			e.Prune()
+		}
+		return before, e.Load()
+	}
+	var before, after int
+	count := func() bool {
+		was, is := loadOf()
+		before, after = before+was, after+is
+		return true
+	}
+	p.note(p.facts(&e, thingFrom(thing, ""), count))
+	_, err := p.entry(&e, run.Key{Thing: thing})
+	p.note(err)
+	count()
+	for row := range fresh.Rows() { // those that have been counted are empty
+		e.Reset(row.Key)
+		count()
+	}
+	return after > MostLoad && after > before
+}
+
+// bulk returns about how many bytes a thing's claims and sightings take, spent ones included. It decodes none.
+func (p *Partition) bulk(thing string) (bytes int) {
+	p.note(p.attempt(func() error {
+		s, err := p.snapshot((*run.Run).Lookup, func() []run.Row {
+			bytes = p.recentBytes()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		for _, l := range s.layers {
+			n, err := l.Bulk(thing)
+			if bytes += n; err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+	return bytes
+}
+
+// RoomFor waits until there is memory to read any one of some things whole. Each small write to a bulky thing may have to.
+func (p *Partition) RoomFor(ctx context.Context, things []string) (release func(), _ error) {
+	const slight = 256 << 10
+	most := 0
+	for _, thing := range things {
+		most = max(most, p.bulk(thing))
+	}
+	if most < slight {
+		return func() {}, nil
+	}
+	bytes := int64(min(most, p.picture.CacheBytes))
+	if err := p.picture.reading.Acquire(ctx, bytes); err != nil {
+		return nil, err
+	}
+	return func() { p.picture.reading.Release(bytes) }, nil
+}

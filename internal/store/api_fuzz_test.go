@@ -1,0 +1,50 @@
+package store_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/treaty"
+)
+
+// FuzzRequests sends one text as the query of each read, and another as the body of each report and ruling.
+func FuzzRequests(f *testing.F) {
+	const names = `"thing":"` + thing + `","attribute":"status"`
+	f.Add("thing="+thing+"&attribute=status&limit=1", `{`+names+`,"value":"open","reason":"seen","dry_run":true}`)
+	f.Add("bbox=-1,-2,3,4&kind=road,bridge&status=contested&text=b&cursor=AQ", `{"boot":"b","observations":[{"seq":1,`+names+`,"value":1.5,"cites":["x"]}]}`)
+	f.Add("bbox=170,-2,-170,4&limit=10&datetime=2026-10-02T14:30:00Z/..", `{`+names+`,"withdrawn":true,"reason":"wrong"}`)
+	f.Fuzz(func(t *testing.T, query, body string) {
+		inWorld(t, func(w *world) {
+			n := w.found("norvale", 1)
+			w.boot()
+			token := n.enrol(client.Enrolment{Name: "chief", Authority: "roads", Level: treaty.ExampleLevel(n.name, 4), Role: "officer"})
+			n.save(n.report("crew", 2, thing, "closed"))
+			call := func(method, path string, body io.Reader) {
+				ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+				defer cancel()
+				req, err := http.NewRequestWithContext(ctx, method, "https://"+n.stores[0].name+":2"+path, body)
+				if err != nil {
+					return // no client could send it
+				}
+				req.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
+				resp, err := n.clients.RoundTrip(req)
+				w.must(err)
+				defer resp.Body.Close()
+				if answer, _ := io.ReadAll(resp.Body); resp.StatusCode >= http.StatusInternalServerError {
+					w.Fatalf("%s: %d %s", path, resp.StatusCode, answer)
+				}
+			}
+			for _, path := range []string{"/v1/observations", "/v1/rulings"} {
+				call(http.MethodPost, path, strings.NewReader(body))
+			}
+			for _, path := range []string{"/v1/fact", "/v1/thing", "/v1/facts", "/v1/things", "/v1/contested", "/v1/history", "/v1/changes", "/v1/tile", "/ogc/collections/facts/items"} {
+				call(http.MethodGet, path+"?"+query, nil)
+			}
+		})
+	})
+}

@@ -1,0 +1,144 @@
+package store_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/platform/budget"
+	"entente/internal/record"
+	"entente/internal/storage/picture"
+	"entente/internal/treaty"
+)
+
+// sender enrols a source, and returns what sends its batches.
+func (n *network) sender(w *world, name string) func(boot string, rows ...client.Observation) ([]client.Result, error) {
+	c := n.client(n.enrol(client.Enrolment{Name: name, Authority: "public", Level: treaty.ExampleLevel(n.name, 0)}), n.stores...)
+	return func(boot string, rows ...client.Observation) ([]client.Result, error) {
+		ctx, cancel := context.WithTimeout(w.Context(), 5*time.Second)
+		defer cancel()
+		receipt, err := c.Report(ctx, &client.Batch{Header: client.Header{Boot: boot}, Observations: rows})
+		if err != nil {
+			return nil, err
+		}
+		return receipt.Results, nil
+	}
+}
+
+func TestOneSourceCannotOverloadAThing(t *testing.T) {
+	const size, batch = 60_000, 31
+	long := strings.Repeat("x", size)
+	outline := `{"type":"LineString","coordinates":[` + strings.Repeat("[10,50],[11,51],", size/32) + `[10,50]]}`
+	for name, fill := range map[string]func(o *client.Observation){
+		"values":     func(o *client.Observation) { o.Value = client.Text(long) },
+		"attributes": func(o *client.Observation) { o.Value, o.Attribute, o.Witness = client.Text(long), o.Witness, "" },
+		"citations":  func(o *client.Observation) { o.Cites = []byte(`["` + long + `"]`) },
+		"shapes":     func(o *client.Observation) { o.Location = []byte(outline) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 1)
+				w.boot()
+				flooder, crew := n.sender(w, "flooder"), n.sender(w, "crew")
+				heavy := func(witness, seq int) client.Observation {
+					o := client.Observation{Seq: uint64(seq), Thing: thing, Attribute: "remark", Witness: fmt.Sprint("w", witness), Value: client.Text("seen")}
+					fill(&o)
+					return o
+				}
+				result := func(results []client.Result, err error) client.Result {
+					w.must(err)
+					return results[0]
+				}
+				saved, refusal := 0, client.Result{}
+				for step := batch; step > 0 && saved*size < 2*picture.MostLoad; {
+					var rows []client.Observation
+					for i := range step {
+						rows = append(rows, heavy(saved+i, 1))
+					}
+					if refusal = result(flooder("b", rows...)); refusal.Saved() {
+						saved += step
+					} else {
+						step /= batch
+					}
+				}
+				if load := saved * size; load > picture.MostLoad || load < picture.MostLoad*9/10 || refusal.Retry || !strings.Contains(refusal.Error, "16 MiB") {
+					w.Fatalf("%d bytes are saved, and then %q", load, refusal.Error)
+				}
+				short := client.Observation{Seq: 9, Thing: thing, Attribute: "status", Value: client.Text("closed")}
+				elsewhere := heavy(saved, 1)
+				elsewhere.Thing += "0"
+				for what, r := range map[string]client.Result{
+					"a retry":                 result(flooder("b", heavy(0, 1))),
+					"a replacement":           result(flooder("b", heavy(1, 2))),
+					"a short report":          result(flooder("b", short, heavy(saved, 1))),
+					"a report on another":     result(flooder("b", elsewhere)),
+					"another source's report": result(crew("b", heavy(0, 1))),
+				} {
+					if !r.Saved() {
+						w.Errorf("%s is refused: %s", what, r.Error)
+					}
+				}
+			})
+		})
+	}
+}
+
+// withLittleForNames founds a network whose stores leave about 2 MiB to a source's names, and 3 to a partner's.
+// Names last as long as the process, so its own is used by no other test.
+func (w *world) withLittleForNames() *network {
+	var err error
+	w.budget, err = budget.New(56 << 20)
+	w.must(err)
+	return w.found("n"+strings.ToLower(rand.Text()), 1)
+}
+
+func TestASourcesNamesTakeOnlyTheirShareOfMemory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.withLittleForNames()
+		w.boot()
+		flooder, crew := n.sender(w, "flooder"), n.sender(w, "crew")
+		rows := make([]client.Observation, 200)
+		var last client.Result
+		for batch := 0; batch < 50 && last.Error == ""; batch++ {
+			for i := range rows {
+				rows[i] = client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("closed"), Witness: fmt.Sprint(batch, "/", i)}
+			}
+			results, err := flooder("first", rows...)
+			w.must(err)
+			last = results[len(rows)-1]
+		}
+		most, _ := w.budget.ForNames()
+		if held := record.Footprint(n.name, "flooder"); held < most || held > most+1000 || !last.Retry {
+			w.Fatalf("its names take %d bytes of %d, and the last row gives %+v", held, most, last)
+		}
+		row := rows[0]
+		row.Seq, row.Witness = 2, "0/0"
+		saved := func(results []client.Result, err error) bool { return err == nil && results[0].Saved() }
+		if known, fresh, other := saved(flooder("first", row)), saved(flooder("second", row)), saved(crew("second", row)); !known || fresh || !other {
+			w.Errorf("saved: a known witness's %t, a new boot's %t, another source's %t", known, fresh, other)
+		}
+	})
+}
+
+func TestAPartnerWaitsOnceItsNamesTakeTheirShareOfMemory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		home, partner := w.withLittleForNames(), w.withLittleForNames()
+		w.link(home, partner)
+		w.boot()
+		partner.populate(1)
+		w.await(time.Minute, home.holds(counts{partner.name: 1}))
+		// Unpacking a block does this, even if the block is then refused.
+		for i := range 8000 {
+			record.Intern(partner.name, fmt.Sprint("source-", i), "b", "public", "none")
+		}
+		w.await(time.Minute, home.raised("account_full", true))
+		partner.populate(1)
+		home.populate(1)
+		time.Sleep(time.Minute)
+		w.must(home.holds(counts{partner.name: 1, home.name: 1})())
+	})
+}
