@@ -208,6 +208,8 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 	if chain != nil && chain.Tiers != summary.All && !chain.Patched() && (r.now.After(sh.bulkyUntil) || !chain.Patchable()) && sh.declines < hopeless {
 		if !chain.Patchable() {
 			most = summary.MostBody // it has one of the later two, and cannot be kept up to date without the other
+		} else if backlog.All == 0 {
+			return // it is another store's work so far, and nothing has been offered here to weigh the rest against
 		}
 		if !r.needless || !chain.Patchable() {
 			c := &commission{piece: summary.Piece{Scope: chain.Opening, At: chain.At}, most: most, missing: summary.All &^ chain.Tiers, opening: true, asked: true}

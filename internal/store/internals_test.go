@@ -8,6 +8,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/federation/attest"
+	"entente/internal/federation/summary"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
 	"entente/internal/model/watermark"
@@ -76,6 +77,14 @@ func (s *Store) BeginDrop(p record.Partition) (end func()) {
 // Label returns some points of an origin as an answer would show them.
 func (s *Store) Label(origin string, imported, all, urgent Point) Import {
 	return s.imports(reach{map[string]point{origin: imported}, map[string]watermark.Picture{origin: {All: all, Urgent: urgent, Summary: true}}})[origin]
+}
+
+// Tiers returns those that stand of an origin's summary of a thing's partition.
+func (s *Store) Tiers(origin, thing string) summary.Tiers {
+	if c := s.summaries.Chain(summary.Key{Origin: origin, Partition: record.PartitionOf(thing)}); c != nil {
+		return c.Tiers
+	}
+	return 0
 }
 
 // Strays returns how many partitions the store has yet to drop.

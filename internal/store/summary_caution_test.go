@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/federation/summary"
 	"entente/internal/memnet"
 	"entente/internal/record"
 	"entente/internal/treaty"
@@ -331,9 +332,32 @@ func TestALargeSummaryKeepsAVeryThinLinkUp(t *testing.T) {
 			if linked, up := n.stores[0].Store.LinkedFor(origin.name); !up || linked < time.Since(start)-15*time.Second {
 				w.Fatalf("after %s, the link has been up for %s", time.Since(start), linked)
 			}
+			w.must(n.raised("import_stalled", false)())
 			return n.reflects(origin, saved)()
 		})
 		w.Log(time.Since(start))
+	})
+}
+
+func TestAStoreThatTakesOverASummaryFetchesItsLaterTiers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true}
+		origin, n := w.apart(1, 0)
+		origin.save(origin.noted(400, 6000, "road/1", "closed")...) // some minutes of the link
+		// Each of the later tiers takes seconds.
+		origin.save(slices.Concat(origin.described(30, "road/1"), origin.described(30, besides("road/1", "tunnel")))...)
+		time.Sleep(10 * time.Second)
+		saved, importer := origin.now(), n.state().Map(n.name).Replicas(record.PartitionOf("road/1"))[0]
+		w.cut(origin, n, memnet.Whole)
+		first := n.stores[slices.IndexFunc(n.stores, func(m *machine) bool { return m.name == importer })]
+		for start := time.Now(); first.Store.Tiers(origin.name, "road/1") != summary.Urgent; time.Sleep(50 * time.Millisecond) {
+			if time.Since(start) > 30*time.Second {
+				w.Fatal("the urgent tier never stood alone")
+			}
+		}
+		first.stop()
+		n.stores = slices.DeleteFunc(slices.Clone(n.stores), func(m *machine) bool { return m == first })
+		w.await(time.Minute, n.reflects(origin, saved))
 	})
 }
 

@@ -130,6 +130,10 @@ func (s *Scheduler) Land(now time.Time, f *Flight, pathFailed bool) {
 	if l.swift = !f.recalled && !pathFailed && now.Sub(f.began) < chokedJobTime/2; f.recalled {
 		return
 	}
+	// A piece's size is a guess, and a job is sized by guesses. One that comes whole is that much progress, in however few bytes.
+	if f.rank.isSummary() && !pathFailed && f.Bytes() > 0 {
+		s.lasting.add(max(f.size.Bytes-f.Bytes(), 0), 0, trickleMemory)
+	}
 	if f.Bytes() > 0 || !pathFailed {
 		delete(l.rests, from)
 	} else {

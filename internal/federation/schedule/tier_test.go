@@ -41,3 +41,22 @@ func TestPatchesThatAreSlowToComeAreNotAskedForAgain(t *testing.T) {
 		t.Errorf("a round of patches took %d calls", m.calls)
 	}
 }
+
+func TestPiecesThatAreSmallerThanGuessedAreNoTrickle(t *testing.T) {
+	for _, c := range []struct {
+		rate     float64
+		trickles bool
+	}{{6 * kB, false}, {1, true}} {
+		m := newModel(t, map[string]float64{"a": c.rate})
+		m.trip = time.Second
+		m.Choked()
+		m.commission(HazardRows, 6*kB)
+		for span := range m.lacking {
+			m.lacking[span] = 150
+		}
+		m.run(time.Minute)
+		if rate, trickles := m.Trickle(); trickles != c.trickles || len(m.flights) == 0 {
+			t.Errorf("on a link of %.0f bytes a second, %d pieces have come, at %.0f, and that is a trickle: %t", c.rate, len(m.done), rate, trickles)
+		}
+	}
+}
