@@ -34,9 +34,18 @@ type (
 	Snapshot = answer.Snapshot
 	// Snapshots says how new a snapshot of a feed has been loaded.
 	Snapshots = answer.Snapshots
+	// A Load is a list of an outside feed that is being imported.
+	Load = answer.Load
+	// LoadNoted answers a Load.
+	LoadNoted = answer.LoadNoted
 )
 
 // Loaded asks for the newest snapshot of a feed that was loaded before reports cited their lists.
 func (c *Client) Loaded(ctx context.Context, s Snapshot) (*Snapshots, error) {
 	return post[Snapshots](ctx, c, "/v1/snapshots", s)
+}
+
+// Loading tells the network of a list, so that one which a partner loads meanwhile, unseen, does not undo it.
+func (c *Client) Loading(ctx context.Context, l Load) (*LoadNoted, error) {
+	return post[LoadNoted](ctx, c, "/v1/loads", l)
 }

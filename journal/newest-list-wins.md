@@ -54,28 +54,25 @@ quieter cores, with 211 MB in the importer and 470 MB in each store's heap. Memo
 Other costs: the verdict rule's version; a report by hand no longer replaces its author's list; a lower class that changes a row takes the place of a higher one's claim, at its own weight;
 and in a feed with `missing = "unchanged"`, an older file opens nothing even where no newer one named the thing.
 
-## What is still wrong
+## Lists in a cut
 
-**An older list that a newer one never saw.** During a cut, one side loads Wednesday's list, which confirms a closure, and the other Tuesday's, which opens it. After the merge
-Tuesday's claim is the newest on that fact. The next load on either side mends it, even of Wednesday's file again. An import that dies just as its delayed batch lands leaves the same.
+During a cut, one side loads Wednesday's list, which confirms a closure, and the other Tuesday's, which opens it. No import runs at the merge, and no verdict on one fact
+can know of a list that said nothing there.
 
-No import runs at the merge, and no verdict on one fact can know of a list that said nothing there. These were thought through, and not built:
-
-| Option | Why not yet |
+| Option | Why not |
 | --- | --- |
-| While a partner is out of reach, restate each warning in each list | It breaks "an unchanged list adds no report", and misses a thing that only the older list names. |
-| Put in the policy, for each feed, the editions that a newer whole list did not see | It would change only after such a cut, but every node must derive it alike, under summaries too, and judge again in mid-merge. |
-| Have a store end those claims after a merge | It would speak in a loader's name, or need a source of its own. |
+| Restate each warning in each list | Tried. The confirmed closure held, but a thing that only the older list names stayed open, and eight tests failed on the added reports. |
+| Let no list open anything in a cut | A storm is when shelters open. |
+| Have a store end those claims after a merge | It would speak in a loader's name, and the wrong answer would show until it had. |
+| Cast a doubt at read time, as for twins | The fact would stay settled as open. |
+| **Put in the policy the times in which both sides loaded a feed apart** | Chosen. |
 
-The first was later tried, at its strongest: each newer list of an outside feed restated every warning, cut or no cut. The confirmed closure then held, but the thing that only the
-older list names stayed open, and eight other importer tests failed on the reports that it added. It was not kept. Restating only in a cut could do no better, and would miss a cut that begins just after the load.
+A store signs a statement when it takes a list and does not hear a partner. Statements cross ahead of summaries and records, and are already in backups and evidence bundles.
+Only two that overlap reach the policy, so a feed that one side loads costs nothing. A statement reaches 90 minutes past its list, and later a further quarter of the time so far:
+a poll each minute for 36 hours takes under 25, where one for each list would spend the budget in ten cuts. The first list after the cut ends the spell.
 
-No change to the importer, or to the rule as it reads one fact, can mend that second thing without a price. Its fact has one claim, the same whether or not the other side has a newer list,
-and the newer list's importer has never heard its name. So either no list opens anything during a cut, or something must read across facts after the merge. A doubt cast at read time, as for twins, would
-do that, but would leave the fact settled as open, if queued.
-
-The second option still looks right, and was not built: the policy so far comes from signed documents and crossings alone, and evidence bundles and summaries would have to carry the editions too.
-The trace would have to say which of the partner's editions its list had seen.
+Still wrong: a home-only list signs nothing, since that would tell the partner its feed and times. Nor does a list whose store hears the partner just after saving it, if the link fails before it crosses.
+An import that dies just as its delayed batch lands also leaves its openings until the next list.
 
 ## Wrong guesses
 

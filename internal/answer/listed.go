@@ -64,6 +64,8 @@ type Listing struct {
 	Displaced time.Time `json:"displaced,omitzero"`
 	// OnlyAbroad says that a home-only report has replaced it here.
 	OnlyAbroad bool `json:"only_abroad,omitempty"`
+	// Unseen says that it does not count, since a partner's list that never saw it may be the newer.
+	Unseen bool `json:"unseen,omitempty"`
 	// Lesser says that its teller is of a lower class than the caller, and Weak that it is not credible either.
 	Lesser bool `json:"lesser,omitempty"`
 	Weak   bool `json:"weak,omitempty"`

@@ -42,6 +42,7 @@ type State struct {
 	controls   map[controlKey][]*control
 	statements map[string][]Statement
 	provoked   map[string]int
+	spells
 }
 
 // Build returns the State of the network with this anchor. It needs nothing but
@@ -206,6 +207,7 @@ func (s *State) derive(changed func(kind string) bool) {
 	}
 	if overdrafts || changed(kindStatement) || changed(kindMemo) {
 		s.deriveStatements()
+		s.deriveSpells()
 	}
 	s.trimWaiting()
 	s.list = sync.OnceValue(func() []Held {

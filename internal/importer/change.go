@@ -193,7 +193,7 @@ func (d *decision) isNewSighting() bool {
 // standsFor reports whether a claim does all that the report would.
 func (d *decision) standsFor(l *answer.Listing) bool {
 	switch {
-	case !d.says(l) || l.HomeOnly && !d.HomeOnly:
+	case !d.says(l) || l.HomeOnly && !d.HomeOnly || l.Unseen && d.place(l) == earlier:
 		return false
 	case d.Outcome == Gone || d.Withdrawn || l.Seq == 0: // a summary's entry has no seq
 		return true
@@ -222,8 +222,7 @@ func (d *decision) isShown() bool {
 // ignores reports whether a claim is the bulletin of a later list, by a teller who can hold none back.
 func (d *decision) ignores(l *answer.Listing) bool {
 	edition, _ := record.EditionOf(l.Bulletin)
-	from, _ := interval(d.list)
-	return l.Weak && l.Bulletin != "" && edition.Stated > from.UnixMicro()
+	return l.Weak && l.Bulletin != "" && edition.Stated > d.edition().Stated
 }
 
 // gravest returns the most cautious thing that the feed says, if that is more so than the report.
@@ -252,7 +251,7 @@ func (d *decision) otherCopy() string {
 	if d.series == "" || d.list.Now || d.Withdrawn {
 		return ""
 	}
-	name := record.FeedEdition(d.series, d.list.At).Name()
+	name := d.edition().Name()
 	agreed := slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.Value == d.value })
 	differs := func(l answer.Listing) bool { return l.Value != d.standing[0].Value }
 	if slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
@@ -288,6 +287,16 @@ func (d *decision) restate(inDoubt bool) {
 	d.Outcome, d.HomeOnly, d.Shareable = Restated, !shared, shared && d.Shareable
 }
 
+// edition returns the first that the report's list can have. Where each row is a list to itself,
+// a warning with a date alone outranks all else of that day.
+func (d *decision) edition() record.Edition {
+	from, to := d.span(d.list)
+	if d.list.Day && d.pass.list.At.IsZero() && d.rule.Sense(d.value).Warns() {
+		from = to
+	}
+	return record.FeedEdition(d.series, from)
+}
+
 // finish numbers, cites and dates the report, and names its bulletin.
 func (d *decision) finish() {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
@@ -309,8 +318,7 @@ func (d *decision) finish() {
 	}
 	// The same stated time gives the same name in every network, so that the second telling is a retelling.
 	// A list that is known to follow an edition is its correction, whatever the clocks have said.
-	from, _ := interval(d.list)
-	edition := record.FeedEdition(d.series, from)
+	edition := d.edition()
 	for i := range d.standing {
 		if old, ok := record.EditionOf(d.standing[i].Bulletin); ok && old.Compare(edition) >= 0 && !d.ignores(&d.standing[i]) {
 			edition.Stated, edition.Correction = old.Stated, old.Correction+1

@@ -98,6 +98,9 @@ func (c *comparison) listOf(claim *answer.Listing) answer.List {
 		return l
 	case edition.OfFeed():
 		l.At = time.UnixMicro(edition.Stated)
+		if noon := c.mapping.Noon(l.At); c.mapping.MayBeDate(noon) && l.At.Equal(c.editionTime(answer.List{At: noon, Day: true})) {
+			l.At = noon
+		}
 	case claim.ObservedAt.IsZero():
 		l.At, l.Now, l.Ahead = claim.Earliest, true, c.options.Clock.ahead
 	case c.mapping.TimesRows(): // a row's time may lie a little after its list's

@@ -345,27 +345,10 @@ func TestTheNewestListWins(t *testing.T) {
 	tell(outsideStories, "outside", outside)
 	_ = group.Wait() // the tests report for themselves
 
-	t.Run("cut", func(t *testing.T) { testOlderListAcrossACut(r.feed(t, outside)) })
 	t.Run("apart", func(t *testing.T) { testListsThatWereKeptApart(r.feed(t, "self")) })
 	t.Run("last-claim", func(t *testing.T) { testLastClaimOfAnEarlierRelease(r.feed(t, "self")) })
 	t.Run("stall", func(t *testing.T) { testStalledImport(r.feed(t, "self")) })
 	t.Run("clocks", func(t *testing.T) { testListsByClocksThatDiffer(r.feed(t, "self")) })
-}
-
-// No import runs after the merge, and no verdict on one fact can know of a list that said nothing new of it.
-func testOlderListAcrossACut(f feed) {
-	f.load(f.day, monday, "A,closed,0", "B,open,9")
-	f.Settle()
-	f.Do("cut")
-	f.load(f.day, wednesday, "A,closed,0", "B,open,8")
-	f.load(f.partner, tuesday, "A,open,40", "B,open,7", "C,open,70")
-	f.Do("heal")
-	f.Settle()
-	f.shows("B,open,8")
-	a, c := f.shown(f.here, "A", "status"), f.shown(f.here, "C", "status")
-	knownissue.Shows(f.T, "older-list-unseen-by-a-newer", a == "open" || c == "open", "the newest list has A as closed and lacks C, and they show %s and %s", a, c)
-	f.load(f.day, wednesday, "A,closed,0", "B,open,8")
-	f.shows("A,closed,0", "C,closed,-")
 }
 
 // Under earlier releases each source's list was its own, whatever its name.

@@ -21,6 +21,8 @@ var (
 	ErrUnordered = errors.New("nothing shows that it is newer than what the feed says")
 	// ErrOvertaken means that another list of the feed was loaded at the same time.
 	ErrOvertaken = errors.New("another list of the feed was loaded meanwhile")
+	// ErrUnnoted means that all was saved, but that a partner is out of reach and its older list could undo this one.
+	ErrUnnoted = errors.New("it was saved, but load the newest list again when the link is back")
 )
 
 // rounds is how often a list is sent while another import goes on undoing it.
@@ -40,6 +42,7 @@ type comparison struct {
 	line     line
 	refusing bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
 	lifted   lifted
+	unnoted  error // see announce
 }
 
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
@@ -51,16 +54,27 @@ func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error)
 	if err != nil || c.line.late {
 		return s.Summary, err
 	}
-	// Two imports may overlap. Each looks again after it has saved, so at least one sees the other.
+	if err := c.announce(ctx, &s); err != nil {
+		return Summary{}, err
+	}
+	total, err := c.sendUntilShown(ctx, s)
+	return total, cmp.Or(err, c.unnoted)
+}
+
+// sendUntilShown looks again after it has saved, so that of two imports that overlap at least one sees the other.
+func (c *comparison) sendUntilShown(ctx context.Context, s survey) (Summary, error) {
 	total := s.Summary
 	for round := 0; ; round++ {
 		sent, err := c.send(ctx, &s)
+		if err == nil && round == 0 {
+			err = c.announce(ctx, &s) // the link may have been cut meanwhile
+		}
 		if round == 0 {
 			total = sent
 		} else {
 			total.add(Summary{New: sent.New, Changed: sent.Changed, Gone: sent.Gone, Restated: sent.Restated})
 		}
-		if err != nil || f.Own || sent.Reports() == 0 && c.line.traced {
+		if err != nil || c.Own || sent.Reports() == 0 && c.line.traced {
 			return total, cmp.Or(err, total.held())
 		}
 		before := c.line

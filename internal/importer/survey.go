@@ -45,6 +45,7 @@ type survey struct {
 	common  int        // of those, that the file has too
 	apartAt time.Time  // of the newest of those lists
 	wholeAt time.Time  // of the newest whole list since, which had or ended all that was listed before it
+	after   time.Time  // the edition of the newest list that is older than the file
 	lacks   answer.Key // the first fact that would go
 	last    answer.Key // the last that would be reported
 	dropped string     // an attribute whose warnings would end because the file lacks its column
@@ -146,6 +147,9 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		}
 		if !p.Own && !p.list.At.IsZero() {
 			s.line = s.line.join(p.lineOf(list, p.present))
+			if at := p.editionTime(list); at.Before(p.editionTime(p.list)) {
+				s.after = latest(s.after, at)
+			}
 		}
 	}
 	for rows := range runs(statements, sameThing) {
@@ -188,7 +192,7 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 
 func (s *survey) merge(t *survey) {
 	s.line, s.anchor, s.dropped = s.line.join(t.line), s.anchor.or(t.anchor), max(s.dropped, t.dropped)
-	s.apartAt, s.wholeAt = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt)
+	s.apartAt, s.wholeAt, s.after = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt), latest(s.after, t.after)
 	s.known, s.apart, s.common, s.unheard = s.known+t.known, s.apart+t.apart, s.common+t.common, s.unheard && t.unheard
 	s.others.merge(t.others)
 	s.going.merge(t.going)

@@ -12,12 +12,13 @@ import (
 
 // A bulletin is one name and value, however many have told it.
 type bulletin struct {
-	telling int32 // the one that times it
-	teller  int8  // the highest class that told it
-	issuer  treaty.Issuer
-	listed  bool
-	behind  bool           // a later one is told by as high a class
-	edition record.Edition // zero if its name has none
+	telling  int32 // the one that times it
+	teller   int8  // the highest class that told it
+	issuer   treaty.Issuer
+	listed   bool
+	behind   bool           // a later one is told by as high a class
+	edition  record.Edition // zero if its name has none
+	networks []string       // that told it, if the policy has overlaps
 }
 
 func hasEdition(b bulletin) bool { return b.edition != record.Edition{} }
@@ -40,7 +41,7 @@ func (h *hearing) countBulletins() {
 		for _, b := range issued {
 			h.inputs[b.telling].Role, h.inputs[b.telling].Class = RoleReplaced, int8(b.issuer.Class)
 		}
-		if len(issued) > 1 {
+		if len(issued) > 1 || len(h.policy.overlaps) > 0 {
 			for k, b := range issued {
 				issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
 			}
@@ -112,6 +113,9 @@ func (h *hearing) bulletinOf(tellings []int32) bulletin {
 			b.telling = i
 		}
 		b.teller = max(b.teller, h.inputs[i].Class)
+		if network := h.claims[i].Teller.Network; len(h.policy.overlaps) > 0 && !slices.Contains(b.networks, network) {
+			b.networks = append(b.networks, network)
+		}
 	}
 	b.issuer, b.listed = h.terms.IssuerOf(h.claims[b.telling].Ref)
 	return b

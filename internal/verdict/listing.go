@@ -84,6 +84,7 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 	slices.SortFunc(listings, func(a, b bulletin) int {
 		return cmp.Or(b.edition.Compare(a.edition), count(isNull(b))-count(isNull(a)), h.byMessage(a.telling, b.telling))
 	})
+	listings = h.dropUnseen(listings)
 	newest := leaders{}
 	for _, y := range listings {
 		newest.add(y.edition.Series, y)

@@ -46,8 +46,12 @@ func TestAgreesWithTheDrillsModel(t *testing.T) {
 		if len(kept) == 0 {
 			return nil
 		}
-		got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Revoked: w.policy.Revoked, Order: w.policy.Order}), kept)
-		want := (&check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}).Decide(held)
+		model := check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}
+		for _, o := range w.policy.Overlaps {
+			model.Overlaps = append(model.Overlaps, check.Overlap(o))
+		}
+		got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Revoked: w.policy.Revoked, Overlaps: w.policy.Overlaps, Order: w.policy.Order}), kept)
+		want := model.Decide(held)
 		if got.Rule.String() != want.Rule || got.Value != want.Value || int(got.Rank) != want.Rank {
 			return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, rank %d", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Rank)
 		}

@@ -33,8 +33,10 @@ type Basis struct {
 	// Overdrawn are the networks that have signed more than the others will hold.
 	// Which of their sources are revoked is then unknown, and is not read.
 	Overdrawn []string
-	Order     *timeline.Order
-	Version   string // stands for all of the above, and for RuleVersion
+	// Overlaps are the times in which networks loaded one feed apart.
+	Overlaps []Overlap
+	Order    *timeline.Order
+	Version  string // stands for all of the above, and for RuleVersion
 }
 
 // A Policy is a Basis made ready for judging. It is immutable, and safe for concurrent use.
@@ -46,12 +48,16 @@ type Policy struct {
 	history  []*treaty.Treaty // Earlier, and then that of terms
 	networks []string         // every network that is or was a member
 	revoked  map[Source]bool
+	overlaps map[string][]Overlap // by series
 	shared   *Policy
 }
 
 // NewPolicy returns a policy. It keeps the basis's lists, which must not change.
 func NewPolicy(b Basis) *Policy {
-	p := &Policy{Basis: b, revoked: map[Source]bool{}}
+	p := &Policy{Basis: b, revoked: map[Source]bool{}, overlaps: map[string][]Overlap{}}
+	for _, o := range b.Overlaps {
+		p.overlaps[o.Series] = append(p.overlaps[o.Series], o)
+	}
 	p.history = append(slices.Clone(b.Earlier), cmp.Or(b.Treaty, &treaty.Treaty{Grain: treaty.DefaultGrain}))
 	for _, t := range p.history {
 		for _, m := range t.Members {
@@ -118,7 +124,7 @@ func (p *Policy) TreatiesThatWeigh() (n int) {
 
 // SameButTime reports whether two policies differ at most in their crossings.
 func (p *Policy) SameButTime(q *Policy) bool {
-	return reflect.DeepEqual(p.history, q.history) && maps.Equal(p.revoked, q.revoked) && slices.Equal(p.Overdrawn, q.Overdrawn)
+	return reflect.DeepEqual(p.history, q.history) && maps.Equal(p.revoked, q.revoked) && slices.Equal(p.Overdrawn, q.Overdrawn) && slices.Equal(p.Overlaps, q.Overlaps)
 }
 
 // Rule returns the rule for a fact, with which to read its values.
@@ -138,6 +144,18 @@ func (p *Policy) ClassName(class int8) string {
 func (p *Policy) Counts(t *record.Teller) (class int8, ok bool) {
 	s := p.terms.standing(t)
 	return s.class(), s&(isUnmapped|isRevoked|isOverdrawn) == 0
+}
+
+// MayBeCredible reports whether a teller's claims count, and its class is credible for some attribute.
+func (p *Policy) MayBeCredible(t *record.Teller) bool {
+	class, counts := p.Counts(t)
+	least := p.terms.Default.CredibleClass
+	for _, rules := range p.terms.Rules {
+		for i := range rules {
+			least = min(least, rules[i].CredibleClass)
+		}
+	}
+	return counts && int(class) >= least
 }
 
 // WithTreaty returns the policy as it would be with another treaty in force,

@@ -224,7 +224,12 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			return false, false
 		}
 		body, _ := w.policy.Treaty.IssuerOf(x.Extra.Bulletin)
-		return true, some(records, func(y *record.Record) bool {
+		edition, _ := record.EditionOf(x.Extra.Bulletin)
+		// An overlap stands for a credible teller's list, and ends no warning.
+		unseen := !w.rule().Sense(x.Value).Warns() && slices.ContainsFunc(w.policy.Overlaps, func(o verdict.Overlap) bool {
+			return o.Series == edition.Series && o.Teller == x.Teller.Network && o.From < edition.Stated && edition.Stated < o.Until
+		})
+		return true, unseen || some(records, func(y *record.Record) bool {
 			if lineage(y) != verdict.Bulletin || y.Extra.Bulletin == x.Extra.Bulletin && y.Value == x.Value {
 				return false
 			}

@@ -39,13 +39,18 @@ func (h *hearing) dropOutOfTurn(issued []bulletin) []bulletin {
 			series, x, ok := serialOf(b)
 			if top := highest[series]; ok && !warns(b) && warns(top.bulletin) && x.number < top.number &&
 				h.horizonOf([]int32{b.telling}).lead(&h.eras, &h.entries[top.telling].span) > 0 {
-				h.inputs[b.telling].Flags |= ArrivedLater
-				h.speakAs(&h.notes[b.telling], b.teller)
-				h.doubt(b.telling, ReasonUnheard)
+				h.setOutOfTurn(b)
 			} else {
 				kept = append(kept, b)
 			}
 		}
 	}
 	return kept
+}
+
+// setOutOfTurn keeps in sight a replaced bulletin that may yet be its issuer's newest.
+func (h *hearing) setOutOfTurn(b bulletin) {
+	h.inputs[b.telling].Flags |= ArrivedLater
+	h.speakAs(&h.notes[b.telling], b.teller)
+	h.doubt(b.telling, ReasonUnheard)
 }

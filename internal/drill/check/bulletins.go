@@ -20,6 +20,9 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		first := m.earliestTelling(same)
 		give("retelling", where(same, func(c *claim) bool { return c != first }))
 		first.teller = slices.MaxFunc(same, func(a, b *claim) int { return a.class - b.class }).class
+		for _, c := range same {
+			first.toldBy = append(first.toldBy, c.Network)
+		}
 		m.giveToIssuer(first)
 	}
 	for _, issued := range groupBy(left(tellings), func(c *claim) [2]string { return c.witness }) {

@@ -25,6 +25,8 @@ type Held struct {
 type Model struct {
 	Treaty *treaty.Treaty
 	Order  Order
+	// Overlaps are the times in which two networks loaded one feed apart.
+	Overlaps []Overlap
 	// ManyEras says that a retry may have been stamped in two eras of one network.
 	// An export shows one copy, so it cannot tell replaced claims from superseded ones. See mayHaveCopy.
 	ManyEras bool
@@ -33,6 +35,7 @@ type Model struct {
 // A claim is an observation on its way through the steps.
 type claim struct {
 	*Held
+	toldBy     []string     // the networks of a bulletin's tellings
 	value      record.Value // in the treaty's spelling
 	witness    [2]string    // its network and source, or nothing and a bulletin's issuer
 	class      int          // -1 if unmapped

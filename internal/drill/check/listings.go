@@ -50,6 +50,19 @@ func isListed(c *claim) bool {
 	return strings.HasSuffix(edition.Series, "@")
 }
 
+// An Overlap says that Other loaded lists of a series, and did not see Teller's editions between two times.
+type Overlap struct {
+	Series        string
+	Teller, Other string
+	From, Until   int64
+	Whole         bool
+}
+
+func (o Overlap) hides(c *claim) bool {
+	e, _ := editionOf(c)
+	return e.Series == o.Series && o.From < e.Stated && e.Stated < o.Until && slices.Contains(c.toldBy, o.Teller) && !slices.Contains(c.toldBy, o.Other)
+}
+
 // latestLists is steps 4.5 and 4.6.
 func (m *Model) latestLists(listings, others []*claim, r rule) {
 	byEdition := func(a, b *claim) int {
@@ -67,7 +80,7 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 	}
 	graver := func(x, y *claim) bool { return cmp.Or(gravity(x)-gravity(y), r.caution(x.value, y.value)) < 0 }
 	spared := func(x, y *claim) bool { return graver(x, y) && m.exact().leadOf([]*claim{x})(y) > 0 }
-	newest := func(x *claim, marks string) *claim {
+	newest := func(x *claim, marks string, listings []*claim) *claim {
 		start := func(c *claim) string { return c.Extra.Bulletin[:1+strings.LastIndexAny(c.Extra.Bulletin, marks)] }
 		able := where(listings, func(y *claim) bool { return start(y) == start(x) && y.teller >= min(x.teller, r.CredibleClass) })
 		if len(able) == 0 {
@@ -77,15 +90,28 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 			return cmp.Or(byEdition(b, a), gravity(b)%2-gravity(a)%2, cmp.Compare(a.Extra.Bulletin, b.Extra.Bulletin), r.caution(a.value, b.value))
 		})
 	}
+	unseen := where(listings, func(x *claim) bool {
+		return gravity(x) > 0 && slices.ContainsFunc(m.Overlaps, func(o Overlap) bool {
+			y := newest(x, "@", where(listings, func(y *claim) bool { return !o.hides(y) }))
+			return o.hides(x) && (y != nil && byEdition(x, y) > 0 && graver(y, x) || y == nil && o.Whole && !withdrawn(x))
+		})
+	})
+	for _, x := range unseen {
+		if !slices.ContainsFunc(listings, func(y *claim) bool { return revises(y, x) }) {
+			x.flag = "arrived-later"
+		}
+	}
+	give("replaced", unseen)
+	listings = left(listings)
 	give("replaced", where(others, func(x *claim) bool {
-		y, name := newest(x, ":/"), x.Extra.Bulletin
+		y, name := newest(x, ":/", listings), x.Extra.Bulletin
 		_, dated := editionOf(x)
 		loaded := strings.HasPrefix(name[1+strings.LastIndexAny(name, ":/"):], "loaded-")
 		saying := where(listings, func(y *claim) bool { return y.teller >= x.teller && !withdrawn(y) })
 		return y != nil && (loaded || dated && byEdition(y, x) >= 0) && !spared(x, y) || m.exact().leadOf(saying)(x) > 0
 	}))
 	give("replaced", where(listings, func(x *claim) bool {
-		y := newest(x, "@")
+		y := newest(x, "@", listings)
 		return (byEdition(y, x) > 0 || withdrawn(y) && graver(y, x)) && (x.Network == y.Network || !spared(x, y))
 	}))
 }

@@ -176,11 +176,19 @@ func (m *Mapping) IsDate(c table.Cell) bool {
 
 // MayBeDate reports whether When gives a time for some date alone.
 func (m *Mapping) MayBeDate(t time.Time) bool {
-	if m.Accuracy < halfADay {
-		return false
-	}
+	return m.Accuracy >= halfADay && t.Equal(m.Noon(t))
+}
+
+// Noon returns that of a time's date in the mapping's zone.
+func (m *Mapping) Noon(t time.Time) time.Time {
 	year, month, day := t.In(m.Calendar.Zone).Date()
-	return t.Equal(time.Date(year, month, day, 12, 0, 0, 0, m.Calendar.Zone))
+	return time.Date(year, month, day, 12, 0, 0, 0, m.Calendar.Zone)
+}
+
+// Day returns the first and last second of a time's date in the mapping's zone.
+func (m *Mapping) Day(t time.Time) (first, last time.Time) {
+	year, month, day := t.In(m.Calendar.Zone).Date()
+	return time.Date(year, month, day, 0, 0, 0, 0, m.Calendar.Zone), time.Date(year, month, day, 23, 59, 59, 0, m.Calendar.Zone)
 }
 
 // SameDay reports whether two times have one date in the mapping's zone.

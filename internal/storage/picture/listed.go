@@ -164,16 +164,17 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 		name  string
 		value treaty.Reading
 	}
-	stands := map[message]bool{}
+	stands, unseen := map[message]bool{}, map[message]bool{}
 	var feeds, hidden, others []*run.Claim
 	for i, in := range v.Inputs {
-		if c := &claims[i]; c.Lineage == verdict.Bulletin && isStanding(in.Role) {
-			stands[message{c.Ref, r.rule.Read(c.Value)}] = true
+		if c := &claims[i]; c.Lineage == verdict.Bulletin {
+			m, doubted := message{c.Ref, r.rule.Read(c.Value)}, in.Flags&verdict.ArrivedLater != 0 && r.isFeeds(c)
+			stands[m], unseen[m] = stands[m] || isStanding(in.Role) || doubted, unseen[m] || doubted
 		}
 	}
 	for i, in := range v.Inputs {
 		c := &claims[i]
-		switch retold := in.Role == verdict.RoleRetelling && stands[message{c.Ref, r.rule.Read(c.Value)}]; {
+		switch retold := c.Lineage == verdict.Bulletin && (in.Role == verdict.RoleRetelling || in.Role == verdict.RoleReplaced) && stands[message{c.Ref, r.rule.Read(c.Value)}]; {
 		case !isStanding(in.Role) && !retold || c.Lineage != verdict.FirstHand && c.Lineage != verdict.Bulletin:
 		case r.isFeeds(c) && r.maySee(c):
 			feeds = append(feeds, c)
@@ -185,10 +186,10 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 	}
 	shown := r.rule.Read(v.Value)
 	for _, c := range feeds {
-		if l := r.listing(c); !slices.Contains(f.Standing, l) {
+		l, said := r.listing(c), r.rule.Read(c.Value)
+		if l.Unseen = unseen[message{c.Ref, said}]; !slices.Contains(f.Standing, l) {
 			f.Standing = append(f.Standing, l)
 		}
-		said := r.rule.Read(c.Value)
 		if v.Rule != verdict.Ruled && v.Status == verdict.Settled && said.Graver(&shown) && !r.rule.Agrees(&said, &shown) {
 			challenge |= answer.Outweighed
 		}

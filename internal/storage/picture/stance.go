@@ -30,6 +30,9 @@ type stance struct {
 
 func newEdition(policy *verdict.Policy, number uint64) *edition {
 	terms := []any{verdict.RuleVersion, sheetFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
+	if len(policy.Overlaps) > 0 {
+		terms = append(terms, policy.Overlaps)
+	}
 	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps()}
 	for _, source := range policy.Revoked {
 		s.Revoked = append(s.Revoked, run.SourceOf(source.Network, source.Name))

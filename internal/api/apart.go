@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"entente/internal/answer"
+	"entente/internal/charter"
+	"entente/internal/intake"
+	"entente/internal/record"
+	"entente/internal/trust"
+)
+
+// noteLoad publishes that a list is being loaded out of a partner's hearing, or no longer is. The statement
+// crosses ahead of the records, so that no list which the partner loaded meanwhile opens what this one confirms.
+func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted answer.LoadNoted, err error) {
+	b := in.Body
+	if err := errors.Join(intake.CheckName("feed", b.Feed, intake.MaxName), intake.CheckName("issuer", b.Issuer, intake.MaxName)); err != nil {
+		return noted, err
+	}
+	if !b.After.Before(b.From) || b.To.Before(b.From) {
+		return noted, problem(http.StatusUnprocessableEntity, "from: does not lie between after and to")
+	}
+	source, policy := ctx.Value(claimsKey{}).(trust.Claims), s.Store.Policy()
+	if !policy.MayBeCredible(record.Intern(s.Identity.Network, source.Name, record.ListBoot+b.Feed, source.Authority, source.Level)) {
+		return noted, nil // its lists hold no other back
+	}
+	load := charter.Load{Series: record.FeedSeries(b.Issuer, b.Feed), After: b.After, From: b.From, To: b.To, Whole: b.Whole, Newest: b.Newest}
+	partners := s.Board.State().Partners()
+	heard := s.hears(ctx, partners)
+	if ctx.Err() != nil {
+		return noted, ctx.Err()
+	}
+	var docs []charter.Document
+	for i, partner := range partners {
+		switch doc, err := s.Board.State().StatementOn(s.Identity, load, partner, heard[i]); {
+		case errors.Is(err, charter.ErrBudget):
+			noted.Refused = err.Error()
+		case err != nil:
+			return noted, err
+		case doc != nil:
+			docs = append(docs, doc)
+		}
+	}
+	if len(docs) == 0 {
+		return noted, nil
+	}
+	return noted, s.Board.Publish(ctx, docs...)
+}
+
+// hears reports of each partner whether it answers, or a relay does, and its reports are coming without delay.
+func (s *Server) hears(ctx context.Context, partners []string) []bool {
+	const patience, throughRelays = 3 * time.Second, 30 // seconds
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var group errgroup.Group
+	heard := make([]bool, len(partners))
+	for i, partner := range partners {
+		group.Go(func() error {
+			heard[i] = s.Board.Tell(ctx, partner, nil) == nil
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	links, anyAnswers := s.Links().Partners, slices.Contains(heard, true)
+	for i, partner := range partners {
+		p := links[partner]
+		heard[i] = heard[i] && !p.Merging || !heard[i] && anyAnswers && p.LeastAge != nil && *p.LeastAge < throughRelays
+	}
+	return heard
+}

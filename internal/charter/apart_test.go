@@ -1,0 +1,61 @@
+package charter_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/internal/charter"
+	"entente/internal/found"
+	"entente/internal/timeline"
+)
+
+var cutAt = time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
+
+// poll loads a feed's list some minutes into a cut, and reports whether that took a statement.
+func poll(n, partner *found.Network, series string, minute int, heard bool) (said bool, err error) {
+	at := cutAt.Add(time.Duration(minute) * time.Minute)
+	load := charter.Load{Series: series, After: at.Add(-time.Minute), From: at, To: at, Whole: true, Newest: true}
+	doc, err := n.State.StatementOn(store(n), load, partner.State.Home(), heard)
+	if err != nil || doc == nil {
+		return false, err
+	}
+	return true, n.Add(doc)
+}
+
+func TestALongCutTakesFewStatementsAndOneChangeOfPolicy(t *testing.T) {
+	a, b := allies()
+	order := timeline.NewOrder(timeline.Evidence{})
+	before, statements := a.State.PolicyVersion(order), 0
+	const minutes = 36 * 60
+	for minute := 1; minute <= minutes; minute++ {
+		if must(poll(a, b, "feed@", minute, false)) {
+			statements++
+		}
+	}
+	if meet(a, b); statements > 25 || b.State.PolicyVersion(order) != before {
+		t.Errorf("one side's polls took %d statements, and gave the overlaps %v", statements, b.State.Policy(order).Overlaps)
+	}
+	must(poll(b, a, "feed@", minutes, false))
+	if !must(poll(a, b, "feed@", minutes+5, true)) || must(poll(a, b, "feed@", minutes+6, true)) {
+		t.Error("the first list after the cut, and no other, should end it")
+	}
+	meet(a, b)
+	got, at := b.State.Policy(order).Overlaps, func(minute time.Duration) int64 { return cutAt.Add(minute * time.Minute).UnixMicro() }
+	if len(got) != 2 || got[0].From != at(minutes-1) || got[0].Until != at(minutes+5) || a.State.PolicyVersion(order) != b.State.PolicyVersion(order) || a.State.PolicyVersion(order) == before {
+		t.Errorf("the overlaps are %+v", got)
+	}
+}
+
+func TestFeedsLeaveRoomForCrossings(t *testing.T) {
+	a, b := allies()
+	var err error
+	for n := 0; err == nil; n++ {
+		_, err = poll(a, b, fmt.Sprint(n, strings.Repeat("x", 100<<10)), 1, false)
+	}
+	if room := a.State.MaySign(charter.NewStatement(store(a), "note", make([]byte, 600<<10), true)); !errors.Is(err, charter.ErrBudget) || room != nil {
+		t.Errorf("feeds ended with %v, and another statement gives %v", err, room)
+	}
+}

@@ -1,0 +1,43 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"entente/client"
+	"entente/internal/answer"
+)
+
+// editionTime returns the time that names a list's bulletins. That of a date alone is the day's first moment,
+// so that it outranks no other list of that day.
+func (c *comparison) editionTime(l answer.List) time.Time {
+	from, _ := c.span(l)
+	return from
+}
+
+// span is interval, but gives a date alone its whole day.
+func (c *comparison) span(l answer.List) (from, to time.Time) {
+	if l.Day {
+		return c.mapping.Day(l.At)
+	}
+	return interval(l)
+}
+
+// announce tells the network of a list that a partner might load another edition of, unseen.
+// The list is still sent if the network has no room to note that, and the import then fails.
+func (c *comparison) announce(ctx context.Context, s *survey) error {
+	if c.series == "" || c.mapping.HomeOnly || c.list.At.IsZero() {
+		return nil
+	}
+	load := client.Load{Feed: c.mapping.Feed, Issuer: c.mapping.Issuer, After: s.after, Whole: c.mapping.Snapshot, Newest: !c.line.inDoubt() && !c.line.late}
+	load.From, load.To = c.span(c.list)
+	noted, err := c.source.Loading(ctx, load)
+	if err != nil {
+		return fmt.Errorf("tell the network of the list: %w", err)
+	}
+	if noted.Refused != "" {
+		c.unnoted = fmt.Errorf("%w: %s", ErrUnnoted, noted.Refused)
+	}
+	return nil
+}

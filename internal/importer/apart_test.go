@@ -1,0 +1,145 @@
+package importer_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/importer"
+	"entente/internal/testkit/knownissue"
+)
+
+// A cut is a story in three acts. Each has a feed of its own, and all share one cut of the link.
+type cut struct{ before, during, after func(f feed) }
+
+func dateOf(hours int) string { return ago(hours)[:len(time.DateOnly)] }
+
+func dated(f feed) feed { return f.with(`"10m"`, `"13h"`) }
+
+// queued checks, on both sides, whether the status of some things is in the queue.
+func (f feed) queued(want bool, ids string) {
+	f.Helper()
+	for _, reader := range []*client.Client{f.here, f.there} {
+		for _, id := range ids {
+			if fact, err := reader.Fact(f.Context(), f.thing(string(id)), "status"); err != nil || want != (len(fact.Reasons) > 0) {
+				f.Errorf("%c: want queued to be %v, and got %+v, %v", id, want, fact, err)
+			}
+		}
+	}
+}
+
+func (f feed) bothShow(rows ...string) {
+	f.Helper()
+	f.showsAt(f.here, rows...)
+	f.showsAt(f.there, rows...)
+}
+
+func loadMonday(f feed) { f.load(f.day, monday, "A,closed,0", "B,open,9") }
+
+var cuts = map[string]cut{
+	"an older list opens nothing that a newer one confirms or lacks": {loadMonday, func(f feed) {
+		f.load(f.day, wednesday, "A,closed,0", "B,open,8")
+		f.load(f.partner, tuesday, "A,open,40", "B,open,7", "C,open,70")
+		f.showsAt(f.there, "A,open,40", "C,open,70")
+	}, func(f feed) {
+		f.bothShow("A,closed,0", "B,open,8", "C,-,-")
+		f.queued(true, "AC")
+		f.queued(false, "B")
+		f.load(f.day, wednesday, "A,closed,0", "B,open,8")
+		f.Settle()
+		f.bothShow("A,closed,0", "B,open,8", "C,closed,-")
+		f.queued(false, "ABC")
+	}},
+	"nor if the newer changes nothing, and is its side's first": {loadMonday, func(f feed) {
+		f.load(f.day, tuesday, "A,open,40", "B,open,9", "C,open,70")
+		f.load(f.partner, wednesday, "A,closed,0", "B,open,9")
+	}, func(f feed) {
+		f.bothShow("A,closed,0", "B,open,9", "C,-,-")
+		f.load(f.day, thursday, "A,open,40", "B,open,9", "C,open,70")
+		f.Settle()
+		f.bothShow("A,open,40", "B,open,9", "C,open,70")
+		f.queued(false, "ABC")
+	}},
+	"a list that is the newer by far opens": {loadMonday, func(f feed) {
+		f.load(f.day, tuesday, "A,closed,0", "B,open,9")
+		f.load(f.partner, wednesday, "A,open,40", "B,open,9", "C,open,70")
+	}, func(f feed) {
+		f.bothShow("A,open,40", "B,open,9", "C,open,70")
+		f.queued(false, "ABC")
+	}},
+	"so does one that the other side's agrees with": {loadMonday, func(f feed) {
+		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
+		f.load(f.day, hoursAgo(48.9).Format(time.RFC3339), "A,open,40", "B,open,9", "C,open,70")
+	}, func(f feed) {
+		f.bothShow("A,open,40", "B,open,9", "C,open,70")
+		f.queued(false, "ABC")
+	}},
+	"and one that only one side loads": {loadMonday, func(f feed) {
+		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
+	}, func(f feed) {
+		f.bothShow("A,open,40", "B,open,9", "C,open,70")
+		f.queued(false, "ABC")
+	}},
+	"the next poll ends the doubt": {loadMonday, func(f feed) {
+		f.load(f.day, importer.Now, "A,closed,0", "B,open,9")
+		f.load(f.partner, importer.Now, "A,open,40", "B,open,9", "C,open,70")
+	}, func(f feed) {
+		f.bothShow("A,closed,0", "C,-,-")
+		for end := time.Now().Add(time.Minute); f.shown(f.there, "A", "status") != "open" && time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+			f.load(f.partner, importer.Now, "A,open,40", "B,open,9", "C,open,70") // until its stores have caught up
+		}
+		f.load(f.partner, importer.Now, "A,open,41", "B,open,9", "C,open,70", "D,open,5")
+		f.Settle()
+		f.bothShow("A,open,41", "B,open,9", "C,open,70", "D,open,5")
+		f.queued(false, "ABCD")
+	}},
+	"a list that leaves things out says nothing of them": {func(f feed) { loadMonday(f.with(partial...)) }, func(f feed) {
+		f = f.with(partial...)
+		f.load(f.day, wednesday, "A,closed,0")
+		f.load(f.partner, tuesday, "A,open,40", "C,open,70")
+	}, func(f feed) { f.bothShow("A,closed,0", "B,open,9", "C,open,70") }},
+	"a date alone outranks no closure of that day": {func(f feed) {
+		dated(f).load(f.day, dateOf(120), "A,full,0", "B,full,0")
+	}, func(f feed) {
+		dated(f).load(f.day, dateOf(72)+" 09:00", "A,closed,0", "B,open,9")
+		dated(f).load(f.partner, dateOf(72), "A,open,40", "B,closed,0")
+	}, func(f feed) { f.bothShow("A,closed,0", "B,closed,0") }},
+	"nor does a row's date": {func(feed) {}, func(f feed) {
+		f = dated(f).with(partial...).with(timedRows...)
+		f.load(f.day, "", "A,closed,0,"+dateOf(72)+" 09:00", "B,open,9,"+dateOf(72)+" 15:00")
+		f.load(f.partner, "", "A,open,40,"+dateOf(72), "B,closed,0,"+dateOf(72))
+	}, func(f feed) { f.bothShow("A,closed,0", "B,closed,0") }},
+	"a home-only list is told to nobody": {loadMonday, func(f feed) {
+		f.with(homeOnly...).load(f.day, wednesday, "A,closed,0", "B,open,9")
+		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
+	}, func(f feed) {
+		f.shows("A,closed,0")
+		f.showsAt(f.there, "A,open,40")
+		c := f.shown(f.here, "C", "status")
+		knownissue.Shows(f.T, "home-only-list-unseen-in-a-cut", c == "open", "the newest list lacks C, and it shows %s", c)
+	}},
+}
+
+func TestListsThatAreLoadedInACut(t *testing.T) {
+	r := newRoom(t)
+	act := func(name string, of func(cut) func(feed)) {
+		for _, story := range slices.Sorted(maps.Keys(cuts)) {
+			t.Run(name+"/"+story, func(t *testing.T) {
+				f := r.feed(t, outside)
+				f.name = strings.ReplaceAll(story, " ", "-")
+				f.things = f.name
+				of(cuts[story])(f)
+			})
+		}
+	}
+	act("before", func(c cut) func(feed) { return c.before })
+	r.Settle()
+	r.Do("cut")
+	act("during", func(c cut) func(feed) { return c.during })
+	r.Do("heal")
+	r.Settle()
+	act("after", func(c cut) func(feed) { return c.after })
+}
