@@ -223,6 +223,7 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		{f.Strays.Count(), "Points far from the others"},
 		{f.Warned.Count(), "Rows saved with a warning"},
 		{s.Older, "Values left out because the feed has a newer list"},
+		{s.Rivalled, "Values left out for a more cautious row, since their times do not say which is the later"},
 		{s.Stranded, "Values that have gone, but that a source of a higher class reported, and yours is too low to end"},
 		{f.Unnamed, "Rows passed over because they came from a summary, and name no observation"},
 		{f.Unlisted, "Rows that keep their own ids, because the crosswalk lacks them"},

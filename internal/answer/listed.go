@@ -33,6 +33,8 @@ type Listed struct {
 	Repeat   *Listing `json:"repeat,omitempty"`
 	Revision uint64   `json:"revision,omitempty"`  // the highest that the feed's next report must pass
 	KeptHome bool     `json:"kept_home,omitempty"` // nothing that the feed has said on the fact leaves the network
+	// Seen is the latest time of any of the feed's rows on the fact, standing or not. One with no time has its list's.
+	Seen time.Time `json:"seen,omitzero"`
 	// Siblings are what the other feeds of the issuer, or of the caller's authority, still list.
 	Siblings []record.Value `json:"siblings,omitempty"`
 	// Here is how the feed fares in this network's picture, and Abroad in one without home-only reports.
@@ -60,8 +62,6 @@ type Listing struct {
 	Bulletin   string       `json:"bulletin,omitempty"`
 	List       List         `json:"list,omitzero"` // with no time, if it cites none
 	HomeOnly   bool         `json:"home_only,omitempty"`
-	// Displaced is the latest time of the rows whose place it took, if that is after its own.
-	Displaced time.Time `json:"displaced,omitzero"`
 	// OnlyAbroad says that a home-only report has replaced it here.
 	OnlyAbroad bool `json:"only_abroad,omitempty"`
 	// Unseen says that it does not count, since a partner's list that never saw it may be the newer.
@@ -103,23 +103,6 @@ func (l List) Cite() string {
 		text += " whole"
 	}
 	return text
-}
-
-// DisplacedCite starts the item of a report's cites that has its Listing's Displaced.
-const DisplacedCite = "displaced="
-
-// DisplacedOf returns the time that a report cites under DisplacedCite, if any.
-func DisplacedOf(cites string) (t time.Time) {
-	var items []string
-	if !strings.Contains(cites, DisplacedCite) || json.Unmarshal([]byte(cites), &items) != nil {
-		return t
-	}
-	for _, item := range items {
-		if text, cited := strings.CutPrefix(item, DisplacedCite); cited {
-			t, _ = time.Parse(time.RFC3339Nano, text) // what is malformed is no time
-		}
-	}
-	return t
 }
 
 // ListOf returns the list that an import's report cites. It has no time if the report cites none.

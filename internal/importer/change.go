@@ -20,8 +20,9 @@ const (
 	Gone      Outcome = "gone"
 	Restated  Outcome = "restated" // unchanged, but other claims stand against it
 	Unchanged Outcome = "unchanged"
-	Older     Outcome = "older" // than what the feed has said, or may have confirmed
-	Held      Outcome = "held"  // less cautious than the feed, and not known to be newer
+	Older     Outcome = "older"    // than what the feed has said, or may have confirmed
+	Held      Outcome = "held"     // less cautious than the feed, and not known to be newer
+	Rivalled  Outcome = "rivalled" // less cautious than another row, and not known to be newer
 )
 
 // A dating is how a report's stamp is to be made. A batch has only one.
@@ -40,11 +41,10 @@ type Report struct {
 	Outcome Outcome `json:"outcome"`
 	Row     int     `json:"row,omitempty"`
 
-	dating    dating
-	original  []byte        // the id that a crosswalk replaced, as it is cited
-	stranded  bool          // see Summary
-	lifts     *record.Value // the graver word that it ends, if any
-	displaced time.Time     // see answer.Listing
+	dating   dating
+	original []byte        // the id that a crosswalk replaced, as it is cited
+	stranded bool          // see Summary
+	lifts    *record.Value // the graver word that it ends, if any
 }
 
 // restateAfter is how often a list repeats a value that the verdict goes on outweighing.
@@ -63,11 +63,8 @@ type decision struct {
 }
 
 func (p *pass) decide(r Report, h *answer.Listed) *decision {
-	d := &decision{pass: p, Report: r, history: h, value: r.Value, list: p.list, timed: !r.ObservedAt.IsZero()}
+	d := &decision{pass: p, Report: r, history: h, value: valueOf(&r.Observation), list: p.list, timed: !r.ObservedAt.IsZero()}
 	d.rule, d.standing = p.treaty.Rule(record.KindOf(r.Thing), r.Attribute), h.Standing
-	if r.Withdrawn {
-		d.value = record.Value{Kind: record.Withdrawn}
-	}
 	if !d.timed && r.Repeats == nil {
 		d.ObservedAt = p.asOf
 	}
@@ -138,7 +135,7 @@ func (d *decision) settle() {
 	superseded, lifts := newest == later, d.gravest()
 	if d.timed && !d.mapping.Snapshot { // a list that confirmed the row would have had the time that stands
 		sighted := d.isNewSighting()
-		inDoubt = !sighted && (inDoubt || slices.ContainsFunc(d.standing, d.sawLater))
+		inDoubt = !sighted && (inDoubt || d.mayBeOlder())
 		superseded = superseded && (!sighted || lifts != nil)
 	}
 	switch copied := d.otherCopy(); {
@@ -174,19 +171,21 @@ func (d *decision) says(l *answer.Listing) bool {
 	return l.Value == d.value || d.Outcome == Gone && seq(l.Seq).gone()
 }
 
-// lastSeen returns the time of a claim's row, or of a later one that it displaced.
-func lastSeen(l answer.Listing) time.Time { return latest(l.ObservedAt, l.Displaced) }
-
-func (d *decision) sawLater(l answer.Listing) bool {
-	return !l.Weak && lastSeen(l).After(d.ObservedAt)
+// follows reports whether one row's time is after another's. A date alone is neither before nor after that day's hours.
+func (f *File) follows(a, b time.Time) bool {
+	return a.After(b) && (!f.mapping.MayBeDate(a) && !f.mapping.MayBeDate(b) || !f.mapping.SameDay(a, b))
 }
 
-// isNewSighting reports whether the row's own time is after those of all that stands.
+// mayBeOlder reports whether the feed has had a row that may be later than this one, whether or not that still stands.
+func (d *decision) mayBeOlder() bool {
+	rivals := func(t time.Time) bool { return !d.ObservedAt.Equal(t) && !d.follows(d.ObservedAt, t) }
+	return rivals(d.history.Seen) || slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && rivals(l.ObservedAt) })
+}
+
+// isNewSighting reports whether the row's own time is after those of all that the feed has had.
 func (d *decision) isNewSighting() bool {
-	return len(d.standing) > 0 && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
-		seen := lastSeen(l)
-		return l.ObservedAt.IsZero() || !d.ObservedAt.After(seen) ||
-			(d.mapping.MayBeDate(seen) || d.mapping.MayBeDate(d.ObservedAt)) && d.mapping.SameDay(seen, d.ObservedAt)
+	return len(d.standing) > 0 && d.follows(d.ObservedAt, d.history.Seen) && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return l.ObservedAt.IsZero() || !d.follows(d.ObservedAt, l.ObservedAt)
 	})
 }
 
@@ -300,12 +299,6 @@ func (d *decision) edition() record.Edition {
 // finish numbers, cites and dates the report, and names its bulletin.
 func (d *decision) finish() {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
-	// An old warning may take a later row's place. The rows between the two stay old.
-	for _, l := range d.standing {
-		if d.timed && !d.mapping.Snapshot && !d.Own && d.sawLater(l) && (d.HomeOnly || !l.HomeOnly) {
-			d.displaced = latest(d.displaced, lastSeen(l))
-		}
-	}
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {
 	case d.Repeats != nil: // no list of the loader's dates it

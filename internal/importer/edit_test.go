@@ -127,6 +127,15 @@ func TestEditsOfExports(t *testing.T) {
 				f.Errorf("%d untouched rows were taken for edits", file.Edited)
 			}
 		},
+		"saved in an older encoding": func(f feed) {
+			f.report(f.junior, "radio", false, client.Observation{Seq: 1, Thing: f.thing("Ås"), Attribute: "status", Value: client.Text("open")},
+				client.Observation{Seq: 2, Thing: f.thing("Łaz"), Attribute: "status", Value: client.Text("open")})
+			s := f.export().with("Ås", "closed")
+			s["Ås"]["thing"], s["Łaz"]["thing"] = f.thing("\xc5s"), f.thing("?az")
+			if file := f.openSheet(s); file.Problems.Count() != 2 {
+				f.Errorf("it has %d edits, and the wrong rows %v", file.Edited, file.Problems.First)
+			}
+		},
 		"added": func(f feed) {
 			f.loadSheet(sheet{
 				"A": {"thing": f.thing("A"), "attribute": "status", "value": "closed", "longitude": "10.2", "latitude": "60.2"},

@@ -105,6 +105,12 @@ func (f feed) other() feed {
 	return f
 }
 
+// elsewhere returns another feed, about other things.
+func (f feed) elsewhere() feed {
+	f.things += "-other"
+	return f.other()
+}
+
 func (f feed) thing(id string) string { return "shelter/" + f.things + "-" + id }
 
 // read opens a file of rows such as "A,open,40", whose last cells may be left out.

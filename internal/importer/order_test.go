@@ -136,6 +136,37 @@ var stories = map[string]func(f feed){
 		f.load(f.day, importer.Now, "A,open,9,"+ago(0))
 		f.shows("A,open,9")
 	},
+	"nor past a row that was kept at home": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.with(homeOnly...).load(f.day, importer.Now, "A,full,2,"+thursday)
+		f.load(f.day, importer.Now, "A,closed,0,"+monday)
+		f.load(f.day, importer.Now, "A,open,9,"+wednesday)
+		f.shows("A,closed,0")
+	},
+	"nor past a closure with no time of its own": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, importer.Now, "A,closed,0")
+		f.load(f.day, importer.Now, "A,open,9,"+monday)
+		f.shows("A,closed,0")
+	},
+	"a row's date in a later list is not after that day's hours": func(f feed) {
+		f = dated(f).with(partial...).with(timedRows...)
+		f.load(f.day, importer.Now, "A,closed,0,"+dateOf(72)+" 09:00", "B,closed,0,"+dateOf(72))
+		f.load(f.day, importer.Now, "A,open,9,"+dateOf(72), "B,open,9,"+dateOf(72)+" 15:00")
+		f.shows("A,closed,0", "B,closed,0")
+	},
+	"of a file's rows that nothing orders, the more cautious is taken": func(f feed) {
+		f = dated(f).with(timedRows...)
+		day := dateOf(72)
+		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
+			f.load(f.day, wednesday, "C,open,4")
+			s := f.load(f.day, importer.Now, "A,open,4,"+day, "A,closed,0,"+day+" 09:00", "B,closed,0,"+day, "B,open,4,"+day+" 15:00",
+				"C,open,4", "C,closed,0,"+thursday, "D,closed,0,"+day+" 09:00", "D,open,4,"+day+" 15:00")
+			if f.shows("A,closed,0", "B,closed,0", "C,closed,0", "D,open,4"); s.Rivalled != 6 {
+				f.Errorf("it gave %+v", s)
+			}
+		}
+	},
 	"a date alone is neither before nor after that day's hours": func(f feed) {
 		f = f.with(`"10m"`, `"13h"`)
 		day := func(hours int) string { return ago(hours)[:len(time.DateOnly)] }

@@ -53,8 +53,8 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 	newest, undated := len(rows)-1, rows[0].ObservedAt.IsZero()
 	if edited := slices.IndexFunc(rows, func(s *statement) bool { return s.Repeats == nil }); p.Own && edited >= 0 {
 		newest = edited
-	} else if undated && !p.Own {
-		newest = 0 // it is as of the file itself
+	} else if !p.Own {
+		newest = p.newestOf(rows)
 	}
 	isLog := !undated && !p.Own && p.series == "" && !p.mapping.Snapshot
 	for i, s := range rows {
@@ -64,6 +64,10 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 			continue
 		case sameMoment(s, rows[newest]):
 			r.Outcome = Unchanged
+		case !p.Own && p.mayBeNewest(s, rows):
+			if r.Outcome = Rivalled; valueOf(s) == valueOf(rows[newest]) {
+				r.Outcome = Unchanged
+			}
 		case isLog && (len(h.Standing) == 0 || p.decide(Report{Observation: *s}, h).isNewSighting()):
 			r = p.row(s, h)
 		}
@@ -81,13 +85,49 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 	return p.report(ctx, p.repeat(s, h), h)
 }
 
+// mayBeNewest reports whether no other of a fact's rows is known to follow one. Nothing orders a row that has no time.
+func (p *pass) mayBeNewest(s *statement, rows []*statement) bool {
+	if s.ObservedAt.IsZero() {
+		return true
+	}
+	for _, later := range slices.Backward(rows) {
+		if p.follows(later.ObservedAt, s.ObservedAt) {
+			return false
+		} else if !later.ObservedAt.After(s.ObservedAt) || p.mapping.MayBeDate(s.ObservedAt) {
+			break
+		}
+	}
+	return true
+}
+
+// newestOf returns the most cautious of the rows that may be a fact's newest: of equals, one with no time, or else the last.
+func (p *pass) newestOf(rows []*statement) int {
+	newest, rule := len(rows)-1, p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute)
+	if rows[0].ObservedAt.IsZero() {
+		newest = 0 // it is as of the file itself
+	}
+	for i, s := range slices.Backward(rows) {
+		if i != newest && p.mayBeNewest(s, rows) && new(rule.Read(valueOf(s))).Graver(new(rule.Read(valueOf(rows[newest])))) {
+			newest = i
+		}
+	}
+	return newest
+}
+
+func valueOf(s *statement) record.Value {
+	if s.Withdrawn {
+		return record.Value{Kind: record.Withdrawn}
+	}
+	return s.Value
+}
+
 // report counts an outcome. If it is a report, that is from then on what the feed says.
 func (p *pass) report(ctx context.Context, r Report, h *answer.Listed) error {
 	if !p.summary.count(&r) {
 		return nil
 	}
-	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: r.ObservedAt, Displaced: r.displaced, HomeOnly: r.HomeOnly, List: p.list}
-	told.List.Mine = true
+	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: r.ObservedAt, HomeOnly: r.HomeOnly, List: p.list}
+	told.List.Mine, h.Seen = true, latest(h.Seen, r.ObservedAt)
 	h.Revision, h.Standing = record.Revision(r.Seq), []answer.Listing{told}
 	return p.take(ctx, &r)
 }

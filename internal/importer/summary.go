@@ -11,6 +11,7 @@ type Summary struct {
 	Unchanged int `json:"unchanged"`
 	Older     int `json:"older"`
 	Held      int `json:"held"`
+	Rivalled  int `json:"rivalled,omitempty"`
 	// Stranded counts the values that have gone, but that the loader's class is too low to end.
 	Stranded int `json:"stranded"`
 
@@ -32,7 +33,7 @@ func (s Summary) held() error {
 func (s *Summary) add(t Summary) {
 	s.New, s.Changed, s.Gone, s.Restated = s.New+t.New, s.Changed+t.Changed, s.Gone+t.Gone, s.Restated+t.Restated
 	s.Unchanged, s.Older, s.Held = s.Unchanged+t.Unchanged, s.Older+t.Older, s.Held+t.Held
-	s.Stranded += t.Stranded
+	s.Stranded, s.Rivalled = s.Stranded+t.Stranded, s.Rivalled+t.Rivalled
 }
 
 // count tallies an outcome, and reports whether it is one to send.
@@ -56,6 +57,8 @@ func (s *Summary) count(r *Report) bool {
 		s.Older++
 	case Held:
 		s.Held++
+	case Rivalled:
+		s.Rivalled++
 	}
 	return s.Reports() > before
 }

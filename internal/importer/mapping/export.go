@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 
@@ -120,6 +121,10 @@ func edited(o *intake.Observation, cells []table.Cell) (edited, unproven bool, e
 	edited = cells[ownNetwork].Text == "" || check != "" && check != export.Check(o.Thing, o.Attribute, o.Value)
 	if edited && (o.Withdrawn || cells[ownValue].Text == "") {
 		return false, false, errors.New("value: it has been made blank since it was exported: fill it in, or remove the row")
+	}
+	// A spreadsheet that saves in an older encoding changes rows that nobody has touched.
+	if text := o.Thing + o.Attribute + o.Value.Text; edited && (strings.ContainsRune(text, utf8.RuneError) || check != "" && strings.Contains(text, "?")) {
+		return false, false, fmt.Errorf("it is not as it was exported, and has a ? or bytes that are not UTF-8: save the file as CSV UTF-8; if a ? is meant, make its %s and network blank", export.CheckColumn)
 	}
 	if edited && len(utf16.Encode([]rune(o.Value.Text))) == longestCell {
 		return false, false, errors.New("value: a spreadsheet has cut it short: remove the row")

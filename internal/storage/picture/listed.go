@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"entente/internal/answer"
 	"entente/internal/intake"
@@ -108,7 +109,8 @@ func (r *feedRecall) listFact() {
 		if !r.loads(c.Teller) && !r.isFeeds(c) || !r.heeded(c) {
 			continue
 		}
-		if l := r.listing(c); !l.Weak && !l.List.At.IsZero() {
+		l := r.listing(c)
+		if !l.Weak && !l.List.At.IsZero() {
 			r.lists[l.List] = true
 		}
 		switch {
@@ -117,6 +119,9 @@ func (r *feedRecall) listFact() {
 		case r.isFeeds(c):
 			if last = higher(last, c); r.isCaller(c.Teller) {
 				own = higher(own, c)
+			}
+			if at := seenAt(&l); !l.Weak && at.After(f.Seen) {
+				f.Seen = at
 			}
 		case c.Lineage == verdict.Repeat && r.isCaller(c.Teller):
 			repeat = higher(repeat, c)
@@ -140,6 +145,17 @@ func (r *feedRecall) listFact() {
 		return
 	}
 	r.page.Facts = append(r.page.Facts, f)
+}
+
+// seenAt returns the time of a claim's row, or else the latest that its list can have been true.
+func seenAt(l *answer.Listing) time.Time {
+	switch {
+	case !l.ObservedAt.IsZero():
+		return l.ObservedAt
+	case !l.List.At.IsZero():
+		return l.List.At.Add(-min(0, l.List.Ahead))
+	}
+	return l.Latest // as in a summary
 }
 
 // judgeFact finds what stands at home and then, if that may differ, what stands for a partner.
@@ -228,7 +244,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 		l.Firm = !r.policy.MayRelist(record.KindOf(r.entry.Key.Thing), r.entry.Key.Attribute, r.Teller, c.Teller)
 	}
 	if c.Extra != nil {
-		l.List, l.Displaced = answer.ListOf(c.Extra.Cites), answer.DisplacedOf(c.Extra.Cites)
+		l.List = answer.ListOf(c.Extra.Cites)
 	}
 	l.List.Mine = r.isCaller(c.Teller)
 	if earliest, latest := r.stampAtHome(c).Labels(); l.ObservedAt.IsZero() && earliest != nil && latest != nil {
