@@ -28,3 +28,7 @@ The OGC layers are a live view for the network's own readers, as the console is,
 may not name: a duty desk that heard nothing would leave a real conflict waiting.
 
 **Filters that match nothing** warn in the same way, and are not refused. `kind=bridge` is a fair question for a network that has no bridge yet, and the OGC's standard wants an empty page.
+
+**No file can be both.** Take two networks that differ only in one home-only closure of a road that is otherwise open. A file that gives nothing away is the same in both, so it says
+"open" in both, or lacks the road in both; and as any road may be that one, it would lack every open road. So a file either misleads a crew or shows an absence. What can be the same in both is a
+label: every default file says, in its column `omits`, that a missing fact may be a hazard.

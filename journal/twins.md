@@ -81,4 +81,7 @@ The round also yields the points that all partitions bear out, and an answer wit
 ## Left
 
 A ruling on the queued fact does not clear it, because it cannot name the twin's reports, and so cannot show that its author saw them. Things that really differ only
-in capitals are therefore queued for as long as one of them shows a hazard. The status's count of the queue leaves twins out, to stay comparable between networks.
+in capitals are therefore queued for as long as one of them shows a hazard.
+Two ways round that were reasoned through, and each gives a false all-clear. A ruling that is provably later than the twin's reports may still have been made before a partner's
+closure had crossed. Rulings on both twins may be by two people, neither of whom saw the other name. What would do is a ruling that names inputs of another partition, and a console
+that shows them.

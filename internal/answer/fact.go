@@ -31,6 +31,7 @@ type Freshness struct {
 	PolicyVersion string            `json:"policy_version" doc:"A digest of the treaty, revocations and crossings that the answer rests on."`
 	Stale         bool              `json:"stale,omitempty" doc:"No majority confirmed this answer, so it may lack saved observations."`
 	Loss          *Loss             `json:"loss,omitempty" doc:"The last time that this network lost data, if it ever has."`
+	Shareable     bool              `json:"shareable,omitempty" doc:"Only in an export: it is made for another network, so it may lack closures that are home-only."`
 }
 
 // A Key names a fact.

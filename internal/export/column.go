@@ -46,7 +46,7 @@ const (
 // A row is a fact, and the cells that all rows of one answer share.
 type row struct {
 	*answer.Summary
-	imports, policy, stale, loss string
+	imports, policy, stale, loss, omits string
 }
 
 var valueTypes = map[record.Kind]string{record.Text: "text", record.Number: "number", record.Bool: "boolean"}
@@ -101,6 +101,7 @@ var columns = []column{
 	{CheckColumn, label, func(r *row) string { return Check(r.Thing, r.Attribute, r.Value) }},
 	{"wkt", place, (*row).wkt},
 	{"loss", label, func(r *row) string { return r.loss }},
+	{"omits", label, func(r *row) string { return r.omits }},
 }
 
 // jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.
@@ -162,8 +163,12 @@ func rowOf(f answer.Freshness) row {
 	if f.Loss != nil {
 		loss = "reports from before " + instant(&f.Loss.At, "") + " may be lost"
 	}
+	omits := ""
+	if f.Shareable { // whether or not there are any, which is itself a secret
+		omits = "any home-only reports: a fact that is missing may be a hazard"
+	}
 	// A semicolon would split the cell in spreadsheets that take it for the separator.
-	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale), loss: loss}
+	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale), loss: loss, omits: omits}
 }
 
 func instant(t *time.Time, none string) string {

@@ -81,3 +81,21 @@ func TestAWithdrawalEndsTheAllClearsThatItsFolderHasForgotten(t *testing.T) {
 		}
 	}
 }
+
+// The closure is provably later than the all-clear, until a withdrawal with no earliest time takes its place.
+func TestAWithdrawalOfAnyAgeUncoversNoAllClearOfAnEarlierBoot(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	d := enrolDevice(t, l, "hub")
+	d.say("bridge/1", "open").send()
+	time.Sleep(2 * time.Second)
+	d.boot = "second"
+	a := d.open()
+	must(t, a.Refresh(t.Context()))
+	d.say("bridge/1", "closed").send()
+	_, err := a.acceptAll([]Message{{Observation: client.Observation{Thing: "bridge/1", Attribute: "status", Withdrawn: true}}}, []timing{{came: uptime.Now().Elapsed}})
+	must(t, err, a.Send(t.Context()))
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	if must(t, err); fact.Status != "unknown" {
+		t.Errorf("the bridge is %s %s", fact.Status, fact.Value.Text)
+	}
+}

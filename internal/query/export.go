@@ -41,11 +41,14 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 		return err
 	}
 	parts := eachPartition(req.Partitions)
-	var twins answer.Freshness
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
 	first.Filter.Shareable = first.Shareable
-	if first.Doubts, twins, err = r.allDoubts(ctx, req.Stale); err != nil {
+	k, twins, err := r.allKin(ctx, req.Stale)
+	if err != nil {
 		return err
+	}
+	if first.Doubts = k.doubts; first.Shareable {
+		first.Doubts = r.doubtsAbroad(k)
 	}
 	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, first)
 	if err == nil {
@@ -70,6 +73,7 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	if count.Otherwise > 0 {
 		warnings = append(warnings, fmt.Sprintf("given as hazards, though home-only reports give them another verdict here: %d of %d facts", count.Otherwise, count.Facts))
 	}
+	began.Shareable = first.Shareable
 	begin(began, warnings)
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
 		for ask := first; ; {

@@ -18,12 +18,23 @@ type StatusRequest struct{ Stale bool }
 
 // Status returns the counts and digests. The picture digest reflects exactly the
 // observations that are counted, so Status first judges any facts that the
-// background work has not reached. Otherwise it only adds up 256 totals.
+// background work has not reached. Otherwise it only adds up 256 totals, and reads the twins.
 func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, error) {
 	t, fresh, err := statusQuery.ask(ctx, r, nil, req.Stale, struct{}{})
 	if err != nil {
 		return answer.Status{}, err
 	}
+	// Like the digest, the count is of what a partner sees too.
+	k, twins, err := r.allKin(ctx, req.Stale)
+	if err = excuse(err, req.Stale, &twins); err != nil {
+		return answer.Status{}, err
+	}
+	fresh.Stale = fresh.Stale || twins.Stale
+	r.eachDoubt(k.shared, func(s, _ *answer.Summary) {
+		if s.Rank == 0 {
+			t.Picture.Contested++
+		}
+	})
 	if terms := r.store.Policy().Treaty; terms != nil {
 		for _, m := range terms.Members {
 			t.Observations[m.Name] += 0 // listed even if nothing has come from it

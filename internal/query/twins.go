@@ -69,6 +69,40 @@ type kin struct {
 	doubts  doubts
 	marks   map[record.Partition]picture.Mark // of the replicas that were read
 	dangers map[string][]answer.Summary       // the facts that cast a doubt or leave room for danger, by folded thing
+	shared  map[answer.Key][]answer.Summary   // facts, as they are without home-only reports
+}
+
+// eachDoubt visits each of some facts, which are by folded key, that a twin among them puts in doubt.
+func (r *Reader) eachDoubt(facts map[answer.Key][]answer.Summary, visit func(s, twin *answer.Summary)) {
+	for folded, twins := range facts {
+		against := r.against(folded, twins)
+		for i := range twins {
+			if twin := against(&twins[i]); twin != nil {
+				visit(&twins[i], twin)
+			}
+		}
+	}
+}
+
+// doubtsAbroad returns the doubts that a partner has, and as home-only those that only readers here have.
+func (r *Reader) doubtsAbroad(k kin) doubts {
+	all := doubts{}
+	for key, d := range k.doubts {
+		d.HomeOnly = true
+		all[key] = d
+	}
+	r.eachDoubt(k.shared, func(s, twin *answer.Summary) { all[s.Key] = r.doubtOf(twin) })
+	return all
+}
+
+func byFoldedKey(facts []answer.Summary) map[answer.Key][]answer.Summary {
+	slices.SortFunc(facts, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
+	all := map[answer.Key][]answer.Summary{}
+	for _, s := range facts {
+		folded := spelling.Folded(s.Key)
+		all[folded] = append(all[folded], s)
+	}
+	return all
 }
 
 // excuse returns a failure to find every name, unless stale allows it. Then it says so in fresh.
@@ -107,15 +141,21 @@ func (r *Reader) kinOf(ctx context.Context, facts []answer.Summary, stale bool, 
 }
 
 // allDoubts returns the doubts about every fact, for a read that has yet to be made. That must then heed their freshness.
-func (r *Reader) allDoubts(ctx context.Context, stale bool) (_ doubts, fresh answer.Freshness, err error) {
+func (r *Reader) allDoubts(ctx context.Context, stale bool) (doubts, answer.Freshness, error) {
+	k, fresh, err := r.allKin(ctx, stale)
+	return k.doubts, fresh, err
+}
+
+// allKin reads every fact that has a twin.
+func (r *Reader) allKin(ctx context.Context, stale bool) (k kin, fresh answer.Freshness, err error) {
 	everywhere, missed := r.Speller.CatchUp(ctx, stale)
 	if missed == nil {
 		fresh.Imports = everywhere
 	} else if excuse(missed, stale, &fresh) != nil {
-		return nil, fresh, missed
+		return k, fresh, missed
 	}
-	k, err := r.readKin(ctx, r.Speller.AllKin(), nil, stale, &fresh)
-	return k.doubts, fresh, err
+	k, err = r.readKin(ctx, r.Speller.AllKin(), nil, stale, &fresh)
+	return k, fresh, err
 }
 
 // heed returns the freshness of an answer that also rests on doubts which were read before it.
@@ -148,30 +188,26 @@ func (r *Reader) readKin(ctx context.Context, things []string, prefer func(recor
 	}
 	parts, theirs, err := kinQuery.AskAt(ctx, r.store, prefer, slices.Sorted(maps.Keys(ask)), stale, ask)
 	fresh.Stale = fresh.Stale || theirs.Stale
-	k := kin{map[answer.Key][]answer.Summary{}, doubts{}, map[record.Partition]picture.Mark{}, map[string][]answer.Summary{}}
-	var all []answer.Summary
+	k := kin{doubts: doubts{}, marks: map[record.Partition]picture.Mark{}, dangers: map[string][]answer.Summary{}}
+	var all, shared []answer.Summary
 	for _, part := range parts {
-		all = append(all, part.Facts...)
+		all, shared = append(all, part.Facts...), append(shared, part.Shared...)
 		maps.Copy(k.marks, part.Marks)
 		for _, i := range part.Unsafe {
 			folded := record.FoldThing(part.Facts[i].Thing)
 			k.dangers[folded] = append(k.dangers[folded], part.Facts[i])
 		}
 	}
-	slices.SortFunc(all, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
 	for _, s := range all {
-		folded := spelling.Folded(s.Key)
-		k.facts[folded] = append(k.facts[folded], s)
-	}
-	for folded, twins := range k.facts {
-		against := r.against(folded, twins)
-		for i := range twins {
-			if twin := against(&twins[i]); twin != nil {
-				k.doubts[twins[i].Key] = r.doubtOf(twin)
-				k.dangers[folded.Thing] = append(k.dangers[folded.Thing], *twin)
-			}
+		if !s.HomeOnly {
+			shared = append(shared, s)
 		}
 	}
+	k.facts, k.shared = byFoldedKey(all), byFoldedKey(shared)
+	r.eachDoubt(k.facts, func(s, twin *answer.Summary) {
+		folded := record.FoldThing(s.Thing)
+		k.doubts[s.Key], k.dangers[folded] = r.doubtOf(twin), append(k.dangers[folded], *twin)
+	})
 	return k, err
 }
 
@@ -282,7 +318,8 @@ func (ask kinAsk) Share(parts []record.Partition) kinAsk { return store.ShareOf(
 
 type kinPart struct {
 	Facts  []answer.Summary
-	Unsafe []int // those of them that leave room for danger
+	Unsafe []int            // those of them that leave room for danger
+	Shared []answer.Summary // the home-only ones again, as they are without home-only reports
 	Marks  map[record.Partition]picture.Mark
 }
 
@@ -298,7 +335,13 @@ var kinQuery = store.Query[kinAsk, kinPart]{
 						if row.Unsafe() {
 							part.Unsafe = append(part.Unsafe, len(part.Facts))
 						}
-						part.Facts = append(part.Facts, row.Summary())
+						if part.Facts = append(part.Facts, row.Summary()); row.Shared() {
+							continue
+						}
+						if s, exists, _ := row.Shareable(); exists {
+							s.Geometry = ""
+							part.Shared = append(part.Shared, s)
+						}
 					}
 				}
 			})

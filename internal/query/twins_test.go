@@ -266,7 +266,24 @@ func TestAFileForAPartnerBesideATwinThatIsOpenOnlyAtHome(t *testing.T) {
 			n.Fatalf("the file has %+v", twin)
 		}
 		open := exported[answer.Key{Thing: "road/a1", Attribute: "status"}]
-		knownissue.Shows(n, "export-clears-a-twin-of-its-own-closure", open.Clear, "beside the closure the file has %+v", open)
+		if open.Clear || open.Rank == 0 || open.HomeOnly {
+			n.Errorf("beside the closure the file has %+v", open)
+		}
+	})
+}
+
+// A row that was missing would show that its twin has a home-only report.
+func TestAFileForAPartnerBesideATwinThatIsAlsoClosedAtHome(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"), homeOnly(n.report("police", 3, "road/A1", "closed")),
+			n.report("office", 2, "road/a2", "open"), homeOnly(n.report("police", 3, "road/A2", "closed")))
+		exported := n.export(0)
+		if open := exported[answer.Key{Thing: "road/a1", Attribute: "status"}]; len(exported) != 2 || open.Rank == 0 {
+			n.Errorf("the file has %+v", exported)
+		}
+		if status := must(n.reader(0).Status(n.Context(), query.StatusRequest{}))(n); status.Contested != 1 {
+			n.Errorf("the status counts %d, and a partner's 1", status.Contested)
+		}
 	})
 }
 
@@ -324,7 +341,9 @@ func TestTheStatusCountsAFactThatIsQueuedForATwin(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.save(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))
 		queue, status := must(n.reader(0).Escalated(n.Context(), query.ListRequest{}))(n), must(n.reader(0).Status(n.Context(), query.StatusRequest{}))(n)
-		knownissue.Shows(n, "twins-stay-queued", queue.Total != status.Contested, "the queue has %d, and the status counts %d", queue.Total, status.Contested)
+		if queue.Total != 1 || status.Contested != 1 {
+			n.Errorf("the queue has %d, and the status counts %d", queue.Total, status.Contested)
+		}
 	})
 }
 
