@@ -43,7 +43,10 @@ transaction as the entries, so the lock only saves the link, and a suspended hol
 ## What is left
 
 - Damage takes a report's only copy. A second file on the same flash would double its wear, and often share its fate.
-- The clone of a running machine has the same boot id, files and hardware. Nothing local tells it from its original.
+- The clone of a running machine has the same boot id, files and hardware. Nothing local tells it from its original, and a store cannot tell it from a machine that was resumed, whose
+  later word must count. A boot for each report would stop one clone outnumbering the other, but not a provably later all-clear, and a store keeps every boot's name.
 - A bridge's replay of a topic's last message is the same bytes as a sensor that still sees its hazard, so it is taken once in 10 minutes. It adds no weight.
 - A sensor that retains only its all-clears cannot be told from such a bridge, so its second is kept aside and its closure stands.
-- A disk is finite, so the status lists only the last 10,000 refusals. All are counted and logged.
+- A disk is finite, so the status lists only the last 10,000 refusals. All are counted and logged. To keep them all would let a broken sensor fill the disk, and so stop the outbox.
+- Format 2 kept no sign that a folder had been of format 1. Its first boot's bare claims are a sensor's if it had, and a person's if not. A topic's withdrawal now ends such an
+  all-clear, which errs on the safe side. To end a closure could be one witness opening what another had closed, so that waits for a later report or a ruling.

@@ -88,7 +88,16 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 	if err == nil && problems == nil && len(messages) == 0 {
 		err = errors.New("it has none of the mapping's attributes")
 	}
+	oldestFirst(messages)
 	return messages, cmp.Or(err, problems)
+}
+
+// oldestFirst orders a message's reports as they must be numbered. Those of one time keep the direction of the rest.
+func oldestFirst(all []Message) {
+	if n := len(all); n > 1 && !all[n-1].ObservedAt.IsZero() && all[n-1].ObservedAt.Before(all[0].ObservedAt) {
+		slices.Reverse(all)
+	}
+	slices.SortStableFunc(all, func(a, b Message) int { return a.ObservedAt.Compare(b.ObservedAt) })
 }
 
 // never stands for the present, which the device's own date says nothing of. The network judges a stated time.
