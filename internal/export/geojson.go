@@ -31,10 +31,14 @@ func ParseFeatureID(id string) (answer.Key, bool) {
 }
 
 // Features makes the features of one answer.
-type Features struct{ row row }
+type Features struct {
+	row row
+	// EmptyPoints gives a thing with no position a point with no coordinates, in place of null.
+	EmptyPoints bool
+}
 
 // NewFeatures returns the Features of an answer with this freshness.
-func NewFeatures(f answer.Freshness) *Features { return &Features{rowOf(f)} }
+func NewFeatures(f answer.Freshness) *Features { return &Features{row: rowOf(f)} }
 
 // Append appends a fact as a GeoJSON feature. Its geometry is null if the thing
 // has no position. Links, if not nil, is the JSON of a member of that name.
@@ -46,6 +50,8 @@ func (f *Features) Append(dst []byte, id string, fact *answer.Summary, links []b
 	} else if at := fact.Position; at != nil {
 		dst = append(append(dst, `,"geometry":{"type":"Point","coordinates":[`...), degrees(at.Lon)...)
 		dst = append(append(append(dst, ','), degrees(at.Lat)...), "]}"...)
+	} else if f.EmptyPoints {
+		dst = append(dst, `,"geometry":{"type":"Point","coordinates":[]}`...)
 	} else {
 		dst = append(dst, `,"geometry":null`...)
 	}

@@ -3,6 +3,7 @@ package ogc
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"entente/internal/answer"
 	"entente/internal/export"
@@ -31,10 +32,21 @@ func (c collection) idOf(k answer.Key) string {
 	return export.FeatureID(k)
 }
 
+// fromQGIS reports whether the caller draws only the type of geometry that it meets first, and nothing if that is null.
+// It gets every feature of a mixed layer as a point.
+func (c call) fromQGIS() bool { return strings.Contains(c.UserAgent(), "QGIS") }
+
+func (c call) features(fresh answer.Freshness) *export.Features {
+	f := export.NewFeatures(fresh)
+	f.EmptyPoints = c.fromQGIS()
+	return f
+}
+
 func (c call) read(req query.ListRequest) (answer.Page, error) {
 	if req.BBox == nil && !req.Unplaced {
 		req.BBox = world
 	}
+	req.Shapes = req.Shapes && (req.Sort != 0 || !c.fromQGIS())
 	list := c.reader.Facts
 	if c.collection.perThing {
 		// GDAL hands a filter on a column to the parameter of that name, so it must change no feature.
@@ -64,7 +76,7 @@ func items(c call) (any, error) {
 		q.Set("cursor", page.Next)
 		out.Links = append(out.Links, link{c.urlOf(c.collection) + "/items?" + q.Encode(), "next", export.GeoJSONType})
 	}
-	features := export.NewFeatures(page.Freshness)
+	features := c.features(page.Freshness)
 	for i, f := range page.Facts {
 		out.Features = append(out.Features, features.Append(nil, c.collection.idOf(f.Key), &page.Facts[i], nil))
 	}
@@ -93,5 +105,5 @@ func item(c call) (any, error) {
 	}
 	parent := c.urlOf(c.collection)
 	links, err := json.Marshal([]link{{parent + "/items/" + id, "self", export.GeoJSONType}, {parent, "collection", jsonType}})
-	return json.RawMessage(export.NewFeatures(page.Freshness).Append(nil, id, &page.Facts[0], links)), err
+	return json.RawMessage(c.features(page.Freshness).Append(nil, id, &page.Facts[0], links)), err
 }

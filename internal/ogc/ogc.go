@@ -94,6 +94,7 @@ func Mount(s *api.Server) {
 				return
 			}
 			w.Header().Set("Content-Type", res.mediaType)
+			w.Header().Add("Vary", "User-Agent")
 			out := json.NewEncoder(w)
 			out.SetEscapeHTML(false)
 			_ = out.Encode(body) // fails only if the client has gone

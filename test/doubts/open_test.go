@@ -56,19 +56,3 @@ func TestARulingClearsAFactThatIsQueuedForATwin(t *testing.T) {
 	s.must(err)
 	knownissue.Shows(t, "twins-stay-queued", fact.Rank > 0, "it is %s, and queued for %v", fact.Rule, fact.Reasons)
 }
-
-// QGIS draws only the type of a layer's first features.
-func TestTheLayerOfThingsHasOneTypeOfShape(t *testing.T) {
-	t.Parallel()
-	s := site{labtest.Start(t, 1, 1, "norvale"), t}
-	point, line := placed("bridge/1", "open"), placed("road/1", "closed")
-	point.Location, line.Location = []byte(`{"type":"Point","coordinates":[1,2]}`), []byte(`{"type":"LineString","coordinates":[[6,6],[7,7]]}`)
-	s.Reporter("norvale", "crew", "Roads").Say(point, line)
-	types := map[any]bool{}
-	for _, o := range s.read(way{route: "/ogc/collections/things/items"}, "", "").objects {
-		if o["coordinates"] != nil {
-			types[o["type"]] = true
-		}
-	}
-	knownissue.Shows(t, "qgis-drops-shapes", len(types) > 1, "it has %v", types)
-}
