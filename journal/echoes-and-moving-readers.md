@@ -8,6 +8,10 @@ Sending a fact only when its summary changes is not enough: an echo under a new 
 hash leaves repeats out, except for their number up to eight. The price showed in the property that a follower ends equal to a fresh read: it can now lack the count
 of a fact with more than eight repeats, and which repeat leads a hearsay fact. Status, value and rank are always current.
 
+Counting every repeat was tried later. A follower's count was then right, and a system that wrote back under one boot was quiet after 2 writes. One that took a new boot each time, as a Go
+`Device` does in each process, was still writing when the test stopped it at 200. An exact count and a quiet feed exclude each other while each echo is an input, and a count of inputs that weigh nothing
+is the smaller harm. The count cannot leave repeats out either: the console's rulings rest on it. What would do is a rule that folds one witness's repeats of one original across its boots.
+
 A relay's report with no `repeats` could be refused, or matched to the input that it echoes. Refusing loses a relayed closure, and matching would give a retry another id.
 It is saved as a repeat of an unknown original.
 
