@@ -70,7 +70,7 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 		f.troubled = time.Now()
 	}
 	if time.Now().Before(f.retry) || time.Since(f.troubled) < stretch(troubles[h].grace*k.crowd())+time.Duration(turn)*foundingTurn ||
-		h == split && time.Since(f.founded) < f.rest || h == cutOff && time.Since(f.founded) < min(f.rest, time.Minute) {
+		(h == split || h == excluding) && time.Since(f.founded) < f.rest || h == cutOff && time.Since(f.founded) < min(f.rest, time.Minute) {
 		return false
 	}
 

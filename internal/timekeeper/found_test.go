@@ -172,6 +172,21 @@ func TestARestartedMemberThatIsFarFromTheRestGetsAClockInTheEnd(t *testing.T) {
 	})
 }
 
+func TestStoresThatShareOnlyAThirdSettleOnOneEra(t *testing.T) {
+	simulate(t, 2, []int{3}, func(w *world) {
+		splitByAThird(w)
+		stop := load(200*time.Millisecond, w.sites[0].stores[1])
+		time.Sleep(5 * time.Minute)
+		before := len(w.sites[0].eras())
+		time.Sleep(5 * time.Minute)
+		stop()
+		if more := len(w.sites[0].eras()) - before; more > 0 || before > 10 {
+			w.t.Errorf("after %d eras in five minutes, the next five bring %d", before, more)
+		}
+		w.each(func(s *store) { s.now() })
+	})
+}
+
 func (s *store) setDelay(d time.Duration) {
 	for _, other := range s.stores {
 		s.w.net.Set(s.node, other.node, memnet.Path{Delay: d})

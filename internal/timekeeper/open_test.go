@@ -45,16 +45,3 @@ func TestOneFaultyClockOfThreeStretchesNoGap(t *testing.T) {
 		w.locked(func() { w.seen = nil }) // checkOrder would find the same
 	})
 }
-
-func TestStoresThatShareOnlyAThirdSettleOnOneEra(t *testing.T) {
-	simulate(t, 2, []int{3}, func(w *world) {
-		splitByAThird(w)
-		stop := load(200*time.Millisecond, w.sites[0].stores[1])
-		time.Sleep(5 * time.Minute)
-		before := len(w.sites[0].eras())
-		time.Sleep(5 * time.Minute)
-		stop()
-		more := len(w.sites[0].eras()) - before
-		knownissue.Shows(w.t, "eras-churn", more > 0, "after %d eras in five minutes, the next five bring %d", before, more)
-	})
-}

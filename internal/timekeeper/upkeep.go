@@ -29,6 +29,7 @@ const (
 	unsuited
 	capped
 	unplaced
+	excluding
 	split
 	stranded
 	cutOff
@@ -41,14 +42,15 @@ var troubles = [...]struct {
 	text  string
 	grace time.Duration
 }{
-	unsuited: {"the map has changed", 0},
-	capped:   {"the era was caught post-dating", 0},
-	unplaced: {"a member restarted, and the others answer too slowly to set its clock by", 10 * time.Second},
-	split:    {"the members that answer disagree", time.Second},
-	stranded: {"a member restarted, and the others disagree", 200 * time.Millisecond},
-	cutOff:   {"no majority of members answers in this era", time.Second},
-	weakened: {"some members restarted and the rest do not answer", 200 * time.Millisecond},
-	lost:     {"no majority of members has a clock", 0},
+	unsuited:  {"the map has changed", 0},
+	capped:    {"the era was caught post-dating", 0},
+	unplaced:  {"a member restarted, and the others answer too slowly to set its clock by", 10 * time.Second},
+	excluding: {"a member that answers has no clock, and may reach too few of the others to set one", 15 * time.Second},
+	split:     {"the members that answer disagree", time.Second},
+	stranded:  {"a member restarted, and the others disagree", 200 * time.Millisecond},
+	cutOff:    {"no majority of members answers in this era", time.Second},
+	weakened:  {"some members restarted and the rest do not answer", 200 * time.Millisecond},
+	lost:      {"no majority of members has a clock", 0},
 }
 
 // upkeep polls the era, follows other stores into a later one, and founds one
@@ -149,6 +151,9 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 		return unsuited
 	case !placed:
 		return unplaced
+	case r.lacking > 0:
+		// Any era that it founded would leave out a member that it cannot reach, and that one would found the next.
+		return excluding
 	}
 	return healthy
 }
