@@ -52,17 +52,19 @@ Bulletins were at first looked up with no barrier, and an error was dropped. Tha
 
 ## An all-clear that its withdrawal overtook
 
-A report with a time token of the present era passes no barrier, so it crosses although a withdrawal that stays at home has overtaken it. This is still open.
+A withdrawal stays at home if all that it takes back is home-only. An all-clear that it overtook then crossed, and nothing abroad ever took it back.
 
 | Option | Result |
 | --- | --- |
-| Release the withdrawal when the report comes | Nothing tells a withdrawal that a store kept from one that its sender marked. Not built. |
 | Check only reports with an old token | The token may be as new as the withdrawal. Not built. |
-| Send every shareable first-hand report that gives no warning through the barrier, and add each boot's withdrawals on a thing to the index of home-only records | Built, and not yet kept. |
+| Send every all-clear through the barrier | Built first. It leaves one that is checked just before its withdrawal is saved, and written just after. |
+| Refuse such a write at the replicas | A log cannot have holes. Not built. |
+| Release any home-only withdrawal that takes back a shareable all-clear | A retry of the all-clear would then send abroad one that its sender had marked. Not built. |
+| **Look before the write and again after it, and note which withdrawals a store kept** | Chosen. |
 
-With the last, `TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome` keeps the report at home, and the tests of `api`, `query` and `homeonly` pass. In `BenchmarkKeepingHome`
-(medians of three, at a load average of 70 on 32 cores) a plain batch of 1 went from 4.9 to 6.8 ms, and one of 1,000 from 15 to 22 ms. That price would be paid. But it changes the path of most writes,
-and there was no time to run the simulation, its mutations or the drill on it. It would also leave a report that is checked just before its withdrawal is saved, and written just after.
+The first look keeps the all-clear at home. Both writes look again once they are saved, so at least one sees the other, and saves a bare shareable twin of the withdrawal. Neither is confirmed
+before that, so a retry finishes the work of a store that died. The note is a private record, under a name that falls in the thing's own partition. Whether a withdrawal takes a claim back is asked of
+the verdict rule, so other boots and bulletins are covered too.
 
 ## Rulings
 

@@ -81,7 +81,9 @@ func TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome(t *testing.T) {
 	if !keptHome("bridge/1", "") {
 		t.Error("with no time token it crosses")
 	}
-	knownissue.Shows(t, "late-all-clear-crosses-without-its-withdrawal", !keptHome("bridge/2", `"time_token":"`+now.Token+`",`), "with a time token it crosses")
+	if !keptHome("bridge/2", `"time_token":"`+now.Token+`",`) {
+		t.Error("with a time token it crosses")
+	}
 }
 
 func TestAPlaceThatIsWithdrawnOnlyAtHomeMarksItsThing(t *testing.T) {

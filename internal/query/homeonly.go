@@ -56,24 +56,25 @@ func (r *Reader) mayReveal(ctx context.Context, shard store.Shard, c candidate) 
 		return len(shareable) > 0, nil
 	}
 	var sources map[string]bool
-	if first := &c.records[0]; c.late != nil || slices.ContainsFunc(c.records, func(rec record.Record) bool { return homeonly.Refers(&rec) }) {
-		if sources = shard.Picture.HomeOnlySources(first.Thing); c.late != nil && sources[first.Teller.Source] {
-			return true, nil
-		}
+	if slices.ContainsFunc(c.records, func(rec record.Record) bool { return homeonly.Refers(&rec) }) {
+		sources = shard.Picture.HomeOnlySources(c.records[0].Thing)
 	}
-	var tellings []homeonly.Citation
+	var names []homeonly.Citation
 	for i := range c.records {
 		rec := &c.records[i]
 		if homeonly.Refers(rec) && homeonly.MayReveal(rec, sources) {
 			return true, nil
 		}
 		if homeonly.Retells(rec) {
-			tellings = append(tellings, homeonly.TellingsOf(rec))
+			names = append(names, homeonly.TellingsOf(rec))
+		}
+		if homeonly.Reassures(rec, shard.Picture.Policy()) {
+			names = append(names, homeonly.Citation{Withdrawals: homeonly.WithdrawalsOf(rec)})
 		}
 	}
-	if tellings == nil {
+	if names == nil {
 		return false, nil
 	}
-	held, err := r.heldAtHome(ctx, shard, tellings)
+	held, err := r.heldAtHome(ctx, shard, names)
 	return len(held) > 0, err
 }

@@ -64,6 +64,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
+		r.withdrawalsQuery(), owedQuery,
 	} {
 		q.Register(r.store, home)
 	}

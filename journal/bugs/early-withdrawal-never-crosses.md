@@ -4,8 +4,8 @@
 
 **Cause.** A withdrawal of nothing was taken to be like all that its source had said of the thing.
 
-**Fix.** It is judged by its own fact. If that keeps it at home, a late report that gives no warning stays there too. That is checked only for a report with no time token of the present era, since no other plain report is looked at.
+**Fix.** It is judged by its own fact. If that keeps it at home, a late report that gives no warning stays there too.
 
-**Test.** `homeonly` `TestWhatIsKeptOnEvidence`. `api` `TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome` shows what is left; `entente held-back` lists such a withdrawal.
+**Test.** `homeonly` `TestWhatIsKeptOnEvidence`.
 
-**Cost.** A withdrawal under a misspelt attribute now names its thing abroad.
+**Cost.** It caused [a leak](misspelt-withdrawal-names-a-secret.md), and left [a false all-clear](late-all-clear-crosses-without-its-withdrawal.md).

@@ -9,12 +9,13 @@ import (
 )
 
 // A Citation names home-only reports of the citing record's own network: one by its id, one by its
-// source, boot and seq, or the tellings of a bulletin on a thing.
+// source, boot and seq, the tellings of a bulletin on a thing, or the withdrawals on a fact.
 type Citation struct {
 	ID              record.ID
 	Source, Boot    string
 	Seq             uint64
 	Thing, Bulletin string
+	Withdrawals     Withdrawals
 }
 
 // idLength is that of an id as text.
@@ -100,6 +101,9 @@ func (x Index) Add(records []record.Record) {
 		names := []Citation{{ID: r.ID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}}
 		if isTelling(r) {
 			names = append(names, TellingsOf(r))
+		}
+		if Withdraws(r) {
+			names = append(names, Citation{Withdrawals: WithdrawalsOf(r)})
 		}
 		for _, name := range names {
 			x[maphash.Comparable(seed, name)] = struct{}{}

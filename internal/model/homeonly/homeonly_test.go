@@ -42,8 +42,15 @@ func TestWhatIsKeptOnEvidence(t *testing.T) {
 		rows []row
 		kept bool
 	}{
-		"a withdrawal that overtakes its report": {[]row{{"crew", "description", 1, "gate code", "", true}, {"crew", "status", 3, "", "", false}}, false},
-		"a withdrawal of a home-only telling":    {[]row{{"desk", "status", 1, "closed", "police:17", true}, {"desk", "status", 2, "", "", false}}, true},
+		"a withdrawal that overtakes its report":  {[]row{{"crew", "description", 1, "gate code", "", true}, {"crew", "status", 3, "", "", false}}, false},
+		"a withdrawal under a misspelt attribute": {[]row{{"crew", "status", 1, "open", "", true}, {"crew", "state", 2, "", "", false}}, true},
+		"an older edition that came late": {
+			[]row{{"desk", "status", 1, "closed", "police:20270102T100000Z", true}, {"desk", "status", 2, "", "police:20270102T120000Z", false}, {"radio", "status", 1, "open", "police:20270102T110000Z", false}}, true,
+		},
+		"a late all-clear, sent again after a shareable report": {
+			[]row{{"crew", "status", 1, "closed", "", true}, {"crew", "status", 3, "", "", false}, {"crew", "status", 2, "open", "", false}, {"crew", "status", 4, "closed", "", false}, {"crew", "status", 2, "open", "", false}}, true,
+		},
+		"a withdrawal of a home-only telling": {[]row{{"desk", "status", 1, "closed", "police:17", true}, {"desk", "status", 2, "", "", false}}, true},
 		"a withdrawal beside another issuer's bulletin": {
 			[]row{{"desk", "status", 1, "closed", "police:17", true}, {"radio", "status", 1, "closed", "met:3", false}, {"desk", "status", 2, "", "police:18", false}}, true,
 		},
@@ -58,7 +65,7 @@ func TestWhatIsKeptOnEvidence(t *testing.T) {
 		var batch, held []record.Record
 		for _, x := range c.rows {
 			r := record.Record{
-				Thing: "bridge/7", Attribute: x.attribute, Teller: record.Intern("norvale", x.source, "b", "Care", "crew"), Seq: x.seq,
+				Thing: "bridge/7", Attribute: x.attribute, Teller: record.Intern("norvale", x.source, "b", "Care", treaty.ExampleLevel("norvale", 2)), Seq: x.seq,
 				Value: record.TextValue(x.value), HomeOnly: x.homeOnly, Stamp: record.Stamp{Earliest: record.NoEarliest},
 			}
 			if x.value == "" {

@@ -25,30 +25,25 @@ type speaker struct{ network, source, witness, issuer, attribute string }
 // A telling is of a bulletin on one attribute.
 type telling struct{ bulletin, attribute string }
 
-// A stream is one session's first-hand reports on one attribute.
-type stream struct {
-	session   uint32
-	attribute string
-}
-
 // A Thing is the records of one thing.
 type Thing struct {
 	policy *verdict.Policy
+	judge  verdict.Judge
 
 	tellings map[telling]presence
 	ids      map[record.ID]presence
 	reports  map[record.Reference]presence
 	sources  map[speaker]presence
-	claims   map[speaker]presence     // by claimant, withdrawals aside
-	values   map[string]*Values       // by attribute
-	last     map[stream]record.Record // the highest-numbered withdrawal or shareable report
+	claims   map[speaker]presence // by claimant, withdrawals aside
+	values   map[string]*Values   // by attribute
+	dossiers map[speaker]dossier  // by claimant
 }
 
 // NewThing returns a thing with the records that are held of it, of any network.
 func NewThing(policy *verdict.Policy, held []record.Record) *Thing {
 	t := &Thing{
-		policy, map[telling]presence{}, map[record.ID]presence{}, map[record.Reference]presence{},
-		map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}, map[stream]record.Record{},
+		policy, verdict.Judge{}, map[telling]presence{}, map[record.ID]presence{}, map[record.Reference]presence{},
+		map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}, map[speaker]dossier{},
 	}
 	for i := range held {
 		t.add(&held[i])
@@ -62,13 +57,11 @@ func (t *Thing) add(r *record.Record) {
 		note(t.tellings, telling{r.Extra.Bulletin, r.Attribute}, r)
 	}
 	note(t.sources, speaker{network: r.Teller.Network, source: r.Teller.Source, attribute: r.Attribute}, r)
-	withdraws := r.Value.Kind == record.Withdrawn
-	if !withdraws {
+	note(t.sources, speaker{network: r.Teller.Network, source: r.Teller.Source}, r)
+	if r.Value.Kind != record.Withdrawn {
 		note(t.claims, t.claimant(r), r)
 	}
-	if s, firstHand := streamOf(r); firstHand && (withdraws || !r.HomeOnly) && r.Seq >= t.last[s].Seq {
-		t.last[s] = *r
-	}
+	t.file(r)
 	if t.values[r.Attribute] == nil {
 		t.values[r.Attribute] = new(Values)
 	}
@@ -79,11 +72,6 @@ func (t *Thing) addNames(r *record.Record) {
 	by := r.Teller
 	note(t.ids, r.ID(), r)
 	note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
-}
-
-func streamOf(r *record.Record) (s stream, firstHand bool) {
-	lineage, _ := verdict.LineageOf(r)
-	return stream{r.Teller.Session, r.Attribute}, lineage == verdict.FirstHand
 }
 
 // claimant returns whose claim a record makes or withdraws. Any teller can withdraw an issuer's bulletin.
@@ -129,7 +117,7 @@ func (t *Thing) Admit(batch []record.Record, vouched []bool) []Admission {
 // keeps reports whether a record that is not held as shareable must be saved as home-only.
 func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 	rule := t.policy.Rule(r.Thing, r.Attribute)
-	if t.withdrawnAtHome(r, rule) {
+	if t.overtaken(r) {
 		return true
 	}
 	kept, references := *r, referencesOf(r)
@@ -154,22 +142,26 @@ func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].Private(r.Value, rule)
 }
 
-// withdrawnAtHome reports whether a report that gives no warning has been overtaken
-// by a withdrawal that stays at home. Abroad, nothing would ever take it back.
-func (t *Thing) withdrawnAtHome(r *record.Record, rule *treaty.Rule) bool {
-	s, firstHand := streamOf(r)
-	last := t.last[s]
-	renumbered := r.Stamp.Era == last.Stamp.Era && r.Stamp.Earliest > last.Stamp.Latest || r.Stamp.Era > last.Stamp.Era && !r.Stamp.MayPrecedeItsEra()
-	return firstHand && last.HomeOnly && r.Seq < last.Seq && !renumbered && rule.Sense(r.Value) == treaty.Clear
-}
-
 // withdrawsAtHome reports whether a withdrawal takes back only home-only claims. One
-// that takes back nothing is like all that its source has said on the fact.
+// that takes back nothing is like all that its source has said on the fact. If that is nothing,
+// and the treaty has no rule for the attribute, it is taken for misspelt, and is like all that the source has said of the thing.
 func (t *Thing) withdrawsAtHome(r *record.Record) bool {
 	if p, held := t.claims[t.claimant(r)]; held {
 		return p.onlyHome()
 	}
-	return t.sources[speaker{network: r.Teller.Network, source: r.Teller.Source, attribute: r.Attribute}].onlyHome()
+	by := speaker{network: r.Teller.Network, source: r.Teller.Source, attribute: r.Attribute}
+	if _, held := t.sources[by]; !held && !t.listed(r.Attribute) {
+		by.attribute = ""
+	}
+	return t.sources[by].onlyHome()
+}
+
+func (t *Thing) listed(attribute string) bool {
+	if t.policy.Treaty == nil {
+		return false
+	}
+	_, named := t.policy.Treaty.SpellAttribute(attribute)
+	return named
 }
 
 // isHome reports whether a reference names a home-only report. Unless it is vouched for,

@@ -1,0 +1,78 @@
+package query_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/query"
+	"entente/internal/record"
+)
+
+// overtaking saves a crew's home-only closure, and returns its all-clear and its withdrawal, unsaved. They have time tokens.
+func (n *network) overtaking(thing string) (allClear, withdrawal record.Record) {
+	closure := n.report("crew", 2, thing, "closed")
+	closure.HomeOnly = true
+	n.save(closure)
+	allClear, withdrawal = n.report("crew", 2, thing, "open"), n.report("crew", 2, thing, "")
+	withdrawal.Value, withdrawal.Extra = record.Value{Kind: record.Withdrawn}, &record.Extra{Note: "the gate code has changed"}
+	allClear.Stamp.Earliest, withdrawal.Stamp.Earliest = 1, 1
+	return allClear, withdrawal
+}
+
+func (n *network) write(store int, r record.Record) {
+	if err := n.reader(store).Write(n.Context(), []record.Record{r}, []bool{false})[0].Err; err != nil {
+		n.Error(err)
+	}
+}
+
+// abroad returns the shareable records of a thing.
+func (n *network) abroad(thing string) (all []record.Record) {
+	n.check(n.reader(0).Records(n.Context(), query.ObservationsRequest{Thing: thing}, func(answer.Freshness) {}, func(run []record.Record) error {
+		all = append(all, run...)
+		return nil
+	}))
+	return slices.DeleteFunc(all, func(r record.Record) bool { return r.HomeOnly })
+}
+
+func hasWithdrawal(records []record.Record) bool {
+	return slices.ContainsFunc(records, func(r record.Record) bool { return r.Value.Kind == record.Withdrawn })
+}
+
+func TestAnAllClearThatRacesItsWithdrawalNeverStandsAbroad(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		for i := range 60 {
+			thing := fmt.Sprint("bridge/", i)
+			allClear, withdrawal := n.overtaking(thing)
+			var both sync.WaitGroup
+			both.Go(func() { time.Sleep(time.Duration(i) * 300 * time.Microsecond); n.write(1, allClear) })
+			both.Go(func() { time.Sleep(5 * time.Millisecond); n.write(2, withdrawal) })
+			both.Wait()
+			if shared := n.abroad(thing); len(shared) > 0 && !hasWithdrawal(shared) {
+				t.Errorf("of %s the partner gets only the all-clear", thing)
+			}
+		}
+	})
+}
+
+// Its store was paused between the check and the write, and then died. So the crew sends it again.
+func TestOnlyAWithdrawalThatAStoreKeptFollowsItsAllClear(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		for _, marked := range []bool{false, true} {
+			thing := fmt.Sprint("bridge/", marked)
+			allClear, withdrawal := n.overtaking(thing)
+			withdrawal.HomeOnly = marked
+			n.write(2, withdrawal)
+			n.save(allClear)
+			n.write(1, allClear)
+			n.write(3, allClear)
+			shared := n.abroad(thing)
+			if hasWithdrawal(shared) == marked || len(shared) > 2 || slices.ContainsFunc(shared, func(r record.Record) bool { return r.Extra != nil }) {
+				t.Errorf("with a withdrawal whose home_only was %t, the partner gets %+v", marked, shared)
+			}
+		}
+	})
+}
