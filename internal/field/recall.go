@@ -119,6 +119,9 @@ func (t *txn) endAllClears(r *reminder, waiting map[string]bool) {
 		if r.Only == "" && ordered(r.By.Stamp, &x) { // if it is the earlier, the rule needs no help
 			continue
 		}
+		if x.Seq == t.State.Seq {
+			t.State.Seq++ // the withdrawal takes that number
+		}
 		t.withdraw(&e, &word{Boot: x.Boot, Seq: x.Seq}, &r.By, r.Witness, x.HomeOnly || !r.By.Shared)
 		if waiting[string(fact)+x.Boot] = true; r.By.Shared && words != nil {
 			words = slices.DeleteFunc(words, func(w word) bool { return w.Boot == x.Boot })

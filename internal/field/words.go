@@ -18,15 +18,16 @@ import (
 // boot. The withdrawal takes the very next number, which outnumbers nothing that a copy of the folder
 // has said since, and has no earliest time, so that it can replace nothing else.
 
-// A word is the last saved report of one boot and witness on one fact.
+// A word is the last saved report of one boot and witness on one fact, or an earlier one that was seen after it.
 type word struct {
 	Place    uint64        `json:"place"` // that it had in the outbox
 	Boot     string        `json:"boot"`
-	Seq      uint64        `json:"seq"`
+	Seq      uint64        `json:"seq"`               // the boot's highest
 	Value    string        `json:"value,omitzero"`    // a digest; none if it is a withdrawal
 	Date     time.Time     `json:"date,omitzero"`     // if its producer gave one
 	Accuracy time.Duration `json:"accuracy,omitzero"` // the most that Date may be ahead
 	Stamp    record.Stamp  `json:"stamp"`
+	After    time.Time     `json:"after,omitzero"` // for a withdrawal: the earliest time of the reports that it came after
 
 	Fresh  bool `json:"fresh,omitzero"`  // it has no age, and is not in doubt
 	Token  bool `json:"token,omitzero"`  // it was made after a time token
@@ -43,7 +44,8 @@ type word struct {
 const wordsKept = 8
 
 func factOf(o *client.Observation) []byte {
-	sum := sha256.Sum256([]byte(o.Witness + "\x00" + o.Thing + "\x00" + o.Attribute))
+	kind := record.KindOf(o.Thing) // a store takes it, and the attribute, in any spelling
+	sum := sha256.Sum256([]byte(o.Witness + "\x00" + record.Fold(kind) + o.Thing[len(kind):] + "\x00" + record.Fold(o.Attribute)))
 	return sum[:16]
 }
 
@@ -84,17 +86,37 @@ func (y *word) takesBack(x *word) bool {
 	return x.Clear || y.Fresh && y.Date.IsZero() || x.Unread && !strings.HasSuffix(y.Boot, doubtSuffix) && !y.predates(x)
 }
 
+// earliest returns the zero time if y may be of any age.
+func (y *word) earliest() time.Time {
+	switch earliest, _ := y.Stamp.Labels(); {
+	case !y.Date.IsZero():
+		return y.Date.Add(-y.Accuracy)
+	case earliest != nil && earliest.After(y.After):
+		return *earliest
+	}
+	return y.After
+}
+
 // predates reports whether y's date or age puts it before x.
 func (y *word) predates(x *word) bool {
-	earliest, _ := x.Stamp.Labels()
 	_, latest := y.Stamp.Labels()
-	if !x.Date.IsZero() {
-		earliest = new(x.Date.Add(-x.Accuracy))
-	}
 	if !y.Date.IsZero() {
 		latest = new(y.Date.Add(y.Accuracy + time.Second)) // it may have no fraction
 	}
-	return earliest != nil && latest != nil && latest.Before(*earliest)
+	return latest != nil && (!y.Fresh || !y.Date.IsZero()) && latest.Before(x.earliest())
+}
+
+// standing returns the word of a boot that has said both. To withdraw the boot ends both, so it is the one that was seen last.
+func standing(first, second word) word {
+	if second.Seq < first.Seq {
+		first, second = second, first
+	}
+	w := second
+	if second.predates(&first) {
+		w = first
+	}
+	w.Seq, w.Abroad = second.Seq, first.Abroad || second.Abroad
+	return w
 }
 
 func (t *txn) wordsOn(fact []byte) (words []word) {
@@ -124,16 +146,25 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	fact, next := factOf(&e.Observation), wordOf(place, e, r)
 	next.Clear = t.isClear(&e.Observation)
 	next.Unread = t.terms == nil
+	words := t.wordsOn(fact)
+	for _, x := range words {
+		switch {
+		case x.Pooled || x.Place > next.Place:
+		case e.Withdrawn && next.Fresh && next.Date.IsZero() && x.earliest().After(next.After):
+			next.After = x.earliest()
+		case x.Value == "" && next.Clear && next.predates(&x): // nothing would contest it
+			x.Place = next.Place
+			t.askLater(recall{Thing: e.Thing, Attribute: e.Attribute, Witness: e.Witness, Only: e.Boot, By: x, Fact: fact})
+			t.warn("report %d is an all-clear from before a withdrawal of %.100q of %.100q, which therefore ends it", e.Seq, e.Attribute, e.Thing)
+		}
+	}
 	if e.Withdrawn {
 		t.oweRecalls(e, next)
 	}
-	words := t.wordsOn(fact)
 	if i := slices.IndexFunc(words, func(w word) bool { return w.Boot == next.Boot }); i < 0 {
 		words = append(words, next)
-	} else if abroad := words[i].Abroad || next.Abroad; words[i].Seq < next.Seq {
-		words[i], words[i].Abroad = next, abroad
 	} else {
-		words[i].Abroad = abroad
+		words[i] = standing(words[i], next)
 	}
 	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Place, b.Place) })
 	last := words[len(words)-1]

@@ -1,28 +1,39 @@
 package picture
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
 	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/storage/run"
 	"entente/internal/verdict"
 )
 
-// Said returns a witness's last report on a fact in each boot that has not ended in a withdrawal.
+// Said returns what each of a witness's boots says of a fact, when judged alone. That need not be its last report, which may have been seen before another.
 func (p *Partition) Said(key answer.Key, network, source, witness string) (all []answer.LastReport) {
-	var e run.Entry
-	_, err := p.entry(&e, keyOf(key))
+	b, policy := takeBench(), p.Policy()
+	defer benches.GiveBack(b)
+	_, err := p.entry(&b.entry, keyOf(key))
 	p.note(err)
-	last := map[string]*run.Claim{}
-	for i := range e.Claims {
-		c := &e.Claims[i]
-		own := c.Teller.Network == network && c.Teller.Source == source && c.Teller.WitnessName == witness
-		if was := last[c.Teller.Boot]; own && c.Lineage == verdict.FirstHand && (was == nil || was.Seq < c.Seq) {
-			last[c.Teller.Boot] = c
+	boots := map[string][]run.Claim{}
+	for _, c := range b.entry.Claims {
+		if t := c.Teller; t.Network == network && t.Source == source && t.WitnessName == witness && c.Lineage == verdict.FirstHand {
+			boots[t.Boot] = append(boots[t.Boot], c)
 		}
 	}
-	for i := range e.Claims {
-		if c := &e.Claims[i]; last[c.Teller.Boot] == c && c.Value.Kind != record.Withdrawn {
-			r := answer.LastReport{Boot: c.Teller.Boot, Seq: c.Seq, Value: c.Value, HomeOnly: c.HomeOnly, Era: c.Stamp.Era.Name()}
+	rule := policy.Rule(key.Thing, key.Attribute)
+	for _, boot := range slices.Sorted(maps.Keys(boots)) {
+		claims := boots[boot]
+		b.entry.Claims = append(b.entry.Claims[:0], claims...)
+		value := b.weigh(policy).Value
+		slices.SortStableFunc(claims, func(x, y run.Claim) int { return cmp.Compare(y.Seq, x.Seq) })
+		if i := slices.IndexFunc(claims, func(c run.Claim) bool { return rule.Read(c.Value).Value == value }); i >= 0 && value.Kind != record.Withdrawn {
+			c := &claims[i]
+			r := answer.LastReport{Boot: boot, Seq: claims[0].Seq, Value: c.Value, HomeOnly: c.HomeOnly, Era: c.Stamp.Era.Name()}
+			r.Value.Text = strings.Clone(r.Value.Text)
 			r.Earliest, r.Latest = c.Stamp.Labels()
 			all = append(all, r)
 		}
