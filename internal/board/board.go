@@ -197,7 +197,7 @@ func (b *Board) Publish(ctx context.Context, docs ...charter.Document) error {
 		}
 	}
 	b.post(in.added, state.Partners()...)
-	rest, err := b.spread(ctx, held, before, state)
+	rest, err := b.spread(ctx, held, before)
 	if err == nil && govern(state, held) {
 		rest.await(ctx, b.Lease())
 	}

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// pushCall answers whether the documents are held and on disk.
-	pushCall rpc.Method[[]charter.Document, bool] = "docs/push"
+	pushCall rpc.Method[[]charter.Document, pushReply] = "docs/push"
 	// watchCall answers, with a store's sum, once that is not the one sent or after watchHold.
 	watchCall rpc.Method[uint64, uint64] = "docs/watch"
 )
@@ -32,6 +31,18 @@ const (
 	// witnesses is how many stores a starting store asks at once.
 	witnesses = 3
 )
+
+type pushReply struct {
+	Held bool         // the documents are held and on disk
+	Map  placement.ID // the one in force there
+}
+
+func (b *Board) mapInForce() placement.ID {
+	if maps := b.State().MapsInUse(); len(maps) > 0 {
+		return maps[len(maps)-1].ID
+	}
+	return 0
+}
 
 func (b *Board) endpoint(n placement.Node) rpc.Endpoint {
 	return rpc.At(b.c.Transport, n.Name, n.Address)
@@ -108,22 +119,25 @@ func (p *pushes) await(ctx context.Context, lease time.Duration) {
 // spread makes documents durable. It pushes them twice, since a store may acknowledge
 // them, lose its disk and refill before any other has them. Whoever refills after the
 // first round finds them, and whoever did so before it ended gets them from the second.
-func (b *Board) spread(ctx context.Context, docs []charter.Document, states ...*charter.State) (pushes, error) {
-	if rest, err := b.pushAll(ctx, docs, states...); err != nil {
-		return rest, err
+// If a store then knows of a later map, they must reach the stores of that one too.
+func (b *Board) spread(ctx context.Context, docs []charter.Document, before *charter.State) (pushes, error) {
+	for round := 1; ; round++ {
+		inForce := b.mapInForce()
+		rest, err := b.pushAll(ctx, docs, before)
+		if err != nil || round > 1 && b.mapInForce() == inForce {
+			return rest, err
+		}
 	}
-	return b.pushAll(ctx, docs, states...)
 }
 
-// pushAll pushes documents to every home node, and returns when a quorum of
-// one map's stores have saved them. Any map will do: the stores that a new one
-// adds may not have started, and those that it removes may be dead.
-func (b *Board) pushAll(ctx context.Context, docs []charter.Document, states ...*charter.State) (rest pushes, err error) {
+// pushAll pushes documents to every home node, of the maps in use now or in an earlier state. It returns when
+// a quorum of each map in use has saved them: a store may know only of the first, or see the last settled.
+func (b *Board) pushAll(ctx context.Context, docs []charter.Document, before *charter.State) (rest pushes, err error) {
 	if len(docs) == 0 {
 		return rest, nil
 	}
-	self, maps, nodes, untold := b.c.Identity.Node, homeMaps(states...), map[placement.Node]bool{}, map[string]bool{}
-	for _, m := range maps {
+	self, state, nodes, untold := b.c.Identity.Node, b.State(), map[placement.Node]bool{}, map[string]bool{}
+	for _, m := range homeMaps(before, state) {
 		for i, n := range slices.Concat(m.Stores, m.Gateways) {
 			if n.Name != self {
 				if nodes[placement.Node{Name: n.Name, Address: n.Address}] = true; i < len(m.Stores) {
@@ -150,7 +164,7 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, states ...
 		go func() { results <- result{n.Name, b.push(life, b.endpoint(n), docs)} }()
 	}
 	var polls []*placement.Poll
-	for _, m := range maps {
+	for _, m := range state.MapsInUse() {
 		polls = append(polls, m.Poll())
 	}
 	cause := errors.New("no map names one")
@@ -162,8 +176,10 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, states ...
 		case r := <-results:
 			if rest.note(r); r.err != nil {
 				cause = fmt.Errorf("%s: %w", r.node, r.err)
-			} else if slices.ContainsFunc(polls, func(p *placement.Poll) bool { return p.Count(r.node) }) {
-				return rest, nil
+			} else if len(polls) > 0 {
+				if polls = slices.DeleteFunc(polls, func(p *placement.Poll) bool { return p.Count(r.node) }); len(polls) == 0 {
+					return rest, nil
+				}
 			}
 		case <-ctx.Done():
 			return rest, fmt.Errorf("%w: publish documents: %w", rpc.ErrUnavailable, ctx.Err())
@@ -174,26 +190,26 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, states ...
 func (b *Board) push(ctx context.Context, to rpc.Endpoint, docs []charter.Document) error {
 	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
 	defer cancel()
-	held, err := pushCall.Call(ctx, to, docs)
-	if err != nil || held {
+	reply, err := pushCall.Call(ctx, to, docs)
+	if err != nil || reply.Held && reply.Map <= b.mapInForce() {
 		return err
 	}
-	// The node lacks something that they depend on, such as a credential.
+	// The node lacks something that they depend on, such as a credential, or this one lacks a map.
 	if err := b.SyncWith(ctx, to); err != nil {
 		return err
 	}
-	if held, err = pushCall.Call(ctx, to, docs); err == nil && !held {
+	if reply, err = pushCall.Call(ctx, to, docs); err == nil && !reply.Held {
 		return errors.New("it holds a document that contradicts them")
 	}
 	return err
 }
 
-func (b *Board) servePush(ctx context.Context, docs []charter.Document) (bool, error) {
+func (b *Board) servePush(ctx context.Context, docs []charter.Document) (pushReply, error) {
 	in := b.take(docs, homeCaller(ctx).adder())
 	if err := b.save(ctx); err != nil {
-		return false, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, err)
+		return pushReply{}, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, err)
 	}
-	return in.refused == nil, nil
+	return pushReply{in.refused == nil, b.mapInForce()}, nil
 }
 
 // tellHome passes on what this store was the first at home to hear from a partner.

@@ -112,6 +112,35 @@ func TestASecondRotationKeepsWhatARefusedOneLeftOut(t *testing.T) {
 	refused(t, errOf(stores.Admit(forged)), "does not vouch")
 }
 
+func TestARestoreLeavesEveryNodeWhereItIs(t *testing.T) {
+	second := found.Spec{Name: "g2", Role: trust.RoleGateway, Address: "g2.secret:1"}
+	moved := found.Spec{Name: "s1", Role: trust.RoleStore, Address: "elsewhere:1"}
+	for name, c := range map[string]struct {
+		move, copyIsLater bool
+		change            found.Change
+		version           int
+	}{
+		"a gateway is added":                 {change: found.Change{Add: []found.Spec{second}}, version: 2},
+		"a gateway is replaced":              {change: found.Change{Add: []found.Spec{second}, Drain: []string{"g1"}}, version: 1},
+		"a store is drained":                 {change: found.Change{Drain: []string{"s3"}}, version: 1},
+		"a store moves":                      {move: true, change: found.Change{Add: []found.Spec{second}}, version: 1},
+		"a store moves, as the copy has too": {move: true, copyIsLater: true, change: found.Change{Add: []found.Spec{second}}, version: 2},
+	} {
+		a := network("norvale")
+		copied := a.State
+		if c.move {
+			check(a.Move(moved))
+		}
+		if c.copyIsLater {
+			copied = a.State
+		}
+		check(a.Change(c.change))
+		if got := must(copied.Restore(store(a), a.State.Documents()...)).LatestMap(); got.Version != c.version {
+			t.Errorf("%s: the restored map is %d, with %v and %v", name, got.Version, got.Stores, got.Gateways)
+		}
+	}
+}
+
 func TestARestoreLeavesANetworkWithAsManyDocumentsAsItsBackup(t *testing.T) {
 	a := network("norvale")
 	copied := a.State

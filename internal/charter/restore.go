@@ -3,6 +3,7 @@ package charter
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 
 	"entente/internal/placement"
@@ -50,8 +51,8 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 	return next, errors.Join(refused, err)
 }
 
-// withoutOtherMachines drops new addresses, each map that does not follow on from those held
-// with stores that are in use, and the word that such a map is settled.
+// withoutOtherMachines drops new addresses, each map that does not follow on from those held or
+// that moves a partition, a store or a gateway, and the word that such a map is settled.
 func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 	var offered []*placement.Map
 	for _, e := range entries {
@@ -60,12 +61,12 @@ func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 		}
 	}
 	slices.SortFunc(offered, func(a, b *placement.Map) int { return a.Version - b.Version })
-	elsewhere := func(store placement.Node) bool {
-		return !slices.ContainsFunc(s.MapsAhead(), func(m *placement.Map) bool { _, ok := m.Store(store.Name); return ok })
-	}
-	kept := slices.Clone(s.signed)
+	// Addresses that are held apply to every map.
+	s.readdress(offered)
+	kept, now := slices.Clone(s.signed), s.LatestMap()
 	for _, m := range offered {
-		if len(kept) > 0 && m.Version == kept[len(kept)-1].Version+1 && !slices.ContainsFunc(m.Stores, elsewhere) {
+		if now != nil && m.Version == kept[len(kept)-1].Version+1 && reflect.DeepEqual(m.Partitions, now.Partitions) &&
+			includes(now.Stores, m.Stores) && includes(m.Gateways, now.Gateways) {
 			kept = append(kept, m)
 		}
 	}
@@ -81,5 +82,12 @@ func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 			})
 		}
 		return false
+	})
+}
+
+// includes reports whether each of some nodes is among all, at the same address.
+func includes(all, some []placement.Node) bool {
+	return !slices.ContainsFunc(some, func(n placement.Node) bool {
+		return !slices.ContainsFunc(all, func(o placement.Node) bool { return o.Name == n.Name && o.Address == n.Address })
 	})
 }

@@ -99,3 +99,31 @@ func TestTheLossOfTheLargestZoneStopsNeitherReadsNorRevocations(t *testing.T) {
 		n.isWhole(21)
 	})
 }
+
+func TestARevocationInAMoveNeedsTheStoresOfBothMaps(t *testing.T) {
+	for _, told := range []bool{true, false} {
+		t.Run(fmt.Sprint("the store knows of the move: ", told), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 3)
+				w.boot()
+				n.populate(100)
+				first := n.stores[0]
+				added := n.add(1, first.name)[0]
+				if !told {
+					n.isolate(first, memnet.Reset)
+				}
+				// It begins as a store would have it, and cannot settle while the new store is away.
+				begun := charter.NewBegun(n.identity(), n.operator.State.LatestMap().ID)
+				_ = n.stores[1].Board.Publish(w.Context(), begun)
+				n.stores[2].stop()
+				n.isolate(first, memnet.Whole)
+				revocation := charter.NewRevocation(n.identity(), "press")
+				if err := first.Board.Publish(w.Context(), revocation); err == nil {
+					w.Error("stores that the new map can do without confirmed a revocation")
+				}
+				n.install(added)
+				w.await(time.Minute, func() error { return n.stores[1].Board.Publish(w.Context(), revocation) })
+			})
+		})
+	}
+}

@@ -112,26 +112,27 @@ func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 	return err
 }
 
-// unlessShutOut fails if a backup's documents would shut out a store that is running, as
+// unlessShutOut fails if a backup's documents would shut out a gateway, or a store that is running, as
 // when the network was started again from an old copy of its folder.
 func (s *Store) unlessShutOut(now, restored *charter.State, refused error) error {
 	if errors.Is(refused, charter.ErrBehind) {
 		return fmt.Errorf("%w: the backup has a rotation of the root: %w", rpc.ErrRefused, refused)
 	}
-	live := map[string]bool{} // whether each store that has a key now keeps one
+	live := map[string]bool{} // whether each node that has a key now keeps one
 	for _, key := range now.Keys() {
 		if after, _ := restored.Key(s.home, key.Key.ID()); !key.Retired && (key.Node != s.name || key.Key == s.Identity.PublicKey()) {
 			live[key.Node] = live[key.Node] || !after.Retired
 		}
 	}
 	var out []string
-	for _, node := range s.layout().now.Stores {
-		if keeps, has := live[node.Name]; has && !keeps && !s.peer(node.Name).dead() {
+	m := s.layout().now
+	for i, node := range slices.Concat(m.Stores, m.Gateways) {
+		if keeps, has := live[node.Name]; has && !keeps && (i >= len(m.Stores) || !s.peer(node.Name).dead()) {
 			out = append(out, node.Name)
 		}
 	}
 	if len(out) > 0 {
-		return fmt.Errorf("%w: the backup retires the keys with which these stores run: %s; give each a new one with 'entente node rekey', restart it, and restore again",
+		return fmt.Errorf("%w: the backup retires the keys with which these nodes run: %s; give each a new one with 'entente node rekey', restart it, and restore again",
 			rpc.ErrRefused, strings.Join(out, ", "))
 	}
 	return nil

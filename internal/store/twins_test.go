@@ -1,8 +1,7 @@
 package store_test
 
 import (
-	"errors"
-	"math/rand/v2"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,30 +9,36 @@ import (
 	"entente/internal/record"
 )
 
-// The twin's partition has a backlog, so the thing's own is up to date long before it.
-func TestAnAllClearIsNotLabelledPastATwinThatIsStillCrossing(t *testing.T) {
+func TestAReplicaThatHasJustStartedHidesNoTwin(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.between = memnet.Path{Delay: 10 * time.Millisecond, BytesPerSecond: 8 << 10, Fair: true}
-		origin, n := w.apart(1, 0)
-		n.save(n.report("office", 2, "road/a1", "open"))
-		closures, random := make([]record.Record, 4000), rand.New(rand.NewPCG(1, 1))
-		for i := range closures {
-			closures[i] = origin.report("crew", 2, "road/A1", "closed")
-			closures[i].ObservedAt = int64(i)<<40 + random.Int64N(1<<40)
+		const bridges = 60
+		a, b := w.pair(6)
+		var open, closed []record.Record
+		for i := range bridges {
+			open = append(open, a.report("crew", 4, fmt.Sprint("bridge/A", i), "open"))
+			closed = append(closed, b.report("crew", 4, fmt.Sprint("bridge/a", i), "closed"))
 		}
-		origin.save(closures...)
-		mark := origin.now()
+		a.save(open...)
 		time.Sleep(10 * time.Second)
-		w.cut(origin, n, memnet.Whole)
-		w.await(time.Minute, func() error {
-			fact := n.fact("road/a1")
-			if !fact.Clear {
-				return nil
+		away := a.stores[5]
+		a.isolate(away, memnet.Reset)
+		b.save(closed...)
+		time.Sleep(20 * time.Second)
+		for _, m := range a.stores[:5] {
+			m.stop()
+		}
+		a.isolate(away, memnet.Whole)
+		for _, m := range a.stores[:5] {
+			a.launch(m, a.operator.State.Documents())
+		}
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+			_, _ = a.at(away).Fact(w.Context(), "bridge/A0", "status") // each read follows the new names
+		}
+		for i := range bridges {
+			fact, err := a.at(away).Fact(w.Context(), fmt.Sprint("bridge/A", i), "status")
+			if w.must(err); fact.Clear {
+				w.Errorf("%s is clear", fact.Thing)
 			}
-			if point := fact.Imports[origin.name]; point.PictureAsOf != nil && point.PictureAsOf.After(mark) {
-				w.Fatalf("it is clear as of %v, and its twin was closed before %v", point.PictureAsOf, mark)
-			}
-			return errors.New("the twin has not come")
-		})
+		}
 	})
 }

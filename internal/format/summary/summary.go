@@ -79,7 +79,8 @@ type Question struct {
 }
 
 // Basis stands for all of a policy that an origin's rows depend on. It is the same in every network
-// that holds the same treaties and the same shared documents of that origin. Its first half stands for the treaties alone.
+// that holds the same treaties and the same shared documents of that origin. It begins with the rule's version,
+// and the rest of its first half stands for the treaties alone.
 func Basis(p *verdict.Policy, origin string) (basis [16]byte) {
 	p = p.Shared()
 	var revoked []string
@@ -90,9 +91,17 @@ func Basis(p *verdict.Policy, origin string) (basis [16]byte) {
 		}
 	}
 	slices.Sort(revoked)
-	treaties := halfOf(append(slices.Clip(p.Earlier), p.Treaty))
+	treaties := firstHalf(append(slices.Clip(p.Earlier), p.Treaty))
 	rest := halfOf([]any{Format, verdict.RuleVersion, origin, slices.Compact(revoked), overdrawn, p.Order.HomeDigest(origin)})
 	return [16]byte(append(treaties[:], rest[:]...))
+}
+
+// ruleMark is long enough that the basis of an earlier rule, which was all hash, does not begin with it.
+var ruleMark = [4]byte{'r', 'u', 'l', verdict.RuleVersion}
+
+func firstHalf(treaties any) [8]byte {
+	sum := halfOf(treaties)
+	return [8]byte(append(ruleMark[:], sum[:]...))
 }
 
 func halfOf(v any) [8]byte {
@@ -101,13 +110,13 @@ func halfOf(v any) [8]byte {
 }
 
 // Suffices returns the test of whether rows of some basis have every entry that a policy would weigh.
-// One that names no treaties of the policy's is taken for the first treaty's.
+// Those of another rule do not. One that names no treaties of the policy's is taken for the first treaty's.
 func Suffices(p *verdict.Policy) func(basis [16]byte) bool {
 	p = p.Shared()
 	all, needed := append(slices.Clip(p.Earlier), p.Treaty), p.TreatiesThatWeigh()
 	enough := map[[8]byte]bool{}
 	for n := needed; n <= len(all); n++ {
-		enough[halfOf(all[:n])] = true
+		enough[firstHalf(all[:n])] = true
 	}
-	return func(basis [16]byte) bool { return needed == 1 || enough[[8]byte(basis[:])] }
+	return func(basis [16]byte) bool { return [4]byte(basis[:]) == ruleMark && needed == 1 || enough[[8]byte(basis[:])] }
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"entente/internal/answer"
 	"entente/internal/record"
 )
@@ -18,8 +20,8 @@ const mostSpellings = 8
 // by that form. Twins hash to different partitions, so no one partition could find them.
 type directory struct {
 	used atomic.Bool // most networks have no odd name, and their writes take no lock
-	// watched are the partitions in which a plain name could be the twin of an odd one.
-	watched [record.Partitions]atomic.Bool
+	// watched sums, for each partition, the plain names there that would be twins of odd ones. It is the same in every store that knows the same.
+	watched [record.Partitions]atomic.Uint64
 
 	mu         sync.RWMutex
 	things     map[uint64]listing
@@ -119,16 +121,17 @@ func (d *directory) note(key answer.Key) (unchecked bool) {
 		if unchecked = !l.checked; l.spellings == nil || twinned && !d.further[hash(key.Thing)] {
 			if l.spellings = append(l.spellings, strings.Clone(key.Thing)); twinned {
 				d.further[hash(key.Thing)] = true
+			} else {
+				d.watch(thing)
 			}
 			d.things[hash(thing.Thing)] = l
-			d.watched[record.PartitionOf(thing.Thing)].Store(true)
 		}
 	}
 	f, known := d.facts[hash(fact)]
 	twinned = twinned || known && f.spelling != hash(key.Attribute)
 	if unchecked = unchecked || key != fact && !f.checked; key != fact && !known {
 		d.facts[hash(fact)] = oddFact{spelling: hash(key.Attribute)}
-		d.watched[record.PartitionOf(key.Thing)].Store(true)
+		d.watch(fact)
 		if others := d.attributes[hash(fact.Attribute)]; len(others) < mostSpellings && !slices.Contains(others, key.Attribute) {
 			d.attributes[hash(fact.Attribute)] = append(slices.Clip(others), strings.Clone(key.Attribute))
 		}
@@ -137,6 +140,10 @@ func (d *directory) note(key answer.Key) (unchecked bool) {
 		d.twinned[strings.Clone(thing.Thing)] = true
 	}
 	return unchecked
+}
+
+func (d *directory) watch(plain answer.Key) {
+	d.watched[record.PartitionOf(plain.Thing)].Add(xxh3.HashStringSeed(plain.Attribute, xxh3.HashString(plain.Thing)))
 }
 
 // check records that the plain forms of a key, which is held and has been noted, were looked for.

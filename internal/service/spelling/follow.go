@@ -113,11 +113,21 @@ func (s *Speller) readPage(caller context.Context) (more bool, _ map[string]answ
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	defer context.AfterFunc(caller, cancel)()
-	pages, imports, missed := s.oddQuery().Sweep(ctx, s.store, maps.Clone(s.read))
+	from := make(bookmarks, record.Partitions)
+	for i := range record.Partitions {
+		p := record.Partition(i)
+		from[p] = bookmark{s.read[p].Bookmark, s.names.watched[p].Load()}
+	}
+	pages, imports, missed := s.oddQuery().Sweep(ctx, s.store, from)
 	for _, page := range pages {
-		if err := s.learn(ctx, page.Keys); err != nil {
+		odd, err := s.learn(ctx, page.Keys)
+		if err != nil {
 			missed = err
 			continue
+		}
+		// Only here: every later page is asked for with these among the watched.
+		for _, key := range odd {
+			s.names.check(key)
 		}
 		maps.Copy(s.read, page.Read)
 		more = more || page.More
@@ -128,10 +138,9 @@ func (s *Speller) readPage(caller context.Context) (more bool, _ map[string]answ
 	return more, imports, missed
 }
 
-// learn notes keys that are held. Once for each odd one, it looks for the plain forms.
-// Any that come after that are found by oddQuery.
-func (s *Speller) learn(ctx context.Context, keys []answer.Key) error {
-	var odd []answer.Key
+// learn notes keys that are held. It looks for the plain forms of the odd ones that are unchecked, and returns those.
+// Any plain form that comes after that is found by oddQuery.
+func (s *Speller) learn(ctx context.Context, keys []answer.Key) (odd []answer.Key, _ error) {
 	var asked []search
 	for _, key := range keys {
 		if unchecked := s.names.note(key); !unchecked {
@@ -147,16 +156,10 @@ func (s *Speller) learn(ctx context.Context, keys []answer.Key) error {
 		}
 	}
 	plain, err := ask(ctx, s.store, s.searchQuery(), asked, func(q search) string { return q.Plain.Thing })
-	if err != nil {
-		return err
-	}
 	for _, key := range plain {
 		s.names.note(key)
 	}
-	for _, key := range odd {
-		s.names.check(key)
-	}
-	return nil
+	return odd, err
 }
 
 // A search is for a plain form of an odd key.
@@ -182,14 +185,20 @@ func (s *Speller) searchQuery() store.Query[questions[search], found[answer.Key]
 // Kin returns every spelling of those of some held keys' things that may have twins, or twin attributes.
 // It knows of those that CatchUp has learnt.
 func (s *Speller) Kin(ctx context.Context, keys []answer.Key) ([]string, error) {
-	err := s.learn(ctx, keys)
+	_, err := s.learn(ctx, keys)
 	return s.names.kin(keys), err
 }
 
 // AllKin is Kin of every thing.
 func (s *Speller) AllKin() []string { return s.names.allKin() }
 
-type bookmarks map[record.Partition]picture.Bookmark
+// A bookmark is how far a store has read a partition's names, and the sum of those that it watches for there.
+type bookmark struct {
+	picture.Bookmark
+	Watched uint64 `cbor:",omitempty"`
+}
+
+type bookmarks map[record.Partition]bookmark
 
 // Share keeps a request to one store's partitions.
 func (b bookmarks) Share(parts []record.Partition) bookmarks { return store.ShareOf(b, parts) }
@@ -203,7 +212,8 @@ type oddPage struct {
 // ShowsHomeOnly implements store.Discreet. No reader is shown these names.
 func (oddPage) ShowsHomeOnly() bool { return false }
 
-// oddQuery returns the new keys that are odd, and the plain ones that the replica knows an odd twin of.
+// oddQuery returns the new keys that are odd, and the plain ones that the caller watches for.
+// A replica that watches for other names than the caller cannot tell which those are, and returns every new key.
 func (s *Speller) oddQuery() store.Query[bookmarks, oddPage] {
 	return store.Query[bookmarks, oddPage]{
 		Name: "odd-names",
@@ -211,13 +221,18 @@ func (s *Speller) oddQuery() store.Query[bookmarks, oddPage] {
 			const fullPage = 50_000
 			page := oddPage{Read: bookmarks{}}
 			for _, shard := range shards {
+				mark := from[shard.Partition]
 				var concerns func(answer.Key) bool
-				if s.names.watched[shard.Partition].Load() {
+				switch mark.Watched {
+				case 0:
+				case s.names.watched[shard.Partition].Load():
 					concerns = s.names.concerns
+				default:
+					concerns = func(answer.Key) bool { return true }
 				}
-				keys, next := shard.Picture.OddNames(from[shard.Partition], concerns)
-				if page.Keys = append(page.Keys, keys...); next != from[shard.Partition] {
-					page.Read[shard.Partition], page.More = next, page.More || next.Thing != ""
+				keys, next := shard.Picture.OddNames(mark.Bookmark, concerns)
+				if page.Keys = append(page.Keys, keys...); next != mark.Bookmark {
+					page.Read[shard.Partition], page.More = bookmark{Bookmark: next}, page.More || next.Thing != ""
 				}
 				if len(page.Keys) > fullPage {
 					page.More = true
