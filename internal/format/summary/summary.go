@@ -118,5 +118,7 @@ func Suffices(p *verdict.Policy) func(basis [16]byte) bool {
 	for n := needed; n <= len(all); n++ {
 		enough[firstHalf(all[:n])] = true
 	}
-	return func(basis [16]byte) bool { return [4]byte(basis[:]) == ruleMark && needed == 1 || enough[[8]byte(basis[:])] }
+	return func(basis [16]byte) bool {
+		return [4]byte(basis[:]) == ruleMark && needed == 1 || enough[[8]byte(basis[:])]
+	}
 }
