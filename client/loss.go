@@ -12,7 +12,7 @@ func (c *Client) AcceptLoss(ctx context.Context) error {
 	return err
 }
 
-// StartAgain reports whether err says that the network has lost data, or forgotten a summary, since a cursor of
+// StartAgain reports whether err says that the network has lost data, or found a summary false or unproven, since a cursor of
 // the change feed was given. Forget every fact, and follow again with no cursor.
 func StartAgain(err error) bool {
 	e, ok := errors.AsType[*Error](err)

@@ -59,7 +59,9 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		return changes, err
 	}
 	stretches := slices.Concat(parts...)
-	if cursor != "" && losses != r.Losses() || slices.ContainsFunc(stretches, func(s stretch) bool { return s.Broken }) {
+	// A summary that its records bear out has no fact that they lack, so a follower needs no word of what went with it.
+	unsure := slices.Contains(ask.OnTrust[:], true) || slices.ContainsFunc(stretches, func(s stretch) bool { return s.Broken })
+	if cursor != "" && losses != r.Losses() || unsure && r.store.SomeSummaryFailed() {
 		return changes, ErrStartAgain
 	}
 	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
@@ -73,6 +75,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		_, bytes = fitting(s.Facts, bytes, summarySize)
 		changes.Facts, changes.More = append(changes.Facts, s.Facts...), changes.More || s.More
 		next.Marks[s.Partition], next.Stores[s.Partition] = s.Mark, s.Store
+		next.OnTrust[s.Partition] = next.OnTrust[s.Partition] || s.Broken
 		if len(s.Facts) > 0 {
 			next.Turn = s.Partition + 1
 		}
@@ -88,7 +91,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 }
 
 // ErrStartAgain means that a follower may hold facts that the network no longer has.
-var ErrStartAgain = errors.New("cursor: the network has lost data since it was given, or no longer knows what a summary then said; forget every fact, and start again without one")
+var ErrStartAgain = errors.New("cursor: the network has lost data since it was given, or cannot tell which facts went with a summary that ended false or unproven; forget every fact, and start again without one")
 
 // lossMark parts a cursor from the digest of the losses that came before it, if any did.
 const lossMark = "."
@@ -112,7 +115,9 @@ func (r *Reader) Losses() string {
 type feed struct {
 	Marks  [record.Partitions]picture.Mark
 	Stores [record.Partitions]string // that made the marks
-	Turn   record.Partition          // is read first, so that a busy partition starves no other
+	// OnTrust marks where it has gone on with a picture that could not say which facts went with a summary.
+	OnTrust [record.Partitions]bool
+	Turn    record.Partition // is read first, so that a busy partition starves no other
 }
 
 func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, b-f.Turn) }
@@ -121,12 +126,12 @@ func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, 
 type packedFeed struct {
 	_        struct{} `cbor:",toarray"`
 	Counters []counter
-	Marks    [][4]uint64 // an index of Counters, plus onSummary if the Mark says so, and the rest of it
+	Marks    [][4]uint64 // an index of Counters, plus the flags below, and the rest of the Mark
 	Turn     record.Partition
 }
 
-// onSummary is above any index of a cursor's counters.
-const onSummary = record.Partitions
+// These flags are above any index of a cursor's counters.
+const onSummary, onTrust = record.Partitions, 2 * record.Partitions
 
 type counter struct {
 	_     struct{} `cbor:",toarray"`
@@ -144,6 +149,9 @@ func (f *feed) encode() string {
 		index := slices.Index(packed.Counters, c)
 		if m.OnSummary {
 			index += onSummary
+		}
+		if f.OnTrust[p] {
+			index += onTrust
 		}
 		packed.Marks = append(packed.Marks, [4]uint64{uint64(index), m.Count, m.State, m.Began})
 	}
@@ -163,7 +171,8 @@ func decodeFeed(cursor string) (f feed, err error) {
 			return f, errBadCursor
 		}
 		c := packed.Counters[m[0]%onSummary]
-		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2], Began: m[3], OnSummary: m[0] >= onSummary}, c.Store
+		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2], Began: m[3], OnSummary: m[0]&onSummary != 0}, c.Store
+		f.OnTrust[p] = m[0]&onTrust != 0
 	}
 	f.Turn = packed.Turn
 	return f, nil
@@ -182,7 +191,7 @@ type stretch struct {
 	Facts     []answer.Summary
 	Mark      picture.Mark
 	More      bool
-	Broken    bool // the follower cannot go on from its mark
+	Broken    bool // see picture.View.Continues
 }
 
 // changesQuery reads partitions in turn, and leaves out those past the limit.

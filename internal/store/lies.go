@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"entente/internal/charter"
 	"entente/internal/federation/summary"
 	"entente/internal/platform/alarm"
 	"entente/internal/rpc"
@@ -15,6 +17,27 @@ var (
 	alarmSummaryFalse    = alarm.Declare("summary_false", alarm.Page)
 	alarmSummaryUnproven = alarm.Declare("summary_unproven", alarm.Ticket)
 )
+
+// summaryFailed is the kind of statement by which a store says that some summary has ended
+// false or unproven, and so may have had facts that no record has. It has no body.
+const summaryFailed = "summary failed"
+
+// SomeSummaryFailed reports whether any store of this network has ever said so.
+func (s *Store) SomeSummaryFailed() bool {
+	return slices.ContainsFunc(s.Board.State().Statements(summaryFailed), func(said charter.Statement) bool { return said.Network == s.home })
+}
+
+// noteFailedSummary says so, once for the network.
+func (s *Store) noteFailedSummary() {
+	if s.SomeSummaryFailed() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	if err := s.Board.Publish(ctx, charter.NewStatement(s.Identity, summaryFailed, nil, false)); err != nil {
+		s.Log.Warn("tell the other stores that a summary has failed", "error", err) // it spreads when they are back
+	}
+}
 
 // callCompared asks the store that fetched some summaries how far it is with comparing them.
 const callCompared rpc.Method[[]summary.Tip, []summary.Progress] = "store/compared"
@@ -101,16 +124,18 @@ func (s *Store) compareSummary(c comparison) {
 		s.Log.Warn("leave a summary to the other replicas to compare", "origin", key.Origin, "partition", key.Partition, "error", err)
 		return
 	} else if err != nil {
+		s.noteFailedSummary()
 		s.Log.Warn("a summary ends unproven", "origin", key.Origin, "partition", key.Partition, "error", err, "hazards", s.summaries.Hazards(d))
 		s.Alarms.Note(alarmSummaryUnproven, "partner "+key.Origin, "The summary of partition %d that %s signed could not be compared with its records: %v. "+
 			"It no longer counts. The stores' logs list the hazards that it told of: have them checked, and reported again. "+
 			"Unless %s has lost data or left, review what was decided on its word.", key.Partition, key.Origin, err, key.Origin)
 		return
 	}
-	s.summaries.NoteCompared(d)
+	defer s.summaries.NoteCompared(d)
 	if s.activity.compared.Add(1); lie == nil {
 		return
 	}
+	s.noteFailedSummary()
 	var shown string
 	for _, diff := range lie.Differences {
 		shown += fmt.Sprintf("Of %.80q %.40q it said %.200q, and the records say %.200q. ", diff.Thing, diff.Attribute, diff.Said, diff.Recorded)

@@ -43,6 +43,20 @@ func TestASummaryIsComparedWithAHistoryOnADrive(t *testing.T) {
 	}
 }
 
+// rush keeps the stores that are running from comparing summaries, until a few seconds after calm is called.
+func (n *network) rush() (calm func()) {
+	ctx, calm := context.WithCancel(n.Context())
+	for _, m := range n.stores {
+		s := m.Store
+		go func() {
+			for s.Rush(); host.Sleep(ctx, 100*time.Millisecond); {
+				s.Rush()
+			}
+		}()
+	}
+	return calm
+}
+
 // movedBeforeComparing has every replica of a summary give up its partition, after the history has come and before the two are compared.
 func (w *world) movedBeforeComparing(alter func(*record.Record)) (n *network, former []*machine) {
 	w.lingering(20 * time.Second)
@@ -51,15 +65,7 @@ func (w *world) movedBeforeComparing(alter func(*record.Record)) (n *network, fo
 		m.Store.Falsify(alter)
 	}
 	former = n.stores
-	ctx, calm := context.WithCancel(w.Context())
-	defer calm()
-	go func() {
-		for host.Sleep(ctx, 100*time.Millisecond) {
-			for _, m := range former {
-				m.Store.Rush()
-			}
-		}
-	}()
+	defer n.rush()()
 	w.cut(origin, n, memnet.Whole)
 	w.await(15*time.Second, n.reflects(origin, origin.now()))
 	w.await(time.Minute, n.imported(origin, origin.now()))

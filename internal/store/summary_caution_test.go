@@ -317,6 +317,62 @@ func TestAFollowerKeepsNoFactThatASummaryInvented(t *testing.T) {
 	})
 }
 
+// followedAcrossARestart returns the cursor of a follower who read a summary, and read on only
+// after it had ended and every store had restarted. No store has compared it by then.
+func (w *world) followedAcrossARestart(alter func(*record.Record)) (n *network, cursor string) {
+	w.lingering(20 * time.Second)
+	origin, n := w.apart(1, 0)
+	origin.save(origin.report("crew", 3, "bridge/1", "closed"))
+	time.Sleep(10 * time.Second)
+	for _, m := range origin.stores {
+		m.Store.Falsify(alter)
+	}
+	w.cut(origin, n, memnet.Whole)
+	w.await(15*time.Second, n.reflects(origin, origin.now()))
+	early, err := n.api().Changes(w.Context())
+	w.must(err)
+	calm := n.rush()
+	w.await(time.Minute, n.imported(origin, origin.now()))
+	calm()
+	n.halt()
+	for _, m := range append(slices.Clip(n.stores), n.gateway) {
+		n.launch(m, n.operator.State.Documents())
+	}
+	defer n.rush()()
+	time.Sleep(10 * time.Second)
+	late, err := n.api().Changes(w.Context(), client.Cursor(early.Cursor))
+	if w.must(err); len(late.Facts) != 1 || late.Facts[0].FromSummary || !late.Facts[0].Hazard {
+		w.Fatalf("one who was away is told %+v", late.Facts)
+	}
+	return n, late.Cursor
+}
+
+func TestACursorOutlastsAnHonestSummaryAndARestart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, cursor := w.followedAcrossARestart(func(*record.Record) {})
+		time.Sleep(20 * time.Second)
+		n.findsHonest()
+		_, err := n.api().Changes(w.Context(), client.Cursor(cursor))
+		w.must(err)
+	})
+}
+
+func TestAFollowerThatWentOnIsToldOfALieFoundLater(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, cursor := w.followedAcrossARestart(func(r *record.Record) { r.Attribute = "invented" })
+		time.Sleep(20 * time.Second)
+		for _, m := range n.stores {
+			if told, err := n.client(n.operator.OperatorToken(), m).Changes(w.Context(), client.Cursor(cursor)); !client.StartAgain(err) {
+				w.Errorf("%s tells one who holds the invented fact %+v, %v", m.name, told, err)
+			}
+		}
+		afresh, err := n.api().Changes(w.Context())
+		w.must(err)
+		_, err = n.api().Changes(w.Context(), client.Cursor(afresh.Cursor))
+		w.must(err)
+	})
+}
+
 func TestALargeSummaryKeepsAVeryThinLinkUp(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.between = memnet.Path{Delay: 300 * time.Millisecond, BytesPerSecond: 50_000 / 8}

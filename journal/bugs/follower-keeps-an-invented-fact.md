@@ -10,4 +10,4 @@
 
 **Test.** `TestAFollowerKeepsNoFactThatASummaryInvented`.
 
-**Cost.** Such a follower reads everything again, even if the summary was true. Old cursors still work. A picture that has since had another summary in that partition still carries on.
+**Cost.** Such a follower reads everything again, but [only where some summary has failed](cursor-expires-after-an-honest-summary.md). Old cursors still work. A picture that has since had another summary in that partition still carries on.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -37,11 +36,6 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 	got, err := f.api.call(ctx, readLimit, store+path+"?"+query.Encode(), f.api.Operator, "")
 	if err != nil {
 		return p, err
-	}
-	// A store that has restarted since a summary ended tells a follower of that time to start again.
-	if got.code == http.StatusGone && f.run.backlog > 0 && path == "/v1/changes" && cursor != "" {
-		clear(into)
-		return page{More: true}, nil
 	}
 	if err := got.decode(&p); err != nil {
 		return p, err

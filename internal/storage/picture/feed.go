@@ -25,7 +25,7 @@ func (v View) Now() Mark {
 	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News, OnSummary: v.onSummary}
 }
 
-// Continues reports whether Changes can bring a follower up to date. A picture that has been
+// Continues reports whether Changes can bring a follower up to date, whatever a summary said. A picture that has been
 // made since a summary ended cannot say which of the facts that the follower holds went with it.
 func (v View) Continues(after Mark) bool {
 	return !after.OnSummary || v.read.summarised.Load() || after.State == v.feed.News
