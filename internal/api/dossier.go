@@ -38,13 +38,13 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 		f.value = f.rule.Read(*d.Value)
 	}
 	f.treaty = s.Store.Policy().VersionToState(d.Thing)
-	f.urgent = s.Board.State().Treaty().Urgent(record.KindOf(d.Thing))
+	f.urgent = s.isUrgent(d.Thing)
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit, Alone: true}); ; {
 		fact, err := s.reader.Fact(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		f.changed = f.changed || d.Seen != "" && d.Seen != fact.InputsDigest
+		f.changed = f.changed || d.Seen != "" && digestIn(d.Seen) != fact.InputsDigest
 		f.onSummary, f.imports = f.onSummary || fact.OnSummary(), fact.Imports
 		for _, in := range fact.Inputs {
 			if in.Ruling != nil && in.Network == f.network && in.Source == author.Name && in.Witness == "" {
@@ -54,6 +54,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 			}
 		}
 		if req.Offset = fact.NextOffset; req.Offset == 0 {
+			f.recall(s.grain())
 			return f, nil
 		}
 	}
@@ -90,8 +91,11 @@ func (f *dossier) presses(in *answer.Input) bool {
 	if stands(in) {
 		return f.rule.Read(*in.Value) != f.value
 	}
-	return slices.Contains(in.Flags, verdict.Unanswered.Names()[0]) ||
-		(in.Role == verdict.RoleSupports.String() || in.Role == verdict.RoleOpposes.String()) && !f.agrees(in)
+	return slices.Contains(in.Flags, verdict.Unanswered.Names()[0]) || isCounted(in) && !f.agrees(in)
+}
+
+func isCounted(in *answer.Input) bool {
+	return in.Role == verdict.RoleSupports.String() || in.Role == verdict.RoleOpposes.String()
 }
 
 func (f *dossier) agrees(in *answer.Input) bool {

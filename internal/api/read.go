@@ -109,6 +109,7 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 	if fact.Twins = twins; text != nil || awaitsHistory(fact.Verdict) {
 		fact.Freshness = fact.Unpictured()
 	}
+	s.mark(ctx, &fact.Verdict, fact.Freshness)
 	tellOfTwins(&fact.Verdict, twins)
 	return fact, missing(err, fact.Freshness)
 }
@@ -138,6 +139,7 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 		thing.Freshness = thing.Unpictured()
 	}
 	for i := range thing.Facts {
+		s.mark(ctx, &thing.Facts[i], thing.Freshness)
 		tellOfTwins(&thing.Facts[i], twins)
 	}
 	return thing, missing(err, thing.Freshness)

@@ -97,10 +97,16 @@ func (f *dossier) standsFor(entry, in *answer.Input) bool {
 	if unnamed(*in) {
 		return entry.Latest == nil || noLater(entry.Latest)
 	}
-	point := f.imports[in.Network]
-	made := point.PictureAsOf
-	if f.urgent {
-		made = point.UrgentAsOf
+	return (entry.Latest == nil || noLater(entry.Latest)) && noLater(pointFor(f.imports[in.Network], in, f.urgent))
+}
+
+// pointFor returns the picture point that speaks for an input's fact, or nil if there is none in its era.
+func pointFor(point answer.Import, in *answer.Input, urgent bool) *time.Time {
+	switch {
+	case point.PictureEra != in.Era:
+		return nil
+	case urgent:
+		return point.UrgentAsOf
 	}
-	return (entry.Latest == nil || noLater(entry.Latest)) && point.PictureEra == in.Era && noLater(made)
+	return point.PictureAsOf
 }

@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -17,17 +16,6 @@ func closedBridge(origin, _ *network) { origin.save(origin.report("crew", 3, "br
 
 func opening(seen string) client.Decision {
 	return client.Decision{Thing: "bridge/1", Attribute: "status", Value: new(client.Text("open")), Reason: "inspected", Seen: seen}
-}
-
-func TestARulingOnWhatASummaryShowedIsSavedAfterTheHistory(t *testing.T) {
-	inWorld(t, func(w *world) {
-		origin, n := w.summarised(closedBridge)
-		officer, seen := n.officer(), n.fact("bridge/1").InputsDigest
-		n.stores[0].Store.AwaitRecords(w.Context(), "bridge/1")
-		n.merges(origin, time.Minute)
-		_, err := officer.Rule(w.Context(), opening(seen))
-		knownissue.Shows(w.T, "seen-of-a-summary", hasStatus(err, http.StatusConflict), "with nothing new, the ruling gets %v", err)
-	})
 }
 
 func TestARulingOnASummaryHoldsWithTheLinkDown(t *testing.T) {

@@ -1,0 +1,53 @@
+package store_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"entente/client"
+)
+
+func TestARulingOnWhatASummaryShowedIsSavedAfterTheHistory(t *testing.T) {
+	for name, meanwhile := range map[string]func(origin, n *network){
+		"nothing":               nil,
+		"a restatement":         closedBridge,
+		"another crew's word":   func(origin, _ *network) { origin.save(origin.report("warden", 3, "bridge/1", "closed")) },
+		"a report made at home": func(_, n *network) { n.save(n.report("crew", 3, "bridge/1", "closed")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, n := w.summarised(func(origin, n *network) {
+					origin.save(origin.report("crew", 3, "bridge/1", "restricted"))
+					n.save(n.report("passer-by", 1, "bridge/1", "closed"))
+					time.Sleep(time.Second)
+					closedBridge(origin, n)
+				})
+				officer := n.officer()
+				page, err := officer.Fact(w.Context(), "bridge/1", "status", client.Limit(1))
+				if w.must(err); !page.FromSummary {
+					w.Fatal("the history has come")
+				}
+				if meanwhile != nil {
+					meanwhile(origin, n)
+				}
+				n.stores[0].Store.AwaitRecords(w.Context(), "bridge/1")
+				w.await(time.Minute, n.imported(origin, origin.now()))
+				ruled, err := officer.Rule(w.Context(), opening(page.InputsDigest))
+				if meanwhile != nil {
+					if !hasStatus(err, http.StatusConflict) {
+						w.Errorf("the ruling gets %+v, %v", ruled, err)
+					}
+					return
+				}
+				if w.must(err); !ruled.Clear {
+					w.Error(ruled.Sentence)
+				}
+				again, err := officer.Rule(w.Context(), opening(page.InputsDigest))
+				if w.must(err); again.ID != ruled.ID {
+					w.Errorf("its retry is saved as %s, and it as %s", again.ID, ruled.ID)
+				}
+			})
+		})
+	}
+}
