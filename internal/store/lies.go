@@ -124,7 +124,9 @@ func (s *Store) compareSummary(c comparison) {
 		s.Log.Warn("leave a summary to the other replicas to compare", "origin", key.Origin, "partition", key.Partition, "error", err)
 		return
 	} else if err != nil {
-		s.noteFailedSummary()
+		if !errors.Is(err, summary.ErrSilent) { // which invents no fact
+			s.noteFailedSummary()
+		}
 		s.Log.Warn("a summary ends unproven", "origin", key.Origin, "partition", key.Partition, "error", err, "hazards", s.summaries.Hazards(d))
 		s.Alarms.Note(alarmSummaryUnproven, "partner "+key.Origin, "The summary of partition %d that %s signed could not be compared with its records: %v. "+
 			"It no longer counts. The stores' logs list the hazards that it told of: have them checked, and reported again. "+

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -118,6 +119,9 @@ const mostShown = 3
 // ErrUnreadable means that this replica's copy of a piece is damaged. Another's may do.
 var ErrUnreadable = errors.New("this replica cannot read it")
 
+// ErrSilent means that a summary told of no hazard where its records give one. Under its own policy, they may give none.
+var ErrSilent = errors.New("it was made under a policy that this store does not have, and leaves out hazards")
+
 // Compare makes each piece of a chain again, from the records. It returns the first
 // that they contradict, if any. An error means that some piece could not be compared.
 func (h *Holder) Compare(ctx context.Context, d Due) (_ *Lie, err error) {
@@ -156,6 +160,7 @@ type remaker struct {
 	policy *verdict.Policy
 	scope  digest
 	made   map[Tiers][]byte // of those
+	told   *[]string        // the chain's Hazards, once they are needed
 }
 
 func (r *remaker) body(policy *verdict.Policy, scope *Scope, tiers Tiers) (_ []byte, err error) {
@@ -176,7 +181,11 @@ func (h *Holder) compare(again *remaker, d Due, p *Piece, f *fit) ([]format.Diff
 		policy = now.policy
 	} else if policy == nil || p.Signed.Basis != d.Basis {
 		// Only its policy could say what it may leave out.
-		return h.inventions(said, f.touched, func(string) bool { return true })
+		lies, err := h.inventions(said, f.touched, func(string) bool { return true })
+		if len(lies) > 0 || err != nil {
+			return lies, err
+		}
+		return nil, h.silence(again, d, p.Tiers, f)
 	}
 	made, err := again.body(policy, &f.Scope, p.Tiers)
 	if err != nil || bytes.Equal(made, p.Signed.Body) {
@@ -189,6 +198,30 @@ func (h *Holder) compare(again *remaker, d Due, p *Piece, f *fit) ([]format.Diff
 	return h.unexplained(said, recorded, f)
 }
 
+// silence returns ErrSilent if a piece, made again under the policy in force, has hazards that its chain never told of.
+func (h *Holder) silence(again *remaker, d Due, tiers Tiers, f *fit) error {
+	key, policy := d.Opening.Key, h.Policy()
+	made, err := again.body(policy, &f.Scope, tiers)
+	if err != nil {
+		return err
+	}
+	recorded, err := format.Open(key.Origin, key.Partition, made)
+	if err != nil {
+		return err
+	}
+	if again.told == nil {
+		again.told = new(h.Hazards(d))
+	}
+	untold := slices.DeleteFunc(hazardsOf(recorded, policy), func(fact string) bool {
+		_, told := slices.BinarySearch(*again.told, fact)
+		return told
+	})
+	if len(untold) <= f.misplaced {
+		return nil
+	}
+	return fmt.Errorf("%w, such as %.120q", ErrSilent, untold[:min(len(untold), mostShown)])
+}
+
 // Hazards returns the facts on which some piece of a chain has a hazard, as far as the pieces can be read.
 func (h *Holder) Hazards(d Due) (facts []string) {
 	policy := h.Policy()
@@ -197,20 +230,23 @@ func (h *Holder) Hazards(d Due) (facts []string) {
 		if err != nil {
 			continue
 		}
-		rows, err := p.Rows()
-		if err != nil {
-			continue
-		}
-		reader := rows.Read()
-		for t := reader.Next(); t != nil; t = reader.Next() {
-			for _, row := range t.Rows {
-				rule := policy.Rule(t.Name, row.Attribute)
-				if slices.ContainsFunc(row.Entries, func(e verdict.Entry) bool { return rule.Sense(e.Value) == treaty.Hazard }) {
-					facts = append(facts, t.Name+" "+row.Attribute)
-				}
-			}
+		if rows, err := p.Rows(); err == nil {
+			facts = append(facts, hazardsOf(rows, policy)...)
 		}
 	}
 	slices.Sort(facts)
 	return slices.Compact(facts)
+}
+
+func hazardsOf(rows *format.Rows, policy *verdict.Policy) (facts []string) {
+	reader := rows.Read()
+	for t := reader.Next(); t != nil; t = reader.Next() {
+		for _, row := range t.Rows {
+			rule := policy.Rule(t.Name, row.Attribute)
+			if slices.ContainsFunc(row.Entries, func(e verdict.Entry) bool { return rule.Sense(e.Value) == treaty.Hazard }) {
+				facts = append(facts, t.Name+" "+row.Attribute)
+			}
+		}
+	}
+	return facts
 }

@@ -3,20 +3,16 @@ package summary
 import (
 	"testing"
 
-	"entente/internal/record"
 	"entente/internal/testkit/knownissue"
-	"entente/internal/verdict"
 )
 
-// The piece leaves out a closure. Only the policy that it was made under could say whether it may.
-func TestASilenceIsFoundUnderAnotherPolicy(t *testing.T) {
-	const closedRoad = 4
-	r, other := newReplica(t), policyOf(t, verdict.Source{Network: origin, Name: "thief"})
-	r.keep(lying(func(h []record.Record) { h[closedRoad] = h[1] }, func() *Piece { return r.signed(other, *r.opening(All, 0, 6)) }))
-	r.receive(0, 6)
+// The piece leaves out a closure. Until the records come, that is all one with an origin that has none.
+func TestAFalseSummaryIsNotBelieved(t *testing.T) {
+	r := newReplica(t)
+	r.keep(lying(hideClosure, func() *Piece { return r.opening(All, 0, 6) }))
 	r.Look(key, r.known)
-	lie, err := r.compared()
-	knownissue.Shows(t, "false-summary-not-found-out", lie == nil && err == nil, "the comparison gives %v, %v", lie, err)
+	v := r.verdict(roads[0])
+	knownissue.Shows(t, "false-summary-is-believed", v.Clear, "a road that its records close is %v", v.Value)
 }
 
 func TestASummaryTakesBackNoReportThatCounted(t *testing.T) {

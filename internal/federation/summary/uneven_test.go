@@ -1,8 +1,11 @@
 package summary
 
 import (
+	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,6 +94,50 @@ func TestAnInventionIsFoundUnderAnyPolicy(t *testing.T) {
 		if lie, err := r.compared(); err != nil || (lie != nil) != lies {
 			t.Error(lies, lie, err)
 		}
+	}
+}
+
+// hideClosure puts an earlier report in the place of the first road's closure.
+func hideClosure(h []record.Record) { h[4] = h[1] }
+
+func TestASilenceIsFoundUnderAnotherPolicy(t *testing.T) {
+	for _, lies := range []bool{false, true} {
+		r, other := newReplica(t), policyOf(t, verdict.Source{Network: origin, Name: "thief"})
+		r.keep(lying(func(h []record.Record) {
+			if lies {
+				hideClosure(h)
+			}
+		}, func() *Piece { return r.signed(other, *r.opening(All, 0, 6)) }))
+		r.receive(0, 6)
+		r.Look(key, r.known)
+		if lie, err := r.compared(); lie != nil || (err != nil) != lies || lies && (!errors.Is(err, ErrSilent) || !strings.Contains(err.Error(), roads[0])) {
+			t.Error(lies, lie, err)
+		}
+	}
+}
+
+// So a summary has to hold back harmless news until its patch: the importer has the same bytes either way.
+func TestARowCannotTellNewsFromARetry(t *testing.T) {
+	const first, closure, news = 0, 3, 6 // the bridge's reports
+	var bodies [][]byte
+	for _, retried := range []bool{false, true} {
+		r := newReplica(t)
+		piece := lying(func(h []record.Record) {
+			crew := h[closure].Teller
+			if h[closure].Teller = record.Intern(origin, crew.Source, "b2", crew.Authority, crew.Level); retried {
+				h[first].Seq = h[news].Seq
+			}
+		}, func() *Piece {
+			r.receive(0, news+1)
+			if v := r.verdict(bridge); v.Clear == retried {
+				t.Errorf("retried %t: the records give %s", retried, v.Sentence)
+			}
+			return r.opening(All, 0, news)
+		})
+		bodies = append(bodies, piece.Signed.Body)
+	}
+	if !bytes.Equal(bodies[0], bodies[1]) {
+		t.Error("the summaries differ, so the news need not wait")
 	}
 }
 
