@@ -19,6 +19,9 @@ import (
 // moves its rank. So a cursor also has digests of the doubts that its follower holds, by the hash of their folded names.
 type doubtDigests map[uint8]uint32
 
+// mixed is the digest of a bucket of which only some doubts have been sent again.
+const mixed = 1
+
 func bucketOf(key answer.Key) uint8 {
 	const buckets = 64
 	return uint8(xxh3.HashString(record.FoldThing(key.Thing)) % buckets)
@@ -48,10 +51,11 @@ func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *f
 	if err != nil {
 		return nil, err
 	}
-	now, due := held, map[answer.Key]bool{}
-	if last {
+	now, due := doubtDigests{}, map[answer.Key]bool{}
+	if maps.Copy(now, held); last {
 		now = k.doubts.digests()
 	}
+	whole := maps.Clone(now)
 	if last && !req.FromNow {
 		buckets, room := map[uint8][]answer.Key{}, cmp.Or(req.Limit, MaxLimit)-len(changes.Facts)
 		for folded := range k.facts {
@@ -78,6 +82,9 @@ func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *f
 		return read
 	})
 	for _, folded := range slices.SortedFunc(maps.Keys(due), compareKeys) {
+		if b := bucketOf(folded); !last || now[b] != whole[b] {
+			now[b] = mixed
+		}
 		for _, s := range k.facts[folded] {
 			k.doubts.flag(&s)
 			changes.Facts = append(changes.Facts, s)

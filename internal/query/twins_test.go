@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -225,6 +226,57 @@ func TestAHomeOnlyTwinIsNeitherGivenAwayNorHidden(t *testing.T) {
 		}
 		if cases := must(n.reader(0).OpenCases(n.Context(), false))(n); len(cases) != 1 || !cases[0].Withheld {
 			n.Errorf("a webhook is told of %+v", cases)
+		}
+	})
+}
+
+func TestATwinThatThePictureHasYetToPullIsFound(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.save(n.report("office", 2, "road/a1", "open"))
+		time.Sleep(10 * time.Second)
+		var many []record.Record // a large block waits for its first reader
+		for range 1500 {
+			many = append(many, n.report("crew", 2, "road/A1", "closed"))
+		}
+		n.save(many...)
+		for i := range n.stores {
+			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.Clear {
+				n.Errorf("store %d gives an all-clear", i)
+			}
+		}
+	})
+}
+
+func TestAFollowerKeepsNoDoubtThatCameAndWentBetweenItsLastPages(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		key, ranks, page := answer.Key{Thing: "road/A1", Attribute: "status"}, map[answer.Key]uint32{}, answer.Changes{}
+		follow := func(limit int, until func() bool) {
+			for first := true; first || !until(); first = false {
+				page = must(n.stores[0].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: page.Cursor, Limit: limit}))(n)
+				for _, s := range page.Facts {
+					ranks[s.Key] = uint32(s.Rank)
+				}
+			}
+		}
+		urgent := func(from, to string) {
+			n.adopt(bytes.Replace(must(n.founded.Draft())(n), []byte(`urgent = ["`+from+`"`), []byte(`urgent = ["`+to+`"`), 1))
+		}
+		n.save(n.report("crew", 2, key.Thing, "open"), n.report("crew", 2, "road/a1", "closed"))
+		follow(1000, func() bool { return !page.More })
+		before := ranks[key]
+
+		urgent("bridge", "road")
+		records := []record.Record{n.report("crew", 2, key.Thing, "open")}
+		for i := range 2000 {
+			records = append(records, n.report("crew", 2, fmt.Sprint("line/", i), "down"))
+		}
+		n.save(records...)
+		if follow(5, func() bool { return ranks[key] != before || !page.More }); !page.More {
+			n.Fatal("the new rank came on the last page")
+		}
+		urgent("road", "bridge")
+		if follow(1000, func() bool { return !page.More }); ranks[key] != before {
+			n.Errorf("the follower has rank %d, and a list %d", ranks[key], before)
 		}
 	})
 }

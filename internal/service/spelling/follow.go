@@ -24,11 +24,20 @@ const (
 	patience = 2 * time.Second
 )
 
+// A care is how much a round makes sure of. Each includes those before it.
+type care int
+
+const (
+	glancing care = iota // it takes the pictures as they are, and leaves a rush of records to be pulled in bulk
+	exact                // they first pull all that the logs hold
+	moved                // the stores also catch up with the imports that a reader has seen elsewhere
+)
+
 // A round is one look at the new names of every partition.
 type round struct {
 	number       uint64
 	began, ended time.Time
-	moved        bool                     // it was for a reader who came from another store, so it also caught up with imports
+	care         care
 	imports      map[string]answer.Import // of the partitions that answered
 	err          error                    // why some names may be missing
 	failingSince time.Time                // if err is not nil
@@ -45,7 +54,7 @@ func (s *Speller) stores() (n, copies int) {
 // Run follows the names of every partition, until ctx ends.
 func (s *Speller) Run(ctx context.Context) {
 	for stores := 1; host.Sleep(ctx, time.Duration(stores)*turnOfEachStore); stores, _ = s.stores() {
-		_, _ = s.CatchUp(ctx, true) // what one round leaves out, the next brings
+		_, _ = s.roundAfter(ctx, s.begun.Load(), glancing) // what one round leaves out, the next brings
 	}
 }
 
@@ -67,8 +76,12 @@ func (s *Speller) learnWhatItCan(ctx context.Context) {
 // CatchUp learns every name that was saved at home before it was called, or abroad before the points that it returns. If a partition has
 // no majority, it learns what it can, and fails: at once with hasty, and otherwise once that has lasted. Callers that wait together share a round.
 func (s *Speller) CatchUp(ctx context.Context, hasty bool) (map[string]answer.Import, error) {
+	needed := exact
+	if _, hasSeen := store.SeeingAs(ctx, ctx); hasSeen {
+		needed = moved
+	}
 	for {
-		r, err := s.roundAfter(ctx, s.begun.Load())
+		r, err := s.roundAfter(ctx, s.begun.Load(), needed)
 		if err != nil {
 			return nil, err
 		}
@@ -79,26 +92,25 @@ func (s *Speller) CatchUp(ctx context.Context, hasty bool) (map[string]answer.Im
 	}
 }
 
-func (s *Speller) roundAfter(ctx context.Context, before uint64) (*round, error) {
+func (s *Speller) roundAfter(ctx context.Context, before uint64, needed care) (*round, error) {
 	if err := s.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.turn.Release(1)
 	last := s.last.Load()
-	_, moved := store.SeeingAs(ctx, ctx)
-	if last.number > before && (last.moved || !moved) {
+	if last.number > before && last.care >= needed {
 		return last, nil
 	}
 	stores, copies := s.stores()
 	if rest := time.Duration(stores-copies) * restOfEachStore; time.Since(last.ended) < rest {
 		host.Sleep(ctx, rest-time.Since(last.ended))
 	}
-	r := &round{number: s.begun.Add(1), began: time.Now(), moved: moved, failingSince: last.failingSince}
+	r := &round{number: s.begun.Add(1), began: time.Now(), care: needed, failingSince: last.failingSince}
 	if last.err == nil {
 		r.failingSince = r.began
 	}
 	for more := true; more && ctx.Err() == nil; {
-		more, r.imports, r.err = s.readPage(ctx)
+		more, r.imports, r.err = s.readPage(ctx, needed)
 	}
 	if r.ended = time.Now(); ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -108,7 +120,7 @@ func (s *Speller) roundAfter(ctx context.Context, before uint64) (*round, error)
 }
 
 // readPage serves every caller that waits, so of the one that runs it, it heeds only the end, and what it has seen.
-func (s *Speller) readPage(caller context.Context) (more bool, _ map[string]answer.Import, _ error) {
+func (s *Speller) readPage(caller context.Context, needed care) (more bool, _ map[string]answer.Import, _ error) {
 	ctx, _ := store.SeeingAs(context.Background(), caller)
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
@@ -116,7 +128,7 @@ func (s *Speller) readPage(caller context.Context) (more bool, _ map[string]answ
 	from := make(bookmarks, record.Partitions)
 	for i := range record.Partitions {
 		p := record.Partition(i)
-		from[p] = bookmark{s.read[p].Bookmark, s.names.watched[p].Load()}
+		from[p] = bookmark{s.read[p].Bookmark, s.names.watched[p].Load(), needed >= exact}
 	}
 	pages, imports, missed := s.oddQuery().Sweep(ctx, s.store, from)
 	for _, page := range pages {
@@ -196,6 +208,7 @@ func (s *Speller) AllKin() []string { return s.names.allKin() }
 type bookmark struct {
 	picture.Bookmark
 	Watched uint64 `cbor:",omitempty"`
+	Pull    bool   `cbor:",omitempty"`
 }
 
 type bookmarks map[record.Partition]bookmark
@@ -217,11 +230,16 @@ func (oddPage) ShowsHomeOnly() bool { return false }
 func (s *Speller) oddQuery() store.Query[bookmarks, oddPage] {
 	return store.Query[bookmarks, oddPage]{
 		Name: "odd-names",
-		Run: func(_ context.Context, shards []store.Shard, from bookmarks) (oddPage, error) {
+		Run: func(ctx context.Context, shards []store.Shard, from bookmarks) (oddPage, error) {
 			const fullPage = 50_000
 			page := oddPage{Read: bookmarks{}}
 			for _, shard := range shards {
 				mark := from[shard.Partition]
+				if mark.Pull {
+					if shard.Picture.Pull(); ctx.Err() != nil {
+						return page, ctx.Err()
+					}
+				}
 				var concerns func(answer.Key) bool
 				switch mark.Watched {
 				case 0:
@@ -232,7 +250,8 @@ func (s *Speller) oddQuery() store.Query[bookmarks, oddPage] {
 				}
 				keys, next := shard.Picture.OddNames(mark.Bookmark, concerns)
 				if page.Keys = append(page.Keys, keys...); next != mark.Bookmark {
-					page.Read[shard.Partition], page.More = bookmark{Bookmark: next}, page.More || next.Thing != ""
+					// A stretch that an earlier round began ends before this one's.
+					page.Read[shard.Partition], page.More = bookmark{Bookmark: next}, page.More || next.Thing != "" || mark.Thing != ""
 				}
 				if len(page.Keys) > fullPage {
 					page.More = true

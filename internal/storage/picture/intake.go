@@ -158,6 +158,14 @@ func (p *partition) behind(held frontier.Frontier) (lacking []frontier.Span, gen
 	return lacking, p.generation.Load()
 }
 
+// Pull has the partition see all that the logs hold.
+func (p *Partition) Pull() {
+	p.note(p.attempt(func() error {
+		_, err := p.catchUp()
+		return err
+	}))
+}
+
 // catchUp returns a generation in which the partition has seen all that the logs held at the call.
 func (p *partition) catchUp() (uint64, error) {
 	logs := p.picture.Logs
