@@ -1,5 +1,7 @@
 # An import is judged once
 
+This was [taken out again](bugs/replicas-showed-a-faulty-importers-verdicts.md).
+
 ## The problem
 
 Each of three replicas filed and judged every imported record. Runs alone do not save that: [they cost more to judge](picture-on-disk.md#what-it-costs) than arrays did.

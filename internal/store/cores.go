@@ -20,7 +20,7 @@ type precedence int
 
 const (
 	urgentWork precedence = iota
-	// Verdicts go before the rest of an import. Other replicas wait for them, and would give up and judge for themselves.
+	// Verdicts go before the rest of an import. Readers wait for them.
 	verdictWork
 	bulkWork
 	precedences

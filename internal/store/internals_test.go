@@ -87,6 +87,9 @@ func (s *Store) Tiers(origin, thing string) summary.Tiers {
 	return 0
 }
 
+// Judged returns how many facts the store has judged for itself.
+func (s *Store) Judged() int64 { return s.picture.Work() }
+
 // Strays returns how many partitions the store has yet to drop.
 func (s *Store) Strays() int { return len(s.strays(s.layout())) }
 

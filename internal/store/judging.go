@@ -21,8 +21,7 @@ type judging struct {
 	arrivals [record.Partitions]atomic.Int32              // large blocks on their way in
 	deferred [record.Partitions]atomic.Pointer[time.Time] // since when more have been expected; see Store.defers
 	due      [record.Partitions]atomic.Bool
-	senders  [record.Partitions]atomic.Pointer[string] // the store that last put blocks here
-	turns    [record.Partitions]chan struct{}          // see Store.coreIfBehind
+	turns    [record.Partitions]chan struct{} // see Store.coreIfBehind
 	wake     host.Signal
 
 	mu    sync.Mutex
@@ -65,8 +64,6 @@ func (s *Store) defers(p record.Partition) bool {
 	since := s.judging.deferred[p].Load()
 	return since != nil && (time.Since(*since) < leastDeferral || time.Since(*since) < longestDeferral && s.activity.merging())
 }
-
-func (j *judging) sentBy(p record.Partition, store string) { j.senders[p].Store(&store) }
 
 // pin begins a read of some shards, after its barrier. It is picture.Picture.Pin for them.
 func (s *Store) pin(version string, shards []Shard) *verdict.Policy {
@@ -143,18 +140,14 @@ func (s *Store) runJudging() {
 // judgeArrivals settles a partition, unless only single writes have changed it.
 func (s *Store) judgeArrivals(p record.Partition) {
 	part := s.picture.Partition(p)
-	part.Consult()
 	defer s.coreIfBehind(p, part)()
-	if part.WorthConsulting() { // another run came while this waited for a core
-		s.judging.due[p].Store(true)
-		s.judging.wake.Raise()
-	} else if s.ctx.Err() == nil && part.Behind() {
+	if s.ctx.Err() == nil && part.Behind() {
 		part.Settle()
 	}
 }
 
-// coreIfBehind waits for a partition's turn, and then for a core if it is still behind. Its
-// importer and both other replicas want it judged at once, and must not hold three cores for that.
+// coreIfBehind waits for a partition's turn, and then for a core if it is still behind. Several
+// arrivals may want it judged at once, and must not hold a core each for that.
 func (s *Store) coreIfBehind(p record.Partition, part *picture.Partition) (done func()) {
 	turn := s.judging.turns[p]
 	if turn <- struct{}{}; !part.Behind() {

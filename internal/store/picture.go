@@ -2,18 +2,15 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"entente/internal/frontier"
-	"entente/internal/host"
 	"entente/internal/ledger"
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
-	"entente/internal/rpc"
 	"entente/internal/storage/picture"
 )
 
@@ -24,7 +21,7 @@ func (s *Store) openPicture() {
 		s.judging.turns[p] = make(chan struct{}, 1)
 	}
 	s.picture = picture.Open(picture.Config{
-		Disk: s.Disk, Logs: pictureLogs{s}, Consult: s.consult, Spoiled: s.noteSpoiled, Limits: s.PictureLimits.Scaled(s.Budget.Scale),
+		Disk: s.Disk, Logs: pictureLogs{s}, Spoiled: s.noteSpoiled, Limits: s.PictureLimits.Scaled(s.Budget.Scale),
 	}, s.Board.State().Policy(s.Keeper.Order()))
 }
 
@@ -46,43 +43,6 @@ func (s *Store) noteSpoiled(p record.Partition, why error) {
 	} else {
 		s.Log.Warn("rebuilding a partition's picture from the logs", "partition", p, "why", why)
 	}
-}
-
-// callVerdicts asks the replica that put some spans for its verdicts on them.
-const callVerdicts rpc.Method[[]frontier.Span, picture.Offer] = "store/verdicts"
-
-// consultTimeout bounds the wait for verdicts that this store could judge for itself.
-const consultTimeout = 10 * time.Second
-
-func (s *Store) consult(p record.Partition, spans []frontier.Span) *picture.Offer {
-	sender := s.judging.senders[p].Load()
-	if sender == nil || s.peer(*sender).suspect() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, consultTimeout)
-	defer cancel()
-	offer, err := ask(ctx, s.peer(*sender), (*peer).suspect, callVerdicts, s.serveVerdicts, spans)
-	if err != nil {
-		return nil
-	}
-	return &offer
-}
-
-func (s *Store) serveVerdicts(ctx context.Context, spans []frontier.Span) (picture.Offer, error) {
-	if len(spans) == 0 {
-		return picture.Offer{}, rpc.ErrRefused
-	}
-	// An importer is the last to hold what it puts.
-	patience, cancel := context.WithTimeout(ctx, consultTimeout/4)
-	defer cancel()
-	part := s.picture.Partition(spans[0].Log.Partition)
-	for part.Awaits(spans) && host.Sleep(patience, 10*time.Millisecond) {
-		continue
-	}
-	s.Policy()
-	s.lookAt(spans[0].Log.Partition)
-	defer s.coreIfBehind(spans[0].Log.Partition, part)()
-	return part.Offer(spans), part.Err()
 }
 
 // tendPicture keeps the picture's runs few, and saves them. It tidies when writes

@@ -146,7 +146,6 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
 	for i := range c.blocks {
-		s.judging.sentBy(c.blocks[i].Span.Log.Partition, rpc.Caller(ctx).Node)
 		// The importer may lack a history that a majority holds.
 		if err := s.checkHistory(&c.blocks[i]); err != nil {
 			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)

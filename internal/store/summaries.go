@@ -98,9 +98,6 @@ func (s *Store) keepLaidOut(req piecesRequest, importer string) error {
 	for i, p := range req.Pieces {
 		if rows, err := p.Rows(); err == nil && i < len(req.Runs) && len(req.Runs[i]) > 0 {
 			key := p.Scope.Key
-			if importer != s.name {
-				s.judging.sentBy(key.Partition, importer)
-			}
 			defer s.picture.Partition(key.Partition).Expect(key.Origin, rows, req.Runs[i], importer != s.name)()
 		}
 	}

@@ -29,7 +29,6 @@ func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts pictu
 	c.turn <- struct{}{}
 	defer func() { <-c.turn }()
 	if c.begun.Load() == s.counted || c.policy != policy {
-		s.Picture.Consult()
 		c.begun.Add(1)
 		var err error
 		c.verdicts = s.Picture.Totals(func(prepare, look func()) error {

@@ -9,6 +9,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/frontier"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 type follower struct {
@@ -28,18 +29,14 @@ func (f *follower) follow(r *replica, limit int, toTheEnd bool) {
 	}
 }
 
-// Each replica may lack any block: a live write, a home-only one, or a third network's.
-func TestAdoptingVerdictsGivesWhatJudgingWould(t *testing.T) {
-	all, adopted := policies(t), int64(0)
+// The replica may lack any block: a live write, a home-only one, or a third network's.
+func TestAdoptingRunsGivesWhatBuildingThemWould(t *testing.T) {
+	all := policies(t)
 	eachTangle(t, func(t *testing.T, rng *rand.Rand, records []record.Record) {
 		policy := pick(rng, all...)
-		importer, r := newReplica(1, policy), newReplica(2, policy)
-		r.donor = importer
+		r := newReplica(2, policy)
 		f := follower{held: map[answer.Key]answer.Summary{}}
 		for _, k := range piecesOf(rng, spread(rng, records)) {
-			if rng.IntN(10) > 0 {
-				importer.take(rng, k)
-			}
 			switch rng.IntN(10) {
 			case 0:
 			case 1:
@@ -47,13 +44,13 @@ func TestAdoptingVerdictsGivesWhatJudgingWould(t *testing.T) {
 			default:
 				r.adopt(k)
 			}
-			switch one := pick(rng, importer, r); rng.IntN(12) {
+			switch rng.IntN(12) {
 			case 0:
-				one.SetPolicy(pick(rng, policy, pick(rng, all...)))
+				r.SetPolicy(pick(rng, policy, pick(rng, all...)))
 			case 1:
-				must(t, one.read().Tend(true))
+				must(t, r.read().Tend(true))
 			case 2, 3:
-				one.read().Settle()
+				r.read().Settle()
 			case 4, 5:
 				f.follow(r, 1+rng.IntN(20), rng.IntN(2) == 0)
 			}
@@ -66,38 +63,15 @@ func TestAdoptingVerdictsGivesWhatJudgingWould(t *testing.T) {
 		if r.check(t); len(r.spoiled) > 0 || r.read().Unchecked() {
 			t.Errorf("the audit found %v, or left something unchecked", r.spoiled)
 		}
-		_, n := r.Work()
-		adopted += n
 	})
-	if adopted == 0 {
-		t.Error("no verdict was adopted")
-	}
 }
 
-// pair returns two replicas that hold home's blocks, and a block that neither has yet.
-func pair(t *testing.T) (importer, r *replica, imported piece) {
-	importer, rng := settledReplica(t, policyWith(t, "1", inStep()))
-	r = newReplica(2, importer.Policy())
-	r.hold(importer.pieces...)
-	r.read().Settle()
-	r.donor = importer
+// awaitingImport returns a replica that holds home's blocks, and a block that it has yet to get.
+func awaitingImport(t *testing.T) (r *replica, imported piece) {
+	r, rng := settledReplica(t, policyWith(t, "1", inStep()))
 	imported.records = canonical(slices.DeleteFunc(spread(rng, tangle(rng, 1500, 25)), func(r record.Record) bool { return r.Teller.Network != networks[1] }))
 	imported.span = frontier.Span{Log: frontier.Log{Origin: networks[1], Life: 9}, Range: frontier.Range{To: uint64(len(imported.records))}}
-	importer.hold(imported)
-	return importer, r, imported
-}
-
-func TestAReplicaJudgesOnlyASampleAndWhatItHoldsOtherwise(t *testing.T) {
-	_, r, imported := pair(t)
-	write := report(tellerOf(0, 1, 3), 99, 0, "closed")
-	write.Thing, write.Attribute = imported.records[0].Thing, imported.records[0].Attribute
-	before, _ := r.Work()
-	r.adopt(imported)
-	r.hold(piece{frontier.Span{Log: frontier.Log{Origin: networks[0], Life: 9}, Range: frontier.Range{To: 1}}, []record.Record{write}})
-	r.check(t)
-	if judged, adopted := r.Work(); adopted < 100 || judged-before > 2+adopted/(sampleEvery-1) {
-		t.Errorf("judged %d facts and adopted %d", judged-before, adopted)
-	}
+	return r, imported
 }
 
 func TestAWrongRunIsFoundOutAndRebuilt(t *testing.T) {
@@ -106,7 +80,7 @@ func TestAWrongRunIsFoundOutAndRebuilt(t *testing.T) {
 		"a lost fact": func(all []record.Record) []record.Record { return all[len(runs(all)[0]):] },
 		"a new fact":  func(all []record.Record) []record.Record { all[len(all)-1].Thing = "zzz"; return all },
 	} {
-		_, r, imported := pair(t)
+		r, imported := awaitingImport(t)
 		r.AddRun([]frontier.Span{imported.span}, piece{records: falsify(slices.Clone(imported.records))}.run(), true)
 		r.hold(imported)
 		r.read().Settle()
@@ -121,71 +95,31 @@ func TestAWrongRunIsFoundOutAndRebuilt(t *testing.T) {
 	}
 }
 
-// The importer judges by another treaty than its stance says, as a faulty one might.
+// A replica's earlier judgement may be at fault too: here, by another treaty than its stance says.
 func TestWrongVerdictsAreFoundOutAndRebuilt(t *testing.T) {
-	importer, r, imported := pair(t)
-	importer.edition.Load().policy = policies(t)[0].WithTreaty(new(*r.Policy().Treaty), "faulty")
-	importer.edition.Load().policy.Treaty.Grain *= 1000
+	r, imported := awaitingImport(t)
+	sound := r.Policy()
+	r.edition.Load().policy = policies(t)[0].WithTreaty(new(*sound.Treaty), "faulty")
+	r.edition.Load().policy.Treaty.Grain *= 1000
 	r.adopt(imported)
 	r.read().Settle()
+	r.edition.Load().policy = sound
 	must(t, r.read().Audit())
 	if r.check(t); !r.wasWrong() {
 		t.Error("no alarm")
 	}
 }
 
-// The first byte of a run is in its first page, which any pass over its keys would find damaged.
-func TestAReplicaAdoptsVerdictsWithoutReadingTheirClaims(t *testing.T) {
-	importer, r, imported := pair(t)
-	r.offers.Store(1) // so that this one is not sampled
-	damaged := imported.run()
-	damaged[0] ^= 1
-	r.AddRun([]frontier.Span{imported.span}, damaged, true)
+// The importer's run has a wrong value, as a faulty one's might.
+func TestAReplicaShowsNoWrongClaimBeforeItsAudit(t *testing.T) {
+	r, imported := awaitingImport(t)
+	wrong := slices.Clone(imported.records)
+	for i := range wrong {
+		wrong[i].Value = record.TextValue("?")
+	}
+	r.AddRun([]frontier.Span{imported.span}, piece{records: wrong}.run(), true)
 	r.hold(imported)
-	before, _ := r.Work()
-	r.read().Settle()
-	judged, _ := r.Work()
-	if got, want := r.partition(0).docket, importer.partition(0).docket; got.Totals != want.Totals || got.Label != want.Label || judged > before || len(r.spoiled) > 0 {
-		t.Errorf("judged %d facts, met %v, and has %+v where the importer has %+v", judged-before, r.spoiled, got.standing, want.standing)
-	}
-}
-
-func TestAnOfferThatRestsOnOtherClaimsIsNotTakenWhole(t *testing.T) {
-	for _, onImporter := range []bool{true, false} {
-		importer, r, imported := pair(t)
-		r.offers.Store(1)
-		more := piece{frontier.Span{Log: frontier.Log{Origin: networks[1], Life: 10}, Range: frontier.Range{To: 1}}, []record.Record{report(tellerOf(1, 99, 4), 1, 0, "closed")}}
-		more.records[0].Thing, more.records[0].Attribute = imported.records[0].Thing, imported.records[0].Attribute
-		if r.adopt(imported); onImporter {
-			importer.hold(more)
-			importer.read().Settle()
-		} else {
-			r.adopt(more)
-		}
-		r.check(t)
-		if _, adopted := r.Work(); adopted < 100 || len(r.spoiled) > 0 {
-			t.Errorf("adopted %d verdicts, and met %v", adopted, r.spoiled)
-		}
-	}
-}
-
-// The importer judged the revocation before the import, so its offer lacks the facts that only that changed.
-func TestAReplicaThatAdoptsStillJudgesWhatANewPolicyAloneHasChanged(t *testing.T) {
-	for _, next := range policies(t) {
-		importer, r, _ := pair(t)
-		r.offers.Store(1)
-		r.hold(importer.pieces[len(importer.pieces)-1])
-		r.read().Settle()
-		importer.SetPolicy(next)
-		must(t, importer.read().Tend(true))
-		late := piece{frontier.Span{Log: frontier.Log{Origin: networks[1], Life: 10}, Range: frontier.Range{To: 1}}, []record.Record{report(tellerOf(1, 99, 4), 1, 0, "closed")}}
-		importer.SmallRun = 1 // so that its sheets are not joined
-		importer.hold(late)
-		importer.read().Settle()
-		r.SetPolicy(next)
-		r.adopt(late)
-		if r.check(t); len(r.spoiled) > 0 {
-			t.Errorf("under %s it met %v", next.Version, r.spoiled)
-		}
-	}
+	before := look(r.read()).Stored
+	must(t, r.read().Audit())
+	knownissue.Shows(t, "adopted-runs", !reflect.DeepEqual(before, look(r.read()).Stored), "its verdicts are not what its own records give")
 }

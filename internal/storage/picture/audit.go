@@ -9,11 +9,11 @@ import (
 	"entente/internal/storage/run"
 )
 
-// Unchecked reports whether the partition holds claims or verdicts on another replica's word.
+// Unchecked reports whether the partition holds claims on another replica's word.
 func (p *Partition) Unchecked() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.docket.Adopted || slices.ContainsFunc(p.allLayers(), isUnchecked)
+	return slices.ContainsFunc(p.allLayers(), isUnchecked)
 }
 
 func isUnchecked(l *layer) bool { return l.Unchecked }

@@ -81,7 +81,7 @@ func merged(tb testing.TB, c Config) (pic *Picture, size int) {
 	for i, k := range sample() {
 		built := k.run(tb, &b)
 		log := frontier.Log{Origin: k.network, Life: frontier.Life(i), Partition: k.partition}
-		pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: uint64(k.count)}}}, built, c.Consult != nil)
+		pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: uint64(k.count)}}}, built, false)
 		size += len(built)
 	}
 	return pic, size
@@ -105,7 +105,6 @@ func perRecord(b *testing.B, total float64, unit string) {
 func BenchmarkMerge(b *testing.B) {
 	judged, size := merged(b, Config{})
 	settleAll(judged)
-	consult := func(p record.Partition, spans []frontier.Span) *Offer { return new(judged.Partition(p).Offer(spans)) }
 	var builder run.Builder
 	for _, step := range []struct {
 		name string
@@ -123,7 +122,6 @@ func BenchmarkMerge(b *testing.B) {
 			}
 		}},
 		{"judge", &Config{}, settleAll},
-		{"adopt", &Config{Consult: consult}, settleAll},
 	} {
 		b.Run(step.name, func(b *testing.B) {
 			for b.Loop() {

@@ -64,7 +64,7 @@ func TestARestartReplaysAndJudgesOnlyWhatCameSinceTheCheckpoint(t *testing.T) {
 	r.replayed = 0
 	r.start(policyWith(t, "1", inStep()))
 	r.check(t)
-	if judged, _ := r.Work(); r.replayed != 1 || judged != 1 {
+	if judged := r.Work(); r.replayed != 1 || judged != 1 {
 		t.Errorf("replayed %d records and judged %d facts, want one of each", r.replayed, judged)
 	}
 }
@@ -117,7 +117,7 @@ func TestVerdictsKeepUpWithNewFactsButNotWithEveryRepeat(t *testing.T) {
 			r.hold(k)
 			must(t, r.read().Tend(false))
 		}
-		if judged, _ := r.Work(); r.read().LastTotals().Facts != int64(things) || judged > most {
+		if judged := r.Work(); r.read().LastTotals().Facts != int64(things) || judged > most {
 			t.Errorf("%d of %d facts have verdicts, after %d judgements", r.read().LastTotals().Facts, things, judged)
 		}
 	}
@@ -173,7 +173,7 @@ func TestARevocationJudgesOnlyTheFactsOfItsSource(t *testing.T) {
 		r.Close()
 		r.start(policyWith(t, "revoked", inStep(), revoked...))
 		r.check(t)
-		if judged, _ := r.Work(); judged != int64(want*len(facts)) {
+		if judged := r.Work(); judged != int64(want*len(facts)) {
 			t.Errorf("revoking %v judged %d facts, want %d", revoked, judged, want*len(facts))
 		}
 	}

@@ -13,27 +13,22 @@ type hearing struct {
 	edition *edition
 	again   bool      // judge every fact, and fail with ErrWrong if a row that was up to date differs
 	still   Stillness // or nil, if any recent snapshot will do
-	wary    bool      // do not presume, as that has been tried
 
 	partition *partition
 	from      *docket
 	shift     shift
 	claims    *snapshot
 	reached   run.Cursors // of the layers with claims that were judged, and that the shift touches
-	fresh     run.Cursors // of the new layers, but for those that an offer is presumed to cover
 	sheets    run.Cursors
-	offers    run.Cursors
 	bench     *bench
 	writer    *run.Writer
 	standing
 	rework int // the claims judged, of facts that had verdicts
 
-	moved           string // the last thing whose place changed
-	hasMoved        bool
-	sampled         bool // the offer is one of those that are checked at once
-	presuming       bool // see presume
-	judged, adopted int64
-	was, now        row
+	moved    string // the last thing whose place changed
+	hasMoved bool
+	judged   int64
+	was, now row
 }
 
 func (h *hearing) everything() bool { return h.again || h.shift.all || h.shift.crossings }
@@ -41,7 +36,7 @@ func (h *hearing) everything() bool { return h.again || h.shift.all || h.shift.c
 // chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
 func (h *hearing) chooseRecent() []run.Row {
 	p := h.partition
-	all := h.everything() || h.shift.readsClaims() || len(h.offers) > 0 ||
+	all := h.everything() || h.shift.readsClaims() ||
 		slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
 	return p.recentWhere((*run.Table).Rows, func(row *run.Row) bool {
 		if all || row.Serial > h.from.Serial {
@@ -59,20 +54,11 @@ func (h *hearing) chooseRecent() []run.Row {
 func (h *hearing) isNew(l *layer) bool { return l.Serial > h.from.Serial }
 
 func (h *hearing) hear() error {
-	label, err := h.presume()
-	if err == nil {
-		err = h.claims.lead(run.Key{}, h.leads)
-	}
+	err := h.claims.lead(run.Key{}, h.leads)
 	if err != nil {
 		return err
 	}
-	if h.presuming && h.shift.crossings { // no layer leads to the rows that span eras
-		rows := cursorsOf(h.from.sheets)
-		rows.Seek(run.Key{})
-		h.claims.leading = append(h.claims.leading, rows...)
-	}
-	h.offers.Seek(run.Key{})
-	if h.claims.leading = append(h.claims.leading, h.offers...); len(h.claims.leading) == 0 {
+	if len(h.claims.leading) == 0 {
 		h.dropSpared()
 	}
 	for err == nil {
@@ -92,13 +78,7 @@ func (h *hearing) hear() error {
 		h.claims.pass(key)
 		h.sheets.PassFound()
 	}
-	if h.offers.Err() != nil {
-		return cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), errReset) // nothing here is at fault, and the next try has no offer
-	}
-	if err = cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), h.claims.leading.Err(), err); err == nil && h.presuming && h.Label != label {
-		return errPresumed
-	}
-	return err
+	return cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), h.claims.leading.Err(), err)
 }
 
 // leads reports whether a layer's keys are to be visited.
@@ -109,39 +89,16 @@ func (h *hearing) leads(l *layer) (leads bool, err error) {
 			h.reached = append(h.reached, cursor)
 		}
 	}
-	if h.isNew(l) && (!h.presuming || !l.Unchecked) {
-		h.fresh, leads = append(h.fresh, cursor), true
-	}
-	return leads || h.everything() && !h.presuming, err
+	return leads || h.isNew(l) || h.everything(), err
 }
 
 // hearKey gives a key a row with the label of its claims.
 func (h *hearing) hearKey(key run.Key) error {
-	cover := h.offers.LastFound()
-	r := rows{old: unlessEmpty(h.sheets.Find(key)), offered: unlessEmpty(cover), covered: cover != nil}
-	if presumed := unlessEmpty(cmp.Or(cover, r.old)); h.presuming && presumed != nil && !h.touchedHere(key) {
-		r.label = presumed.Label
-	} else {
-		r.label = h.claims.label(key)
-	}
-	if r.offered != nil && r.offered.Label != r.label {
-		r.offered = nil
-	}
-	if h.Label += r.label; r.old != nil {
-		h.Label -= r.old.Label
-	}
+	old, label := unlessEmpty(h.sheets.Find(key)), h.claims.label(key)
 	if key.Fact {
-		return h.hearFact(key, &r)
+		return h.hearFact(key, old, label)
 	}
-	return h.hearPlace(key, &r)
-}
-
-// rows are the cursors at a key's row here and in the offer, or nil.
-type rows struct {
-	label   uint64 // of its claims
-	old     *run.Cursor
-	offered *run.Cursor // only if it was judged on the same records
-	covered bool        // the offer lies over this replica's row, so unless it is taken, some row must be written
+	return h.hearPlace(key, old, label)
 }
 
 // dropSpared leaves only the recent keys that are new or touched, so that a revocation
@@ -190,14 +147,10 @@ func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras 
 	return !touched, h.claims.cursors.Err()
 }
 
-func (h *hearing) hearFact(key run.Key, r *rows) error {
-	label, old, offered, covered := r.label, r.old, r.offered, r.covered
+func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 	if h.was.outcome = (outcome{}); old != nil {
 		h.was.glance(old)
-	} else if label == 0 { // only the offer has it, or an overlay that does not count
-		if covered {
-			h.writer.End(key, 0)
-		}
+	} else if label == 0 { // only an overlay that does not count has it
 		return nil
 	}
 	moved := h.hasMoved && key.Thing == h.moved
@@ -206,13 +159,11 @@ func (h *hearing) hearFact(key run.Key, r *rows) error {
 	case err != nil:
 		return err
 	case current && !h.again:
-		if moved || covered {
+		if moved {
 			h.was.read(old)
 			h.emit(key, label, &h.was, moved)
 		}
 		return nil
-	case offered != nil:
-		return h.adopt(key, offered, moved)
 	}
 	if err = h.decide(key, !h.again); err != nil {
 		return err
@@ -225,7 +176,7 @@ func (h *hearing) hearFact(key run.Key, r *rows) error {
 	if current && !same {
 		return fmt.Errorf("%w: the verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
 	}
-	if !same || moved || covered {
+	if !same || moved {
 		h.emit(key, label, &h.now, h.replace() || moved)
 	}
 	return nil
@@ -270,18 +221,16 @@ func (h *hearing) emit(key run.Key, label uint64, r *row, isNews bool) {
 	h.writer.End(key, label)
 }
 
-func (h *hearing) hearPlace(key run.Key, r *rows) error {
-	label, old, offered, covered := r.label, r.old, r.offered, r.covered
+func (h *hearing) hearPlace(key run.Key, old *run.Cursor, label uint64) error {
 	current, err := h.current(old, key, label, false)
-	if err != nil || current && !h.again && !covered {
+	if err != nil || current && !h.again {
 		return err
 	}
-	was, now := choiceAt(old), choiceAt(offered)
-	if offered == nil {
-		f, call := h.summon(key, !h.again)
-		if now, err = f.choose(h.bench, h.claims, call); err != nil {
-			return err
-		}
+	was := choiceAt(old)
+	f, call := h.summon(key, !h.again)
+	now, err := f.choose(h.bench, h.claims, call)
+	if err != nil {
+		return err
 	}
 	if current && now != was {
 		return fmt.Errorf("%w: the place of %.80q", ErrWrong, key.Thing)
@@ -289,7 +238,7 @@ func (h *hearing) hearPlace(key run.Key, r *rows) error {
 	if before, after := was.hash(key.Thing), now.hash(key.Thing); before != after {
 		h.News, h.moved, h.hasMoved = h.News+after-before, key.Thing, true
 	}
-	if offered == nil && (covered || old == nil || old.Label != label || now != was) {
+	if old == nil || old.Label != label || now != was {
 		now.write(h.writer)
 		h.writer.End(key, label)
 	}

@@ -2,7 +2,6 @@ package picture
 
 import (
 	"entente/internal/format/summary"
-	"entente/internal/frontier"
 	"entente/internal/record"
 )
 
@@ -21,22 +20,23 @@ type layout struct {
 }
 
 // Expect spares StandIn the decoding of a body, until forget is called. A run that another
-// replica laid out is adopted: that one is asked for its verdicts too, and Audit checks both.
+// replica laid out is adopted: Audit checks it.
 func (p *Partition) Expect(origin string, rows *summary.Rows, run []byte, adopted bool) (forget func()) {
-	name := nameOf(origin, p.number, rows)
+	name := bodyName{origin, p.number, rows.Sum()}
 	p.picture.layouts.Store(name, layout{run, adopted})
 	return func() { p.picture.layouts.Delete(name) }
 }
 
-// nameOf returns the span by which replicas speak of a body's verdicts. No private log is ever imported.
-func nameOf(origin string, p record.Partition, rows *summary.Rows) frontier.Span {
-	return frontier.Span{Log: frontier.Log{Origin: origin, Life: frontier.Life(rows.Sum()), Partition: p, Lane: frontier.Private}, Range: frontier.Range{To: 1}}
+// A bodyName tells one body of a summary from all others.
+type bodyName struct {
+	origin    string
+	partition record.Partition
+	sum       uint64
 }
 
 // expected returns the layer of a body, or nil if it has to be decoded.
 func (p *partition) expected(origin string, rows *summary.Rows) *layer {
-	name := nameOf(origin, p.number, rows)
-	v, ok := p.picture.layouts.LoadAndDelete(name)
+	v, ok := p.picture.layouts.LoadAndDelete(bodyName{origin, p.number, rows.Sum()})
 	if !ok {
 		return nil
 	}
@@ -44,13 +44,5 @@ func (p *partition) expected(origin string, rows *summary.Rows) *layer {
 	if err != nil {
 		return nil
 	}
-	return &layer{p.spill(r), contents{Origin: origin, Spans: []frontier.Span{name}, Unchecked: v.(layout).adopted}}
-}
-
-// Awaits reports whether the picture, or its logs, have yet to get some spans that another replica has consulted it on.
-func (p *Partition) Awaits(spans []frontier.Span) bool {
-	p.mu.Lock()
-	standing := coverageOf(layersOf(p.overlays))
-	p.mu.Unlock()
-	return len(p.picture.Logs.Frontier(p.number).Lacks(standing.lacks(spans...)...)) > 0
+	return &layer{p.spill(r), contents{Origin: origin, Unchecked: v.(layout).adopted}}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"entente/internal/format/summary"
-	"entente/internal/frontier"
 	"entente/internal/record"
 )
 
@@ -15,34 +14,22 @@ func standLaidOut(t *testing.T, r *replica, records, laid []record.Record, adopt
 	run, _, err := LayOut(rowsOf(t, bodyOf(t, r.Policy(), summary.All, nil, laid, nil)))
 	must(t, err)
 	p, rows := r.read(), rowsOf(t, bodyOf(t, r.Policy(), summary.All, nil, records, nil))
-	name := []frontier.Span{nameOf(partner, 0, rows)}
-	awaited := p.Awaits(name)
 	defer p.Expect(partner, rows, run, adopted)()
-	if must(t, p.StandIn(partner, rows, nil, true)); !awaited || p.Awaits(name) {
-		t.Errorf("its rows were awaited before: %t, and after: %t", awaited, p.Awaits(name))
-	}
+	must(t, p.StandIn(partner, rows, nil, true))
 }
 
-func TestASummaryIsJudgedOnce(t *testing.T) {
+func TestRowsThatAnotherLaidOutGiveTheSameVerdicts(t *testing.T) {
 	policy := policyWith(t, "v1", inStep())
-	var judged, adopted int64
 	for seed := range uint64(40) {
 		records := of(partner, storyOf(rand.New(rand.NewPCG(seed, 2))))
-		importer, r := newReplica(1, policy), newReplica(2, policy)
-		r.donor = importer
-		standLaidOut(t, importer, records, records, false)
+		r := newReplica(2, policy)
 		standLaidOut(t, r, records, records, true)
-		sameGists(t, "with the importer's verdicts", r.read(), records)
-		j, a := r.Work()
-		judged, adopted = judged+j, adopted+a
+		sameGists(t, "with the importer's rows", r.read(), records)
 
 		must(t, r.read().Audit())
 		if sameGists(t, "after the audit", r.read(), records); len(r.spoiled) > 0 || r.read().Unchecked() {
 			t.Fatalf("seed %d: the audit found %v, or left something unchecked", seed, r.spoiled)
 		}
-	}
-	if judged >= adopted {
-		t.Errorf("the replicas judged %d facts, and adopted %d", judged, adopted)
 	}
 }
 

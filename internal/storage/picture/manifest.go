@@ -139,14 +139,14 @@ func (p *partition) write(m manifest, c checkpoint) error {
 func (p *partition) readManifest() (m manifest) {
 	b, err := host.ReadFile(p.picture.Disk, manifestName(p.number))
 	end := len(b) - 8
-	if err != nil || end < 0 || xxh3.Hash(b[:end]) != binary.LittleEndian.Uint64(b[end:]) || wire.Unmarshal(b[:end], &m) != nil || m.Formats != formats {
+	if err != nil || end < 0 || xxh3.Hash(b[:end]) != binary.LittleEndian.Uint64(b[end:]) || wire.Unmarshal(b[:end], &m) != nil || [2]int(m.Formats[:]) != [2]int(formats[:]) {
 		return manifest{}
 	}
 	held := p.picture.Logs.Frontier(p.number)
 	if slices.ContainsFunc(m.Seen, func(s frontier.Span) bool { return len(held.Held(s.Log).Lacks(s.Range)) > 0 }) {
 		return manifest{}
 	}
-	if m.Overlaid {
+	if m.Overlaid || m.Formats != formats {
 		m.Sheets, m.standing = nil, standing{Changes: m.Changes}
 	}
 	return m

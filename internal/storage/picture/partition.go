@@ -11,7 +11,7 @@ import (
 	"entente/internal/storage/run"
 )
 
-// A turn is a lock that may be held across a call to the disk or to a peer.
+// A turn is a lock that may be held across a call to the disk.
 type turn chan struct{}
 
 func (t turn) take() (release func()) {
@@ -24,13 +24,12 @@ type partition struct {
 	number  record.Partition
 
 	// The turns, in the order in which they are taken.
-	tending    turn // merges, checkpoints and audits; guards saved
-	consulting turn
-	settling   turn
-	standing   turn // guards standIns
-	pulling    turn
-	saved      checkpoint
-	standIns   map[string]standIn // by origin
+	tending  turn // merges, checkpoints and audits; guards saved
+	settling turn
+	standing turn // guards standIns
+	pulling  turn
+	saved    checkpoint
+	standIns map[string]standIn // by origin
 
 	// generation counts the resets. Work that began before one is thrown away.
 	generation atomic.Uint64
@@ -51,15 +50,13 @@ type partition struct {
 	docket   *docket
 	// The records seen since the last settle, and the claims that it judged again.
 	unjudged, rework int
-	unsaved          bool   // the layers, or a large sheet, have changed since the last checkpoint
-	offer            *Offer // for the next settle
-	asked            uint64 // the serial up to which a replica has been consulted
+	unsaved          bool // the layers, or a large sheet, have changed since the last checkpoint
 }
 
 func newPartition(picture *Picture, n record.Partition) *partition {
 	p := &partition{
 		picture: picture, number: n, recent: map[string]*table{}, seen: coverage{}, docket: new(docket),
-		tending: make(turn, 1), consulting: make(turn, 1), settling: make(turn, 1), pulling: make(turn, 1),
+		tending: make(turn, 1), settling: make(turn, 1), pulling: make(turn, 1),
 		standing: make(turn, 1), standIns: map[string]standIn{},
 	}
 	p.opened.Store(picture.Logs == nil)
@@ -156,7 +153,7 @@ func (p *partition) reset(generation uint64) bool {
 		return false
 	}
 	layers, sheets := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets
-	p.layers, p.recent, p.seen, p.caughtUp, p.offer = nil, map[string]*table{}, coverage{}, nil, nil
+	p.layers, p.recent, p.seen, p.caughtUp = nil, map[string]*table{}, coverage{}, nil
 	p.unsaved, p.overlays = true, nil
 	p.summarised.Store(false)
 	p.docket = &docket{standing: standing{Changes: p.docket.Changes}} // so that no Mark is used twice
@@ -169,7 +166,7 @@ func (p *partition) reset(generation uint64) bool {
 // errReset means that the partition was reset during some work, which should begin again.
 var errReset = errors.New("the partition is being rebuilt")
 
-// ErrWrong means that claims or verdicts from another replica are not what the logs give.
+// ErrWrong means that claims or verdicts are not what the logs give.
 var ErrWrong = errors.New("the picture differs from what the logs give")
 
 // attempt does some work. If that meets a run that is damaged or wrong, it empties the

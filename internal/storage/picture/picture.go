@@ -41,9 +41,6 @@ type Config struct {
 	Disk host.Disk
 	Logs Logs
 
-	// Consult asks the replica that sent a partition some spans for its verdicts on them.
-	// It returns nil if there are none to be had.
-	Consult func(p record.Partition, spans []frontier.Span) *Offer
 	// Spoiled is told why a partition is being rebuilt: run.ErrDamaged or ErrWrong.
 	Spoiled func(record.Partition, error)
 
@@ -79,21 +76,20 @@ func (l Limits) Scaled(scale func(bytes int64) int64) Limits {
 // A Picture is one store's partitions. It is safe for concurrent use.
 type Picture struct {
 	Config
-	life            uint64
-	dir             *run.Dir
-	edition         atomic.Pointer[edition]
-	former          formerEditions
-	partitions      [record.Partitions]atomic.Pointer[partition]
-	offers          atomic.Uint64 // taken so far
-	files           atomic.Uint64 // named so far
-	refused         atomic.Bool   // the last run to be saved was
-	leftovers       leftovers
-	layouts         sync.Map // see Expect
-	judged, adopted atomic.Int64
-	crowd           crowd
-	sittings        *sittings
-	reading         *semaphore.Weighted // see RoomFor
-	rebuilding      turn                // for pulling many records; half the cores may have it
+	life       uint64
+	dir        *run.Dir
+	edition    atomic.Pointer[edition]
+	former     formerEditions
+	partitions [record.Partitions]atomic.Pointer[partition]
+	files      atomic.Uint64 // named so far
+	refused    atomic.Bool   // the last run to be saved was
+	leftovers  leftovers
+	layouts    sync.Map // see Expect
+	judged     atomic.Int64
+	crowd      crowd
+	sittings   *sittings
+	reading    *semaphore.Weighted // see RoomFor
+	rebuilding turn                // for pulling many records; half the cores may have it
 }
 
 var (
@@ -152,8 +148,8 @@ func (p *Picture) Pin(version string, reads ...*Partition) *verdict.Policy {
 	return e.policy
 }
 
-// Work returns how many facts this life has judged and stored, and how many verdicts it has taken from other replicas.
-func (p *Picture) Work() (judged, adopted int64) { return p.judged.Load(), p.adopted.Load() }
+// Work returns how many facts this life has judged and stored.
+func (p *Picture) Work() int64 { return p.judged.Load() }
 
 // DiskBytes returns the size of the runs of the partitions that are open.
 func (p *Picture) DiskBytes() int64 { return p.dir.Saved() }
@@ -172,7 +168,6 @@ type Partition struct {
 	*partition
 	pinned      *edition
 	dropsBefore uint64
-	consulted   atomic.Bool
 	failure     atomic.Pointer[error]
 }
 

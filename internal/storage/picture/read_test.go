@@ -46,10 +46,10 @@ func TestACrossingRedoesOnlyFactsThatSpanEras(t *testing.T) {
 	alone.Thing = "bridge/2"
 	p := filled(policyWith(t, "apart", timeline.Evidence{}), report(tellerOf(0, 1, 3), 1, 0, "open"), report(tellerOf(1, 1, 3), 1, 90, "closed"), alone)
 	p.Settle()
-	before, _ := p.picture.Work()
+	before := p.picture.Work()
 	p.picture.SetPolicy(policyWith(t, "crossed", inStep()))
 	p.Settle()
-	if after, _ := p.picture.Work(); after != before+1 {
+	if after := p.picture.Work(); after != before+1 {
 		t.Errorf("%d facts were judged again", after-before)
 	}
 }

@@ -66,7 +66,6 @@ func spread(rng *rand.Rand, records []record.Record) []record.Record {
 type replica struct {
 	*Picture
 	disk    *memdisk.Disk
-	donor   *replica
 	spoiled []error
 
 	mu       sync.Mutex
@@ -85,12 +84,6 @@ func (r *replica) start(policy *verdict.Policy) {
 	r.Picture = Open(Config{
 		Disk: r.disk.Mount(), Logs: r, Limits: Limits{CacheBytes: 64 << 10, RecentBytes: 4 << 10, SmallRun: 1 << 10, FewRecords: 40, BusyClaims: 8, UnsavedBytes: 1 << 20},
 		Spoiled: func(_ record.Partition, why error) { r.spoiled = append(r.spoiled, why) },
-		Consult: func(_ record.Partition, spans []frontier.Span) *Offer {
-			if r.donor == nil {
-				return nil
-			}
-			return new(r.donor.read().Offer(spans))
-		},
 	}, policy)
 }
 

@@ -2,7 +2,6 @@ package picture
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"entente/internal/storage/run"
@@ -10,7 +9,6 @@ import (
 
 // Settle brings up to date every verdict that was out of date when it was called.
 func (p *Partition) Settle() {
-	p.Consult()
 	d, err := p.settle(p.edition(), false)
 	if p.note(err); err == nil {
 		release(d.sheets)
@@ -24,7 +22,7 @@ func (p *Partition) Behind() bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.docket.edition < p.edition().number || lastSerial(p.allLayers()) > p.docket.Serial || p.offer != nil
+	return p.docket.edition < p.edition().number || lastSerial(p.allLayers()) > p.docket.Serial
 }
 
 // settle returns the verdicts on all that the logs held at the call, under an edition or a
@@ -50,13 +48,13 @@ func (p *partition) settle(e *edition, again bool) (d *docket, err error) {
 func (p *partition) advance(generation uint64, h *hearing) (*docket, error) {
 	defer p.settling.take()()
 	p.mu.Lock()
-	from, offer := p.docket, p.offer
-	if p.offer = nil; from.edition > h.edition.number {
+	from := p.docket
+	if from.edition > h.edition.number {
 		h.edition = p.picture.edition.Load()
 	}
 	hold(from.sheets)
 	p.mu.Unlock()
-	d, err := p.judge(generation, from, h, offer)
+	d, err := p.judge(generation, from, h)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +73,6 @@ type Stillness func(prepare, look func()) error
 // Totals settles the partition, and returns the totals of the verdicts on exactly what the logs held
 // at the last look. That only takes a snapshot, so no write waits for a fact to be judged.
 func (p *Partition) Totals(still Stillness) (t Totals) {
-	p.Consult()
 	e := p.edition()
 	p.note(p.attempt(func() error {
 		generation, err := p.catchUp()
@@ -84,7 +81,7 @@ func (p *Partition) Totals(still Stillness) (t Totals) {
 		}
 		d, err := p.advance(generation, &hearing{edition: e, still: still})
 		if err == nil && d.edition > e.number {
-			d, err = p.judge(generation, d, &hearing{edition: e, still: still}, nil)
+			d, err = p.judge(generation, d, &hearing{edition: e, still: still})
 		}
 		if err == nil {
 			t = d.Totals
@@ -147,40 +144,28 @@ func (p *partition) install(generation uint64, d *docket) error {
 }
 
 // judge returns a docket brought up to date. It takes over the hold on the docket's sheets, even if it fails.
-func (p *partition) judge(generation uint64, from *docket, h *hearing, offer *Offer) (*docket, error) {
+func (p *partition) judge(generation uint64, from *docket, h *hearing) (*docket, error) {
 	h.writer, h.bench = writers.Take(), takeBench()
 	defer writers.GiveBack(h.writer)
 	defer benches.GiveBack(h.bench)
 	h.partition, h.from, h.standing, h.shift = p, from, from.standing, shiftBetween(from.Stance, h.edition.stance)
 	h.shift.crossings = h.shift.crossings && from.Spanning > 0
 	h.sheets = cursorsOf(from.sheets)
-	offered := p.openOffer(h, offer)
 
 	err := h.snapshot(generation)
 	if err == nil {
 		defer h.claims.close()
 		err = h.hear()
 	}
-	if errors.Is(err, errPresumed) {
-		h.writer.Close()
-		release(offered)
-		*h = hearing{edition: h.edition, still: h.still, wary: true}
-		return p.judge(generation, from, h, offer)
-	}
 	p.picture.judged.Add(h.judged)
-	p.picture.adopted.Add(h.adopted)
 	if err != nil {
 		h.writer.Close()
-		release(slices.Concat(from.sheets, offered))
+		release(from.sheets)
 		return nil, err
 	}
-	h.Stance, h.Serial, h.Adopted = h.edition.stance, h.claims.serial, h.Adopted && !h.again || len(offered) > 0
+	h.Stance, h.Serial = h.edition.stance, h.claims.serial
 	h.Overlaid = slices.ContainsFunc(h.claims.overlays, func(o overlay) bool { return o.use != hasGone })
-	for _, s := range offered {
-		p.spill(s.Run)
-		s.Serial = h.Serial
-	}
-	d := &docket{slices.Concat(from.sheets, offered), h.edition.number, h.standing}
+	d := &docket{slices.Clip(from.sheets), h.edition.number, h.standing}
 	if !h.writer.Empty() {
 		d.sheets = append(d.sheets, &sheet{p.spill(h.writer.Finish(p.picture.dir)), extent{Serial: h.Serial, Changes: h.Changes}})
 	}

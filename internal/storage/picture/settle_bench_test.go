@@ -97,49 +97,39 @@ func newMeeting(tb testing.TB, v storm.Variant) *meeting {
 }
 
 // linkUp returns a picture that has judged its own claims, and has just been given the partner's.
-func (m *meeting) linkUp(c Config) *Picture {
-	pic := Open(c, m.policy)
+func (m *meeting) linkUp() *Picture {
+	pic := Open(Config{}, m.policy)
 	for n, runs := range m.runs {
 		settleAll(pic)
 		for i, b := range runs {
 			log := frontier.Log{Origin: networks[n], Life: frontier.Life(i), Partition: record.Partition(i / (1 + n))}
-			pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}, b, n > 0 && c.Consult != nil)
+			pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}, b, false)
 		}
 	}
 	return pic
 }
 
-// BenchmarkSettle times the verdicts of a merge, on the replica that judges and on one that adopts.
+// BenchmarkSettle times the verdicts of a merge.
 func BenchmarkSettle(b *testing.B) {
 	for _, v := range []storm.Variant{storm.Reference, storm.Field} {
 		b.Run(string(v), func(b *testing.B) {
 			m := newMeeting(b, v)
-			judged, claims := m.linkUp(Config{}), 0
+			judged, claims := m.linkUp(), 0
 			for n := range record.Partition(meetingPartitions) {
 				var e run.Entry
 				_ = judged.partition(n).facts(&e, walk{leads: everyLayer}, func() bool { claims += len(e.Claims); return true })
 			}
-			consult := func(p record.Partition, spans []frontier.Span) *Offer { return new(judged.Partition(p).Offer(spans)) }
-			settleAll(judged)
-			for _, c := range []struct {
-				name string
-				Config
-			}{{"judge", Config{}}, {"adopt", Config{Consult: consult}}} {
-				b.Run(c.name, func(b *testing.B) {
-					var facts int64
-					for b.Loop() {
-						b.StopTimer()
-						pic := m.linkUp(c.Config)
-						before, _ := pic.Work()
-						b.StartTimer()
-						settleAll(pic)
-						judged, adopted := pic.Work()
-						facts += judged + adopted - before
-					}
-					b.ReportMetric(float64(b.Elapsed())/float64(b.N*claims), "ns/claim")
-					b.ReportMetric(float64(b.Elapsed())/float64(facts), "ns/fact")
-				})
+			var facts int64
+			for b.Loop() {
+				b.StopTimer()
+				pic := m.linkUp()
+				before := pic.Work()
+				b.StartTimer()
+				settleAll(pic)
+				facts += pic.Work() - before
 			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*claims), "ns/claim")
+			b.ReportMetric(float64(b.Elapsed())/float64(facts), "ns/fact")
 		})
 	}
 }

@@ -29,9 +29,9 @@ func TestTotalsAreOfTheMomentOfStillness(t *testing.T) {
 			got := p.Totals(func(prepare, look func()) error {
 				prepare()
 				takeOne()
-				before, _ := r.Work()
+				before := r.Work()
 				look()
-				if judged, _ := r.Work(); judged != before {
+				if judged := r.Work(); judged != before {
 					t.Errorf("seed %d: %d facts were judged while writes waited", seed, judged-before)
 				}
 				// A read of what comes next takes the busy facts past the moment.

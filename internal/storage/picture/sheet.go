@@ -10,7 +10,7 @@ import (
 
 // sheetFormat is the version of a sheet's rows. It rises with any change to them, or
 // to what a finding makes of a verdict. Sheets of another are judged again.
-const sheetFormat = 4
+const sheetFormat = 5
 
 // A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type sheet struct {
@@ -21,8 +21,6 @@ type sheet struct {
 type extent struct {
 	Serial  uint64 // no row rests on a later claim
 	Changes uint64 // nor changed later
-	// Base is zero unless another replica wrote the sheet. Its rows then changed at this count, plus their offsets.
-	Base uint64
 }
 
 // A docket is a partition's verdicts. It never changes.
@@ -39,16 +37,13 @@ type standing struct {
 	Changes  uint64 // told to the change feed
 	Totals   Totals
 	News     uint64 // like Totals.Digest, but of all that this network's change feed tells
-	Label    uint64 // the sum of the rows' labels
 	Spanning int64  // the facts that lie in several eras
-	Adopted  bool   // some verdicts were judged by another replica
 	Overlaid bool   // some may rest on a summary, which no checkpoint holds
 }
 
 func cursorsOf(sheets []*sheet) (cursors run.Cursors) {
 	for _, s := range sheets {
-		c := s.Scan()
-		c.Base, cursors = s.Base, append(cursors, c)
+		cursors = append(cursors, s.Scan())
 	}
 	return cursors
 }
@@ -132,9 +127,6 @@ func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 	r.marks, r.changed, r.hash = in.Byte(), in.Number(), in.Bits()
 	if r.news = r.hash; r.marks&hasOwnNews != 0 {
 		r.news = in.Bits()
-	}
-	if c.Base != 0 {
-		r.changed = c.Base + uint64(c.Offset())
 	}
 	return in
 }

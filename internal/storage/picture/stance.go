@@ -90,8 +90,6 @@ func inOneOf[T comparable](a, b []T) (odd []T) {
 	return slices.DeleteFunc(both, func(x T) bool { return times[x] > 1 })
 }
 
-func (s *shift) none() bool { return !s.all && !s.crossings && len(s.sources) == 0 }
-
 // readsClaims reports whether it takes a fact's claims to tell that the shift spares it.
 func (s *shift) readsClaims() bool { return len(s.sources) > 0 || len(s.eras) > 0 }
 

@@ -25,7 +25,6 @@ type view struct {
 
 // Read settles the partition and shows it to look. The view is valid only until look returns.
 func (p *Partition) Read(look func(View)) {
-	p.Consult()
 	v := &view{read: p, edition: p.edition()}
 	v.open()
 	defer func() { release(v.docket.sheets) }()
@@ -44,7 +43,7 @@ func (v *view) open() (ok bool) {
 		}
 		// A read that a later policy has overtaken judges the difference for itself.
 		if v.feed = v.docket.standing; v.docket.edition > v.edition.number {
-			v.docket, err = p.judge(v.generation, v.docket, &hearing{edition: v.edition}, nil)
+			v.docket, err = p.judge(v.generation, v.docket, &hearing{edition: v.edition})
 		}
 		return err
 	})

@@ -16,9 +16,6 @@ type Cursor struct {
 	// Found says that it is at the key that Find or FindLeast was last about.
 	Found bool
 
-	// Base is for its user, to tell it from the cursors of other runs.
-	Base uint64
-
 	run   *Run
 	keep  bool
 	head  *head // nil until it first moves
@@ -48,9 +45,6 @@ func (c *Cursor) Body() Reader { return Reader{c, c.body, c.next} }
 
 // Size returns the bytes of the entry's body.
 func (c *Cursor) Size() int { return c.next - c.body }
-
-// Offset returns where in the run the entry ends.
-func (c *Cursor) Offset() int { return c.bufferAt + c.next }
 
 // At reports whether the cursor is at an entry with this key.
 func (c *Cursor) At(key Key) bool { return c.Valid && c.Key == key }

@@ -49,16 +49,6 @@ func (all Cursors) Find(key Key) (last *Cursor) {
 	return last
 }
 
-// LastFound returns the last that is Found, or nil.
-func (all Cursors) LastFound() (last *Cursor) {
-	for _, c := range all {
-		if c.Found {
-			last = c
-		}
-	}
-	return last
-}
-
 // PassFound moves on those that are Found.
 func (all Cursors) PassFound() {
 	for _, c := range all {

@@ -1,0 +1,32 @@
+package store_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"entente/internal/ledger"
+	"entente/internal/memnet"
+	"entente/internal/record"
+)
+
+func TestEachReplicaJudgesAnImportForItself(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const facts = 2 * ledger.SmallBlock
+		origin, n := w.apart(1, 0)
+		records := slices.Repeat([]record.Record{origin.report("crew", 2, "road/1", "closed")}, facts)
+		for i := range records {
+			records[i].Attribute, records[i].Seq = fmt.Sprint("lane-", i), uint64(1000+i)
+		}
+		origin.save(records...)
+		time.Sleep(10 * time.Second)
+		w.cut(origin, n, memnet.Whole)
+		n.merges(origin, 10*time.Second)
+		for _, m := range n.stores {
+			if judged := m.Store.Judged(); judged < facts {
+				w.Errorf("%s shows %d facts, and has judged %d", m.name, facts, judged)
+			}
+		}
+	})
+}
