@@ -25,6 +25,7 @@ type Order struct {
 	between  map[string]map[string][]Crossing // by A's network, then B's; both ways round
 	caps     map[EraKey]int64
 	ceilings map[EraKey][]Ceiling
+	skews    map[string]int64
 
 	// Pairs are worked out when first asked for: most never are.
 	pairs, cones sync.Map // [2]EraKey to *Relation, with and without ceilings
@@ -66,6 +67,7 @@ func NewOrder(e Evidence) *Order {
 		fmt.Fprintf(hash, "cap %q %d %d\n", era.Network, era.Era, o.caps[era])
 	}
 	hash.Sum(o.digest[:0])
+	o.skews = skewsOf(o.between)
 	return o
 }
 

@@ -31,7 +31,9 @@ type hearing struct {
 	was, now row
 }
 
-func (h *hearing) everything() bool { return h.again || h.shift.all || h.shift.crossings }
+func (h *hearing) everything() bool {
+	return h.again || h.shift.all || h.shift.crossings || h.shift.skews
+}
 
 // chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
 func (h *hearing) chooseRecent() []run.Row {
@@ -130,7 +132,7 @@ func (h *hearing) movedRow() *run.Cursor {
 // current reports whether the row that a cursor is at still stands.
 func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras bool) (bool, error) {
 	switch {
-	case old == nil || old.Label != label || h.shift.all || h.shift.crossings && spansEras:
+	case old == nil || old.Label != label || h.shift.all || h.shift.crossings && spansEras || h.shift.skews && !key.Fact:
 		return false, nil
 	case !h.shift.readsClaims():
 		return true, nil

@@ -36,25 +36,25 @@ func voiceKey(s *run.Sighting) uint32 {
 }
 
 // admits reports whether some sightings can be weighed without the rest: none is replaced by those, and no shape withdrawn.
-func (p *livePlace) admits(sightings []run.Sighting) bool {
+func (p *livePlace) admits(policy *verdict.Policy, sightings []run.Sighting) bool {
 	for i := range sightings {
 		s := &sightings[i]
-		if seq, heard := p.highest[s.Teller.Index]; heard && s.Seq <= seq || s.Shape != "" && p.mayHaveWithdrawn(s) {
+		if seq, heard := p.highest[s.Teller.Index]; heard && s.Seq <= seq || s.Shape != "" && p.mayHaveWithdrawn(s, timeOf(policy, s)) {
 			return false
 		}
 	}
 	return true
 }
 
-func (p *livePlace) mayHaveWithdrawn(s *run.Sighting) bool {
-	at, withdrew := p.withdrawn[voiceKey(s)]
-	return withdrew && s.At <= at
+func (p *livePlace) mayHaveWithdrawn(s *run.Sighting, at int64) bool {
+	until, withdrew := p.withdrawn[voiceKey(s)]
+	return withdrew && at <= until
 }
 
 // take adds sightings, which it reorders, unless it cannot tell what they do.
 func (p *livePlace) take(policy *verdict.Policy, sightings []run.Sighting) (ok bool) {
 	const slack = 64
-	if !p.admits(sightings) {
+	if !p.admits(policy, sightings) {
 		return false
 	}
 	if len(p.warm)+len(sightings) >= p.shrinkAt {
@@ -110,10 +110,10 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 			continue
 		}
 		p.highest[s.Teller.Index] = max(p.highest[s.Teller.Index], s.Seq)
-		if !s.Known() {
-			p.withdrawn[voiceKey(s)] = max(p.withdrawn[voiceKey(s)], s.At)
-		} else if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts && (p.best.Sighting == nil || (bid{s, class}).compare(p.best) > 0) {
-			p.best = bid{&run.Sighting{Place: s.Place, At: s.At}, class}
+		if at := timeOf(policy, s); !s.Known() {
+			p.withdrawn[voiceKey(s)] = max(p.withdrawn[voiceKey(s)], at)
+		} else if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts && (p.best.Sighting == nil || (bid{s, class, at}).compare(p.best) > 0) {
+			p.best = bid{&run.Sighting{Place: s.Place}, class, at}
 		}
 	}
 	return kept
@@ -121,12 +121,12 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 
 // choose returns the choice among all the sightings and some guests, unless one of the rest could change it.
 func (p *livePlace) choose(policy *verdict.Policy, guests []run.Sighting) (c choice, ok bool) {
-	if !p.admits(guests) {
+	if !p.admits(policy, guests) {
 		return c, false
 	}
 	c, leaders := choose(policy, append(guests, p.warm...))
 	for _, b := range leaders {
-		if p.best.Sighting != nil && (b.Sighting == nil || b.compare(p.best) <= 0) || b.Sighting != nil && p.mayHaveWithdrawn(b.Sighting) {
+		if p.best.Sighting != nil && (b.Sighting == nil || b.compare(p.best) <= 0) || b.Sighting != nil && p.mayHaveWithdrawn(b.Sighting, b.at) {
 			return c, false
 		}
 	}

@@ -49,6 +49,12 @@ func (c *choice) situate(s *answer.Summary) {
 type bid struct {
 	*run.Sighting
 	class int
+	at    int64 // see timeOf
+}
+
+// timeOf returns a sighting's label, less what the crossings show its network's clock to be ahead.
+func timeOf(policy *verdict.Policy, s *run.Sighting) int64 {
+	return s.At - policy.Order.Skews()[s.Teller.Network]
 }
 
 // A voice is whoever can take back a sighting on a fact: its source in any boot,
@@ -79,7 +85,7 @@ func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 			continue
 		}
 		if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts {
-			bids = append(bids, bid{s, class})
+			bids = append(bids, bid{s, class, timeOf(policy, s)})
 		}
 	}
 	return bids
@@ -100,7 +106,7 @@ func choose(policy *verdict.Policy, sightings []run.Sighting) (c choice, leaders
 }
 
 // best returns the place of the highest class, and of those the latest, that has
-// not been withdrawn. Labels of different eras prove nothing, but this only chooses
+// not been withdrawn. That order is an estimate, but this only chooses
 // where to draw a thing.
 //
 // A point on a line or area says where its source stood, and not that the road has
@@ -134,7 +140,9 @@ func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
 	for _, b := range bids {
 		if !b.Known() {
 			for v := b.voice(policy); v.class >= 0; v.class-- {
-				withdrawn[v] = max(withdrawn[v], b.At)
+				if until, was := withdrawn[v]; !was || b.at > until {
+					withdrawn[v] = b.at
+				}
 			}
 		}
 	}
@@ -143,12 +151,12 @@ func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
 			return true
 		}
 		until, was := withdrawn[b.voice(policy)]
-		return !was || b.At > until
+		return !was || b.at > until
 	}
 }
 
 func (b bid) compare(other bid) int {
-	if c := cmp.Or(b.class-other.class, cmp.Compare(b.At, other.At)); c != 0 {
+	if c := cmp.Or(b.class-other.class, cmp.Compare(b.at, other.at)); c != 0 {
 		return c
 	}
 	return run.ComparePlaces(b.Place, other.Place)

@@ -11,7 +11,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/model/geometry"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
@@ -135,8 +134,14 @@ func TestAPlaceWhereLabelsMislead(t *testing.T) {
 	older, newer := said(tellerOf(1, 1, 2), 1, 0, there), said(tellerOf(0, 2, 2), 1, 20, here)
 	older.Stamp.Era = ahead.Era
 	policy := policyWith(t, "1", timeline.Evidence{Crossings: []timeline.Crossing{{A: eraKey(0, 0), B: ahead, Earliest: 50, Latest: 50, Back: 100}}})
-	fact, _ := filled(policy, older, newer).Fact(policy, bridge, allOf)
-	knownissue.Shows(t, "place-goes-by-labels", fact.Place() == geometry.PlaceOf(there), "it is drawn at %v", fact.Position)
+	late := filled(policyWith(t, "1", timeline.Evidence{}), older, newer)
+	late.Settle()
+	late.picture.SetPolicy(policy)
+	for when, p := range map[string]*Partition{"before": filled(policy, older, newer), "after": late} {
+		if got := look(p).Stored[bridge]; got.Place() != geometry.PlaceOf(here) {
+			t.Errorf("with the crossing known %s the reports, it is drawn at %v", when, got.Position)
+		}
+	}
 }
 
 func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -26,6 +27,7 @@ type stance struct {
 	Revoked []run.Source // in order
 	Order   [32]byte     // its digest
 	Caps    []timeline.Cap
+	Skews   map[string]int64
 }
 
 func newEdition(policy *verdict.Policy, number uint64) *edition {
@@ -33,7 +35,7 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	if len(policy.Overlaps) > 0 {
 		terms = append(terms, policy.Overlaps)
 	}
-	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps()}
+	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps(), Skews: policy.Order.Skews()}
 	for _, source := range policy.Revoked {
 		s.Revoked = append(s.Revoked, run.SourceOf(source.Network, source.Name))
 	}
@@ -46,6 +48,7 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 type shift struct {
 	all       bool
 	crossings bool // which reach only the facts that lie in several eras
+	skews     bool // which reach every place
 	sources   []run.Source
 	eras      map[record.Era]bool // whose caps differ
 
@@ -65,6 +68,7 @@ func shiftBetween(a, b *stance) (s shift) {
 		return shift{all: true}
 	}
 	s.crossings, s.sources = a.Order != b.Order, inOneOf(a.Revoked, b.Revoked)
+	s.skews = !maps.Equal(a.Skews, b.Skews)
 	if slices.Sort(s.sources); s.crossings {
 		s.eras = map[record.Era]bool{}
 		for _, c := range inOneOf(a.Caps, b.Caps) {
