@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"entente/internal/answer"
@@ -41,5 +42,34 @@ func TestAnInventedFactIsTakenBackOnlyFromThoseWhoMayHoldIt(t *testing.T) {
 	}
 	if _, told := follow(Mark{}); len(told) != len(truths) {
 		t.Errorf("a new follower is told %+v", told)
+	}
+}
+
+func TestNoFollowerKeepsTheMarkOfASummaryThatHasEnded(t *testing.T) {
+	policy := policyWith(t, "v1", inStep())
+	for seed := range uint64(100) {
+		records := storyOf(rand.New(rand.NewPCG(seed, 1)))
+		p, marked, mark := filled(policy, of(networks[0], records)...), map[answer.Key]bool{}, Mark{}
+		follow := func() {
+			p.Read(func(v View) {
+				var facts []answer.Summary
+				facts, mark, _ = v.Changes(mark, 1000)
+				for _, s := range facts {
+					marked[s.Key] = s.FromSummary
+				}
+			})
+		}
+		summarize(t, p, summary.All, nil, records, wanting(t, p))
+		for _, run := range runs(shareable(of(partner, records))) {
+			p.Apply(run)
+		}
+		follow()
+		p.Retire(partner)
+		follow()
+		for key, still := range marked {
+			if still {
+				t.Errorf("seed %d: %v still rests on the summary", seed, key)
+			}
+		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 type finding struct {
 	verdict.Verdict
 	hash       uint64 // of the fact, the verdict and its inputs; zero with no claims
-	news       uint64 // like hash, but blind to what is only said again
+	news       uint64 // like hash, but blind to what is only said again, and not to a summary
 	inputs     uint32
 	lead       *record.Teller // or nil
 	reportedBy uint32
@@ -92,6 +92,9 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 			shown++
 		}
 		f.news = hashVerdict(key, &f.Verdict, sum-echoSum+shown)
+	}
+	if f.summarized {
+		f.news = ^f.news
 	}
 	return f
 }
