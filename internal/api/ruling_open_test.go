@@ -19,7 +19,7 @@ func TestTwoTriesOfOneRequestMakeOneRuling(t *testing.T) {
 		rule := new(treaty.Rule)
 		f := dossier{
 			Decision: request, network: "norvale", author: trust.Claims{Name: "officer"}, rule: rule, value: rule.Read(closed),
-			others: []answer.Input{{Observation: answer.Observation{ID: standing, Value: &open}}},
+			others: []answer.Input{{Provenance: answer.Provenance{ID: standing}, Value: &open}},
 		}
 		p, err := f.plan()
 		if err != nil {
