@@ -30,7 +30,11 @@ together, with a pass that no longer holds a busy thing whole. The machine was s
 
 With reservations alone, the stores of the full merge under traffic stayed under 970 MiB of their 1 GiB.
 
+Ten times the usual `field` storm (`--workload field --scale 0.005 --memory 256MiB`, 600,000 observations) merged in 8.7 s on a busy machine. Its largest store peaked at 220 MiB, and the check passed.
+
 ## Where it does not hold
+
+With 256 MiB, 4,500 values of 60 KB on things of one partition peaked at 406 MiB, and 112,000 witnesses of one fact at 348. The stores went on.
 
 The full `field` storm with 1 GiB (`8615a0d`) peaked at 1,171 MiB, at some time between the first upload and the end of the merge. No heap profile was taken. Its sources' boots, and the directory
 of oddly spelt names, both grow with the data and are outside the budget. That budget also halves the table of recent writes: 22% of what crossed was then copies, against 9%.

@@ -57,6 +57,7 @@ type Server struct {
 	gatherings  *rate.Limiter
 	cases       *semaphore.Weighted // evidence that is being put together
 	meters      meters
+	growth      growth
 }
 
 // New returns the API of a store.

@@ -124,7 +124,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 	if err := d.respell(ctx); err != nil {
 		return nil, err
 	}
-	if len(d.records) > 0 {
+	if d.putOffOvergrown(ctx); len(d.records) > 0 {
 		s.meters.stamped(d.records[0].Stamp)
 		if err := s.settle(d.results, d.records, d.commit(ctx)); err != nil {
 			return nil, err

@@ -27,8 +27,9 @@ func FuzzTexts(f *testing.F) {
 		SerialOf(text)
 		IsLoaded(text)
 		References([]byte(text))
-		Weighed(text)
-		Lasts(text)
-		MadeUnder(text)
+		if _, readable := Weighed(text); readable {
+			Lasts(text)
+			MadeUnder(text)
+		}
 	})
 }

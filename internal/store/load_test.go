@@ -89,16 +89,16 @@ func TestOneSourceCannotOverloadAThing(t *testing.T) {
 
 // withLittleForNames founds a network whose stores leave about 2 MiB to a source's names, and 3 to a partner's.
 // Names last as long as the process, so its own is used by no other test.
-func (w *world) withLittleForNames() *network {
+func (w *world) withLittleForNames(stores int) *network {
 	var err error
 	w.budget, err = budget.New(56 << 20)
 	w.must(err)
-	return w.found("n"+strings.ToLower(rand.Text()), 1)
+	return w.found("n"+strings.ToLower(rand.Text()), stores)
 }
 
 func TestASourcesNamesTakeOnlyTheirShareOfMemory(t *testing.T) {
 	inWorld(t, func(w *world) {
-		n := w.withLittleForNames()
+		n := w.withLittleForNames(1)
 		w.boot()
 		flooder, crew := n.sender(w, "flooder"), n.sender(w, "crew")
 		rows := make([]client.Observation, 200)
@@ -126,7 +126,7 @@ func TestASourcesNamesTakeOnlyTheirShareOfMemory(t *testing.T) {
 
 func TestAPartnerWaitsOnceItsNamesTakeTheirShareOfMemory(t *testing.T) {
 	inWorld(t, func(w *world) {
-		home, partner := w.withLittleForNames(), w.withLittleForNames()
+		home, partner := w.withLittleForNames(1), w.withLittleForNames(1)
 		w.link(home, partner)
 		w.boot()
 		partner.populate(1)
@@ -141,4 +141,47 @@ func TestAPartnerWaitsOnceItsNamesTakeTheirShareOfMemory(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.must(home.holds(counts{partner.name: 1, home.name: 1})())
 	})
+}
+
+func TestOneSourceCannotPileClaimsOnAFact(t *testing.T) {
+	for name, c := range map[string]struct {
+		fill    func(o *client.Observation)
+		piledUp bool
+	}{
+		"bulletins":      {func(o *client.Observation) { o.Bulletin = fmt.Sprint("office/", o.Seq) }, true},
+		"reused numbers": {func(o *client.Observation) { o.Seq = 1 }, true},
+		"readings":       {func(*client.Observation) {}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.withLittleForNames(3)
+				w.boot()
+				flooder, crew := n.sender(w, "flooder"), n.sender(w, "crew")
+				const most = 56 << 20 >> 12
+				rows, saved := make([]client.Observation, 2000), 0
+				var last client.Result
+				for ; saved < 2*most; saved += len(rows) {
+					for i := range rows {
+						rows[i] = client.Observation{Seq: uint64(saved + i), Thing: thing, Attribute: "remark", Value: client.Text(fmt.Sprint("seen ", saved+i))}
+						c.fill(&rows[i])
+					}
+					results, err := flooder("b", rows...)
+					if w.must(err); !results[0].Saved() {
+						last = results[0]
+						break
+					}
+				}
+				if last.Retry != c.piledUp || saved < most {
+					w.Fatalf("%d are saved, and then %+v", saved, last)
+				}
+				other := client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("closed")}
+				mixed, err := flooder("b", rows[0], other)
+				w.must(err)
+				crews, err := crew("b", rows[0])
+				if w.must(err); mixed[0].Saved() == c.piledUp || !mixed[1].Saved() || !crews[0].Saved() {
+					w.Errorf("its reports on that fact and another give %+v, and another source's %+v", mixed, crews)
+				}
+			})
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/storage/run"
 )
@@ -88,4 +89,17 @@ func (p *Partition) RoomFor(ctx context.Context, things []string) (release func(
 		return nil, err
 	}
 	return func() { p.picture.reading.Release(bytes) }, nil
+}
+
+// Surplus returns how many claims a source has standing on a fact, beyond one for each of its sessions.
+func (p *Partition) Surplus(key answer.Key, network, source string) int {
+	var e run.Entry
+	_, err := p.entry(&e, keyOf(key))
+	p.note(err)
+	claims := run.PruneClaims(slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return c.Teller.Source != source || c.Teller.Network != network }))
+	sessions := map[uint32]bool{}
+	for i := range claims {
+		sessions[claims[i].Teller.Session] = true
+	}
+	return len(claims) - len(sessions)
 }

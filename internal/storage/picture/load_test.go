@@ -2,6 +2,8 @@ package picture
 
 import (
 	"context"
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -30,4 +32,24 @@ func TestReadsOfBulkyThingsTakeTurns(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestABatchOfManyWitnessesReadsItsFactOnce(t *testing.T) {
+	p, source := New(policyWith(t, "1", inStep())).Partition(0), tellerOf(0, 1, 0)
+	var records []record.Record
+	for i := range 2000 {
+		witness := record.Intern(source.Network, source.Source, record.JoinBoot(source.Boot, fmt.Sprint(i)), source.Authority, source.Level)
+		records = append(records, report(witness, uint64(i), 1, "closed"))
+	}
+	p.Apply(records)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, r := range records {
+		if seq, reported := p.HighestSeq(bridge, r.Teller); seq != r.Seq || !reported || !p.HasWitness(bridge, r.Teller) {
+			t.Fatalf("number %d is held as %d, %t", r.Seq, seq, reported)
+		}
+	}
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 100<<20 {
+		t.Errorf("it takes %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
+	}
 }

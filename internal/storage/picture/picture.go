@@ -169,6 +169,7 @@ type Partition struct {
 	pinned      *edition
 	dropsBefore uint64
 	failure     atomic.Pointer[error]
+	sessions    sync.Map // see sessionsOf
 }
 
 var errDropped = errors.New("the partition was dropped during the read")

@@ -91,26 +91,13 @@ func (p *Partition) Holds(key answer.Key) (held bool) {
 
 // HasWitness reports whether a teller's witness has a claim on a fact, in any boot.
 func (p *Partition) HasWitness(key answer.Key, teller *record.Teller) bool {
-	var e run.Entry
-	_, err := p.entry(&e, keyOf(key))
-	p.note(err)
-	for i := range e.Claims {
-		if e.Claims[i].Teller.Witness == teller.Witness {
-			return true
-		}
-	}
-	return false
+	return p.sessionsOf(key).witnesses[teller.Witness]
 }
 
 // HighestSeq returns the highest number under which a teller's session has reported on a fact.
 func (p *Partition) HighestSeq(key answer.Key, teller *record.Teller) (seq uint64, reported bool) {
-	var e run.Entry
-	_, err := p.entry(&e, keyOf(key))
-	p.note(err)
-	for i := range e.Claims {
-		if c := &e.Claims[i]; c.Teller.Session == teller.Session {
-			seq, reported = max(seq, c.Seq), true
-		}
+	for _, c := range p.sessionsOf(key).claims[teller.Session] {
+		seq, reported = max(seq, c.Seq), true
 	}
 	return seq, reported
 }
