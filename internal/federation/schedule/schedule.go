@@ -263,7 +263,8 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			budget.Bytes = s.pieceBytes(r, limits.Streams)
 		}
 		if s.choked {
-			budget.Bytes = 1 + int64(s.rate(l)*chokedJobTime.Seconds())
+			// A small job measures the round trip, and not the link. With no floor, each would make the next smaller still.
+			budget.Bytes = 1 + int64(max(s.rate(l), chokedRate/2)*chokedJobTime.Seconds())
 		}
 		if j := s.take(now, r, budget, claim, func(from string) bool { return !l.resting(from, now) }); j != nil {
 			f := &Flight{Job: j, Link: l.name, rank: r, began: now}

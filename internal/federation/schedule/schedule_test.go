@@ -250,3 +250,15 @@ func TestEverythingCrossesOnceAnyLinkIsGood(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallWantsCrossAChokedLinkOfLongRoundTrips(t *testing.T) {
+	m := newModel(t, map[string]float64{"a": mB})
+	m.trip = 2 * time.Second
+	m.Choked()
+	for _, span := range m.offer(200, frontier.Bulk, 256) {
+		m.lacking[span] = 130 // less than was guessed
+	}
+	if took := m.run(time.Hour); took > 30*time.Second {
+		t.Errorf("they took %s, in %d calls", took, m.calls)
+	}
+}
