@@ -4,19 +4,29 @@ import (
 	"context"
 
 	"entente/internal/intake"
+	"entente/internal/query"
+	"entente/internal/record"
+	"entente/internal/timeline"
 )
+
+// hint says what else a store must know of an observation, to settle its record's lane and stamp.
+func (s *stamper) hint(r *record.Record, o *intake.Observation) query.Hint {
+	device := s.header.Times(o)
+	_, listing, _ := record.FeedOf(r.Teller)
+	return query.Hint{Vouched: o.Shareable, Fickle: timeline.Fickle(s.token, device, r.Stamp), Aged: device.Age > query.LeastAge && !listing}
+}
 
 // commit is Store.Save for a draft's records, once their lanes and stamps are decided. The result
 // of one that is kept at home says so. One that cannot be checked is not saved, and holds up no other.
 func (d *draft) commit(ctx context.Context) []error {
-	results, vouched := make([]int, 0, len(d.records)), make([]bool, 0, len(d.records))
+	results, hints := make([]int, 0, len(d.records)), make([]query.Hint, 0, len(d.records))
 	for i := range d.results {
 		if d.results[i].Error == "" {
-			results, vouched = append(results, i), append(vouched, d.vouched[i])
+			results, hints = append(results, i), append(hints, d.hints[i])
 		}
 	}
 	failures := make([]error, len(d.records))
-	for i, a := range d.reader.Write(ctx, d.records, vouched) {
+	for i, a := range d.reader.Write(ctx, d.records, hints) {
 		if failures[i] = a.Err; a.Kept {
 			d.warn(results[i], intake.KeptHome)
 		}

@@ -8,6 +8,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/model/geometry"
+	"entente/internal/query"
 	"entente/internal/record"
 	"entente/internal/service/spelling"
 	"entente/internal/treaty"
@@ -21,7 +22,7 @@ type draft struct {
 	screen  spelling.Screen
 	results []intake.Result // one for each observation
 	records []record.Record // one for each result that has no error
-	vouched map[int]bool    // the results whose observations say shareable
+	hints   []query.Hint    // one for each result
 
 	doubtful []place // the reports whose names may be misspelt
 	slips    []place // the rulings whose values may be
@@ -40,7 +41,7 @@ func (d *draft) warn(result int, warnings ...string) {
 }
 
 // review looks over the newest record, which was made of o.
-func (d *draft) review(result int, o *intake.Observation) {
+func (d *draft) review(result int, o *intake.Observation, st *stamper) {
 	at := place{result, len(d.records) - 1}
 	r := &d.records[at.record]
 	d.warn(result, o.Warnings()...)
@@ -54,9 +55,7 @@ func (d *draft) review(result int, o *intake.Observation) {
 	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
 		d.warn(result, "location: is empty or 0,0, so it does not place the thing")
 	}
-	if o.Shareable {
-		d.vouched[result] = true
-	}
+	d.hints[result] = st.hint(r, o)
 	if d.screen.Doubtful(keyOf(r)) {
 		d.doubtful = append(d.doubtful, at)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"entente/client"
 	"entente/internal/intake"
+	"entente/internal/query"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/trust"
@@ -114,7 +115,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		return nil, err
 	}
 	d := draft{
-		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, vouched: map[int]bool{},
+		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, hints: make([]query.Hint, batch.Count),
 		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
 	}
 	d.screen = s.speller.Screen(ctx, d.terms)
@@ -156,7 +157,7 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 		}
 		if err == nil {
 			d.records, d.results[i].Warnings = d.records[:len(d.records)+1], stamper.stamp(r, &o)
-			d.review(i, &o)
+			d.review(i, &o, stamper)
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			d.results[i].Error = err.Error()
 		} else if errors.Is(err, errTooManyNames) {

@@ -18,11 +18,12 @@ import (
 // the other is saved. So both writes look again once they are saved, and at least one of them then sees the other.
 
 // Write admits a source's unsaved records, and saves those that it can. An Err means that one is not known to be saved.
-func (r *Reader) Write(ctx context.Context, records []record.Record, vouched []bool) []Admission {
+func (r *Reader) Write(ctx context.Context, records []record.Record, hints []Hint) []Admission {
 	admissions, policy := make([]Admission, len(records)), r.store.Policy()
+	vouched := make([]bool, len(records))
 	var reassuring []int
 	for i := range records {
-		if homeonly.Reassures(&records[i], policy) {
+		if vouched[i] = hints[i].Vouched; homeonly.Reassures(&records[i], policy) {
 			reassuring = append(reassuring, i)
 		}
 	}
@@ -30,6 +31,7 @@ func (r *Reader) Write(ctx context.Context, records []record.Record, vouched []b
 	for i, a := range r.Admit(ctx, records, vouched) {
 		admissions[i] = Admission{Kept: admissions[i].Kept || a.Kept, Err: cmp.Or(a.Err, admissions[i].Err)}
 	}
+	r.restamp(ctx, records, hints, admissions) // being home-only is part of an id, so this comes after
 	unsettled := slices.DeleteFunc(append(reassuring, r.save(ctx, records, admissions)...), func(i int) bool { return admissions[i].Err != nil })
 	r.sendOwed(ctx, admissions, r.withdrawnAtHome(ctx, records, admissions, unsettled))
 	return admissions
@@ -125,10 +127,10 @@ func (r *Reader) save(ctx context.Context, records []record.Record, admissions [
 	return withdrawals
 }
 
-func pick(records []record.Record, places []int) []record.Record {
-	some := make([]record.Record, len(places))
+func pick[T any](all []T, places []int) []T {
+	some := make([]T, len(places))
 	for n, i := range places {
-		some[n] = records[i]
+		some[n] = all[i]
 	}
 	return some
 }

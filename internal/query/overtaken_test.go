@@ -24,7 +24,7 @@ func (n *network) overtaking(thing string) (allClear, withdrawal record.Record) 
 }
 
 func (n *network) write(store int, r record.Record) {
-	if err := n.reader(store).Write(n.Context(), []record.Record{r}, []bool{false})[0].Err; err != nil {
+	if err := n.reader(store).Write(n.Context(), []record.Record{r}, make([]query.Hint, 1))[0].Err; err != nil {
 		n.Error(err)
 	}
 }

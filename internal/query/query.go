@@ -65,7 +65,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
-		r.withdrawalsQuery(), owedQuery,
+		r.withdrawalsQuery(), owedQuery, restampQuery,
 	} {
 		q.Register(r.store, home)
 	}

@@ -1,0 +1,75 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"entente/internal/lab/labtest"
+	"entente/internal/testkit/knownissue"
+)
+
+func soleSite(t *testing.T) (labtest.Lab, site) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	home := l.Networks["norvale"]
+	l.Do("advance", "2h")
+	return l, site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
+}
+
+// tokenNow returns a batch's field for a new time token, and the network's time.
+func (w *writer) tokenNow() (field string, now time.Time) {
+	reading, err := w.operator.Time(w.t.Context())
+	must(w.t, err)
+	return `"time_token":"` + reading.Token + `",`, reading.Latest
+}
+
+func TestARetryGainsNoLowerBound(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	crew, other := &writer{site: s, t: t, token: s.source(t, "crew")}, &writer{site: s, t: t, token: s.source(t, "other")}
+	crew.say("bridge/held", "status", `"value":"closed"`, "")
+	crew.say("bridge/dated", "status", `"value":"closed"`, "")
+	l.Do("advance", "15m")
+	token, now := other.tokenNow()
+	at := func(field string, d time.Duration) string {
+		return fmt.Sprintf(`"%s":"%s",`, field, now.Add(d).Format(time.RFC3339Nano))
+	}
+	batches := map[string][2]string{
+		"bridge/held":  {token + at("sent_at", 0), other.row("bridge/held", "status", at("observed_at", -25*time.Minute)+`"value":"open"`)},
+		"bridge/dated": {token + at("time_token_at", 0), other.row("bridge/dated", "status", at("observed_at", 15*time.Minute)+`"dated":true,"value":"open"`)},
+	}
+	for range 2 {
+		for thing, batch := range batches {
+			if result := other.batch(batch[0], batch[1])[0]; result.Error != "" {
+				t.Fatal(result.Error)
+			}
+			other.shows(thing, "status", "closed")
+		}
+		l.Do("advance", "45m")
+	}
+}
+
+func TestAnAllClearThatWasSeenEarlierEndsNoClosureWithAnOldToken(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	closure := func(thing string) string { return crew.row(thing, "status", `"value":"closed"`) }
+	allClear := func(thing string) string { return crew.row(thing, "status", `"value":"open","age_seconds":1800`) }
+	old, _ := crew.tokenNow()
+	l.Do("advance", "1h")
+	crew.batch(old, closure("bridge/1"))
+	overtaken := closure("bridge/2")
+	l.Do("advance", "1m")
+	fresh, _ := crew.tokenNow()
+	rows := []string{allClear("bridge/1"), allClear("bridge/2")}
+	crew.batch(fresh, rows...)
+	crew.batch(old, overtaken)
+	for range 2 {
+		crew.shows("bridge/1", "status", "closed")
+		l.Do("advance", "45m")
+		crew.batch(fresh, rows[0])
+	}
+	f, err := s.operator.Fact(t.Context(), "bridge/2", "status")
+	must(t, err)
+	knownissue.Shows(t, "aged-all-clear-overtakes-a-closure", f.Clear, "%s", f.Sentence)
+}
