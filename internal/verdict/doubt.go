@@ -80,19 +80,48 @@ func (e *eras) onto(s sight, era int32) sight {
 	return sight{e.floor(s.era, s.earliest, era), e.floor(s.era, s.middle, era), era}
 }
 
+// endOf returns a sight that is a claim's latest bound alone.
+func (j *Judge) endOf(i int32) (_ sight, placed bool) {
+	latest := j.claims[i].Stamp.Latest
+	return sight{int64(latest) * tickMS, int64(latest) * tickMS, j.entries[i].era}, latest != record.NoLatest
+}
+
+// endsAfter reports whether a claim ends well after each of some others, where seenAfter may not tell: one has no
+// earliest, or was told in a later era and seen before that began. None may be of a lower era.
+func (j *Judge) endsAfter(i int32, others *sights, open bool) bool {
+	const margin = 2 * backdatedMS
+	end, placed := j.endOf(i)
+	if !placed || others.unplaced {
+		return false
+	}
+	for _, t := range others.byEra[:others.eras] {
+		switch mine, theirs := j.eras.at(end.era).Era, j.eras.at(t.era).Era; {
+		case theirs < mine, theirs == mine && t.middle+margin >= end.middle:
+			return false
+		case theirs > mine:
+			if floor := j.eras.floor(t.era, t.middle, end.era); t.middle+margin >= 0 || floor != noEarliest && floor+margin >= end.middle {
+				return false
+			}
+			open = true
+		}
+	}
+	return open
+}
+
 // narrowest returns the copy that times a doubted claim, so that a retry cannot undo a proof.
 func (j *Judge) narrowest(i int32) int32 { return i + j.entries[i].toNarrowest }
 
 // doubt lists those of a session's inputs, sorted by sequence number, that read or are stamped
-// later than every higher number, or have no earliest and arrived after every higher number.
+// later than every higher number, or end well after them, or have no earliest and arrived after every higher number.
 func (j *Judge) doubt(session []int32) {
 	var run []int32
 	newest, last := int64(record.NoReading), j.claims[j.narrowest(session[0])].Stamp
-	var seen sights
+	var seen, ends sights
+	open := false // one of them has no earliest
 	for rest := session; len(rest) > 0; {
 		highest := len(rest) == len(session)
 		run, rest = j.cut(rest, sameSeq)
-		higher, lastHigher, seenHigher := newest, last, seen
+		higher, lastHigher, seenHigher, endsHigher, openHigher := newest, last, seen, ends, open
 		for _, i := range run {
 			reading, stamp := j.claims[i].Reading, j.claims[j.narrowest(i)].Stamp
 			switch {
@@ -101,7 +130,11 @@ func (j *Judge) doubt(session []int32) {
 				j.doubted = append(j.doubted, doubted{i, ReadsLater})
 			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
 				j.doubted = append(j.doubted, doubted{i, ArrivedLater})
+			case j.endsAfter(j.narrowest(i), &endsHigher, openHigher):
+				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(stamp.Earliest == record.NoEarliest, ArrivedLater), ReadsLater)})
 			}
+			ends.add(j.endOf(j.narrowest(i)))
+			open = open || stamp.Earliest == record.NoEarliest
 			seen.add(j.sightOf(j.narrowest(i)))
 			if newest = max(newest, reading); byArrival(stamp, last) > 0 {
 				last = stamp

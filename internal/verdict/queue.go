@@ -32,9 +32,10 @@ func (h *hearing) label(v *Verdict) {
 // queue is step 10: it finds the reasons for a person to look, under this treaty.
 func (h *hearing) queue(v *Verdict) {
 	h.reasons |= when(v.Status == Contested, ReasonContested)
+	lapsed := h.lapsedRulings()
 	for _, i := range h.others {
 		n := &h.notes[i]
-		if n.reason&(ReasonUnmapped|ReasonRepeatedHazard) == 0 && !h.fresh(i) {
+		if n.reason&(ReasonUnmapped|ReasonRepeatedHazard) == 0 && !h.fresh(i) && !lapsed[i] {
 			n.reason = 0
 			continue
 		}

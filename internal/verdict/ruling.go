@@ -121,6 +121,31 @@ func (h *hearing) rulingsLeft() []int32 {
 	})
 }
 
+// lapsedRulings returns the rulings of warning that only their author's revocation has ended. No report answers one.
+func (h *hearing) lapsedRulings() map[int32]bool {
+	var revoked []int32
+	for _, i := range h.others {
+		if h.notes[i].reason == ReasonRevoked && h.claims[i].Lineage == Ruling && h.values[i].Sense.Warns() && h.lastMandate(i) >= 0 && !h.ended(i) {
+			revoked = append(revoked, i)
+		}
+	}
+	if revoked == nil {
+		return nil
+	}
+	byID, namers, lapsed := h.byID(revoked), map[int32][]int32{}, map[int32]bool{}
+	for _, by := range h.rulings {
+		if h.values[by].Sense != treaty.NoValue && h.inputs[by].Role != RoleReplaced && h.standings[by]&isOverdrawn == 0 {
+			for _, i := range h.named(by, byID) {
+				namers[i] = append(namers[i], by)
+			}
+		}
+	}
+	for _, i := range revoked {
+		lapsed[i] = !h.overruled(i, namers[i])
+	}
+	return lapsed
+}
+
 // withdraw ends those of its author's rulings that a withdrawal names.
 func (h *hearing) withdraw(withdrawal int32, rulings map[record.ID]int32) {
 	if h.inputs[withdrawal].Role = RoleWithdrawal; h.entries[withdrawal].replaced {

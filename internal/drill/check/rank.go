@@ -13,7 +13,8 @@ func (j *judgement) causes() []*claim {
 		return c.role == "repeat" && (r.hazard(c.value) || r.unlisted(c.value) && r.clear(j.Value)) && !j.echoes(c)
 	}
 	revoked := func(c *claim) bool {
-		return c.role == "revoked" && c.lineage() != "repeat" && !c.cold && !r.hazard(j.Value) && c.class >= r.CredibleClass && !j.overtaken(c, c.class)
+		return c.role == "revoked" && c.lineage() != "repeat" && !r.hazard(j.Value) && c.class >= r.CredibleClass &&
+			((isRuling(c) || !c.cold) && !j.overtaken(c, c.class) || j.lapsed(c))
 	}
 	unsure := func(c *claim) bool {
 		return r.hazard(c.value) && !r.hazard(j.Value) && c.confidence == 1 && c.class >= r.CredibleClass &&

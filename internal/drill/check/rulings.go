@@ -50,6 +50,20 @@ func (m mandate) suffice(rulings []*claim) bool {
 	return len(networks) > 0 && (!m.Together || len(networks) == len(m.By))
 }
 
+// lapsed reports whether a revoked claim is a ruling of warning that nothing else has ended.
+func (j *judgement) lapsed(c *claim) bool {
+	mandate := j.mandateFor(c.Thing)
+	if !isRuling(c) || !mandate.empowers(c) || !j.rule.hazard(c.value) && !j.rule.unlisted(c.value) {
+		return false
+	}
+	naming := where(j.inputs, func(y *claim) bool {
+		return isRuling(y) && !y.Revoked && !withdrawn(y) && y.role != "replaced" && mandate.empowers(y) && y.names(c)
+	})
+	lasts, _ := record.Lasts(c.Extra.Ruling)
+	return !mandate.suffice(naming) && !slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network }) &&
+		(lasts <= 0 || j.coarse().leadOf(j.counted)(c) <= lasts.Milliseconds())
+}
+
 // applyRulings is step 9.
 func (j *judgement) applyRulings() {
 	rulings := where(left(j.inputs), isRuling)
