@@ -61,7 +61,7 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 			listings = append(listings, b)
 		}
 	}
-	issued = h.dropEarlier(h.dropOutOfTurn(slices.DeleteFunc(issued, isListed)))
+	issued = h.dropEarlier(h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed))))
 	if slices.ContainsFunc(issued, hasEdition) {
 		issued = h.dropRevised(issued)
 	}

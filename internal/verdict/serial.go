@@ -48,6 +48,51 @@ func (h *hearing) dropOutOfTurn(issued []bulletin) []bulletin {
 	return kept
 }
 
+// dropBelowCredible is dropOutOfTurn for the bulletins of a higher teller than the warning's, by serial or by edition.
+// A teller's class is no sign of which is the issuer's newer word, once both tellers are credible.
+func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
+	warns := func(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
+	if len(issued) < 2 || issued[0].teller == issued[len(issued)-1].teller || !slices.ContainsFunc(issued, warns) {
+		return issued
+	}
+	type series struct {
+		name     string
+		editions bool
+	}
+	type placed struct {
+		bulletin
+		number uint64
+	}
+	place := func(b bulletin) (series, placed, bool) {
+		if hasEdition(b) {
+			return series{b.edition.Series, true}, placed{b, 0}, true
+		}
+		name, number, ok := record.SerialOf(h.claims[b.telling].Ref)
+		return series{name, false}, placed{b, number}, ok
+	}
+	newer := func(x, y placed) int {
+		return cmp.Or(cmp.Compare(x.number, y.number), count(x.edition.Revises(y.edition))-count(y.edition.Revises(x.edition)))
+	}
+	newest := map[series]placed{}
+	for _, b := range issued {
+		s, x, ok := place(b)
+		if top, known := newest[s]; ok && int(b.teller) >= h.rule.CredibleClass && (!known || cmp.Or(newer(top, x),
+			h.values[b.telling].Compare(&h.values[top.telling]), strings.Compare(h.claims[b.telling].Ref, h.claims[top.telling].Ref)) < 0) {
+			newest[s] = x
+		}
+	}
+	return slices.DeleteFunc(issued, func(b bulletin) bool {
+		s, x, ok := place(b)
+		top, known := newest[s]
+		late := ok && known && b.teller > top.teller && !warns(b) && warns(top.bulletin) && newer(top, x) > 0 &&
+			h.horizonOf([]int32{b.telling}).lead(&h.eras, &h.entries[top.telling].span) > 0
+		if late {
+			h.setOutOfTurn(b)
+		}
+		return late
+	})
+}
+
 // setOutOfTurn keeps in sight a replaced bulletin that may yet be its issuer's newest.
 func (h *hearing) setOutOfTurn(b bulletin) {
 	h.inputs[b.telling].Flags |= ArrivedLater

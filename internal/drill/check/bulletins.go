@@ -29,15 +29,17 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		warns := func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) }
 		listings := where(issued, isListed)
 		issued = where(issued, func(c *claim) bool { return !isListed(c) })
-		late := where(issued, func(x *claim) bool {
-			top := highestNumbered(x, issued, r)
-			return top != nil && !warns(x) && warns(top) && m.exact().leadOf([]*claim{x})(top) > 0
-		})
-		give("replaced", late)
-		for _, x := range late {
-			x.flag = "arrived-later"
+		for _, newest := range []func(*claim, []*claim, rule) *claim{newestOfALowerTeller, highestNumbered} {
+			late := where(issued, func(x *claim) bool {
+				top := newest(x, issued, r)
+				return top != nil && !warns(x) && warns(top) && m.exact().leadOf([]*claim{x})(top) > 0
+			})
+			give("replaced", late)
+			for _, x := range late {
+				x.flag = "arrived-later"
+			}
+			issued = left(issued)
 		}
-		issued = left(issued)
 		asHigh := func(x *claim) []*claim { return where(issued, func(y *claim) bool { return y.teller >= x.teller }) }
 		leads := map[int]func(*claim) int64{}
 		for teller, peers := range groupBy(issued, func(c *claim) int { return c.teller }) {
@@ -71,6 +73,24 @@ func highestNumbered(x *claim, issued []*claim, r rule) *claim {
 		_, n, _ := serial(b)
 		return cmp.Or(cmp.Compare(n, m), r.caution(a.value, b.value), cmp.Compare(a.Extra.Bulletin, b.Extra.Bulletin))
 	})
+}
+
+// newestOfALowerTeller returns the newest bulletin of x's series that has a credible teller, if it is newer than x and its teller lower.
+func newestOfALowerTeller(x *claim, issued []*claim, r rule) *claim {
+	newer := func(y, x *claim) bool {
+		series, least, xNumbered := serial(x)
+		theirs, number, yNumbered := serial(y)
+		return revises(y, x) || xNumbered && yNumbered && theirs == series && number > least
+	}
+	above := where(issued, func(y *claim) bool { return y.teller >= r.CredibleClass && newer(y, x) })
+	newest := where(above, func(y *claim) bool { return !slices.ContainsFunc(above, func(z *claim) bool { return newer(z, y) }) })
+	slices.SortFunc(newest, func(a, b *claim) int {
+		return cmp.Or(r.caution(a.value, b.value), cmp.Compare(a.Extra.Bulletin, b.Extra.Bulletin))
+	})
+	if len(newest) == 0 || newest[0].teller >= x.teller {
+		return nil
+	}
+	return newest[0]
 }
 
 func serial(c *claim) (series string, number uint64, ok bool) {

@@ -265,6 +265,10 @@ func (m *Model) flag(told []*claim) {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {
 			x.flag = "arrived-later"
+		} else if m.endsAfter(x, higher) && x.bounded() {
+			x.flag = "reads-later"
+		} else if m.endsAfter(x, higher) {
+			x.flag = "arrived-later"
 		}
 	}
 }
@@ -301,6 +305,20 @@ func (m *Model) stampedAfter(x, y *claim) bool {
 		return middleMS(y) < -5000
 	}
 	return xRelated && xEarliest > yEarliest && xMiddle > yMiddle+5000
+}
+
+// endsAfter reports whether a claim ends over 10 s after each higher number, of which one has no earliest or is of a later era.
+func (m *Model) endsAfter(x *claim, higher []*claim) bool {
+	before := func(y *claim) bool {
+		end, itsEnd := int64(x.Stamp.Latest)*tickMS, int64(y.Stamp.Latest)*tickMS
+		if y.Stamp.Latest == record.NoLatest || y.Stamp.Era <= x.Stamp.Era {
+			return y.Stamp.Era == x.Stamp.Era && itsEnd < end-10_000
+		}
+		floor, related := m.Order.Floor(y.era(), itsEnd, x.era())
+		return itsEnd < -10_000 && (!related || floor < end-10_000)
+	}
+	return x.Stamp.Latest != record.NoLatest && len(where(higher, before)) == len(higher) && len(groupBy(higher, (*claim).era)) <= 4 &&
+		slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest == record.NoEarliest || y.Stamp.Era > x.Stamp.Era })
 }
 
 // restated is step 3.6.
