@@ -5,6 +5,7 @@ import (
 
 	"entente/internal/record"
 	"entente/internal/testkit/knownissue"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -30,4 +31,39 @@ func TestADeviceThatRenumbersWithNoTokenOrClockHasItsClosureShown(t *testing.T) 
 		t.Error("the fact is not queued")
 	}
 	knownissue.Shows(t, "renumbered-closure-is-only-queued", !v.Hazard, "the fact shows %v", v.Value)
+}
+
+// timed returns a report of some grade of source, made in a minute.
+func timed(source string, grade int, value string, minute int32, extra *record.Extra) record.Record {
+	r := untimed(1, value, minute)
+	r.Teller, r.Stamp.Earliest, r.Extra = record.Intern("norvale", source, "b", "test", treaty.ExampleLevel("norvale", grade)), r.Stamp.Latest-4, extra
+	return r
+}
+
+func TestANewTreatyWakesNoUnauthorisedAllClear(t *testing.T) {
+	first, second := exampleTreaty(t), exampleTreaty(t)
+	second.Version++
+	for i := range first.Mandates {
+		first.Mandates[i].By = []string{"tessaly"}
+	}
+	closure := timed("crew", 3, "closed", 1, nil)
+	records := []record.Record{closure, timed("duty", 3, "open", 2, &record.Extra{Ruling: record.NewRuling([]record.ID{closure.ID()})})}
+	if v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: first, Order: stormOrder()}), records); !v.Hazard {
+		t.Errorf("under the first treaty it is %s", gist(v))
+	}
+	v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: second, Earlier: []*treaty.Treaty{first}, Order: stormOrder()}), records)
+	knownissue.Shows(t, "new-treaty-wakes-an-all-clear", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+}
+
+// The retelling then times the bulletin, which seems newer than the closure.
+func TestRevokingABulletinsFirstTellerOpensNothing(t *testing.T) {
+	monday, tuesday := &record.Extra{Bulletin: "urn:bulletin:dot:monday"}, &record.Extra{Bulletin: "urn:bulletin:dot:tuesday"}
+	records := []record.Record{timed("passer-by", 0, "open", 1, monday), timed("crew", 3, "closed", 60, tuesday), timed("desk", 3, "open", 120, monday)}
+	basis := verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()}
+	if v := decide(new(verdict.Judge), verdict.NewPolicy(basis), records); !v.Hazard {
+		t.Errorf("before the revocation it is %s", gist(v))
+	}
+	basis.Revoked = []verdict.Source{{Network: "norvale", Name: "passer-by"}}
+	v := decide(new(verdict.Judge), verdict.NewPolicy(basis), records)
+	knownissue.Shows(t, "unnumbered-bulletin-typed-late", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
 }

@@ -235,8 +235,9 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			}
 			other, _ := w.policy.Treaty.IssuerOf(y.Extra.Bulletin)
 			credibleList := strings.Contains(y.Extra.Bulletin, "@") && w.tellerClass(y) >= w.rule().CredibleClass
-			// A credible teller's warning sets aside only what is no warning, and leaves that in sight.
-			outOfTurn := w.sense(y).Warns() && !w.sense(x).Warns() && v.Inputs[i].Flags&verdict.ArrivedLater != 0 && some(records, func(z *record.Record) bool {
+			// A credible teller's more cautious word sets aside only what is no warning, and leaves that in sight.
+			theirs, mine := w.rule().Read(y.Value), w.rule().Read(x.Value)
+			outOfTurn := theirs.Compare(&mine) < 0 && !w.sense(x).Warns() && v.Inputs[i].Flags&verdict.ArrivedLater != 0 && some(records, func(z *record.Record) bool {
 				return lineage(z) == verdict.Bulletin && z.Extra.Bulletin == y.Extra.Bulletin && w.tellerClass(z) >= w.rule().CredibleClass
 			})
 			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList || outOfTurn)

@@ -6,14 +6,14 @@ import (
 	"strings"
 
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
 // dropOutOfTurn is step 4.2's last part, for one issuer's bulletins from the highest teller down. A bulletin that
-// is numbered below a warning, and was told after it, is an old one told late, or else the issuer has
+// is numbered below one that it would lift, and was told after it, is an old one told late, or else the issuer has
 // begun its numbering again. So it answers nothing, and queues the fact.
 func (h *hearing) dropOutOfTurn(issued []bulletin) []bulletin {
-	warns := func(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
-	if !slices.ContainsFunc(issued, warns) {
+	if len(issued) < 2 {
 		return issued
 	}
 	type numbered struct {
@@ -37,7 +37,7 @@ func (h *hearing) dropOutOfTurn(issued []bulletin) []bulletin {
 		}
 		for _, b := range peers {
 			series, x, ok := serialOf(b)
-			if top := highest[series]; ok && !warns(b) && warns(top.bulletin) && x.number < top.number &&
+			if top := highest[series]; ok && h.wouldLift(b, top.bulletin) && x.number < top.number &&
 				h.horizonOf([]int32{b.telling}).lead(&h.eras, &h.entries[top.telling].span) > 0 {
 				h.setOutOfTurn(b)
 			} else {
@@ -48,11 +48,10 @@ func (h *hearing) dropOutOfTurn(issued []bulletin) []bulletin {
 	return kept
 }
 
-// dropBelowCredible is dropOutOfTurn for the bulletins of a higher teller than the warning's, by serial or by edition.
+// dropBelowCredible is dropOutOfTurn for the bulletins of a higher teller than the newest's, by serial or by edition.
 // A teller's class is no sign of which is the issuer's newer word, once both tellers are credible.
 func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
-	warns := func(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
-	if len(issued) < 2 || issued[0].teller == issued[len(issued)-1].teller || !slices.ContainsFunc(issued, warns) {
+	if len(issued) < 2 || issued[0].teller == issued[len(issued)-1].teller {
 		return issued
 	}
 	type series struct {
@@ -84,13 +83,19 @@ func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
 	return slices.DeleteFunc(issued, func(b bulletin) bool {
 		s, x, ok := place(b)
 		top, known := newest[s]
-		late := ok && known && b.teller > top.teller && !warns(b) && warns(top.bulletin) && newer(top, x) > 0 &&
+		late := ok && known && b.teller > top.teller && h.wouldLift(b, top.bulletin) && newer(top, x) > 0 &&
 			h.horizonOf([]int32{b.telling}).lead(&h.eras, &h.entries[top.telling].span) > 0
 		if late {
 			h.setOutOfTurn(b)
 		}
 		return late
 	})
+}
+
+// wouldLift reports whether x is no warning, and y is a warning or a more cautious clear value, such as "restricted".
+func (h *hearing) wouldLift(x, y bulletin) bool {
+	a, b := &h.values[x.telling], &h.values[y.telling]
+	return !a.Sense.Warns() && (b.Sense.Warns() || a.Sense == treaty.Clear && b.Sense == treaty.Clear && b.Compare(a) < 0)
 }
 
 // setOutOfTurn keeps in sight a replaced bulletin that may yet be its issuer's newest.

@@ -11,3 +11,5 @@
 **Test.** `api` `TestARetryGainsNoLowerBound`.
 
 **Cost.** Such a report waits for one more barrier, and for its partition's picture. A steady clock that gives `time_token_at` is still taken at its word.
+
+The tester then showed the same with `accuracy_seconds`, after a power cut from which the stores came back 40 minutes slow. The same fix covers it: `timeline` `TestADatedRetryWithNoTokenOfItsEraIsFickle`.

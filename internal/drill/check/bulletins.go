@@ -32,7 +32,8 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		for _, newest := range []func(*claim, []*claim, rule) *claim{newestOfALowerTeller, highestNumbered} {
 			late := where(issued, func(x *claim) bool {
 				top := newest(x, issued, r)
-				return top != nil && !warns(x) && warns(top) && m.exact().leadOf([]*claim{x})(top) > 0
+				return top != nil && !warns(x) && (warns(top) || r.clear(x.value) && r.clear(top.value) && r.caution(top.value, x.value) < 0) &&
+					m.exact().leadOf([]*claim{x})(top) > 0
 			})
 			give("replaced", late)
 			for _, x := range late {
