@@ -77,12 +77,13 @@ type Listing struct {
 type List struct {
 	File string `json:"file,omitempty"` // its digest
 	// At is the time that it states or, if Now, the label of the network's timeline just before it was read.
-	At    time.Time     `json:"at,omitzero"`
-	Now   bool          `json:"now,omitempty"`
-	Day   bool          `json:"day,omitempty"`   // it states a date alone, of which At is the noon
-	Ahead time.Duration `json:"ahead,omitempty"` // of the loader's clock, that label was
-	Whole bool          `json:"whole,omitempty"` // it is a snapshot, and all that it changed has been saved
-	Mine  bool          `json:"mine,omitempty"`  // the caller loaded it
+	At       time.Time     `json:"at,omitzero"`
+	Now      bool          `json:"now,omitempty"`
+	Day      bool          `json:"day,omitempty"`       // it states a date alone, of which At is the noon
+	Ahead    time.Duration `json:"ahead,omitempty"`     // of the loader's clock, that label was
+	Whole    bool          `json:"whole,omitempty"`     // it is a snapshot, and all that it changed has been saved
+	HomeOnly bool          `json:"home_only,omitempty"` // the report that cites it stays at home
+	Mine     bool          `json:"mine,omitempty"`      // the caller loaded it
 }
 
 // TraceMark follows a file's digest in the cites of an observation that says only that the file was loaded.

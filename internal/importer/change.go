@@ -126,7 +126,9 @@ func (d *decision) settle() {
 	newest, agreed := earlier, false
 	for i := range d.standing {
 		if l := &d.standing[i]; !l.Weak {
-			newest, agreed = max(newest, d.place(l)), agreed || d.says(l)
+			if agreed = agreed || d.says(l); d.HomeOnly || !l.HomeOnly || !d.says(l) { // what stayed at home has yet to be shared
+				newest = max(newest, d.place(l))
+			}
 			d.stranded = d.stranded || l.Firm && !d.says(l) && (d.Withdrawn || d.Outcome == Gone)
 		}
 	}

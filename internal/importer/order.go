@@ -39,7 +39,8 @@ func (c *comparison) lineOf(theirs answer.List, present time.Time) line {
 	p, mine := c.placeOf(theirs, c.list, present), c.list
 	asNew := theirs.Now == mine.Now && theirs.Day == mine.Day && (theirs.At.Equal(mine.At) || mine.Now && theirs.File == mine.File && mine.At.Sub(theirs.At).Abs() < atOnce)
 	return line{
-		late: p == later && theirs.Whole && c.mapping.Snapshot, behind: p == later, unordered: p == unordered,
+		late:   p == later && theirs.Whole && c.mapping.Snapshot && (c.mapping.HomeOnly || !theirs.HomeOnly),
+		behind: p == later, unordered: p == unordered,
 		traced: (asNew || p == later) && (theirs.Whole || !c.isWhole()),
 	}
 }

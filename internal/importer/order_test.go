@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"entente/client"
+	"entente/internal/answer"
 	"entente/internal/importer"
 	"entente/internal/testkit/knownissue"
 )
@@ -84,6 +85,39 @@ var stories = map[string]func(f feed){
 		f.load(f.day, wednesday, "B,open,9")
 		f.crossed("AB")
 		f.showsAt(f.there, "A,closed,-", "B,open,9")
+	},
+	"a closure goes abroad although a later load kept it at home": func(f feed) {
+		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
+			f.load(f.day, monday, "A,open,9", "B,closed,0", "C,open,9")
+			f.with(homeOnly...).load(f.day, importer.Now, "A,closed,0", "B,closed,0", "C,open,9")
+			f.load(f.day, thursday, "A,closed,0", "B,open,5", "C,closed,0")
+			f.crossed("ABC")
+			f.showsAt(f.there, "A,closed,0", "B,closed,0")
+			f.shows("A,closed,0", "B,closed,0", "C,open,9")
+		}
+	},
+	"a list is no way to read a number": func(f feed) {
+		f = f.with(partial...)
+		f.report(f.partner, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "free_beds", Value: client.Number(137, 0)})
+		f.crossed("A")
+		helper := f.person(f.T, "norvale", "helper", volunteer)
+		f.load(helper, monday, "A,,5")
+		if got := f.challenge(helper, "free_beds"); got != 0 {
+			f.Errorf("a loader who is not credible learns %v of its guess", got)
+		}
+		f = f.elsewhere()
+		token, err := f.here.Enrol(f.Context(), client.Enrolment{Name: "police", Authority: "Police", Level: f.Networks["norvale"].Levels[commander]})
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.report(f.here.As(token), "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "free_beds", Value: client.Number(137, 0), HomeOnly: true},
+			client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("open"), HomeOnly: true})
+		f.load(f.day, monday, "A,closed,5")
+		if got := f.challenge(f.day, "free_beds"); got != 0 {
+			f.Errorf("another authority's loader learns %v of a home-only number", got)
+		}
+		got := f.challenge(f.day, "status")
+		knownissue.Shows(f.T, "a-list-tells-its-loader-of-dissent", got != 0, "its loader learns %v of a home-only all-clear", got)
 	},
 	"a row's time does not order lists": func(f feed) {
 		f = f.with(timedRows...)
@@ -345,6 +379,22 @@ var outsideStories = map[string]func(f feed){
 		f.load(f.day, wednesday, "A,open")
 		f.shows("A,closed,-")
 	},
+}
+
+// challenge returns what the network tells a loader of other claims on the feed's one thing.
+func (f feed) challenge(source *client.Client, attribute string) (c answer.Challenge) {
+	f.Helper()
+	if err := source.Listed(f.Context(), "import:2:"+f.name, f.issuer, 0, 255, func(page *client.FeedPage) error {
+		for _, fact := range page.Facts {
+			if fact.Attribute == attribute {
+				c |= fact.Here | fact.Abroad
+			}
+		}
+		return nil
+	}); err != nil {
+		f.Fatal(err)
+	}
+	return c
 }
 
 // loadAsBefore reports a status as earlier releases' imports did. The first dated some changes by their import.

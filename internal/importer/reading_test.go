@@ -101,3 +101,19 @@ func TestAVertexWithNoFixIsAWrongLocation(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatAnotherProgramSavedInventsNoThing(t *testing.T) {
+	list := func(id string) string { return "id;status;beds;note\n" + id + ";closed;;\n" }
+	for text, want := range map[string]string{
+		list("1,23457E+12"): "as a number", list("12. Mrz"): "as a date", list("12-okt."): "as a date", list("3/12/2027"): "as a date", list("12.03.2027"): "as a date",
+		list("#BEZUG!"): "spreadsheet's error", list("Err:502"): "spreadsheet's error", list("#CALC!"): "spreadsheet's error", list("#####"): "spreadsheet's error",
+		"id;status;beds;note\n#NV;#NV;;\n":                           "spreadsheet's error",
+		strings.Join(strings.Split(list("A7"), ""), "\x00") + "\x00": "UTF-16",
+		list("Åsen"): "is UTF-8", list("\xc5sen"): "Åsen status=closed", "\ufeff" + list("Åsen"): "Åsen status=closed",
+		list("12 Main"): "12 Main status=closed", list("#7"): "#7 status=closed",
+	} {
+		if got := reading(t, statusMapping+"[file]\nencoding = 'windows-1252'\n", text); !strings.Contains(got, want) {
+			t.Errorf("%q gave %s, want %s", text, got, want)
+		}
+	}
+}

@@ -107,7 +107,8 @@ func (m *Mapping) inColumn(column int, err error) error {
 	return fmt.Errorf("%s: %w", m.Shape[column].Name, err)
 }
 
-var spreadsheetErrors = []string{"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!", "#SPILL!", "#ERROR!"}
+// spreadsheetError matches #REF!, #N/A and their like, in any language, and a cell that was too narrow for its number.
+var spreadsheetError = regexp.MustCompile(`^(#¡?¿?\p{Lu}[\p{Lu}0-9/_. ]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{3,}|Err:\d{3})$`)
 
 func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
 	if q := m.quote; q != "" && len(c.Text) >= 2*len(q) && strings.HasPrefix(c.Text, q) && strings.HasSuffix(c.Text, q) {
@@ -116,23 +117,24 @@ func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
 	if slices.ContainsFunc(m.blanks, func(blank string) bool { return strings.EqualFold(blank, c.Text) }) {
 		return table.Cell{}, nil
 	}
-	if slices.Contains(spreadsheetErrors, c.Text) {
+	if (strings.HasPrefix(c.Text, "#") || strings.HasPrefix(c.Text, "Err:")) && spreadsheetError.MatchString(c.Text) {
 		return c, fmt.Errorf("%s is a spreadsheet's error, not a value", c.Text)
 	}
 	return c, nil
 }
 
-const month = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
+// month matches the short names of months in the larger languages that have Latin letters.
+const month = `((?i:jan|janv|ene|gen|feb|f[eé]vr?|mar|mars|mär|mrz|mrt|apr|avr|abr|may|ma[ij]|mag|mei|jun|juin|giu|jul|juil|lug|aug|août|ago|sept?|set|o[ck]t|ott|out|nov|d[eé][czs]|dic)\.?)`
 
 var (
 	// rewritten matches what spreadsheets make of an id that they take for a number.
-	rewritten = regexp.MustCompile(`^(\d+\.0+|\d(\.\d+[eE]\+?|[eE]\+)\d+|[1-9]\d{0,2}(,\d{3})+)$`)
+	rewritten = regexp.MustCompile(`^(\d+\.0+|\d([.,]\d+[eE]\+?|[eE]\+)\d+|[1-9]\d{0,2}(,\d{3})+)$`)
 	totals    = regexp.MustCompile(`(?i)^((grand |sub[- ]?)?totals?|sum|summe|gesamt|totale|totaal|合計|合计|総計|小計):?$`)
 	totalWord = regexp.MustCompile(`(?i)\b(sub)?totals?\b`)
 	totalLike = regexp.MustCompile(`(?i)\b(sub)?totals?\b[^\pL]*(\(.*\))?$|^((state|nation|system)-?wide|overall|all( (site|shelter|centre|center|facilitie|location|` +
 		`countie|citie|town|municipalitie|parishe|district|region|area|zone|state|province|utilitie|customer|outage|road|bridge|station|hospital|school)s)?)$`)
 	// dated matches what spreadsheets make of an id like 3-12.
-	dated = regexp.MustCompile(`^(\d\d?-` + month + `(-\d\d)?|` + month + `-\d\d)$`)
+	dated = regexp.MustCompile(`^(\d\d?(-|\. )` + month + `([- ]\d\d)?|` + month + `-\d\d|\d\d?[./]\d\d?[./](19|20)\d\d)$`)
 )
 
 func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
@@ -146,7 +148,7 @@ func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 		case showsAnother(cells[column]):
 			err = fmt.Errorf("it shows %.40q, but holds %s: give the column the Text format, and check its ids", part, cells[column].Number)
 		case m.idPattern != nil:
-		case !cells[column].Date.IsZero() || strings.Contains(part, "-") && dated.MatchString(part):
+		case !cells[column].Date.IsZero() || strings.ContainsAny(part, "-./") && dated.MatchString(part):
 			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a date; if it is right, set pattern under [thing]", part)
 		case strings.ContainsAny(part, ".,+") && rewritten.MatchString(part):
 			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a number; if it is right, set pattern under [thing]", part)

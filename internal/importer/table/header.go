@@ -149,7 +149,7 @@ var hashtag = regexp.MustCompile(`^#[a-zA-Z]\w*(\s*\+\w+)*$`)
 func isHashtags(row []string) bool {
 	tags := 0
 	for _, cell := range row {
-		if cell = Clean(cell); strings.HasPrefix(cell, "#") && hashtag.MatchString(cell) {
+		if cell = Clean(cell); strings.HasPrefix(cell, "#") && hashtag.MatchString(cell) && cell != "#NV" { // German for #N/A
 			tags++
 		} else if cell != "" {
 			return false

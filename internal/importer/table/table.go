@@ -16,6 +16,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
@@ -106,6 +107,7 @@ func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*R
 	if err != nil && !errors.Is(err, io.EOF) {
 		return About{}, err
 	}
+	start = bytes.Clone(start)
 	extension := strings.ToLower(filepath.Ext(name))
 	switch {
 	case len(start) == 0:
@@ -120,6 +122,12 @@ func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*R
 	}
 	text := bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(o.Encoding.NewDecoder())), headBytes)
 	head, _ := text.Peek(headBytes) // a failure comes again when the rows are read
+	if bytes.IndexByte(head[:min(2, len(head))], 0) >= 0 {
+		return About{}, errors.New("it looks like UTF-16 with no byte order mark: " + encodingAdvice)
+	}
+	if table, ok := o.Encoding.(*charmap.Charmap); ok && !bytes.HasPrefix(start, []byte("\ufeff")) {
+		yield = refusingUTF8(table, yield)
+	}
 	head = bytes.TrimSpace(head)
 	looksLikeJSON := len(head) > 0 && (head[0] == '{' || head[0] == '[')
 	if strings.Contains(extension, "json") || looksLikeJSON && !slices.Contains([]string{".csv", ".tsv"}, extension) {
@@ -143,6 +151,21 @@ const encodingAdvice = `save the file as UTF-8, or name its encoding under [file
 // garbled reports whether the decoder met bytes that are not text in its encoding.
 // After UTF-8's byte order mark it passes them on as they are, which ContainsRune finds too.
 func garbled(s string) bool { return strings.ContainsRune(s, utf8.RuneError) }
+
+// refusingUTF8 makes a row wrong if it is UTF-8 that has been read in an encoding of single bytes, in which any bytes are text.
+func refusingUTF8(table *charmap.Charmap, yield func(*Row) error) func(*Row) error {
+	return func(r *Row) error {
+		for _, c := range r.Cells {
+			if r.Err != nil || utf8.RuneCountInString(c.Text) == len(c.Text) {
+				continue
+			}
+			if raw, err := table.NewEncoder().String(c.Text); err == nil && utf8.ValidString(raw) {
+				r.Err = fmt.Errorf("%.40q is UTF-8, and not in the mapping's encoding: take that out of [file], or save the file as before", raw)
+			}
+		}
+		return yield(r)
+	}
+}
 
 func (r *Row) checkText(shape Shape) {
 	for i, c := range r.Cells {

@@ -200,13 +200,19 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 			others = append(others, c)
 		}
 	}
+	// A source may not read the picture, and could guess at a value with list after list. So unless it is credible,
+	// and no claim is kept from it, it learns only that one of its warnings is opposed by what is none.
+	discreet := int(r.class) < r.rule.CredibleClass || len(hidden) > 0 || slices.ContainsFunc(others, func(c *run.Claim) bool { return !r.maySee(c) })
+	opposes := func(other, listed *treaty.Reading) bool {
+		return !r.rule.Agrees(other, listed) && (!discreet || listed.Sense.Warns() && !other.Sense.Warns())
+	}
 	shown := r.rule.Read(v.Value)
 	for _, c := range feeds {
 		l, said := r.listing(c), r.rule.Read(c.Value)
 		if l.Unseen = unseen[message{c.Ref, said}]; !slices.Contains(f.Standing, l) {
 			f.Standing = append(f.Standing, l)
 		}
-		if v.Rule != verdict.Ruled && v.Status == verdict.Settled && said.Graver(&shown) && !r.rule.Agrees(&said, &shown) {
+		if v.Rule != verdict.Ruled && v.Status == verdict.Settled && said.Graver(&shown) && opposes(&shown, &said) {
 			challenge |= answer.Outweighed
 		}
 	}
@@ -218,7 +224,7 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 			f.Siblings = append(f.Siblings, c.Value)
 		}
 		said := r.rule.Read(c.Value)
-		answers := func(w *run.Claim) bool { return r.rule.Agrees(&said, new(r.rule.Read(w.Value))) || r.later(w, c) }
+		answers := func(w *run.Claim) bool { return !opposes(&said, new(r.rule.Read(w.Value))) || r.later(w, c) }
 		if len(feeds) > 0 && !slices.ContainsFunc(feeds, answers) {
 			challenge |= answer.Contradicted
 		}
@@ -246,7 +252,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 	if c.Extra != nil {
 		l.List = answer.ListOf(c.Extra.Cites)
 	}
-	l.List.Mine = r.isCaller(c.Teller)
+	l.List.Mine, l.List.HomeOnly = r.isCaller(c.Teller), c.HomeOnly
 	if earliest, latest := r.stampAtHome(c).Labels(); l.ObservedAt.IsZero() && earliest != nil && latest != nil {
 		l.Earliest, l.Latest = *earliest, *latest
 	}
@@ -258,7 +264,7 @@ func newestLists(all map[answer.List]bool) (newest []answer.List) {
 	const few = 8
 	taken := map[answer.List]int{}
 	for _, l := range slices.SortedFunc(maps.Keys(all), func(a, b answer.List) int { return b.At.Compare(a.At) }) {
-		if kind := (answer.List{Now: l.Now, Whole: l.Whole, Mine: l.Mine}); taken[kind] < few {
+		if kind := (answer.List{Now: l.Now, Whole: l.Whole, Mine: l.Mine, HomeOnly: l.HomeOnly}); taken[kind] < few {
 			taken[kind], newest = taken[kind]+1, append(newest, l)
 		}
 	}
