@@ -135,6 +135,9 @@ func (d *decision) settle() {
 	unproven := newest == unordered || d.line.unordered
 	inDoubt := unproven || d.line.behind
 	superseded, lifts := newest == later, d.gravest()
+	if d.timed && d.mapping.Snapshot && !d.isWhole() { // the row that stands may be among the wrong ones
+		inDoubt = inDoubt || slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.ObservedAt.After(d.ObservedAt) && !seq(l.Seq).gone() })
+	}
 	if d.timed && !d.mapping.Snapshot { // a list that confirmed the row would have had the time that stands
 		sighted := d.isNewSighting()
 		inDoubt = !sighted && (inDoubt || d.mayBeOlder())
@@ -199,6 +202,11 @@ func (d *decision) standsFor(l *answer.Listing) bool {
 	case d.Outcome == Gone || d.Withdrawn || l.Seq == 0: // a summary's entry has no seq
 		return true
 	case l.Lesser || !seq(l.Seq).describes(&d.Observation):
+		return false
+	}
+	// Where rows are ordered by their times, a warning that has none is as new as its list.
+	if !d.timed && d.mapping.TimesRows() && !d.mapping.Snapshot && d.rule.Sense(d.value).Warns() &&
+		d.place(l) == earlier && d.list.At.Sub(d.listOf(l).At) >= restateAfter {
 		return false
 	}
 	// A row's own later time is a new sighting. A new file's is not, or every poll would report all its rows.

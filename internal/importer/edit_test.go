@@ -136,6 +136,16 @@ func TestEditsOfExports(t *testing.T) {
 				f.Errorf("it has %d edits, and the wrong rows %v", file.Edited, file.Problems.First)
 			}
 		},
+		"a number that cannot be read": func(f feed) {
+			f.report(f.junior, "gauge", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "depth", Value: client.Number(125, -1)})
+			s := f.export()
+			for number, wrong := range map[string]int{"85,5": 1, "12,5": 0, "high": 1} {
+				s["A"]["number"] = number
+				if file := f.openSheet(s); file.Problems.Count() != wrong || file.Edited > 0 {
+					f.Errorf("%s gave %d edits, and the wrong rows %v", number, file.Edited, file.Problems.First)
+				}
+			}
+		},
 		"added": func(f feed) {
 			f.loadSheet(sheet{
 				"A": {"thing": f.thing("A"), "attribute": "status", "value": "closed", "longitude": "10.2", "latitude": "60.2"},

@@ -119,6 +119,34 @@ var stories = map[string]func(f feed){
 		got := f.challenge(f.day, "status")
 		knownissue.Shows(f.T, "a-list-tells-its-loader-of-dissent", got != 0, "its loader learns %v of a home-only all-clear", got)
 	},
+	"a wrong row uncovers no older one": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,open,40,"+ago(99), "A,closed,0,"+ago(80), "B,open,5,"+ago(99))
+		f.load(f.day, tuesday, "A,open,40,"+ago(99), "A,closed,none,"+ago(80), "B,full,0,"+ago(70))
+		f.shows("A,closed,0", "B,full,0")
+	},
+	"a late list undoes no closure that a row with no time may have confirmed": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, monday, "A,closed,0,"+monday)
+		f.load(f.day, thursday, "A,closed,0")
+		f.load(f.day, tuesday, "A,open,9,"+tuesday)
+		f.shows("A,closed,0")
+	},
+	"a confirmed closure outlasts an older all-clear that comes late": func(f feed) {
+		f.load(f.day, monday, "A,closed,0")
+		f.load(f.day, thursday, "A,closed,0")
+		f.saw(f.chief, "open", 25)
+		got := f.shown(f.here, "A", "status")
+		knownissue.Shows(f.T, "confirmed-closure-keeps-its-age", got == "open", "the list of an hour ago says closed, and it shows %s", got)
+	},
+	"a closure whose row's time was left alone is as new as its list": func(f feed) {
+		f = f.with(timedRows...)
+		f.saw(f.chief, "open", 100)
+		f.load(f.day, monday, "A,open,40,"+ago(160))
+		f.load(f.day, thursday, "A,closed,0,"+ago(160))
+		got := f.shown(f.here, "A", "status")
+		knownissue.Shows(f.T, "changed-row-keeps-its-age", got == "open", "the list closed it after Monday, and it shows %s", got)
+	},
 	"a row's time does not order lists": func(f feed) {
 		f = f.with(timedRows...)
 		f.load(f.day, ago(8), "A,open,40,"+ago(30))
@@ -361,6 +389,12 @@ var outsideStories = map[string]func(f feed){
 			f.Errorf("the old list gave %+v", s)
 		}
 		f.showsAt(f.there, "A,closed,0", "C,-,-")
+	},
+	"a loader who is not credible outweighs no officer's closure": func(f feed) {
+		f.load(f.day, ago(3), "A,closed,0")
+		f.load(f.person(f.T, "norvale", "helper", volunteer), importer.Now, "A,open,3")
+		got := f.shown(f.here, "A", "status")
+		knownissue.Shows(f.T, "bulletins-are-unchecked", got == "open", "it shows %s", got)
 	},
 	"a typed bulletin dates no list": func(f feed) {
 		f.load(f.day, ago(90), "A,full,0")

@@ -6,8 +6,8 @@
 
 **Cause.** `/v1/reported/feed` told any caller whether the verdict, or any claim, disagreed with its list.
 
-**Fix.** A loader that is not credible, or from whom some claim is kept, learns only that a warning of its own is opposed by what is none. That much stays, or a closure could not be restated.
+**Fix.** A loader that is not credible, or from whom some claim is kept, learns of a number only that it is no warning, where its own is one. Whether a status disagrees is still told, or none could be restated.
 
 **Test.** The story "a list is no way to read a number" of `TestTheNewestListWins`.
 
-**Cost.** Such a loader's other unchanged values are not restated.
+**Cost.** Such a loader's other unchanged numbers are not restated.

@@ -129,8 +129,15 @@ func edited(o *intake.Observation, cells []table.Cell) (edited, unproven bool, e
 	if edited && len(utf16.Encode([]rune(o.Value.Text))) == longestCell {
 		return false, false, errors.New("value: a spreadsheet has cut it short: remove the row")
 	}
-	if n, err := record.ParseNumber(cmp.Or(cells[ownNumber].Number, cells[ownNumber].Text)); !edited && check != "" && err == nil && o.Value.Kind == record.Number && !isRounded(n, o.Value) {
-		o.Value, edited = n, true
+	if text := cmp.Or(cells[ownNumber].Number, cells[ownNumber].Text); !edited && check != "" && text != "" && o.Value.Kind == record.Number {
+		// A spreadsheet may have saved it with a decimal comma, but in an edit a comma could also group thousands.
+		switch n, err := record.ParseNumber(strings.Replace(text, ",", ".", 1)); {
+		case err == nil && isRounded(n, o.Value):
+		case err != nil || strings.Contains(text, ","):
+			return false, false, fmt.Errorf("number: %.40q is not as it was exported, and is not a number like 1234.5", text)
+		default:
+			o.Value, edited = n, true
+		}
 	}
 	return edited, !edited && check == "", nil
 }

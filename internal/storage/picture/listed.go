@@ -200,11 +200,11 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 			others = append(others, c)
 		}
 	}
-	// A source may not read the picture, and could guess at a value with list after list. So unless it is credible,
-	// and no claim is kept from it, it learns only that one of its warnings is opposed by what is none.
+	// A source may not read the picture, and could guess at a number with list after list. So unless it is credible,
+	// and no claim is kept from it, it learns of a number only that it is no warning, where its own is one.
 	discreet := int(r.class) < r.rule.CredibleClass || len(hidden) > 0 || slices.ContainsFunc(others, func(c *run.Claim) bool { return !r.maySee(c) })
 	opposes := func(other, listed *treaty.Reading) bool {
-		return !r.rule.Agrees(other, listed) && (!discreet || listed.Sense.Warns() && !other.Sense.Warns())
+		return !r.rule.Agrees(other, listed) && (!discreet || other.Value.Kind != record.Number || listed.Sense.Warns() && !other.Sense.Warns())
 	}
 	shown := r.rule.Read(v.Value)
 	for _, c := range feeds {
