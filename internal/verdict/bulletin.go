@@ -61,15 +61,20 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 			listings = append(listings, b)
 		}
 	}
-	issued = h.dropEarlier(h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed))))
-	if slices.ContainsFunc(issued, hasEdition) {
-		issued = h.dropRevised(issued)
-	}
+	issued = h.dropReplaced(h.dropUnnumbered(h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))))
 	if listings == nil {
 		return issued
 	}
 	slices.SortStableFunc(issued, func(a, b bulletin) int { return cmp.Compare(b.teller, a.teller) })
 	return h.dropRelisted(listings, issued)
+}
+
+// dropReplaced is steps 4.3 and 4.4.
+func (h *hearing) dropReplaced(issued []bulletin) []bulletin {
+	if issued = h.dropEarlier(issued); slices.ContainsFunc(issued, hasEdition) {
+		return h.dropRevised(issued)
+	}
+	return issued
 }
 
 func (h *hearing) byMessage(x, y int32) int {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/treaty"
 	"entente/internal/verdict"
@@ -24,5 +23,12 @@ func TestAnOldBulletinThatIsTypedInLate(t *testing.T) {
 		t.Errorf("it replaced a list's closure: %s", gist(v))
 	}
 	v := decide(new(verdict.Judge), policy, []record.Record{told(1, "tuesday", "closed"), old})
-	knownissue.Shows(t, "unnumbered-bulletin-typed-late", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+	if !v.Hazard || v.Rank == 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	for _, name := range []string{"tuesday", "18", "20270106T120000Z"} {
+		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, "tuesday", "closed"), told(2, name, "open"), told(3, "monday", "open")}); v.Hazard || v.Rank > 0 {
+			t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)
+		}
+	}
 }

@@ -92,6 +92,46 @@ func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
 	})
 }
 
+// dropUnnumbered ends step 4.2. A name with neither edition nor serial does not show that its bulletin is new,
+// and nor does the time of its telling. So such an all-clear answers no other bulletin's warning, and queues the fact.
+func (h *hearing) dropUnnumbered(issued []bulletin) []bulletin {
+	warns := func(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
+	if len(issued) < 2 || !slices.ContainsFunc(issued, warns) {
+		return issued
+	}
+	warned := map[string]bool{}
+	for _, b := range issued {
+		warned[h.claims[b.telling].Ref] = warned[h.claims[b.telling].Ref] || warns(b)
+	}
+	unnumbered := func(b bulletin) bool {
+		_, _, numbered := record.SerialOf(h.claims[b.telling].Ref)
+		return h.values[b.telling].Sense == treaty.Clear && !numbered && !hasEdition(b) && !warned[h.claims[b.telling].Ref]
+	}
+	if !slices.ContainsFunc(issued, unnumbered) {
+		return issued
+	}
+	standing := h.dropReplaced(slices.DeleteFunc(slices.Clone(issued), unnumbered))
+	var kept, peers []bulletin
+	for rest := issued; len(rest) > 0; {
+		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
+		var warnings []int32
+		for _, b := range standing {
+			if warns(b) && int(b.teller) >= min(int(peers[0].teller), h.rule.CredibleClass) {
+				warnings = append(warnings, b.telling)
+			}
+		}
+		later := h.horizonOf(warnings)
+		for _, b := range peers {
+			if len(warnings) > 0 && unnumbered(b) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
+				h.setOutOfTurn(b)
+			} else {
+				kept = append(kept, b)
+			}
+		}
+	}
+	return kept
+}
+
 // wouldLift reports whether x is no warning, and y is a warning or a more cautious clear value, such as "restricted".
 func (h *hearing) wouldLift(x, y bulletin) bool {
 	a, b := &h.values[x.telling], &h.values[y.telling]

@@ -41,22 +41,42 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 			}
 			issued = left(issued)
 		}
-		asHigh := func(x *claim) []*claim { return where(issued, func(y *claim) bool { return y.teller >= x.teller }) }
-		leads := map[int]func(*claim) int64{}
-		for teller, peers := range groupBy(issued, func(c *claim) int { return c.teller }) {
-			leads[teller] = m.exact().leadOf(asHigh(peers[0]))
+		unnumbered := func(x *claim) bool {
+			_, dated := editionOf(x)
+			_, _, numbered := serial(x)
+			return !warns(x) && !withdrawn(x) && !dated && !numbered &&
+				!slices.ContainsFunc(issued, func(y *claim) bool { return warns(y) && y.Extra.Bulletin == x.Extra.Bulletin })
 		}
-		last := where(issued, func(x *claim) bool { return leads[x.teller](x) == 0 })
-		giveUnlessAll("replaced", issued, func(x *claim) bool {
-			return !slices.ContainsFunc(last, func(y *claim) bool { return y == x || revises(x, y) && (warns(x) || !warns(y)) })
-		})
-		issued = left(issued)
-		give("replaced", where(issued, func(x *claim) bool {
-			return slices.ContainsFunc(asHigh(x), func(y *claim) bool { return revises(y, x) })
-		}))
+		warnings := where(m.lastOfIssuer(where(issued, func(x *claim) bool { return !unnumbered(x) }), warns), warns)
+		for _, x := range where(issued, unnumbered) {
+			able := where(warnings, func(y *claim) bool { return y.teller >= min(x.teller, r.CredibleClass) })
+			if len(able) > 0 && m.exact().leadOf(able)(x) == 0 {
+				x.role, x.flag = "replaced", "arrived-later"
+			}
+		}
+		last := m.lastOfIssuer(left(issued), warns)
+		give("replaced", where(left(issued), func(x *claim) bool { return !slices.Contains(last, x) }))
 		m.latestLists(listings, left(issued), r)
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
+}
+
+// lastOfIssuer returns the bulletins that steps 4.3 and 4.4 leave.
+func (m *Model) lastOfIssuer(issued []*claim, warns func(*claim) bool) []*claim {
+	asHigh := func(x *claim) []*claim { return where(issued, func(y *claim) bool { return y.teller >= x.teller }) }
+	leads := map[int]func(*claim) int64{}
+	for teller, peers := range groupBy(issued, func(c *claim) int { return c.teller }) {
+		leads[teller] = m.exact().leadOf(asHigh(peers[0]))
+	}
+	last := where(issued, func(x *claim) bool { return leads[x.teller](x) == 0 })
+	if spared := where(issued, func(x *claim) bool {
+		return slices.ContainsFunc(last, func(y *claim) bool { return y == x || revises(x, y) && (warns(x) || !warns(y)) })
+	}); len(spared) > 0 {
+		issued = spared
+	}
+	return where(issued, func(x *claim) bool {
+		return !slices.ContainsFunc(asHigh(x), func(y *claim) bool { return revises(y, x) })
+	})
 }
 
 // highestNumbered returns the bulletin of x's series and of as high a teller that has the highest number, if that is above x's.
