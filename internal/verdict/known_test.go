@@ -65,5 +65,7 @@ func TestRevokingABulletinsFirstTellerOpensNothing(t *testing.T) {
 	}
 	basis.Revoked = []verdict.Source{{Network: "norvale", Name: "passer-by"}}
 	v := decide(new(verdict.Judge), verdict.NewPolicy(basis), records)
-	knownissue.Shows(t, "unnumbered-bulletin-typed-late", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+	if !v.Hazard {
+		t.Errorf("after the revocation it is %s", gist(v))
+	}
 }
