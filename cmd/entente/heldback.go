@@ -55,6 +55,7 @@ type heldBackReleaseCmd struct {
 
 func (*heldBackReleaseCmd) Help() string {
 	return `The list also has any such report that its sender marked home-only, since nothing tells the two apart. Read each before you release it.
+Then list again: a report that mentions the id of a released one is listed only now.
 
 Example:
 

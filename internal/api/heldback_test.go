@@ -48,3 +48,39 @@ func TestTheOperatorReleasesWhatWasHeldBack(t *testing.T) {
 		t.Errorf("the partner holds %v, and %v are still held back", abroad, left)
 	}
 }
+
+func TestWhatMentionsAReleasedReportCanFollowIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, labtest.Start(t, 1, 1, "norvale"), 1, "desk")
+	save := func(o client.Observation) client.ID {
+		o.Attribute, o.Value = "status", client.Text("closed")
+		return f.save("desk", client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{o}})[0].ID
+	}
+	secret := save(client.Observation{Seq: 1, Thing: "refuge/1", HomeOnly: true})
+	repeat := save(client.Observation{Seq: 2, Thing: "bridge/7", HomeOnly: true, Repeats: &client.Reference{Network: "norvale", Source: "crew", Boot: "b", Seq: 1}})
+	closure := save(client.Observation{Seq: 3, Thing: "road/1", Note: "as in " + repeat.String()})
+	save(client.Observation{Seq: 4, Thing: "road/2", Note: "as in " + repeat.String() + " and " + secret.String()})
+	save(client.Observation{Seq: 5, Thing: "road/3", Note: "ticket 0123456789abcdef0123456789abcdef", HomeOnly: true})
+	operator := f.Operator("norvale")
+	for _, want := range [][]client.ID{{repeat}, {closure}, nil} {
+		all, err := operator.HeldBack(t.Context())
+		must(t, err)
+		var ids []client.ID
+		for _, o := range all.Observations {
+			ids = append(ids, o.ID)
+		}
+		if !slices.Equal(ids, want) {
+			t.Fatalf("%v are held back, want %v", ids, want)
+		}
+		if ids != nil {
+			_, err = operator.Release(t.Context(), ids...)
+			must(t, err)
+		}
+	}
+	must(t, operator.Observations(t.Context(), func(o *client.Saved) error {
+		if slices.Contains(o.Flags, "twin") {
+			t.Errorf("the report of %s is flagged as if its device were cloned", o.Thing)
+		}
+		return nil
+	}))
+}

@@ -40,9 +40,14 @@ type Label struct {
 	For     string  `cbor:",omitempty"` // the partner that it is carried to; empty in a backup
 	Extent  *Extent `cbor:",omitempty"` // of a backup
 	Key     []byte  `cbor:",omitempty"` // of the entries, encrypted to those who may read them
+	// Salvaged means that it has what one stopped store held, and so no inventory.
+	Salvaged bool `cbor:",omitempty"`
 }
 
 func (l Label) String() string {
+	if l.Salvaged {
+		return fmt.Sprintf("a salvage of one store of %.70q", l.Network)
+	}
 	if l.For == "" {
 		return fmt.Sprintf("a backup of %.70q", l.Network)
 	}

@@ -153,3 +153,28 @@ func TestARestoreLeavesANetworkWithAsManyDocumentsAsItsBackup(t *testing.T) {
 		}
 	}
 }
+
+func TestNoWordFromBeforeALossSkipsAMove(t *testing.T) {
+	a, b := allies()
+	unplanned := a.State
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}, Drain: []string{"s2"}}))
+	waiting, second := a.State, a.State.LatestMap().ID
+	check(a.Add(charter.NewBegun(store(a), second)))
+	moving := a.State
+	check(a.Add(charter.NewSettled(store(a), second), charter.NewStatement(a.Nodes["s2"].Identity, charter.HandedOver, nil, false)))
+	meet(a, b)
+	for name, copied := range map[string]*charter.State{"is not signed": unplanned, "waits": waiting, "has begun": moving} {
+		handedBack, _ := copied.AddShared(b.Public()...) // it refuses some
+		for by, got := range map[string]*charter.State{"a backup": must(copied.Restore(store(a), a.State.Documents()...)), "a partner": handedBack} {
+			got = must(got.Add(waiting.Documents()...))
+			if inUse := got.MapsInUse(); inUse[0].Version != 1 || len(inUse) != len(copied.MapsInUse()) || len(got.Statements(charter.HandedOver)) > 0 {
+				t.Errorf("map 2 %s: after %s, %d maps are in use from %s, and %d stores have handed over",
+					name, by, len(inUse), inUse[0].ID, len(got.Statements(charter.HandedOver)))
+			}
+		}
+	}
+	settled := must(waiting.Add(charter.NewSettled(a.Nodes["s3"].Identity, second)))
+	if got := must(settled.Restore(store(a), a.State.Documents()...)); len(got.Statements(charter.HandedOver)) != 1 {
+		t.Error("a store that has left the map has not handed over")
+	}
+}

@@ -105,6 +105,10 @@ func (s *State) door(e *entry, before *State) error {
 	if p := before.parties[e.Anchor]; p != nil && p.disowns(e) && s.parties[e.Anchor].disowns(e) && !binding {
 		return errDisowned
 	}
+	// Home's stores may have lost their disks since they said it.
+	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !before.bearsOut(word, before.signed) {
+		return errNotMoved
+	}
 	limit, spent := before.budget(e.rules()), s.spent[budgetKey{e.Anchor, e.rank}]
 	// Another network's document that crosses the line is held, as the proof of its overdraft.
 	why := ErrOverdraft
@@ -119,7 +123,10 @@ func (s *State) door(e *entry, before *State) error {
 	return fmt.Errorf("%w: one network's documents of this kind may take %d MiB at most", why, limit>>20)
 }
 
-var errDisowned = errors.New("its key has been replaced, and the replacement does not vouch for it")
+var (
+	errDisowned = errors.New("its key has been replaced, and the replacement does not vouch for it")
+	errNotMoved = errors.New("only this network's own stores can say how far its partitions have moved")
+)
 
 // agreed reports whether a document is the first text of a treaty that home has
 // signed or that leads to one, or a network's first signature or refusal of it.

@@ -3,6 +3,7 @@ package charter
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"entente/internal/placement"
@@ -19,13 +20,16 @@ type layout struct {
 	Stores     []placement.Node `json:"stores"`
 	Gateways   []placement.Node `json:"gateways,omitempty"`
 	Weights    []int            `json:"weights,omitempty"`
-	Partitions [][]int          `json:"partitions"` // places in Stores
+	Partitions [][]int          `json:"partitions,omitempty"` // places in Stores
+	// Planned is given in place of Partitions by a map that waits, so that a store of an earlier release refuses it, and does not begin it unsaid.
+	Planned [][]int `json:"planned,omitempty"`
 
 	m *placement.Map
 }
 
 func (l *layout) check() error {
 	l.m = &placement.Map{Version: l.Version, Copies: l.Copies, Waits: l.Waits, Stores: l.Stores, Gateways: l.Gateways, Weights: l.Weights}
+	l.Partitions, l.Planned = append(l.Partitions, l.Planned...), nil
 	if len(l.Partitions) != record.Partitions {
 		return fmt.Errorf("it places %d partitions, not %d", len(l.Partitions), record.Partitions)
 	}
@@ -61,6 +65,9 @@ func NewMap(root *trust.Root, m *placement.Map) []Document {
 	}
 	whole := roster
 	whole.Stores, whole.Gateways, whole.Weights = m.Stores, m.Gateways, m.Weights
+	if m.Waits {
+		whole.Partitions, whole.Planned = nil, roster.Partitions
+	}
 	return []Document{root.Document(kindMap, whole), root.Document(kindRoster, roster)}
 }
 
@@ -83,6 +90,29 @@ func NewSettled(id *trust.Identity, m placement.ID) Document {
 // NewBegun returns a store's word that a map which waits can be served, and so takes effect.
 func NewBegun(id *trust.Identity, m placement.ID) Document {
 	return id.Document(kindSettled, settled{Begun: m.Version(), Digest: m.Digest()})
+}
+
+// bearsOut reports whether a word from home's past is about one of some maps, and would skip no move here.
+func (s *State) bearsOut(word *settled, maps []*placement.Map) bool {
+	return len(s.inUse) > 0 && slices.ContainsFunc(maps, func(m *placement.Map) bool {
+		if m.Version != max(word.Map, word.Begun) || word.Digest != "" && word.Digest != m.ID.Digest() {
+			return false
+		}
+		moves := func(from *placement.Map) bool { return !reflect.DeepEqual(from.Partitions, m.Partitions) }
+		return m.ID <= s.inUse[0].ID || word.Map == 0 && slices.Contains(s.inUse, m) || !slices.ContainsFunc(s.inUse, moves)
+	})
+}
+
+// shown returns a document as others see it. The roster of a map that waits stays
+// home until that has begun, since a partner on an earlier release would follow it at once.
+func (s *State) shown(e *entry) Held {
+	h := e.Held
+	if e.Kind == kindRoster && e.Anchor == s.home {
+		h.Shared = !slices.ContainsFunc(s.MapsAhead(), func(m *placement.Map) bool {
+			return m.ID == e.body.(*layout).m.ID && m.Waits && !slices.Contains(s.inUse, m)
+		})
+	}
+	return h
 }
 
 type layouts struct {

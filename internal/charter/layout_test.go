@@ -1,6 +1,7 @@
 package charter_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -81,5 +82,24 @@ func testRivals(t *testing.T, wait bool) {
 	}
 	if s := must(a.State.Add(low...)); len(s.Rivals(high)) != 2 || len(s.Rivals(low)) != 0 || len(a.State.Rivals(high)) != 0 {
 		t.Error("only a second map of a version is a rival, with its roster")
+	}
+}
+
+// Earlier releases know nothing of waiting, and follow whatever map or roster they can read.
+func TestNoEarlierReleaseCanFollowAMapThatWaits(t *testing.T) {
+	a, _ := allies()
+	before := a.State
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
+	docs := charter.NewMap(a.Root, a.State.LatestMap())
+	if bytes.Contains(docs[0], []byte(`"partitions"`)) || !bytes.Contains(docs[1], []byte(`"partitions"`)) {
+		t.Error("an earlier release must be able to read the roster, and not the map")
+	}
+	isRoster := func(doc charter.Document) bool { return doc.ID() == docs[1].ID() }
+	if slices.ContainsFunc(a.Public(), isRoster) || slices.ContainsFunc(a.State.Since(before), func(h charter.Held) bool { return h.Shared && isRoster(h.Document) }) {
+		t.Error("the roster is shared while its map waits")
+	}
+	check(a.Add(charter.NewBegun(store(a), a.State.LatestMap().ID)))
+	if !slices.ContainsFunc(a.Public(), isRoster) {
+		t.Error("the roster is not shared once its map has begun")
 	}
 }

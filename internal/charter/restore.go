@@ -10,8 +10,12 @@ import (
 	"entente/internal/trust"
 )
 
-// leftOut is the kind of the memo whose body is the ID of a document that a restore did not bring.
-const leftOut = "left out"
+const (
+	// HandedOver is the kind of the memo by which a drained store says that it has the only copy of nothing. It has no body.
+	HandedOver = "handed over"
+	// leftOut is the kind of the memo whose body is the ID of a document that a restore did not bring.
+	leftOut = "left out"
+)
 
 // Restore is Admit for the documents of home's backup. The network stays on the machines that it has
 // now. What a key that has since been replaced had forbidden is signed again, as in Reinstate.
@@ -27,7 +31,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 		}
 	}
 	offered := entries
-	entries = s.withoutOtherMachines(slices.Clone(offered))
+	entries = s.withoutHandOvers(s.withoutOtherMachines(slices.Clone(offered)))
 	kept := map[*entry]bool{}
 	for _, e := range entries {
 		kept[e] = true
@@ -52,7 +56,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 }
 
 // withoutOtherMachines drops new addresses, each map that does not follow on from those held or
-// that moves a partition, a store or a gateway, and the word that such a map is settled.
+// that moves a partition, a store or a gateway, and the word of a move that has not been made here.
 func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 	var offered []*placement.Map
 	for _, e := range entries {
@@ -77,12 +81,24 @@ func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 		case *layout:
 			return !slices.ContainsFunc(kept, func(m *placement.Map) bool { return m.ID == b.m.ID })
 		case *settled:
-			return !slices.ContainsFunc(kept, func(m *placement.Map) bool {
-				return m.Version == b.Map && (b.Digest == "" || b.Digest == m.ID.Digest())
-			})
+			return !s.bearsOut(b, kept)
 		}
 		return false
 	})
+}
+
+// withoutHandOvers drops the word that a store has handed everything over, if it is still to be drained here.
+func (s *State) withoutHandOvers(entries []*entry) []*entry {
+	var docs []Document
+	for _, e := range entries {
+		docs = append(docs, e.Document)
+	}
+	all, _ := s.Add(docs...) // only to learn who signed what
+	early := map[trust.DocumentID]bool{}
+	for _, word := range all.Statements(HandedOver) {
+		early[word.Document.ID()] = slices.ContainsFunc(s.MapsAhead(), func(m *placement.Map) bool { _, named := m.Store(word.Node); return named })
+	}
+	return slices.DeleteFunc(entries, func(e *entry) bool { return early[e.ID] })
 }
 
 // includes reports whether each of some nodes is among all, at the same address.

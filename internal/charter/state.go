@@ -213,7 +213,7 @@ func (s *State) derive(changed func(kind string) bool) {
 	s.list = sync.OnceValue(func() []Held {
 		list := make([]Held, 0, len(s.held))
 		for _, e := range slices.SortedFunc(maps.Values(s.held), compareEntries) {
-			list = append(list, e.Held)
+			list = append(list, s.shown(e))
 		}
 		return list
 	})
@@ -289,7 +289,7 @@ func (s *State) Since(old *State) []Held {
 	slices.SortFunc(added, compareEntries)
 	list := make([]Held, len(added))
 	for i, e := range added {
-		list[i] = e.Held
+		list[i] = s.shown(e)
 	}
 	return list
 }

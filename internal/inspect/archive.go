@@ -93,6 +93,10 @@ func fromInside(a *archive.Reader) (*Report, error) {
 	_ = g.Wait() // problems are in the report
 	if !errors.Is(err, io.EOF) {
 		in.problem(err)
+	} else if a.Label.Salvaged {
+		if _, err := a.Maker(); err != nil {
+			in.problem(err)
+		}
 	} else if !signed {
 		in.problem(errors.New("the archive has no inventory by its maker"))
 	}

@@ -36,7 +36,7 @@ func Salvage(w io.Writer, from host.Disk, id *trust.Identity, known []charter.Do
 	for _, damage := range found.Damage {
 		unread = append(unread, errors.New(damage))
 	}
-	out, err := archive.NewWriter(w, archive.Label{Network: keys.Home()}, id, keys.Recipients(keys.Home()))
+	out, err := archive.NewWriter(w, archive.Label{Network: keys.Home(), Salvaged: true}, id, keys.Recipients(keys.Home()))
 	if err != nil {
 		return 0, nil, err
 	}

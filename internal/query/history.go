@@ -23,9 +23,14 @@ type ObservationsRequest struct {
 // It reuses the observation, and stops at yield's first error.
 func EachObservation(run []record.Record, yield func(*answer.Observation) error) error {
 	var o answer.Observation
-	for i := range run {
-		o = answer.ObservationOf(&run[i])
-		if i > 0 && twins(&run[i-1], &run[i]) || i+1 < len(run) && twins(&run[i], &run[i+1]) {
+	for i, end, differ := 0, 0, false; i < len(run); i++ {
+		// A report that was kept at home and then released is still one report.
+		if i == end {
+			for end, differ = i+1, false; end < len(run) && twins(&run[i], &run[end]); end++ {
+				differ = differ || unmarkedID(run[i]) != unmarkedID(run[end])
+			}
+		}
+		if o = answer.ObservationOf(&run[i]); differ {
 			o.Flags = append(o.Flags, answer.FlagTwin)
 		}
 		if err := yield(&o); err != nil {

@@ -64,7 +64,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
-		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, releasedQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
 		r.withdrawalsQuery(), owedQuery, restampQuery,
 	} {
 		q.Register(r.store, home)

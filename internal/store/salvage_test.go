@@ -48,6 +48,9 @@ func TestSalvageGoesOnPastASectorThatCannotBeRead(t *testing.T) {
 		for name := range disk.Copy() {
 			var file bytes.Buffer
 			records, unread, err := inspect.Salvage(&file, scratched{disk.Mount(), name}, n.identity(), n.operator.State.Documents())
+			if report, err := inspect.Archive(&file, n.identity().Keyring()); err != nil || len(report.Problems) > 0 {
+				w.Errorf("with a bad sector in %s, the file does not verify: %+v, %v", name, report, err)
+			}
 			holdsRecords := strings.HasSuffix(name, ".wal") || strings.HasSuffix(name, ".pack")
 			if err != nil || records < 100 || records < 300 && (!holdsRecords || len(unread) == 0) {
 				w.Errorf("with a bad sector in %s, %d records are written, and %v, %v", name, records, unread, err)
