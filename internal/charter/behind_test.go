@@ -178,3 +178,16 @@ func TestNoWordFromBeforeALossSkipsAMove(t *testing.T) {
 		t.Error("a store that has left the map has not handed over")
 	}
 }
+
+func TestADroppedMemberIsToldHowToRejoin(t *testing.T) {
+	a, dropped := allies()
+	leaving := draftWithout(a, dropped)
+	check(a.Sign(leaving, "tessaly"))
+	joining := must(a.Draft(dropped.Member()))
+	check(a.Sign(joining))
+	refused(t, dropped.Sign(joining), "treaty adopt")
+	check(dropped.Adopt(a.Public()...))
+	refused(t, dropped.Sign(joining), "gone on without tessaly since version 2")
+	check(dropped.Sign(leaving))
+	check(found.Agree(joining, a, dropped))
+}

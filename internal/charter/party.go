@@ -334,6 +334,16 @@ func (s *State) TokenKey(id trust.KeyID) (trust.PublicKey, bool) {
 	return k.Key, ok && k.Role == trust.RoleStore && !k.Stolen
 }
 
+// WasRoot reports whether a key is home's root, or a former one.
+func (s *State) WasRoot(id trust.KeyID) bool {
+	for root := range s.parties[s.home].roots {
+		if root.ID() == id {
+			return true
+		}
+	}
+	return false
+}
+
 // Rotations returns the home root's rotations, oldest first.
 func (s *State) Rotations() []Document {
 	var docs []Document

@@ -34,7 +34,7 @@ func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]
 		}
 	}
 	docs := []Document{root.Document(kindTreaty, t), root.Document(kindSignature, vote{Treaty: t.digest, Without: without})}
-	d := s.Draft(t.digest)
+	d, dropping := s.Draft(t.digest), s.droppedBy(t.treaty)
 	switch {
 	case d != nil && (d.Status == Refused || d.Status == Withdrawn):
 		return nil, fmt.Errorf("it has been %s: change the text, if only a comment, to propose it again", d.Status)
@@ -43,6 +43,9 @@ func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]
 	case d != nil && slices.Contains(d.Signed, s.Home()):
 		return docs, nil
 	case s.inForce == nil || t.treaty.Parent == s.inForce.Digest:
+	case len(s.partners) > 0 && dropping != nil:
+		return nil, fmt.Errorf("the others have gone on without %s since version %d, %s; to join them again, first sign that version",
+			s.Home(), dropping.Treaty.Version, dropping.Digest)
 	case len(s.partners) > 0:
 		return nil, fmt.Errorf("its parent must be the treaty in force, version %d, %s; to join other networks, first leave this one",
 			s.inForce.Treaty.Version, s.inForce.Digest)
@@ -54,6 +57,16 @@ func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]
 		return nil, fmt.Errorf("%s has signed the draft %s, which must be refused before it signs another", s.Home(), rival.Digest)
 	}
 	return docs, nil
+}
+
+// droppedBy returns the ancestor of a draft that follows the treaty in force, if that one leaves home out.
+func (s *State) droppedBy(t *treaty.Treaty) *Draft {
+	for d := s.Draft(t.Parent); d != nil && s.inForce != nil; d = s.Draft(d.Treaty.Parent) {
+		if d.Treaty.Parent == s.inForce.Digest && d.Treaty.Member(s.Home()) == nil {
+			return d
+		}
+	}
+	return nil
 }
 
 // RefuseTreaty returns the documents by which home refuses a draft. That frees its

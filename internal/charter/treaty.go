@@ -136,7 +136,7 @@ func (t *treatyText) signers(parent *treatyText) ([]trust.Anchor, error) {
 	version := 1
 	if t.treaty.Parent != "" {
 		if parent == nil {
-			return all, fmt.Errorf("its parent, %s, is not known here", t.treaty.Parent)
+			return all, fmt.Errorf("its parent, %s, is not known here: 'entente treaty adopt' takes it from a member's .public file", t.treaty.Parent)
 		}
 		version = parent.treaty.Version + 1
 		if slices.ContainsFunc(all, func(a trust.Anchor) bool { return parent.treaty.Member(a.Network) != nil }) {

@@ -39,6 +39,9 @@ var ErrBadToken = errors.New("token is not valid for this network")
 // ErrTokenKey is the ErrBadToken of a token whose key is not among those that may sign one.
 var ErrTokenKey = fmt.Errorf("%w", ErrBadToken)
 
+var errFormerRoot = fmt.Errorf("%w: a rotation has replaced the root that signed it, and a restore can bring one; "+
+	"make a new token with the folder that has the new root", ErrBadToken)
+
 // Claims are what a bearer token says of its holder.
 type Claims struct {
 	Role string
@@ -91,6 +94,8 @@ type TokenKeys interface {
 	Home() string
 	// TokenKey finds a key whose tokens are good now.
 	TokenKey(KeyID) (PublicKey, bool)
+	// WasRoot reports whether a key has ever been the network's root.
+	WasRoot(KeyID) bool
 }
 
 // A TokenChecker checks one network's tokens, and remembers which signatures it
@@ -112,7 +117,9 @@ func (t *TokenChecker) Check(token string, keys TokenKeys) (Claims, error) {
 		return Claims{}, ErrBadToken
 	}
 	key, ok := keys.TokenKey(KeyID(raw))
-	if !ok {
+	if !ok && keys.WasRoot(KeyID(raw)) {
+		return Claims{}, errFormerRoot
+	} else if !ok {
 		return Claims{}, ErrTokenKey
 	}
 	sum := sha256.Sum256(raw)

@@ -197,6 +197,7 @@ type oneKey struct {
 
 func (k oneKey) Home() string                        { return k.network }
 func (k oneKey) TokenKey(id KeyID) (PublicKey, bool) { return k.key, id == k.key.ID() }
+func (oneKey) WasRoot(KeyID) bool                    { return false }
 
 var crew = Claims{Role: RoleSource, Name: "crew/橋 7", Authority: "County Roads", Level: "officer"}
 
@@ -292,3 +293,4 @@ type fixedKeys struct{ key PublicKey }
 
 func (fixedKeys) Home() string                       { return "norvale" }
 func (k fixedKeys) TokenKey(KeyID) (PublicKey, bool) { return k.key, true }
+func (fixedKeys) WasRoot(KeyID) bool                 { return false }
