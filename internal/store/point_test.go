@@ -13,6 +13,7 @@ import (
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
+	"entente/internal/testkit/knownissue"
 )
 
 // No crossing relates a partner's two eras. The later has the lower number if the
@@ -39,6 +40,8 @@ func TestImportPointsOfUnrelatedEras(t *testing.T) {
 				shown(before.Era.Name(), "at first")
 				advance(1, after, true)
 				shown("", "with one partition in the new era")
+				at := n.status().Imports[partner.name].AsOf
+				knownissue.Shows(w, "import-point-goes-null", at == nil, "the partner's reports are labelled %v", at)
 				advance(record.Partitions, after, false)
 				shown(after.Era.Name(), "when the other importers have been heard")
 				advance(record.Partitions, before, false)
