@@ -24,7 +24,7 @@ A third model then read the checks that the second had changed, and all that wer
 
 | Change | As strict? | Done |
 | --- | --- | --- |
-| The drill's and the simulation's repeats and rulings say `shareable` | The records are the same, and all must still cross. But those runs skip the look-ups for an original that is not at hand. | The audit's repeats do not say it. |
+| The drill's and the simulation's repeats and rulings say `shareable` | No. It hid repeats that never crossed, which this review missed. | Put back later. |
 | The busy facts' property has richer histories, on 20 seeds in place of 30 | No | It has 30 again. |
 | The swarms upload without regard to the stores; the pacer's share counts what arrives | Stricter | |
 | The audit damages only regular files, and checks twins | Yes. The only other entry is a link to an empty folder. | |
@@ -39,3 +39,33 @@ A third model then read the checks that the second had changed, and all that wer
 36 hours later. The first mend waited 5 s before cutting, and still failed: 5 s is exactly the last member's turn to cross. The cut now loses calls under way, and 390 runs passed.
 
 `TestDeploymentGuide` chose ports inside rows that other tests had reserved, and let them go before its nodes started. It now reserves a row like the rest.
+
+## Before release 0.2.0
+
+A model that had written none of these read each check that was known to be eased, skipped or flaky.
+
+| Check | Finding |
+| --- | --- |
+| Test devices said `shareable` | Put back: none does. It had [hidden a bug](bugs/radioed-closure-never-crosses.md). |
+| The fault drill on `field` | It was [right](bugs/checks-that-lacked-a-rule.md), and CI runs its seed. It lists only ten problems, but one fails it. |
+| The audit passes a split vote | As strict in weight: the parts sum to one vote at most, and only beside a summary on a queued fact. |
+| The audit lets a depth fade faster | It follows the rule's second promise, by true times, and only behind a counted depth that is greater and disagrees. |
+| A summary's `replaced` input may be a repeat | As strict. Only a first-hand report covers what is owed. |
+| An answer that awaits its patch holds no picture time back | It must still show the storm. But the time is that of the storm's picture, and not of a point on every fact. Not put back. |
+| Device clocks change no weight | Weaker than was needed: a reading could have hidden a queued hazard, or cleared a queue. `TestDeviceClocksHideNoHazardAndClearNoQueue` checks both. In 400,000 facts no hazard was hidden. Two left the queue, where a reading kept a retry's narrowest copy, so that half skips facts with copies. |
+| Copying from rival maps | `TestAMapCopiesWhatWasSavedUnderItsRival` loses a report with `no-rivals`, and CI requires that. |
+| A row's entries never go cold | `TestARowsEntriesNeverGoCold` fails without the safeguard. |
+| The busy facts' 30 seeds | Each of the two rare faults has a test of its own. |
+| `TestBacklogFillsALinkOfLongRoundTrips` | Its cause was [jitter](bugs/jitter-taken-for-a-full-link.md). 60 runs of 60 passed on an overloaded machine, at 82.5 to 84.3% for a limit of 80. It keeps the product's pool, and so is 3 points easier than it was. |
+| `TestProgressOnlyRisesOnASlowFlappingLink` | 60 runs of 60 passed there too. A third cause of failure was reported once, and has not been found. |
+| Statuses under a memory limit | No test in the repository has this check. |
+| Tests that need an outside program | They fail in CI if it is missing. |
+
+These gaps remain:
+
+- **A picture point that moves before its patch has come.** With `Renew` called for every patch as it is asked for, 14 simulated seeds and the store's tests of summaries all passed.
+  New reports may simply have crossed first in those stories. That was not shown.
+- The drill's model skips the largest facts, and compares less on those with several eras. It shares the reading of a serial with the product.
+- The simulation excuses what an unwitnessed rollback hides. The known issue `unwitnessed-rollback` has a test of its own.
+- Two audit failures, whose [records were lost](audit.md#a-third-check-whose-records-were-lost), and seed 28106 of an earlier rule, stay unexplained.
+- Nothing cuts power under the agent's outbox, a backup or an export, fails a real disk's sync, or runs a real time daemon.

@@ -84,7 +84,7 @@ A link that is up for 5 s in 15 keeps 37% of its rate, against 24%. Three gatewa
 queue, ahead of that padding, and their echoes came a second apart. A trial now waits for the echo of its own sounding.
 
 That left one failure in 80, of another kind. Bytes for a call that had been broken off were still in the queue, with the heartbeats behind them, and a closed connection counts nothing as proof of life.
-After a connection closes, a link now gets as much longer as 64 KiB would take it. Since then 75 seeds have passed, which is too few to show that no third kind is left.
+After a connection closes, a link now gets as much longer as 64 KiB would take it. It has [failed once since](checking-the-checks.md#before-release-020), for a cause that is not known.
 
 `TestBacklogFillsALinkOfLongRoundTrips` had passed by a point, and the new pacer at first failed it. Equal shares made six like jobs end together, so job sizes are now spread. Its gateways also had a pool of three connections, so each
 first fetch waited for a handshake that the product would not. With the product's pool it gets 84%. Over 3 s of its 48 still go on a summary of 100 kB, which is round trips and no bytes.

@@ -122,4 +122,4 @@ One kind was not mended then: a retry whose stamp begins after its first copy's 
 With those mends, each property passed the first 1,050,000 seeds, and then a million new ones. One fact in eight goes through the codec. The reader took 900,000 fuzzed bodies without fault.
 
 Twelve smaller rules were tried against the properties. Nine failed within 30,000 seeds: no revoked, flagged or withdrawn entries, no old tellings, tellings to the grain, no ids, no questions of either kind,
-and no queueing beside a row. Two needed tests of their own: the order of boots, and a revocation after the row. Nothing yet fails if an importer lets a row's entries go cold, which takes five eras.
+and no queueing beside a row. Two needed tests of their own: the order of boots, and a revocation after the row. So did letting a row's entries go cold, which changes a verdict only with five eras.
