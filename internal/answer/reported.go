@@ -17,7 +17,7 @@ type Snapshots struct {
 type Load struct {
 	Feed   string    `json:"feed"`
 	Issuer string    `json:"issuer" doc:"The start of the feed's bulletins."`
-	After  time.Time `json:"after,omitzero" doc:"The edition of the newest older list that the feed shows."`
+	After  time.Time `json:"after,omitzero" doc:"The edition of the newest list that the feed shows and that is no newer."`
 	From   time.Time `json:"from" doc:"Its own edition."`
 	To     time.Time `json:"to" doc:"The latest that it can be."`
 	Whole  bool      `json:"whole,omitempty" doc:"It also speaks for the things that it lacks."`

@@ -23,7 +23,7 @@ func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted ans
 	if err := errors.Join(intake.CheckName("feed", b.Feed, intake.MaxName), intake.CheckName("issuer", b.Issuer, intake.MaxName)); err != nil {
 		return noted, err
 	}
-	if !b.After.Before(b.From) || b.To.Before(b.From) {
+	if b.After.After(b.From) || b.To.Before(b.From) {
 		return noted, problem(http.StatusUnprocessableEntity, "from: does not lie between after and to")
 	}
 	source, policy := ctx.Value(claimsKey{}).(trust.Claims), s.Store.Policy()

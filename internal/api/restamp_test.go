@@ -49,6 +49,23 @@ func TestARetryGainsNoLowerBound(t *testing.T) {
 	}
 }
 
+func TestAFreshClosureWithAnAgeKeepsItsStamp(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	old, _ := crew.tokenNow()
+	l.Do("advance", "10h")
+	fresh, _ := crew.tokenNow()
+	l.Do("advance", "10m")
+	crew.batch(old, crew.row("bridge/1", "status", `"value":"open"`))
+	crew.batch(fresh, crew.row("bridge/1", "status", `"value":"closed","age_seconds":300`))
+	f, err := s.operator.Fact(t.Context(), "bridge/1", "status")
+	must(t, err)
+	if in := f.Inputs[0]; !in.Hazard || in.Earliest == nil || in.Latest.Sub(*in.Earliest) > time.Hour {
+		t.Errorf("it leads with %+v", in)
+	}
+}
+
 func TestAnAllClearThatWasSeenEarlierEndsNoClosureWithAnOldToken(t *testing.T) {
 	t.Parallel()
 	l, s := soleSite(t)

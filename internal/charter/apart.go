@@ -76,7 +76,7 @@ func (s *State) deriveSpells() {
 // A Load is one list of an outside feed, as home loads it.
 type Load struct {
 	Series   string
-	After    time.Time // the newest older list that it sees
+	After    time.Time // the newest list that it sees and that is no newer
 	From, To time.Time // its edition, and the latest that it can be
 	Whole    bool      // it is a snapshot
 	Newest   bool      // no list that it sees may be newer

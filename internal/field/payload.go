@@ -92,9 +92,17 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 	return messages, cmp.Or(err, problems)
 }
 
-// oldestFirst orders a message's reports as they must be numbered. Those of one time keep the direction of the rest.
+// oldestFirst orders a message's reports as they must be numbered. Those of one time keep the direction in which a thing's others run.
 func oldestFirst(all []Message) {
-	if n := len(all); n > 1 && !all[n-1].ObservedAt.IsZero() && all[n-1].ObservedAt.Before(all[0].ObservedAt) {
+	first, newestFirst := map[string]time.Time{}, false
+	for _, m := range all {
+		if at, seen := first[m.Thing]; !seen {
+			first[m.Thing] = m.ObservedAt
+		} else if !m.ObservedAt.IsZero() && !m.ObservedAt.Equal(at) {
+			newestFirst = m.ObservedAt.Before(at)
+		}
+	}
+	if newestFirst {
 		slices.Reverse(all)
 	}
 	slices.SortStableFunc(all, func(a, b Message) int { return a.ObservedAt.Compare(b.ObservedAt) })

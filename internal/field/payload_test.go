@@ -4,7 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"entente/internal/importer/mapping"
 )
@@ -35,5 +37,15 @@ attribute = [{ name = "status", column = "v", type = "text" }]
 		if !slices.Equal(got, []string{"a", "b", "c"}) {
 			t.Errorf("%s is taken as %q", payload, got)
 		}
+	}
+}
+
+func TestAnotherThingsOlderRowReversesNothing(t *testing.T) {
+	all := make([]Message, 3)
+	for i, thing := range []string{"x", "x", "y"} {
+		all[i].Thing, all[i].Note, all[i].ObservedAt = thing, strconv.Itoa(i), time.Unix(int64(1000-60*(i/2)), 0)
+	}
+	if oldestFirst(all); all[2].Note != "1" {
+		t.Errorf("the last is row %s", all[2].Note)
 	}
 }

@@ -40,6 +40,13 @@ func (f feed) bothShow(rows ...string) {
 func loadMonday(f feed) { f.load(f.day, monday, "A,closed,0", "B,open,9") }
 
 var cuts = map[string]cut{
+	"a list that both sides poll again stays as it is": {loadMonday, func(f feed) {
+		loadMonday(f)
+		f.load(f.partner, monday, "A,closed,0", "B,open,9")
+	}, func(f feed) {
+		f.bothShow("A,closed,0", "B,open,9")
+		f.queued(false, "AB")
+	}},
 	"an older list opens nothing that a newer one confirms or lacks": {loadMonday, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,8")
 		f.load(f.partner, tuesday, "A,open,40", "B,open,7", "C,open,70")

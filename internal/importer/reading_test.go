@@ -110,7 +110,7 @@ func TestAFileThatAnotherProgramSavedInventsNoThing(t *testing.T) {
 		"id;status;beds;note\n#NV;#NV;;\n":                           "spreadsheet's error",
 		strings.Join(strings.Split(list("A7"), ""), "\x00") + "\x00": "UTF-16",
 		list("Åsen"): "is UTF-8", list("\xc5sen"): "Åsen status=closed", "\ufeff" + list("Åsen"): "Åsen status=closed",
-		list("12 Main"): "12 Main status=closed", list("#7"): "#7 status=closed",
+		list("GEN-01"): "GEN-01 status=closed", list("Out-12"): "Out-12 status=closed", list("12 Main"): "12 Main status=closed", list("#7"): "#7 status=closed",
 	} {
 		if got := reading(t, statusMapping+"[file]\nencoding = 'windows-1252'\n", text); !strings.Contains(got, want) {
 			t.Errorf("%q gave %s, want %s", text, got, want)

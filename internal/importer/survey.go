@@ -45,7 +45,7 @@ type survey struct {
 	common  int        // of those, that the file has too
 	apartAt time.Time  // of the newest of those lists
 	wholeAt time.Time  // of the newest whole list since, which had or ended all that was listed before it
-	after   time.Time  // the edition of the newest list that is older than the file
+	after   time.Time  // the edition of the newest list that is no newer than the file
 	lacks   answer.Key // the first fact that would go
 	last    answer.Key // the last that would be reported
 	dropped string     // an attribute whose warnings would end because the file lacks its column
@@ -147,7 +147,7 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		}
 		if !p.Own && !p.list.At.IsZero() {
 			s.line = s.line.join(p.lineOf(list, p.present))
-			if at := p.editionTime(list); at.Before(p.editionTime(p.list)) {
+			if at := p.editionTime(list); !at.After(p.editionTime(p.list)) {
 				s.after = latest(s.after, at)
 			}
 		}

@@ -123,7 +123,7 @@ func restampIn(shard store.Shard, runs []hintedRun, stamps map[int]record.Stamp)
 // LeastAge is twice the margin of the rule's step 3.4, which compares the middles of stamps.
 const LeastAge = 10 * time.Second
 
-// widenAged makes an aged report begin before each lower number of its session that says otherwise and ends well after it.
+// widenAged makes an aged report begin before each lower number of its session that is graver and ends well after it.
 // That one may only seem older for having an old time token. The rule then keeps it in sight, and a wider stamp is still true.
 func widenAged(shard store.Shard, run []record.Record, hinted hintedRun, stamps map[int]record.Stamp) {
 	told := map[stream][]verdict.Claim{}
@@ -142,8 +142,10 @@ func widenAged(shard store.Shard, run []record.Record, hinted hintedRun, stamps 
 		if told[s] == nil || y.Lineage != verdict.FirstHand {
 			continue
 		}
+		rule := shard.Picture.Policy().Rule(run[n].Thing, s.attribute)
+		said := rule.Read(y.Value)
 		for _, x := range told[s] {
-			if hinted.Hints[n].Aged && x.Lineage == verdict.FirstHand && x.Seq < y.Seq && x.Value != y.Value && x.Stamp.Era == y.Stamp.Era &&
+			if before := rule.Read(x.Value); hinted.Hints[n].Aged && x.Lineage == verdict.FirstHand && x.Seq < y.Seq && before.Graver(&said) && x.Stamp.Era == y.Stamp.Era &&
 				x.Stamp.Earliest != record.NoEarliest && x.Stamp.Earliest <= y.Stamp.Earliest && x.Stamp.Latest-int32(LeastAge/record.Tick) > y.Stamp.Latest {
 				y.Stamp.Earliest = x.Stamp.Earliest - 1
 				stamps[hinted.Places[n]] = y.Stamp

@@ -133,8 +133,8 @@ var (
 	totalWord = regexp.MustCompile(`(?i)\b(sub)?totals?\b`)
 	totalLike = regexp.MustCompile(`(?i)\b(sub)?totals?\b[^\pL]*(\(.*\))?$|^((state|nation|system)-?wide|overall|all( (site|shelter|centre|center|facilitie|location|` +
 		`countie|citie|town|municipalitie|parishe|district|region|area|zone|state|province|utilitie|customer|outage|road|bridge|station|hospital|school)s)?)$`)
-	// dated matches what spreadsheets make of an id like 3-12.
-	dated = regexp.MustCompile(`^(\d\d?(-|\. )` + month + `([- ]\d\d)?|` + month + `-\d\d|\d\d?[./]\d\d?[./](19|20)\d\d)$`)
+	// dated matches what spreadsheets make of an id like 3-12. Only English puts the month first: GEN-01 is an id.
+	dated = regexp.MustCompile(`^(\d\d?(-|\. )` + month + `([- ]\d\d)?|(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)-\d\d|\d\d?[./]\d\d?[./](19|20)\d\d)$`)
 )
 
 func (m *Mapping) readID(cells []table.Cell) (id string, err error) {

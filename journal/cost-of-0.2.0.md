@@ -1,0 +1,18 @@
+# What the fixes of 0.2.0 cost
+
+A model timed `46fe55e` and `e5187c8` in turn, three times each, on an idle machine of 32 AMD EPYC cores:
+
+    entente drill --scale 0.1 --link fibre
+
+| A tenth of the storm | `46fe55e` | `e5187c8` |
+| --- | --- | --- |
+| Saving it | 62 to 68 s | 160 to 167 s |
+| Merging it | 1.8 to 2.0 s | 2.8 to 2.9 s |
+| Writes in the merge: median; 99% | 19 to 21 ms; 43 to 64 ms | 28 to 30 ms; 154 to 168 ms |
+| Reads in the merge: median; 99% | 7.5 to 8.3 ms; 30 to 45 ms | 18 to 19 ms; 143 to 164 ms |
+
+Every run passed its check. Most of the cost of saving seems to be the [two barriers around an all-clear](bugs/late-all-clear-crosses-without-its-withdrawal.md):
+that commit took a hundredth of the storm from 26 s to 51 s, in one run each on a busy host. Four more runs of that pair timed out.
+
+The full storm was last merged at `f5b3c58`, once, over three `storm` links: urgent things in 2.5 s, the picture in 12.5 s and the history in 71 s. That was before
+those barriers, and before each replica judged an import for itself.
