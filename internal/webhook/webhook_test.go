@@ -148,11 +148,15 @@ func TestEscalationsReachPeople(t *testing.T) {
 	ours.await(t, 1+roads)
 	l.Do("resume", sender)
 	report(crew, "closed", "bridge/3")
-	raised, closed := 0, []string(nil)
+	var closed, last []string
+	raised := 0
 	for _, m := range ours.await(t, roads)[len(merged):] {
-		raised, closed = raised+m.Raised, append(closed, m.ClosedCases...)
+		// A message that its sender could not record is told again in the next, with any newer news.
+		again := func(id string) bool { return slices.Contains(last, id) }
+		raised, closed = raised+m.Raised, append(closed, slices.DeleteFunc(slices.Clone(m.ClosedCases), again)...)
+		last = m.ClosedCases
 	}
-	if raised != 2 || !slices.Contains(closed, first.Case) || len(slices.Compact(closed)) != 3 {
+	if raised != 2 || !slices.Contains(closed, first.Case) || len(closed) != 3 {
 		t.Errorf("through the sender's death, return and pause, %d were raised and %q closed", raised, closed)
 	}
 

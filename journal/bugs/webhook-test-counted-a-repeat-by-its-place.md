@@ -1,0 +1,13 @@
+# The webhook's test knew a repeat only by its place
+
+**What.** `TestEscalationsReachPeople` failed once under load, with four closings of three cases.
+
+**Found by** a model, running all the tests.
+
+**Cause.** By reading: the sender was paused between delivering and recording, so the next told that closing again, with a newer one, as the manual says. The test allowed a repeat only right after its original, and the newer case came between.
+
+**Fix.** The test allows a closing to be repeated in the next message, and nowhere else.
+
+**Test.** That one. The failure was not reproduced.
+
+**Cost.** None.
