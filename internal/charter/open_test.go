@@ -85,3 +85,14 @@ func TestNetworksThatRanAloneComeToOnePolicy(t *testing.T) {
 	ours, theirs := host.State.PolicyVersion(nil), joiner.State.PolicyVersion(nil)
 	knownissue.Shows(t, "joiner-keeps-another-policy", ours != theirs, "the policy versions are %s and %s", ours, theirs)
 }
+
+func TestARestoreAfterAFinishedMoveNeedsNoDrainedStore(t *testing.T) {
+	a, _ := allies()
+	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4"), storeSpec("s5")}, Drain: []string{"s2", "s3"}}))
+	folder, second := a.State, a.State.LatestMap().ID
+	check(a.Add(charter.NewBegun(store(a), second), charter.NewSettled(store(a), second)))
+	restored := must(folder.Restore(store(a), a.State.Documents()...))
+	_, needed := restored.MapsInUse()[0].Store("s2")
+	knownissue.Shows(t, "restore-needs-drained-stores", needed, "the backup runs under map %d, and the restored network under map %d",
+		a.State.MapsInUse()[0].Version, restored.MapsInUse()[0].Version)
+}
