@@ -11,6 +11,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/model/geometry"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
@@ -142,6 +143,23 @@ func TestAPlaceWhereLabelsMislead(t *testing.T) {
 			t.Errorf("with the crossing known %s the reports, it is drawn at %v", when, got.Position)
 		}
 	}
+}
+
+// Both clocks were right for the two reports. An hour on, the partner restarts with its labels 40 minutes ahead.
+func TestALaterErasWrongClockMovesNoThing(t *testing.T) {
+	older, newer := said(tellerOf(0, 1, 2), 1, 0, there), said(tellerOf(1, 2, 2), 1, 10, here)
+	drawn := func(e timeline.Evidence) geometry.Place {
+		got := look(filled(policyWith(t, "1", e), older, newer)).Stored[bridge]
+		return got.Place()
+	}
+	evidence := inStep()
+	if at := drawn(evidence); at != geometry.PlaceOf(here) {
+		t.Fatalf("before the restart it is drawn at %v", at)
+	}
+	ahead, sent := timeline.EraKey{Network: networks[1], Era: record.NewEra(epoch.Add(100*time.Minute), 0)}, time.Hour.Milliseconds()
+	evidence.Crossings = append(evidence.Crossings, timeline.Crossing{A: eraKey(0, 0), B: ahead, Sent: sent, Earliest: 50, Latest: 50, Back: sent + 100})
+	at := drawn(evidence)
+	knownissue.Shows(t, "new-skew-moves-a-thing-back", at == geometry.PlaceOf(there), "it is drawn at %v", at)
 }
 
 func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {
