@@ -39,6 +39,13 @@ func (f feed) bothShow(rows ...string) {
 
 func loadMonday(f feed) { f.load(f.day, monday, "A,closed,0", "B,open,9") }
 
+func opensWhatTheNewestCloses(issue string) func(feed) {
+	return func(f feed) {
+		a := f.shown(f.here, "A", "status")
+		knownissue.Shows(f.T, issue, a == "open", "the newest list has A closed, and it shows %s", a)
+	}
+}
+
 var cuts = map[string]cut{
 	"a list that both sides poll again stays as it is": {loadMonday, func(f feed) {
 		loadMonday(f)
@@ -119,6 +126,14 @@ var cuts = map[string]cut{
 		f.load(f.day, "", "A,closed,0,"+dateOf(72)+" 09:00", "B,open,9,"+dateOf(72)+" 15:00")
 		f.load(f.partner, "", "A,open,40,"+dateOf(72), "B,closed,0,"+dateOf(72))
 	}, func(f feed) { f.bothShow("A,closed,0", "B,closed,0") }},
+	"a corrected older list": {func(f feed) { f.load(f.partner, monday, "A,closed,0", "B,open,9") }, func(f feed) {
+		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
+		f.load(f.partner, monday, "A,open,40", "B,open,9", "C,open,70")
+	}, opensWhatTheNewestCloses("corrected-list-opens-in-a-cut")},
+	"an older list of a loader that is not credible": {loadMonday, func(f feed) {
+		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
+		f.load(f.passerBy, tuesday, "A,open,40", "B,open,9", "C,open,70")
+	}, opensWhatTheNewestCloses("public-list-opens-in-a-cut")},
 	"a home-only list is told to nobody": {loadMonday, func(f feed) {
 		f.with(homeOnly...).load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")

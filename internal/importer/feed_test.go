@@ -55,8 +55,8 @@ var (
 // A room is two networks, and the people who load lists into them.
 type room struct {
 	labtest.Lab
-	day, night, junior, chief, partner *client.Client
-	here, there                        *client.Client // readers
+	day, night, junior, chief, passerBy, partner *client.Client
+	here, there                                  *client.Client // readers
 }
 
 func newRoom(t *testing.T) *room {
@@ -64,6 +64,7 @@ func newRoom(t *testing.T) *room {
 	r.day, r.night = r.person(t, "norvale", "day", officer), r.person(t, "norvale", "night", officer)
 	r.junior, r.chief = r.person(t, "norvale", "junior", responder), r.person(t, "norvale", "chief", commander)
 	r.partner, r.here, r.there = r.person(t, "tessaly", "partner", commander), r.Operator("norvale"), r.Operator("tessaly")
+	r.passerBy = r.person(t, "tessaly", "passer-by", 0)
 	return r
 }
 
