@@ -90,3 +90,23 @@ func TestAnAllClearThatWasSeenEarlierEndsNoClosureWithAnOldToken(t *testing.T) {
 	must(t, err)
 	knownissue.Shows(t, "aged-all-clear-overtakes-a-closure", f.Clear, "%s", f.Sentence)
 }
+
+func TestNotesOfEarlierSightingsEndNoClosureWithAnOldToken(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	old, _ := crew.tokenNow()
+	l.Do("advance", "1h")
+	crew.batch(old, crew.row("bridge/notebook", "status", `"value":"closed"`), crew.row("bridge/dated", "status", `"value":"closed"`))
+	l.Do("advance", "1m")
+	fresh, now := crew.tokenNow()
+	crew.batch(fresh, crew.row("bridge/notebook", "status", `"value":"closed","age_seconds":2400`), crew.row("bridge/notebook", "status", `"value":"open","age_seconds":1200`))
+	at := func(d time.Duration) string { return now.Add(d).Format(time.RFC3339Nano) }
+	crew.batch(fresh+fmt.Sprintf(`"time_token_at":%q,"sent_at":%[1]q,`, at(0)),
+		crew.row("bridge/dated", "status", fmt.Sprintf(`"value":"open","dated":true,"observed_at":%q`, at(-20*time.Minute))))
+	for _, thing := range []string{"bridge/notebook", "bridge/dated"} {
+		f, err := s.operator.Fact(t.Context(), thing, "status")
+		must(t, err)
+		knownissue.Shows(t, "earlier-all-clear-ends-a-saved-closure", f.Clear, "%s: %s", thing, f.Sentence)
+	}
+}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"entente/internal/answer"
+	"entente/internal/memnet"
 	"entente/internal/query"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/service/spelling"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -405,5 +407,38 @@ func TestAFilterFindsAClosureWhoseNameHasAStraySpace(t *testing.T) {
 		if page := must(n.reader(0).Facts(n.Context(), query.ListRequest{Filter: query.Filter{Kind: "road", Attribute: "status"}}))(n); page.Total != 2 {
 			n.Errorf("it finds %+v", page.Facts)
 		}
+	})
+}
+
+// Slow paths stand for a directory that is too large to be read in the time that a write waits.
+func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		var records []record.Record
+		var sent []answer.Key
+		for i := range 50 {
+			records = append(records, n.report("crew", 2, fmt.Sprint("road/B", i), "closed"))
+			sent = append(sent, answer.Key{Thing: records[i].Thing + " ", Attribute: "status"})
+		}
+		for i := range 10_000 {
+			records = append(records, n.report("crew", 2, fmt.Sprint("road/A", i), "closed"))
+		}
+		n.save(records...)
+		strays := func() (count int) {
+			landings := must(spelling.New(n.stores[0].Store).Land(n.Context(), n.founded.State.Treaty(), sent, false))(n)
+			for i, key := range sent {
+				if landings[key].Thing != records[i].Thing {
+					count++
+				}
+			}
+			return count
+		}
+		if count := strays(); count > 0 {
+			n.Fatalf("with time to read the names, %d land elsewhere", count)
+		}
+		for i := 1; i < len(n.stores); i++ {
+			n.net.Set(storeName(i), storeName(0), memnet.Path{Delay: time.Millisecond, BytesPerSecond: 10_000, Fair: true})
+		}
+		count := strays()
+		knownissue.Shows(n.T, "early-retry-gets-a-second-spelling", count > 0, "%d of %d land on a new thing", count, len(sent))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"entente/internal/platform/budget"
 	"entente/internal/record"
 	"entente/internal/storage/picture"
+	"entente/internal/testkit/knownissue"
 	"entente/internal/treaty"
 )
 
@@ -140,6 +141,36 @@ func TestAPartnerWaitsOnceItsNamesTakeTheirShareOfMemory(t *testing.T) {
 		home.populate(1)
 		time.Sleep(time.Minute)
 		w.must(home.holds(counts{partner.name: 1, home.name: 1})())
+	})
+}
+
+func TestWhatHomeSavesOfTwoHubsReachesThePartner(t *testing.T) {
+	inWorld(t, func(w *world) {
+		home, partner := w.withLittleForNames(1), w.withLittleForNames(1)
+		w.link(home, partner)
+		w.boot()
+		most, _ := w.budget.ForNames()
+		rows := make([]client.Observation, 200)
+		save := func(send func(string, ...client.Observation) ([]client.Result, error), rows ...client.Observation) {
+			results, err := send("b", rows...)
+			if w.must(err); !results[len(rows)-1].Saved() {
+				w.Fatalf("the last row gives %+v", results[len(rows)-1])
+			}
+		}
+		saved := 0
+		for _, name := range []string{"east", "west"} {
+			for hub := home.sender(w, name); record.Footprint(home.name, name) < most*9/10; saved += len(rows) {
+				for i := range rows {
+					rows[i] = client.Observation{Seq: 1, Thing: thing, Attribute: "remark", Value: client.Text("seen"), Witness: fmt.Sprint(saved + i)}
+				}
+				save(hub, rows...)
+			}
+		}
+		time.Sleep(time.Minute)
+		save(home.sender(w, "crew"), client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("closed")})
+		time.Sleep(time.Minute)
+		err := partner.holds(counts{home.name: int64(saved + 1)})()
+		knownissue.Shows(t, "two-hubs-stop-the-link", err != nil, "after a minute, %v", err)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 func TestReadsOfBulkyThingsTakeTurns(t *testing.T) {
@@ -52,4 +53,18 @@ func TestABatchOfManyWitnessesReadsItsFactOnce(t *testing.T) {
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 100<<20 {
 		t.Errorf("it takes %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
+}
+
+func TestOneShapeThatIsSentInManyBootsOverloadsNoThing(t *testing.T) {
+	p, source := New(policyWith(t, "1", inStep())).Partition(0), tellerOf(0, 1, 0)
+	line := `{"type":"LineString","coordinates":[` + strings.Repeat("[10,50],[11,51],", 21_000) + `[10,50]]}`
+	boots, refused := int32(0), false
+	for ; boots < 40 && !refused; boots++ {
+		teller := record.Intern(source.Network, source.Source, fmt.Sprint("boot-", boots), source.Authority, source.Level)
+		records := []record.Record{said(teller, 1, boots, line)}
+		if refused = p.Overloads(records); !refused {
+			p.Apply(records)
+		}
+	}
+	knownissue.Shows(t, "one-shape-counts-for-each-boot", refused, "the last closure tried is that of boot %d", boots)
 }
