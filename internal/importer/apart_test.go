@@ -39,13 +39,6 @@ func (f feed) bothShow(rows ...string) {
 
 func loadMonday(f feed) { f.load(f.day, monday, "A,closed,0", "B,open,9") }
 
-func opensWhatTheNewestCloses(issue string) func(feed) {
-	return func(f feed) {
-		a := f.shown(f.here, "A", "status")
-		knownissue.Shows(f.T, issue, a == "open", "the newest list has A closed, and it shows %s", a)
-	}
-}
-
 var cuts = map[string]cut{
 	"a list that both sides poll again stays as it is": {loadMonday, func(f feed) {
 		loadMonday(f)
@@ -129,11 +122,17 @@ var cuts = map[string]cut{
 	"a corrected older list": {func(f feed) { f.load(f.partner, monday, "A,closed,0", "B,open,9") }, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.partner, monday, "A,open,40", "B,open,9", "C,open,70")
-	}, opensWhatTheNewestCloses("corrected-list-opens-in-a-cut")},
+	}, func(f feed) {
+		a := f.shown(f.here, "A", "status")
+		knownissue.Shows(f.T, "corrected-list-opens-in-a-cut", a == "open", "the newest list has A closed, and it shows %s", a)
+	}},
 	"an older list of a loader that is not credible": {loadMonday, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.passerBy, tuesday, "A,open,40", "B,open,9", "C,open,70")
-	}, opensWhatTheNewestCloses("public-list-opens-in-a-cut")},
+	}, func(f feed) {
+		a := f.shown(f.here, "A", "status")
+		knownissue.Shows(f.T, "public-list-opens-in-a-cut", a == "open", "the newest list has A closed, and it shows %s", a)
+	}},
 	"a home-only list is told to nobody": {loadMonday, func(f feed) {
 		f.with(homeOnly...).load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
