@@ -1,6 +1,7 @@
 package webhook_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -148,16 +149,26 @@ func TestEscalationsReachPeople(t *testing.T) {
 	ours.await(t, 1+roads)
 	l.Do("resume", sender)
 	report(crew, "closed", "bridge/3")
-	var closed, last []string
-	raised := 0
+	raised, closed := map[string]uint64{}, map[string]uint64{} // the number of the first message that told each
 	for _, m := range ours.await(t, roads)[len(merged):] {
-		// A message that its sender could not record is told again in the next, with any newer news.
-		again := func(id string) bool { return slices.Contains(last, id) }
-		raised, closed = raised+m.Raised, append(closed, slices.DeleteFunc(slices.Clone(m.ClosedCases), again)...)
-		last = m.ClosedCases
+		// What a sender delivered and could not record is told again, under that number or the next.
+		tell := func(told map[string]uint64, id string) {
+			if told[id] = cmp.Or(told[id], m.Number); m.Number > told[id]+1 {
+				t.Errorf("message %d repeats %s from message %d", m.Number, id, told[id])
+			}
+		}
+		for _, c := range m.Cases {
+			tell(raised, c.Case)
+		}
+		for _, id := range m.ClosedCases {
+			tell(closed, id)
+		}
+		if m.Raised != len(m.Cases) {
+			t.Errorf("message %d raises %d cases and names %d", m.Number, m.Raised, len(m.Cases))
+		}
 	}
-	if raised != 2 || !slices.Contains(closed, first.Case) || len(closed) != 3 {
-		t.Errorf("through the sender's death, return and pause, %d were raised and %q closed", raised, closed)
+	if len(raised) != 2 || closed[first.Case] == 0 || len(closed) != 3 {
+		t.Errorf("through the sender's death, return and pause, %v were raised and %v closed", raised, closed)
 	}
 
 	for field, bad := range map[string]client.Webhook{

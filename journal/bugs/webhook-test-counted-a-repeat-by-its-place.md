@@ -6,7 +6,7 @@
 
 **Cause.** By reading: the sender was paused between delivering and recording, so the next told that closing again, with a newer one, as the manual says. The test allowed a repeat only right after its original, and the newer case came between.
 
-**Fix.** The test allows a closing to be repeated in the next message, and nowhere else.
+**Fix.** News may be repeated under the same number or the next, and no later. A model that reviewed my first version found it too loose, and proposed this.
 
 **Test.** That one. The failure was not reproduced.
 
