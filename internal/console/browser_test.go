@@ -154,16 +154,35 @@ func (b *tab) gone(selector string) {
 	b.until(`!document.querySelector(%s)`, selector)
 }
 
-// click presses the mouse in the middle of the element that has a text.
+// aim returns the middle of an element, and keeps the next click from reaching any other.
+const aim = `((e) => {
+	window.aimed = new AbortController();
+	if (!e) return "0 0";
+	e.scrollIntoView({block: "nearest"});
+	for (const type of ["mousedown", "mouseup", "click"]) addEventListener(type, (event) => {
+		if (!e.contains(event.target)) { event.preventDefault(); event.stopImmediatePropagation() }
+		else if (type === "click") aimed.abort("hit");
+	}, {capture: true, signal: aimed.signal});
+	const r = e.getBoundingClientRect();
+	return r.x + r.width/2 + " " + (r.y + r.height/2) })(` + element + `)`
+
+// click presses the mouse in the middle of the element that has a text. An answer that
+// arrives between aiming and pressing can move the element: the press is then aimed again.
 func (b *tab) click(selector, text string) {
 	b.t.Helper()
-	b.see(selector, text)
-	var x, y float64
-	middle := b.run(`((e) => { e.scrollIntoView({block: "nearest"}); const r = e.getBoundingClientRect(); return r.x + r.width/2 + " " + (r.y + r.height/2) })(`+element+`)`, selector, text)
-	if _, err := fmt.Sscan(middle, &x, &y); err != nil {
-		b.t.Fatal(err)
+	for range 3 {
+		b.see(selector, text)
+		var x, y float64
+		if _, err := fmt.Sscan(b.run(aim, selector, text), &x, &y); err != nil {
+			b.t.Fatal(err)
+		}
+		b.do(chromedp.MouseClickXY(x, y))
+		if b.run(`aimed.abort("missed"), aimed.signal.reason`) == "hit" {
+			return
+		}
+		b.t.Logf("%s %q was not under the mouse", selector, text)
 	}
-	b.do(chromedp.MouseClickXY(x, y))
+	b.t.Fatalf("cannot click %s %q, on this page:\n%.3000s", selector, text, b.run("document.body.innerText"))
 }
 
 func (b *tab) press(keys string) {
