@@ -6,7 +6,7 @@
 
 **Cause.** Its log shows that store killed at the very instant, 0.3 s into a read of a thing's history. The Go client fails over only before it has yielded anything, which is for the first 64 KiB. After that a break is an error, as documented.
 
-**Fix.** The simulation's reader starts again, but only if the stream had yielded and one of its stores was stopped during the call. Any other failure still counts, and so does one of the second try.
+**Fix.** The simulation's reader starts again once, and only if the stream had yielded and a store that had answered the call was stopped during it. Any other failure still counts, and so does one of the second try.
 
 **Test.** None of its own.
 
