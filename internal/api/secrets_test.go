@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func (w *tale) next(source string) toldReport {
 	return r
 }
 
-// The partner holds, and shows, what it would in a world that never had the secrets.
+// The partner holds and shows, and each role at home that may not see them is told, what it would in a world that never had the secrets.
 func TestAPartnerCannotTellThatThereAreHomeOnlyReports(t *testing.T) {
 	t.Parallel()
 	world := func() *fleet { return newFleet(t, labtest.Start(t, 3, 1, "norvale", "tessaly"), 2, "warden", "desk") }
@@ -86,27 +87,92 @@ func TestAPartnerCannotTellThatThereAreHomeOnlyReports(t *testing.T) {
 			innocent.save(source, open)
 		}
 	}
-	abroad := func(f *fleet) map[string]string {
-		f.Settle()
-		seen, partner := map[string]string{}, f.Operator("tessaly")
-		must(t, partner.Observations(t.Context(), func(o *client.Saved) error {
-			fact, err := partner.Fact(t.Context(), o.Thing, o.Attribute)
-			if err == nil {
-				seen[fmt.Sprint(o.Source, " ", o.Seq, " ", o.ID)] = fmt.Sprint(fact.Status, fact.Value, fact.HomeOnly)
-			}
-			return err
-		}))
-		return seen
+	things := map[string]bool{}
+	for _, r := range w.told {
+		things[r.Thing] = true
 	}
-	got, want := abroad(w.fleet), abroad(innocent)
+	want := innocent.abroad()
 	if len(want) < 100 || len(w.told)-len(want) < 50 {
 		t.Errorf("of %d reports, %d are not secret", len(w.told), len(want))
 	}
+	alike(t, "the partner", w.abroad(), want)
+	alike(t, "a reader who asks for what may be handed on", w.toHandOn(things, w.told), innocent.toHandOn(things, w.told))
+	alike(t, "a source", w.toldToASource(things), innocent.toldToASource(things))
+}
+
+// answers are what someone is told, by question.
+type answers map[string]string
+
+func alike(t *testing.T, who string, got, want answers) {
+	t.Helper()
 	either := maps.Clone(got)
 	maps.Copy(either, want)
-	for report := range either {
-		if got[report] != want[report] {
-			t.Errorf("with %s the partner shows %q, and would show %q", report, got[report], want[report])
+	for question := range either {
+		if got[question] != want[question] {
+			t.Errorf("of %s, %s is told %q, and would be told %q", question, who, got[question], want[question])
 		}
 	}
+}
+
+func (f *fleet) abroad() answers {
+	f.Settle()
+	told, partner := answers{}, f.Operator("tessaly")
+	must(f.t, partner.Observations(f.t.Context(), func(o *client.Saved) error {
+		fact, err := partner.Fact(f.t.Context(), o.Thing, o.Attribute)
+		if err == nil {
+			told[fmt.Sprint(o.Source, " ", o.Seq, " ", o.ID)] = fmt.Sprint(fact.Status, fact.Value, fact.HomeOnly)
+		}
+		return err
+	}))
+	return told
+}
+
+// enrolled returns the client of a new member.
+func (f *fleet) enrolled(e client.Enrolment) *client.Client {
+	token, err := f.Operator("norvale").Enrol(f.t.Context(), e)
+	must(f.t, err)
+	c := f.Operator("norvale").As(token)
+	f.t.Cleanup(c.Close)
+	return c
+}
+
+// toHandOn is what a reader gets by the routes whose answers may leave the network.
+func (f *fleet) toHandOn(things map[string]bool, reports []toldReport) answers {
+	ctx, told, reader := f.t.Context(), answers{}, f.enrolled(client.Enrolment{Name: "clerk", Role: "reader"})
+	must(f.t, reader.Observations(ctx, func(o *client.Saved) error {
+		told[o.ID.String()] = fmt.Sprint(o.Thing, o.Value, o.Note, o.HomeOnly)
+		return nil
+	}, client.Param("shareable", "true")))
+	for thing := range things {
+		var lineage strings.Builder
+		if err := reader.Prov(ctx, &lineage, thing); !client.NotFound(err) {
+			must(f.t, err)
+		}
+		for _, r := range reports {
+			if strings.Contains(lineage.String(), r.id.String()) {
+				told[fmt.Sprint(r.id, " in the lineage of ", thing)] = "it is there"
+			}
+		}
+	}
+	return told
+}
+
+// toldToASource is all that a source of the lowest level learns by trying each of its routes on each thing.
+func (f *fleet) toldToASource(things map[string]bool) answers {
+	ctx, told := f.t.Context(), answers{}
+	source := f.enrolled(client.Enrolment{Name: "passer-by", Authority: "Public", Level: f.Networks["norvale"].Levels[0]})
+	f.stores["passer-by"] = []*client.Client{source}
+	for i, thing := range slices.Sorted(maps.Keys(things)) {
+		_, err := source.Fact(ctx, thing, "status")
+		told["reading "+thing] = fmt.Sprint(err)
+		ruled, err := source.Rule(ctx, client.Decision{Thing: thing, Attribute: "status", Value: new(client.Text("open")), Reason: "a guess"})
+		told["ruling on "+thing] = fmt.Sprint(ruled, err)
+		guess := client.Observation{Seq: uint64(i + 1), Thing: thing, Attribute: "status", Value: client.Text("open")}
+		saved := f.save("passer-by", client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{guess}})[0]
+		told["reporting on "+thing] = fmt.Sprint(saved.ID, saved.Warnings)
+		said, err := source.Said(ctx, thing, "status", "")
+		must(f.t, err)
+		told["its words on "+thing] = fmt.Sprint(len(said))
+	}
+	return told
 }
