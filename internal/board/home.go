@@ -38,8 +38,9 @@ type pushReply struct {
 }
 
 func (b *Board) mapInForce() placement.ID {
-	if maps := b.State().MapsInUse(); len(maps) > 0 {
-		return maps[len(maps)-1].ID
+	state := b.State()
+	if m := state.Map(state.Home()); m != nil {
+		return m.ID
 	}
 	return 0
 }

@@ -10,6 +10,13 @@ import (
 	"entente/internal/memnet"
 )
 
+// moveReadersTo takes the first store out of the readers' reach, just as one that was cut off comes back.
+func (n *network) moveReadersTo(behind *machine) {
+	n.isolate(behind, memnet.Whole)
+	n.net.Cut(n.name+"-clients", n.stores[0].name, memnet.Reset)
+	n.net.Cut(n.name+"-clients", behind.name, memnet.Whole)
+}
+
 func TestAPartnersClosureSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)
@@ -30,10 +37,7 @@ func TestAPartnersClosureSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
 		}
 		w.await(time.Minute, closed)
 
-		// The reader's store goes out of its reach just as the other comes back.
-		a.isolate(behind, memnet.Whole)
-		a.net.Cut(a.name+"-clients", a.stores[0].name, memnet.Reset)
-		a.net.Cut(a.name+"-clients", behind.name, memnet.Whole)
+		a.moveReadersTo(behind)
 		w.must(closed())
 	})
 }
@@ -58,9 +62,7 @@ func TestAPartnersTwinSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
 		}
 		w.await(time.Minute, queued)
 
-		a.isolate(behind, memnet.Whole)
-		a.net.Cut(a.name+"-clients", a.stores[0].name, memnet.Reset)
-		a.net.Cut(a.name+"-clients", behind.name, memnet.Whole)
+		a.moveReadersTo(behind)
 		w.must(queued())
 	})
 }
@@ -96,9 +98,7 @@ func TestASummarysClosureSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		w.must(w.closedBySummary(reader))
 
-		n.isolate(behind, memnet.Whole)
-		n.net.Cut(n.name+"-clients", n.stores[0].name, memnet.Reset)
-		n.net.Cut(n.name+"-clients", behind.name, memnet.Whole)
+		n.moveReadersTo(behind)
 		w.must(w.closedBySummary(reader))
 	})
 }
