@@ -25,7 +25,7 @@ type Order struct {
 	between  map[string]map[string][]Crossing // by A's network, then B's; both ways round
 	caps     map[EraKey]int64
 	ceilings map[EraKey][]Ceiling
-	skews    map[string]int64
+	skews    Skews
 
 	// Pairs are worked out when first asked for: most never are.
 	pairs, cones sync.Map // [2]EraKey to *Relation, with and without ceilings

@@ -24,10 +24,33 @@ func TestSkews(t *testing.T) {
 		"either way round":       {[]Crossing{trip(b, a, 0, 0)}, map[string]int64{"b": 2400_000}},
 		"through a third":        {[]Crossing{trip(a, b, 0, 0), trip(c, b, 0, 0)}, map[string]int64{"b": 2400_000, "c": -60_000}},
 		"a slow trip shows none": {[]Crossing{trip(c, a, 0, 600_000)}, nil},
-		"the last counts":        {[]Crossing{trip(a, b, 0, 0), trip(a, era("b", 0), 9000, 0)}, nil},
+		"the last counts":        {[]Crossing{trip(a, b, 0, 0), {A: a, B: b, Sent: 3000_000, Earliest: 600_000, Latest: 600_000, Back: 3000_000}}, nil},
 	} {
-		if got := NewOrder(Evidence{Crossings: test.crossings}).Skews(); !maps.Equal(got, test.want) {
+		skews, got := NewOrder(Evidence{Crossings: test.crossings}).Skews(), map[string]int64{}
+		for network := range skews {
+			got[network] = zero.UnixMilli() - skews.Correct(network, zero.UnixMilli())
+		}
+		if !maps.Equal(got, test.want) {
 			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+// After an hour one network restarts with its clock 40 minutes fast.
+func TestEachEraKeepsItsOwnSkew(t *testing.T) {
+	const minute = 60_000
+	zero := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
+	for restarted, other := range map[string]string{"a": "b", "b": "a"} {
+		steady, first := EraKey{Network: other, Era: record.NewEra(zero, 0)}, EraKey{Network: restarted, Era: record.NewEra(zero, 0)}
+		second := EraKey{Network: restarted, Era: record.NewEra(zero.Add(100*time.Minute), 0)}
+		skews := NewOrder(Evidence{Crossings: []Crossing{{A: steady, B: first}, {A: steady, B: second, Sent: 60 * minute, Back: 60 * minute}}}).Skews()
+		for label, want := range map[int64]int64{-5: -5, 59: 59, 99: 60, 100: 60, 110: 70} {
+			if got := skews.Correct(restarted, zero.UnixMilli()+label*minute) - zero.UnixMilli(); got != want*minute {
+				t.Errorf("minute %d of %s is taken for %d", label, restarted, got/minute)
+			}
+		}
+		if skews[other] != nil {
+			t.Errorf("%s has %v", other, skews[other])
 		}
 	}
 }

@@ -1,11 +1,15 @@
-# A power cut with a wrong clock moves things back to older places
+# A restart with a wrong clock moved things back to older places
 
-**What.** A network restarted with its clocks 40 minutes fast. With no new report, both networks drew a shelter at its older place.
+**What.** A network came back from a power cut with its clocks 40 minutes fast. With no new report, both networks drew a shelter at its older place.
 
 **Found by** a model acting as a tester.
 
-**Cause.** A network has one skew, from its newest era, and `timeOf` applies it to the sightings of every era. A recent fix caused this: 59e7009.
+**Cause.** A network had one skew, that of its newest era, and it was applied to the locations of all its eras.
 
-**Fix.** None, for lack of time.
+**Fix.** Each era has a skew, from its own last crossings, and a label takes that of the era in which it falls. The correction never reorders one network's own labels, on which its summaries rest.
 
-**Test.** `TestALaterErasWrongClockMovesNoThing`, which is expected to fail.
+**Test.** `TestALaterErasWrongClockMovesNoThing`, `TestEachEraKeepsItsOwnSkew`.
+
+**Cost.** None known.
+
+**Still open.** After a clock is set back, two eras share some labels, and the newer era's skew is taken for both: `clock-set-back-moves-a-thing`. Giving each location its era would not do: a summary keeps only the best of its network's locations, and must do so without the crossings between networks.

@@ -6,7 +6,7 @@
 
 **Cause.** Locations were ordered by the labels of their stamps.
 
-**Fix.** Each network's labels are corrected by the skew that its last crossing shows, and places are chosen again when a skew changes. One skew for a network keeps its own order, on which its summaries rest. Ordering by proof was considered: it is partial, and needs each location's era in runs and summaries. A network whose clock was set between two eras has its older locations corrected by the newer skew.
+**Fix.** Each network's labels are corrected by the skew that its last crossing shows, and places are chosen again when a skew changes. One skew for a network keeps its own order, on which its summaries rest. Ordering by proof was considered: it is partial, and needs each location's era in runs and summaries. [Each era has its own skew now](new-skew-moves-a-thing-back.md).
 
 **Test.** `TestAPlaceWhereLabelsMislead`, `TestSkews`.
 

@@ -19,7 +19,7 @@ type livePlace struct {
 	// Of the rest, which are points and withdrawals:
 	best      bid               // the best that is a point, withdrawn or not
 	highest   map[uint32]uint64 // each teller's highest number, by its Index
-	withdrawn map[uint32]int64  // the last withdrawal, by voiceKey
+	withdrawn lasts[uint32]     // the last withdrawal, by voiceKey
 }
 
 func (p *livePlace) bytes() int {
@@ -46,9 +46,8 @@ func (p *livePlace) admits(policy *verdict.Policy, sightings []run.Sighting) boo
 	return true
 }
 
-func (p *livePlace) mayHaveWithdrawn(s *run.Sighting, at int64) bool {
-	until, withdrew := p.withdrawn[voiceKey(s)]
-	return withdrew && at <= until
+func (p *livePlace) mayHaveWithdrawn(s *run.Sighting, at moment) bool {
+	return p.withdrawn.cover(voiceKey(s), at)
 }
 
 // take adds sightings, which it reorders, unless it cannot tell what they do.
@@ -101,7 +100,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 		}
 	}
 	if p.highest == nil {
-		p.highest, p.withdrawn = map[uint32]uint64{}, map[uint32]int64{}
+		p.highest, p.withdrawn = map[uint32]uint64{}, lasts[uint32]{}
 	}
 	for i := range all {
 		s := &all[i]
@@ -111,7 +110,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 		}
 		p.highest[s.Teller.Index] = max(p.highest[s.Teller.Index], s.Seq)
 		if at := timeOf(policy, s); !s.Known() {
-			p.withdrawn[voiceKey(s)] = max(p.withdrawn[voiceKey(s)], at)
+			p.withdrawn.note(voiceKey(s), at)
 		} else if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts && (p.best.Sighting == nil || (bid{s, class, at}).compare(p.best) > 0) {
 			p.best = bid{&run.Sighting{Place: s.Place}, class, at}
 		}

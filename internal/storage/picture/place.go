@@ -49,12 +49,33 @@ func (c *choice) situate(s *answer.Summary) {
 type bid struct {
 	*run.Sighting
 	class int
-	at    int64 // see timeOf
+	at    moment
 }
 
-// timeOf returns a sighting's label, less what the crossings show its network's clock to be ahead.
-func timeOf(policy *verdict.Policy, s *run.Sighting) int64 {
-	return s.At - policy.Order.Skews()[s.Teller.Network]
+// A moment orders sightings. Those of one network go by their labels whatever its skews, as its summaries need.
+type moment struct{ corrected, label int64 }
+
+func timeOf(policy *verdict.Policy, s *run.Sighting) moment {
+	return moment{policy.Order.Skews().Correct(s.Teller.Network, s.At), s.At}
+}
+
+func (m moment) compare(other moment) int {
+	return cmp.Or(cmp.Compare(m.corrected, other.corrected), cmp.Compare(m.label, other.label))
+}
+
+// lasts holds the last moment of each key.
+type lasts[K comparable] map[K]moment
+
+// cover reports whether a key has a moment that is no earlier than one.
+func (l lasts[K]) cover(key K, at moment) bool {
+	last, has := l[key]
+	return has && at.compare(last) <= 0
+}
+
+func (l lasts[K]) note(key K, at moment) {
+	if !l.cover(key, at) {
+		l[key] = at
+	}
 }
 
 // A voice is whoever can take back a sighting on a fact: its source in any boot,
@@ -136,27 +157,21 @@ func best(policy *verdict.Policy, bids []bid) (_ geometry.Place, leader bid) {
 
 // standsAmong returns the test of whether a bid has not been withdrawn.
 func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
-	withdrawn := map[voice]int64{}
+	withdrawn := lasts[voice]{}
 	for _, b := range bids {
 		if !b.Known() {
 			for v := b.voice(policy); v.class >= 0; v.class-- {
-				if until, was := withdrawn[v]; !was || b.at > until {
-					withdrawn[v] = b.at
-				}
+				withdrawn.note(v, b.at)
 			}
 		}
 	}
 	return func(b bid) bool {
-		if len(withdrawn) == 0 {
-			return true
-		}
-		until, was := withdrawn[b.voice(policy)]
-		return !was || b.at > until
+		return len(withdrawn) == 0 || !withdrawn.cover(b.voice(policy), b.at)
 	}
 }
 
 func (b bid) compare(other bid) int {
-	if c := cmp.Or(b.class-other.class, cmp.Compare(b.at, other.at)); c != 0 {
+	if c := cmp.Or(b.class-other.class, b.at.compare(other.at)); c != 0 {
 		return c
 	}
 	return run.ComparePlaces(b.Place, other.Place)

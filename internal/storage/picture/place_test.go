@@ -158,8 +158,21 @@ func TestALaterErasWrongClockMovesNoThing(t *testing.T) {
 	}
 	ahead, sent := timeline.EraKey{Network: networks[1], Era: record.NewEra(epoch.Add(100*time.Minute), 0)}, time.Hour.Milliseconds()
 	evidence.Crossings = append(evidence.Crossings, timeline.Crossing{A: eraKey(0, 0), B: ahead, Sent: sent, Earliest: 50, Latest: 50, Back: sent + 100})
-	at := drawn(evidence)
-	knownissue.Shows(t, "new-skew-moves-a-thing-back", at == geometry.PlaceOf(there), "it is drawn at %v", at)
+	if at := drawn(evidence); at != geometry.PlaceOf(here) {
+		t.Errorf("after the restart it is drawn at %v", at)
+	}
+}
+
+// The partner's labels were 40 minutes ahead for its report. Ten minutes on, it restarts with the right time.
+func TestAClockThatIsSetBackMovesNoThing(t *testing.T) {
+	ahead := timeline.EraKey{Network: networks[1], Era: record.NewEra(epoch.Add(40*time.Minute), 0)}
+	mended, sent := timeline.EraKey{Network: networks[1], Era: record.NewEra(epoch.Add(70*time.Minute), 0)}, (70 * time.Minute).Milliseconds()
+	hour := int32(time.Hour / record.Tick)
+	older, newer := said(tellerOf(1, 1, 2), 1, 0, there), said(tellerOf(0, 2, 2), 1, 0, here)
+	older.Stamp, newer.Stamp.Latest = record.Stamp{Era: ahead.Era, Earliest: hour, Latest: hour}, hour+100
+	policy := policyWith(t, "1", timeline.Evidence{Crossings: []timeline.Crossing{{A: eraKey(0, 0), B: ahead}, {A: eraKey(0, 0), B: mended, Sent: sent, Back: sent}}})
+	got := look(filled(policy, older, newer)).Stored[bridge]
+	knownissue.Shows(t, "clock-set-back-moves-a-thing", got.Place() == geometry.PlaceOf(there), "it is drawn at %v", got.Position)
 }
 
 func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {

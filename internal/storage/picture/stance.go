@@ -1,7 +1,6 @@
 package picture
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -27,7 +26,7 @@ type stance struct {
 	Revoked []run.Source // in order
 	Order   [32]byte     // its digest
 	Caps    []timeline.Cap
-	Skews   map[string]int64
+	Skews   timeline.Skews
 }
 
 func newEdition(policy *verdict.Policy, number uint64) *edition {
@@ -68,7 +67,7 @@ func shiftBetween(a, b *stance) (s shift) {
 		return shift{all: true}
 	}
 	s.crossings, s.sources = a.Order != b.Order, inOneOf(a.Revoked, b.Revoked)
-	s.skews = !maps.Equal(a.Skews, b.Skews)
+	s.skews = !a.Skews.Equal(b.Skews)
 	if slices.Sort(s.sources); s.crossings {
 		s.eras = map[record.Era]bool{}
 		for _, c := range inOneOf(a.Caps, b.Caps) {
