@@ -116,9 +116,10 @@ func (s *State) shown(e *entry) Held {
 }
 
 type layouts struct {
-	maps   map[string]*placement.Map // in force
-	signed []*placement.Map          // home's, by ID
-	inUse  []*placement.Map          // part of signed
+	maps    map[string]*placement.Map   // in force
+	signed  []*placement.Map            // home's, by ID
+	inUse   []*placement.Map            // part of signed
+	rosters map[string][]*placement.Map // of the other networks
 }
 
 func (s *State) deriveLayouts() {
@@ -134,7 +135,7 @@ func (s *State) deriveLayouts() {
 			done[network] = append(done[network], *b)
 		}
 	}
-	s.layouts = layouts{maps: map[string]*placement.Map{}}
+	s.layouts = layouts{maps: map[string]*placement.Map{}, rosters: map[string][]*placement.Map{}}
 	for network, all := range signed {
 		slices.SortStableFunc(all, func(a, b *placement.Map) int { return cmp.Compare(a.ID, b.ID) })
 		if network == s.Home() {
@@ -146,6 +147,8 @@ func (s *State) deriveLayouts() {
 		}
 		if network == s.Home() {
 			s.signed, s.inUse = all, inUse
+		} else {
+			s.rosters[network] = all
 		}
 	}
 }
@@ -170,7 +173,9 @@ func mapsInUse(all []*placement.Map, done []settled) []*placement.Map {
 }
 
 // Map returns the map that is in force in a network, or nil if none is known. A partner's has no addresses.
-func (s *State) Map(network string) *placement.Map { return s.maps[network] }
+func (s *State) Map(network string) *placement.Map {
+	return cmp.Or(s.statedMap(network), s.maps[network])
+}
 
 // MapsInUse returns the last home map that was settled, then any rivals under which
 // something may have been saved since, and last the one in force. The caller must not change the slice.

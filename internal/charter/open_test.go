@@ -68,31 +68,8 @@ func TestAnEmptyStoreLetsInNoRotationFromBehind(t *testing.T) {
 	knownissue.Shows(t, "former-root-at-an-empty-store", err != nil, "the newest store gets %v", err)
 }
 
-func TestAPartnerFollowsANetworkThatIsRestoredOntoEarlierStores(t *testing.T) {
-	a, b := allies()
-	copied := a.State
-	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}, Drain: []string{"s1"}}))
-	check(a.Add(charter.NewSettled(store(a), a.State.LatestMap().ID)))
-	meet(a, b)
-	restored := must(copied.Restore(store(a), a.State.Documents()...))
-	check(b.Adopt(restored.SharedDocuments()...))
-	ours, theirs := restored.Map("norvale").Version, b.State.Map("norvale").Version
-	knownissue.Shows(t, "partner-keeps-a-lost-map", ours != theirs, "the network runs under map %d, and its partner calls the stores of map %d", ours, theirs)
-}
-
 func TestNetworksThatRanAloneComeToOnePolicy(t *testing.T) {
 	host, joiner := ranAlone(bytes.Clone)
 	ours, theirs := host.State.PolicyVersion(nil), joiner.State.PolicyVersion(nil)
 	knownissue.Shows(t, "joiner-keeps-another-policy", ours != theirs, "the policy versions are %s and %s", ours, theirs)
-}
-
-func TestARestoreAfterAFinishedMoveNeedsNoDrainedStore(t *testing.T) {
-	a, _ := allies()
-	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4"), storeSpec("s5")}, Drain: []string{"s2", "s3"}}))
-	folder, second := a.State, a.State.LatestMap().ID
-	check(a.Add(charter.NewBegun(store(a), second), charter.NewSettled(store(a), second)))
-	restored := must(folder.Restore(store(a), a.State.Documents()...))
-	_, needed := restored.MapsInUse()[0].Store("s2")
-	knownissue.Shows(t, "restore-needs-drained-stores", needed, "the backup runs under map %d, and the restored network under map %d",
-		a.State.MapsInUse()[0].Version, restored.MapsInUse()[0].Version)
 }

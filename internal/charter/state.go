@@ -42,6 +42,7 @@ type State struct {
 	controls   map[controlKey][]*control
 	statements map[string][]Statement
 	provoked   map[string]int
+	statedMaps map[string][]mapInForce
 	spells
 }
 
@@ -208,6 +209,7 @@ func (s *State) derive(changed func(kind string) bool) {
 	if overdrafts || changed(kindStatement) || changed(kindMemo) {
 		s.deriveStatements()
 		s.deriveSpells()
+		s.deriveStatedMaps()
 	}
 	s.trimWaiting()
 	s.list = sync.OnceValue(func() []Held {

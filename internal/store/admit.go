@@ -47,6 +47,9 @@ func (s *Store) screen(from rpc.Endpoint, b block.Block) error {
 	if !s.member(b.Span.Log.Origin) {
 		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
 	}
+	if origin := b.Span.Log.Origin; s.Board.State().Paused(origin) {
+		return fmt.Errorf("%w: %s has paused %s", rpc.ErrUnavailable, s.home, origin)
+	}
 	return s.accountOpen(b.Span.Log.Origin)
 }
 

@@ -338,6 +338,22 @@ func TestAPausedPartnerGetsNothingThroughARelay(t *testing.T) {
 	})
 }
 
+func TestAPausedPartnersReportsDoNotComeThroughARelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, relay, paused := w.triangle()
+		a.publish(a.state().NewPause(a.operator.Root, paused.name, true))
+		time.Sleep(10 * time.Second)
+		paused.populate(5)
+		relay.populate(1)
+		time.Sleep(2 * time.Minute)
+		w.must(a.holds(counts{relay.name: 1})())
+		w.must(a.raised("import_stalled", false)())
+		w.cut(a, paused, memnet.Reset)
+		a.publish(a.state().NewPause(a.operator.Root, paused.name, false))
+		w.await(time.Minute, a.holds(counts{paused.name: 5, relay.name: 1}))
+	})
+}
+
 func TestAStoreBackFromACutLearnsOfAPauseBeforeItImportsOrExports(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n, partner := w.pair(3)

@@ -62,12 +62,13 @@ func (s *Store) runGoverning() {
 func (s *Store) signOwed() {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	// A store that was away may hold a pause that has ended since.
-	mayShare := len(s.Board.State().SharePauses(s.Identity)) > 0 && s.GatherDocuments(ctx) == nil
+	// A store that was away may hold a pause or a map that has ended since.
 	state := s.Board.State()
+	mayShare := (len(state.SharePauses(s.Identity)) > 0 || state.OwesMap()) && s.GatherDocuments(ctx) == nil
+	state = s.Board.State()
 	var docs []charter.Document
 	if mayShare {
-		docs = state.SharePauses(s.Identity)
+		docs = append(state.SharePauses(s.Identity), state.StateMap(s.Identity)...)
 	}
 	for _, name := range state.Undisclosed() {
 		docs = append(docs, state.Disclosure(s.Identity, name, s.governing.meter.Shares(name))...)

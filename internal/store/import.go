@@ -121,7 +121,8 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	s := im.store
 	state, l, losses := s.Board.State(), s.layout(), s.standing.lossCounts()
 	theirs, paused := state.Map(im.partner), state.Paused(im.partner)
-	relay := slices.DeleteFunc(s.relayed(), func(network string) bool { return network == im.partner })
+	relay := slices.DeleteFunc(s.relayed(), func(network string) bool { return network == im.partner || state.Paused(network) })
+	shut := slices.DeleteFunc(slices.Clone(state.Others()), func(network string) bool { return !state.Paused(network) })
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	im.examine()
@@ -133,7 +134,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 		if led && s.hasMajority(l, p, (*peer).storesNothing) {
 			from = sh.choose(theirs.Replicas(p), distance)
 			plan := plans[from]
-			plan.parts, plan.losses, plan.relay = append(plan.parts, p), append(plan.losses, losses[p]), relay
+			plan.parts, plan.losses, plan.relay, plan.paused = append(plan.parts, p), append(plan.losses, losses[p]), relay, shut
 			plans[from] = plan
 		}
 		if led != sh.led {

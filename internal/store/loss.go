@@ -69,14 +69,18 @@ func (s *Store) runLosses() {
 	}
 }
 
+func (s *Store) newLoss(l charter.Loss) charter.Document {
+	l.Life, l.At = uint64(s.life), time.Now().UTC().Truncate(time.Second)
+	return charter.NewLoss(s.Identity, l)
+}
+
 func (s *Store) declare(losses ...charter.Loss) {
 	if len(losses) == 0 {
 		return
 	}
 	var docs []charter.Document
 	for _, l := range losses {
-		l.Life, l.At = uint64(s.life), time.Now().UTC().Truncate(time.Second)
-		docs = append(docs, charter.NewLoss(s.Identity, l))
+		docs = append(docs, s.newLoss(l))
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
@@ -193,6 +197,9 @@ var ErrNoLoss = errors.New("the network has no open loss")
 // EndLoss lets the network answer as whole again. how is charter.Restored or charter.Accepted.
 // Calling it again is harmless, since a client may put one call to several stores.
 func (s *Store) EndLoss(ctx context.Context, how string) error {
+	if err := s.goOnWithWhatRemains(ctx, nil); err != nil {
+		return err
+	}
 	// A partition is ready only once its loss has been declared.
 	if _, _, err := readyQuery.Ask(mending(ctx), s, nil, false, struct{}{}); err != nil {
 		return err

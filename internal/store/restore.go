@@ -85,6 +85,12 @@ func (u *unloader) refuse(why error) { u.result.Add(answer.Loaded{Refused: []str
 
 // documents leaves out, as an exchange with a partner does, those that do not count here.
 func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
+	if !u.carried {
+		past, _ := u.store.Board.State().Add(docs...) // only to learn how far its partitions had moved
+		if err := u.store.goOnWithWhatRemains(ctx, past); err != nil {
+			return err
+		}
+	}
 	state := u.store.Board.State()
 	var next *charter.State
 	var refused error

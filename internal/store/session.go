@@ -24,10 +24,11 @@ type plan struct {
 	parts  []record.Partition
 	losses []int // the standing's count for each
 	relay  []string
+	paused []string // the networks whose records are taken from nobody
 }
 
 func (p plan) equal(q plan) bool {
-	return slices.Equal(p.parts, q.parts) && slices.Equal(p.losses, q.losses) && slices.Equal(p.relay, q.relay)
+	return slices.Equal(p.parts, q.parts) && slices.Equal(p.losses, q.losses) && slices.Equal(p.relay, q.relay) && slices.Equal(p.paused, q.paused)
 }
 
 // A session is the receiving end of a watch on one of the partner's stores.
@@ -297,6 +298,8 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 			case origin == im.partner:
 				d := &im.shares[span.Log.Partition].debt
 				d.lacking = append(d.lacking, span)
+			case slices.Contains(se.plan.paused, origin):
+				continue
 			case slices.Contains(se.plan.relay, origin):
 			case origin == s.home:
 				w.After, w.News = now.Add(homeDetour), false

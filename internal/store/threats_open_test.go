@@ -53,18 +53,6 @@ func TestACopyThatComesFirstDoesNotShutOutTheRealNetwork(t *testing.T) {
 	})
 }
 
-func TestAPausedPartnersReportsDoNotComeThroughARelay(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, _, paused := w.triangle()
-		a.publish(a.state().NewPause(a.operator.Root, paused.name, true))
-		time.Sleep(10 * time.Second)
-		paused.populate(5)
-		time.Sleep(time.Minute)
-		held := a.status().Observations[paused.name]
-		knownissue.Shows(w.T, "pauses-leak", held > 0, "%d reports have come since the pause", held)
-	})
-}
-
 func TestARelayThatHasNotHeardOfAPausePassesNothingOn(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, relay, paused := w.triangle()

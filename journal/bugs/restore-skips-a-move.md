@@ -10,4 +10,4 @@
 
 **Test.** `TestNoWordFromBeforeALossSkipsAMove`.
 
-**Cost.** The move is made again, and needs a majority of the old map's stores too. Until then a partner routes by the later map.
+**Cost.** The move is made again, and needs a majority of the old map's stores too.
