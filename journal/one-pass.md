@@ -1,5 +1,7 @@
 # One pass at the importer, and counting when asked
 
+The other replicas [no longer take the importer's pass](bugs/replicas-showed-a-faulty-importers-claims.md).
+
 ## The problem
 
 Release 0.1.0 counted each record as it arrived, on every replica. The picture in memory said which records could be copies, and the ledger unpacked old blocks to look.

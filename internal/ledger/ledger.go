@@ -24,7 +24,7 @@ import (
 // A Picture is offered reports just before they are held, and gets the rest from Replay.
 type Picture interface {
 	Note(span frontier.Span, records []record.Record)
-	AddRun(spans []frontier.Span, run []byte, adopted bool, tellers ...uint32)
+	AddRun(spans []frontier.Span, run []byte, tellers ...uint32)
 	Drop(p record.Partition)
 }
 

@@ -36,7 +36,7 @@ type fixture struct {
 	lost  int
 	read  atomic.Int64 // bytes of packs
 
-	follower *fixture // another replica, which is sent this one's reductions
+	follower *fixture // another replica, which is sent the blocks of this one's reductions
 }
 
 func newFixture(t testing.TB, home string, seed uint64) *fixture {
@@ -103,8 +103,8 @@ func (f *fixture) importOnce(blocks []block.Block) {
 	r, err := f.Reduce(checks)
 	f.must(err)
 	f.must(f.PutReduced(blocks, r))
-	if r.Adopted = true; f.follower != nil {
-		f.must(f.follower.PutReduced(blocks, r))
+	if f.follower != nil {
+		f.follower.importOnce(blocks)
 	}
 }
 

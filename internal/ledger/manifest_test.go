@@ -127,10 +127,11 @@ func importAll(t *testing.T, origin *fixture) (partner *fixture) {
 	return partner
 }
 
-func TestAReplicaThatIsSentAReductionUnpacksNothing(t *testing.T) {
+func TestAReplicaThatHasMadeAReductionUnpacksNothingAgain(t *testing.T) {
 	w := newWorld(2)
 	origin := w.listed(t)
 	follower := importAll(t, origin).follower
+	follower.read.Store(0)
 	if follower.counted() != origin.counted() || follower.read.Load() != 0 {
 		t.Errorf("it counts %d of %d, and read %d bytes of packs", follower.counted(), origin.counted(), follower.read.Load())
 	}
@@ -146,7 +147,7 @@ func TestAnAuditCorrectsAnAdoptedTally(t *testing.T) {
 	origin.must(err)
 	r, err := replica.Reduce([]*block.Check{blocks[0].Check()})
 	origin.must(err)
-	r.Adopted, r.Tally.Count = true, 7
+	r.Tally.Adopted, r.Tally.Count = true, 7
 	replica.must(replica.PutReduced(blocks, r))
 	if before := replica.counted(); before != 7 || replica.Audit(0) != nil || replica.counted() != origin.counted() {
 		t.Errorf("it counted %d and then %d, of %d", before, replica.counted(), origin.counted())

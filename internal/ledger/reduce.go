@@ -12,14 +12,12 @@ import (
 // ManyRecords is the number from which some blocks of one partition and origin are worth a Reduction.
 const ManyRecords = 1024
 
-// A Reduction is all that a replica needs of some blocks besides their bytes. Their
-// importer makes it while it verifies them, so that no other unpacks them. See journal/one-pass.md.
+// A Reduction is all that a replica needs of some blocks besides their bytes. Each makes its own,
+// and their importer does so while it verifies them. See journal/one-pass.md.
 type Reduction struct {
-	_        struct{}  `cbor:",toarray"`
 	Outlines []Outline // one for each block
-	Tally    Tally     // of the blocks, and of all that the importer held of their origin
-	Run      []byte    `cbor:"-"` // for the picture
-	Adopted  bool      `cbor:"-"` // another replica made it
+	Tally    Tally     // of the blocks, and of all that was held of their origin
+	Run      []byte    // for the picture
 
 	tellers []uint32 // see run.Dir.Load
 }

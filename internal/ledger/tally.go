@@ -17,7 +17,7 @@ type Tally struct {
 	Spans []frontier.Span
 	Count int64      // of distinct observations
 	Sum   record.Sum // of their distinct stamped copies
-	// Adopted says that some of it is another replica's word, which Audit has yet to check.
+	// Adopted says that some of it is another replica's word, which Audit has yet to check. Only earlier releases took that.
 	Adopted bool
 }
 

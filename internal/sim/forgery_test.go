@@ -8,20 +8,16 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"entente/internal/block"
 	"entente/internal/federation/summary"
 	"entente/internal/frontier"
-	"entente/internal/ledger"
 	"entente/internal/node"
-	"entente/internal/placement"
 	"entente/internal/record"
 	"entente/internal/route"
 	"entente/internal/rpc"
 	"entente/internal/storage/picture"
-	runs "entente/internal/storage/run"
 )
 
 // A forgery is an origin's records with other values. It passes for a store's logs.
@@ -113,45 +109,5 @@ func (f *forgery) summarise(m *machine, n *node.Node) http.Handler {
 	}
 	rpc.Stream[request](route.UrgentCall).Handle(mux, serve)
 	rpc.Stream[request](route.SummaryCall).Handle(mux, serve)
-	return mux
-}
-
-// receiveRuns has a store receive true blocks from its replicas, each time with a run of the forgery.
-func (f *forgery) receiveRuns(_ *machine, n *node.Node) http.Handler {
-	type (
-		parcel struct {
-			_      struct{} `cbor:",toarray"`
-			Block  block.Block
-			Agreed record.Sum
-			Body   int
-		}
-		request struct {
-			rpc.Cargo `cbor:"-"`
-			Map       placement.ID
-			Parcels   []parcel
-			Reduction *ledger.Reduction `cbor:",omitempty"`
-			Run       int               `cbor:",omitempty"`
-		}
-	)
-	const put rpc.Method[request, cbor.RawMessage] = "store/put"
-	mux := http.NewServeMux()
-	mux.Handle("/", n.Home)
-	put.Handle(mux, func(ctx context.Context, sent request) (cbor.RawMessage, error) {
-		forged := request{Map: sent.Map, Parcels: sent.Parcels, Reduction: sent.Reduction}
-		for _, p := range sent.Parcels {
-			body, _ := sent.Unload(p.Body) // the store refuses a short one
-			forged.Load(body)
-		}
-		if sent.Reduction != nil {
-			var b runs.Builder
-			set := f.of(sent.Parcels[0].Block.Span.Log.Partition)
-			set.Each(func(records []record.Record) bool { b.Add(records); return true })
-			wrong := b.Close()
-			forged.Load(wrong)
-			forged.Run = len(wrong)
-			f.told.Add(1)
-		}
-		return put.Call(ctx, itself(n), forged)
-	})
 	return mux
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"entente/client"
-	"entente/internal/ledger"
 	"entente/internal/memnet"
 	"entente/internal/node"
 )
@@ -140,10 +139,6 @@ func (w *world) foundOut(alarm string, reports int, meddle func(f *forgery, m *m
 	}))
 	w.sleep(time.Minute) // for the other thing's turn
 	w.converge()
-}
-
-func TestAWrongRunIsFoundOut(t *testing.T) {
-	eachSeed(t, "1", func(w *world) { w.foundOut(pictureWrong, ledger.ManyRecords+100, (*forgery).receiveRuns) })
 }
 
 func TestAFalseSummaryIsFoundOut(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
+	"entente/internal/record"
 	"entente/internal/storage/picture"
 	"entente/internal/verdict"
 )
@@ -77,4 +78,9 @@ func TestVerdictsWaitForABacklogAndNotForEver(t *testing.T) {
 			t.Errorf("they waited %v, want %v", got, want)
 		}
 	})
+}
+
+// TakesAnothersWord reports whether the store's picture holds claims that it has not unpacked itself.
+func (s *Store) TakesAnothersWord() bool {
+	return len(partitionsWhere(func(p record.Partition) bool { return s.picture.Partition(p).Unchecked() })) > 0
 }

@@ -27,6 +27,20 @@ func TestEachReplicaJudgesAnImportForItself(t *testing.T) {
 			if judged := m.Store.Judged(); judged < facts {
 				w.Errorf("%s shows %d facts, and has judged %d", m.name, facts, judged)
 			}
+			if m.Store.TakesAnothersWord() {
+				w.Errorf("%s has not unpacked the blocks itself", m.name)
+			}
+		}
+	})
+}
+
+func TestEachReplicaDecodesASummaryForItself(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, n := w.summarised(closedBridge)
+		for _, m := range n.stores {
+			if m.Store.TakesAnothersWord() {
+				w.Errorf("%s has not decoded the rows itself", m.name)
+			}
 		}
 	})
 }

@@ -146,3 +146,10 @@ func (s *Store) admitInPasses(partner string, from rpc.Endpoint, groups [][]bloc
 	}
 	return func() error { storing.Wait(); return errors.Join(errs...) }
 }
+
+// reduce makes this replica's own reduction of the blocks of another's pass. With none, they are unpacked one by one.
+func (s *Store) reduce(blocks []block.Block) *ledger.Reduction {
+	defer s.cores.take(blocks[0].Span.Log.Lane)()
+	reduction, _ := s.ledger.Reduce(checksOf(blocks))
+	return reduction
+}

@@ -93,7 +93,7 @@ func (s *Store) eachUntended(tidy bool, tend func(*picture.Partition) error) err
 // auditEvery is the wait before each partition's audit at a store that holds them all, so that all have had one within an hour.
 const auditEvery = 12 * time.Second
 
-// auditPicture checks against this store's own logs what it has taken on another replica's word.
+// auditPicture checks against this store's own logs the layers that are picture.Partition.Unchecked.
 func (s *Store) auditPicture() {
 	// A store of a large network has few, and would otherwise check them all while the others still merge.
 	every := func() time.Duration {

@@ -56,13 +56,9 @@ func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error)
 	}
 	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		req := putRequest{Map: l.id(), Unfinished: c.unfinished}
+		req := putRequest{Map: l.id(), Pass: c.reduction != nil, Unfinished: c.unfinished}
 		for _, i := range share {
 			req.add(c.blocks[i])
-		}
-		if req.Reduction = c.reduction; c.reduction != nil {
-			req.Load(c.reduction.Run)
-			req.Run = len(c.reduction.Run)
 		}
 		return to.put(ctx, req)
 	})
@@ -91,13 +87,12 @@ func spansOf(blocks []block.Block) []frontier.Span {
 const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 type putRequest struct {
-	rpc.Cargo  `cbor:"-"` // each parcel's body, then the reduction's run
+	rpc.Cargo  `cbor:"-"` // each parcel's body
 	From       string     // see checkEnds
 	Map        placement.ID
 	Parcels    []parcel
-	Reduction  *ledger.Reduction `cbor:",omitempty"`
-	Run        int               `cbor:",omitempty"` // its size
-	Unfinished bool              `cbor:",omitempty"`
+	Pass       bool `cbor:",omitempty"` // the blocks are those of one pass
+	Unfinished bool `cbor:",omitempty"`
 }
 
 // A parcel is a block without its body.
@@ -116,23 +111,14 @@ func (req *putRequest) add(b block.Block) {
 }
 
 func (req *putRequest) consignment() (c consignment, _ error) {
-	whole := true
 	c.unfinished = req.Unfinished
-	unload := func(size int) []byte {
-		b, ok := req.Unload(size)
-		whole = whole && ok
-		return b
-	}
 	for _, p := range req.Parcels {
-		p.Block.Body, p.Block.Agreed = unload(p.Body), p.Agreed
+		body, whole := req.Unload(p.Body)
+		if !whole {
+			return c, fmt.Errorf("%w: a put is cut short", rpc.ErrRefused)
+		}
+		p.Block.Body, p.Block.Agreed = body, p.Agreed
 		c.blocks = append(c.blocks, p.Block)
-	}
-	if c.reduction = req.Reduction; c.reduction != nil {
-		c.reduction.Run, c.reduction.Adopted = unload(req.Run), true
-		whole = whole && len(c.reduction.Outlines) == len(c.blocks)
-	}
-	if !whole {
-		return c, fmt.Errorf("%w: a put is cut short", rpc.ErrRefused)
 	}
 	return c, nil
 }
@@ -150,6 +136,10 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 		if err := s.checkHistory(&c.blocks[i]); err != nil {
 			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		}
+	}
+	if req.Pass && len(s.ledger.Lacks(spansOf(c.blocks)...)) > 0 {
+		defer s.judging.arriving(c.blocks[0].Span)()
+		c.reduction = s.reduce(c.blocks)
 	}
 	s.judging.expect(c)
 	return s.accept(req.Map, spansOf(c.blocks), func() error { return s.unload(c) })

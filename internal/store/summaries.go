@@ -44,17 +44,17 @@ const callKeepPieces rpc.Method[piecesRequest, receipt] = "store/keep-pieces"
 type piecesRequest struct {
 	Map    placement.ID
 	Pieces []*summary.Piece
-	Runs   [][]byte // see laidOut
+	runs   [][]byte // see laidOut; they are not sent
 }
 
-// A laidOut is a piece with a run of its rows, unless it is a patch. So only its importer decodes it.
+// A laidOut is a piece with a run of its rows, unless it is a patch. So its importer decodes it only once.
 type laidOut struct {
 	*summary.Piece
 	run []byte
 }
 
 func (r *piecesRequest) add(p laidOut) {
-	r.Pieces, r.Runs = append(r.Pieces, p.Piece), append(r.Runs, p.run)
+	r.Pieces, r.runs = append(r.Pieces, p.Piece), append(r.runs, p.run)
 }
 
 // namesOf returns a span of each piece's partition.
@@ -71,10 +71,10 @@ func (s *Store) putPieces(all piecesRequest) error {
 		return nil
 	}
 	l := s.layout()
-	_, err := s.quorum(l, namesOf(all.Pieces), func() error { return s.keepLaidOut(all, s.name) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+	_, err := s.quorum(l, namesOf(all.Pieces), func() error { return s.keepLaidOut(all) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		req := piecesRequest{Map: l.id()}
 		for _, i := range share {
-			req.add(laidOut{all.Pieces[i], all.Runs[i]})
+			req.Pieces = append(req.Pieces, all.Pieces[i])
 		}
 		if to.storesNothing() {
 			return receipt{}, errNoMajority
@@ -86,19 +86,19 @@ func (s *Store) putPieces(all piecesRequest) error {
 	return err
 }
 
-func (s *Store) serveKeepPieces(ctx context.Context, req piecesRequest) (receipt, error) {
+func (s *Store) serveKeepPieces(_ context.Context, req piecesRequest) (receipt, error) {
 	for _, p := range req.Pieces {
 		s.successionOf(p.Scope.Key.Origin).hear(p.At, true)
 	}
-	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepLaidOut(req, rpc.Caller(ctx).Node) })
+	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepPieces(req.Pieces) })
 }
 
-// keepLaidOut is keepPieces for those that come from their importer.
-func (s *Store) keepLaidOut(req piecesRequest, importer string) error {
+// keepLaidOut is keepPieces at their importer.
+func (s *Store) keepLaidOut(req piecesRequest) error {
 	for i, p := range req.Pieces {
-		if rows, err := p.Rows(); err == nil && i < len(req.Runs) && len(req.Runs[i]) > 0 {
+		if rows, err := p.Rows(); err == nil && len(req.runs[i]) > 0 {
 			key := p.Scope.Key
-			defer s.picture.Partition(key.Partition).Expect(key.Origin, rows, req.Runs[i], importer != s.name)()
+			defer s.picture.Partition(key.Partition).Expect(key.Origin, rows, req.runs[i])()
 		}
 	}
 	return s.keepPieces(req.Pieces)

@@ -12,4 +12,4 @@
 
 **Cost.** When the shortcut was built, it took a fifth off a merge's time and processor time.
 
-**Still open.** The replicas still take the run of claims that the importer unpacked, and check it within an hour (`adopted-runs`). Without that each would unpack every block. That was not tried.
+The run of claims [went later](replicas-showed-a-faulty-importers-claims.md).

@@ -9,7 +9,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/frontier"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 type follower struct {
@@ -81,8 +80,7 @@ func TestAWrongRunIsFoundOutAndRebuilt(t *testing.T) {
 		"a new fact":  func(all []record.Record) []record.Record { all[len(all)-1].Thing = "zzz"; return all },
 	} {
 		r, imported := awaitingImport(t)
-		r.AddRun([]frontier.Span{imported.span}, piece{records: falsify(slices.Clone(imported.records))}.run(), true)
-		r.hold(imported)
+		r.adoptRun(imported, piece{records: falsify(slices.Clone(imported.records))}.run())
 		r.read().Settle()
 		r.Close()
 		r.start(r.Policy()) // the duty outlasts a restart
@@ -108,18 +106,4 @@ func TestWrongVerdictsAreFoundOutAndRebuilt(t *testing.T) {
 	if r.check(t); !r.wasWrong() {
 		t.Error("no alarm")
 	}
-}
-
-// The importer's run has a wrong value, as a faulty one's might.
-func TestAReplicaShowsNoWrongClaimBeforeItsAudit(t *testing.T) {
-	r, imported := awaitingImport(t)
-	wrong := slices.Clone(imported.records)
-	for i := range wrong {
-		wrong[i].Value = record.TextValue("?")
-	}
-	r.AddRun([]frontier.Span{imported.span}, piece{records: wrong}.run(), true)
-	r.hold(imported)
-	before := look(r.read()).Stored
-	must(t, r.read().Audit())
-	knownissue.Shows(t, "adopted-runs", !reflect.DeepEqual(before, look(r.read()).Stored), "its verdicts are not what its own records give")
 }

@@ -9,7 +9,7 @@ import (
 	"entente/internal/storage/run"
 )
 
-// Unchecked reports whether the partition holds claims on another replica's word.
+// Unchecked reports whether the partition has a layer that is due an audit.
 func (p *Partition) Unchecked() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -33,7 +33,6 @@ func (p *Partition) Audit() error {
 		p.mu.Lock()
 		p.flush()
 		p.mu.Unlock()
-		err = p.checkOverlays(generation)
 		for origin, layers := range p.byOrigin() {
 			if slices.ContainsFunc(layers, isUnchecked) && err == nil {
 				err = p.rebuild(generation, origin, layers)

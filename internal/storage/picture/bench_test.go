@@ -81,7 +81,7 @@ func merged(tb testing.TB, c Config) (pic *Picture, size int) {
 	for i, k := range sample() {
 		built := k.run(tb, &b)
 		log := frontier.Log{Origin: k.network, Life: frontier.Life(i), Partition: k.partition}
-		pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: uint64(k.count)}}}, built, false)
+		pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: uint64(k.count)}}}, built)
 		size += len(built)
 	}
 	return pic, size

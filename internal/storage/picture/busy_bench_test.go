@@ -21,7 +21,7 @@ func BenchmarkBusiest(b *testing.B) {
 				c := storm.Config{Seed: 4, Sources: 4000, Things: 1, Observations: size}
 				for c.Network = range 2 {
 					log := frontier.Log{Origin: networks[c.Network]}
-					pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}, stormRuns(c.With(v), 1, 1)[0], false)
+					pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}, stormRuns(c.With(v), 1, 1)[0])
 				}
 				p, key := pic.Partition(0), answer.Key{Thing: c.With(v).ThingName(0), Attribute: "status"}
 				// The storm goes on, with the same devices.

@@ -106,9 +106,8 @@ func (p *partition) spill(r *run.Run) *run.Run {
 }
 
 // AddRun takes a run.Builder's run of all the records of some spans, of one partition and origin,
-// that are about to be held. One that another replica built is adopted, and Audit checks it.
-// If the run cannot be used, the partition pulls the records instead.
-func (p *Picture) AddRun(spans []frontier.Span, b []byte, adopted bool, tellers ...uint32) {
+// that are about to be held. If the run cannot be used, the partition pulls the records instead.
+func (p *Picture) AddRun(spans []frontier.Span, b []byte, tellers ...uint32) {
 	part := p.partition(spans[0].Log.Partition)
 	if part.open(); p.dir.Unsaved() > int64(p.UnsavedBytes) {
 		return
@@ -118,7 +117,7 @@ func (p *Picture) AddRun(spans []frontier.Span, b []byte, adopted bool, tellers 
 		b = slices.Clone(b) // it stays in memory, and may be part of a large message
 	}
 	if r, err := p.dir.Load(b, tellers...); err == nil {
-		_ = part.addLayer(generation, &layer{part.spill(r), contents{Origin: spans[0].Log.Origin, Spans: spans, Unchecked: adopted}})
+		_ = part.addLayer(generation, &layer{part.spill(r), contents{Origin: spans[0].Log.Origin, Spans: spans}})
 	}
 }
 
@@ -127,7 +126,7 @@ func (p *partition) addLayer(generation uint64, l *layer) error {
 	fresh, current := frontier.Count(p.seen.lacks(l.Spans...)), p.generation.Load() == generation
 	if fresh > 0 && current {
 		p.serial++
-		l.first, l.Serial, l.Unchecked = p.serial, p.serial, l.Unchecked || fresh < frontier.Count(l.Spans)
+		l.first, l.Serial, l.Unchecked = p.serial, p.serial, fresh < frontier.Count(l.Spans)
 		p.layers, p.unsaved = append(slices.Clip(p.layers), l), true
 		p.seen.add(l.Spans...)
 		p.unjudged += fresh

@@ -5,7 +5,7 @@ import (
 	"entente/internal/record"
 )
 
-// LayOut decodes a body that patches nothing. It returns a run of the rows, for Expect at any replica.
+// LayOut decodes a body that patches nothing. It returns a run of the rows, for Expect.
 func LayOut(rows *summary.Rows) ([]byte, summary.Contents, error) {
 	w, reader := rowWriter{Writer: writers.Take()}, rows.Read()
 	defer writers.GiveBack(w.Writer)
@@ -13,17 +13,10 @@ func LayOut(rows *summary.Rows) ([]byte, summary.Contents, error) {
 	return w.Close(), reader.Contents(), err
 }
 
-// A layout is what LayOut made of a body.
-type layout struct {
-	run     []byte
-	adopted bool
-}
-
-// Expect spares StandIn the decoding of a body, until forget is called. A run that another
-// replica laid out is adopted: Audit checks it.
-func (p *Partition) Expect(origin string, rows *summary.Rows, run []byte, adopted bool) (forget func()) {
+// Expect spares StandIn the decoding of a body that has been laid out here, until forget is called.
+func (p *Partition) Expect(origin string, rows *summary.Rows, run []byte) (forget func()) {
 	name := bodyName{origin, p.number, rows.Sum()}
-	p.picture.layouts.Store(name, layout{run, adopted})
+	p.picture.layouts.Store(name, run)
 	return func() { p.picture.layouts.Delete(name) }
 }
 
@@ -40,9 +33,9 @@ func (p *partition) expected(origin string, rows *summary.Rows) *layer {
 	if !ok {
 		return nil
 	}
-	r, err := p.picture.dir.Load(v.(layout).run)
+	r, err := p.picture.dir.Load(v.([]byte))
 	if err != nil {
 		return nil
 	}
-	return &layer{p.spill(r), contents{Origin: origin, Unchecked: v.(layout).adopted}}
+	return &layer{p.spill(r), contents{Origin: origin}}
 }

@@ -8,22 +8,22 @@ import (
 	"entente/internal/record"
 )
 
-// standLaidOut has a replica take the rows of some records, with the run that was laid out of others.
-func standLaidOut(t *testing.T, r *replica, records, laid []record.Record, adopted bool) {
+// standLaidOut has a replica take the rows of some records, with the run that it has laid out of them.
+func standLaidOut(t *testing.T, r *replica, records []record.Record) {
 	t.Helper()
-	run, _, err := LayOut(rowsOf(t, bodyOf(t, r.Policy(), summary.All, nil, laid, nil)))
+	run, _, err := LayOut(rowsOf(t, bodyOf(t, r.Policy(), summary.All, nil, records, nil)))
 	must(t, err)
 	p, rows := r.read(), rowsOf(t, bodyOf(t, r.Policy(), summary.All, nil, records, nil))
-	defer p.Expect(partner, rows, run, adopted)()
+	defer p.Expect(partner, rows, run)()
 	must(t, p.StandIn(partner, rows, nil, true))
 }
 
-func TestRowsThatAnotherLaidOutGiveTheSameVerdicts(t *testing.T) {
+func TestRowsThatWereLaidOutGiveTheSameVerdicts(t *testing.T) {
 	policy := policyWith(t, "v1", inStep())
 	for seed := range uint64(40) {
 		records := of(partner, storyOf(rand.New(rand.NewPCG(seed, 2))))
 		r := newReplica(2, policy)
-		standLaidOut(t, r, records, records, true)
+		standLaidOut(t, r, records)
 		sameGists(t, "with the importer's rows", r.read(), records)
 
 		must(t, r.read().Audit())
@@ -33,21 +33,9 @@ func TestRowsThatAnotherLaidOutGiveTheSameVerdicts(t *testing.T) {
 	}
 }
 
-func TestAnAuditReplacesRowsThatWereLaidOutWrongly(t *testing.T) {
-	truth := []record.Record{report(tellerOf(1, 1, 3), 1, 0, "closed")}
-	r := newReplica(1, policyWith(t, "v1", inStep()))
-	wrong := []record.Record{report(tellerOf(1, 1, 3), 1, 0, "open")}
-	standLaidOut(t, r, truth, wrong, true)
-	if sameGists(t, "before the audit", r.read(), wrong); !r.read().Unchecked() {
-		t.Error("no audit is due")
-	}
-	must(t, r.read().Audit())
-	sameGists(t, "after the audit", r.read(), truth)
-}
-
 func TestRecordsBesideRowsTakeOneRunHoweverOftenTheyCome(t *testing.T) {
 	r, first := newReplica(1, policyWith(t, "v1", inStep())), []record.Record{report(tellerOf(1, 1, 3), 1, 0, "open")}
-	standLaidOut(t, r, first, first, false)
+	standLaidOut(t, r, first)
 	p := r.read()
 	for seq := range uint64(20) {
 		must(t, p.StandIn(partner, nil, []record.Record{report(tellerOf(1, 2, 3), seq, 0, "open")}, false))

@@ -73,7 +73,7 @@ type contents struct {
 	Origin string
 	Spans  []frontier.Span
 	Serial uint64 // of the last of its claims to arrive
-	// Unchecked says that another replica built it, or that its labels may count some records twice.
+	// Unchecked says that its labels may count some records twice, or that an earlier release took it from another replica.
 	Unchecked bool
 
 	first uint64 // no claim of it arrived before this serial

@@ -130,13 +130,22 @@ func (r *replica) take(rng *rand.Rand, k piece) {
 	case 0:
 		r.Note(k.span, k.records)
 	case 1:
-		r.AddRun([]frontier.Span{k.span}, k.run(), false)
+		r.AddRun([]frontier.Span{k.span}, k.run())
 	}
 	r.hold(k)
 }
 
-func (r *replica) adopt(k piece) {
-	r.AddRun([]frontier.Span{k.span}, k.run(), true)
+func (r *replica) adopt(k piece) { r.adoptRun(k, k.run()) }
+
+// adoptRun leaves a block with a run as an earlier release did, which took it from another replica.
+func (r *replica) adoptRun(k piece, run []byte) {
+	r.AddRun([]frontier.Span{k.span}, run)
+	p := r.partition(k.span.Log.Partition)
+	p.mu.Lock()
+	for _, l := range p.layers {
+		l.Unchecked = l.Unchecked || slices.Contains(l.Spans, k.span)
+	}
+	p.mu.Unlock()
 	r.hold(k)
 }
 

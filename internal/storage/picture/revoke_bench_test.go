@@ -15,7 +15,7 @@ func BenchmarkIdleRevocation(b *testing.B) {
 		c := storm.Config{Seed: 1, Sources: 4000, Things: records / 30, Observations: records}
 		pic := New(policyWith(b, "0", inStep()))
 		span := frontier.Span{Log: frontier.Log{Origin: networks[0]}, Range: frontier.Range{To: 1}}
-		pic.AddRun([]frontier.Span{span}, stormRuns(c.With(storm.Reference), 1, 1)[0], false)
+		pic.AddRun([]frontier.Span{span}, stormRuns(c.With(storm.Reference), 1, 1)[0])
 		pic.Partition(0).Settle()
 		policies := make([]*verdict.Policy, 500)
 		for i := range policies {

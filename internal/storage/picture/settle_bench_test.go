@@ -103,7 +103,7 @@ func (m *meeting) linkUp() *Picture {
 		settleAll(pic)
 		for i, b := range runs {
 			log := frontier.Log{Origin: networks[n], Life: frontier.Life(i), Partition: record.Partition(i / (1 + n))}
-			pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}, b, false)
+			pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}, b)
 		}
 	}
 	return pic

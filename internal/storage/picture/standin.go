@@ -97,7 +97,7 @@ func (p *partition) overdueRows(origin string, held []*layer, beside []byte) (*l
 	w := rowWriter{Writer: writers.Take(), held: scans(runsOf(held))}
 	defer writers.GiveBack(w.Writer)
 	err := w.markOverdue(records[0].Scan())
-	return p.rowLayer(origin, w.Close(), held, err)
+	return p.rowLayer(origin, w.Close(), err)
 }
 
 // Retire ends an origin's summary, in one step. Its facts are judged from the logs again.
@@ -161,20 +161,6 @@ func (p *partition) overlayAfresh(generation uint64, origin string, s standIn) e
 	return p.swap(generation, c)
 }
 
-// checkOverlays decodes for itself the bodies whose runs another replica laid out.
-func (p *partition) checkOverlays(generation uint64) error {
-	defer p.standing.take()()
-	for origin, s := range p.standIns {
-		held := p.overlaysOf(origin, standsIn)
-		if release(held); slices.ContainsFunc(held, isUnchecked) {
-			if err := p.overlayAfresh(generation, origin, s); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 func (p *partition) standingOverlays(origin string) []*layer {
 	return slices.Concat(p.overlaysOf(origin, standsIn), p.overlaysOf(origin, standsNext))
 }
@@ -219,14 +205,14 @@ func (p *partition) withRows(origin string, held []*layer, rows *summary.Rows) (
 	defer writers.GiveBack(w.Writer)
 	w.covered = w.held[from:]
 	err := w.take(rows.Read())
-	l, err := p.rowLayer(origin, w.Close(), held, err)
+	l, err := p.rowLayer(origin, w.Close(), err)
 	return l, from, err
 }
 
-// rowLayer returns the layer of some rows that were written from those held, unless that failed.
-func (p *partition) rowLayer(origin string, rows []byte, held []*layer, failed error) (*layer, error) {
+// rowLayer returns the layer of some rows, unless writing them failed.
+func (p *partition) rowLayer(origin string, rows []byte, failed error) (*layer, error) {
 	if failed != nil {
 		return nil, failed
 	}
-	return &layer{p.spill(p.picture.load(rows)), contents{Origin: origin, Unchecked: slices.ContainsFunc(held, isUnchecked)}}, nil
+	return &layer{p.spill(p.picture.load(rows)), contents{Origin: origin}}, nil
 }
