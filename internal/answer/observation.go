@@ -11,6 +11,7 @@ import (
 const (
 	FlagTwin       = "twin"       // a different report has the same source, boot and seq
 	FlagUnreadable = "unreadable" // of a later format, so stored but given no weight
+	FlagBackdated  = "backdated"  // told with an age or a date, so its seq does not say when it was seen
 )
 
 // An Observation is one report as it was sent, with its origin and stamp.
@@ -33,6 +34,9 @@ func ObservationOf(r *record.Record) Observation {
 	if r.Value.Kind > record.Withdrawn || r.Extra != nil && r.Extra.Unknown != "" {
 		o.Flags = append(o.Flags, FlagUnreadable)
 	}
+	if record.IsBackdated(r.Confidence) {
+		o.Flags = append(o.Flags, FlagBackdated)
+	}
 	return o
 }
 
@@ -49,7 +53,7 @@ func ProvenanceOf(r *record.Record, id record.ID) Provenance {
 	t := r.Teller
 	p := Provenance{
 		ID: id, Network: t.Network, Authority: t.Authority, Source: t.Source, Level: t.Level, Boot: t.Boot, Seq: r.Seq,
-		Witness: t.WitnessName, Era: r.Stamp.Era.Name(), Confidence: r.Confidence, Withdrawn: r.Value.Kind == record.Withdrawn, HomeOnly: r.HomeOnly,
+		Witness: t.WitnessName, Era: r.Stamp.Era.Name(), Confidence: record.Percent(r.Confidence), Withdrawn: r.Value.Kind == record.Withdrawn, HomeOnly: r.HomeOnly,
 	}
 	p.Earliest, p.Latest = r.Stamp.Labels()
 	// RFC 3339 cannot spell other years, and a partner's record may hold any reading.

@@ -12,8 +12,7 @@ import (
 // hint says what else a store must know of an observation, to settle its record's lane and stamp.
 func (s *stamper) hint(r *record.Record, o *intake.Observation) query.Hint {
 	device := s.header.Times(o)
-	_, listing, _ := record.FeedOf(r.Teller)
-	return query.Hint{Vouched: o.Shareable, Fickle: timeline.Fickle(s.token, device, r.Stamp), Aged: device.Age > query.LeastAge && !listing}
+	return query.Hint{Vouched: o.Shareable, Fickle: timeline.Fickle(s.token, device, r.Stamp) || s.backdates(device)}
 }
 
 // commit is Store.Save for a draft's records, once their lanes and stamps are decided. The result

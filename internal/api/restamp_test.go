@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
 )
 
 func soleSite(t *testing.T) (labtest.Lab, site) {
@@ -86,9 +85,7 @@ func TestAnAllClearThatWasSeenEarlierEndsNoClosureWithAnOldToken(t *testing.T) {
 		l.Do("advance", "45m")
 		crew.batch(fresh, rows[0])
 	}
-	f, err := s.operator.Fact(t.Context(), "bridge/2", "status")
-	must(t, err)
-	knownissue.Shows(t, "aged-all-clear-overtakes-a-closure", f.Clear, "%s", f.Sentence)
+	crew.shows("bridge/2", "status", "closed")
 }
 
 func TestNotesOfEarlierSightingsEndNoClosureWithAnOldToken(t *testing.T) {
@@ -97,16 +94,31 @@ func TestNotesOfEarlierSightingsEndNoClosureWithAnOldToken(t *testing.T) {
 	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
 	old, _ := crew.tokenNow()
 	l.Do("advance", "1h")
-	crew.batch(old, crew.row("bridge/notebook", "status", `"value":"closed"`), crew.row("bridge/dated", "status", `"value":"closed"`))
+	crew.batch(old, crew.row("bridge/notebook", "status", `"value":"closed"`), crew.row("bridge/dated", "status", `"value":"closed"`),
+		crew.row("bridge/accuracy", "status", `"value":"closed"`), crew.row("bridge/aged", "status", `"value":"closed","age_seconds":60`),
+		crew.row("bridge/both", "status", `"value":"closed","age_seconds":60`))
 	l.Do("advance", "1m")
 	fresh, now := crew.tokenNow()
 	crew.batch(fresh, crew.row("bridge/notebook", "status", `"value":"closed","age_seconds":2400`), crew.row("bridge/notebook", "status", `"value":"open","age_seconds":1200`))
 	at := func(d time.Duration) string { return now.Add(d).Format(time.RFC3339Nano) }
 	crew.batch(fresh+fmt.Sprintf(`"time_token_at":%q,"sent_at":%[1]q,`, at(0)),
 		crew.row("bridge/dated", "status", fmt.Sprintf(`"value":"open","dated":true,"observed_at":%q`, at(-20*time.Minute))))
-	for _, thing := range []string{"bridge/notebook", "bridge/dated"} {
-		f, err := s.operator.Fact(t.Context(), thing, "status")
-		must(t, err)
-		knownissue.Shows(t, "earlier-all-clear-ends-a-saved-closure", f.Clear, "%s: %s", thing, f.Sentence)
+	crew.batch(fresh+fmt.Sprintf(`"time_token_at":%q,"sent_at":%[1]q,"accuracy_seconds":60,`, at(0)),
+		crew.row("bridge/accuracy", "status", fmt.Sprintf(`"value":"open","observed_at":%q`, at(-20*time.Minute))))
+	aged := crew.row("bridge/aged", "status", `"value":"open","age_seconds":1200`)
+	crew.batch(fresh, aged)
+	crew.batch(fresh+fmt.Sprintf(`"time_token_at":%q,"sent_at":%[1]q,`, at(0)),
+		crew.row("bridge/both", "status", fmt.Sprintf(`"value":"open","dated":true,"observed_at":%q`, at(-20*time.Minute))))
+	l.Do("advance", "45m")
+	crew.batch(fresh, aged)
+	things := []string{"bridge/notebook", "bridge/dated", "bridge/accuracy", "bridge/aged", "bridge/both"}
+	for _, thing := range things {
+		crew.shows(thing, "status", "closed")
+	}
+	l.Do("advance", "3m")
+	fresh, _ = crew.tokenNow()
+	for _, thing := range things {
+		crew.batch(fresh, crew.row(thing, "status", `"value":"open","age_seconds":60`))
+		crew.shows(thing, "status", "open")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"entente/internal/record"
 	"entente/internal/timeline"
 	"entente/internal/trust"
+	"entente/internal/verdict"
 )
 
 // A stamper says who told the records of one batch, and when they can have been made.
@@ -66,9 +67,19 @@ func (s *Server) turnTo(st *stamper, source trust.Claims, witness string) error 
 	return err
 }
 
+// backdates leaves out an imported list's rows, which their feed's numbering orders.
+func (s *stamper) backdates(device timeline.DeviceTimes) bool {
+	_, listing, _ := record.FeedOf(s.teller)
+	return !listing && device.Backdated()
+}
+
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
-	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, s.header.Times(o))
+	device := s.header.Times(o)
+	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
+	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) {
+		r.Confidence |= record.Backdated
+	}
 	if r.Stamp.Earliest == record.NoEarliest {
 		return s.unbounded
 	}

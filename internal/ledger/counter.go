@@ -284,7 +284,7 @@ var (
 
 // identityOf stands for the record.ID among records of one thing and one number, and costs far less. It takes the hash of the attribute.
 func identityOf(r *record.Record, attribute uint64) uint64 {
-	small := uint64(r.Teller.Session)<<32 | uint64(uint16(r.Value.Exp))<<16 | uint64(r.Value.Kind)<<8 | uint64(r.Confidence)
+	small := uint64(r.Teller.Session)<<32 | uint64(uint16(r.Value.Exp))<<16 | uint64(r.Value.Kind)<<8 | uint64(record.Percent(r.Confidence))
 	h := fold(fold(r.Seq^seeds[0], small^seeds[1]), fold(uint64(r.Value.Mant)^seeds[2], uint64(r.ObservedAt)^seeds[3]))
 	h = fold(h^attribute, seeds[0]^maphash.String(textSeed, r.Value.Text))
 	if r.Extra != nil {

@@ -63,7 +63,7 @@ func (r *Record) IDWith(extra ExtraDigest) ID {
 		b = appendText(b, s)
 	}
 	b = r.Value.appendTo(binary.AppendUvarint(b, r.Seq))
-	b = append(binary.AppendVarint(b, r.ObservedAt), r.Confidence, bit(r.HomeOnly, 1))
+	b = append(binary.AppendVarint(b, r.ObservedAt), Percent(r.Confidence), bit(r.HomeOnly, 1))
 	sum := sha256.Sum256(append(b, extra[:]...))
 	return ID(sum[:len(ID{})])
 }

@@ -34,6 +34,14 @@ type DeviceTimes struct {
 	Age time.Duration
 }
 
+// leastAge is twice the margin by which a verdict compares the middles of stamps.
+const leastAge = 10 * time.Second
+
+// Backdated reports whether the report says when its thing was seen, which may be long before it was told.
+func (d DeviceTimes) Backdated() bool {
+	return d.Age > leastAge || !d.ObservedAt.IsZero() && (d.Dated || d.Accuracy > 0)
+}
+
 // Bracket returns an interval that holds the true time of a report, in the era
 // of arrival, which was read after the report came. The token is nil, or was
 // held by the device before it made the report. No wall clock is believed alone:

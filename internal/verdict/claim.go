@@ -38,7 +38,7 @@ type Claim struct {
 	Value      record.Value
 	Stamp      record.Stamp
 	Reading    int64 // the device's own clock, or record.NoReading; it reaches no weight
-	Confidence uint8 // 1 to 100, or 0 when not given
+	Confidence uint8 // as in a record
 	Lineage    Lineage
 	Marks      Marks  // none unless it is an entry of a summary
 	Ref        string // Extra.Repeats, Bulletin or Ruling, for those lineages
@@ -53,7 +53,7 @@ func ClaimOf(r *record.Record) Claim {
 // LineageOf returns the Lineage and Ref of a record's claim.
 func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 	switch e := r.Extra; {
-	case r.Value.Kind > record.Withdrawn || r.Confidence > 100 || e != nil && e.Unknown != "":
+	case r.Value.Kind > record.Withdrawn || record.Percent(r.Confidence) > 100 || e != nil && e.Unknown != "":
 		return Unreadable, ""
 	case e == nil:
 		return FirstHand, ""
@@ -72,7 +72,12 @@ func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 }
 
 // confidence is from 1 to 100, or above for an unreadable claim.
-func (c *Claim) confidence() uint8 { return c.Confidence + 100*uint8(count(c.Confidence == 0)) }
+func (c *Claim) confidence() uint8 {
+	percent := record.Percent(c.Confidence)
+	return percent + 100*uint8(count(percent == 0))
+}
+
+func (c *Claim) backdated() bool { return record.IsBackdated(c.Confidence) }
 
 // start returns the claim's earliest or, if it has none, its latest: it may be as new as its arrival.
 func (c *Claim) start() int32 {

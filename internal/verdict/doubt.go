@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
 // A device's own clock and the order of arrival prove nothing, so they never give
@@ -108,31 +109,57 @@ func (j *Judge) endsAfter(i int32, others *sights, open bool) bool {
 	return open
 }
 
+// A notebook stands for some of a session's reports, for as long as all are backdated.
+// Their numbers are the order of telling, and do not say that any was seen after a lower number.
+type notebook struct {
+	whole, begun, read bool // read: one has a reading, which may be a date
+	mildest            treaty.Reading
+}
+
+func (n *notebook) add(c *Claim, rule *treaty.Rule) {
+	if n.whole = n.whole && c.backdated(); n.whole {
+		n.read = n.read || c.Reading != record.NoReading
+		if said := rule.Read(c.Value); !n.begun || n.mildest.Graver(&said) {
+			n.mildest, n.begun = said, true
+		}
+	}
+}
+
+// outlasts reports whether a claim is graver than one in the notebook of its higher numbers, and nothing there
+// shows it to be the earlier. The stamp of a date ends at its arrival, so only a reading can be compared with that.
+func (j *Judge) outlasts(i int32, n *notebook) bool {
+	unordered := max(j.entries[i].lag, j.entries[j.narrowest(i)].lag) < outdone || n.read && j.claims[i].Reading == record.NoReading
+	return n.whole && unordered && new(j.rule.Read(j.claims[i].Value)).Graver(&n.mildest)
+}
+
 // narrowest returns the copy that times a doubted claim, so that a retry cannot undo a proof.
 func (j *Judge) narrowest(i int32) int32 { return i + j.entries[i].toNarrowest }
 
 // doubt lists those of a session's inputs, sorted by sequence number, that read or are stamped
-// later than every higher number, or end well after them, or have no earliest and arrived after every higher number.
+// later than every higher number, or end well after them, or have no earliest and arrived after every higher number,
+// or that only backdated reports would end.
 func (j *Judge) doubt(session []int32) {
 	var run []int32
 	newest, last := int64(record.NoReading), j.claims[j.narrowest(session[0])].Stamp
 	var seen, ends sights
 	open := false // one of them has no earliest
+	notes := notebook{whole: true}
 	for rest := session; len(rest) > 0; {
 		highest := len(rest) == len(session)
 		run, rest = j.cut(rest, sameSeq)
-		higher, lastHigher, seenHigher, endsHigher, openHigher := newest, last, seen, ends, open
+		higher, lastHigher, seenHigher, endsHigher, openHigher, notesHigher := newest, last, seen, ends, open, notes
 		for _, i := range run {
 			reading, stamp := j.claims[i].Reading, j.claims[j.narrowest(i)].Stamp
 			switch {
 			case highest:
-			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher):
+			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher), j.outlasts(i, &notesHigher):
 				j.doubted = append(j.doubted, doubted{i, ReadsLater})
 			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
 				j.doubted = append(j.doubted, doubted{i, ArrivedLater})
 			case j.endsAfter(j.narrowest(i), &endsHigher, openHigher):
 				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(stamp.Earliest == record.NoEarliest, ArrivedLater), ReadsLater)})
 			}
+			notes.add(&j.claims[i], j.rule)
 			ends.add(j.endOf(j.narrowest(i)))
 			open = open || stamp.Earliest == record.NoEarliest
 			seen.add(j.sightOf(j.narrowest(i)))

@@ -37,6 +37,9 @@ var shapes = []struct {
 	{"unsure", func(i int, c *verdict.Claim) {
 		c.Teller, c.Seq, c.Reading, c.Stamp.Earliest, c.Confidence = largeTeller(0, 0), uint64(i), int64(i), int32(-i), uint8(1+i%100)
 	}, verdict.Unopposed},
+	{"backdated", func(i int, c *verdict.Claim) {
+		c.Teller, c.Seq, c.Stamp.Latest, c.Confidence = largeTeller(0, 0), uint64(i), int32(1e6-i), record.Backdated|uint8(1+i%100)
+	}, verdict.Unopposed},
 	{"repeats", func(i int, c *verdict.Claim) {
 		c.Teller, c.Lineage, c.Value.Text, c.Ref = largeTeller(0, 0), verdict.Repeat, "closed", fmt.Sprintf(`{"source":"large0","seq":%d}`, i)
 	}, verdict.OnlyRepeats},

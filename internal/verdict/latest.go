@@ -75,7 +75,9 @@ func (j *Judge) takeLatestOf(stream []int32) {
 	if !ordered {
 		return
 	}
-	switch left = j.replaceEarlier(left); {
+	// One that a higher number has replaced still proves that its witness spoke again. One that is outnumbered adds nothing to that.
+	j.proofs = slices.DeleteFunc(append(j.proofs[:0], j.told...), func(i int32) bool { return j.entries[i].lag > 0 })
+	switch left = j.replaceEarlier(left, j.proofs); {
 	case lineage == Ruling:
 		j.keepRulings(standing)
 	case lineage == FirstHand && len(left) < len(j.told):
@@ -106,7 +108,7 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 				return c
 			}
 			a, b := &j.claims[x.claim], &j.claims[y.claim]
-			return record.CompareCopies(a.Stamp, a.Teller, b.Stamp, b.Teller)
+			return cmp.Or(record.CompareCopies(a.Stamp, a.Teller, b.Stamp, b.Teller), count(b.backdated())-count(a.backdated()))
 		})
 		twin := when(j.copies[0].id != j.copies[len(run)-1].id, Twin)
 		var same []identified
@@ -134,7 +136,8 @@ func (j *Judge) latestOfSession(session []int32) []int32 {
 	for _, i := range session {
 		j.inputs[i].Role = when(j.entries[i].lag > 0, RoleReplaced)
 	}
-	latest, older := j.cut(j.replaceEarlier(j.open(session)), sameSeq)
+	session = j.open(session)
+	latest, older := j.cut(j.replaceEarlier(session, session), sameSeq)
 	giveRole(j.inputs, older, RoleReplaced)
 	for _, i := range latest {
 		j.inputs[i].Flags |= when(j.claims[i].Seq < highest, Renumbered)
@@ -142,12 +145,12 @@ func (j *Judge) latestOfSession(session []int32) []int32 {
 	return latest
 }
 
-// replaceEarlier drops the claims that the list as a whole is provably later than.
-func (j *Judge) replaceEarlier(list []int32) []int32 {
+// replaceEarlier drops the claims of a list that a set is provably later than.
+func (j *Judge) replaceEarlier(list, set []int32) []int32 {
 	if len(list) == 1 {
 		return list
 	}
-	later := j.horizonOf(list)
+	later := j.horizonOf(set)
 	giveRole(j.inputs, list, RoleReplaced)
 	list = keepOrAll(list, func(i int32) bool { return later.lead(&j.eras, &j.entries[i].span) > 0 })
 	giveRole(j.inputs, list, undecided)

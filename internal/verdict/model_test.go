@@ -36,11 +36,11 @@ func TestAgreesWithTheDrillsModel(t *testing.T) {
 			}
 			o := check.Observation{Network: r.Teller.Network, Authority: r.Teller.Authority, Level: r.Teller.Level,
 				Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq,
-				Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: r.Confidence}
+				Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: record.Percent(r.Confidence)}
 			if r.Extra != nil {
 				o.Extra = *r.Extra
 			}
-			kept, held = append(kept, r), append(held, check.Held{Observation: o, Stamp: r.Stamp, ID: r.ID(),
+			kept, held = append(kept, r), append(held, check.Held{Observation: o, Stamp: r.Stamp, Backdated: record.IsBackdated(r.Confidence), ID: r.ID(),
 				Revoked: slices.Contains(w.policy.Revoked, verdict.Source{Network: o.Network, Name: o.Source})})
 		}
 		if len(kept) == 0 {

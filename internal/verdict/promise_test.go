@@ -70,6 +70,28 @@ func TestAHazardOutlastsANextReportThatItsDeviceDatesEarlier(t *testing.T) {
 	})
 }
 
+func TestAHazardOutlastsBackdatedReportsThatAreNotProvablyLater(t *testing.T) {
+	eachClaim(t, func(w *world, _ verdict.Verdict, i int, records []record.Record) (bool, bool) {
+		x := records[i]
+		if w.sense(&x) != treaty.Hazard || !alone(&records[i], records) || record.IsBackdated(x.Confidence) || isListing(&x) || x.Stamp.Earliest > x.Stamp.Latest {
+			return false, false
+		}
+		records = slices.Clip(records)
+		for n := range uint64(1 + w.IntN(3)) {
+			note := x
+			note.Seq, note.Value, note.Confidence = x.Seq+1+n, pick(w, x.Value, w.value()), x.Confidence|record.Backdated
+			note.Stamp = w.stamp()
+			note.Stamp.Era, note.Stamp.Earliest = x.Stamp.Era, min(note.Stamp.Earliest, x.Stamp.Latest)
+			if note.Stamp.Earliest > note.Stamp.Latest {
+				return false, false
+			}
+			records = append(records, note)
+		}
+		v := w.decide(records)
+		return w.unanswered(v, &records[i], records), v.Hazard
+	})
+}
+
 func TestAnAllClearNeedsFourTimesTheHazards(t *testing.T) {
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		in := v.Inputs[i]
@@ -79,7 +101,7 @@ func TestAnAllClearNeedsFourTimesTheHazards(t *testing.T) {
 }
 
 func (w *world) fullWeight(r *record.Record, in verdict.Input) int64 {
-	confidence := int64(r.Confidence)
+	confidence := int64(record.Percent(r.Confidence))
 	if confidence == 0 || lineage(r) == verdict.Bulletin {
 		confidence = 100
 	}

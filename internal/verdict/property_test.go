@@ -120,7 +120,10 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 		if w.IntN(4) == 0 { // one long session, which is not compared in pairs
 			for i := range records {
 				records[i].Teller, records[i].Seq, records[i].Extra = records[0].Teller, w.Uint64N(30), nil
-				records[i].ObservedAt, records[i].Confidence = w.Int64N(30), pick(w, 0, uint8(w.IntN(101)))
+				records[i].ObservedAt, records[i].Confidence = w.Int64N(30), pick(w, 0, uint8(w.IntN(101)))|records[i].Confidence&record.Backdated
+				if w.notes && w.IntN(2) == 0 {
+					records[i].ObservedAt = record.NoReading
+				}
 			}
 		}
 		var held []record.Record

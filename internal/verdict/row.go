@@ -244,7 +244,7 @@ func (j *Judge) entryOf(i int32) Claim {
 			c.Ref = ""
 		}
 	}
-	c.Seq, c.Reading = 0, record.NoReading
+	c.Seq, c.Reading, c.Confidence = 0, record.NoReading, record.Percent(c.Confidence)
 	return c
 }
 

@@ -30,7 +30,7 @@ var update = flag.Bool("update", false, "rewrite the expected output of the scri
 //	cap NETWORK TIME
 //	decide                      print the verdict; the indented lines are the expected output
 //
-// The keys are seq, boot, era, reads (the device's clock), confidence, copies (from that many sources), cites, repeats, bulletin, weighed, lasts, under and unknown.
+// The keys are seq, boot, era, reads (the device's clock), backdated, confidence, copies (from that many sources), cites, repeats, bulletin, weighed, lasts, under and unknown.
 // A ruling that lasts, even 0s, is in format 2. What a repeat names is a report, or any other word.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
@@ -113,6 +113,9 @@ func (s *script) report(name string, words []string) {
 	}
 	r := record.Record{Thing: s.thing, Attribute: s.attribute, Stamp: parseStamp(words[3]), Seq: uint64(must(strconv.Atoi(keys["seq"])))}
 	r.Stamp.Era, r.Confidence = record.Era(must(strconv.Atoi(keys["era"]))), uint8(must(strconv.Atoi(keys["confidence"])))
+	if _, ok := keys["backdated"]; ok {
+		r.Confidence |= record.Backdated
+	}
 	r.ObservedAt = record.NoReading
 	if reads, ok := keys["reads"]; ok {
 		r.ObservedAt = must(time.ParseDuration(reads)).Microseconds()

@@ -19,6 +19,9 @@ import (
 // it starts later. A device that sends no time token gives no start, and then
 // only its own clock, or the order of arrival, can hint at the restart.
 //
+// Nor does the number of a backdated y say that it was seen after x. So it supersedes only
+// another that is backdated and ends no later. A plain x may end late merely because it came late.
+//
 // No ruling is superseded, since only a policy can tell whether it is one of hazard.
 func Supersedes(y, x *Claim) bool {
 	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || x.Lineage == Ruling || y.Ref != x.Ref {
@@ -36,17 +39,17 @@ type lag uint8
 
 const (
 	outnumbered lag = iota + 1 // one of its era has a higher number, and an earliest no earlier
-	outdone                    // that one is as sure
-	superseded                 // and its start and its reading are no earlier
+	outdone                    // that one is as sure; if it is backdated, so is this, and ends no later
+	superseded                 // and its start and its reading are no earlier; if it is backdated, it has a reading only if this has
 )
 
 func lagBehind(y, x *Claim) lag {
 	switch {
 	case y.Stamp.Era != x.Stamp.Era || y.Seq <= x.Seq || y.Stamp.Earliest < x.Stamp.Earliest:
 		return 0
-	case y.confidence() < x.confidence():
+	case y.confidence() < x.confidence(), y.backdated() && (!x.backdated() || y.Stamp.Latest < x.Stamp.Latest):
 		return outnumbered
-	case y.start() < x.start() || y.Reading < x.Reading:
+	case y.start() < x.start() || y.Reading < x.Reading, y.backdated() && x.Reading == record.NoReading && y.Reading != record.NoReading:
 		return outdone
 	}
 	return superseded
@@ -108,9 +111,11 @@ type runner struct {
 	place      int32 // by start, from 1 for the latest
 	confidence uint8
 	bounded    bool
+	sets       bool // it can put others behind, in the comparison in hand
+	most       lag  // how far it can be put behind there
 }
 
-// findLags is lagBehind for every pair of a large session, in n log n time.
+// findLags is lagBehind for every pair of a large session, in n log n time, or n log² n if they are backdated.
 func (j *Judge) findLags(session []int32) {
 	byEra := slices.Clone(session)
 	slices.SortStableFunc(byEra, func(x, y int32) int { return cmp.Compare(j.claims[x].Stamp.Era, j.claims[y].Stamp.Era) })
@@ -124,13 +129,43 @@ func (j *Judge) findLags(session []int32) {
 		}
 		slices.Sort(starts)
 		runners := make([]runner, len(list))
+		var backdated, unread []runner
 		for k, i := range list {
 			c := &j.claims[i]
 			earlier := sort.Search(len(starts), func(n int) bool { return starts[n] >= c.start() })
-			runners[k] = runner{c.Seq, c.Reading, i, int32(len(starts) - earlier), c.confidence(), c.Stamp.Earliest != record.NoEarliest}
+			runners[k] = runner{c.Seq, c.Reading, i, int32(len(starts) - earlier), c.confidence(), c.Stamp.Earliest != record.NoEarliest, !c.backdated(), superseded}
+			if c.backdated() {
+				if backdated = append(backdated, runners[k]); c.Reading == record.NoReading {
+					backdated[len(backdated)-1].most, unread = outdone, append(unread, runners[k])
+				}
+			}
 		}
-		j.findOutdone(runners, &race{all: make(readingTree, len(list)+1), bounded: make(readingTree, len(list)+1)})
+		r := &race{all: make(readingTree, len(list)+1), bounded: make(readingTree, len(list)+1)}
+		j.findOutdone(runners, r)
+		j.findOutdoneByEnd(backdated, r)
+		j.findOutdoneByEnd(unread, r)
 	}
+}
+
+// findOutdoneByEnd halves backdated runners by their numbers, and runs the higher against the lower in order of their ends.
+func (j *Judge) findOutdoneByEnd(runners []runner, r *race) {
+	if len(runners) == 0 || runners[0].seq == runners[len(runners)-1].seq {
+		return
+	}
+	least := max(runners[len(runners)/2].seq, runners[len(runners)-1].seq+1) // of the higher half
+	half, heat := sort.Search(len(runners), func(k int) bool { return runners[k].seq < least }), slices.Clone(runners)
+	for k := range heat {
+		heat[k].sets, heat[k].most = k < half, when(k >= half, heat[k].most)
+	}
+	slices.SortFunc(heat, func(a, b runner) int {
+		return cmp.Or(cmp.Compare(j.claims[b.claim].Stamp.Latest, j.claims[a.claim].Stamp.Latest), count(b.sets)-count(a.sets))
+	})
+	for k := range heat {
+		heat[k].seq = uint64(len(heat) - k)
+	}
+	j.findOutdone(heat, r)
+	j.findOutdoneByEnd(runners[:half], r)
+	j.findOutdoneByEnd(runners[half:], r)
 }
 
 func (j *Judge) findOutnumbered(list []int32) {
@@ -157,11 +192,11 @@ func (j *Judge) findOutdone(runners []runner, r *race) {
 	for from, to := 0, 0; from < len(runners); from = to {
 		for to = from; to < len(runners) && runners[to].seq == runners[from].seq; to++ {
 			if x := &runners[to]; x.confidence <= split {
-				j.entries[x.claim].lag = max(j.entries[x.claim].lag, r.lagOf(x))
+				j.entries[x.claim].lag = max(j.entries[x.claim].lag, min(r.lagOf(x), x.most))
 			}
 		}
 		for k := from; k < to; k++ {
-			if y := &runners[k]; y.confidence > split || least == most {
+			if y := &runners[k]; y.sets && (y.confidence > split || least == most) {
 				r.add(y)
 			}
 		}

@@ -12,7 +12,8 @@ import (
 // A Held is an observation as a network exports it.
 type Held struct {
 	Observation
-	Stamp record.Stamp
+	Stamp     record.Stamp
+	Backdated bool
 
 	ID      record.ID // needed only where the fact has rulings
 	Revoked bool      // its source is
@@ -66,6 +67,8 @@ func (c *claim) lineage() string {
 }
 
 func (c *claim) era() Era { return Era{c.Network, c.Stamp.Era} }
+
+func (c *claim) read() bool { return c.ObservedAt != record.NoReading }
 
 func (c *claim) bounded() bool { return c.Stamp.Earliest != record.NoEarliest }
 
@@ -202,10 +205,10 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
-				outdoes := outnumbers && y.confidence >= x.confidence
+				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || x.Backdated && y.Stamp.Latest >= x.Stamp.Latest)
 				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
 				arrivedAfter := x.Stamp.Latest > y.Stamp.Earliest && (y.bounded() || x.Stamp.Latest > y.Stamp.Latest)
-				return k.lineage != "ruling" && outdoes && y.ObservedAt >= x.ObservedAt && (x.bounded() || !arrivedAfter)
+				return k.lineage != "ruling" && outdoes && y.ObservedAt >= x.ObservedAt && (!y.Backdated || x.read() || !y.read()) && (x.bounded() || !arrivedAfter)
 			})
 		}))
 	}
@@ -213,8 +216,8 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 }
 
 // replaceOlder is step 3.1, and step 3.3.
-func (m *Model) replaceOlder(claims []*claim) {
-	lead := m.exact().leadOf(claims)
+func (m *Model) replaceOlder(claims, set []*claim) {
+	lead := m.exact().leadOf(set)
 	giveUnlessAll("replaced", claims, func(c *claim) bool { return lead(c) > 0 })
 }
 
@@ -223,11 +226,11 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 	for _, told := range groupBy(claims, func(c *claim) [4]string { return [4]string{c.witness[0], c.witness[1], c.lineage(), c.Extra.Repeats} }) {
 		for _, session := range groupBy(told, func(c *claim) string { return c.Boot }) {
 			give("replaced", where(session, func(c *claim) bool { return c.outnumbered }))
-			m.replaceOlder(left(session))
+			m.replaceOlder(left(session), left(session))
 			highest := slices.MaxFunc(left(session), func(a, b *claim) int { return cmp.Compare(a.Seq, b.Seq) })
 			give("replaced", where(session, func(c *claim) bool { return c.Seq != highest.Seq }))
 		}
-		m.replaceOlder(left(told))
+		m.replaceOlder(left(told), where(told, func(c *claim) bool { return !c.outnumbered }))
 		if told[0].lineage() == "first-hand" {
 			m.flag(told)
 			latest := left(told)
@@ -261,7 +264,10 @@ func (m *Model) flag(told []*claim) {
 		}
 		stampedLater := len(higher) > 0 && len(groupBy(higher, (*claim).era)) <= 4 &&
 			!slices.ContainsFunc(higher, func(y *claim) bool { return !m.stampedAfter(x, y) })
-		if newest != record.NoReading && x.ObservedAt > newest || stampedLater {
+		r := m.ruleFor(x.Thing, x.Attribute)
+		onlyTold := (!x.outdone || !x.read() && newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) &&
+			slices.ContainsFunc(higher, func(y *claim) bool { return r.saysWorse(x, y) })
+		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {
 			x.flag = "arrived-later"

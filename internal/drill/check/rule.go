@@ -43,6 +43,14 @@ func (r rule) graver(a, b record.Value) int {
 	return r.number(b).Cmp(r.number(a))
 }
 
+// saysWorse reports whether a claim's value is graver than another's. Null lies between the warnings and the clear values.
+func (r rule) saysWorse(x, y *claim) bool {
+	if withdrawn(x) || withdrawn(y) {
+		return r.warning(x.value) || !withdrawn(y) && !r.warning(y.value)
+	}
+	return r.caution(x.value, y.value) < 0
+}
+
 func (r rule) hazard(v record.Value) bool {
 	return slices.Contains(r.Hazards, v) || v.Kind == record.Number && r.HazardAt != nil && r.graver(v, *r.HazardAt) <= 0
 }

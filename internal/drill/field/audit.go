@@ -132,9 +132,9 @@ func export(ctx context.Context, reader *client.Client, home string, partition i
 
 func heldOf(r *record.Record) check.Held {
 	t := r.Teller
-	h := check.Held{Stamp: r.Stamp, Observation: check.Observation{
+	h := check.Held{Stamp: r.Stamp, Backdated: record.IsBackdated(r.Confidence), Observation: check.Observation{
 		Network: t.Network, Authority: t.Authority, Level: t.Level, Source: t.Source, Boot: t.Boot, Seq: r.Seq,
-		Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: r.Confidence,
+		Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: record.Percent(r.Confidence),
 	}}
 	if r.Extra != nil {
 		h.Extra = *r.Extra

@@ -80,7 +80,7 @@ func (b *bench) id(i int) record.ID {
 // sameID compares all that the ids of two claims of one session and number cover.
 func (b *bench) sameID(i, k int) bool {
 	x, y := &b.entry.Claims[i], &b.entry.Claims[k]
-	return x.Value == y.Value && x.Reading == y.Reading && x.Confidence == y.Confidence && x.HomeOnly == y.HomeOnly &&
+	return x.Value == y.Value && x.Reading == y.Reading && record.Percent(x.Confidence) == record.Percent(y.Confidence) && x.HomeOnly == y.HomeOnly &&
 		(x.Extra == y.Extra || x.Extra != nil && y.Extra != nil && *x.Extra == *y.Extra)
 }
 

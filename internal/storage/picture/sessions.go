@@ -4,7 +4,6 @@ import (
 	"weak"
 
 	"entente/internal/answer"
-	"entente/internal/record"
 	"entente/internal/storage/run"
 	"entente/internal/verdict"
 )
@@ -34,9 +33,4 @@ func (p *Partition) sessionsOf(key answer.Key) *sessions {
 		p.sessions.Store(key, weak.Make(s))
 	}
 	return s
-}
-
-// ClaimsOfSession returns the claims that are kept of a teller's session on a fact. The caller must not change them.
-func (p *Partition) ClaimsOfSession(key answer.Key, teller *record.Teller) []verdict.Claim {
-	return p.sessionsOf(key).claims[teller.Session]
 }
