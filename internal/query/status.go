@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math/rand/v2"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/record"
+	"entente/internal/service/spelling"
 	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
@@ -25,11 +27,15 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 		return answer.Status{}, err
 	}
 	// Like the digest, the count is of what a partner sees too.
-	k, twins, err := r.allKin(ctx, req.Stale)
-	if err = excuse(err, req.Stale, &twins); err != nil {
+	_, missed := r.Speller.CatchUpUnlessBehind(ctx, req.Stale)
+	unread := errors.Is(missed, spelling.ErrBehind)
+	if !unread && excuse(missed, req.Stale, &fresh) != nil {
+		return answer.Status{}, missed
+	}
+	k, err := r.readKin(ctx, r.Speller.AllKin(), nil, req.Stale, &fresh)
+	if err = excuse(err, req.Stale, &fresh); err != nil {
 		return answer.Status{}, err
 	}
-	fresh.Stale = fresh.Stale || twins.Stale
 	r.eachDoubt(k.shared, func(s, _ *answer.Summary) {
 		if s.Rank == 0 {
 			t.Picture.Contested++
@@ -42,7 +48,7 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 	}
 	return answer.Status{
 		Observations: t.Observations, HoldingsDigest: t.Holdings.String(), PictureDigest: t.Picture.Digest.String(),
-		Facts: t.Picture.Facts, Contested: t.Picture.Contested, Freshness: fresh,
+		Facts: t.Picture.Facts, Contested: t.Picture.Contested, TwinsUnread: unread, Freshness: fresh,
 	}, nil
 }
 

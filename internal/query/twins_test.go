@@ -423,22 +423,62 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 			records = append(records, n.report("crew", 2, fmt.Sprint("road/A", i), "closed"))
 		}
 		n.save(records...)
-		strays := func() (count int) {
-			landings := must(spelling.New(n.stores[0].Store).Land(n.Context(), n.founded.State.Treaty(), sent, false))(n)
+		terms := n.founded.State.Treaty()
+		land := func(s *spelling.Speller) error {
+			landings, err := s.Land(n.Context(), terms, sent, false)
 			for i, key := range sent {
-				if landings[key].Thing != records[i].Thing {
-					count++
+				if err == nil && landings[key].Thing != records[i].Thing {
+					n.Fatalf("%q lands on %q", key.Thing, landings[key].Thing)
 				}
 			}
-			return count
+			return err
 		}
-		if count := strays(); count > 0 {
-			n.Fatalf("with time to read the names, %d land elsewhere", count)
+		n.check(land(spelling.New(n.stores[0].Store)))
+		n.slowPathsTo(0)
+		started := spelling.New(n.stores[0].Store)
+		if err := land(started); !errors.Is(err, rpc.ErrUnavailable) {
+			n.Errorf("before the names are read it gives %v", err)
 		}
-		for i := 1; i < len(n.stores); i++ {
-			n.net.Set(storeName(i), storeName(0), memnet.Path{Delay: time.Millisecond, BytesPerSecond: 10_000, Fair: true})
+		if screen := started.Screen(n.Context(), terms); !screen.Doubtful(answer.Key{Thing: "road/plain", Attribute: "status"}) {
+			n.Error("a plain name is taken for the only spelling")
 		}
-		count := strays()
-		knownissue.Shows(n.T, "early-retry-gets-a-second-spelling", count > 0, "%d of %d land on a new thing", count, len(sent))
+		must(started.Land(n.Context(), terms, []answer.Key{{Thing: "road/B1", Attribute: "status"}}, false))(n)
+		for err := spelling.ErrBehind; err != nil; {
+			_, err = started.CatchUp(n.Context(), true)
+		}
+		n.check(land(started))
+	})
+}
+
+func (n *network) slowPathsTo(store int) {
+	for i := range n.stores {
+		if i != store {
+			n.net.Set(storeName(i), storeName(store), memnet.Path{Delay: time.Millisecond, BytesPerSecond: 10_000, Fair: true})
+		}
+	}
+}
+
+func TestTheStatusDoesNotWaitForManyNames(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		records := []record.Record{n.report("office", 2, "road/a1", "open")}
+		for i := 0; len(records) < 20_000; i++ {
+			if thing := fmt.Sprint("road/A", i); i == 1 || record.PartitionOf(thing) == 0 {
+				records = append(records, n.report("crew", 2, thing, "closed"))
+			}
+		}
+		n.save(records...)
+		for i := range n.stores {
+			for k := range n.stores {
+				n.net.Set(storeName(i), storeName(k), memnet.Path{Delay: 100 * time.Millisecond})
+			}
+		}
+		started := query.New(n.stores[0].Store)
+		if status := must(started.Status(n.Context(), query.StatusRequest{}))(n); !status.TwinsUnread || status.Stale {
+			n.Errorf("at first it gives %+v", status)
+		}
+		must(started.Speller.CatchUp(n.Context(), false))(n)
+		if status := must(started.Status(n.Context(), query.StatusRequest{}))(n); status.TwinsUnread || status.Contested != 1 {
+			n.Errorf("with the names read it gives %+v", status)
+		}
 	})
 }

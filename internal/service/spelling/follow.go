@@ -22,6 +22,8 @@ const (
 	pageTimeout = 10 * time.Second
 	// patience is how long a partition must have been out of reach before callers do without it.
 	patience = 2 * time.Second
+	// glance is how long they wait for a store that is known to be behind.
+	glance = 500 * time.Millisecond
 )
 
 // A care is how much a round makes sure of. Each includes those before it.
@@ -58,19 +60,44 @@ func (s *Speller) Run(ctx context.Context) {
 	}
 }
 
-// refresh is CatchUp for a store that has just started or woken, and otherwise does nothing.
-func (s *Speller) refresh(ctx context.Context) {
+// refresh is learnWhatItCan for a store that has just started or woken, and otherwise does nothing.
+func (s *Speller) refresh(ctx context.Context) (unread bool) {
 	stores, _ := s.stores()
-	if time.Since(s.last.Load().began) > 2*time.Duration(stores)*turnOfEachStore+time.Second {
-		s.learnWhatItCan(ctx)
-	}
+	return time.Since(s.last.Load().began) > 2*time.Duration(stores)*turnOfEachStore+time.Second && s.learnWhatItCan(ctx)
 }
 
 // learnWhatItCan is CatchUp for a write, which must not wait long for any partition but its own.
-func (s *Speller) learnWhatItCan(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// It reports whether the store has yet to read the names that were held when it started.
+func (s *Speller) learnWhatItCan(ctx context.Context) (unread bool) {
+	wait := patience
+	if !s.whole.Load() && s.behind.Load() {
+		wait = glance
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	_, _ = s.CatchUp(ctx, true)
+	return ctx.Err() != nil && !s.whole.Load()
+}
+
+// ErrBehind means that a store has many names still to read. It wraps rpc.ErrUnavailable.
+var ErrBehind = fmt.Errorf("%w: this store is still reading the network's names, to find those that are spelt alike", rpc.ErrUnavailable)
+
+// CatchUpUnlessBehind is CatchUp, but fails with ErrBehind where that would be slow for the number of names.
+func (s *Speller) CatchUpUnlessBehind(ctx context.Context, hasty bool) (map[string]answer.Import, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for host.Sleep(ctx, glance) {
+			if s.behind.Load() {
+				cancel(ErrBehind)
+			}
+		}
+	}()
+	imports, err := s.CatchUp(ctx, hasty)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return imports, err
 }
 
 // CatchUp learns every name that was saved at home before it was called, or abroad before the points that it returns. If a partition has
@@ -110,12 +137,16 @@ func (s *Speller) roundAfter(ctx context.Context, before uint64, needed care) (*
 		r.failingSince = r.began
 	}
 	for more := true; more && ctx.Err() == nil; {
-		more, r.imports, r.err = s.readPage(ctx, needed)
+		if more, r.imports, r.err = s.readPage(ctx, needed); ctx.Err() == nil {
+			s.behind.Store(more)
+		}
 	}
 	if r.ended = time.Now(); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	s.last.Store(r)
+	if s.last.Store(r); r.err == nil {
+		s.whole.Store(true)
+	}
 	return r, nil
 }
 

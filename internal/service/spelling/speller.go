@@ -33,6 +33,9 @@ type Speller struct {
 	begun atomic.Uint64       // rounds
 	last  atomic.Pointer[round]
 	read  bookmarks
+
+	whole  atomic.Bool // some round has missed nothing
+	behind atomic.Bool // the last page left more to read
 }
 
 // New returns the Speller of a store.
@@ -64,19 +67,19 @@ type Landing struct {
 type Screen struct {
 	speller *Speller
 	terms   *treaty.Treaty
+	unread  bool        // any name may be held in another spelling
 	plain   [][2]string // kinds and attributes that need no Land, of which a batch has few
 }
 
 // Screen returns a Screen under a treaty, which may be nil.
 func (s *Speller) Screen(ctx context.Context, terms *treaty.Treaty) Screen {
-	s.refresh(ctx)
-	return Screen{speller: s, terms: terms}
+	return Screen{speller: s, terms: terms, unread: s.refresh(ctx)}
 }
 
 // Doubtful reports whether a key needs Land.
 func (s *Screen) Doubtful(key answer.Key) bool {
 	const remembered = 16
-	if !s.speller.names.lone(key.Thing) {
+	if s.unread || !s.speller.names.lone(key.Thing) {
 		return true
 	}
 	pair := [2]string{record.KindOf(key.Thing), key.Attribute}
@@ -111,9 +114,9 @@ func (s *Speller) Expect(terms *treaty.Treaty, key answer.Key) {
 }
 
 // Land returns a Landing for each key, which may have no attribute. With exact, every key stays as it is.
-// If a store that it has to ask is down, it fails.
+// It fails if a store that it has to ask is down, or if a key is new and the store has yet to read the names.
 func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.Key, exact bool) (map[answer.Key]Landing, error) {
-	s.learnWhatItCan(ctx)
+	unread := s.learnWhatItCan(ctx)
 	things, attributes := map[string]*choice{}, map[string]*choice{}
 	var asked []answer.Key
 	for _, key := range keys {
@@ -169,7 +172,25 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 			}
 		}
 	}
+	if unread && !exact {
+		if err := s.requireHeld(ctx, landings); err != nil {
+			return nil, err
+		}
+	}
 	return landings, nil
+}
+
+// requireHeld fails with ErrBehind if a landing is new, since an earlier try may have landed on a name that is unread.
+func (s *Speller) requireHeld(ctx context.Context, landings map[answer.Key]Landing) error {
+	keys, held := make([]answer.Key, 0, len(landings)), map[answer.Key]bool{}
+	for _, l := range landings {
+		keys = append(keys, l.Key)
+	}
+	err := s.findHeld(ctx, keys, held)
+	if err == nil && slices.ContainsFunc(keys, func(key answer.Key) bool { return !held[key] }) {
+		return ErrBehind
+	}
+	return err
 }
 
 // A choice is a name as it was sent, as the treaty has it, and in every spelling that may be held.
