@@ -71,10 +71,47 @@ A store signs a statement when it takes a list and does not hear a partner. Stat
 Only two that overlap reach the policy, so a feed that one side loads costs nothing. A statement reaches 90 minutes past its list, and later a further quarter of the time so far:
 a poll each minute for 36 hours takes under 25, where one for each list would spend the budget in ten cuts. The first list after the cut ends the spell.
 
-Still wrong: a home-only list signs nothing, since that would tell the partner its feed and times. Nor does a list whose store hears the partner just after saving it, if the link fails before it crosses.
+Still wrong: a list signs nothing if its store hears the partner just after saving it, and the link fails before it crosses. Its warnings stand, but not its silence on a thing.
 An import that dies just as its delayed batch lands also leaves its openings until the next list.
 
 ## Wrong guesses
 
 - The model was to be tried on the design first. It drives real programs, so it could only be run once the design was built. The paper cases stood in for it.
 - Two listings of one revision first both stood. A property test showed that a device's clock then decided a weight, through step 1. An outnumbered listing is now replaced.
+
+## Warnings are said again
+
+A closure that lists only confirmed kept its first age, and lost to any later all-clear until the next list. The options were weighed on paper, and the last was built and run against the model.
+
+| Option | Why not |
+| --- | --- |
+| Put each feed's newest time in the policy | Each poll would change its version, and judge every fact again. |
+| Let a listed warning hold until its feed ends it | A survey of 2019 would hold against today's crew. |
+| Say every value again | An observation for each cell and window, and a stale "open" would always be fresh. |
+| Say each warning again in each list | Ten times the observations at a poll a minute, for the same verdicts. |
+| **Say a warning again once it is older than the treaty's `window`** | Chosen. Only a report that is later by more than the window answers a hazard, so none from before the list can. |
+
+Bulletins stood for good, so a fact would have gained 144 inputs a day. A bit of the seq now marks a confirmation, which the next supersedes. The first report of each value stays,
+since an overlap needs what the feed said before the cut. A fact thus holds one claim for each change, and one for each loader, value and era.
+
+The overlaps stay. They alone speak for a thing that only the older list names, for one that has gone, for a row with its own time, and for numbers.
+
+A link that fails and returns between two polls takes two statements, of 800 bytes together, so a network's share lasts for some 1,300 such cuts of a feed. Then imports in a cut are saved and fail, until a treaty raises `budget_scale`.
+
+An unchanged outside snapshot of 20,000 rows and 40,000 facts, a quarter of them warnings, on 32 cores with a load average of about 150:
+
+| | Wall | Importer's CPU | Observations added |
+| --- | --- | --- | --- |
+| First load | 2.4 s | 1.6 s | 40,000 |
+| A minute later (four loads, two of them after the twenty below) | 1.3 to 1.9 s | 1.7 to 1.9 s | 1 |
+| Over a window later (twenty loads) | 1.9 to 3.8 s | 2.4 to 3.0 s | 10,000 |
+
+Polled each minute under a window of ten, that list adds 1.3 million observations a day to the logs and the link, where it added 1,440. And a junior's list
+confirms an own feed's warning at the junior's class.
+
+Still wrong: a number that is no warning keeps its age, so a larger one that is older than the list and comes late shows until the next list. Saying it again would cost an observation for nearly every row and window.
+
+## Two imports of one change
+
+Two files of one list that are sent at once save a change twice, and it weighs as one. The reports differ only in the file and row that they cite. Three ways out were weighed, and none built.
+A look at the store before saving misses two that are in flight together. An id that leaves out `cites` would have two nodes show different lineage for one observation. A lock on the feed would stop imports with its holder.

@@ -50,6 +50,7 @@ const (
 	Contradicted Challenge = 1 << iota // another witness has since said otherwise
 	Outweighed                         // the verdict is less cautious than the feed, and no ruling's
 	Displaced                          // the feed says otherwise in a telling that the caller may not see
+	Overruled                          // a ruling against the feed's warning is in force, or waits for another network's
 )
 
 // A Listing is one claim of a feed, without its teller.
@@ -57,6 +58,7 @@ type Listing struct {
 	Value      record.Value `json:"value"`
 	Seq        uint64       `json:"seq,omitempty"`
 	ObservedAt time.Time    `json:"observed_at,omitzero"`
+	Redated    time.Time    `json:"redated,omitzero"`  // the time that it was given in place of its row's, which is ObservedAt
 	Earliest   time.Time    `json:"earliest,omitzero"` // its stamp on this network's timeline, if it has no ObservedAt
 	Latest     time.Time    `json:"latest,omitzero"`
 	Bulletin   string       `json:"bulletin,omitempty"`
@@ -89,7 +91,10 @@ type List struct {
 // TraceMark follows a file's digest in the cites of an observation that says only that the file was loaded.
 const TraceMark = "#list"
 
-const listCite = "list="
+const listCite, rowCite = "list=", "updated="
+
+// CiteRowTime returns the item of a report's cites that keeps its row's time, if it is dated otherwise.
+func CiteRowTime(at time.Time) string { return rowCite + at.UTC().Format(time.RFC3339Nano) }
 
 // Cite returns the item of a report's cites that names the list, such as "list=2027-01-31T14:30:00Z whole".
 func (l List) Cite() string {
@@ -106,12 +111,23 @@ func (l List) Cite() string {
 	return text
 }
 
-// ListOf returns the list that an import's report cites. It has no time if the report cites none.
-func ListOf(cites string) (l List) {
+// ReadCites takes from an import's report its list, which has no time if it cites none, and its row's time.
+func (l *Listing) ReadCites(cites string) {
 	var items []string
 	if json.Unmarshal([]byte(cites), &items) != nil || len(items) == 0 {
-		return l
+		return
 	}
+	l.List = listOf(items)
+	for _, item := range items {
+		if text, cited := strings.CutPrefix(item, rowCite); cited {
+			if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
+				l.ObservedAt, l.Redated = at, l.ObservedAt
+			}
+		}
+	}
+}
+
+func listOf(items []string) (l List) {
 	l.File, _, _ = strings.Cut(items[0], "#")
 	text, cited := strings.CutPrefix(items[len(items)-1], listCite)
 	if !cited {

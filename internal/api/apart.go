@@ -27,24 +27,39 @@ func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted ans
 		return noted, problem(http.StatusUnprocessableEntity, "from: does not lie between after and to")
 	}
 	source, policy := ctx.Value(claimsKey{}).(trust.Claims), s.Store.Policy()
-	if !policy.MayBeCredible(record.Intern(s.Identity.Network, source.Name, record.ListBoot+b.Feed, source.Authority, source.Level)) {
-		return noted, nil // its lists hold no other back
-	}
+	credible := policy.MayBeCredible(record.Intern(s.Identity.Network, source.Name, record.ListBoot+b.Feed, source.Authority, source.Level))
 	load := charter.Load{Series: record.FeedSeries(b.Issuer, b.Feed), After: b.After, From: b.From, To: b.To, Whole: b.Whole, Newest: b.Newest}
+	// The first is the list's own kind. In a partner's hearing it ends the spells of the others too.
+	kinds := []charter.Loader{charter.Credible, charter.NotCredible, charter.HomeOnly}
+	switch {
+	case !credible && !b.HomeOnly:
+		kinds = []charter.Loader{charter.NotCredible}
+	case b.HomeOnly:
+		kinds = []charter.Loader{charter.HomeOnly}
+		if !credible {
+			return noted, nil // its lists hold no other back, and open nothing abroad
+		}
+	}
 	partners := s.Board.State().Partners()
 	heard := s.hears(ctx, partners)
 	if ctx.Err() != nil {
 		return noted, ctx.Err()
 	}
+	noted.Apart = slices.Contains(heard, false)
 	var docs []charter.Document
 	for i, partner := range partners {
-		switch doc, err := s.Board.State().StatementOn(s.Identity, load, partner, heard[i]); {
-		case errors.Is(err, charter.ErrBudget):
-			noted.Refused = err.Error()
-		case err != nil:
-			return noted, err
-		case doc != nil:
-			docs = append(docs, doc)
+		for _, load.By = range kinds {
+			switch doc, err := s.Board.State().StatementOn(s.Identity, load, partner, heard[i]); {
+			case errors.Is(err, charter.ErrBudget):
+				noted.Refused = err.Error()
+			case err != nil:
+				return noted, err
+			case doc != nil:
+				docs = append(docs, doc)
+			}
+			if !heard[i] {
+				break
+			}
 		}
 	}
 	if len(docs) == 0 {

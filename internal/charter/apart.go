@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"entente/internal/trust"
@@ -23,29 +24,54 @@ type spell struct {
 	First, Last     int64 // the first of them, and the one that prompted this statement
 	Until           int64 // none of them is as new
 	Whole           bool  // they are snapshots
+	Weak            bool  // their loaders are not credible, so they hold no other list back
 }
 
 // ended reports whether its Last list was loaded in the partner's hearing.
 func (p *spell) ended() bool { return p.Until <= p.Last }
 
-type spellKey struct{ network, partner, series string }
+// A Loader is a kind of those who load lists. Each kind has spells of its own.
+type Loader int
+
+// The kinds of loader.
+const (
+	Credible Loader = iota
+	NotCredible
+	HomeOnly // credible, but its lists stay at home, and so do its statements
+	loaders
+)
+
+type spellKey struct {
+	network, partner, series string
+	loader                   Loader
+}
 
 type spells struct {
 	byLoader   map[spellKey][]spell // each by From
-	spellBytes int                  // of home's statements
+	spellBytes [loaders]int         // of home's statements
 	overlaps   []verdict.Overlap    // sorted
+	kept       []verdict.Overlap    // the others, which only home knows
 }
+
+// Overlaps returns the times in which networks loaded one feed apart, with those that only home knows.
+func (s *State) Overlaps() []verdict.Overlap { return slices.Concat(s.overlaps, s.kept) }
 
 func (s *State) deriveSpells() {
 	s.spells = spells{byLoader: map[spellKey][]spell{}}
 	all := s.byLoader
 	for _, st := range s.Statements(apartStatement) {
-		if st.Network == s.Home() {
-			s.spellBytes += len(st.Document)
+		var p spell
+		if wire.Unmarshal(st.Body, &p) != nil || p.Partner == st.Network {
+			continue
 		}
-		if p := (spell{}); st.Shared && wire.Unmarshal(st.Body, &p) == nil && p.Partner != st.Network {
-			key := spellKey{st.Network, p.Partner, p.Series}
-			all[key] = append(all[key], p)
+		key := spellKey{st.Network, p.Partner, p.Series, Credible}
+		if !st.Shared {
+			key.loader = HomeOnly
+		} else if p.Weak {
+			key.loader = NotCredible
+		}
+		if all[key] = append(all[key], p); st.Network == s.Home() {
+			s.spellBytes[key.loader] += len(st.Document)
 		}
 	}
 	for key, list := range all {
@@ -55,22 +81,38 @@ func (s *State) deriveSpells() {
 		all[key] = slices.CompactFunc(list, func(a, b spell) bool { return a.From == b.From })
 	}
 	for key, mine := range all {
-		// Each spell takes over from the one before it, so one walk finds all that meet.
-		theirs := all[spellKey{key.partner, key.network, key.series}]
-		for len(mine) > 0 && len(theirs) > 0 {
-			if from, until := max(mine[0].From, theirs[0].From), min(mine[0].Until, theirs[0].Until); from < until {
-				s.overlaps = append(s.overlaps, verdict.Overlap{Series: key.series, Teller: key.network, Other: key.partner, From: from, Until: until, Whole: theirs[0].Whole})
-			}
-			if mine[0].Until < theirs[0].Until {
-				mine = mine[1:]
+		for _, other := range []Loader{Credible, HomeOnly} {
+			found := overlapsOf(key, mine, all[spellKey{key.partner, key.network, key.series, other}])
+			if key.loader == HomeOnly || other == HomeOnly {
+				s.kept = append(s.kept, found...)
 			} else {
-				theirs = theirs[1:]
+				s.overlaps = append(s.overlaps, found...)
 			}
 		}
 	}
-	slices.SortStableFunc(s.overlaps, func(a, b verdict.Overlap) int {
-		return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Teller, b.Teller), cmp.Compare(a.Other, b.Other))
-	})
+	s.kept = slices.DeleteFunc(s.kept, func(o verdict.Overlap) bool { return slices.Contains(s.overlaps, o) })
+	slices.SortFunc(s.overlaps, compareOverlaps)
+	slices.SortFunc(s.kept, compareOverlaps)
+}
+
+// overlapsOf takes one walk, since each spell takes over from the one before it.
+func overlapsOf(key spellKey, mine, theirs []spell) (found []verdict.Overlap) {
+	for len(mine) > 0 && len(theirs) > 0 {
+		if from, until := max(mine[0].From, theirs[0].From), min(mine[0].Until, theirs[0].Until); from < until {
+			found = append(found, verdict.Overlap{Series: key.series, Teller: key.network, Other: key.partner, From: from, Until: until, Whole: theirs[0].Whole})
+		}
+		if mine[0].Until < theirs[0].Until {
+			mine = mine[1:]
+		} else {
+			theirs = theirs[1:]
+		}
+	}
+	return found
+}
+
+func compareOverlaps(a, b verdict.Overlap) int {
+	return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Teller, b.Teller), cmp.Compare(a.Other, b.Other),
+		cmp.Compare(a.From, b.From), cmp.Compare(a.Until, b.Until), cmp.Compare(strconv.FormatBool(a.Whole), strconv.FormatBool(b.Whole)))
 }
 
 // A Load is one list of an outside feed, as home loads it.
@@ -80,6 +122,7 @@ type Load struct {
 	From, To time.Time // its edition, and the latest that it can be
 	Whole    bool      // it is a snapshot
 	Newest   bool      // no list that it sees may be newer
+	By       Loader
 }
 
 // leastReach is how far past a list its spell is said to go. That covers two networks' clocks, and spares the next lists a statement.
@@ -88,8 +131,8 @@ const leastReach = time.Hour
 // StatementOn returns what home has to say of a load, if anything, given whether it hears a partner.
 // With ErrBudget, it has said so much of the kind that crossings need the rest.
 func (s *State) StatementOn(id *trust.Identity, l Load, partner string, heard bool) (Document, error) {
-	p, edition, latest := spell{Series: l.Series, Partner: partner}, l.From.UnixMicro(), l.To.UnixMicro()
-	held := s.byLoader[spellKey{s.Home(), partner, l.Series}]
+	p, edition, latest := spell{Series: l.Series, Partner: partner, Weak: l.By == NotCredible}, l.From.UnixMicro(), l.To.UnixMicro()
+	held := s.byLoader[spellKey{s.Home(), partner, l.Series, l.By}]
 	open := len(held) > 0 && !held[len(held)-1].ended() && l.After.UnixMicro() < held[len(held)-1].Until
 	if open {
 		p = held[len(held)-1]
@@ -101,11 +144,11 @@ func (s *State) StatementOn(id *trust.Identity, l Load, partner string, heard bo
 		return nil, nil
 	case heard:
 		p.Last, p.Until = edition, edition
-	case s.spellBytes >= s.budget(&kinds[rankOf(kindStatement)])/8:
-		return nil, fmt.Errorf("%w: lists that were loaded in cuts have had an eighth of that of statements; a new treaty can raise budget_scale", ErrBudget)
+	case s.spellBytes[l.By] >= s.budget(&kinds[rankOf(kindStatement)])/[loaders]int{8, 32, 32}[l.By]:
+		return nil, fmt.Errorf("%w: such lists that were loaded in cuts have had their share of that of statements; a new treaty can raise budget_scale", ErrBudget)
 	default: // each reaches further than the last, so a long cut takes few
 		p.Last, p.Until, p.Whole = max(p.Last+1, edition), latest+reach+max(reach/2, (edition-p.First)/4), p.Whole || l.Whole
 	}
-	doc := NewStatement(id, apartStatement, wire.MustMarshal(p), true)
+	doc := NewStatement(id, apartStatement, wire.MustMarshal(p), l.By != HomeOnly)
 	return doc, s.MaySign(doc)
 }

@@ -59,3 +59,35 @@ func TestFeedsLeaveRoomForCrossings(t *testing.T) {
 		t.Errorf("feeds ended with %v, and another statement gives %v", err, room)
 	}
 }
+
+// A link that fails and returns between every two polls takes two statements each time.
+func TestALinkMayFlapOverAThousandTimes(t *testing.T) {
+	a, b := allies()
+	sizes := 0
+	for minute := range 20 {
+		at := cutAt.Add(time.Duration(minute) * time.Minute)
+		load := charter.Load{Series: "urn:bulletin:fema:shelters@", After: at.Add(-time.Minute), From: at, To: at, Whole: true, Newest: true}
+		sizes += len(must(a.State.StatementOn(store(a), load, b.State.Home(), minute%2 == 1)))
+		must(poll(a, b, load.Series, minute, minute%2 == 1))
+	}
+	t.Logf("a flap takes %d bytes", sizes/10)
+	if flaps := 1 << 20 / (sizes / 10); flaps < 1000 {
+		t.Errorf("a feed's share lasts for %d flaps", flaps)
+	}
+}
+
+func TestLoadersThatAreNotCredibleLeaveRoomForThoseThatAre(t *testing.T) {
+	a, b := allies()
+	for n := 0; ; n++ {
+		load := charter.Load{Series: fmt.Sprint(n, strings.Repeat("x", 100<<10)), From: cutAt, To: cutAt, By: charter.NotCredible}
+		doc, err := a.State.StatementOn(store(a), load, b.State.Home(), false)
+		if errors.Is(err, charter.ErrBudget) {
+			break
+		} else if err := errors.Join(err, a.Add(doc)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !must(poll(a, b, "feed@", 1, false)) {
+		t.Error("a credible list took no statement")
+	}
+}

@@ -27,16 +27,17 @@ func (c *comparison) span(l answer.List) (from, to time.Time) {
 // announce tells the network of a list that a partner might load another edition of, unseen.
 // The list is still sent if the network has no room to note that, and the import then fails.
 func (c *comparison) announce(ctx context.Context, s *survey) error {
-	if c.series == "" || c.mapping.HomeOnly || c.list.At.IsZero() {
+	if c.series == "" || c.list.At.IsZero() {
 		return nil
 	}
-	load := client.Load{Feed: c.mapping.Feed, Issuer: c.mapping.Issuer, After: s.after, Whole: c.mapping.Snapshot, Newest: !c.line.inDoubt() && !c.line.late}
+	load := client.Load{Feed: c.mapping.Feed, Issuer: c.mapping.Issuer, After: s.after, Whole: c.mapping.Snapshot, HomeOnly: c.mapping.HomeOnly}
+	load.Newest = !c.line.inDoubt() && !c.line.late
 	load.From, load.To = c.span(c.list)
 	noted, err := c.source.Loading(ctx, load)
 	if err != nil {
 		return fmt.Errorf("tell the network of the list: %w", err)
 	}
-	if noted.Refused != "" {
+	if c.correctsApart = c.correctsApart || noted.Apart && s.corrects; noted.Refused != "" {
 		c.unnoted = fmt.Errorf("%w: %s", ErrUnnoted, noted.Refused)
 	}
 	return nil

@@ -1,7 +1,9 @@
 package importer_test
 
 import (
+	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -37,6 +39,16 @@ func (f feed) bothShow(rows ...string) {
 	f.showsAt(f.there, rows...)
 }
 
+// stillHeard answers for a store that heard its partner until the list had been saved.
+type stillHeard struct{}
+
+func (stillHeard) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/loads" {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
 func loadMonday(f feed) { f.load(f.day, monday, "A,closed,0", "B,open,9") }
 
 var cuts = map[string]cut{
@@ -53,8 +65,8 @@ var cuts = map[string]cut{
 		f.showsAt(f.there, "A,open,40", "C,open,70")
 	}, func(f feed) {
 		f.bothShow("A,closed,0", "B,open,8", "C,-,-")
-		f.queued(true, "AC")
-		f.queued(false, "B")
+		f.queued(true, "C")
+		f.queued(false, "AB")
 		f.load(f.day, wednesday, "A,closed,0", "B,open,8")
 		f.Settle()
 		f.bothShow("A,closed,0", "B,open,8", "C,closed,-")
@@ -119,28 +131,57 @@ var cuts = map[string]cut{
 		f.load(f.day, "", "A,closed,0,"+dateOf(72)+" 09:00", "B,open,9,"+dateOf(72)+" 15:00")
 		f.load(f.partner, "", "A,open,40,"+dateOf(72), "B,closed,0,"+dateOf(72))
 	}, func(f feed) { f.bothShow("A,closed,0", "B,closed,0") }},
+	"a closure that a list confirms outlasts what the partner saw before it": {loadMonday, func(f feed) {
+		f.saw(f.partner, "open", 25)
+		f.load(f.day, thursday, "A,closed,0", "B,open,9")
+	}, func(f feed) { f.bothShow("A,closed,0") }},
 	"a corrected older list": {func(f feed) { f.load(f.partner, monday, "A,closed,0", "B,open,9") }, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.partner, monday, "A,open,40", "B,open,9", "C,open,70")
 	}, func(f feed) {
-		a := f.shown(f.here, "A", "status")
-		knownissue.Shows(f.T, "corrected-list-opens-in-a-cut", a == "open", "the newest list has A closed, and it shows %s", a)
+		f.bothShow("A,closed,0", "B,open,9", "C,-,-")
+		f.queued(true, "C")
+		f.queued(false, "AB")
 	}},
+	"a correction from before the cut stands": {func(f feed) {
+		f.load(f.partner, monday, "A,closed,0")
+		f.load(f.partner, monday, "A,open,40")
+	}, func(f feed) {
+		f.load(f.day, wednesday, "A,open,40")
+		f.load(f.partner, monday, "A,open,40")
+	}, func(f feed) {
+		f.bothShow("A,open,40")
+		f.queued(false, "A")
+	}},
+	"a loader that is not credible holds no list back": {loadMonday, func(f feed) {
+		f.load(f.day, tuesday, "A,closed,0", "B,open,9", "C,open,70")
+		f.load(f.passerBy, wednesday, "A,closed,0", "B,open,9")
+	}, func(f feed) { f.bothShow("C,open,70") }},
 	"an older list of a loader that is not credible": {loadMonday, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.passerBy, tuesday, "A,open,40", "B,open,9", "C,open,70")
 	}, func(f feed) {
-		a := f.shown(f.here, "A", "status")
-		knownissue.Shows(f.T, "public-list-opens-in-a-cut", a == "open", "the newest list has A closed, and it shows %s", a)
+		f.bothShow("A,closed,0", "B,open,9", "C,-,-")
+	}},
+	"a list that is saved just as the link fails": {loadMonday, func(f feed) {
+		f.load(f.through(stillHeard{}), wednesday, "A,closed,0", "B,open,9")
+		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
+	}, func(f feed) {
+		f.bothShow("A,closed,0")
+		c := f.shown(f.here, "C", "status")
+		knownissue.Shows(f.T, "list-saved-as-the-link-fails", c == "open", "the newest list lacks C, and it shows %s", c)
 	}},
 	"a home-only list is told to nobody": {loadMonday, func(f feed) {
 		f.with(homeOnly...).load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
 	}, func(f feed) {
-		f.shows("A,closed,0")
-		f.showsAt(f.there, "A,open,40")
-		c := f.shown(f.here, "C", "status")
-		knownissue.Shows(f.T, "home-only-list-unseen-in-a-cut", c == "open", "the newest list lacks C, and it shows %s", c)
+		f.shows("A,closed,0", "C,-,-")
+		f.showsAt(f.there, "A,open,40", "C,open,70")
+		here, err := f.here.Fact(f.Context(), f.thing("C"), "status")
+		there, err2 := f.there.Fact(f.Context(), f.thing("C"), "status")
+		if err != nil || err2 != nil || here.PolicyVersion != there.PolicyVersion {
+			f.Errorf("at home it is %+v, %v, and abroad %+v, %v", here, err, there, err2)
+		}
 	}},
 }
 

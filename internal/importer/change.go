@@ -18,7 +18,7 @@ const (
 	New       Outcome = "new"
 	Changed   Outcome = "changed"
 	Gone      Outcome = "gone"
-	Restated  Outcome = "restated" // unchanged, but other claims stand against it
+	Restated  Outcome = "restated" // unchanged, but a warning that has aged, or other claims stand against it
 	Unchanged Outcome = "unchanged"
 	Older     Outcome = "older"    // than what the feed has said, or may have confirmed
 	Held      Outcome = "held"     // less cautious than the feed, and not known to be newer
@@ -42,9 +42,10 @@ type Report struct {
 	Row     int     `json:"row,omitempty"`
 
 	dating   dating
-	original []byte        // the id that a crosswalk replaced, as it is cited
-	stranded bool          // see Summary
-	lifts    *record.Value // the graver word that it ends, if any
+	original []byte    // the id that a crosswalk replaced, as it is cited
+	rowTime  time.Time // if it is dated otherwise
+	stranded bool      // see Summary
+	lifts    graver    // what it ends
 }
 
 // restateAfter is how often a list repeats a value that the verdict goes on outweighing.
@@ -134,7 +135,7 @@ func (d *decision) settle() {
 	}
 	unproven := newest == unordered || d.line.unordered
 	inDoubt := unproven || d.line.behind
-	superseded, lifts := newest == later, d.gravest()
+	superseded, lifts := newest == later, d.gravest(true)
 	if d.timed && d.mapping.Snapshot && !d.isWhole() { // the row that stands may be among the wrong ones
 		inDoubt = inDoubt || slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.ObservedAt.After(d.ObservedAt) && !seq(l.Seq).gone() })
 	}
@@ -154,7 +155,7 @@ func (d *decision) settle() {
 		d.finish()
 		d.Bulletin = copied
 	case !inDoubt || lifts == nil:
-		d.lifts = lifts
+		d.lifts = graver{here: lifts, abroad: d.gravest(false)}
 		d.finish()
 	case agreed:
 		d.Outcome = Unchanged
@@ -234,8 +235,8 @@ func (d *decision) ignores(l *answer.Listing) bool {
 	return l.Weak && l.Bulletin != "" && edition.Stated > d.edition().Stated
 }
 
-// gravest returns the most cautious thing that the feed says, if that is more so than the report.
-func (d *decision) gravest() (lifts *record.Value) {
+// gravest returns the most cautious thing that the feed says, with its home-only claims or without, if that is more so than the report.
+func (d *decision) gravest(atHome bool) (lifts *record.Value) {
 	consider := func(v record.Value) {
 		if d.graver(v, d.value) && (lifts == nil || d.graver(v, *lifts)) {
 			lifts = &v
@@ -243,7 +244,7 @@ func (d *decision) gravest() (lifts *record.Value) {
 	}
 	said := false
 	for _, l := range d.standing {
-		if !l.Weak {
+		if !l.Weak && (atHome || !l.HomeOnly) {
 			said = true
 			consider(l.Value)
 		}
@@ -272,23 +273,24 @@ func (d *decision) otherCopy() string {
 	return name
 }
 
-// restate reports an unchanged value again, if other claims stand against it and this list is news.
+// restate reports an unchanged value again if this list is news, and other claims stand against it or it has aged.
 func (d *decision) restate(inDoubt bool) {
-	prompting := answer.Displaced
+	prompting, aged := answer.Displaced, false
 	if !d.timed && d.Outcome != Gone && !d.Withdrawn {
 		prompting |= answer.Contradicted | answer.Outweighed
+		aged = d.hasAged()
 	}
 	for i := range d.standing {
 		switch l := &d.standing[i]; {
 		case !d.says(l) || l.Weak:
 		case d.place(l) != earlier || inDoubt && !d.rule.Sense(d.value).Warns():
-			prompting = 0
+			prompting, aged = 0, false
 		case d.list.At.Sub(d.listOf(l).At).Abs() < restateAfter:
 			prompting &^= answer.Outweighed
 		}
 	}
-	shared := d.history.Abroad&prompting != 0 && !d.HomeOnly
-	if d.history.Here&prompting == 0 && !shared {
+	shared := (aged || d.history.Abroad&prompting != 0) && !d.HomeOnly
+	if !aged && d.history.Here&prompting == 0 && !shared {
 		d.Outcome = Unchanged
 		return
 	}
@@ -309,6 +311,7 @@ func (d *decision) edition() record.Edition {
 // finish numbers, cites and dates the report, and names its bulletin.
 func (d *decision) finish() {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
+	d.redate()
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {
 	case d.Repeats != nil: // no list of the loader's dates it
@@ -319,11 +322,19 @@ func (d *decision) finish() {
 	if d.series == "" {
 		return
 	}
+	if d.Seq &^= record.AgainBit; d.confirms() {
+		d.Seq |= record.AgainBit
+	}
 	// The same stated time gives the same name in every network, so that the second telling is a retelling.
 	// A list that is known to follow an edition is its correction, whatever the clocks have said.
 	edition := d.edition()
+	if d.correctsApart { // so that it lies within the time in which the partner loaded its lists unseen
+		edition.Stated++
+	}
 	for i := range d.standing {
-		if old, ok := record.EditionOf(d.standing[i].Bulletin); ok && old.Compare(edition) >= 0 && !d.ignores(&d.standing[i]) {
+		l := &d.standing[i]
+		secret := l.HomeOnly && !d.HomeOnly && d.says(l) // there is no need to outrank it, which would tell its time
+		if old, ok := record.EditionOf(l.Bulletin); ok && old.Compare(edition) >= 0 && !d.ignores(l) && !secret {
 			edition.Stated, edition.Correction = old.Stated, old.Correction+1
 		}
 	}

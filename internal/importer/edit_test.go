@@ -13,7 +13,6 @@ import (
 	"entente/client"
 	"entente/internal/export"
 	"entente/internal/importer"
-	"entente/internal/testkit/knownissue"
 )
 
 // A sheet is an export's rows by thing, and then by column.
@@ -165,7 +164,13 @@ func TestEditsOfExports(t *testing.T) {
 			f.saw(f.junior, "open", 1)
 			f.loadSheet(f.export())
 			file := f.loadSheet(f.export().with("A", "closed"))
-			knownissue.Shows(f.T, "loaded-export-marks-facts-home-only", file.AtHome == 1, "nobody reported anything as home-only, and %d edits stay at home", file.AtHome)
+			if file.AtHome != 0 {
+				f.Errorf("nobody reported anything as home-only, and %d edits stay at home", file.AtHome)
+			}
+			f.report(f.night, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed"), HomeOnly: true})
+			if row := f.export()["A"]; row["home_only"] != "true" {
+				f.Errorf("with a home-only report it is exported as %v", row)
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) { story(r.feed(t, "self")) })

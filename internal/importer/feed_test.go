@@ -249,14 +249,21 @@ func (g *gate) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
+// through returns the day shift, whose calls go through a transport.
+func (f feed) through(transport http.RoundTripper) *client.Client {
+	f.Helper()
+	source, err := client.New(client.Config{URLs: f.Networks["norvale"].URLs, Token: f.tokenOf(f.T, "norvale", "day", officer), Transport: transport})
+	if err != nil {
+		f.Fatal(err)
+	}
+	return source
+}
+
 // slowly starts an import by the day shift. Its first batch lands when the function returned is called.
 func (f feed) slowly(asOf string, rows ...string) (land func() error) {
 	f.Helper()
 	g, done := &gate{reached: make(chan struct{}), open: make(chan struct{})}, make(chan error, 1)
-	source, err := client.New(client.Config{URLs: f.Networks["norvale"].URLs, Token: f.tokenOf(f.T, "norvale", "day", officer), Transport: g})
-	if err != nil {
-		f.Fatal(err)
-	}
+	source := f.through(g)
 	file := f.read(source, asOf, rows...)
 	go func() {
 		_, err := file.Send(f.Context(), source)

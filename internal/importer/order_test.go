@@ -1,8 +1,11 @@
 package importer_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/importer"
+	"entente/internal/record"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -116,8 +120,17 @@ var stories = map[string]func(f feed){
 		if got := f.challenge(f.day, "free_beds"); got != 0 {
 			f.Errorf("another authority's loader learns %v of a home-only number", got)
 		}
-		got := f.challenge(f.day, "status")
-		knownissue.Shows(f.T, "a-list-tells-its-loader-of-dissent", got != 0, "its loader learns %v of a home-only all-clear", got)
+		if got := f.challenge(f.day, "status"); got != 0 {
+			f.Errorf("its loader learns %v of a home-only all-clear", got)
+		}
+		if s := f.load(f.day, importer.Now, "A,closed,5"); s.Restated != 1 {
+			f.Errorf("the next list should answer it all the same, and gave %+v", s)
+		}
+		f = f.elsewhere()
+		f.load(helper, monday, "A,open")
+		f.saw(f.chief, "closed", 1)
+		got := f.challenge(helper, "status")
+		knownissue.Shows(f.T, "a-list-tells-its-loader-of-dissent", got != 0, "its loader learns %v of a shareable closure", got)
 	},
 	"a wrong row uncovers no older one": func(f feed) {
 		f = f.with(timedRows...)
@@ -136,16 +149,74 @@ var stories = map[string]func(f feed){
 		f.load(f.day, monday, "A,closed,0")
 		f.load(f.day, thursday, "A,closed,0")
 		f.saw(f.chief, "open", 25)
-		got := f.shown(f.here, "A", "status")
-		knownissue.Shows(f.T, "confirmed-closure-keeps-its-age", got == "open", "the list of an hour ago says closed, and it shows %s", got)
+		f.shows("A,closed,0")
+	},
+	"a confirmed number that is no warning": func(f feed) {
+		f.load(f.day, monday, "A,,5")
+		f.load(f.day, thursday, "A,,5")
+		f.report(f.chief, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "free_beds", Value: client.Number(90, 0), ObservedAt: hoursAgo(25)})
+		got := f.shown(f.here, "A", "free_beds")
+		f.load(f.day, importer.Now, "A,,5")
+		f.shows("A,-,5")
+		knownissue.Shows(f.T, "confirmed-number-keeps-its-age", got == "90", "the list of an hour ago said 5, and it showed %s", got)
+	},
+	"a closure that is confirmed for days weighs as one, and its fact stays small": func(f feed) {
+		f.load(f.day, ago(90), "A,closed")
+		first := f.status()
+		for hours := 89; hours > 65; hours-- {
+			f.load([]*client.Client{f.day, f.night}[hours%2], ago(hours), "A,closed")
+		}
+		if last := f.status(); last.Support != first.Support || len(last.Inputs) > 3 || f.count(f.here, "A") != 25 {
+			f.Errorf("its support went from %d to %d, with %d inputs of %d", first.Support, last.Support, len(last.Inputs), f.count(f.here, "A"))
+		}
+	},
+	"the repeat of a confirmation stays an echo": func(f feed) {
+		f.load(f.day, monday, "A,closed")
+		f.load(f.day, tuesday, "A,closed")
+		for n, in := range f.status().Inputs {
+			f.report(f.night, "desk", false, client.Observation{
+				Seq: uint64(n), Thing: f.thing("A"), Attribute: "status", Value: *in.Value, Repeats: &client.Reference{Network: in.Network, Source: in.Source, Boot: in.Boot, Seq: in.Seq},
+			})
+		}
+		f.load(f.day, wednesday, "A,closed")
+		f.load(f.day, thursday, "A,open")
+		if fact := f.status(); fact.Value.String() != "open" || len(fact.Reasons) > 0 {
+			f.Errorf("it is %v, and queued for %v", fact.Value, fact.Reasons)
+		}
+	},
+	"a confirmed closure does not reopen a ruling": func(f feed) {
+		f.load(f.day, monday, "A,closed")
+		ruling := client.Decision{Thing: f.thing("A"), Attribute: "status", Value: new(client.Text("open")), Reason: "seen", Weighed: []record.ID{f.status().Inputs[0].ID}}
+		for n, ruler := range []*client.Client{f.chief, f.partner} { // it takes both
+			f.crossed("A")
+			if _, err := ruler.Rule(f.Context(), ruling); err != nil {
+				f.Fatal(err)
+			}
+			f.crossed("A")
+			if s := f.load(f.day, ago(25-n), "A,closed"); s.Reports() != 0 {
+				f.Errorf("it gave %+v", s)
+			}
+		}
+		f.shows("A,open,-")
+	},
+	"an older row leaves the warning that it takes over no older": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, importer.Now, "A,full,0,"+thursday)
+		f.load(f.day, importer.Now, "A,closed,0,"+monday)
+		f.saw(f.chief, "open", 25)
+		f.shows("A,closed,0")
 	},
 	"a closure whose row's time was left alone is as new as its list": func(f feed) {
 		f = f.with(timedRows...)
 		f.saw(f.chief, "open", 100)
 		f.load(f.day, monday, "A,open,40,"+ago(160))
 		f.load(f.day, thursday, "A,closed,0,"+ago(160))
-		got := f.shown(f.here, "A", "status")
-		knownissue.Shows(f.T, "changed-row-keeps-its-age", got == "open", "the list closed it after Monday, and it shows %s", got)
+		f.shows("A,closed,0")
+		if s := f.load(f.day, importer.Now, "A,closed,0,"+ago(160)); s.Reports() != 0 {
+			f.Errorf("the same row gave %+v", s)
+		}
+		f.load(f.night, importer.Now, "A,closed,0,"+ago(160)+",flooded")
+		f.shows("A,closed,0")
 	},
 	"a row's time does not order lists": func(f feed) {
 		f = f.with(timedRows...)
@@ -304,6 +375,19 @@ var stories = map[string]func(f feed){
 		}
 		f.shows("A,closed,0", "B,open,9", "C,closed,-")
 	},
+	"and shares no home-only value that it puts back": func(f feed) {
+		f.load(f.day, ago(90), "A,full,0", "B,open,9")
+		f.with(homeOnly...).load(f.day, monday, "A,closed,0", "B,closed,9")
+		land := f.slowly(tuesday, "A,open,40", "B,open,8")
+		f.with(homeOnly...).load(f.night, wednesday, "A,closed,0", "B,closed,9", "C,open,5")
+		f.with(partial...).load(f.night, thursday, "C,open,4")
+		if err := land(); !errors.Is(err, importer.ErrOvertaken) {
+			f.Errorf("the slow import gave %v", err)
+		}
+		f.crossed("AB")
+		f.shows("A,closed,0")
+		f.showsAt(f.there, "A,full,0", "B,open,8")
+	},
 	"a slow import of now that another overtakes opens nothing": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
 		land := f.slowly(importer.Now, "A,open,40", "B,open,9", "C,open,70")
@@ -340,7 +424,12 @@ var stories = map[string]func(f feed){
 	"an unchanged list adds one trace, and the same list nothing": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
 		for _, source := range []*client.Client{f.day, f.day, f.night} {
-			if s := f.load(source, tuesday, "B,open,9", "A,closed,0"); s.Reports() != 0 || f.count(f.here, "AB") != 5 {
+			if s := f.load(source, hoursAgo(72.9).Format(time.RFC3339), "B,open,9", "A,closed,0"); s.Reports() != 0 || f.count(f.here, "AB") != 5 {
+				f.Errorf("it gave %+v, and %d observations are held", s, f.count(f.here, "AB"))
+			}
+		}
+		for _, source := range []*client.Client{f.day, f.day, f.night} { // a day later, the warnings in its place
+			if s := f.load(source, tuesday, "B,open,9", "A,closed,0"); f.count(f.here, "AB") != 7 {
 				f.Errorf("it gave %+v, and %d observations are held", s, f.count(f.here, "AB"))
 			}
 		}
@@ -381,6 +470,20 @@ var stories = map[string]func(f feed){
 
 // outsideStories are those that only an outside feed has.
 var outsideStories = map[string]func(f feed){
+	"nothing that is shared tells the time of a home-only list": func(f feed) {
+		f.load(f.day, monday, "A,open,9")
+		f.with(homeOnly...).load(f.day, tuesday, "A,closed,0")
+		f.with(homeOnly...).load(f.day, thursday, "A,closed,0")
+		var heard eavesdropper
+		f.load(f.through(&heard), wednesday, "A,closed,0")
+		for _, at := range []time.Time{hoursAgo(49), hoursAgo(1)} {
+			if sent := heard.String(); strings.Contains(sent, at.Format(time.RFC3339)) || strings.Contains(sent, at.Format("20060102T150405Z")) {
+				f.Errorf("%v is in %s", at, sent)
+			}
+		}
+		f.crossed("A")
+		f.showsAt(f.there, "A,closed,0")
+	},
 	"a partner's old list is late": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
 		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
@@ -413,6 +516,31 @@ var outsideStories = map[string]func(f feed){
 		f.load(f.day, wednesday, "A,open")
 		f.shows("A,closed,-")
 	},
+}
+
+// An eavesdropper keeps all that a source posts, which it must do one call at a time.
+type eavesdropper struct{ bytes.Buffer }
+
+func (e *eavesdropper) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Body != nil {
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			return nil, err
+		}
+		e.Write(body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+// status returns the status of A.
+func (f feed) status() *client.Fact {
+	f.Helper()
+	fact, err := f.here.Fact(f.Context(), f.thing("A"), "status")
+	if err != nil {
+		f.Fatal(err)
+	}
+	return fact
 }
 
 // challenge returns what the network tells a loader of other claims on the feed's one thing.

@@ -126,8 +126,8 @@ func (p *pass) report(ctx context.Context, r Report, h *answer.Listed) error {
 	if !p.summary.count(&r) {
 		return nil
 	}
-	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: r.ObservedAt, HomeOnly: r.HomeOnly, List: p.list}
-	told.List.Mine, h.Seen = true, latest(h.Seen, r.ObservedAt)
+	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: cmp.Or(r.rowTime, r.ObservedAt), HomeOnly: r.HomeOnly, List: p.list}
+	told.List.Mine, h.Seen = true, latest(h.Seen, told.ObservedAt)
 	h.Revision, h.Standing = record.Revision(r.Seq), []answer.Listing{told}
 	return p.take(ctx, &r)
 }

@@ -109,6 +109,7 @@ func TestAFileThatAnotherProgramSavedInventsNoThing(t *testing.T) {
 		list("#BEZUG!"): "spreadsheet's error", list("Err:502"): "spreadsheet's error", list("#CALC!"): "spreadsheet's error", list("#####"): "spreadsheet's error",
 		"id;status;beds;note\n#NV;#NV;;\n":                           "spreadsheet's error",
 		strings.Join(strings.Split(list("A7"), ""), "\x00") + "\x00": "UTF-16",
+		list("JOS\xc9\x92S"):                                         "JOSÉ’S status=closed", list("Fu\xdf\x85"): "Fuß… status=closed", list("Leżajsk"): "is UTF-8",
 		list("Åsen"): "is UTF-8", list("\xc5sen"): "Åsen status=closed", "\ufeff" + list("Åsen"): "Åsen status=closed",
 		list("GEN-01"): "GEN-01 status=closed", list("Out-12"): "Out-12 status=closed", list("12 Main"): "12 Main status=closed", list("#7"): "#7 status=closed",
 	} {

@@ -39,10 +39,11 @@ type comparison struct {
 	list   answer.List // as its reports cite it; it has no time if only the rows have
 	places sync.Map    // see placeBesideNow
 
-	line     line
-	refusing bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
-	lifted   lifted
-	unnoted  error // see announce
+	line          line
+	refusing      bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
+	lifted        lifted
+	unnoted       error // see announce
+	correctsApart bool  // it corrects a list that a partner, now out of reach, may have seen
 }
 
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and

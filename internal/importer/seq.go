@@ -14,7 +14,8 @@ import (
 //
 //	bits 60-63   the format, 0
 //	bits 32-59   its revision: one more than the highest of the feed's earlier reports on this fact
-//	bits 1-31    a hash of the fact's name, the location, the note and home_only
+//	bits 1-31    a hash of the fact's name, the location, the note and home_only;
+//	             but in an outside feed, bit 1 is set if the report is a confirmation
 //	bit 0        set if the report says that the thing has gone from the feed
 //
 // Under another hash every stored row would look changed, so that takes a new format.
@@ -28,7 +29,9 @@ const (
 func (s seq) gone() bool { return s&record.GoneBit != 0 }
 
 // describes reports whether the report with this seq had an observation's location and note.
-func (s seq) describes(o *intake.Observation) bool { return uint32(s) == fingerprint(o) }
+func (s seq) describes(o *intake.Observation) bool {
+	return (uint32(s)^fingerprint(o))&^record.AgainBit == 0
+}
 
 // nextSeq returns the seq of the report that follows a revision, which is zero for none.
 func nextSeq(revision uint64, o *intake.Observation, gone bool) seq {

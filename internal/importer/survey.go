@@ -37,20 +37,21 @@ const (
 // A survey is what a file would do to its feed. It counts things, not facts.
 type survey struct {
 	Summary
-	line    line
-	known   int        // in the file, that the feed has ever reported
-	others  lacking    // that the feed lists, and the file lacks
-	going   lacking    // those of them that would go
-	apart   int        // that colleagues listed when each source's list was its own
-	common  int        // of those, that the file has too
-	apartAt time.Time  // of the newest of those lists
-	wholeAt time.Time  // of the newest whole list since, which had or ended all that was listed before it
-	after   time.Time  // the edition of the newest list that is no newer than the file
-	lacks   answer.Key // the first fact that would go
-	last    answer.Key // the last that would be reported
-	dropped string     // an attribute whose warnings would end because the file lacks its column
-	anchor  anchor
-	unheard bool // the feed has said nothing
+	line     line
+	known    int        // in the file, that the feed has ever reported
+	others   lacking    // that the feed lists, and the file lacks
+	going    lacking    // those of them that would go
+	apart    int        // that colleagues listed when each source's list was its own
+	common   int        // of those, that the file has too
+	apartAt  time.Time  // of the newest of those lists
+	wholeAt  time.Time  // of the newest whole list since, which had or ended all that was listed before it
+	after    time.Time  // the edition of the newest list that is no newer than the file, and as widely shared
+	lacks    answer.Key // the first fact that would go
+	last     answer.Key // the last that would be reported
+	dropped  string     // an attribute whose warnings would end because the file lacks its column
+	anchor   anchor
+	corrects bool // another file of the same time has been loaded
+	unheard  bool // the feed has said nothing
 }
 
 // lacking counts things that a file lacks.
@@ -147,8 +148,9 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		}
 		if !p.Own && !p.list.At.IsZero() {
 			s.line = s.line.join(p.lineOf(list, p.present))
-			if at := p.editionTime(list); !at.After(p.editionTime(p.list)) {
+			if at := p.editionTime(list); !at.After(p.editionTime(p.list)) && (p.mapping.HomeOnly || !list.HomeOnly) {
 				s.after = latest(s.after, at)
+				s.corrects = s.corrects || at.Equal(p.editionTime(p.list)) && list.File != p.list.File
 			}
 		}
 	}
@@ -172,7 +174,7 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		if compareKeys(r.key(), s.last) > 0 {
 			s.last = r.key()
 		}
-		if r.Outcome == Changed && r.lifts != nil && p.mapping.Lacks(p.about.Absent, r.Attribute) {
+		if r.Outcome == Changed && r.lifts.here != nil && p.mapping.Lacks(p.about.Absent, r.Attribute) {
 			s.dropped = max(s.dropped, r.Attribute)
 		}
 		if r.Outcome != Gone || r.Thing == previous {
@@ -194,6 +196,7 @@ func (s *survey) merge(t *survey) {
 	s.line, s.anchor, s.dropped = s.line.join(t.line), s.anchor.or(t.anchor), max(s.dropped, t.dropped)
 	s.apartAt, s.wholeAt, s.after = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt), latest(s.after, t.after)
 	s.known, s.apart, s.common, s.unheard = s.known+t.known, s.apart+t.apart, s.common+t.common, s.unheard && t.unheard
+	s.corrects = s.corrects || t.corrects
 	s.others.merge(t.others)
 	s.going.merge(t.going)
 	if t.lacks.Thing != "" && (s.lacks.Thing == "" || t.lacks.Thing < s.lacks.Thing) {

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -12,10 +13,13 @@ import (
 	"entente/internal/record"
 )
 
+// graver is the word that a report ends, if that is more cautious: with home-only claims, and without.
+type graver struct{ here, abroad *record.Value }
+
 // lifted remembers the graver words that an import has ended, by a hash of their facts.
 type lifted struct {
 	mu     sync.Mutex
-	byFact map[uint64]*record.Value
+	byFact map[uint64]graver
 	values map[record.Value]*record.Value // most are alike
 }
 
@@ -24,18 +28,25 @@ func hashOf(key answer.Key) uint64 {
 }
 
 func (l *lifted) note(r *Report) {
-	if r.lifts == nil {
+	if r.lifts == (graver{}) {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byFact == nil {
-		l.byFact, l.values = map[uint64]*record.Value{}, map[record.Value]*record.Value{}
+		l.byFact, l.values = map[uint64]graver{}, map[record.Value]*record.Value{}
 	}
-	if l.values[*r.lifts] == nil {
-		l.values[*r.lifts] = r.lifts
+	l.byFact[hashOf(r.key())] = graver{l.intern(r.lifts.here), l.intern(r.lifts.abroad)}
+}
+
+func (l *lifted) intern(v *record.Value) *record.Value {
+	if v == nil {
+		return nil
 	}
-	l.byFact[hashOf(r.key())] = l.values[*r.lifts]
+	if l.values[*v] == nil {
+		l.values[*v] = v
+	}
+	return l.values[*v]
 }
 
 // undo puts back the graver words that this import has ended, since a list that overtook it may have
@@ -45,8 +56,10 @@ func (c *comparison) undo(ctx context.Context) error {
 		out := &sender{comparison: c}
 		p.take = out.add
 		for _, h := range p.facts {
-			if err := p.report(ctx, p.restore(h), h); err != nil {
-				return err
+			for _, r := range p.restore(h) {
+				if err := p.report(ctx, r, h); err != nil {
+					return err
+				}
 			}
 		}
 		return out.flush(ctx)
@@ -57,23 +70,34 @@ func (c *comparison) undo(ctx context.Context) error {
 	return err
 }
 
-// restore returns the report that takes the place of this import's on a fact, if that stands and is less cautious than another.
-func (p *pass) restore(h *answer.Listed) Report {
-	for _, l := range h.Standing {
-		if !l.List.Mine || l.List.File != p.list.File || !l.List.At.Equal(p.list.At) {
-			continue
-		}
-		d := p.decide(Report{Outcome: Changed, Observation: intake.Observation{Thing: h.Thing, Attribute: h.Attribute, HomeOnly: l.HomeOnly}}, h)
-		d.say(l.Value)
-		graver := d.gravest()
-		if before := p.lifted.byFact[hashOf(d.key())]; before != nil && (graver == nil || d.graver(*before, *graver)) {
-			graver = before
-		}
-		if graver != nil {
-			d.say(*graver)
-			d.finish()
-			return d.Report
-		}
+// restore returns the reports that take the place of this import's on a fact, if that stands and is less cautious
+// than another. What was shared is shared again, and a graver word that was kept at home follows it there.
+func (p *pass) restore(held *answer.Listed) (reports []Report) {
+	i := slices.IndexFunc(held.Standing, func(l answer.Listing) bool {
+		return l.List.Mine && l.List.File == p.list.File && l.List.At.Equal(p.list.At)
+	})
+	if i < 0 {
+		return nil
 	}
-	return Report{}
+	h, said, before := *held, held.Standing[i].Value, p.lifted.byFact[hashOf(answer.Key{Thing: held.Thing, Attribute: held.Attribute})]
+	putBack := func(atHome bool, ended *record.Value) {
+		d := p.decide(Report{Outcome: Changed, Observation: intake.Observation{Thing: h.Thing, Attribute: h.Attribute, HomeOnly: atHome}}, &h)
+		d.say(said)
+		word := d.gravest(atHome)
+		if ended != nil && d.graver(*ended, said) && (word == nil || d.graver(*ended, *word)) {
+			word = ended
+		}
+		if word == nil {
+			return
+		}
+		d.say(*word)
+		d.finish()
+		said, reports = *word, append(reports, d.Report)
+		h.Revision, h.Standing = record.Revision(d.Seq), append(slices.Clone(h.Standing), answer.Listing{Value: said, Bulletin: d.Bulletin})
+	}
+	if !held.Standing[i].HomeOnly {
+		putBack(false, before.abroad)
+	}
+	putBack(true, before.here)
+	return reports
 }

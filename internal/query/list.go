@@ -204,6 +204,9 @@ func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 	} else if s, kept = row.Summary(), true; ask.Shapes {
 		s.Geometry = row.Place().Shape
 	}
+	if !ask.Shareable && row.OnlyLoadedBack() { // or an edit of the row would stay at home
+		s.HomeOnly = false
+	}
 	if queuedAlike := ask.Shareable && s.Rank > 0 && ask.Doubts[s.Key].HomeOnly; !queuedAlike {
 		ask.Doubts.flag(&s)
 	}

@@ -32,6 +32,9 @@ const RevisionShift = 32
 // GoneBit is set in the seq of an import's report that a thing has gone from its list.
 const GoneBit = 1
 
+// AgainBit is set in the seq of an outside feed's report that says only what the feed said before.
+const AgainBit = 2
+
 // Revision returns the part of an import's seq that rises with each report of its feed on a fact.
 func Revision(seq uint64) uint64 { return seq >> RevisionShift }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,9 +83,10 @@ func (s *Store) Policy() *verdict.Policy {
 	defer j.mu.Unlock()
 	if state, order := s.Board.State(), s.Keeper.Order(); state != j.state || order != j.order {
 		// A name that was revoked under an alias may be learnt after the alias, which changed the version.
-		revoked := j.state != nil && len(j.state.Revoked()) != len(state.Revoked())
+		// Nor does the version tell of home-only lists.
+		unversioned := j.state != nil && len(j.state.Revoked()) != len(state.Revoked()) || !slices.Equal(state.Overlaps(), s.picture.Policy().Overlaps)
 		j.state, j.order = state, order
-		if state.PolicyVersion(order) != s.picture.Policy().Version || revoked {
+		if state.PolicyVersion(order) != s.picture.Policy().Version || unversioned {
 			was, now := s.picture.Policy(), state.Policy(order)
 			s.picture.SetPolicy(now)
 			// A crossing, and a partner's revocations, come with the link and just before its backlog.

@@ -13,7 +13,7 @@ import (
 //
 //   - a first-hand claim in no doubt and of no feed, far behind the credible reports of its own era;
 //   - an echo, while its era has a credible report;
-//   - a retelling, if an earlier telling and one of as high a class are left in its era.
+//   - a retelling of no feed, if an earlier telling and one of as high a class are left in its era.
 
 // A Frost is how new a fact's credible reports are, or need to be: the greatest earliest
 // bound among those of each era and tier, under each treaty of a policy.
@@ -49,7 +49,7 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 	// A copy of a repeat or telling makes no entry, and is tied to the one that does.
 	for i := range frozen {
 		if e, lineage := &j.entries[i], claims[i].Lineage; lineage == Repeat || lineage == Bulletin {
-			frozen[i] = e.kind == noEntry || e.kind == repeat && e.echo || e.kind == telling
+			frozen[i] = (e.kind == noEntry || e.kind == repeat && e.echo || e.kind == telling) && claims[i].feed() == ""
 		}
 	}
 	j.eachHearing(claims, func(h *hearing) {

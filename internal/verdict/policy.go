@@ -35,8 +35,10 @@ type Basis struct {
 	Overdrawn []string
 	// Overlaps are the times in which networks loaded one feed apart.
 	Overlaps []Overlap
-	Order    *timeline.Order
-	Version  string // stands for all of the above, and for RuleVersion
+	// Kept are those of them that rest on home-only lists, and that only their own network knows.
+	Kept    []Overlap
+	Order   *timeline.Order
+	Version string // stands for all of the above, and for RuleVersion
 }
 
 // A Policy is a Basis made ready for judging. It is immutable, and safe for concurrent use.
@@ -50,6 +52,7 @@ type Policy struct {
 	revoked  map[Source]bool
 	overlaps map[string][]Overlap // by series
 	shared   *Policy
+	abroad   *Policy
 }
 
 // NewPolicy returns a policy. It keeps the basis's lists, which must not change.
@@ -77,7 +80,11 @@ func NewPolicy(b Basis) *Policy {
 			p.past = append(p.past, t)
 		}
 	}
-	if p.shared = p; len(b.Withheld) > 0 {
+	if p.shared, p.abroad = p, p; len(b.Kept) > 0 {
+		b.Overlaps, b.Kept = slices.DeleteFunc(slices.Clone(b.Overlaps), func(o Overlap) bool { return slices.Contains(p.Kept, o) }), nil
+		p.abroad = NewPolicy(b)
+		p.shared = p.abroad.shared
+	} else if len(b.Withheld) > 0 {
 		b.Revoked, b.Withheld = slices.DeleteFunc(slices.Clone(b.Revoked), func(s Source) bool { return slices.Contains(p.Withheld, s) }), nil
 		p.shared = NewPolicy(b).shared
 	} else if len(b.Own) > 0 {

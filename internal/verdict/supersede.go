@@ -24,6 +24,9 @@ import (
 //
 // No ruling is superseded, since only a policy can tell whether it is one of hazard.
 func Supersedes(y, x *Claim) bool {
+	if y.Confirms() || x.Confirms() {
+		return reconfirms(y, x)
+	}
 	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || x.Lineage == Ruling || y.Ref != x.Ref {
 		return false
 	}
@@ -85,10 +88,11 @@ func (j *Judge) dropLaterTellings(session []int32) []int32 {
 	// In this order, if any telling supersedes another, the last one kept does.
 	slices.SortFunc(session, func(x, y int32) int {
 		a, b := &j.claims[x], &j.claims[y]
-		return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), cmp.Compare(a.Ref, b.Ref),
-			cmp.Compare(a.Value.Kind, b.Value.Kind), cmp.Compare(a.Value.Text, b.Value.Text),
-			cmp.Compare(a.Value.Mant, b.Value.Mant), cmp.Compare(a.Value.Exp, b.Value.Exp),
-			cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
+		if a.Confirms() || b.Confirms() {
+			return byConfirmation(a, b)
+		}
+		return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), cmp.Compare(a.Ref, b.Ref), byValueAndEra(a, b),
+			cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
 	})
 	kept := session[0]
 	for _, i := range session[1:] {

@@ -55,3 +55,17 @@ func (h *hearing) dropUnseen(listings []bulletin) []bulletin {
 	}
 	return slices.DeleteFunc(listings, func(b bulletin) bool { return unseen[b.telling] })
 }
+
+// Abroad returns the policy without what home-only lists have added, for judging a fact without its home-only claims.
+func (p *Policy) Abroad() *Policy { return p.abroad }
+
+// KeptFrom reports whether a claim may owe its role to a home-only list.
+func (p *Policy) KeptFrom(c *Claim, role Role) bool {
+	return role == RoleReplaced && slices.ContainsFunc(p.Kept, func(o Overlap) bool {
+		if o.Series != c.feed() {
+			return false
+		}
+		e, _ := record.EditionOf(c.Ref)
+		return o.From < e.Stated && e.Stated < o.Until
+	})
+}

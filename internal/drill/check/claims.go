@@ -189,11 +189,13 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 		era                                           Era
 		source, boot, lineage, authority, level, name string
 		value                                         record.Value
+		confirms                                      bool
 	}
 	for k, group := range groupBy(all, func(c *claim) key {
 		k := key{era: c.era(), source: c.Source, boot: c.Boot, lineage: c.lineage(), name: c.Extra.Repeats}
 		if k.lineage == "bulletin" {
-			k.authority, k.level, k.name, k.value = c.Authority, c.Level, c.Extra.Bulletin, c.Value
+			k.authority, k.level, k.name, k.value = c.Authority, c.Level, cmp.Or(confirmed(c), c.Extra.Bulletin), c.Value
+			k.confirms = confirmed(c) != ""
 		}
 		return k
 	}) {
@@ -201,7 +203,9 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 		slices.SortFunc(group, func(a, b *claim) int { return cmp.Compare(b.Seq, a.Seq) })
 		give("superseded", where(group, func(x *claim) bool {
 			return slices.ContainsFunc(group, func(y *claim) bool {
-				if k.lineage == "bulletin" {
+				if k.confirms {
+					return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
+				} else if k.lineage == "bulletin" {
 					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
@@ -381,4 +385,13 @@ func (m *Model) overtakenBy(standing []*claim, r rule) func(c *claim, class int)
 		leads[class] = m.coarse().leadOf(where(standing, func(c *claim) bool { return m.credible(c, r) && c.class >= class }))
 	}
 	return func(c *claim, class int) bool { return leads[class](c) > r.Window.Milliseconds() }
+}
+
+// confirmed returns the feed of a confirmation, as its bulletins start, or "".
+func confirmed(c *claim) string {
+	start := c.Extra.Bulletin[:1+strings.LastIndexAny(c.Extra.Bulletin, ":/@")]
+	if c.lineage() != "bulletin" || c.Seq&2 == 0 || !strings.HasPrefix(c.Boot, "import:2:") || !strings.HasSuffix(start, "@") {
+		return ""
+	}
+	return start
 }

@@ -159,12 +159,29 @@ func refusingUTF8(table *charmap.Charmap, yield func(*Row) error) func(*Row) err
 			if r.Err != nil || utf8.RuneCountInString(c.Text) == len(c.Text) {
 				continue
 			}
-			if raw, err := table.NewEncoder().String(c.Text); err == nil && utf8.ValidString(raw) {
+			if raw, err := table.NewEncoder().String(c.Text); err == nil && utf8.ValidString(raw) && !byChance(table, raw) {
 				r.Err = fmt.Errorf("%.40q is UTF-8, and not in the mapping's encoding: take that out of [file], or save the file as before", raw)
 			}
 		}
 		return yield(r)
 	}
+}
+
+// byChance reports whether bytes are valid UTF-8 only as a letter and a mark can be, like those of É’ in windows-1252.
+// They then make one character that the encoding lacks, and that is no Latin letter, accent or symbol in common use.
+func byChance(table *charmap.Charmap, raw string) bool {
+	odd := []rune(strings.Map(func(r rune) rune {
+		if r < utf8.RuneSelf {
+			return -1
+		}
+		return r
+	}, raw))
+	if len(slices.Compact(odd)) != 1 {
+		return false
+	}
+	r := odd[0]
+	_, has := table.EncodeRune(r)
+	return !has && (0x250 <= r && r < 0x300 || 0x334 <= r && r < 0x800)
 }
 
 func (r *Row) checkText(shape Shape) {

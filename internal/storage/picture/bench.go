@@ -105,7 +105,7 @@ func (b *bench) fill(r *row, policy *verdict.Policy) {
 	r.outcome = f.outcome()
 	if f.homeOnly {
 		b.keepShareable()
-		f = b.weigh(policy)
+		f = b.weigh(policy.Abroad())
 	}
 	r.hash = f.hash
 	r.marks |= mark(f.Rank > 0, countsAsQueued) | mark(r.news != r.hash, hasOwnNews)

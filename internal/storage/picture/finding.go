@@ -63,6 +63,11 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 			echoes, echoSum = echoes+1, echoSum+details[i].hash
 		}
 	}
+	for i := 0; i < len(claims) && len(policy.Kept) > 0; i++ {
+		if policy.KeptFrom(&claims[i].Claim, inputs[i].Role) {
+			f.homeOnly, f.reveals = true, true
+		}
+	}
 	if c := &b.cold; c.frost != nil {
 		b.receded = b.receded || !b.judge.Bears(c.frost, b.claims)
 		sum, f.inputs, echoes, echoSum = sum+c.sum, f.inputs+c.inputs, echoes+uint64(c.echoes), echoSum+c.echoSum

@@ -160,12 +160,14 @@ func seenAt(l *answer.Listing) time.Time {
 
 // judgeFact finds what stands at home and then, if that may differ, what stands for a partner.
 func (r *feedRecall) judgeFact(f *answer.Listed) {
-	f.Here = r.findStanding(f)
+	// No list is a way to ask what another authority keeps at home. A warning is said again whatever opposes it.
+	r.entry.Claims = slices.DeleteFunc(r.entry.Claims, func(c run.Claim) bool { return !r.maySee(&c) && !r.isFeeds(&c) && c.Lineage != verdict.Ruling })
+	f.Here = r.findStanding(f, r.policy)
 	f.Abroad = f.Here
 	held, here := len(r.entry.Claims), len(f.Standing)
-	if r.keepShareable(); len(r.entry.Claims) < held {
+	if r.keepShareable(); len(r.entry.Claims) < held || len(r.policy.Kept) > 0 {
 		if f.Abroad = 0; len(r.entry.Claims) > 0 {
-			f.Abroad = r.findStanding(f)
+			f.Abroad = r.findStanding(f, r.policy.Abroad())
 		}
 	}
 	for i := range f.Standing[here:] {
@@ -174,14 +176,14 @@ func (r *feedRecall) judgeFact(f *answer.Listed) {
 }
 
 // findStanding judges the fact, adds the feed's claims that stand, and returns what stands against them.
-func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge) {
-	v, claims := r.decide(r.policy), r.entry.Claims
+func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (challenge answer.Challenge) {
+	v, claims := r.decide(policy), r.entry.Claims
 	type message struct {
 		name  string
 		value treaty.Reading
 	}
 	stands, unseen := map[message]bool{}, map[message]bool{}
-	var feeds, hidden, others []*run.Claim
+	var feeds, hidden, others, rulings []*run.Claim
 	for i, in := range v.Inputs {
 		if c := &claims[i]; c.Lineage == verdict.Bulletin {
 			m, doubted := message{c.Ref, r.rule.Read(c.Value)}, in.Flags&verdict.ArrivedLater != 0 && r.isFeeds(c)
@@ -191,6 +193,8 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 	for i, in := range v.Inputs {
 		c := &claims[i]
 		switch retold := c.Lineage == verdict.Bulletin && (in.Role == verdict.RoleRetelling || in.Role == verdict.RoleReplaced) && stands[message{c.Ref, r.rule.Read(c.Value)}]; {
+		case in.Role == verdict.RolePending || in.Role == verdict.RoleRuling:
+			rulings = append(rulings, c)
 		case !isStanding(in.Role) && !retold || c.Lineage != verdict.FirstHand && c.Lineage != verdict.Bulletin:
 		case r.isFeeds(c) && r.maySee(c):
 			feeds = append(feeds, c)
@@ -202,7 +206,7 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 	}
 	// A source may not read the picture, and could guess at a number with list after list. So unless it is credible,
 	// and no claim is kept from it, it learns of a number only that it is no warning, where its own is one.
-	discreet := int(r.class) < r.rule.CredibleClass || len(hidden) > 0 || slices.ContainsFunc(others, func(c *run.Claim) bool { return !r.maySee(c) })
+	discreet := int(r.class) < r.rule.CredibleClass || len(hidden) > 0
 	opposes := func(other, listed *treaty.Reading) bool {
 		return !r.rule.Agrees(other, listed) && (!discreet || other.Value.Kind != record.Number || listed.Sense.Warns() && !other.Sense.Warns())
 	}
@@ -215,12 +219,15 @@ func (r *feedRecall) findStanding(f *answer.Listed) (challenge answer.Challenge)
 		if v.Rule != verdict.Ruled && v.Status == verdict.Settled && said.Graver(&shown) && opposes(&shown, &said) {
 			challenge |= answer.Outweighed
 		}
+		if said.Sense.Warns() && slices.ContainsFunc(rulings, func(c *run.Claim) bool { return !r.rule.Agrees(&said, new(r.rule.Read(c.Value))) }) {
+			challenge |= answer.Overruled
+		}
 	}
 	if len(hidden) > 0 {
 		challenge |= answer.Displaced
 	}
 	for _, c := range others {
-		if r.isSibling(c) && r.maySee(c) && !slices.Contains(f.Siblings, c.Value) {
+		if r.isSibling(c) && !slices.Contains(f.Siblings, c.Value) {
 			f.Siblings = append(f.Siblings, c.Value)
 		}
 		said := r.rule.Read(c.Value)
@@ -250,7 +257,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 		l.Firm = !r.policy.MayRelist(record.KindOf(r.entry.Key.Thing), r.entry.Key.Attribute, r.Teller, c.Teller)
 	}
 	if c.Extra != nil {
-		l.List = answer.ListOf(c.Extra.Cites)
+		l.ReadCites(c.Extra.Cites)
 	}
 	l.List.Mine, l.List.HomeOnly = r.isCaller(c.Teller), c.HomeOnly
 	if earliest, latest := r.stampAtHome(c).Labels(); l.ObservedAt.IsZero() && earliest != nil && latest != nil {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/verdict"
 )
 
 // Shared reports whether the row rests on no home-only report, for its verdict or its place.
@@ -12,6 +14,30 @@ func (r Row) Shared() bool { return r.marks&revealsHome == 0 && r.place.shown ==
 // Passes reports whether the row passes its filter as readers at home see it. Only under Filter.Shareable may it not.
 func (r Row) Passes() bool {
 	return r.sieve.placed(r.place.shown) && r.sieve.verdict(r.listed)
+}
+
+// OnlyLoadedBack reports whether all that is home-only in the row is what an export said of it, and that changes nothing.
+func (r Row) OnlyLoadedBack() bool {
+	if r.Shared() || r.place.shown != r.place.shared {
+		return false
+	}
+	b := takeBench()
+	defer benches.GiveBack(b)
+	_, err := r.view.read.entry(&b.entry, r.key)
+	r.view.read.note(err)
+	loaded := false
+	for i := range b.entry.Claims {
+		if c := &b.entry.Claims[i]; c.HomeOnly {
+			if loaded = c.Lineage == verdict.Repeat && c.Teller.Boot == record.ImportBoot+answer.ExportFeed; !loaded {
+				return false
+			}
+		}
+	}
+	if !loaded {
+		return false
+	}
+	_, _, alike := r.Shareable()
+	return alike
 }
 
 // Shareable returns the row as it would be without home-only reports, with its thing's shape.
@@ -28,7 +54,7 @@ func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
 		if b.keepShareable(); !found || len(b.entry.Claims) == 0 {
 			return answer.Summary{}, false, false
 		}
-		f := b.weigh(policy)
+		f := b.weigh(policy.Abroad())
 		alike = f.Status == r.Status() && f.Value == s.Value && (f.Rank > 0) == (s.Rank > 0)
 		shared = new(listed)
 		shared.outcome, shared.authorities = f.outcome(), slices.Clone(b.authorities.names)

@@ -87,13 +87,20 @@ const fewClaims = 16
 
 // pruneSession drops the copies, and what a claim that is as shareable supersedes. The last
 // telling of each bulletin stays all the same, so that a session's highest number is known.
+// A confirmation need not, as only a higher number supersedes it.
 func pruneSession(session []Claim) []Claim {
 	if len(session) <= fewClaims {
 		return pruneFew(session)
 	}
-	// A claim can be spent only by one of its own lineage and reference.
+	// A claim can be spent only by one of its own lineage and reference, and a confirmation only by another.
+	refOf := func(c *Claim) string {
+		if c.Confirms() {
+			return ""
+		}
+		return c.Ref
+	}
 	order := func(a, b *Claim) int {
-		return cmp.Or(cmp.Compare(bit(a.HomeOnly, 1), bit(b.HomeOnly, 1)), cmp.Compare(a.Lineage, b.Lineage), strings.Compare(a.Ref, b.Ref))
+		return cmp.Or(cmp.Compare(bit(a.HomeOnly, 1), bit(b.HomeOnly, 1)), cmp.Compare(a.Lineage, b.Lineage), strings.Compare(refOf(a), refOf(b)))
 	}
 	places := make([]int32, len(session))
 	for i := range places {
@@ -120,7 +127,7 @@ func pruneSession(session []Claim) []Claim {
 func pruneFew(session []Claim) []Claim {
 	var spent [fewClaims]bool
 	for i := range session {
-		x, superseded, last := &session[i], false, session[i].Lineage == verdict.Bulletin
+		x, superseded, last := &session[i], false, session[i].Lineage == verdict.Bulletin && !session[i].Confirms()
 		for k := range session {
 			if y := &session[k]; k != i && y.HomeOnly == x.HomeOnly {
 				superseded = superseded || verdict.Supersedes(&y.Claim, &x.Claim)
@@ -175,7 +182,7 @@ func pruneLarge(session []Claim) []Claim {
 		}
 	}
 	for i, in := range judge.Decide(anyPolicy(), "", "", claims, func(int) record.ID { return record.ID{} }).Inputs {
-		if c := &session[i]; in.Role == verdict.RoleSuperseded && (c.Lineage != verdict.Bulletin || c.Seq < last[messageOf(c)]) {
+		if c := &session[i]; in.Role == verdict.RoleSuperseded && (c.Lineage != verdict.Bulletin || c.Confirms() || c.Seq < last[messageOf(c)]) {
 			spent[i] = true
 		}
 	}
