@@ -4,8 +4,8 @@ A model acting as tester found facts that were queued in `/v1/fact`, and clear i
 
 What a twin holds against a fact is now decided in one function, `Reader.against`, and applied by one type, `answer.Doubt`. A single function from a stored
 row to an answer was the first idea, and was not built: a bundle has no stored row, and a queue must know the doubts before it reads its rows.
-So the guard is a test. `test/doubts` reads through every route under a twin, a home-only twin, a lost majority and a loss, and fails if the API's description
-has a route for readers that it does not know. It does not cover summaries or webhooks, which have tests of their own.
+So the guard is a test. `test/doubts` reads through every route under a twin, a home-only twin, a summary, a lost majority and a loss, and fails if the API's description
+has a route for readers that it does not know. A webhook is one of its routes.
 
 | Choice | Other options |
 | --- | --- |

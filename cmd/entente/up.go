@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"entente/internal/host"
+	"entente/internal/federation/summary"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
 	"entente/internal/lab/sample"
@@ -45,7 +46,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.AsNode != "" {
-		return lab.ServeNode(ctx, c.Dir, c.AsNode)
+		return lab.ServeNode(ctx, c.Dir, c.AsNode, summary.Limits{})
 	}
 	profile, err := linksim.Named(c.Link)
 	if err != nil {

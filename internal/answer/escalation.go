@@ -33,6 +33,8 @@ type Resolution struct {
 	Value    record.Value `json:"value"`
 	Hazard   bool         `json:"hazard,omitempty"`
 	HomeOnly bool         `json:"home_only,omitempty"`
+
+	FromSummary bool `json:"from_summary,omitempty"`
 }
 
 // EscalationType names the format of an Escalation.

@@ -78,11 +78,11 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 			return nil, err
 		}
 		defer s.cases.Release(1)
-		receipts, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
+		proofs, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
 		if fresh = fresh.Unpictured(); err != nil {
 			return nil, missing(err, fresh)
 		}
-		c, err := evidence.Judge(s.Board.State(), in.Thing, true, receipts)
+		c, err := evidence.Judge(s.Board.State(), in.Thing, true, proofs.Receipts)
 		if err == nil && c.PolicyVersion != fresh.PolicyVersion {
 			err = errors.New("the stores do not yet agree on the policy")
 		}
@@ -101,6 +101,11 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 		doubts, err := s.reader.Doubts(ctx, c.Verdicts, in.Stale, &fresh)
 		if err != nil {
 			return nil, err
+		}
+		for _, attribute := range proofs.Summarised {
+			if twin, ok := doubts[attribute]; !ok || twin.HomeOnly && !in.HomeOnly {
+				doubts[attribute] = s.reader.DoubtOfSummary(in.Thing)
+			}
 		}
 		c.Freshness = fresh.Unpictured()
 		c.Doubt(doubts)

@@ -23,7 +23,7 @@ type Case struct {
 	HomeOnly bool                    // home-only reports are included
 	Store    string                  // that signed the bundle, if the case came from one
 	Omission *Omission               // nil if the bundle is too old to say
-	Doubts   map[string]answer.Doubt // that twins cast on the verdicts, by attribute; nil if that is not known
+	Doubts   map[string]answer.Doubt // that twins and summaries cast on the verdicts, by attribute; nil if that is not known
 	answer.Freshness
 	Verdicts []answer.Verdict // each with all its inputs
 	Recorded *Recorded        // if the bundle states verdicts that are not by today's rule
@@ -90,7 +90,7 @@ func (c *Case) Shareable() (*Case, error) {
 	return shared, nil
 }
 
-// Doubt queues the verdicts that twins contradict, as every other read does. Of a doubt
+// Doubt queues the verdicts that are in doubt, as every other read does. Of a doubt
 // that rests on home-only reports, a case without those says only that it is left out.
 func (c *Case) Doubt(all map[string]answer.Doubt) {
 	shown := map[string]answer.Doubt{}

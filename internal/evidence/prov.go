@@ -200,6 +200,9 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 		circumstances["entente:shown_otherwise"] = slices.Contains(c.Omission.ShownOtherwise, v.Attribute)
 	}
 	for network, point := range c.Imports {
+		if point.Summary {
+			circumstances[name("summary", network)] = true
+		}
 		if circumstances[name("link", network)] = point.Link; point.AsOf != nil {
 			circumstances[name("as_of", network)] = typed(point.AsOf.Format(time.RFC3339Nano), "xsd:dateTime")
 		}

@@ -3,13 +3,14 @@ package lab
 import (
 	"context"
 
+	"entente/internal/federation/summary"
 	"entente/internal/lab/machine"
 )
 
 // ServeNode runs one node of the lab in dir, as that lab's child. The console of
 // a store run in this way can cut and heal the lab's links.
-func ServeNode(ctx context.Context, dir, which string) error {
-	return machine.Serve(ctx, machine.Dir(dir), which, func(ctx context.Context, up bool) error {
+func ServeNode(ctx context.Context, dir, which string, summaries summary.Limits) error {
+	return machine.Serve(ctx, machine.Dir(dir), which, summaries, func(ctx context.Context, up bool) error {
 		verb := machine.Cut
 		if up {
 			verb = machine.Heal

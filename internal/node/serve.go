@@ -19,6 +19,7 @@ import (
 	"entente/internal/board"
 	"entente/internal/charter"
 	"entente/internal/console"
+	"entente/internal/federation/summary"
 	"entente/internal/found"
 	"entente/internal/gateway"
 	"entente/internal/host"
@@ -35,9 +36,11 @@ const drainTime = 5 * time.Second
 
 // Hooks let a test put faults into a real node. The zero value has none.
 type Hooks struct {
-	Cores    int // a store's share of the machine, if it has neighbours
-	Clock    host.Clock
-	WrapDisk func(host.Disk) host.Disk
+	Cores int // a store's share of the machine, if it has neighbours
+	Clock host.Clock
+	// Summaries lets a small backlog be led by a summary.
+	Summaries summary.Limits
+	WrapDisk  func(host.Disk) host.Disk
 	// Dial opens the connections to other nodes of the same network.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// SetLinks lets the console cut and heal the links between networks.
@@ -60,7 +63,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	defer hangUp()
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds,
-		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Dial: gateway.DialTCP,
+		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Summaries: hooks.Summaries, Dial: gateway.DialTCP,
 		Console: console.Config{Basemap: filepath.Join(folder, console.BasemapFile), SetLinks: hooks.SetLinks},
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
 	}

@@ -9,6 +9,7 @@ import (
 	"entente/internal/platform/budget"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/storage/picture"
 	"entente/internal/store"
 )
 
@@ -19,16 +20,27 @@ type ReceiptsRequest struct {
 	Stale bool
 }
 
-// Receipts returns a receipt from every block that mentions a thing, or ErrNotFound.
-func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) ([]block.Receipt, answer.Freshness, error) {
+// Proofs is a receipt from every block that mentions a thing, and what those leave out.
+type Proofs struct {
+	Receipts   []block.Receipt
+	Summarised []string // the attributes on which a partner's summary stands in for its records
+}
+
+// Receipts returns a thing's proofs, or ErrNotFound.
+func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) (Proofs, answer.Freshness, error) {
 	parts, fresh, err := receiptsQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, receiptsAsk{req, r.store.Budget.Limit()})
 	if err != nil {
-		return nil, fresh, err
+		return Proofs{}, fresh, err
 	}
-	if len(parts[0]) == 0 {
-		return nil, fresh, fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing)
+	if len(parts[0].Receipts) == 0 {
+		return Proofs{}, fresh, fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing)
 	}
 	return parts[0], fresh, nil
+}
+
+// DoubtOfSummary returns the doubt about a verdict on the records of a thing, where a summary has more.
+func (r *Reader) DoubtOfSummary(thing string) answer.Doubt {
+	return answer.Doubt{Summary: true, Rank: r.rankOfTwins(thing)}
 }
 
 // mostRowBytes leaves room in one message for the seals and proofs.
@@ -47,13 +59,20 @@ type receiptsAsk struct {
 }
 
 // receiptsQuery refuses as soon as it has read too much.
-var receiptsQuery = store.Query[receiptsAsk, []block.Receipt]{
+var receiptsQuery = store.Query[receiptsAsk, Proofs]{
 	Name: "receipts",
-	Run: func(_ context.Context, shards []store.Shard, ask receiptsAsk) ([]block.Receipt, error) {
-		var receipts []block.Receipt
+	Run: func(_ context.Context, shards []store.Shard, ask receiptsAsk) (proofs Proofs, _ error) {
+		// This comes first, since a summary is retired once its records are held.
+		shards[0].Picture.Read(func(v picture.View) {
+			for row := range v.Facts(picture.Filter{Key: answer.Key{Thing: ask.Thing}}) {
+				if s := row.Summary(); s.FromSummary {
+					proofs.Summarised = append(proofs.Summarised, s.Attribute)
+				}
+			}
+		})
 		records, size, memory := 0, int64(0), min(ask.Memory, shards[0].Memory())
 		err := shards[0].Receipts(ask.Thing, func(r block.Receipt) error {
-			receipts, records, size = append(receipts, r), records+r.Count, size+int64(len(r.Rows)+len(r.Body))
+			proofs.Receipts, records, size = append(proofs.Receipts, r), records+r.Count, size+int64(len(r.Rows)+len(r.Body))
 			switch {
 			case records > ask.Most || size > mostRowBytes:
 				return fmt.Errorf("%w: thing: is past the limits here, of %d records and %d MiB; stream its observations instead",
@@ -65,8 +84,8 @@ var receiptsQuery = store.Query[receiptsAsk, []block.Receipt]{
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return Proofs{}, err
 		}
-		return receipts, nil
+		return proofs, nil
 	},
 }

@@ -284,7 +284,7 @@ func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bo
 		}
 	}
 	if len(facts) == 0 {
-		return nil, nil
+		return map[string]answer.Doubt{}, nil
 	}
 	k, err := r.kinOf(ctx, facts, stale, fresh)
 	if err != nil && (stale || !errors.Is(err, rpc.ErrUnavailable) || slices.ContainsFunc(facts, r.mayClear)) {

@@ -65,7 +65,9 @@ func (s *Service) compose(ctx context.Context, h hook, a *account, n news, losse
 		if n.describe[id] {
 			e.Cases = append(e.Cases, f)
 		} else {
-			e.Resolved = append(e.Resolved, answer.Resolution{Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, HomeOnly: f.HomeOnly})
+			e.Resolved = append(e.Resolved, answer.Resolution{
+				Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, HomeOnly: f.HomeOnly, FromSummary: f.FromSummary,
+			})
 		}
 	}
 	e.Text = textOf(&e)

@@ -25,10 +25,10 @@ func textOf(e *answer.Escalation) string {
 		lines, head = append(lines, "The network has lost data. Check any case that you still hold against the console."), head+1
 	}
 	for _, c := range e.Cases[:min(len(e.Cases), maxNamed)] {
-		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard)+why(c))
+		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard, c.FromSummary)+why(c))
 	}
 	for _, r := range e.Resolved[:min(len(e.Resolved), maxNamed)] {
-		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard))
+		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard, r.FromSummary))
 	}
 	if more := e.Raised + e.Closed - (len(lines) - head); more > 0 {
 		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", more))
@@ -44,13 +44,16 @@ func why(c answer.Summary) string {
 	return " In doubt: " + strings.Join(c.Reasons, ", ") + "."
 }
 
-func state(key answer.Key, status string, v record.Value, hazard bool) string {
+func state(key answer.Key, status string, v record.Value, hazard, fromSummary bool) string {
 	value := "without a value"
 	if v.Kind < record.Withdrawn {
 		value = inert(v.String())
 	}
 	if hazard {
 		status += ", a hazard"
+	}
+	if fromSummary {
+		status += ", on a partner's summary"
 	}
 	return fmt.Sprintf("%s %s is %s (%s).", inert(key.Thing), inert(key.Attribute), value, status)
 }

@@ -35,6 +35,7 @@ const (
 	verdicts               // as home has them
 	queue                  // only those that are queued
 	shareable              // nothing home-only
+	notice                 // only those that are queued, and nothing home-only
 )
 
 var ways = []way{
@@ -54,6 +55,8 @@ var ways = []way{
 	{"/v1/evidence", "thing=THING", shareable},
 	{"/v1/prov", "thing=THING&home_only=true", verdicts},
 	{"/v1/prov", "thing=THING", shareable},
+	{webhook, "home_only", queue},
+	{webhook, "", notice},
 	{"/ogc/collections/facts/items", "", verdicts},
 	{"/ogc/collections/things/items", "", verdicts},
 	{"/ogc/collections/markers/items", "", verdicts},
@@ -133,6 +136,9 @@ type site struct {
 
 func (s site) read(w way, thing, more string) (r reply) {
 	s.t.Helper()
+	if w.route == webhook {
+		return s.firstNotice(w.query != "")
+	}
 	home := s.Networks["norvale"]
 	req, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, home.URLs[0]+w.route+"?"+strings.ReplaceAll(w.query, "THING", thing)+more, nil)
 	s.must(err)
@@ -219,7 +225,7 @@ func TestEveryRouteTellsOfTwins(t *testing.T) {
 			continue
 		}
 		r := s.read(w, "bridge/1", "")
-		if v := r.verdict("bridge/1"); isSet(v["clear"]) == (w.shows == queue) || isSet(v["rank"]) {
+		if v := r.verdict("bridge/1"); isSet(v["clear"]) == (w.shows == queue || w.shows == notice) || isSet(v["rank"]) {
 			t.Errorf("%v shows a bridge with no twin as %v", w, v)
 		}
 		r = s.read(w, "bridge/A7", "")
@@ -228,6 +234,10 @@ func TestEveryRouteTellsOfTwins(t *testing.T) {
 		}
 		r = s.read(w, "bridge/secret", "")
 		switch v := r.verdict("bridge/secret"); {
+		case w.shows == notice:
+			if v != nil || strings.Contains(r.text, "SECRET") || !r.says("withheld") {
+				t.Errorf("%v gives a home-only twin away, or hides that a case waits: %s", w, r.text)
+			}
 		case w.shows != shareable && (isSet(v["clear"]) || !isSet(v["rank"]) || !isSet(v["home_only"])):
 			t.Errorf("%v shows the twin of a home-only closure as %v", w, v)
 		case w.shows == shareable && (strings.Contains(r.text, "SECRET") || v != nil && !r.says("shown_otherwise")):
@@ -240,6 +250,7 @@ func TestEveryRouteTellsOfImportsAndOfBeingStale(t *testing.T) {
 	t.Parallel()
 	s := site{labtest.Start(t, 3, 1, "norvale", "tessaly"), t}
 	s.Reporter("norvale", "crew", "Roads").Say(placed("bridge/1", "open"))
+	s.dispute("norvale")
 	s.Settle()
 	for _, w := range ways {
 		if r := s.read(w, "bridge/1", "&stale=true"); r.says("stale") || !strings.Contains(r.text, "tessaly") || !r.says("imports") && !r.says("link/tessaly") {
@@ -249,6 +260,9 @@ func TestEveryRouteTellsOfImportsAndOfBeingStale(t *testing.T) {
 	s.Do("kill", "norvale-store-2")
 	s.Do("kill", "norvale-store-3")
 	for _, w := range ways {
+		if w.route == webhook {
+			continue // nothing is sent with no majority
+		}
 		if r := s.read(w, "bridge/1", "&stale=true"); !r.says("stale") {
 			t.Errorf("%v does not say that it is stale: %d %s", w, r.status, r.text)
 		}
@@ -264,6 +278,7 @@ func TestEveryRouteTellsOfALoss(t *testing.T) {
 	s.Do("start", "norvale-store-1")
 	labtest.Await(t, "the loss to be accepted", func() bool { return s.Operator("norvale").AcceptLoss(t.Context()) == nil })
 	s.Reporter("norvale", "second crew", "Roads").Say(placed("bridge/1", "open"))
+	s.dispute("norvale")
 	for _, w := range ways {
 		if r := s.read(w, "bridge/1", ""); !r.says("loss") {
 			t.Errorf("%v does not tell of the loss: %d %s", w, r.status, r.text)

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"entente/client"
+	"entente/internal/federation/summary"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
 )
@@ -22,12 +24,27 @@ func init() {
 		return
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	err := lab.ServeNode(ctx, os.Args[3], os.Args[5])
+	var summaries summary.Limits
+	if _, err := os.Stat(filepath.Join(os.Args[3], lingerFile)); err == nil {
+		summaries = summary.Limits{Always: true, Linger: time.Hour}
+	}
+	err := lab.ServeNode(ctx, os.Args[3], os.Args[5], summaries)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// lingerFile, in a lab's directory, is how Linger tells the nodes.
+const lingerFile = "linger"
+
+// Linger has the nodes that start from now on fetch a summary of any backlog, and leave its history until a reader asks for that.
+func (l Lab) Linger() {
+	l.t.Helper()
+	if err := os.WriteFile(filepath.Join(l.Dir, lingerFile), nil, 0o600); err != nil {
+		l.t.Fatal(err)
+	}
 }
 
 // A Lab is a running lab whose methods fail the test.

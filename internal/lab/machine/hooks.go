@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"entente/internal/faultclock"
+	"entente/internal/federation/summary"
 	"entente/internal/host"
 	"entente/internal/node"
 	"entente/internal/platform/budget"
@@ -40,7 +41,7 @@ type conditions struct {
 type hooks struct{ now atomic.Pointer[conditions] }
 
 // Serve runs a node with fault hooks, as a Machine's child.
-func Serve(ctx context.Context, dir Dir, which string, setLinks func(ctx context.Context, up bool) error) error {
+func Serve(ctx context.Context, dir Dir, which string, summaries summary.Limits, setLinks func(ctx context.Context, up bool) error) error {
 	var network, name string
 	var slot uint
 	if _, err := fmt.Sscan(which, &network, &name, &slot); err != nil || slot >= faultclock.Slots {
@@ -74,11 +75,12 @@ func Serve(ctx context.Context, dir Dir, which string, setLinks func(ctx context
 		}
 	}
 	return node.Serve(ctx, dir.Folder(network, name), memory, node.Hooks{
-		Cores:    share,
-		Clock:    clocks.Clock(int(slot)),
-		WrapDisk: func(d host.Disk) host.Disk { return fillableDisk{d, &h} },
-		Dial:     h.dial,
-		SetLinks: setLinks,
+		Cores:     share,
+		Clock:     clocks.Clock(int(slot)),
+		WrapDisk:  func(d host.Disk) host.Disk { return fillableDisk{d, &h} },
+		Dial:      h.dial,
+		SetLinks:  setLinks,
+		Summaries: summaries,
 	})
 }
 
