@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"entente/internal/host"
 	"entente/internal/federation/summary"
+	"entente/internal/host"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
 	"entente/internal/lab/sample"
