@@ -122,8 +122,8 @@ func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (clien
 	for _, d := range in.Body.Documents {
 		documents = append(documents, d)
 	}
-	// A rotation is weighed against all that the network holds, and not only what this store has heard.
-	if s.Board.State().Rotates(documents) {
+	// What cannot be undone is weighed against all that the network holds, and not only what this store has heard.
+	if s.Board.State().NeedsMajority(documents, s.Store.Emptied()) {
 		if err := s.Store.GatherDocuments(ctx); err != nil {
 			return client.Published{}, fmt.Errorf("documents: %w", err)
 		}

@@ -40,6 +40,8 @@ type Label struct {
 	For     string  `cbor:",omitempty"` // the partner that it is carried to; empty in a backup
 	Extent  *Extent `cbor:",omitempty"` // of a backup
 	Key     []byte  `cbor:",omitempty"` // of the entries, encrypted to those who may read them
+	// Revoked counts a backup's revocations by name. The documents that follow a loss make up the Extent's count, and not this.
+	Revoked int `cbor:",omitempty"`
 	// Salvaged means that it has what one stopped store held, and so no inventory.
 	Salvaged bool `cbor:",omitempty"`
 }

@@ -14,6 +14,7 @@ type Extent struct {
 	_         struct{}                `cbor:",toarray"`
 	Records   map[frontier.Life]int64 // by the life of the store that saved them
 	Documents int                     // that the network itself signed
+	revoked   int                     // see Label
 }
 
 // ExtentOf returns the extent of a backup of these spans and that many documents.
@@ -30,7 +31,7 @@ func (e *Extent) Beyond(other *Extent) (records int64, documents int) {
 	for life, n := range e.Records {
 		records += max(n-other.Records[life], 0)
 	}
-	return records, max(e.Documents-other.Documents, 0)
+	return records, max(e.Documents-other.Documents, e.revoked-other.revoked, 0)
 }
 
 // Extent returns a backup's extent. Format 1 has none in its label, so it is read as far as its inventory.
@@ -46,5 +47,7 @@ func (a *Reader) Extent() (*Extent, error) {
 			return ExtentOf(v.Spans, 0), nil
 		}
 	}
-	return a.Label.Extent, nil
+	e := *a.Label.Extent
+	e.revoked = a.Label.Revoked
+	return &e, nil
 }

@@ -32,6 +32,24 @@ func (s *State) admit(docs []Document, by way) (*State, error) {
 // Rotates reports whether any of docs is a rotation of home's root that is not held.
 func (s *State) Rotates(docs []Document) bool { return slices.ContainsFunc(docs, s.isNewRotation) }
 
+// NeedsMajority reports whether any of docs, once held, would outlast word that its root had been replaced, so that a store must first take
+// a majority's documents. Maps, addresses and their credentials may be what restores a majority: they need it only at a store that has lost its own.
+func (s *State) NeedsMajority(docs []Document, emptied bool) bool {
+	return slices.ContainsFunc(docs, func(doc Document) bool {
+		if s.Has(doc.ID()) {
+			return false
+		}
+		e, err := open(doc)
+		if err != nil || e.Anchor != s.home {
+			return false
+		}
+		if e.rules().places || e.Kind == trust.KindCredential {
+			return emptied
+		}
+		return e.rules().founding
+	})
+}
+
 func (s *State) isNewRotation(doc Document) bool {
 	if s.Has(doc.ID()) {
 		return false

@@ -217,9 +217,9 @@ func (s *State) LatestMap() *placement.Map {
 	return s.signed[len(s.signed)-1]
 }
 
-// MapDocuments returns the documents from which it follows where home's nodes are.
-func (s *State) MapDocuments() []Document {
-	kinds := []string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindAddresses}
+// StartingDocuments returns those from which it follows where home's nodes are, and who is shut out.
+func (s *State) StartingDocuments() []Document {
+	kinds := append([]string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindAddresses}, revocationKinds...)
 	return s.documents(func(h Held) bool { return h.Anchor == s.home && slices.Contains(kinds, h.Kind) })
 }
 

@@ -160,6 +160,9 @@ func compareSources(a, b verdict.Source) int {
 // Revoked returns every network's revoked sources, sorted.
 func (s *State) Revoked() []verdict.Source { return s.sorted }
 
+// RevocationsMade counts the names in each kind of home's revocations and retirements, however often each was signed.
+func (s *State) RevocationsMade() int { return len(s.named) + len(s.atHome) }
+
 // SourceRevoked reports whether a network has revoked its source of this name.
 func (s *State) SourceRevoked(network, name string) bool {
 	return s.sources[verdict.Source{Network: network, Name: name}]

@@ -11,7 +11,7 @@ import (
 	"entente/internal/trust"
 )
 
-// MapsFile is the file in a store's folder that holds the latest maps of which it has heard. The folder's own documents
+// MapsFile is the file in a store's folder that holds the latest maps and revocations of which it has heard. The folder's own documents
 // are as old as its last copying. Emptied stores that started from those would find each other under a map that is long past.
 const MapsFile = "maps"
 
@@ -34,14 +34,14 @@ func (n *Node) noteMaps(c Config) {
 	}
 	// A folder that knows as much already may well be read-only.
 	known, _ := charter.Build(c.Identity.Anchor(), slices.Concat(c.Documents, c.notedMaps())...)
-	noted := trust.Join(known.MapDocuments())
+	noted := trust.Join(known.StartingDocuments())
 	n.follow(func() {
-		text := trust.Join(n.Board.State().MapDocuments())
+		text := trust.Join(n.Board.State().StartingDocuments())
 		if bytes.Equal(text, noted) {
 			return
 		}
 		if err := host.WriteFile(c.Folder, MapsFile, text); err != nil {
-			n.Alarms.Raise(alarmFolderRefuses, "folder", "The store cannot note the map in its folder (%v). Let it write there: on an empty disk it would start from an old map.", err)
+			n.Alarms.Raise(alarmFolderRefuses, "folder", "The store cannot note maps and revocations in its folder (%v). Let it write there: on an empty disk it would start without them.", err)
 			return
 		}
 		n.Alarms.Clear(alarmFolderRefuses, "folder")

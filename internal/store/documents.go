@@ -89,6 +89,9 @@ func (s *Store) meetMost(ctx context.Context, m *placement.Map) bool {
 	return all
 }
 
+// Emptied reports whether this store has lost its disk, and has yet to refill.
+func (s *Store) Emptied() bool { return !s.standing.refilled() }
+
 // doubted reports whether this store may lack a document that it acknowledged. Where it has
 // refilled from only some of the stores, that lasts until runAbsolution has asked a majority of all.
-func (s *Store) doubted() bool { return !s.Informed() || !s.standing.refilled() }
+func (s *Store) doubted() bool { return !s.Informed() || s.Emptied() }

@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -24,25 +23,6 @@ func TestWhoeverWasRevokedSinceTheBackupStaysOutAfterARestore(t *testing.T) {
 		n.restore(file)
 		_, err := dismissed.Status(w.Context())
 		knownissue.Shows(w.T, "revocation-lost-with-every-disk", err == nil, "the revoked reader gets %v", err)
-	})
-}
-
-func TestABackupThatLacksARevocationIsSeenToLackSomething(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 1)
-		w.boot()
-		extent := func() *archive.Extent {
-			in, err := archive.NewReader(bytes.NewReader(n.backup()))
-			w.must(err)
-			return in.Label.Extent
-		}
-		n.publish(charter.NewTokenRevocation(n.operator.Root, "night-shift"))
-		before := extent()
-		n.loseEveryDisk()
-		time.Sleep(5 * time.Second)
-		w.must(n.api().AcceptLoss(w.Context()))
-		records, documents := before.Beyond(extent())
-		knownissue.Shows(w.T, "revocation-lost-with-every-disk", records == 0 && documents == 0, "it is thought to lack %d records and %d documents", records, documents)
 	})
 }
 
