@@ -271,15 +271,16 @@ func (s *State) AdmitHome(proof *trust.Proof) error {
 }
 
 // AdmitPartner says why the holder of a proof may not link to a home gateway.
-// It must be a gateway of another network that the treaty in force names and maps.
+// It must be a gateway of another network that the treaty in force names and maps, or with which a Parting is open.
 func (s *State) AdmitPartner(proof *trust.Proof) error {
 	name := proof.Anchor.Network
+	_, parting := s.PartingWith(name)
 	switch {
-	case !slices.Contains(s.partners, name):
+	case !parting && !slices.Contains(s.partners, name):
 		return fmt.Errorf("%s has no treaty in force with %s", s.Home(), name)
 	case s.members[name] != proof.Anchor:
 		return fmt.Errorf("%s of %s is not under the root key that the treaty names", proof.Node, name)
-	case len(s.Treaty().Member(name).Levels) == 0:
+	case !parting && len(s.Treaty().Member(name).Levels) == 0:
 		return fmt.Errorf("the treaty maps no level of %s", name)
 	case proof.Role != trust.RoleGateway:
 		return fmt.Errorf("%s of %s is not a gateway", proof.Node, name)

@@ -46,6 +46,8 @@ type vote struct {
 	Reason string `json:"reason,omitempty"`
 	// Without names members that the treaty leaves out, whose signatures this signer does not wait for.
 	Without []string `json:"without,omitempty"`
+	// Parts means that the treaty leaves out this signer, who will hand over its last reports. Earlier releases did not.
+	Parts bool `json:"parts,omitempty"`
 }
 
 func (v *vote) check() error {
@@ -166,7 +168,7 @@ func (s *State) votes(kind string) map[voter]vote {
 	for _, e := range s.byKind[kind] {
 		v := e.body.(*vote)
 		earlier := votes[voter{e.Anchor, v.Treaty}]
-		votes[voter{e.Anchor, v.Treaty}] = vote{v.Treaty, max(earlier.Reason, v.Reason), slices.Concat(earlier.Without, v.Without)}
+		votes[voter{e.Anchor, v.Treaty}] = vote{v.Treaty, max(earlier.Reason, v.Reason), slices.Concat(earlier.Without, v.Without), earlier.Parts || v.Parts}
 	}
 	return votes
 }

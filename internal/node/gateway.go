@@ -90,7 +90,11 @@ func termsOf(s *charter.State) gateway.Terms {
 	if t := s.Treaty(); t != nil {
 		terms.TreatyVersion = t.Version
 	}
-	for _, name := range s.Partners() {
+	linked := slices.Clone(s.Partners())
+	for _, p := range s.Partings() {
+		linked = append(linked, p.With)
+	}
+	for _, name := range linked {
 		terms.Partners[name] = gateway.Admission{Paused: s.Paused(name), BytesPerSecond: (s.RateCap(name) + 7) / 8}
 	}
 	return terms

@@ -87,7 +87,7 @@ func (n *Node) openStore(c Config) (err error) {
 	reader.Register(home)
 	n.API.Register(home)
 	hooks.Register(home)
-	n.Home = divide(home, partner)
+	n.Home = divide(home, n.Store.ForPartners(partner))
 
 	n.follow(func() {
 		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))

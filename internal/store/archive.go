@@ -51,7 +51,7 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h charter.Held) bool { return h.Anchor != state.Anchor() })
 		label.Extent, label.Revoked = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade()
 	}
-	out := &archiver{store: s, shared: partner != ""}
+	out := &archiver{store: s, takes: func(h charter.Held) bool { return h.Shared || partner == "" }}
 	if out.Writer, err = archive.NewWriter(w, label, s.Identity, state.Recipients(cmp.Or(partner, s.home))); err != nil {
 		return err
 	}
@@ -86,9 +86,9 @@ func (s *Store) mayCarry(origin, partner string) bool {
 // An archiver writes one archive.
 type archiver struct {
 	*archive.Writer
-	store  *Store
-	shared bool           // it is to leave the network
-	told   *charter.State // whose documents have been written
+	store *Store
+	takes func(charter.Held) bool // says which documents go into it
+	told  *charter.State          // whose documents have been written
 }
 
 // documents writes those that are new since the last call, as a block may be sealed by a new key.
@@ -99,7 +99,7 @@ func (a *archiver) documents() error {
 	}
 	var docs []trust.Document
 	for _, h := range state.Held() {
-		if (h.Shared || !a.shared) && (a.told == nil || !a.told.Has(h.ID)) {
+		if a.takes(h) && (a.told == nil || !a.told.Has(h.ID)) {
 			docs = append(docs, h.Document)
 		}
 	}

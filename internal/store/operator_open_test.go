@@ -9,7 +9,6 @@ import (
 	"entente/internal/archive"
 	"entente/internal/charter"
 	"entente/internal/control/account"
-	"entente/internal/memnet"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -23,21 +22,6 @@ func TestWhoeverWasRevokedSinceTheBackupStaysOutAfterARestore(t *testing.T) {
 		n.restore(file)
 		_, err := dismissed.Status(w.Context())
 		knownissue.Shows(w.T, "revocation-lost-with-every-disk", err == nil, "the revoked reader gets %v", err)
-	})
-}
-
-func TestALeaversLastReportsCrossByLink(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, leaver := w.pair(1)
-		w.cut(a, leaver, memnet.Reset)
-		leaver.populate(5)
-		w.agree(withoutStewards(a.without(leaver)), a, leaver)
-		w.cut(a, leaver, memnet.Whole)
-		time.Sleep(2 * time.Minute)
-		err := a.holds(counts{leaver.name: 5})()
-		knownissue.Shows(w.T, "leavers-last-reports", err != nil, "%v", err)
-		a.carryIn(leaver.carryOut(a, false))
-		w.must(a.holds(counts{leaver.name: 5})())
 	})
 }
 

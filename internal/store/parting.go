@@ -1,0 +1,232 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"entente/internal/archive"
+	"entente/internal/charter"
+	"entente/internal/frontier"
+	"entente/internal/inventory"
+	"entente/internal/rpc"
+	"entente/internal/wire"
+)
+
+// A network that leaves takes an inventory of its own reports at once. Each member that stayed then
+// fetches what it lacks of that, as an archive like a drive's, and the link closes.
+
+const (
+	// callLastReports is given what the caller holds of the leaver's logs.
+	callLastReports rpc.Stream[[]frontier.Span]    = "store/last-reports"
+	callParted      rpc.Method[struct{}, struct{}] = "store/parted"
+
+	// lastInventoryMemo is the kind of the memo whose body is an inventoryPart.
+	lastInventoryMemo = "last inventory"
+)
+
+// An inventoryPart is as much of a leaver's inventory as fits in a document.
+type inventoryPart struct {
+	_      struct{} `cbor:",toarray"`
+	Treaty string
+	Head   inventory.Head
+	Number int
+	Spans  []frontier.Span
+}
+
+// ForPartners wraps the calls that are offered to other networks. A former member gets only those of a parting.
+func (s *Store) ForPartners(calls http.Handler) http.Handler {
+	parting := http.NewServeMux()
+	callLastReports.Handle(parting, rationed(s, s.serveLastReports))
+	callParted.Handle(parting, s.serveParted)
+	parting.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		rpc.WriteError(w, fmt.Errorf("%w: %s has no treaty in force with %.70q", rpc.ErrForbidden, s.home, rpc.Caller(r.Context()).Network))
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.hasLeft(rpc.Caller(r.Context()).Network) {
+			parting.ServeHTTP(w, r)
+		} else {
+			calls.ServeHTTP(w, r)
+		}
+	})
+}
+
+// runPartings keeps one loop going for each open parting.
+func (s *Store) runPartings() {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	var running sync.Map
+	for {
+		changed := s.Board.Changed()
+		for _, p := range s.Board.State().Partings() {
+			if _, known := running.LoadOrStore(p, true); !known {
+				wg.Go(func() {
+					defer running.Delete(p)
+					s.keepParting(p)
+				})
+			}
+		}
+		if !pause(s.ctx, time.Hour, changed) {
+			return
+		}
+	}
+}
+
+func (s *Store) keepParting(p charter.Parting) {
+	const lookEvery, longestWait = time.Second, 30 * time.Second
+	for wait := lookEvery; slices.Contains(s.Board.State().Partings(), p); {
+		rerouted := s.Routes.Changed()
+		if err := s.part(p); err != nil {
+			s.Log.Warn("the last reports of a member that has left have yet to cross", "partner", p.With, "error", err)
+			wait = min(2*wait, longestWait)
+		} else {
+			wait = lookEvery
+		}
+		if !pause(s.ctx, wait, rerouted) {
+			return
+		}
+	}
+}
+
+// part takes a parting as far as it can go now, if this is the store to do so.
+func (s *Store) part(p charter.Parting) error {
+	if s.envoy(s.home) != s.name {
+		return nil
+	}
+	if p.Leaving && s.lastInventory(p.Treaty) == nil {
+		if err := s.noteLastInventory(p.Treaty); err != nil {
+			return err
+		}
+	}
+	gateways := s.Routes.Gateways(p.With)
+	if len(gateways) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	// Whoever signed last is the only one to know. One that knows already refuses to be told.
+	_ = s.Board.Tell(ctx, p.With, s.Board.State().TreatyDocuments(p.Treaty))
+	if p.Leaving {
+		return nil
+	}
+	leaver := s.Routes.Endpoint(gateways[rand.N(len(gateways))], p.With, "")
+	if err := s.fetchLastReports(leaver, p.With); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	_, _ = callParted.Call(ctx, leaver, struct{}{}) // it closes the link, perhaps before it has answered
+	return s.Board.Publish(s.ctx, p.End(s.Identity))
+}
+
+// noteLastInventory settles which of home's reports were saved while it was a member.
+func (s *Store) noteLastInventory(treaty string) error {
+	const spansInAPart = 4096
+	ctx, cancel := context.WithTimeout(s.ctx, 2*callTimeout)
+	defer cancel()
+	if err := s.GatherDocuments(ctx); err != nil || s.lastInventory(treaty) != nil {
+		return err
+	}
+	v, _, err := s.takeInventory(ctx, inventory.Own)
+	if err != nil {
+		return err
+	}
+	var memos []charter.Document
+	for from := 0; from <= len(v.Spans); from += spansInAPart {
+		part := inventoryPart{Treaty: treaty, Head: v.Head, Number: len(memos), Spans: v.Spans[from:min(from+spansInAPart, len(v.Spans))]}
+		memos = append(memos, charter.NewStatement(s.Identity, lastInventoryMemo, wire.MustMarshal(part), false))
+	}
+	return s.Board.Publish(ctx, memos...)
+}
+
+// lastInventory returns what home had saved when it left by a treaty, or nil if that is not yet known whole.
+func (s *Store) lastInventory(treaty string) *inventory.Inventory {
+	state := s.Board.State()
+	var parts []inventoryPart
+	for _, memo := range state.Statements(lastInventoryMemo) {
+		if part := (inventoryPart{}); !memo.Shared && wire.Unmarshal(memo.Body, &part) == nil && part.Treaty == treaty {
+			parts = append(parts, part)
+		}
+	}
+	slices.SortFunc(parts, func(a, b inventoryPart) int {
+		return cmp.Or(slices.Compare(a.Head.Signature, b.Head.Signature), a.Number-b.Number)
+	})
+	var v *inventory.Inventory
+	for _, part := range parts {
+		if v == nil || !slices.Equal(v.Head.Signature, part.Head.Signature) {
+			v = &inventory.Inventory{Subject: inventory.Subject{Network: s.home, Scope: inventory.Own}, Head: part.Head}
+		}
+		if v.Spans = append(v.Spans, part.Spans...); v.Verify(state) == nil {
+			return v
+		}
+	}
+	return nil
+}
+
+// leftBehind returns the parting in which home has left a caller.
+func (s *Store) leftBehind(ctx context.Context) (charter.Parting, error) {
+	caller, state := rpc.Caller(ctx).Network, s.Board.State()
+	p, open := state.PartingWith(caller)
+	if !open || !p.Leaving || state.Paused(caller) {
+		return p, fmt.Errorf("%w: %s has no last reports for %.70q", rpc.ErrForbidden, s.home, caller)
+	}
+	return p, nil
+}
+
+func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io.Writer) error {
+	p, err := s.leftBehind(ctx)
+	if err != nil {
+		return err
+	}
+	v := s.lastInventory(p.Treaty)
+	if v == nil {
+		return errNotReady(s.name)
+	}
+	if slices.ContainsFunc(held, func(span frontier.Span) bool { return !span.Valid() }) {
+		return fmt.Errorf("%w: malformed spans", rpc.ErrRefused)
+	}
+	state, theirs := s.Board.State(), inventory.Held{}
+	theirs.Add(held...)
+	out := &archiver{store: s, takes: func(h charter.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
+	if out.Writer, err = archive.NewWriter(w, archive.Label{Network: s.home, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
+		return err
+	}
+	for _, spans := range inventory.ByPartition(theirs.Lacks(v.Spans)) {
+		if err := out.blocks(ctx, "", spans); err != nil {
+			return err
+		}
+	}
+	return errors.Join(out.documents(), out.Write(archive.Entry{Inventory: v}), out.Close())
+}
+
+func (s *Store) serveParted(ctx context.Context, _ struct{}) (struct{}, error) {
+	p, err := s.leftBehind(ctx)
+	if err == nil {
+		err = s.Board.Publish(s.ctx, p.End(s.Identity))
+	}
+	return struct{}{}, err
+}
+
+// fetchLastReports returns nil once home holds all that a leaver had saved.
+func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
+	ctx, watchdog := newWatchdog(s.ctx, time.Minute)
+	defer watchdog.stop()
+	v, _, err := s.takeInventory(ctx, inventory.Shared)
+	if err != nil {
+		return err
+	}
+	stream, err := callLastReports.Open(ctx, from, slices.DeleteFunc(v.Spans, func(span frontier.Span) bool { return span.Log.Origin != leaver }))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	loaded, err := s.Load(ctx, watchdog.watch(stream), true, false)
+	return cmp.Or(err, loaded.Shortfall())
+}
