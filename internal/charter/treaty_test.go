@@ -140,6 +140,9 @@ func TestLateJoiner(t *testing.T) {
 	// The joiner leaves again, and what it signed still verifies.
 	leave := bytes.Replace(draft(a, "farewell"), []byte(treaty.ExampleEntry(c.Member())), nil, 1)
 	check(found.Agree(leave, a, b, c))
+	parting, _ := a.State.PartingWith("ostia")
+	check(a.State.AdmitPartner(gateway(c).Proof))
+	check(a.Add(parting.End(store(a))))
 	refused(t, a.State.AdmitPartner(gateway(c).Proof), "no treaty in force")
 	check(a.State.Verify("ostia", store(c).KeyID(), "block", nil, store(c).Sign("block", nil)))
 }

@@ -25,7 +25,7 @@ func TestALeaversLastReportsCrossByLink(t *testing.T) {
 		w.await(time.Minute, a.holds(counts{leaver.name: 2}))
 		w.cut(a, leaver, memnet.Reset)
 		leaver.populate(5)
-		secret := leaver.report("crew", 2, thing, "closed")
+		secret := leaver.report("crew", 2, "depot/secret", "closed")
 		secret.HomeOnly = true
 		leaver.save(secret)
 		saved := leaver.now()
@@ -40,7 +40,7 @@ func TestALeaversLastReportsCrossByLink(t *testing.T) {
 		w.await(2*time.Minute, a.imported(leaver, saved))
 		time.Sleep(time.Minute)
 		w.must(errors.Join(a.holds(counts{leaver.name: 7, a.name: 1})(), leaver.holds(counts{leaver.name: 17})(), a.unlinked(leaver)()))
-		if fact, err := a.api().Fact(w.Context(), thing, "status"); err == nil {
+		if fact, err := a.api().Fact(w.Context(), secret.Thing, "status"); err == nil {
 			w.Errorf("a home-only report has crossed: %s", fact.Sentence)
 		}
 		if open := append(a.state().Partings(), leaver.state().Partings()...); len(open) > 0 {
