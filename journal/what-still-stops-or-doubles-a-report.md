@@ -1,11 +1,10 @@
 # What still stops, doubles or opens
 
-A model weighed each of these on paper. None of the remedies was built. Each has a test in the README's known issues.
+A model weighed each of these on paper, and measured the first. None of the remedies was built. Each has a test in the README's known issues.
 
 | Issue | Why it is open |
 | --- | --- |
-| `limits-last-a-lifetime` | Bytes and boots are a real disk and real memory, and nothing held may be dropped. Budgets cannot renew with time, since no check of a document reads a clock: they need documents that replace others, which is a new format. Forgetting old eras would only move the limit to the budget of statements, and would let a partner stamp eras without bound. The [churn](bugs/two-stores-found-eras-in-turn.md) that spent eras fastest is mended. |
-| `leavers-last-reports` | It needs a link that stays open one way for a network that is no member. A drive carries them. |
+| `limits-last-a-lifetime` | Nothing that is held may be dropped, and a disk and memory are finite, so some limit must last. A share cannot be lent either, since it could never be taken back from a hostile partner. The limits that are not physical were measured in simulated time. An honest partner costs one crossing of 570 bytes a day, and one for each time that all its stores restart, so its 8 MiB of statements last 40 years; its 4,096 eras last 11 years of one such restart a day. A revocation takes 284 bytes, so stores sign some 88,000. Budgets cannot renew with time, since every member must agree on an overdraft and no check of a document reads a clock. Each limit raises an alarm at half. |
 | `joiner-lacks-a-dropped-members-reports` | A network's records go only to those with whom it signed. Both cannot hold, and [that one was kept](going-on-without-a-member.md). |
 | `two-tries-get-two-lanes` | Two stores would have to agree on a lane before either writes, which is a consensus for each report. |
 | `stored-retry-queues-a-fact` | The picture holds the same claims as for [a renumbered device's closure](retries-keep-their-stamp.md). |
