@@ -29,6 +29,9 @@ func (d *draft) commit(ctx context.Context) []error {
 		if failures[i] = a.Err; a.Kept {
 			d.warn(results[i], intake.KeptHome)
 		}
+		if a.Unplaced {
+			d.warn(results[i], "location: the report is saved without it, since the thing has as many long values and shapes as the stores can judge")
+		}
 	}
 	return failures
 }

@@ -60,7 +60,7 @@ func (d *draft) putOffOvergrown(ctx context.Context) {
 			continue
 		}
 		r := &d.records[next]
-		if over, looked := due[pileOf(r)]; over {
+		if over, looked := due[pileOf(r)]; over && !d.reader.Graces(r.Teller.Source, r) {
 			d.results[i], r.Teller = intake.Result{Error: tooManyClaims, Retry: true}, nil
 		} else if looked {
 			g.count(pileOf(r)).Add(1) // the look has not seen it

@@ -43,7 +43,7 @@ func (s *Server) recall(ctx context.Context, in *recallQuery) (recall picture.Re
 		parts = append(parts, record.Partition(p))
 	}
 	source := ctx.Value(claimsKey{}).(trust.Claims)
-	teller, err := s.tellerOf(source, in.Boot)
+	teller, err := s.tellerOf(source, in.Boot, nil)
 	if err != nil {
 		return recall, nil, err
 	}
@@ -91,7 +91,7 @@ func (s *Server) snapshot(ctx context.Context, in *body[answer.Snapshot]) (newes
 		return newest, err
 	}
 	source, policy := ctx.Value(claimsKey{}).(trust.Claims), s.Store.Policy()
-	caller, err := s.tellerOf(source, in.Body.Boot)
+	caller, err := s.tellerOf(source, in.Body.Boot, nil)
 	if err != nil {
 		return newest, err
 	}

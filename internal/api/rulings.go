@@ -42,7 +42,10 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	if err != nil {
 		return out, err
 	}
-	stamper, err := s.newStamper(ctx, author, &header)
+	stamper, err := s.newStamper(ctx, &header)
+	if err == nil {
+		err = s.turnTo(stamper, author, "", nil)
+	}
 	if err != nil {
 		return out, err
 	}

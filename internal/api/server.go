@@ -16,6 +16,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/board"
+	"entente/internal/control/fairshare"
 	"entente/internal/host"
 	"entente/internal/query"
 	"entente/internal/roster"
@@ -49,6 +50,7 @@ type Server struct {
 	roster  *roster.Roster
 	speller *spelling.Speller
 	loads   *snapshots.Memory
+	disks   *fairshare.Disks
 
 	connections *connections
 	pools       pools
@@ -65,7 +67,7 @@ func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c,
 		reader: c.Reader, roster: roster.New(c.Store, c.Identity.Network),
-		speller: c.Reader.Speller, loads: snapshots.New(c.Store),
+		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store),
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
@@ -94,6 +96,7 @@ func New(c Config) *Server {
 func (s *Server) Register(home *http.ServeMux) {
 	s.roster.Register(home)
 	s.loads.Register(home)
+	s.disks.Register(home)
 }
 
 // Attach makes h serve the API, with its limits and its watch on connections.
@@ -105,12 +108,13 @@ func (s *Server) Attach(h *http.Server) {
 }
 
 // Run ends the connections of sources as they are revoked, looks for clashes,
-// and follows the network's names, until ctx ends.
+// and follows the network's names and the disks' room, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.roster.Run(ctx) })
 	tasks.Go(func() { s.speller.Run(ctx) })
+	tasks.Go(func() { s.disks.Run(ctx) })
 	for {
 		changed := s.Board.Changed()
 		s.connections.end(s.Board.CheckToken)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"entente/internal/control/fairshare"
 	"entente/internal/intake"
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -24,25 +25,23 @@ type stamper struct {
 var errTooManyNames = problem(http.StatusTooManyRequests,
 	"boot: this source's boots and witnesses take their share of this store's memory; use earlier ones, or have the store started with more --memory")
 
-// tellerOf returns the teller of a caller's joined boot, or else errTooManyNames.
-func (s *Server) tellerOf(source trust.Claims, boot string) (*record.Teller, error) {
-	most, _ := s.Store.Budget.ForNames()
-	if t := record.InternWithin(most, s.Identity.Network, source.Name, boot, source.Authority, source.Level); t != nil {
+// tellerOf returns the teller of a caller's joined boot, or else errTooManyNames. It is for a report, or for a read if that is nil.
+func (s *Server) tellerOf(source trust.Claims, boot string, r *record.Record) (*record.Teller, error) {
+	room := func() bool {
+		return fairshare.RoomForName(s.Store.Budget, s.Identity.Network, source.Name) || r != nil && s.reader.Graces(source.Name, r)
+	}
+	if t := record.InternIf(room, s.Identity.Network, source.Name, boot, source.Authority, source.Level); t != nil {
 		return t, nil
 	}
 	return nil, errTooManyNames
 }
 
-func (s *Server) newStamper(ctx context.Context, source trust.Claims, h *intake.Header) (*stamper, error) {
+func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, error) {
 	arrival, err := s.Keeper.Now(ctx)
 	if err != nil {
 		return nil, err
 	}
-	teller, err := s.tellerOf(source, h.Boot)
-	if err != nil {
-		return nil, err
-	}
-	st := &stamper{header: h, arrival: arrival, teller: teller}
+	st := &stamper{header: h, arrival: arrival}
 	if h.TimeToken != "" {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
@@ -56,11 +55,11 @@ func (s *Server) newStamper(ctx context.Context, source trust.Claims, h *intake.
 }
 
 // turnTo gives the stamper the teller of one of its source's witnesses.
-func (s *Server) turnTo(st *stamper, source trust.Claims, witness string) error {
-	if st.teller.WitnessName == witness {
+func (s *Server) turnTo(st *stamper, source trust.Claims, witness string, r *record.Record) error {
+	if st.teller != nil && st.teller.WitnessName == witness {
 		return nil
 	}
-	teller, err := s.tellerOf(source, record.JoinBoot(st.teller.Boot, witness))
+	teller, err := s.tellerOf(source, record.JoinBoot(st.header.Boot, witness), r)
 	if err == nil {
 		st.teller = teller
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"entente/client"
+	"entente/internal/control/fairshare"
 	"entente/internal/intake"
 	"entente/internal/query"
 	"entente/internal/record"
@@ -110,7 +111,7 @@ func malformed(err error) error {
 
 // save checks, stamps and saves a batch.
 func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Reader) (*intake.Receipt, error) {
-	stamper, err := s.newStamper(ctx, source, &batch.Header)
+	stamper, err := s.newStamper(ctx, &batch.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +119,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, hints: make([]query.Hint, batch.Count),
 		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
 	}
+	s.disks.Watch()
 	d.screen = s.speller.Screen(ctx, d.terms)
 	if err := d.read(batch, stamper, source); err != nil {
 		return nil, err
@@ -153,14 +155,17 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 			err = o.Record(r)
 		}
 		if err == nil {
-			err = d.turnTo(stamper, source, o.Witness)
+			err = d.turnTo(stamper, source, o.Witness, r)
+		}
+		if err == nil && !d.disks.Take(source.Name, r) && !d.reader.Graces(source.Name, r) {
+			err = fairshare.ErrDiskShare
 		}
 		if err == nil {
 			d.records, d.results[i].Warnings = d.records[:len(d.records)+1], stamper.stamp(r, &o)
 			d.review(i, &o, stamper)
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			d.results[i].Error = err.Error()
-		} else if errors.Is(err, errTooManyNames) {
+		} else if errors.Is(err, errTooManyNames) || errors.Is(err, fairshare.ErrDiskShare) {
 			d.results[i] = intake.Result{Error: err.Error(), Retry: true}
 		} else {
 			return malformed(err)

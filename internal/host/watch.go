@@ -111,3 +111,11 @@ func (f watchedFile) Sync() error {
 	defer f.d.writes.end(f.d.writes.begin())
 	return f.File.Sync()
 }
+
+// Space is Dir.Space, for any disk that has such a method.
+func (d *WatchedDisk) Space() (free, size int64) {
+	if disk, can := d.disk.(interface{ Space() (int64, int64) }); can {
+		return disk.Space()
+	}
+	return 0, 0
+}

@@ -83,6 +83,16 @@ type mount struct {
 	life int
 }
 
+// Space is host.Dir's, as if the room that was set were the last of a large disk.
+func (m mount) Space() (free, size int64) {
+	m.d.mu.Lock()
+	defer m.d.mu.Unlock()
+	if m.d.room < 0 {
+		return 0, 0
+	}
+	return m.d.room, 1 << 40
+}
+
 // do runs one operation under the lock.
 func (m mount) do(op func() error) error {
 	m.d.mu.Lock()

@@ -17,8 +17,11 @@ import (
 
 // An Admission is what Admit made of one record.
 type Admission struct {
-	Kept bool  // it has been marked home-only
-	Err  error // it is refused, or could not be checked, and must not be saved
+	Kept     bool  // it has been marked home-only
+	Unplaced bool  // its location has been taken off
+	Err      error // it is refused, or could not be checked, and must not be saved
+
+	graced bool // it is a warning, and may overload its thing
 }
 
 // mostRounds bounds the looks at one batch, in which a record that is kept at home may keep another there.
@@ -28,7 +31,8 @@ var errTangled = fmt.Errorf("%w: the batch's reports speak of each other's home-
 
 // Admit decides the lane and the stamp of a source's unsaved records, behind a barrier. It marks as
 // home-only those that would give a home-only report away, and gives one that is already held the
-// lane and the stamp that it has. It refuses those that would overload their thing. It returns nil, and asks nothing, if no record is in question.
+// lane and the stamp that it has. Those that would overload their thing lose their shapes, or else are refused.
+// It returns nil, and asks nothing, if no record is in question.
 func (r *Reader) Admit(ctx context.Context, records []record.Record, vouched []bool) []Admission {
 	if !slices.ContainsFunc(records, func(rec record.Record) bool { return inQuestion(&rec) }) {
 		return nil
@@ -37,8 +41,12 @@ func (r *Reader) Admit(ctx context.Context, records []record.Record, vouched []b
 	for round := range mostRounds {
 		// Few citations name a home-only report, so no history is read for their sake until one has.
 		thorough := round > 0
-		citations := r.askThings(ctx, records, admitAskOf(records, vouched, admissions, thorough), admissions)
-		if !r.citeHome(ctx, records, citations, admissions, thorough) {
+		ask := admitAskOf(records, vouched, admissions, thorough)
+		if len(ask) == 0 {
+			return admissions
+		}
+		citations, unplaced := r.askThings(ctx, records, ask, admissions)
+		if !r.citeHome(ctx, records, citations, admissions, thorough) && !unplaced {
 			return admissions
 		}
 	}
@@ -55,8 +63,8 @@ func inQuestion(r *record.Record) bool {
 	return homeonly.NeedsCheck(r) || r.Stamp.MayPrecedeItsEra() || run.IsLong(r)
 }
 
-// askThings judges each record by its own thing. It returns those that name something else, in order.
-func (r *Reader) askThings(ctx context.Context, records []record.Record, ask admitAsk, admissions []Admission) (citations []citing) {
+// askThings judges each record by its own thing. It returns those that name something else, in order, and whether any lost its location.
+func (r *Reader) askThings(ctx context.Context, records []record.Record, ask admitAsk, admissions []Admission) (citations []citing, unplaced bool) {
 	replies, err := r.admitQuery().AskEach(ctx, r.store, slices.Sorted(maps.Keys(ask)), ask)
 	var answered [record.Partitions]bool
 	for _, reply := range replies {
@@ -70,7 +78,10 @@ func (r *Reader) askThings(ctx context.Context, records []record.Record, ask adm
 			records[i].Stamp = stamp
 		}
 		for _, i := range reply.Overloading {
-			admissions[i].Err = errOverloading
+			r.refuse(&records[i], &admissions[i])
+		}
+		for _, i := range reply.Unplaced {
+			records[i], admissions[i].Unplaced, unplaced = withoutLocation(records[i]), true, true
 		}
 		citations = append(citations, reply.Elsewhere...)
 	}
@@ -88,7 +99,7 @@ func (r *Reader) askThings(ctx context.Context, records []record.Record, ask adm
 		}
 	}
 	slices.SortFunc(citations, func(a, b citing) int { return cmp.Compare(a.Place, b.Place) })
-	return citations
+	return citations, unplaced
 }
 
 // A placedRun is a batch's records of one thing, and their indexes in the batch.
@@ -136,6 +147,7 @@ type admitReply struct {
 	Stamps      map[int]record.Stamp // of those that are held
 	Elsewhere   []citing
 	Overloading []int `cbor:",omitempty"`
+	Unplaced    []int `cbor:",omitempty"`
 }
 
 func (r *Reader) admitQuery() store.Query[admitAsk, admitReply] {
@@ -198,5 +210,5 @@ func (r *Reader) admit(ctx context.Context, shard store.Shard, runs []placedRun,
 			reply.Stamps[places[i]] = stamp
 		}
 	}
-	return refuseOverloading(shard, candidates, reply)
+	return noteOverloading(shard, candidates, reply)
 }

@@ -11,30 +11,87 @@ import (
 	"entente/internal/storage/picture"
 	"entente/internal/storage/run"
 	"entente/internal/store"
+	"entente/internal/treaty"
 )
 
-var errOverloading = fmt.Errorf("%w: this source would have over %d MiB of long values, citations and shapes standing on this thing; send the report short, and without its location",
-	rpc.ErrRefused, picture.MostLoad>>20)
+const tooHeavy = "this source has its share of the long values, citations and shapes that can stand on one thing, which is at most %d MiB; send the report short"
 
-// refuseOverloading lists the long records of each candidate that would overload its thing.
-// One that is already held is not refused, and takes the stamp that it has, so that it adds nothing.
-func refuseOverloading(shard store.Shard, candidates []candidate, reply *admitReply) error {
+var (
+	errOverloading  = fmt.Errorf("%w: "+tooHeavy, rpc.ErrRefused, picture.MostLoad>>20)
+	errHeavyWarning = fmt.Errorf("%w: "+tooHeavy+", or later", rpc.ErrUnavailable, picture.MostLoad>>20)
+)
+
+// Graces reports whether a source's report is a warning that may now pass a limit which the source has reached.
+func (r *Reader) Graces(source string, rec *record.Record) bool {
+	return r.warns(rec) && r.grace.Allow(source, rec)
+}
+
+// warns reports whether a record's value is a hazard, or one that the treaty cannot read on an attribute that it names.
+func (r *Reader) warns(rec *record.Record) bool {
+	policy := r.store.Policy()
+	if policy.Treaty == nil {
+		return false
+	}
+	_, named := policy.Treaty.SpellAttribute(rec.Attribute)
+	sense := policy.Rule(rec.Thing, rec.Attribute).Sense(rec.Value)
+	return sense == treaty.Hazard || named && sense.Warns()
+}
+
+// refuse takes a record that would overload its thing. A warning at most has to wait.
+func (r *Reader) refuse(rec *record.Record, a *Admission) {
+	if !r.warns(rec) {
+		a.Err = errOverloading
+	} else if a.graced = a.graced || r.grace.Allow(rec.Teller.Source, rec); !a.graced {
+		a.Err = errHeavyWarning
+	}
+}
+
+func withoutLocation(r record.Record) record.Record {
+	extra := *r.Extra
+	if extra.Location, r.Extra = "", &extra; extra == (record.Extra{}) {
+		r.Extra = nil
+	}
+	return r
+}
+
+// noteOverloading lists the long records of each candidate that would overload its thing: those with shapes, which are to lose them,
+// or if there are none, the rest. One that is already held, with its shape or without, is to be saved as it is held.
+func noteOverloading(shard store.Shard, candidates []candidate, reply *admitReply) error {
 	for _, c := range candidates {
-		if !slices.ContainsFunc(c.records, func(r record.Record) bool { return run.IsLong(&r) }) || !shard.Picture.Overloads(c.records) {
+		if !slices.ContainsFunc(c.records, func(r record.Record) bool { return run.IsLong(&r) }) {
 			continue
 		}
-		stamps, err := shard.Stamps(c.records)
+		var sought []record.Record
+		for _, n := range outnumberedAmong(shard, c.records, func(n int) bool { return run.HasLongLocation(&c.records[n]) }) {
+			sought = append(sought, c.records[n], withoutLocation(c.records[n]))
+		}
+		over := shard.Picture.Overloads(c.records)
+		if over {
+			sought = append(sought, c.records...)
+		} else if sought == nil {
+			continue
+		}
+		stamps, err := shard.Stamps(sought)
 		if err != nil {
 			return err
 		}
-		for n := range c.records {
-			if r := &c.records[n]; !run.IsLong(r) {
-				continue
-			} else if stamp, held := stamps[r.ID()]; held {
-				reply.Stamps[c.Places[n]] = stamp
-			} else {
-				reply.Overloading = append(reply.Overloading, c.Places[n])
+		held := func(r record.Record) bool { _, is := stamps[r.ID()]; return is }
+		var unplaced, overloading []int
+		for n, r := range c.records {
+			switch place := c.Places[n]; {
+			case !run.IsLong(&r):
+			case held(r):
+				if over { // so that it adds nothing
+					reply.Stamps[place] = stamps[r.ID()]
+				}
+			case run.HasLongLocation(&r) && (over || held(withoutLocation(r))):
+				unplaced = append(unplaced, place)
+			case over:
+				overloading = append(overloading, place)
 			}
+		}
+		if reply.Unplaced = append(reply.Unplaced, unplaced...); unplaced == nil {
+			reply.Overloading = append(reply.Overloading, overloading...)
 		}
 	}
 	return nil

@@ -29,7 +29,7 @@ func (r *Reader) Write(ctx context.Context, records []record.Record, hints []Hin
 	}
 	r.keepOvertaken(ctx, records, admissions, slices.DeleteFunc(slices.Clone(reassuring), func(i int) bool { return inQuestion(&records[i]) }))
 	for i, a := range r.Admit(ctx, records, vouched) {
-		admissions[i] = Admission{Kept: admissions[i].Kept || a.Kept, Err: cmp.Or(a.Err, admissions[i].Err)}
+		admissions[i] = Admission{Kept: admissions[i].Kept || a.Kept, Unplaced: a.Unplaced, Err: cmp.Or(a.Err, admissions[i].Err)}
 	}
 	r.restamp(ctx, records, hints, admissions) // being home-only is part of an id, so this comes after
 	unsettled := slices.DeleteFunc(append(reassuring, r.save(ctx, records, admissions)...), func(i int) bool { return admissions[i].Err != nil })

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"entente/internal/answer"
+	"entente/internal/control/fairshare"
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
 	"entente/internal/service/spelling"
@@ -45,6 +46,7 @@ type Reader struct {
 	Speller     *spelling.Speller // knows which names have twins
 	store       *store.Store
 	homeIndexes [record.Partitions]homeIndex
+	grace       fairshare.Grace
 }
 
 // New returns a Reader. Every store of the network must have had its own Reader's Register called.

@@ -153,13 +153,14 @@ func internRow(network, row string) *Teller {
 	t.Size = len(t.Source) + len(t.JoinedBoot) + len(t.Authority) + len(t.Level)
 	t.Session = number(&tellers.sessions, [2]string{t.Network, session}, t.Index)
 	t.AuthorityIndex = number(&tellers.authorities, [2]string{t.Authority}, uint32(len(tellers.authorities)))
-	next := uint32(len(tellers.sources) + len(tellers.witnesses))
+	sources, witnesses := len(tellers.sources), len(tellers.witnesses)
+	next := uint32(sources + witnesses)
 	t.SourceIndex = number(&tellers.sources, [2]string{t.Network, t.Source}, next)
 	if t.Witness = t.SourceIndex; t.WitnessName != "" {
 		next = uint32(len(tellers.sources) + len(tellers.witnesses))
 		t.Witness = number(&tellers.witnesses, [2]string{t.Network, string(appendText(nil, t.Source)) + t.WitnessName}, next)
 	}
-	charge(t)
+	charge(t, len(tellers.sources)-sources, len(tellers.witnesses)-witnesses)
 	slot.Store(t.names)
 	return t
 }

@@ -47,8 +47,44 @@ func TestOneSourceCannotFillTheDiskThatOthersNeed(t *testing.T) {
 			}
 			seq++
 		}
-		knownissue.Shows(w.T, "a-source-fills-the-disks", !crew(2, "the deck is under water"), "after %d reports from one source, a crew's closure is not saved", seq)
+		if !crew(2, "the deck is under water") {
+			w.Errorf("after %d reports from one source, a crew's closure is not saved", seq)
+		}
 	})
+}
+
+func TestASourceIsRationedOnlyOnceMostDisksAreShort(t *testing.T) {
+	for short := 1; short <= 2; short++ {
+		t.Run(fmt.Sprint(short), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 3)
+				w.boot()
+				for _, m := range n.stores[:short] {
+					m.disk.SetRoom(200_000)
+				}
+				hub := n.client(n.enrol(client.Enrolment{Name: "hub", Authority: "hub", Level: treaty.ExampleLevel(n.name, 0)}), n.stores[0])
+				rationed := func(seq int) bool {
+					time.Sleep(time.Second)
+					receipt, err := hub.Report(w.Context(), &client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{
+						{Seq: uint64(seq), Thing: thing, Attribute: "status", Value: client.Text("open"), Note: strings.Repeat("x", 30_000)},
+					}})
+					w.must(err)
+					return strings.Contains(receipt.Results[0].Error, "nearly full") && receipt.Results[0].Retry
+				}
+				seq := 1
+				for seq < 30 && !rationed(seq) {
+					seq++
+				}
+				if (seq < 30) != (short == 2) {
+					w.Fatalf("with %d disks short, %d reports are saved", short, seq-1)
+				}
+				n.stores[1].disk.SetRoom(-1)
+				if rationed(30); rationed(30) {
+					w.Error("it is still rationed once there is room")
+				}
+			})
+		})
+	}
 }
 
 func TestAPageOfTheQueueDoesNotReadEveryPairOfTwins(t *testing.T) {

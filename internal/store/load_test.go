@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"entente/internal/platform/budget"
 	"entente/internal/record"
 	"entente/internal/storage/picture"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/treaty"
 )
 
@@ -33,12 +33,10 @@ func (n *network) sender(w *world, name string) func(boot string, rows ...client
 func TestOneSourceCannotOverloadAThing(t *testing.T) {
 	const size, batch = 60_000, 31
 	long := strings.Repeat("x", size)
-	outline := `{"type":"LineString","coordinates":[` + strings.Repeat("[10,50],[11,51],", size/32) + `[10,50]]}`
 	for name, fill := range map[string]func(o *client.Observation){
 		"values":     func(o *client.Observation) { o.Value = client.Text(long) },
 		"attributes": func(o *client.Observation) { o.Value, o.Attribute, o.Witness = client.Text(long), o.Witness, "" },
 		"citations":  func(o *client.Observation) { o.Cites = []byte(`["` + long + `"]`) },
-		"shapes":     func(o *client.Observation) { o.Location = []byte(outline) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -88,6 +86,51 @@ func TestOneSourceCannotOverloadAThing(t *testing.T) {
 	}
 }
 
+func TestAClosureIsSavedOnAThingThatHasNoRoomForItsShape(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const size = 1 << 20
+		n := w.found("norvale", 1)
+		w.boot()
+		crew := n.sender(w, "crew")
+		send := func(boot int, o client.Observation) client.Result {
+			results, err := crew(fmt.Sprint("boot-", boot), o)
+			if w.must(err); !results[0].Saved() {
+				w.Fatalf("in boot %d it gives %+v", boot, results[0])
+			}
+			return results[0]
+		}
+		unplaced := func(r client.Result) bool { return strings.Contains(strings.Join(r.Warnings, ""), "saved without it") }
+		row := client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("closed")}
+		row.Location = []byte(`{"type":"LineString","coordinates":[` + strings.Repeat("[10,50],[11,51],", size/32) + `[10,50]]}`)
+		first, boots := send(0, row), 0
+		last := first
+		for ; !unplaced(last) && boots*size < 2*picture.MostLoad; last = send(boots, row) {
+			boots++
+		}
+		if load := boots * size; load > picture.MostLoad || load < picture.MostLoad*9/10 {
+			w.Fatalf("%d bytes of shapes are saved", load)
+		}
+		cited := client.Observation{Seq: 2, Thing: thing, Attribute: "status", Value: client.Text("closed")}
+		cited.Cites = []byte(`["` + strings.Repeat("x", 60_000) + `"]`)
+		for i := range size / 60_000 * 2 {
+			send(100+i, cited)
+			time.Sleep(time.Minute)
+		}
+		if again := send(0, row); again.ID != first.ID || unplaced(again) {
+			w.Errorf("a retry of one with its shape gives %+v", again)
+		}
+		for boot := range 5 { // which makes room
+			send(boot, client.Observation{Seq: 3, Thing: thing, Attribute: "status", Withdrawn: true})
+		}
+		if again := send(boots, row); again.ID != last.ID {
+			w.Errorf("a retry of one without its shape gives %+v", again)
+		}
+		if later := send(boots+1, row); unplaced(later) {
+			w.Errorf("with room again it gives %+v", later)
+		}
+	})
+}
+
 // withLittleForNames founds a network whose stores leave about 2 MiB to a source's names, and 3 to a partner's.
 // Names last as long as the process, so its own is used by no other test.
 func (w *world) withLittleForNames(stores int) *network {
@@ -106,7 +149,7 @@ func TestASourcesNamesTakeOnlyTheirShareOfMemory(t *testing.T) {
 		var last client.Result
 		for batch := 0; batch < 50 && last.Error == ""; batch++ {
 			for i := range rows {
-				rows[i] = client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("closed"), Witness: fmt.Sprint(batch, "/", i)}
+				rows[i] = client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("open"), Witness: fmt.Sprint(batch, "/", i)}
 			}
 			results, err := flooder("first", rows...)
 			w.must(err)
@@ -121,6 +164,14 @@ func TestASourcesNamesTakeOnlyTheirShareOfMemory(t *testing.T) {
 		saved := func(results []client.Result, err error) bool { return err == nil && results[0].Saved() }
 		if known, fresh, other := saved(flooder("first", row)), saved(flooder("second", row)), saved(crew("second", row)); !known || fresh || !other {
 			w.Errorf("saved: a known witness's %t, a new boot's %t, another source's %t", known, fresh, other)
+		}
+		row.Value = client.Text("closed")
+		closures := 0
+		for closures < 1000 && saved(flooder(fmt.Sprint("boot-", closures), row)) {
+			closures++
+		}
+		if time.Sleep(2 * time.Second); closures == 0 || closures > 200 || !saved(flooder("last", row)) {
+			w.Errorf("the closures of %d new boots are saved at once, and the next must be after a wait", closures)
 		}
 	})
 }
@@ -149,28 +200,45 @@ func TestWhatHomeSavesOfTwoHubsReachesThePartner(t *testing.T) {
 		home, partner := w.withLittleForNames(1), w.withLittleForNames(1)
 		w.link(home, partner)
 		w.boot()
-		most, _ := w.budget.ForNames()
-		rows := make([]client.Observation, 200)
-		save := func(send func(string, ...client.Observation) ([]client.Result, error), rows ...client.Observation) {
-			results, err := send("b", rows...)
-			if w.must(err); !results[len(rows)-1].Saved() {
-				w.Fatalf("the last row gives %+v", results[len(rows)-1])
-			}
-		}
-		saved := 0
-		for _, name := range []string{"east", "west"} {
-			for hub := home.sender(w, name); record.Footprint(home.name, name) < most*9/10; saved += len(rows) {
+		rows, saved := make([]client.Observation, 200), 0
+		for _, name := range []string{"east", "west", "north"} {
+			hub := home.sender(w, name)
+			for before := -1; saved > before; {
+				before = saved
 				for i := range rows {
 					rows[i] = client.Observation{Seq: 1, Thing: thing, Attribute: "remark", Value: client.Text("seen"), Witness: fmt.Sprint(saved + i)}
 				}
-				save(hub, rows...)
+				results, err := hub("b", rows...)
+				w.must(err)
+				saved += len(slices.DeleteFunc(results, func(r client.Result) bool { return r.Retry }))
 			}
 		}
 		time.Sleep(time.Minute)
-		save(home.sender(w, "crew"), client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("closed")})
-		time.Sleep(time.Minute)
-		err := partner.holds(counts{home.name: int64(saved + 1)})()
-		knownissue.Shows(t, "two-hubs-stop-the-link", err != nil, "after a minute, %v", err)
+		_, err := home.sender(w, "crew")("b", client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("open")})
+		w.must(err)
+		w.await(time.Minute, partner.holds(counts{home.name: int64(saved + 1)}))
+	})
+}
+
+func TestASourceThatHasPiledClaimsOnAFactCanStillCloseIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.withLittleForNames(1)
+		w.boot()
+		desk, rows := n.sender(w, "desk"), make([]client.Observation, 2000)
+		for batch, full := 0, false; !full; batch++ {
+			for i := range rows {
+				seq := batch*len(rows) + i
+				rows[i] = client.Observation{Seq: uint64(seq), Thing: thing, Attribute: "status", Value: client.Text("open"), Bulletin: fmt.Sprint("office/", seq)}
+			}
+			results, err := desk("b", rows...)
+			w.must(err)
+			full = results[0].Retry
+		}
+		rows[0].Value = client.Text("closed")
+		results, err := desk("b", rows[:2]...)
+		if w.must(err); !results[0].Saved() || !results[1].Retry {
+			w.Errorf("a closure and an all-clear give %+v", results)
+		}
 	})
 }
 

@@ -1,11 +1,13 @@
-# A retry at a restarted store can get a second spelling and id
+# A retry at a store that had just started got a second spelling
 
-**What.** With 600,000 things such as `road/B17`, a batch whose names ended in a space was retried at a store that had just started. Of 200 reports, 94 were saved again.
+**What.** Among 600,000 names with capitals, 94 of 200 retries with a trailing space were saved again under a new thing.
 
 **Found by** a model acting as a tester.
 
-**Cause.** `learnWhatItCan` gives up after two seconds, and `Land` then chooses from a directory that is half filled. This is a gap in a recent fix, d5c5a5f, which did not cause it.
+**Cause.** A write waited 2 s for the directory of names, and then chose from what had been read.
 
-**Fix.** None, for lack of time.
+**Fix.** Until a store has read every name once, a write that cannot wait for that is saved only if all its facts are held. Otherwise it is told to retry.
 
-**Test.** `TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling`, which is expected to fail. It shows the choice of spelling, with slow paths in place of so many names.
+**Test.** `TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling`.
+
+**Cost.** For some seconds after such a start, batches with a new fact go to another store, or wait.

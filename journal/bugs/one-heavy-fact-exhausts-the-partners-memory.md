@@ -16,4 +16,6 @@ Verdicts and formats are as they were. The partner's peak was 187 MiB.
 
 **Cost.** A batch with a long report takes one more call between stores. A source at the limit can replace its own reports and send short ones, but adds no long one to that thing.
 
-**Still open.** Many sources together, a partner that does not check, and what is already stored: `memory-outside-the-budget`.
+**Many sources.** Each may have only as much standing as its network has left of 32 MiB on that thing: `TestManySourcesTogetherCannotOverloadAThing`.
+
+**Still open.** Many sources' short claims, a partner that does not check, and what is already stored: `memory-outside-the-budget`.

@@ -1,11 +1,15 @@
-# Two hubs' names stop all of a network's reports at its partner
+# Two hubs' names stopped all of their network's reports at the partner
 
-**What.** With stores of 256 MiB, two hubs of 5,000 witnesses each booted 19 times. Home saved everything. The partner stopped importing, and another crew's closure did not cross.
+**What.** With 256 MiB, two hubs of 5,000 sensors booted 19 times each. All was saved, and then a crew's closure did not cross.
 
 **Found by** a model acting as a tester.
 
-**Cause.** Home allows each source's names a quarter of the heap, with no total. A partner allows the whole network two fifths. A recent fix caused this: [fbccc13](one-sources-names-take-all-memory.md).
+**Cause.** Home gave each source a quarter of the heap for names, with no total, and a partner gives a whole network two fifths. A known witness's new boot was also charged a third more than it takes.
 
-**Fix.** None, for lack of time.
+**Fix.** A source with many names gets no more as its network's near nine tenths of what a partner takes. The charges follow what was measured.
 
-**Test.** `TestWhatHomeSavesOfTwoHubsReachesThePartner`, which is expected to fail.
+**Test.** `TestWhatHomeSavesOfTwoHubsReachesThePartner`.
+
+**Cost.** Large hubs are told to retry sooner.
+
+**Still open.** A partner with less memory, or one that has run for longer than home's stores, can still reach its limit: `names-are-never-freed`.

@@ -10,35 +10,35 @@ import (
 )
 
 // MostLoad bounds the long texts and shapes that one source has standing on one thing, which is judged and
-// summarised in memory. It follows no budget, since a partner's stores may have the least.
+// summarised in memory; and twice that, those of a network. It follows no budget, since a partner's stores may have the least.
 const MostLoad = 16 << 20
 
-// Overloads reports whether some unsaved records, of one source and thing, would add to that source's load on it, and leave it past MostLoad.
+// Overloads reports whether some unsaved records, of one source and thing, would add to that source's load on it, and leave it past
+// what its network has left there. So one source alone gets MostLoad, and however many there are, some room is left.
 func (p *Partition) Overloads(records []record.Record) bool {
-	thing, source := records[0].Thing, records[0].Teller.SourceIndex
+	thing, teller := records[0].Thing, records[0].Teller
 	var fresh run.Table
 	fresh.Add(records, 0)
 	if p.bulk(thing)+fresh.Size() < MostLoad/2 {
 		return false
 	}
 	var e run.Entry
-	// loadOf returns the load of a key's held claims, without the records and with them.
-	loadOf := func() (before, after int) {
-		e.Claims = slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return c.Teller.SourceIndex != source || c.Marks != 0 })
-		e.Sightings = slices.DeleteFunc(e.Sightings, func(s run.Sighting) bool { return s.Teller.SourceIndex != source })
+	loadAmong := func(among func(*record.Teller) bool) int {
+		e.Claims = slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return !among(c.Teller) || c.Marks != 0 })
+		e.Sightings = slices.DeleteFunc(e.Sightings, func(s run.Sighting) bool { return !among(s.Teller) })
 		e.Prune()
-		before = e.Load()
+		return e.Load()
+	}
+	var others, before, after int
+	count := func() bool {
+		all := loadAmong(func(t *record.Teller) bool { return t.Network == teller.Network })
+		own := loadAmong(func(t *record.Teller) bool { return t.SourceIndex == teller.SourceIndex })
 		if row := fresh.Get(e.Key); row != nil {
 			e.Claims, e.Sightings = append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...)
 			row.Claims, row.Sightings = nil, nil
 			e.Prune()
 		}
-		return before, e.Load()
-	}
-	var before, after int
-	count := func() bool {
-		was, is := loadOf()
-		before, after = before+was, after+is
+		others, before, after = others+all-own, before+own, after+e.Load()
 		return true
 	}
 	p.note(p.facts(&e, thingFrom(thing, ""), count))
@@ -49,7 +49,7 @@ func (p *Partition) Overloads(records []record.Record) bool {
 		e.Reset(row.Key)
 		count()
 	}
-	return after > MostLoad && after > before
+	return after > 2*MostLoad-others-after && after > before
 }
 
 // bulk returns about how many bytes a thing's claims and sightings take, spent ones included. It decodes none.

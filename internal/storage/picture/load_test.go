@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 func TestReadsOfBulkyThingsTakeTurns(t *testing.T) {
@@ -55,16 +54,22 @@ func TestABatchOfManyWitnessesReadsItsFactOnce(t *testing.T) {
 	}
 }
 
-func TestOneShapeThatIsSentInManyBootsOverloadsNoThing(t *testing.T) {
-	p, source := New(policyWith(t, "1", inStep())).Partition(0), tellerOf(0, 1, 0)
-	line := `{"type":"LineString","coordinates":[` + strings.Repeat("[10,50],[11,51],", 21_000) + `[10,50]]}`
-	boots, refused := int32(0), false
-	for ; boots < 40 && !refused; boots++ {
-		teller := record.Intern(source.Network, source.Source, fmt.Sprint("boot-", boots), source.Authority, source.Level)
-		records := []record.Record{said(teller, 1, boots, line)}
-		if refused = p.Overloads(records); !refused {
-			p.Apply(records)
+func TestManySourcesTogetherCannotOverloadAThing(t *testing.T) {
+	p, like := New(policyWith(t, "1", inStep())).Partition(0), tellerOf(0, 1, 0)
+	long, load := strings.Repeat("x", 1<<20), 0
+	heavy := func(network string, source, witness int, text string) []record.Record {
+		return []record.Record{report(record.Intern(network, fmt.Sprint("source-", source), fmt.Sprint(witness), like.Authority, like.Level), 1, 1, text)}
+	}
+	for source := range 5 {
+		for witness := 0; !p.Overloads(heavy(like.Network, source, witness, long)); witness++ {
+			p.Apply(heavy(like.Network, source, witness, long))
+			load += len(long)
 		}
 	}
-	knownissue.Shows(t, "one-shape-counts-for-each-boot", refused, "the last closure tried is that of boot %d", boots)
+	if load <= MostLoad || load > 2*MostLoad {
+		t.Errorf("five sources have %d MiB standing", load>>20)
+	}
+	if p.Overloads(heavy(like.Network, 5, 0, long[:60_000])) || p.Overloads(heavy(networks[1], 0, 0, long)) {
+		t.Error("they leave no room for another source, or another network")
+	}
 }

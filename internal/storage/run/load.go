@@ -18,6 +18,11 @@ func IsLong(r *record.Record) bool {
 	return n > shortTexts
 }
 
+// HasLongLocation reports whether a record's location alone makes it long.
+func HasLongLocation(r *record.Record) bool {
+	return r.Extra != nil && len(r.Extra.Location) > shortTexts
+}
+
 // Load returns the bytes of text in those of an entry's claims and sightings that are long.
 func (e *Entry) Load() (bytes int) {
 	add := func(n int) {
