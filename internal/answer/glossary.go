@@ -55,7 +55,7 @@ var Words = Glossary{
 		"unanswered":    "It is not counted, yet can keep the fact in the queue until a ruling weighs it.",
 		"backdated":     "It gave its time by an age or a date, so it may have been seen before a lower number.",
 		"renumbered":    "The device started its numbering again.",
-		"reads-later":   "A higher number replaced it, but the times that its device gave say that it is the later report.",
+		"reads-later":   "Its witness replaced it, but by its times or its number it may be the later report.",
 		"arrived-later": "A higher number replaced it, but it came last: its device or outside body may have started its numbering again.",
 		"unreadable":    "It is in a later format than this store reads.",
 	},

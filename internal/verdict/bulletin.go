@@ -45,7 +45,7 @@ func (h *hearing) countBulletins() {
 			for k, b := range issued {
 				issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
 			}
-			issued = h.dropOutdated(issued)
+			issued = h.dropUnvouched(h.dropOutdated(issued))
 		}
 		for _, b := range issued {
 			h.stand(b, issuer)
@@ -67,6 +67,26 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 	}
 	slices.SortStableFunc(issued, func(a, b bulletin) int { return cmp.Compare(b.teller, a.teller) })
 	return h.dropRelisted(listings, issued)
+}
+
+// isUnvouched reports whether a bulletin gives no warning, and has no credible teller. Anyone can name an issuer.
+func (h *hearing) isUnvouched(b bulletin) bool {
+	return h.values[b.telling].Sense == treaty.Clear && int(b.teller) < h.rule.CredibleClass
+}
+
+// dropUnvouched is step 4.7: such a bulletin casts no vote against a warning of its issuer that a credible teller has passed on.
+func (h *hearing) dropUnvouched(issued []bulletin) []bulletin {
+	if !slices.ContainsFunc(issued, func(b bulletin) bool {
+		return h.values[b.telling].Sense.Warns() && int(b.teller) >= h.rule.CredibleClass
+	}) {
+		return issued
+	}
+	return slices.DeleteFunc(issued, func(b bulletin) bool {
+		if h.isUnvouched(b) {
+			h.setOutOfTurn(b)
+		}
+		return h.isUnvouched(b)
+	})
 }
 
 // dropReplaced is steps 4.3 and 4.4.
@@ -203,7 +223,10 @@ func (h *hearing) stand(b bulletin, issuer int32) {
 	}
 	n := &h.notes[i]
 	n.issuer, n.member, n.confidence = issuer, 0, 100
-	h.speakAs(n, int8(b.issuer.Class))
+	if h.isUnvouched(b) {
+		h.inputs[i].Class = min(h.inputs[i].Class, b.teller)
+	}
+	h.speakAs(n, h.inputs[i].Class)
 	// Anyone can name an issuer, so it takes a credible teller to answer a hazard in that name.
 	n.credible = n.credible && (int(b.teller) >= h.rule.CredibleClass || h.values[i].Sense == treaty.Hazard)
 	h.inputs[i].Role, h.counted = RoleSetAside, append(h.counted, i)

@@ -32,3 +32,28 @@ func TestAnOldBulletinThatIsTypedInLate(t *testing.T) {
 		}
 	}
 }
+
+func TestThePublicGainsNoWeightByInventingABulletin(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	own := decide(new(verdict.Judge), policy, []record.Record{timed("passer-by", 0, "open", 1, nil)}).Inputs[0].Weight
+	invented := timed("passer-by", 0, "open", 1, &record.Extra{Bulletin: "urn:bulletin:county:invented"})
+	if lent := decide(new(verdict.Judge), policy, []record.Record{invented}).Inputs[0].Weight; lent > own {
+		t.Errorf("its word weighs %v, and as a bulletin %v", own, lent)
+	}
+}
+
+func TestAnAllClearWithNoCredibleTellerOutweighsNoWarningOfItsIssuer(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for _, names := range [][2]string{{"17", "18"}, {"roads@20270105T120000Z", "roads@20270106T120000Z"}} {
+		told := func(source string, grade int, value string, minute int32, name string) record.Record {
+			return timed(source, grade, value, minute, &record.Extra{Bulletin: "urn:bulletin:county:" + name})
+		}
+		records := []record.Record{told("desk", 3, "closed", 1, names[0]), told("helper", 1, "open", 600, names[1])}
+		if v := decide(new(verdict.Judge), policy, records); !v.Hazard || v.Rank == 0 {
+			t.Errorf("after %s it is %s, with the rank %d", names[1], gist(v), v.Rank)
+		}
+		if v := decide(new(verdict.Judge), policy, append(records, told("night", 3, "open", 610, names[1]))); v.Hazard || v.Rank > 0 {
+			t.Errorf("once an officer has told %s it is %s, with the rank %d", names[1], gist(v), v.Rank)
+		}
+	}
+}

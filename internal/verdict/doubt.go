@@ -112,16 +112,28 @@ func (j *Judge) endsAfter(i int32, others *sights, open bool) bool {
 // A notebook stands for some of a session's reports, for as long as all are backdated.
 // Their numbers are the order of telling, and do not say that any was seen after a lower number.
 type notebook struct {
-	whole, begun, read bool // read: one has a reading, which may be a date
-	mildest            treaty.Reading
+	whole, read bool // read: one has a reading, which may be a date
+	mildest
+}
+
+// mildest is the least grave value of some claims, and the number of the last.
+type mildest struct {
+	begun bool
+	value treaty.Reading
+	seq   uint64
+}
+
+func (m *mildest) add(c *Claim, rule *treaty.Rule) {
+	if said := rule.Read(c.Value); !m.begun || m.value.Graver(&said) {
+		m.value = said
+	}
+	m.begun, m.seq = true, c.Seq
 }
 
 func (n *notebook) add(c *Claim, rule *treaty.Rule) {
 	if n.whole = n.whole && c.backdated(); n.whole {
 		n.read = n.read || c.Reading != record.NoReading
-		if said := rule.Read(c.Value); !n.begun || n.mildest.Graver(&said) {
-			n.mildest, n.begun = said, true
-		}
+		n.mildest.add(c, rule)
 	}
 }
 
@@ -129,7 +141,7 @@ func (n *notebook) add(c *Claim, rule *treaty.Rule) {
 // shows it to be the earlier. The stamp of a date ends at its arrival, so only a reading can be compared with that.
 func (j *Judge) outlasts(i int32, n *notebook) bool {
 	unordered := max(j.entries[i].lag, j.entries[j.narrowest(i)].lag) < outdone || n.read && j.claims[i].Reading == record.NoReading
-	return n.whole && unordered && new(j.rule.Read(j.claims[i].Value)).Graver(&n.mildest)
+	return n.whole && unordered && new(j.rule.Read(j.claims[i].Value)).Graver(&n.value)
 }
 
 // narrowest returns the copy that times a doubted claim, so that a retry cannot undo a proof.
@@ -142,12 +154,12 @@ func (j *Judge) doubt(session []int32) {
 	var run []int32
 	newest, last := int64(record.NoReading), j.claims[j.narrowest(session[0])].Stamp
 	var seen, ends sights
-	open := false // one of them has no earliest
+	open, bounded := false, false // one of them has no earliest; one has
 	notes := notebook{whole: true}
 	for rest := session; len(rest) > 0; {
 		highest := len(rest) == len(session)
 		run, rest = j.cut(rest, sameSeq)
-		higher, lastHigher, seenHigher, endsHigher, openHigher, notesHigher := newest, last, seen, ends, open, notes
+		higher, lastHigher, seenHigher, endsHigher, openHigher, boundedHigher, notesHigher := newest, last, seen, ends, open, bounded, notes
 		for _, i := range run {
 			reading, stamp := j.claims[i].Reading, j.claims[j.narrowest(i)].Stamp
 			switch {
@@ -155,13 +167,14 @@ func (j *Judge) doubt(session []int32) {
 			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher), j.outlasts(i, &notesHigher):
 				j.doubted = append(j.doubted, doubted{i, ReadsLater})
 			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
-				j.doubted = append(j.doubted, doubted{i, ArrivedLater})
+				// Of a device that sends no token, arrival is all that is known. So its warning holds.
+				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(!boundedHigher && j.rule.Sense(j.claims[i].Value).Warns(), ReadsLater), ArrivedLater)})
 			case j.endsAfter(j.narrowest(i), &endsHigher, openHigher):
 				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(stamp.Earliest == record.NoEarliest, ArrivedLater), ReadsLater)})
 			}
 			notes.add(&j.claims[i], j.rule)
 			ends.add(j.endOf(j.narrowest(i)))
-			open = open || stamp.Earliest == record.NoEarliest
+			open, bounded = open || stamp.Earliest == record.NoEarliest, bounded || stamp.Earliest != record.NoEarliest
 			seen.add(j.sightOf(j.narrowest(i)))
 			if newest = max(newest, reading); byArrival(stamp, last) > 0 {
 				last = stamp
@@ -179,6 +192,24 @@ func (j *Judge) flagDoubted() {
 	for _, d := range j.doubted {
 		if in := &j.inputs[d.claim]; in.Role == RoleReplaced && told.lead(&j.eras, &j.entries[j.narrowest(d.claim)].span) == 0 {
 			in.Flags, j.entries[d.claim].doubt = in.Flags|d.flag, d.flag
+		}
+	}
+}
+
+// flagUndercut keeps in sight a graver report that a lower number has replaced, for the witness in hand.
+// Its device has restarted its numbering, or has sent an old report under a newer token.
+func (j *Judge) flagUndercut() {
+	var session []int32
+	for rest := j.told; len(rest) > 0; {
+		session, rest = j.cut(rest, sameSession)
+		var left mildest
+		for _, i := range slices.Backward(session) {
+			switch in, c := &j.inputs[i], &j.claims[i]; {
+			case in.Role == undecided && in.Flags&Renumbered != 0:
+				left.add(c, j.rule)
+			case left.begun && in.Role == RoleReplaced && c.Seq > left.seq && j.entries[i].lag == 0 && new(j.rule.Read(c.Value)).Graver(&left.value):
+				in.Flags, j.entries[i].doubt = in.Flags&^ArrivedLater|ReadsLater, ReadsLater
+			}
 		}
 	}
 }

@@ -30,7 +30,33 @@ func TestADeviceThatRenumbersWithNoTokenOrClockHasItsClosureShown(t *testing.T) 
 	if v.Rank == 0 {
 		t.Error("the fact is not queued")
 	}
-	knownissue.Shows(t, "renumbered-closure-is-only-queued", !v.Hazard, "the fact shows %v", v.Value)
+	if !v.Hazard {
+		t.Errorf("the fact shows %v", v.Value)
+	}
+}
+
+// A retry may come under a token that its device got after making the report. The first copy is superseded by then.
+func TestAnAllClearThatIsRetriedUnderANewerTokenEndsNoClosure(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	retriedAt := func(minute int32) verdict.Verdict {
+		records := []record.Record{timed("crew", 3, "open", 1, nil), timed("crew", 3, "closed", 3, nil), timed("crew", 3, "open", minute, nil)}
+		records[1].Seq++
+		return decide(new(verdict.Judge), p, records)
+	}
+	if v := retriedAt(6); !v.Hazard || v.Rank == 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	v := retriedAt(60)
+	knownissue.Shows(t, "retry-under-a-newer-token", !v.Hazard, "an hour later it is %s", gist(v))
+}
+
+// A repeat names no witness, so these are also the claims of a sensor whose closure was repeated, and then superseded.
+func TestAnotherWitnessMakesNoEchoOfARepeatedClosure(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	north, south := timed("hub", 3, "closed", 1, nil), timed("hub", 3, "open", 2, nil)
+	south.Teller, south.Seq = record.Intern("norvale", "hub", record.JoinBoot("b", "south"), "test", "officer"), north.Seq+1
+	v := decide(new(verdict.Judge), p, []record.Record{south, timed("desk", 3, "closed", 3, repeatOf(&north))})
+	knownissue.Shows(t, "echo-of-another-witness", v.Rank == 0, "it is %s, in no queue", gist(v))
 }
 
 // timed returns a report of some grade of source, made in a minute.

@@ -82,6 +82,7 @@ func (j *Judge) takeLatestOf(stream []int32) {
 		j.keepRulings(standing)
 	case lineage == FirstHand && len(left) < len(j.told):
 		j.flagDoubted()
+		j.flagUndercut()
 		j.discountLate()
 		j.keepRestated(left)
 	}

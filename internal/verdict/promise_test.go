@@ -247,9 +247,24 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 		}
 		body, _ := w.policy.Treaty.IssuerOf(x.Extra.Bulletin)
 		edition, _ := record.EditionOf(x.Extra.Bulletin)
-		// An overlap stands for a credible teller's list, and ends no warning.
-		unseen := !w.rule().Sense(x.Value).Warns() && slices.ContainsFunc(w.policy.Overlaps, func(o verdict.Overlap) bool {
-			return o.Series == edition.Series && o.Teller == x.Teller.Network && o.From < edition.Stated && edition.Stated < o.Until
+		mine, flagged := w.rule().Read(x.Value), v.Inputs[i].Flags&verdict.ArrivedLater != 0
+		tells := func(y, told *record.Record) bool {
+			return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == told.Extra.Bulletin && w.rule().Read(y.Value).Value == w.rule().Read(told.Value).Value && !w.revoked(y)
+		}
+		vouched := func(told *record.Record) bool {
+			return some(records, func(y *record.Record) bool { return tells(y, told) && w.tellerClass(y) >= w.rule().CredibleClass })
+		}
+		// An overlap stands for the other network's list. It ends no warning, and nothing that this network has told too.
+		unseen := !mine.Sense.Warns() && slices.ContainsFunc(w.policy.Overlaps, func(o verdict.Overlap) bool {
+			hidden := o.Series == edition.Series && o.From < edition.Stated && edition.Stated < o.Until
+			toldBy := func(network string) bool {
+				return some(records, func(y *record.Record) bool {
+					return tells(y, x) && y.Teller.Network == network && !w.overdrawn(y) && w.tellerClass(y) >= 0
+				})
+			}
+			return hidden && toldBy(o.Teller) && !toldBy(o.Other) && (o.Whole || some(records, func(y *record.Record) bool {
+				return lineage(y) == verdict.Bulletin && strings.HasPrefix(y.Extra.Bulletin, o.Series) && new(w.rule().Read(y.Value)).Graver(&mine)
+			}))
 		})
 		return true, unseen || some(records, func(y *record.Record) bool {
 			if lineage(y) != verdict.Bulletin || y.Extra.Bulletin == x.Extra.Bulletin && y.Value == x.Value {
@@ -257,14 +272,22 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			}
 			other, _ := w.policy.Treaty.IssuerOf(y.Extra.Bulletin)
 			credibleList := strings.Contains(y.Extra.Bulletin, "@") && w.tellerClass(y) >= w.rule().CredibleClass
-			// A credible teller's more cautious word sets aside only what is no warning, and leaves that in sight.
-			theirs, mine := w.rule().Read(y.Value), w.rule().Read(x.Value)
-			outOfTurn := theirs.Compare(&mine) < 0 && !w.sense(x).Warns() && v.Inputs[i].Flags&verdict.ArrivedLater != 0 && some(records, func(z *record.Record) bool {
-				return lineage(z) == verdict.Bulletin && z.Extra.Bulletin == y.Extra.Bulletin && w.tellerClass(z) >= w.rule().CredibleClass
-			})
+			// A lower teller's word must be credible, more cautious, and newer unless x is unnumbered. It sets aside no warning, and leaves x in sight.
+			outOfTurn := new(w.rule().Read(y.Value)).Compare(&mine) < 0 && !mine.Sense.Warns() && flagged && vouched(y) && mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin)
 			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList || outOfTurn)
 		})
 	})
+}
+
+// mayBeNewer reports whether one bulletin's name is later in another's series, or that other is of none.
+func mayBeNewer(y, x string) bool {
+	if edition, ok := record.EditionOf(x); ok {
+		other, _ := record.EditionOf(y)
+		return other.Revises(edition)
+	}
+	series, serial, numbered := record.SerialOf(x)
+	otherSeries, other, ok := record.SerialOf(y)
+	return !numbered || ok && otherSeries == series && other > serial
 }
 
 func TestARepeatChangesNoValueAndQueuesAnUnheardHazard(t *testing.T) {
@@ -318,12 +341,9 @@ func TestWitnessesOfOneSourceAreAsSeparateSources(t *testing.T) {
 func TestDeviceClocksChangeNoWeightAndOpenNothing(t *testing.T) {
 	escalations := 0
 	eachWorld(t, func(w *world, records []record.Record) error {
+		records = w.asStored(records)
 		with := w.decide(records)
-		claims, idOf := claimsOf(records)
-		for i := range claims {
-			claims[i].Reading = record.NoReading
-		}
-		got := sharedJudge.Decide(w.policy, w.thing, w.attribute, claims, idOf)
+		got := w.decideWithoutReadings(records)
 		sameWeight := func(a, b verdict.Input) bool { return a.Weight == b.Weight }
 		if !slices.EqualFunc(got.Inputs, with.Inputs, sameWeight) || with.Rank == 0 && got.Value != with.Value {
 			return fmt.Errorf("without readings it is %+v", got)

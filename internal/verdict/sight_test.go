@@ -2,28 +2,50 @@ package verdict_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"entente/internal/record"
 	"entente/internal/verdict"
 )
 
-// A device's clock can only keep a report in sight, on a queued fact as on any other. That may be the
-// narrowest copy of a retried report, without which a later copy would queue the fact.
+// A device's clock can only keep a report in sight, on a queued fact as on any other. That may be the narrowest
+// copy of a retried report, without which a wider copy would queue the fact. So the queue is judged without those.
 func TestDeviceClocksHideNoHazardAndClearNoQueue(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
-		with := w.decide(records)
-		claims, idOf := claimsOf(records)
-		ids := map[record.ID]bool{}
-		for i := range claims {
-			claims[i].Reading, ids[idOf(i)] = record.NoReading, true
-		}
-		got := sharedJudge.Decide(w.policy, w.thing, w.attribute, claims, idOf)
-		if retried := len(ids) < len(claims); got.Hazard && !with.Hazard || got.Rank > 0 && with.Rank == 0 && !retried {
+		narrowest, records := narrowestCopies(records), w.asStored(records)
+		if with, got := w.decide(records), w.decideWithoutReadings(records); got.Hazard && !with.Hazard {
 			return fmt.Errorf("without readings it is %+v", got)
+		}
+		if with, got := w.decide(narrowest), w.decideWithoutReadings(narrowest); got.Rank > 0 && with.Rank == 0 || got.Rank/1000 > with.Rank/1000 { // the rest is the class of whoever supports the value
+			return fmt.Errorf("with only the narrowest copies its rank is %d, and without readings it is %+v", with.Rank, got)
 		}
 		return nil
 	})
+}
+
+func narrowestCopies(records []record.Record) []record.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(x record.Record) bool {
+		return some(records, func(y *record.Record) bool {
+			return y.ID() == x.ID() && record.CompareCopies(y.Stamp, y.Teller, x.Stamp, x.Teller) < 0
+		})
+	})
+}
+
+// asStored leaves out the wider copies where reports are backdated. Those can hold, so a store gives a retry the stamp that it has.
+func (w *world) asStored(records []record.Record) []record.Record {
+	if w.notes {
+		return narrowestCopies(records)
+	}
+	return records
+}
+
+func (w *world) decideWithoutReadings(records []record.Record) verdict.Verdict {
+	claims, idOf := claimsOf(records)
+	for i := range claims {
+		claims[i].Reading = record.NoReading
+	}
+	return sharedJudge.Decide(w.policy, w.thing, w.attribute, claims, idOf)
 }
 
 // The importer may prove an order that the origin could not, but only the origin sets its entries aside.

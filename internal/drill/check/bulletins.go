@@ -57,6 +57,15 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		last := m.lastOfIssuer(left(issued), warns)
 		give("replaced", where(left(issued), func(x *claim) bool { return !slices.Contains(last, x) }))
 		m.latestLists(listings, left(issued), r)
+		rest := left(slices.Concat(listings, issued))
+		vouched := slices.ContainsFunc(rest, func(y *claim) bool { return warns(y) && y.teller >= r.CredibleClass })
+		for _, x := range where(rest, func(x *claim) bool { return !warns(x) && !withdrawn(x) && x.teller < r.CredibleClass }) {
+			if vouched {
+				x.role, x.flag = "replaced", "arrived-later"
+			} else {
+				x.class = min(x.class, x.teller)
+			}
+		}
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
 }

@@ -271,7 +271,8 @@ func (m *Model) flag(told []*claim) {
 		r := m.ruleFor(x.Thing, x.Attribute)
 		onlyTold := (!x.outdone || !x.read() && newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) &&
 			slices.ContainsFunc(higher, func(y *claim) bool { return r.saysWorse(x, y) })
-		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold {
+		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold ||
+			cameLast && len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, (*claim).bounded) {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {
 			x.flag = "arrived-later"
@@ -279,6 +280,13 @@ func (m *Model) flag(told []*claim) {
 			x.flag = "reads-later"
 		} else if m.endsAfter(x, higher) {
 			x.flag = "arrived-later"
+		}
+	}
+	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" && !x.outnumbered }) {
+		if slices.ContainsFunc(told, func(y *claim) bool {
+			return y.role == "" && y.Boot == x.Boot && y.Seq < x.Seq && m.ruleFor(x.Thing, x.Attribute).saysWorse(x, y)
+		}) {
+			x.flag = "reads-later"
 		}
 	}
 }
