@@ -496,8 +496,9 @@ var outsideStories = map[string]func(f feed){
 	"a loader who is not credible outweighs no officer's closure": func(f feed) {
 		f.load(f.day, ago(3), "A,closed,0")
 		f.load(f.person(f.T, "norvale", "helper", volunteer), importer.Now, "A,open,3")
-		got := f.shown(f.here, "A", "status")
-		knownissue.Shows(f.T, "bulletins-are-unchecked", got == "open", "it shows %s", got)
+		if got := f.shown(f.here, "A", "status"); got != "closed" {
+			f.Errorf("it shows %s", got)
+		}
 	},
 	"a typed bulletin dates no list": func(f feed) {
 		f.load(f.day, ago(90), "A,full,0")
