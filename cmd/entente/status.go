@@ -119,8 +119,8 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 		if f.Imports[network].Carried {
 			point += " (carried by hand, so order across networks rests on older crossings)"
 		}
-		t.Row("import from "+network, point+", link "+f.Imports[network].Link)
-		if p := f.Imports[network]; p.Summary {
+		p := f.Imports[network]
+		if t.Row("import from "+network, point+", link "+p.LinkState()); p.Summary {
 			t.Row("SUMMARY from "+network, summaryOf(&p))
 		}
 	}

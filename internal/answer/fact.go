@@ -16,6 +16,7 @@ type Import struct {
 	Era  string     `json:"era,omitempty" doc:"The era of as_of. Compare times only within one era of one network."`
 	Link string     `json:"link" doc:"up, down or paused."`
 
+	Relayed bool `json:"relayed,omitempty" doc:"The link is down, but the network is in reach through another member, which passes its reports on."`
 	Carried bool `json:"carried,omitempty" doc:"as_of came on a drive, with no crossing. Order between the two networks' reports is only as good as the crossings from before."`
 
 	PictureAsOf   *time.Time `json:"picture_as_of" doc:"Statuses, values and ranks reflect everything that network saved before this time. It is as_of, unless the answer rests on a summary. Null if no such time is known."`
@@ -23,6 +24,20 @@ type Import struct {
 	PictureEra    string     `json:"picture_era,omitempty" doc:"The era of picture_as_of and urgent_as_of."`
 	Summary       bool       `json:"summary,omitempty" doc:"The answer rests on that network's signed summary, in place of records that are still crossing. Counts, digests and histories cover only records."`
 	HistoryToCome int64      `json:"history_to_come,omitempty" doc:"How many of the records behind that summary have yet to arrive, in the partitions that were read."`
+
+	// Left is the point that was reached in the era before, by which a store joins this answer to another.
+	Left struct {
+		Era record.Era
+		MS  int64
+	} `json:"-"`
+}
+
+// LinkState says in words how the network is reached.
+func (i *Import) LinkState() string {
+	if i.Relayed {
+		return i.Link + " but relayed"
+	}
+	return i.Link
 }
 
 // Freshness says how current an answer is, and under which policy it was made.

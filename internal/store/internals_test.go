@@ -76,7 +76,7 @@ func (s *Store) BeginDrop(p record.Partition) (end func()) {
 
 // Label returns some points of an origin as an answer would show them.
 func (s *Store) Label(origin string, imported, all, urgent Point) Import {
-	return s.imports(reach{map[string]point{origin: imported}, map[string]watermark.Picture{origin: {All: all, Urgent: urgent, Summary: true}}})[origin]
+	return s.imports(reach{Imports: map[string]point{origin: imported}, Pictures: map[string]watermark.Picture{origin: {All: all, Urgent: urgent, Summary: true}}})[origin]
 }
 
 // Tiers returns those that stand of an origin's summary of a thing's partition.

@@ -36,7 +36,8 @@ type inventories struct {
 	newest  map[inventory.Subject]*inventory.Inventory
 	asking  map[inquiry]bool
 	asked   map[inquiry]time.Time
-	unsaved bool // a partner's of the shared scope
+	relayed map[string]time.Time // when each network's last came, while it had no link
+	unsaved bool                 // a partner's of the shared scope
 
 	saving chan struct{} // held while KnownFile is written
 }

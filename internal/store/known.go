@@ -46,7 +46,7 @@ func ReadKnown(disk host.Disk, keys *charter.State) (good []*inventory.Inventory
 func (s *Store) loadInventories() {
 	in := &s.inventories
 	in.newest, in.asking, in.asked = map[inventory.Subject]*inventory.Inventory{}, map[inquiry]bool{}, map[inquiry]time.Time{}
-	in.saving = make(chan struct{}, 1)
+	in.relayed, in.saving = map[string]time.Time{}, make(chan struct{}, 1)
 	known, err := ReadKnown(s.Disk, s.Board.State())
 	if err != nil {
 		s.Log.Warn("forgot what a partner holds", "error", err)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"entente/internal/model/watermark"
 	"entente/internal/record"
 )
@@ -39,28 +41,44 @@ func (s *Store) advance(origin string, p record.Partition, losses int, to point,
 	}
 	at := &st.Imports[origin][p]
 	if fresh && at.Era != to.Era || s.later(origin, to, *at) {
-		if at.Era != to.Era && *at != (point{}) && !s.successionOf(origin).leave(*at, p, losses, s.Board.State().Limits(origin).MostEras()) {
-			return
+		if at.Era != to.Era && *at != (point{}) {
+			if !s.successionOf(origin).leave(*at, p, losses, s.Board.State().Limits(origin).MostEras()) {
+				return
+			}
+			st.Left[origin] = cmp.Or(st.Left[origin], new([record.Partitions]point))
+			st.Left[origin][p] = *at
 		}
 		*at, st.dirty = to, true
 	}
 }
 
+// course needs the lock.
+func (st *standing) course(origin string, p record.Partition) (c watermark.Course) {
+	if all := st.Imports[origin]; all != nil {
+		c.At = all[p]
+	}
+	if all := st.Left[origin]; all != nil {
+		c.Left = all[p]
+	}
+	return c
+}
+
 // importPoints returns, for each present or former partner, a point that all of some partitions have reached.
-func (s *Store) importPoints(parts []record.Partition) map[string]point {
-	points := map[string]point{}
+func (s *Store) importPoints(parts []record.Partition) reach {
+	r := reach{Imports: map[string]point{}}
 	origins := s.Board.State().Others()
 	s.standing.mu.Lock()
 	defer s.standing.mu.Unlock()
 	for _, origin := range origins {
-		var oldest point
-		if all := s.standing.Imports[origin]; all != nil && len(parts) > 0 {
-			oldest = all[parts[0]]
-			for _, p := range parts[1:] {
-				oldest = s.line(origin).Shared(oldest, all[p])
+		var oldest watermark.Course
+		for i, p := range parts {
+			if one := s.standing.course(origin, p); i == 0 {
+				oldest = one
+			} else {
+				oldest = s.line(origin).SharedCourse(oldest, one)
 			}
 		}
-		points[origin] = oldest
+		r.setCourse(origin, oldest)
 	}
-	return points
+	return r
 }

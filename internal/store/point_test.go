@@ -13,7 +13,6 @@ import (
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
-	"entente/internal/testkit/knownissue"
 )
 
 // No crossing relates a partner's two eras. The later has the lower number if the
@@ -39,9 +38,7 @@ func TestImportPointsOfUnrelatedEras(t *testing.T) {
 				advance(record.Partitions, before, true)
 				shown(before.Era.Name(), "at first")
 				advance(1, after, true)
-				shown("", "with one partition in the new era")
-				at := n.status().Imports[partner.name].AsOf
-				knownissue.Shows(w, "import-point-goes-null", at == nil, "the partner's reports are labelled %v", at)
+				shown(before.Era.Name(), "with one partition in the new era")
 				advance(record.Partitions, after, false)
 				shown(after.Era.Name(), "when the other importers have been heard")
 				advance(record.Partitions, before, false)
@@ -55,6 +52,25 @@ func TestImportPointsOfUnrelatedEras(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An all-clear has the point of every partition, since any may hold a twin.
+func TestAPointOfTheLastEraOutlastsARestartWhileTheNextComesIn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, partner := w.found("norvale", 1), w.found("tessaly", 1)
+		w.boot()
+		before := store.Point{Era: record.NewEra(time.Now(), 0), MS: time.Hour.Milliseconds()}
+		n.save(n.report("crew", 3, "road/1", "open"))
+		for p := range record.Partitions {
+			n.stores[0].Store.Advance(partner.name, record.Partition(p), before, true)
+		}
+		n.stores[0].Store.Advance(partner.name, record.PartitionOf("road/1"), store.Point{Era: record.NewEra(time.Now().Add(time.Minute), 0), MS: 1}, true)
+		time.Sleep(time.Minute)
+		n.restart(n.stores[0], asItIs)
+		if got := n.fact("road/1").Imports[partner.name]; got.AsOf == nil || !got.AsOf.Equal(*before.Label()) || got.PictureAsOf == nil {
+			w.Errorf("its point is %+v, want %v", got, before.Label())
+		}
+	})
 }
 
 // A stream gives its import points first, and its pages may then come from any replica.

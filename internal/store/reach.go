@@ -8,6 +8,7 @@ import (
 	"entente/internal/federation/summary"
 	"entente/internal/model/watermark"
 	"entente/internal/record"
+	"entente/internal/route"
 )
 
 // importPoint returns what the standing knows of one partition of an origin.
@@ -54,10 +55,25 @@ func (s *Store) pictures(parts []record.Partition, look looking) (reached map[st
 type reach struct {
 	Imports  map[string]point
 	Pictures map[string]watermark.Picture `cbor:",omitempty"` // where they may differ from the import points
+	Left     map[string]point             `cbor:",omitempty"` // see watermark.Course
+}
+
+func (r reach) course(origin string) watermark.Course {
+	return watermark.Course{At: r.Imports[origin], Left: r.Left[origin]}
+}
+
+func (r *reach) setCourse(origin string, c watermark.Course) {
+	if r.Imports[origin] = c.At; c.Left == (point{}) {
+		delete(r.Left, origin)
+	} else if r.Left == nil {
+		r.Left = map[string]point{origin: c.Left}
+	} else {
+		r.Left[origin] = c.Left
+	}
 }
 
 func (s *Store) reachOf(parts []record.Partition, look looking) (r reach, turns int) {
-	r.Imports = s.importPoints(parts)
+	r = s.importPoints(parts)
 	r.Pictures, turns = s.pictures(parts, look)
 	return r, turns
 }
@@ -94,7 +110,8 @@ func (s *Store) together(a, b reach) reach {
 	both := reach{Imports: map[string]point{}, Pictures: map[string]watermark.Picture{}}
 	for _, origin := range slices.AppendSeq(slices.Collect(maps.Keys(a.Imports)), maps.Keys(b.Imports)) {
 		line := s.line(origin)
-		both.Imports[origin], both.Pictures[origin] = line.Shared(a.Imports[origin], b.Imports[origin]), line.Together(a.picture(origin), b.picture(origin))
+		both.setCourse(origin, line.SharedCourse(a.course(origin), b.course(origin)))
+		both.Pictures[origin] = line.Together(a.picture(origin), b.picture(origin))
 	}
 	return both
 }
@@ -105,6 +122,9 @@ func (s *Store) imports(r reach) map[string]Import {
 	// The replicas that answered may already know of a partner that this store does not.
 	for _, partner := range slices.AppendSeq(slices.Clip(s.Board.State().Partners()), maps.Keys(r.Imports)) {
 		at, picture := r.Imports[partner], s.line(partner).InOneEra(r.picture(partner))
+		if picture == (watermark.Picture{}) { // its partitions are in unrelated eras, or have no point
+			picture = watermark.Imported(at)
+		}
 		// Each point is lowered by itself, and across a change of era not alike. None is shown ahead of the next.
 		picture.All = noLater(picture.All, picture.Urgent)
 		at = noLater(at, picture.All)
@@ -112,6 +132,8 @@ func (s *Store) imports(r reach) map[string]Import {
 			AsOf: at.Label(), Link: s.Routes.Link(partner), Carried: at.Carried,
 			PictureAsOf: picture.All.Label(), UrgentAsOf: picture.Urgent.Label(), Summary: picture.Summary, HistoryToCome: picture.ToCome,
 		}
+		shown.Relayed = shown.Link == route.Down && s.isRelayed(partner)
+		shown.Left.Era, shown.Left.MS = r.Left[partner].Era, r.Left[partner].MS
 		if shown.AsOf != nil {
 			shown.Era = at.Era.Name()
 		}
@@ -141,9 +163,10 @@ func (s *Store) NoLaterThan(own, others map[string]Import) (map[string]Import, e
 		line, most := s.line(origin), bound.picture(origin)
 		picture := line.Together(r.picture(origin), most)
 		picture.Summary, picture.ToCome = shown.Summary, shown.HistoryToCome
-		at := line.Shared(r.Imports[origin], most.All)
-		at.Carried = shown.Carried || others[origin].Carried
-		r.Imports[origin], r.Pictures[origin] = at, picture
+		both := line.SharedCourse(r.course(origin), watermark.Course{At: most.All, Left: bound.Left[origin]})
+		both.At.Carried = shown.Carried || others[origin].Carried
+		r.setCourse(origin, both)
+		r.Pictures[origin] = picture
 	}
 	return s.imports(r), nil
 }
@@ -158,6 +181,7 @@ func reachShown(imports map[string]Import) (r reach, err error) {
 		if err != nil {
 			return reach{}, err
 		}
+		r.setCourse(origin, watermark.Course{At: r.Imports[origin], Left: point{Era: shown.Left.Era, MS: shown.Left.MS}})
 	}
 	return r, nil
 }

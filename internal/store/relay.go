@@ -19,6 +19,15 @@ func (s *Store) relayed() []string {
 	return cut
 }
 
+// isRelayed reports whether a network's own word has lately come through another.
+func (s *Store) isRelayed(origin string) bool {
+	const lately = 8 * heartbeat
+	s.inventories.mu.Lock()
+	at, ever := s.inventories.relayed[origin]
+	s.inventories.mu.Unlock()
+	return ever && time.Since(at) < lately && slices.Contains(s.relayed(), origin)
+}
+
 // A relaying earns import points for a network whose records come through others.
 // The relays' word counts for nothing: a point is the time of an inventory that
 // the origin signed, once all that it lists of the partition is held.
@@ -57,16 +66,16 @@ func (s *Store) runRelayed() {
 
 func (s *Store) earn(origin string, r *relaying) {
 	losses := s.standing.lossCounts()
-	// Only the importer knows that what it holds is on a majority. The others learn from it.
-	led := partitionsWhere(s.leads)
-	if len(led) == 0 {
-		return
-	}
 	of := inventory.Subject{Network: origin, Scope: inventory.Own}
 	for _, q := range s.inquiries(of, nil) {
 		s.inquire(q, nil)
 	}
 	if v := s.knownInventory(of); v != r.seen {
+		if r.seen != nil && r.seen.Head.Signature != nil { // the first may be one that the relay has long held
+			s.inventories.mu.Lock()
+			s.inventories.relayed[origin] = time.Now()
+			s.inventories.mu.Unlock()
+		}
 		r.seen = v
 		for p, spans := range inventory.ByPartition(v.Spans) {
 			if r.losses[p] != losses[p] {
@@ -75,7 +84,8 @@ func (s *Store) earn(origin string, r *relaying) {
 			r.debts[p].newest = goal{timeOf(v.Head), spans}
 		}
 	}
-	for _, p := range led {
+	// Only the importer knows that what it holds is on a majority. The others learn from it.
+	for _, p := range partitionsWhere(s.leads) {
 		s.settle(&r.debts[p], origin, p, r.losses[p], false)
 	}
 }

@@ -193,3 +193,23 @@ func TestRelayedPointsGoOnWhenTheFirstStoreReachesNoGateway(t *testing.T) {
 		w.await(time.Minute, far.imported(origin, origin.now()))
 	})
 }
+
+func TestAMemberIsShownAsRelayedOnlyWhileItIsInReach(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, relay, far := w.triangle()
+		shows := func(want string) {
+			time.Sleep(30 * time.Second)
+			for range 6 {
+				time.Sleep(5 * time.Second)
+				if got := a.status().Imports[far.name]; got.LinkState() != want {
+					w.Fatalf("the link is %s, want %s", got.LinkState(), want)
+				}
+			}
+		}
+		shows("up")
+		w.cut(a, far, memnet.Reset)
+		shows("down but relayed")
+		w.cut(relay, far, memnet.Reset)
+		shows("down")
+	})
+}

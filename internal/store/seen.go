@@ -91,7 +91,7 @@ func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Par
 	if len(s.ledger.Lacks(lacking...)) == 0 {
 		return nil
 	}
-	own := s.importPoints(parts)
+	own := s.importPoints(parts).Imports
 	for origin, at := range seen.Imports {
 		if !s.covers(origin, own[origin], at) && s.covers(origin, reply.Reach.Imports[origin], at) {
 			return errNotReady(s.name)

@@ -51,7 +51,7 @@ func (s *Store) bearsOut(origin string, parts []record.Partition, least point) b
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	reached := func(p record.Partition) bool {
-		if points := st.Imports[origin]; least == (point{}) || points != nil && s.covers(origin, points[p], least) {
+		if c := st.course(origin, p); s.covers(origin, c.At, least) || s.covers(origin, c.Left, least) {
 			return true
 		}
 		for era, points := range su.former {

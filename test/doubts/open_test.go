@@ -1,6 +1,7 @@
 package doubts_test
 
 import (
+	"strings"
 	"testing"
 
 	"entente/client"
@@ -23,21 +24,19 @@ func TestAnEarlierTreatyGivesWhatWasShownThen(t *testing.T) {
 	knownissue.Shows(t, "no-past-verdicts", replayed.Status != then.Status, "it was %s, and is replayed as %s", then.Status, replayed.Status)
 }
 
-func TestAMemberThatIsReachedByRelayIsNotCalledDown(t *testing.T) {
+func TestAMemberThatIsReachedByRelayIsShownAsRelayed(t *testing.T) {
 	t.Parallel()
 	s := site{labtest.Start(t, 1, 1, "norvale", "tessaly", "ormond"), t}
 	s.Settle()
 	s.Do("cut", "ormond", "norvale")
 	s.Reporter("ormond", "crew", "Roads").Say(placed("bridge/1", "closed"))
-	var link string
-	labtest.Await(t, "the closure to be relayed", func() bool {
+	labtest.Await(t, "the closure to be relayed, and shown so", func() bool {
 		f, err := s.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
-		if err == nil {
-			link = f.Imports["ormond"].Link
-		}
-		return err == nil && link != "up"
+		return err == nil && f.Imports["ormond"].Relayed
 	})
-	knownissue.Shows(t, "relayed-member-shows-as-down", link == "down", "its closure came, and its link is %s", link)
+	if r := s.read(way{route: "/v1/export"}, "", ""); !strings.Contains(r.text, "link down but relayed") {
+		t.Errorf("an export has %s", r.text)
+	}
 }
 
 func TestARulingClearsAFactThatIsQueuedForATwin(t *testing.T) {

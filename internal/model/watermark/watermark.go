@@ -5,6 +5,7 @@
 package watermark
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"time"
@@ -85,6 +86,19 @@ func (l Line) Shared(a, b Point) Point {
 		}
 	}
 	return Point{}
+}
+
+// A Course is a point, and the last that was reached in the era before it, if any.
+type Course struct{ At, Left Point }
+
+// SharedCourse is Shared for courses. While only some partitions have come to an era
+// that no crossing relates to the last, it gives the point that they had all reached in that.
+func (l Line) SharedCourse(a, b Course) Course {
+	both := Course{l.Shared(a.At, b.At), l.Shared(a.Left, b.Left)}
+	if both.At == (Point{}) && a.At != (Point{}) && b.At != (Point{}) {
+		both.At = cmp.Or(l.Shared(a.At, b.Left), l.Shared(a.Left, b.At), both.Left)
+	}
+	return both
 }
 
 // A Picture says how far the verdicts of some partitions reflect an origin.

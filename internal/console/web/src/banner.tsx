@@ -78,7 +78,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const arrived = useArrivals(behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up", own(overview?.observations, name));
   const moving = useMoving(`${p.link} ${p.backlog} ${p.as_of} ${p.picture_as_of} ${p.urgent_as_of} ${own(overview?.observations, name)}`);
   const progress = moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
-  const state = p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging || behind ? progress : "Link up";
+  const state = p.relayed ? "Relayed by another member" : p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging || behind ? progress : "Link up";
   return (
     <div class={`partner ${behind || doubtful ? "hatched" : ""}`} data-partner={name}>
       {behind || doubtful ? <Icon name="stale" /> : <span class="pulse" />}

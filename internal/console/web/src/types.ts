@@ -16,6 +16,7 @@ export type Import = {
   as_of: string | null;
   era?: string;
   link: "up" | "down" | "paused";
+  relayed?: boolean;
   picture_as_of: string | null;
   urgent_as_of: string | null;
   picture_era?: string;
