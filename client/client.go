@@ -210,12 +210,15 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	s.note(resp)
 	// No call is answered with a page, but a parked address or a captive portal sends one.
 	ok := resp.StatusCode/100 == 2 && !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
-	if ok && r.streamed {
+	if ok && r.streamed && resp.Header.Get(answer.StreamHeader) != "" {
 		return reply{stream: resp.Body, header: resp.Header}, nil
 	}
 	defer resp.Body.Close()
 	if !ok {
 		return reply{}, readError(resp)
+	}
+	if r.streamed {
+		return reply{}, s.isNoStore(resp, "a stream has no "+answer.StreamHeader+" header")
 	}
 	const trustedSize = 4 << 20
 	buf := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), trustedSize)+bytes.MinRead))
@@ -223,9 +226,13 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 		return reply{}, fmt.Errorf("read answer of %s: %w", s.url, err)
 	}
 	if r.fits != nil && !r.fits(buf.Bytes()) {
-		return reply{}, &Error{Status: resp.StatusCode, Detail: fmt.Sprintf("%s does not answer as a store does: %.80q", s.url, buf.Bytes()), foreign: true}
+		return reply{}, s.isNoStore(resp, fmt.Sprintf("%.80q", buf.Bytes()))
 	}
 	return reply{from: s, body: buf.Bytes()}, nil
+}
+
+func (s *store) isNoStore(resp *http.Response, sign string) error {
+	return &Error{Status: resp.StatusCode, Detail: fmt.Sprintf("%s does not answer as a store does: %s", s.url, sign), foreign: true}
 }
 
 // get makes a GET whose answer is JSON.

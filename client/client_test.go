@@ -314,6 +314,7 @@ func TestABrokenExportIsAnErrorUnlessItCanStartAgain(t *testing.T) {
 	}{{long, 1, long, true}, {1, always, 0, true}, {1, 1, 1, false}} {
 		var calls atomic.Int32
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(answer.StreamHeader, "1")
 			fmt.Fprint(w, strings.Repeat(`{"thing":"t"}`+"\n", want.rows))
 			if w.(http.Flusher).Flush(); int(calls.Add(1)) <= want.breaks {
 				panic(http.ErrAbortHandler)

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"entente/internal/answer"
 	"entente/internal/archive"
 )
 
@@ -24,7 +26,7 @@ func (b beginning) RoundTrip(r *http.Request) (*http.Response, error) {
 	if context.AfterFunc(r.Context(), func() { end.CloseWithError(r.Context().Err()) }); !b.silent {
 		end.CloseWithError(io.EOF)
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(io.MultiReader(strings.NewReader(b.text), rest))}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{answer.StreamHeader: {"1"}}, Body: io.NopCloser(io.MultiReader(strings.NewReader(b.text), rest))}, nil
 }
 
 func (b beginning) client(t *testing.T) *Client {
@@ -45,6 +47,25 @@ func TestAFileThatAProxyEndsEarlyIsAnError(t *testing.T) {
 		if err == nil {
 			t.Errorf("half a %s passed for a whole one", name)
 		}
+	}
+}
+
+func TestAnAddressThatAnswersOKToAnyCallGivesNoFile(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(w, `{"status":"ok"}`)
+	}))
+	defer server.Close()
+	c, err := New(Config{URLs: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var file strings.Builder
+	_, export := c.Export(t.Context(), &file, "csv")
+	bundle := c.Evidence(t.Context(), &file, "bridge/1")
+	history := c.Observations(t.Context(), func(*Saved) error { return nil })
+	if export == nil || bundle == nil || history == nil || file.Len() > 0 {
+		t.Errorf("it wrote %q, with the errors %v, %v and %v", &file, export, bundle, history)
 	}
 }
 

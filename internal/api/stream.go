@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
 )
@@ -40,6 +41,7 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 			}
 			defer leave()
 			w.Header().Set("Content-Type", types[0])
+			w.Header().Set(answer.StreamHeader, "1")
 			out := &stream{w: w, acceptsGzip: slices.Contains(strings.Split(strings.ReplaceAll(r.Header.Get("Accept-Encoding"), " ", ""), ","), "gzip")}
 			if err = write(ctx, out, in); err == nil && out.gzip != nil {
 				err = out.gzip.Close()

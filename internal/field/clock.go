@@ -15,6 +15,9 @@ type clock struct {
 	Reads  time.Time      `json:"reads"` // at that uptime
 }
 
+// clockSlack is how far the clock may be from the date and still be left alone.
+const clockSlack = time.Second
+
 // advance brings the clock up to now. While no report is waiting, no reading will
 // be compared with a later one except the token's. Then the clock is set to the
 // date, for people to read, and the token's reading moves with it.
@@ -23,7 +26,7 @@ func (c *clock) advance(now uptime.Reading, wall time.Time, idle bool, token *cl
 		c.Reads = c.Reads.Add(now.Elapsed - c.Uptime.Elapsed)
 	}
 	c.Uptime = now
-	if wall = wall.UTC(); idle && wall.Sub(c.Reads).Abs() > time.Second {
+	if wall = wall.UTC(); idle && wall.Sub(c.Reads).Abs() > clockSlack {
 		if token.Text != "" {
 			token.At = wall.Add(token.At.Sub(c.Reads))
 		}

@@ -61,3 +61,75 @@ func TestAKeyThatComesAgainAfterAnotherSpellingOfItsFact(t *testing.T) {
 	}
 	f.expect(saying, "a closed", "a open", "a closed in doubt")
 }
+
+// skewed opens a device whose date is ahead of the network's.
+func (d *device) skewed(ahead time.Duration) *Agent {
+	return d.openOn(func(o *outbox) { o.wall = func() time.Time { return time.Now().Add(ahead) } })
+}
+
+func TestNoWrongClockLetsADatedReportEndALaterOne(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	const ahead = 40 * time.Minute
+	for i, c := range []struct{ first, earlier, want string }{
+		{"closed", "open", "closed"},
+		{"closed", "", "closed"},
+		{"", "open", ""},
+	} {
+		thing, a := fmt.Sprint("bridge/", i), enrolDevice(t, l, fmt.Sprint("crew", i)).skewed(ahead)
+		for n, value := range []string{c.first, c.earlier} {
+			m := Message{Observation: client.Observation{Thing: thing, Attribute: "status", Withdrawn: value == ""}}
+			if value != "" {
+				m.Value = client.Text(value)
+			}
+			if n == 1 {
+				m.ObservedAt = time.Now().Add(ahead / 2)
+			}
+			_, err := a.Accept(m)
+			must(t, err, a.Send(t.Context()))
+		}
+		fact, err := l.Operator("norvale").Fact(t.Context(), thing, "status")
+		if must(t, err); fact.Value.Text != c.want {
+			t.Errorf("after %q, and %q of 20 minutes before, %s is %s %q", c.first, c.earlier, thing, fact.Status, fact.Value.Text)
+		}
+	}
+}
+
+func TestAnAgedReportDoesNotStandForAClosureThatMayBeLater(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	a := enrolDevice(t, l, "crew").open()
+	l.Do("kill", "norvale-store-1")
+	for _, o := range []client.Observation{
+		{Value: client.Text("closed")},
+		{Value: client.Text("closed"), Age: 7200},
+		{Value: client.Text("open"), ObservedAt: time.Now().Add(-time.Hour)},
+	} {
+		o.Thing, o.Attribute = "bridge/1", "status"
+		_, err := a.Accept(Message{Observation: o})
+		must(t, err)
+	}
+	l.Do("start", "norvale-store-1")
+	labtest.Await(t, "the outbox to be sent", func() bool { return a.Send(t.Context()) == nil })
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	if must(t, err); fact.Value.Text != "closed" {
+		t.Errorf("the bridge is %s %q", fact.Status, fact.Value.Text)
+	}
+}
+
+func TestATypedTimeIsNotPostdatedByADevicesDowntime(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	d := enrolDevice(t, l, "crew")
+	const ahead, off = 40 * time.Minute, 30 * time.Minute
+	_, err := d.skewed(ahead - off).Accept(Message{Observation: client.Observation{Thing: "bridge/0", Attribute: "status", Value: client.Text("closed")}})
+	must(t, err)
+	d.boot = "second"
+	a, seen := d.skewed(ahead), time.Now().Add(-time.Hour)
+	_, err = a.Accept(Message{
+		Observation: client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text("open"), ObservedAt: seen.Add(ahead)},
+		Accuracy:    2 * time.Minute, Vouched: true,
+	})
+	must(t, err, a.Send(t.Context()))
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	if must(t, err); fact.Inputs[0].Earliest != nil && fact.Inputs[0].Earliest.After(seen) {
+		t.Errorf("the stamp begins %s after the bridge was seen", fact.Inputs[0].Earliest.Sub(seen))
+	}
+}

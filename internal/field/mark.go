@@ -20,6 +20,17 @@ func (t *txn) mark(step time.Duration) *mark {
 	return &mark{t.Clock.Uptime.Elapsed, t.State.Token.Text, t.now.Sub(t.State.Token.At), step}
 }
 
+// lag is how far the steady clock is behind the device's date, as after a reboot with reports waiting.
+func (t *txn) lag() time.Duration {
+	if lag := t.wall.Sub(t.now); lag > clockSlack {
+		return min(lag, longestLag)
+	}
+	return 0
+}
+
+// longestLag is past any span that a store takes a bound from.
+const longestLag = 2 * 365 * 24 * time.Hour
+
 func (o *outbox) mark(step time.Duration) (m *mark, err error) {
 	err = o.look(func(t *txn) error { m = t.mark(step); return nil })
 	return m, err

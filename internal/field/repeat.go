@@ -81,6 +81,9 @@ type topicState struct {
 	RetainedAt time.Time `json:"retained_at,omitzero"`
 	Unsure     bool      `json:"unsure,omitzero"` // Retained was in doubt
 	Since      spoken    `json:"since,omitzero"`  // by the messages with no flag, if Plain
+
+	Unread []byte `json:"unread,omitempty"` // the last message that could not all be read
+	Read   int    `json:"read,omitzero"`    // how many reports it gave
 }
 
 // spoken is what some messages were about.
@@ -122,14 +125,19 @@ func (s *spoken) mayFollow(messages []Message) bool {
 
 // retention compares a retained message with its topic's last of either kind, and notes it. A bridge between brokers
 // sends each topic's retained message again whenever it reconnects, and many pass the flag on only then.
-func (t *txn) retention(p *paho.Publish, messages []Message, doubted bool) (result novelty) {
+func (t *txn) retention(p *paho.Publish, messages []Message, whole, doubted bool) (result novelty) {
 	sum, digest := sha256.Sum256([]byte(p.Topic)), digestOfMessage(p)
 	topic, was := string(sum[:16]), topicState{}
 	t.getJSON(retainedTable, topic, &was)
 	if !was.Plain && !bytes.Equal(was.Last, was.Retained) { // which is all that format 2 knew
 		was.Plain, was.Since.Any = true, true
 	}
-	now := topicState{Last: digest[:], At: t.now, Retained: digest[:], RetainedAt: t.now}
+	// Under a mended mapping the same bytes say more, which has never been sent.
+	mended := bytes.Equal(was.Unread, digest[:]) && len(messages) > was.Read
+	if !whole || mended {
+		was.Unread, was.Read = digest[:], len(messages)
+	}
+	now := topicState{Last: digest[:], At: t.now, Retained: digest[:], RetainedAt: t.now, Unread: was.Unread, Read: was.Read}
 	same, returns := bytes.Equal(was.Last, digest[:]), bytes.Equal(was.Retained, digest[:])
 	dated := len(messages) > 0 && !slices.ContainsFunc(messages, func(m Message) bool { return m.ObservedAt.IsZero() })
 	switch {
@@ -138,14 +146,14 @@ func (t *txn) retention(p *paho.Publish, messages []Message, doubted bool) (resu
 		now.Since.add(messages)
 	case len(p.Payload) == 0:
 		return t.noteTopic(topic, now, cleared)
-	case same && t.now.Sub(was.At).Abs() < restateAfter, dated && (same || returns):
+	case !mended && (same && t.now.Sub(was.At).Abs() < restateAfter || dated && (same || returns)):
 		was.Retained = digest[:]
 		return t.noteTopic(topic, was, replayed)
 	case same:
 		result, now.Plain, now.Since, now.Overtaken, doubted = ofAnyAge, was.Plain, was.Since, was.Overtaken, doubted || was.Doubted
 	case was.Since.mayFollow(messages), returns && was.Unsure:
 		doubted, now.Overtaken = true, returns
-	case returns && t.now.Sub(was.RetainedAt).Abs() < restateAfter: // the topic has since spoken only of other facts
+	case !mended && returns && t.now.Sub(was.RetainedAt).Abs() < restateAfter: // the topic has since spoken only of other facts
 		return replayed
 	case returns, was.Retained == nil, was.Doubted, was.Unsure:
 		result = ofAnyAge

@@ -155,7 +155,7 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 		t.Repeats++
 		return nil
 	}
-	boot, kind := "", t.retention(p, messages, delivery == doubtful)
+	boot, kind := "", t.retention(p, messages, problems == nil, delivery == doubtful)
 	switch kind {
 	case replayed:
 		t.Repeats++

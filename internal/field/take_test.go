@@ -353,24 +353,42 @@ func TestAMessageIsDatedNoLaterThanTheMarkerBeforeIt(t *testing.T) {
 	f.expect(func(s saved) string { return s.ObservedAt.Sub(s.TimeTokenAt).Round(time.Second).String() }, "59m53s", "59m53s")
 }
 
-func TestSensorsOwnFormats(t *testing.T) {
-	load := func(filter, settings string) Topic {
-		path := filepath.Join(t.TempDir(), "mapping.toml")
-		must(t, os.WriteFile(path, []byte("format = 1\nfeed = 'sensors'\nissuer = 'self'\nmissing = 'unchanged'\n"+settings), 0o600))
-		m, err := mapping.Load(path)
-		must(t, err)
-		return Topic{filter, m}
+func TestARetainedMessageThatWasKeptAsideIsTakenOnceItsMappingIsMended(t *testing.T) {
+	f := newFeed(t)
+	for _, payload := range []string{`{"v": "DOWN"}`, `{"v": "DOWN", "at": 1798859407000}`} {
+		for _, values := range []string{`UP = "open"`, `UP = "open", DOWN = "closed"`} {
+			when := map[bool]string{true: `, column = "at", dates = "unix-milliseconds"`}[strings.Contains(payload, "at")]
+			f.Topics = []Topic{mapped(t, "gates/+", `thing = {prefix = "road/", id = "$topic.1"}
+				time = {zone = "UTC", accuracy = "1m"`+when+`}
+				attribute = [{name = "status", column = "v", values = {`+values+`}}]`)}
+			for range 2 {
+				_ = f.deliver(paho.Publish{Topic: fmt.Sprint("gates/", len(payload)), Retain: true, Payload: []byte(payload)}, f.mark()) // unreadable at first
+			}
+		}
+		f.expect(func(s saved) string { return s.Value.Text }, "closed")
 	}
+}
+
+// mapped returns a topic whose messages are read by a mapping.
+func mapped(t *testing.T, filter, settings string) Topic {
+	path := filepath.Join(t.TempDir(), "mapping.toml")
+	must(t, os.WriteFile(path, []byte("format = 1\nfeed = 'sensors'\nissuer = 'self'\nmissing = 'unchanged'\n"+settings), 0o600))
+	m, err := mapping.Load(path)
+	must(t, err)
+	return Topic{filter, m}
+}
+
+func TestSensorsOwnFormats(t *testing.T) {
 	gauges, err := mapping.Load("../../examples/mappings/mqtt-gauges.toml")
 	must(t, err)
 	f := newFeed(t, Topic{"gauges/+/up", gauges}, Topic{Filter: "plain/#"},
-		load("gates/+", `thing = {prefix = "road/", id = "$topic.1"}
+		mapped(t, "gates/+", `thing = {prefix = "road/", id = "$topic.1"}
 			time = {zone = "UTC", accuracy = "1m"}
 			attribute = [{name = "status", column = "$payload", values = {UP = "open", DOWN = "closed"}}]`),
-		load("fords/+", `thing = {prefix = "road/", id = "$topic.1"}
+		mapped(t, "fords/+", `thing = {prefix = "road/", id = "$topic.1"}
 			time = {zone = "UTC", accuracy = "1m"}
 			attribute = [{name = "water_depth_cm", column = "$.cm", type = "number"}]`),
-		load("logger", `thing = {prefix = "gauge/", id = ["$.site", "probe"]}
+		mapped(t, "logger", `thing = {prefix = "gauge/", id = ["$.site", "probe"]}
 			file = {rows = "readings"}
 			time = {zone = "UTC", accuracy = "1m", field = "at", dates = "unix-milliseconds"}
 			attribute = [{name = "water_depth_cm", column = "cm", type = "number"}]`))

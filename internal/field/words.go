@@ -29,6 +29,10 @@ type word struct {
 	Stamp    record.Stamp  `json:"stamp"`
 	After    time.Time     `json:"after,omitzero"` // for a withdrawal: the earliest time of the reports that it came after
 
+	// From and By bound a word that has no Date by the device's own date, which may be far from the network's.
+	From time.Time `json:"from,omitzero"`
+	By   time.Time `json:"by,omitzero"`
+
 	Fresh  bool `json:"fresh,omitzero"`  // it has no age, and is not in doubt
 	Token  bool `json:"token,omitzero"`  // it was made after a time token
 	Shared bool `json:"shared,omitzero"` // it may leave the network
@@ -49,7 +53,7 @@ func factOf(o *client.Observation) []byte {
 	return sum[:16]
 }
 
-func wordOf(place uint64, e *client.Entry, r *client.Result) word {
+func (t *txn) wordOf(place uint64, e *client.Entry, r *client.Result) word {
 	keptHome := slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.HasPrefix(w, "home_only") })
 	w := word{
 		Place: place, Boot: e.Boot, Seq: e.Seq, Stamp: r.Stamp,
@@ -60,6 +64,11 @@ func wordOf(place uint64, e *client.Entry, r *client.Result) word {
 	}
 	if e.Dated {
 		w.Date, w.Accuracy = e.ObservedAt, e.Accuracy+e.Waited
+		return w
+	}
+	seen := e.ObservedAt.Add(-time.Duration(e.Age * float64(time.Second)))
+	if w.By = seen.Add(t.lag()); w.Token {
+		w.From = seen.Add(-e.Waited)
 	}
 	return w
 }
@@ -69,13 +78,23 @@ func (y *word) follows(x *word) bool {
 	if y.Place <= x.Place || !y.Fresh {
 		return false
 	}
-	if _, latest := x.Stamp.Labels(); !y.Date.IsZero() {
-		if x.Date.IsZero() && (latest == nil || !y.Date.Add(-y.Accuracy).After(*latest)) || !y.Date.After(x.Date) {
-			return false
-		}
+	if !y.Date.IsZero() && (x.Date.IsZero() && !x.endedBefore(y.earliest()) || !y.Date.After(x.Date)) {
+		return false
 	}
 	return x.Pooled || y.Token && (y.Shared || !x.Abroad)
 }
+
+// endedBefore reports whether a word with no Date is before a date by both wall clocks, since either may be wrong.
+func (y *word) endedBefore(date time.Time) bool {
+	_, latest := y.Stamp.Labels()
+	return latest != nil && date.After(*latest) && !y.By.IsZero() && date.After(y.By)
+}
+
+func (y *word) provablyAfter(x *word) bool {
+	return y.Stamp.Era == x.Stamp.Era && y.Stamp.Earliest > x.Stamp.Latest
+}
+
+func (y *word) inDoubt() bool { return strings.HasSuffix(y.Boot, doubtSuffix) }
 
 // takesBack reports whether y is a withdrawal that ends x, even if it is not known to be later. A withdrawal
 // contests nothing, so an all-clear that it left would be settled. A warning is left unless y was made after it.
@@ -83,7 +102,7 @@ func (y *word) takesBack(x *word) bool {
 	if y.Value != "" || y.Place <= x.Place {
 		return false
 	}
-	return x.Clear || y.Fresh && y.Date.IsZero() || x.Unread && !strings.HasSuffix(y.Boot, doubtSuffix) && !y.predates(x)
+	return x.Clear || y.Fresh && y.Date.IsZero() || x.Unread && !y.inDoubt() && !y.predates(x)
 }
 
 // earliest returns the zero time if y may be of any age.
@@ -97,22 +116,25 @@ func (y *word) earliest() time.Time {
 	return y.After
 }
 
-// predates reports whether y's date or age puts it before x.
+// predates reports whether y's date or age puts it before x, by either wall clock.
 func (y *word) predates(x *word) bool {
-	_, latest := y.Stamp.Labels()
 	if !y.Date.IsZero() {
-		latest = new(y.Date.Add(y.Accuracy + time.Second)) // it may have no fraction
+		latest := y.Date.Add(y.Accuracy + time.Second) // it may have no fraction
+		return latest.Before(x.earliest()) || latest.Before(x.From)
 	}
-	return latest != nil && (!y.Fresh || !y.Date.IsZero()) && latest.Before(x.earliest())
+	_, latest := y.Stamp.Labels()
+	return !y.Fresh && (latest != nil && latest.Before(x.earliest()) || !x.Date.IsZero() && !y.By.IsZero() && y.By.Before(x.earliest()))
 }
 
-// standing returns the word of a boot that has said both. To withdraw the boot ends both, so it is the one that was seen last.
+// standing returns the word of a boot that has said both. To withdraw the boot ends both, so it is the one
+// that was seen last, or else a warning that may have been.
 func standing(first, second word) word {
 	if second.Seq < first.Seq {
 		first, second = second, first
 	}
 	w := second
-	if second.predates(&first) {
+	aged, warns := !second.Fresh && !second.inDoubt(), first.Value != "" && !first.Clear
+	if second.predates(&first) || aged && warns && !second.provablyAfter(&first) {
 		w = first
 	}
 	w.Seq, w.Abroad = second.Seq, first.Abroad || second.Abroad
@@ -143,7 +165,7 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	if e.Repeats != nil || e.Ruling != nil || e.Bulletin != "" || e.ObservedAt.IsZero() {
 		return
 	}
-	fact, next := factOf(&e.Observation), wordOf(place, e, r)
+	fact, next := factOf(&e.Observation), t.wordOf(place, e, r)
 	next.Clear = t.isClear(&e.Observation)
 	next.Unread = t.terms == nil
 	words := t.wordsOn(fact)
@@ -177,7 +199,7 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 		case x.Value != "" && x.Abroad && !last.Shared: // as within one boot, it still stands abroad
 			t.withdraw(e, &x, &last, e.Witness, true)
 			return false
-		case x.Value == "", last.Stamp.Era == x.Stamp.Era && last.Stamp.Earliest > x.Stamp.Latest: // the rule needs no help
+		case x.Value == "", last.provablyAfter(&x): // the rule needs no help
 		case x.Value == last.Value:
 			return false
 		default:
