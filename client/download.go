@@ -18,6 +18,9 @@ import (
 // WithHomeOnly puts home-only reports into an export, evidence or lineage.
 func WithHomeOnly() ReadOption { return Param("home_only", "true") }
 
+// Shareable says that an export is for another network. With neither it nor WithHomeOnly, one that would lack a hazard is refused.
+func Shareable() ReadOption { return Param("shareable", "true") }
+
 // Export copies facts to w, in the format "csv" or "geojson". An export that breaks
 // off is an error, never a short file. Show the warnings to whoever asked: they say
 // what was left out as home-only, and which parts of the filter nothing passes.

@@ -32,3 +32,5 @@ may not name: a duty desk that heard nothing would leave a real conflict waiting
 **No file can be both.** Take two networks that differ only in one home-only closure of a road that is otherwise open. A file that gives nothing away is the same in both, so it says
 "open" in both, or lacks the road in both; and as any road may be that one, it would lack every open road. So a file either misleads a crew or shows an absence. What can be the same in both is a
 label: every default file says, in its column `omits`, that a missing fact may be a hazard.
+
+So the right file cannot be known without knowing its reader, and [the export now asks](bugs/an-export-lacked-a-home-only-closure.md).

@@ -79,12 +79,14 @@ type exportCmd struct {
 	Authority []string `help:"Only facts with an input from these authorities." sep:"none"`
 	BBox      string   `help:"Only things that touch this box, in degrees." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
 	HomeOnly  bool     `help:"Include what rests on home-only reports. The file must then stay in your network."`
+	Shareable bool     `help:"The file is for another network, so it may lack home-only hazards."`
 	fileFlags
 }
 
 func (*exportCmd) Help() string {
 	return `Each list takes commas, or its flag again. Without --home-only the file is fit for
-another network, and whatever that leaves out is counted in a warning.
+another network, and whatever that leaves out is counted in a warning. If it would
+lack a hazard, you must say whom it is for, by --home-only or --shareable.
 
 Examples:
 
@@ -108,6 +110,9 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	}
 	if c.HomeOnly {
 		filter = append(filter, client.WithHomeOnly())
+	}
+	if c.Shareable {
+		filter = append(filter, client.Shareable())
 	}
 	return c.fetch(filter, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
 		lines := &lineCounter{Writer: w}

@@ -25,6 +25,7 @@ type dossier struct {
 	value   treaty.Reading // of the decision
 
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
+	former      []answer.Input // the reports in Weighed that are inputs no longer
 	changed     bool           // the inputs are not those that Seen stands for
 	onSummary   bool
 	urgent      bool
@@ -55,9 +56,29 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 		}
 		if req.Offset = fact.NextOffset; req.Offset == 0 {
 			f.recall(s.grain())
-			return f, nil
+			return f, s.findFormer(ctx, f)
 		}
 	}
+}
+
+// findFormer looks in the fact's history for the weighed reports that have since been superseded. They are named
+// all the same, so that every try of one request gives one record. Other ids are not, since they may be home-only.
+func (s *Server) findFormer(ctx context.Context, f *dossier) error {
+	wanted := idSet(f.Weighed)
+	for _, in := range slices.Concat(f.own, f.others) {
+		delete(wanted, in.ID)
+	}
+	if f.Withdrawn || len(wanted) == 0 {
+		return nil
+	}
+	return s.reader.Records(ctx, query.ObservationsRequest{Thing: f.Thing}, func(answer.Freshness) {}, func(run []record.Record) error {
+		for i := range run {
+			if r := &run[i]; r.Attribute == f.Attribute && wanted[r.ID()] {
+				f.former = append(f.former, answer.Input{Provenance: answer.ProvenanceOf(r, r.ID())})
+			}
+		}
+		return nil
+	})
 }
 
 // checkValue refuses a value that cannot be meant, and questions a word that may be a slip.
@@ -143,6 +164,7 @@ func (f *dossier) weighed() (pressing []answer.Input, _ error) {
 			rest = append(rest, in)
 		}
 	}
+	rest = append(rest, f.former...)
 	room := intake.MaxWeighed - len(pressing)
 	if room < 0 {
 		return nil, errTooManyWeighed

@@ -33,8 +33,9 @@ func (s *Server) routeFiles() {
 }
 
 type factsFileQuery struct {
-	Format   string `query:"format" enum:"csv,geojson" default:"csv"`
-	HomeOnly bool   `query:"home_only" doc:"Include what rests on home-only reports, marked. The file must then stay in this network."`
+	Format    string `query:"format" enum:"csv,geojson" default:"csv"`
+	HomeOnly  bool   `query:"home_only" doc:"Include what rests on home-only reports, marked. The file must then stay in this network."`
+	Shareable bool   `query:"shareable" doc:"The file is for another network, so it may lack home-only hazards. With neither this nor home_only, a file that would lack one is a 409."`
 	FilterParams
 	StaleParam
 }
@@ -48,7 +49,7 @@ func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuer
 		out.markEnd()
 	}
 	var file export.Writer
-	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Stale: in.Stale},
+	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Shareable: in.Shareable, Stale: in.Stale},
 		func(f answer.Freshness, warnings []string) {
 			out.label(f)
 			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f)

@@ -80,7 +80,7 @@ func (s *Server) problemOf(err error) *Problem {
 		return problem(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, query.ErrStartAgain):
 		return problem(http.StatusGone, "%v", err)
-	case errors.Is(err, query.ErrNeedsHistory):
+	case errors.Is(err, query.ErrNeedsHistory), errors.Is(err, query.ErrWhoseFile):
 		return problem(http.StatusConflict, "%v", err)
 	case errors.Is(err, query.ErrNotFound):
 		return problem(http.StatusNotFound, "%v", err)

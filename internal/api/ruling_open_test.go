@@ -11,15 +11,15 @@ import (
 	"entente/internal/trust"
 )
 
-// Each try reads the fact before the other is saved, and between them a crew replaces the report that the request weighs.
+// Each try reads the fact before the other is saved, and between them a crew replaces its report. The request does not say what it weighs.
 func TestTwoTriesOfOneRequestMakeOneRuling(t *testing.T) {
-	closed, open := client.Text("closed"), client.Text("open")
-	request := &client.Decision{Thing: "bridge/1", Attribute: "status", Value: &closed, Reason: "cracked", Weighed: []record.ID{{1}}, AllowUnlisted: true}
+	closed := client.Text("closed")
+	request := &client.Decision{Thing: "bridge/1", Attribute: "status", Value: &closed, Reason: "cracked", AllowUnlisted: true}
 	try := func(standing record.ID) record.ID {
 		rule := new(treaty.Rule)
 		f := dossier{
 			Decision: request, network: "norvale", author: trust.Claims{Name: "officer"}, rule: rule, value: rule.Read(closed),
-			others: []answer.Input{{Provenance: answer.Provenance{ID: standing}, Value: &open}},
+			others: []answer.Input{{Provenance: answer.Provenance{ID: standing}, Value: &closed}},
 		}
 		p, err := f.plan()
 		if err != nil {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"testing"
 
 	"entente/client"
@@ -107,4 +108,22 @@ func (c court) idsInValues(t *testing.T) {
 	d := c.seen(t, "bridge/28", "keep clear, see "+c.fact(t, "norvale", "depot/28").Inputs[0].ID.String())
 	d.AllowUnlisted = true
 	refused(t, c.chief, d, 400, "value: has the id of a home-only report")
+}
+
+// A try that reads the fact after a weighed report has been superseded must name what one that read it before does.
+func (c court) overlappingTries(t *testing.T) {
+	c.home.Say(client.Observation{Thing: "bridge/29", Value: client.Text("open")})
+	request := c.weighing(t, "bridge/29", "closed")
+	weighed := slices.Clone(request.Weighed)
+	c.home.Say(client.Observation{Thing: "bridge/29", Value: client.Text("open")})
+	request.Weighed = append(request.Weighed, client.ID{1}) // which is no report of this fact, and may be anything
+	made := rule(t, c.chief, request, "did not weigh")
+	inputs := c.fact(t, "norvale", "bridge/29").Inputs
+	saved := inputs[slices.IndexFunc(inputs, func(in client.Input) bool { return in.ID == made.ID })]
+	if !slices.Equal(saved.Ruling.Weighed, weighed) {
+		t.Errorf("it names %v, and the other try %v", saved.Ruling.Weighed, weighed)
+	}
+	if again := rule(t, c.chief, request, "did not weigh"); again.ID != made.ID {
+		t.Errorf("one request made the rulings %v and %v", made.ID, again.ID)
+	}
 }

@@ -111,7 +111,12 @@ func TestMarksAreTheStores(t *testing.T) {
 		b.see(".hover:not(:has(.icon.clear))", "bridge/1")
 	})
 	b.step("files leave home-only reports out, and say so", func() {
-		if csv := b.saved(func() { b.click("button", "CSV") }); strings.Contains(csv, "closed") {
+		b.click("button", "CSV")
+		if csv := b.saved(func() { b.click("button", "Our own crews") }); !strings.Contains(csv, "closed") {
+			b.t.Errorf("the crews' table lacks a closure:\n%s", csv)
+		}
+		b.click("button:enabled", "CSV")
+		if csv := b.saved(func() { b.click("button", "Another network") }); strings.Contains(csv, "closed") {
 			b.t.Errorf("the table has a home-only value:\n%s", csv)
 		}
 		b.see(".pager .notice", "home-only")

@@ -162,7 +162,7 @@ func TestAnExportIsFitForAPartnerAndSaysWhatItLacks(t *testing.T) {
 		secret(shaped("bridge/secret", "closed", "")), secret(shaped("shelter/secret", "open", "")),
 		secret(shaped("road/1", "closed", `{"type":"Point","coordinates":[77.7777,7]}`)))
 	for _, format := range []string{"csv", "geojson"} {
-		file, warnings := s.export(t, format)
+		file, warnings := s.export(t, format, client.Shareable())
 		if strings.Contains(file, "ecret") || strings.Contains(file, "77.7777") || !strings.Contains(file, "10.4") || len(warnings) != 2 ||
 			!strings.Contains(warnings[0], "2 of 3 facts, 1 of them hazards") || !strings.Contains(warnings[1], "1 of 3 facts") {
 			t.Errorf("warned %q, exported:\n%s", warnings, file)

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -23,8 +24,12 @@ type ExportRequest struct {
 	Filter
 	Partitions []record.Partition // all if empty
 	HomeOnly   bool               // include what rests on home-only reports
+	Shareable  bool               // the file is known to be for another network
 	Stale      bool
 }
+
+// ErrWhoseFile means that an export cannot be made without knowing who will read it.
+var ErrWhoseFile = errors.New("a file for your own crews needs them, so ask for home_only (--home-only); one for another network must lack them, so ask for shareable (--shareable)")
 
 // Export streams facts in bounded memory, by partition and then by name, which is
 // far cheaper than paging through Facts. It calls begin once, before any yield,
@@ -34,11 +39,14 @@ type ExportRequest struct {
 // Without HomeOnly the facts are fit for another network. Each is as it would be
 // without home-only reports, and the filter is applied to that. It is left out
 // if that is no hazard, and not what readers here see.
-// The warnings say so, and are not for the other network.
+// The warnings say so, and are not for the other network. Only under Shareable is a hazard left out.
 func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f answer.Freshness, warnings []string), yield func([]answer.Summary) error) error {
 	filter, err := req.check()
 	if err != nil {
 		return err
+	}
+	if req.HomeOnly && req.Shareable {
+		return fmt.Errorf("%w: shareable: give either it or home_only", rpc.ErrRefused)
 	}
 	parts := eachPartition(req.Partitions)
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
@@ -56,6 +64,9 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	}
 	if err != nil {
 		return err
+	}
+	if count.Hazards > 0 && !req.Shareable {
+		return fmt.Errorf("hazards that rest on home-only reports: %d; %w", count.Hazards, ErrWhoseFile)
 	}
 	warnings, err := r.warnings(ctx, filter, count.Facts > 0, req.Stale)
 	if err != nil {

@@ -150,7 +150,7 @@ func thingName(i int) string { return fmt.Sprintf("%s/%04d", [...]string{"bridge
 
 func (n *network) export(i int) map[answer.Key]answer.Summary {
 	all := map[answer.Key]answer.Summary{}
-	n.check(n.reader(i).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
+	n.check(n.reader(i).Export(n.Context(), query.ExportRequest{Shareable: true}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
 		for _, f := range facts {
 			if _, twice := all[f.Key]; twice {
 				n.Errorf("%v is exported twice", f.Key)

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/query"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 func at(r record.Record, lon float64) record.Record {
@@ -23,7 +23,7 @@ func homeOnly(r record.Record) record.Record {
 }
 
 func (n *network) exportOf(filter query.Filter) (things, warnings []string) {
-	n.check(n.reader(0).Export(n.Context(), query.ExportRequest{Filter: filter}, func(_ answer.Freshness, w []string) { warnings = w }, func(facts []answer.Summary) error {
+	n.check(n.reader(0).Export(n.Context(), query.ExportRequest{Filter: filter, Shareable: true}, func(_ answer.Freshness, w []string) { warnings = w }, func(facts []answer.Summary) error {
 		for _, f := range facts {
 			things = append(things, f.Thing)
 		}
@@ -59,11 +59,21 @@ func TestAnExportIsFilteredAsItsReaderSeesIt(t *testing.T) {
 	})
 }
 
-func TestAFileForAPartnerLacksAHomeOnlyClosure(t *testing.T) {
+func TestOnlyAFileThatIsKnownToBeForAPartnerLacksAHomeOnlyClosure(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.save(n.report("crew", 2, "road/1", "open"), homeOnly(n.report("police", 3, "road/1", "closed")))
-		got, _ := n.exportOf(query.Filter{})
-		knownissue.Shows(n, "export-omits-home-only-closures", got == nil, "the file has %q", got)
+		n.save(n.report("crew", 2, "bridge/1", "closed"), homeOnly(n.report("police", 3, "shelter/1", "closed")))
+		if got, _ := n.exportOf(query.Filter{}); !slices.Equal(got, []string{"bridge/1"}) {
+			n.Errorf("a partner's file has %q", got)
+		}
+		for kind, want := range map[string]error{"": query.ErrWhoseFile, "road": query.ErrWhoseFile, "shelter": query.ErrWhoseFile, "bridge": nil} {
+			begun := false
+			err := n.reader(0).Export(n.Context(), query.ExportRequest{Filter: query.Filter{Kind: kind}},
+				func(answer.Freshness, []string) { begun = true }, func([]answer.Summary) error { return nil })
+			if !errors.Is(err, want) || begun != (want == nil) {
+				n.Errorf("a file of %q for nobody in particular gives %v, want %v", kind, err, want)
+			}
+		}
 	})
 }
 

@@ -48,8 +48,8 @@ var ways = []way{
 	{"/v1/tile", "z=0&x=0&y=0", verdicts},
 	{"/v1/export", "format=csv&home_only=true", verdicts},
 	{"/v1/export", "format=geojson&home_only=true", verdicts},
-	{"/v1/export", "format=csv", shareable},
-	{"/v1/export", "format=geojson", shareable},
+	{"/v1/export", "format=csv&shareable=true", shareable},
+	{"/v1/export", "format=geojson&shareable=true", shareable},
 	{"/v1/export", "format=csv&value=nothing", labels},
 	{"/v1/evidence", "thing=THING&home_only=true", verdicts},
 	{"/v1/evidence", "thing=THING", shareable},
@@ -305,7 +305,7 @@ func TestACutOffStoreWithholdsOnlyWhatIsHomeOnly(t *testing.T) {
 	}
 	labtest.Await(t, "stale reads", func() bool { return status("/v1/thing", "thing=road/1") == http.StatusOK })
 	for filter, want := range map[string]int{"kind=road,bridge": http.StatusOK, "kind=road,shelter": http.StatusServiceUnavailable} {
-		for route, query := range map[string]string{"/v1/facts": "limit=10000&", "/v1/export": "", "/v1/tile": "z=0&x=0&y=0&"} {
+		for route, query := range map[string]string{"/v1/facts": "limit=10000&", "/v1/export": "shareable=true&", "/v1/tile": "z=0&x=0&y=0&"} {
 			if got := status(route, query+filter); got != want {
 				t.Errorf("%s?%s got %d, want %d", route, filter, got, want)
 			}

@@ -1,5 +1,5 @@
 import { useCallback, useRef, useState } from "preact/hooks";
-import { download } from "./api";
+import { download, Failure } from "./api";
 import { FactTable, pageSize } from "./facts";
 import { filterOf, Filters, setFilter } from "./filters";
 import { useAction, useLive } from "./live";
@@ -35,8 +35,9 @@ export function Picture({ params }: { params: Route["params"] }) {
   const live = useLive<Page>("/v1/facts", { ...query, bbox: area }, 3000, JSON.stringify(query));
   const saving = useAction();
   const [omitted, setOmitted] = useState<string>();
-  const save = (homeOnly?: true) => saving.run(async () => {
-    setOmitted(await download(homeOnly ? "facts.home-only.csv" : "facts.csv", "/v1/export", { ...filter, bbox: area, home_only: homeOnly }));
+  const save = (homeOnly?: true, shareable?: true) => saving.run(async () => {
+    setOmitted(undefined);
+    setOmitted(await download(homeOnly ? "facts.home-only.csv" : "facts.csv", "/v1/export", { ...filter, bbox: area, home_only: homeOnly, shareable }));
   });
   const narrowed = inView || Object.keys(filter).length > 0;
   return (
@@ -59,7 +60,13 @@ export function Picture({ params }: { params: Route["params"] }) {
           <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : (view.current?.bbox ?? "map"), cursor: undefined })} /> Only what the map shows
         </label>
         <button class="plain" title="Save all these facts for a spreadsheet" disabled={saving.busy} onClick={() => save()}>CSV</button>
-        <Problem error={saving.error} />
+        {saving.error instanceof Failure && saving.error.status === 409 ? (
+          <p class="notice" role="status">
+            Some of these hazards rest on home-only reports. Who will read the file?{" "}
+            <button onClick={() => save(true)}>Our own crews</button>{" "}
+            <button onClick={() => save(undefined, true)}>Another network</button>
+          </p>
+        ) : <Problem error={saving.error} />}
         {omitted && (
           <p class="notice" role="status">
             Saved, with a warning: {omitted}{" "}

@@ -86,7 +86,7 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
   const what = withdrawn ? '"withdrawn":true' : value ? `"value":${value}` : undefined;
   const request = {
     thing: seen.thing, attribute: seen.attribute,
-    ...(seen.next_offset ? { seen: seen.inputs_digest } : { weighed: seen.inputs.map((i) => i.id) }),
+    ...(seen.next_offset || seen.inputs.some((i) => !i.id) ? { seen: seen.inputs_digest } : { weighed: seen.inputs.map((i) => i.id) }),
     lasts_seconds: (!withdrawn && Number(lasts)) || undefined, home_only: homeOnly ? homeOnly === "true" : undefined, allow_unlisted: meant === value,
   };
   // While the ruling is being saved, the change of inputs is its own.
