@@ -94,6 +94,8 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 		return fmt.Errorf("%s: %w, so nothing was reported; give another list a feed of its own, or if this is the same one, give --replace", file.Name, err)
 	case errors.Is(err, importer.ErrNoColumn):
 		return fmt.Errorf("%s: %w, and nothing was reported; if it has been renamed, mend the mapping, or if they have ended, give --replace", file.Name, err)
+	case errors.Is(err, importer.ErrLostZeros):
+		return fmt.Errorf("%s: %w, so nothing was reported; save the ids as text, or if they are other things, give --replace", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered) && file.Own:
 		return fmt.Errorf("%s: %w; an earlier edit of yours still stands, so take it back with entente report", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered):

@@ -2,6 +2,7 @@ package answer
 
 import (
 	"encoding/json"
+	"net/url"
 	"strings"
 	"time"
 
@@ -51,6 +52,7 @@ const (
 	Outweighed                         // the verdict is less cautious than the feed, and no ruling's
 	Displaced                          // the feed says otherwise in a telling that the caller may not see
 	Overruled                          // a ruling against the feed's warning is in force, or waits for another network's
+	Vacated                            // what contradicts it is that the thing has gone from another list of the body
 )
 
 // A Listing is one claim of a feed, without its teller.
@@ -64,6 +66,8 @@ type Listing struct {
 	Bulletin   string       `json:"bulletin,omitempty"`
 	List       List         `json:"list,omitzero"` // with no time, if it cites none
 	HomeOnly   bool         `json:"home_only,omitempty"`
+	// Renamed says that a crosswalk gave its thing that name.
+	Renamed bool `json:"renamed,omitempty"`
 	// OnlyAbroad says that a home-only report has replaced it here.
 	OnlyAbroad bool `json:"only_abroad,omitempty"`
 	// Unseen says that it does not count, since a partner's list that never saw it may be the newer.
@@ -84,6 +88,7 @@ type List struct {
 	Day      bool          `json:"day,omitempty"`       // it states a date alone, of which At is the noon
 	Ahead    time.Duration `json:"ahead,omitempty"`     // of the loader's clock, that label was
 	Whole    bool          `json:"whole,omitempty"`     // it is a snapshot, and all that it changed has been saved
+	Scope    string        `json:"scope,omitempty"`     // if it is whole, a digest of the facts that its mapping can speak of
 	HomeOnly bool          `json:"home_only,omitempty"` // the report that cites it stays at home
 	Mine     bool          `json:"mine,omitempty"`      // the caller loaded it
 }
@@ -93,10 +98,13 @@ const TraceMark = "#list"
 
 const listCite, rowCite = "list=", "updated="
 
+// CiteIssuer returns the item of a trace's cites, as JSON, that says whose feed it is of. Feeds of two issuers may have one name.
+func CiteIssuer(issuer string) string { return `"issuer=` + url.QueryEscape(issuer) + `"` }
+
 // CiteRowTime returns the item of a report's cites that keeps its row's time, if it is dated otherwise.
 func CiteRowTime(at time.Time) string { return rowCite + at.UTC().Format(time.RFC3339Nano) }
 
-// Cite returns the item of a report's cites that names the list, such as "list=2027-01-31T14:30:00Z whole".
+// Cite returns the item of a report's cites that names the list, such as "list=2027-01-31T14:30:00Z whole=9f3a61c2".
 func (l List) Cite() string {
 	text := listCite + l.At.UTC().Format(time.RFC3339Nano)
 	if l.Now {
@@ -106,7 +114,7 @@ func (l List) Cite() string {
 		text += " day"
 	}
 	if l.Whole {
-		text += " whole"
+		text += " whole=" + l.Scope
 	}
 	return text
 }
@@ -119,6 +127,7 @@ func (l *Listing) ReadCites(cites string) {
 	}
 	l.List = listOf(items)
 	for _, item := range items {
+		l.Renamed = l.Renamed || strings.HasPrefix(item, "id=")
 		if text, cited := strings.CutPrefix(item, rowCite); cited {
 			if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
 				l.ObservedAt, l.Redated = at, l.ObservedAt
@@ -133,7 +142,7 @@ func listOf(items []string) (l List) {
 	if !cited {
 		return l
 	}
-	text, l.Whole = strings.CutSuffix(text, " whole")
+	text, l.Scope, l.Whole = strings.Cut(text, " whole=")
 	text, l.Day = strings.CutSuffix(text, " day")
 	text, ahead, now := strings.Cut(text, " now=")
 	// Any source can write these words, and what is malformed is then no time.

@@ -3,8 +3,10 @@ package importer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"entente/internal/answer"
+	"entente/internal/record"
 )
 
 // hasAged reports whether the file confirms a warning whose claims are so old that an all-clear from before
@@ -39,7 +41,7 @@ func (d *decision) redate() {
 				own, at = latest(own, l.ObservedAt), latest(at, cmp.Or(l.Redated, l.ObservedAt))
 			}
 		case !d.says(l) && d.place(l) == earlier:
-			at = latest(at, d.list.At.Add(-d.list.Ahead))
+			at = latest(at, d.listTime())
 		case l.ObservedAt.Equal(d.ObservedAt):
 			at = latest(at, l.Redated)
 		}
@@ -49,8 +51,36 @@ func (d *decision) redate() {
 	}
 }
 
+// listTime returns the list's time by the loader's clock.
+func (d *decision) listTime() time.Time { return d.list.At.Add(-d.list.Ahead) }
+
+// mayAnswerLeaving reports whether a warning with a time of its own may be said again as of its list. That the
+// thing has left another of the body's lists is no sighting, so it must not outlast what this one still says.
+func (d *decision) mayAnswerLeaving() bool {
+	return d.timed && !d.Own && d.rule.Sense(d.value).Warns() && d.listTime().After(d.ObservedAt) &&
+		!slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+			return !l.Weak && (d.place(&l) > same || d.place(&l) == same && !l.Redated.IsZero())
+		})
+}
+
 // confirms reports whether the report's value is all that the feed says, to all whom the report reaches.
 func (d *decision) confirms() bool {
 	return slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && (d.HomeOnly || !l.HomeOnly) }) &&
 		!slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && (l.Value != d.value || l.Unseen) })
+}
+
+// withSeconds returns a row's time, with the seconds that a spreadsheet may have dropped since the feed had it.
+// A less cautious row is given none, as it may truly be the older.
+func (p *pass) withSeconds(s *statement, h *answer.Listed) time.Time {
+	at := s.ObservedAt
+	for i := range h.Standing {
+		if l := &h.Standing[i]; !l.Weak && l.ObservedAt.After(s.ObservedAt) && l.ObservedAt.Truncate(time.Minute).Equal(s.ObservedAt) {
+			rule := p.treaty.Rule(record.KindOf(s.Thing), s.Attribute)
+			if new(rule.Read(l.Value)).Graver(new(rule.Read(valueOf(s)))) {
+				return s.ObservedAt
+			}
+			at = latest(at, l.ObservedAt)
+		}
+	}
+	return at
 }

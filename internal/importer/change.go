@@ -80,7 +80,9 @@ func (p *pass) decide(r Report, h *answer.Listed) *decision {
 
 // row compares a statement with what the feed says of its fact.
 func (p *pass) row(s *statement, h *answer.Listed) Report {
-	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Changed, original: s.Cites}, h)
+	r := Report{Observation: *s, Row: int(s.Seq), Outcome: Changed, original: s.Cites}
+	r.ObservedAt = p.withSeconds(s, h)
+	d := p.decide(r, h)
 	switch {
 	case len(d.standing) > 0:
 	case s.Withdrawn:
@@ -102,6 +104,9 @@ func (p *pass) missing(h *answer.Listed) Report {
 	d := p.decide(Report{Outcome: Gone, Observation: intake.Observation{
 		Thing: h.Thing, Attribute: h.Attribute, HomeOnly: p.mapping.HomeOnly || h.KeptHome,
 	}}, h)
+	if slices.ContainsFunc(h.Standing, d.isBeyond) {
+		return Report{}
+	}
 	d.say(p.mapping.Gone(h.Attribute))
 	// It has left one list, which is no all-clear for what the body's other lists still say.
 	if slices.ContainsFunc(h.Siblings, func(v record.Value) bool { return d.graver(v, d.value) }) {
@@ -114,6 +119,12 @@ func (p *pass) missing(h *answer.Listed) Report {
 		return Report{stranded: d.stranded}
 	}
 	return d.Report
+}
+
+// isBeyond reports whether a claim is on a fact that this mapping cannot speak of, and so cannot say to have gone.
+// A loader may rename its own things, and one who vouches for the file may end anything.
+func (d *decision) isBeyond(l answer.Listing) bool {
+	return !d.options.Replace && (!d.scope.Reads(d.Attribute) || d.series != "" && !l.List.Mine && !d.scope.Names(d.Thing, l.Renamed))
 }
 
 func (d *decision) say(v record.Value) {
@@ -289,10 +300,17 @@ func (d *decision) restate(inDoubt bool) {
 			prompting &^= answer.Outweighed
 		}
 	}
+	vacated := d.mayAnswerLeaving() && (d.history.Here|d.history.Abroad)&answer.Vacated != 0
+	if vacated {
+		prompting |= answer.Vacated
+	}
 	shared := (aged || d.history.Abroad&prompting != 0) && !d.HomeOnly
 	if !aged && d.history.Here&prompting == 0 && !shared {
 		d.Outcome = Unchanged
 		return
+	}
+	if vacated {
+		d.rowTime, d.ObservedAt = d.ObservedAt, d.listTime()
 	}
 	d.finish()
 	d.Outcome, d.HomeOnly, d.Shareable = Restated, !shared, shared && d.Shareable

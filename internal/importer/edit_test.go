@@ -154,6 +154,27 @@ func TestEditsOfExports(t *testing.T) {
 				f.Errorf("they were saved as %v", s)
 			}
 		},
+		"a closure that another witness saw a little earlier": func(f feed) {
+			row := func(source, value string, hours int) map[string]string {
+				return map[string]string{
+					"thing": f.thing("A"), "attribute": "status", "value": value, "value_type": "text",
+					"network": "ostia", "source": source, "boot": "radio", "seq": "1", "reported_by": ago(hours),
+				}
+			}
+			f.saw(f.junior, "open", 9)
+			f.loadSheet(sheet{"1": row("a", "open", 2)})
+			f.loadSheet(sheet{"1": row("b", "closed", 3)})
+			queued := func() {
+				if fact := f.status(); len(fact.Reasons) == 0 {
+					f.Errorf("it is %v, in no queue", fact.Value)
+				}
+			}
+			queued()
+			f = f.elsewhere()
+			f.saw(f.junior, "open", 9)
+			f.loadSheet(sheet{"1": row("a", "open", 2), "2": row("b", "closed", 3)})
+			queued()
+		},
 		"added twice": func(f feed) {
 			row := map[string]string{"thing": f.thing("A"), "attribute": "status"}
 			if file := f.openSheet(sheet{"1": row, "2": row}.with("1", "open").with("2", "closed")); file.Problems.Count() != 2 {

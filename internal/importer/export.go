@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"slices"
+
 	"entente/internal/answer"
 	"entente/internal/intake"
 	"entente/internal/record"
@@ -17,11 +19,25 @@ func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 		d.Outcome = New
 	case last.Value == d.value:
 		return Report{Outcome: Unchanged}
+	case d.rule.Sense(d.value).Warns() && d.graver(d.value, last.Value): // its time is another witness's, or another network's
 	case d.timed && !s.ObservedAt.After(last.ObservedAt): // other people's words, which nothing corrects at the same time
 		return Report{Outcome: Older}
 	}
 	d.finish()
 	return d.Report
+}
+
+// gravestRepeat returns the last of a fact's rows, unless some source's last is a graver warning.
+func (p *pass) gravestRepeat(rows []*statement) int {
+	rule, chosen, heard := p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute), len(rows)-1, map[[2]string]bool{}
+	for i, s := range slices.Backward(rows) {
+		source, said := [2]string{s.Repeats.Network, s.Repeats.Source}, rule.Read(valueOf(s))
+		if !heard[source] && said.Sense.Warns() && said.Graver(new(rule.Read(valueOf(rows[chosen])))) {
+			chosen = i
+		}
+		heard[source] = true
+	}
+	return chosen
 }
 
 // putBack decides about the loader's earlier edit of a row that is now as it was exported.

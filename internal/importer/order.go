@@ -34,14 +34,18 @@ func (l line) join(m line) line {
 // atOnce is how soon after a list of now the next may leave no trace of its own.
 const atOnce = 10 * time.Second
 
+// slowest is how far the clocks of one site may all be behind another's.
+const slowest = 2 * time.Hour
+
 // lineOf returns what one list means. The network's timeline has reached present.
 func (c *comparison) lineOf(theirs answer.List, present time.Time) line {
 	p, mine := c.placeOf(theirs, c.list, present), c.list
 	asNew := theirs.Now == mine.Now && theirs.Day == mine.Day && (theirs.At.Equal(mine.At) || mine.Now && theirs.File == mine.File && mine.At.Sub(theirs.At).Abs() < atOnce)
+	whole := theirs.Whole && (theirs.Scope == "" || theirs.Scope == c.scope.Digest) // another mapping may speak of other facts
 	return line{
-		late:   p == later && theirs.Whole && c.mapping.Snapshot && (c.mapping.HomeOnly || !theirs.HomeOnly),
+		late:   p == later && whole && c.mapping.Snapshot && (c.mapping.HomeOnly || !theirs.HomeOnly),
 		behind: p == later, unordered: p == unordered,
-		traced: (asNew || p == later) && (theirs.Whole || !c.isWhole()),
+		traced: (asNew || p == later) && (whole || !c.isWhole()),
 	}
 }
 
@@ -49,7 +53,7 @@ func (c *comparison) lineOf(theirs answer.List, present time.Time) line {
 // numbering, so they are compared as they are. A time of loading is an interval, and so is a date alone.
 func (c *comparison) placeOf(theirs, mine answer.List, present time.Time) place {
 	from, to := interval(theirs)
-	switch accuracy := c.mapping.Accuracy; {
+	switch accuracy, early := c.mapping.Accuracy, from.Sub(c.options.Clock.latest()); {
 	case theirs.At.IsZero():
 		return earlier
 	case theirs.Now == mine.Now && theirs.Day == mine.Day && theirs.At.Equal(mine.At):
@@ -59,7 +63,9 @@ func (c *comparison) placeOf(theirs, mine answer.List, present time.Time) place 
 		return unordered
 	case mine.Now:
 		return c.placeBesideNow(theirs, present)
-	case from.Sub(c.options.Clock.latest()) > accuracy: // no file is true yet at that time
+	case early > accuracy && !theirs.Mine && early <= slowest: // the clocks here may be the wrong ones
+		return unordered
+	case early > accuracy: // no file is true yet at that time
 		return earlier
 	case !theirs.Now && theirs.Day != mine.Day && c.mapping.SameDay(theirs.At, mine.At):
 		return unordered

@@ -50,10 +50,13 @@ func (p *pass) run(ctx context.Context, statements []*statement) error {
 // fact reports the rows on one fact, oldest first. Only the source's own dated rows
 // are history worth keeping. Of any others, the newest is all that the feed says.
 func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) error {
-	newest, undated := len(rows)-1, rows[0].ObservedAt.IsZero()
+	var newest int
+	undated := rows[0].ObservedAt.IsZero()
 	if edited := slices.IndexFunc(rows, func(s *statement) bool { return s.Repeats == nil }); p.Own && edited >= 0 {
 		newest = edited
-	} else if !p.Own {
+	} else if p.Own {
+		newest = p.gravestRepeat(rows)
+	} else {
 		newest = p.newestOf(rows)
 	}
 	isLog := !undated && !p.Own && p.series == "" && !p.mapping.Snapshot

@@ -47,6 +47,8 @@ func TestNoRowIsLostOrMisread(t *testing.T) {
 		"above it, with a wrong cell": {"Shelters\nash,closed,none,\n" + head + oak, "row 2: it reads as a row of data"},
 		"titles":                      {"Shelters,,,\nRows:,,1,\nSite,State,Capacity,\n" + head + oak, onlyOak},
 
+		"joined, in another order": {head + oak + "id,status,note,beds\nash,open,200,0\n", "row 3 is a second header"},
+
 		"ditto marks":         {head + "a,closed,0,\"\nb,closed,0,\nc,closed,0,\"\n", "row 2: a quote mark in it takes line 3"},
 		"inches":              {head + "a,closed,0,\"roof\nb,closed,0,at 6\"\n", "row 2: a quote mark in it takes line 3"},
 		"ditto in the middle": {"id,note,status,beds\na,\",closed,0\nb,\",open,4\n", "row 2: a quote mark in it takes line 3"},

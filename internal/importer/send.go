@@ -10,6 +10,7 @@ import (
 
 	"entente/client"
 	"entente/internal/answer"
+	"entente/internal/importer/mapping"
 	"entente/internal/intake"
 	"entente/internal/record"
 	"entente/internal/treaty"
@@ -34,6 +35,7 @@ type comparison struct {
 	source *client.Client // nil if the feed is taken to be new
 	me     client.Reference
 	treaty *treaty.Treaty
+	scope  mapping.Scope
 	series string      // of its bulletins, if it is an outside feed
 	read   client.Time // the network's time before the file was read
 	list   answer.List // as its reports cite it; it has no time if only the rows have
@@ -49,7 +51,7 @@ type comparison struct {
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
 // if there are any it takes no thing to have gone. After an error some of the
 // file may have been saved, and sending it again adds only the rest. After
-// ErrCutShort, ErrOtherList or ErrNoColumn none has been.
+// ErrCutShort, ErrOtherList, ErrNoColumn or ErrLostZeros none has been.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
 	c, s, err := f.compare(ctx, source)
 	if err != nil || c.line.late {
@@ -118,7 +120,7 @@ func (f *File) isWhole() bool { return f.mapping.Snapshot && f.Problems.Count() 
 
 // compare finds the file's place among its feed's lists, and what it would change.
 func (f *File) compare(ctx context.Context, source *client.Client) (c *comparison, s survey, err error) {
-	c = &comparison{File: f, source: source, treaty: new(treaty.Treaty), read: f.options.Clock.read}
+	c = &comparison{File: f, source: source, treaty: new(treaty.Treaty), scope: f.mapping.Scope(), read: f.options.Clock.read}
 	if f.mapping.Issuer != "" {
 		c.series = record.FeedSeries(f.mapping.Issuer, f.mapping.Feed)
 	}
@@ -135,6 +137,9 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 	}
 	if s, err = c.survey(ctx); err != nil {
 		return c, s, err
+	}
+	if err := f.doubtZeros(&s); err != nil {
+		return c, survey{}, err
 	}
 	if c.refusing = s.Held > 0; c.line.late {
 		if err := f.doubtLikeness(&s, s.others); err != nil { // only a list of the same things makes one late
@@ -211,6 +216,7 @@ func (c *comparison) send(ctx context.Context, s *survey) (total Summary, err er
 		})
 	}
 	list := c.list
+	list.Scope = c.scope.Digest
 	switch list.Whole = whole && total.Held == 0; {
 	case err != nil:
 		return total, err
@@ -235,6 +241,6 @@ func (c *comparison) trace(on anchor, list answer.List) *Report {
 	homeOnly := c.mapping.HomeOnly || on.keptHome
 	return &Report{dating: undated, Observation: intake.Observation{
 		Thing: on.Thing, Attribute: on.Attribute, Seq: uint64(max(1, list.At.Unix())), ObservedAt: list.At,
-		Withdrawn: true, Repeats: &c.me, HomeOnly: homeOnly, Shareable: !homeOnly, Cites: citesOf(c.Digest+answer.TraceMark, nil, list),
+		Withdrawn: true, Repeats: &c.me, HomeOnly: homeOnly, Shareable: !homeOnly, Cites: citesOf(c.Digest+answer.TraceMark, []byte(answer.CiteIssuer(c.issuer())), list),
 	}}
 }

@@ -49,6 +49,7 @@ type survey struct {
 	lacks    answer.Key // the first fact that would go
 	last     answer.Key // the last that would be reported
 	dropped  string     // an attribute whose warnings would end because the file lacks its column
+	zeros    zeros
 	anchor   anchor
 	corrects bool // another file of the same time has been loaded
 	unheard  bool // the feed has said nothing
@@ -122,7 +123,7 @@ func (c *comparison) surveyShares(ctx context.Context) (all survey, err error) {
 }
 
 func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey, error) {
-	s := survey{unheard: len(p.facts) == 0}
+	s := survey{unheard: len(p.facts) == 0, zeros: p.findZeros(statements)}
 	apart, mine, others := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for key, h := range p.facts {
 		s.anchor = s.anchor.or(anchor{key, h.KeptHome})
@@ -197,6 +198,7 @@ func (s *survey) merge(t *survey) {
 	s.apartAt, s.wholeAt, s.after = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt), latest(s.after, t.after)
 	s.known, s.apart, s.common, s.unheard = s.known+t.known, s.apart+t.apart, s.common+t.common, s.unheard && t.unheard
 	s.corrects = s.corrects || t.corrects
+	s.zeros.merge(&t.zeros)
 	s.others.merge(t.others)
 	s.going.merge(t.going)
 	if t.lacks.Thing != "" && (s.lacks.Thing == "" || t.lacks.Thing < s.lacks.Thing) {

@@ -47,20 +47,26 @@ func (j *Judge) replaceRelisted() {
 	var feed []int32
 	for rest := j.own; len(rest) > 0; {
 		feed, rest = cutFunc(rest, func(x, y int32) bool { return byFeed(x, y) == 0 })
-		j.told = j.told[:0] // the newest listing of each level
+		j.told = j.told[:0] // the newest listing of each level, and any older one of a later era
 		for _, x := range feed {
 			if slices.ContainsFunc(j.told, func(y int32) bool {
-				return j.revision(y) > j.revision(x) && j.policy.MayRelist(j.kind, j.attribute, j.claims[y].Teller, j.claims[x].Teller)
+				return j.revision(y) > j.revision(x) && j.mayHaveSeen(y, x) && j.policy.MayRelist(j.kind, j.attribute, j.claims[y].Teller, j.claims[x].Teller)
 			}) {
 				j.inputs[x].Role, j.entries[x].doubt = RoleReplaced, 0
 				j.inputs[x].Flags &= Twin
 			}
-			sameLevel := func(y int32) bool { return j.claims[y].Teller.Level == j.claims[x].Teller.Level }
+			sameLevel := func(y int32) bool { return j.claims[y].Teller.Level == j.claims[x].Teller.Level && j.mayHaveSeen(y, x) }
 			if j.isOwnListing(x) && j.entries[x].lag == 0 && j.claims[x].confidence() == 100 && j.now.standings[x]&isUnmapped == 0 && !slices.ContainsFunc(j.told, sameLevel) {
 				j.told = append(j.told, x)
 			}
 		}
 	}
+}
+
+// mayHaveSeen reports whether y's import could have seen x. One of a later era has a lower
+// revision only if its own import did not see y, as when that was lost and has been handed back.
+func (j *Judge) mayHaveSeen(y, x int32) bool {
+	return !j.isOwnListing(x) || j.claims[y].Stamp.Era >= j.claims[x].Stamp.Era
 }
 
 // revision is above 0 for a listing, and 0 for what an earlier release imported.

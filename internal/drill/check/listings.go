@@ -34,7 +34,7 @@ func (m *Model) latestOfFeeds(inputs []*claim, r rule) {
 		if imported && slices.ContainsFunc(listings, func(y *claim) bool {
 			theirs, _, _ := feedOf(y)
 			return theirs == feed && y.Network == x.Network && y.Authority == x.Authority && !unmapped(y) && y.confidence == 100 &&
-				y.class >= min(x.class, r.CredibleClass) && (!listing || y.Seq>>32 > x.Seq>>32)
+				y.class >= min(x.class, r.CredibleClass) && (!listing || y.Seq>>32 > x.Seq>>32 && y.Stamp.Era >= x.Stamp.Era)
 		}) {
 			x.role, x.flag = "replaced", ""
 		}

@@ -59,6 +59,9 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 		} else {
 			line, _ := records.FieldPos(0)
 			row.Number, row.Err = above+line, nil
+			if err := h.checkOrder(row.Number, record); err != nil {
+				return about, err
+			}
 			if len(record) < h.width || width(record) > len(h.names) || !ends.allow(h, row.Number, record, separator) {
 				row.Err = errCells(h, len(record), separator)
 			} else if n := h.swallowed(record, separator); n > 0 {

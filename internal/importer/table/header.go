@@ -85,6 +85,20 @@ func (h *header) skips(row []string) bool {
 	})
 }
 
+// checkOrder fails on a row that is the header of a second file, whose columns are elsewhere. No row below it can be read.
+func (h *header) checkOrder(number int, row []string) error {
+	i := slices.IndexFunc(h.columns, func(c Column) bool { return !c.Optional })
+	if i < 0 || !slices.ContainsFunc(row, func(cell string) bool {
+		return strings.EqualFold(strings.Trim(cell, edges), strings.Trim(h.names[h.places[i]], edges))
+	}) {
+		return nil
+	}
+	if other, _ := (&search{shapes: []Shape{h.columns}}).try(row); other == nil || slices.Equal(other.places, h.places) {
+		return nil
+	}
+	return fmt.Errorf("row %d is a second header, with the columns in another order: give the rows below it the order of the first", number)
+}
+
 const edges = " \t\ufeff"
 
 var errAboveHeader = errors.New("it reads as a row of data, but is above the header: move the header to the top, or remove this row")

@@ -115,6 +115,9 @@ func (s *sheet) readRows(yield func(*Row) error) (About, error) {
 			about.Remarks++
 			return true, nil
 		}
+		if err := h.checkOrder(number, shown); err != nil && number > s.headerRow {
+			return false, err
+		}
 		return true, yield(&row)
 	})
 	return about, err

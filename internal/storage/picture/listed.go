@@ -68,16 +68,23 @@ func (r *feedRecall) isFeeds(c *run.Claim) bool {
 	if r.series == "" {
 		return c.Lineage == verdict.FirstHand && r.loads(c.Teller)
 	}
-	return c.Lineage == verdict.Bulletin && (strings.HasPrefix(c.Ref, r.series) || r.loads(c.Teller) && strings.HasPrefix(c.Ref, r.Issuer))
+	return c.Lineage == verdict.Bulletin && (strings.HasPrefix(c.Ref, r.series) || r.loads(c.Teller) && record.Folder(c.Ref) == r.Issuer)
 }
 
-// isSibling reports whether a claim that is not the feed's is a row of another feed of the same body.
+// isSibling reports whether a claim that is not the feed's is the word of another feed of the same body.
 func (r *feedRecall) isSibling(c *run.Claim) bool {
 	_, _, imports := record.FeedOf(c.Teller)
 	if r.series != "" {
-		return imports && c.Seq&record.GoneBit == 0 && c.Lineage == verdict.Bulletin && strings.HasPrefix(c.Ref, r.Issuer)
+		return imports && c.Lineage == verdict.Bulletin && strings.HasPrefix(c.Ref, r.Issuer)
 	}
-	return imports && c.Seq&record.GoneBit == 0 && c.Lineage == verdict.FirstHand && r.isColleague(c.Teller)
+	return imports && c.Lineage == verdict.FirstHand && r.isColleague(c.Teller)
+}
+
+// holdsBack reports whether a loader's lists can make the caller's late. That is so
+// for all attributes at once, so it is not enough to be credible for one, as a gauge is.
+func (r *feedRecall) holdsBack(t *record.Teller) bool {
+	class, _ := r.policy.Counts(t)
+	return class >= r.class || r.policy.Treaty == nil || int(class) >= r.policy.Treaty.CredibleClass
 }
 
 // maySee keeps from a source, which may not read the picture, other authorities' home-only reports.
@@ -110,7 +117,9 @@ func (r *feedRecall) listFact() {
 			continue
 		}
 		l := r.listing(c)
-		if !l.Weak && !l.List.At.IsZero() {
+		// Another body's feed may have the same name, and so the same boot.
+		ours := r.isFeeds(c) || isTrace && strings.Contains(c.Extra.Cites, answer.CiteIssuer(r.Issuer)) || !isTrace && c.Lineage == verdict.Repeat && r.isCaller(c.Teller)
+		if ours && !l.Weak && r.holdsBack(c.Teller) && !l.List.At.IsZero() {
 			r.lists[l.List] = true
 		}
 		switch {
@@ -227,13 +236,15 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 		challenge |= answer.Displaced
 	}
 	for _, c := range others {
-		if r.isSibling(c) && !slices.Contains(f.Siblings, c.Value) {
+		if r.isSibling(c) && c.Seq&record.GoneBit == 0 && !slices.Contains(f.Siblings, c.Value) {
 			f.Siblings = append(f.Siblings, c.Value)
 		}
 		said := r.rule.Read(c.Value)
 		answers := func(w *run.Claim) bool { return !opposes(&said, new(r.rule.Read(w.Value))) || r.later(w, c) }
 		if len(feeds) > 0 && !slices.ContainsFunc(feeds, answers) {
-			challenge |= answer.Contradicted
+			if challenge |= answer.Contradicted; r.isSibling(c) && c.Seq&record.GoneBit != 0 {
+				challenge |= answer.Vacated
+			}
 		}
 	}
 	return challenge

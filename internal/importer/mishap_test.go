@@ -1,0 +1,106 @@
+package importer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/answer"
+	"entente/internal/importer"
+	"entente/internal/record"
+)
+
+// mishaps are what other people's mappings, and spreadsheets, do to a feed.
+var mishaps = map[string]func(f feed){
+	"another body's feed of the same name makes no list late": func(f feed) {
+		theirs := f
+		theirs.things, theirs.issuer = f.things+"-theirs", "urn:bulletin:redcross:"
+		f.load(f.day, monday, "A,open,40")
+		theirs.load(f.night, wednesday, "X,open,1")
+		theirs.load(f.night, thursday, "X,open,1")
+		f.load(f.day, tuesday, "A,closed,0")
+		f.shows("A,closed,0")
+		f.load(f.day, ago(48), "A,open,7")
+		f.shows("A,open,7")
+	},
+	"a mapping that reads fewer columns ends no closure, and makes no list late": func(f feed) {
+		f.unvouched = true
+		narrow := f.with("name = \"status\"\ncolumn = \"status\"\ntype = \"text\"\ngone = \"closed\"\n[[attribute]]\n", "")
+		f.load(f.day, monday, "A,closed,0", "B,open,9")
+		narrow.load(f.night, wednesday, "A,closed,0", "B,closed,9")
+		f.shows("A,closed,0")
+		f.load(f.day, tuesday, "A,closed,0", "B,closed,9")
+		f.shows("A,closed,0", "B,closed,9")
+	},
+	"nor does another loader's that lacks the crosswalk": func(f feed) {
+		if f.issuer == "self" {
+			return // an authority has one mapping for its own list
+		}
+		f = f.with(`gone = "closed"`, `gone = "open"`)
+		f.unvouched = true
+		renaming := f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", write(f, "names.csv", "id,thing\nA,"+f.thing("E6")+"\n")))
+		renaming.load(f.day, monday, "A,closed", "B,closed", "C,closed")
+		f.load(f.night, wednesday, "A,closed", "B,closed", "C,closed")
+		f.shows("E6,closed,-")
+		renaming.load(f.day, thursday, "A,closed", "B,closed", "C,closed")
+		f.shows("A,closed,-")
+	},
+	"a row that has lost its seconds can close, and not open": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		minute := monday[:len("2027-01-31T14:30")]
+		f.load(f.day, "", "A,open,40,"+minute+":42", "B,closed,0,"+minute+":42")
+		f.load(f.day, "", "A,closed,0,"+minute, "B,open,9,"+minute)
+		f.shows("A,closed,0", "B,closed,0")
+	},
+	"a thing that moves to the body's list of closures is closed": func(f feed) {
+		planned, floods := f.with(timedRows...).with(`gone = "closed"`, `gone = "open"`), f.with(timedRows...).other()
+		planned.load(f.day, monday, "A,closed,,"+monday, "B,closed,,"+monday)
+		planned.load(f.day, thursday, "B,closed,,"+monday)
+		floods.load(f.day, importer.Now, "A,closed,,"+ago(5))
+		if got := f.shown(f.here, "A", "status"); !strings.HasPrefix(got, "closed") {
+			f.Errorf("it is %s", got)
+		}
+		if s := floods.load(f.day, importer.Now, "A,closed,,"+ago(5)); s.Reports() != 0 {
+			f.Errorf("the next list gave %+v", s)
+		}
+	},
+	"a volunteer who is credible for depths holds no officer's list back": func(f feed) {
+		f = f.with(`"free_beds"`, `"water_depth_cm"`, "shelter/", "road/")
+		f.load(f.day, monday, "A,open,4")
+		f.load(f.person(f.T, "norvale", "helper", volunteer), importer.Now, "A,open,5")
+		if s := f.load(f.day, thursday, "A,closed,5"); s.Late || s.Changed == 0 {
+			f.Errorf("the officer's list gave %+v", s)
+		}
+	},
+	"a list that is dated ahead of the clocks here may be the newest": func(f feed) {
+		f.load(f.day, monday, "A,open,4")
+		soon := time.Now().Add(40 * time.Minute).Truncate(time.Second)
+		o := client.Observation{Seq: 9 << 32, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed")}
+		o.Cites = fmt.Appendf(nil, `["sha256:0#row=2",%q]`, answer.List{At: soon}.Cite())
+		if f.issuer != "self" {
+			o.Bulletin = record.FeedEdition(record.FeedSeries(f.issuer, f.name), soon).Name()
+		}
+		f.report(f.night, record.ListBoot+f.name, false, o)
+		f.fails(importer.ErrUnordered, f.day, thursday, "A,open,4")
+		f.shows("A,closed,4")
+	},
+	"ids that have lost their zeros are refused": func(f feed) {
+		f.unvouched = true
+		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
+			f.load(f.day, monday, "007,open", "012,closed", "100,open")
+			f.fails(importer.ErrLostZeros, f.day, tuesday, "7,closed", "12,closed", "100,open")
+			f.load(f.day, tuesday, "007,closed", "012,closed", "7,open", "100,open")
+			f.shows("007,closed,-", "012,closed,-", "7,open,-")
+		}
+	},
+}
+
+func TestNoMishapDropsAClosure(t *testing.T) {
+	r := newRoom(t)
+	for name, story := range mishaps {
+		t.Run("own/"+name, func(t *testing.T) { story(r.feed(t, "self")) })
+		t.Run("outside/"+name, func(t *testing.T) { story(r.feed(t, outside)) })
+	}
+}
