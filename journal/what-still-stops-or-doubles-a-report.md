@@ -9,4 +9,3 @@ A model weighed each of these on paper, and measured the first. None of the reme
 | `two-tries-get-two-lanes` | Two stores would have to agree on a lane before either writes, which is a consensus for each report. The rule cannot fold them, since the shareable one has crossed; they share one witness's vote. |
 | `stored-retry-queues-a-fact` | The picture holds the same claims as for [a renumbered device's closure](retries-keep-their-stamp.md), which [now holds](bugs/renumbered-closure-is-only-queued.md). No rule can mend both. |
 | `echo-of-another-witness` | A repeat names no witness, and pruning leaves no sign of which one had its number. Taking no witness's higher number for an answer would queue for good each repeat of a sensor's closure, once the sensor had reopened. The original counts when it comes. |
-| `new-treaty-wakes-an-all-clear` | A ruling does not say under which treaty it was made, unless a mandate has shrunk. Rulings would have to state it after a mandate has grown too, and those already made by the newly empowered would be queued again. |

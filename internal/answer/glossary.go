@@ -42,7 +42,7 @@ var Words = Glossary{
 		"unmapped":     "The treaty gives its level no class.",
 		"unreadable":   "It is in a later format than this store reads.",
 		"ruling":       "A decision by someone whom the treaty empowers.",
-		"pending":      "A ruling that waits for the other networks to rule alike.",
+		"pending":      "A ruling that waits for the other networks to rule alike, or to be made again under the treaty in force.",
 		"reopened":     "A ruling that did not weigh some evidence against it.",
 		"overruled":    "A later ruling names it.",
 		"unauthorised": "A ruling whose author the treaty does not empower.",

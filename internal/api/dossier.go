@@ -38,7 +38,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)
 	}
-	f.treaty = s.Store.Policy().VersionToState(d.Thing)
+	f.treaty = s.Store.Policy().VersionToState(d.Thing, f.network, author.Level)
 	f.urgent = s.isUrgent(d.Thing)
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit, Alone: true}); ; {
 		fact, err := s.reader.Fact(ctx, req)

@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"entente/client"
+	"entente/internal/record"
 	"entente/internal/treaty"
 )
 
@@ -57,6 +60,28 @@ func TestDroppingAMemberOpensNothingUntilSomebodyRulesAgain(t *testing.T) {
 		a.ruleAs("deputy", "shelter/9", "open")
 		if f := a.fact("shelter/9"); f.Value.Text != "open" || f.Rank != 0 {
 			w.Errorf("after a new ruling, the shelter is %s %q, with rank %d", f.Status, f.Value.Text, f.Rank)
+		}
+	})
+}
+
+func TestEmpoweringANetworkOpensNothingUntilItRulesAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		closure, ruling := b.report("crew", 3, "road/9", "closed"), b.report("duty", 4, "road/9", "open")
+		ruling.Extra = &record.Extra{Ruling: record.NewRuling([]record.ID{closure.ID()})}
+		b.save(closure, ruling)
+		text, err := a.operator.Draft()
+		w.must(err)
+		w.agree([]byte(strings.Replace(string(text), fmt.Sprintf("by = [%q]", a.name), fmt.Sprintf("by = [%q, %q]", a.name, b.name), 1)), a, b)
+		w.await(time.Minute, a.holds(counts{b.name: 2}))
+		time.Sleep(5 * time.Second)
+		if f := a.fact("road/9"); f.Value.Text != "closed" || f.Rank == 0 {
+			w.Errorf("with no new ruling, the road is %s %q, with rank %d", f.Status, f.Value.Text, f.Rank)
+		}
+		b.ruleAs("chief", "road/9", "open")
+		w.await(time.Minute, a.holds(counts{b.name: 3}))
+		if f := a.fact("road/9"); f.Value.Text != "open" || f.Rank != 0 {
+			w.Errorf("after a new ruling, the road is %s %q, with rank %d", f.Status, f.Value.Text, f.Rank)
 		}
 	})
 }

@@ -78,7 +78,9 @@ func TestANewTreatyWakesNoUnauthorisedAllClear(t *testing.T) {
 		t.Errorf("under the first treaty it is %s", gist(v))
 	}
 	v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: second, Earlier: []*treaty.Treaty{first}, Order: stormOrder()}), records)
-	knownissue.Shows(t, "new-treaty-wakes-an-all-clear", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+	if !v.Hazard || v.Rank == 0 {
+		t.Errorf("under the second it is %s", gist(v))
+	}
 }
 
 // The retelling then times the bulletin, which seems newer than the closure.

@@ -398,9 +398,11 @@ func TestRulingsCanClearAnyQueue(t *testing.T) {
 		}
 		value := pick(w, record.TextValue("open"), record.NumberValue(5, 0))
 		for _, network := range networks {
+			level := treaty.ExampleLevel(network, 4)
+			ruling := record.NewRulingUnder(w.policy.VersionToState(w.thing, network, level), weighed, 0) // as a store makes it
 			records = append(records, record.Record{Thing: w.thing, Attribute: w.attribute, Value: value,
-				Teller: record.Intern(network, "chief", record.RulingBoot, "test", treaty.ExampleLevel(network, 4)),
-				Stamp:  record.Stamp{Era: 1, Latest: record.NoLatest}, Extra: &record.Extra{Ruling: record.NewTimedRuling(weighed, 0)}})
+				Teller: record.Intern(network, "chief", record.RulingBoot, "test", level),
+				Stamp:  record.Stamp{Era: 1, Latest: record.NoLatest}, Extra: &record.Extra{Ruling: ruling}})
 		}
 		if v := w.decide(records); v.Rule != verdict.Ruled || v.Rank > 0 {
 			return fmt.Errorf("after the rulings it is %s, queued for %v", gist(v), v.Reasons.Names())

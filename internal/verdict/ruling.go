@@ -187,6 +187,9 @@ func (h *hearing) grave(i int32) bool {
 // together, no network alone can strike out another's ruling.
 func (h *hearing) overruled(i int32, namers []int32) bool {
 	grave := h.grave(i)
+	if grave {
+		namers = h.awake(namers)
+	}
 	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {
 		return h.sufficeUnder(t, namers) && (!grave || !h.fellShort(t, namers)) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
 	})
@@ -202,9 +205,41 @@ func (h *hearing) ended(i int32) bool {
 // suffice reports whether some rulings of one value settle a fact. Grave ones do if they ever did.
 func (h *hearing) suffice(rulings []int32, grave bool) bool {
 	if !grave {
+		rulings = h.awake(rulings)
 		return h.sufficeUnder(h.terms.Treaty, rulings) && !h.fellShort(h.terms.Treaty, rulings)
 	}
 	return slices.ContainsFunc(h.treaties(), func(t *treaty.Treaty) bool { return h.sufficeUnder(t, rulings) })
+}
+
+// awake leaves out the rulings that may have been saved while a treaty was in force that gave them no effect.
+// A change of treaty must not open anything by them with nobody looking again.
+func (h *hearing) awake(rulings []int32) []int32 {
+	if h.terms.place == 0 {
+		return rulings
+	}
+	return slices.DeleteFunc(slices.Clone(rulings), func(i int32) bool {
+		c := &h.claims[i]
+		_, timed := record.Lasts(c.Ref)
+		checked := timed || c.Teller.Boot == record.RulingBoot
+		return h.policy.ignored(h.treaties()[:max(h.lastMandate(i), 0)], h.kind, c.Teller.Network, c.Teller.Level, record.MadeUnder(c.Ref), checked)
+	})
+}
+
+// ignored reports whether one of some treaties did not empower a ruling that may have been made by then. The ruling states
+// a version, or zero. If it is checked, a store took it only under a treaty that empowers it.
+func (p *Policy) ignored(treaties []*treaty.Treaty, kind, network, level string, stated int, checked bool) bool {
+	made, joined := !checked || stated > 0, false
+	for _, t := range treaties {
+		own, member := slices.Contains(p.Own, t), t.Member(network) != nil
+		switch joined = joined || member && !own; {
+		case stated > 0 && (own || t.Version <= stated):
+		case t.MayRule(kind, network, level):
+			made = true
+		case made && (member || joined && !own):
+			return true
+		}
+	}
+	return false
 }
 
 // fellShort reports whether some rulings may all have been made under a treaty that needed more networks to agree
@@ -228,9 +263,12 @@ func needsMore(t, than *treaty.Treaty, kind string) bool {
 		slices.ContainsFunc(m.By, func(network string) bool { return !other.Together || !slices.Contains(other.By, network) })
 }
 
-// VersionToState returns the version of the treaty in force if a new ruling on a thing must state it, and otherwise zero.
-func (p *Policy) VersionToState(thing string) int {
-	return when(slices.ContainsFunc(p.Earlier, func(t *treaty.Treaty) bool { return needsMore(t, p.terms.Treaty, record.KindOf(thing)) }), p.terms.Version)
+// VersionToState returns the version of the treaty in force if a new ruling on a thing, by an author at
+// a network's level, must state it, and otherwise zero.
+func (p *Policy) VersionToState(thing, network, level string) int {
+	kind := record.KindOf(thing)
+	neededMore := slices.ContainsFunc(p.Earlier, func(t *treaty.Treaty) bool { return needsMore(t, p.terms.Treaty, kind) })
+	return when(neededMore || p.ignored(p.Earlier, kind, network, level, 0, false), p.terms.Version)
 }
 
 func (h *hearing) sufficeUnder(t *treaty.Treaty, rulings []int32) bool {
