@@ -21,6 +21,8 @@ type Disk interface {
 	Rename(from, to string) error
 	Remove(name string) error
 	Sync() error
+	// Space returns the bytes that may still be written, and those in all. Both are zero if they are not known.
+	Space() (free, size int64)
 }
 
 // A File stays readable while it is open, even once removed.

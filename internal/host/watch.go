@@ -112,10 +112,5 @@ func (f watchedFile) Sync() error {
 	return f.File.Sync()
 }
 
-// Space is Dir.Space, for any disk that has such a method.
-func (d *WatchedDisk) Space() (free, size int64) {
-	if disk, can := d.disk.(interface{ Space() (int64, int64) }); can {
-		return disk.Space()
-	}
-	return 0, 0
-}
+// Space implements Disk. It is not timed.
+func (d *WatchedDisk) Space() (free, size int64) { return d.disk.Space() }

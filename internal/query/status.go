@@ -32,7 +32,7 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 	if !unread && excuse(missed, req.Stale, &fresh) != nil {
 		return answer.Status{}, missed
 	}
-	k, err := r.readKin(ctx, r.Speller.AllKin(), nil, req.Stale, &fresh)
+	k, err := r.readAllKin(ctx, nil, req.Stale, &fresh, nil)
 	if err = excuse(err, req.Stale, &fresh); err != nil {
 		return answer.Status{}, err
 	}

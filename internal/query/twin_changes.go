@@ -22,8 +22,9 @@ type doubtDigests map[uint8]uint32
 // mixed is the digest of a bucket of which only some doubts have been sent again.
 const mixed = 1
 
+const buckets = 64
+
 func bucketOf(key answer.Key) uint8 {
-	const buckets = 64
 	return uint8(xxh3.HashString(record.FoldThing(key.Thing)) % buckets)
 }
 
@@ -44,10 +45,13 @@ func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *f
 		return nil, err
 	}
 	last := !changes.More
+	prefer := func(p record.Partition) string { return next.Stores[p] }
+	var k kin
 	if last {
-		things = r.Speller.AllKin()
+		k, err = r.readAllKin(ctx, prefer, req.Stale, &changes.Freshness, thinnerFor(changes.Facts, held, req))
+	} else {
+		k, err = r.readKin(ctx, things, prefer, req.Stale, &changes.Freshness)
 	}
-	k, err := r.readKin(ctx, things, func(p record.Partition) string { return next.Stores[p] }, req.Stale, &changes.Freshness)
 	if err != nil {
 		return nil, err
 	}
@@ -57,18 +61,18 @@ func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *f
 	}
 	whole := maps.Clone(now)
 	if last && !req.FromNow {
-		buckets, room := map[uint8][]answer.Key{}, cmp.Or(req.Limit, MaxLimit)-len(changes.Facts)
+		waiting, room := map[uint8][]answer.Key{}, cmp.Or(req.Limit, MaxLimit)-len(changes.Facts)
 		for folded := range k.facts {
 			if b := bucketOf(folded); now[b] != held[b] {
-				buckets[b] = append(buckets[b], folded)
+				waiting[b] = append(waiting[b], folded)
 			}
 		}
-		for i, b := range slices.Sorted(maps.Keys(buckets)) {
+		for i, b := range slices.Sorted(maps.Keys(waiting)) {
 			if i > 0 && room <= 0 {
 				now[b], changes.More = held[b], true
 				continue
 			}
-			for _, folded := range buckets[b] {
+			for _, folded := range waiting[b] {
 				due[folded], room = true, room-len(k.facts[folded])
 			}
 		}
@@ -95,4 +99,24 @@ func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *f
 		}
 	}
 	return now, nil
+}
+
+// thinnerFor returns what leaves, of all twins, those that the last stretch can send: the twins of its facts, and the
+// buckets whose doubts have changed. Of such a bucket that no page has room for, it leaves enough to show that it is due.
+func thinnerFor(facts []answer.Summary, held doubtDigests, req ChangesRequest) func(kin) {
+	changed, room := map[answer.Key]bool{}, cmp.Or(req.Limit, MaxLimit)
+	for i := range facts {
+		changed[spelling.Folded(facts[i].Key)] = true
+	}
+	return func(part kin) {
+		now, full, shown := part.doubts.digests(), room <= 0, map[uint8]bool{}
+		maps.DeleteFunc(part.facts, func(folded answer.Key, twins []answer.Summary) bool {
+			b := bucketOf(folded)
+			if req.FromNow || now[b] == held[b] || full && shown[b] {
+				return !changed[folded]
+			}
+			shown[b], room = true, room-len(twins)
+			return false
+		})
+	}
 }

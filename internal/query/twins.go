@@ -146,7 +146,7 @@ func (r *Reader) allDoubts(ctx context.Context, stale bool) (doubts, answer.Fres
 	return k.doubts, fresh, err
 }
 
-// allKin reads every fact that has a twin.
+// allKin is readAllKin, once the names are known.
 func (r *Reader) allKin(ctx context.Context, stale bool) (k kin, fresh answer.Freshness, err error) {
 	everywhere, missed := r.Speller.CatchUp(ctx, stale)
 	if missed == nil {
@@ -154,7 +154,7 @@ func (r *Reader) allKin(ctx context.Context, stale bool) (k kin, fresh answer.Fr
 	} else if excuse(missed, stale, &fresh) != nil {
 		return k, fresh, missed
 	}
-	k, err = r.readKin(ctx, r.Speller.AllKin(), nil, stale, &fresh)
+	k, err = r.readAllKin(ctx, nil, stale, &fresh, nil)
 	return k, fresh, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,6 +117,39 @@ func TestAPageOfTheQueueDoesNotReadEveryPairOfTwins(t *testing.T) {
 		}
 		few, many := cost(0, 20), cost(20, 400)
 		knownissue.Shows(w.T, "every-twin-is-read", many > 5*few, "an empty queue asks peers for %d bytes of names with 20 pairs, and %d with 400", few, many)
+	})
+}
+
+func TestManyTwinsAreReadAPartAtATime(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 5)
+		var mu sync.Mutex
+		var all, largest int64
+		n.wrap = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				var sent atomic.Int64
+				if strings.HasSuffix(r.URL.Path, "query/kin") {
+					r.Body = countedBody{r.Body, &sent}
+				}
+				next.ServeHTTP(out, r)
+				mu.Lock()
+				defer mu.Unlock()
+				all, largest = all+sent.Load(), max(largest, sent.Load())
+			})
+		}
+		w.boot()
+		var records []record.Record
+		for i := range 15_000 {
+			records = append(records, n.report("crew", 2, fmt.Sprint("road/a", i), "open"), n.report("crew", 2, fmt.Sprint("road/A", i), "open"))
+		}
+		n.save(records...)
+		_, err := n.at(n.stores[0]).Contested(w.Context(), client.Limit(1))
+		w.must(err)
+		mu.Lock()
+		defer mu.Unlock()
+		if largest > all/8 {
+			w.Errorf("one call asks for %d of %d bytes of names", largest, all)
+		}
 	})
 }
 

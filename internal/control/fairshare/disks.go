@@ -22,19 +22,20 @@ import (
 const (
 	callFree rpc.Method[struct{}, space] = "fairshare/free"
 
-	reserveParts = 10 // a disk is short of room in its last tenth
-	halfLife     = 24 * time.Hour
-	callTimeout  = 2 * time.Second
-	rest         = 100 * time.Millisecond // after a look that has asked other stores
+	shareParts  = 4 // each store gives a source its own share, and each record is on several disks
+	halfLife    = 24 * time.Hour
+	callTimeout = 2 * time.Second
+	rest        = 100 * time.Millisecond // after a look that has asked other stores
 )
 
 // ErrDiskShare means that a source must wait for an operator to make room. It wraps rpc.ErrUnavailable.
-var ErrDiskShare = fmt.Errorf("%w: the stores' disks are nearly full, and this source has lately taken more than is left for all others", rpc.ErrUnavailable)
+var ErrDiskShare = fmt.Errorf("%w: the stores' disks are nearly full, and this source has lately taken its share of what is left", rpc.ErrUnavailable)
 
 // A space is a disk's, in bytes. Both are zero if they are not known.
 type space struct{ Free, Size int64 }
 
-func (s space) short() bool { return s.Free < s.Size/reserveParts }
+// short reports whether a disk is in its last tenth. A small one is sooner, since packing needs room before it frees any.
+func (s space) short() bool { return s.Free < max(s.Size/10, min(s.Size/4, 1<<30)) }
 
 // room orders spaces, those that are not short last.
 func (s space) room() int64 {
@@ -44,8 +45,8 @@ func (s space) room() int64 {
 	return math.MaxInt64
 }
 
-// Disks shares out the last tenth of the stores' disks. A source may take more of it only while it has lately
-// taken less than is left, so that some always is. It is safe for concurrent use.
+// Disks shares out the last of the stores' disks. A source may take more of it only while it has lately
+// taken less than a part of what is left, so that some always is. It is safe for concurrent use.
 type Disks struct {
 	store  *store.Store
 	wanted chan struct{} // a look, which no write waits for: the disk may hang
@@ -91,7 +92,7 @@ func (d *Disks) Take(source string, r *record.Record) bool {
 	if d.taken == nil {
 		return true
 	}
-	if d.taken[source] > max(d.free, leastShare) {
+	if d.taken[source] > max(d.free/shareParts, leastShare) {
 		return false
 	}
 	d.taken[source] += int64(sizeOf(r))
