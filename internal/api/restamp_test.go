@@ -122,3 +122,24 @@ func TestNotesOfEarlierSightingsEndNoClosureWithAnOldToken(t *testing.T) {
 		crew.shows(thing, "status", "open")
 	}
 }
+
+func TestARetryUnderANewerTokenEndsNoClosure(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	token, now := crew.tokenNow()
+	rows := []string{crew.row("bridge/bare", "status", `"value":"open"`),
+		crew.row("bridge/read", "status", fmt.Sprintf(`"value":"open","observed_at":%q`, now.Format(time.RFC3339Nano)))}
+	crew.batch(token, rows...)
+	l.Do("advance", "20m")
+	things := []string{"bridge/bare", "bridge/read"}
+	for _, thing := range things {
+		crew.say(thing, "status", `"value":"closed"`, "")
+	}
+	l.Do("advance", "20m")
+	token, _ = crew.tokenNow()
+	crew.batch(token, rows...)
+	for _, thing := range things {
+		crew.shows(thing, "status", "closed")
+	}
+}

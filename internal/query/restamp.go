@@ -105,9 +105,10 @@ func restampIn(shard store.Shard, runs []hintedRun, stamps map[int]record.Stamp)
 	}
 	held, err := shard.Stamps(late)
 	for n := range late {
-		// With no reading of its device's clock, one that is provably later is said anew, under an old number.
+		// With no reading of its device's clock, a warning that is provably later is said anew, under an old number.
 		rec := &late[n]
-		if stamp, ok := held[rec.ID()]; ok && (rec.ObservedAt != record.NoReading || rec.Stamp.MayPrecedeItsEra() || rec.Stamp.Era == stamp.Era && rec.Stamp.Earliest <= stamp.Latest) {
+		mayBeNew := rec.ObservedAt == record.NoReading && shard.Picture.Policy().Rule(rec.Thing, rec.Attribute).Sense(rec.Value).Warns()
+		if stamp, ok := held[rec.ID()]; ok && (!mayBeNew || rec.Stamp.MayPrecedeItsEra() || rec.Stamp.Era == stamp.Era && rec.Stamp.Earliest <= stamp.Latest) {
 			stamps[places[n]] = stamp
 		}
 	}

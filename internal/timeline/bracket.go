@@ -64,10 +64,12 @@ func Bracket(token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
 	return record.Stamp{Era: arrival.Era, Earliest: TickAtOrBefore(earliest - age - age/10), Latest: TickAtOrAfter(latest - age + age/10)}
 }
 
-// Fickle reports whether an earlier arrival could have given the report a lower earliest, or none. Readings that
+// Fickle reports whether an earlier try could have given the report a lower earliest, or none. Readings that
 // cannot be true at one try may pass at the next, and a retry must not come to look newer than its first copy.
 func Fickle(token *Reading, device DeviceTimes, stamp record.Stamp) bool {
 	switch {
+	case token != nil && (device.ObservedAt.IsZero() || device.TokenAt.IsZero() && device.SentAt.IsZero()):
+		return true // nothing would show that this try has a newer token than the first
 	case device.ObservedAt.IsZero() || device.Steady && !device.TokenAt.IsZero() && !device.Dated && device.Accuracy == 0:
 		return false // a steady clock is taken at its word
 	case token == nil:

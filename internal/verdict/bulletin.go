@@ -61,7 +61,7 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 			listings = append(listings, b)
 		}
 	}
-	issued = h.dropReplaced(h.dropUnnumbered(h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))))
+	issued = h.dropReplaced(h.dropUnordered(h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))))
 	if listings == nil {
 		return issued
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/treaty"
 	"entente/internal/verdict"
@@ -26,9 +27,49 @@ func TestAnOldBulletinThatIsTypedInLate(t *testing.T) {
 	if !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	for _, name := range []string{"tuesday", "18", "20270106T120000Z"} {
-		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, "tuesday", "closed"), told(2, name, "open"), told(3, "monday", "open")}); v.Hazard || v.Rank > 0 {
+	for warning, name := range map[string]string{"tuesday": "tuesday", "17": "18", "20270105T120000Z": "20270106T120000Z", "loaded-0a-1": "loaded-0b-2"} {
+		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, warning, "closed"), told(2, name, "open"), told(3, "monday", "open")}); v.Hazard || v.Rank > 0 {
 			t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)
+		}
+	}
+	for warning, name := range map[string]string{"tuesday": "18", "17": "20270106T120000Z", "07-01-2027": "06-01-2027", "5-r1": "4-r2", "9f1c-7c41": "1b2e-a6d7"} {
+		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, warning, "closed"), told(2, name, "open")}); !v.Hazard || v.Rank == 0 {
+			t.Errorf("%s is of another series than %s, and it is %s, with the rank %d", name, warning, gist(v), v.Rank)
+		}
+	}
+}
+
+func TestOnlyItsOwnTellerTakesBackABulletinsWarning(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	warning := timed("one", 3, "closed", 1, &record.Extra{Bulletin: "urn:bulletin:dot:5"})
+	for _, value := range []record.Value{record.TextValue("open"), {Kind: record.Withdrawn}} {
+		for _, c := range []struct {
+			source, name string
+			ends         bool
+		}{{"one", "5", true}, {"two", "5", false}, {"two", "6", true}, {"one", "ice-notice", false}} {
+			next := timed(c.source, 3, "", 5, &record.Extra{Bulletin: "urn:bulletin:dot:" + c.name})
+			next.Value, next.Seq = value, 2
+			if v := decide(new(verdict.Judge), policy, []record.Record{warning, next}); v.Hazard == c.ends || (v.Rank == 0) != c.ends {
+				t.Errorf("after %v, %+v, it is %s, with the rank %d", value, c, gist(v), v.Rank)
+			}
+		}
+	}
+	retraction, again := timed("one", 3, "open", 5, warning.Extra), timed("one", 3, "closed", 10, warning.Extra)
+	retraction.Seq, again.Seq = 2, 3
+	v := decide(new(verdict.Judge), policy, []record.Record{warning, retraction, again})
+	knownissue.Shows(t, "retold-warning-stays-ended", !v.Hazard && v.Rank == 0, "told again, it is %s", gist(v))
+}
+
+func TestRevokingTheTellerOfACredibleWarningQueuesItsFact(t *testing.T) {
+	terms := exampleTreaty(t, `"urn:bulletin:"`+"\nclass = \"routine\"", `"urn:bulletin:"`+"\nclass = \"authoritative\"")
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: terms, Order: stormOrder(), Revoked: []verdict.Source{{Network: "norvale", Name: "teller"}}})
+	for grade := range 3 {
+		records := []record.Record{timed("teller", grade, "closed", 1, &record.Extra{Bulletin: "urn:bulletin:dot:5"}), timed("crew", 2, "open", 30, nil)}
+		for i := range records {
+			records[i].Thing = "bridge/1"
+		}
+		if v := decide(new(verdict.Judge), policy, records); v.Reasons&verdict.ReasonRevoked == 0 {
+			t.Errorf("with a teller of grade %d it is %s, queued for %v", grade, gist(v), v.Reasons.Names())
 		}
 	}
 }

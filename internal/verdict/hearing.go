@@ -215,6 +215,10 @@ func (h *hearing) sortOdd(i int32) {
 	case e.kind == unheard:
 		h.doubt(i, when(n.voice != NoClass, ReasonUnheard))
 	case e.kind == revoked:
+		if c := &h.claims[i]; c.Lineage == Bulletin && n.voice != NoClass && h.values[i].Sense == treaty.Hazard {
+			issuer, _ := h.terms.IssuerOf(c.Ref)
+			h.speakAs(n, max(n.voice, int8(issuer.Class))) // as it held
+		}
 		h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonRevoked))
 	case e.kind == unreadable:
 		h.doubt(i, ReasonUnreadable)

@@ -54,20 +54,16 @@ func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
 	if len(issued) < 2 || issued[0].teller == issued[len(issued)-1].teller {
 		return issued
 	}
-	type series struct {
-		name     string
-		editions bool
-	}
 	type placed struct {
 		bulletin
 		number uint64
 	}
 	place := func(b bulletin) (series, placed, bool) {
 		if hasEdition(b) {
-			return series{b.edition.Series, true}, placed{b, 0}, true
+			return series{b.edition.Series, byEdition}, placed{b, 0}, true
 		}
 		name, number, ok := record.SerialOf(h.claims[b.telling].Ref)
-		return series{name, false}, placed{b, number}, ok
+		return series{name, bySerial}, placed{b, number}, ok
 	}
 	newer := func(x, y placed) int {
 		return cmp.Or(cmp.Compare(x.number, y.number), count(x.edition.Revises(y.edition))-count(y.edition.Revises(x.edition)))
@@ -92,37 +88,81 @@ func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
 	})
 }
 
-// dropUnnumbered ends step 4.2. A name with neither edition nor serial does not show that its bulletin is new,
-// and nor does the time of its telling. So such an all-clear answers no other bulletin's warning, and queues the fact.
-func (h *hearing) dropUnnumbered(issued []bulletin) []bulletin {
+// A series is the bulletins whose names put them in order: by edition, by serial, or by being one name.
+type series struct {
+	text string
+	form uint8
+}
+
+// The forms of a series.
+const (
+	byEdition = iota
+	bySerial
+	oneName
+	disputed // a bulletin that gives no warning, where another source has told its name as one
+)
+
+func (h *hearing) seriesOf(b bulletin) series {
+	name := h.claims[b.telling].Ref
+	if hasEdition(b) {
+		return series{b.edition.Series, byEdition}
+	} else if text, _, ok := record.SerialOf(name); ok {
+		return series{text, bySerial}
+	}
+	return series{name, oneName}
+}
+
+// dropUnordered ends step 4.2. Only its name can show that a bulletin is newer than a warning, and the time of its
+// telling cannot. So one that gives no warning answers none of another series, and queues the fact.
+func (h *hearing) dropUnordered(issued []bulletin) []bulletin {
 	warns := func(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
 	if len(issued) < 2 || !slices.ContainsFunc(issued, warns) {
 		return issued
 	}
-	warned := map[string]bool{}
+	sourceOf := func(b bulletin) Source {
+		t := h.claims[b.telling].Teller
+		return Source{t.Network, t.Source}
+	}
+	warnings, warners := slices.DeleteFunc(slices.Clone(issued), func(b bulletin) bool { return !warns(b) }), map[string]Source{}
+	for _, b := range warnings {
+		first, known := warners[h.claims[b.telling].Ref]
+		warners[h.claims[b.telling].Ref] = Source{} // there are several
+		if !known || first == sourceOf(b) {
+			warners[h.claims[b.telling].Ref] = sourceOf(b)
+		}
+	}
+	of, members, last := map[int32]series{}, map[series][]bulletin{}, map[int32]bool{}
 	for _, b := range issued {
-		warned[h.claims[b.telling].Ref] = warned[h.claims[b.telling].Ref] || warns(b)
+		name, s := h.claims[b.telling].Ref, h.seriesOf(b)
+		if warner, warned := warners[name]; record.IsLoaded(name) {
+			s = series{record.Folder(name) + "loaded-", bySerial} // earlier releases named these as they told them
+		} else if warned && !warns(b) && warner != sourceOf(b) {
+			s = series{form: disputed}
+		}
+		of[b.telling], members[s] = s, append(members[s], b)
 	}
-	unnumbered := func(b bulletin) bool {
-		_, _, numbered := record.SerialOf(h.claims[b.telling].Ref)
-		return h.values[b.telling].Sense == treaty.Clear && !numbered && !hasEdition(b) && !warned[h.claims[b.telling].Ref]
-	}
-	if !slices.ContainsFunc(issued, unnumbered) {
+	if len(members) == 1 {
 		return issued
 	}
-	standing := h.dropReplaced(slices.DeleteFunc(slices.Clone(issued), unnumbered))
+	for _, alike := range members {
+		for _, b := range h.dropReplaced(alike) {
+			last[b.telling] = true
+		}
+	}
+	standing := slices.DeleteFunc(h.dropReplaced(warnings), func(b bulletin) bool { return !last[b.telling] })
+	mixed := slices.ContainsFunc(standing, func(b bulletin) bool { return of[b.telling] != of[standing[0].telling] })
 	var kept, peers []bulletin
 	for rest := issued; len(rest) > 0; {
 		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
-		var warnings []int32
+		var able []int32
 		for _, b := range standing {
-			if warns(b) && int(b.teller) >= min(int(peers[0].teller), h.rule.CredibleClass) {
-				warnings = append(warnings, b.telling)
+			if int(b.teller) >= min(int(peers[0].teller), h.rule.CredibleClass) {
+				able = append(able, b.telling)
 			}
 		}
-		later := h.horizonOf(warnings)
+		later := h.horizonOf(able)
 		for _, b := range peers {
-			if len(warnings) > 0 && unnumbered(b) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
+			if len(able) > 0 && !warns(b) && (mixed || of[b.telling] != of[able[0]]) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
 				h.setOutOfTurn(b)
 			} else {
 				kept = append(kept, b)

@@ -41,14 +41,15 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 			}
 			issued = left(issued)
 		}
-		unnumbered := func(x *claim) bool {
-			_, dated := editionOf(x)
-			_, _, numbered := serial(x)
-			return !warns(x) && !withdrawn(x) && !dated && !numbered &&
-				!slices.ContainsFunc(issued, func(y *claim) bool { return warns(y) && y.Extra.Bulletin == x.Extra.Bulletin })
+		seriesOf := map[*claim]string{}
+		for _, x := range issued {
+			seriesOf[x] = series(x, !warns(x), where(issued, warns))
 		}
-		warnings := where(m.lastOfIssuer(where(issued, func(x *claim) bool { return !unnumbered(x) }), warns), warns)
-		for _, x := range where(issued, unnumbered) {
+		inSeries := groupBy(issued, func(c *claim) string { return seriesOf[c] })
+		warnings := where(m.lastOfIssuer(where(issued, warns), warns), func(y *claim) bool { return slices.Contains(m.lastOfIssuer(inSeries[seriesOf[y]], warns), y) })
+		for _, x := range where(issued, func(x *claim) bool {
+			return !warns(x) && slices.ContainsFunc(warnings, func(y *claim) bool { return seriesOf[y] != seriesOf[x] })
+		}) {
 			able := where(warnings, func(y *claim) bool { return y.teller >= min(x.teller, r.CredibleClass) })
 			if len(able) > 0 && m.exact().leadOf(able)(x) == 0 {
 				x.role, x.flag = "replaced", "arrived-later"
@@ -68,6 +69,26 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		}
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
+}
+
+// series names a bulletin's series, beside its issuer's warnings.
+func series(x *claim, harmless bool, warnings []*claim) string {
+	name := x.Extra.Bulletin
+	edition, dated := editionOf(x)
+	text, _, numbered := serial(x)
+	switch folder := name[:1+strings.LastIndexAny(name, ":/")]; {
+	case strings.HasPrefix(name, folder+"loaded-"):
+		return "serial " + folder + "loaded-"
+	case harmless && slices.ContainsFunc(warnings, func(y *claim) bool {
+		return y.Extra.Bulletin == name && (y.Network != x.Network || y.Source != x.Source)
+	}):
+		return "disputed"
+	case dated:
+		return "edition " + edition.Series
+	case numbered:
+		return "serial " + text
+	}
+	return "name " + name
 }
 
 // lastOfIssuer returns the bulletins that steps 4.3 and 4.4 leave.

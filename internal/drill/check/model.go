@@ -47,6 +47,11 @@ func (m *Model) Decide(held []Held) Verdict {
 func (j *judgement) count() {
 	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
 	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
+	for _, c := range where(j.inputs, func(c *claim) bool { return c.Revoked && isTelling(c) && !unmapped(c) && j.rule.hazard(c.value) }) {
+		asIssuer := *c
+		j.giveToIssuer(&asIssuer)
+		c.class = max(c.class, asIssuer.class)
+	}
 	j.latestOfWitnesses(where(left(j.inputs), func(c *claim) bool { return !isTelling(c) && !isOwnListing(c) }))
 	j.latestOfFeeds(j.inputs, j.rule)
 	j.cool(j.inputs, j.rule)
