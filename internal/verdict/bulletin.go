@@ -18,6 +18,7 @@ type bulletin struct {
 	listed   bool
 	behind   bool           // a later one is told by as high a class
 	edition  record.Edition // zero if its name has none
+	series   series         // see findSeries
 	networks []string       // that told it, if the policy has overlaps
 }
 
@@ -76,9 +77,7 @@ func (h *hearing) isUnvouched(b bulletin) bool {
 
 // dropUnvouched is step 4.7: such a bulletin casts no vote against a warning of its issuer that a credible teller has passed on.
 func (h *hearing) dropUnvouched(issued []bulletin) []bulletin {
-	if !slices.ContainsFunc(issued, func(b bulletin) bool {
-		return h.values[b.telling].Sense.Warns() && int(b.teller) >= h.rule.CredibleClass
-	}) {
+	if !slices.ContainsFunc(issued, func(b bulletin) bool { return h.warns(b) && int(b.teller) >= h.rule.CredibleClass }) {
 		return issued
 	}
 	return slices.DeleteFunc(issued, func(b bulletin) bool {

@@ -36,6 +36,7 @@ type hearing struct {
 
 	floors    []int64 // see row
 	bulletins []bulletin
+	spare     []bulletin
 	ballots   []ballot
 	alike     bool // the ballots all have one value
 	shared    []*ballot

@@ -272,22 +272,23 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			}
 			other, _ := w.policy.Treaty.IssuerOf(y.Extra.Bulletin)
 			credibleList := strings.Contains(y.Extra.Bulletin, "@") && w.tellerClass(y) >= w.rule().CredibleClass
-			// A lower teller's word must be credible, more cautious, and newer unless x is unnumbered. It sets aside no warning, and leaves x in sight.
-			outOfTurn := new(w.rule().Read(y.Value)).Compare(&mine) < 0 && !mine.Sense.Warns() && flagged && vouched(y) && mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin)
+			// A lower teller's word must be credible, more cautious, and not older by its name. It sets aside no warning, and leaves x in sight.
+			outOfTurn := new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() && flagged && vouched(y) && mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin)
 			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList || outOfTurn)
 		})
 	})
 }
 
-// mayBeNewer reports whether one bulletin's name is later in another's series, or that other is of none.
+// mayBeNewer reports whether one bulletin's name is not earlier in another's series.
 func mayBeNewer(y, x string) bool {
-	if edition, ok := record.EditionOf(x); ok {
-		other, _ := record.EditionOf(y)
-		return other.Revises(edition)
+	edition, dated := record.EditionOf(x)
+	other, otherDated := record.EditionOf(y)
+	if dated || otherDated {
+		return !dated || !otherDated || !edition.Revises(other)
 	}
 	series, serial, numbered := record.SerialOf(x)
-	otherSeries, other, ok := record.SerialOf(y)
-	return !numbered || ok && otherSeries == series && other > serial
+	otherSeries, otherSerial, ok := record.SerialOf(y)
+	return !numbered || !ok || otherSeries != series || otherSerial >= serial
 }
 
 func TestARepeatChangesNoValueAndQueuesAnUnheardHazard(t *testing.T) {

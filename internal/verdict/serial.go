@@ -112,49 +112,67 @@ func (h *hearing) seriesOf(b bulletin) series {
 	return series{name, oneName}
 }
 
-// dropUnordered ends step 4.2. Only its name can show that a bulletin is newer than a warning, and the time of its
-// telling cannot. So one that gives no warning answers none of another series, and queues the fact.
-func (h *hearing) dropUnordered(issued []bulletin) []bulletin {
-	warns := func(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
-	if len(issued) < 2 || !slices.ContainsFunc(issued, warns) {
-		return issued
-	}
+func (h *hearing) warns(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
+
+// findSeries gives each of an issuer's bulletins its series.
+func (h *hearing) findSeries(issued []bulletin) {
 	sourceOf := func(b bulletin) Source {
 		t := h.claims[b.telling].Teller
 		return Source{t.Network, t.Source}
 	}
-	warnings, warners := slices.DeleteFunc(slices.Clone(issued), func(b bulletin) bool { return !warns(b) }), map[string]Source{}
-	for _, b := range warnings {
-		first, known := warners[h.claims[b.telling].Ref]
-		warners[h.claims[b.telling].Ref] = Source{} // there are several
-		if !known || first == sourceOf(b) {
-			warners[h.claims[b.telling].Ref] = sourceOf(b)
-		}
-	}
-	of, members, last := map[int32]series{}, map[series][]bulletin{}, map[int32]bool{}
+	warners := map[string]Source{} // by name; the zero Source if there are several
 	for _, b := range issued {
-		name, s := h.claims[b.telling].Ref, h.seriesOf(b)
-		if warner, warned := warners[name]; record.IsLoaded(name) {
-			s = series{record.Folder(name) + "loaded-", bySerial} // earlier releases named these as they told them
-		} else if warned && !warns(b) && warner != sourceOf(b) {
-			s = series{form: disputed}
+		if first, known := warners[h.claims[b.telling].Ref]; h.warns(b) {
+			if warners[h.claims[b.telling].Ref] = sourceOf(b); known && first != sourceOf(b) {
+				warners[h.claims[b.telling].Ref] = Source{}
+			}
 		}
-		of[b.telling], members[s] = s, append(members[s], b)
 	}
-	if len(members) == 1 {
-		return issued
+	for k, b := range issued {
+		name := h.claims[b.telling].Ref
+		switch warner, warned := warners[name]; {
+		case record.IsLoaded(name): // earlier releases named these as they told them
+			issued[k].series = series{name[:len(record.Folder(name))+len("loaded-")], bySerial}
+		case warned && !h.warns(b) && warner != sourceOf(b):
+			issued[k].series = series{form: disputed}
+		default:
+			issued[k].series = h.seriesOf(b)
+		}
 	}
-	for _, alike := range members {
+}
+
+// unendedWarnings returns those that steps 4.3 and 4.4 leave, both within their own series and among the warnings alone.
+func (h *hearing) unendedWarnings(issued []bulletin) []bulletin {
+	h.spare = append(h.spare[:0], issued...)
+	slices.SortStableFunc(h.spare, func(a, b bulletin) int {
+		return cmp.Or(cmp.Compare(a.series.form, b.series.form), strings.Compare(a.series.text, b.series.text))
+	})
+	last := map[int32]bool{}
+	var alike []bulletin
+	for rest := h.spare; len(rest) > 0; {
+		alike, rest = cutFunc(rest, func(a, b bulletin) bool { return a.series == b.series })
 		for _, b := range h.dropReplaced(alike) {
 			last[b.telling] = true
 		}
 	}
-	standing := slices.DeleteFunc(h.dropReplaced(warnings), func(b bulletin) bool { return !last[b.telling] })
-	mixed := slices.ContainsFunc(standing, func(b bulletin) bool { return of[b.telling] != of[standing[0].telling] })
-	var kept, peers []bulletin
+	warnings := slices.DeleteFunc(append(h.spare[:0], issued...), func(b bulletin) bool { return !h.warns(b) })
+	return slices.DeleteFunc(h.dropReplaced(warnings), func(b bulletin) bool { return !last[b.telling] })
+}
+
+// dropUnordered ends step 4.2. Only its name can show that a bulletin is newer than a warning, and the time of its
+// telling cannot. So one that gives no warning answers none of another series, and queues the fact.
+func (h *hearing) dropUnordered(issued []bulletin) []bulletin {
+	if len(issued) < 2 || !slices.ContainsFunc(issued, h.warns) {
+		return issued
+	}
+	h.findSeries(issued)
+	standing := h.unendedWarnings(issued)
+	mixed := slices.ContainsFunc(standing, func(b bulletin) bool { return b.series != standing[0].series })
+	kept := issued[:0]
+	var peers []bulletin
 	for rest := issued; len(rest) > 0; {
 		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
-		var able []int32
+		able := h.tellings[:0]
 		for _, b := range standing {
 			if int(b.teller) >= min(int(peers[0].teller), h.rule.CredibleClass) {
 				able = append(able, b.telling)
@@ -162,7 +180,7 @@ func (h *hearing) dropUnordered(issued []bulletin) []bulletin {
 		}
 		later := h.horizonOf(able)
 		for _, b := range peers {
-			if len(able) > 0 && !warns(b) && (mixed || of[b.telling] != of[able[0]]) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
+			if len(able) > 0 && !h.warns(b) && (mixed || b.series != standing[0].series) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
 				h.setOutOfTurn(b)
 			} else {
 				kept = append(kept, b)
