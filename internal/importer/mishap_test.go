@@ -86,6 +86,21 @@ var mishaps = map[string]func(f feed){
 		f.fails(importer.ErrUnordered, f.day, thursday, "A,open,4")
 		f.shows("A,closed,4")
 	},
+	"a list outnumbers an unmapped colleague's, which a treaty may wake": func(f feed) {
+		token, err := f.here.Enrol(f.Context(), client.Enrolment{Name: "newcomer", Authority: "County", Level: "warden", Unmapped: true})
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.load(f.here.As(token), monday, "A,full")
+		f.load(f.here.As(token), tuesday, "A,open")
+		f.load(f.day, thursday, "A,closed")
+		for _, in := range f.status().Inputs {
+			if f.issuer == "self" && in.Source == "newcomer" && in.Role != "replaced" {
+				f.Errorf("its %v is %s", in.Value, in.Role)
+			}
+		}
+		f.shows("A,closed,-")
+	},
 	"ids that have lost their zeros are refused": func(f feed) {
 		f.unvouched = true
 		for _, f := range []feed{f, f.with(partial...).elsewhere()} {

@@ -175,7 +175,7 @@ var stories = map[string]func(f feed){
 		f.load(f.day, tuesday, "A,closed")
 		for n, in := range f.status().Inputs {
 			f.report(f.night, "desk", false, client.Observation{
-				Seq: uint64(n), Thing: f.thing("A"), Attribute: "status", Value: *in.Value, Repeats: &client.Reference{Network: in.Network, Source: in.Source, Boot: in.Boot, Seq: in.Seq},
+				Seq: uint64(n), Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed"), Repeats: &client.Reference{Network: in.Network, Source: in.Source, Boot: in.Boot, Seq: in.Seq},
 			})
 		}
 		f.load(f.day, wednesday, "A,closed")

@@ -126,7 +126,9 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 	s := survey{unheard: len(p.facts) == 0, zeros: p.findZeros(statements)}
 	apart, mine, others := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for key, h := range p.facts {
-		s.anchor = s.anchor.or(anchor{key, h.KeptHome})
+		if len(h.Standing) > 0 || h.Ended != nil || h.Repeat != nil { // or it has only a revision to pass
+			s.anchor = s.anchor.or(anchor{key, h.KeptHome})
+		}
 		for i := range h.Standing {
 			l := &h.Standing[i]
 			uncited := l.List.At.IsZero()

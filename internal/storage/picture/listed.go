@@ -63,6 +63,10 @@ func (r *feedRecall) isColleague(t *record.Teller) bool {
 
 func (r *feedRecall) isCaller(t *record.Teller) bool { return t.Witness == r.Teller.Witness }
 
+func (r *feedRecall) isRevoked(t *record.Teller) bool {
+	return slices.Contains(r.policy.Revoked, verdict.Source{Network: t.Network, Name: t.Source})
+}
+
 // isFeeds reports whether a claim is the feed's word.
 func (r *feedRecall) isFeeds(c *run.Claim) bool {
 	if r.series == "" {
@@ -113,7 +117,14 @@ func (r *feedRecall) listFact() {
 	for i := range r.entry.Claims {
 		c := &r.entry.Claims[i]
 		isTrace := c.Lineage == verdict.Repeat && c.Extra != nil && strings.Contains(c.Extra.Cites, answer.TraceMark+`"`)
-		if !r.loads(c.Teller) && !r.isFeeds(c) || !r.heeded(c) {
+		if !r.loads(c.Teller) && !r.isFeeds(c) {
+			continue
+		}
+		// An unmapped colleague's is among those to pass, since a new treaty may make it count.
+		if c.Teller.Boot == r.Teller.Boot && !isTrace && (r.isCaller(c.Teller) || r.series == "" && !r.isRevoked(c.Teller)) {
+			f.Revision = max(f.Revision, record.Revision(c.Seq))
+		}
+		if !r.heeded(c) {
 			continue
 		}
 		l := r.listing(c)
@@ -135,9 +146,7 @@ func (r *feedRecall) listFact() {
 		case c.Lineage == verdict.Repeat && r.isCaller(c.Teller):
 			repeat = higher(repeat, c)
 		}
-		if f.KeptHome = f.KeptHome && c.HomeOnly; c.Teller.Boot == r.Teller.Boot && (r.series == "" || r.isCaller(c.Teller)) {
-			f.Revision = max(f.Revision, record.Revision(c.Seq))
-		}
+		f.KeptHome = f.KeptHome && c.HomeOnly
 	}
 	if repeat != nil {
 		f.Repeat = new(r.listing(repeat))
@@ -150,7 +159,7 @@ func (r *feedRecall) listFact() {
 		if r.judgeFact(&f); len(f.Standing) == 0 {
 			f.Ended = &ended
 		}
-	case repeat == nil:
+	case repeat == nil && f.Revision == 0:
 		return
 	}
 	r.page.Facts = append(r.page.Facts, f)
