@@ -4,6 +4,7 @@ package block
 
 import (
 	"fmt"
+	"slices"
 
 	"entente/internal/column"
 	"entente/internal/frontier"
@@ -64,6 +65,21 @@ func (b *Block) Open() (Set, error) {
 		s.Positions, err = unpackPositions(b.Positions, len(records))
 	}
 	return s, err
+}
+
+// HasPositions reports whether the block gives each of its records a place of its own.
+func (b *Block) HasPositions() bool {
+	if b.Positions == nil || b.Span.Len() <= 0 || b.Span.Len() > column.MaxRecords {
+		return false
+	}
+	positions, err := unpackPositions(b.Positions, b.Span.Len())
+	slices.Sort(positions)
+	for i, at := range positions {
+		if int(at) != i {
+			return false
+		}
+	}
+	return err == nil
 }
 
 // Cut is Open and then Cut. It keeps no record that lies outside r.

@@ -32,6 +32,27 @@ func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document 
 	return root.Document(kindAddresses, next)
 }
 
+// FormerAddresses returns those that a home store has had, and has no longer.
+func (s *State) FormerAddresses(store string) (former []string) {
+	if len(s.byKind[kindAddresses]) == 0 {
+		return nil
+	}
+	var nodes []placement.Node
+	for _, e := range s.byKind[kindAddresses] {
+		nodes = append(nodes, e.body.(*addresses).Nodes...)
+	}
+	for _, e := range s.byKind[kindMap] {
+		nodes = append(nodes, e.body.(*layout).Stores...)
+	}
+	now, _ := s.LatestMap().Node(store)
+	for _, node := range nodes {
+		if node.Name == store && now.Address != "" && node.Address != now.Address && !slices.Contains(former, node.Address) {
+			former = append(former, node.Address)
+		}
+	}
+	return former
+}
+
 // readdress replaces home's maps with copies that have the nodes' present addresses.
 func (s *State) readdress(maps []*placement.Map) {
 	moved := map[string]placement.Node{}

@@ -65,23 +65,12 @@ func (in *inspection) checkBlock(b *block.Block, keys *charter.State) {
 		in.problem(err)
 	case !bytes.Equal(stored, b.Seal.Checkpoint(b.Span)):
 		in.problem(fmt.Errorf("the seal of %s names another root than was signed", b.Span))
-	case b.Positions != nil && !isPermutation(b):
+	case b.Positions != nil && !b.HasPositions():
 		in.problem(fmt.Errorf("the records of %s do not each have one position", b.Span))
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.Blocks, in.Sealed = in.Blocks+1, in.Sealed+int64(b.Span.Len())
-}
-
-func isPermutation(b *block.Block) bool {
-	set, err := b.Open()
-	slices.Sort(set.Positions)
-	for i, at := range set.Positions {
-		if int(at) != i {
-			return false
-		}
-	}
-	return err == nil
 }
 
 // keysOf returns what follows from documents for the first network that isHome accepts.

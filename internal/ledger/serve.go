@@ -38,6 +38,17 @@ func (l *Ledger) Split(spans []frontier.Span) (out []frontier.Span) {
 // Serve returns blocks that cover what is held of a span. They may reach beyond
 // it. Those for export are all sealed, and have nothing that stays at home.
 func (l *Ledger) Serve(s frontier.Span, export bool) ([]block.Block, error) {
+	blocks, err := l.serve(s, export)
+	for i := 0; export && i < len(blocks); i++ {
+		blocks[i].Positions, blocks[i].Treaty = nil, 0
+	}
+	return blocks, err
+}
+
+// ServeSealed is Serve for export to home itself, so the blocks keep their positions.
+func (l *Ledger) ServeSealed(s frontier.Span) ([]block.Block, error) { return l.serve(s, true) }
+
+func (l *Ledger) serve(s frontier.Span, export bool) ([]block.Block, error) {
 	defer l.readers.enter()()
 	var out []block.Block
 	g := gatherer{emit: func(set block.Set) {
@@ -70,11 +81,6 @@ func (l *Ledger) Serve(s frontier.Span, export bool) ([]block.Block, error) {
 		g.add(set)
 	}
 	g.flush()
-	if export {
-		for i := range out {
-			out[i].Positions, out[i].Treaty = nil, 0
-		}
-	}
 	return out, nil
 }
 

@@ -39,20 +39,22 @@ func (s *Store) checkEnds(ctx context.Context, from string) error {
 const callLife rpc.Method[struct{}, frontier.Life] = "store/life"
 
 // runAddress takes up a new address that leads to this very process, as another name for its machine does.
+// If it leads elsewhere, this one stands down.
 func (s *Store) runAddress() {
-	s.Alarms.Watch(alarmMoved, func() map[string]string {
-		if err := s.Moved(); err != nil {
-			return map[string]string{s.name: fmt.Sprintf("This process serves nothing (%v). Stop it, and run the store there from its new folder.", err)}
-		}
-		return nil
-	})
-	for {
+	for handed := false; ; {
 		changed, wait := s.Board.Changed(), time.Hour
 		if to := s.layout().address(s.name); s.Moved() != nil {
 			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 			life, err := callLife.Call(ctx, rpc.At(s.Transport, s.name, to), struct{}{})
 			if wait = time.Second; err == nil && life == s.life {
 				s.at.Store(&to)
+			} else if !handed {
+				err = s.standDown()
+				if handed = err == nil; handed {
+					s.Log.Info("handed everything over; this machine may be switched off")
+				} else {
+					s.Log.Debug("hand over what this machine holds", "error", err)
+				}
 			}
 			cancel()
 		}

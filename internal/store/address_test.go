@@ -3,6 +3,7 @@ package store_test
 import (
 	"log/slog"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,6 +94,68 @@ func TestTheMachineThatAStoreHasLeftIsNoReplica(t *testing.T) {
 			w.Error("the old machine is ready, or gave a default read")
 		}
 		w.must(n.alarmed("has been moved")())
+	})
+}
+
+// moveWhileOff gives some stores that are switched off empty machines elsewhere, and ends the loss. It returns the documents that the old machines have.
+func (n *network) moveWhileOff(old ...*machine) []trust.Document {
+	before := n.operator.State.Documents()
+	n.stores = slices.Clone(n.stores)
+	for _, m := range old {
+		m.stop()
+		n.must(n.operator.Move(found.Spec{Name: m.name, Role: trust.RoleStore, Address: "new-" + m.name + ":1", URL: "https://new-" + m.name + ":2"}))
+	}
+	for i, m := range old {
+		n.stores[i] = &machine{name: "new-" + m.name, disk: emptyDisk(i)}
+		n.operator.Nodes[n.stores[i].name] = n.operator.Nodes[m.name]
+		n.launch(n.stores[i], n.operator.State.Documents())
+	}
+	time.Sleep(10 * time.Second)
+	n.must(n.api().AcceptLoss(n.Context()))
+	return before
+}
+
+func TestOldMachinesHandOverWhatTheyConfirmedBeforeTheyHeardOfTheirMove(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		old, third := slices.Clone(n.stores[:2]), n.stores[2]
+		before := n.moveWhileOff(old...)
+		site := func(cut memnet.Cut) {
+			for _, m := range old {
+				w.net.Cut(m.name, third.name, cut)
+				w.net.Cut(m.name, n.gateway.name, cut)
+			}
+		}
+		site(memnet.Reset)
+		for _, m := range old {
+			n.launch(m, before)
+			defer m.stop()
+		}
+		time.Sleep(30 * time.Second)
+		behind := &network{world: w, name: n.name, stores: old}
+		behind.populate(50)
+		time.Sleep(30 * time.Second)
+		site(memnet.Whole)
+		w.await(time.Minute, n.holds(counts{n.name: 50}))
+	})
+}
+
+func TestANetworkSaysThatItsOldMachinesRun(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		old := slices.Clone(n.stores)
+		before := n.moveWhileOff(old...)
+		for _, m := range old {
+			n.launch(m, before)
+			defer m.stop()
+		}
+		w.await(time.Minute, n.alarmed("still runs at its former address"))
+		for _, m := range old {
+			m.stop()
+		}
+		w.await(time.Minute, n.raised("store_moved", false))
 	})
 }
 

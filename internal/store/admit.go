@@ -34,6 +34,12 @@ func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, d
 		}
 	}
 	blocks, err := sift(s, partner, blocks, func(b block.Block) error { return s.screen(from, b) })
+	for i := range blocks {
+		// No seal covers them, so only home's own word on its own blocks will do.
+		if b := &blocks[i]; partner != "" || from.Node != s.home || !s.isHome(b.Span.Log) || !b.HasPositions() {
+			b.Positions = nil
+		}
+	}
 	groups, rest := divideIntoPasses(blocks)
 	wait := s.admitInPasses(partner, from, groups, &users)
 	return errors.Join(err, s.admitChecked(partner, from, checksOf(rest), nil, &users), wait())
@@ -56,7 +62,6 @@ func (s *Store) screen(from rpc.Endpoint, b block.Block) error {
 func checksOf(blocks []block.Block) []*block.Check {
 	checks := make([]*block.Check, len(blocks))
 	for i, b := range blocks {
-		b.Positions = nil
 		checks[i] = b.Check()
 	}
 	return checks

@@ -51,7 +51,7 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h charter.Held) bool { return h.Anchor != state.Anchor() })
 		label.Extent, label.Revoked = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade()
 	}
-	out := &archiver{store: s, takes: func(h charter.Held) bool { return h.Shared || partner == "" }}
+	out := &archiver{store: s, backup: partner == "", takes: func(h charter.Held) bool { return h.Shared || partner == "" }}
 	if out.Writer, err = archive.NewWriter(w, label, s.Identity, state.Recipients(cmp.Or(partner, s.home))); err != nil {
 		return err
 	}
@@ -86,9 +86,10 @@ func (s *Store) mayCarry(origin, partner string) bool {
 // An archiver writes one archive.
 type archiver struct {
 	*archive.Writer
-	store *Store
-	takes func(charter.Held) bool // says which documents go into it
-	told  *charter.State          // whose documents have been written
+	store  *Store
+	backup bool
+	takes  func(charter.Held) bool // says which documents go into it
+	told   *charter.State          // whose documents have been written
 }
 
 // documents writes those that are new since the last call, as a block may be sealed by a new key.
@@ -124,6 +125,10 @@ func (a *archiver) blocks(ctx context.Context, lister string, spans []frontier.S
 		}
 		got := inventory.Held{}
 		for _, b := range slices.Concat(pages...) {
+			// With its positions, a restored block can be sealed again in the pieces in which partners hold it.
+			if b.Treaty = 0; !a.backup || !isShared(b.Span.Log) {
+				b.Positions = nil
+			}
 			if got.Add(b.Span); err == nil {
 				err = a.Write(archive.Entry{Block: &b})
 			}
@@ -145,7 +150,7 @@ func (s *Store) pageQuery() Query[[]frontier.Span, []block.Block] {
 	return Query[[]frontier.Span, []block.Block]{"archive", func(_ context.Context, _ []Shard, spans []frontier.Span) (page []block.Block, _ error) {
 		size := 0
 		for _, span := range s.ledger.Split(spans) {
-			blocks, err := s.ledger.Serve(span, true)
+			blocks, err := s.ledger.ServeSealed(span)
 			if err != nil {
 				return nil, err
 			}

@@ -120,6 +120,7 @@ func (s *Store) differing(ctx context.Context, with rpc.Endpoint, parts []record
 // lookForForks reports each of some blocks that its origin signed, and that contradicts what is held.
 func (s *Store) lookForForks(blocks []block.Block) error {
 	for _, c := range checksOf(blocks) {
+		c.Block.Positions = nil
 		if _, err := s.verify(s.ctx, rpc.Endpoint{}, c); err != nil {
 			return err
 		}

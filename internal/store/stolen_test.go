@@ -62,3 +62,26 @@ func TestWhatAStolenKeyHonestlySealedStillCrosses(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoredOriginStillVouchesForWhatItsStolenKeySealed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+		w.link(a, relay)
+		w.link(relay, far)
+		w.boot()
+		w.cut(relay, far, memnet.Reset)
+		for i := range int64(4) {
+			a.populate(20)
+			w.await(time.Minute, relay.holds(counts{a.name: 20 * (i + 1)}))
+		}
+		w.cut(a, relay, memnet.Reset)
+		a.loseKey()
+		file := a.backup()
+		a.loseEveryDisk()
+		a.restore(file)
+		w.cut(a, relay, memnet.Whole)
+		time.Sleep(10 * time.Second)
+		w.cut(relay, far, memnet.Whole)
+		w.await(2*time.Minute, far.holds(counts{a.name: 80}))
+	})
+}

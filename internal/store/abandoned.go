@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/rpc"
+)
+
+// Machines that stores have left may come back together, and save reports before they hear of the move.
+
+// callTakeOver gives a replica blocks that such a machine holds, and asks what it still lacks of some spans.
+const callTakeOver rpc.Method[takeOverRequest, []frontier.Span] = "store/take-over"
+
+type takeOverRequest struct {
+	Spans  []frontier.Span // of one partition
+	Blocks []block.Block
+}
+
+func (s *Store) serveTakeOver(_ context.Context, req takeOverRequest) ([]frontier.Span, error) {
+	if err := s.Moved(); err != nil {
+		return nil, err
+	}
+	if len(req.Spans) == 0 || !s.ready(s.layout(), req.Spans[0].Log.Partition) {
+		return nil, errNotReady(s.name)
+	}
+	err := s.admit("", rpc.Endpoint{Node: s.home}, req.Blocks, func() {})
+	return s.ledger.Lacks(req.Spans...), err
+}
+
+// standDown hands the network all of its own reports that this process holds.
+func (s *Store) standDown() (err error) {
+	l := s.layout()
+	for _, p := range allPartitions() {
+		spans := s.frontier(p, s.isHome).Minus(nil)
+		if len(spans) == 0 {
+			continue
+		}
+		if !slices.ContainsFunc(l.now.Replicas(p), func(name string) bool {
+			err = s.standDownTo(rpc.At(s.Transport, name, l.address(name)), spans)
+			return err == nil
+		}) {
+			return fmt.Errorf("partition %d: %w", p, err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
+	call := func(blocks ...block.Block) ([]frontier.Span, error) {
+		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+		defer cancel()
+		return callTakeOver.Call(ctx, replica, takeOverRequest{spans, blocks})
+	}
+	lacking, err := call()
+	if err != nil {
+		return err
+	}
+	for _, span := range s.ledger.Split(lacking) {
+		blocks, err := s.ledger.ServeSealed(span)
+		for i := 0; err == nil && i < len(blocks); i++ {
+			lacking, err = call(blocks[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(lacking) > 0 {
+		return errors.New(replica.Node + " does not hold all that it was sent")
+	}
+	return nil
+}
+
+// runFormerAddresses raises an alarm while this process has been moved, or another answers for it at a former address. It tells that one nothing:
+// this may be a copy in a test room, and that the real network.
+func (s *Store) runFormerAddresses() {
+	const lookEvery = 20 * time.Second
+	var running atomic.Pointer[[]string]
+	running.Store(new([]string))
+	s.Alarms.Watch(alarmMoved, func() map[string]string {
+		if err := s.Moved(); err != nil {
+			return map[string]string{s.name: fmt.Sprintf("This process serves nothing (%v). Stop it, and run the store there from its new folder.", err)}
+		} else if at := *running.Load(); len(at) > 0 {
+			return map[string]string{s.name: fmt.Sprintf("%s still runs at its former address, %s. If that machine has not heard of the move, it may confirm reports that this network lacks. "+
+				"Tell it, with 'entente sync FOLDER --url' and its former URL: it then hands them over.", s.name, strings.Join(at, " and "))}
+		}
+		return nil
+	})
+	for pause(s.ctx, lookEvery, nil) {
+		running.Store(new(slices.DeleteFunc(s.Board.State().FormerAddresses(s.name), func(address string) bool {
+			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+			defer cancel()
+			life, err := callLife.Call(ctx, rpc.At(s.Transport, s.name, address), struct{}{})
+			return err != nil || life == s.life
+		})))
+	}
+}
