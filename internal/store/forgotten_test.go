@@ -10,6 +10,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
+	"entente/internal/treaty"
 )
 
 func TestABackupThatLacksARevocationIsSeenToLackSomething(t *testing.T) {
@@ -72,6 +73,35 @@ func TestAnEmptiedStoreThatIsCutOffPublishesNothingForAFormerRoot(t *testing.T) 
 		time.Sleep(time.Minute)
 		for _, m := range n.stores {
 			w.must(m.Board.AdmitHome(victim.Proof))
+		}
+	})
+}
+
+func TestARulingAfterARestoreIsNotTakenForALostOne(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		chief := a.client(a.enrol(client.Enrolment{Name: "chief", Authority: "chief", Level: treaty.ExampleLevel(a.name, 4), Role: "officer"}), a.stores...)
+		rule := func(value string) {
+			_, err := chief.Rule(w.Context(), client.Decision{
+				Thing: thing, Attribute: "status", Value: new(client.Text(value)), Reason: "inspected", Seen: a.fact(thing).InputsDigest,
+			})
+			w.must(err)
+		}
+		a.save(a.report("crew", 2, thing, "open"))
+		file := a.backup()
+		rule("closed")
+		rule("open")
+		w.await(time.Minute, b.holds(counts{a.name: 3}))
+		w.cut(a, b, memnet.Reset)
+		a.loseEveryDisk()
+		a.restore(file)
+		rule("closed")
+		w.cut(a, b, memnet.Whole)
+		time.Sleep(time.Minute)
+		for _, n := range []*network{a, b} {
+			if fact := n.fact(thing); fact.Clear {
+				w.Errorf("at %s: %s", n.name, fact.Sentence)
+			}
 		}
 	})
 }
