@@ -24,6 +24,8 @@ type dossier struct {
 	treaty  int            // the version that its ruling must state, if any
 	value   treaty.Reading // of the decision
 
+	lossMark string
+
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
 	former      []answer.Input // the reports in Weighed that are inputs no longer
 	changed     bool           // the inputs are not those that Seen stands for
@@ -39,6 +41,7 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 		f.value = f.rule.Read(*d.Value)
 	}
 	f.treaty = s.Store.Policy().VersionToState(d.Thing, f.network, author.Level)
+	f.lossMark = s.Board.State().LossMark()
 	f.urgent = s.isUrgent(d.Thing)
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit, Alone: true}); ; {
 		fact, err := s.reader.Fact(ctx, req)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
@@ -31,7 +32,14 @@ type part struct {
 	value    record.Value
 	note     string
 	weighed  []answer.Input
-	seen     string // the mark on which it was made, which tells a retry from a new request in the same words
+	basis
+}
+
+// A basis is what a ruling cites. It tells a retry from a new request in the same words.
+type basis struct {
+	Seen string `json:"seen,omitempty"` // the mark on which it was made
+	// AfterLoss keeps it apart from a ruling that the network has lost, and that a partner may hand back.
+	AfterLoss string `json:"after_loss,omitempty"`
 }
 
 func (f *dossier) plan() (p plan, _ error) {
@@ -43,7 +51,7 @@ func (f *dossier) plan() (p plan, _ error) {
 	if parts, p.shares = f.parts(weighed); len(parts) == 0 {
 		return p, errNoRuling
 	}
-	parts[len(parts)-1].seen = f.Seen // the last part names all that the mark covers, so it gives nothing away
+	parts[len(parts)-1].Seen = f.Seen // the last part names all that the mark covers, so it gives nothing away
 	saved := f.alreadySaved(parts)
 	if len(saved) == len(parts) {
 		p.id = saved[len(saved)-1].ID
@@ -57,6 +65,7 @@ func (f *dossier) plan() (p plan, _ error) {
 		if len(p.records) > 0 {
 			named = append(named, p.id)
 		}
+		part.AfterLoss = f.lossMark
 		r := f.record(part, seq, named, f.treaty)
 		p.id, p.records = r.ID(), append(p.records, r)
 	}
@@ -157,13 +166,13 @@ func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) reco
 	if p.value.Kind == record.Withdrawn {
 		lasts = 0
 	}
-	var cites string
-	if p.seen != "" {
-		cites = `{"seen":"` + p.seen + `"}` // only a fact's own mark is ever saved, and that needs no escape
+	var cites []byte
+	if p.basis != (basis{}) {
+		cites, _ = json.Marshal(p.basis) // it holds only text
 	}
 	return record.Record{
 		Thing: f.Thing, Attribute: f.Attribute, Seq: seq, Value: p.value, ObservedAt: record.NoReading, Stamp: f.stamp, HomeOnly: p.homeOnly,
 		Teller: record.Intern(f.network, f.author.Name, bootOf(p.homeOnly), f.author.Authority, f.author.Level),
-		Extra:  &record.Extra{Note: p.note, Cites: cites, Ruling: record.NewRulingUnder(treaty, slices.Compact(named), lasts)},
+		Extra:  &record.Extra{Note: p.note, Cites: string(cites), Ruling: record.NewRulingUnder(treaty, slices.Compact(named), lasts)},
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
@@ -33,6 +34,9 @@ func (f *dossier) isRetry(p part, own *answer.Input) bool {
 	if f.Seen != "" && !f.changed || slices.Contains(f.Weighed, own.ID) {
 		return false // the author had seen it
 	}
+	var made basis
+	_ = json.Unmarshal(own.Cites, &made) // it may cite nothing
+	p.AfterLoss = made.AfterLoss
 	if again := f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty); again.ID() != own.ID {
 		return false
 	}

@@ -1,8 +1,11 @@
 package charter
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"entente/internal/record"
@@ -89,6 +92,18 @@ func (s *State) deriveLosses() {
 
 // Losses returns all that home has declared. The caller must not change them.
 func (s *State) Losses() []Loss { return s.allLosses }
+
+// LossMark differs after each loss, and is empty before any.
+func (s *State) LossMark() string {
+	var disks []string
+	for _, l := range s.allLosses {
+		disks = append(disks, l.Disks...)
+	}
+	if slices.Sort(disks); disks == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(slices.Compact(disks), " "))))
+}
 
 // OpenLosses returns those of Losses that have not ended.
 func (s *State) OpenLosses() []Loss { return s.openLosses }
