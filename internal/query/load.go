@@ -122,6 +122,9 @@ var overgrownQuery = store.Query[overgrownAsk, bool]{
 			return false, err
 		}
 		defer release()
-		return int64(shard.Picture.Surplus(ask.Key, ask.Network, ask.Source)) > shard.Memory()/claimRoom, nil
+		// As with a load, it may have as many as its network has left, of twice what one source may.
+		const few = 1024
+		own, all := shard.Picture.Surplus(ask.Key, ask.Network, ask.Source)
+		return own > few && int64(own) > 2*(shard.Memory()/claimRoom)-int64(all), nil
 	},
 }

@@ -220,6 +220,29 @@ func TestWhatHomeSavesOfTwoHubsReachesThePartner(t *testing.T) {
 	})
 }
 
+func TestManySourcesGetLessOfAFactAsItGrows(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.withLittleForNames(1)
+		w.boot()
+		const sources, most = 4, 56 << 20 >> 12
+		rows, saved := make([]client.Observation, 2000), 0
+		for source := range sources {
+			for desk := n.sender(w, fmt.Sprint("desk-", source)); ; saved += len(rows) {
+				for i := range rows {
+					rows[i] = client.Observation{Seq: uint64(saved + i), Thing: thing, Attribute: "remark", Value: client.Text("seen"), Bulletin: fmt.Sprint("office/", saved+i)}
+				}
+				results, err := desk("b", rows...)
+				if w.must(err); results[0].Retry {
+					break
+				}
+			}
+		}
+		if saved > 3*most {
+			w.Errorf("%d sources have %d claims standing", sources, saved)
+		}
+	})
+}
+
 func TestASourceThatHasPiledClaimsOnAFactCanStillCloseIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.withLittleForNames(1)

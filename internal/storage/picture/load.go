@@ -91,15 +91,19 @@ func (p *Partition) RoomFor(ctx context.Context, things []string) (release func(
 	return func() { p.picture.reading.Release(bytes) }, nil
 }
 
-// Surplus returns how many claims a source has standing on a fact, beyond one for each of its sessions.
-func (p *Partition) Surplus(key answer.Key, network, source string) int {
+// Surplus returns how many claims a source has standing on a fact, beyond one for each of its sessions; and how many its whole network has.
+func (p *Partition) Surplus(key answer.Key, network, source string) (own, all int) {
 	var e run.Entry
 	_, err := p.entry(&e, keyOf(key))
 	p.note(err)
-	claims := run.PruneClaims(slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return c.Teller.Source != source || c.Teller.Network != network }))
+	claims := run.PruneClaims(slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return c.Teller.Network != network }))
 	sessions := map[uint32]bool{}
 	for i := range claims {
-		sessions[claims[i].Teller.Session] = true
+		if t := claims[i].Teller; !sessions[t.Session] {
+			sessions[t.Session] = true
+		} else if all++; t.Source == source {
+			own++
+		}
 	}
-	return len(claims) - len(sessions)
+	return own, all
 }
