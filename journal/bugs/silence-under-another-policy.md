@@ -10,4 +10,4 @@
 
 **Test.** `TestASilenceIsFoundUnderAnotherPolicy`.
 
-**Cost.** Such an honest summary raises a ticket too. A liar can still leave out one of a fact's several hazards, and one thing for each record that lies past the cut in an uneven block.
+**Cost.** Such an honest summary raised a ticket too, [until that was mended](honest-summary-was-called-unproven.md). A liar can still leave out one of a fact's several hazards, and one thing for each record that lies past the cut in an uneven block.

@@ -185,7 +185,7 @@ func (h *Holder) compare(again *remaker, d Due, p *Piece, f *fit) ([]format.Diff
 		if len(lies) > 0 || err != nil {
 			return lies, err
 		}
-		return nil, h.silence(again, d, p.Tiers, f)
+		return nil, h.silence(again, d, p, f)
 	}
 	made, err := again.body(policy, &f.Scope, p.Tiers)
 	if err != nil || bytes.Equal(made, p.Signed.Body) {
@@ -199,25 +199,30 @@ func (h *Holder) compare(again *remaker, d Due, p *Piece, f *fit) ([]format.Diff
 }
 
 // silence returns ErrSilent if a piece, made again under the policy in force, has hazards that its chain never told of.
-func (h *Holder) silence(again *remaker, d Due, tiers Tiers, f *fit) error {
-	key, policy := d.Opening.Key, h.Policy()
-	made, err := again.body(policy, &f.Scope, tiers)
-	if err != nil {
-		return err
-	}
-	recorded, err := format.Open(key.Origin, key.Partition, made)
-	if err != nil {
-		return err
-	}
+// Those that only a later treaty or revocation has freed were rightly left out.
+func (h *Holder) silence(again *remaker, d Due, p *Piece, f *fit) error {
+	key, now := d.Opening.Key, h.Policy()
 	if again.told == nil {
 		again.told = new(h.Hazards(d))
 	}
-	untold := slices.DeleteFunc(hazardsOf(recorded, policy), func(fact string) bool {
-		_, told := slices.BinarySearch(*again.told, fact)
-		return told
-	})
-	if len(untold) <= f.misplaced {
-		return nil
+	var untold []string
+	for i, policy := range []*verdict.Policy{now, format.Sparest(now, key.Origin, p.Signed.Basis)} {
+		made, err := again.body(policy, &f.Scope, p.Tiers)
+		if err != nil {
+			return err
+		}
+		recorded, err := format.Open(key.Origin, key.Partition, made)
+		if err != nil {
+			return err
+		}
+		untold = slices.DeleteFunc(hazardsOf(recorded, now), func(fact string) bool {
+			_, told := slices.BinarySearch(*again.told, fact)
+			_, still := slices.BinarySearch(untold, fact)
+			return told || i > 0 && !still
+		})
+		if slices.Sort(untold); len(untold) <= f.misplaced {
+			return nil
+		}
 	}
 	return fmt.Errorf("%w, such as %.120q", ErrSilent, untold[:min(len(untold), mostShown)])
 }

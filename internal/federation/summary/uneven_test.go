@@ -3,6 +3,7 @@ package summary
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"entente/internal/model/watermark"
 	"entente/internal/record"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -170,4 +172,42 @@ func TestALentSummaryHasNoPointUntilItIsPatched(t *testing.T) {
 	}
 	r.keep(r.patch(8))
 	r.claims(8, 8, true)
+}
+
+// The crew's all-clear has set a passer-by's closure aside. Then a policy frees it, and the store forgets the one before.
+func TestALaterPolicyAccusesNoHonestSummary(t *testing.T) {
+	const closure = 2
+	truth := history
+	defer func() { history = truth }()
+	history = slices.Clone(truth)
+	history[closure].Teller = record.Intern(origin, "passer-by", "b1", "public", treaty.ExampleLevel(origin, 0))
+	for i := range history {
+		history[i].Stamp.Earliest, history[i].Stamp.Latest = 60*history[i].Stamp.Earliest, 60*history[i].Stamp.Earliest+4
+	}
+	first := policyOf(t)
+	wider, err := treaty.Parse(bytes.ReplaceAll(treaty.Example(first.Treaty.Members), []byte(`window = "10m"`), []byte(`window = "24h"`)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	wider.Version++
+	for name, later := range map[string]*verdict.Policy{
+		"a revocation": policyOf(t, verdict.Source{Network: origin, Name: "crew"}),
+		"a treaty":     first.WithTreaty(wider, "wider"),
+	} {
+		for _, lies := range []bool{false, true} {
+			r := newReplica(t)
+			r.keep(lying(func(h []record.Record) {
+				if lies {
+					hideClosure(h)
+				}
+			}, func() *Piece { return r.opening(All, 0, 6) }))
+			r.policy = later
+			r.start()
+			r.receive(0, 6)
+			r.Look(key, r.known)
+			if lie, err := r.compared(); lie != nil || (err != nil) != lies || lies && !strings.HasSuffix(err.Error(), fmt.Sprintf("[%q]", roads[0]+" status")) {
+				t.Error(name, lies, lie, err)
+			}
+		}
+	}
 }

@@ -96,6 +96,22 @@ func Basis(p *verdict.Policy, origin string) (basis [16]byte) {
 	return [16]byte(append(treaties[:], rest[:]...))
 }
 
+// Sparest returns the policy that sets the most aside, of those that an origin's rows of some basis may have been made under
+// before p. It has the treaties that the basis names, if p knows them, and none of the origin's revocations.
+func Sparest(p *verdict.Policy, origin string, basis [16]byte) *verdict.Policy {
+	b := p.Shared().Basis
+	all := append(slices.Clip(b.Earlier), b.Treaty)
+	for n := range b.Earlier {
+		if firstHalf(all[:n+1]) == [8]byte(basis[:]) {
+			b.Earlier, b.Treaty = all[:n], all[n]
+		}
+	}
+	b.Revoked = slices.DeleteFunc(slices.Clone(b.Revoked), func(s verdict.Source) bool { return s.Network == origin })
+	b.Overdrawn = slices.DeleteFunc(slices.Clone(b.Overdrawn), func(network string) bool { return network == origin })
+	b.Own, b.Version = nil, ""
+	return verdict.NewPolicy(b)
+}
+
 // ruleMark is long enough that the basis of an earlier rule, which was all hash, does not begin with it.
 var ruleMark = [4]byte{'r', 'u', 'l', verdict.RuleVersion}
 
