@@ -36,6 +36,7 @@ type kind uint8
 const (
 	foreign kind = iota // text that somebody else wrote
 	label               // text that this program wrote
+	digits              // a whole number that is text, since it may not fit a float
 	integer
 	decimal
 	boolean
@@ -81,7 +82,7 @@ var columns = []column{
 	{"authority", foreign, func(r *row) string { return r.Authority }},
 	{"source", foreign, func(r *row) string { return r.Source }},
 	{"boot", foreign, func(r *row) string { return r.Boot }},
-	{"seq", label, func(r *row) string { // text, since it may not fit a float
+	{"seq", digits, func(r *row) string {
 		if r.Network == "" {
 			return ""
 		}

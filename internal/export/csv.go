@@ -17,7 +17,7 @@ import (
 const CSVType = "text/csv; charset=utf-8"
 
 // LongestNumber is the most characters of a number that every spreadsheet saves as it found them.
-// A longer value is written as text, since a rounded one would look edited.
+// A longer value or seq is written as text, since a rounded one would look edited, or name another report.
 const LongestNumber = 11
 
 type csvWriter struct {
@@ -44,7 +44,7 @@ func (c *csvWriter) Write(facts []answer.Summary) error {
 			cell := column.cell(&c.row)
 			if column.kind == foreign || column.kind == value && facts[i].Value.Kind == record.Text {
 				cell = guard(cell)
-			} else if len(cell) > LongestNumber && column.kind == value {
+			} else if len(cell) > LongestNumber && (column.kind == value || column.kind == digits) {
 				cell = "'" + cell
 			}
 			c.cells = append(c.cells, cell)
@@ -92,6 +92,9 @@ func datelike(text string) bool {
 	const longest = len("September 30, 2027 12:00:00.000 PM")
 	return len(text) <= longest && strings.ContainsAny(text, "0123456789") && spelledDate.MatchString(text)
 }
+
+// Guarded reports whether text is what a CSV file would have for something else.
+func Guarded(text string) bool { return text != Unguard(text) && guard(Unguard(text)) == text }
 
 // Unguard returns the text that a cell of an exported CSV file stands for.
 func Unguard(cell string) string { return strings.TrimPrefix(cell, "'") }

@@ -72,7 +72,7 @@ func TestARowStandsAlone(t *testing.T) {
 	cells := rowOfCSV(t, f)
 	for name, want := range map[string]string{
 		"kind": "gauge", "value": "-3", "value_type": "number", "number": "-3.0", "status": "settled", "authority": "County Roads",
-		"seq": "18446744073709551615", "imports": wantImports, "stale": "false", Marker: Format, "longitude": "-77.04", "latitude": "38.91",
+		"seq": "'18446744073709551615", "imports": wantImports, "stale": "false", Marker: Format, "longitude": "-77.04", "latitude": "38.91",
 		"home_only": "true",
 	} {
 		if cells[name] != want {

@@ -85,6 +85,9 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 	} else {
 		_, err = table.ReadFrom(bytes.NewReader(payload), "message.json", m.File, []table.Shape{shape}, takeRow)
 	}
+	if errors.Is(err, table.ErrTwoIDs) {
+		return nil, err
+	}
 	if err == nil && problems == nil && len(messages) == 0 {
 		err = errors.New("it has none of the mapping's attributes")
 	}

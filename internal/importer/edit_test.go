@@ -3,9 +3,11 @@ package importer_test
 import (
 	"bytes"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -56,7 +58,23 @@ func (f feed) openSheet(s sheet) *importer.File {
 	}
 	var text strings.Builder
 	_ = csv.NewWriter(&text).WriteAll(rows) // a Builder never fails
-	file, err := importer.Open(f.Context(), write(f, "sheet.csv", text.String()), importer.Options{AsOf: importer.Now})
+	return f.openExport("sheet.csv", text.String())
+}
+
+// openFeatures opens a sheet as a GIS converts it, with each cell as a property.
+func (f feed) openFeatures(s sheet) *importer.File {
+	f.Helper()
+	var features []any
+	for _, row := range s {
+		features = append(features, map[string]any{"type": "Feature", "properties": row, "geometry": nil})
+	}
+	text, _ := json.Marshal(map[string]any{"type": "FeatureCollection", "features": features}) // plain data always encodes
+	return f.openExport("sheet.geojson", string(text))
+}
+
+func (f feed) openExport(name, text string) *importer.File {
+	f.Helper()
+	file, err := importer.Open(f.Context(), write(f, name, text), importer.Options{AsOf: importer.Now})
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -124,6 +142,35 @@ func TestEditsOfExports(t *testing.T) {
 			}
 			if file := f.loadSheet(s); file.Edited > 0 {
 				f.Errorf("%d untouched rows were taken for edits", file.Edited)
+			}
+		},
+		"a long seq in a spreadsheet": func(f feed) {
+			f.report(f.junior, "radio", false, client.Observation{Seq: 1798000000123456, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed")})
+			s := f.export()
+			if n, err := strconv.ParseFloat(s["A"]["seq"], 64); err == nil {
+				s["A"]["seq"] = fmt.Sprintf("%.5E", n)
+			}
+			f.loadSheet(s)
+		},
+		"converted to GeoJSON": func(f feed) {
+			f.report(f.junior, "007", false, client.Observation{Seq: 1798000000123456, Thing: f.thing("A"), Attribute: "lanes", Value: client.Text("1-2")},
+				client.Observation{Seq: 1798000000123457, Thing: f.thing("B"), Attribute: "depth", Value: client.Number(12300000190734863, -15)},
+				client.Observation{Seq: 1798000000123458, Thing: f.thing("C"), Attribute: "name", Value: client.Text("'tis")})
+			s := f.export()
+			if file := f.openFeatures(s); file.Edited+file.Problems.Count() > 0 {
+				f.Errorf("%d untouched rows were taken for edits, and these for wrong: %v", file.Edited, file.Problems.First)
+			}
+			if _, err := f.openFeatures(s.with("A", "'3-4")).Send(f.Context(), f.day); err != nil {
+				f.Fatal(err)
+			}
+			if fact, err := f.here.Fact(f.Context(), f.thing("A"), "lanes"); err != nil || !slices.ContainsFunc(fact.Inputs, func(in client.Input) bool { return *in.Value == client.Text("3-4") }) {
+				f.Errorf("the edit gave %+v, %v", fact, err)
+			}
+		},
+		"exported as GeoJSON, with an apostrophe of its own": func(f feed) {
+			f.report(f.junior, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "built", Value: client.Text("'07")})
+			if file := f.openFeatures(f.export().with("A", "'07")); file.Edited+file.Problems.Count() > 0 {
+				f.Errorf("%d untouched rows were taken for edits, and these for wrong: %v", file.Edited, file.Problems.First)
 			}
 		},
 		"saved in an older encoding": func(f feed) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -63,8 +64,11 @@ var Own = func() *Mapping {
 func ReadOwn(r *Reading, row *table.Row) (err error) {
 	*r = Reading{Observations: r.Observations[:0]}
 	cells := row.Cells
-	for i := 0; i < len(cells) && !row.JSON; i++ {
-		cells[i].Text = export.Unguard(cells[i].Text)
+	converted := row.JSON && mayBeConverted(cells)
+	for i, c := range cells {
+		if !row.JSON || converted && export.Guarded(c.Text) {
+			cells[i].Text = export.Unguard(c.Text)
+		}
 	}
 	if v := plain(cells[ownFormat]); v != "" && v != export.Format {
 		return fmt.Errorf("the export is of format %.20q, but this program reads only format %s: upgrade it", v, export.Format)
@@ -112,6 +116,14 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	}
 	r.Observations = append(r.Observations, o)
 	return nil
+}
+
+// mayBeConverted reports whether a JSON row may have been made from a CSV export, with its apostrophes.
+// It was not if its checksum covers one, or if it is an observation, as those are never CSV.
+func mayBeConverted(cells []table.Cell) bool {
+	thing, attribute, value := cells[ownThing].Text, cells[ownAttribute].Text, cells[ownValue].Text
+	return cells[ownLatest].Text == "" && (!slices.ContainsFunc([]string{thing, attribute, value}, export.Guarded) ||
+		cells[ownCheck].Text != export.Check(thing, attribute, record.TextValue(value)))
 }
 
 // edited reports whether a row says something other than what was exported, or

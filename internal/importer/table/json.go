@@ -26,6 +26,9 @@ type document struct {
 	loose  bool   // whether any row was in none
 	lists  []string
 	about  About
+
+	// The last features whose id was their own for want of a property, and whose property was another id.
+	ownID, otherID int
 }
 
 func readJSON(text io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
@@ -161,11 +164,37 @@ func (d *document) emit(value []byte) error {
 	}
 	shape := d.shapes[row.Shape]
 	for i, column := range shape {
-		v := property(object, column.Name)
+		v, err := d.field(object, column)
+		if err != nil {
+			return err
+		}
 		row.Cells[i], d.seen[i] = column.cell(v), d.seen[i] || v.Exists()
 	}
 	row.checkText(shape)
 	return d.yield(row)
+}
+
+// ErrTwoIDs means that rows which have been yielded were given ids of another kind than the file's.
+var ErrTwoIDs = errors.New("the features have two kinds of id")
+
+// field is property, except that a feature's own type or id does not fill in for a property that the feature omits.
+func (d *document) field(row gjson.Result, c Column) (gjson.Result, error) {
+	v, isID := property(row, c.Name), strings.EqualFold(c.Name, "id")
+	if !isID && !strings.EqualFold(c.Name, "type") || row.Get("type").Str != "Feature" {
+		return v, nil
+	}
+	switch own := !lookUp(row.Get("properties"), c.Name).Exists(); {
+	case own && isID && d.otherID > 0, own && !isID && (c.Fits == nil || !c.Fits(c.cell(v))):
+		return gjson.Result{}, nil
+	case own && isID && v.Exists():
+		d.ownID = d.row.Number
+	case !own && isID && v.String() != row.Get("id").String():
+		if d.otherID = d.row.Number; d.ownID > 0 {
+			return v, fmt.Errorf("%w: row %d has no property %q, and row %d has one that is not the feature's own: fill it in, or name the column \"properties.id\"",
+				ErrTwoIDs, d.ownID, c.Name, d.otherID)
+		}
+	}
+	return v, nil
 }
 
 // property looks among a GeoJSON feature's properties, and then in the row itself.
