@@ -152,7 +152,7 @@ func (d *decision) settle() {
 	}
 	if d.timed && !d.mapping.Snapshot { // a list that confirmed the row would have had the time that stands
 		sighted := d.isNewSighting()
-		inDoubt = !sighted && (inDoubt || d.mayBeOlder())
+		inDoubt = sighted && d.refusing || !sighted && (inDoubt || d.mayBeOlder())
 		superseded = superseded && (!sighted || lifts != nil)
 	}
 	switch copied := d.otherCopy(); {

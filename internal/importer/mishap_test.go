@@ -101,6 +101,13 @@ var mishaps = map[string]func(f feed){
 		}
 		f.shows("A,closed,-")
 	},
+	"a list that fails for its time opens nothing": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, tuesday, "B,closed,0,"+monday)
+		f.load(f.night, wednesday, "A,closed,0,"+monday)
+		f.fails(importer.ErrUnordered, f.day, wednesday, "A,open,20,"+ago(74), "B,open,20,"+ago(26))
+		f.shows("B,closed,0")
+	},
 	"ids that have lost their zeros are refused": func(f feed) {
 		f.unvouched = true
 		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
