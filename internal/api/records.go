@@ -7,6 +7,7 @@ import (
 
 	"entente/client"
 	"entente/internal/answer"
+	"entente/internal/model/watermark"
 	"entente/internal/record"
 	"entente/internal/trust"
 	"entente/internal/verdict"
@@ -49,10 +50,30 @@ func (s *Server) recordedDossier(ctx context.Context, d *client.Decision, author
 	if f.changed && !shown.changed && shown.accountsFor(f) {
 		f.changed = false
 	}
+	if len(d.Weighed) == 0 { // such a list cannot say that an entry was seen
+		f.nameByLikeness(s.grain())
+	}
 	if slices.ContainsFunc(f.others, unnamed) {
 		warning = mayReopen
 	}
 	return f, warning, nil
+}
+
+// nameByLikeness gives a name to each entry whose grain ended before the picture point, so that no unseen restatement can share it.
+func (f *dossier) nameByLikeness(grain time.Duration) {
+	for i := range f.others {
+		in := &f.others[i]
+		point := pointFor(f.imports[in.Network], in, f.urgent)
+		latest, _ := watermark.Parse(in.Latest, in.Era) // an era's name is a number
+		if !unnamed(*in) || in.Value == nil || in.Ruling != nil || in.Repeats != nil || in.Latest == nil || point == nil {
+			continue
+		}
+		until := time.Duration(latest.MS) * time.Millisecond
+		if until += (grain - until%grain) % grain; !latest.Era.Label(until).After(*point) {
+			like := record.LikenessOf(in.Network, in.Source, in.Witness, in.Authority, in.Level, in.Bulletin, *in.Value, in.Confidence, latest.Era)
+			in.ID = like.Until(int32(until / record.Tick))
+		}
+	}
 }
 
 // accountsFor reports whether an author who saw this dossier has seen all that a decision must name in a later one.

@@ -18,7 +18,8 @@ func opening(seen string) client.Decision {
 	return client.Decision{Thing: "bridge/1", Attribute: "status", Value: new(client.Text("open")), Reason: "inspected", Seen: seen}
 }
 
-func TestARulingOnASummaryHoldsWithTheLinkDown(t *testing.T) {
+// The closure is seconds older than the summary, so a restatement that its author has not seen could have the same likeness.
+func TestARulingOnASummarysNewestEntryHoldsWithTheLinkDown(t *testing.T) {
 	inWorld(t, func(w *world) {
 		origin, n := w.summarised(closedBridge)
 		officer := n.officer()

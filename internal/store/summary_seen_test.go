@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/memnet"
+	"entente/internal/treaty"
 )
 
 func TestARulingOnWhatASummaryShowedIsSavedAfterTheHistory(t *testing.T) {
@@ -46,6 +48,39 @@ func TestARulingOnWhatASummaryShowedIsSavedAfterTheHistory(t *testing.T) {
 				again, err := officer.Rule(w.Context(), opening(page.InputsDigest))
 				if w.must(err); again.ID != ruled.ID {
 					w.Errorf("its retry is saved as %s, and it as %s", again.ID, ruled.ID)
+				}
+			})
+		})
+	}
+}
+
+func TestARulingOnASummaryHoldsWithTheLinkDown(t *testing.T) {
+	for name, restated := range map[string]bool{"and after the history": false, "until a restatement": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, n := w.summarised(func(origin, n *network) {
+					closedBridge(origin, n)
+					time.Sleep(treaty.DefaultGrain)
+				})
+				officer := n.officer()
+				w.cut(origin, n, memnet.Reset)
+				time.Sleep(10 * time.Second)
+				if restated {
+					closedBridge(origin, n)
+				}
+				ruled, err := officer.Rule(w.Context(), opening(n.fact("bridge/1").InputsDigest))
+				if w.must(err); !ruled.Clear || ruled.Warning != "" {
+					w.Errorf("%s %s", ruled.Sentence, ruled.Warning)
+				}
+				w.cut(origin, n, memnet.Whole)
+				time.Sleep(10 * time.Second)
+				n.stores[0].Store.AwaitRecords(w.Context(), "bridge/1")
+				w.await(time.Minute, n.imported(origin, origin.now()))
+				w.await(time.Minute, origin.imported(n, n.now()))
+				for _, side := range []*network{n, origin} {
+					if f := side.fact("bridge/1"); f.FromSummary || f.Clear == restated || f.Hazard != restated {
+						w.Errorf("from the records, %s has: %s", side.name, f.Sentence)
+					}
 				}
 			})
 		})

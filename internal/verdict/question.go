@@ -73,6 +73,10 @@ func (j *Judge) unknownNames() (unknown map[record.ID][]int32) {
 			delete(unknown, id)
 		}
 	}
+	if len(unknown) > 0 {
+		live := j.byID(j.live)
+		maps.DeleteFunc(unknown, func(name record.ID, _ []int32) bool { return j.appendNamed(nil, name, live) != nil })
+	}
 	return unknown
 }
 

@@ -431,3 +431,37 @@ func TestAnEntrysOwnRecordIsNotListedBesideIt(t *testing.T) {
 		t.Error(err, m.early().Inputs)
 	}
 }
+
+// An officer rules on rows alone, by the likenesses of some of their entries. The records then give the same verdict.
+func TestRulingByLikenessGivesTheWholeMerge(t *testing.T) {
+	ruled := 0
+	eachFederation(t, func(m *merge, records []record.Record) error {
+		if err := m.fetch(records); err != nil {
+			return err
+		}
+		m.beside = from(m.home, records)
+		claims, idOf := m.held()
+		var weighed []record.ID
+		for i, c := range claims {
+			if by := c.Teller; c.Marks == 0 {
+				weighed = append(weighed, idOf(i))
+			} else if m.IntN(10) > 0 {
+				like := record.LikenessOf(by.Network, by.Source, by.WitnessName, by.Authority, by.Level, c.Ref, c.Value, c.Confidence, c.Stamp.Era)
+				weighed = append(weighed, like.Until(c.Stamp.Latest-pick[int32](m.world, 0, 0, 0, 1)))
+			}
+		}
+		after := append(slices.Clip(records), record.Record{
+			Thing: m.thing, Attribute: m.attribute, Teller: record.Intern(m.home, "officer", "a", "test", treaty.ExampleLevel(m.home, 4)),
+			Value: m.value(), Stamp: m.stamp(), ObservedAt: record.NoReading, Extra: &record.Extra{Ruling: record.NewTimedRuling(weighed, 0)},
+		})
+		m.beside = from(m.home, after)
+		err := m.ask(after)
+		if v := m.early(); v.Rule == verdict.Ruled && v.Opposition > 0 {
+			ruled++
+		}
+		return errors.Join(err, m.equalsWhole(after))
+	})
+	if ruled == 0 {
+		t.Error("no ruling settled a fact")
+	}
+}

@@ -147,7 +147,7 @@ func (h *hearing) lapsedRulings() map[int32]bool {
 }
 
 // withdraw ends those of its author's rulings that a withdrawal names.
-func (h *hearing) withdraw(withdrawal int32, rulings map[record.ID]int32) {
+func (h *hearing) withdraw(withdrawal int32, rulings index) {
 	if h.inputs[withdrawal].Role = RoleWithdrawal; h.entries[withdrawal].replaced {
 		h.inputs[withdrawal].Role = RoleReplaced
 	}
@@ -295,27 +295,4 @@ func (h *hearing) markNamed(rulings []int32) {
 			h.notes[i].named = true
 		}
 	}
-}
-
-// byID leaves out the entries of rows that have no id. No ruling names those.
-func (f *fact) byID(list []int32) map[record.ID]int32 {
-	ids := make(map[record.ID]int32, len(list))
-	for _, i := range list {
-		ids[f.idOf(int(i))] = i
-	}
-	delete(ids, record.ID{})
-	return ids
-}
-
-// named returns those of some claims that a ruling names, each once.
-func (f *fact) named(ruling int32, among map[record.ID]int32) []int32 {
-	var found []int32
-	weighed, _ := record.Weighed(f.claims[ruling].Ref)
-	for _, id := range weighed {
-		if i, ok := among[id]; ok {
-			found = append(found, i)
-		}
-	}
-	slices.Sort(found)
-	return slices.Compact(found)
 }

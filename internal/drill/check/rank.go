@@ -25,7 +25,7 @@ func (j *judgement) causes() []*claim {
 		where(j.doubted, j.disagrees),
 		where(j.inputs, func(c *claim) bool { return c.role == "unmapped" || repeatedHazard(c) || revoked(c) }),
 	), func(c *claim) bool {
-		return !slices.ContainsFunc(j.settling, func(ruling *claim) bool { return ruling.names(c) })
+		return !slices.ContainsFunc(j.settling, func(ruling *claim) bool { return j.weighs(ruling, c) })
 	})
 }
 

@@ -12,6 +12,21 @@ func isRuling(c *claim) bool { return c.lineage() == "ruling" }
 
 func (c *claim) names(other *claim) bool { return slices.Contains(c.weighed, other.ID) }
 
+// weighs is names for any input. A report or a telling can also be named by its likeness.
+func (m *Model) weighs(ruling, c *claim) bool {
+	s, lineage := c.Stamp, c.lineage()
+	if ruling.names(c) || lineage != "first-hand" && lineage != "bulletin" || s.Latest == record.NoLatest || s.Earliest > s.Latest {
+		return ruling.names(c)
+	}
+	_, witness, _ := strings.Cut(c.Boot, "\xff")
+	own := record.LikenessOf(c.Network, c.Source, witness, c.Authority, c.Level, c.Extra.Bulletin, c.Value, c.Confidence, s.Era)
+	grain := m.Treaty.Grain.Milliseconds() / tickMS
+	return slices.ContainsFunc(ruling.weighed, func(name record.ID) bool {
+		like, until := name.Likeness()
+		return like == own && int64(s.Latest)+(grain-int64(s.Latest)%grain)%grain <= int64(until)
+	})
+}
+
 // keepReplacedRulings is step 3.7, for one witness's rulings.
 func keepReplacedRulings(told []*claim) {
 	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" }) {
@@ -93,7 +108,7 @@ func (j *judgement) applyRulings() {
 			c.role = "overruled"
 		case lasts > 0 && lead(c) > lasts.Milliseconds():
 			c.role = "ended"
-		case !grave(c) && j.overtaken(c, c.class) && !slices.ContainsFunc(j.counted, c.names):
+		case !grave(c) && j.overtaken(c, c.class) && !slices.ContainsFunc(j.counted, func(x *claim) bool { return j.weighs(c, x) }):
 			c.role = "set-aside"
 		}
 	}
@@ -111,7 +126,7 @@ func (j *judgement) applyRulings() {
 	}
 	value := standing[0].value
 	give("reopened", where(standing, func(c *claim) bool {
-		return slices.ContainsFunc(j.heard, func(h *claim) bool { return !j.rule.agrees(h.value, value) && !c.names(h) })
+		return slices.ContainsFunc(j.heard, func(h *claim) bool { return !j.rule.agrees(h.value, value) && !j.weighs(c, h) })
 	}))
 	current := left(standing)
 	if mandate.suffice(current) {
