@@ -15,13 +15,16 @@ and the records give "open" in one and "closed" in the other. So no importer can
 
 That holds as well for a report that came after the summary was asked for, and counted until it stood. It counted only because the closure had yet to cross.
 
+The narrowest exception was then tried in code: show the verdict with the news, if it is the only record beside the row, is provably later than every entry, and can free no risk. `TestARetryBesideARowAnswersNoHazard` got "open", unopposed and in no queue,
+where the records give a contested closure. The property test failed at seed 30. Stores now keep a retry's stamp, but earlier releases did not, and their copies still cross. It was taken out.
+
 ## A ruling made with the link down reopens
 
-A ruling names reports by their ids, an entry has none, and with the link down none can be had. The ruling is saved with a warning, and the fact keeps its hazard and its place in the queue.
-This is not shown to be impossible. These ways were weighed by reasoning, and none was built.
+A ruling now [names an entry by its likeness](bugs/a-ruling-on-a-summary-reopened.md). That leaves the entries whose grain had not ended by the picture point, or that are of another era. The same witness may have said the same again within that grain,
+after the summary was made, and the row would not differ by a byte. A name that fits the entry fits the restatement, which nobody saw. Rulings and repeats are not named so either: a row has too little of them. These ways were weighed by reasoning.
 
 | Way | Why not |
 | --- | --- |
 | Send ids with the entries that are hazards | Every merge would pay 16 bytes for each, where a whole entry takes a few. |
 | The store rules again when the records come, if they [match the mark](bugs/ruling-on-a-summary-is-refused-after-the-history.md) | The ruling would still not hold while the link is down. And a store would sign in an officer's name, hours later. |
-| Let a ruling name an entry by a hash of what it says and its grain | It would work for entries whose grain ended before the picture point. It changes the verdict rule, the asks, the frozen claims and the drill's model of the rule. |
+| Match an entry by its grain, and a record by the picture point | The summary would then give an all-clear that the same records do not. |

@@ -95,6 +95,7 @@ func (h *hearing) rulingsLeft() []int32 {
 	}
 	h.anyClear = h.shown.Sense == treaty.Clear || slices.ContainsFunc(given, func(i int32) bool { return h.values[i].Sense == treaty.Clear })
 	namers, counted := map[int32][]int32{}, h.byID(h.counted)
+	over := h.over()
 	for _, i := range given {
 		if h.standings[i]&isOverdrawn == 0 {
 			for _, earlier := range h.named(i, byID) {
@@ -108,17 +109,45 @@ func (h *hearing) rulingsLeft() []int32 {
 		case !grave && h.lastMandate(i) < h.terms.place:
 		case !grave && h.entries[i].replaced:
 			*role = RoleReplaced
-		case h.overruled(i, namers[i]):
+		case h.overruled(i, namers[i], over):
 			*role = RoleOverruled
-		case h.ended(i):
+		case over[i]:
 			*role = RoleEnded
-		case !grave && !h.fresh(i) && len(h.named(i, counted)) == 0:
+		case !grave && !h.fresh(i) && len(h.named(i, counted)) == 0 && !h.restricts(i):
 			*role = RoleSetAside
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+// over returns the rulings whose stated end has passed. For one that is no warning, any live report or bulletin can show that.
+// Its latest bound is a time that has come, whatever it says and however old it may be.
+func (h *hearing) over() (over map[int32]bool) {
+	for _, i := range h.rulings {
+		lasts, _ := record.Lasts(h.claims[i].Ref)
+		if lasts == 0 {
+			continue
+		}
+		if over == nil {
+			over = map[int32]bool{}
+			h.later.reset()
+			for _, k := range h.live {
+				if n, lineage := &h.notes[k], h.claims[k].Lineage; (lineage == FirstHand || lineage == Bulletin && h.inputs[k].Role != RoleRetelling) && n.latest != noLatest {
+					h.later.add(n.era, n.latest-h.policy.terms.Grain.Milliseconds())
+				}
+			}
+		}
+		over[i] = h.ended(i) || !h.values[i].Sense.Warns() && h.later.lead(&h.eras, &h.notes[i].span) > lasts.Milliseconds()
+	}
+	return over
+}
+
+// restricts reports whether a ruling is more cautious than what the reports give.
+func (h *hearing) restricts(i int32) bool {
+	graded := len(h.rule.Hazards) > 0 || h.rule.HazardAt != nil || h.rule.Numeric
+	return graded && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
 }
 
 // lapsedRulings returns the rulings of warning that only their author's revocation has ended. No report answers one.
@@ -140,8 +169,9 @@ func (h *hearing) lapsedRulings() map[int32]bool {
 			}
 		}
 	}
+	over := h.over()
 	for _, i := range revoked {
-		lapsed[i] = !h.overruled(i, namers[i])
+		lapsed[i] = !h.overruled(i, namers[i], over)
 	}
 	return lapsed
 }
@@ -185,10 +215,13 @@ func (h *hearing) grave(i int32) bool {
 
 // overruled reports whether the rulings that name one end it. Where all must rule
 // together, no network alone can strike out another's ruling.
-func (h *hearing) overruled(i int32, namers []int32) bool {
+func (h *hearing) overruled(i int32, namers []int32, over map[int32]bool) bool {
 	grave := h.grave(i)
 	if grave {
-		namers = h.awake(namers)
+		// One that has ended no longer speaks, unless it is how its author put an end to their own warning.
+		namers = slices.DeleteFunc(slices.Clone(h.awake(namers)), func(by int32) bool {
+			return over[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || !h.values[by].Sense.Warns())
+		})
 	}
 	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {
 		return h.sufficeUnder(t, namers) && (!grave || !h.fellShort(t, namers)) || h.ruleFor(t, h.claims[i].Teller.Network, namers)

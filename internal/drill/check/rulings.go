@@ -65,6 +65,26 @@ func (m mandate) suffice(rulings []*claim) bool {
 	return len(networks) > 0 && (!m.Together || len(networks) == len(m.By))
 }
 
+// ended reports whether a ruling's stated end has passed.
+func (j *judgement) ended(c *claim) bool {
+	lasts, _ := record.Lasts(c.Extra.Ruling)
+	k := j.coarse()
+	reports := where(j.inputs, func(x *claim) bool {
+		return x.lineage() == "first-hand" && !x.cold && (x.role != "replaced" || x.flag != "") ||
+			x.lineage() == "bulletin" && !x.cold && x.role != "retelling"
+	})
+	come := greatest(reports, func(x *claim) (int64, bool) {
+		ms, bounded := k.latest(x)
+		return ms - k.grain, bounded
+	})
+	return lasts > 0 && (k.leadOf(j.counted)(c) > lasts.Milliseconds() || !j.rule.warning(c.value) && k.lead(come, come, c) > lasts.Milliseconds())
+}
+
+// stillSpeaking returns those of the rulings that name a grave one which can overrule it.
+func (j *judgement) stillSpeaking(naming []*claim, c *claim) []*claim {
+	return where(naming, func(y *claim) bool { return !j.ended(y) || y.witness == c.witness && j.rule.warning(y.value) })
+}
+
 // lapsed reports whether a revoked claim is a ruling of warning that nothing else has ended.
 func (j *judgement) lapsed(c *claim) bool {
 	mandate := j.mandateFor(c.Thing)
@@ -75,6 +95,7 @@ func (j *judgement) lapsed(c *claim) bool {
 		return isRuling(y) && !y.Revoked && !withdrawn(y) && y.role != "replaced" && mandate.empowers(y) && y.names(c)
 	})
 	lasts, _ := record.Lasts(c.Extra.Ruling)
+	naming = j.stillSpeaking(naming, c)
 	return !mandate.suffice(naming) && !slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network }) &&
 		(lasts <= 0 || j.coarse().leadOf(j.counted)(c) <= lasts.Milliseconds())
 }
@@ -98,17 +119,21 @@ func (j *judgement) applyRulings() {
 	given := left(rulings)
 	anyClear := j.rule.clear(j.Value) || slices.ContainsFunc(given, func(c *claim) bool { return j.rule.clear(c.value) })
 	grave := func(c *claim) bool { return j.rule.hazard(c.value) || j.rule.unlisted(c.value) && anyClear }
-	lead := j.coarse().leadOf(j.counted)
+	graded := len(j.rule.Hazards) > 0 || j.rule.HazardAt != nil || j.rule.Numeric
 	for _, c := range given {
 		naming := where(given, func(y *claim) bool { return y.names(c) })
-		switch lasts, _ := record.Lasts(c.Extra.Ruling); {
+		if grave(c) {
+			naming = j.stillSpeaking(naming, c)
+		}
+		switch {
 		case !grave(c) && c.markedReplaced:
 			c.role = "replaced"
 		case mandate.suffice(naming) || slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network }):
 			c.role = "overruled"
-		case lasts > 0 && lead(c) > lasts.Milliseconds():
+		case j.ended(c):
 			c.role = "ended"
-		case !grave(c) && j.overtaken(c, c.class) && !slices.ContainsFunc(j.counted, func(x *claim) bool { return j.weighs(c, x) }):
+		case !grave(c) && j.overtaken(c, c.class) && !slices.ContainsFunc(j.counted, func(x *claim) bool { return j.weighs(c, x) }) &&
+			(!graded || j.rule.caution(c.value, j.Value) >= 0 || j.rule.agrees(c.value, j.Value)):
 			c.role = "set-aside"
 		}
 	}
