@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"entente/internal/frontier"
 	"entente/internal/ledger"
 )
 
@@ -41,7 +42,8 @@ func (st *standing) remember(name string, m mark) {
 	if known := st.PeerDoubts[name]; m.At == (ledger.Mark{}) || m.Doubts < known {
 		return
 	} else if m.Doubts > known {
-		st.PeerDoubts[name], st.Peers[name] = m.Doubts, nil
+		former := st.livesOf(name)
+		st.PeerDoubts[name], st.Peers[name], st.Former[name] = m.Doubts, nil, former[max(len(former)-2*livesKept, 0):]
 	}
 	marks := st.Peers[name]
 	if i := slices.IndexFunc(marks, func(known ledger.Mark) bool { return known.Life == m.At.Life }); i < 0 {
@@ -49,6 +51,27 @@ func (st *standing) remember(name string, m mark) {
 	} else if m.At.End > marks[i].End {
 		marks[i].End, st.dirty = m.At.End, true
 	}
+}
+
+// livesOf returns the lives that a peer is remembered to have had, on any disk. The caller holds the lock.
+func (st *standing) livesOf(name string) []frontier.Life {
+	lives := slices.Clone(st.Former[name])
+	for _, m := range st.Peers[name] {
+		if !slices.Contains(lives, m.Life) {
+			lives = append(lives, m.Life)
+		}
+	}
+	return lives
+}
+
+// knownLives returns, of this store, the lives of its present disk in order, and of a peer those that it remembers.
+func (s *Store) knownLives(name string) []frontier.Life {
+	if name == s.name {
+		return s.ledger.Lives()
+	}
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	return s.standing.livesOf(name)
 }
 
 func (st *standing) memoryOf(name string) memory {

@@ -39,16 +39,16 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	}) {
 		return nil
 	}
-	lacking, held, unsure := s.lookFor(l, b.Span)
+	key, _ := state.Key(s.home, b.Seal.Key)
+	lacking, held, unsure := s.lookFor(l, b.Span, key.Node)
 	if held {
 		return nil
 	}
-	key, _ := state.Key(s.home, b.Seal.Key)
 	reply, asked := lacking[key.Node]
 	sealer, disk := reply.Receipt, cmp.Or(reply.Caught, &reply.Receipt.Incarnation)
 	// A report can cross before it is saved, so one lost disk explains this much.
 	together := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return followed(loss, life) && followed(loss, disk.Disk) })
-	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses+disk.Losses > 0 || mayHaveLost(disk.Disk, life) && !together
+	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses+disk.Losses > 0 || livedBefore(life, disk.Disk, key.Node, lacking) && !together
 	copied := s.madeSinceAStart(b, lacking)
 	// Whoever is away, a majority of old disks is a loss.
 	replicas := l.now.Replicas(b.Span.Log.Partition)
@@ -132,7 +132,7 @@ func (s *Store) caughtOut(shown bool) (_ *incarnation, lately bool) {
 
 // lookFor asks every store that may have a span, and returns the replies of those that
 // lack it. It is unsure if one could not say, such as a drained one that has yet to hand over.
-func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]holdsReply, held, unsure bool) {
+func (s *Store) lookFor(l layout, span frontier.Span, sealer string) (lacking map[string]holdsReply, held, unsure bool) {
 	state, p := s.Board.State(), span.Log.Partition
 	lacking = map[string]holdsReply{}
 	names := l.holders(p)
@@ -146,7 +146,7 @@ func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]holdsR
 		}
 	}
 	for _, name := range names {
-		switch reply, err := s.peer(name).holds(s.ctx, holdsRequest{Map: l.id(), Spans: []frontier.Span{span}}); {
+		switch reply, err := s.peer(name).holds(s.ctx, holdsRequest{Map: l.id(), Spans: []frontier.Span{span}, LivesOf: sealer}); {
 		case err == nil && len(reply.Lacking) == 0:
 			return nil, true, false
 		case err != nil:
@@ -156,6 +156,21 @@ func (s *Store) lookFor(l layout, span frontier.Span) (lacking map[string]holdsR
 		}
 	}
 	return lacking, false, unsure
+}
+
+// livedBefore reports whether a life came before the one in which a store's disk was put in doubt.
+// Wall clocks decide only if neither that disk nor a peer can say.
+func livedBefore(life, doubted frontier.Life, store string, replies map[string]holdsReply) bool {
+	at, doubt := slices.Index(replies[store].Lives, life), slices.Index(replies[store].Lives, doubted)
+	if at >= 0 && doubt >= 0 {
+		return at < doubt
+	}
+	for _, reply := range replies {
+		if at < 0 && doubted != 0 && slices.Contains(reply.Lives, life) {
+			return true // it ran on another disk
+		}
+	}
+	return mayHaveLost(doubted, life)
 }
 
 // mayHaveLost reports whether a disk that was put in doubt as one life began may have held the logs of another.

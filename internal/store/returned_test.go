@@ -1,0 +1,57 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"entente/internal/archive"
+	"entente/internal/block"
+	"entente/internal/frontier"
+	"entente/internal/memnet"
+	"entente/internal/record"
+)
+
+// A spare that was once started alone has a doubt from before the lost disk's last life, as has a new disk on a slow clock.
+func TestAnUnsavedReportIsNoLossWhateverTheNewDisksDate(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		m := a.stores[0]
+		part := func(cut memnet.Cut) {
+			for _, other := range append(slices.Clone(a.stores[1:]), a.gateway) {
+				w.net.Cut(m.name, other.name, cut)
+				w.net.Cut(other.name, m.name, cut)
+			}
+		}
+		m.stop()
+		own := m.disk.Copy()
+		part(memnet.Silent)
+		a.restart(m, emptied)
+		m.stop()
+		spare := m.disk.Copy()
+		part(memnet.Whole)
+		a.restart(m, backTo(own))
+		a.populate(5)
+		w.await(time.Minute, b.holds(counts{a.name: 5}))
+
+		unsaved := block.Set{
+			Span:    frontier.Span{Log: frontier.Log{Origin: a.name, Life: m.Store.Life(), Partition: record.PartitionOf("bridge/77")}, Range: frontier.Range{To: 1}},
+			Records: []record.Record{a.report("crew", 2, "bridge/77", "closed")},
+		}
+		sealed := unsaved.Pack()
+		sealed.Seal = unsaved.Sign(a.identity())
+		drive := rewrite(b, a.carryOut(b, true), func(all []archive.Entry) []archive.Entry {
+			return slices.Insert(all, slices.IndexFunc(all, isBlock), archive.Entry{Block: &sealed})
+		})
+		time.Sleep(5 * time.Second)
+		a.restart(m, backTo(spare))
+		w.await(time.Minute, a.holds(counts{a.name: 5}))
+		a.restart(a.stores[1], asItIs)
+		a.restart(a.stores[2], asItIs)
+
+		b.carryIn(drive)
+		w.await(2*time.Minute, a.alarmed("has handed back reports"))
+		w.await(time.Minute, a.holds(counts{a.name: 6}))
+		a.isWhole(6)
+	})
+}
