@@ -78,10 +78,8 @@ At a tenth of the storm on `fibre`, under traffic, on 32 cores, three runs each:
 That is with the other fixes of the time, among them reads that wait for a majority to hold what they show.
 The round also yields the points that all partitions bear out, and an answer with a harmless value shows no later ones. So a twin that is still crossing is no longer behind its label.
 
-## Left
+## Rulings
 
-A ruling on the queued fact does not clear it, because it cannot name the twin's reports, and so cannot show that its author saw them. Things that really differ only
-in capitals are therefore queued for as long as one of them shows a hazard.
-Two ways round that were reasoned through, and each gives a false all-clear. A ruling that is provably later than the twin's reports may still have been made before a partner's
-closure had crossed. Rulings on both twins may be by two people, neither of whom saw the other name. What would do is a ruling that names inputs of another partition, and a console
-that shows them.
+A ruling on the queued fact clears it only if it [names the twin's inputs](bugs/no-ruling-cleared-a-twins-doubt.md).
+Two other ways were reasoned through, and each gives a false all-clear. A ruling that is provably later than the twin's reports may still have been made before a partner's
+closure had crossed. Rulings on both twins may be by two people, neither of whom saw the other name.

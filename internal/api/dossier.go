@@ -27,7 +27,7 @@ type dossier struct {
 	lossMark string
 
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
-	former      []answer.Input // the reports in Weighed that are inputs no longer
+	former      []answer.Input // the reports in Weighed that are inputs no longer, or are a twin's
 	changed     bool           // the inputs are not those that Seen stands for
 	onSummary   bool
 	urgent      bool
@@ -65,13 +65,24 @@ func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.C
 }
 
 // findFormer looks in the fact's history for the weighed reports that have since been superseded. They are named
-// all the same, so that every try of one request gives one record. Other ids are not, since they may be home-only.
+// all the same, so that every try of one request gives one record. So are the inputs of its twins. Other ids are not, since they may be home-only.
 func (s *Server) findFormer(ctx context.Context, f *dossier) error {
 	wanted := idSet(f.Weighed)
 	for _, in := range slices.Concat(f.own, f.others) {
 		delete(wanted, in.ID)
 	}
 	if f.Withdrawn || len(wanted) == 0 {
+		return nil
+	}
+	// Twins that cannot be read now stay unnamed, and keep the fact in the queue.
+	twins, _ := s.reader.TwinInputs(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
+	for _, in := range twins {
+		if wanted[in.ID] && !unnamed(in) {
+			f.former = append(f.former, in)
+			delete(wanted, in.ID)
+		}
+	}
+	if len(wanted) == 0 {
 		return nil
 	}
 	return s.reader.Records(ctx, query.ObservationsRequest{Thing: f.Thing}, func(answer.Freshness) {}, func(run []record.Record) error {

@@ -94,7 +94,7 @@ func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 		}
 		return append(parts, home), client.SharesNothing
 	case asked && *f.HomeOnly: // a withdrawal, of which only the reason can stay
-	case !slices.ContainsFunc(f.others, isHomeOnly) && !slices.ContainsFunc(f.own, isHomeOnly):
+	case !slices.ContainsFunc(slices.Concat(f.others, f.own, f.former), isHomeOnly):
 		return []part{abroad}, client.SharesAll
 	case asked:
 		return []part{abroad, home}, client.SharesAll

@@ -23,7 +23,7 @@ func (r *Reader) readAllKin(ctx context.Context, prefer func(record.Partition) s
 	}
 	all := kin{
 		facts: map[answer.Key][]answer.Summary{}, shared: map[answer.Key][]answer.Summary{},
-		doubts: doubts{}, marks: map[record.Partition]picture.Mark{},
+		doubts: doubts{}, names: map[sighting]names{}, marks: map[record.Partition]picture.Mark{},
 	}
 	var things []string
 	for b, some := range byBucket {
@@ -36,7 +36,8 @@ func (r *Reader) readAllKin(ctx context.Context, prefer func(record.Partition) s
 		}
 		things = nil
 		maps.Copy(all.doubts, part.doubts)
-		r.eachDoubt(part.shared, func(s, _ *answer.Summary) {
+		maps.Copy(all.names, part.names)
+		r.eachDoubt(part, true, func(s, _ *answer.Summary) {
 			folded := spelling.Folded(s.Key)
 			all.shared[folded] = part.shared[folded]
 		})

@@ -36,7 +36,7 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 	if err = excuse(err, req.Stale, &fresh); err != nil {
 		return answer.Status{}, err
 	}
-	r.eachDoubt(k.shared, func(s, _ *answer.Summary) {
+	r.eachDoubt(k, true, func(s, _ *answer.Summary) {
 		if s.Rank == 0 {
 			t.Picture.Contested++
 		}

@@ -35,6 +35,6 @@ var trialQuery = store.Query[packedRun, answer.Verdict]{
 		if err != nil {
 			return v, err
 		}
-		return shards[0].Picture.Trial(shards[0].Picture.Policy(), added, picture.Span{Limit: 1}), nil
+		return shards[0].Picture.Trial(shards[0].Picture.Policy(), added, picture.Span{Limit: MaxLimit}), nil
 	},
 }

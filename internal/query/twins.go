@@ -69,19 +69,32 @@ type kin struct {
 	doubts  doubts
 	marks   map[record.Partition]picture.Mark // of the replicas that were read
 	dangers map[string][]answer.Summary       // the facts that cast a doubt or leave room for danger, by folded thing
+	names   map[sighting]names                // where a ruling may have weighed a twin
 	shared  map[answer.Key][]answer.Summary   // facts, as they are without home-only reports
 }
 
-// eachDoubt visits each of some facts, which are by folded key, that a twin among them puts in doubt.
-func (r *Reader) eachDoubt(facts map[answer.Key][]answer.Summary, visit func(s, twin *answer.Summary)) {
-	for folded, twins := range facts {
+// eachDoubt visits each fact that a twin puts in doubt: at home, or as they are without home-only reports.
+func (r *Reader) eachDoubt(k kin, shared bool, visit func(s, twin *answer.Summary)) {
+	for folded, twins := range k.sighted(shared) {
 		against := r.against(folded, twins)
 		for i := range twins {
-			if twin := against(&twins[i]); twin != nil {
-				visit(&twins[i], twin)
+			s := &twins[i]
+			twin := against(s)
+			if own, read := k.names[sighting{s.Key, shared}]; read && twin != nil && isRuled(s) {
+				twin = r.against(folded, family{twins, shared, k.names}.unweighedBy(own))(s)
+			}
+			if twin != nil {
+				visit(s, twin)
 			}
 		}
 	}
+}
+
+func (k kin) sighted(shared bool) map[answer.Key][]answer.Summary {
+	if shared {
+		return k.shared
+	}
+	return k.facts
 }
 
 // doubtsAbroad returns the doubts that a partner has, and as home-only those that only readers here have.
@@ -91,7 +104,7 @@ func (r *Reader) doubtsAbroad(k kin) doubts {
 		d.HomeOnly = true
 		all[key] = d
 	}
-	r.eachDoubt(k.shared, func(s, twin *answer.Summary) { all[s.Key] = r.doubtOf(twin) })
+	r.eachDoubt(k, true, func(s, twin *answer.Summary) { all[s.Key] = r.doubtOf(twin) })
 	return all
 }
 
@@ -204,7 +217,10 @@ func (r *Reader) readKin(ctx context.Context, things []string, prefer func(recor
 		}
 	}
 	k.facts, k.shared = byFoldedKey(all), byFoldedKey(shared)
-	r.eachDoubt(k.facts, func(s, twin *answer.Summary) {
+	if err == nil {
+		k.names, err = r.readNames(ctx, slices.Concat(r.ruledFamilies(k.facts, false), r.ruledFamilies(k.shared, true)), prefer, stale, fresh)
+	}
+	r.eachDoubt(k, false, func(s, twin *answer.Summary) {
 		folded := record.FoldThing(s.Thing)
 		k.doubts[s.Key], k.dangers[folded] = r.doubtOf(twin), append(k.dangers[folded], *twin)
 	})
@@ -278,9 +294,10 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, st
 // it fails if a verdict could be an all-clear.
 func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
 	var facts []answer.Summary
+	var own []names
 	for i := range verdicts {
-		if !verdicts[i].Hazard {
-			facts = append(facts, verdicts[i].Summary)
+		if v := &verdicts[i]; !v.Hazard {
+			facts, own = append(facts, v.Summary), append(own, namesIn(sighting{Key: v.Key}, v))
 		}
 	}
 	if len(facts) == 0 {
@@ -291,11 +308,19 @@ func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bo
 		return nil, err
 	}
 	all := map[string]answer.Doubt{}
-	for _, s := range facts {
+	for i, s := range facts {
 		// The verdict may not be the picture's, which is no twin of it.
 		folded := spelling.Folded(s.Key)
-		twins := slices.DeleteFunc(slices.Clone(k.facts[folded]), func(twin answer.Summary) bool { return twin.Key == s.Key })
-		if twin := r.against(folded, twins)(&s); twin != nil {
+		twins := family{facts: k.facts[folded], names: k.names}
+		if !own[i].Whole && isRuled(&s) { // a page of its inputs may lack its rulings
+			own[i].Rulings = k.names[own[i].Of].Rulings
+		}
+		if _, read := k.names[own[i].Of]; !read && len(own[i].Rulings) > 0 && len(twins.facts) > 1 {
+			if twins.names, err = r.readNames(ctx, []family{twins}, nil, stale, fresh); err != nil {
+				return nil, err
+			}
+		}
+		if twin := r.against(folded, twins.unweighedBy(own[i]))(&s); twin != nil {
 			all[s.Attribute] = r.doubtOf(twin)
 		}
 	}

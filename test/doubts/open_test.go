@@ -38,20 +38,3 @@ func TestAMemberThatIsReachedByRelayIsShownAsRelayed(t *testing.T) {
 		t.Errorf("an export has %s", r.text)
 	}
 }
-
-func TestARulingClearsAFactThatIsQueuedForATwin(t *testing.T) {
-	t.Parallel()
-	s := site{labtest.Start(t, 1, 1, "norvale"), t}
-	crew := s.Reporter("norvale", "crew", "Roads")
-	crew.Say(placed("road/a1", "open"), placed("road/A1", "closed"))
-	operator := s.Operator("norvale")
-	fact, err := operator.Fact(t.Context(), "road/a1", "status")
-	s.must(err)
-	_, err = crew.Rule(t.Context(), client.Decision{
-		Thing: "road/a1", Attribute: "status", Value: new(client.Text("open")), Reason: "another road", Seen: fact.InputsDigest,
-	})
-	s.must(err)
-	fact, err = operator.Fact(t.Context(), "road/a1", "status")
-	s.must(err)
-	knownissue.Shows(t, "twins-stay-queued", fact.Rank > 0, "it is %s, and queued for %v", fact.Rule, fact.Reasons)
-}
