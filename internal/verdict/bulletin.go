@@ -62,7 +62,8 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 			listings = append(listings, b)
 		}
 	}
-	issued = h.dropReplaced(h.dropUnordered(h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))))
+	issued = h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))
+	issued = h.dropReplaced(h.dropUnordered(h.dropUnordered(issued, h.warns), h.restricts))
 	if listings == nil {
 		return issued
 	}

@@ -98,3 +98,24 @@ func TestAnAllClearWithNoCredibleTellerOutweighsNoWarningOfItsIssuer(t *testing.
 		}
 	}
 }
+
+func TestASeniorsEchoOfAnOldBulletinChangesNothing(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	four := &record.Extra{Bulletin: "urn:bulletin:dot:4"}
+	records := []record.Record{timed("crew", 2, "open", 1, four), timed("responder", 2, "open", 4, nil), timed("crew", 2, "closed", 6, &record.Extra{Bulletin: "urn:bulletin:dot:5"})}
+	want, got := decide(new(verdict.Judge), policy, records), decide(new(verdict.Judge), policy, append(records, timed("echo", 3, "open", 8, four)))
+	if gist(got) != gist(want) || got.Rank != want.Rank {
+		t.Errorf("%s became %s", gist(want), gist(got))
+	}
+}
+
+func TestABulletinOfAnotherSeriesLiftsNoRestriction(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for name, want := range map[string]string{"monday": "restricted", "18": "open"} {
+		v := decide(new(verdict.Judge), policy, []record.Record{timed("desk", 3, "restricted", 1, &record.Extra{Bulletin: "urn:bulletin:dot:17"}),
+			timed("desk", 3, "open", 60, &record.Extra{Bulletin: "urn:bulletin:dot:" + name})})
+		if v.Value.Text != want || (v.Rank == 0) != (want == "open") {
+			t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)
+		}
+	}
+}

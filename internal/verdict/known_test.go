@@ -92,3 +92,26 @@ func TestRevokingABulletinsFirstTellerOpensNothing(t *testing.T) {
 		t.Errorf("after the revocation it is %s", gist(v))
 	}
 }
+
+func TestAValueThatDoesNotFitEndsNoHazardInSilence(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := []record.Record{timed("one", 3, "closed", 1, nil), timed("two", 3, "clsoed", 30, nil)}
+	if v := decide(new(verdict.Judge), p, records); v.Rank == 0 {
+		t.Errorf("it is %s, in no queue", gist(v))
+	}
+	for i, depth := range []int64{90, -999} {
+		records[i].Attribute, records[i].Value = "water_depth_cm", record.NumberValue(depth, 0)
+	}
+	if v := decide(new(verdict.Judge), p, records); v.Rank == 0 {
+		t.Errorf("it is %s, in no queue", gist(v))
+	}
+}
+
+// These are also the records of a closure that came late, under the token that both reports were made with.
+func TestADeviceThatRenumbersAndKeepsItsTokenHasItsClosureHeard(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := []record.Record{untimed(900, "open", 2), untimed(1, "closed", 24*60)}
+	records[0].Stamp.Earliest, records[1].Stamp.Earliest = 1, 1
+	v := decide(new(verdict.Judge), p, records)
+	knownissue.Shows(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+}

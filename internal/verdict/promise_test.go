@@ -272,8 +272,9 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			}
 			other, _ := w.policy.Treaty.IssuerOf(y.Extra.Bulletin)
 			credibleList := strings.Contains(y.Extra.Bulletin, "@") && w.tellerClass(y) >= w.rule().CredibleClass
-			// A lower teller's word must be credible, more cautious, and not older by its name. It sets aside no warning, and leaves x in sight.
-			outOfTurn := new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() && flagged && vouched(y) && mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin)
+			// A lower teller's word must be credible, more cautious, and not older by its name. It sets aside no warning, and leaves x in sight unless that is the older.
+			outOfTurn := new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() && vouched(y) && mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin) &&
+				(flagged || !mayBeNewer(x.Extra.Bulletin, y.Extra.Bulletin))
 			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList || outOfTurn)
 		})
 	})

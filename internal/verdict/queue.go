@@ -45,7 +45,7 @@ func (h *hearing) queue(v *Verdict) {
 			h.danger = h.danger || h.values[i].Sense == treaty.Hazard
 		}
 	}
-	if !v.Hazard && v.Rule != Ruled && slices.ContainsFunc(h.ballots, h.mayBeSure) {
+	if !v.Hazard && v.Rule != Ruled && (slices.ContainsFunc(h.ballots, h.mayBeSure) || v.Status == Settled && h.showsMisfit()) {
 		h.reasons, h.danger = h.reasons|ReasonUnsureHazard, true
 	}
 	if v.Rule == Margin && !v.Hazard && h.mayBeStale() {
@@ -57,6 +57,13 @@ func (h *hearing) queue(v *Verdict) {
 func (h *hearing) mayBeSure(b ballot) bool {
 	n := &h.notes[b.claim]
 	return b.isHazard() && n.confidence == 1 && int(n.voice) >= h.least && !h.answeredByAnyClass(n)
+}
+
+// showsMisfit reports whether a credible claim has the value shown, which does not fit an attribute that has hazards.
+// It may be a hazard misspelt, or an error code, and may have set a hazard aside.
+func (h *hearing) showsMisfit() bool {
+	return h.shown.Sense == treaty.Unlisted && (len(h.rule.Hazards) > 0 || h.rule.HazardAt != nil) &&
+		slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.notes[b.claim].credible && h.agrees(b.claim, &h.shown) }) && h.rule.Misfit(h.shown.Value) != nil
 }
 
 func (h *hearing) flagUnanswered(i int32) {

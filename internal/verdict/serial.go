@@ -49,7 +49,7 @@ func (h *hearing) dropOutOfTurn(issued []bulletin) []bulletin {
 }
 
 // dropBelowCredible is dropOutOfTurn for the bulletins of a higher teller than the newest's, by serial or by edition.
-// A teller's class is no sign of which is the issuer's newer word, once both tellers are credible.
+// A teller's class is no sign of which is the issuer's newer word, once both tellers are credible, and a mere retelling can raise it.
 func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
 	if len(issued) < 2 || issued[0].teller == issued[len(issued)-1].teller {
 		return issued
@@ -79,12 +79,11 @@ func (h *hearing) dropBelowCredible(issued []bulletin) []bulletin {
 	return slices.DeleteFunc(issued, func(b bulletin) bool {
 		s, x, ok := place(b)
 		top, known := newest[s]
-		late := ok && known && b.teller > top.teller && h.wouldLift(b, top.bulletin) && newer(top, x) > 0 &&
-			h.horizonOf([]int32{b.telling}).lead(&h.eras, &h.entries[top.telling].span) > 0
-		if late {
+		older := ok && known && b.teller > top.teller && h.wouldLift(b, top.bulletin) && newer(top, x) > 0
+		if older && h.horizonOf([]int32{b.telling}).lead(&h.eras, &h.entries[top.telling].span) > 0 {
 			h.setOutOfTurn(b)
 		}
-		return late
+		return older
 	})
 }
 
@@ -114,15 +113,21 @@ func (h *hearing) seriesOf(b bulletin) series {
 
 func (h *hearing) warns(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
 
+// restricts reports whether a bulletin is a warning, or a listed value short of the all-clear.
+func (h *hearing) restricts(b bulletin) bool {
+	v := &h.values[b.telling]
+	return v.Sense.Warns() || v.Sense == treaty.Clear && !v.IsNumber() && !h.rule.AllClear(v.Value)
+}
+
 // findSeries gives each of an issuer's bulletins its series.
-func (h *hearing) findSeries(issued []bulletin) {
+func (h *hearing) findSeries(issued []bulletin, warns func(bulletin) bool) {
 	sourceOf := func(b bulletin) Source {
 		t := h.claims[b.telling].Teller
 		return Source{t.Network, t.Source}
 	}
 	warners := map[string]Source{} // by name; the zero Source if there are several
 	for _, b := range issued {
-		if first, known := warners[h.claims[b.telling].Ref]; h.warns(b) {
+		if first, known := warners[h.claims[b.telling].Ref]; warns(b) {
 			if warners[h.claims[b.telling].Ref] = sourceOf(b); known && first != sourceOf(b) {
 				warners[h.claims[b.telling].Ref] = Source{}
 			}
@@ -133,7 +138,7 @@ func (h *hearing) findSeries(issued []bulletin) {
 		switch warner, warned := warners[name]; {
 		case record.IsLoaded(name): // earlier releases named these as they told them
 			issued[k].series = series{name[:len(record.Folder(name))+len("loaded-")], bySerial}
-		case warned && !h.warns(b) && warner != sourceOf(b):
+		case warned && !warns(b) && warner != sourceOf(b):
 			issued[k].series = series{form: disputed}
 		default:
 			issued[k].series = h.seriesOf(b)
@@ -142,7 +147,7 @@ func (h *hearing) findSeries(issued []bulletin) {
 }
 
 // unendedWarnings returns those that steps 4.3 and 4.4 leave, both within their own series and among the warnings alone.
-func (h *hearing) unendedWarnings(issued []bulletin) []bulletin {
+func (h *hearing) unendedWarnings(issued []bulletin, warns func(bulletin) bool) []bulletin {
 	h.spare = append(h.spare[:0], issued...)
 	slices.SortStableFunc(h.spare, func(a, b bulletin) int {
 		return cmp.Or(cmp.Compare(a.series.form, b.series.form), strings.Compare(a.series.text, b.series.text))
@@ -155,18 +160,19 @@ func (h *hearing) unendedWarnings(issued []bulletin) []bulletin {
 			last[b.telling] = true
 		}
 	}
-	warnings := slices.DeleteFunc(append(h.spare[:0], issued...), func(b bulletin) bool { return !h.warns(b) })
+	warnings := slices.DeleteFunc(append(h.spare[:0], issued...), func(b bulletin) bool { return !warns(b) })
 	return slices.DeleteFunc(h.dropReplaced(warnings), func(b bulletin) bool { return !last[b.telling] })
 }
 
 // dropUnordered ends step 4.2. Only its name can show that a bulletin is newer than a warning, and the time of its
 // telling cannot. So one that gives no warning answers none of another series, and queues the fact.
-func (h *hearing) dropUnordered(issued []bulletin) []bulletin {
-	if len(issued) < 2 || !slices.ContainsFunc(issued, h.warns) {
+// It is run again with restrictions for warnings.
+func (h *hearing) dropUnordered(issued []bulletin, warns func(bulletin) bool) []bulletin {
+	if len(issued) < 2 || !slices.ContainsFunc(issued, warns) {
 		return issued
 	}
-	h.findSeries(issued)
-	standing := h.unendedWarnings(issued)
+	h.findSeries(issued, warns)
+	standing := h.unendedWarnings(issued, warns)
 	mixed := slices.ContainsFunc(standing, func(b bulletin) bool { return b.series != standing[0].series })
 	kept := issued[:0]
 	var peers []bulletin
@@ -180,7 +186,7 @@ func (h *hearing) dropUnordered(issued []bulletin) []bulletin {
 		}
 		later := h.horizonOf(able)
 		for _, b := range peers {
-			if len(able) > 0 && !h.warns(b) && (mixed || b.series != standing[0].series) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
+			if len(able) > 0 && !warns(b) && (mixed || b.series != standing[0].series) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
 				h.setOutOfTurn(b)
 			} else {
 				kept = append(kept, b)

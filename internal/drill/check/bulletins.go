@@ -29,32 +29,24 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		warns := func(c *claim) bool { return r.hazard(c.value) || r.unlisted(c.value) }
 		listings := where(issued, isListed)
 		issued = where(issued, func(c *claim) bool { return !isListed(c) })
-		for _, newest := range []func(*claim, []*claim, rule) *claim{newestOfALowerTeller, highestNumbered} {
-			late := where(issued, func(x *claim) bool {
+		for n, newest := range []func(*claim, []*claim, rule) *claim{newestOfALowerTeller, highestNumbered} {
+			for _, x := range issued {
 				top := newest(x, issued, r)
-				return top != nil && !warns(x) && (warns(top) || r.clear(x.value) && r.clear(top.value) && r.caution(top.value, x.value) < 0) &&
-					m.exact().leadOf([]*claim{x})(top) > 0
-			})
-			give("replaced", late)
-			for _, x := range late {
-				x.flag = "arrived-later"
+				if top == nil || warns(x) || !warns(top) && (!r.clear(x.value) || !r.clear(top.value) || r.caution(top.value, x.value) >= 0) {
+					continue
+				}
+				if m.exact().leadOf([]*claim{x})(top) > 0 {
+					x.role, x.flag = "replaced", "arrived-later"
+				} else if n == 0 {
+					x.role = "replaced"
+				}
 			}
 			issued = left(issued)
 		}
-		seriesOf := map[*claim]string{}
-		for _, x := range issued {
-			seriesOf[x] = series(x, !warns(x), where(issued, warns))
-		}
-		inSeries := groupBy(issued, func(c *claim) string { return seriesOf[c] })
-		warnings := where(m.lastOfIssuer(where(issued, warns), warns), func(y *claim) bool { return slices.Contains(m.lastOfIssuer(inSeries[seriesOf[y]], warns), y) })
-		for _, x := range where(issued, func(x *claim) bool {
-			return !warns(x) && slices.ContainsFunc(warnings, func(y *claim) bool { return seriesOf[y] != seriesOf[x] })
-		}) {
-			able := where(warnings, func(y *claim) bool { return y.teller >= min(x.teller, r.CredibleClass) })
-			if len(able) > 0 && m.exact().leadOf(able)(x) == 0 {
-				x.role, x.flag = "replaced", "arrived-later"
-			}
-		}
+		m.unordered(issued, r, warns, warns)
+		m.unordered(left(issued), r, warns, func(c *claim) bool {
+			return warns(c) || slices.Contains(r.Clear, c.value) && c.value != r.Clear[len(r.Clear)-1]
+		})
 		last := m.lastOfIssuer(left(issued), warns)
 		give("replaced", where(left(issued), func(x *claim) bool { return !slices.Contains(last, x) }))
 		m.latestLists(listings, left(issued), r)
@@ -69,6 +61,24 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		}
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
+}
+
+// unordered is the end of step 4.2, where the wary bulletins stand for the warnings.
+func (m *Model) unordered(issued []*claim, r rule, warns, wary func(*claim) bool) {
+	seriesOf := map[*claim]string{}
+	for _, x := range issued {
+		seriesOf[x] = series(x, !wary(x), where(issued, wary))
+	}
+	inSeries := groupBy(issued, func(c *claim) string { return seriesOf[c] })
+	unended := where(m.lastOfIssuer(where(issued, wary), warns), func(y *claim) bool { return slices.Contains(m.lastOfIssuer(inSeries[seriesOf[y]], warns), y) })
+	for _, x := range where(issued, func(x *claim) bool {
+		return !wary(x) && slices.ContainsFunc(unended, func(y *claim) bool { return seriesOf[y] != seriesOf[x] })
+	}) {
+		able := where(unended, func(y *claim) bool { return y.teller >= min(x.teller, r.CredibleClass) })
+		if len(able) > 0 && m.exact().leadOf(able)(x) == 0 {
+			x.role, x.flag = "replaced", "arrived-later"
+		}
+	}
 }
 
 // series names a bulletin's series, beside its issuer's warnings.
