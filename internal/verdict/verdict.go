@@ -128,7 +128,7 @@ const (
 	ReasonUnknownAge                // the value may be much older than a more cautious one that it outweighs
 	ReasonEarlierTreaty             // an earlier treaty would not have let it pass
 	ReasonIncompleteSummary         // it rests on a summary that lacks something that could change it
-	ReasonUnsureHazard              // a hazard has a confidence of 1, which may have been meant as certainty
+	ReasonUnsureHazard              // a hazard has a confidence of 1, which may have been meant as certainty, or the value is a misfit
 )
 
 // Names returns the reasons as the API spells them.

@@ -29,6 +29,13 @@ func (j *judgement) causes() []*claim {
 	})
 }
 
+// showsMisfit is the second half of the reason unsure-hazard.
+func (j *judgement) showsMisfit(supporting []*claim) bool {
+	r := j.rule
+	return j.Status == "settled" && j.Rule != "ruled" && (len(r.Hazards) > 0 || r.HazardAt != nil) && r.unlisted(j.Value) && r.Misfit(j.Value) != nil &&
+		slices.ContainsFunc(supporting, func(c *claim) bool { return j.credible(c, r) || c.unlistedIssuer && c.teller >= r.CredibleClass })
+}
+
 func (j *judgement) disagrees(c *claim) bool { return !j.rule.agrees(c.value, j.Value) }
 
 // echoes reports whether a repeated warning's original, or a later report of its boot, is an input.
@@ -53,7 +60,7 @@ func (j *judgement) rank(all []*claim) {
 	give("opposes", opposing)
 
 	causes, contested := j.causes(), j.Status == "contested"
-	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r, j.Value)
+	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r, j.Value) || j.showsMisfit(supporting)
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
 	inDoubt := contested || stale || pending
 	add := func(points int, earned bool) {
