@@ -42,7 +42,7 @@ func TestEveryStoreGivesTheSameAnswers(t *testing.T) {
 			fact := must(r.Fact(ctx, query.FactRequest{Thing: thingName(0), Attribute: "status"}))(n)
 			thing := must(r.Thing(ctx, query.ThingRequest{Thing: thingName(0)}))(n)
 			queue := must(r.Escalated(ctx, query.ListRequest{}))(n)
-			if status.Observations["norvale"] != 401 || status.Facts != 301 || status.Contested != 100 || queue.Total != 100 {
+			if status.Observations["norvale"] != 401 || status.Facts != 301 || status.Contested != 100 || queue.Total != 101 { // the secret is a misfit
 				n.Errorf("status is %+v, and %d are in the queue", status, queue.Total)
 			}
 			if fact.Status != "contested" || fact.Value.Text != "closed" || len(fact.Inputs) != 2 || fact.Authority != "police-authority" || fact.PolicyVersion == "" {
