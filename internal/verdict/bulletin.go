@@ -63,7 +63,7 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 		}
 	}
 	issued = h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))
-	issued = h.dropReplaced(h.dropUnordered(h.dropUnordered(issued, h.warns), h.restricts))
+	issued = h.dropReplaced(h.dropUnordered(h.dropUnordered(issued, h.warns), h.withholds))
 	if listings == nil {
 		return issued
 	}

@@ -113,8 +113,8 @@ func (h *hearing) seriesOf(b bulletin) series {
 
 func (h *hearing) warns(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
 
-// restricts reports whether a bulletin is a warning, or a listed value short of the all-clear.
-func (h *hearing) restricts(b bulletin) bool {
+// withholds reports whether a bulletin is a warning, or a listed value short of the all-clear.
+func (h *hearing) withholds(b bulletin) bool {
 	v := &h.values[b.telling]
 	return v.Sense.Warns() || v.Sense == treaty.Clear && !v.IsNumber() && !h.rule.AllClear(v.Value)
 }
@@ -178,15 +178,17 @@ func (h *hearing) dropUnordered(issued []bulletin, warns func(bulletin) bool) []
 	var peers []bulletin
 	for rest := issued; len(rest) > 0; {
 		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
+		grave := false // a withdrawal lifts a warning, but is graver than any clear value
 		able := h.tellings[:0]
 		for _, b := range standing {
 			if int(b.teller) >= min(int(peers[0].teller), h.rule.CredibleClass) {
-				able = append(able, b.telling)
+				able, grave = append(able, b.telling), grave || h.warns(b)
 			}
 		}
 		later := h.horizonOf(able)
 		for _, b := range peers {
-			if len(able) > 0 && !warns(b) && (mixed || b.series != standing[0].series) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
+			lifts := !warns(b) && (grave || h.values[b.telling].Sense != treaty.NoValue)
+			if len(able) > 0 && lifts && (mixed || b.series != standing[0].series) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
 				h.setOutOfTurn(b)
 			} else {
 				kept = append(kept, b)

@@ -75,7 +75,7 @@ func (m *Model) unordered(issued []*claim, r rule, warns, wary func(*claim) bool
 		return !wary(x) && slices.ContainsFunc(unended, func(y *claim) bool { return seriesOf[y] != seriesOf[x] })
 	}) {
 		able := where(unended, func(y *claim) bool { return y.teller >= min(x.teller, r.CredibleClass) })
-		if len(able) > 0 && m.exact().leadOf(able)(x) == 0 {
+		if len(able) > 0 && m.exact().leadOf(able)(x) == 0 && (!withdrawn(x) || slices.ContainsFunc(able, warns)) {
 			x.role, x.flag = "replaced", "arrived-later"
 		}
 	}
