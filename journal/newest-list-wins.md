@@ -98,6 +98,8 @@ The overlaps stay. They alone speak for a thing that only the older list names, 
 
 A link that fails and returns between two polls takes two statements, of 800 bytes together, so a network's share lasts for some 1,300 such cuts of a feed. Then imports in a cut are saved and fail, until a treaty raises `budget_scale`.
 
+The model failed on 1 of 2,000 new seeds (from 70000), for [an older cause](bugs/refused-list-opened-a-row.md). With that mended, it failed on none of 2,000 more (from 90000). It has no cuts and no other witnesses.
+
 An unchanged outside snapshot of 20,000 rows and 40,000 facts, a quarter of them warnings, on 32 cores with a load average of about 150:
 
 | | Wall | Importer's CPU | Observations added |
