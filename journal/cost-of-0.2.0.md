@@ -14,5 +14,8 @@ A model timed `46fe55e` and `e5187c8` in turn, three times each, on an idle mach
 Every run passed its check. Most of the cost of saving seems to be the [two barriers around an all-clear](bugs/late-all-clear-crosses-without-its-withdrawal.md):
 that commit took a hundredth of the storm from 26 s to 51 s, in one run each on a busy host. Four more runs of that pair timed out.
 
-The full storm was last merged at `f5b3c58`, once, over three `storm` links: urgent things in 2.5 s, the picture in 12.5 s and the history in 71 s. That was before
+The full storm was merged at `f5b3c58`, once, over three `storm` links: urgent things in 2.5 s, the picture in 12.5 s and the history in 71 s. That was before
 those barriers, and before each replica judged an import for itself.
+
+A model then timed [the full storm](../docs/performance.md#this-release) at `e1cad10`, where each replica also unpacks an import for itself. Saving it in hourly batches took 1.9 times as long as at `46fe55e`,
+and its merge on fibre 1.7 times, with 2.2 times the processor time. The shares of single fixes in that were not measured.
