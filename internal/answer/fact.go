@@ -147,7 +147,7 @@ type Provenance struct {
 type Ruling struct {
 	Weighed []record.ID `json:"weighed"`
 	Lasts   int64       `json:"lasts_seconds,omitempty" doc:"The ruling ends this long after it was made, once a later report shows that time to have passed."`
-	Treaty  int         `json:"treaty_version,omitempty" doc:"The treaty under which it was made. It is stated only where an earlier one needed more networks to agree, or did not empower its author."`
+	Treaty  int         `json:"treaty_version,omitempty" doc:"The treaty under which it was made. It is stated only where an earlier one needed more networks to agree, or had taken away its author's power."`
 }
 
 // An Input is a claim on a fact, and the part that it played in the verdict.

@@ -13,6 +13,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
 // homeRulingBoot numbers an author's home-only rulings apart, so that the others show no gaps.
@@ -66,10 +67,21 @@ func (f *dossier) plan() (p plan, _ error) {
 			named = append(named, p.id)
 		}
 		part.AfterLoss = f.lossMark
-		r := f.record(part, seq, named, f.treaty)
+		r := f.record(part, seq, named, f.versionFor(part))
 		p.id, p.records = r.ID(), append(p.records, r)
 	}
 	return p, f.checkSeen(parts, saved)
+}
+
+// versionFor returns the treaty's version if a part has no effect without it. Earlier releases cannot read one that states it.
+func (f *dossier) versionFor(p part) int {
+	warns := func(in answer.Input) bool {
+		return in.Ruling != nil && in.Value != nil && f.rule.Sense(*in.Value).Warns()
+	}
+	if p.value.Kind == record.Withdrawn || f.rule.Sense(p.value) == treaty.Hazard && !slices.ContainsFunc(slices.Concat(f.own, f.others), warns) {
+		return 0
+	}
+	return f.treaty
 }
 
 var errNoRuling = problem(http.StatusConflict, "withdrawn: you have made no ruling on this fact")

@@ -80,6 +80,11 @@ func TestEmpoweringANetworkOpensNothingUntilItRulesAgain(t *testing.T) {
 		}
 		b.ruleAs("chief", "road/9", "open")
 		w.await(time.Minute, a.holds(counts{b.name: 3}))
+		for _, in := range a.fact("road/9").Inputs {
+			if in.Ruling != nil && in.Ruling.Treaty != 0 {
+				w.Errorf("the ruling of %s states a version, so an earlier release cannot read it", in.Source)
+			}
+		}
 		if f := a.fact("road/9"); f.Value.Text != "open" || f.Rank != 0 {
 			w.Errorf("after a new ruling, the road is %s %q, with rank %d", f.Status, f.Value.Text, f.Rank)
 		}

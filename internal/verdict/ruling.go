@@ -217,14 +217,18 @@ func (h *hearing) grave(i int32) bool {
 // together, no network alone can strike out another's ruling.
 func (h *hearing) overruled(i int32, namers []int32, over map[int32]bool) bool {
 	grave := h.grave(i)
+	guarded := grave || !slices.ContainsFunc(namers, h.grave) // a change of treaty could open something by them
+	if guarded {
+		namers = h.awake(namers)
+	}
 	if grave {
 		// One that has ended no longer speaks, unless it is how its author put an end to their own warning.
-		namers = slices.DeleteFunc(slices.Clone(h.awake(namers)), func(by int32) bool {
+		namers = slices.DeleteFunc(slices.Clone(namers), func(by int32) bool {
 			return over[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || !h.values[by].Sense.Warns())
 		})
 	}
 	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {
-		return h.sufficeUnder(t, namers) && (!grave || !h.fellShort(t, namers)) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
+		return h.sufficeUnder(t, namers) && (!guarded || !h.fellShort(t, namers)) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
 	})
 }
 
@@ -301,7 +305,7 @@ func needsMore(t, than *treaty.Treaty, kind string) bool {
 func (p *Policy) VersionToState(thing, network, level string) int {
 	kind := record.KindOf(thing)
 	neededMore := slices.ContainsFunc(p.Earlier, func(t *treaty.Treaty) bool { return needsMore(t, p.terms.Treaty, kind) })
-	return when(neededMore || p.ignored(p.Earlier, kind, network, level, 0, false), p.terms.Version)
+	return when(neededMore || p.ignored(p.Earlier, kind, network, level, 0, true), p.terms.Version)
 }
 
 func (h *hearing) sufficeUnder(t *treaty.Treaty, rulings []int32) bool {

@@ -6,7 +6,7 @@
 
 **Cause.** A ruling was weighed under the treaty in force, whenever it had been made.
 
-**Fix.** A ruling that may date from a treaty that ignored its author is `pending`, and strikes out no ruling of hazard. `POST /v1/rulings` states the treaty's version for such an author. A store has always checked the power of those who call that route, so its older rulings are known to be no older than that power, and stand. The first try counted a joiner's own former treaty against the other members, which it had never listed. An existing test caught that.
+**Fix.** A ruling that may date from a treaty that ignored its author is `pending`, and strikes out no ruling of hazard. `POST /v1/rulings` states the treaty's version for an author whose power was taken away and given back. A store has always checked the power of those who call that route, so its older rulings are known to be no older than that power, and stand. The first try counted a joiner's own former treaty against the other members, which it had never listed. An existing test caught that.
 
 **Test.** `TestANewTreatyWakesNoUnauthorisedAllClear`, `TestEmpoweringANetworkOpensNothingUntilItRulesAgain`, and the end of `testdata/rulings.txt`.
 
