@@ -227,6 +227,7 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		{s.Older, "Values left out because the feed has a newer list"},
 		{s.Rivalled, "Values left out for a more cautious row, since their times do not say which is the later"},
 		{s.Stranded, "Values that have gone, but that a source of a higher class reported, and yours is too low to end"},
+		{s.Beyond, "Values left standing because this mapping could not have reported them (--replace ends them)"},
 		{f.Unnamed, "Rows passed over because they came from a summary, and name no observation"},
 		{f.Unlisted, "Rows that keep their own ids, because the crosswalk lacks them"},
 	} {

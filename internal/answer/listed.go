@@ -66,6 +66,8 @@ type Listing struct {
 	Bulletin   string       `json:"bulletin,omitempty"`
 	List       List         `json:"list,omitzero"` // with no time, if it cites none
 	HomeOnly   bool         `json:"home_only,omitempty"`
+	// Partners says that another network's source loaded it.
+	Partners bool `json:"partners,omitempty"`
 	// Renamed says that a crosswalk gave its thing that name.
 	Renamed bool `json:"renamed,omitempty"`
 	// OnlyAbroad says that a home-only report has replaced it here.

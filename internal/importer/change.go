@@ -45,6 +45,7 @@ type Report struct {
 	original []byte    // the id that a crosswalk replaced, as it is cited
 	rowTime  time.Time // if it is dated otherwise
 	stranded bool      // see Summary
+	beyond   bool      // see Summary
 	lifts    graver    // what it ends
 }
 
@@ -104,10 +105,10 @@ func (p *pass) missing(h *answer.Listed) Report {
 	d := p.decide(Report{Outcome: Gone, Observation: intake.Observation{
 		Thing: h.Thing, Attribute: h.Attribute, HomeOnly: p.mapping.HomeOnly || h.KeptHome,
 	}}, h)
-	if slices.ContainsFunc(h.Standing, d.isBeyond) {
-		return Report{}
-	}
 	d.say(p.mapping.Gone(h.Attribute))
+	if !d.options.Replace && !d.narrow() {
+		return Report{beyond: slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn })}
+	}
 	// It has left one list, which is no all-clear for what the body's other lists still say.
 	if slices.ContainsFunc(h.Siblings, func(v record.Value) bool { return d.graver(v, d.value) }) {
 		d.say(record.Value{Kind: record.Withdrawn})
@@ -121,10 +122,20 @@ func (p *pass) missing(h *answer.Listed) Report {
 	return d.Report
 }
 
-// isBeyond reports whether a claim is on a fact that this mapping cannot speak of, and so cannot say to have gone.
-// A loader may rename its own things, and one who vouches for the file may end anything.
-func (d *decision) isBeyond(l answer.Listing) bool {
-	return !d.options.Replace && (!d.scope.Reads(d.Attribute) || d.series != "" && !l.List.Mine && !d.scope.Names(d.Thing, l.Renamed))
+// narrow keeps a fact's going within what the mapping can speak of, and reports whether anything is left to say.
+// Another loader's thing that it could not have named may have gone, or may be in the file under another name.
+// So its warnings stand, and its other values end in no all-clear. A partner's crosswalk is its own, so its things are only withdrawn.
+func (d *decision) narrow() bool {
+	for _, l := range d.history.Standing {
+		switch {
+		case d.series == "" || l.List.Mine || d.scope.Names(d.Thing, l.Renamed):
+		case d.rule.Sense(l.Value).Warns():
+			return false
+		case l.Partners || !d.rule.Sense(d.value).Warns():
+			d.say(record.Value{Kind: record.Withdrawn})
+		}
+	}
+	return d.scope.Reads(d.Attribute)
 }
 
 func (d *decision) say(v record.Value) {

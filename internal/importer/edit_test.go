@@ -222,6 +222,20 @@ func TestEditsOfExports(t *testing.T) {
 			f.loadSheet(sheet{"1": row("a", "open", 2), "2": row("b", "closed", 3)})
 			queued()
 		},
+		"a closure by another witness of the same source": func(f feed) {
+			f.saw(f.junior, "open", 9)
+			var lines string
+			for i, value := range []string{"closed", "open"} {
+				lines += fmt.Sprintf(`{"thing":%q,"attribute":"status","value":%q,"network":"ostia","source":"agent","witness":"s%d","boot":"b","seq":%[3]d,"latest":%q}`+"\n",
+					f.thing("A"), value, i+1, ago(3-i))
+			}
+			if _, err := f.openExport("all.ndjson", lines).Send(f.Context(), f.day); err != nil {
+				f.Fatal(err)
+			}
+			if fact := f.status(); len(fact.Reasons) == 0 {
+				f.Errorf("it is %v, in no queue", fact.Value)
+			}
+		},
 		"added twice": func(f feed) {
 			row := map[string]string{"thing": f.thing("A"), "attribute": "status"}
 			if file := f.openSheet(sheet{"1": row, "2": row}.with("1", "open").with("2", "closed")); file.Problems.Count() != 2 {

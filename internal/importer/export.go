@@ -12,6 +12,7 @@ import (
 // Exports of one report differ in its location, so only values are compared.
 func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Changed}, h)
+	d.Witness = "" // it is the original's, and none of the loader's
 	switch last := h.Repeat; {
 	case s.Withdrawn && (last == nil || last.Value == d.value):
 		return Report{}
@@ -27,15 +28,15 @@ func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 	return d.Report
 }
 
-// gravestRepeat returns the last of a fact's rows, unless some source's last is a graver warning.
+// gravestRepeat returns the last of a fact's rows, unless some witness's last is a graver warning.
 func (p *pass) gravestRepeat(rows []*statement) int {
-	rule, chosen, heard := p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute), len(rows)-1, map[[2]string]bool{}
+	rule, chosen, heard := p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute), len(rows)-1, map[[3]string]bool{}
 	for i, s := range slices.Backward(rows) {
-		source, said := [2]string{s.Repeats.Network, s.Repeats.Source}, rule.Read(valueOf(s))
-		if !heard[source] && said.Sense.Warns() && said.Graver(new(rule.Read(valueOf(rows[chosen])))) {
+		witness, said := [3]string{s.Repeats.Network, s.Repeats.Source, s.Witness}, rule.Read(valueOf(s))
+		if !heard[witness] && said.Sense.Warns() && said.Graver(new(rule.Read(valueOf(rows[chosen])))) {
 			chosen = i
 		}
-		heard[source] = true
+		heard[witness] = true
 	}
 	return chosen
 }

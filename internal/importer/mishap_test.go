@@ -47,6 +47,67 @@ var mishaps = map[string]func(f feed){
 		renaming.load(f.day, thursday, "A,closed", "B,closed", "C,closed")
 		f.shows("A,closed,-")
 	},
+	"a crosswalk's edit by the next shift leaves no shelter open": func(f feed) {
+		f.unvouched = true
+		walking := func(id, name string) feed {
+			return f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", write(f, id+".csv", "id,thing\n"+id+","+f.thing(name)+"\n")))
+		}
+		walking("A", "G").load(f.day, monday, "A,open,40", "B,open,9", "C,open,5")
+		walking("B", "H").load(f.night, tuesday, "B,closed,0", "C,open,5")
+		f.shows("G,closed,-", "B,closed,-", "H,closed,0", "C,open,5")
+	},
+	"a partner that lacks the crosswalk neither closes a thing nor leaves it open": func(f feed) {
+		if f.issuer == "self" {
+			return // no partner loads it
+		}
+		f.unvouched = true
+		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\nB,"+f.thing("H")+"\n")
+		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "A,open,40", "B,full", "C,open,5")
+		f.crossed("GHC")
+		if s := f.load(f.partner, tuesday, "A,open,2", "B,open", "C,open,5"); s.Beyond != 1 {
+			f.Errorf("it gave %+v", s)
+		}
+		f.showsAt(f.there, "G,-,-", "H,full,-")
+	},
+	"a corrected cell that is no warning ends no newer hazard": func(f feed) {
+		f = f.with(timedRows...)
+		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
+			f.load(f.day, monday, "A,open,40,"+monday)
+			f.report(f.night, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "free_beds", Value: client.Number(0, 0), ObservedAt: hoursAgo(25)})
+			f.load(f.day, thursday, "A,open,30,"+monday)
+			f.shows("A,open,0")
+		}
+	},
+	"a partner's newer list ends a closure that was dated by its list, and no crew's": func(f feed) {
+		if f.issuer == "self" {
+			return // no partner loads it
+		}
+		f = f.with(timedRows...)
+		old := ago(100)
+		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
+			f.load(f.day, monday, "A,open,9,"+old, "B,open,9,"+old)
+			f.load(f.day, tuesday, "A,closed,0,"+old, "B,closed,0,"+old)
+			f.saw(f.chief, "closed", 80)
+			f.crossed("AB")
+			for i, note := range []string{"", "dry"} {
+				f.load(f.partner, ago(25-i), "A,open,9,"+old+","+note, "B,open,9,"+old+","+note)
+				if f.showsAt(f.there, "B,open,9"); !strings.HasPrefix(f.shown(f.there, "A", "status"), "closed") {
+					f.Errorf("the crew's closure, which is newer than the row, was ended")
+				}
+			}
+			if s := f.load(f.partner, thursday, "A,open,9,"+old+",dry", "B,open,9,"+old+",dry"); s.Reports() != 0 {
+				f.Errorf("the same rows gave %+v", s)
+			}
+		}
+	},
+	"names and times are no warnings to say again": func(f feed) {
+		f = f.with(`type = "count"`, "type = 'count'\n[[attribute]]\nname = 'name'\ncolumn = 'note'\ntype = 'text'\n[[attribute]]\nname = 'began'\ncolumn = 'updated'\ntype = 'time'", `note = "note"`, "")
+		rows := []string{"A,open,9," + monday + ",School", "B,evacuated"}
+		f.load(f.day, monday, rows...)
+		if s := f.load(f.day, tuesday, rows...); s.Reports() != 1 {
+			f.Errorf("one word that may be a warning gave %+v", s)
+		}
+	},
 	"a row that has lost its seconds can close, and not open": func(f feed) {
 		f = f.with(partial...).with(timedRows...)
 		minute := monday[:len("2027-01-31T14:30")]

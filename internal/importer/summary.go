@@ -14,6 +14,8 @@ type Summary struct {
 	Rivalled  int `json:"rivalled,omitempty"`
 	// Stranded counts the values that have gone, but that the loader's class is too low to end.
 	Stranded int `json:"stranded"`
+	// Beyond counts the values that are left standing because the mapping could not have reported them.
+	Beyond int `json:"beyond,omitempty"`
 
 	// Late means that the file is a snapshot, and that a newer one has been loaded.
 	Late bool `json:"late,omitempty"`
@@ -33,13 +35,16 @@ func (s Summary) held() error {
 func (s *Summary) add(t Summary) {
 	s.New, s.Changed, s.Gone, s.Restated = s.New+t.New, s.Changed+t.Changed, s.Gone+t.Gone, s.Restated+t.Restated
 	s.Unchanged, s.Older, s.Held = s.Unchanged+t.Unchanged, s.Older+t.Older, s.Held+t.Held
-	s.Stranded, s.Rivalled = s.Stranded+t.Stranded, s.Rivalled+t.Rivalled
+	s.Stranded, s.Rivalled, s.Beyond = s.Stranded+t.Stranded, s.Rivalled+t.Rivalled, s.Beyond+t.Beyond
 }
 
 // count tallies an outcome, and reports whether it is one to send.
 func (s *Summary) count(r *Report) bool {
 	if r.stranded {
 		s.Stranded++
+	}
+	if r.beyond {
+		s.Beyond++
 	}
 	before := s.Reports()
 	switch r.Outcome {

@@ -6,7 +6,7 @@
 
 **Cause.** Every fact of the feed with no row had gone, and a whole snapshot spoke for all facts.
 
-**Fix.** A list leaves alone what its mapping could not have reported. A whole list cites a digest of its mapping's scope, and makes late only those with the same.
+**Fix.** A list leaves alone the columns and warnings that its mapping could not have reported. A whole list cites a digest of its mapping's scope, and makes late only those with the same.
 
 **Test.** In `TestNoMishapDropsAClosure`, "a mapping that reads fewer columns ends no closure, and makes no list late" and the story after it.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A row's own time was always believed, even where the feed had given another value for that time.
 
-**Fix.** Such a row is dated by its list, and cites its own time, by which it is still compared. An older row that takes over a warning takes its time too.
+**Fix.** A row that turns to a warning is dated by its list, and cites its own time, by which it is still compared. An older row that takes over a warning takes its time too.
 
 **Test.** In `TestTheNewestListWins`, "a closure whose row's time was left alone is as new as its list" and "an older row leaves the warning that it takes over no older".

@@ -42,6 +42,7 @@ const (
 	ownCheck
 	ownNumber
 	ownHomeOnly
+	ownWitness
 )
 
 // Own is the mapping of Entente's own exports. Any file that names a fact and an
@@ -51,7 +52,7 @@ var Own = func() *Mapping {
 	m.place = place{geometry: ownGeometry, longitude: ownLongitude, latitude: ownLatitude, box: none}
 	for i, name := range []string{
 		"thing", "attribute", "network", "source", "boot", "seq", "value", "value_type", export.Marker,
-		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only",
+		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only", "witness",
 	} {
 		m.Shape = append(m.Shape, table.Column{Name: name, Optional: i >= ownValue, Verbatim: true})
 	}
@@ -106,6 +107,7 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if o.Repeats, err = reference(cells); err != nil {
 		return err
 	}
+	o.Witness = cells[ownWitness].Text
 	if when := cmp.Or(cells[ownReportedBy], cells[ownLatest]); when.Text != "" {
 		if o.ObservedAt, _, err = Own.instant(when); err != nil {
 			return Own.inColumn(ownReportedBy, err)

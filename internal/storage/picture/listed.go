@@ -268,7 +268,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 	class, _ := r.policy.Counts(c.Teller)
 	credible := r.rule.CredibleClass
 	l := answer.Listing{
-		Value: c.Value, Seq: c.Seq, ObservedAt: intake.Instant(c.Reading), HomeOnly: c.HomeOnly,
+		Value: c.Value, Seq: c.Seq, ObservedAt: intake.Instant(c.Reading), HomeOnly: c.HomeOnly, Partners: c.Teller.Network != r.Teller.Network,
 		Lesser: class < r.class, Weak: int(class) < min(int(r.class), credible), Firm: int(r.class) < min(int(class), credible),
 	}
 	if c.Lineage == verdict.Bulletin {
