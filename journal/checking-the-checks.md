@@ -69,3 +69,31 @@ These gaps remain:
 - The simulation excuses what an unwitnessed rollback hides. The known issue `unwitnessed-rollback` has a test of its own.
 - Two audit failures, whose [records were lost](audit.md#a-third-check-whose-records-were-lost), and seed 28106 of an earlier rule, stay unexplained.
 - Nothing cuts power under the agent's outbox, a backup or an export, fails a real disk's sync, or runs a real time daemon.
+
+## Before release 0.2.0, second look
+
+A model that had written none of them read each line of a check that the last fixes changed or removed, and the test of each issue that left the README.
+
+| Check | As strict? | Done |
+| --- | --- | --- |
+| In the verdict's random lists, every odd revision became a confirmation | No. Ordinary listings were left with two revisions of four. | The old facts are drawn again, and those with confirmations beside them. |
+| The retry's property keeps a backdated report's latest | No. It hides a fault, where two overlapping tries are both stored. Of 95,295 wider copies, 8 ended a hazard, one of them in silence, and 6 cleared a queue. | Now the known issue [`two-tries-end-an-aged-closure`](bugs/two-tries-end-an-aged-closure.md). |
+| The properties of device clocks leave out wider copies where reports are backdated | As strict on the old facts, and stricter on their queue. With those copies, a reading hid a hazard in 35 of 200,000 new facts. | Left. One was read: a closure's copy with no latest held only where nothing had a reading. |
+| Two hubs send until they are told to retry | No. It passed even if home saved nothing of theirs. | The first must reach 90% of its limit, as before, and all together 80% of a partner's. The second now gets about 40% of its own. |
+| Shapes left the test of an overloaded thing | Its successor sent only closures, which pass every limit. | An all-clear must lose its shape too. |
+| The simulation's wrong run went with the message that carried it | Rightly, but nothing else raised `picture_wrong`. | A store's test does, from the picture's error on. Nothing shows the whole path. |
+| `stored-retry-queues-a-fact` | The issue got worse, and its test showed only the queue. | It also shows the ended closure. |
+| Scripts of bulletins, renumbered devices and misfits; bulletins of two series; rulings that state a version | They follow steps 3.5, 4.2, 4.7, 9 and 10. No hazard or queue was given up. | |
+| Who may replace a bulletin | Stricter on overlaps and vouching. It lets an older name go unflagged, as step 4.2 now does. | |
+| The drill's model | It follows the page, but the rule's authors changed it. It now shares likenesses and misfits with the product, and has no rulings that are asleep. | |
+| Later lists add their warnings; an older list in a cut leaves a closure settled | Yes. The counts are exact. | |
+| Exports say `shareable`; a flood of names says "open"; a leaver's gateway is admitted until it has parted; a later era's skew; a long `seq`; a misfit in a queue | Each follows its fix, and what is new is asserted. | |
+| The simulation reads a history again; a browser's click is aimed again; CI runs checks together | The first is stricter. A covered button still fails, and so does any one check. | |
+
+Three issues left the README with a part that is now a stated limit:
+
+- `bulletins-are-unchecked`: any source can still lend an issuer's weight to a warning, and any credible one to an all-clear.
+- `twins-stay-queued`: its old test, a ruling by `seen`, would still leave the fact queued. It takes `weighed`, which the console cannot give for a twin.
+- `one-shape-counts-for-each-boot`: it still does. The report is saved, and the thing keeps an older shape.
+
+`ruling-on-a-summary-reopens` and `two-tries-make-two-rulings` each have a test of only one of the cases that the README lists.

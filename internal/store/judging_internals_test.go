@@ -84,3 +84,6 @@ func TestVerdictsWaitForABacklogAndNotForEver(t *testing.T) {
 func (s *Store) TakesAnothersWord() bool {
 	return len(partitionsWhere(func(p record.Partition) bool { return s.picture.Partition(p).Unchecked() })) > 0
 }
+
+// NoteSpoiled is how the picture tells its store why it rebuilds a partition.
+func (s *Store) NoteSpoiled(why error) { s.noteSpoiled(0, why) }

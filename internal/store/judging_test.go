@@ -9,6 +9,8 @@ import (
 	"entente/internal/ledger"
 	"entente/internal/memnet"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
+	"entente/internal/storage/run"
 )
 
 func TestEachReplicaJudgesAnImportForItself(t *testing.T) {
@@ -31,6 +33,17 @@ func TestEachReplicaJudgesAnImportForItself(t *testing.T) {
 				w.Errorf("%s has not unpacked the blocks itself", m.name)
 			}
 		}
+	})
+}
+
+func TestOnlyAPictureThatWasWrongRaisesAnAlarm(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		n.stores[0].Store.NoteSpoiled(run.ErrDamaged)
+		w.must(n.raised("picture_wrong", false)())
+		n.stores[0].Store.NoteSpoiled(fmt.Errorf("%w: a verdict", picture.ErrWrong))
+		w.must(n.raised("picture_wrong", true)())
 	})
 }
 

@@ -110,6 +110,11 @@ func TestAClosureIsSavedOnAThingThatHasNoRoomForItsShape(t *testing.T) {
 		if load := boots * size; load > picture.MostLoad || load < picture.MostLoad*9/10 {
 			w.Fatalf("%d bytes of shapes are saved", load)
 		}
+		harmless := row
+		harmless.Value = client.Text("open")
+		if got := send(99, harmless); !unplaced(got) {
+			w.Errorf("an all-clear with that shape gives %+v", got)
+		}
 		cited := client.Observation{Seq: 2, Thing: thing, Attribute: "status", Value: client.Text("closed")}
 		cited.Cites = []byte(`["` + strings.Repeat("x", 60_000) + `"]`)
 		for i := range size / 60_000 * 2 {
@@ -212,6 +217,11 @@ func TestWhatHomeSavesOfTwoHubsReachesThePartner(t *testing.T) {
 				w.must(err)
 				saved += len(slices.DeleteFunc(results, func(r client.Result) bool { return r.Retry }))
 			}
+		}
+		most, ofNetwork := w.budget.ForNames()
+		taken := func(hub string) int64 { return record.Footprint(home.name, hub) }
+		if first, all := taken("east"), taken("east")+taken("west")+taken("north"); first < most*9/10 || all < ofNetwork*8/10 {
+			w.Errorf("the first hub is put off at %d bytes of %d, and all three at %d of %d", first, most, all, ofNetwork)
 		}
 		time.Sleep(time.Minute)
 		_, err := home.sender(w, "crew")("b", client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("open")})

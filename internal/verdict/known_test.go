@@ -21,6 +21,23 @@ func TestAStoredRetryOfASupersededReportQueuesNothing(t *testing.T) {
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	v := decide(new(verdict.Judge), p, []record.Record{untimed(1, "closed", 1), untimed(2, "open", 2), untimed(1, "closed", 3)})
 	knownissue.Shows(t, "stored-retry-queues-a-fact", v.Rank > 0, "the copy queues the fact for %v", v.Reasons.Names())
+	knownissue.Shows(t, "stored-retry-queues-a-fact", v.Hazard, "the closure was ended, and it is %s", gist(v))
+}
+
+// Each of two overlapping tries is stamped before the other is saved. By its first stamp, the all-clear may be the older.
+func TestASecondCopyOfAnAgedAllClearEndsNoClosure(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	aged := func(seq uint64, value string, earliest, latest int32) record.Record {
+		r := untimed(seq, value, latest)
+		r.Confidence, r.Stamp.Earliest = record.Backdated, earliest*ticksPerMinute
+		return r
+	}
+	records := []record.Record{aged(1, "closed", 0, 60), aged(2, "open", 40, 58)}
+	if v := decide(new(verdict.Judge), p, records); !v.Hazard {
+		t.Errorf("with one copy it is %s", gist(v))
+	}
+	v := decide(new(verdict.Judge), p, append(records, aged(2, "open", 40, 61)))
+	knownissue.Shows(t, "two-tries-end-an-aged-closure", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
 }
 
 // These are also the records of a closure that came late, and of the report that ended it.
