@@ -147,7 +147,7 @@ func (h *hearing) over() (over map[int32]bool) {
 // restricts reports whether a ruling is more cautious than what the reports give.
 func (h *hearing) restricts(i int32) bool {
 	graded := len(h.rule.Hazards) > 0 || h.rule.HazardAt != nil || h.rule.Numeric
-	return graded && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
+	return graded && h.shown.Sense != treaty.NoValue && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
 }
 
 // lapsedRulings returns the rulings of warning that only their author's revocation has ended. No report answers one.
@@ -221,7 +221,7 @@ func (h *hearing) overruled(i int32, namers []int32, over map[int32]bool) bool {
 	if guarded {
 		namers = h.awake(namers)
 	}
-	if grave {
+	if grave || h.values[i].Sense.Warns() || h.restricts(i) {
 		// One that has ended no longer speaks, unless it is how its author put an end to their own warning.
 		namers = slices.DeleteFunc(slices.Clone(namers), func(by int32) bool {
 			return over[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || !h.values[by].Sense.Warns())

@@ -6,7 +6,7 @@
 
 **Cause.** A ruling that had ended still overruled those that it named.
 
-**Fix.** It no longer overrules a grave ruling, so the closure stands again. The exception is a warning by the same author, which is how one puts an end to one's own.
+**Fix.** It no longer overrules a grave ruling, so the closure stands again. The tester then showed the same for a ruled limit, so nor does it overrule one that is more cautious than the reports. The exception is a warning by the same author, which is how one puts an end to one's own.
 
 **Test.** The end of `testdata/rulings.txt`, and the drill's model.
 

@@ -80,7 +80,7 @@ func (j *judgement) ended(c *claim) bool {
 	return lasts > 0 && (k.leadOf(j.counted)(c) > lasts.Milliseconds() || !j.rule.warning(c.value) && k.lead(come, come, c) > lasts.Milliseconds())
 }
 
-// stillSpeaking returns those of the rulings that name a grave one which can overrule it.
+// stillSpeaking returns those of the rulings that name a cautious one which can overrule it.
 func (j *judgement) stillSpeaking(naming []*claim, c *claim) []*claim {
 	return where(naming, func(y *claim) bool { return !j.ended(y) || y.witness == c.witness && j.rule.warning(y.value) })
 }
@@ -122,7 +122,8 @@ func (j *judgement) applyRulings() {
 	graded := len(j.rule.Hazards) > 0 || j.rule.HazardAt != nil || j.rule.Numeric
 	for _, c := range given {
 		naming := where(given, func(y *claim) bool { return y.names(c) })
-		if grave(c) {
+		restricts := graded && j.Value.Kind != record.Withdrawn && j.rule.caution(c.value, j.Value) < 0 && !j.rule.agrees(c.value, j.Value)
+		if j.rule.warning(c.value) || restricts {
 			naming = j.stillSpeaking(naming, c)
 		}
 		switch {
@@ -132,8 +133,7 @@ func (j *judgement) applyRulings() {
 			c.role = "overruled"
 		case j.ended(c):
 			c.role = "ended"
-		case !grave(c) && j.overtaken(c, c.class) && !slices.ContainsFunc(j.counted, func(x *claim) bool { return j.weighs(c, x) }) &&
-			(!graded || j.rule.caution(c.value, j.Value) >= 0 || j.rule.agrees(c.value, j.Value)):
+		case !grave(c) && j.overtaken(c, c.class) && !slices.ContainsFunc(j.counted, func(x *claim) bool { return j.weighs(c, x) }) && !restricts:
 			c.role = "set-aside"
 		}
 	}
