@@ -26,3 +26,9 @@ Reports that earlier releases saved have no mark. Speed was not measured.
 
 [They](home-only-derivations.md#an-all-clear-that-its-withdrawal-overtook) mend another fault: the withdrawal that ends the all-clear is home-only, so the partner's rule never sees it. No rule can do that work.
 Sending a bare twin of every such withdrawal would need no barrier, but would tell the partner of each thing, attribute and source that has a home-only report. The crash between the write and the second look remains, for a write that was never confirmed.
+
+## A partner that has not upgraded
+
+`46fe55e` reads the bit as a later format, so [it lost marked closures](bugs/old-partner-cannot-read-a-backdated-closure.md). A model found no other place for the mark: all else in a row is in the id, or has a meaning there.
+Never marking a warning would bring back the notebook's fault for good, and contest each reopening by a sensor with a slow clock. So a warning goes plain only until every partner has signed that it reads marks.
+A treaty's signature says so, so that only a network which has upgraded needs a further document.

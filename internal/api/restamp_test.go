@@ -143,3 +143,44 @@ func TestARetryUnderANewerTokenEndsNoClosure(t *testing.T) {
 		crew.shows(thing, "status", "closed")
 	}
 }
+
+func TestARenumberedRestrictionIsQueuedAndEndsNoClosure(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	crew, other := &writer{site: s, t: t, token: s.source(t, "crew")}, &writer{site: s, t: t, token: s.source(t, "other")}
+	token, _ := crew.tokenNow()
+	rows := []string{crew.row("bridge/1", "status", `"value":"restricted"`), crew.row("bridge/2", "status", `"value":"restricted"`)}
+	crew.batch(token, rows...)
+	l.Do("advance", "20m")
+	crew.say("bridge/1", "status", `"value":"open"`, "")
+	crew.say("bridge/2", "status", `"value":"open"`, "")
+	l.Do("advance", "20m")
+	other.say("bridge/2", "status", `"value":"closed"`, "")
+	l.Do("advance", "20m")
+	token, _ = crew.tokenNow()
+	crew.batch(token, rows...)
+	crew.shows("bridge/2", "status", "closed")
+	f, err := s.operator.Fact(t.Context(), "bridge/1", "status")
+	must(t, err)
+	if f.Rank == 0 {
+		t.Errorf("it is in no queue: %s", f.Sentence)
+	}
+}
+
+func TestNotesOfTwoFormsEndNoClosureWithAnAge(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	token, then := crew.tokenNow()
+	say := func(before time.Duration, fields string) {
+		_, now := crew.tokenNow()
+		crew.batch(token+fmt.Sprintf(`"time_token_at":%q,"sent_at":%q,`, then.Format(time.RFC3339Nano), now.Format(time.RFC3339Nano)),
+			crew.row("bridge/1", "status", fmt.Sprintf(`"observed_at":%q,`, now.Add(-before).Format(time.RFC3339Nano))+fields))
+	}
+	l.Do("advance", "1h")
+	say(0, `"value":"closed","age_seconds":15`)
+	l.Do("advance", "1m")
+	say(0, `"value":"open","age_seconds":2700`)
+	say(20*time.Minute, `"value":"open","dated":true`)
+	crew.shows("bridge/1", "status", "closed")
+}

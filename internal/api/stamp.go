@@ -19,6 +19,8 @@ type stamper struct {
 	arrival timeline.Reading
 	teller  *record.Teller // of the next record
 
+	lagging *verdict.Policy // set while a partner may run a release that cannot read a marked report
+
 	unbounded []string // the warning for a stamp with no earliest
 }
 
@@ -42,6 +44,9 @@ func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, er
 		return nil, err
 	}
 	st := &stamper{header: h, arrival: arrival}
+	if !s.Board.State().PartnersReadMarks() {
+		st.lagging = s.Store.Policy()
+	}
 	if h.TimeToken != "" {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
@@ -72,11 +77,16 @@ func (s *stamper) backdates(device timeline.DeviceTimes) bool {
 	return !listing && device.Backdated()
 }
 
+// mustBeRead reports whether a record is a warning that a mark would hide from a partner.
+func (s *stamper) mustBeRead(r *record.Record) bool {
+	return s.lagging != nil && s.lagging.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns()
+}
+
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
 	device := s.header.Times(o)
 	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
-	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) {
+	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) && !s.mustBeRead(r) {
 		r.Confidence |= record.Backdated
 	}
 	if r.Stamp.Earliest == record.NoEarliest {

@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
+	"entente/internal/verdict"
 )
 
 // A Hint is what a request says of one record, and the record does not.
@@ -105,12 +107,29 @@ func restampIn(shard store.Shard, runs []hintedRun, stamps map[int]record.Stamp)
 	}
 	held, err := shard.Stamps(late)
 	for n := range late {
-		// With no reading of its device's clock, a warning that is provably later is said anew, under an old number.
-		rec := &late[n]
-		mayBeNew := rec.ObservedAt == record.NoReading && shard.Picture.Policy().Rule(rec.Thing, rec.Attribute).Sense(rec.Value).Warns()
-		if stamp, ok := held[rec.ID()]; ok && (!mayBeNew || rec.Stamp.MayPrecedeItsEra() || rec.Stamp.Era == stamp.Era && rec.Stamp.Earliest <= stamp.Latest) {
-			stamps[places[n]] = stamp
+		if stamp, ok := held[late[n].ID()]; ok {
+			stamps[places[n]] = stampOfCopy(shard, &late[n], stamp)
 		}
 	}
 	return err
+}
+
+// stampOfCopy returns the stamp for a record that is held under another. With no reading of its device's clock,
+// one that is provably later is either a retry under a newer token, or is said anew under an old number.
+func stampOfCopy(shard store.Shard, rec *record.Record, held record.Stamp) record.Stamp {
+	stamp := rec.Stamp
+	if rec.ObservedAt != record.NoReading || stamp.MayPrecedeItsEra() || stamp.Era == held.Era && stamp.Earliest <= held.Latest {
+		return held
+	}
+	rule := shard.Picture.Policy().Rule(rec.Thing, rec.Attribute)
+	said := rule.Read(rec.Value)
+	if said.Sense.Warns() {
+		return stamp
+	}
+	told := shard.Picture.ClaimsOfSession(answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, rec.Teller)
+	if slices.ContainsFunc(told, func(c verdict.Claim) bool { return c.Seq > rec.Seq && said.Graver(new(rule.Read(c.Value))) }) {
+		stamp.Earliest = record.NoEarliest // so it queues its fact, and answers no hazard
+		return stamp
+	}
+	return held
 }

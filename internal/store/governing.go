@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,11 +65,11 @@ func (s *Store) signOwed() {
 	defer cancel()
 	// A store that was away may hold a pause or a map that has ended since.
 	state := s.Board.State()
-	mayShare := (len(state.SharePauses(s.Identity)) > 0 || state.OwesMap()) && s.GatherDocuments(ctx) == nil
+	mayShare := (len(state.SharePauses(s.Identity)) > 0 || state.OwesMap() || state.OwesUpgrade()) && s.GatherDocuments(ctx) == nil
 	state = s.Board.State()
 	var docs []charter.Document
 	if mayShare {
-		docs = append(state.SharePauses(s.Identity), state.StateMap(s.Identity)...)
+		docs = slices.Concat(state.SharePauses(s.Identity), state.StateMap(s.Identity), state.StateUpgrade(s.Identity))
 	}
 	for _, name := range state.Undisclosed() {
 		docs = append(docs, state.Disclosure(s.Identity, name, s.governing.meter.Shares(name))...)

@@ -48,7 +48,11 @@ func (h *hearing) countBulletins() {
 			}
 			issued = h.dropUnvouched(h.dropOutdated(issued))
 		}
+		vouched := h.mildestVouched(issued)
 		for _, b := range issued {
+			if in := &h.inputs[b.telling]; h.isUnvouched(b) && (vouched == nil || !h.values[b.telling].Graver(vouched)) {
+				in.Class = min(in.Class, b.teller)
+			}
 			h.stand(b, issuer)
 		}
 	}
@@ -74,6 +78,17 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 // isUnvouched reports whether a bulletin gives no warning, and has no credible teller. Anyone can name an issuer.
 func (h *hearing) isUnvouched(b bulletin) bool {
 	return h.values[b.telling].Sense == treaty.Clear && int(b.teller) < h.rule.CredibleClass
+}
+
+// mildestVouched returns the least grave clear value that a credible teller has passed on, or nil.
+// An unvouched bulletin that is graver keeps its issuer's class, since it may be the newer word.
+func (h *hearing) mildestVouched(issued []bulletin) (value *treaty.Reading) {
+	for _, b := range issued {
+		if v := &h.values[b.telling]; v.Sense == treaty.Clear && !h.isUnvouched(b) && (value == nil || value.Graver(v)) {
+			value = v
+		}
+	}
+	return value
 }
 
 // dropUnvouched is step 4.7: such a bulletin casts no vote against a warning of its issuer that a credible teller has passed on.
@@ -223,9 +238,6 @@ func (h *hearing) stand(b bulletin, issuer int32) {
 	}
 	n := &h.notes[i]
 	n.issuer, n.member, n.confidence = issuer, 0, 100
-	if h.isUnvouched(b) {
-		h.inputs[i].Class = min(h.inputs[i].Class, b.teller)
-	}
 	h.speakAs(n, h.inputs[i].Class)
 	// Anyone can name an issuer, so it takes a credible teller to answer a hazard in that name.
 	n.credible = n.credible && (int(b.teller) >= h.rule.CredibleClass || h.values[i].Sense == treaty.Hazard)

@@ -119,3 +119,44 @@ func TestABulletinOfAnotherSeriesLiftsNoRestriction(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterMoreCautiousBulletinCountsWhoeverTellsIt(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	v := decide(new(verdict.Judge), policy, []record.Record{timed("desk", 3, "open", 1, &record.Extra{Bulletin: "urn:bulletin:dot:17"}),
+		timed("helper", 0, "restricted", 15, &record.Extra{Bulletin: "urn:bulletin:dot:18"})})
+	if v.Value.Text != "restricted" || v.Rank == 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	}
+}
+
+// toldInTurn has one officer tell bulletins ten minutes apart. Each is a name and a value.
+func toldInTurn(bulletins ...[2]string) (records []record.Record) {
+	for n, b := range bulletins {
+		r := timed("desk", 3, b[1], int32(1+10*n), &record.Extra{Bulletin: "urn:bulletin:county:" + b[0]})
+		r.Seq = uint64(1 + n)
+		records = append(records, r)
+	}
+	return records
+}
+
+func TestAnEndedWarningEndsNoneOfAnotherSeries(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := toldInTurn([2]string{"flood-7", "closed"}, [2]string{"works-1", "closed"}, [2]string{"works-2", "open"}, [2]string{"flood-8", "open"})
+	if v := decide(new(verdict.Judge), policy, records[:3]); !v.Hazard || v.Rank == 0 {
+		t.Errorf("with the flood unended it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	if v := decide(new(verdict.Judge), policy, records); v.Hazard || v.Rank > 0 {
+		t.Errorf("with both ended it is %s, with the rank %d", gist(v), v.Rank)
+	}
+}
+
+func TestAnEarlierImportersUndatedListEndsItsDatedWarning(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	const dated, undated = "20270105T120000Z", "loaded-0badcafe-2"
+	if v := decide(new(verdict.Judge), policy, toldInTurn([2]string{dated, "closed"}, [2]string{undated, "open"})); v.Hazard || v.Rank > 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	if v := decide(new(verdict.Judge), policy, toldInTurn([2]string{undated, "closed"}, [2]string{dated, "open"})); !v.Hazard {
+		t.Errorf("an edition that may be old made it %s", gist(v))
+	}
+}

@@ -138,9 +138,9 @@ func (n *notebook) add(c *Claim, rule *treaty.Rule) {
 }
 
 // outlasts reports whether a claim is graver than one in the notebook of its higher numbers, and nothing there
-// shows it to be the earlier. The stamp of a date ends at its arrival, so only a reading can be compared with that.
+// shows it to be the earlier. The stamp of a date ends at its arrival, so it shows that only by superseding the claim.
 func (j *Judge) outlasts(i int32, n *notebook) bool {
-	unordered := max(j.entries[i].lag, j.entries[j.narrowest(i)].lag) < outdone || n.read && j.claims[i].Reading == record.NoReading
+	unordered := max(j.entries[i].lag, j.entries[j.narrowest(i)].lag) < outdone || n.read
 	return n.whole && unordered && new(j.rule.Read(j.claims[i].Value)).Graver(&n.value)
 }
 

@@ -146,7 +146,7 @@ func (h *hearing) findSeries(issued []bulletin, warns func(bulletin) bool) {
 	}
 }
 
-// unendedWarnings returns those that steps 4.3 and 4.4 leave, both within their own series and among the warnings alone.
+// unendedWarnings returns those that steps 4.3 and 4.4 leave, first within their own series and then among such warnings alone.
 func (h *hearing) unendedWarnings(issued []bulletin, warns func(bulletin) bool) []bulletin {
 	h.spare = append(h.spare[:0], issued...)
 	slices.SortStableFunc(h.spare, func(a, b bulletin) int {
@@ -160,8 +160,37 @@ func (h *hearing) unendedWarnings(issued []bulletin, warns func(bulletin) bool) 
 			last[b.telling] = true
 		}
 	}
-	warnings := slices.DeleteFunc(append(h.spare[:0], issued...), func(b bulletin) bool { return !warns(b) })
-	return slices.DeleteFunc(h.dropReplaced(warnings), func(b bulletin) bool { return !last[b.telling] })
+	for _, b := range h.reloaded(issued) {
+		last[b.telling] = false
+	}
+	return h.dropReplaced(slices.DeleteFunc(append(h.spare[:0], issued...), func(b bulletin) bool { return !warns(b) || !last[b.telling] }))
+}
+
+// reloaded returns the editions that step 4.3 would drop for an earlier importer's undated rows of their folder.
+// Such a row was named as it was told, so the time of its telling does show that it is the newer.
+func (h *hearing) reloaded(issued []bulletin) (ended []bulletin) {
+	loaded := map[string]*horizon{} // by folder
+	var peers []bulletin
+	for rest := issued; len(rest) > 0; {
+		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
+		for _, b := range peers {
+			if name, e := h.claims[b.telling].Ref, &h.entries[b.telling]; record.IsLoaded(name) {
+				folder := record.Folder(name)
+				if loaded[folder] == nil {
+					loaded[folder] = new(horizon)
+					loaded[folder].reset()
+				}
+				loaded[folder].add(e.era, e.earliest)
+			}
+		}
+		for _, b := range peers {
+			later := loaded[record.Folder(h.claims[b.telling].Ref)]
+			if later != nil && b.series.form == byEdition && later.lead(&h.eras, &h.entries[b.telling].span) > 0 {
+				ended = append(ended, b)
+			}
+		}
+	}
+	return ended
 }
 
 // dropUnordered ends step 4.2. Only its name can show that a bulletin is newer than a warning, and the time of its

@@ -55,7 +55,7 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		for _, x := range where(rest, func(x *claim) bool { return !warns(x) && !withdrawn(x) && x.teller < r.CredibleClass }) {
 			if vouched {
 				x.role, x.flag = "replaced", "arrived-later"
-			} else {
+			} else if !slices.ContainsFunc(rest, func(y *claim) bool { return !withdrawn(y) && y.teller >= r.CredibleClass && r.saysWorse(x, y) }) {
 				x.class = min(x.class, x.teller)
 			}
 		}
@@ -70,7 +70,13 @@ func (m *Model) unordered(issued []*claim, r rule, warns, wary func(*claim) bool
 		seriesOf[x] = series(x, !wary(x), where(issued, wary))
 	}
 	inSeries := groupBy(issued, func(c *claim) string { return seriesOf[c] })
-	unended := where(m.lastOfIssuer(where(issued, wary), warns), func(y *claim) bool { return slices.Contains(m.lastOfIssuer(inSeries[seriesOf[y]], warns), y) })
+	unended := m.lastOfIssuer(where(issued, func(y *claim) bool {
+		loaded := where(issued, func(z *claim) bool {
+			return seriesOf[z] == "serial "+record.Folder(y.Extra.Bulletin)+"loaded-" && z.teller >= y.teller
+		})
+		reloaded := strings.HasPrefix(seriesOf[y], "edition ") && len(loaded) > 0 && m.exact().leadOf(loaded)(y) > 0
+		return wary(y) && !reloaded && slices.Contains(m.lastOfIssuer(inSeries[seriesOf[y]], warns), y)
+	}), warns)
 	for _, x := range where(issued, func(x *claim) bool {
 		return !wary(x) && slices.ContainsFunc(unended, func(y *claim) bool { return seriesOf[y] != seriesOf[x] })
 	}) {

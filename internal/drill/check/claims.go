@@ -269,7 +269,7 @@ func (m *Model) flag(told []*claim) {
 		stampedLater := len(higher) > 0 && len(groupBy(higher, (*claim).era)) <= 4 &&
 			!slices.ContainsFunc(higher, func(y *claim) bool { return !m.stampedAfter(x, y) })
 		r := m.ruleFor(x.Thing, x.Attribute)
-		onlyTold := (!x.outdone || !x.read() && newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) &&
+		onlyTold := (!x.outdone || newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) &&
 			slices.ContainsFunc(higher, func(y *claim) bool { return r.saysWorse(x, y) })
 		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold ||
 			cameLast && len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, (*claim).bounded) {

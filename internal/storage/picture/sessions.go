@@ -4,6 +4,7 @@ import (
 	"weak"
 
 	"entente/internal/answer"
+	"entente/internal/record"
 	"entente/internal/storage/run"
 	"entente/internal/verdict"
 )
@@ -33,4 +34,9 @@ func (p *Partition) sessionsOf(key answer.Key) *sessions {
 		p.sessions.Store(key, weak.Make(s))
 	}
 	return s
+}
+
+// ClaimsOfSession returns the claims that are kept of a teller's session on a fact. The caller must not change them.
+func (p *Partition) ClaimsOfSession(key answer.Key, teller *record.Teller) []verdict.Claim {
+	return p.sessionsOf(key).claims[teller.Session]
 }

@@ -1,0 +1,32 @@
+package charter
+
+import (
+	"slices"
+
+	"entente/internal/trust"
+)
+
+// marksStatement is the kind of statement by which a network that has upgraded since it last
+// signed a treaty says that it reads the mark of a backdated report.
+const marksStatement = "reads-marks"
+
+func (s *State) readsMarks(network string) bool {
+	return slices.ContainsFunc(s.byKind[kindSignature], func(e *entry) bool { return e.Anchor == s.members[network] && e.body.(*vote).Marks }) ||
+		slices.ContainsFunc(s.Statements(marksStatement), func(st Statement) bool { return st.Shared && st.Network == network })
+}
+
+// PartnersReadMarks reports whether every partner has said that it reads the mark of a backdated report.
+func (s *State) PartnersReadMarks() bool {
+	return !slices.ContainsFunc(s.partners, func(partner string) bool { return !s.readsMarks(partner) })
+}
+
+// OwesUpgrade reports whether partners have yet to be told that home reads those marks.
+func (s *State) OwesUpgrade() bool { return len(s.partners) > 0 && !s.readsMarks(s.Home()) }
+
+// StateUpgrade returns the statement that tells them, if home OwesUpgrade.
+func (s *State) StateUpgrade(id *trust.Identity) []Document {
+	if !s.OwesUpgrade() {
+		return nil
+	}
+	return []Document{NewStatement(id, marksStatement, []byte{1}, true)}
+}

@@ -1,0 +1,45 @@
+package compat
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"entente/internal/lab/labtest"
+	"entente/internal/testkit/knownissue"
+)
+
+// Tessaly has signed nothing with this release until the link heals, so for all that Norvale knows it runs an earlier one.
+func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
+	eachRelease(t, "corpus", func(t *testing.T, s *site) {
+		s.start()
+		crew, seq := s.read("tokens/crew-7"), 0
+		tokenNow := func() string {
+			return decode[struct{ Token string }](t, s.call("norvale", crew, "/v1/time", "")).Token
+		}
+		isMarked := func(token, thing, value string, age int) bool {
+			seq++
+			batch := fmt.Sprintf(`{"boot":"notes","time_token":%q,"observations":[{"seq":%d,"thing":%q,"attribute":"status","value":%q,"age_seconds":%d}]}`, token, seq, thing, value, age)
+			id := decode[struct{ Results []struct{ ID string } }](t, s.call("norvale", crew, "/v1/observations", batch)).Results[0].ID
+			held := observationsByID(t, s.call("norvale", s.lab.Networks["norvale"].OperatorToken, "/v1/observations?thing="+thing, ""))[id]
+			if held == nil {
+				t.Fatalf("%q is not held", id)
+			}
+			return strings.Contains(fmt.Sprint(held["flags"]), "backdated")
+		}
+		old := tokenNow()
+		check(t, s.lab.Fault(t.Context(), "advance", "1h"))
+		isMarked(old, "bridge/notes", "closed", 0)
+		if isMarked(tokenNow(), "bridge/notes", "closed", 2400) {
+			t.Error("a closure is marked, which an earlier release cannot read")
+		}
+		if !isMarked(tokenNow(), "bridge/notes", "open", 1200) {
+			t.Error("an all-clear is not marked")
+		}
+		out := must(s.shell("entente why bridge/notes"))(t)
+		knownissue.Shows(t, "notes-before-a-partner-upgrades", strings.Contains(out, "open (SETTLED"), "it shows %s", out)
+
+		check(t, s.lab.Fault(t.Context(), "heal"))
+		labtest.Await(t, "a marked closure", func() bool { return isMarked(tokenNow(), "bridge/later", "closed", 60) })
+	})
+}
