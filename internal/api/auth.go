@@ -45,17 +45,21 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 // A store that has left the map hears no more documents, so it cannot judge a token.
 var errDrained = problem(http.StatusServiceUnavailable, "this store is no longer part of its network, or not yet")
 
-// Nor can one that may have missed a revocation while it was down.
+// lossRoutes are served by a store that has yet to join too, since all the others may be gone for good.
+var lossRoutes = map[string]bool{"POST /v1/restore": true, "POST /v1/loss/accept": true}
+
+// Nor can a store judge one if it may have missed a revocation while it was down.
 var errStarting = problem(http.StatusServiceUnavailable, "this store is starting, and has yet to meet the others")
 
 func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error) {
-	if s.Board.Drained() {
+	drained := s.Board.Drained()
+	if drained && (!lossRoutes[r.Pattern] || !s.Store.Awaited()) {
 		return trust.Claims{}, errDrained
 	}
 	if err := s.Store.Moved(); err != nil {
 		return trust.Claims{}, problem(http.StatusServiceUnavailable, "this process no longer serves its store: %v", err)
 	}
-	if !s.Store.Informed() {
+	if !drained && !s.Store.Informed() {
 		return trust.Claims{}, errStarting
 	}
 	token, ok := bearerOf(r)

@@ -90,6 +90,9 @@ type archiver struct {
 	backup bool
 	takes  func(charter.Held) bool // says which documents go into it
 	told   *charter.State          // whose documents have been written
+
+	only     inventory.Held // if not nil, a block that cannot be cut to this is left out
+	withheld bool           // one was
 }
 
 // documents writes those that are new since the last call, as a block may be sealed by a new key.
@@ -129,7 +132,9 @@ func (a *archiver) blocks(ctx context.Context, lister string, spans []frontier.S
 			if b.Treaty = 0; !a.backup || !isShared(b.Span.Log) {
 				b.Positions = nil
 			}
-			if got.Add(b.Span); err == nil {
+			if got.Add(b.Span); a.only != nil && len(a.only.Lacks([]frontier.Span{b.Span})) > 0 {
+				a.withheld = true
+			} else if err == nil {
 				err = a.Write(archive.Entry{Block: &b})
 			}
 		}

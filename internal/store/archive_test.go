@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -56,7 +57,7 @@ func blocksOf(w *world, file []byte) (blocks []*block.Block) {
 func rewrite(w *network, file []byte, change func([]archive.Entry) []archive.Entry) []byte {
 	var out bytes.Buffer
 	label, entries := entriesOf(w.world, file)
-	a, err := archive.NewWriter(&out, label, w.identity(), w.stores[0].Board.State().Recipients(label.For))
+	a, err := archive.NewWriter(&out, label, w.identity(), w.stores[0].Board.State().Recipients(cmp.Or(label.For, label.Network)))
 	w.must(err)
 	for _, e := range change(entries) {
 		w.must(a.Write(e))

@@ -21,7 +21,8 @@ import (
 )
 
 // A network that leaves takes an inventory of its own reports at once. Each member that stayed then
-// fetches what it lacks of that, as an archive like a drive's, and the link closes.
+// fetches what it lacks of that, as an archive like a drive's, and the link closes. Nothing else tells
+// a later report from an earlier, so what could not be listed at once is left for a drive.
 
 const (
 	// callLastReports is given what the caller holds of the leaver's logs.
@@ -30,13 +31,16 @@ const (
 
 	// lastInventoryMemo is the kind of the memo whose body is an inventoryPart.
 	lastInventoryMemo = "last inventory"
+
+	// listWithin is how long a leaver has for that, from when it last knew itself to be a member.
+	listWithin = 5 * time.Second
 )
 
 // An inventoryPart is as much of a leaver's inventory as fits in a document.
 type inventoryPart struct {
 	_      struct{} `cbor:",toarray"`
 	Treaty string
-	Head   inventory.Head
+	Head   inventory.Head // with no time, unless a majority of every partition was heard
 	Number int
 	Spans  []frontier.Span
 }
@@ -63,27 +67,39 @@ func (s *Store) runPartings() {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	var running sync.Map
+	var known time.Time // every parting that had begun by then is running
 	for {
-		changed := s.Board.Changed()
+		changed, now, wait := s.Board.Changed(), time.Now(), time.Hour
+		current := false
+		if len(s.Board.State().Partners()) > 0 {
+			wait = time.Second
+			ctx, cancel := context.WithTimeout(s.ctx, wait)
+			current = s.envoy(s.home) == s.name && s.Current(ctx) == nil
+			cancel()
+		}
+		listBy := known.Add(listWithin)
 		for _, p := range s.Board.State().Partings() {
-			if _, known := running.LoadOrStore(p, true); !known {
+			if _, runs := running.LoadOrStore(p, true); !runs {
 				wg.Go(func() {
 					defer running.Delete(p)
-					s.keepParting(p)
+					s.keepParting(p, listBy)
 				})
 			}
 		}
-		if !pause(s.ctx, time.Hour, changed) {
+		if current {
+			known = now
+		}
+		if !pause(s.ctx, wait, changed) {
 			return
 		}
 	}
 }
 
-func (s *Store) keepParting(p charter.Parting) {
+func (s *Store) keepParting(p charter.Parting, listBy time.Time) {
 	const lookEvery, longestWait = time.Second, 30 * time.Second
 	for wait := lookEvery; slices.Contains(s.Board.State().Partings(), p); {
 		rerouted := s.Routes.Changed()
-		if err := s.part(p); err != nil {
+		if err := s.part(p, listBy); err != nil {
 			s.Log.Warn("the last reports of a member that has left have yet to cross", "partner", p.With, "error", err)
 			wait = min(2*wait, longestWait)
 		} else {
@@ -96,12 +112,12 @@ func (s *Store) keepParting(p charter.Parting) {
 }
 
 // part takes a parting as far as it can go now, if this is the store to do so.
-func (s *Store) part(p charter.Parting) error {
+func (s *Store) part(p charter.Parting, listBy time.Time) error {
 	if s.envoy(s.home) != s.name {
 		return nil
 	}
 	if p.Leaving && s.lastInventory(p.Treaty) == nil {
-		if err := s.noteLastInventory(p.Treaty); err != nil {
+		if err := s.noteLastInventory(p.Treaty, listBy); err != nil {
 			return err
 		}
 	}
@@ -126,16 +142,40 @@ func (s *Store) part(p charter.Parting) error {
 	return s.Board.Publish(s.ctx, p.End(s.Identity))
 }
 
+// listUntil signs as much of an inventory of home's reports as it can take by a deadline.
+func (s *Store) listUntil(deadline time.Time) *inventory.Inventory {
+	of := inventory.Subject{Network: s.home, Scope: inventory.Own}
+	// A network that has lost its documents may be hearing of its leaving for the second time.
+	if time.Now().After(deadline) || s.KnowsRevocations() != nil {
+		return inventory.Sign(s.Identity, of, 0, 0, nil)
+	}
+	ctx, cancel := context.WithDeadline(s.ctx, deadline)
+	defer cancel()
+	soon, cancel := context.WithTimeout(ctx, listWithin/4)
+	defer cancel()
+	now, untimed := s.Keeper.Now(soon)
+	listings, _, err := s.listQuery().Sweep(ctx, s, of.Scope)
+	var spans []frontier.Span
+	for _, l := range listings {
+		spans = append(spans, l.Spans...)
+	}
+	switch {
+	case time.Since(deadline) > time.Second: // this process was paused, and its timers with it
+		return inventory.Sign(s.Identity, of, 0, 0, nil)
+	case untimed != nil || err != nil:
+		return inventory.Sign(s.Identity, of, 0, 0, spans)
+	}
+	return inventory.Sign(s.Identity, of, now.Era, now.Earliest, spans)
+}
+
 // noteLastInventory settles which of home's reports were saved while it was a member.
-func (s *Store) noteLastInventory(treaty string) error {
+func (s *Store) noteLastInventory(treaty string, listBy time.Time) error {
 	const spansInAPart = 4096
+	v := s.listUntil(listBy)
 	ctx, cancel := context.WithTimeout(s.ctx, 2*callTimeout)
 	defer cancel()
-	if err := s.GatherDocuments(ctx); err != nil || s.lastInventory(treaty) != nil {
-		return err
-	}
-	v, _, err := s.takeInventory(ctx, inventory.Own)
-	if err != nil {
+	// Another store may have done better. What this one has listed, it cannot list again.
+	if err := s.GatherDocuments(ctx); err != nil && len(v.Spans) == 0 || s.lastInventory(treaty) != nil {
 		return err
 	}
 	var memos []charter.Document
@@ -192,9 +232,17 @@ func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io
 	if slices.ContainsFunc(held, func(span frontier.Span) bool { return !span.Valid() }) {
 		return fmt.Errorf("%w: malformed spans", rpc.ErrRefused)
 	}
-	state, theirs := s.Board.State(), inventory.Held{}
+	remaining, _, err := s.takeInventory(ctx, inventory.Own)
+	if err != nil {
+		return err
+	}
+	state, theirs, ours, noted := s.Board.State(), inventory.Held{}, inventory.Held{}, inventory.Held{}
 	theirs.Add(held...)
-	out := &archiver{store: s, takes: func(h charter.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
+	ours.Add(remaining.Spans...)
+	noted.Add(v.Spans...)
+	lost := ours.Lacks(theirs.Lacks(v.Spans))
+	theirs.Add(lost...)
+	out := &archiver{store: s, only: noted, takes: func(h charter.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
 	if out.Writer, err = archive.NewWriter(w, archive.Label{Network: s.home, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
 		return err
 	}
@@ -202,6 +250,11 @@ func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io
 		if err := out.blocks(ctx, "", spans); err != nil {
 			return err
 		}
+	}
+	// The inventory gives an import point, so it goes only with all that was saved.
+	if len(lost) > 0 || out.withheld || timeOf(v.Head) == (point{}) {
+		s.Log.Warn("some last reports may not cross by link; 'entente carry export' gives a former partner all that there are", "partner", p.With)
+		return errors.Join(out.documents(), out.Close())
 	}
 	return errors.Join(out.documents(), out.Write(archive.Entry{Inventory: v}), out.Close())
 }
@@ -214,7 +267,7 @@ func (s *Store) serveParted(ctx context.Context, _ struct{}) (struct{}, error) {
 	return struct{}{}, err
 }
 
-// fetchLastReports returns nil once home holds all that a leaver had saved.
+// fetchLastReports returns nil once home holds all that a leaver has to hand over.
 func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
 	ctx, watchdog := newWatchdog(s.ctx, time.Minute)
 	defer watchdog.stop()
@@ -227,6 +280,6 @@ func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
 		return err
 	}
 	defer stream.Close()
-	loaded, err := s.Load(ctx, watchdog.watch(stream), true, false)
+	loaded, err := s.Load(s.ctx, watchdog.watch(stream), true, false) // what came before a stall is kept
 	return cmp.Or(err, loaded.Shortfall())
 }

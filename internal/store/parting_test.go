@@ -2,10 +2,14 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"entente/internal/archive"
 	"entente/internal/memnet"
+	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 // unlinked is a check that no link to another network is up.
@@ -90,4 +94,150 @@ func TestADroppedMemberOpensNoLinkBySigningAfterAll(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.must(errors.Join(a.holds(counts{})(), a.unlinked(gone)()))
 	})
+}
+
+// parted is a check that neither network has a parting open.
+func parted(a, b *network) func() error {
+	return func() error {
+		if open := append(a.state().Partings(), b.state().Partings()...); len(open) > 0 {
+			return fmt.Errorf("these partings are open: %v", open)
+		}
+		return nil
+	}
+}
+
+// saveWhatItCan reports on many things, and returns how many were saved.
+func (n *network) saveWhatItCan(kind string) (saved int64) {
+	var records []record.Record
+	for i := range 100 {
+		records = append(records, n.report("crew", 2, fmt.Sprintf("%s/%d", kind, i), "open"))
+	}
+	for _, err := range n.stores[0].Store.Save(n.Context(), records) {
+		if err == nil {
+			saved++
+		}
+	}
+	return saved
+}
+
+func TestALeaverWithTwoStoresDownHandsOverNothingLater(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leaver, a := w.pair(5)
+		w.cut(a, leaver, memnet.Reset)
+		leaver.populate(50)
+		saved := leaver.now()
+		time.Sleep(5 * time.Second)
+		all := leaver.stores
+		all[3].stop()
+		all[4].stop()
+		leaver.stores = all[:3]
+		w.agree(withoutStewards(a.without(leaver)), a, leaver)
+		time.Sleep(20 * time.Second)
+		if leaver.saveWhatItCan("road") == 0 {
+			w.Fatal("nothing was saved after leaving")
+		}
+		leaver.stores = all
+		for _, m := range all[3:] {
+			leaver.launch(m, leaver.operator.State.Documents())
+		}
+		time.Sleep(time.Minute)
+		w.cut(a, leaver, memnet.Whole)
+		w.await(3*time.Minute, parted(a, leaver))
+		w.must(a.holds(counts{leaver.name: 50})())
+		if a.imported(leaver, saved)() == nil {
+			w.Error("the import point rests on partitions that had no majority")
+		}
+	})
+}
+
+func TestALeaversLastReportsCrossALinkThatKeepsDropping(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, leaver := w.pair(1)
+		w.cut(a, leaver, memnet.Reset)
+		leaver.populate(500)
+		leaver.publish(leaver.state().NewRateCap(leaver.operator.Root, a.name, 1e5))
+		w.agree(withoutStewards(a.without(leaver)), a, leaver)
+		connections := 0
+		for ; connections < 20 && parted(a, leaver)() != nil; connections++ {
+			w.cut(a, leaver, memnet.Whole)
+			w.await(time.Minute, func() error {
+				if a.unlinked(leaver)() == nil {
+					return errors.New("the link is down")
+				}
+				return nil
+			})
+			time.Sleep(4 * time.Second)
+			w.cut(a, leaver, memnet.Reset)
+			time.Sleep(30 * time.Second)
+		}
+		if w.must(a.holds(counts{leaver.name: 500})()); connections < 2 {
+			w.Error("all crossed in one connection, so nothing was tested")
+		}
+	})
+}
+
+func TestALeaverThatWasDownHandsOverWhatItHadSaved(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, leaver := w.pair(1)
+		w.cut(a, leaver, memnet.Reset)
+		leaver.populate(5)
+		saved, text := leaver.now(), withoutStewards(a.without(leaver))
+		leaver.halt()
+		w.must(a.operator.Sign(text))
+		w.must(leaver.operator.Sign(text))
+		w.must(leaver.operator.Adopt(a.operator.Public()...))
+		w.must(a.operator.Adopt(leaver.operator.Public()...))
+		a.sync()
+		leaver.start()
+		w.cut(a, leaver, memnet.Whole)
+		w.await(3*time.Minute, parted(a, leaver))
+		err := a.holds(counts{leaver.name: 5})()
+		if err != nil && a.imported(leaver, saved)() == nil {
+			w.Error("the import point covers reports that have not crossed")
+		}
+		knownissue.Shows(w.T, "leaver-that-was-down", err != nil, "%v", err)
+		a.carryIn(leaver.carryOut(a, false))
+		w.must(a.holds(counts{leaver.name: 5})())
+	})
+}
+
+func TestALeaverThatHasLostItsDisksHandsOverNothingLater(t *testing.T) {
+	for story, want := range map[string]counts{"restored": {"tessaly": 1}, "accepted": {}, "with no positions": {}} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, leaver := w.pair(1)
+				w.cut(a, leaver, memnet.Reset)
+				leaver.save(leaver.report("crew", 2, thing, "closed"))
+				saved := leaver.now()
+				time.Sleep(time.Second)
+				w.agree(withoutStewards(a.without(leaver)), a, leaver)
+				time.Sleep(10 * time.Second)
+				leaver.save(leaver.report("crew", 2, thing, "open"))
+				leaver.sync()
+				file := leaver.backup()
+				leaver.loseEveryDisk()
+				switch story {
+				case "restored":
+					leaver.restore(file)
+				case "with no positions":
+					leaver.restore(rewrite(leaver, file, func(all []archive.Entry) []archive.Entry {
+						for _, e := range all {
+							if isBlock(e) {
+								e.Block.Positions = nil
+							}
+						}
+						return all
+					}))
+				default:
+					w.must(leaver.api().AcceptLoss(w.Context()))
+				}
+				w.cut(a, leaver, memnet.Whole)
+				w.await(3*time.Minute, parted(a, leaver))
+				w.must(a.holds(want)())
+				if err := a.imported(leaver, saved)(); (err == nil) != (len(want) == 1) {
+					w.Errorf("with %v across, the import point gives %v", want, err)
+				}
+			})
+		})
+	}
 }

@@ -64,6 +64,14 @@ func (s *Store) askRemains(ctx context.Context, of []*placement.Map) map[string]
 	return found
 }
 
+// Awaited reports whether this store is in a map that is in use, or has yet to begin.
+func (s *Store) Awaited() bool {
+	return slices.ContainsFunc(s.Board.State().MapsAhead(), func(m *placement.Map) bool {
+		_, named := m.Store(s.name)
+		return named
+	})
+}
+
 // goOnWithWhatRemains is for an operator who is ending a loss. If stores are gone that a later map does without, and the network
 // cannot be whole again by waiting, it settles that map. That may leave saved reports behind, so it declares a loss.
 // past is the state that a backup shows, if there is one.

@@ -2,10 +2,12 @@ package store_test
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
+	"entente/internal/archive"
 	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/memdisk"
@@ -68,6 +70,45 @@ func TestARestoreAfterAFinishedMoveNeedsNoDrainedStore(t *testing.T) {
 					n.restore(file)
 					n.answersAfterLoss(charter.Restored)
 				}
+				n.populate(7)
+				w.await(time.Minute, n.holds(counts{n.name: want + 7}))
+			})
+		})
+	}
+}
+
+func TestARestoreOntoStoresThatAreAllNew(t *testing.T) {
+	for how, want := range map[string]int64{charter.Restored: 200, charter.Accepted: 0} {
+		t.Run(how, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 3)
+				w.boot()
+				n.populate(200)
+				file, old := n.backup(), n.stores
+				n.halt()
+				n.stores = nil
+				var add, drain found.Change
+				for _, m := range old {
+					name := "new-" + m.name
+					add.Add, drain.Drain = append(add.Add, found.Spec{Name: name, Role: trust.RoleStore, Address: name + ":1"}), append(drain.Drain, m.name)
+					n.stores = append(n.stores, &machine{name: name})
+				}
+				w.must(n.operator.Change(add))
+				w.must(n.operator.Change(drain))
+				n.startOn(emptyDisk)
+				if _, err := n.api().Status(w.Context()); err == nil {
+					w.Error("a store that waits for its map gives the status")
+				}
+				if how == charter.Accepted {
+					w.must(n.api().AcceptLoss(w.Context()))
+				} else {
+					readdressed, err := archive.Readdress(bytes.NewReader(file), w.keyring(), n.operator.State.Recipients(n.name))
+					w.must(err)
+					file, err = io.ReadAll(readdressed)
+					w.must(err)
+					n.restore(file)
+				}
+				n.answersAfterLoss(how)
 				n.populate(7)
 				w.await(time.Minute, n.holds(counts{n.name: want + 7}))
 			})

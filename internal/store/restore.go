@@ -55,6 +55,7 @@ func (s *Store) Load(ctx context.Context, r io.Reader, carried, damaged bool) (a
 			err = u.flush(ctx)
 			return u.result, err
 		case err != nil:
+			_ = u.flush(ctx) // so that a stream which keeps breaking gets further each time
 			return u.result, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 		case e.Block != nil:
 			err = u.block(ctx, e.Block)

@@ -11,4 +11,4 @@ going was weighed and not built: its import points, summaries and relayed record
 
 **Test.** `TestALeaversLastReportsCrossByLink`, `TestTheLastToSignALeavingTellsTheOtherByLink`, `TestADroppedMemberOpensNoLinkBySigningAfterAll`.
 
-**Cost.** Two more calls on links, which `46fe55e` does not make or answer. The reports come in one stream, with no summary, and their import point is marked `carried`. Reports that are saved in the second or so after leaving cross too, as do the leaver's later revocations and statements.
+**Cost.** Two more calls on links, which `46fe55e` does not make or answer. The reports come in one stream, with no summary, and their import point is marked `carried`. Reports that are saved in the second or so after leaving (five at most) cross too, as do the leaver's later revocations and statements.
