@@ -115,8 +115,8 @@ func (t *txn) accept(m Message, when timing, boot string) uint64 {
 		e.Accuracy, m.Accuracy = m.Accuracy, 0
 	}
 	when.date(&e, at, m.Accuracy)
-	if lag := t.lag(); e.Dated && lag > 0 {
-		e.Waited += lag.Truncate(waitStep) + waitStep // a store measures the date from the token's reading
+	if e.Dated && e.Token.Text != "" {
+		e.Token.At = e.Token.At.Add(t.lag()) // a store measures the date from the token's reading
 	}
 	if t.enqueue(&e); key != nil {
 		t.rememberKey(key, number(e.Seq))

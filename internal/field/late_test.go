@@ -133,3 +133,22 @@ func TestATypedTimeIsNotPostdatedByADevicesDowntime(t *testing.T) {
 		t.Errorf("the stamp begins %s after the bridge was seen", fact.Inputs[0].Earliest.Sub(seen))
 	}
 }
+
+func TestAWithdrawalAfterDowntimeEndsAnAllClearFromBeforeIt(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	d := enrolDevice(t, l, "crew")
+	const off = 30 * time.Minute
+	_, err := d.skewed(-off).Accept(Message{Observation: client.Observation{Thing: "bridge/0", Attribute: "status", Value: client.Text("closed")}})
+	must(t, err)
+	d.boot = "second"
+	a := d.open()
+	_, err = a.Accept(Message{Observation: client.Observation{Thing: "bridge/1", Attribute: "status", Withdrawn: true}}, Message{
+		Observation: client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text("open"), ObservedAt: time.Now().Add(-5 * time.Minute)},
+		Accuracy:    2 * time.Minute, Vouched: true,
+	})
+	must(t, err, a.Send(t.Context()))
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	if must(t, err); fact.Value.Text != "" {
+		t.Errorf("the bridge is %s %q", fact.Status, fact.Value.Text)
+	}
+}

@@ -66,9 +66,8 @@ func (t *txn) wordOf(place uint64, e *client.Entry, r *client.Result) word {
 		w.Date, w.Accuracy = e.ObservedAt, e.Accuracy+e.Waited
 		return w
 	}
-	seen := e.ObservedAt.Add(-time.Duration(e.Age * float64(time.Second)))
-	if w.By = seen.Add(t.lag()); w.Token {
-		w.From = seen.Add(-e.Waited)
+	if w.By = e.ObservedAt.Add(t.lag() - time.Duration(e.Age*float64(time.Second))); w.Token {
+		w.From = w.By.Add(-e.Waited)
 	}
 	return w
 }
