@@ -47,18 +47,20 @@ func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition)
 func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition) error {
 	replicas := l.now.Replicas(parts[0])
 	need := majority(replicas)
-	var healthy, doubtful []*peer
+	var healthy, slow, doubtful []*peer
 	for _, name := range replicas {
 		switch p := s.peer(name); {
 		case p.self():
 			need--
+		case !p.suspect() && p.lagging():
+			slow = append(slow, p)
 		case !p.suspect():
 			healthy = append(healthy, p)
 		case !p.stalled():
 			doubtful = append(doubtful, p)
 		}
 	}
-	others := append(healthy, doubtful...)
+	others := slices.Concat(healthy, slow, doubtful)
 	outcomes := make(chan error, len(others))
 	why := errNoMajority
 	for pending := 0; need > 0; pending-- {

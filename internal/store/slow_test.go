@@ -3,12 +3,15 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"entente/client"
 	"entente/internal/memnet"
 	"entente/internal/record"
 )
@@ -81,6 +84,39 @@ func TestASlowWriterIsPassedOverUntilItIsQuickAgain(t *testing.T) {
 		}
 		if saved, copies := healthy+noticing+during+after, n.appended(); copies > 3*saved {
 			w.Errorf("%d records took %d places", saved, copies)
+		}
+	})
+}
+
+// An all-clear is looked at behind a barrier, before it is saved and after.
+func TestAnAllClearWaitsForNoStoreThatIsPassedOver(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const delay = 300 * time.Millisecond
+		n, _ := w.pair(6)
+		slow, others := n.stores[0], n.stores[1:]
+		// Like one that is short of processor time, it answers pings at once and all else late.
+		n.wrap = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if !strings.HasSuffix(r.URL.Path, "ping") {
+					time.Sleep(delay)
+				}
+				honest.ServeHTTP(out, r)
+			})
+		}
+		n.restart(slow, asItIs)
+		crew := n.crewAt(others[len(others)-1])
+		n.uploads(5*time.Second, others)
+		for i := range 100 {
+			w.must(crew.Observe(client.Observation{Thing: fmt.Sprint("bridge/", i), Attribute: "status", Value: client.Text("open")}))
+		}
+		began, saved := time.Now(), 0
+		w.must(crew.Flush(w.Context(), func(_ *client.Entry, r client.Result) {
+			if r.Saved() {
+				saved++
+			}
+		}))
+		if took := time.Since(began); saved != 100 || took >= delay {
+			w.Errorf("saving %d of 100 took %s", saved, took)
 		}
 	})
 }
