@@ -102,7 +102,7 @@ func TestTheNextSenderRepeatsAMessageWordForWord(t *testing.T) {
 	p.contest("bridge/7")
 	p.add()
 	p.await(t, 1)
-	p.lab.Reporter("tessaly", "lineman", "Police").Say(status("line/1", "open", false))
+	p.lab.Reporter("tessaly", "lineman", "Police").Say(status("road/1", "open", false))
 	p.lab.Settle()
 	p.lab.Do("kill", "norvale-store-1")
 	before := len(p.attempts())
