@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
 
 	"entente/internal/record"
@@ -96,6 +97,7 @@ func (h *hearing) rulingsLeft() []int32 {
 	h.anyClear = h.shown.Sense == treaty.Clear || slices.ContainsFunc(given, func(i int32) bool { return h.values[i].Sense == treaty.Clear })
 	namers, counted := map[int32][]int32{}, h.byID(h.counted)
 	over := h.over()
+	spent := h.spent(over)
 	for _, i := range given {
 		if h.standings[i]&isOverdrawn == 0 {
 			for _, earlier := range h.named(i, byID) {
@@ -109,7 +111,7 @@ func (h *hearing) rulingsLeft() []int32 {
 		case !grave && h.lastMandate(i) < h.terms.place:
 		case !grave && h.entries[i].replaced:
 			*role = RoleReplaced
-		case h.overruled(i, namers[i], over):
+		case h.overruled(i, namers[i], spent):
 			*role = RoleOverruled
 		case over[i]:
 			*role = RoleEnded
@@ -144,6 +146,28 @@ func (h *hearing) over() (over map[int32]bool) {
 	return over
 }
 
+// spent returns the rulings that are over, and those that their authors have corrected by one that is.
+func (h *hearing) spent(over map[int32]bool) map[int32]bool {
+	if over == nil {
+		return nil
+	}
+	spent, byID, lastIsOver := maps.Clone(over), h.byID(h.rulings), map[uint32]bool{}
+	for _, by := range h.rulings {
+		if !over[by] || h.values[by].Sense == treaty.NoValue || h.lastMandate(by) < 0 {
+			continue
+		}
+		author := h.claims[by].Teller.Witness
+		lastIsOver[author] = lastIsOver[author] || !h.entries[by].replaced
+		for _, i := range h.named(by, byID) {
+			spent[i] = spent[i] || h.claims[i].Teller.Witness == author
+		}
+	}
+	for _, i := range h.rulings {
+		spent[i] = spent[i] || h.entries[i].replaced && lastIsOver[h.claims[i].Teller.Witness]
+	}
+	return spent
+}
+
 // restricts reports whether a ruling is more cautious than what the reports give.
 func (h *hearing) restricts(i int32) bool {
 	graded := len(h.rule.Hazards) > 0 || h.rule.HazardAt != nil || h.rule.Numeric
@@ -169,9 +193,9 @@ func (h *hearing) lapsedRulings() map[int32]bool {
 			}
 		}
 	}
-	over := h.over()
+	spent := h.spent(h.over())
 	for _, i := range revoked {
-		lapsed[i] = !h.overruled(i, namers[i], over)
+		lapsed[i] = !h.overruled(i, namers[i], spent)
 	}
 	return lapsed
 }
@@ -215,16 +239,16 @@ func (h *hearing) grave(i int32) bool {
 
 // overruled reports whether the rulings that name one end it. Where all must rule
 // together, no network alone can strike out another's ruling.
-func (h *hearing) overruled(i int32, namers []int32, over map[int32]bool) bool {
+func (h *hearing) overruled(i int32, namers []int32, spent map[int32]bool) bool {
 	grave := h.grave(i)
 	guarded := grave || !slices.ContainsFunc(namers, h.grave) // a change of treaty could open something by them
 	if guarded {
 		namers = h.awake(namers)
 	}
 	if grave || h.values[i].Sense.Warns() || h.restricts(i) {
-		// One that has ended no longer speaks, unless it is how its author put an end to their own warning.
+		// One that is spent no longer speaks, unless it is how its author put an end to their own warning.
 		namers = slices.DeleteFunc(slices.Clone(namers), func(by int32) bool {
-			return over[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || !h.values[by].Sense.Warns())
+			return spent[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || !h.values[by].Sense.Warns())
 		})
 	}
 	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {

@@ -27,6 +27,7 @@ type judgement struct {
 
 	counted, heard []*claim
 	doubted        []*claim // fresh, and either flagged or of an unlisted issuer
+	rulings        []*claim // those that step 9 takes
 	settling       []*claim
 	awaited        *record.Value
 }

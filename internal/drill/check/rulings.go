@@ -82,7 +82,15 @@ func (j *judgement) ended(c *claim) bool {
 
 // stillSpeaking returns those of the rulings that name a cautious one which can overrule it.
 func (j *judgement) stillSpeaking(naming []*claim, c *claim) []*claim {
-	return where(naming, func(y *claim) bool { return !j.ended(y) || y.witness == c.witness && j.rule.warning(y.value) })
+	return where(naming, func(y *claim) bool { return !j.spent(y) || y.witness == c.witness && j.rule.warning(y.value) })
+}
+
+// spent reports whether a ruling has ended, or its author has corrected it by one that has.
+func (j *judgement) spent(c *claim) bool {
+	return j.ended(c) || slices.ContainsFunc(j.rulings, func(y *claim) bool {
+		return y.witness == c.witness && (y.names(c) || c.markedReplaced && !y.markedReplaced) &&
+			!withdrawn(y) && j.mandateFor(y.Thing).empowers(y) && j.ended(y)
+	})
 }
 
 // lapsed reports whether a revoked claim is a ruling of warning that nothing else has ended.
@@ -106,6 +114,7 @@ func (j *judgement) applyRulings() {
 	if len(rulings) == 0 {
 		return
 	}
+	j.rulings = rulings
 	mandate := j.mandateFor(rulings[0].Thing)
 	for _, null := range where(rulings, withdrawn) {
 		give("replaced", where(rulings, func(c *claim) bool { return c.witness == null.witness && null.names(c) }))
