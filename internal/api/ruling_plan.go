@@ -116,9 +116,14 @@ func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 }
 
 // private reports whether the decision's value may come from home-only inputs alone.
+// What it weighs besides the fact's inputs can keep it at home, but never sends it abroad.
 func (f *dossier) private() bool {
+	return f.privateAmong(slices.Concat(f.others, f.own)) || f.privateAmong(slices.Concat(f.others, f.own, f.former))
+}
+
+func (f *dossier) privateAmong(inputs []answer.Input) bool {
 	var values homeonly.Values
-	for _, in := range slices.Concat(f.others, f.own) {
+	for _, in := range inputs {
 		value := record.Value{Kind: record.Withdrawn}
 		if in.Value != nil {
 			value = *in.Value

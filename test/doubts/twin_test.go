@@ -63,3 +63,38 @@ func TestOnlyARulingThatWeighsATwinEndsItsDoubt(t *testing.T) {
 	rule(true, "road/a1", "road/A1")
 	shown("after a ruling on that too", true, true)
 }
+
+func TestARulingTakesNoValueAbroadFromAHomeOnlyTwin(t *testing.T) {
+	t.Parallel()
+	s := site{labtest.Start(t, 1, 1, "norvale", "tessaly"), t}
+	crew, operator := s.Reporter("norvale", "crew", "Roads"), s.Operator("norvale")
+	police := s.Reporter("norvale", "police", "Police")
+	token, err := operator.Enrol(t.Context(), client.Enrolment{Name: "chief", Authority: "Roads", Level: s.Networks["norvale"].Levels[4], Role: "officer"})
+	s.must(err)
+	rule := func(road, twin, shares, abroad string) {
+		t.Helper()
+		secret := placed(twin, "closed")
+		secret.HomeOnly = true
+		crew.Say(placed(road, "open"))
+		police.Say(secret)
+		s.Settle()
+		d := client.Decision{Thing: road, Attribute: "status", Value: new(client.Text("closed")), Reason: "one road"}
+		for _, thing := range []string{road, twin} {
+			fact, err := operator.Fact(t.Context(), thing, "status")
+			s.must(err)
+			for _, in := range fact.Inputs {
+				d.Weighed = append(d.Weighed, in.ID)
+			}
+		}
+		ruled, err := operator.As(token).Rule(t.Context(), d)
+		s.must(err)
+		s.Settle()
+		theirs, err := s.Operator("tessaly").Fact(t.Context(), road, "status")
+		if s.must(err); ruled.Shares != shares || theirs.Value != client.Text(abroad) {
+			t.Errorf("the ruling shares %q, not %q, and the partner has: %s", ruled.Shares, shares, theirs.Sentence)
+		}
+	}
+	rule("road/a1", "road/A1", client.SharesNothing, "open")
+	crew.Say(placed("road/B1", "closed"))
+	rule("road/b1", "road/B1", client.SharesValue, "closed")
+}
