@@ -36,6 +36,8 @@ type Listed struct {
 	KeptHome bool     `json:"kept_home,omitempty"` // nothing that the feed has said on the fact leaves the network
 	// Seen is the latest time of any of the feed's rows on the fact, standing or not. One with no time has its list's.
 	Seen time.Time `json:"seen,omitzero"`
+	// Redated is the latest time that a partner's warning, standing or not, was given in place of its row's.
+	Redated time.Time `json:"redated,omitzero"`
 	// Siblings are what the other feeds of the issuer, or of the caller's authority, still list.
 	Siblings []record.Value `json:"siblings,omitempty"`
 	// Here is how the feed fares in this network's picture, and Abroad in one without home-only reports.

@@ -62,12 +62,15 @@ func (d *decision) redate() {
 	}
 }
 
-// undate gives no age to a row that ends a partner's redated warning, which the verdict would spare as provably later.
+// undate gives no age to a row that follows a partner's redated warning, which the verdict would spare as provably later, even once it is replaced.
 // It then ends no other witness's hazard. It keeps the warning's time, so that the row's next reports do the same.
 func (d *decision) undate() {
-	at := d.ObservedAt
+	if d.rule.Sense(d.value).Warns() {
+		return
+	}
+	at := latest(d.ObservedAt, d.history.Redated)
 	for i := range d.standing {
-		if l := &d.standing[i]; !l.Weak && (l.Partners || !d.rule.Sense(l.Value).Warns()) && !d.rule.Sense(d.value).Warns() {
+		if l := &d.standing[i]; !l.Weak && !d.rule.Sense(l.Value).Warns() {
 			at = latest(at, l.Redated)
 		}
 	}

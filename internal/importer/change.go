@@ -124,18 +124,30 @@ func (p *pass) missing(h *answer.Listed) Report {
 
 // narrow keeps a fact's going within what the mapping can speak of, and reports whether anything is left to say.
 // Another loader's thing that it could not have named may have gone, or may be in the file under another name.
-// So its warnings stand, and its other values end in no all-clear. A partner's crosswalk is its own, so its things are only withdrawn.
+// So its warnings stand, and its other values end in no all-clear. A partner's crosswalk is its own, so its things are never closed.
+// To withdraw a restriction or a limit is to lift it, so that stands too, unless the list closes the thing.
 func (d *decision) narrow() bool {
 	for _, l := range d.history.Standing {
 		switch {
 		case d.series == "" || l.List.Mine || d.scope.Names(d.Thing, l.Renamed):
 		case d.rule.Sense(l.Value).Warns():
 			return false
-		case l.Partners || !d.rule.Sense(d.value).Warns():
+		case !l.Partners && d.rule.Sense(d.value).Warns():
+		case d.rule.Sense(l.Value) == treaty.Clear && !d.rule.AllClear(l.Value) && (l.Partners || !d.closesThing()):
+			return false
+		default:
 			d.say(record.Value{Kind: record.Withdrawn})
 		}
 	}
 	return d.scope.Reads(d.Attribute)
+}
+
+// closesThing reports whether the thing's going is a hazard in some other fact that the feed has reported.
+func (d *decision) closesThing() bool {
+	return slices.ContainsFunc(d.scope.Attributes(), func(name string) bool {
+		return name != d.Attribute && d.facts[answer.Key{Thing: d.Thing, Attribute: name}] != nil &&
+			d.treaty.Rule(record.KindOf(d.Thing), name).Sense(d.mapping.Gone(name)) == treaty.Hazard
+	})
 }
 
 func (d *decision) say(v record.Value) {

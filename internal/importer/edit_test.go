@@ -236,6 +236,34 @@ func TestEditsOfExports(t *testing.T) {
 				f.Errorf("it is %v, in no queue", fact.Value)
 			}
 		},
+		"a closure that its source's later bulletin does not end": func(f feed) {
+			for _, c := range []struct {
+				closed, open string
+				ends         bool
+			}{
+				{"county:flood-7", "other:works-1", false},
+				{"county:flood-7", "county:works-8", false},
+				{"county:flood-7", "county:flood-6", false},
+				{"", "county:works-1", false},
+				{"county:flood-7", "", false},
+				{"county:flood-7", "county:flood-8", true},
+				{"county:list@20270101T000000Z", "county:list@20270102T000000Z", true},
+			} {
+				f = f.elsewhere()
+				f.saw(f.junior, "open", 9)
+				var lines string
+				for i, said := range [][2]string{{"closed", c.closed}, {"open", c.open}} {
+					lines += fmt.Sprintf(`{"thing":%q,"attribute":"status","value":%q,"bulletin":%q,"network":"ostia","source":"desk","boot":"b","seq":%d,"latest":%q}`+"\n",
+						f.thing("A"), said[0], said[1], i+1, ago(3-i))
+				}
+				if _, err := f.openExport("all.ndjson", lines).Send(f.Context(), f.day); err != nil {
+					f.Fatal(err)
+				}
+				if fact := f.status(); len(fact.Reasons) == 0 != c.ends {
+					f.Errorf("%+v: it is %v, with the reasons %v", c, fact.Value, fact.Reasons)
+				}
+			}
+		},
 		"added twice": func(f feed) {
 			row := map[string]string{"thing": f.thing("A"), "attribute": "status"}
 			if file := f.openSheet(sheet{"1": row, "2": row}.with("1", "open").with("2", "closed")); file.Problems.Count() != 2 {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"math"
 	"slices"
 
 	"entente/internal/answer"
@@ -12,7 +13,7 @@ import (
 // Exports of one report differ in its location, so only values are compared.
 func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Changed}, h)
-	d.Witness = "" // it is the original's, and none of the loader's
+	d.Witness, d.Bulletin = "", "" // they are the original's, and none of the loader's
 	switch last := h.Repeat; {
 	case s.Withdrawn && (last == nil || last.Value == d.value):
 		return Report{}
@@ -29,16 +30,31 @@ func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 }
 
 // gravestRepeat returns the last of a fact's rows, unless some witness's last is a graver warning.
+// A telling ends only its teller's tellings of that series that are no later in it.
 func (p *pass) gravestRepeat(rows []*statement) int {
-	rule, chosen, heard := p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute), len(rows)-1, map[[3]string]bool{}
+	rule, chosen, heard := p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute), len(rows)-1, map[[4]string]record.Edition{}
 	for i, s := range slices.Backward(rows) {
-		witness, said := [3]string{s.Repeats.Network, s.Repeats.Source, s.Witness}, rule.Read(valueOf(s))
-		if !heard[witness] && said.Sense.Warns() && said.Graver(new(rule.Read(valueOf(rows[chosen])))) {
+		edition, said := placeInSeries(s.Bulletin), rule.Read(valueOf(s))
+		witness := [4]string{s.Repeats.Network, s.Repeats.Source, s.Witness, edition.Series}
+		if last, ok := heard[witness]; ok && last.Compare(edition) >= 0 {
+			continue
+		}
+		if heard[witness] = edition; said.Sense.Warns() && said.Graver(new(rule.Read(valueOf(rows[chosen])))) {
 			chosen = i
 		}
-		heard[witness] = true
 	}
 	return chosen
+}
+
+// placeInSeries orders a bulletin by its edition or its number. With neither, it is a series to itself.
+func placeInSeries(bulletin string) record.Edition {
+	if edition, ok := record.EditionOf(bulletin); ok {
+		return edition
+	}
+	if series, number, ok := record.SerialOf(bulletin); ok {
+		return record.Edition{Series: series, Stated: int64(min(number, math.MaxInt64))}
+	}
+	return record.Edition{Series: bulletin}
 }
 
 // putBack decides about the loader's earlier edit of a row that is now as it was exported.

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -83,6 +84,7 @@ func (r *room) person(t *testing.T, network, name string, level int) *client.Cli
 
 // A feed is a list of shelters of its own, with the columns id, status, beds, updated and note.
 type feed struct {
+	kind string // of its things, if they are no shelters
 	*testing.T
 	*room
 	name, things, issuer string
@@ -112,7 +114,7 @@ func (f feed) elsewhere() feed {
 	return f.other()
 }
 
-func (f feed) thing(id string) string { return "shelter/" + f.things + "-" + id }
+func (f feed) thing(id string) string { return cmp.Or(f.kind, "shelter") + "/" + f.things + "-" + id }
 
 // read opens a file of rows such as "A,open,40", whose last cells may be left out.
 func (f feed) read(source *client.Client, asOf string, rows ...string) *importer.File {

@@ -10,6 +10,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/importer"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 // mishaps are what other people's mappings, and spreadsheets, do to a feed.
@@ -64,10 +65,61 @@ var mishaps = map[string]func(f feed){
 		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\nB,"+f.thing("H")+"\n")
 		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "A,open,40", "B,full", "C,open,5")
 		f.crossed("GHC")
-		if s := f.load(f.partner, tuesday, "A,open,2", "B,open", "C,open,5"); s.Beyond != 1 {
+		if s := f.load(f.partner, tuesday, "A,open,2", "B,open", "C,open,5"); s.Beyond != 2 {
 			f.Errorf("it gave %+v", s)
 		}
-		f.showsAt(f.there, "G,-,-", "H,full,-")
+		f.showsAt(f.there, "G,-,40", "H,full,-")
+	},
+	"a loader that lacks the crosswalk lifts no restriction or limit": func(f feed) {
+		if f.issuer == "self" {
+			return // no partner loads it
+		}
+		f.unvouched, f.kind = true, "bridge"
+		f = f.with(`"shelter/`, `"bridge/`, `full = "full"`, `restricted = "restricted"`, `"free_beds"`, `"load_limit_t"`)
+		silent := f.with(`gone = "closed"`, "")
+		for loader, f := range map[*client.Client]feed{f.partner: f, f.night: silent.elsewhere()} {
+			names := write(f, "names.csv", "id,thing\nB,"+f.thing("A")+"\n")
+			f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "B,restricted,5", "C,open,40")
+			f.crossed("AC")
+			s, at := f.load(loader, tuesday, "B,restricted,5", "C,open,40"), f.here
+			if loader == f.partner {
+				at = f.there
+			}
+			if status, limit := f.shown(at, "A", "status"), f.shown(at, "A", "load_limit_t"); status != "restricted" || limit != "5" || s.Beyond != 2 {
+				f.Errorf("it shows %s and %s, and gave %+v", status, limit, s)
+			}
+		}
+	},
+	"a number under a name that the crosswalk has lost stands until a list replaces it": func(f feed) {
+		if f.issuer == "self" {
+			return // every loader names its things
+		}
+		f = f.with(`gone = "closed"`, "")
+		f.unvouched = true
+		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")
+		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "A,open,40", "C,open,5")
+		f.load(f.night, tuesday, "A,open,2", "C,open,5")
+		got := f.shown(f.here, "G", "free_beds")
+		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", got == "40", "the newest list says 2, and the old name shows %s", got)
+	},
+	"a partner's old closure does not come back over the newest list": func(f feed) {
+		if f.issuer == "self" {
+			return // no partner loads it
+		}
+		f = f.with(timedRows...)
+		old := ago(100)
+		for _, statuses := range []string{"open closed closed open", "open closed open closed open"} {
+			f = f.elsewhere()
+			for i, status := range strings.Fields(statuses) {
+				loader := f.day
+				if i == 1 {
+					loader = f.partner
+				}
+				f.load(loader, ago(60-10*i), "A,"+status+",,"+old)
+				f.crossed("A")
+			}
+			f.shows("A,open,-")
+		}
 	},
 	"a corrected cell that is no warning ends no newer hazard": func(f feed) {
 		f = f.with(timedRows...)

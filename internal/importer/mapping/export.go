@@ -43,6 +43,7 @@ const (
 	ownNumber
 	ownHomeOnly
 	ownWitness
+	ownBulletin
 )
 
 // Own is the mapping of Entente's own exports. Any file that names a fact and an
@@ -52,7 +53,7 @@ var Own = func() *Mapping {
 	m.place = place{geometry: ownGeometry, longitude: ownLongitude, latitude: ownLatitude, box: none}
 	for i, name := range []string{
 		"thing", "attribute", "network", "source", "boot", "seq", "value", "value_type", export.Marker,
-		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only", "witness",
+		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only", "witness", "bulletin",
 	} {
 		m.Shape = append(m.Shape, table.Column{Name: name, Optional: i >= ownValue, Verbatim: true})
 	}
@@ -107,7 +108,7 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if o.Repeats, err = reference(cells); err != nil {
 		return err
 	}
-	o.Witness = cells[ownWitness].Text
+	o.Witness, o.Bulletin = cells[ownWitness].Text, cells[ownBulletin].Text
 	if when := cmp.Or(cells[ownReportedBy], cells[ownLatest]); when.Text != "" {
 		if o.ObservedAt, _, err = Own.instant(when); err != nil {
 			return Own.inColumn(ownReportedBy, err)

@@ -143,6 +143,9 @@ func (r *feedRecall) listFact() {
 			if at := seenAt(&l); !l.Weak && at.After(f.Seen) {
 				f.Seen = at
 			}
+			if l.Partners && !l.Weak && l.Redated.After(f.Redated) && r.rule.Sense(l.Value).Warns() {
+				f.Redated = l.Redated
+			}
 		case c.Lineage == verdict.Repeat && r.isCaller(c.Teller):
 			repeat = higher(repeat, c)
 		}
