@@ -16,6 +16,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/frontier"
 	"entente/internal/inventory"
+	"entente/internal/placement"
 	"entente/internal/rpc"
 	"entente/internal/wire"
 )
@@ -34,6 +35,8 @@ const (
 
 	// listWithin is how long a leaver has for that, from when it last knew itself to be a member.
 	listWithin = 5 * time.Second
+	// listers is how many of a map's first stores are ready to do so, since any may fail just then.
+	listers = 3
 )
 
 // An inventoryPart is as much of a leaver's inventory as fits in a document.
@@ -74,7 +77,7 @@ func (s *Store) runPartings() {
 		if len(s.Board.State().Partners()) > 0 {
 			wait = time.Second
 			ctx, cancel := context.WithTimeout(s.ctx, wait)
-			current = s.envoy(s.home) == s.name && s.Current(ctx) == nil
+			current = s.isLister() && s.Current(ctx) == nil
 			cancel()
 		}
 		listBy := known.Add(listWithin)
@@ -95,11 +98,20 @@ func (s *Store) runPartings() {
 	}
 }
 
+func (s *Store) isLister() bool {
+	stores := s.layout().now.Stores
+	return s.envoy(s.home) == s.name || slices.ContainsFunc(stores[:min(listers, len(stores))], func(n placement.Node) bool { return n.Name == s.name })
+}
+
 func (s *Store) keepParting(p charter.Parting, listBy time.Time) {
 	const lookEvery, longestWait = time.Second, 30 * time.Second
+	var listed *inventory.Inventory
+	if p.Leaving {
+		listed = s.listUntil(listBy)
+	}
 	for wait := lookEvery; slices.Contains(s.Board.State().Partings(), p); {
 		rerouted := s.Routes.Changed()
-		if err := s.part(p, listBy); err != nil {
+		if err := s.part(p, listed); err != nil {
 			s.Log.Warn("the last reports of a member that has left have yet to cross", "partner", p.With, "error", err)
 			wait = min(2*wait, longestWait)
 		} else {
@@ -112,17 +124,15 @@ func (s *Store) keepParting(p charter.Parting, listBy time.Time) {
 }
 
 // part takes a parting as far as it can go now, if this is the store to do so.
-func (s *Store) part(p charter.Parting, listBy time.Time) error {
-	if s.envoy(s.home) != s.name {
-		return nil
-	}
-	if p.Leaving && s.lastInventory(p.Treaty) == nil {
-		if err := s.noteLastInventory(p.Treaty, listBy); err != nil {
+func (s *Store) part(p charter.Parting, listed *inventory.Inventory) error {
+	isEnvoy := s.envoy(s.home) == s.name
+	if p.Leaving && (isEnvoy || len(listed.Spans) > 0) && fuller(listed, s.lastInventory(p.Treaty)) {
+		if err := s.noteLastInventory(p.Treaty, listed); err != nil {
 			return err
 		}
 	}
 	gateways := s.Routes.Gateways(p.With)
-	if len(gateways) == 0 {
+	if !isEnvoy || len(gateways) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
@@ -168,14 +178,18 @@ func (s *Store) listUntil(deadline time.Time) *inventory.Inventory {
 	return inventory.Sign(s.Identity, of, now.Era, now.Earliest, spans)
 }
 
+// fuller reports whether one last inventory is to be preferred to another, which may be nil. One with a time lacks nothing.
+func fuller(v, than *inventory.Inventory) bool {
+	return than == nil || timeOf(than.Head) == (point{}) && (timeOf(v.Head) != (point{}) || len(v.Spans) > len(than.Spans))
+}
+
 // noteLastInventory settles which of home's reports were saved while it was a member.
-func (s *Store) noteLastInventory(treaty string, listBy time.Time) error {
+func (s *Store) noteLastInventory(treaty string, v *inventory.Inventory) error {
 	const spansInAPart = 4096
-	v := s.listUntil(listBy)
 	ctx, cancel := context.WithTimeout(s.ctx, 2*callTimeout)
 	defer cancel()
 	// Another store may have done better. What this one has listed, it cannot list again.
-	if err := s.GatherDocuments(ctx); err != nil && len(v.Spans) == 0 || s.lastInventory(treaty) != nil {
+	if err := s.GatherDocuments(ctx); err != nil && len(v.Spans) == 0 || !fuller(v, s.lastInventory(treaty)) {
 		return err
 	}
 	var memos []charter.Document
@@ -198,16 +212,19 @@ func (s *Store) lastInventory(treaty string) *inventory.Inventory {
 	slices.SortFunc(parts, func(a, b inventoryPart) int {
 		return cmp.Or(slices.Compare(a.Head.Signature, b.Head.Signature), a.Number-b.Number)
 	})
-	var v *inventory.Inventory
+	var v, best *inventory.Inventory
 	for _, part := range parts {
 		if v == nil || !slices.Equal(v.Head.Signature, part.Head.Signature) {
 			v = &inventory.Inventory{Subject: inventory.Subject{Network: s.home, Scope: inventory.Own}, Head: part.Head}
 		}
 		if v.Spans = append(v.Spans, part.Spans...); v.Verify(state) == nil {
-			return v
+			if fuller(v, best) {
+				best = v
+			}
+			v = nil
 		}
 	}
-	return nil
+	return best
 }
 
 // leftBehind returns the parting in which home has left a caller.

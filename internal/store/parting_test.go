@@ -241,3 +241,29 @@ func TestALeaverThatHasLostItsDisksHandsOverNothingLater(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaverWhoseFirstStoreHasJustDiedHandsOverWhatItHadSaved(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leaver, a := w.pair(3)
+		w.cut(a, leaver, memnet.Reset)
+		leaver.populate(50)
+		saved, text, all := leaver.now(), withoutStewards(a.without(leaver)), leaver.stores
+		time.Sleep(10 * time.Second)
+		w.must(a.operator.Sign(text))
+		w.must(leaver.operator.Sign(text))
+		w.must(leaver.operator.Adopt(a.operator.Public()...))
+		w.must(a.operator.Adopt(leaver.operator.Public()...))
+		all[0].stop()
+		leaver.stores = all[1:]
+		leaver.sync()
+		a.sync()
+		time.Sleep(6 * time.Second)
+		leaver.save(leaver.report("crew", 2, "road/later", "open"))
+		leaver.stores = all
+		leaver.launch(all[0], leaver.operator.State.Documents())
+		time.Sleep(time.Minute)
+		w.cut(a, leaver, memnet.Whole)
+		w.await(3*time.Minute, parted(a, leaver))
+		w.must(errors.Join(a.holds(counts{leaver.name: 50})(), a.imported(leaver, saved)()))
+	})
+}
