@@ -271,7 +271,7 @@ func (c *fieldStatusCmd) Run() error {
 		}
 		const mostShown = 20
 		if status.Refusals > mostShown {
-			t.Row("refused in all", fmt.Sprintf("%d; --json lists the last %d", status.Refusals, len(status.Refused)))
+			t.Row("refused in all", fmt.Sprintf("%d; --json lists %d", status.Refusals, len(status.Refused)))
 		}
 		for _, r := range status.Refused[max(len(status.Refused)-mostShown, 0):] {
 			t.Row("refused", fmt.Sprintf("%s: %.300s", r.Reason, strings.TrimSpace(r.Topic+" "+r.Report)))

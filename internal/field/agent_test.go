@@ -1,7 +1,6 @@
 package field
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -192,9 +190,7 @@ func TestRefusedAndDamagedReportsAreKeptAndHoldUpNothing(t *testing.T) {
 	dir := store.enrol(t)
 	a := mustOpen(t, dir)
 	must(t, accept(a, "unwelcome", "bridge/damaged", "bridge/fine"))
-	path := filepath.Join(dir, databaseName)
-	file, err := os.ReadFile(path)
-	must(t, err, os.WriteFile(path, bytes.ReplaceAll(file, []byte("bridge/damaged"), []byte("bridge/dAmaged")), 0o600))
+	spoilCopies(t, dir, "bridge/damaged", databaseName, spareName)
 	if err := a.Send(t.Context()); !errors.Is(err, ErrRefused) {
 		t.Errorf("sending gave %v", err)
 	}

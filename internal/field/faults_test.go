@@ -47,6 +47,13 @@ func spoil(t *testing.T, dir, name string, damage func(file []byte) []byte) {
 	must(t, err, os.WriteFile(filepath.Join(dir, name), damage(file), 0o600))
 }
 
+// spoilCopies changes a byte of a thing's name wherever some files have it.
+func spoilCopies(t *testing.T, dir, thing string, names ...string) {
+	for _, name := range names {
+		spoil(t, dir, name, func(file []byte) []byte { return bytes.ReplaceAll(file, []byte(thing), []byte("?"+thing[1:])) })
+	}
+}
+
 func statusOf(t *testing.T, a *Agent) Status {
 	s, err := a.Status()
 	must(t, err)
@@ -63,7 +70,7 @@ func TestAKeyIsSpentOnlyByAReportThatWaitsOrIsSaved(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustAccept(t, a, roads[2:]...)
-	spoil(t, dir, databaseName, func(file []byte) []byte { return bytes.ReplaceAll(file, []byte("road/0002"), []byte("road/000?")) })
+	spoilCopies(t, dir, "road/0002", databaseName, spareName)
 	_ = a.Send(t.Context())
 	for i, fate := range []string{"saved", "refused", "lost", "salvaged"} {
 		if again := mustAccept(t, a, roads[i]) == 1; again != (i == 0 || i == 3) {
@@ -87,7 +94,7 @@ func TestALossIsCountedTrulyAndStaysOnShow(t *testing.T) {
 		}
 		mustAccept(t, a, keyedRoads(300)...)
 		before := session()
-		for _, name := range strings.Fields(emptied) {
+		for _, name := range append(strings.Fields(emptied), spareName) {
 			spoil(t, dir, name, func([]byte) []byte { return nil })
 		}
 		must(t, a.outbox.change(func(t *txn) error {

@@ -61,6 +61,9 @@ func (f *folder) create() error {
 		if _, err := os.Stat(f.path(databaseName)); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		if f.hasSpare() {
+			return f.salvage()
+		}
 		return f.replace(func(*tables) {})
 	})
 }
@@ -105,7 +108,7 @@ func (f *folder) update(do func(*tables) error) error {
 		switch {
 		case errors.Is(err, errFormat1):
 			err = f.upgrade()
-		case errors.Is(err, errDamaged):
+		case errors.Is(err, errDamaged), errors.Is(err, fs.ErrNotExist) && f.hasSpare():
 			err = f.salvage()
 		default:
 			return err

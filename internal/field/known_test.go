@@ -1,21 +1,11 @@
 package field
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"testing"
 
 	"entente/internal/testkit/knownissue"
 )
-
-func TestDamageToAReportsOnlyCopy(t *testing.T) {
-	store := newStore(t)
-	dir := store.enrol(t)
-	a := mustOpen(t, dir)
-	must(t, accept(a, "bridge/1"))
-	spoil(t, dir, databaseName, func(file []byte) []byte { return bytes.ReplaceAll(file, []byte("bridge/1"), []byte("bridge/?")) })
-	must(t, a.Send(t.Context()))
-	knownissue.Shows(t, "outbox-has-one-copy", len(store.all()) == 0, "%d of 1 accepted reports were saved, and %d are counted as lost", len(store.all()), statusOf(t, a).Lost)
-}
 
 // The clone of a running machine has the same boot, files and hardware, so here it is the same folder put back.
 func TestACloneOfARunningMachine(t *testing.T) {
@@ -51,7 +41,7 @@ func TestASensorThatRetainsOnlyItsAllClears(t *testing.T) {
 func TestMoreRefusalsThanAreKept(t *testing.T) {
 	a := mustOpen(t, newStore(t).enrol(t))
 	must(t, a.outbox.change(func(t *txn) error {
-		for range refusalsKept + 1 {
+		for range refusalsKept + thinEvery {
 			t.refuse(Refusal{Reason: "unknown field"})
 		}
 		return nil
@@ -60,16 +50,14 @@ func TestMoreRefusalsThanAreKept(t *testing.T) {
 	knownissue.Shows(t, "old-refusals-leave-the-status", uint64(len(s.Refused)) < s.Refusals, "status lists %d of %d refusals", len(s.Refused), s.Refusals)
 }
 
-// Format 2 kept no sign that a folder had been of format 1, whose reports named no witness.
-func TestAFolderThatFormat2HadUpgraded(t *testing.T) {
-	f := newFeed(t)
-	must(t, accept(f.Agent, "road/1"), f.Send(t.Context()))
-	toFormat2(t, f.outbox)
+// Nothing then tells it from a folder that began in format 2, whose bare reports are a person's.
+func TestAFolderOfFormat1WhosePacketIDsFormat2HasAllUsedAgain(t *testing.T) {
+	f := newFeedOfFormat2(t, queuedAt+1+sha256.Size)
 	f.live(status("a", "open", 1, false))
 	must(t, f.Send(t.Context()))
 	all := f.store.all()
-	if len(all) < 2 || all[1].Witness != "a" {
+	if len(all) < 1 || all[0].Witness != "a" {
 		t.Fatalf("a folder of format 2 sent %+v", all)
 	}
-	knownissue.Shows(t, "pooled-claims-after-format-2", len(all) == 2, "the topic's report came with %d withdrawals of the bare source's", len(all)-2)
+	knownissue.Shows(t, "pooled-claims-after-format-2", len(all) == 1, "the topic's report came with %d withdrawals of the bare source's", len(all)-1)
 }

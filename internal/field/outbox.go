@@ -43,6 +43,8 @@ type memory struct {
 	// Pool stands for the reports of a folder of format 1 that listened to a broker. If it is not Pooled, it is only a boot that may be theirs.
 	Pool word `json:"pool,omitzero"`
 
+	Spare spare `json:"spare,omitzero"`
+
 	counts
 }
 
@@ -88,7 +90,11 @@ func (o *outbox) change(do func(*txn) error) error {
 		t.Clock.advance(o.uptime(), t.wall, t.Waiting == 0, &t.State.Token)
 		t.now, o.now = t.Clock.Reads, t.Clock.Reads
 		t.settleIn(o)
-		if err := do(t); err != nil || !t.changed && t.State == before.State && t.counts == before.counts {
+		if err := do(t); err != nil || t.err != nil || !t.changed && t.State == before.State && t.counts == before.counts {
+			return err
+		}
+		// A disk with no room for the copy accepts nothing, but must still let the outbox drain.
+		if err := t.keepSpare(o.folder); err != nil && t.Waiting > before.Waiting {
 			return err
 		}
 		t.putJSON(metaTable, memoryKey, t.memory)

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -19,6 +20,24 @@ func toFormat2(t *testing.T, box *outbox) {
 		t.changed = true
 		return t.bucket(metaTable).Put([]byte("format"), []byte("2"))
 	}))
+}
+
+// newFeedOfFormat2 has a folder that was format 1 until format 2 upgraded it, with one delivery of the given size.
+func newFeedOfFormat2(t *testing.T, size int) *feed {
+	f := newFeedOfFormat1(t)
+	must(t, f.outbox.change(func(t *txn) error {
+		t.Pool = word{}
+		t.put(deliveriesTable, number(900), make([]byte, size))
+		return nil
+	}))
+	toFormat2(t, f.outbox)
+	return f
+}
+
+func TestATopicsFirstReportWithdrawsWhatFormat1SaidBeforeFormat2(t *testing.T) {
+	f := newFeedOfFormat2(t, 8+8+sha256.Size)
+	f.live(status("a", "open", 1, false))
+	f.expect(func(s saved) string { return fmt.Sprint(s.Withdrawn, s.Boot == "old" && s.Seq == 8) }, "false false", "true true")
 }
 
 func TestAWithdrawalThatMayBeAReplayEndsOnlyAnAllClearOfFormat1(t *testing.T) {

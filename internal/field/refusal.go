@@ -1,7 +1,9 @@
 package field
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 const (
 	refusalsKept = 10_000
+	thinEvery    = refusalsKept / 10
 	// Refusals keep their reports whole within mostRefusedBytes, and beyond that only briefReport bytes of each.
 	mostRefusedBytes = 8 << 20
 	briefReport      = 512
@@ -43,7 +46,38 @@ func (t *txn) refuse(r Refusal) {
 		r.Report = clip(r.Report, briefReport)
 		text = t.marshal(r)
 	}
-	t.RefusedBytes = max(t.RefusedBytes+len(text)-len(t.push(refusedTable, text, refusalsKept)), 0)
+	n := t.count(refusedTable) + 1
+	t.put(refusedTable, number(n), text)
+	if t.RefusedBytes += len(text); n > refusalsKept && n%thinEvery == 0 {
+		t.thinRefusals()
+	}
+}
+
+// thinRefusals leaves refusalsKept of them. Those go that most later ones resemble, by
+// topic or by reason, so that a flood from one broken sensor pushes out only its own.
+func (t *txn) thinRefusals() {
+	type held struct {
+		Refusal
+		key         []byte
+		size, later int
+	}
+	var all []held
+	for key, text := range t.all(refusedTable) {
+		h := held{key: bytes.Clone(key), size: len(text)}
+		t.fail(json.Unmarshal(text, &h.Refusal))
+		all = append(all, h)
+	}
+	topics, reasons := map[string]int{}, map[string]int{}
+	for i, h := range slices.Backward(all) {
+		all[i].later = topics[h.Topic] + reasons[h.Reason]
+		topics[h.Topic]++
+		reasons[h.Reason]++
+	}
+	slices.SortStableFunc(all, func(a, b held) int { return b.later - a.later })
+	for _, h := range all[:max(len(all)-refusalsKept, 0)] {
+		t.remove(refusedTable, h.key)
+		t.RefusedBytes = max(t.RefusedBytes-h.size, 0)
+	}
 }
 
 // ownReports are the numbers of the reports that one process has accepted.

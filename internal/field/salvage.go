@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -17,14 +19,18 @@ import (
 const damagedName = databaseName + ".damaged"
 
 // salvage replaces a damaged database with one that has every value which is still
-// whole. Free pages yield values that were deleted too, and that is harmless: a
-// report that is sent again keeps its id.
+// whole, there or in the spare. Both yield values that were deleted too, and that is
+// harmless: a report that is sent again keeps its id.
 func (f *folder) salvage() error {
 	file, err := readAround(f.path(databaseName))
 	if err != nil {
 		return err
 	}
-	found := findEnvelopes(file)
+	copies, err := readAround(f.path(spareName))
+	if err != nil {
+		return err
+	}
+	found := findEnvelopes(file, copies)
 	var member membership
 	// The copy is written after the database, so it is the older only after a crash.
 	copied, _ := os.ReadFile(f.path(membershipName))
@@ -52,7 +58,7 @@ func (f *folder) salvage() error {
 	}
 	return f.replace(func(in *tables) {
 		t, was := &txn{tables: in, memory: m, wall: time.Now()}, m.counts
-		t.First, t.Waiting = max(m.First, member.First), 0
+		t.First, t.Waiting, t.Spare = max(m.First, member.First), 0, spare{}
 		whole := map[uint64]bool{} // by seq
 		for of, envelopes := range found {
 			for _, key := range slices.Sorted(maps.Keys(envelopes)) {
@@ -97,11 +103,13 @@ func (t *txn) noteDamage(was counts, current bool) {
 	t.notify("this device's disk damaged the outbox, which was rebuilt; %d waiting reports were saved from it, and %s. The damaged file is %s", t.Waiting, count, damagedName)
 }
 
-// readAround reads a file, with zeros for any sector that the disk cannot give.
+// readAround reads a file, with zeros for any sector that the disk cannot give. One that is missing is empty.
 func readAround(path string) ([]byte, error) {
 	const sector = 4096
 	file, err := os.Open(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
@@ -118,19 +126,22 @@ func readAround(path string) ([]byte, error) {
 }
 
 // findEnvelopes returns the newest envelope of each key of each table.
-func findEnvelopes(file []byte) (found [len(tableNames)]map[string]envelope) {
+func findEnvelopes(files ...[]byte) (found [len(tableNames)]map[string]envelope) {
 	for i := range found {
 		found[i] = map[string]envelope{}
 	}
-	for {
-		at := bytes.Index(file, []byte(envelopeMark))
-		if at < 0 {
-			return found
+	for _, file := range files {
+		for {
+			at := bytes.Index(file, []byte(envelopeMark))
+			if at < 0 {
+				break
+			}
+			e, size := readEnvelope(file[at:])
+			if size > 0 && e.commit >= found[e.table][string(e.key)].commit {
+				found[e.table][string(e.key)] = e
+			}
+			file = file[at+max(size, 1):]
 		}
-		e, size := readEnvelope(file[at:])
-		if size > 0 && e.commit >= found[e.table][string(e.key)].commit {
-			found[e.table][string(e.key)] = e
-		}
-		file = file[at+max(size, 1):]
 	}
+	return found
 }

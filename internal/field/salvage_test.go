@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// Each page of a database is damaged in turn, in each way, and so is its length.
+// Each page of a database is damaged in turn, in each way, and so is its length. The spare is lost too.
 func TestDamageLosesOnlyTheReportsThatItTouches(t *testing.T) {
 	const page, reports = 4096, 150
 	store := newStore(t)
@@ -43,6 +43,7 @@ func TestDamageLosesOnlyTheReportsThatItTouches(t *testing.T) {
 		} {
 			file := damage(bytes.Clone(files[databaseName]))
 			must(t, os.WriteFile(filepath.Join(dir, databaseName), file, 0o600), os.WriteFile(filepath.Join(dir, lockName), files[lockName], 0o600))
+			must(t, os.Remove(filepath.Join(dir, spareName)))
 			store.forget()
 			a := mustOpen(t, dir)
 			must(t, accept(a, "bridge/after"), a.Send(t.Context()))

@@ -24,7 +24,7 @@ type Status struct {
 
 	Repeats  uint64    `json:"repeats"`  // messages that a broker sent again, and that counted once
 	Refusals uint64    `json:"refusals"` // ever
-	Refused  []Refusal `json:"refused"`  // the last refusalsKept of them
+	Refused  []Refusal `json:"refused"`  // about refusalsKept of them at most
 	Lost     uint64    `json:"lost"`     // accepted reports that damage is known to have taken, ever
 	Dropped  uint64    `json:"dropped"`  // messages that the broker is known to have dropped, ever
 	Notices  []Notice  `json:"notices"`  // the last warnings, and then the last notices of losses, which no warning pushes out

@@ -425,3 +425,25 @@ func TestAPasswordNeverTravelsInTheClear(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfRefusalsPushesOutOnlyItsOwn(t *testing.T) {
+	for name, flood := range map[string]func(i int) Refusal{
+		"one topic":  func(i int) Refusal { return Refusal{Topic: "camera", Reason: fmt.Sprint("bad byte at ", i)} },
+		"one reason": func(i int) Refusal { return Refusal{Topic: fmt.Sprint("camera/", i), Reason: "not JSON"} },
+	} {
+		a := mustOpen(t, newStore(t).enrol(t))
+		rare := []Refusal{{Topic: "gate", Reason: "unknown field", Report: "closed"}, {Seq: 7, Reason: "thing: unwelcome"}}
+		must(t, a.outbox.change(func(t *txn) error {
+			t.refuse(rare[0])
+			t.refuse(rare[1])
+			for i := range 2 * refusalsKept {
+				t.refuse(flood(i))
+			}
+			return nil
+		}))
+		s := statusOf(t, a)
+		if n := len(s.Refused); !slices.Equal(s.Refused[:2], rare) || s.Refusals != 2*refusalsKept+2 || n < refusalsKept || n >= refusalsKept+thinEvery {
+			t.Errorf("after a flood with %s, the status lists %d of %d, from %v", name, n, s.Refusals, s.Refused[:2])
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -29,14 +30,31 @@ func (f *folder) upgrade() error {
 	return f.copyMembership(member)
 }
 
-// upgradeFormat2 adds the tables that it lacks. It kept no sign of having been format 1, but if it was, its session is that one's boot.
+// upgradeFormat2 adds the tables that it lacks. If it had been format 1, its session is that one's boot.
 func (t *tables) upgradeFormat2() {
 	t.create()
 	var m memory
 	if t.getJSON(metaTable, memoryKey, &m); m.Session != m.State.Boot && m.Witness == "" {
-		m.Pool.Boot = m.Session
+		if m.Pool.Boot = m.Session; t.hasDeliveryOfFormat1() {
+			m.Pool = poolOf(&m)
+		}
 	}
 	t.putJSON(metaTable, memoryKey, m)
+}
+
+// hasDeliveryOfFormat1 looks for the only sign of it that format 2 kept, until each packet id had been used again.
+func (t *tables) hasDeliveryOfFormat1() bool {
+	const size = 8 + 8 + sha256.Size // its number, its report's, and its digest
+	for _, delivery := range t.all(deliveriesTable) {
+		if len(delivery) == size {
+			return true
+		}
+	}
+	return false
+}
+
+func poolOf(m *memory) word {
+	return word{Pooled: true, Unread: true, Boot: m.Session, Seq: m.State.Seq, Date: time.Now()}
 }
 
 func (t *tables) fillFromFormat1(old *tables) (member membership) {
@@ -59,7 +77,7 @@ func (t *tables) fillFromFormat1(old *tables) (member membership) {
 
 	m.Session, m.Last, m.Deliveries = m.State.Boot, old.bucket(outboxTable).Sequence(), old.bucket(deliveriesTable).Sequence()
 	if m.Deliveries > 0 || old.bucket(metaTable).Get([]byte(topicsKey)) != nil {
-		m.Pool = word{Pooled: true, Unread: true, Boot: m.State.Boot, Seq: m.State.Seq, Date: time.Now()}
+		m.Pool = poolOf(&m)
 	}
 	digests := map[string][]byte{} // of the waiting reports, by seq
 	each(outboxTable, func(key, value []byte) {

@@ -1,0 +1,74 @@
+package field
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"os"
+
+	"entente/internal/host"
+)
+
+// spareName has a second copy of each waiting report: the outbox's envelopes, end to end. Only a salvage reads them.
+const spareName = "agent.spare"
+
+// A spare is what the database knows of that file. One that does not match is written afresh.
+type spare struct {
+	Bytes   int64  `json:"bytes"`
+	Sum     uint32 `json:"sum"` // of its last envelope
+	Entries int    `json:"entries"`
+	Last    uint64 `json:"last"` // it has the waiting entries up to this place
+}
+
+// spareSlack is how many sent entries are not worth rewriting the file for.
+const spareSlack = 100
+
+// keepSpare brings the file up to the outbox, before that is committed.
+func (t *txn) keepSpare(f *folder) error {
+	file, err := os.OpenFile(f.path(spareName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if t.Waiting == 0 || t.Spare.Entries > 2*t.Waiting+spareSlack || !t.Spare.endsIn(file) {
+		t.Spare = spare{}
+	}
+	// What lies beyond is from a transaction that failed.
+	if err := file.Truncate(t.Spare.Bytes); err != nil {
+		return err
+	}
+	next, out := t.Spare, bufio.NewWriter(io.NewOffsetWriter(file, t.Spare.Bytes))
+	for key, value := range t.from(outboxTable, number(next.Last+1)) {
+		stored := envelope{outboxTable, uint64(t.tx.ID()), key, value}.encode()
+		if _, err = out.Write(stored); err != nil {
+			break
+		}
+		next = spare{next.Bytes + int64(len(stored)), binary.BigEndian.Uint32(stored[len(stored)-crc32.Size:]), next.Entries + 1, binary.BigEndian.Uint64(key)}
+	}
+	if err == nil && next == t.Spare {
+		return nil
+	}
+	if err = cmp.Or(err, out.Flush(), file.Sync()); err == nil && t.Spare.Bytes == 0 {
+		err = host.Dir(f.dir).Sync()
+	}
+	if err != nil {
+		_ = file.Truncate(t.Spare.Bytes) // the database may need the room
+		return err
+	}
+	t.Spare = next
+	return nil
+}
+
+func (s spare) endsIn(file io.ReaderAt) bool {
+	var sum [crc32.Size]byte
+	_, err := file.ReadAt(sum[:], s.Bytes-crc32.Size)
+	return err == nil && binary.BigEndian.Uint32(sum[:]) == s.Sum
+}
+
+// hasSpare reports whether reports may be waiting, whatever has become of the database.
+func (f *folder) hasSpare() bool {
+	info, err := os.Stat(f.path(spareName))
+	return err == nil && info.Size() > 0
+}

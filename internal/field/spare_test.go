@@ -1,0 +1,94 @@
+package field
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"entente/client"
+)
+
+func TestDamageToOneFileLosesNoReport(t *testing.T) {
+	for how, damage := range map[string]func(dir, name string){
+		"changed": func(dir, name string) { spoilCopies(t, dir, "road/", name) },
+		"emptied": func(dir, name string) { must(t, os.Truncate(filepath.Join(dir, name), 0)) },
+		"removed": func(dir, name string) { must(t, os.Remove(filepath.Join(dir, name))) },
+	} {
+		store := newStore(t)
+		dir := store.enrol(t)
+		a, roads := mustOpen(t, dir), keyedRoads(300)
+		must(t, accept(a, "sent/1"), a.Send(t.Context()))
+		store.forget()
+		mustAccept(t, a, roads[:100]...)
+		// Each time, the other file has been made whole again.
+		for i, name := range []string{databaseName, databaseName, spareName, databaseName} {
+			if how == "changed" && name == spareName {
+				name = databaseName // nothing reads the spare, so this would pass unseen
+			}
+			mustAccept(t, a, roads[100+50*i:150+50*i]...)
+			damage(dir, name)
+			_ = a.outbox.look(func(t *txn) error { t.entry(t.get(outboxTable, number(t.Last))); return nil })
+		}
+		must(t, a.Send(t.Context()))
+		if s := statusOf(t, a); len(store.all()) != 300 || s.Lost != 0 || !store.all()[0].Steady {
+			t.Errorf("with files %s, %d of 300 were saved, and the status is %+v", how, len(store.all()), s)
+		}
+	}
+}
+
+func TestEnrollingAgainKeepsTheReportsOfALostDatabase(t *testing.T) {
+	store := newStore(t)
+	dir := store.enrol(t)
+	must(t, accept(mustOpen(t, dir), "bridge/1"), os.Remove(filepath.Join(dir, databaseName)))
+	if _, err := Enrol(t.Context(), dir, client.Config{URLs: []string{store.url}, Token: "someone else"}, ""); err == nil {
+		t.Error("the report has changed hands")
+	}
+	if must(t, mustOpen(t, dir).Send(t.Context())); len(store.all()) != 1 {
+		t.Errorf("saved %+v", store.all())
+	}
+}
+
+// Some commits fail, reports leave out of turn, and the database alone is put back.
+func TestTheSpareHasEveryWaitingReportAndStaysSmall(t *testing.T) {
+	d, random := newStore(t).device(t), rand.New(rand.NewPCG(1, 1))
+	a, roads := d.open(), keyedRoads(20)
+	restore := d.image()
+	for step := range 400 {
+		a.outbox.failure = map[bool]error{true: os.ErrInvalid}[random.IntN(8) == 0]
+		switch n := random.IntN(20); n {
+		case 0:
+			restore()
+		case 1:
+			restore = d.image()
+		}
+		err := a.outbox.change(func(t *txn) error {
+			for _, m := range roads[random.IntN(len(roads)):] {
+				t.accept(m, timing{}, "")
+			}
+			for place := t.Last; place > 1 && place+30 > t.Last; place-- {
+				if t.get(outboxTable, number(place)) != nil && random.IntN(2) == 0 {
+					t.remove(outboxTable, number(place))
+					t.Waiting--
+				}
+			}
+			return nil
+		})
+		if a.outbox.failure != nil {
+			continue
+		}
+		file, unread := os.ReadFile(a.outbox.path(spareName))
+		copies := findEnvelopes(file)[outboxTable]
+		must(t, err, unread, a.outbox.look(func(in *txn) error {
+			for key, value := range in.all(outboxTable) {
+				if string(copies[string(key)].value) != string(value) {
+					t.Errorf("at step %d the spare lacks entry %x", step, key)
+				}
+			}
+			if len(copies) > 2*in.Waiting+spareSlack+len(roads) || copies[string(number(in.Last+1))].value != nil {
+				t.Errorf("at step %d the spare has %d entries for %d, or one that was never accepted", step, len(copies), in.Waiting)
+			}
+			return nil
+		}))
+	}
+}
