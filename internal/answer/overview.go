@@ -10,7 +10,7 @@ type Status struct {
 	PictureDigest  string           `json:"picture_digest" doc:"A digest of the verdicts and their inputs."`
 	Facts          int64            `json:"facts"`
 	Contested      int64            `json:"contested" doc:"The facts in the queue, for any reason."`
-	TwinsUnread    bool             `json:"twins_unread,omitempty" doc:"The store is still reading names, so contested may lack facts that are queued only for a twin."`
+	TwinsUnread    bool             `json:"twins_unread,omitempty" doc:"The answer is stale because the store is still reading names, so contested may lack facts that are queued only for a twin."`
 	Freshness
 }
 

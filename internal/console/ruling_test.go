@@ -36,6 +36,29 @@ func TestARulingWeighsOnlyWhatWasShown(t *testing.T) {
 		thaw()
 		b.see(".verdict", "Contested", "the ruling did not weigh")
 	})
+	b.step("a twin's doubt ends only for the reports that the dialog showed", func() {
+		report(b.t, l, "norvale", "crew-4", 1, status("road/a1", "open"))
+		report(b.t, l, "norvale", "crew-5", 1, status("road/A1", "closed"))
+		rule := func(weighsTwins, wantClear bool, meanwhile func()) {
+			b.choose("open")
+			b.see("dialog .twins", "road/A1", "closed", "crew-5")
+			if meanwhile(); weighsTwins {
+				b.click("dialog .twins .check", "weighed these too")
+			}
+			b.save("Another road")
+			b.gone("dialog")
+			fact, err := l.Operator("norvale").Fact(b.t.Context(), "road/a1", "status")
+			if err != nil || fact.Clear != wantClear {
+				b.t.Fatalf("with the twins weighed %t it gives %+v, %v", weighsTwins, fact, err)
+			}
+			b.until(`[...document.querySelectorAll(".inputs td[title]")].some((cell) => cell.title.includes(%s))`, fact.Inputs[0].ID.String())
+		}
+		b.why("road/a1", "status")
+		b.see(".verdict", "It is queued while")
+		rule(false, false, func() {})
+		rule(true, false, func() { report(b.t, l, "norvale", "crew-6", 1, status("road/A1", "closed")) })
+		rule(true, true, func() { b.see("dialog .twins", "crew-6") })
+	})
 	b.step("long values can be told apart", func() {
 		same := strings.Repeat("a steel truss, ", 40)
 		for source, end := range map[string]string{"crew-1": "which is sound", "crew-2": "which has fallen"} {

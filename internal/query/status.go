@@ -27,9 +27,13 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 		return answer.Status{}, err
 	}
 	// Like the digest, the count is of what a partner sees too.
-	_, missed := r.Speller.CatchUpUnlessBehind(ctx, req.Stale)
-	unread := errors.Is(missed, spelling.ErrBehind)
-	if !unread && excuse(missed, req.Stale, &fresh) != nil {
+	catchUp := r.Speller.CatchUp
+	if req.Stale {
+		catchUp = r.Speller.CatchUpUnlessBehind
+	}
+	_, missed := catchUp(ctx, req.Stale)
+	unread := errors.Is(missed, spelling.ErrBehind) && !fresh.Stale
+	if excuse(missed, req.Stale, &fresh) != nil {
 		return answer.Status{}, missed
 	}
 	k, err := r.readAllKin(ctx, nil, req.Stale, &fresh, nil)

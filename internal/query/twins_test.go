@@ -458,7 +458,7 @@ func (n *network) slowPathsTo(store int) {
 	}
 }
 
-func TestTheStatusDoesNotWaitForManyNames(t *testing.T) {
+func TestOnlyAStaleStatusDoesNotWaitForManyNames(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		records := []record.Record{n.report("office", 2, "road/a1", "open")}
 		for i := 0; len(records) < 20_000; i++ {
@@ -473,12 +473,12 @@ func TestTheStatusDoesNotWaitForManyNames(t *testing.T) {
 			}
 		}
 		started := query.New(n.stores[0].Store)
-		if status := must(started.Status(n.Context(), query.StatusRequest{}))(n); !status.TwinsUnread || status.Stale {
-			n.Errorf("at first it gives %+v", status)
+		if status := must(started.Status(n.Context(), query.StatusRequest{Stale: true}))(n); !status.TwinsUnread || !status.Stale {
+			n.Errorf("a stale read gives %+v", status)
 		}
-		must(started.Speller.CatchUp(n.Context(), false))(n)
-		if status := must(started.Status(n.Context(), query.StatusRequest{}))(n); status.TwinsUnread || status.Contested != 1 {
-			n.Errorf("with the names read it gives %+v", status)
+		started = query.New(n.stores[0].Store)
+		if status := must(started.Status(n.Context(), query.StatusRequest{}))(n); status.TwinsUnread || status.Stale || status.Contested != 1 {
+			n.Errorf("a default read gives %+v", status)
 		}
 	})
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It stops waiting when the directory is pages behind, counts the twins that are known, and says `twins_unread`.
 
-**Test.** `TestTheStatusDoesNotWaitForManyNames`.
+**Test.** `TestOnlyAStaleStatusDoesNotWaitForManyNames`. Only a stale read [does so now](status-left-out-queued-twins.md).
 
 **Cost.** A new field of the status.

@@ -21,7 +21,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
   const { page, params } = route;
   const [help, setHelp] = useState(false);
   const main = useRef<HTMLElement>(null);
-  const contested = situation.overview.data?.contested;
+  const { contested, twins_unread: uncounted } = situation.overview.data ?? {};
   const title = params.thing ?? pages.find(([name]) => name === page)?.[1] ?? "Picture";
   useShortcuts();
   useEffect(() => {
@@ -37,7 +37,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
         <nav aria-label="Pages">
           {pages.map(([name, label, key]) => (
             <a key={name} href={href(name)} data-key={key} aria-current={name === page ? "page" : undefined}>
-              {label}{name === "contested" && !!contested && <span class="badge">{count(contested)}</span>}
+              {label}{name === "contested" && (!!contested || uncounted) && <span class="badge">{uncounted ? "counting…" : count(contested ?? 0)}</span>}
             </a>
           ))}
         </nav>

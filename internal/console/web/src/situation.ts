@@ -22,7 +22,7 @@ export function useLiveSituation(me: Member): Situation {
 }
 
 /** Reports whether the store lacks a majority of its network. */
-export const isAlone = ({ overview }: Situation) => overview.data?.stale === true || overview.error?.status === 503;
+export const isAlone = ({ overview }: Situation) => (overview.data?.stale === true && !overview.data.twins_unread) || overview.error?.status === 503;
 
 /**
  * Returns at least how long ago an era of a network read some time. This computer's clock plays no part.

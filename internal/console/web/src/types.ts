@@ -65,13 +65,13 @@ export type Report = Interval & {
 };
 
 export type Input = Report & { class: string; weight: number; role: string; aligned?: Interval; from_summary?: boolean };
-export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number };
+export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; twins?: Key[] };
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
 export type Page = Freshness & { facts: Summary[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };
 export type Cell = Record<Status, number> & { position: Point; hazards: number };
 export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number };
-export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number };
+export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number; twins_unread?: boolean };
 export type Partner = Import & { now: string | null; age_at_least_seconds: number | null; backlog: number; urgent_backlog: number; linked_at: string | null; merging: boolean; stalls: string[] };
 export type Links = { store: string; now: string | null; era?: string; partners: Record<string, Partner> };
 export type Member = { network: string; name: string; role: "source" | "officer" | "reader" | "operator"; authority?: string; level?: string };

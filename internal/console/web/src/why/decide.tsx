@@ -4,7 +4,7 @@ import { refresh, useAction } from "../live";
 import { Problem } from "../marks";
 import { describeMandate, mandateOf, rulingLevels } from "../meaning";
 import { useSituation } from "../situation";
-import type { Freshness, Member, Verdict } from "../types";
+import type { Freshness, Key, Member, Verdict } from "../types";
 import { Ruling, type Author } from "./ruling";
 
 /**
@@ -33,18 +33,28 @@ async function asSeen(shown: Verdict & Freshness, me: Member, author: Author): P
   return { ...shown, inputs: [...shown.inputs, ...own], input_count: ids.size + own.length, next_offset: undefined };
 }
 
+/** Returns the twins of a fact that is queued for one, for the dialog to show. */
+async function twinsOf(fact: Verdict): Promise<Verdict[]> {
+  const read = ({ thing, attribute }: Key) =>
+    call<Verdict>("/v1/fact", { params: { thing, attribute, exact_names: true, limit: 10_000, records: true }, patience: 40_000 });
+  // One that cannot be read is not weighed, and keeps the fact in the queue.
+  const all = await Promise.allSettled(fact.reasons?.includes("twin") ? (fact.twins ?? []).map(read) : []);
+  return all.flatMap((twin) => (twin.status === "fulfilled" ? [twin.value] : []));
+}
+
 /** Offers a ruling to those whom the treaty empowers, and tells others who may rule. */
 export function Decide({ fact }: { fact: Verdict & Freshness }) {
   const { me, terms } = useSituation();
   // The dialog keeps the inputs as they were when it opened: a ruling must not claim to have weighed what came after.
-  const [opened, setOpened] = useState<{ seen: Verdict; author: Author }>();
+  const [opened, setOpened] = useState<{ seen: Verdict; twins: Verdict[]; author: Author }>();
   const action = useAction();
   const mandate = mandateOf(terms, fact.thing);
   const levels = rulingLevels(terms, me.network, fact.thing);
   const level = me.role === "operator" ? levels[0] : me.role === "officer" ? levels.find((l) => l === me.level) : undefined;
   const open = (at: string) => action.run(async () => {
     const author = await authorFor(me, at);
-    setOpened({ seen: await asSeen(fact, me, author), author });
+    const [seen, twins] = await Promise.all([asSeen(fact, me, author), twinsOf(fact)]);
+    setOpened({ seen, twins, author });
   });
   return terms ? (
     <div class="decide">

@@ -1,12 +1,13 @@
 import { useEffect, useState } from "preact/hooks";
 import { call, Failure } from "../api";
 import { closeDialog, Dialog } from "../dialog";
-import { listed, plural, span } from "../format";
+import { interval, listed, plural, span } from "../format";
 import { refresh, repeat, useAction } from "../live";
 import { Icon, Name, Problem, Said, Shown, Tag } from "../marks";
 import { mandateOf, scaleOf } from "../meaning";
 import { staleNetworks, useSituation } from "../situation";
 import { Decimal, type Input, type Ruled, type Value, type Verdict } from "../types";
+import { Says, Teller } from "./report";
 
 /** Who rules. With no token, it is whoever is signed in. */
 export type Author = { name: string; token?: string };
@@ -65,7 +66,24 @@ function useTrial(what: string | undefined, terms: string, token: string | undef
 const sharing = { all: "Every network will see the ruling and its reason.", value: "Other networks will see the value, but not the reason.", nothing: "Other networks will not be told." };
 const hours = [1, 6, 12, 24, 72];
 
-export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: Author; now: Verdict; closed: () => void }) {
+/** Whether a ruling can name all of a fact's inputs. */
+const isNamed = (fact: Verdict) => !fact.next_offset && fact.inputs.every((i) => i.id);
+
+/** A twin, with every input that a ruling would name. */
+function Twin({ fact }: { fact: Verdict }) {
+  return (
+    <div>
+      <p><Name of={fact.thing} /> <Name class="quiet" of={fact.attribute} /> <Shown outcome={fact} /></p>
+      <ul>
+        {fact.inputs.map((i, n) => (
+          <li key={n}><Says report={i} /> <span class="quiet small"><Teller report={i} />, <Name of={i.authority} />, {i.network}, {interval(i)}{i.home_only && ", home only"}</span></li>
+        ))}
+      </ul>
+    </div>
+  );
+}
+
+export function Ruling({ seen, twins, author, now, closed }: { seen: Verdict; twins: Verdict[]; author: Author; now: Verdict; closed: () => void }) {
   const situation = useSituation();
   const { me, terms } = situation;
   const [choice, setChoice] = useState("");
@@ -74,6 +92,7 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
   const [reason, setReason] = useState("");
   const [lasts, setLasts] = useState("");
   const [homeOnly, setHomeOnly] = useState("");
+  const [weighsTwins, setWeighsTwins] = useState(false);
   const action = useAction();
   const scale = scaleOf(terms, seen);
   const mandate = mandateOf(terms, seen.thing);
@@ -84,9 +103,10 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
   const withdrawn = choice === "withdraw";
   const value = choice === "other" ? other && json(typed(other.trim())) : choice;
   const what = withdrawn ? '"withdrawn":true' : value ? `"value":${value}` : undefined;
+  const weighed = [seen, ...(weighsTwins && !withdrawn ? twins : [])].flatMap((fact) => fact.inputs);
   const request = {
     thing: seen.thing, attribute: seen.attribute,
-    ...(seen.next_offset || seen.inputs.some((i) => !i.id) ? { seen: seen.inputs_digest } : { weighed: seen.inputs.map((i) => i.id) }),
+    ...(isNamed(seen) ? { weighed: weighed.map((i) => i.id) } : { seen: seen.inputs_digest }),
     lasts_seconds: (!withdrawn && Number(lasts)) || undefined, home_only: homeOnly ? homeOnly === "true" : undefined, allow_unlisted: meant === value,
   };
   // While the ruling is being saved, the change of inputs is its own.
@@ -127,6 +147,18 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
           </label>
           {ruledBefore && <label class="choice">{radio("withdraw")} Take back my ruling</label>}
         </fieldset>
+        {twins.length > 0 && !withdrawn && (
+          <fieldset class="twins">
+            <legend>Spelt alike</legend>
+            {twins.map((twin) => <Twin key={JSON.stringify([twin.thing, twin.attribute])} fact={twin} />)}
+            {[seen, ...twins].every(isNamed) ? (
+              <label class="check">
+                <input type="checkbox" name="twins" checked={weighsTwins} onChange={(e) => setWeighsTwins(e.currentTarget.checked)} />
+                I have weighed these too, and they need not keep this in the queue
+              </label>
+            ) : <p class="quiet small">A ruling cannot name all these reports now, so they keep this in the queue.</p>}
+          </fieldset>
+        )}
         <div class="terms">
           <label class="field">Lasts
             <select name="lasts" disabled={withdrawn} value={lasts} onChange={(e) => setLasts(e.currentTarget.value)}>
@@ -158,7 +190,7 @@ export function Ruling({ seen, author, now, closed }: { seen: Verdict; author: A
           <textarea name="reason" rows={2} required value={reason} onInput={(e) => setReason(e.currentTarget.value)} />
         </label>
         <p class="quiet small">
-          You rule as <Name of={author.name} />. The ruling weighs {plural(seen.input_count, "input")} and changes none. Later evidence against it reopens the fact.
+          You rule as <Name of={author.name} />. The ruling weighs {plural(seen.input_count + weighed.length - seen.inputs.length, "input")} and changes none. Later evidence against it reopens the fact.
           {awaited.length > 0 && ` It takes effect once ${listed(awaited)} has ruled alike.`}
         </p>
         {now.inputs_digest !== seen.inputs_digest && !action.busy && !unsure && (
