@@ -43,6 +43,7 @@ type Board struct {
 	gather   func(context.Context) error
 	arrived  func(partner, gateway string, added []charter.Held)
 	declined declined
+	heedings sync.Map // partner -> *heeding
 
 	adding  sync.Mutex
 	writing chan struct{} // held while the file is written; a channel, as it spans disk calls
@@ -94,7 +95,7 @@ func (b *Board) Damage() string { return b.damage }
 
 // Mended tells the board that it has been refilled from enough peers.
 func (b *Board) Mended() error {
-	if err := b.save(context.Background()); err != nil {
+	if err := b.Save(context.Background()); err != nil {
 		return err
 	}
 	b.writing <- struct{}{}
@@ -261,7 +262,7 @@ func (b *Board) Run(ctx context.Context) {
 	}
 	wg.Wait()
 	if b.file != nil {
-		_ = b.save(context.WithoutCancel(ctx)) // what was acknowledged is saved already
+		_ = b.Save(context.WithoutCancel(ctx)) // what was acknowledged is saved already
 		b.writing <- struct{}{}
 		b.file.close()
 		<-b.writing

@@ -76,6 +76,8 @@ type snapshot struct {
 	home, shared func() *view
 	governance   func() uint64
 	drained      bool
+
+	sharedGovernance func() map[string]uint64 // by network
 }
 
 func newSnapshot(state *charter.State, node string) *snapshot {
@@ -93,6 +95,15 @@ func newSnapshot(state *charter.State, node string) *snapshot {
 				}
 			}
 			return sum
+		}),
+		sharedGovernance: sync.OnceValue(func() map[string]uint64 {
+			sums := map[string]uint64{}
+			for _, h := range state.Held() {
+				if h.Shared && h.Governs() {
+					sums[h.Anchor.Network] += tagOf(h.ID)
+				}
+			}
+			return sums
 		}),
 	}
 }

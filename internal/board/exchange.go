@@ -32,6 +32,7 @@ type peer struct {
 	partner string
 	through string // the gateway of home by which a partner is met
 	gateway bool   // of home; it faces other networks, so it vouches for nothing
+	whole   bool   // the exchange fails if it leaves any of the peer's documents for later
 }
 
 func homeCaller(ctx context.Context) peer {
@@ -74,8 +75,10 @@ func (b *Board) receive(ctx context.Context, docs []charter.Document, from peer)
 	if limit := b.view(from).batch; len(trust.FirstBatch(docs, limit)) < len(docs) {
 		return false, fmt.Errorf("%w: over %d KiB of documents in one message", rpc.ErrRefused, limit>>10)
 	}
-	if from.partner != "" {
-		docs = b.judgeable(ctx, docs)
+	if offered := len(docs); from.partner != "" {
+		if docs = b.judgeable(ctx, docs); from.whole && len(docs) < offered {
+			return false, fmt.Errorf("%w: some documents of %s cannot be judged without a majority of the stores", rpc.ErrUnavailable, from.partner)
+		}
 	}
 	in := b.take(docs, from.adder())
 	if in.refused != nil && !errors.Is(in.refused, charter.ErrUnknownKey) {
@@ -107,6 +110,8 @@ func (b *Board) judgeable(ctx context.Context, docs []charter.Document) []charte
 	return slices.DeleteFunc(slices.Clone(docs), state.NeedsHistory)
 }
 
+var errUnfinished = fmt.Errorf("%w: its last batch of documents had nothing new, though it has more", rpc.ErrUnavailable)
+
 // A manner is how an exchange is held.
 type manner struct {
 	news     []charter.Document // that the peer is thought to lack; opening with it often saves a round trip
@@ -121,10 +126,11 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 		timeout = homeTimeout
 	}
 	var sent []charter.Document
+	var unfinished, progress bool
 	for range maxPasses {
 		v := b.view(with)
 		m := message{Offers: v.opening(how.detail), Documents: trust.FirstBatch(how.news, v.batch)}
-		unfinished, progress := false, false
+		unfinished, progress = false, false
 		for turn := 0; turn < maxTurns && !m.empty(); turn++ {
 			call, cancel := context.WithTimeout(ctx, timeout)
 			reply, err := exchangeCall.Call(call, to, m)
@@ -150,6 +156,9 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 			break
 		}
 		how.news, how.detail = nil, true
+	}
+	if unfinished && with.whole {
+		return errUnfinished
 	}
 	return nil
 }

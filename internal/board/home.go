@@ -159,7 +159,7 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, before *ch
 	go func() {
 		saving, cancel := context.WithTimeout(life, homeTimeout)
 		defer cancel()
-		results <- result{self, b.save(saving)}
+		results <- result{self, b.Save(saving)}
 	}()
 	for n := range nodes {
 		go func() { results <- result{n.Name, b.push(life, b.endpoint(n), docs)} }()
@@ -207,7 +207,7 @@ func (b *Board) push(ctx context.Context, to rpc.Endpoint, docs []charter.Docume
 
 func (b *Board) servePush(ctx context.Context, docs []charter.Document) (pushReply, error) {
 	in := b.take(docs, homeCaller(ctx).adder())
-	if err := b.save(ctx); err != nil {
+	if err := b.Save(ctx); err != nil {
 		return pushReply{}, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, err)
 	}
 	return pushReply{in.refused == nil, b.mapInForce()}, nil

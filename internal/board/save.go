@@ -10,8 +10,8 @@ import (
 // Saved returns the part of State that is on disk, which is all that a restart would know.
 func (b *Board) Saved() *charter.State { return b.saved.Load() }
 
-// save returns once all that is held now is on disk. A hung disk holds it up only until ctx ends.
-func (b *Board) save(ctx context.Context) error {
+// Save returns once all that is held now is on disk. A hung disk holds it up only until ctx ends.
+func (b *Board) Save(ctx context.Context) error {
 	if b.file == nil || b.Saved() == b.State() {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (b *Board) save(ctx context.Context) error {
 func (b *Board) keepSaved(ctx context.Context) {
 	for refused := false; ctx.Err() == nil; {
 		changed := b.Changed()
-		err := b.save(ctx)
+		err := b.Save(ctx)
 		if err != nil && !refused && ctx.Err() == nil {
 			b.c.Log.Warn("cannot save documents", "error", err)
 		}

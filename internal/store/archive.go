@@ -63,11 +63,12 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 			}
 		}
 	}
+	// Those of third networks go along, so that their import points can too. The documents are no older than they.
+	inventories := append(s.partnerInventories(), own)
 	if err := out.documents(); err != nil {
 		return err
 	}
-	// Those of third networks go along, so that their import points can too.
-	for _, v := range append(s.partnerInventories(), own) {
+	for _, v := range inventories {
 		if v.Subject.Network != partner && s.mayCarry(v.Subject.Network, partner) && v.Verify(out.told) == nil {
 			_ = out.Write(archive.Entry{Inventory: v}) // Close reports it
 		}

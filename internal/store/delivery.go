@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"io"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
 	"entente/internal/block"
@@ -12,6 +14,7 @@ import (
 	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/wire"
 )
 
 // A delivery is one bulletin or several, ready to be acted on.
@@ -22,6 +25,8 @@ type delivery struct {
 	at      point
 	except  []record.Partition
 	opening bool // it has some of the first offers, which come before any point
+	// governance is the digest of the sender's documents, or 0 if it gives none.
+	governance uint64
 }
 
 // Up to these sizes a span is news: one that was written since the watch began, and any other.
@@ -48,7 +53,7 @@ func (b *bulletin) open() (delivery, error) {
 // absorb adds the delivery that came next.
 func (d *delivery) absorb(next delivery) {
 	d.blocks, d.wants = append(d.blocks, next.blocks...), append(d.wants, next.wants...)
-	d.coming = append(d.coming, next.coming...)
+	d.coming, d.governance = append(d.coming, next.coming...), next.governance
 	if next.at != (point{}) {
 		d.at, d.except = next.at, next.except
 	}
@@ -61,10 +66,11 @@ func readBulletins(ctx context.Context, in *zstd.Decoder, room int64, patience t
 	go func() {
 		defer close(inbox)
 		defer in.Close()
+		var governance uint64
 		for t := (tempo{room: room}); *failure == nil; overdue.Reset(patience) {
 			var b bulletin
 			asked := time.Now()
-			if *failure = rpc.Receive(in, &b); *failure != nil {
+			if *failure = receiveBulletin(in, &b, &governance); *failure != nil {
 				return
 			}
 			overdue.Stop()
@@ -72,7 +78,7 @@ func readBulletins(ctx context.Context, in *zstd.Decoder, room int64, patience t
 			if *failure = err; err != nil {
 				return
 			}
-			*failure = t.note(&b, time.Since(asked))
+			d.governance, *failure = governance, t.note(&b, time.Since(asked))
 			select {
 			case inbox <- d:
 			case <-ctx.Done():
@@ -81,6 +87,18 @@ func readBulletins(ctx context.Context, in *zstd.Decoder, room int64, patience t
 		}
 	}()
 	return inbox, failure
+}
+
+// receiveBulletin reads the next bulletin, and the digest that may come before it.
+func receiveBulletin(in io.Reader, b *bulletin, governance *uint64) error {
+	var message cbor.RawMessage
+	if err := rpc.Receive(in, &message); err != nil {
+		return err
+	}
+	if wire.Unmarshal(message, governance) == nil {
+		return rpc.Receive(in, b)
+	}
+	return wire.Unmarshal(message, b)
 }
 
 // A tempo follows a watch by its sender's clock, so that a slow link is not held against the sender.

@@ -39,6 +39,34 @@ func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error
 	return nil
 }
 
+// A partner's records and import points are taken only after the documents that it held with them. Each
+// store that passes them on keeps to that, so a revocation is never behind the report that it takes the weight from.
+
+// heedPartner takes the documents of a partner's store. Its arguments are those of Board.Heed.
+func (s *Store) heedPartner(ctx context.Context, from rpc.Endpoint, governance uint64) error {
+	if err := s.Board.Heed(ctx, from, governance); err != nil {
+		return fmt.Errorf("take its documents: %w", err)
+	}
+	s.saveDocuments(ctx)
+	return nil
+}
+
+// heedImporter takes the documents of the home store that is calling.
+func (s *Store) heedImporter(ctx context.Context, governance uint64) error {
+	if err := s.learnFrom(ctx, s.peer(rpc.Caller(ctx).Node), governance); err != nil {
+		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+	}
+	s.saveDocuments(ctx)
+	return nil
+}
+
+// saveDocuments puts them on disk ahead of what is stored next. A disk that refuses or hangs is dealt with there.
+func (s *Store) saveDocuments(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_ = s.Board.Save(ctx)
+}
+
 // GatherDocuments returns once this store has every document that was published
 // before the call. Each is on a quorum of the stores of a map in use. One that may
 // have lost its disk is no witness, unless every store answers.

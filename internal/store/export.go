@@ -34,10 +34,15 @@ type watchRequest struct {
 	Relay     []string // third networks to which the watcher has no link of its own
 	Room      int64    // bytes a second of blocks to enclose, up to mostRoom; the rest are only offered
 	Challenge []byte   // see package attest
+	// Digests asks for the sender's Board.GovernanceFor, as a message of its own, ahead of each bulletin for which it has changed.
+	Digests bool `cbor:",omitempty"`
 }
 
 // attested returns what the answer to a watcher's request is bound to.
-func (req watchRequest) attested(watcher string) []byte { return wire.MustMarshal([]any{watcher, req}) }
+func (req watchRequest) attested(watcher string) []byte {
+	req.Digests = false // an earlier release does not know of it, and a watcher is safe without them
+	return wire.MustMarshal([]any{watcher, req})
+}
 
 type bulletin struct {
 	_      struct{} `cbor:",toarray"`
@@ -83,6 +88,7 @@ type export struct {
 	prompt, rest []frontier.Frontier
 	room         *rate.Limiter
 	restAt       time.Time
+	governance   uint64          // as last told
 	opening      []frontier.Span // the first offers, while they take more than one bulletin
 	recent       []frontier.Span // left out of those, to be enclosed next
 }
@@ -110,7 +116,15 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	e := &export{store: s, watchRequest: req, room: rate.NewLimiter(rate.Limit(room), int(min(room, mostEnclosed)))}
 	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
+		made := time.Now()
 		if err = cmp.Or(err, s.unlessPaused(rpc.Caller(ctx).Network)); err != nil {
+			return err
+		}
+		// A point vouches for the revocations that were made before it, too.
+		if !s.currentSince(made.Add(-s.Board.Lease())) {
+			b.At, b.Except = point{}, nil
+		}
+		if err := e.tellGovernance(ctx, out); err != nil {
 			return err
 		}
 		b.GapMS, sent = uint32(time.Since(sent).Milliseconds()), time.Now()
@@ -137,6 +151,22 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 			return ctx.Err()
 		}
 	}
+}
+
+// tellGovernance lets the watcher take new documents before the next bulletin. An earlier release would not, so it is given them.
+func (e *export) tellGovernance(ctx context.Context, out io.Writer) error {
+	s, watcher := e.store, rpc.Caller(ctx)
+	was := e.governance
+	if e.governance = s.Board.GovernanceFor(watcher.Network); e.governance == was {
+		return nil
+	}
+	if e.Digests {
+		return rpc.Send(out, e.governance)
+	}
+	if s.Board.SyncWith(ctx, s.Routes.Endpoint(watcher.Gateway, watcher.Network, "")) != nil {
+		e.governance = was
+	}
+	return nil
 }
 
 func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool {

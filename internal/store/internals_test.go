@@ -151,3 +151,8 @@ func (s *Store) HomeBlocks(p record.Partition) (sizes []int, _ error) {
 	}
 	return sizes, nil
 }
+
+// HasImported reports whether the store holds any other network's record in a thing's partition.
+func (s *Store) HasImported(thing string) bool {
+	return len(s.frontier(record.PartitionOf(thing), s.isImported)) > 0
+}

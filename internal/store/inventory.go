@@ -168,16 +168,30 @@ func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
 	}
 }
 
-func (s *Store) askInventory(ctx context.Context, q inquiry, req inventoryRequest) (*inventory.Update, error) {
+// askInventory returns an update only with the documents of the store that gave it, since its time may become an import point.
+func (s *Store) askInventory(ctx context.Context, q inquiry, req inventoryRequest) (update *inventory.Update, err error) {
 	if q.network == s.home {
-		return ask(ctx, s.peer(q.store), (*peer).dead, callInventory, nil, req)
+		if update, err = ask(ctx, s.peer(q.store), (*peer).dead, callInventory, nil, req); update != nil && err == nil {
+			err = s.Board.TakeFrom(ctx, s.peer(q.store).endpoint())
+			s.saveDocuments(ctx)
+		}
+		return update, err
 	}
-	gateways := s.Routes.Gateways(q.network)
-	if len(gateways) == 0 {
+	gateways, theirs := s.Routes.Gateways(q.network), s.Board.State().Map(q.network)
+	if len(gateways) == 0 || theirs == nil {
 		return nil, rpc.ErrUnavailable
 	}
 	turn := int(s.activity.sealCalls.Add(1))
-	return callInventory.Call(ctx, s.Routes.Endpoint(gateways[turn%len(gateways)], q.network, ""), req)
+	for i := range theirs.Stores {
+		from := s.Routes.Endpoint(gateways[turn%len(gateways)], q.network, theirs.Stores[(turn/len(gateways)+i)%len(theirs.Stores)].Name)
+		if update, err = callInventory.Call(ctx, from, req); update != nil && err == nil {
+			err = s.heedPartner(ctx, from, 0)
+		}
+		if !errors.Is(err, rpc.ErrUnavailable) {
+			break
+		}
+	}
+	return update, err
 }
 
 func (s *Store) serveInventory(ctx context.Context, req inventoryRequest) (*inventory.Update, error) {
@@ -227,6 +241,9 @@ func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inve
 		listings, err = s.listAtMajorities(ctx, listings)
 	}
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := s.Current(ctx); err != nil {
 		return nil, nil, err
 	}
 	var spans []frontier.Span

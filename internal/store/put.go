@@ -71,7 +71,7 @@ func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	req.From = p.store.address()
+	req.From, req.Governance = p.store.address(), p.store.Board.Governance()
 	return ask(ctx, p, (*peer).storesNothing, callPut, nil, req)
 }
 
@@ -90,6 +90,7 @@ type putRequest struct {
 	rpc.Cargo  `cbor:"-"` // each parcel's body
 	From       string     // see checkEnds
 	Map        placement.ID
+	Governance uint64 // the importer's
 	Parcels    []parcel
 	Pass       bool `cbor:",omitempty"` // the blocks are those of one pass
 	Unfinished bool `cbor:",omitempty"`
@@ -126,6 +127,9 @@ func (req *putRequest) consignment() (c consignment, _ error) {
 func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	c, err := req.consignment()
 	if err = cmp.Or(err, s.checkEnds(ctx, req.From)); err != nil {
+		return receipt{}, err
+	}
+	if err := s.heedImporter(ctx, req.Governance); err != nil {
 		return receipt{}, err
 	}
 	if req.Map > s.layout().id() {

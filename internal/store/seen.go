@@ -85,7 +85,7 @@ func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Par
 			wanted, room = append(wanted, span), room-span.Len()
 		}
 	}
-	if len(wanted) > 0 {
+	if len(wanted) > 0 && s.learnFrom(ctx, p, reply.Governance) == nil {
 		_ = s.fetch(ctx, p.endpoint(), wanted, s.keep) // what is still lacking shows below
 	}
 	if len(s.ledger.Lacks(lacking...)) == 0 {
@@ -105,8 +105,9 @@ func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
 const callImported rpc.Method[holding, importedReply] = "store/imported"
 
 type importedReply struct {
-	Reach  reach
-	Offers []frontier.Span
+	Reach      reach
+	Offers     []frontier.Span
+	Governance uint64
 }
 
 func (s *Store) serveImported(_ context.Context, h holding) (importedReply, error) {
@@ -118,5 +119,6 @@ func (s *Store) serveImported(_ context.Context, h holding) (importedReply, erro
 	for i, p := range h.Partitions {
 		reply.Offers = append(reply.Offers, s.frontier(p, s.isImported).Beyond(h.Summaries[i])...)
 	}
+	reply.Governance = s.Board.Governance()
 	return reply, nil
 }

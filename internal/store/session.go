@@ -140,7 +140,7 @@ func (se *session) watch(gateway string) error {
 	im.mu.Unlock()
 	defer overdue.Stop()
 	challenge := attest.NewChallenge()
-	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes()}
+	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes(), true}
 	stream, err := callWatch.Open(ctx, from, req)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -178,6 +178,10 @@ func (se *session) watch(gateway string) error {
 		// Storing has a fixed cost, so a busy store that took them one by one would fall ever further behind.
 		for range len(inbox) {
 			d.absorb(<-inbox)
+		}
+		// The watch may time out while many documents cross. They go on, for the next.
+		if err := s.heedPartner(se.ctx, from, d.governance); err != nil {
+			return err
 		}
 		if key, _ := s.Board.State().Key(im.partner, signer); key.Stolen {
 			return fmt.Errorf("%w: it is signed by a stolen key", attest.ErrAltered)

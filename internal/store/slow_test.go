@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/host"
 	"entente/internal/memnet"
 	"entente/internal/record"
 )
@@ -57,6 +58,18 @@ func (n *network) delay(path memnet.Path, stores ...*machine) {
 	}
 }
 
+// delayCalls has the stores that start from now on answer some calls late.
+func (n *network) delayCalls(by time.Duration, which func(*http.Request) bool) {
+	n.wrap = func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if which(r) {
+				host.Sleep(r.Context(), by)
+			}
+			honest.ServeHTTP(out, r)
+		})
+	}
+}
+
 func (n *network) appended() (copies int64) {
 	time.Sleep(10 * time.Second) // for the slowest replicas
 	for _, m := range n.stores {
@@ -95,14 +108,7 @@ func TestAnAllClearWaitsForNoStoreThatIsPassedOver(t *testing.T) {
 		n, _ := w.pair(6)
 		slow, others := n.stores[0], n.stores[1:]
 		// Like one that is short of processor time, it answers pings at once and all else late.
-		n.wrap = func(honest http.Handler) http.Handler {
-			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if !strings.HasSuffix(r.URL.Path, "ping") {
-					time.Sleep(delay)
-				}
-				honest.ServeHTTP(out, r)
-			})
-		}
+		n.delayCalls(delay, func(r *http.Request) bool { return !strings.HasSuffix(r.URL.Path, "ping") })
 		n.restart(slow, asItIs)
 		crew := n.crewAt(others[len(others)-1])
 		n.uploads(5*time.Second, others)

@@ -42,9 +42,10 @@ func (s *Store) lookAt(p record.Partition) {
 const callKeepPieces rpc.Method[piecesRequest, receipt] = "store/keep-pieces"
 
 type piecesRequest struct {
-	Map    placement.ID
-	Pieces []*summary.Piece
-	runs   [][]byte // see laidOut; they are not sent
+	Map        placement.ID
+	Governance uint64 // the importer's
+	Pieces     []*summary.Piece
+	runs       [][]byte // see laidOut; they are not sent
 }
 
 // A laidOut is a piece with a run of its rows, unless it is a patch. So its importer decodes it only once.
@@ -72,7 +73,7 @@ func (s *Store) putPieces(all piecesRequest) error {
 	}
 	l := s.layout()
 	_, err := s.quorum(l, namesOf(all.Pieces), func() error { return s.keepLaidOut(all) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
-		req := piecesRequest{Map: l.id()}
+		req := piecesRequest{Map: l.id(), Governance: s.Board.Governance()}
 		for _, i := range share {
 			req.Pieces = append(req.Pieces, all.Pieces[i])
 		}
@@ -86,7 +87,10 @@ func (s *Store) putPieces(all piecesRequest) error {
 	return err
 }
 
-func (s *Store) serveKeepPieces(_ context.Context, req piecesRequest) (receipt, error) {
+func (s *Store) serveKeepPieces(ctx context.Context, req piecesRequest) (receipt, error) {
+	if err := s.heedImporter(ctx, req.Governance); err != nil {
+		return receipt{}, err
+	}
 	for _, p := range req.Pieces {
 		s.successionOf(p.Scope.Key.Origin).hear(p.At, true)
 	}

@@ -1,11 +1,25 @@
-# An import point passes a revocation
+# An import point passed a revocation
 
-**What.** A stolen device said "open" in a cut, and was revoked. When the link returned for a moment, the partner showed the bridge clear, under an import point later than the revocation. It is open.
+**What.** A stolen tablet said "open" of a closed bridge in a cut, and was revoked. When the link returned, the partner showed the bridge clear under an import point later than the revocation, and kept it so through the next cut.
 
-**Found by** a model that tested the core on the real programs: with each network's first store down, and with 3,000 revocations on a thin link.
+**Found by** a model acting as a tester, on real processes, with each network's first store down or with many revocations.
 
-**Cause.** Records and points cross as soon as the link is up. Documents are exchanged apart, by each store in its turn, and nothing holds a point back for them.
+**Cause.** Records and points came by the watch at once. Documents went apart, by the first three stores of the map, and nothing waited for them.
 
-**Fix.** None has been tried. The origin could name its governing documents beside each point, and the importer fetch them before it moves that point.
+**Fix.** Whoever takes records or a point first takes the documents of the store that gave them.
 
-**Test.** `TestAnImportPointPassesNoRevocationThatHasYetToCross`, which is expected to fail.
+| Way | How |
+| --- | --- |
+| A watch | The sender gives a point only within its lease on the documents, and a digest of them when that changes. The watcher exchanges documents before it uses the bulletin. |
+| A replica | A put or a summary's piece names the importer's digest. The documents go to disk first. |
+| A relay | An inventory is asked of a named store, and counts once that store's documents are held. |
+| A drive | The documents are written after the inventories have been taken. |
+| `46fe55e` | It gives no digest, so it is asked before each bulletin is used. As a watcher it is given new documents before the bulletin, though at any of its stores, which passes them on within moments. |
+
+Ending a watch whenever the documents change would have needed no digest, but a run of revocations would have starved the import. Letting every store fetch the same documents to the end was tried: 3,000 revocations then held up a link of 1 Mbit/s for over a minute. A store now stands back while another is fetching.
+
+**Still open.** No signature binds an inventory to its origin's documents, so a relay that lies can pass one on without them (`relay-withholds-a-revocation`).
+
+**Test.** `TestARevocationInACutCrossesAheadOfTheReportsAndTheirPoint`, `TestAnImportPointWaitsForARevocationOfWhatHasCrossed`, `TestAReplicaTakesARevocationBeforeTheReportsThatCameWithIt`, `TestAPartnerThatGivesNoDigestIsAskedForItsDocumentsBeforeEachPoint`.
+
+**Cost.** All reports, closures too, wait for new documents: a round trip or two as a rule, and 32 s behind 3,000 revocations on 1 Mbit/s. With `46fe55e`, each bulletin waits a round trip. A store that cannot reach a quorum of its network gives no import points.

@@ -1,0 +1,205 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/charter"
+	"entente/internal/memnet"
+	"entente/internal/route"
+	"entente/internal/rpc"
+	"entente/internal/testkit/knownissue"
+)
+
+func isForDocuments(r *http.Request) bool { return strings.Contains(r.URL.Path, "/docs") }
+
+func isPartnersForDocuments(r *http.Request) bool {
+	return isForDocuments(r) && r.Header.Get(route.CallerHeader) != ""
+}
+
+// withLateDocuments boots networks that are linked in a row. Once late is set, their stores are slow to exchange documents with partners.
+func (w *world) withLateDocuments(row ...*network) (late *atomic.Bool) {
+	late = new(atomic.Bool)
+	for i, n := range row {
+		n.delayCalls(5*time.Second, func(r *http.Request) bool { return late.Load() && isPartnersForDocuments(r) })
+		if i > 0 {
+			w.link(row[i-1], n)
+		}
+	}
+	w.boot()
+	w.await(time.Minute, row[len(row)-1].imported(row[0], time.Time{}))
+	return late
+}
+
+// opensABridge has a source called crew save an all-clear.
+func (n *network) opensABridge() {
+	if !n.takesReportFrom(n.crewAt(n.stores[0])) {
+		n.Fatal("the report was not saved")
+	}
+}
+
+func (n *network) revokesCrew() (by time.Time) {
+	n.must(n.api().Revoke(n.Context(), "crew"))
+	return n.now()
+}
+
+// clearsUntil reads the bridge at every store until each has an origin's import point after a time.
+// It reports whether any showed it clear before that, and whether any did so then.
+func (n *network) clearsUntil(origin *network, after time.Time) (before, then bool) {
+	for start, reached := time.Now(), map[*machine]bool{}; len(reached) < len(n.stores); time.Sleep(20 * time.Millisecond) {
+		for _, m := range n.stores {
+			fact, err := n.at(m).Fact(n.Context(), "bridge/1", "status", client.Stale())
+			if err != nil {
+				continue
+			}
+			if point := fact.Imports[origin.name].AsOf; point != nil && point.After(after) {
+				reached[m], then = true, then || fact.Clear
+			} else {
+				before = before || fact.Clear
+			}
+		}
+		if time.Since(start) > 5*time.Minute {
+			n.Fatalf("%d stores have an import point after %v", len(reached), after)
+		}
+	}
+	return before, then
+}
+
+func TestARevocationInACutCrossesAheadOfTheReportsAndTheirPoint(t *testing.T) {
+	for story, c := range map[string]struct {
+		names  []string
+		others int
+	}{
+		"by link":         {[]string{"norvale", "tessaly"}, 0},
+		"among many":      {[]string{"norvale", "tessaly"}, 1000},
+		"through a relay": {[]string{"norvale", "tessaly", "ostia"}, 0},
+	} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				var row []*network
+				for _, name := range c.names {
+					row = append(row, w.found(name, 3))
+				}
+				late, origin := w.withLateDocuments(row...), row[0]
+				w.cut(origin, row[1], memnet.Reset)
+				origin.opensABridge()
+				var others []charter.Document
+				for i := range c.others {
+					others = append(others, charter.NewRevocation(origin.identity(), fmt.Sprint("tablet ", i)))
+				}
+				origin.publish(others...)
+				revoked := origin.revokesCrew()
+				late.Store(true)
+				time.Sleep(6 * time.Second)
+				w.cut(origin, row[1], memnet.Whole)
+				if before, then := row[len(row)-1].clearsUntil(origin, revoked); before || then {
+					w.Errorf("the bridge was clear before the point passed the revocation: %t; and after: %t", before, then)
+				}
+				if got, want := len(row[len(row)-1].state().Revoked()), len(origin.state().Revoked()); got != want {
+					w.Errorf("%d of %d revocations have crossed", got, want)
+				}
+			})
+		})
+	}
+}
+
+func TestAnImportPointWaitsForARevocationOfWhatHasCrossed(t *testing.T) {
+	for story, found := range map[string]func(w *world) []*network{
+		"by link": func(w *world) []*network { return []*network{w.found("norvale", 3), w.found("tessaly", 3)} },
+		"through a relay": func(w *world) []*network {
+			return []*network{w.found("norvale", 3), w.found("tessaly", 3), w.found("ostia", 3)}
+		},
+	} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				row := found(w)
+				origin, far := row[0], row[len(row)-1]
+				late := w.withLateDocuments(row...)
+				origin.opensABridge()
+				if _, clear := far.clearsUntil(origin, origin.now()); !clear {
+					w.Fatal("the bridge is not clear to begin with")
+				}
+				late.Store(true)
+				if _, clear := far.clearsUntil(origin, origin.revokesCrew()); clear {
+					w.Error("the bridge is clear under a point that is later than the revocation")
+				}
+			})
+		})
+	}
+}
+
+func TestAReplicaTakesARevocationBeforeTheReportsThatCameWithIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.found("norvale", 1), w.found("tessaly", 3)
+		n.delayCalls(time.Second, func(r *http.Request) bool { return isForDocuments(r) && !isPartnersForDocuments(r) })
+		w.link(origin, n)
+		w.boot()
+		replicas := n.stores[1:]
+		for _, m := range replicas {
+			w.sever(m, n.gateway, memnet.Reset)
+		}
+		time.Sleep(30 * time.Second)
+		origin.publish(charter.NewRevocation(origin.identity(), "crew"))
+		origin.save(origin.report("crew", 2, "bridge/1", "open"))
+		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			if i := slices.IndexFunc(replicas, func(m *machine) bool { return m.Store.HasImported("bridge/1") }); i >= 0 {
+				if len(replicas[i].Board.Saved().Revoked()) == 0 {
+					w.Errorf("%s has the report on its disk, and not the revocation", replicas[i].name)
+				}
+				return
+			}
+		}
+		w.Error("the report has reached no replica")
+	})
+}
+
+// A mock, like an earlier release, does not say when its documents have changed.
+func TestAPartnerThatGivesNoDigestIsAskedForItsDocumentsBeforeEachPoint(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, m := w.found("norvale", 3), w.mock("tessaly")
+		n.delayCalls(time.Minute, isPartnersForDocuments)
+		w.link(n, m.network)
+		w.boot()
+		w.await(time.Minute, n.imported(m.network, time.Time{}))
+		m.publish(charter.NewRevocation(m.identity(), "crew"))
+		w.await(time.Minute, n.imported(m.network, m.now()))
+		if len(n.state().Revoked()) == 0 {
+			w.Error("the import point is later than a revocation that has not crossed")
+		}
+	})
+}
+
+func TestARelayCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+		var lying atomic.Bool
+		exchangesNothing := http.NewServeMux()
+		rpc.Method[struct{}, struct{}]("docs").Handle(exchangesNothing, func(context.Context, struct{}) (none struct{}, _ error) { return none, nil })
+		for _, n := range []*network{relay, far} {
+			n.wrap = func(honest http.Handler) http.Handler {
+				return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+					if lying.Load() && isPartnersForDocuments(r) && r.Header.Get(route.CallerHeader) != origin.name {
+						exchangesNothing.ServeHTTP(out, r)
+					} else {
+						honest.ServeHTTP(out, r)
+					}
+				})
+			}
+		}
+		w.link(origin, relay)
+		w.link(relay, far)
+		w.boot()
+		origin.opensABridge()
+		far.clearsUntil(origin, origin.now())
+		lying.Store(true)
+		_, clear := far.clearsUntil(origin, origin.revokesCrew())
+		knownissue.Shows(w.T, "relay-withholds-a-revocation", clear, "the bridge is clear under a point that is later than the revocation")
+	})
+}
