@@ -123,11 +123,11 @@ func TestAnImportPointWaitsForARevocationOfWhatHasCrossed(t *testing.T) {
 				origin, far := row[0], row[len(row)-1]
 				late := w.withLateDocuments(row...)
 				origin.opensABridge()
-				if _, clear := far.clearsUntil(origin, origin.now()); !clear {
+				if _, cleared := far.clearsUntil(origin, origin.now()); !cleared {
 					w.Fatal("the bridge is not clear to begin with")
 				}
 				late.Store(true)
-				if _, clear := far.clearsUntil(origin, origin.revokesCrew()); clear {
+				if _, cleared := far.clearsUntil(origin, origin.revokesCrew()); cleared {
 					w.Error("the bridge is clear under a point that is later than the revocation")
 				}
 			})
@@ -199,7 +199,7 @@ func TestARelayCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
 		origin.opensABridge()
 		far.clearsUntil(origin, origin.now())
 		lying.Store(true)
-		_, clear := far.clearsUntil(origin, origin.revokesCrew())
-		knownissue.Shows(w.T, "relay-withholds-a-revocation", clear, "the bridge is clear under a point that is later than the revocation")
+		_, cleared := far.clearsUntil(origin, origin.revokesCrew())
+		knownissue.Shows(w.T, "relay-withholds-a-revocation", cleared, "the bridge is clear under a point that is later than the revocation")
 	})
 }
