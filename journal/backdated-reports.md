@@ -25,7 +25,7 @@ Reports that earlier releases saved have no mark. Speed was not measured.
 ## The barriers around an all-clear stay
 
 [They](home-only-derivations.md#an-all-clear-that-its-withdrawal-overtook) mend another fault: the withdrawal that ends the all-clear is home-only, so the partner's rule never sees it. No rule can do that work.
-Sending a bare twin of every such withdrawal would need no barrier, but would tell the partner of each thing, attribute and source that has a home-only report. The crash between the write and the second look remains, for a write that was never confirmed.
+Sending a bare twin of every such withdrawal would need no barrier, but would tell the partner of each thing, attribute and source that has a home-only report.
 
 ## A partner that has not upgraded
 

@@ -234,13 +234,17 @@ func owedOn(shard store.Shard, thing string) ([]record.Record, error) {
 	if err != nil || len(notes) == 0 {
 		return nil, err
 	}
-	kept := map[string]bool{}
-	for i := range notes {
-		kept[notes[i].Value.Text] = true
-	}
 	history, err := shard.History(thing)
 	if err != nil {
 		return nil, err
 	}
-	return homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] }), nil
+	return owedIn(shard, history, notes), nil
+}
+
+func owedIn(shard store.Shard, history, notes []record.Record) []record.Record {
+	kept := map[string]bool{}
+	for i := range notes {
+		kept[notes[i].Value.Text] = true
+	}
+	return homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] })
 }

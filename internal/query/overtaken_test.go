@@ -76,3 +76,30 @@ func TestOnlyAWithdrawalThatAStoreKeptFollowsItsAllClear(t *testing.T) {
 		}
 	})
 }
+
+// Its store was paused between the check and the write, and then died. The crew never sends it again.
+func TestAWithdrawalFollowsAnAllClearWhoseStoreDied(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		late := map[bool]record.Record{}
+		for _, marked := range []bool{false, true} {
+			allClear, withdrawal := n.overtaking(fmt.Sprint("bridge/", marked))
+			withdrawal.HomeOnly, late[marked] = marked, allClear
+			n.write(2, withdrawal)
+		}
+		time.Sleep(time.Minute)
+		for _, allClear := range late {
+			if shared := n.abroad(allClear.Thing); len(shared) > 0 {
+				t.Errorf("before the all-clear, the partner gets %+v", shared)
+			}
+			n.save(allClear)
+		}
+		n.stores[4].stop()
+		time.Sleep(time.Minute)
+		for marked, allClear := range late {
+			shared := n.abroad(allClear.Thing)
+			if hasWithdrawal(shared) == marked || len(shared) > 2 || slices.ContainsFunc(shared, func(r record.Record) bool { return r.Extra != nil }) {
+				t.Errorf("with a withdrawal whose home_only was %t, the partner gets %+v", marked, shared)
+			}
+		}
+	})
+}

@@ -12,4 +12,4 @@ An all-clear that had been kept at home could also cross when it was sent again,
 **Test.** `api` `TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome`; `query` `TestAnAllClearThatRacesItsWithdrawalNeverStandsAbroad`, `TestOnlyAWithdrawalThatAStoreKeptFollowsItsAllClear`; `homeonly` `TestWhatIsKeptOnEvidence`.
 
 **Cost.** A write of a harmless value waits for two barriers. A warning waits for none. After a race, the withdrawal is held twice at home, under one number.
-An all-clear whose store died in such a race, and which was never confirmed or sent again, can still stand abroad until its source's next harmless report on the fact.
+If its store dies in such a race, [a replica takes the second look](all-clear-of-a-dead-store-stands-abroad.md).

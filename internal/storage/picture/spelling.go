@@ -89,6 +89,15 @@ func (p *Partition) Holds(key answer.Key) (held bool) {
 	return held
 }
 
+// Label returns a number that changes with the records of a thing. It decodes none.
+func (p *Partition) Label(thing string) (label uint64) {
+	p.note(p.keys(thingFrom(thing, ""), func(s *snapshot, at run.Key) (bool, error) {
+		label += s.label(at)
+		return true, s.cursors.Err()
+	}))
+	return label
+}
+
 // HasWitness reports whether a teller's witness has a claim on a fact, in any boot.
 func (p *Partition) HasWitness(key answer.Key, teller *record.Teller) bool {
 	return p.sessionsOf(key).witnesses[teller.Witness]
