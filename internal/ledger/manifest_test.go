@@ -172,3 +172,19 @@ func TestNewNumbersAreCountedWithoutUnpackingOldOnes(t *testing.T) {
 		t.Errorf("it counts %d after %d, and read %d bytes where the surveys have %d", f.counted(), before, f.read.Load(), surveys)
 	}
 }
+
+// FuzzManifest overwrites some of a manifest's bytes. That may cost time, and nothing else.
+func FuzzManifest(f *testing.F) {
+	f.Add(uint16(0), []byte{0})
+	f.Add(uint16(40), []byte{0xff, 0xff})
+	f.Fuzz(func(t *testing.T, at uint16, edit []byte) {
+		w := newWorld(1)
+		l := w.listed(t)
+		b, err := host.ReadFile(l.Disk, ManifestFile)
+		l.must(err)
+		copy(b[int(at)%len(b):], edit)
+		l.must(host.WriteFile(l.Disk, ManifestFile, b))
+		l.reopen()
+		w.check(l)
+	})
+}

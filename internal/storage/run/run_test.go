@@ -1,6 +1,7 @@
 package run
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"entente/internal/memdisk"
 	"entente/internal/record"
@@ -201,4 +204,29 @@ func TestOnlyTheHeadIsReadForMostSourcesThatARunLacks(t *testing.T) {
 	if lookedUp > 200 {
 		t.Errorf("the tellers were read for %d of 3900 sources", lookedUp)
 	}
+}
+
+// FuzzHead gives a run any head, under a checksum that fits.
+func FuzzHead(f *testing.F) {
+	var b Builder
+	eachThing(extremes(rand.New(rand.NewPCG(1, 1)), 10, 2), b.Add)
+	whole := b.Close()
+	at, err := readTrailer(whole)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(whole[at.At:][:at.Size])
+	f.Fuzz(func(t *testing.T, head []byte) {
+		trailer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{Format}, uint32(len(head))), xxh3.Hash(head))
+		r, err := NewDir(nil, 0).Load(slices.Concat(whole[:at.At], head, trailer))
+		if err == nil {
+			_, err = entriesOf(r)
+		}
+		if err == nil {
+			_, err = r.Names([]Source{SourceOf("norvale", "source-1")})
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			t.Error(err)
+		}
+	})
 }
