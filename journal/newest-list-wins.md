@@ -71,8 +71,8 @@ A store signs a statement when it takes a list and does not hear a partner. Stat
 Only two that overlap reach the policy, so a feed that one side loads costs nothing. A statement reaches 90 minutes past its list, and later a further quarter of the time so far:
 a poll each minute for 36 hours takes under 25, where one for each list would spend the budget in ten cuts. The first list after the cut ends the spell.
 
-Still wrong: a list signs nothing if its store hears the partner just after saving it, and the link fails before it crosses. Its warnings stand, but not its silence on a thing.
-An import that dies just as its delayed batch lands also leaves its openings until the next list.
+A list that is saved in a partner's hearing is [followed until it has crossed](bugs/list-saved-as-the-link-failed.md).
+An import that dies just as its delayed batch lands leaves its openings until the next list.
 
 ## Wrong guesses
 
@@ -96,7 +96,7 @@ since an overlap needs what the feed said before the cut. A fact thus holds one 
 
 The overlaps stay. They alone speak for a thing that only the older list names, for one that has gone, for a row with its own time, and for numbers.
 
-A link that fails and returns between two polls takes two statements, of 800 bytes together, so a network's share lasts for some 1,300 such cuts of a feed. Then imports in a cut are saved and fail, until a treaty raises `budget_scale`.
+A link that fails and returns between two polls takes two statements, of 800 bytes together, until [half of the share is spent](bugs/breaks-spent-the-lists-statements.md).
 
 The model failed on 1 of 2,000 new seeds (from 70000), for [an older cause](bugs/refused-list-opened-a-row.md). With that mended, it failed on none of 2,000 more (from 90000). It has no cuts and no other witnesses.
 

@@ -70,8 +70,10 @@ type Listing struct {
 	HomeOnly   bool         `json:"home_only,omitempty"`
 	// Partners says that another network's source loaded it.
 	Partners bool `json:"partners,omitempty"`
-	// Renamed says that a crosswalk gave its thing that name.
-	Renamed bool `json:"renamed,omitempty"`
+	// ID is its row's, if a crosswalk gave its thing that name.
+	ID string `json:"id,omitempty"`
+	// Followed says that its loader knows the row by another name, and only carried a value over.
+	Followed bool `json:"followed,omitempty"`
 	// OnlyAbroad says that a home-only report has replaced it here.
 	OnlyAbroad bool `json:"only_abroad,omitempty"`
 	// Unseen says that it does not count, since a partner's list that never saw it may be the newer.
@@ -99,6 +101,12 @@ type List struct {
 
 // TraceMark follows a file's digest in the cites of an observation that says only that the file was loaded.
 const TraceMark = "#list"
+
+// Items of a report's cites: what goes before the id that a crosswalk replaced, and the mark of Listing.Followed.
+const (
+	IDCite       = "id="
+	FollowedCite = "followed"
+)
 
 const listCite, rowCite = "list=", "updated="
 
@@ -131,7 +139,10 @@ func (l *Listing) ReadCites(cites string) {
 	}
 	l.List = listOf(items)
 	for _, item := range items {
-		l.Renamed = l.Renamed || strings.HasPrefix(item, "id=")
+		if id, cited := strings.CutPrefix(item, IDCite); cited {
+			l.ID = id
+		}
+		l.Followed = l.Followed || item == FollowedCite
 		if text, cited := strings.CutPrefix(item, rowCite); cited {
 			if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
 				l.ObservedAt, l.Redated = at, l.ObservedAt

@@ -12,6 +12,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/charter"
 	"entente/internal/intake"
+	"entente/internal/model/watermark"
 	"entente/internal/record"
 	"entente/internal/trust"
 )
@@ -45,6 +46,16 @@ func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted ans
 	if ctx.Err() != nil {
 		return noted, ctx.Err()
 	}
+	now, err := s.Keeper.Now(ctx)
+	if err != nil {
+		return noted, err
+	}
+	for i, partner := range partners {
+		if heard[i] = heard[i] && !s.sent.overdue(partner); heard[i] && !b.HomeOnly {
+			load.By = kinds[0]
+			s.sent.add(partner, &sentList{Load: load, saved: watermark.Point{Era: now.Era, MS: now.Latest}, since: time.Now()})
+		}
+	}
 	noted.Apart = slices.Contains(heard, false)
 	var docs []charter.Document
 	for i, partner := range partners {
@@ -68,10 +79,12 @@ func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted ans
 	return noted, s.Board.Publish(ctx, docs...)
 }
 
+const hearingPatience = 3 * time.Second
+
 // hears reports of each partner whether it answers, or a relay does, and its reports are coming without delay.
 func (s *Server) hears(ctx context.Context, partners []string) []bool {
-	const patience, throughRelays = 3 * time.Second, 30 // seconds
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const throughRelays = 30 // seconds
+	ctx, cancel := context.WithTimeout(ctx, hearingPatience)
 	defer cancel()
 	var group errgroup.Group
 	heard := make([]bool, len(partners))

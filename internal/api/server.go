@@ -60,6 +60,7 @@ type Server struct {
 	cases       *semaphore.Weighted // evidence that is being put together
 	meters      meters
 	growth      growth
+	sent        sentLists
 }
 
 // New returns the API of a store.
@@ -115,6 +116,7 @@ func (s *Server) Run(ctx context.Context) {
 	tasks.Go(func() { s.roster.Run(ctx) })
 	tasks.Go(func() { s.speller.Run(ctx) })
 	tasks.Go(func() { s.disks.Run(ctx) })
+	tasks.Go(func() { s.followLists(ctx) })
 	for {
 		changed := s.Board.Changed()
 		s.connections.end(s.Board.CheckToken)

@@ -128,27 +128,67 @@ type Load struct {
 // leastReach is how far past a list its spell is said to go. That covers two networks' clocks, and spares the next lists a statement.
 const leastReach = time.Hour
 
+// share returns how many bytes of statements a kind of loader may take.
+func (s *State) share(by Loader) int {
+	return s.budget(&kinds[rankOf(kindStatement)]) / [loaders]int{8, 32, 32}[by]
+}
+
+// wear is 0 until half of a share is spent, and then rises to 16. Statements are never freed, so from
+// there on no spell is ended early and each step doubles their reach: what is left then lasts for ever.
+func (s *State) wear(by Loader) int { return min(max(0, s.spellBytes[by]*32/s.share(by)-15), 16) }
+
+// spellOf returns home's spells for a load, and the one that it belongs to, which is open if it is the last of them.
+func (s *State) spellOf(l Load, partner string) (held []spell, p spell, open bool) {
+	held = s.byLoader[spellKey{s.Home(), partner, l.Series, l.By}]
+	p = spell{Series: l.Series, Partner: partner, From: l.After.UnixMicro(), First: l.From.UnixMicro(), Weak: l.By == NotCredible}
+	if len(held) == 0 {
+		return nil, p, false
+	}
+	last := held[len(held)-1]
+	if !last.ended() && p.From < last.Until {
+		return held, last, true
+	}
+	p.From = max(p.From, last.From+1)
+	return held, p, false
+}
+
 // StatementOn returns what home has to say of a load, if anything, given whether it hears a partner.
 // With ErrBudget, it has said so much of the kind that crossings need the rest.
 func (s *State) StatementOn(id *trust.Identity, l Load, partner string, heard bool) (Document, error) {
-	p, edition, latest := spell{Series: l.Series, Partner: partner, Weak: l.By == NotCredible}, l.From.UnixMicro(), l.To.UnixMicro()
-	held := s.byLoader[spellKey{s.Home(), partner, l.Series, l.By}]
-	open := len(held) > 0 && !held[len(held)-1].ended() && l.After.UnixMicro() < held[len(held)-1].Until
-	if open {
-		p = held[len(held)-1]
-	} else if p.From, p.First = l.After.UnixMicro(), edition; len(held) > 0 {
-		p.From = max(p.From, held[len(held)-1].From+1)
-	}
+	_, p, open := s.spellOf(l, partner)
+	edition, latest, wear := l.From.UnixMicro(), l.To.UnixMicro(), s.wear(l.By)
 	switch reach := leastReach.Microseconds(); {
-	case heard && (!open || !l.Newest || edition < p.Last), !heard && open && latest+reach <= p.Until:
+	case heard && (!open || !l.Newest || edition < p.Last || edition >= p.Until || wear > 0), !heard && open && latest+reach <= p.Until:
 		return nil, nil
 	case heard:
 		p.Last, p.Until = edition, edition
-	case s.spellBytes[l.By] >= s.budget(&kinds[rankOf(kindStatement)])/[loaders]int{8, 32, 32}[l.By]:
-		return nil, fmt.Errorf("%w: such lists that were loaded in cuts have had their share of that of statements; a new treaty can raise budget_scale", ErrBudget)
 	default: // each reaches further than the last, so a long cut takes few
-		p.Last, p.Until, p.Whole = max(p.Last+1, edition), latest+reach+max(reach/2, (edition-p.First)/4), p.Whole || l.Whole
+		p.Last, p.Until, p.Whole = max(p.Last+1, edition), latest+reach+max(reach/2<<wear, (edition-p.First)/4), p.Whole || l.Whole
 	}
-	doc := NewStatement(id, apartStatement, wire.MustMarshal(p), l.By != HomeOnly)
+	return s.tell(id, p, l.By)
+}
+
+// StatementOnUnreceived is StatementOn for a list that was loaded in a partner's hearing, and may not have reached it.
+// All that the partner loads from then on is the later, unless it states an older time, so the spell reaches no further than the list.
+func (s *State) StatementOnUnreceived(id *trust.Identity, l Load, partner string) (Document, error) {
+	held, p, open := s.spellOf(l, partner)
+	after, edition, latest := l.After.UnixMicro(), l.From.UnixMicro(), l.To.UnixMicro()
+	switch {
+	case after >= latest || slices.ContainsFunc(held, func(q spell) bool { return q.From <= after && latest <= q.Until }):
+		return nil, nil
+	case s.wear(l.By) > 0:
+		return s.StatementOn(id, l, partner, false)
+	case open && p.From > after: // a later list has begun one meanwhile
+		p.From, p.First = after, edition
+	}
+	p.Last, p.Until, p.Whole = max(p.Last+1, edition), max(p.Until, latest+1), p.Whole || l.Whole
+	return s.tell(id, p, l.By)
+}
+
+func (s *State) tell(id *trust.Identity, p spell, by Loader) (Document, error) {
+	if s.spellBytes[by] >= s.share(by) {
+		return nil, fmt.Errorf("%w: such lists that were loaded in cuts have had their share of that of statements; a new treaty can raise budget_scale", ErrBudget)
+	}
+	doc := NewStatement(id, apartStatement, wire.MustMarshal(p), by != HomeOnly)
 	return doc, s.MaySign(doc)
 }

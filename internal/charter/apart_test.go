@@ -91,3 +91,44 @@ func TestLoadersThatAreNotCredibleLeaveRoomForThoseThatAre(t *testing.T) {
 		t.Error("a credible list took no statement")
 	}
 }
+
+// Statements are never freed. The feed's name is long, so that a few hundred take a share.
+func TestALinkThatFlapsForYearsNeverSpendsTheShare(t *testing.T) {
+	a, b := allies()
+	series := strings.Repeat("x", 16<<10)
+	const hours = 5 * 365 * 24
+	for hour := range hours {
+		if _, err := poll(a, b, series, 60*hour, hour%2 == 1); err != nil {
+			t.Fatalf("after %d breaks: %v", hour/2, err)
+		}
+	}
+	must(poll(a, b, series, 60*hours, false))
+	must(poll(b, a, series, 60*hours, false))
+	meet(a, b)
+	if got := b.State.Overlaps(); len(got) != 2 || got[0].Until <= cutAt.Add(hours*time.Hour).UnixMicro() {
+		t.Errorf("the last cut has %d overlaps, or they end too soon", len(got))
+	}
+}
+
+func TestAListThatDidNotCrossHoldsBackOnlyOlderOnes(t *testing.T) {
+	at := func(minute time.Duration) time.Time { return cutAt.Add(minute * time.Minute) }
+	for _, overtaken := range []bool{false, true} {
+		a, b := allies()
+		if overtaken { // the next list is loaded before the store finds out
+			must(poll(a, b, "feed@", 11, false))
+		}
+		load := charter.Load{Series: "feed@", After: at(0), From: at(10), To: at(10), Whole: true, Newest: true}
+		if err := a.Add(must(a.State.StatementOnUnreceived(store(a), load, b.State.Home()))); err != nil {
+			t.Fatal(err)
+		}
+		if again := must(a.State.StatementOnUnreceived(store(a), load, b.State.Home())); again != nil {
+			t.Error("it was said twice")
+		}
+		must(poll(b, a, "feed@", 5, false))
+		meet(a, b)
+		got := b.State.Overlaps()
+		if len(got) == 0 || got[0].From != at(4).UnixMicro() || !overtaken && got[0].Until != at(10).UnixMicro()+1 {
+			t.Errorf("the overlaps are %+v", got)
+		}
+	}
+}

@@ -62,6 +62,12 @@ func (d *decision) redate() {
 	}
 }
 
+// maySoften reports whether the report is a warning, and another could be graver. If it is dated by its list and not
+// by its row, it may have been seen at any time before the list, so it is given no age and can replace no such warning.
+func (d *decision) maySoften() bool {
+	return d.isWarning() && (len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
+}
+
 // undate gives no age to a row that follows a partner's redated warning, which the verdict would spare as provably later, even once it is replaced.
 // It then ends no other witness's hazard. It keeps the warning's time, so that the row's next reports do the same.
 func (d *decision) undate() {

@@ -11,6 +11,7 @@ import (
 
 	"entente/client"
 	"entente/internal/importer"
+	"entente/internal/lab"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -39,13 +40,20 @@ func (f feed) bothShow(rows ...string) {
 	f.showsAt(f.there, rows...)
 }
 
-// stillHeard answers for a store that heard its partner until the list had been saved.
-type stillHeard struct{}
+// lastHeard has the link fail just after a store has noted a list in its partner's hearing, so none of the list crosses.
+type lastHeard struct {
+	fail   func()
+	failed bool
+}
 
-func (stillHeard) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Path == "/v1/loads" {
+func (l *lastHeard) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != "/v1/loads" {
+		return http.DefaultTransport.RoundTrip(r)
+	} else if l.failed {
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
 	}
+	l.failed = true
+	defer l.fail()
 	return http.DefaultTransport.RoundTrip(r)
 }
 
@@ -163,14 +171,6 @@ var cuts = map[string]cut{
 	}, func(f feed) {
 		f.bothShow("A,closed,0", "B,open,9", "C,-,-")
 	}},
-	"a list that is saved just as the link fails": {loadMonday, func(f feed) {
-		f.load(f.through(stillHeard{}), wednesday, "A,closed,0", "B,open,9")
-		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
-	}, func(f feed) {
-		f.bothShow("A,closed,0")
-		c := f.shown(f.here, "C", "status")
-		knownissue.Shows(f.T, "list-saved-as-the-link-fails", c == "open", "the newest list lacks C, and it shows %s", c)
-	}},
 	"a home-only list is told to nobody": {loadMonday, func(f feed) {
 		f.with(homeOnly...).load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
@@ -204,4 +204,50 @@ func TestListsThatAreLoadedInACut(t *testing.T) {
 	r.Do("heal")
 	r.Settle()
 	act("after", func(c cut) func(feed) { return c.after })
+}
+
+// asTheLinkFails returns what is shown of a thing that only an older list has, which the partner loads in the cut.
+func asTheLinkFails(t *testing.T, also func(r *room)) (f feed, shown string) {
+	f = newRoom(t).feed(t, outside)
+	loadMonday(f)
+	f.Settle()
+	f.load(f.through(&lastHeard{fail: func() { f.Do("cut"); also(f.room) }}), wednesday, "A,closed,0", "B,open,9")
+	f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
+	time.Sleep(5 * time.Second) // a store asks after its lists each second
+	f.Do("heal")
+	f.Settle()
+	f.bothShow("A,closed,0")
+	return f, f.shown(f.here, "C", "status")
+}
+
+func TestAListThatIsSavedAsTheLinkFailsHoldsAnOlderOneBack(t *testing.T) {
+	f, _ := asTheLinkFails(t, func(*room) {})
+	f.bothShow("B,open,9", "C,-,-")
+	f.queued(true, "C")
+}
+
+func TestAListThatIsSavedAsTheLinkAndItsStoreFail(t *testing.T) {
+	_, shown := asTheLinkFails(t, func(r *room) {
+		stores := r.Select("norvale", lab.Store)
+		for _, verb := range []string{"kill", "start"} {
+			for _, store := range stores {
+				r.Do(verb, store.Name)
+			}
+		}
+	})
+	knownissue.Shows(t, "list-saved-as-link-and-store-fail", shown == "open", "the newest list lacks C, and it shows %s", shown)
+}
+
+// It holds back nothing that is loaded after it, or a break just after a poll would queue the partner's news.
+func TestAListThatHasCrossedHoldsNoNewerOneBack(t *testing.T) {
+	f := newRoom(t).feed(t, outside)
+	f.load(f.day, importer.Now, "A,closed,0")
+	f.crossed("A")
+	f.Do("cut")
+	time.Sleep(3 * time.Second)
+	f.load(f.partner, importer.Now, "A,open,40", "C,open,70")
+	f.Do("heal")
+	f.Settle()
+	f.bothShow("A,open,40", "C,open,70")
+	f.queued(false, "AC")
 }

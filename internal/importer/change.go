@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -101,53 +102,27 @@ func (p *pass) row(s *statement, h *answer.Listed) Report {
 
 // missing decides about a fact that the feed has reported, and on which the file has no row.
 // That a thing has gone is said once: it is no sighting, so it answers no other witness.
-func (p *pass) missing(h *answer.Listed) Report {
+func (p *pass) missing(h *answer.Listed) (Report, error) {
 	d := p.decide(Report{Outcome: Gone, Observation: intake.Observation{
 		Thing: h.Thing, Attribute: h.Attribute, HomeOnly: p.mapping.HomeOnly || h.KeptHome,
 	}}, h)
 	d.say(p.mapping.Gone(h.Attribute))
-	if !d.options.Replace && !d.narrow() {
-		return Report{beyond: slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn })}
+	if !d.options.Replace {
+		if instead, err := d.narrow(); instead != nil || err != nil {
+			return *cmp.Or(instead, new(Report)), err
+		}
 	}
 	// It has left one list, which is no all-clear for what the body's other lists still say.
 	if slices.ContainsFunc(h.Siblings, func(v record.Value) bool { return d.graver(v, d.value) }) {
 		d.say(record.Value{Kind: record.Withdrawn})
 	}
 	if len(d.standing) == 0 && (h.Ended == nil || d.says(h.Ended)) {
-		return Report{}
+		return Report{}, nil
 	}
 	if d.settle(); d.Outcome == Unchanged || d.Outcome == Older {
-		return Report{stranded: d.stranded}
+		return Report{stranded: d.stranded}, nil
 	}
-	return d.Report
-}
-
-// narrow keeps a fact's going within what the mapping can speak of, and reports whether anything is left to say.
-// Another loader's thing that it could not have named may have gone, or may be in the file under another name.
-// So its warnings stand, and its other values end in no all-clear. A partner's crosswalk is its own, so its things are never closed.
-// To withdraw a restriction or a limit is to lift it, so that stands too, unless the list closes the thing.
-func (d *decision) narrow() bool {
-	for _, l := range d.history.Standing {
-		switch {
-		case d.series == "" || l.List.Mine || d.scope.Names(d.Thing, l.Renamed):
-		case d.rule.Sense(l.Value).Warns():
-			return false
-		case !l.Partners && d.rule.Sense(d.value).Warns():
-		case d.rule.Sense(l.Value) == treaty.Clear && !d.rule.AllClear(l.Value) && (l.Partners || !d.closesThing()):
-			return false
-		default:
-			d.say(record.Value{Kind: record.Withdrawn})
-		}
-	}
-	return d.scope.Reads(d.Attribute)
-}
-
-// closesThing reports whether the thing's going is a hazard in some other fact that the feed has reported.
-func (d *decision) closesThing() bool {
-	return slices.ContainsFunc(d.scope.Attributes(), func(name string) bool {
-		return name != d.Attribute && d.facts[answer.Key{Thing: d.Thing, Attribute: name}] != nil &&
-			d.treaty.Rule(record.KindOf(d.Thing), name).Sense(d.mapping.Gone(name)) == treaty.Hazard
-	})
+	return d.Report, nil
 }
 
 func (d *decision) say(v record.Value) {
@@ -352,7 +327,9 @@ func (d *decision) edition() record.Edition {
 // finish numbers, cites and dates the report, and names its bulletin.
 func (d *decision) finish() {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
-	d.redate()
+	if d.redate(); !d.rowTime.IsZero() && d.maySoften() {
+		d.dating = undated
+	}
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {
 	case d.Repeats != nil: // no list of the loader's dates it

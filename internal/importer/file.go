@@ -19,6 +19,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"entente/internal/answer"
 	"entente/internal/importer/mapping"
 	"entente/internal/importer/table"
 )
@@ -208,7 +209,7 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	}
 	var original []byte
 	if r.Original != "" {
-		original, _ = jsontext.AppendQuote(nil, "id="+r.Original) // cells are valid UTF-8
+		original, _ = jsontext.AppendQuote(nil, answer.IDCite+r.Original) // cells are valid UTF-8
 	}
 	for i := range r.Observations {
 		s := &r.Observations[i]

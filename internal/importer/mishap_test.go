@@ -10,7 +10,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/importer"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 // mishaps are what other people's mappings, and spreadsheets, do to a feed.
@@ -55,7 +54,7 @@ var mishaps = map[string]func(f feed){
 		}
 		walking("A", "G").load(f.day, monday, "A,open,40", "B,open,9", "C,open,5")
 		walking("B", "H").load(f.night, tuesday, "B,closed,0", "C,open,5")
-		f.shows("G,closed,-", "B,closed,-", "H,closed,0", "C,open,5")
+		f.shows("G,closed,-", map[string]string{"self": "B,closed,-", outside: "B,closed,0"}[f.issuer], "H,closed,0", "C,open,5")
 	},
 	"a partner that lacks the crosswalk neither closes a thing nor leaves it open": func(f feed) {
 		if f.issuer == "self" {
@@ -65,10 +64,10 @@ var mishaps = map[string]func(f feed){
 		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\nB,"+f.thing("H")+"\n")
 		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "A,open,40", "B,full", "C,open,5")
 		f.crossed("GHC")
-		if s := f.load(f.partner, tuesday, "A,open,2", "B,open", "C,open,5"); s.Beyond != 2 {
+		if s := f.load(f.partner, tuesday, "A,open,2", "B,open", "C,open,5"); s.Beyond != 1 {
 			f.Errorf("it gave %+v", s)
 		}
-		f.showsAt(f.there, "G,-,40", "H,full,-")
+		f.showsAt(f.there, "G,-,2", "H,full,-")
 	},
 	"a loader that lacks the crosswalk lifts no restriction or limit": func(f feed) {
 		if f.issuer == "self" {
@@ -90,7 +89,7 @@ var mishaps = map[string]func(f feed){
 			}
 		}
 	},
-	"a number under a name that the crosswalk has lost stands until a list replaces it": func(f feed) {
+	"a number under a name that the crosswalk has lost follows its row": func(f feed) {
 		if f.issuer == "self" {
 			return // every loader names its things
 		}
@@ -98,9 +97,61 @@ var mishaps = map[string]func(f feed){
 		f.unvouched = true
 		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")
 		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "A,open,40", "C,open,5")
-		f.load(f.night, tuesday, "A,open,2", "C,open,5")
-		got := f.shown(f.here, "G", "free_beds")
-		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", got == "40", "the newest list says 2, and the old name shows %s", got)
+		for i, beds := range []string{"20 20", "20 20", "90 20", "9 9"} {
+			listed, shown, _ := strings.Cut(beds, " ")
+			f.load(f.night, ago(60-i), "A,open,"+listed, "C,open,5")
+			f.shows("G,-,"+shown, "A,open,"+listed)
+		}
+		f.load(f.night, tuesday, "C,open,5")
+		f.shows("G,-,-", "A,-,-")
+	},
+	"the crosswalk's owner ends what another loader has carried over": func(f feed) {
+		if f.issuer == "self" {
+			return // every loader names its things
+		}
+		f = f.with(`gone = "closed"`, "")
+		f.unvouched = true
+		owner := f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")))
+		owner.load(f.day, monday, "A,open,40", "C,open,5")
+		f.load(f.night, tuesday, "A,full,0", "C,open,5")
+		f.shows("G,-,0")
+		owner.load(f.day, wednesday, "C,open,5")
+		f.shows("G,-,-")
+	},
+	"a colleague who closes a thing for want of the crosswalk lifts no limit": func(f feed) {
+		if f.issuer == "self" {
+			return // every loader names its things
+		}
+		f.unvouched, f.kind = true, "bridge"
+		f = f.with(`"shelter/`, `"bridge/`, `"free_beds"`, `"load_limit_t"`)
+		names := write(f, "names.csv", "id,thing\nB,"+f.thing("A")+"\n")
+		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "B,open,5", "C,open,40")
+		f.load(f.night, tuesday, "B,open,5", "C,open,40")
+		if limit := f.shown(f.here, "A", "load_limit_t"); limit != "5" {
+			f.Errorf("every list says 5 t, and it shows %s", limit)
+		}
+	},
+	"a cell that is corrected to a warning softens no graver one that is newer than its row": func(f feed) {
+		f = f.with(timedRows...)
+		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
+			f.load(f.day, monday, "A,open,,"+monday)
+			f.saw(f.night, "closed", 25)
+			for _, note := range []string{"", "crowded"} {
+				f.load(f.day, thursday, "A,full,,"+monday+","+note)
+				if shown := f.shown(f.here, "A", "status"); !strings.HasPrefix(shown, "closed") {
+					f.Errorf("a crew found it closed after the row's time, and it shows %s", shown)
+				}
+			}
+		}
+	},
+	"nor does it lose to an all-clear from before its list": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,open,,"+monday)
+		f.saw(f.chief, "open", 25)
+		f.load(f.day, thursday, "A,full,,"+monday)
+		if fact := f.status(); f.issuer == "self" && fact.Value.String() != "full" || fact.Value.String() == "open" && len(fact.Reasons) == 0 {
+			f.Errorf("it is %v, and queued for %v", fact.Value, fact.Reasons)
+		}
 	},
 	"a partner's old closure does not come back over the newest list": func(f feed) {
 		if f.issuer == "self" {

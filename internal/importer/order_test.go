@@ -31,6 +31,22 @@ var stories = map[string]func(f feed){
 		f.load(f.day, thursday, "B,open,9")
 		f.shows("A,closed,-", "B,open,9")
 	},
+	"an all-clear that has gone from the list of a loader who is not credible is queued": func(f feed) {
+		f = f.with(noGoneValue...)
+		helper := f.person(f.T, "norvale", "helper", volunteer)
+		f.load(f.day, monday, "A,open", "B,open")
+		f.load(helper, tuesday, "B,open")
+		if fact := f.status(); len(fact.Reasons) == 0 {
+			f.Errorf("the newest list lacks it, and it is %v in no queue", fact.Value)
+		}
+		if s := f.load(helper, wednesday, "B,open"); s.Reports() != 0 || s.Stranded != 1 {
+			f.Errorf("the helper's next list gave %+v", s)
+		}
+		f.load(f.day, thursday, "A,open", "B,open")
+		if fact := f.status(); fact.Value.String() != "open" || len(fact.Reasons) > 0 {
+			f.Errorf("after the officer's next list it is %v, and queued for %v", fact.Value, fact.Reasons)
+		}
+	},
 	"a loader who is not credible ends nothing of an officer's": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
 		helper := f.person(f.T, "norvale", "helper", volunteer)

@@ -40,7 +40,11 @@ func (p *pass) run(ctx context.Context, statements []*statement) error {
 		return nil
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(p.facts), compareKeys) {
-		if err := p.report(ctx, p.missing(p.facts[key]), p.facts[key]); err != nil {
+		r, err := p.missing(p.facts[key])
+		if err == nil {
+			err = p.report(ctx, r, p.facts[key])
+		}
+		if err != nil {
 			return err
 		}
 	}

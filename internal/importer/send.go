@@ -40,6 +40,7 @@ type comparison struct {
 	read   client.Time // the network's time before the file was read
 	list   answer.List // as its reports cite it; it has no time if only the rows have
 	places sync.Map    // see placeBesideNow
+	byName rowsByName
 
 	line          line
 	refusing      bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -59,6 +60,22 @@ func (j *Judge) replaceRelisted() {
 			if j.isOwnListing(x) && j.entries[x].lag == 0 && j.claims[x].confidence() == 100 && j.now.standings[x]&isUnmapped == 0 && !slices.ContainsFunc(j.told, sameLevel) {
 				j.told = append(j.told, x)
 			}
+		}
+		j.flagStranded(feed)
+	}
+}
+
+// flagStranded keeps in sight each of a feed's withdrawals whose class was too low to end a clear value.
+func (j *Judge) flagStranded(feed []int32) {
+	stands := uint64(math.MaxUint64)
+	for _, x := range feed {
+		if j.inputs[x].Role == undecided && j.now.standings[x]&isUnmapped == 0 && j.rule.Sense(j.claims[x].Value) == treaty.Clear {
+			stands = j.revision(x)
+		}
+	}
+	for _, y := range feed {
+		if in := &j.inputs[y]; in.Role == undecided && j.claims[y].Value.Kind == record.Withdrawn && j.revision(y) > stands && j.now.standings[y]&isUnmapped == 0 {
+			in.Role, in.Flags, j.entries[y].doubt = RoleReplaced, in.Flags|ArrivedLater, ArrivedLater
 		}
 	}
 }
@@ -127,7 +144,30 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 			kept = append(kept, x)
 		}
 	}
-	return kept
+	return h.dropStranded(kept)
+}
+
+// dropStranded is the end of step 4.6, for the listings that are left from the newest down. A withdrawal
+// whose teller's class was too low to end a clear value of its feed is kept in sight.
+func (h *hearing) dropStranded(kept []bulletin) []bulletin {
+	isNull := func(b bulletin) bool { return isListed(b) && h.values[b.telling].Sense == treaty.NoValue }
+	if !slices.ContainsFunc(kept, isNull) {
+		return kept
+	}
+	oldest := map[string]record.Edition{}
+	for _, b := range kept {
+		if isListed(b) && h.values[b.telling].Sense == treaty.Clear {
+			oldest[b.edition.Series] = b.edition
+		}
+	}
+	return slices.DeleteFunc(kept, func(b bulletin) bool {
+		stands, found := oldest[b.edition.Series]
+		stranded := found && isNull(b) && b.edition.Revises(stands)
+		if stranded {
+			h.setOutOfTurn(b)
+		}
+		return stranded
+	})
 }
 
 // leaders are, for each series or folder, the listings that have a higher teller than all newer ones.

@@ -39,6 +39,17 @@ func (m *Model) latestOfFeeds(inputs []*claim, r rule) {
 			x.role, x.flag = "replaced", ""
 		}
 	}
+	stranded := where(left(listings), func(y *claim) bool {
+		feed, _, _ := feedOf(y)
+		return withdrawn(y) && !unmapped(y) && slices.ContainsFunc(inputs, func(x *claim) bool {
+			theirs, listing, imported := feedOf(x)
+			return imported && theirs == feed && y.Network == x.Network && y.Authority == x.Authority && x.role == "" && !x.Revoked &&
+				!unmapped(x) && !withdrawn(x) && !r.warning(x.value) && (!listing || y.Seq>>32 > x.Seq>>32)
+		})
+	})
+	for _, y := range stranded {
+		y.role, y.flag = "replaced", "arrived-later"
+	}
 	give("withdrawal", where(left(listings), withdrawn))
 	give("unmapped", where(left(listings), unmapped))
 }
@@ -114,4 +125,9 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 		y := newest(x, "@", listings)
 		return (byEdition(y, x) > 0 || withdrawn(y) && graver(y, x)) && (x.Network == y.Network || !spared(x, y))
 	}))
+	for _, y := range where(left(listings), withdrawn) {
+		if slices.ContainsFunc(left(listings), func(x *claim) bool { return gravity(x) == 2 && revises(y, x) }) {
+			y.role, y.flag = "replaced", "arrived-later"
+		}
+	}
 }

@@ -34,19 +34,18 @@ func (s Scope) Reads(name string) bool {
 	return slices.ContainsFunc(s.attributes, func(a attribute) bool { return a.name == name })
 }
 
-// Attributes returns the names of those that the mapping gives.
-func (s Scope) Attributes() []string {
-	names := make([]string, len(s.attributes))
-	for i := range s.attributes {
-		names[i] = s.attributes[i].name
-	}
-	return names
-}
-
 // Names reports whether the mapping could give a row the name that another did, with a crosswalk or without.
 func (s Scope) Names(thing string, byCrosswalk bool) bool {
 	id, prefixed := strings.CutPrefix(thing, s.prefix)
 	return s.renamed[thing] || !byCrosswalk && prefixed && s.crosswalk[id] == ""
+}
+
+// NameOf returns the name that the mapping gives to the row which another called thing. That one cites its id, if a crosswalk replaced it.
+func (s Scope) NameOf(thing, id string) (name string, known bool) {
+	if known = id != ""; !known {
+		id, known = strings.CutPrefix(thing, s.prefix)
+	}
+	return cmp.Or(s.crosswalk[id], s.prefix+id), known
 }
 
 // Unpadded returns a thing's name as it would be if a spreadsheet had read its id's cells as numbers.

@@ -205,10 +205,18 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 	}
 	stands, unseen := map[message]bool{}, map[message]bool{}
 	var feeds, hidden, others, rulings []*run.Claim
+	// A withdrawal that was too low to end a clear value is flagged as well, and saying it again would not help.
+	clears := false
+	for i, in := range v.Inputs {
+		clears = clears || isStanding(in.Role) && r.isFeeds(&claims[i]) && r.rule.Sense(claims[i].Value) == treaty.Clear
+	}
+	stranded := func(i int) bool {
+		return clears && v.Inputs[i].Flags&verdict.ArrivedLater != 0 && claims[i].Value.Kind == record.Withdrawn && r.isFeeds(&claims[i])
+	}
 	for i, in := range v.Inputs {
 		if c := &claims[i]; c.Lineage == verdict.Bulletin {
 			m, doubted := message{c.Ref, r.rule.Read(c.Value)}, in.Flags&verdict.ArrivedLater != 0 && r.isFeeds(c)
-			stands[m], unseen[m] = stands[m] || isStanding(in.Role) || doubted, unseen[m] || doubted
+			stands[m], unseen[m] = stands[m] || isStanding(in.Role) || doubted, unseen[m] || doubted && !stranded(i)
 		}
 	}
 	for i, in := range v.Inputs {
@@ -216,7 +224,7 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 		switch retold := c.Lineage == verdict.Bulletin && (in.Role == verdict.RoleRetelling || in.Role == verdict.RoleReplaced) && stands[message{c.Ref, r.rule.Read(c.Value)}]; {
 		case in.Role == verdict.RolePending || in.Role == verdict.RoleRuling:
 			rulings = append(rulings, c)
-		case !isStanding(in.Role) && !retold || c.Lineage != verdict.FirstHand && c.Lineage != verdict.Bulletin:
+		case !isStanding(in.Role) && !retold && !stranded(i) || c.Lineage != verdict.FirstHand && c.Lineage != verdict.Bulletin:
 		case r.isFeeds(c) && r.maySee(c):
 			feeds = append(feeds, c)
 		case r.isFeeds(c):

@@ -1,0 +1,87 @@
+package importer
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"entente/internal/answer"
+	"entente/internal/record"
+	"entente/internal/treaty"
+)
+
+// Two loaders of one feed may have different crosswalks, so a thing that a file seems to lack may be in it under another name.
+
+// rowsByName finds a file's values outside the share in hand. It reads a partition when that is first asked for.
+type rowsByName struct {
+	mu         sync.Mutex
+	partitions [record.Partitions]map[answer.Key]*statement
+}
+
+// rowOf returns the file's word on a fact, or nil.
+func (p *pass) rowOf(key answer.Key) (*statement, error) {
+	p.byName.mu.Lock()
+	defer p.byName.mu.Unlock()
+	n := int(record.PartitionOf(key.Thing))
+	if p.byName.partitions[n] == nil {
+		statements, err := p.load(share{first: n, last: n})
+		if err != nil {
+			return nil, err
+		}
+		found := map[answer.Key]*statement{}
+		for rows := range runs(statements, sameFact) {
+			if s := *rows[p.newestOf(rows)]; !s.Withdrawn {
+				s.Location, s.Note = nil, "" // they take most of the memory
+				found[answer.Key{Thing: s.Thing, Attribute: s.Attribute}] = &s
+			}
+		}
+		p.byName.partitions[n] = found
+	}
+	return p.byName.partitions[n][key], nil
+}
+
+// narrow keeps a fact's going within what the mapping can speak of. If it cannot go, it returns what to do instead.
+// On another loader's thing that the mapping could not have named, warnings stand, and other values end in no all-clear.
+// A partner's crosswalk is its own, so its things are never closed. To withdraw a restriction or a limit is to lift it,
+// so that goes only if the file has no value in its row, and meanwhile follows the row wherever that is more cautious.
+func (d *decision) narrow() (instead *Report, _ error) {
+	stands := &Report{beyond: slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn })}
+	if !d.scope.Reads(d.Attribute) {
+		return stands, nil
+	}
+	for _, l := range d.history.Standing {
+		switch sense := d.rule.Sense(l.Value); {
+		case d.series == "" || l.List.Mine && !l.Followed || d.scope.Names(d.Thing, l.ID != ""):
+		case sense.Warns():
+			return stands, nil
+		case !l.Partners && d.rule.Sense(d.value).Warns() && !l.Followed:
+		case sense == treaty.Clear && !d.rule.AllClear(l.Value):
+			name, known := d.scope.NameOf(d.Thing, l.ID)
+			row, err := d.rowOf(answer.Key{Thing: name, Attribute: d.Attribute})
+			if !known || err != nil {
+				return stands, err
+			} else if row != nil {
+				return d.follow(*row, l.ID, stands), nil
+			}
+			fallthrough
+		default:
+			d.say(record.Value{Kind: record.Withdrawn})
+		}
+	}
+	return nil, nil
+}
+
+// follow returns the report of a row's value under the decision's name, if that is more cautious than all that stands there.
+func (d *decision) follow(row statement, id string, otherwise *Report) *Report {
+	if slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return l.Value.Kind != record.Withdrawn && !d.graver(row.Value, l.Value) }) {
+		return otherwise
+	}
+	row.Thing, row.HomeOnly, row.Cites = d.Thing, d.HomeOnly, nil
+	if id != "" {
+		row.Cites, _ = jsontext.AppendQuote(nil, answer.IDCite+id) // it was read from JSON
+		row.Cites = append(row.Cites, ',')
+	}
+	row.Cites, _ = jsontext.AppendQuote(row.Cites, answer.FollowedCite)
+	return new(d.row(&row, d.history))
+}

@@ -1,0 +1,13 @@
+# A number outlasted its crosswalk, or was lifted for want of one
+
+**What.** A colleague whose mapping lacked a crosswalk loaded 2 free beds, and the shared name kept 40. If the list's `gone` was a hazard, the shared name lost its limit of 5 t instead.
+
+**Found by** a model acting as a tester.
+
+**Cause.** The importer could not tell a thing that had gone from one that was in the file under another name.
+
+**Fix.** A report cites the id that a crosswalk replaced, so the importer looks that row up. The number is withdrawn only if the row has none, and follows it when it is more cautious. It is never raised, as the crosswalk may have been wrong.
+
+**Test.** In `TestNoMishapDropsAClosure`, "a number under a name that the crosswalk has lost follows its row" and the two stories after it.
+
+**Cost.** The partitions of the file in which such rows lie are held in memory. A number that the list raises stays low under the other name, and the summary counts it.
