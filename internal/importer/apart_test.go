@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"bytes"
 	"io"
 	"maps"
 	"net/http"
@@ -54,7 +55,34 @@ func (l *lastHeard) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	l.failed = true
 	defer l.fail()
-	return http.DefaultTransport.RoundTrip(r)
+	resp, err := http.DefaultTransport.RoundTrip(r)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	return &http.Response{StatusCode: resp.StatusCode, Header: resp.Header, Body: io.NopCloser(bytes.NewReader(body))}, err
+}
+
+// hearing waits until no store here would take a list for loaded apart.
+func (f feed) hearing() {
+	f.Helper()
+	for _, url := range f.Networks["norvale"].URLs {
+		access := f.Networks["norvale"].Access()
+		access.URLs = []string{url}
+		store, err := client.New(access)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Cleanup(store.Close)
+		for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+			if links, err := store.Links(f.Context()); err == nil && links.Partners["tessaly"].LinkedAt != nil && !links.Partners["tessaly"].Merging {
+				break
+			} else if time.Now().After(end) {
+				f.Fatalf("the links are %+v, %v", links, err)
+			}
+		}
+	}
 }
 
 func loadMonday(f feed) { f.load(f.day, monday, "A,closed,0", "B,open,9") }
@@ -207,11 +235,12 @@ func TestListsThatAreLoadedInACut(t *testing.T) {
 }
 
 // asTheLinkFails returns what is shown of a thing that only an older list has, which the partner loads in the cut.
-func asTheLinkFails(t *testing.T, also func(r *room)) (f feed, shown string) {
+func asTheLinkFails(t *testing.T, fail func(r *room)) (f feed, shown string) {
 	f = newRoom(t).feed(t, outside)
 	loadMonday(f)
 	f.Settle()
-	f.load(f.through(&lastHeard{fail: func() { f.Do("cut"); also(f.room) }}), wednesday, "A,closed,0", "B,open,9")
+	f.hearing()
+	f.load(f.through(&lastHeard{fail: func() { fail(f.room) }}), wednesday, "A,closed,0", "B,open,9")
 	f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
 	time.Sleep(5 * time.Second) // a store asks after its lists each second
 	f.Do("heal")
@@ -221,7 +250,7 @@ func asTheLinkFails(t *testing.T, also func(r *room)) (f feed, shown string) {
 }
 
 func TestAListThatIsSavedAsTheLinkFailsHoldsAnOlderOneBack(t *testing.T) {
-	f, _ := asTheLinkFails(t, func(*room) {})
+	f, _ := asTheLinkFails(t, func(r *room) { r.Do("cut") })
 	f.bothShow("B,open,9", "C,-,-")
 	f.queued(true, "C")
 }
@@ -229,10 +258,12 @@ func TestAListThatIsSavedAsTheLinkFailsHoldsAnOlderOneBack(t *testing.T) {
 func TestAListThatIsSavedAsTheLinkAndItsStoreFail(t *testing.T) {
 	_, shown := asTheLinkFails(t, func(r *room) {
 		stores := r.Select("norvale", lab.Store)
-		for _, verb := range []string{"kill", "start"} {
-			for _, store := range stores {
-				r.Do(verb, store.Name)
-			}
+		for _, store := range stores {
+			r.Do("kill", store.Name)
+		}
+		r.Do("cut")
+		for _, store := range stores {
+			r.Do("start", store.Name)
 		}
 	})
 	knownissue.Shows(t, "list-saved-as-link-and-store-fail", shown == "open", "the newest list lacks C, and it shows %s", shown)
@@ -241,6 +272,7 @@ func TestAListThatIsSavedAsTheLinkAndItsStoreFail(t *testing.T) {
 // It holds back nothing that is loaded after it, or a break just after a poll would queue the partner's news.
 func TestAListThatHasCrossedHoldsNoNewerOneBack(t *testing.T) {
 	f := newRoom(t).feed(t, outside)
+	f.hearing()
 	f.load(f.day, importer.Now, "A,closed,0")
 	f.crossed("A")
 	f.Do("cut")

@@ -9,6 +9,7 @@
 **Fix.** Warnings are now said again in any case, so the store answers as if those reports were not there.
 
 The loader still learns that a shareable report, its own authority's, or a ruling opposes its list. Without that, a list would have to say all its values again in each window, or a passer-by's "closed" would stand against its "open" for good.
+Telling only credible loaders was built, and taken out again: a clerk's list then never answered a crew, and two stories of `TestFeedsAmongOtherWitnesses` failed.
 
 **Test.** "a list is no way to read a number", in `TestTheNewestListWins`. Its last part is expected to fail.
 

@@ -233,11 +233,11 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 			others = append(others, c)
 		}
 	}
-	// A source may not read the picture, and could guess at a value with list after list. One that is not credible can answer nobody, and
-	// its warnings are said again as they age, so it learns nothing. One from which a claim is kept learns of a number only that it is no warning, where its own is one.
-	credible := int(r.class) >= r.rule.CredibleClass
+	// A source may not read the picture, and could guess at a number with list after list. So unless it is credible,
+	// and no claim is kept from it, it learns of a number only that it is no warning, where its own is one.
+	discreet := int(r.class) < r.rule.CredibleClass || len(hidden) > 0
 	opposes := func(other, listed *treaty.Reading) bool {
-		return credible && !r.rule.Agrees(other, listed) && (len(hidden) == 0 || other.Value.Kind != record.Number || listed.Sense.Warns() && !other.Sense.Warns())
+		return !r.rule.Agrees(other, listed) && (!discreet || other.Value.Kind != record.Number || listed.Sense.Warns() && !other.Sense.Warns())
 	}
 	shown := r.rule.Read(v.Value)
 	for _, c := range feeds {
