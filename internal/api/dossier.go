@@ -20,6 +20,7 @@ type dossier struct {
 	*client.Decision
 	network string
 	author  trust.Claims
+	terms   *treaty.Treaty
 	rule    *treaty.Rule
 	treaty  int            // the version that its ruling must state, if any
 	value   treaty.Reading // of the decision
@@ -36,11 +37,12 @@ type dossier struct {
 }
 
 func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.Claims) (*dossier, error) {
-	f := &dossier{Decision: d, network: s.Identity.Network, author: author, rule: s.Store.Policy().Rule(d.Thing, d.Attribute)}
+	policy := s.Store.Policy()
+	f := &dossier{Decision: d, network: s.Identity.Network, author: author, terms: policy.Treaty, rule: policy.Rule(d.Thing, d.Attribute)}
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)
 	}
-	f.treaty = s.Store.Policy().VersionToState(d.Thing, f.network, author.Level)
+	f.treaty = policy.VersionToState(d.Thing, f.network, author.Level)
 	f.lossMark = s.Board.State().LossMark()
 	f.urgent = s.isUrgent(d.Thing)
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit, Alone: true}); ; {

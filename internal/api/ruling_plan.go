@@ -27,12 +27,13 @@ type plan struct {
 	shares  string
 }
 
-// A part is what one record of a plan says, besides naming all its author's earlier rulings.
+// A part is what one record of a plan says.
 type part struct {
 	homeOnly bool
 	value    record.Value
 	note     string
 	weighed  []answer.Input
+	own      []answer.Input // those of its author's earlier rulings that it names
 	basis
 }
 
@@ -59,7 +60,7 @@ func (f *dossier) plan() (p plan, _ error) {
 		return p, nil
 	}
 	for _, part := range parts[len(saved):] {
-		seq, named := uint64(1), idsOf(slices.Concat(part.weighed, f.own), part.homeOnly)
+		seq, named := uint64(1), idsOf(slices.Concat(part.weighed, part.own), part.homeOnly)
 		if last := f.last(part.homeOnly); last != nil {
 			seq = last.Seq + 1
 		}
@@ -90,8 +91,8 @@ func isHomeOnly(in answer.Input) bool { return in.HomeOnly }
 
 // parts returns the parts of the decision, the shareable one first, and what it shares.
 func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
-	abroad := part{value: f.value.Value, note: f.Reason, weighed: weighed}
-	home := part{homeOnly: true, value: f.value.Value, note: f.Reason, weighed: weighed}
+	abroad := part{value: f.value.Value, note: f.Reason, weighed: weighed, own: f.own}
+	home := part{homeOnly: true, value: f.value.Value, note: f.Reason, weighed: weighed, own: f.own}
 	ruledAbroad := slices.ContainsFunc(f.own, func(in answer.Input) bool { return !in.HomeOnly })
 	asked := f.HomeOnly != nil
 	switch {
@@ -100,9 +101,8 @@ func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 	case f.Withdrawn && !ruledAbroad:
 		return []part{home}, client.SharesNothing
 	case !f.Withdrawn && (asked && *f.HomeOnly || !asked && f.private()):
-		// The other networks must not go on by a ruling that its author has given up.
-		if last := f.last(false); ruledAbroad && (last == nil || last.Value != nil && f.rule.Read(*last.Value) != f.value) {
-			parts = []part{{value: record.Value{Kind: record.Withdrawn}}}
+		if givenUp := f.givenUp(); givenUp != nil {
+			parts = []part{{value: record.Value{Kind: record.Withdrawn}, own: givenUp}}
 		}
 		return append(parts, home), client.SharesNothing
 	case asked && *f.HomeOnly: // a withdrawal, of which only the reason can stay

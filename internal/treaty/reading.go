@@ -76,6 +76,9 @@ func (x *Reading) Order() (major int32, minor int64) {
 // Sense returns what a value means, however it is spelt.
 func (r *Rule) Sense(v record.Value) Sense { return r.Read(v).Sense }
 
+// Graded reports whether some values are more cautious than others.
+func (r *Rule) Graded() bool { return len(r.Hazards) > 0 || r.HazardAt != nil || r.Numeric }
+
 // AllClear reports whether a value is the least cautious that the rule lists, such as "open".
 func (r *Rule) AllClear(v record.Value) bool {
 	return len(r.Clear) > 0 && r.Read(v).Value == r.Clear[len(r.Clear)-1]

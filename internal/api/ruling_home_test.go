@@ -1,0 +1,64 @@
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"entente/client"
+)
+
+// The last ruling of each history is home-only. A ruling that ends in "/1h" lasts that long.
+func (c court) inForceAbroad(t *testing.T) {
+	histories := []struct{ kind, attribute, reports, rulings, abroad string }{
+		{"road", "status", "open", "closed flooded", "closed"},
+		{"bridge", "status", "open", "restricted closed", "restricted"},
+		{"bridge", "status", "open", "closed restricted", "closed"},
+		{"bridge", "status", "open", "closed open/1h", "closed"},
+		{"bridge", "status", "open", "closed closed/1h", "closed"},
+		{"bridge", "status", "open", "closed open", "open"},
+		{"road", "status", "open", "closed open/1h flooded", "closed"},
+		{"bridge", "status", "closed", "open open/1h", "closed"},
+		{"bridge", "status", "closed open", "restricted closed", "closed"},
+		{"bridge", "load_limit_t", "40", "5 3", "5"},
+		{"bridge", "load_limit_t", "40", "5 10", "5"},
+		{"bridge", "load_limit_t", "5", "40 3", "5"},
+	}
+	value := func(word string) (v client.Value) {
+		if v.UnmarshalJSON([]byte(word)) != nil {
+			return client.Text(word)
+		}
+		return v
+	}
+	fact := func(network string, n int) *client.Fact {
+		fact, err := c.Operator(network).Fact(t.Context(), fmt.Sprint(histories[n].kind, "/", 100+n), histories[n].attribute)
+		must(t, err)
+		return fact
+	}
+	second := c.Reporter("norvale", "second crew", "Roads")
+	for n, h := range histories {
+		thing, crew := fmt.Sprint(h.kind, "/", 100+n), c.home
+		for word := range strings.FieldsSeq(h.reports) {
+			crew.Say(client.Observation{Thing: thing, Attribute: h.attribute, Value: value(word)})
+			crew = second
+		}
+		words := strings.Fields(h.rulings)
+		for k, word := range words {
+			word, timed := strings.CutSuffix(word, "/1h")
+			d := client.Decision{Thing: thing, Attribute: h.attribute, Value: new(value(word)), Reason: "inspected",
+				Seen: fact("norvale", n).InputsDigest, HomeOnly: new(k == len(words)-1)}
+			if timed {
+				d = forAnHour(d)
+			}
+			if ruled := rule(t, c.chief, d, "by a ruling"); ruled.Value != *d.Value {
+				t.Errorf("%+v gave %+v", h, ruled)
+			}
+		}
+	}
+	c.Settle()
+	for n, h := range histories {
+		if got := fact("tessaly", n); got.Value != value(h.abroad) {
+			t.Errorf("%+v: the partner shows %+v", h, got.Summary)
+		}
+	}
+}
