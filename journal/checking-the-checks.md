@@ -77,7 +77,7 @@ A model that had written none of them read each line of a check that the last fi
 | Check | As strict? | Done |
 | --- | --- | --- |
 | In the verdict's random lists, every odd revision became a confirmation | No. Ordinary listings were left with two revisions of four. | The old facts are drawn again, and those with confirmations beside them. |
-| The retry's property keeps a backdated report's latest | No. It hides a fault, where two overlapping tries are both stored. Of 95,295 wider copies, 8 ended a hazard, one of them in silence, and 6 cleared a queue. | Now the known issue [`two-tries-end-an-aged-closure`](bugs/two-tries-end-an-aged-closure.md). |
+| The retry's property keeps a backdated report's latest | No. It hides a fault, where two overlapping tries are both stored. Of 95,295 wider copies, 8 ended a hazard, one of them in silence, and 6 cleared a queue. | It was [since fixed, for devices with no clock](bugs/two-tries-end-an-aged-closure.md). |
 | The properties of device clocks leave out wider copies where reports are backdated | As strict on the old facts, and stricter on their queue. With those copies, a reading hid a hazard in 35 of 200,000 new facts. | Left. One was read: a closure's copy with no latest held only where nothing had a reading. |
 | Two hubs send until they are told to retry | No. It passed even if home saved nothing of theirs. | The first must reach 90% of its limit, as before, and all together 80% of a partner's. The second now gets about 40% of its own. |
 | Shapes left the test of an overloaded thing | Its successor sent only closures, which pass every limit. | An all-clear must lose its shape too. |

@@ -8,5 +8,5 @@ A model weighed each of these on paper, and measured the first. None of the reme
 | `joiner-lacks-a-dropped-members-reports` | A network's records go only to those with whom it signed. Both cannot hold, and [that one was kept](going-on-without-a-member.md). |
 | `two-tries-get-two-lanes` | Two stores would have to agree on a lane before either writes, which is a consensus for each report. The rule cannot fold them, since the shareable one has crossed; they share one witness's vote. |
 | `stored-retry-queues-a-fact` | The picture holds the same claims as for [a renumbered device's closure](retries-keep-their-stamp.md), which [now holds](bugs/renumbered-closure-is-only-queued.md). No rule can mend both. |
-| `renumbered-closure-is-dropped` | With the old token and no reading, it leaves the same claims as a closure that was delivered out of order, which is common. With a fresh token and an old number it has the id that a ruling has named. |
+| `renumbered-closure-is-dropped` | With the old token and a clock that was reset, it leaves the same claims as an agent's retry. With no clock it [now holds](bugs/renumbered-closure-under-an-old-token.md). With a fresh token and an old number it has the id that a ruling has named. |
 | `echo-of-another-witness` | A repeat names no witness, and pruning leaves no sign of which one had its number. Taking no witness's higher number for an answer would queue for good each repeat of a sensor's closure, once the sensor had reopened. The original counts when it comes. |

@@ -22,6 +22,14 @@ func (w *writer) tokenNow() (field string, now time.Time) {
 	return `"time_token":"` + reading.Token + `",`, reading.Latest
 }
 
+// loneCrew starts a network with one source, and returns a time token of its first moment.
+func loneCrew(t *testing.T) (l labtest.Lab, crew *writer, token string) {
+	l, s := soleSite(t)
+	crew = &writer{site: s, t: t, token: s.source(t, "crew")}
+	token, _ = crew.tokenNow()
+	return l, crew, token
+}
+
 func TestARetryGainsNoLowerBound(t *testing.T) {
 	t.Parallel()
 	l, s := soleSite(t)
@@ -50,15 +58,13 @@ func TestARetryGainsNoLowerBound(t *testing.T) {
 
 func TestAFreshClosureWithAnAgeKeepsItsStamp(t *testing.T) {
 	t.Parallel()
-	l, s := soleSite(t)
-	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
-	old, _ := crew.tokenNow()
+	l, crew, old := loneCrew(t)
 	l.Do("advance", "10h")
 	fresh, _ := crew.tokenNow()
 	l.Do("advance", "10m")
 	crew.batch(old, crew.row("bridge/1", "status", `"value":"open"`))
 	crew.batch(fresh, crew.row("bridge/1", "status", `"value":"closed","age_seconds":300`))
-	f, err := s.operator.Fact(t.Context(), "bridge/1", "status")
+	f, err := crew.operator.Fact(t.Context(), "bridge/1", "status")
 	must(t, err)
 	if in := f.Inputs[0]; !in.Hazard || in.Earliest == nil || in.Latest.Sub(*in.Earliest) > time.Hour {
 		t.Errorf("it leads with %+v", in)
@@ -90,9 +96,7 @@ func TestAnAllClearThatWasSeenEarlierEndsNoClosureWithAnOldToken(t *testing.T) {
 
 func TestNotesOfEarlierSightingsEndNoClosureWithAnOldToken(t *testing.T) {
 	t.Parallel()
-	l, s := soleSite(t)
-	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
-	old, _ := crew.tokenNow()
+	l, crew, old := loneCrew(t)
 	l.Do("advance", "1h")
 	crew.batch(old, crew.row("bridge/notebook", "status", `"value":"closed"`), crew.row("bridge/dated", "status", `"value":"closed"`),
 		crew.row("bridge/accuracy", "status", `"value":"closed"`), crew.row("bridge/aged", "status", `"value":"closed","age_seconds":60`),
@@ -144,7 +148,7 @@ func TestARetryUnderANewerTokenEndsNoClosure(t *testing.T) {
 	}
 }
 
-func TestARenumberedRestrictionIsQueuedAndEndsNoClosure(t *testing.T) {
+func TestARenumberedRestrictionIsShownAndEndsNoClosure(t *testing.T) {
 	t.Parallel()
 	l, s := soleSite(t)
 	crew, other := &writer{site: s, t: t, token: s.source(t, "crew")}, &writer{site: s, t: t, token: s.source(t, "other")}
@@ -165,6 +169,7 @@ func TestARenumberedRestrictionIsQueuedAndEndsNoClosure(t *testing.T) {
 	if f.Rank == 0 {
 		t.Errorf("it is in no queue: %s", f.Sentence)
 	}
+	crew.shows("bridge/1", "status", "restricted")
 }
 
 func TestNotesOfTwoFormsEndNoClosureWithAnAge(t *testing.T) {
@@ -183,4 +188,28 @@ func TestNotesOfTwoFormsEndNoClosureWithAnAge(t *testing.T) {
 	say(0, `"value":"open","age_seconds":2700`)
 	say(20*time.Minute, `"value":"open","dated":true`)
 	crew.shows("bridge/1", "status", "closed")
+}
+
+func TestARenumberedClosureUnderAnOldTokenIsShownAndARetryIsNot(t *testing.T) {
+	t.Parallel()
+	l, crew, token := loneCrew(t)
+	unsent, retried := crew.row("bridge/1", "status", `"value":"closed"`), crew.row("bridge/2", "status", `"value":"closed"`)
+	crew.batch(token, retried)
+	crew.batch(token, crew.row("bridge/1", "status", `"value":"open"`), crew.row("bridge/2", "status", `"value":"open"`))
+	l.Do("advance", "1h")
+	crew.batch(token, unsent, retried)
+	crew.shows("bridge/1", "status", "closed")
+	crew.shows("bridge/2", "status", "open")
+}
+
+func TestABulletinsWarningThatIsToldAgainIsHeardAgain(t *testing.T) {
+	t.Parallel()
+	l, crew, _ := loneCrew(t)
+	for _, value := range []string{"closed", "open", "closed", "open"} {
+		l.Do("advance", "20m")
+		for range 10 {
+			crew.say("bridge/1", "status", fmt.Sprintf(`"value":%q,"bulletin":"urn:bulletin:dot:5"`, value), "")
+		}
+		crew.shows("bridge/1", "status", value)
+	}
 }

@@ -86,7 +86,12 @@ func (s *stamper) mustBeRead(r *record.Record) bool {
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
 	device := s.header.Times(o)
 	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
-	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) && !s.mustBeRead(r) {
+	switch lineage, _ := verdict.LineageOf(r); {
+	case lineage != verdict.FirstHand || !s.backdates(device):
+	case s.mustBeRead(r):
+		// With no mark it stands for the lower numbers of its boot, so it must end no earlier than they can.
+		r.Stamp.Latest = timeline.TickAtOrAfter(s.arrival.Latest)
+	default:
 		r.Confidence |= record.Backdated
 	}
 	if r.Stamp.Earliest == record.NoEarliest {

@@ -57,8 +57,9 @@ func (t *txn) wordOf(place uint64, e *client.Entry, r *client.Result) word {
 	keptHome := slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.HasPrefix(w, "home_only") })
 	w := word{
 		Place: place, Boot: e.Boot, Seq: e.Seq, Stamp: r.Stamp,
-		Fresh: e.Age == 0 && !strings.HasSuffix(e.Boot, doubtSuffix), Token: e.Token.Text != "", Shared: !e.HomeOnly && !keptHome,
+		Token: e.Token.Text != "", Shared: !e.HomeOnly && !keptHome,
 	}
+	w.Fresh = e.Age == 0 && !w.inDoubt()
 	if w.Abroad = w.Shared; !e.Withdrawn {
 		w.Value = fmt.Sprintf("%.8x", digestOf(client.Observation{Value: e.Value}))
 	}

@@ -128,7 +128,7 @@ func stampOfCopy(shard store.Shard, rec *record.Record, held record.Stamp) recor
 	}
 	told := shard.Picture.ClaimsOfSession(answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, rec.Teller)
 	if slices.ContainsFunc(told, func(c verdict.Claim) bool { return c.Seq > rec.Seq && said.Graver(new(rule.Read(c.Value))) }) {
-		stamp.Earliest = record.NoEarliest // so it queues its fact, and answers no hazard
+		stamp.Earliest = record.NoEarliest // so it contests its fact, and answers no hazard
 		return stamp
 	}
 	return held

@@ -68,7 +68,8 @@ func (s Stamp) MayPrecedeItsEra() bool { return s.Earliest <= 0 }
 
 // AddsNothingTo reports whether a copy of an observation under this stamp can change no verdict beside
 // one under first. With no earliest it can: when it arrived is then the only sign that
-// its device has restarted its numbering, and is saying it anew.
+// its device has restarted its numbering, and is saying it anew. The rule also reads the latest of a report
+// that has no reading or is backdated, and its retry is to keep the first.
 func (s Stamp) AddsNothingTo(first Stamp) bool {
 	return s == first || s.Era == first.Era && s.Earliest != NoEarliest && s.Earliest <= first.Earliest && first.Latest <= s.Latest
 }

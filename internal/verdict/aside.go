@@ -34,9 +34,25 @@ func (h *hearing) findLive() {
 	if h.mayBar {
 		h.barAll()
 	}
+	if h.takesAnyValue() {
+		h.keepListedLive()
+	}
+	h.findUncovered(nil)
+}
+
+// findUncovered lists the entries that last, or that the credible reports leave live. If covers is set, it chooses among those reports.
+func (h *hearing) findUncovered(covers func(int32) bool) {
 	h.clearFloors()
 	resize(&h.live, len(h.entries))
 	h.cover(h.live)
+	if covers != nil {
+		h.clearFloors()
+		for i, cell := range h.live {
+			if e := &h.entries[i]; e.kind == report && h.standings[i]&isBarred == 0 && h.isCredible(h.standings[i].class(), e.confidence) && covers(int32(i)) {
+				h.floors[cell] = max(h.floors[cell], e.earliest)
+			}
+		}
+	}
 	// Only the few floors are rounded here, since half of all entries will never be looked at again.
 	// Each becomes the last time at which a cold entry can end.
 	rows, before, after := h.carryDown(), int64(0), roundUp(h.window+1, h.grain)
@@ -100,13 +116,21 @@ func (h *hearing) fresh(i int32) bool { return !h.overtaken(&h.notes[i], h.notes
 
 // setAside is step 5. It leaves the floors for later steps.
 func (h *hearing) setAside() {
-	h.clearFloors()
-	enterCredible(h.counted, h.notes, h.floors, len(h.eras.here))
-	h.toFloors(h.carryDown(), false)
-	kept := h.freshFirst(h.counted)
-	if kept > 0 { // see keepOrAll
-		h.counted = h.counted[:kept]
+	standing := h.counted
+	h.findFloors(standing)
+	if kept := h.freshFirst(standing); kept > 0 { // see keepOrAll
+		h.counted = standing[:kept]
 	}
+	if len(h.counted) < len(standing) && h.takesAnyValue() {
+		h.keepUnansweredHazards(standing)
+	}
+}
+
+// findFloors makes the tiers' rows those of the credible ones of some standing claims.
+func (h *hearing) findFloors(standing []int32) {
+	h.clearFloors()
+	enterCredible(standing, h.notes, h.floors, len(h.eras.here))
+	h.toFloors(h.carryDown(), false)
 }
 
 func enterCredible(list []int32, notes []note, floors []int64, eras int) {

@@ -177,5 +177,6 @@ func (j *Judge) succeeds(beside, entry int32, inSight bool) bool {
 		return true
 	}
 	class, restates := j.inputs[beside].Class, j.claims[beside].Value == j.claims[entry].Value && b.confidence >= e.confidence
-	return b.kind == e.kind && class >= j.inputs[entry].Class && (restates || !inSight && j.now.isCredible(class, b.confidence))
+	answers := !j.now.takesAnyValue() || j.now.hasListedValue(beside) || !j.now.hasListedValue(entry)
+	return b.kind == e.kind && class >= j.inputs[entry].Class && (restates || !inSight && j.now.isCredible(class, b.confidence) && answers)
 }

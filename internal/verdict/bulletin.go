@@ -67,7 +67,7 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 		}
 	}
 	issued = h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))
-	issued = h.dropReplaced(h.dropUnordered(h.dropUnordered(issued, h.warns), h.withholds))
+	issued = h.dropReplaced(h.dropUnorderedLimits(h.dropUnordered(h.dropUnordered(issued, h.warns), h.withholds)))
 	if listings == nil {
 		return issued
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/treaty"
 	"entente/internal/verdict"
@@ -57,7 +56,16 @@ func TestOnlyItsOwnTellerTakesBackABulletinsWarning(t *testing.T) {
 	retraction, again := timed("one", 3, "open", 5, warning.Extra), timed("one", 3, "closed", 10, warning.Extra)
 	retraction.Seq, again.Seq = 2, 3
 	v := decide(new(verdict.Judge), policy, []record.Record{warning, retraction, again})
-	knownissue.Shows(t, "retold-warning-stays-ended", !v.Hazard && v.Rank == 0, "told again, it is %s", gist(v))
+	if !v.Hazard || v.Rank == 0 {
+		t.Errorf("told again, it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	for _, name := range []string{"5", "6"} {
+		end := timed("one", 3, "open", 15, &record.Extra{Bulletin: "urn:bulletin:dot:" + name})
+		end.Seq = 4
+		if v := decide(new(verdict.Judge), policy, []record.Record{warning, retraction, again, end}); v.Hazard || v.Rank > 0 {
+			t.Errorf("ended by %s, it is %s, with the rank %d", name, gist(v), v.Rank)
+		}
+	}
 }
 
 func TestRevokingTheTellerOfACredibleWarningQueuesItsFact(t *testing.T) {
@@ -158,5 +166,24 @@ func TestAnEarlierImportersUndatedListEndsItsDatedWarning(t *testing.T) {
 	}
 	if v := decide(new(verdict.Judge), policy, toldInTurn([2]string{undated, "closed"}, [2]string{dated, "open"})); !v.Hazard {
 		t.Errorf("an edition that may be old made it %s", gist(v))
+	}
+}
+
+func TestOnlyItsOwnSeriesLiftsABulletinsLimit(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	limit := func(name string, tonnes int64, minute int32) record.Record {
+		r := timed("desk", 3, "", minute, &record.Extra{Bulletin: "urn:bulletin:county:" + name})
+		r.Thing, r.Attribute, r.Seq, r.Value = "bridge/1", "load_limit_t", uint64(minute), record.NumberValue(tonnes, 0)
+		return r
+	}
+	for _, c := range []struct {
+		name          string
+		tonnes, shown int64
+		queued        bool
+	}{{"survey-1", 40, 5, true}, {"flood-8", 40, 40, false}, {"survey-1", 3, 3, false}} {
+		v := decide(new(verdict.Judge), policy, []record.Record{limit("flood-7", 5, 1), limit(c.name, c.tonnes, 60)})
+		if v.Value != record.NumberValue(c.shown, 0) || v.Rank > 0 != c.queued {
+			t.Errorf("after %+v it is %s, with the rank %d", c, gist(v), v.Rank)
+		}
 	}
 }

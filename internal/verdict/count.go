@@ -114,7 +114,7 @@ func (h *hearing) hold(v *Verdict) {
 			h.speakAs(n, n.voice) // it has been weighed as its issuer, and warns as its teller
 		}
 		warns := n.reason == ReasonUnlistedIssuer || n.reason == ReasonUnheard && h.entries[i].doubt == ReadsLater
-		if warns && h.values[i].Sense.Warns() && !n.holds && h.fresh(i) {
+		if warns && (h.values[i].Sense.Warns() || n.reason == ReasonUnheard && h.restricts(i)) && !n.holds && h.fresh(i) {
 			h.holdIfUnanswered(i)
 		}
 	}
@@ -128,7 +128,7 @@ func (h *hearing) hold(v *Verdict) {
 	}
 }
 
-// holdIfUnanswered takes a warning that step 5 has left. An unlisted value holds against no other.
+// holdIfUnanswered takes a warning or a restriction that step 5 has left. An unlisted value holds against no other.
 func (h *hearing) holdIfUnanswered(i int32) {
 	n := &h.notes[i]
 	if n.credible && !h.answeredByAnyClass(n) && (h.values[i].Sense == treaty.Hazard || h.shown.Sense != treaty.Unlisted) {

@@ -113,7 +113,6 @@ func (j *Judge) endsAfter(i int32, others *sights, open bool) bool {
 // Their numbers are the order of telling, and do not say that any was seen after a lower number.
 type notebook struct {
 	whole, read bool // read: one has a reading, which may be a date
-	mildest
 }
 
 // mildest is the least grave value of some claims, and the number of the last.
@@ -130,18 +129,19 @@ func (m *mildest) add(c *Claim, rule *treaty.Rule) {
 	m.begun, m.seq = true, c.Seq
 }
 
-func (n *notebook) add(c *Claim, rule *treaty.Rule) {
-	if n.whole = n.whole && c.backdated(); n.whole {
-		n.read = n.read || c.Reading != record.NoReading
-		n.mildest.add(c, rule)
-	}
+func (m *mildest) lifts(c *Claim, rule *treaty.Rule) bool {
+	return m.begun && new(rule.Read(c.Value)).Graver(&m.value)
 }
 
-// outlasts reports whether a claim is graver than one in the notebook of its higher numbers, and nothing there
+func (n *notebook) add(c *Claim) {
+	n.whole, n.read = n.whole && c.backdated(), n.read || c.Reading != record.NoReading
+}
+
+// outlasts reports whether a claim's higher numbers are a notebook, in which nothing
 // shows it to be the earlier. The stamp of a date ends at its arrival, so it shows that only by superseding the claim.
 func (j *Judge) outlasts(i int32, n *notebook) bool {
 	unordered := max(j.entries[i].lag, j.entries[j.narrowest(i)].lag) < outdone || n.read
-	return n.whole && unordered && new(j.rule.Read(j.claims[i].Value)).Graver(&n.value)
+	return n.whole && unordered
 }
 
 // narrowest returns the copy that times a doubted claim, so that a retry cannot undo a proof.
@@ -154,25 +154,32 @@ func (j *Judge) doubt(session []int32) {
 	var run []int32
 	newest, last := int64(record.NoReading), j.claims[j.narrowest(session[0])].Stamp
 	var seen, ends sights
-	open, bounded := false, false // one of them has no earliest; one has
-	notes := notebook{whole: true}
+	open, bounded := false, false                                   // one of them has no earliest; one has
+	notes, token := notebook{whole: true}, int32(record.NoEarliest) // the greatest earliest
+	var mild mildest
 	for rest := session; len(rest) > 0; {
 		highest := len(rest) == len(session)
 		run, rest = j.cut(rest, sameSeq)
 		higher, lastHigher, seenHigher, endsHigher, openHigher, boundedHigher, notesHigher := newest, last, seen, ends, open, bounded, notes
+		mildHigher, tokenHigher := mild, token
 		for _, i := range run {
 			reading, stamp := j.claims[i].Reading, j.claims[j.narrowest(i)].Stamp
+			graver := mildHigher.lifts(&j.claims[i], j.rule)
+			// With no clock and no older token, nothing but its number says that it is the earlier.
+			unordered := graver && reading == record.NoReading && (stamp.Earliest == record.NoEarliest || stamp.Earliest >= tokenHigher)
 			switch {
 			case highest:
-			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher), j.outlasts(i, &notesHigher):
+			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher), graver && j.outlasts(i, &notesHigher):
 				j.doubted = append(j.doubted, doubted{i, ReadsLater})
 			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
 				// Of a device that sends no token, arrival is all that is known. So its warning holds.
-				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(!boundedHigher && j.rule.Sense(j.claims[i].Value).Warns(), ReadsLater), ArrivedLater)})
-			case j.endsAfter(j.narrowest(i), &endsHigher, openHigher):
+				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(unordered || !boundedHigher && j.rule.Sense(j.claims[i].Value).Warns(), ReadsLater), ArrivedLater)})
+			case j.endsAfter(j.narrowest(i), &endsHigher, openHigher || unordered && stamp.Earliest != record.NoEarliest):
 				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(stamp.Earliest == record.NoEarliest, ArrivedLater), ReadsLater)})
 			}
-			notes.add(&j.claims[i], j.rule)
+			notes.add(&j.claims[i])
+			mild.add(&j.claims[i], j.rule)
+			token = max(token, stamp.Earliest)
 			ends.add(j.endOf(j.narrowest(i)))
 			open, bounded = open || stamp.Earliest == record.NoEarliest, bounded || stamp.Earliest != record.NoEarliest
 			seen.add(j.sightOf(j.narrowest(i)))
@@ -207,7 +214,7 @@ func (j *Judge) flagUndercut() {
 			switch in, c := &j.inputs[i], &j.claims[i]; {
 			case in.Role == undecided && in.Flags&Renumbered != 0:
 				left.add(c, j.rule)
-			case left.begun && in.Role == RoleReplaced && c.Seq > left.seq && j.entries[i].lag == 0 && new(j.rule.Read(c.Value)).Graver(&left.value):
+			case in.Role == RoleReplaced && c.Seq > left.seq && j.entries[i].lag == 0 && left.lifts(c, j.rule):
 				in.Flags, j.entries[i].doubt = in.Flags&^ArrivedLater|ReadsLater, ReadsLater
 			}
 		}

@@ -111,7 +111,7 @@ func (j *Judge) findEntries() {
 			j.inputs[i].Role = idleRoles[e.kind]
 		}
 		// What a telling, ruling or repeat means depends on other networks, so it never goes cold.
-		e.lasts = e.lasts || e.kind == telling || e.kind == ruling || e.kind == repeat || e.kind == revoked && (j.claims[i].Lineage == Ruling || j.claims[i].Lineage == Bulletin)
+		e.lasts = e.lasts || e.kind == repeat || e.kind != noEntry && (j.claims[i].Lineage == Ruling || j.claims[i].Lineage == Bulletin)
 		e.echo = e.kind == repeat && (j.claims[i].Marks&isEcho != 0 || !j.rule.Sense(j.claims[i].Value).Warns())
 		warned = warned || e.kind == repeat && !e.echo
 	}

@@ -55,6 +55,9 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 	j.eachHearing(claims, func(h *hearing) {
 		newest := h.newest()
 		for i := range frozen {
+			if claims[i].Lineage == FirstHand && h.takesAnyValue() && h.hasListedValue(int32(i)) {
+				frozen[i] = false // a frost does not say whose values are listed
+			}
 			if frozen[i] {
 				// With some to spare, or a withdrawal of the newest report would thaw them all.
 				cell, need := h.need(i)
@@ -64,6 +67,28 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 		h.keepTellings(frozen)
 	})
 	return frozen
+}
+
+// Spent reports of each of the claims that were decided last whether it can never matter again.
+// That is so of all that are superseded, but for the tellings that step 3.9 reads.
+func (j *Judge) Spent(claims []Claim) []bool {
+	type message struct {
+		session uint32
+		name    string
+		value   record.Value
+	}
+	messageOf := func(c *Claim) message { return message{c.Teller.Session, c.Ref, c.Value} }
+	spent, last := make([]bool, len(claims)), map[message]uint64{}
+	for i := range claims {
+		if c := &claims[i]; c.Lineage == Bulletin && c.feed() == "" {
+			last[messageOf(c)] = max(last[messageOf(c)], c.Seq)
+		}
+	}
+	for i := range claims {
+		c := &claims[i]
+		spent[i] = j.inputs[i].Role == RoleSuperseded && (c.Lineage != Bulletin || c.feed() != "" || c.Seq < last[messageOf(c)])
+	}
+	return spent
 }
 
 // Chill raises a frost to what some frozen claims need, of those that were decided last.
@@ -130,7 +155,7 @@ func (h *hearing) need(i int) (cell int, ms int64) {
 		return h.cellOf(i), noLatest
 	case h.claims[i].Lineage == FirstHand:
 		return h.cellOf(i), e.latest + h.window + 2*h.grain + 1 // findLive rounds a floor down twice
-	case e.kind == telling:
+	case h.claims[i].Lineage == Bulletin:
 		return 0, noEarliest
 	default:
 		return int(e.era), noEarliest + 1

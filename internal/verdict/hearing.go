@@ -19,6 +19,7 @@ type hearing struct {
 	least, sure   int   // the credible class and confidence
 	mayBar        bool  // some teller is unmapped or overdrawn
 	mayList       bool  // some teller makes listings
+	restores      bool  // it counts the weak revoked hazards, to see what their revocation has changed
 
 	// By claim.
 	standings []standing
@@ -33,6 +34,9 @@ type hearing struct {
 	rulings  []int32
 	others   []int32 // those that may queue the fact without being counted
 	holding  []int32 // the warnings that no report has answered
+
+	weak         []int32 // the revoked reports and tellings of hazard that have no credible class
+	disempowered []int32 // the rulings that only a change of treaty has ended
 
 	floors    []int64 // see row
 	bulletins []bulletin
@@ -161,7 +165,7 @@ func (h *hearing) hear(v *Verdict) {
 // sort notes each live entry's time and class, and lists it for the step that takes it up.
 func (h *hearing) sort() {
 	h.tellings, h.rulings, h.others = h.tellings[:0], h.rulings[:0], h.others[:0]
-	h.reasons, h.danger, h.pending = 0, false, false
+	h.reasons, h.danger, h.pending, h.weak = 0, false, false, h.weak[:0]
 	resize(&h.counted, len(h.live))
 	plain := h.note(h.counted)
 	odd := h.counted[plain:]
@@ -216,13 +220,27 @@ func (h *hearing) sortOdd(i int32) {
 	case e.kind == unheard:
 		h.doubt(i, when(n.voice != NoClass, ReasonUnheard))
 	case e.kind == revoked:
-		if c := &h.claims[i]; c.Lineage == Bulletin && n.voice != NoClass && h.values[i].Sense == treaty.Hazard {
-			issuer, _ := h.terms.IssuerOf(c.Ref)
-			h.speakAs(n, max(n.voice, int8(issuer.Class))) // as it held
-		}
-		h.doubt(i, when(int(n.voice) >= h.rule.CredibleClass, ReasonRevoked))
+		h.sortRevoked(i)
 	case e.kind == unreadable:
 		h.doubt(i, ReasonUnreadable)
+	}
+}
+
+func (h *hearing) sortRevoked(i int32) {
+	c, n := &h.claims[i], &h.notes[i]
+	hazard := n.voice != NoClass && h.values[i].Sense == treaty.Hazard
+	if hazard && c.Lineage == Bulletin {
+		issuer, _ := h.terms.IssuerOf(c.Ref)
+		h.speakAs(n, max(n.voice, int8(issuer.Class))) // as it held
+	}
+	switch {
+	case int(n.voice) >= h.rule.CredibleClass:
+		h.doubt(i, ReasonRevoked)
+	case !hazard || c.Lineage != FirstHand && c.Lineage != Bulletin:
+	case h.restores:
+		h.inputs[i].Class, h.counted = n.voice, append(h.counted, i)
+	default:
+		h.weak = append(h.weak, i)
 	}
 }
 

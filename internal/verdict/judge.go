@@ -97,15 +97,26 @@ func (j *Judge) decideLive() Verdict {
 	j.now.hear(&v)
 	for _, t := range j.policy.past {
 		if j.then.begin(&j.fact, t); j.then.anyWarns() {
-			for _, i := range j.live {
-				j.then.inputs[i].Role, j.then.inputs[i].Class = RoleSetAside, j.then.standings[i].class()
-			}
-			j.then.hear(new(Verdict))
-			j.now.heed(&j.then)
+			j.hearAgain(false)
+			j.now.heed(&j.then, &v)
 		}
+	}
+	if len(j.now.weak) > 0 && j.now.showsNoHazard(&v) {
+		j.then.begin(&j.fact, j.policy.terms)
+		j.hearAgain(true)
+		j.now.heedRestored(&j.then)
 	}
 	j.now.conclude(&v, len(j.summarized) > 0 && j.incomplete(&v))
 	return v
+}
+
+// hearAgain takes the live entries through a second hearing, which has begun.
+func (j *Judge) hearAgain(restores bool) {
+	for _, i := range j.live {
+		j.then.inputs[i].Role, j.then.inputs[i].Class = RoleSetAside, j.then.standings[i].class()
+	}
+	j.then.restores = restores
+	j.then.hear(new(Verdict))
 }
 
 // conclude gives a verdict its rank and concern. It may be called again, to say that it is incomplete.

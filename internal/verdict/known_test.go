@@ -37,7 +37,25 @@ func TestASecondCopyOfAnAgedAllClearEndsNoClosure(t *testing.T) {
 		t.Errorf("with one copy it is %s", gist(v))
 	}
 	v := decide(new(verdict.Judge), p, append(records, aged(2, "open", 40, 61)))
-	knownissue.Shows(t, "two-tries-end-an-aged-closure", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+	if !v.Hazard || v.Rank == 0 {
+		t.Errorf("with two it is %s, with the rank %d", gist(v), v.Rank)
+	}
+}
+
+// The closure was seen at 50, under a token of 0. The all-clear was seen at 45, told at 61, and sent at 80.
+func TestAnAgedAllClearThatWasHeldBackEndsNoAgedClosure(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := []record.Record{untimed(1, "closed", 51), untimed(2, "open", 66)}
+	for i, earliest := range []int32{-11, 43} {
+		records[i].Confidence, records[i].Stamp.Earliest = record.Backdated, earliest*ticksPerMinute
+	}
+	if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	// These are also the records of a sensor that dates its reports by a slow clock.
+	records[0].ObservedAt, records[1].ObservedAt = 60, 61
+	v := decide(new(verdict.Judge), p, records)
+	knownissue.Shows(t, "held-all-clear-ends-an-aged-closure", !v.Hazard && v.Rank == 0, "with readings it is %s, in no queue", gist(v))
 }
 
 // These are also the records of a closure that came late, and of the report that ended it.
@@ -130,5 +148,11 @@ func TestADeviceThatRenumbersAndKeepsItsTokenHasItsClosureHeard(t *testing.T) {
 	records := []record.Record{untimed(900, "open", 2), untimed(1, "closed", 24*60)}
 	records[0].Stamp.Earliest, records[1].Stamp.Earliest = 1, 1
 	v := decide(new(verdict.Judge), p, records)
-	knownissue.Shows(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+	if !v.Hazard || v.Rank == 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	// A clock that was reset too makes them those of an agent's retry, which no store looks for.
+	records[0].ObservedAt, records[1].ObservedAt = 2, 1
+	v = decide(new(verdict.Judge), p, records)
+	knownissue.Shows(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "with readings it is %s, in no queue", gist(v))
 }

@@ -135,7 +135,8 @@ func TestSpellingChangesNothing(t *testing.T) {
 		want := w.decide(records)
 		claims, idOf := claimsOf(records)
 		for i, c := range claims {
-			if sense := w.sense(&records[i]); c.Lineage != verdict.Bulletin && (sense == treaty.Hazard || sense == treaty.Clear) {
+			spelt := c.Value.Kind != record.Number || w.rule().Numeric // other rules read no text as a number
+			if sense := w.sense(&records[i]); spelt && c.Lineage != verdict.Bulletin && (sense == treaty.Hazard || sense == treaty.Clear) {
 				claims[i].Value = record.TextValue(pick(w, "", " ", "\ufeff") + strings.ToUpper(c.Value.String()) + pick(w, "", "\u00a0"))
 			}
 		}
@@ -275,7 +276,9 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			// A lower teller's word must be credible, more cautious, and not older by its name. It sets aside no warning, and leaves x in sight unless that is the older.
 			outOfTurn := new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() && vouched(y) && mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin) &&
 				(flagged || !mayBeNewer(x.Extra.Bulletin, y.Extra.Bulletin))
-			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList || outOfTurn)
+			// Where two sources give one name different limits, its serial orders nothing.
+			disputed := w.others && flagged && y.Extra.Bulletin == x.Extra.Bulletin && new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns()
+			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList || outOfTurn || disputed)
 		})
 	})
 }

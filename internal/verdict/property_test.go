@@ -137,7 +137,16 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 		if len(kept) != len(held) {
 			return fmt.Errorf("pruning keeps %d claims, and Decide %d", len(held), len(kept))
 		}
-		return w.sameOutcome(records, w.policy, held)
+		return w.sameOutcome(records, w.policy, append(held, lastTellings(records)...))
+	})
+}
+
+// lastTellings returns each session's last of each name and value, which a store keeps though it is superseded.
+func lastTellings(records []record.Record) []record.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(x record.Record) bool {
+		return lineage(&x) != verdict.Bulletin || some(records, func(y *record.Record) bool {
+			return lineage(y) == verdict.Bulletin && y.Teller.Session == x.Teller.Session && y.Extra.Bulletin == x.Extra.Bulletin && y.Value == x.Value && y.Seq > x.Seq
+		})
 	})
 }
 

@@ -119,7 +119,7 @@ func (h *hearing) mayBeStale() bool {
 
 // heed queues the fact for what a hearing under an earlier treaty left unanswered,
 // unless it shows a hazard by either treaty.
-func (h *hearing) heed(then *hearing) {
+func (h *hearing) heed(then *hearing, v *Verdict) {
 	quiet := h.shown.Sense != treaty.Hazard && then.rule.Sense(h.shown.Value) != treaty.Hazard
 	take := func(i int32, troubles bool) {
 		n := &h.notes[i]
@@ -130,14 +130,34 @@ func (h *hearing) heed(then *hearing) {
 			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 		}
 	}
+	if quiet && h.showsNoHazard(v) && then.shown.Sense == treaty.Hazard {
+		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
+	}
 	for _, i := range then.holding {
-		sense := h.rule.Sense(h.claims[i].Value)
-		take(i, sense == treaty.Hazard || then.values[i].Sense == treaty.Hazard || sense == treaty.Unlisted && h.shown.Sense != treaty.Unlisted)
+		if sense := h.rule.Sense(h.claims[i].Value); then.values[i].Sense.Warns() {
+			take(i, sense == treaty.Hazard || then.values[i].Sense == treaty.Hazard || sense == treaty.Unlisted && h.shown.Sense != treaty.Unlisted)
+		}
 	}
 	for _, i := range then.others {
 		if then.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
 			take(i, true)
 		}
+	}
+}
+
+// showsNoHazard reports whether reports alone have given the fact a value that is no hazard.
+func (h *hearing) showsNoHazard(v *Verdict) bool {
+	return v.Rule != Ruled && h.shown.Sense != treaty.Hazard && h.shown.Sense != treaty.NoValue
+}
+
+// heedRestored queues the fact if it would show a hazard, but for the revocation of sources that are not credible.
+func (h *hearing) heedRestored(then *hearing) {
+	if then.shown.Sense != treaty.Hazard {
+		return
+	}
+	h.reasons, h.danger = h.reasons|ReasonRevoked, true
+	for _, i := range h.weak {
+		h.inputs[i].Flags |= when(then.inputs[i].Role.Counted(), Unanswered)
 	}
 }
 

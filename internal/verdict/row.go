@@ -66,7 +66,7 @@ func (e *Entry) Sound() bool {
 	case e.Lineage == FirstHand:
 		return m&^(wasReplaced|didReadLater) == 0 || m&^wasReplaced == didArriveLater
 	default:
-		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced)
+		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced) || e.Lineage == Bulletin && m == wasReplaced|didArriveLater
 	}
 }
 

@@ -14,6 +14,11 @@ func (h *hearing) applyRulings(v *Verdict) {
 	if h.shown.Sense != treaty.Hazard && h.joinerHasRuled() {
 		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 	}
+	for _, i := range h.disempowered {
+		if h.flagUnanswered(i); h.restricts(i) {
+			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
+		}
+	}
 }
 
 // joinerHasRuled reports whether a network that was not always a member has an unanswered ruling of hazard that no
@@ -83,6 +88,7 @@ func (h *hearing) settleByRulings(v *Verdict) {
 // rulingsLeft is steps 9.1 to 9.4.
 func (h *hearing) rulingsLeft() []int32 {
 	byID := h.byID(h.rulings)
+	h.disempowered = h.disempowered[:0]
 	var given []int32
 	for _, i := range h.rulings {
 		if h.values[i].Sense == treaty.NoValue {
@@ -96,7 +102,7 @@ func (h *hearing) rulingsLeft() []int32 {
 	}
 	h.anyClear = h.shown.Sense == treaty.Clear || slices.ContainsFunc(given, func(i int32) bool { return h.values[i].Sense == treaty.Clear })
 	namers, counted := map[int32][]int32{}, h.byID(h.counted)
-	over := h.over()
+	over := h.over(h.rulings)
 	spent := h.spent(over)
 	for _, i := range given {
 		if h.standings[i]&isOverdrawn == 0 {
@@ -109,6 +115,9 @@ func (h *hearing) rulingsLeft() []int32 {
 		role, grave := &h.inputs[i].Role, h.grave(i)
 		switch {
 		case !grave && h.lastMandate(i) < h.terms.place:
+			if !h.entries[i].replaced && !over[i] && !h.overruled(i, namers[i], spent) {
+				h.disempowered = append(h.disempowered, i)
+			}
 		case !grave && h.entries[i].replaced:
 			*role = RoleReplaced
 		case h.overruled(i, namers[i], spent):
@@ -124,10 +133,10 @@ func (h *hearing) rulingsLeft() []int32 {
 	})
 }
 
-// over returns the rulings whose stated end has passed. For one that is no warning, any live report or bulletin can show that.
+// over returns those of some rulings whose stated end has passed. For one that is no warning, any live report or bulletin can show that.
 // Its latest bound is a time that has come, whatever it says and however old it may be.
-func (h *hearing) over() (over map[int32]bool) {
-	for _, i := range h.rulings {
+func (h *hearing) over(rulings []int32) (over map[int32]bool) {
+	for _, i := range rulings {
 		lasts, _ := record.Lasts(h.claims[i].Ref)
 		if lasts == 0 {
 			continue
@@ -174,11 +183,11 @@ func (h *hearing) restricts(i int32) bool {
 	return graded && h.shown.Sense != treaty.NoValue && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
 }
 
-// lapsedRulings returns the rulings of warning that only their author's revocation has ended. No report answers one.
+// lapsedRulings returns the rulings of warning or restriction that only their author's revocation has ended. No report answers one.
 func (h *hearing) lapsedRulings() map[int32]bool {
 	var revoked []int32
 	for _, i := range h.others {
-		if h.notes[i].reason == ReasonRevoked && h.claims[i].Lineage == Ruling && h.values[i].Sense.Warns() && h.lastMandate(i) >= 0 && !h.ended(i) {
+		if h.notes[i].reason == ReasonRevoked && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.restricts(i)) && h.lastMandate(i) >= 0 {
 			revoked = append(revoked, i)
 		}
 	}
@@ -193,9 +202,10 @@ func (h *hearing) lapsedRulings() map[int32]bool {
 			}
 		}
 	}
-	spent := h.spent(h.over())
+	over := h.over(revoked)
+	spent := h.spent(h.over(h.rulings))
 	for _, i := range revoked {
-		lapsed[i] = !h.overruled(i, namers[i], spent)
+		lapsed[i] = !over[i] && !h.overruled(i, namers[i], spent)
 	}
 	return lapsed
 }

@@ -22,7 +22,7 @@ func (v Verdict) Sentence() string {
 	case NoMargin:
 		return contested("the reports disagree and no value outweighs the rest by enough")
 	case HazardHeld:
-		return contested("a credible report of danger, or of something that the treaty does not list, has not been answered")
+		return contested("a credible report of danger, of a restriction, or of something that the treaty does not list, has not been answered")
 	case StrongDissent:
 		return contested("many reports of lower standing disagree with the leading ones")
 	case OpposingRulings:
@@ -60,7 +60,7 @@ var reasonClauses = [...]string{
 	"a device or outside body that says otherwise may have restarted its numbering",
 	"a warning was passed on whose original has not arrived",
 	"an outside body that the treaty does not list says otherwise",
-	"a credible source that spoke on it has been revoked",
+	"a source that spoke on it has been revoked",
 	"a credible source of an overdrawn network spoke on it",
 	"it may be much older than a more cautious report",
 	"an earlier treaty would not have let it pass",

@@ -227,6 +227,26 @@ func (h *hearing) dropUnordered(issued []bulletin, warns func(bulletin) bool) []
 	return kept
 }
 
+// dropUnorderedLimits is dropUnordered for an attribute that warns only by how cautious its numbers are, as a load limit does.
+// It takes for a warning each number that the mildest of the issuer's last words would lift.
+func (h *hearing) dropUnorderedLimits(issued []bulletin) []bulletin {
+	if len(issued) < 2 || !h.rule.Numeric || h.rule.HazardAt != nil {
+		return issued
+	}
+	var mildest *treaty.Reading
+	for _, b := range h.dropReplaced(append(h.spare[:0], issued...)) {
+		if v := &h.values[b.telling]; v.IsNumber() && (mildest == nil || mildest.Compare(v) < 0) {
+			mildest = v
+		}
+	}
+	if mildest == nil {
+		return issued
+	}
+	return h.dropUnordered(issued, func(b bulletin) bool {
+		return h.withholds(b) || h.values[b.telling].IsNumber() && h.values[b.telling].Compare(mildest) < 0 && !h.agrees(b.telling, mildest)
+	})
+}
+
 // wouldLift reports whether x is no warning, and y is a warning or a more cautious clear value, such as "restricted".
 func (h *hearing) wouldLift(x, y bulletin) bool {
 	a, b := &h.values[x.telling], &h.values[y.telling]

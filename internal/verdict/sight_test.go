@@ -40,10 +40,13 @@ func (w *world) asStored(records []record.Record) []record.Record {
 	return records
 }
 
+// decideWithoutReadings stops every clock at one time. A device that has none is trusted less to order its reports.
 func (w *world) decideWithoutReadings(records []record.Record) verdict.Verdict {
 	claims, idOf := claimsOf(records)
 	for i := range claims {
-		claims[i].Reading = record.NoReading
+		if claims[i].Reading != record.NoReading {
+			claims[i].Reading = 0
+		}
 	}
 	return sharedJudge.Decide(w.policy, w.thing, w.attribute, claims, idOf)
 }

@@ -16,11 +16,11 @@ import (
 //
 // A higher sequence number is not enough: x may come from a device that has
 // restarted its numbering. It cannot be provably later than y, though, unless
-// it starts later. A device that sends no time token gives no start, and then
-// only its own clock, or the order of arrival, can hint at the restart.
+// it starts later. A device that sends no time token, or keeps an old one, gives no new
+// start, and then only its own clock, or the order of arrival, can hint at the restart.
 //
 // Nor does the number of a backdated y say that it was seen after x. So it supersedes only
-// another that is backdated and ends no later. A plain x may end late merely because it came late.
+// another that is backdated and that it follows. A plain x may end late merely because it came late.
 //
 // No ruling is superseded, since only a policy can tell whether it is one of hazard.
 func Supersedes(y, x *Claim) bool {
@@ -42,7 +42,7 @@ type lag uint8
 
 const (
 	outnumbered lag = iota + 1 // one of its era has a higher number, and an earliest no earlier
-	outdone                    // that one is as sure; if it is backdated, so is this, and ends no later
+	outdone                    // that one is as sure; if it is backdated, so is this, which it follows
 	superseded                 // and its start and its reading are no earlier; if it is backdated, it has a reading only if this has
 )
 
@@ -50,12 +50,17 @@ func lagBehind(y, x *Claim) lag {
 	switch {
 	case y.Stamp.Era != x.Stamp.Era || y.Seq <= x.Seq || y.Stamp.Earliest < x.Stamp.Earliest:
 		return 0
-	case y.confidence() < x.confidence(), y.backdated() && (!x.backdated() || y.Stamp.Latest < x.Stamp.Latest):
+	case y.confidence() < x.confidence(), y.backdated() && (!x.backdated() || !follows(y, x)):
 		return outnumbered
-	case y.start() < x.start() || y.Reading < x.Reading, y.backdated() && x.Reading == record.NoReading && y.Reading != record.NoReading:
+	case y.start() < x.start() || y.reading() < x.reading(), y.backdated() && x.Reading == record.NoReading && y.Reading != record.NoReading:
 		return outdone
 	}
 	return superseded
+}
+
+// follows takes two backdated claims. If they start together they were told under one token, with one age.
+func follows(y, x *Claim) bool {
+	return int64(x.Stamp.Latest) <= y.reach() || y.Stamp.Earliest == x.Stamp.Earliest && x.Stamp.Latest <= y.Stamp.Latest
 }
 
 // fewClaims is the size of session up to which trying every pair is the fastest way.
@@ -111,6 +116,7 @@ func (j *Judge) dropLaterTellings(session []int32) []int32 {
 type runner struct {
 	seq        uint64
 	reading    int64
+	reach      int64 // the greatest latest bound that it can put behind, if it is backdated
 	claim      int32
 	place      int32 // by start, from 1 for the latest
 	confidence uint8
@@ -137,7 +143,7 @@ func (j *Judge) findLags(session []int32) {
 		for k, i := range list {
 			c := &j.claims[i]
 			earlier := sort.Search(len(starts), func(n int) bool { return starts[n] >= c.start() })
-			runners[k] = runner{c.Seq, c.Reading, i, int32(len(starts) - earlier), c.confidence(), c.Stamp.Earliest != record.NoEarliest, !c.backdated(), superseded}
+			runners[k] = runner{c.Seq, c.reading(), c.reach(), i, int32(len(starts) - earlier), c.confidence(), c.Stamp.Earliest != record.NoEarliest, !c.backdated(), superseded}
 			if c.backdated() {
 				if backdated = append(backdated, runners[k]); c.Reading == record.NoReading {
 					backdated[len(backdated)-1].most, unread = outdone, append(unread, runners[k])
@@ -146,30 +152,47 @@ func (j *Judge) findLags(session []int32) {
 		}
 		r := &race{all: make(readingTree, len(list)+1), bounded: make(readingTree, len(list)+1)}
 		j.findOutdone(runners, r)
-		j.findOutdoneByEnd(backdated, r)
-		j.findOutdoneByEnd(unread, r)
+		j.findOutdoneByEnd(backdated, r, false)
+		j.findOutdoneByEnd(unread, r, false)
+		j.findOutdoneUnderOneToken(backdated, r)
+	}
+}
+
+// findOutdoneUnderOneToken runs together the backdated runners that have one earliest.
+func (j *Judge) findOutdoneUnderOneToken(runners []runner, r *race) {
+	earliest := func(x runner) int32 { return j.claims[x.claim].Stamp.Earliest }
+	slices.SortStableFunc(runners, func(a, b runner) int { return cmp.Compare(earliest(a), earliest(b)) })
+	var alike []runner
+	for len(runners) > 0 {
+		alike, runners = cutFunc(runners, func(a, b runner) bool { return earliest(a) == earliest(b) })
+		for k := range alike {
+			alike[k].reach, alike[k].most = int64(j.claims[alike[k].claim].Stamp.Latest), superseded
+		}
+		j.findOutdoneByEnd(alike, r, true)
 	}
 }
 
 // findOutdoneByEnd halves backdated runners by their numbers, and runs the higher against the lower in order of their ends.
-func (j *Judge) findOutdoneByEnd(runners []runner, r *race) {
+func (j *Judge) findOutdoneByEnd(runners []runner, r *race, onlyByUnread bool) {
 	if len(runners) == 0 || runners[0].seq == runners[len(runners)-1].seq {
 		return
 	}
 	least := max(runners[len(runners)/2].seq, runners[len(runners)-1].seq+1) // of the higher half
 	half, heat := sort.Search(len(runners), func(k int) bool { return runners[k].seq < least }), slices.Clone(runners)
 	for k := range heat {
-		heat[k].sets, heat[k].most = k < half, when(k >= half, heat[k].most)
+		x, c := &heat[k], &j.claims[heat[k].claim]
+		x.sets, x.most = k < half && (!onlyByUnread || c.Reading == record.NoReading), when(k >= half, x.most)
+		x.reach = either(k < half, x.reach, int64(c.Stamp.Latest))
 	}
 	slices.SortFunc(heat, func(a, b runner) int {
-		return cmp.Or(cmp.Compare(j.claims[b.claim].Stamp.Latest, j.claims[a.claim].Stamp.Latest), count(b.sets)-count(a.sets))
+		return cmp.Or(cmp.Compare(b.reach, a.reach), count(b.sets)-count(a.sets))
 	})
 	for k := range heat {
 		heat[k].seq = uint64(len(heat) - k)
 	}
 	j.findOutdone(heat, r)
-	j.findOutdoneByEnd(runners[:half], r)
-	j.findOutdoneByEnd(runners[half:], r)
+	j.findOutdoneByEnd(runners[:half], r, onlyByUnread)
+	j.findOutdoneByEnd(runners[half:], r, onlyByUnread)
 }
 
 func (j *Judge) findOutnumbered(list []int32) {

@@ -123,7 +123,7 @@ const (
 	ReasonUnheard                   // a replaced report that says otherwise may be its device's newest
 	ReasonRepeatedHazard            // a warning was passed on, and its original has not arrived
 	ReasonUnlistedIssuer            // a bulletin says otherwise, and the treaty does not list its issuer
-	ReasonRevoked                   // a credible source that spoke on it has been revoked
+	ReasonRevoked                   // a source that spoke on it has been revoked
 	ReasonOverdrawn                 // a credible source of an overdrawn network spoke on it
 	ReasonUnknownAge                // the value may be much older than a more cautious one that it outweighs
 	ReasonEarlierTreaty             // an earlier treaty would not have let it pass

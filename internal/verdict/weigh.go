@@ -66,7 +66,7 @@ func (h *hearing) cast(row []int64) {
 		b.halvings = 0
 		b.claim = i
 		b.sense = value.Sense
-		b.shares = h.entries[i].crowded || n.issuer != 0
+		b.shares = h.entries[i].crowded || n.issuer != 0 || h.restores
 		b.bloc = int32(n.member)*treaty.MaxClasses + int32(class)
 		b.fresh = int32(h.terms.Classes[class].Weight) * int32(n.confidence) * pointsPerPercent
 	}

@@ -1,11 +1,15 @@
-# A second copy of an aged all-clear ends an aged closure
+# An aged all-clear that came late ended an aged closure
 
-**What.** A witness gives a closure and then an all-clear, each with an age. The all-clear may be the older, so the closure holds. A second copy of the all-clear, with a later latest, ends it, and nothing is queued.
+**What.** A witness gave a closure and then an all-clear, each with an age. The all-clear was the older. If it was held back, or a second try of it was saved too, it ended the closure, and nothing was queued.
 
-**Found by** a model that reviewed an exception in a property test. It is shown on the rule alone, and was not tried on running programs.
+**Found by** a model that reviewed an exception in a property test. It was shown on the rule alone.
 
-**Cause.** Step 1 compares the latest of any copy. A store gives a retry the stamp that it holds, but each of two overlapping tries can be stamped before the other is saved.
+**Cause.** The higher number won if its stamp ended no earlier, and a stamp ends late if its report merely came late.
 
-**Fix.** None was tried. Step 1 runs as records arrive, so the closure may be gone before the narrower copy comes. The later try alone would end it too, which the rule states as a limit.
+**Fix.** With no reading, the higher must be provably later, or start where the lower does, which means one token and one age.
 
-**Test.** `verdict` `TestASecondCopyOfAnAgedAllClearEndsNoClosure`, which is expected to fail.
+**Test.** `verdict` `TestASecondCopyOfAnAgedAllClearEndsNoClosure`, `TestAnAgedAllClearThatWasHeldBackEndsNoAgedClosure`.
+
+**Cost.** Such a device's reopening is contested until a report that is plain, or under a token from after the closure.
+
+**Still open.** With readings, the records are also those of a sensor that dates its reports by a slow clock. Asking proof of it would contest each reopening for as long as the clock is slow. The mark has no room to tell an age from a date: `held-all-clear-ends-an-aged-closure`.

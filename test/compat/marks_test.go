@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
 )
 
 // Tessaly has signed nothing with this release until the link heals, so for all that Norvale knows it runs an earlier one.
@@ -36,8 +35,9 @@ func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
 		if !isMarked(tokenNow(), "bridge/notes", "open", 1200) {
 			t.Error("an all-clear is not marked")
 		}
-		out := must(s.shell("entente why bridge/notes"))(t)
-		knownissue.Shows(t, "notes-before-a-partner-upgrades", strings.Contains(out, "open (SETTLED"), "it shows %s", out)
+		if out := must(s.shell("entente why bridge/notes"))(t); !strings.Contains(out, "closed (CONTESTED") {
+			t.Errorf("it shows %s", out)
+		}
 
 		check(t, s.lab.Fault(t.Context(), "heal"))
 		labtest.Await(t, "a marked closure", func() bool { return isMarked(tokenNow(), "bridge/later", "closed", 60) })

@@ -9,6 +9,22 @@ import (
 	"entente/internal/record"
 )
 
+// takenBack is step 3.9. It takes superseded tellings too.
+func (j *judgement) takenBack(tellings []*claim) {
+	bySeq := func(a, b *claim) int { return cmp.Compare(a.Seq, b.Seq) }
+	for _, named := range groupBy(tellings, func(c *claim) [4]string { return [4]string{c.Network, c.Source, c.Boot, c.Extra.Bulletin} }) {
+		warnings := where(named, func(c *claim) bool { return j.rule.warning(c.value) })
+		for _, x := range where(left(named), func(c *claim) bool { return len(warnings) > 0 && !j.rule.warning(c.value) }) {
+			last := slices.MaxFunc(where(named, func(c *claim) bool { return c.Value == x.Value }), bySeq).Seq
+			again := slices.MaxFunc(warnings, bySeq).Seq
+			if slices.MinFunc(warnings, bySeq).Seq < last && last < again &&
+				slices.ContainsFunc(warnings, func(y *claim) bool { return y.Seq == again && y.Authority == x.Authority && y.Level == x.Level }) {
+				x.role, x.flag, x.teller = "replaced", "arrived-later", x.class
+			}
+		}
+	}
+}
+
 // bulletinsOnce is step 4.
 func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 	give("unmapped", where(tellings, unmapped))
@@ -44,9 +60,15 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 			issued = left(issued)
 		}
 		m.unordered(issued, r, warns, warns)
-		m.unordered(left(issued), r, warns, func(c *claim) bool {
+		withholds := func(c *claim) bool {
 			return warns(c) || slices.Contains(r.Clear, c.value) && c.value != r.Clear[len(r.Clear)-1]
-		})
+		}
+		m.unordered(left(issued), r, warns, withholds)
+		if limits := r.values(where(m.lastOfIssuer(left(issued), warns), func(c *claim) bool { return r.isNumber(c.value) })); r.Numeric && r.HazardAt == nil && len(limits) > 0 {
+			m.unordered(left(issued), r, warns, func(c *claim) bool {
+				return withholds(c) || r.isNumber(c.value) && r.restricts(c.value, limits[len(limits)-1])
+			})
+		}
 		last := m.lastOfIssuer(left(issued), warns)
 		give("replaced", where(left(issued), func(x *claim) bool { return !slices.Contains(last, x) }))
 		m.latestLists(listings, left(issued), r)

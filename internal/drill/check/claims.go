@@ -209,10 +209,12 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
-				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || x.Backdated && y.Stamp.Latest >= x.Stamp.Latest)
+				endsNoEarlier := y.Stamp.Latest >= x.Stamp.Latest
+				follows := endsNoEarlier && (y.read() || y.Stamp.Earliest == x.Stamp.Earliest || y.Stamp.Earliest > x.Stamp.Latest)
+				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || x.Backdated && follows)
 				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
 				arrivedAfter := x.Stamp.Latest > y.Stamp.Earliest && (y.bounded() || x.Stamp.Latest > y.Stamp.Latest)
-				return k.lineage != "ruling" && outdoes && y.ObservedAt >= x.ObservedAt && (!y.Backdated || x.read() || !y.read()) && (x.bounded() || !arrivedAfter)
+				return k.lineage != "ruling" && outdoes && y.ObservedAt >= x.ObservedAt && (y.read() || endsNoEarlier) && (!y.Backdated || x.read() || !y.read()) && (x.bounded() || !arrivedAfter)
 			})
 		}))
 	}
@@ -269,16 +271,17 @@ func (m *Model) flag(told []*claim) {
 		stampedLater := len(higher) > 0 && len(groupBy(higher, (*claim).era)) <= 4 &&
 			!slices.ContainsFunc(higher, func(y *claim) bool { return !m.stampedAfter(x, y) })
 		r := m.ruleFor(x.Thing, x.Attribute)
-		onlyTold := (!x.outdone || newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) &&
-			slices.ContainsFunc(higher, func(y *claim) bool { return r.saysWorse(x, y) })
-		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold ||
+		graver := slices.ContainsFunc(higher, func(y *claim) bool { return r.saysWorse(x, y) })
+		onlyTold := (!x.outdone || newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && graver
+		keptToken := graver && !x.read() && x.bounded() && !slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest > x.Stamp.Earliest })
+		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold || cameLast && graver && !x.read() ||
 			cameLast && len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, (*claim).bounded) {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {
 			x.flag = "arrived-later"
-		} else if m.endsAfter(x, higher) && x.bounded() {
+		} else if m.endsAfter(x, higher, keptToken) && x.bounded() {
 			x.flag = "reads-later"
-		} else if m.endsAfter(x, higher) {
+		} else if m.endsAfter(x, higher, false) {
 			x.flag = "arrived-later"
 		}
 	}
@@ -325,8 +328,9 @@ func (m *Model) stampedAfter(x, y *claim) bool {
 	return xRelated && xEarliest > yEarliest && xMiddle > yMiddle+5000
 }
 
-// endsAfter reports whether a claim ends over 10 s after each higher number, of which one has no earliest or is of a later era.
-func (m *Model) endsAfter(x *claim, higher []*claim) bool {
+// endsAfter reports whether a claim ends over 10 s after each higher number, of which one has no earliest or is of a later era,
+// unless it has kept their token.
+func (m *Model) endsAfter(x *claim, higher []*claim, keptToken bool) bool {
 	before := func(y *claim) bool {
 		end, itsEnd := int64(x.Stamp.Latest)*tickMS, int64(y.Stamp.Latest)*tickMS
 		if y.Stamp.Latest == record.NoLatest || y.Stamp.Era <= x.Stamp.Era {
@@ -336,7 +340,7 @@ func (m *Model) endsAfter(x *claim, higher []*claim) bool {
 		return itsEnd < -10_000 && (!related || floor < end-10_000)
 	}
 	return x.Stamp.Latest != record.NoLatest && len(where(higher, before)) == len(higher) && len(groupBy(higher, (*claim).era)) <= 4 &&
-		slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest == record.NoEarliest || y.Stamp.Era > x.Stamp.Era })
+		(keptToken || slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest == record.NoEarliest || y.Stamp.Era > x.Stamp.Era }))
 }
 
 // restated is step 3.6.
@@ -372,9 +376,10 @@ func (m *Model) cool(inputs []*claim, r rule) {
 	k := m.coarse()
 	for g, alike := range groupBy(firstHand, func(c *claim) kin { return kin{c.era(), c.class} }) {
 		covering := where(left(firstHand), func(y *claim) bool { return m.credible(y, r) && y.class >= g.class && y.Network == g.era.Network })
-		lead := k.leadOf(where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID }))
+		covering = where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID })
+		lead, leadOfListed := k.leadOf(covering), k.leadOf(where(covering, r.lists))
 		for _, x := range alike {
-			x.cold = lead(x) > r.Window.Milliseconds()
+			x.cold = lead(x) > r.Window.Milliseconds() && (!r.takesAnyValue() || !r.lists(x) || leadOfListed(x) > r.Window.Milliseconds())
 		}
 	}
 	give("set-aside", where(left(firstHand), func(c *claim) bool { return c.cold }))

@@ -23,6 +23,7 @@ type judgement struct {
 	*Model
 	Verdict
 	rule      rule
+	restores  bool // it counts the revoked hazards that have no credible class
 	overtaken func(c *claim, class int) bool
 
 	counted, heard []*claim
@@ -34,18 +35,33 @@ type judgement struct {
 
 // Decide returns the verdict on one fact, given all its observations.
 func (m *Model) Decide(held []Held) Verdict {
-	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute)}
-	all := m.claims(held, j.rule)
-	j.inputs = left(all)
-	j.count()
-	j.decideWithoutRulings()
-	j.applyRulings()
-	j.rank(all)
+	j, all := m.hear(held, false)
+	opened := false
+	if j.Rule != "ruled" && j.Value.Kind != record.Withdrawn && !j.rule.hazard(j.Value) && slices.ContainsFunc(j.inputs, j.weak) {
+		restored, _ := m.hear(held, true)
+		opened = j.rule.hazard(restored.Value)
+	}
+	j.rank(all, opened)
 	return j.Verdict
 }
 
+// hear is steps 1 to 9.
+func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
+	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), restores: restores}
+	all := m.claims(held, j.rule)
+	j.inputs = left(all)
+	j.count(all)
+	j.decideWithoutRulings()
+	j.applyRulings()
+	return j, all
+}
+
+func (j *judgement) weak(c *claim) bool {
+	return c.Revoked && !c.cold && !unmapped(c) && c.class < j.rule.CredibleClass && j.rule.hazard(c.value) && !isRuling(c) && c.lineage() != "repeat"
+}
+
 // count is steps 3 to 6.
-func (j *judgement) count() {
+func (j *judgement) count(all []*claim) {
 	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
 	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
 	for _, c := range where(j.inputs, func(c *claim) bool { return c.Revoked && isTelling(c) && !unmapped(c) && j.rule.hazard(c.value) }) {
@@ -56,10 +72,19 @@ func (j *judgement) count() {
 	j.latestOfWitnesses(where(left(j.inputs), func(c *claim) bool { return !isTelling(c) && !isOwnListing(c) }))
 	j.latestOfFeeds(j.inputs, j.rule)
 	j.cool(j.inputs, j.rule)
+	j.takenBack(where(all, func(c *claim) bool { return isTelling(c) && !isListed(c) }))
 	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule)
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })
+	if j.restores {
+		give("", where(j.inputs, j.weak))
+		standing = append(standing, where(j.inputs, j.weak)...)
+	}
 	j.overtaken = j.overtakenBy(standing, j.rule)
 	giveUnlessAll("set-aside", standing, func(c *claim) bool { return j.overtaken(c, c.class) })
+	if j.rule.takesAnyValue() {
+		answered := j.overtakenBy(where(standing, j.rule.lists), j.rule)
+		give("", where(standing, func(c *claim) bool { return j.credible(c, j.rule) && j.rule.hazard(c.value) && !answered(c, c.class) }))
+	}
 	j.counted = left(standing)
 	j.weigh(j.counted, j.halvings(j.counted, j.rule))
 
@@ -68,7 +93,7 @@ func (j *judgement) count() {
 		where(j.inputs, func(c *claim) bool {
 			return c.flag != "" && !isTelling(c) && !unmapped(c) && !c.cold && !j.overtaken(c, c.class)
 		}),
-		where(j.inputs, func(c *claim) bool { return c.flag != "" && isTelling(c) && !j.overtaken(c, c.teller) }),
+		where(j.inputs, func(c *claim) bool { return c.flag != "" && isTelling(c) && !unmapped(c) && !j.overtaken(c, c.teller) }),
 		where(standing, func(c *claim) bool { return c.unlistedIssuer && !j.overtaken(c, c.teller) }))
 }
 
@@ -85,7 +110,8 @@ func (j *judgement) decideWithoutRulings() {
 			class = c.teller
 		}
 		credible := j.credible(c, r) || c.unlistedIssuer && class >= r.CredibleClass && !j.overtaken(c, class)
-		return credible && (r.hazard(c.value) || r.unlisted(c.value) && !r.unlisted(j.Value)) &&
+		restricts := c.flag == "reads-later" && slices.Contains(j.doubted, c) && r.clear(c.value) && r.restricts(c.value, j.Value)
+		return credible && (r.hazard(c.value) || r.unlisted(c.value) && !r.unlisted(j.Value) || restricts) &&
 			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
 	})
 	j.heard = slices.Concat(j.counted, holding)

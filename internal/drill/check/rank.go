@@ -52,15 +52,15 @@ func (j *judgement) echoes(repeat *claim) bool {
 	return json.Unmarshal([]byte(repeat.Extra.Repeats), &original) == nil && !is(repeat) && slices.ContainsFunc(j.inputs, is)
 }
 
-// rank is step 10.
-func (j *judgement) rank(all []*claim) {
+// rank is step 10. The fact is opened if it would show a hazard, but for the revocation of weak sources.
+func (j *judgement) rank(all []*claim, opened bool) {
 	r := j.rule
 	supporting, opposing := r.sides(j.counted, j.Value)
 	give("supports", supporting)
 	give("opposes", opposing)
 
 	causes, contested := j.causes(), j.Status == "contested"
-	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r, j.Value) || j.showsMisfit(supporting)
+	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r, j.Value) || j.showsMisfit(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
 	inDoubt := contested || stale || pending
 	add := func(points int, earned bool) {

@@ -63,6 +63,18 @@ func (r rule) unlisted(v record.Value) bool {
 	return v.Kind != record.Withdrawn && !r.hazard(v) && !r.isNumber(v) && !slices.Contains(r.Clear, v)
 }
 
+func (r rule) takesAnyValue() bool {
+	return r.Type == "" && !r.Numeric && !r.Worded && len(r.Values) == 0 && len(r.Hazards) > 0
+}
+
+func (r rule) lists(c *claim) bool { return r.hazard(c.value) || slices.Contains(r.Clear, c.value) }
+
+// restricts reports whether x is more cautious than v, and does not agree with it, on an attribute that is graded.
+func (r rule) restricts(x, v record.Value) bool {
+	graded := len(r.Hazards) > 0 || r.HazardAt != nil || r.Numeric
+	return graded && x.Kind != record.Withdrawn && v.Kind != record.Withdrawn && r.caution(x, v) < 0 && !r.agrees(x, v)
+}
+
 func (r rule) warning(v record.Value) bool { return r.hazard(v) || r.unlisted(v) }
 
 func (r rule) clear(v record.Value) bool { return v.Kind != record.Withdrawn && !r.warning(v) }

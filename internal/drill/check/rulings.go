@@ -93,19 +93,17 @@ func (j *judgement) spent(c *claim) bool {
 	})
 }
 
-// lapsed reports whether a revoked claim is a ruling of warning that nothing else has ended.
+// lapsed reports whether a revoked claim is a ruling of warning or restriction that nothing else has ended.
 func (j *judgement) lapsed(c *claim) bool {
 	mandate := j.mandateFor(c.Thing)
-	if !isRuling(c) || !mandate.empowers(c) || !j.rule.hazard(c.value) && !j.rule.unlisted(c.value) {
+	if !isRuling(c) || !mandate.empowers(c) || !j.rule.warning(c.value) && !j.rule.restricts(c.value, j.Value) {
 		return false
 	}
 	naming := where(j.inputs, func(y *claim) bool {
 		return isRuling(y) && !y.Revoked && !withdrawn(y) && y.role != "replaced" && mandate.empowers(y) && y.names(c)
 	})
-	lasts, _ := record.Lasts(c.Extra.Ruling)
 	naming = j.stillSpeaking(naming, c)
-	return !mandate.suffice(naming) && !slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network }) &&
-		(lasts <= 0 || j.coarse().leadOf(j.counted)(c) <= lasts.Milliseconds())
+	return !mandate.suffice(naming) && !slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network }) && !j.ended(c)
 }
 
 // applyRulings is step 9.
@@ -128,10 +126,9 @@ func (j *judgement) applyRulings() {
 	given := left(rulings)
 	anyClear := j.rule.clear(j.Value) || slices.ContainsFunc(given, func(c *claim) bool { return j.rule.clear(c.value) })
 	grave := func(c *claim) bool { return j.rule.hazard(c.value) || j.rule.unlisted(c.value) && anyClear }
-	graded := len(j.rule.Hazards) > 0 || j.rule.HazardAt != nil || j.rule.Numeric
 	for _, c := range given {
 		naming := where(given, func(y *claim) bool { return y.names(c) })
-		restricts := graded && j.Value.Kind != record.Withdrawn && j.rule.caution(c.value, j.Value) < 0 && !j.rule.agrees(c.value, j.Value)
+		restricts := j.rule.restricts(c.value, j.Value)
 		if j.rule.warning(c.value) || restricts {
 			naming = j.stillSpeaking(naming, c)
 		}

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"testing"
 
+	"entente/internal/answer"
 	"entente/internal/format/summary"
 	"entente/internal/record"
 	"entente/internal/storage/run"
@@ -164,5 +165,21 @@ func TestASupersededHomeOnlyTellingStaysSoInABusyFact(t *testing.T) {
 	p.Apply(records)
 	if v, _ := p.Fact(policy, bridge, Span{Limit: 10}); v.InputCount != 2 || v.HomeOnly {
 		t.Errorf("the inputs are %+v", v.Inputs)
+	}
+}
+
+func TestAHazardOfABusyFactReturnsOnceNoListedValueAnswersIt(t *testing.T) {
+	policy, pump := policyWith(t, "1", inStep()), answer.Key{Thing: "pump/1", Attribute: "status"}
+	pic := Open(Config{Limits: Limits{BusyClaims: 1}}, policy)
+	for i, value := range []string{"down", "safe", "dwon"} {
+		r := report(tellerOf(0, min(i, 1), 3), uint64(i), int32(i)*10_000, value)
+		r.Thing = pump.Thing
+		pic.Partition(0).Apply([]record.Record{r})
+		if i == 0 {
+			continue
+		}
+		if v, _ := pic.Partition(0).Fact(policy, pump, Span{Limit: 10}); v.Hazard != (i == 2) {
+			t.Errorf("after %s it is %+v", value, v)
+		}
 	}
 }

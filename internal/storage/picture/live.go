@@ -69,7 +69,7 @@ func (f *liveFact) take(b *bench, policy *verdict.Policy, recent, summarized boo
 	}
 }
 
-// freeze takes the claims on a bench for the warm ones. It drops those that are superseded,
+// freeze takes the claims on a bench for the warm ones. It drops those that are spent,
 // and sets apart those that are frozen, both with home-only claims and without.
 func (f *liveFact) freeze(b *bench, policy *verdict.Policy, summarized bool) {
 	const slack = 64
@@ -102,18 +102,14 @@ func (f *liveFact) freeze(b *bench, policy *verdict.Policy, summarized bool) {
 	f.freezeAt = len(f.warm)*5/4 + slack
 }
 
-// findFrozen weighs the fact, and tells of each claim whether it is frozen and whether it is superseded.
+// findFrozen weighs the fact, and tells of each claim whether it is frozen and whether it is spent.
 func (b *bench) findFrozen(policy *verdict.Policy) (frozen, spent []bool) {
 	look := func() (frozen, spent []bool) {
 		if len(b.entry.Claims) == 0 {
 			return nil, nil
 		}
 		b.weigh(policy)
-		spent = make([]bool, len(b.claims))
-		for i := range spent {
-			spent[i] = b.inputs[i].Role == verdict.RoleSuperseded
-		}
-		return b.judge.Frozen(b.claims), spent
+		return b.judge.Frozen(b.claims), b.judge.Spent(b.claims)
 	}
 	if !slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return c.HomeOnly }) {
 		return look()

@@ -1,0 +1,79 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"entente/internal/record"
+	"entente/internal/treaty"
+	"entente/internal/verdict"
+)
+
+func TestOnlyAListedValueAnswersAHazardWhereAnyValueFits(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	pump := func(source string, value record.Value, minute int32) record.Record {
+		r := timed(source, 3, "", minute, nil)
+		r.Thing, r.Value = "pump/1", value
+		return r
+	}
+	down, safe := pump("one", record.TextValue("down"), 1), pump("two", record.TextValue("safe"), 30)
+	for _, value := range []record.Value{record.TextValue("dwon"), record.NumberValue(0, 0)} {
+		if v := decide(new(verdict.Judge), p, []record.Record{down, pump("three", value, 60)}); !v.Hazard || v.Rank == 0 {
+			t.Errorf("after %v it is %s, with the rank %d", value, gist(v), v.Rank)
+		}
+		if v := decide(new(verdict.Judge), p, []record.Record{down, safe, pump("three", value, 60)}); v.Value != value || v.Rank > 0 {
+			t.Errorf("after an all-clear and %v it is %s, with the rank %d", value, gist(v), v.Rank)
+		}
+	}
+}
+
+func TestRevokingARoutineSourceOpensNothingInSilence(t *testing.T) {
+	basis := verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()}
+	before := verdict.NewPolicy(basis)
+	basis.Revoked = []verdict.Source{{Network: "norvale", Name: "caller"}}
+	for _, extra := range []*record.Extra{nil, {Bulletin: "urn:bulletin:dot:5"}} {
+		for _, grade := range []int{0, 4} {
+			records := []record.Record{timed("caller", 0, "closed", 2, extra), timed("other", grade, "open", 1, nil)}
+			closed := decide(new(verdict.Judge), before, records).Hazard
+			if closed != (grade == 0) {
+				t.Errorf("against the grade %d, closed is %v", grade, closed)
+			}
+			if v := decide(new(verdict.Judge), verdict.NewPolicy(basis), records); v.Hazard || v.Reasons == verdict.ReasonRevoked != closed {
+				t.Errorf("against the grade %d it is %s, queued for %v", grade, gist(v), v.Reasons.Names())
+			}
+		}
+	}
+}
+
+func TestALooserTreatyQueuesWhatNoCredibleReportHadClosed(t *testing.T) {
+	first, second := exampleTreaty(t), exampleTreaty(t, `"responder", class = "trained"`, `"responder", class = "professional"`)
+	records := []record.Record{timed("caller", 0, "closed", 1, nil), timed("helper", 2, "open", 1, nil)}
+	if v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: first, Order: stormOrder()}), records); !v.Hazard {
+		t.Errorf("under the first treaty it is %s", gist(v))
+	}
+	v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: second, Earlier: []*treaty.Treaty{first}, Order: stormOrder()}), records)
+	if v.Hazard || v.Reasons != verdict.ReasonEarlierTreaty {
+		t.Errorf("under the second it is %s, queued for %v", gist(v), v.Reasons.Names())
+	}
+}
+
+func TestARuledRestrictionLapsesIntoTheQueue(t *testing.T) {
+	first, second := exampleTreaty(t), exampleTreaty(t)
+	second.Version++
+	for i := range second.Mandates {
+		second.Mandates[i].By = []string{"tessaly"}
+	}
+	open := timed("crew", 3, "open", 1, nil)
+	records := []record.Record{open, timed("duty", 4, "restricted", 2, &record.Extra{Ruling: record.NewTimedRuling([]record.ID{open.ID()}, 0)})}
+	if v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: first, Order: stormOrder()}), records); v.Rule != verdict.Ruled {
+		t.Errorf("at first it is %s", gist(v))
+	}
+	records = append(records, timed("patrol", 4, "open", 120, nil))
+	for reason, basis := range map[verdict.Reasons]verdict.Basis{
+		verdict.ReasonEarlierTreaty: {Treaty: second, Earlier: []*treaty.Treaty{first}, Order: stormOrder()},
+		verdict.ReasonRevoked:       {Treaty: first, Revoked: []verdict.Source{{Network: "norvale", Name: "duty"}}, Order: stormOrder()},
+	} {
+		if v := decide(new(verdict.Judge), verdict.NewPolicy(basis), records); v.Reasons != reason || v.Inputs[1].Flags&verdict.Unanswered == 0 {
+			t.Errorf("it is %s, queued for %v and not %v", gist(v), v.Reasons.Names(), reason.Names())
+		}
+	}
+}

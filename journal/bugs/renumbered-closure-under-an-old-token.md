@@ -1,0 +1,15 @@
+# A renumbered closure under an old token was dropped
+
+**What.** A device with no clock said open as number 900, restarted, and a day later said closed as number 1, under the same boot and token. The bridge stayed open, in no queue.
+
+**Found by** a model acting as a tester.
+
+**Cause.** The higher number superseded it, as their stamps began together.
+
+**Fix.** With no reading, a report supersedes only one that ends no later. A graver one that ends over 10 s later, under a token as new, holds.
+
+**Test.** `verdict` `TestADeviceThatRenumbersAndKeepsItsTokenHasItsClosureHeard`; `api` `TestARenumberedClosureUnderAnOldTokenIsShownAndARetryIsNot`.
+
+**Cost.** A closure from such a device that is delivered over 10 s after its all-clear contests the fact until the next report. So does such a retry that an earlier release stored. The properties on clocks now stop every clock, where they took it away, since a device with none is trusted less. The retry's property keeps such a report's latest, as stores do.
+
+**Still open.** If the device has a clock, and that was reset too, its records are those of an agent's retry, for which no store looks. A repeat of a report that a ruling has weighed has that report's id.
