@@ -5,23 +5,30 @@ import (
 	"slices"
 
 	"entente/internal/answer"
+	"entente/internal/importer/mapping"
 	"entente/internal/intake"
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
 // repeat compares an unedited row of an export with the loader's last repeat.
-// Exports of one report differ in its location, so only values are compared.
+// Exports of one report differ in its location, so only values and times are compared.
 func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Changed}, h)
 	d.Witness, d.Bulletin = "", "" // they are the original's, and none of the loader's
+	d.HomeOnly = true              // whoever may have the facts of an export has the originals
+	warns := d.rule.Sense(d.value).Warns()
 	switch last := h.Repeat; {
 	case s.Withdrawn && (last == nil || last.Value == d.value):
 		return Report{}
 	case last == nil:
 		d.Outcome = New
 	case last.Value == d.value:
-		return Report{Outcome: Unchanged}
-	case d.rule.Sense(d.value).Warns() && d.graver(d.value, last.Value): // its time is another witness's, or another network's
+		// A warning that was given again is another observation, and the first may since have been ended.
+		if again := s.ObservedAt.After(last.ObservedAt) || !d.timed && last.List.File != p.Digest; !warns || !again {
+			return Report{Outcome: Unchanged}
+		}
+	case warns && d.graver(d.value, last.Value): // its time is another witness's, or another network's
 	case d.timed && !s.ObservedAt.After(last.ObservedAt): // other people's words, which nothing corrects at the same time
 		return Report{Outcome: Older}
 	}
@@ -29,17 +36,21 @@ func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 	return d.Report
 }
 
-// gravestRepeat returns the last of a fact's rows, unless some witness's last is a graver warning.
+// rowToRepeat returns the newest warning that its witness has not ended, a hazard before any other, or else the last row.
+// An older one is likelier to have crossed, and a repeat of what the network holds queues nothing.
 // A telling ends only its teller's tellings of that series that are no later in it.
-func (p *pass) gravestRepeat(rows []*statement) int {
-	rule, chosen, heard := p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute), len(rows)-1, map[[4]string]record.Edition{}
+func (p *pass) rowToRepeat(rows []*statement) int {
+	rule, chosen, heard := p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute), len(rows)-1, map[[4]string]*statement{}
 	for i, s := range slices.Backward(rows) {
-		edition, said := placeInSeries(s.Bulletin), rule.Read(valueOf(s))
+		edition, said := placeInSeries(s.Bulletin), rule.Sense(valueOf(s))
 		witness := [4]string{s.Repeats.Network, s.Repeats.Source, s.Witness, edition.Series}
-		if last, ok := heard[witness]; ok && last.Compare(edition) >= 0 {
+		if last := heard[witness]; last != nil && placeInSeries(last.Bulletin).Compare(edition) >= 0 &&
+			(last.Repeats.Boot != s.Repeats.Boot || last.Repeats.Seq > s.Repeats.Seq) {
 			continue
 		}
-		if heard[witness] = edition; said.Sense.Warns() && said.Graver(new(rule.Read(valueOf(rows[chosen])))) {
+		if heard[witness] = s; said == treaty.Hazard {
+			return i
+		} else if said.Warns() && !rule.Sense(valueOf(rows[chosen])).Warns() {
 			chosen = i
 		}
 	}
@@ -57,23 +68,55 @@ func placeInSeries(bulletin string) record.Edition {
 	return record.Edition{Series: bulletin}
 }
 
+// edit compares an edited row of an export with the loader's last edit. One that is no all-clear is said
+// again from another, later file, since it may have been typed in answer to a ruling.
+func (p *pass) edit(s *statement, h *answer.Listed) Report {
+	r := p.row(s, h)
+	if r.Outcome != Unchanged {
+		return r
+	}
+	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h)
+	if d.rule.AllClear(d.value) || len(d.standing) == 0 ||
+		slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.List.File == p.Digest || d.place(&l) != earlier }) {
+		return r
+	}
+	d.finish()
+	return d.Report
+}
+
 // putBack decides about the loader's earlier edit of a row that is now as it was exported.
-// An old export looks the same, so an edit is withdrawn only if that is the cautious course.
-func (p *pass) putBack(s *statement, h *answer.Listed) Report {
+// An old export looks the same, so an edit is ended only if that is the cautious course.
+func (p *pass) putBack(s *statement, h *answer.Listed) (reports []Report) {
 	if p.options.AsOf == "" || len(h.Standing) == 0 || s.Withdrawn {
-		return Report{}
+		return nil
 	}
 	edit := &h.Standing[0]
-	d := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
+	end := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
 		Thing: s.Thing, Attribute: s.Attribute, Withdrawn: true, HomeOnly: edit.HomeOnly,
 	}}, h)
 	switch {
-	case edit.Value == s.Value || edit.Value.Kind == record.Withdrawn || d.place(edit) == later:
-	case d.graver(s.Value, edit.Value):
-		d.finish()
-		return d.Report
-	case h.Here == 0:
-		return Report{Outcome: Held}
+	case edit.Value == s.Value || edit.Value.Kind == record.Withdrawn || end.place(edit) == later:
+		return nil
+	case !end.graver(s.Value, edit.Value):
+		if h.Here == 0 {
+			return []Report{{Outcome: Held}}
+		}
+		return nil
 	}
-	return Report{}
+	// A row from before the edit has been typed back, and the report that it names may have been ended since.
+	typed := !s.ObservedAt.After(end.listOf(edit).At)
+	if !typed || s.HomeOnly && !edit.HomeOnly {
+		end.finish()
+		reports = append(reports, end.Report)
+	}
+	if typed {
+		next := *h
+		next.Revision += uint64(len(reports))
+		own := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
+			Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, HomeOnly: s.HomeOnly, Note: mapping.EditNote,
+		}}, &next)
+		own.finish()
+		reports = append(reports, own.Report)
+	}
+	return reports
 }

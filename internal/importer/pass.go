@@ -59,7 +59,7 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 	if edited := slices.IndexFunc(rows, func(s *statement) bool { return s.Repeats == nil }); p.Own && edited >= 0 {
 		newest = edited
 	} else if p.Own {
-		newest = p.gravestRepeat(rows)
+		newest = p.rowToRepeat(rows)
 	} else {
 		newest = p.newestOf(rows)
 	}
@@ -83,11 +83,15 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 		}
 	}
 	s := rows[newest]
-	if s.Repeats == nil {
+	if !p.Own {
 		return p.report(ctx, p.row(s, h), h)
+	} else if s.Repeats == nil {
+		return p.report(ctx, p.edit(s, h), h)
 	}
-	if err := p.report(ctx, p.putBack(s, h), h); err != nil {
-		return err
+	for _, r := range p.putBack(s, h) {
+		if err := p.report(ctx, r, h); err != nil {
+			return err
+		}
 	}
 	return p.report(ctx, p.repeat(s, h), h)
 }

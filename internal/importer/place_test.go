@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"entente/client"
 	"entente/internal/importer"
 )
 
@@ -112,5 +113,18 @@ func TestStrayPoints(t *testing.T) {
 		if got, f := said(t, path, o), open(t, path, o); !strings.Contains(got, "["+c.want+"]") || (f.Strays.Count() == 1) != c.listed {
 			t.Errorf("%s gave %v and\n%s", c.stray, f.Strays.First, got)
 		}
+	}
+}
+
+func TestAThingThatGoesKeepsItsPlace(t *testing.T) {
+	// The first attribute is withdrawn when the thing goes.
+	f := newRoom(t).feed(t, outside).with(`note = "note"`, "", `gone = "closed"`, "", `type = "count"`, "type = 'count'\ngone = 0",
+		"[time]", "[location]\nlongitude = 'updated'\nlatitude = 'note'\n[time]")
+	f.load(f.day, monday, "A,open,40,10.1,60.1", "B,open,9,10.2,60.2")
+	f.load(f.day, tuesday, "B,open,9,10.2,60.2")
+	f.shows("A,-,0")
+	page, err := f.here.Facts(t.Context(), client.Param("bbox", "10,60,10.15,60.15"), client.Param("attribute", "free_beds"))
+	if err != nil || len(page.Facts) != 1 {
+		t.Errorf("its place has %+v, %v", page, err)
 	}
 }

@@ -14,7 +14,8 @@ var ErrLostZeros = errors.New("its ids seem to have lost their leading zeros")
 // zeros are what could show that. The two spellings of an id may be in different shares.
 type zeros struct {
 	padded map[string]string // the feed's things that the file lacks, by their names without zeros
-	fresh  []string          // the file's things that the feed lacks
+	fresh  []string          // the file's things that the feed lacks, and that no crosswalk named
+	named  []string          // those that one did
 }
 
 // findZeros must come before the pass is run.
@@ -28,7 +29,9 @@ func (p *pass) findZeros(statements []*statement) (z zeros) {
 		}
 	}
 	for rows := range runs(statements, sameThing) {
-		if thing := rows[0].Thing; !known[thing] {
+		if thing := rows[0].Thing; len(rows[0].Cites) > 0 {
+			z.named = append(z.named, thing)
+		} else if !known[thing] {
 			z.fresh = append(z.fresh, thing)
 		}
 	}
@@ -40,14 +43,26 @@ func (z *zeros) merge(y *zeros) {
 		z.padded = map[string]string{}
 	}
 	maps.Copy(z.padded, y.padded)
-	z.fresh = append(z.fresh, y.fresh...)
+	z.fresh, z.named = append(z.fresh, y.fresh...), append(z.named, y.named...)
 }
 
 func (f *File) doubtZeros(s *survey) error {
-	lost := slices.DeleteFunc(s.zeros.fresh, func(thing string) bool { return s.zeros.padded[thing] == "" })
-	if s.zeros.fresh = nil; len(lost) == 0 || f.options.Replace || f.Own {
+	z := s.zeros
+	if s.zeros = (zeros{}); len(z.fresh) == 0 || f.options.Replace || f.Own {
 		return nil
 	}
-	such := slices.Min(lost)
-	return fmt.Errorf("%w: it has %.80q, and lacks the feed's %.80q", ErrLostZeros, such, s.zeros.padded[such])
+	slices.Sort(z.fresh)
+	slices.Sort(z.named)
+	crosswalked := f.mapping.Crosswalked()
+	for _, thing := range z.fresh {
+		if padded := z.padded[thing]; padded != "" {
+			return fmt.Errorf("%w: it has %.80q, and lacks the feed's %.80q", ErrLostZeros, thing, padded)
+		}
+		for _, shared := range crosswalked[f.mapping.Unpadded(thing)] {
+			if _, listed := slices.BinarySearch(z.named, shared); !listed {
+				return fmt.Errorf("%w, or else the crosswalk's have: it has %.80q, and lacks the crosswalk's %.80q", ErrLostZeros, thing, shared)
+			}
+		}
+	}
+	return nil
 }

@@ -34,3 +34,13 @@ func readCrosswalk(path string) (map[string]string, error) {
 	}
 	return things, err
 }
+
+// Crosswalked returns the crosswalk's things, by the names that their ids would have without it and without leading zeros.
+func (m *Mapping) Crosswalked() map[string][]string {
+	things := make(map[string][]string, len(m.crosswalk))
+	for id, thing := range m.crosswalk {
+		bare := m.Unpadded(m.prefix + id)
+		things[bare] = append(things[bare], thing)
+	}
+	return things
+}

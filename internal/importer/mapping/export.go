@@ -44,7 +44,11 @@ const (
 	ownHomeOnly
 	ownWitness
 	ownBulletin
+	ownFlags
 )
+
+// EditNote is the note of a report that an edited row makes.
+const EditNote = "edited in an export"
 
 // Own is the mapping of Entente's own exports. Any file that names a fact and an
 // observation on each row is one, whatever else has been removed from it.
@@ -53,7 +57,7 @@ var Own = func() *Mapping {
 	m.place = place{geometry: ownGeometry, longitude: ownLongitude, latitude: ownLatitude, box: none}
 	for i, name := range []string{
 		"thing", "attribute", "network", "source", "boot", "seq", "value", "value_type", export.Marker,
-		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only", "witness", "bulletin",
+		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only", "witness", "bulletin", "flags",
 	} {
 		m.Shape = append(m.Shape, table.Column{Name: name, Optional: i >= ownValue, Verbatim: true})
 	}
@@ -78,8 +82,9 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if cells[ownNetwork].Text == "" && cells[ownValue].Text == "" {
 		return nil // a fact with no evidence
 	}
-	// Whoever may have the facts of an export has the originals, so a repeat need not travel.
-	o := intake.Observation{Thing: cells[ownThing].Text, Attribute: cells[ownAttribute].Text, HomeOnly: true}
+	marked, exported := cells[ownHomeOnly].Text, cells[ownNetwork].Text+cells[ownCheck].Text != ""
+	o := intake.Observation{Thing: cells[ownThing].Text, Attribute: cells[ownAttribute].Text}
+	o.HomeOnly = !strings.EqualFold(marked, "false") && (marked != "" || exported)
 	if cells[ownNetwork].Text == "" && cells[ownType].Text == "" && !row.JSON {
 		cells[ownType].Text = "text" // somebody has filled in a fact that had no value
 		if _, err := record.ParseNumber(cells[ownValue].Text); err == nil {
@@ -93,9 +98,7 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		return err
 	}
 	if cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation]); r.Edited {
-		marked, exported := cells[ownHomeOnly].Text, cells[ownNetwork].Text+cells[ownCheck].Text != ""
-		o.Note, o.HomeOnly = "edited in an export", !strings.EqualFold(marked, "false") && (marked != "" || exported)
-		if !exported { // any other row's place is somebody else's word
+		if o.Note = EditNote; !exported { // any other row's place is somebody else's word
 			o.Location, err = Own.locate(r, cells)
 		}
 		r.Observations = append(r.Observations, o)
@@ -109,7 +112,12 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		return err
 	}
 	o.Witness, o.Bulletin = cells[ownWitness].Text, cells[ownBulletin].Text
-	if when := cmp.Or(cells[ownReportedBy], cells[ownLatest]); when.Text != "" {
+	// An echo or a backdated report may be older than its witness's other rows, so it ends none of them.
+	echo := cells[ownRepeats].Text != ""
+	if echo || strings.Contains(cells[ownFlags].Text, answer.FlagBackdated) {
+		o.Witness = "row " + strconv.Itoa(row.Number)
+	}
+	if when := cmp.Or(cells[ownReportedBy], cells[ownLatest]); when.Text != "" && !echo {
 		if o.ObservedAt, _, err = Own.instant(when); err != nil {
 			return Own.inColumn(ownReportedBy, err)
 		}

@@ -66,6 +66,9 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 	if r.Unplaced = err; err != nil && !m.place.lenient {
 		return err
 	}
+	// One report is enough to place a thing, and a road's line can be long. A withdrawal takes its
+	// place away, so it goes with a value that the thing's going replaces, if there is one.
+	placed := slices.IndexFunc(m.attributes, func(a attribute) bool { return a.gone != withdrawn && cells[a.column].Text != "" })
 	note := at(cells, m.note).Text
 	for i := range m.attributes {
 		a, o := &m.attributes[i], o
@@ -73,8 +76,9 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			if o.Value, err = m.value(a, cells[a.column]); err != nil {
 				return m.inColumn(a.column, err)
 			}
-			// One report is enough to place a thing, and a road's line can be long.
-			o.Location, o.Note, location, note = location, note, nil, ""
+			if o.Note, note = note, ""; i >= placed {
+				o.Location, location = location, nil
+			}
 		}
 		if !o.Withdrawn || m.Snapshot {
 			r.Observations = append(r.Observations, o)
