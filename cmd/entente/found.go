@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/trust"
 )
@@ -102,7 +105,8 @@ func startHint(folder string, specs []found.Spec) string {
 
 type syncCmd struct {
 	Folder string   `arg:"" help:"The network's folder."`
-	URL    []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
+	URL    []string `help:"Call this store, in place of those in the map." placeholder:"URL" xor:"from"`
+	From   string   `help:"Call no store, and take in the file that 'entente publish --reply' wrote." placeholder:"FILE" xor:"from"`
 }
 
 func (*syncCmd) Help() string {
@@ -119,6 +123,9 @@ func (c *syncCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
+	if c.From != "" {
+		return c.takeInFile(s)
+	}
 	if err = s.Fetch(ctx, c.URL, false); err == nil {
 		err = s.Commit(ctx)
 	}
@@ -128,8 +135,23 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	return err
 }
 
+func (c *syncCmd) takeInFile(s *found.Session) error {
+	docs, err := readDocuments(c.From)
+	if err != nil {
+		return err
+	}
+	if owner, _ := charter.OwnerOf(docs); owner != s.State.Anchor() {
+		return fmt.Errorf("%s was not written from a store of this network", c.From)
+	}
+	if err = s.TakeIn(docs); err == nil {
+		fmt.Printf("The folder holds %d documents.\n", len(s.State.Held()))
+	}
+	return err
+}
+
 type publishCmd struct {
 	Files []string `arg:"" help:"A network folder's 'documents', or a partner's .public file."`
+	Reply string   `help:"Then write the running network's documents to this file, for 'entente sync --from'." placeholder:"FILE"`
 	remote
 }
 
@@ -150,10 +172,20 @@ func (c *publishCmd) Run(ctx context.Context) error {
 	if err == nil {
 		err = found.Publish(ctx, api, docs)
 	}
-	if err == nil {
-		fmt.Printf("Published %d documents.\n", len(docs))
+	if err != nil {
+		return err
 	}
-	return err
+	if fmt.Printf("Published %d documents.\n", len(docs)); c.Reply == "" {
+		return nil
+	}
+	held, err := api.Documents(ctx)
+	if err != nil {
+		return fmt.Errorf("%s was not written: %w", c.Reply, err)
+	}
+	return writeWhole(c.Reply, func(w io.Writer) error {
+		_, err := w.Write(slices.Concat(held...))
+		return err
+	})
 }
 
 type rotateCmd struct{ governed }

@@ -247,6 +247,9 @@ func (c *nodeRetireCmd) Run(ctx context.Context) error {
 				"shows it as drained. If that cannot be done, add --abandon; should its disk turn up, 'entente node salvage' brings in what it holds", c.Name)
 		}
 		keys, err := n.Retire(c.Name, c.Stolen)
+		if err != nil && c.Offline && n.InUse(c.Name) {
+			err = fmt.Errorf("%w; a folder that is kept offline hears of a settled map by 'entente publish --reply' and 'entente sync --from'", err)
+		}
 		return fmt.Sprintf("Keys of %s retired: %d.", c.Name, keys), err
 	})
 }

@@ -83,3 +83,41 @@ func TestANetworkOfOneStoreCallsOffThoseThatWereNeverInstalled(t *testing.T) {
 	person.must(`entente node drain $N new-0 new-1`)
 	person.must(`until entente node list $N | grep "Map 3 is settled"; do sleep 0.2; done`)
 }
+
+func TestAFolderKeptOffTheNetworkRetiresADrainedStore(t *testing.T) {
+	l := labtest.Start(t, 4, 1, "norvale", "tessaly")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "ENTENTE_DIR="+l.Dir, "N="+l.Networks["norvale"].Folder, "T="+l.Networks["tessaly"].Folder)
+	out := person.must(`cp -r $N apart; entente node drain apart norvale-store-4 --offline; entente publish apart/documents
+		until entente node list $N | grep 'norvale-store-4 .* drained'; do sleep 0.2; done
+		{ entente node retire apart norvale-store-4 --offline || entente sync apart --from $T/documents || true; } 2>&1
+		entente publish apart/documents --reply stick; entente sync apart --from stick
+		entente node retire apart norvale-store-4 --offline; entente publish apart/documents
+		! entente node list $N | grep norvale-store-4`)
+	for _, want := range []string{"entente sync --from", "not written from a store of this network", "retired: 1"} {
+		if !strings.Contains(out, want) {
+			t.Errorf("it prints %s, without %q", out, want)
+		}
+	}
+}
+
+func TestANetworkSaysThatAnOldMachineRunsUnderARetiredKey(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	port, release, err := ports.Reserve(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	url := fmt.Sprintf("http://127.0.0.1:%d", port+1)
+	person.env = append(person.env, "ENTENTE_URL="+url, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "N="+l.Networks["norvale"].Folder)
+	l.Do("kill", "norvale-store-1")
+	person.must(fmt.Sprintf(`printf '[[store]]\nname="norvale-store-1"\naddress="127.0.0.1:%d"\nurl="%s"\ndata="data"\n' > site.toml
+		cp -r $N apart; entente node move apart site.toml --offline; entente node rekey apart norvale-store-1 --offline
+		entente node retire apart norvale-store-1 --offline
+		entente serve apart/nodes/norvale-store-1 2> new.log &`, port, url))
+	l.Do("start", "norvale-store-1")
+	person.must(`until entente status 2>&1 | grep "Its key is retired"; do sleep 1; done`)
+}

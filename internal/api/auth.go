@@ -45,6 +45,9 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 // A store that has left the map hears no more documents, so it cannot judge a token.
 var errDrained = problem(http.StatusServiceUnavailable, "this store is no longer part of its network, or not yet")
 
+var errAwaited = problem(http.StatusServiceUnavailable, "this store is not yet part of its network, as its map waits for the earlier stores; "+
+	"if those are gone for good, run 'entente restore' or 'entente accept-loss' first")
+
 // lossRoutes are served by a store that has yet to join too, since all the others may be gone for good.
 var lossRoutes = map[string]bool{"POST /v1/restore": true, "POST /v1/loss/accept": true}
 
@@ -53,8 +56,10 @@ var errStarting = problem(http.StatusServiceUnavailable, "this store is starting
 
 func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error) {
 	drained := s.Board.Drained()
-	if drained && (!lossRoutes[r.Pattern] || !s.Store.Awaited()) {
+	if drained && !s.Store.Awaited() {
 		return trust.Claims{}, errDrained
+	} else if drained && !lossRoutes[r.Pattern] {
+		return trust.Claims{}, errAwaited
 	}
 	if err := s.Store.Moved(); err != nil {
 		return trust.Claims{}, problem(http.StatusServiceUnavailable, "this process no longer serves its store: %v", err)

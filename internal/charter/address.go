@@ -53,6 +53,22 @@ func (s *State) FormerAddresses(store string) (former []string) {
 	return former
 }
 
+// FormerStores returns the addresses, by name, of the stores that settled maps have left out.
+func (s *State) FormerStores() map[string]string {
+	former := map[string]string{}
+	for _, m := range s.signed {
+		for _, node := range m.Stores {
+			former[node.Name] = node.Address
+		}
+	}
+	for _, m := range s.MapsAhead() {
+		for _, node := range m.Stores {
+			delete(former, node.Name)
+		}
+	}
+	return former
+}
+
 // readdress replaces home's maps with copies that have the nodes' present addresses.
 func (s *State) readdress(maps []*placement.Map) {
 	moved := map[string]placement.Node{}

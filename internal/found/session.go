@@ -100,6 +100,11 @@ func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
 	for i, doc := range docs {
 		fetched[i], s.live[trust.Document(doc).ID()] = doc, true
 	}
+	return s.TakeIn(fetched)
+}
+
+// TakeIn saves in the folder the documents that the running network holds.
+func (s *Session) TakeIn(fetched []trust.Document) error {
 	s.running = fetched
 	rotations := len(s.State.Rotations())
 	withdrawn := s.withdrawRivals(fetched)

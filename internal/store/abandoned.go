@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync/atomic"
-	"time"
 
 	"entente/internal/block"
 	"entente/internal/frontier"
@@ -76,29 +73,4 @@ func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
 		return errors.New(replica.Node + " does not hold all that it was sent")
 	}
 	return nil
-}
-
-// runFormerAddresses raises an alarm while this process has been moved, or another answers for it at a former address. It tells that one nothing:
-// this may be a copy in a test room, and that the real network.
-func (s *Store) runFormerAddresses() {
-	const lookEvery = 20 * time.Second
-	var running atomic.Pointer[[]string]
-	running.Store(new([]string))
-	s.Alarms.Watch(alarmMoved, func() map[string]string {
-		if err := s.Moved(); err != nil {
-			return map[string]string{s.name: fmt.Sprintf("This process serves nothing (%v). Stop it, and run the store there from its new folder.", err)}
-		} else if at := *running.Load(); len(at) > 0 {
-			return map[string]string{s.name: fmt.Sprintf("%s still runs at its former address, %s. If that machine has not heard of the move, it may confirm reports that this network lacks. "+
-				"Tell it, with 'entente sync FOLDER --url' and its former URL: it then hands them over.", s.name, strings.Join(at, " and "))}
-		}
-		return nil
-	})
-	for pause(s.ctx, lookEvery, nil) {
-		running.Store(new(slices.DeleteFunc(s.Board.State().FormerAddresses(s.name), func(address string) bool {
-			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-			defer cancel()
-			life, err := callLife.Call(ctx, rpc.At(s.Transport, s.name, address), struct{}{})
-			return err != nil || life == s.life
-		})))
-	}
 }

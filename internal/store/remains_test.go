@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,8 +97,8 @@ func TestARestoreOntoStoresThatAreAllNew(t *testing.T) {
 				w.must(n.operator.Change(add))
 				w.must(n.operator.Change(drain))
 				n.startOn(emptyDisk)
-				if _, err := n.api().Status(w.Context()); err == nil {
-					w.Error("a store that waits for its map gives the status")
+				if _, err := n.api().Status(w.Context()); err == nil || !strings.Contains(err.Error(), "run 'entente restore'") {
+					w.Errorf("a store that waits for its map answers the status with %v", err)
 				}
 				if how == charter.Accepted {
 					w.must(n.api().AcceptLoss(w.Context()))
