@@ -11,20 +11,23 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/intake"
+	"entente/internal/query"
 	"entente/internal/record"
+	"entente/internal/verdict"
 )
 
-// growth keeps one source from piling more claims on a fact than a store can judge. Asking a replica
+// growth keeps sources from piling more claims on a fact than a store can judge. Asking a replica
 // for each write would cost too much, so it counts reports, and asks after some thousands.
 type growth struct {
-	counts    [1 << 18]atomic.Uint32 // by the hash of a pile; those that share one are asked about sooner
-	overgrown sync.Map               // the piles that were lately found to be
+	counts [1 << 18]atomic.Uint32 // by the hash of a fact; those that share one are asked about sooner
+	piles  sync.Map               // by fact, of those on which some source was lately found to have its share
+	piled  atomic.Int32           // at least as many as those, and mostly none
 }
 
-// A pile is one source's reports on one fact.
+// A pile is what a replica said of a fact, and what this store has added since.
 type pile struct {
-	source string
-	key    answer.Key
+	mu sync.Mutex
+	query.Pile
 }
 
 const (
@@ -34,25 +37,42 @@ const (
 
 var pileSeed = maphash.MakeSeed()
 
-func pileOf(r *record.Record) pile { return pile{r.Teller.Source, keyOf(r)} }
-
-func (g *growth) count(p pile) *atomic.Uint32 {
-	return &g.counts[maphash.Comparable(pileSeed, p)%uint64(len(g.counts))]
+func (g *growth) count(key answer.Key) *atomic.Uint32 {
+	return &g.counts[maphash.Comparable(pileSeed, key)%uint64(len(g.counts))]
 }
 
-// putOffOvergrown leaves the reports on such facts for their sender to send again.
+// full reports whether a record's source is known to have its share of the fact. If not, and with take, it counts the record in.
+func (g *growth) full(r *record.Record, take bool) bool {
+	known, ok := g.piles.Load(keyOf(r))
+	if !ok {
+		return false
+	}
+	p := known.(*pile)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.Full(r.Teller.Source) {
+		return true
+	}
+	if lineage, _ := verdict.LineageOf(r); take && lineage != verdict.FirstHand {
+		p.Own[r.Teller.Source]++
+		p.Left--
+	}
+	return false
+}
+
+// putOffOvergrown leaves the reports of such sources for their sender to send again.
 func (d *draft) putOffOvergrown(ctx context.Context) {
-	g, due := &d.growth, map[pile]bool{}
+	g, due, piled := &d.growth, map[answer.Key]bool{}, d.growth.piled.Load() > 0
 	for i := range d.records {
-		if p := pileOf(&d.records[i]); g.count(p).Add(1) > reportsBetweenLooks {
-			due[p] = false
+		if r := &d.records[i]; (!piled || !g.full(r, false)) && g.count(keyOf(r)).Add(1) > reportsBetweenLooks {
+			due[keyOf(r)] = true
 		}
 	}
-	if len(due) == 0 {
-		return
+	for key := range due {
+		d.lookAtPile(ctx, key)
 	}
-	for p := range due {
-		due[p] = d.isOvergrown(ctx, p)
+	if len(due) == 0 && !piled {
+		return
 	}
 	next := 0
 	for i := range d.results {
@@ -60,10 +80,10 @@ func (d *draft) putOffOvergrown(ctx context.Context) {
 			continue
 		}
 		r := &d.records[next]
-		if over, looked := due[pileOf(r)]; over && !d.reader.Graces(r.Teller.Source, r) {
+		if g.full(r, true) && !d.reader.Graces(r.Teller.Source, r) {
 			d.results[i], r.Teller = intake.Result{Error: tooManyClaims, Retry: true}, nil
-		} else if looked {
-			g.count(pileOf(r)).Add(1) // the look has not seen it
+		} else if due[keyOf(r)] {
+			g.count(keyOf(r)).Add(1) // the look has not seen it
 		}
 		next++
 	}
@@ -72,18 +92,24 @@ func (d *draft) putOffOvergrown(ctx context.Context) {
 
 const tooManyClaims = "attribute: this source has as many reports standing on this fact as the stores can judge; they need more --memory"
 
-// isOvergrown is false if no replica answers, and then the pile's next report asks again.
-func (s *Server) isOvergrown(ctx context.Context, p pile) bool {
-	if _, known := s.growth.overgrown.Load(p); known {
-		return true
+// lookAtPile asks a replica about a fact. If none answers, or once the answer is old, the fact's next report asks again.
+func (s *Server) lookAtPile(ctx context.Context, key answer.Key) {
+	g, count := &s.growth, s.growth.count(key)
+	count.Store(0)
+	said, err := s.reader.Pile(ctx, key)
+	if err != nil {
+		count.Store(reportsBetweenLooks)
+		return
+	} else if said.Own == nil {
+		g.piles.Delete(key)
+		return
 	}
-	over, err := s.reader.Overgrown(ctx, p.source, p.key)
-	if over {
-		p.key = answer.Key{Thing: strings.Clone(p.key.Thing), Attribute: strings.Clone(p.key.Attribute)}
-		s.growth.overgrown.Store(p, true)
-		time.AfterFunc(overgrownFor, func() { s.growth.overgrown.Delete(p) })
-	} else if err == nil {
-		s.growth.count(p).Store(0)
-	}
-	return over
+	key, p := answer.Key{Thing: strings.Clone(key.Thing), Attribute: strings.Clone(key.Attribute)}, &pile{Pile: said}
+	g.piles.Store(key, p)
+	g.piled.Add(1)
+	time.AfterFunc(overgrownFor, func() {
+		if g.piled.Add(-1); g.piles.CompareAndDelete(key, p) {
+			count.Store(reportsBetweenLooks)
+		}
+	})
 }

@@ -61,7 +61,7 @@ func New(s *store.Store) *Reader {
 // Register lets other stores ask this one for its parts of answers.
 func (r *Reader) Register(home *http.ServeMux) {
 	r.Speller.Register(home)
-	overgrownQuery.Register(r.store, home)
+	pileQuery.Register(r.store, home)
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{

@@ -253,6 +253,38 @@ func TestManySourcesGetLessOfAFactAsItGrows(t *testing.T) {
 	})
 }
 
+func TestVeryManySourcesCannotPileClaimsOnAFact(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.withLittleForNames(1)
+		w.boot()
+		const sources, most = 60, 56 << 20 >> 12
+		rows, saved := make([]client.Observation, 1000), 0
+		for source := range sources {
+			for i := range rows {
+				rows[i] = client.Observation{Seq: uint64(i), Thing: thing, Attribute: "status", Value: client.Text("open"), Bulletin: fmt.Sprint("office/", source, "-", i)}
+			}
+			if source == sources-10 {
+				time.Sleep(2 * time.Minute) // the store forgets what it was told
+			}
+			results, err := n.sender(w, fmt.Sprint("desk-", source))("b", rows...)
+			if w.must(err); !results[0].Saved() {
+				w.Errorf("the first report of source %d gives %+v", source, results[0])
+			}
+			saved += len(slices.DeleteFunc(results, func(r client.Result) bool { return r.Retry }))
+		}
+		if saved > 5*most/2 {
+			w.Errorf("%d sources have %d claims standing", sources, saved)
+		}
+		for i := range rows {
+			rows[i].Bulletin = ""
+		}
+		results, err := n.sender(w, "crew")("b", rows...)
+		if w.must(err); slices.ContainsFunc(results, func(r client.Result) bool { return !r.Saved() }) {
+			w.Error("a crew's own readings are put off")
+		}
+	})
+}
+
 func TestASourceThatHasPiledClaimsOnAFactCanStillCloseIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.withLittleForNames(1)

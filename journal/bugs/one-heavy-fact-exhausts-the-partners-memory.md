@@ -18,6 +18,6 @@ Verdicts and formats are as they were. The partner's peak was 187 MiB.
 
 **Many sources.** Each may have only as much standing as its network has left of 32 MiB on that thing: `TestManySourcesTogetherCannotOverloadAThing`.
 
-Their bulletins and repeats are shared out likewise, though each source still gets some thousands: `TestManySourcesGetLessOfAFactAsItGrows`.
+Their bulletins and repeats are shared out likewise: `TestManySourcesGetLessOfAFactAsItGrows`.
 
-**Still open.** Very many sources' short claims, a partner that does not check, and what is already stored: `memory-outside-the-budget`.
+**Still open.** Very many sources' hazards, a partner that does not check, and what is already stored: `memory-outside-the-budget`.

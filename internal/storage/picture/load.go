@@ -91,19 +91,19 @@ func (p *Partition) RoomFor(ctx context.Context, things []string) (release func(
 	return func() { p.picture.reading.Release(bytes) }, nil
 }
 
-// Surplus returns how many claims a source has standing on a fact, beyond one for each of its sessions; and how many its whole network has.
-func (p *Partition) Surplus(key answer.Key, network, source string) (own, all int) {
+// Surplus returns how many claims each source of a network has standing on a fact, beyond one for each of its sessions.
+func (p *Partition) Surplus(key answer.Key, network string) map[string]int64 {
 	var e run.Entry
 	_, err := p.entry(&e, keyOf(key))
 	p.note(err)
 	claims := run.PruneClaims(slices.DeleteFunc(e.Claims, func(c run.Claim) bool { return c.Teller.Network != network }))
-	sessions := map[uint32]bool{}
+	sessions, own := map[uint32]bool{}, map[string]int64{}
 	for i := range claims {
 		if t := claims[i].Teller; !sessions[t.Session] {
 			sessions[t.Session] = true
-		} else if all++; t.Source == source {
-			own++
+		} else {
+			own[t.Source]++
 		}
 	}
-	return own, all
+	return own
 }
