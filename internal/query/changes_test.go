@@ -58,3 +58,24 @@ func TestAFollowerCountsEveryRepeat(t *testing.T) {
 		knownissue.Shows(n, "feed-lags-on-repeats", held.InputCount != listed.InputCount, "a follower counts %d inputs, and a list %d", held.InputCount, listed.InputCount)
 	})
 }
+
+func TestAFollowerHasTheRepeatThatLeadsAHearsayFact(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		var held answer.Summary
+		var req query.ChangesRequest
+		for range 2 {
+			r := n.report("relay", 2, "road/1", "closed")
+			r.Extra = &record.Extra{Repeats: `{"network":"norvale","source":"crew","boot":"b1","seq":1}`}
+			n.save(r)
+			changes := n.poll(req)
+			if req.Cursor = changes.Cursor; len(changes.Facts) > 0 {
+				held = changes.Facts[0]
+			}
+		}
+		listed := must(n.reader(0).Facts(n.Context(), query.ListRequest{}))(n).Facts[0]
+		if held.Status != "hearsay" || held.Value != listed.Value {
+			n.Fatalf("a follower holds %+v, and a list %+v", held, listed)
+		}
+		knownissue.Shows(n, "feed-lags-on-repeats", held.Seq != listed.Seq, "a follower has report %d, and a list %d", held.Seq, listed.Seq)
+	})
+}

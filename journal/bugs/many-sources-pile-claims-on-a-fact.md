@@ -14,4 +14,4 @@ The least share is 16. The same flood saves 135,696 reports, and peaks at 247 Mi
 **Cost.** On a fact that is full, a source that has 16 bulletins or repeats standing there is told to retry, where it had some thousands. Hazards still pass, and so do the readings of a source that has fewer.
 A busy fact is read once for each 4,096 reports that a store takes on it.
 
-**Still open.** Thousands of sources' hazards, and what a partner or an earlier release saved: see [the attempts](../bounding-facts-and-names.md).
+**Still open.** 1,394 sources' 128 hazards each, which no limit holds back, took a store to 448 MiB. For those, and what a partner or an earlier release saved, see [the attempts](../bounding-facts-and-names.md).
