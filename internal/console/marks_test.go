@@ -170,7 +170,7 @@ func TestMarksAreTheStores(t *testing.T) {
 		}
 		b.why("road/4", "status")
 		b.see(".inputs .role-revoked", "witness sensors/east", "has revoked the source")
-		b.see(".verdict", "queued because a credible source")
+		b.see(".verdict", "queued because a source that spoke")
 		b.press("c")
 		b.see(".queue .rows tr:has(.status.contested)", "road/4", "A credible source has been revoked")
 	})
