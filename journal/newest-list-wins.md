@@ -111,7 +111,8 @@ An unchanged outside snapshot of 20,000 rows and 40,000 facts, a quarter of them
 Polled each minute under a window of ten, that list adds 1.3 million observations a day to the logs and the link, where it added 1,440. And a junior's list
 confirms an own feed's warning at the junior's class.
 
-Still wrong: a number that is no warning keeps its age, so a larger one that is older than the list and comes late shows until the next list. Saying it again would cost an observation for nearly every row and window.
+Still wrong: a number that is no warning keeps its age, so a larger one that is older than the list and comes late shows until the next list. Saying it again was built, for a number that is the one shown, and was not kept.
+It mended the case, but an unchanged list then added an observation for nearly every row and window, which broke the check that it adds one. It also made each stale count of beds fresh enough to answer a hazard that its loader may not see.
 
 ## Two imports of one change
 

@@ -53,8 +53,10 @@ const (
 	Contradicted Challenge = 1 << iota // another witness has since said otherwise
 	Outweighed                         // the verdict is less cautious than the feed, and no ruling's
 	Displaced                          // the feed says otherwise in a telling that the caller may not see
-	Overruled                          // a ruling against the feed's warning is in force, or waits for another network's
+	Overruled                          // a ruling against the feed's warning is in force, or has lately begun to wait for another network's
 	Vacated                            // what contradicts it is that the thing has gone from another list of the body
+	Lapsed                             // a ruling holds against the feed's more cautious value, only because no report has come since its end
+	Exposed                            // the feed's restriction is shown, and no ruling or graver claim would suffer if it were said again
 )
 
 // A Listing is one claim of a feed, without its teller.
@@ -63,7 +65,7 @@ type Listing struct {
 	Seq        uint64       `json:"seq,omitempty"`
 	ObservedAt time.Time    `json:"observed_at,omitzero"`
 	Redated    time.Time    `json:"redated,omitzero"`  // the time that it was given in place of its row's, which is ObservedAt
-	Earliest   time.Time    `json:"earliest,omitzero"` // its stamp on this network's timeline, if it has no ObservedAt
+	Earliest   time.Time    `json:"earliest,omitzero"` // its stamp on this network's timeline, if it has no ObservedAt, or its list has a date alone
 	Latest     time.Time    `json:"latest,omitzero"`
 	Bulletin   string       `json:"bulletin,omitempty"`
 	List       List         `json:"list,omitzero"` // with no time, if it cites none

@@ -48,7 +48,7 @@ func (s *Server) recall(ctx context.Context, in *recallQuery) (recall picture.Re
 		return recall, nil, err
 	}
 	now, err := s.Keeper.Now(ctx)
-	return picture.Recall{Teller: teller, Issuer: in.Issuer, Era: now.Era}, parts, err
+	return picture.Recall{Teller: teller, Issuer: in.Issuer, Era: now.Era, Now: now.Earliest}, parts, err
 }
 
 func (s *Server) reported(ctx context.Context, out *stream, in *recallQuery) error {

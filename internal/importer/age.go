@@ -18,9 +18,13 @@ func (d *decision) isWarning() bool {
 
 // hasAged reports whether the file confirms a warning whose claims are so old that an all-clear from before
 // the file could answer them. One may still be on its way, so the file must leave its own word on the fact.
-// A ruling against the warning is left in peace.
+// So must one that confirms a restriction, unless that would end a hazard. A ruling against either is left in peace, by those whom it binds.
 func (d *decision) hasAged() bool {
-	if !d.isWarning() || d.Own || d.history.Here&answer.Overruled != 0 {
+	reached := d.history.Abroad
+	if d.HomeOnly {
+		reached = d.history.Here
+	}
+	if !d.isWarning() && reached&d.history.Here&answer.Exposed == 0 || d.Own || reached&answer.Overruled != 0 {
 		return false
 	}
 	return !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
@@ -28,22 +32,39 @@ func (d *decision) hasAged() bool {
 			return false
 		}
 		weightless := d.history.Repeat != nil && l == *d.history.Repeat
-		return weightless || d.list.At.Sub(cmp.Or(l.ObservedAt, l.Earliest, d.listOf(&l).At)).Abs() <= d.rule.Window
+		return weightless || !d.isLaterThatDay(&l) && d.list.At.Sub(cmp.Or(l.ObservedAt, l.Earliest, d.listOf(&l).At)).Abs() <= d.rule.Window
 	})
 }
 
-// redate keeps a row that has turned to a warning from being dated before the change. If the feed has given
+// isLaterThatDay reports whether the file confirms a warning that another of the same date alone gave earlier in that day.
+// That claim's stamp ends at its arrival, so what was seen since could answer it.
+func (d *decision) isLaterThatDay(l *answer.Listing) bool {
+	answerable := l.Latest.Add(d.rule.Window)
+	return d.list.Day && l.List.Day && l.List.At.Equal(d.list.At) && l.List.File != d.list.File && !d.timed && d.isCautious() &&
+		!l.Latest.IsZero() && answerable.Before(d.read.Earliest) && answerable.Before(d.list.At.Add(d.mapping.Accuracy-d.rule.Window))
+}
+
+// isCautious reports whether the report is a warning, or a restriction that is short of the all-clear.
+func (d *decision) isCautious() bool { return d.isWarning() || d.rule.Restricts(d.value) }
+
+// redate keeps a row that has turned to a warning or a restriction from being dated before the change. If the feed has given
 // another value for the row's time or a later one, that time is not when this value was seen.
 // No other value is made younger, as it would then end the hazards that others have seen since the row's time.
 func (d *decision) redate() {
-	if !d.timed || d.Own || d.pass.list.At.IsZero() {
+	if !d.timed || d.Own {
 		return
 	}
-	if !d.isWarning() {
+	if !d.isCautious() {
 		d.undate()
 		return
 	}
-	own, at := d.ObservedAt, d.ObservedAt
+	own, at, turned := d.ObservedAt, d.ObservedAt, d.listTime()
+	if d.pass.list.At.IsZero() { // all that is known of the file is that it has been written by now
+		turned = d.read.Earliest
+	}
+	if len(d.standing) == 0 && slices.ContainsFunc(d.sameThing, d.wasBlank) {
+		at, d.dating = latest(at, turned), undated
+	}
 	for i := range d.standing {
 		switch l := &d.standing[i]; {
 		case l.Weak || d.ObservedAt.After(l.ObservedAt):
@@ -51,27 +72,43 @@ func (d *decision) redate() {
 			if d.rule.Sense(l.Value).Warns() { // an older row takes over a warning, and leaves it no older
 				own, at = latest(own, l.ObservedAt), latest(at, cmp.Or(l.Redated, l.ObservedAt))
 			}
-		case !d.says(l) && d.place(l) == earlier:
-			at = latest(at, d.listTime())
+		case !d.says(l) && d.place(l) != later:
+			at = latest(at, turned)
 		case l.ObservedAt.Equal(d.ObservedAt):
 			at = latest(at, l.Redated)
 		}
 	}
 	if d.ObservedAt = at; at.After(own) {
 		d.rowTime = own
+	} else {
+		d.dating = stated
+		d.undate()
 	}
 }
 
-// maySoften reports whether the report is a warning, and another could be graver. If it is dated by its list and not
-// by its row, it may have been seen at any time before the list, so it is given no age and can replace no such warning.
+// wasBlank reports whether a claim on another attribute shows that an earlier file had the row, with its time, and without this value.
+func (d *decision) wasBlank(l answer.Listing) bool {
+	before := d.place(&l) == earlier || d.pass.list.At.IsZero() && l.List.File != d.list.File
+	return !l.Weak && l.ObservedAt.Equal(d.ObservedAt) && before
+}
+
+// mayPrecedeItsTurn reports whether the file has no time, and the row's is no later than that of a claim which was dated by its own file.
+func (d *decision) mayPrecedeItsTurn() bool {
+	return d.timed && d.pass.list.At.IsZero() && slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return !l.Weak && !l.Redated.IsZero() && !d.ObservedAt.After(l.ObservedAt)
+	})
+}
+
+// maySoften reports whether the report is cautious, and a warning could be graver, or its file has no time. If it is not dated
+// by its row, it may have been seen at any time before the list, so it is given no age and can replace no other witness's word.
 func (d *decision) maySoften() bool {
-	return d.isWarning() && (len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
+	return d.isCautious() && (d.pass.list.At.IsZero() || len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
 }
 
 // undate gives no age to a row that follows a partner's redated warning, which the verdict would spare as provably later, even once it is replaced.
 // It then ends no other witness's hazard. It keeps the warning's time, so that the row's next reports do the same.
 func (d *decision) undate() {
-	if d.rule.Sense(d.value).Warns() {
+	if d.rule.Sense(d.value).Warns() || d.pass.list.At.IsZero() {
 		return
 	}
 	at := latest(d.ObservedAt, d.history.Redated)

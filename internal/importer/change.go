@@ -142,7 +142,7 @@ func (d *decision) settle() {
 			d.stranded = d.stranded || l.Firm && !d.says(l) && (d.Withdrawn || d.Outcome == Gone)
 		}
 	}
-	unproven := newest == unordered || d.line.unordered
+	unproven := newest == unordered || d.line.unordered || d.mayPrecedeItsTurn()
 	inDoubt := unproven || d.line.behind
 	superseded, lifts := newest == later, d.gravest(true)
 	if d.timed && d.mapping.Snapshot && !d.isWhole() { // the row that stands may be among the wrong ones
@@ -292,11 +292,14 @@ func (d *decision) restate(inDoubt bool) {
 	for i := range d.standing {
 		switch l := &d.standing[i]; {
 		case !d.says(l) || l.Weak:
-		case d.place(l) != earlier || inDoubt && !d.rule.Sense(d.value).Warns():
+		case d.place(l) != earlier && !d.isLaterThatDay(l) || inDoubt && !d.rule.Sense(d.value).Warns():
 			prompting, aged = 0, false
 		case d.list.At.Sub(d.listOf(l).At).Abs() < restateAfter:
 			prompting &^= answer.Outweighed
 		}
+	}
+	if !d.Own && !d.Withdrawn {
+		prompting |= answer.Lapsed
 	}
 	vacated := d.mayAnswerLeaving() && (d.history.Here|d.history.Abroad)&answer.Vacated != 0
 	if vacated {

@@ -35,9 +35,6 @@ var mishaps = map[string]func(f feed){
 		f.shows("A,closed,0", "B,closed,9")
 	},
 	"nor does another loader's that lacks the crosswalk": func(f feed) {
-		if f.issuer == "self" {
-			return // an authority has one mapping for its own list
-		}
 		f = f.with(`gone = "closed"`, `gone = "open"`)
 		f.unvouched = true
 		renaming := f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", write(f, "names.csv", "id,thing\nA,"+f.thing("E6")+"\n")))
@@ -54,7 +51,7 @@ var mishaps = map[string]func(f feed){
 		}
 		walking("A", "G").load(f.day, monday, "A,open,40", "B,open,9", "C,open,5")
 		walking("B", "H").load(f.night, tuesday, "B,closed,0", "C,open,5")
-		f.shows("G,closed,-", map[string]string{"self": "B,closed,-", outside: "B,closed,0"}[f.issuer], "H,closed,0", "C,open,5")
+		f.shows("G,closed,-", "B,closed,0", "H,closed,0", "C,open,5")
 	},
 	"a partner that lacks the crosswalk neither closes a thing nor leaves it open": func(f feed) {
 		if f.issuer == "self" {
@@ -90,9 +87,6 @@ var mishaps = map[string]func(f feed){
 		}
 	},
 	"a number under a name that the crosswalk has lost follows its row": func(f feed) {
-		if f.issuer == "self" {
-			return // every loader names its things
-		}
 		f = f.with(`gone = "closed"`, "")
 		f.unvouched = true
 		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")
@@ -106,9 +100,6 @@ var mishaps = map[string]func(f feed){
 		f.shows("G,-,-", "A,-,-")
 	},
 	"the crosswalk's owner ends what another loader has carried over": func(f feed) {
-		if f.issuer == "self" {
-			return // every loader names its things
-		}
 		f = f.with(`gone = "closed"`, "")
 		f.unvouched = true
 		owner := f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")))
@@ -119,9 +110,6 @@ var mishaps = map[string]func(f feed){
 		f.shows("G,-,-")
 	},
 	"a colleague who closes a thing for want of the crosswalk lifts no limit": func(f feed) {
-		if f.issuer == "self" {
-			return // every loader names its things
-		}
 		f.unvouched, f.kind = true, "bridge"
 		f = f.with(`"shelter/`, `"bridge/`, `"free_beds"`, `"load_limit_t"`)
 		names := write(f, "names.csv", "id,thing\nB,"+f.thing("A")+"\n")

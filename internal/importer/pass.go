@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -17,6 +18,8 @@ type pass struct {
 	recollection
 	take    func(context.Context, *Report) error // is given each report
 	summary Summary
+
+	sameThing []answer.Listing // what the feed said of the thing in hand, if rows have times
 }
 
 func compareKeys(a, b answer.Key) int {
@@ -27,11 +30,8 @@ func (r *Report) key() answer.Key { return answer.Key{Thing: r.Thing, Attribute:
 
 // run takes the facts that the file has rows on out of the recollection.
 func (p *pass) run(ctx context.Context, statements []*statement) error {
-	for rows := range runs(statements, sameFact) {
-		key := answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}
-		h := cmp.Or(p.facts[key], new(answer.Listed))
-		delete(p.facts, key)
-		if err := p.fact(ctx, rows, h); err != nil {
+	for rows := range runs(statements, sameThing) {
+		if err := p.thing(ctx, rows); err != nil {
 			return err
 		}
 	}
@@ -45,6 +45,24 @@ func (p *pass) run(ctx context.Context, statements []*statement) error {
 			err = p.report(ctx, r, p.facts[key])
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) thing(ctx context.Context, statements []*statement) error {
+	p.sameThing = p.sameThing[:0]
+	for rows := range runs(statements, sameFact) {
+		if h := p.facts[answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}]; h != nil && p.mapping.TimesRows() {
+			p.sameThing = append(p.sameThing, h.Standing...)
+		}
+	}
+	for rows := range runs(statements, sameFact) {
+		key := answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}
+		h := cmp.Or(p.facts[key], new(answer.Listed))
+		delete(p.facts, key)
+		if err := p.fact(ctx, rows, h); err != nil {
 			return err
 		}
 	}
@@ -96,13 +114,16 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 	return p.report(ctx, p.repeat(s, h), h)
 }
 
-// mayBeNewest reports whether no other of a fact's rows is known to follow one. Nothing orders a row that has no time.
+// mayBeNewest reports whether no other of a fact's rows is known to follow one. Nothing orders a row that
+// has no time, nor the rows of two ids to which a crosswalk gives one name.
 func (p *pass) mayBeNewest(s *statement, rows []*statement) bool {
 	if s.ObservedAt.IsZero() {
 		return true
 	}
 	for _, later := range slices.Backward(rows) {
-		if p.follows(later.ObservedAt, s.ObservedAt) {
+		if !bytes.Equal(later.Cites, s.Cites) {
+			continue
+		} else if p.follows(later.ObservedAt, s.ObservedAt) {
 			return false
 		} else if !later.ObservedAt.After(s.ObservedAt) || p.mapping.MayBeDate(s.ObservedAt) {
 			break

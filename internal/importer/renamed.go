@@ -45,6 +45,7 @@ func (p *pass) rowOf(key answer.Key) (*statement, error) {
 // On another loader's thing that the mapping could not have named, warnings stand, and other values end in no all-clear.
 // A partner's crosswalk is its own, so its things are never closed. To withdraw a restriction or a limit is to lift it,
 // so that goes only if the file has no value in its row, and meanwhile follows the row wherever that is more cautious.
+// The loader's own former name for a thing goes, unless its row is more cautious than that would say.
 func (d *decision) narrow() (instead *Report, _ error) {
 	stands := &Report{beyond: slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn })}
 	if !d.scope.Reads(d.Attribute) {
@@ -52,17 +53,22 @@ func (d *decision) narrow() (instead *Report, _ error) {
 	}
 	for _, l := range d.history.Standing {
 		switch sense := d.rule.Sense(l.Value); {
-		case d.series == "" || l.List.Mine && !l.Followed || d.scope.Names(d.Thing, l.ID != ""):
+		case d.scope.Names(d.Thing, l.ID != ""):
+		case l.List.Mine && !l.Followed:
+			if row, _, err := d.ownRow(l.ID); err != nil {
+				return stands, err
+			} else if row != nil && d.graver(row.Value, d.value) {
+				return d.follow(*row, l.ID, false, stands), nil
+			}
 		case sense.Warns():
 			return stands, nil
 		case !l.Partners && d.rule.Sense(d.value).Warns() && !l.Followed:
 		case sense == treaty.Clear && !d.rule.AllClear(l.Value):
-			name, known := d.scope.NameOf(d.Thing, l.ID)
-			row, err := d.rowOf(answer.Key{Thing: name, Attribute: d.Attribute})
+			row, known, err := d.ownRow(l.ID)
 			if !known || err != nil {
 				return stands, err
 			} else if row != nil {
-				return d.follow(*row, l.ID, stands), nil
+				return d.follow(*row, l.ID, true, stands), nil
 			}
 			fallthrough
 		default:
@@ -72,16 +78,31 @@ func (d *decision) narrow() (instead *Report, _ error) {
 	return nil, nil
 }
 
+// ownRow returns the file's word in the row that a claim came from, or nil. The claim cites an id if a crosswalk replaced it.
+func (d *decision) ownRow(id string) (_ *statement, known bool, _ error) {
+	name, known := d.scope.NameOf(d.Thing, id)
+	if !known {
+		return nil, false, nil
+	}
+	row, err := d.rowOf(answer.Key{Thing: name, Attribute: d.Attribute})
+	return row, true, err
+}
+
 // follow returns the report of a row's value under the decision's name, if that is more cautious than all that stands there.
-func (d *decision) follow(row statement, id string, otherwise *Report) *Report {
+func (d *decision) follow(row statement, id string, anothers bool, otherwise *Report) *Report {
 	if slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return l.Value.Kind != record.Withdrawn && !d.graver(row.Value, l.Value) }) {
 		return otherwise
 	}
 	row.Thing, row.HomeOnly, row.Cites = d.Thing, d.HomeOnly, nil
 	if id != "" {
 		row.Cites, _ = jsontext.AppendQuote(nil, answer.IDCite+id) // it was read from JSON
-		row.Cites = append(row.Cites, ',')
 	}
-	row.Cites, _ = jsontext.AppendQuote(row.Cites, answer.FollowedCite)
+	if anothers {
+		if id != "" {
+			row.Cites = append(row.Cites, ',')
+		}
+		row.Cites, _ = jsontext.AppendQuote(row.Cites, answer.FollowedCite)
+	}
+	d.sameThing = nil
 	return new(d.row(&row, d.history))
 }

@@ -35,7 +35,7 @@ func (r *Reader) Listed(ctx context.Context, recall picture.Recall, parts []reco
 
 func recallEach[Page any](ctx context.Context, r *Reader, q store.Query[recallAsk, Page], recall picture.Recall, parts []record.Partition, yield func(Page) error) error {
 	teller := recall.Teller
-	ask := recallAsk{teller.Network, teller.Source, teller.JoinedBoot, teller.Authority, teller.Level, recall.Issuer, recall.Era}
+	ask := recallAsk{teller.Network, teller.Source, teller.JoinedBoot, teller.Authority, teller.Level, recall.Issuer, recall.Era, recall.Now}
 	return ahead(ctx, eachPartition(parts), yield, func(ctx context.Context, p record.Partition, emit func(Page) error) error {
 		pages, _, err := q.Ask(ctx, r.store, []record.Partition{p}, false, ask)
 		if err != nil {
@@ -48,10 +48,11 @@ func recallEach[Page any](ctx context.Context, r *Reader, q store.Query[recallAs
 type recallAsk struct {
 	Network, Source, Boot, Authority, Level, Issuer string
 	Era                                             record.Era
+	Now                                             int64
 }
 
 func (ask recallAsk) recall() picture.Recall {
-	return picture.Recall{Teller: record.Intern(ask.Network, ask.Source, ask.Boot, ask.Authority, ask.Level), Issuer: ask.Issuer, Era: ask.Era}
+	return picture.Recall{Teller: record.Intern(ask.Network, ask.Source, ask.Boot, ask.Authority, ask.Level), Issuer: ask.Issuer, Era: ask.Era, Now: ask.Now}
 }
 
 type reportedPage struct {

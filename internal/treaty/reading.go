@@ -84,6 +84,11 @@ func (r *Rule) AllClear(v record.Value) bool {
 	return len(r.Clear) > 0 && r.Read(v).Value == r.Clear[len(r.Clear)-1]
 }
 
+// Restricts reports whether a value is listed between the hazards and the all-clear, such as "restricted".
+func (r *Rule) Restricts(v record.Value) bool {
+	return len(r.Hazards) > 0 && slices.Contains(r.Clear, r.Read(v).Value) && !r.AllClear(v)
+}
+
 // ReadInto is Read for a verdict, which reads every live claim: it copies no value that it need not.
 func (r *Rule) ReadInto(x *Reading, v *record.Value) {
 	switch {

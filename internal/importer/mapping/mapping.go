@@ -4,6 +4,7 @@ package mapping
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -153,8 +154,22 @@ func (m *Mapping) readThing(s settings.Setting, folder string) {
 		}
 		if m.crosswalk, err = readCrosswalk(path); err != nil {
 			file.Fail("%s: %v", path, err)
+		} else if a, b, joined := m.joinedIDs(); joined && !m.Snapshot {
+			file.Fail(`%s: %.40q and %.40q are both %.40q, so with missing = "unchanged" one's row could end the other's warning: give each a name of its own`, path, a, b, m.crosswalk[a])
 		}
 	}
+}
+
+// joinedIDs returns two to which the crosswalk gives one name, if there are any.
+func (m *Mapping) joinedIDs() (a, b string, joined bool) {
+	idOf := map[string]string{}
+	for _, id := range slices.Sorted(maps.Keys(m.crosswalk)) {
+		if other, taken := idOf[m.crosswalk[id]]; taken {
+			return other, id, true
+		}
+		idOf[m.crosswalk[id]] = id
+	}
+	return "", "", false
 }
 
 func (m *Mapping) readTime(s settings.Setting) {

@@ -10,6 +10,7 @@ import (
 	"entente/internal/intake"
 	"entente/internal/record"
 	"entente/internal/storage/run"
+	"entente/internal/timeline"
 	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
@@ -205,6 +206,7 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 	}
 	stands, unseen := map[message]bool{}, map[message]bool{}
 	var feeds, hidden, others, rulings []*run.Claim
+	counted, lapsed := map[*run.Claim]bool{}, false
 	// A withdrawal that was too low to end a clear value is flagged as well, and saying it again would not help.
 	clears := false
 	for i, in := range v.Inputs {
@@ -223,10 +225,16 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 		c := &claims[i]
 		switch retold := c.Lineage == verdict.Bulletin && (in.Role == verdict.RoleRetelling || in.Role == verdict.RoleReplaced) && stands[message{c.Ref, r.rule.Read(c.Value)}]; {
 		case in.Role == verdict.RolePending || in.Role == verdict.RoleRuling:
-			rulings = append(rulings, c)
+			if lasts, _ := record.Lasts(c.Ref); lasts > 0 && r.isOlder(c, lasts) {
+				lapsed = lapsed || v.Rule == verdict.Ruled
+			} else if in.Role == verdict.RoleRuling || !r.isOlder(c, awaited) {
+				rulings = append(rulings, c)
+			}
 		case !isStanding(in.Role) && !retold && !stranded(i) || c.Lineage != verdict.FirstHand && c.Lineage != verdict.Bulletin:
 		case r.isFeeds(c) && r.maySee(c):
-			feeds = append(feeds, c)
+			if feeds = append(feeds, c); v.Rule == verdict.Ruled {
+				counted[c] = in.Role.Counted()
+			}
 		case r.isFeeds(c):
 			hidden = append(hidden, c)
 		case c.Value.Kind != record.Withdrawn:
@@ -251,6 +259,12 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 		if said.Sense.Warns() && slices.ContainsFunc(rulings, func(c *run.Claim) bool { return !r.rule.Agrees(&said, new(r.rule.Read(c.Value))) }) {
 			challenge |= answer.Overruled
 		}
+		if lapsed && counted[c] && said.Graver(&shown) && opposes(&shown, &said) {
+			challenge |= answer.Lapsed
+		}
+		if r.rule.Restricts(c.Value) && shown.Value == said.Value && len(rulings) == 0 {
+			challenge |= answer.Exposed
+		}
 	}
 	if len(hidden) > 0 {
 		challenge |= answer.Displaced
@@ -268,6 +282,15 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 		}
 	}
 	return challenge
+}
+
+// awaited is how long a pending ruling is left in peace. A warning that is said again reopens it, so the other network's officer needs some time.
+const awaited = time.Hour
+
+// isOlder reports whether a claim may have been made more than so long ago.
+func (r *feedRecall) isOlder(c *run.Claim, age time.Duration) bool {
+	made, related := r.floor(c, c.Stamp.Latest, timeline.EraKey{Network: r.Teller.Network, Era: r.Era})
+	return !related || r.Now-made > age.Milliseconds()
 }
 
 // isStanding reports whether a claim's witness has said nothing since. A later claim may have set it aside.
@@ -291,7 +314,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 		l.ReadCites(c.Extra.Cites)
 	}
 	l.List.Mine, l.List.HomeOnly = r.isCaller(c.Teller), c.HomeOnly
-	if earliest, latest := r.stampAtHome(c).Labels(); l.ObservedAt.IsZero() && earliest != nil && latest != nil {
+	if earliest, latest := r.stampAtHome(c).Labels(); (l.ObservedAt.IsZero() || l.List.Day) && earliest != nil && latest != nil {
 		l.Earliest, l.Latest = *earliest, *latest
 	}
 	return l

@@ -16,6 +16,7 @@ type Recall struct {
 	Teller *record.Teller // its boot names the feed
 	Issuer string         // the start of the feed's bulletins or answer.SelfIssuer; Reported needs none
 	Era    record.Era     // of the teller's network, onto which other networks' stamps are put
+	Now    int64          // the least that it reads, in milliseconds
 }
 
 // Reported returns, for each fact, the teller's highest-numbered claim as a record without its Extra,

@@ -1,0 +1,191 @@
+package importer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"entente/client"
+	"entente/internal/importer"
+	"entente/internal/importer/mapping"
+	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
+)
+
+func (f feed) bridges() feed {
+	f.kind = "bridge"
+	return f.with(`"shelter/`, `"bridge/`)
+}
+
+// isNot checks that the status of A is not settled on a value, in no queue.
+func (f feed) isNot(status string) {
+	f.Helper()
+	if fact := f.status(); fact.Value.String() == status && len(fact.Reasons) == 0 {
+		f.Errorf("it is %s, in no queue", status)
+	}
+}
+
+func (f feed) walking(lines string) feed {
+	return f.with(`id = "id"`, fmt.Sprintf("id = 'id'\ncrosswalk = %q", write(f, "names.csv", "id,thing\n"+lines)))
+}
+
+// rule says that A is open.
+func (f feed) rule(d client.Decision) {
+	f.Helper()
+	d.Thing, d.Attribute, d.Value, d.Reason, d.Weighed = f.thing("A"), "status", new(client.Text("open")), "seen", []record.ID{f.status().Inputs[0].ID}
+	if _, err := f.chief.Rule(f.Context(), d); err != nil {
+		f.Fatal(err)
+	}
+}
+
+// untouched are lists in which some part was left as it had been: a row's time, a crosswalk, or a warning.
+var untouched = map[string]func(f feed){
+	"a closure is typed into a row of a file that has no time": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, "", "A,open,40,"+monday)
+		f.saw(f.night, "open", 25)
+		for _, note := range []string{"", "roof"} {
+			f.load(f.day, "", "A,closed,40,"+monday+","+note)
+			f.isNot("open")
+		}
+		f.fails(importer.ErrUnordered, f.day, "", "A,open,40,"+monday)
+		f.isNot("open")
+		f.load(f.day, "", "A,open,40,"+thursday)
+		f.shows("A,open,40")
+	},
+	"or into a blank cell": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,,40,"+monday)
+		f.saw(f.night, "open", 25)
+		f.load(f.day, thursday, "A,closed,40,"+monday)
+		f.isNot("open")
+	},
+	"or into a corrected list": func(f feed) {
+		f = f.with(timedRows...)
+		f.saw(f.night, "open", 25)
+		f.load(f.day, thursday, "A,open,40,"+monday)
+		f.load(f.day, thursday, "A,closed,40,"+monday)
+		f.isNot("open")
+	},
+	"an old survey that is new to the feed keeps its age": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.saw(f.night, "open", 25)
+		f.load(f.day, tuesday, "B,open,40,"+monday)
+		f.load(f.day, thursday, "A,closed,0,"+ago(900))
+		f.shows("A,open,0")
+	},
+	"a row turns to a restriction": func(f feed) {
+		f = f.bridges().with(timedRows...)
+		for seen, f := range map[string]feed{"open": f, "closed": f.elsewhere()} {
+			f.load(f.day, monday, "A,open,,"+monday)
+			f.saw(f.night, seen, 25)
+			f.load(f.day, thursday, "A,restricted,,"+monday)
+			if f.isNot("open"); seen == "closed" && f.status().Value.String() != "closed" {
+				f.Errorf("the crew's closure was ended")
+			}
+		}
+	},
+	"a confirmed restriction outlasts an older all-clear": func(f feed) {
+		f = f.bridges()
+		f.load(f.day, monday, "A,restricted")
+		f.load(f.day, thursday, "A,restricted")
+		f.saw(f.chief, "open", 25)
+		f.isNot("open")
+	},
+	"and its age is no reason to end a closure": func(f feed) {
+		f = f.bridges()
+		f.load(f.day, monday, "A,restricted")
+		f.saw(f.chief, "closed", 73)
+		f.load(f.day, ago(72), "A,restricted")
+		if s := f.load(f.day, thursday, "A,restricted"); s.Reports() != 0 || f.status().Value.String() != "closed" {
+			f.Errorf("it gave %+v, and is %v", s, f.status().Value)
+		}
+	},
+	"a loader's former name for a closed thing is not opened": func(f feed) {
+		f = f.with(`gone = "closed"`, `gone = "open"`)
+		f.unvouched = true
+		f.load(f.day, monday, "A,closed", "B,open", "C,open")
+		renaming := f.walking("A," + f.thing("G") + "\nB," + f.thing("H") + "\n")
+		renaming.load(f.day, tuesday, "A,closed", "B,closed", "C,open")
+		f.shows("A,closed,-", "B,closed,-", "G,closed,-")
+		renaming.load(f.day, wednesday, "A,open", "C,open")
+		f.shows("A,open,-", "B,open,-", "G,open,-")
+	},
+	"two ids of one name give the more cautious": func(f feed) {
+		f = f.with(timedRows...).walking("N," + f.thing("A") + "\nS," + f.thing("A") + "\n")
+		f.load(f.day, ago(9), "N,open,,"+monday, "S,open,,"+tuesday)
+		f.load(f.day, ago(8), "N,closed,,"+wednesday, "S,open,,"+ago(10))
+		f.shows("A,closed,-")
+		f.load(f.day, ago(7), "N,closed,,"+wednesday, "N,open,,"+ago(11), "S,open,,"+ago(10))
+		f.shows("A,open,-")
+	},
+	"a ruling for a time ends although only the list speaks": func(f feed) {
+		for _, f := range []feed{f.bridges(), f.bridges().with(timedRows...).elsewhere()} {
+			f.load(f.day, monday, "A,closed,,"+monday)
+			f.rule(client.Decision{Lasts: 1})
+			f.shows("A,open,-")
+			time.Sleep(3 * time.Second)
+			f.load(f.day, thursday, "A,closed,,"+monday)
+			f.isNot("open")
+		}
+	},
+	"a home-only ruling keeps no closure from the partner": func(f feed) {
+		f = f.bridges()
+		f.load(f.day, monday, "A,closed")
+		f.rule(client.Decision{HomeOnly: new(true)})
+		f.load(f.day, thursday, "A,closed")
+		f.saw(f.partner, "open", 25)
+		f.crossed("A")
+		if shown := f.shown(f.there, "A", "status"); shown == "open" {
+			f.Errorf("the partner shows %s", shown)
+		}
+	},
+	"a ruling that has just begun to wait keeps a closure from being said again": func(f feed) {
+		f.load(f.day, monday, "A,closed")
+		f.rule(client.Decision{})
+		f.load(f.day, thursday, "A,closed")
+		f.saw(f.night, "open", 25)
+		shown := f.shown(f.here, "A", "status")
+		knownissue.Shows(f.T, "pending-ruling-quiets-a-list", shown == "open", "the list of an hour ago said closed, and it shows %s", shown)
+	},
+}
+
+func TestWhatIsLeftUntouchedOpensNothing(t *testing.T) {
+	r := newRoom(t)
+	for name, story := range untouched {
+		t.Run("own/"+name, func(t *testing.T) { story(r.feed(t, "self")) })
+		t.Run("outside/"+name, func(t *testing.T) { story(r.feed(t, outside)) })
+	}
+}
+
+func TestWarningsAreSaidAgainAsHoursPass(t *testing.T) {
+	r := newRoom(t)
+	pending, sameDay, today := r.feed(t, "self"), dated(r.feed(t, "self")).elsewhere(), time.Now().UTC()
+	// The date is the one that has hours left, in a zone of the test's choosing.
+	zone := fmt.Sprintf("Etc/GMT%+d", today.Hour()-9)
+	if today.Hour() > 21 {
+		zone, today = fmt.Sprintf("Etc/GMT%+d", today.Hour()-33), today.AddDate(0, 0, 1)
+	}
+	sameDay = sameDay.with(`"UTC"`, `"`+zone+`"`)
+	pending.load(r.day, monday, "A,closed")
+	pending.rule(client.Decision{})
+	sameDay.load(r.day, today.Format(time.DateOnly), "A,closed", "B,open,40")
+	r.Do("advance", "2h")
+	if s := pending.load(r.day, thursday, "A,closed"); s.Restated != 1 {
+		t.Errorf("two hours after a pending ruling, the list gave %+v", s)
+	}
+	for _, want := range []int{1, 0} {
+		if s := sameDay.load(r.day, today.Format(time.DateOnly), "A,closed", fmt.Sprint("B,open,1", want)); s.Restated != want {
+			t.Errorf("a later list of the same date gave %+v, want %d restated", s, want)
+		}
+	}
+}
+
+func TestACrosswalkJoinsNoIDsOfAListThatLeavesRowsOut(t *testing.T) {
+	names := fmt.Sprintf("crosswalk = %q\n[time]", write(t, "names.csv", "id,thing\nN,road/E6\nS,road/E6\n"))
+	text := strings.NewReplacer(append([]string{"[time]", names, "ISSUER", "self"}, partial...)...).Replace(feedMapping)
+	if _, err := mapping.Load(write(t, "mapping.toml", text)); err == nil || !strings.Contains(err.Error(), `"N" and "S" are both`) {
+		t.Errorf("it gave %v", err)
+	}
+}
