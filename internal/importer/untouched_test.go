@@ -18,11 +18,11 @@ func (f feed) bridges() feed {
 	return f.with(`"shelter/`, `"bridge/`)
 }
 
-// isNot checks that the status of A is not settled on a value, in no queue.
-func (f feed) isNot(status string) {
+// isNotOpen checks that A is not open, or is in the queue.
+func (f feed) isNotOpen() {
 	f.Helper()
-	if fact := f.status(); fact.Value.String() == status && len(fact.Reasons) == 0 {
-		f.Errorf("it is %s, in no queue", status)
+	if fact := f.status(); fact.Value.String() == "open" && len(fact.Reasons) == 0 {
+		f.Error("it is open, in no queue")
 	}
 }
 
@@ -47,10 +47,10 @@ var untouched = map[string]func(f feed){
 		f.saw(f.night, "open", 25)
 		for _, note := range []string{"", "roof"} {
 			f.load(f.day, "", "A,closed,40,"+monday+","+note)
-			f.isNot("open")
+			f.isNotOpen()
 		}
 		f.fails(importer.ErrUnordered, f.day, "", "A,open,40,"+monday)
-		f.isNot("open")
+		f.isNotOpen()
 		f.load(f.day, "", "A,open,40,"+thursday)
 		f.shows("A,open,40")
 	},
@@ -59,14 +59,14 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, monday, "A,,40,"+monday)
 		f.saw(f.night, "open", 25)
 		f.load(f.day, thursday, "A,closed,40,"+monday)
-		f.isNot("open")
+		f.isNotOpen()
 	},
 	"or into a corrected list": func(f feed) {
 		f = f.with(timedRows...)
 		f.saw(f.night, "open", 25)
 		f.load(f.day, thursday, "A,open,40,"+monday)
 		f.load(f.day, thursday, "A,closed,40,"+monday)
-		f.isNot("open")
+		f.isNotOpen()
 	},
 	"an old survey that is new to the feed keeps its age": func(f feed) {
 		f = f.with(partial...).with(timedRows...)
@@ -81,7 +81,7 @@ var untouched = map[string]func(f feed){
 			f.load(f.day, monday, "A,open,,"+monday)
 			f.saw(f.night, seen, 25)
 			f.load(f.day, thursday, "A,restricted,,"+monday)
-			if f.isNot("open"); seen == "closed" && f.status().Value.String() != "closed" {
+			if f.isNotOpen(); seen == "closed" && f.status().Value.String() != "closed" {
 				f.Errorf("the crew's closure was ended")
 			}
 		}
@@ -91,7 +91,7 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, monday, "A,restricted")
 		f.load(f.day, thursday, "A,restricted")
 		f.saw(f.chief, "open", 25)
-		f.isNot("open")
+		f.isNotOpen()
 	},
 	"and its age is no reason to end a closure": func(f feed) {
 		f = f.bridges()
@@ -127,7 +127,7 @@ var untouched = map[string]func(f feed){
 			f.shows("A,open,-")
 			time.Sleep(3 * time.Second)
 			f.load(f.day, thursday, "A,closed,,"+monday)
-			f.isNot("open")
+			f.isNotOpen()
 		}
 	},
 	"a home-only ruling keeps no closure from the partner": func(f feed) {
