@@ -42,6 +42,8 @@ type Board struct {
 	damage   string // what Open found wrong with the file
 	gather   func(context.Context) error
 	arrived  func(partner, gateway string, added []charter.Held)
+	changing func(was, next *charter.State)
+	stored   *charter.State // what Open found on disk, until BeforeChange
 	declined declined
 	heedings sync.Map // partner -> *heeding
 
@@ -68,6 +70,7 @@ func Open(c Config) (*Board, error) {
 	}
 	// What was stored comes first, so that it stands against any rival.
 	state, err := charter.Build(c.Identity.Anchor(), stored...)
+	b.stored = state
 	b.saved.Store(state)
 	state, moreErr := state.Admit(slices.Concat(c.Documents, c.Identity.Proof.Documents)...)
 	if err = errors.Join(err, moreErr); err != nil {
@@ -105,6 +108,13 @@ func (b *Board) Mended() error {
 
 // TellArrivals has the board say what it takes from partners. Call it before Run.
 func (b *Board) TellArrivals(to func(partner, gateway string, added []charter.Held)) { b.arrived = to }
+
+// BeforeChange has the board call f just before each new State counts, and at once for what the node's
+// folder has added to its disk. Call it before Register and Run. f must not wait for anything.
+func (b *Board) BeforeChange(f func(was, next *charter.State)) {
+	f(b.stored, b.State())
+	b.changing, b.stored = f, nil
+}
 
 // GatherWith gives the board its store's way to get every document that was
 // published at home. Call it before Register and Run.
@@ -174,7 +184,9 @@ func (b *Board) take(docs []charter.Document, add adder) (in intake) {
 	state, refused := add(old.state, docs...)
 	state = b.reinstate(state, old.state.Voided(state))
 	if in.refused = refused; state != old.state {
-		in.added = state.Since(old.state)
+		if in.added = state.Since(old.state); b.changing != nil {
+			b.changing(old.state, state)
+		}
 		b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	}
 	if len(in.added) > 0 {

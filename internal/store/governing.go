@@ -23,6 +23,7 @@ type governing struct {
 	lessons map[string]lesson         // the latest from each store
 	current atomic.Pointer[time.Time] // the latest time for which currentSince has held
 	heeding singleflight.Group
+	leaving leaving
 	told    sync.Map // partner -> a digest of the pauses that it has been sent
 }
 
@@ -31,6 +32,7 @@ func (s *Store) openGoverning() {
 	s.governing.meter, s.governing.lessons = s.ledger.NewMeter(), map[string]lesson{}
 	s.governing.usage.Store(new(map[string]ledger.Usage))
 	s.watchAccounts()
+	s.watchLeaving()
 }
 
 // runGoverning does what the documents leave for any store to do.

@@ -3,13 +3,14 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"entente/internal/archive"
 	"entente/internal/memnet"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 // unlinked is a check that no link to another network is up.
@@ -181,7 +182,7 @@ func TestALeaverThatWasDownHandsOverWhatItHadSaved(t *testing.T) {
 		a, leaver := w.pair(1)
 		w.cut(a, leaver, memnet.Reset)
 		leaver.populate(5)
-		saved, text := leaver.now(), withoutStewards(a.without(leaver))
+		text := withoutStewards(a.without(leaver))
 		leaver.halt()
 		w.must(a.operator.Sign(text))
 		w.must(leaver.operator.Sign(text))
@@ -191,13 +192,82 @@ func TestALeaverThatWasDownHandsOverWhatItHadSaved(t *testing.T) {
 		leaver.start()
 		w.cut(a, leaver, memnet.Whole)
 		w.await(3*time.Minute, parted(a, leaver))
-		err := a.holds(counts{leaver.name: 5})()
-		if err != nil && a.imported(leaver, saved)() == nil {
-			w.Error("the import point covers reports that have not crossed")
-		}
-		knownissue.Shows(w.T, "leaver-that-was-down", err != nil, "%v", err)
-		a.carryIn(leaver.carryOut(a, false))
 		w.must(a.holds(counts{leaver.name: 5})())
+	})
+}
+
+func TestALeaverWhoseStoresReturnOneByOneHandsOverAllAndNothingLater(t *testing.T) {
+	for story, oldFolder := range map[string]bool{"told by its folder": false, "told by its peers": true} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				leaver, a := w.pair(3)
+				w.cut(a, leaver, memnet.Reset)
+				all, before := leaver.stores, leaver.operator.State.Documents()
+				// The first to return has none of them.
+				all[2].stop()
+				leaver.stores = all[:2]
+				time.Sleep(5 * time.Second)
+				leaver.populate(20)
+				all[0].stop()
+				all[1].stop()
+				text := withoutStewards(a.without(leaver))
+				w.must(a.operator.Sign(text))
+				w.must(leaver.operator.Sign(text))
+				w.must(leaver.operator.Adopt(a.operator.Public()...))
+				w.must(a.operator.Adopt(leaver.operator.Public()...))
+				a.sync()
+				time.Sleep(time.Minute)
+				leaver.stores = []*machine{all[2], all[1]}
+				leaver.launch(all[2], leaver.operator.State.Documents())
+				time.Sleep(10 * time.Second)
+				for _, m := range []*machine{all[1], all[0]} {
+					if oldFolder {
+						leaver.launch(m, before)
+					} else {
+						leaver.launch(m, leaver.operator.State.Documents())
+					}
+					w.await(time.Minute, func() error {
+						return errors.Join(all[2].Store.Save(w.Context(), []record.Record{leaver.report("crew", 2, "road/later", "closed")})...)
+					})
+					time.Sleep(10 * time.Second)
+				}
+				leaver.stores = all
+				w.cut(a, leaver, memnet.Whole)
+				w.await(3*time.Minute, parted(a, leaver))
+				w.must(a.holds(counts{leaver.name: 20})())
+			})
+		})
+	}
+}
+
+func TestAStoreThatTookAppendsBeforeItHeardOfTheLeavingListsNoneOfThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leaver, a := w.found("norvale", 3), w.found("tessaly", 1)
+		var deaf atomic.Bool
+		leaver.delayCalls(time.Minute, func(r *http.Request) bool { return deaf.Load() && isForDocuments(r) })
+		w.link(leaver, a)
+		w.boot()
+		w.cut(a, leaver, memnet.Reset)
+		leaver.populate(20)
+		all := leaver.stores
+		leaver.isolate(all[2], memnet.Reset)
+		leaver.stores = all[:2]
+		w.agree(withoutStewards(a.without(leaver)), a, leaver)
+		time.Sleep(time.Minute)
+		deaf.Store(true)
+		leaver.isolate(all[2], memnet.Whole)
+		for i := range 10 {
+			leaver.saveWhatItCan(fmt.Sprint("later/", i))
+			time.Sleep(500 * time.Millisecond)
+		}
+		if all[2].Store.Stats().Appended <= 20 || len(all[2].Board.State().Partings()) > 0 {
+			w.Fatal("the store took no later report before it heard")
+		}
+		deaf.Store(false)
+		leaver.stores = all
+		w.cut(a, leaver, memnet.Whole)
+		w.await(3*time.Minute, parted(a, leaver))
+		w.must(a.holds(counts{leaver.name: 20})())
 	})
 }
 
@@ -265,5 +335,28 @@ func TestALeaverWhoseFirstStoreHasJustDiedHandsOverWhatItHadSaved(t *testing.T) 
 		w.cut(a, leaver, memnet.Whole)
 		w.await(3*time.Minute, parted(a, leaver))
 		w.must(errors.Join(a.holds(counts{leaver.name: 50})(), a.imported(leaver, saved)()))
+	})
+}
+
+func TestALeaversUrgentReportsCrossFirst(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, leaver := w.pair(1)
+		w.cut(a, leaver, memnet.Reset)
+		leaver.populate(2000)
+		leaver.publish(leaver.state().NewRateCap(leaver.operator.Root, a.name, 1e5))
+		w.agree(withoutStewards(a.without(leaver)), a, leaver)
+		w.cut(a, leaver, memnet.Whole)
+		w.await(3*time.Minute, func() error {
+			for i := 1; i < 2000; i += 2 {
+				if !a.stores[0].Store.HasImported(fmt.Sprint("bridge/", i)) {
+					return fmt.Errorf("bridge/%d has yet to cross", i)
+				}
+			}
+			return nil
+		})
+		if held := a.status().Observations[leaver.name]; held > 1500 {
+			w.Errorf("%d reports had crossed by the last of the 1,000 urgent ones", held)
+		}
+		w.await(3*time.Minute, a.holds(counts{leaver.name: 2000}))
 	})
 }

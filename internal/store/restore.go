@@ -79,6 +79,7 @@ type unloader struct {
 
 	waiting [record.Partitions][]block.Block
 	size    int
+	since   time.Time // when the first of those came
 	result  answer.Loaded
 }
 
@@ -156,9 +157,13 @@ func (u *unloader) block(ctx context.Context, b *block.Block) error {
 		u.refuse(fmt.Errorf("%.120q is of no log that this archive may bring", b.Span))
 		return nil
 	}
-	const overhead = 256
+	// A leaver's last reports may be coming over a thin link, urgent ones first.
+	const overhead, longestWait = 256, 2 * time.Second
+	if u.size == 0 {
+		u.since = time.Now()
+	}
 	u.waiting[log.Partition] = append(u.waiting[log.Partition], *b)
-	if u.size += len(b.Body) + len(b.Positions) + overhead; u.size < 2*pageBytes {
+	if u.size += len(b.Body) + len(b.Positions) + overhead; u.size < 2*pageBytes && time.Since(u.since) < longestWait {
 		return nil
 	}
 	return u.flush(ctx)

@@ -9,7 +9,7 @@
 **Fix.** The store that takes the inventory keeps checking that it has the network's documents, so it knows a time at which the network had not yet left. It lists what it can within five seconds of that, with or without majorities, and never again.
 A block that reaches beyond the list is left out, and so is what has been lost. The inventory itself, which gives an import point, is sent only if nothing is missing.
 
-**Still open.** A leaver that is down when it leaves hands over nothing by link (`leaver-that-was-down`). Bounding by each report's stamp was weighed and not built: the leaving has no time on the network's clock, and taking one needs a majority too.
+**Since then.** [Every store lists for itself](leaver-that-was-down.md). Bounding by each report's stamp was weighed and not built: the leaving has no time on the network's clock, and taking one needs a majority too.
 
 **Test.** `TestALeaverWithTwoStoresDownHandsOverNothingLater`, `TestALeaverThatHasLostItsDisksHandsOverNothingLater`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The first three stores of the map keep track too. Each lists as soon as it hears of the leaving, under the same five seconds, and publishes its list unless one as full is there. The fullest is used.
 
-**Still open.** If all three are down or restart just then, it is `leaver-that-was-down`.
+**Since then.** [Every store lists for itself](leaver-that-was-down.md).
 
 **Test.** `TestALeaverWhoseFirstStoreHasJustDiedHandsOverWhatItHadSaved`.
 
