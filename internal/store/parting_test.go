@@ -217,7 +217,7 @@ func TestALeaverWhoseStoresReturnOneByOneHandsOverAllAndNothingLater(t *testing.
 				w.must(a.operator.Adopt(leaver.operator.Public()...))
 				a.sync()
 				time.Sleep(time.Minute)
-				leaver.stores = []*machine{all[2], all[1]}
+				leaver.stores = []*machine{all[2], all[1], all[0]}
 				leaver.launch(all[2], leaver.operator.State.Documents())
 				time.Sleep(10 * time.Second)
 				for _, m := range []*machine{all[1], all[0]} {
@@ -253,18 +253,20 @@ func TestAStoreThatTookAppendsBeforeItHeardOfTheLeavingListsNoneOfThem(t *testin
 		leaver.isolate(all[2], memnet.Reset)
 		leaver.stores = all[:2]
 		w.agree(withoutStewards(a.without(leaver)), a, leaver)
+		leaver.stores = all
 		time.Sleep(time.Minute)
 		deaf.Store(true)
 		leaver.isolate(all[2], memnet.Whole)
+		w.sever(all[2], leaver.gateway, memnet.Reset) // which has the documents too
 		for i := range 10 {
 			leaver.saveWhatItCan(fmt.Sprint("later/", i))
 			time.Sleep(500 * time.Millisecond)
 		}
 		if all[2].Store.Stats().Appended <= 20 || len(all[2].Board.State().Partings()) > 0 {
-			w.Fatal("the store took no later report before it heard")
+			w.Fatalf("the store has taken %d reports, and knows of %v", all[2].Store.Stats().Appended, all[2].Board.State().Partings())
 		}
 		deaf.Store(false)
-		leaver.stores = all
+		w.sever(all[2], leaver.gateway, memnet.Whole)
 		w.cut(a, leaver, memnet.Whole)
 		w.await(3*time.Minute, parted(a, leaver))
 		w.must(a.holds(counts{leaver.name: 20})())
