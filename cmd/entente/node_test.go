@@ -1,10 +1,15 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"entente/client"
+	"entente/internal/lab"
 	"entente/internal/lab/labtest"
 	"entente/internal/lab/ports"
 )
@@ -120,4 +125,40 @@ func TestANetworkSaysThatAnOldMachineRunsUnderARetiredKey(t *testing.T) {
 		entente serve apart/nodes/norvale-store-1 2> new.log &`, port, url))
 	l.Do("start", "norvale-store-1")
 	person.must(`until entente status 2>&1 | grep "Its key is retired"; do sleep 1; done`)
+}
+
+func TestMachinesWhoseKeysWereRetiredWhileTheyWereOffServeNothing(t *testing.T) {
+	l := labtest.Start(t, 3, 1, "norvale")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "N="+l.Networks["norvale"].Folder)
+	stores, crew := l.Select("norvale", lab.Store), l.Reporter("norvale", "crew", "volunteer")
+	for _, node := range slices.Concat(stores, l.Select("norvale", lab.Gateway)) {
+		l.Do("kill", node.Name)
+	}
+	person.must(`cp -r $N apart
+		for s in norvale-store-2 norvale-store-3; do entente node rekey apart $s --offline; entente node retire apart $s --offline; done
+		cp apart/nodes/norvale-store-1/documents $N/nodes/norvale-store-1/`)
+	l.Do("start", "norvale-store-2")
+	l.Do("start", "norvale-store-3")
+	confirms := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		closure := client.Observation{Seq: uint64(time.Now().UnixMilli()), Thing: "bridge/1", Attribute: "status", Value: client.Text("closed")}
+		receipt, err := crew.Report(ctx, &client.Batch{Header: client.Header{Boot: labtest.ReporterBoot}, Observations: []client.Observation{closure}})
+		return err == nil && receipt.Results[0].Error == ""
+	}
+	await := func(want bool) {
+		for start := time.Now(); confirms() != want; time.Sleep(100 * time.Millisecond) {
+			if time.Since(start) > 2*time.Minute {
+				t.Fatalf("they confirm reports: %t", !want)
+			}
+		}
+	}
+	await(true) // out of its reach, they cannot know
+	l.Do("start", "norvale-store-1")
+	await(false)
+	if confirms() {
+		t.Error("they confirm reports again")
+	}
 }

@@ -135,7 +135,9 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 			call, cancel := context.WithTimeout(ctx, timeout)
 			reply, err := exchangeCall.Call(call, to, m)
 			cancel()
-			if err != nil {
+			if with.partner == "" && rpc.Answered(err) && errors.Is(err, rpc.ErrForbidden) {
+				return errors.Join(err, b.askRetirements(ctx, to))
+			} else if err != nil {
 				return err
 			}
 			// A peer that asks again for the same batch is refusing it.

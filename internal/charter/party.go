@@ -265,6 +265,13 @@ func (p *party) admit(proof *trust.Proof) error {
 	return nil
 }
 
+// Retirements returns the documents that show which of home's keys are retired.
+func (s *State) Retirements() []Document {
+	return s.documents(func(h Held) bool {
+		return h.Anchor == s.home && (h.Kind == trust.KindRotation || h.Kind == kindRetirement)
+	})
+}
+
 // AdmitHome says why the holder of a proof is not a node of the home network.
 func (s *State) AdmitHome(proof *trust.Proof) error {
 	if proof.Anchor != s.home {

@@ -128,6 +128,10 @@ func addSpareThreads(cores int) {
 }
 
 func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate *trust.Gate, log *slog.Logger) error {
+	handshakes, err := trust.NewGate(setup.Identity, n.Board.MayAsk)
+	if err != nil {
+		return err
+	}
 	home, err := net.Listen("tcp", setup.Listen)
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
@@ -151,7 +155,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *found.Node, gate
 			return nil
 		})
 	}
-	start(tls.NewListener(home, gate.Config("")), &http.Server{Handler: rpc.OnlyFor(setup.Node, trunk.Handler(life, gate, n.Home, log)), ReadHeaderTimeout: homeHandshake})
+	start(tls.NewListener(home, handshakes.Config("")), &http.Server{Handler: rpc.OnlyFor(setup.Node, n.Board.Retirements(trunk.Handler(life, gate, n.Home, log))), ReadHeaderTimeout: homeHandshake})
 	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {
 		log.Warn("no profiles", "error", err) // the folder may well be read-only
 	} else {

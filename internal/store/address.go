@@ -49,7 +49,7 @@ func (s *Store) runAddress() {
 			if wait = time.Second; err == nil && life == s.life {
 				s.at.Store(&to)
 			} else if !handed {
-				err = s.standDown()
+				err = s.standDown(s.layout().now)
 				if handed = err == nil; handed {
 					s.Log.Info("handed everything over; this machine may be switched off")
 				} else {

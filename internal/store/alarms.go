@@ -14,6 +14,7 @@ var (
 	alarmDiskRefuses  = alarm.Declare("disk_refuses", alarm.Page)
 	alarmPartnerFault = alarm.Declare("partner_fault", alarm.Ticket)
 	alarmMoved        = alarm.Declare("store_moved", alarm.Ticket)
+	alarmFormerServes = alarm.Declare("former_store_serves", alarm.Page)
 	alarmFork         = alarm.Declare("fork", alarm.Page)
 )
 

@@ -12,46 +12,60 @@ import (
 )
 
 // A machine that a store has left, or a store that has left the map, may hold reports that the network lacks. Nobody
-// asks it for its alarms, and it may not know that it has left. So the network looks for those that still run.
-// It tells them nothing: this may be a copy in a test room, and they the real network.
+// asks it for its alarms, and it may not know that it has left. So the network looks for those that still run, and takes
+// copies of their reports. It tells them nothing: this may be a copy in a test room, and they the real network.
+
+const lookForFormerEvery = 20 * time.Second
+
+// formerAlarms holds the messages that one look gives, by the store's name.
+type formerAlarms struct{ moved, serving map[string]string }
 
 // runFormerAddresses raises an alarm for each such machine, and while this process is one.
 func (s *Store) runFormerAddresses() {
-	const lookEvery = 20 * time.Second
-	var moved atomic.Pointer[map[string]string]
-	moved.Store(new(map[string]string))
+	var last atomic.Pointer[formerAlarms]
+	last.Store(new(formerAlarms))
+	s.Alarms.Watch(alarmFormerServes, func() map[string]string { return last.Load().serving })
 	s.Alarms.Watch(alarmMoved, func() map[string]string {
 		if err := s.Moved(); err != nil {
 			return map[string]string{s.name: fmt.Sprintf("This process serves nothing (%v). Run the store there from its new folder. "+
 				"Keep this disk unless the log says that everything was handed over.", err)}
 		}
-		return *moved.Load()
+		return last.Load().moved
 	})
-	for since := map[string]time.Time{}; pause(s.ctx, lookEvery, nil); {
-		moved.Store(new(s.lookAtFormerAddresses()))
-		s.lookAtFormerStores(since)
+	for since := map[string]time.Time{}; pause(s.ctx, lookForFormerEvery, nil); {
+		found := formerAlarms{map[string]string{}, map[string]string{}}
+		s.lookAtFormerAddresses(found)
+		s.lookAtFormerStores(found, since)
+		last.Store(&found)
 	}
 }
 
-func (s *Store) lookAtFormerAddresses() map[string]string {
+func (s *Store) lookAtFormerAddresses(found formerAlarms) {
+	if s.Moved() != nil {
+		return
+	}
 	for _, address := range s.Board.State().FormerAddresses(s.name) {
-		if remedy := s.remedyFor(s.name, address); remedy != "" {
-			return map[string]string{s.name: fmt.Sprintf("%s still runs at its former address, %s. %s", s.name, address, remedy)}
+		remedy, serving := s.recall(s.name, address)
+		if message := fmt.Sprintf("%s still runs at its former address, %s. %s", s.name, address, remedy); remedy != "" {
+			if found.moved[s.name] = message; serving {
+				found.serving[s.name] = message
+			}
 		}
 	}
-	return nil
 }
 
 // lookAtFormerStores keeps, in since, when each was first found running without having handed over. The first partition's replicas do it for all.
-func (s *Store) lookAtFormerStores(since map[string]time.Time) {
+func (s *Store) lookAtFormerStores(found formerAlarms, since map[string]time.Time) {
 	state, running := s.Board.State(), map[string]bool{}
 	for name, address := range state.FormerStores() {
 		if HasHandedOver(state, name) || !s.layout().holds(s.name, 0) {
 			continue
 		}
-		remedy := s.remedyFor(name, address)
-		if running[name] = remedy != ""; since[name].IsZero() {
+		remedy, serving := s.recall(name, address)
+		if running[name] = remedy != ""; since[name].IsZero() { // it may be about to hear
 			since[name] = time.Now()
+		} else if serving {
+			found.serving[name] = fmt.Sprintf("%s has left the map and still runs at %s. %s", name, address, remedy)
 		} else if running[name] && time.Since(since[name]) > handOverPatience {
 			s.Alarms.Raise(alarmNotHandedOver, name, "%s has left the map and still runs at %s, but has not handed over. Keep its disk, and read its log. %s", name, address, remedy)
 		}
@@ -64,16 +78,22 @@ func (s *Store) lookAtFormerStores(since map[string]time.Time) {
 	}
 }
 
-// remedyFor says what to do about another process that runs as a store at an address, or nothing if none does.
-func (s *Store) remedyFor(name, address string) string {
-	const danger = "If that machine has not heard that it has left, it may confirm reports that this network lacks. "
+// recall asks for the reports of another process that runs as a store at an address. It says what to
+// do about that process, or nothing if there is none, and whether it may still be serving clients.
+func (s *Store) recall(name, address string) (remedy string, serving bool) {
+	const tell = "Unless this network is a copy, tell it with 'entente sync FOLDER --url' and its URL: it then hands over, and serves no more."
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	switch life, err := callLife.Call(ctx, rpc.At(s.Transport, name, address), struct{}{}); {
+	switch reply, err := callRecall.Call(ctx, rpc.At(s.Transport, name, address), recall{s.life, s.layout().now, s.Board.State().Losses()}); {
 	case errors.Is(err, charter.ErrKeyRetired):
-		return danger + "Its key is retired, so it cannot hand them over. Stop it, run 'entente node salvage' there, and restore that file, unless the machine may have been in other hands."
-	case err == nil && life != s.life:
-		return danger + "Tell it, with 'entente sync FOLDER --url' and its URL: it then hands them over."
+		return "It may confirm reports that this network lacks. Its key is retired, so it cannot hand them over. " +
+			"Stop it, run 'entente node salvage' there, and restore that file, unless the machine may have been in other hands.", true
+	case err != nil || reply.Life == s.life:
+		return "", false
+	case !reply.Serving:
+		return "It has heard that it has left, and serves nothing.", false
+	case reply.Apart:
+		return "It has not heard that it has left, and may confirm reports that this network lacks. They are not fetched, as it has had a loss of its own and may be a copy. If it is one, switch it off. " + tell, true
 	}
-	return ""
+	return "It has not heard that it has left, so it may give old answers and serve revoked tokens. The reports that it confirms are fetched. " + tell, true
 }

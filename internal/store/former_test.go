@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"entente/internal/found"
 	"entente/internal/platform/alarm"
+	"entente/internal/trust"
 )
 
 func TestADrainedStoreThatCannotHandOverIsAmongTheAlarms(t *testing.T) {
@@ -44,5 +46,83 @@ func TestADrainedStoreThatCannotHandOverIsAmongTheAlarms(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		expect("once it has handed over", false)
+	})
+}
+
+// replaceSite signs a map of three stores that are all new. It halts the old ones, and returns them with the documents that they have.
+func (n *network) replaceSite() (old *network, known []trust.Document) {
+	old, known = &network{world: n.world, name: n.name, operator: n.operator, stores: n.stores, clients: n.clients, seq: 1 << 20}, n.operator.State.Documents()
+	n.halt()
+	n.stores = nil
+	var add, drain found.Change
+	for _, m := range old.stores {
+		name := "new-" + m.name
+		add.Add, drain.Drain = append(add.Add, found.Spec{Name: name, Role: trust.RoleStore, Address: name + ":1"}), append(drain.Drain, m.name)
+		n.stores = append(n.stores, &machine{name: name})
+	}
+	n.must(n.operator.Change(add))
+	n.must(n.operator.Change(drain))
+	return old, known
+}
+
+// comeBack starts the stores of a site that was given up.
+func (n *network) comeBack(known []trust.Document) (stop func()) {
+	for _, m := range n.stores {
+		n.launch(m, known)
+	}
+	time.Sleep(10 * time.Second)
+	return func() {
+		for _, m := range n.stores {
+			m.stop()
+		}
+	}
+}
+
+// loseSite has a network of three stores go on with three new ones. The old gateway stays off.
+func (n *network) loseSite() (old *network, known []trust.Document) {
+	old, known = n.replaceSite()
+	n.startOn(emptyDisk)
+	n.gateway.stop()
+	n.must(n.api().AcceptLoss(n.Context()))
+	return old, known
+}
+
+func TestWhatAFormerSiteConfirmsArrives(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(5)
+		old, known := n.loseSite()
+		stop := old.comeBack(known)
+		defer stop()
+		old.populate(50)
+		w.await(time.Minute, n.holds(counts{n.name: 55}))
+		w.await(time.Minute, n.raised("former_store_serves", true))
+		old.populate(1)
+		w.await(3*time.Second, n.holds(counts{n.name: 56}))
+		// It might have been the real network, and the new site a copy.
+		if err := old.holds(counts{n.name: 56})(); err != nil || old.state().LatestMap().Version != 1 {
+			w.Errorf("the former site was changed: %v", err)
+		}
+		stop()
+		w.await(time.Minute, n.raised("former_store_serves", false))
+	})
+}
+
+func TestNothingIsFetchedFromACopyOnFormerMachines(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(5)
+		old, known := n.loseSite()
+		for _, m := range old.stores {
+			emptied(m.disk)
+		}
+		defer old.comeBack(known)()
+		w.must(old.api().AcceptLoss(w.Context()))
+		old.populate(50)
+		w.await(time.Minute, n.alarmed("may be a copy"))
+		time.Sleep(time.Minute)
+		w.must(n.holds(counts{})())
 	})
 }

@@ -85,17 +85,8 @@ func TestARestoreOntoStoresThatAreAllNew(t *testing.T) {
 				n := w.found("norvale", 3)
 				w.boot()
 				n.populate(200)
-				file, old := n.backup(), n.stores
-				n.halt()
-				n.stores = nil
-				var add, drain found.Change
-				for _, m := range old {
-					name := "new-" + m.name
-					add.Add, drain.Drain = append(add.Add, found.Spec{Name: name, Role: trust.RoleStore, Address: name + ":1"}), append(drain.Drain, m.name)
-					n.stores = append(n.stores, &machine{name: name})
-				}
-				w.must(n.operator.Change(add))
-				w.must(n.operator.Change(drain))
+				file := n.backup()
+				n.replaceSite()
 				n.startOn(emptyDisk)
 				if _, err := n.api().Status(w.Context()); err == nil || !strings.Contains(err.Error(), "run 'entente restore'") {
 					w.Errorf("a store that waits for its map answers the status with %v", err)
