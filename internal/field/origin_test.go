@@ -113,3 +113,23 @@ func TestRebootsRestoresAndClones(t *testing.T) {
 		}
 	}
 }
+
+func TestADatedWithdrawalEndsOnlyTheLimitsSeenBeforeIt(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	d := enrolDevice(t, l, "crew")
+	say := func(o client.Observation) {
+		o.Attribute = "load_limit_t"
+		_, err := d.open().Accept(Message{Observation: o})
+		must(t, err)
+		d.send()
+	}
+	say(client.Observation{Thing: "bridge/now", Value: client.Number(5, 0)})
+	say(client.Observation{Thing: "bridge/before", Value: client.Number(5, 0), Age: 7200})
+	for thing, want := range map[string]string{"bridge/now": "settled", "bridge/before": "unknown"} {
+		say(client.Observation{Thing: thing, Withdrawn: true, Dated: true, ObservedAt: time.Now().Add(-time.Hour)})
+		fact, err := l.Operator("norvale").Fact(t.Context(), thing, "load_limit_t")
+		if must(t, err); fact.Status != want {
+			t.Errorf("%s is %s, want %s", thing, fact.Status, want)
+		}
+	}
+}

@@ -119,6 +119,10 @@ func (t *txn) endAllClears(r *reminder, waiting map[string]bool) {
 		if r.Only == "" && ordered(r.By.Stamp, &x) { // if it is the earlier, the rule needs no help
 			continue
 		}
+		remembered := slices.ContainsFunc(words, func(w word) bool { return w.Boot == x.Boot && r.By.spares(&w) })
+		if remembered || x.Earliest != nil && r.By.spares(&word{Limit: t.isLimit(&e.Observation), After: *x.Earliest}) {
+			continue
+		}
 		if x.Seq == t.State.Seq {
 			t.State.Seq++ // the withdrawal takes that number
 		}

@@ -38,3 +38,12 @@ func (t *txn) isClear(o *client.Observation) bool {
 	read := rule.Read(o.Value)
 	return !read.Sense.Warns() && (rule.AllClear(o.Value) || !slices.Contains(rule.Clear, read.Value))
 }
+
+// isLimit reports whether an all-clear is a number of an attribute with no hazard_at, such as a load limit. It may be a restriction.
+func (t *txn) isLimit(o *client.Observation) bool {
+	if !t.isClear(o) {
+		return false
+	}
+	rule := t.terms.Rule(record.KindOf(o.Thing), o.Attribute)
+	return rule.Numeric && rule.HazardAt == nil
+}

@@ -38,6 +38,7 @@ type word struct {
 	Shared bool `json:"shared,omitzero"` // it may leave the network
 	Abroad bool `json:"abroad,omitzero"` // it, or an earlier report of its boot, may have left
 	Clear  bool `json:"clear,omitzero"`  // the folder's treaty read it as an all-clear
+	Limit  bool `json:"limit,omitzero"`  // and as one that may restrict
 	Unread bool `json:"unread,omitzero"` // the folder had no treaty
 
 	// Pooled says that it stands for whatever format 1 said, which named no witness. Each topic then replaced all the others.
@@ -102,7 +103,12 @@ func (y *word) takesBack(x *word) bool {
 	if y.Value != "" || y.Place <= x.Place {
 		return false
 	}
-	return x.Clear || y.Fresh && y.Date.IsZero() || x.Unread && !y.inDoubt() && !y.predates(x)
+	return x.Clear && !y.spares(x) || y.Fresh && y.Date.IsZero() || x.Unread && !y.inDoubt() && !y.predates(x)
+}
+
+// spares reports whether y is a withdrawal from before the limit x.
+func (y *word) spares(x *word) bool {
+	return x.Limit && (y.predates(x) || y.predates(&word{After: x.By}))
 }
 
 // earliest returns the zero time if y may be of any age.
@@ -166,7 +172,7 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 		return
 	}
 	fact, next := factOf(&e.Observation), t.wordOf(place, e, r)
-	next.Clear = t.isClear(&e.Observation)
+	next.Clear, next.Limit = t.isClear(&e.Observation), t.isLimit(&e.Observation)
 	next.Unread = t.terms == nil
 	words := t.wordsOn(fact)
 	for _, x := range words {

@@ -24,8 +24,8 @@ type bulletin struct {
 
 func hasEdition(b bulletin) bool { return b.edition != record.Edition{} }
 
-// countBulletins is step 4. It reads exact stamps.
-func (h *hearing) countBulletins() {
+// countBulletins is step 4. It reads exact stamps. If it lends, an unvouched bulletin keeps its issuer's class.
+func (h *hearing) countBulletins(lends bool) {
 	slices.SortFunc(h.tellings, h.byTelling)
 	h.bulletins = h.bulletins[:0]
 	var same []int32
@@ -48,10 +48,9 @@ func (h *hearing) countBulletins() {
 			}
 			issued = h.dropUnvouched(h.dropOutdated(issued))
 		}
-		vouched := h.mildestVouched(issued)
 		for _, b := range issued {
-			if in := &h.inputs[b.telling]; h.isUnvouched(b) && (vouched == nil || !h.values[b.telling].Graver(vouched)) {
-				in.Class = min(in.Class, b.teller)
+			if in := &h.inputs[b.telling]; !lends && h.isUnvouched(b) && b.teller < in.Class {
+				in.Class, h.lowered = b.teller, append(h.lowered, b.telling)
 			}
 			h.stand(b, issuer)
 		}
@@ -78,17 +77,6 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 // isUnvouched reports whether a bulletin gives no warning, and has no credible teller. Anyone can name an issuer.
 func (h *hearing) isUnvouched(b bulletin) bool {
 	return h.values[b.telling].Sense == treaty.Clear && int(b.teller) < h.rule.CredibleClass
-}
-
-// mildestVouched returns the least grave clear value that a credible teller has passed on, or nil.
-// An unvouched bulletin that is graver keeps its issuer's class, since it may be the newer word.
-func (h *hearing) mildestVouched(issued []bulletin) (value *treaty.Reading) {
-	for _, b := range issued {
-		if v := &h.values[b.telling]; v.Sense == treaty.Clear && !h.isUnvouched(b) && (value == nil || value.Graver(v)) {
-			value = v
-		}
-	}
-	return value
 }
 
 // dropUnvouched is step 4.7: such a bulletin casts no vote against a warning of its issuer that a credible teller has passed on.

@@ -36,6 +36,7 @@ type hearing struct {
 	holding  []int32 // the warnings that no report has answered
 
 	weak         []int32 // the revoked reports and tellings of hazard that have no credible class
+	lowered      []int32 // the unvouched bulletins that have lost their issuer's class
 	disempowered []int32 // the rulings that only a change of treaty has ended
 
 	floors    []int64 // see row
@@ -142,9 +143,29 @@ func (h *hearing) anyWarns() bool {
 
 // hear is steps 4 to 10, short of the rank.
 func (h *hearing) hear(v *Verdict) {
+	// Anyone can name an issuer, so its weight goes to an unvouched bulletin only where that leads to more caution.
+	if h.hearReports(v, false); slices.ContainsFunc(h.lowered, h.restricts) {
+		unlent := h.shown
+		h.forget()
+		if h.hearReports(v, true); h.shown.Compare(&unlent) >= 0 || h.rule.Agrees(&h.shown, &unlent) {
+			h.forget()
+			h.hearReports(v, false)
+		}
+	}
+	if len(h.rulings) > 0 {
+		h.applyRulings(v)
+	}
+	v.Status, v.Value, v.Hazard = v.Rule.Status(), h.shown.Value, h.shown.Sense == treaty.Hazard
+	h.label(v)
+	h.queue(v)
+}
+
+// hearReports is steps 4 to 8.
+func (h *hearing) hearReports(v *Verdict, lends bool) {
+	v.Rule, v.Support, v.Opposition, h.lowered = NoEvidence, 0, 0, h.lowered[:0]
 	h.sort()
 	if len(h.tellings) > 0 {
-		h.countBulletins()
+		h.countBulletins(lends)
 	}
 	h.setAside()
 	h.weigh()
@@ -154,12 +175,14 @@ func (h *hearing) hear(v *Verdict) {
 		h.hearsay(v)
 	}
 	h.hold(v)
-	if len(h.rulings) > 0 {
-		h.applyRulings(v)
+}
+
+// forget readies the live entries for another hearing.
+func (h *hearing) forget() {
+	for _, i := range h.live {
+		in := &h.inputs[i]
+		in.Role, in.Class, in.Weight = RoleSetAside, h.standings[i].class(), 0
 	}
-	v.Status, v.Value, v.Hazard = v.Rule.Status(), h.shown.Value, h.shown.Sense == treaty.Hazard
-	h.label(v)
-	h.queue(v)
 }
 
 // sort notes each live entry's time and class, and lists it for the step that takes it up.

@@ -112,9 +112,7 @@ func (j *Judge) decideLive() Verdict {
 
 // hearAgain takes the live entries through a second hearing, which has begun.
 func (j *Judge) hearAgain(restores bool) {
-	for _, i := range j.live {
-		j.then.inputs[i].Role, j.then.inputs[i].Class = RoleSetAside, j.then.standings[i].class()
-	}
+	j.then.forget()
 	j.then.restores = restores
 	j.then.hear(new(Verdict))
 }

@@ -77,3 +77,21 @@ func TestARuledRestrictionLapsesIntoTheQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnvouchedBulletinHasItsIssuersWeightOnlyForCaution(t *testing.T) {
+	terms := exampleTreaty(t, `"urn:bulletin:"`+"\nclass = \"routine\"", `"urn:bulletin:"`+"\nclass = \"authoritative\"")
+	p := verdict.NewPolicy(verdict.Basis{Treaty: terms, Order: stormOrder()})
+	limit := func(source string, grade int, tonnes int64, bulletin string) record.Record {
+		r := timed(source, grade, "", 1, &record.Extra{Bulletin: bulletin})
+		r.Thing, r.Attribute, r.Value = "bridge/1", "load_limit_t", record.NumberValue(tonnes, 0)
+		return r
+	}
+	for name, records := range map[string][]record.Record{
+		"a patrol's limit is lowered": {limit("patrol", 2, 40, ""), limit("caller", 0, 5, "urn:bulletin:roads:17")},
+		"but not raised":              {limit("patrol", 2, 5, ""), limit("caller", 0, 40, "urn:bulletin:roads:17")},
+	} {
+		if v := decide(new(verdict.Judge), p, records); v.Value != record.NumberValue(5, 0) {
+			t.Errorf("%s: it is %s", name, gist(v))
+		}
+	}
+}

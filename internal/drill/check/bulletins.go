@@ -26,7 +26,7 @@ func (j *judgement) takenBack(tellings []*claim) {
 }
 
 // bulletinsOnce is step 4.
-func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
+func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends bool) {
 	give("unmapped", where(tellings, unmapped))
 	type key struct {
 		name  string
@@ -77,8 +77,8 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule) {
 		for _, x := range where(rest, func(x *claim) bool { return !warns(x) && !withdrawn(x) && x.teller < r.CredibleClass }) {
 			if vouched {
 				x.role, x.flag = "replaced", "arrived-later"
-			} else if !slices.ContainsFunc(rest, func(y *claim) bool { return !withdrawn(y) && y.teller >= r.CredibleClass && r.saysWorse(x, y) }) {
-				x.class = min(x.class, x.teller)
+			} else if !lends && x.teller < x.class {
+				x.class, x.lowered = x.teller, true
 			}
 		}
 	}

@@ -49,6 +49,7 @@ type claim struct {
 	cold                 bool
 	teller               int // the highest class that told a bulletin
 	unlistedIssuer       bool
+	lowered              bool // from its issuer's class
 
 	weighed        []record.ID // by a ruling
 	markedReplaced bool

@@ -47,12 +47,23 @@ func (m *Model) Decide(held []Held) Verdict {
 
 // hear is steps 1 to 9.
 func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
+	j, all := m.hearReports(held, restores, false)
+	if slices.ContainsFunc(all, func(c *claim) bool { return c.lowered && j.rule.restricts(c.value, j.Value) }) {
+		if lent, itsClaims := m.hearReports(held, restores, true); j.rule.restricts(lent.Value, j.Value) {
+			j, all = lent, itsClaims
+		}
+	}
+	j.applyRulings()
+	return j, all
+}
+
+// hearReports is steps 1 to 8. If it lends, an unvouched bulletin keeps its issuer's class.
+func (m *Model) hearReports(held []Held, restores, lends bool) (*judgement, []*claim) {
 	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), restores: restores}
 	all := m.claims(held, j.rule)
 	j.inputs = left(all)
-	j.count(all)
+	j.count(all, lends)
 	j.decideWithoutRulings()
-	j.applyRulings()
 	return j, all
 }
 
@@ -61,7 +72,7 @@ func (j *judgement) weak(c *claim) bool {
 }
 
 // count is steps 3 to 6.
-func (j *judgement) count(all []*claim) {
+func (j *judgement) count(all []*claim, lends bool) {
 	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
 	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
 	for _, c := range where(j.inputs, func(c *claim) bool { return c.Revoked && isTelling(c) && !unmapped(c) && j.rule.hazard(c.value) }) {
@@ -73,7 +84,7 @@ func (j *judgement) count(all []*claim) {
 	j.latestOfFeeds(j.inputs, j.rule)
 	j.cool(j.inputs, j.rule)
 	j.takenBack(where(all, func(c *claim) bool { return isTelling(c) && !isListed(c) }))
-	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule)
+	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule, lends)
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })
 	if j.restores {
 		give("", where(j.inputs, j.weak))
