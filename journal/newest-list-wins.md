@@ -108,7 +108,8 @@ An unchanged outside snapshot of 20,000 rows and 40,000 facts, a quarter of them
 | A minute later (four loads, two of them after the twenty below) | 1.3 to 1.9 s | 1.7 to 1.9 s | 1 |
 | Over a window later (twenty loads) | 1.9 to 3.8 s | 2.4 to 3.0 s | 10,000 |
 
-Polled each minute under a window of ten, that list adds 1.3 million observations a day to the logs and the link, where it added 1,440. And a junior's list
+Polled each minute under a window of ten, that list adds 1.3 million observations a day to the logs and the link, where it added 1,440. Twelve such loads took 148 bytes an observation of the partner's account at a store, measured at once. At that rate 64 GiB last for about a year, and accounts are never freed.
+To say a warning less often would let a late all-clear show until the next poll, so it was left. And a junior's list
 confirms an own feed's warning at the junior's class.
 
 Still wrong: a number that is no warning keeps its age, so a larger one that is older than the list and comes late shows until the next list. Saying it again was built, for a number that is the one shown, and was not kept.
@@ -116,5 +117,6 @@ It mended the case, but an unchanged list then added an observation for nearly e
 
 ## Two imports of one change
 
-Two files of one list that are sent at once save a change twice, and it weighs as one. The reports differ only in the file and row that they cite. Three ways out were weighed, and none built.
-A look at the store before saving misses two that are in flight together. An id that leaves out `cites` would have two nodes show different lineage for one observation. A lock on the feed would stop imports with its holder.
+Two files of one list that are sent at once save a change twice, and it weighs as one. The reports differ only in the file and row that they cite. A look at the store before saving was built: a listing that differed from a held one only there took its `cites`, and so its id.
+That mended an import whose batch is delayed, but two that began together still made twins in 10 of 30 runs, against 30 of 30. It was not kept, since it also rewrites a lineage that its sender gave, for a fault that changes no verdict.
+An id that leaves out `cites` would have two nodes show different lineage for one observation. A lock on the feed would stop imports with its holder.
