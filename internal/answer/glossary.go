@@ -23,7 +23,7 @@ var Words = Glossary{
 		"unlisted-issuer":    "An outside body that the treaty does not list disagrees",
 		"revoked":            "A credible source has been revoked",
 		"overdrawn":          "A source's network has signed more than its budget allows",
-		"unknown-age":        "It may be much older than a more cautious report",
+		"unknown-age":        "It may be much older than a more cautious report, or its ruling may have run out",
 		"earlier-treaty":     "An earlier treaty would not have let it pass",
 		"incomplete-summary": "It rests on a summary, and more of the history could change it",
 		"unsure-hazard":      "A report of danger has a confidence of 1, which may have been meant as certainty; or the value does not fit, and may be a danger misspelt",

@@ -48,6 +48,9 @@ func (h *hearing) queue(v *Verdict) {
 	if !v.Hazard && v.Rule != Ruled && (slices.ContainsFunc(h.ballots, h.mayBeSure) || v.Status == Settled && h.showsMisfit()) {
 		h.reasons, h.danger = h.reasons|ReasonUnsureHazard, true
 	}
+	if v.Rule == Ruled {
+		h.doubtEnds()
+	}
 	if v.Rule == Margin && !v.Hazard && h.mayBeStale() {
 		h.reasons, h.danger = h.reasons|ReasonUnknownAge, true
 	}

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"maps"
 	"slices"
 
 	"entente/internal/record"
@@ -103,8 +102,12 @@ func (h *hearing) rulingsLeft() []int32 {
 	h.anyClear = h.shown.Sense == treaty.Clear || slices.ContainsFunc(given, func(i int32) bool { return h.values[i].Sense == treaty.Clear })
 	namers, counted := map[int32][]int32{}, h.byID(h.counted)
 	over := h.over(h.rulings)
-	spent := h.spent(over)
+	spent := h.spent()
+	speaks := map[uint32]bool{} // the authors whose last ruling is not spent
 	for _, i := range given {
+		if !h.entries[i].replaced && !spent[i] {
+			speaks[h.claims[i].Teller.Witness] = true
+		}
 		if h.standings[i]&isOverdrawn == 0 {
 			for _, earlier := range h.named(i, byID) {
 				namers[earlier] = append(namers[earlier], i)
@@ -112,19 +115,21 @@ func (h *hearing) rulingsLeft() []int32 {
 		}
 	}
 	return slices.DeleteFunc(given, func(i int32) bool {
-		role, grave := &h.inputs[i].Role, h.grave(i)
+		role, grave, cautions := &h.inputs[i].Role, h.grave(i), h.cautions(i)
+		overruled := h.overruled(i, namers[i], spent)
+		replaced := !grave && h.entries[i].replaced && (!cautions || overruled || over[i] || speaks[h.claims[i].Teller.Witness])
 		switch {
 		case !grave && h.lastMandate(i) < h.terms.place:
-			if !h.entries[i].replaced && !over[i] && !h.overruled(i, namers[i], spent) {
+			if !replaced && !over[i] && !overruled {
 				h.disempowered = append(h.disempowered, i)
 			}
-		case !grave && h.entries[i].replaced:
+		case replaced:
 			*role = RoleReplaced
-		case h.overruled(i, namers[i], spent):
+		case overruled:
 			*role = RoleOverruled
 		case over[i]:
 			*role = RoleEnded
-		case !grave && !h.fresh(i) && len(h.named(i, counted)) == 0 && !h.restricts(i):
+		case !cautions && !h.fresh(i) && len(h.named(i, counted)) == 0:
 			*role = RoleSetAside
 		default:
 			return false
@@ -133,61 +138,19 @@ func (h *hearing) rulingsLeft() []int32 {
 	})
 }
 
-// over returns those of some rulings whose stated end has passed. For one that is no warning, any live report or bulletin can show that.
-// Its latest bound is a time that has come, whatever it says and however old it may be.
-func (h *hearing) over(rulings []int32) (over map[int32]bool) {
-	for _, i := range rulings {
-		lasts, _ := record.Lasts(h.claims[i].Ref)
-		if lasts == 0 {
-			continue
-		}
-		if over == nil {
-			over = map[int32]bool{}
-			h.later.reset()
-			for _, k := range h.live {
-				if n, lineage := &h.notes[k], h.claims[k].Lineage; (lineage == FirstHand || lineage == Bulletin && h.inputs[k].Role != RoleRetelling) && n.latest != noLatest {
-					h.later.add(n.era, n.latest-h.policy.terms.Grain.Milliseconds())
-				}
-			}
-		}
-		over[i] = h.ended(i) || !h.values[i].Sense.Warns() && h.later.lead(&h.eras, &h.notes[i].span) > lasts.Milliseconds()
-	}
-	return over
-}
-
-// spent returns the rulings that are over, and those that their authors have corrected by one that is.
-func (h *hearing) spent(over map[int32]bool) map[int32]bool {
-	if over == nil {
-		return nil
-	}
-	spent, byID, lastIsOver := maps.Clone(over), h.byID(h.rulings), map[uint32]bool{}
-	for _, by := range h.rulings {
-		if !over[by] || h.values[by].Sense == treaty.NoValue || h.lastMandate(by) < 0 {
-			continue
-		}
-		author := h.claims[by].Teller.Witness
-		lastIsOver[author] = lastIsOver[author] || !h.entries[by].replaced
-		for _, i := range h.named(by, byID) {
-			spent[i] = spent[i] || h.claims[i].Teller.Witness == author
-		}
-	}
-	for _, i := range h.rulings {
-		spent[i] = spent[i] || h.entries[i].replaced && lastIsOver[h.claims[i].Teller.Witness]
-	}
-	return spent
-}
+// cautions reports whether the loss of a ruling could open something. Only an act that says so, or its own end, takes such a one out.
+func (h *hearing) cautions(i int32) bool { return h.grave(i) || h.restricts(i) }
 
 // restricts reports whether a ruling is more cautious than what the reports give.
 func (h *hearing) restricts(i int32) bool {
-	graded := len(h.rule.Hazards) > 0 || h.rule.HazardAt != nil || h.rule.Numeric
-	return graded && h.shown.Sense != treaty.NoValue && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
+	return h.rule.Graded() && h.shown.Sense != treaty.NoValue && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
 }
 
-// lapsedRulings returns the rulings of warning or restriction that only their author's revocation has ended. No report answers one.
+// lapsedRulings returns the rulings of warning or restriction that only a revocation or an overdraft has ended. No report answers one.
 func (h *hearing) lapsedRulings() map[int32]bool {
 	var revoked []int32
 	for _, i := range h.others {
-		if h.notes[i].reason == ReasonRevoked && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.restricts(i)) && h.lastMandate(i) >= 0 {
+		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.restricts(i)) && h.lastMandate(i) >= 0 {
 			revoked = append(revoked, i)
 		}
 	}
@@ -203,7 +166,7 @@ func (h *hearing) lapsedRulings() map[int32]bool {
 		}
 	}
 	over := h.over(revoked)
-	spent := h.spent(h.over(h.rulings))
+	spent := h.spent()
 	for _, i := range revoked {
 		lapsed[i] = !over[i] && !h.overruled(i, namers[i], spent)
 	}
@@ -255,22 +218,15 @@ func (h *hearing) overruled(i int32, namers []int32, spent map[int32]bool) bool 
 	if guarded {
 		namers = h.awake(namers)
 	}
-	if grave || h.values[i].Sense.Warns() || h.restricts(i) {
-		// One that is spent no longer speaks, unless it is how its author put an end to their own warning.
+	if h.values[i].Sense.Warns() || h.cautions(i) {
+		// One that is spent no longer speaks, unless it is how its author gave it an end.
 		namers = slices.DeleteFunc(slices.Clone(namers), func(by int32) bool {
-			return spent[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || !h.values[by].Sense.Warns())
+			return spent[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || h.values[by] != h.values[i])
 		})
 	}
 	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {
 		return h.sufficeUnder(t, namers) && (!guarded || !h.fellShort(t, namers)) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
 	})
-}
-
-// ended reports whether the counted claims are provably later than a ruling's stated end.
-func (h *hearing) ended(i int32) bool {
-	lasts, _ := record.Lasts(h.claims[i].Ref)
-	n := &h.notes[i]
-	return lasts > 0 && past(h.row(h.tiers)[n.era], &n.span) > lasts.Milliseconds()
 }
 
 // suffice reports whether some rulings of one value settle a fact. Grave ones do if they ever did.

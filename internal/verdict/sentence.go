@@ -62,7 +62,7 @@ var reasonClauses = [...]string{
 	"an outside body that the treaty does not list says otherwise",
 	"a source that spoke on it has been revoked",
 	"a credible source of an overdrawn network spoke on it",
-	"it may be much older than a more cautious report",
+	"it may be much older than a more cautious report, or its ruling may have run out",
 	"an earlier treaty would not have let it pass",
 	"it rests on a summary, and more of the history could change it",
 	"a report of danger has a confidence of 1, which may have been meant as certainty, or the value does not fit and may be a danger misspelt",

@@ -53,10 +53,8 @@ func (j *Judge) origins() []string {
 	return j.withRows
 }
 
-func (j *Judge) hasHazards() bool { return len(j.rule.Hazards) > 0 || j.rule.HazardAt != nil }
-
 // hasCaution reports whether one value of the attribute can be safer to act on than another.
-func (j *Judge) hasCaution() bool { return j.hasHazards() || j.rule.Numeric }
+func (j *Judge) hasCaution() bool { return j.rule.Graded() }
 
 // incomplete reports whether the verdict must wait for more than the fact's rows say.
 func (j *Judge) incomplete(v *Verdict) bool {

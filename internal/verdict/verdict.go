@@ -125,7 +125,7 @@ const (
 	ReasonUnlistedIssuer            // a bulletin says otherwise, and the treaty does not list its issuer
 	ReasonRevoked                   // a source that spoke on it has been revoked
 	ReasonOverdrawn                 // a credible source of an overdrawn network spoke on it
-	ReasonUnknownAge                // the value may be much older than a more cautious one that it outweighs
+	ReasonUnknownAge                // the value may be much older than a more cautious one that it outweighs, or its ruling may be over
 	ReasonEarlierTreaty             // an earlier treaty would not have let it pass
 	ReasonIncompleteSummary         // it rests on a summary that lacks something that could change it
 	ReasonUnsureHazard              // a hazard has a confidence of 1, which may have been meant as certainty, or the value is a misfit

@@ -65,31 +65,48 @@ func (m mandate) suffice(rulings []*claim) bool {
 	return len(networks) > 0 && (!m.Together || len(networks) == len(m.By))
 }
 
+// clocks returns the entries that show a time to have come, and the last such time in each era.
+func (j *judgement) clocks() ([]*claim, map[Era]int64) {
+	k := j.coarse()
+	reports := where(j.inputs, func(x *claim) bool {
+		_, bounded := k.latest(x)
+		return bounded && !x.cold && (x.lineage() == "first-hand" && (x.role != "replaced" || x.flag != "") || x.lineage() == "bulletin" && x.role != "retelling")
+	})
+	return reports, greatest(reports, func(x *claim) (int64, bool) {
+		ms, _ := k.latest(x)
+		return ms - k.grain, true
+	})
+}
+
 // ended reports whether a ruling's stated end has passed.
 func (j *judgement) ended(c *claim) bool {
 	lasts, _ := record.Lasts(c.Extra.Ruling)
 	k := j.coarse()
-	reports := where(j.inputs, func(x *claim) bool {
-		return x.lineage() == "first-hand" && !x.cold && (x.role != "replaced" || x.flag != "") ||
-			x.lineage() == "bulletin" && !x.cold && x.role != "retelling"
-	})
-	come := greatest(reports, func(x *claim) (int64, bool) {
-		ms, bounded := k.latest(x)
-		return ms - k.grain, bounded
-	})
+	_, come := j.clocks()
 	return lasts > 0 && (k.leadOf(j.counted)(c) > lasts.Milliseconds() || !j.rule.warning(c.value) && k.lead(come, come, c) > lasts.Milliseconds())
+}
+
+// mayBeOver reports whether a ruling that is no warning has an end, which a report that it does not name may lie any time after.
+func (j *judgement) mayBeOver(c *claim) bool {
+	lasts, _ := record.Lasts(c.Extra.Ruling)
+	reports, come := j.clocks()
+	return lasts > 0 && !j.rule.warning(c.value) && slices.ContainsFunc(reports, func(x *claim) bool {
+		_, related := j.coarse().Floor(c.era(), 0, x.era())
+		return !related && isAnchor(x.era(), come) && !j.weighs(c, x)
+	})
 }
 
 // stillSpeaking returns those of the rulings that name a cautious one which can overrule it.
 func (j *judgement) stillSpeaking(naming []*claim, c *claim) []*claim {
-	return where(naming, func(y *claim) bool { return !j.spent(y) || y.witness == c.witness && j.rule.warning(y.value) })
+	return where(naming, func(y *claim) bool { return !j.spent(y) || y.witness == c.witness && y.value == c.value })
 }
 
-// spent reports whether a ruling has ended, or its author has corrected it by one that has.
+// spent reports whether a ruling has or may have ended, or its author has corrected it by such a one.
 func (j *judgement) spent(c *claim) bool {
-	return j.ended(c) || slices.ContainsFunc(j.rulings, func(y *claim) bool {
+	over := func(y *claim) bool { return j.ended(y) || j.mayBeOver(y) }
+	return over(c) || slices.ContainsFunc(j.rulings, func(y *claim) bool {
 		return y.witness == c.witness && (y.names(c) || c.markedReplaced && !y.markedReplaced) &&
-			!withdrawn(y) && j.mandateFor(y.Thing).empowers(y) && j.ended(y)
+			!withdrawn(y) && j.mandateFor(y.Thing).empowers(y) && over(y)
 	})
 }
 
@@ -132,10 +149,12 @@ func (j *judgement) applyRulings() {
 		if j.rule.warning(c.value) || restricts {
 			naming = j.stillSpeaking(naming, c)
 		}
+		speaks := func(y *claim) bool { return y.witness == c.witness && !y.markedReplaced && !j.spent(y) }
+		overruled := mandate.suffice(naming) || slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network })
 		switch {
-		case !grave(c) && c.markedReplaced:
+		case !grave(c) && c.markedReplaced && (!restricts || overruled || j.ended(c) || slices.ContainsFunc(given, speaks)):
 			c.role = "replaced"
-		case mandate.suffice(naming) || slices.ContainsFunc(naming, func(y *claim) bool { return y.Network == c.Network }):
+		case overruled:
 			c.role = "overruled"
 		case j.ended(c):
 			c.role = "ended"
