@@ -23,6 +23,8 @@ type Message struct {
 
 	overdue  time.Duration // it was made this long before it came
 	dateLost bool          // its mapping expects a date, and it has none that can be read
+
+	mayBeNewest bool // no other report of its message is known to follow it
 }
 
 // Check says why the network would never save the message.

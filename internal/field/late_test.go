@@ -152,3 +152,29 @@ func TestAWithdrawalAfterDowntimeEndsAnAllClearFromBeforeIt(t *testing.T) {
 		t.Errorf("the bridge is %s %q", fact.Status, fact.Value.Text)
 	}
 }
+
+// A volunteer's closure does not hold against the all-clear, and only queues the fact.
+func TestAWithdrawalOfAnOlderAllClearLeavesItsBootsClosure(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	access := l.Networks["norvale"].Access()
+	var err error
+	access.Token, err = l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: "volunteer", Authority: "Roads", Level: l.Networks["norvale"].Levels[1]})
+	d := &device{t: t, dir: t.TempDir(), boot: "first"}
+	_, enrolled := Enrol(t.Context(), d.dir, access, "")
+	a := d.open()
+	must(t, err, enrolled, a.Refresh(t.Context()))
+	d.say("bridge/1", "closed").send()
+	l.Do("kill", "norvale-store-1")
+	older := Message{Observation: allClear()}
+	older.Age = 7200
+	mustAccept(t, a, older)
+	l.Do("start", "norvale-store-1")
+	labtest.Await(t, "the outbox to be sent", func() bool { return a.Send(t.Context()) == nil })
+	withdrawal := client.Observation{Thing: "bridge/1", Attribute: "status", Withdrawn: true, ObservedAt: time.Now().Add(-2 * time.Hour)}
+	mustAccept(t, a, Message{Observation: withdrawal, Accuracy: 2 * time.Minute, Vouched: true})
+	must(t, a.Send(t.Context()))
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	if must(t, err); fact.Value.Text != "closed" && fact.Rank == 0 {
+		t.Errorf("the bridge is %s %q, in no queue", fact.Status, fact.Value.Text)
+	}
+}

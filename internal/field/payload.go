@@ -91,24 +91,8 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 	if err == nil && problems == nil && len(messages) == 0 {
 		err = errors.New("it has none of the mapping's attributes")
 	}
-	oldestFirst(messages)
+	markNewest(messages, m, oldestFirst(messages))
 	return messages, cmp.Or(err, problems)
-}
-
-// oldestFirst orders a message's reports as they must be numbered. Those of one time keep the direction in which a thing's others run.
-func oldestFirst(all []Message) {
-	first, newestFirst := map[string]time.Time{}, false
-	for _, m := range all {
-		if at, seen := first[m.Thing]; !seen {
-			first[m.Thing] = m.ObservedAt
-		} else if !m.ObservedAt.IsZero() && !m.ObservedAt.Equal(at) {
-			newestFirst = m.ObservedAt.Before(at)
-		}
-	}
-	if newestFirst {
-		slices.Reverse(all)
-	}
-	slices.SortStableFunc(all, func(a, b Message) int { return a.ObservedAt.Compare(b.ObservedAt) })
 }
 
 // never stands for the present, which the device's own date says nothing of. The network judges a stated time.

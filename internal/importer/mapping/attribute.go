@@ -191,6 +191,11 @@ func (m *Mapping) Day(t time.Time) (first, last time.Time) {
 	return time.Date(year, month, day, 0, 0, 0, 0, m.Calendar.Zone), time.Date(year, month, day, 23, 59, 59, 0, m.Calendar.Zone)
 }
 
+// Follows reports whether one row's time is after another's. A date alone is neither before nor after that day's hours.
+func (m *Mapping) Follows(a, b time.Time) bool {
+	return a.After(b) && (!m.MayBeDate(a) && !m.MayBeDate(b) || !m.SameDay(a, b))
+}
+
 // SameDay reports whether two times have one date in the mapping's zone.
 func (m *Mapping) SameDay(a, b time.Time) bool {
 	a, b = a.In(m.Calendar.Zone), b.In(m.Calendar.Zone)

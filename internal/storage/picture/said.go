@@ -13,6 +13,7 @@ import (
 )
 
 // Said returns what each of a witness's boots says of a fact, when judged alone. That need not be its last report, which may have been seen before another.
+// A graver one that is unanswered comes before the value shown, since to withdraw the boot would end both.
 func (p *Partition) Said(key answer.Key, network, source, witness string) (all []answer.LastReport) {
 	b, policy := takeBench(), p.Policy()
 	defer benches.GiveBack(b)
@@ -28,7 +29,14 @@ func (p *Partition) Said(key answer.Key, network, source, witness string) (all [
 	for _, boot := range slices.Sorted(maps.Keys(boots)) {
 		claims := boots[boot]
 		b.entry.Claims = append(b.entry.Claims[:0], claims...)
-		value := b.weigh(policy).Value
+		found := b.weigh(policy)
+		shown := rule.Read(found.Value)
+		for i, in := range found.Inputs[:len(claims)] {
+			if read := rule.Read(b.entry.Claims[i].Value); in.Flags&verdict.Unanswered != 0 && read.Graver(&shown) {
+				shown = read
+			}
+		}
+		value := shown.Value
 		slices.SortStableFunc(claims, func(x, y run.Claim) int { return cmp.Compare(y.Seq, x.Seq) })
 		if i := slices.IndexFunc(claims, func(c run.Claim) bool { return rule.Read(c.Value).Value == value }); i >= 0 && value.Kind != record.Withdrawn {
 			c := &claims[i]
