@@ -42,11 +42,19 @@ transaction as the entries, so the lock only saves the link, and a suspended hol
 
 ## What is left
 
-- Damage takes a report's only copy. A second file on the same flash would double its wear, and often share its fate.
-- The clone of a running machine has the same boot id, files and hardware. Nothing local tells it from its original, and a store cannot tell it from a machine that was resumed, whose
-  later word must count. A boot for each report would stop one clone outnumbering the other, but not a provably later all-clear, and a store keeps every boot's name.
-- A bridge's replay of a topic's last message is the same bytes as a sensor that still sees its hazard, so it is taken once in 10 minutes. It adds no weight.
-- A sensor that retains only its all-clears cannot be told from such a bridge, so its second is kept aside and its closure stands.
-- A disk is finite, so the status lists only the last 10,000 refusals. All are counted and logged. To keep them all would let a broken sensor fill the disk, and so stop the outbox.
-- Format 2 kept no sign that a folder had been of format 1. Its first boot's bare claims are a sensor's if it had, and a person's if not. A topic's withdrawal now ends such an
+A model built the first three remedies in a scratch copy, ran them on the real programs, and threw them away.
+
+| Known issue | What was built | How it failed |
+| --- | --- | --- |
+| `returning-all-clear-is-kept-aside` | Send it in doubt | A bridge that only reconnected saved an old "open" again, and contested the closure |
+| `retained-message-is-restated` | Never take an unchanged retained message again | A ruling of open stayed settled, in no queue, while the sensor went on saying closed. With the restatement it was contested |
+| `running-clone-shares-a-witness` | Before sending, ask the network for each fact's last report in this boot. If the folder did not make it, become a copy | The clone's all-clear was contested, as it should be. But a report took 596 bytes on the link in place of 86, and one partition with no majority, or a loss, held up the whole outbox. The folder also took the reports that it had forgotten, and its own withdrawals, for a clone's, and then left all-clears standing |
+
+No agent can mend the first two. A bridge's replay and a sensor's new message are the same bytes with the same flags, under a new packet id, so whatever is done with one is done with the other. One must count once,
+and the other again. Of the two errors, the agent makes the one that keeps a closure. A time in each message removes the doubt.
+
+A clone has the same boot id, files and hardware as its original, and both may ask before either writes. Only a write that the store refuses unless it names its witness's last report would end it. That needs a consensus for each report, and was not built.
+
+- `old-refusals-leave-the-status`: a disk is finite, and a sensor's refusals are not. To keep them all would fill it, and so stop the outbox. A flood [pushes out only its own](bugs/flood-of-refusals-hid-a-closure.md), and all are counted and logged.
+- `pooled-claims-after-format-2`: once [the last sign of format 1](bugs/sensor-upgraded-twice-contests-itself.md) is gone, the first boot's bare claims are a sensor's if the folder had been of that format, and a person's if not. A topic's withdrawal ends such an
   all-clear, which errs on the safe side. To end a closure could be one witness opening what another had closed, so that waits for a later report or a ruling.

@@ -50,6 +50,15 @@ A withdrawal of nothing used to be judged by all that its source had said of the
 Ids in free text, and citations of other things, are looked up in an index of each partition's home-only records. It replaced a reading of them all for each batch.
 Bulletins were at first looked up with no barrier, and an error was dropped. That leaked four ways, so they now wait for the barrier like the rest. See [the bug](bugs/retelling-crosses-when-its-sender-hangs-up.md).
 
+## Two leaks that stay
+
+**A repeat that comes first** (`early-repeat-of-a-secret-crosses`). Take two histories that are the same for ten minutes after an unmarked repeat is saved. In one its original never comes, so it must have crossed by then.
+In the other the original then comes, home-only. What has crossed cannot be called back, so no rule keeps both promises. To refuse the repeat until its original is held would lose a radioed closure instead.
+
+**Two tries** (`two-tries-get-two-lanes`). The first try is checked before the home-only report exists, and its retry after. A model tried checking again just before the write, on five stores in simulated time, and then cut the writer off.
+Its write failed, and the retry was kept at home. But each of the three stores that held the partition had sealed the first try, and spread it once it was back. So no check can help: a store cannot tell a sealed block that was refused from
+one that was saved, whose other holder has lost its disk. The first try told nothing that was secret when it came, and the two share one vote. To give them one id, the stores would have to agree on each such report's lane before any writes it. That was not built.
+
 ## An all-clear that its withdrawal overtook
 
 A withdrawal stays at home if all that it takes back is home-only. An all-clear that it overtook then crossed, and nothing abroad ever took it back.

@@ -186,21 +186,16 @@ func (d *decision) says(l *answer.Listing) bool {
 	return l.Value == d.value || d.Outcome == Gone && seq(l.Seq).gone()
 }
 
-// follows reports whether one row's time is after another's. A date alone is neither before nor after that day's hours.
-func (f *File) follows(a, b time.Time) bool {
-	return a.After(b) && (!f.mapping.MayBeDate(a) && !f.mapping.MayBeDate(b) || !f.mapping.SameDay(a, b))
-}
-
 // mayBeOlder reports whether the feed has had a row that may be later than this one, whether or not that still stands.
 func (d *decision) mayBeOlder() bool {
-	rivals := func(t time.Time) bool { return !d.ObservedAt.Equal(t) && !d.follows(d.ObservedAt, t) }
+	rivals := func(t time.Time) bool { return !d.ObservedAt.Equal(t) && !d.mapping.Follows(d.ObservedAt, t) }
 	return rivals(d.history.Seen) || slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && rivals(l.ObservedAt) })
 }
 
 // isNewSighting reports whether the row's own time is after those of all that the feed has had.
 func (d *decision) isNewSighting() bool {
-	return len(d.standing) > 0 && d.follows(d.ObservedAt, d.history.Seen) && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
-		return l.ObservedAt.IsZero() || !d.follows(d.ObservedAt, l.ObservedAt)
+	return len(d.standing) > 0 && d.mapping.Follows(d.ObservedAt, d.history.Seen) && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return l.ObservedAt.IsZero() || !d.mapping.Follows(d.ObservedAt, l.ObservedAt)
 	})
 }
 

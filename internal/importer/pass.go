@@ -123,7 +123,7 @@ func (p *pass) mayBeNewest(s *statement, rows []*statement) bool {
 	for _, later := range slices.Backward(rows) {
 		if !bytes.Equal(later.Cites, s.Cites) {
 			continue
-		} else if p.follows(later.ObservedAt, s.ObservedAt) {
+		} else if p.mapping.Follows(later.ObservedAt, s.ObservedAt) {
 			return false
 		} else if !later.ObservedAt.After(s.ObservedAt) || p.mapping.MayBeDate(s.ObservedAt) {
 			break
