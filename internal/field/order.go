@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"entente/client"
 	"entente/internal/importer/mapping"
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
 // oldestFirst orders a message's reports as they must be numbered. Those of one time keep
@@ -62,4 +64,10 @@ func (t *txn) cautiousLast(all []Message) {
 			}
 		}
 	}
+}
+
+// treaty returns the folder's copy, or nil.
+func (t *txn) treaty() *treaty.Treaty {
+	t.isClear(new(client.Observation))
+	return t.terms
 }
