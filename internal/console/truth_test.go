@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"entente/client"
 	"entente/internal/lab/labtest"
+	"entente/internal/record"
 )
 
 // bridges returns a report on each of some bridges, which lie in a row from west to east.
@@ -78,6 +81,22 @@ func TestListsSayWhatIsTrue(t *testing.T) {
 	})
 }
 
+func TestANumberIsShownBesideTheAuthorityThatReportedIt(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	depth := func(thing string, cm int64) client.Observation {
+		return client.Observation{Thing: thing, Attribute: "water_depth_cm", Value: record.NumberValue(cm, 0)}
+	}
+	l.Reporter("norvale", "gauge-1", "Rivers").Say(depth("road/1", 40), depth("road/2", 44))
+	l.Reporter("norvale", "gauge-2", "Police").Say(depth("road/1", 44), depth("road/2", 40))
+	b := signedIn(t, l, "norvale", l.Networks["norvale"].OperatorToken)
+	for row, authority := range []string{"Police", "Rivers"} {
+		cells := fmt.Sprintf(".rows tbody tr:nth-child(%d) ", row+1)
+		b.see(cells+".value", "44")
+		b.see(cells+".who", authority)
+	}
+}
+
 func TestUsersTextCannotPassForOtherText(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
@@ -97,8 +116,34 @@ func TestUsersTextCannotPassForOtherText(t *testing.T) {
 func TestTheBannerSaysWhatIsTrue(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
-	b, _ := behindProxy(t, l, "norvale", l.Networks["norvale"].OperatorToken)
+	b, p := behindProxy(t, l, "norvale", l.Networks["norvale"].OperatorToken)
 	b.see(".partner", "Link up")
+	editStatus := func(edit func(*client.Status)) (stop func()) {
+		return p.with(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != "/v1/status" {
+				return false
+			}
+			status, err := l.Operator("norvale").Status(r.Context())
+			if err != nil {
+				return false
+			}
+			edit(status)
+			return json.NewEncoder(w).Encode(status) == nil
+		})
+	}
+	b.step("the point is a read's, though the link's is later", func() {
+		defer editStatus(func(s *client.Status) {
+			point := s.Imports["tessaly"]
+			point.AsOf = new(time.Date(2020, time.March, 15, 12, 0, 0, 0, time.UTC))
+			s.Imports["tessaly"] = point
+		})()
+		b.until(`/Complete up to 1[456] Mar/.test(document.querySelector("[data-partner]").textContent)`)
+	})
+	b.step("a store that is reading names has not lost its majority", func() {
+		defer editStatus(func(s *client.Status) { s.Stale, s.TwinsUnread = true, true })()
+		b.see(".badge", "counting")
+		b.gone(".banner [role=alert]")
+	})
 	b.step("nothing merges while the partner's stores are still", func() {
 		l.Do("cut")
 		b.see(".partner", "Link down")

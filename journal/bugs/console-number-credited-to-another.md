@@ -8,6 +8,6 @@
 
 **Fix.** It is the first that reports the very value.
 
-**Test.** `TestTheLeadingInputReportsTheVeryNumberShown`.
+**Test.** `TestTheLeadingInputReportsTheVeryNumberShown`, and in a browser `TestANumberIsShownBesideTheAuthorityThatReportedIt`.
 
 **Cost.** None.
