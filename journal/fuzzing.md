@@ -36,4 +36,15 @@ None found a fault in the product, so no input is kept. The first run of `FuzzTe
 
 `FuzzRequests` starts a store for each input, so it tried few. `FuzzMappedFile` and `FuzzWorkbook` were still finding new paths. `FuzzVerify` seldom gets past a bundle's signature.
 
-No target reads a gateway's control messages, a summary's or the picture's files, a store's manifest, the client's frames of rows, or the bodies of the operator's calls.
+A model later added six targets and ran each likewise, with no fault found. The two that start nodes had `-fuzzminimizetime 1x`, without which they spend nearly all their time minimising.
+
+| Package | Targets, and the inputs that each tried |
+| --- | --- |
+| `federation/summary` | `FuzzFile` 58,299 |
+| `gateway` | `FuzzControl` 10,331 |
+| `intake` | `FuzzFrame` 1,965,553 |
+| `ledger` | `FuzzManifest` 7,040, which seldom gets past the checksum |
+| `storage/run` | `FuzzHead` 1,796,900 |
+| `store` | `FuzzOperatorsCalls` 6,160 |
+
+No target reads the picture's manifest, a sheet's rows, or the body that adds a webhook.

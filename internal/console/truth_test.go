@@ -12,7 +12,6 @@ import (
 
 	"entente/client"
 	"entente/internal/lab/labtest"
-	"entente/internal/record"
 )
 
 // bridges returns a report on each of some bridges, which lie in a row from west to east.
@@ -85,7 +84,7 @@ func TestANumberIsShownBesideTheAuthorityThatReportedIt(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	depth := func(thing string, cm int64) client.Observation {
-		return client.Observation{Thing: thing, Attribute: "water_depth_cm", Value: record.NumberValue(cm, 0)}
+		return client.Observation{Thing: thing, Attribute: "water_depth_cm", Value: client.Number(cm, 0)}
 	}
 	l.Reporter("norvale", "gauge-1", "Rivers").Say(depth("road/1", 40), depth("road/2", 44))
 	l.Reporter("norvale", "gauge-2", "Police").Say(depth("road/1", 44), depth("road/2", 40))
@@ -137,7 +136,7 @@ func TestTheBannerSaysWhatIsTrue(t *testing.T) {
 			point.AsOf = new(time.Date(2020, time.March, 15, 12, 0, 0, 0, time.UTC))
 			s.Imports["tessaly"] = point
 		})()
-		b.until(`/Complete up to 1[456] Mar/.test(document.querySelector("[data-partner]").textContent)`)
+		b.until(`/Complete up to 1[456] Mar/.test(document.querySelector("[data-partner]")?.textContent)`)
 	})
 	b.step("a store that is reading names has not lost its majority", func() {
 		defer editStatus(func(s *client.Status) { s.Stale, s.TwinsUnread = true, true })()
