@@ -1,6 +1,6 @@
 # What still stops, doubles or opens
 
-A model weighed each of these on paper, and measured the first. None of the remedies was built. Each has a test in the README's known issues.
+A model weighed each of these on paper, and measured the first. Remedies for the first two were [built later](reports-and-points-that-wait.md). Each has a test in the README's known issues.
 
 | Issue | Why it is open |
 | --- | --- |

@@ -156,3 +156,8 @@ func (s *Store) HomeBlocks(p record.Partition) (sizes []int, _ error) {
 func (s *Store) HasImported(thing string) bool {
 	return len(s.frontier(record.PartitionOf(thing), s.isImported)) > 0
 }
+
+// MeetMajority is the barrier of one partition.
+func (s *Store) MeetMajority(ctx context.Context, p record.Partition) error {
+	return s.meetMajority(ctx, s.layout(), []record.Partition{p})
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"entente/internal/model/watermark"
 	"entente/internal/record"
@@ -46,10 +47,20 @@ func (s *Store) advance(origin string, p record.Partition, losses int, to point,
 				return
 			}
 			st.Left[origin] = cmp.Or(st.Left[origin], new([record.Partitions]point))
-			st.Left[origin][p] = *at
+			if left := &st.Left[origin][p]; *left == (point{}) || st.allHaveBeenIn(origin, at.Era) {
+				*left = *at
+			}
 		}
 		*at, st.dirty = to, true
 	}
+}
+
+// allHaveBeenIn reports whether an era is one on which every partition that has a point can fall back. It needs the lock.
+func (st *standing) allHaveBeenIn(origin string, era record.Era) bool {
+	return !slices.ContainsFunc(allPartitions(), func(p record.Partition) bool {
+		c := st.course(origin, p)
+		return c.At != (point{}) && c.At.Era != era && c.Left.Era != era
+	})
 }
 
 // course needs the lock.

@@ -13,6 +13,7 @@ import (
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
+	"entente/internal/testkit/knownissue"
 )
 
 // No crossing relates a partner's two eras. The later has the lower number if the
@@ -154,5 +155,46 @@ func TestAnAnswersPointsAreInOrder(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestAPointOutlastsTwoUnrelatedErasInOneMerge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, partner := w.found("norvale", 1), w.found("tessaly", 1)
+		w.boot()
+		var eras []store.Point
+		for i := range 4 {
+			eras = append(eras, store.Point{Era: record.NewEra(time.Now().Add(time.Duration(i)*time.Minute), 0), MS: 1})
+		}
+		for i, step := range []struct{ partitions, era, shown int }{
+			{record.Partitions, 0, 0}, {9, 1, 0}, {5, 2, 0}, {record.Partitions, 2, 2}, {1, 3, 2},
+		} {
+			for p := range step.partitions {
+				n.stores[0].Store.Advance(partner.name, record.Partition(p), eras[step.era], true)
+			}
+			if got, want := n.status().Imports[partner.name], eras[step.shown].Era.Name(); got.AsOf == nil || got.Era != want {
+				w.Errorf("after step %d, the point is %v of era %q, want era %q", i, got.AsOf, got.Era, want)
+			}
+		}
+	})
+}
+
+func TestARefilledReplicaHasThePointOfTheLastEraWhileTheNextComesIn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, partner := w.found("norvale", 3), w.found("tessaly", 1)
+		w.boot()
+		before, after := store.Point{Era: record.NewEra(time.Now(), 0), MS: 1}, store.Point{Era: record.NewEra(time.Now().Add(time.Minute), 0), MS: 1}
+		for _, m := range n.stores {
+			for p := range record.Partitions {
+				m.Store.Advance(partner.name, record.Partition(p), before, true)
+			}
+			m.Store.Advance(partner.name, 0, after, true)
+		}
+		n.restart(n.stores[0], emptied)
+		time.Sleep(time.Minute)
+		if n.stores[1].Store.Stats().Imports[partner.name].AsOf == nil {
+			w.Fatal("a replica that kept its disk has no point")
+		}
+		knownissue.Shows(w.T, "refilled-replica-has-no-point", n.stores[0].Store.Stats().Imports[partner.name].AsOf == nil, "the point is null")
 	})
 }

@@ -7,9 +7,11 @@ import (
 
 	"entente/internal/archive"
 	"entente/internal/block"
+	"entente/internal/charter"
 	"entente/internal/frontier"
 	"entente/internal/memnet"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 // A spare that was once started alone has a doubt from before the lost disk's last life, as has a new disk on a slow clock.
@@ -53,5 +55,28 @@ func TestAnUnsavedReportIsNoLossWhateverTheNewDisksDate(t *testing.T) {
 		w.await(2*time.Minute, a.alarmed("has handed back reports"))
 		w.await(time.Minute, a.holds(counts{a.name: 6}))
 		a.isWhole(6)
+	})
+}
+
+// acceptsALossOnAFastClock leaves a network as if a store whose clock was an hour ahead had declared a loss.
+func (n *network) acceptsALossOnAFastClock() {
+	ahead := time.Now().Add(time.Hour)
+	n.publish(charter.NewLoss(n.identity(), charter.Loss{Disks: []string{"gone/0/0"}, Partitions: []record.Partition{0}, Life: uint64(frontier.NewLife(ahead, 1)), At: ahead}))
+	n.must(n.api().AcceptLoss(n.Context()))
+	time.Sleep(3 * time.Second)
+}
+
+func TestALossOnAFastClockExcusesNoLaterRollback(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		a.acceptsALossOnAFastClock()
+		images := a.snapshot()
+		a.rollBack(images)
+		a.populate(20)
+		w.await(time.Minute, b.holds(counts{a.name: 20}))
+		time.Sleep(3 * time.Second)
+		a.rollBack(images)
+		time.Sleep(time.Minute)
+		knownissue.Shows(w.T, "wall-clock-excuses-a-rollback", a.alarmed("has been rolled back")() != nil, "no loss is declared")
 	})
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestImportPointsOfUnrelatedEras` and `TestAPointOfTheLastEraOutlastsARestartWhileTheNextComesIn`.
 
-**Cost.** One more point for each partition and partner. A replica that was filled after the change never had the earlier point, and two such changes in one merge leave no common era, so those still give null.
+**Cost.** One more point for each partition and partner. A replica that was filled after the change never had the earlier point, and still gives null.
