@@ -156,3 +156,25 @@ func TestADeviceThatRenumbersAndKeepsItsTokenHasItsClosureHeard(t *testing.T) {
 	v = decide(new(verdict.Judge), p, records)
 	knownissue.Shows(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "with readings it is %s, in no queue", gist(v))
 }
+
+func TestAPasserBysBulletinSoftensNoCrewsHazard(t *testing.T) {
+	terms := exampleTreaty(t, `"urn:bulletin:"`+"\nclass = \"routine\"", `"urn:bulletin:"`+"\nclass = \"authoritative\"")
+	records := []record.Record{timed("crew", 3, "closed", 1, nil), timed("passer-by", 0, "full", 60, &record.Extra{Bulletin: "urn:bulletin:county:5"})}
+	records[0].Thing, records[1].Thing = "shelter/1", "shelter/1"
+	v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: terms, Order: stormOrder()}), records)
+	if !v.Hazard {
+		t.Errorf("it is %s", gist(v))
+	}
+	knownissue.Shows(t, "anyone-lends-weight-to-a-warning", v.Value == records[1].Value && v.Rank == 0, "it is %s, in no queue", gist(v))
+}
+
+func TestANoteOfAnOlderClosureLeavesATokenlessOneHolding(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	closure, note := untimed(1, "flooded", 110), untimed(2, "closed", 21)
+	note.Confidence, note.Stamp.Earliest = record.Backdated, ticksPerMinute
+	v := decide(new(verdict.Judge), p, []record.Record{closure, note, timed("patrol", 3, "open", 90, nil)})
+	if v.Rank == 0 {
+		t.Errorf("it is %s, in no queue", gist(v))
+	}
+	knownissue.Shows(t, "note-unseats-a-tokenless-closure", !v.Hazard, "it is %s", gist(v))
+}
