@@ -21,7 +21,7 @@ var Words = Glossary{
 		"unheard":            "A device or outside body that disagrees may have restarted its numbering",
 		"repeated-hazard":    "A warning was passed on, and its original has not arrived",
 		"unlisted-issuer":    "An outside body that the treaty does not list disagrees",
-		"revoked":            "A credible source has been revoked",
+		"revoked":            "A source has been revoked",
 		"overdrawn":          "A source's network has signed more than its budget allows",
 		"unknown-age":        "It may be much older than a more cautious report, or its ruling may have run out",
 		"earlier-treaty":     "An earlier treaty would not have let it pass",

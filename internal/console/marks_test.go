@@ -172,7 +172,7 @@ func TestMarksAreTheStores(t *testing.T) {
 		b.see(".inputs .role-revoked", "witness sensors/east", "has revoked the source")
 		b.see(".verdict", "queued because a source that spoke")
 		b.press("c")
-		b.see(".queue .rows tr:has(.status.contested)", "road/4", "A credible source has been revoked")
+		b.see(".queue .rows tr:has(.status.contested)", "road/4", "A source has been revoked")
 	})
 	b.step("alarms", func() {
 		l.Do("kill", "norvale-gateway-1")
