@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -22,7 +23,7 @@ type sheet map[string]map[string]string
 
 func (f feed) export() sheet {
 	f.Helper()
-	page, err := f.here.Facts(f.Context(), client.Param("kind", "shelter"))
+	page, err := f.here.Facts(f.Context(), client.Param("kind", cmp.Or(f.kind, "shelter")))
 	if err != nil {
 		f.Fatal(err)
 	}

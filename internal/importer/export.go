@@ -68,19 +68,31 @@ func placeInSeries(bulletin string) record.Edition {
 	return record.Edition{Series: bulletin}
 }
 
-// edit compares an edited row of an export with the loader's last edit. One that is no all-clear is said
-// again from another, later file, since it may have been typed in answer to a ruling.
+// edit compares an edited row of an export with the loader's last edit. The same words in a row from after
+// that edit have been typed again. In an older row they may only have been saved again.
 func (p *pass) edit(s *statement, h *answer.Listed) Report {
-	r := p.row(s, h)
-	if r.Outcome != Unchanged {
-		return r
-	}
+	exported := mapping.TakeExportedTime(s)
 	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h)
-	if d.rule.AllClear(d.value) || len(d.standing) == 0 ||
-		slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.List.File == p.Digest || d.place(&l) != earlier }) {
-		return r
+	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) || exported.IsZero() {
+		return p.row(s, h)
+	}
+	switch last := &d.standing[0]; {
+	case d.place(last) != earlier:
+		return Report{Outcome: Unchanged}
+	case exported.After(d.listOf(last).At) && last.List.File != p.Digest:
+	case d.rule.Sense(d.value).Warns() && h.Here&(answer.Contradicted|answer.Outweighed) != 0:
+		return d.ofUnknownAge()
+	default:
+		return Report{Outcome: Unchanged}
 	}
 	d.finish()
+	return d.Report
+}
+
+// ofUnknownAge finishes a report that may or may not have been typed just now, so that it ends no other witness's.
+func (d *decision) ofUnknownAge() Report {
+	d.finish()
+	d.dating = undated
 	return d.Report
 }
 
@@ -103,8 +115,9 @@ func (p *pass) putBack(s *statement, h *answer.Listed) (reports []Report) {
 		}
 		return nil
 	}
-	// A row from before the edit has been typed back, and the report that it names may have been ended since.
-	typed := !s.ObservedAt.After(end.listOf(edit).At)
+	// A row from before the edit may have been typed back, and the report that it names may have been ended since.
+	// Only a warning is set against what others have said meanwhile.
+	typed := !s.ObservedAt.After(end.listOf(edit).At) && (h.Here&answer.Contradicted == 0 || end.rule.Sense(s.Value).Warns())
 	if !typed || s.HomeOnly && !edit.HomeOnly {
 		end.finish()
 		reports = append(reports, end.Report)
@@ -115,8 +128,7 @@ func (p *pass) putBack(s *statement, h *answer.Listed) (reports []Report) {
 		own := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
 			Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, HomeOnly: s.HomeOnly, Note: mapping.EditNote,
 		}}, &next)
-		own.finish()
-		reports = append(reports, own.Report)
+		reports = append(reports, own.ofUnknownAge())
 	}
 	return reports
 }

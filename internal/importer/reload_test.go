@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -58,9 +59,9 @@ func TestNoLoadedExportDropsAClosure(t *testing.T) {
 			reopen(f)
 			f.loadSheet(s.with("A", "open"))
 			f.loadSheet(s)
-			f.shows("A,closed,-")
+			f.shows("A,closed?,-")
 			f.crossed("A")
-			f.showsAt(f.there, "A,closed,-")
+			f.showsAt(f.there, "A,closed?,-")
 		},
 		"a home-only row that is typed back stays at home": func(f feed) {
 			f.report(f.junior, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed"), HomeOnly: true})
@@ -103,6 +104,25 @@ func TestNoLoadedExportDropsAClosure(t *testing.T) {
 			f.Do("advance", "1h")
 			f.loadSheet(f.export().with("A", "closed"))
 			f.shows("A,closed,-")
+		},
+		"an old sheet that is loaded again ends nothing": func(f feed) {
+			for _, c := range []struct{ exported, edited, again string }{
+				{"restricted", "open", "restricted"}, {"closed", "open", "open"}, {"open", "restricted", "restricted"}, {"full", "open", "full"}, {"open", "full", "full"},
+			} {
+				f = f.elsewhere()
+				f.kind = cmp.Or(map[string]string{"full": "shelter"}[c.again], "bridge")
+				f.saw(f.night, c.exported, 9)
+				s := f.export()
+				f.loadSheet(s.with("A", c.edited))
+				f.Do("advance", "3h")
+				f.report(f.night, "radio", false, client.Observation{Seq: 2, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed")})
+				f.Do("advance", "3h")
+				s["B"] = map[string]string{"thing": f.thing("B"), "attribute": "status", "value": "closed"}
+				f.loadSheet(s.with("A", c.again))
+				if got := f.status().Value.String(); got != "closed" {
+					f.Errorf("%+v: it is %s", c, got)
+				}
+			}
 		},
 		"a second closure": func(f feed) {
 			f.loadRows(ended(f, "closed"))

@@ -6,7 +6,7 @@
 
 **Cause.** The row was then as it had been exported, so the import only withdrew the edit. That brought back nothing, since the exported closure had ended meanwhile.
 
-**Fix.** A more cautious row from before the loader's edit becomes the loader's own report. It is home-only if the row is, and a shared edit is then withdrawn as well. A row from after the edit is still somebody else's word.
+**Fix.** A more cautious row from before the loader's edit becomes the loader's own report, of [no known age](old-sheet-ended-a-newer-closure.md). It is home-only if the row is, and a shared edit is then withdrawn as well. A row from after the edit is still somebody else's word.
 
 **Test.** `TestNoLoadedExportDropsAClosure`, "typed back after its report has ended".
 

@@ -6,8 +6,8 @@
 
 **Cause.** An edit was treated as a list's row, which leaves a ruling in peace. But somebody has typed it.
 
-**Fix.** An edit that is no all-clear is reported again from another, later file.
+**Fix.** An edit is reported again if its row was exported after the last one.
 
 **Test.** `TestNoLoadedExportDropsAClosure`, "typed again after a ruling".
 
-**Cost.** A sheet that is saved again and loaded with a later time reports such edits again. They add no weight.
+**Cost.** None that is known.

@@ -98,6 +98,9 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		return err
 	}
 	if cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation]); r.Edited {
+		if at, _, err := Own.instant(cells[ownReportedBy]); err == nil {
+			o.Witness = at.Format(time.RFC3339Nano)
+		}
 		if o.Note = EditNote; !exported { // any other row's place is somebody else's word
 			o.Location, err = Own.locate(r, cells)
 		}
@@ -127,6 +130,14 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	}
 	r.Observations = append(r.Observations, o)
 	return nil
+}
+
+// TakeExportedTime returns the time of the report that an edited row showed, or none.
+// ReadOwn leaves it in the place of a witness, which an edit does not have.
+func TakeExportedTime(o *intake.Observation) (at time.Time) {
+	at, _ = time.Parse(time.RFC3339Nano, o.Witness)
+	o.Witness = ""
+	return at
 }
 
 // mayBeConverted reports whether a JSON row may have been made from a CSV export, with its apostrophes.
