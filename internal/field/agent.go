@@ -49,7 +49,7 @@ type sender struct {
 func Open(dir string, log *slog.Logger) (*Agent, error) { return open(newOutbox(dir), log) }
 
 func open(box *outbox, log *slog.Logger) (*Agent, error) {
-	a := &Agent{outbox: box, log: log, turn: turn{path: box.path("send.lock"), beat: time.Second}}
+	a := &Agent{outbox: box, log: log, turn: turn{path: box.path(sendLockName), beat: time.Second}}
 	_, err := a.connect()
 	return a, err
 }

@@ -25,7 +25,9 @@ import (
 const (
 	databaseName = "agent.db"
 	// lockName also holds a note of the last commit.
-	lockName = "agent.lock"
+	lockName       = "agent.lock"
+	sendLockName   = "send.lock"
+	listenLockName = "mqtt.lock"
 	// format is the version of the folder's files, tables and values.
 	format = 3
 )
@@ -49,6 +51,7 @@ func (f *folder) locked(do func() error) error {
 		return err
 	}
 	defer unlock(lock)
+	defer f.returnFiles()
 	return do()
 }
 

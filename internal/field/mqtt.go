@@ -102,7 +102,7 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 		return err
 	}
 	// Two listeners would keep taking the session from each other.
-	only := flock.New(a.outbox.path("mqtt.lock"))
+	only := flock.New(a.outbox.path(listenLockName))
 	if locked, err := only.TryLock(); err != nil {
 		return err
 	} else if !locked {

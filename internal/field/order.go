@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"entente/client"
 	"entente/internal/importer/mapping"
 	"entente/internal/record"
-	"entente/internal/treaty"
 )
 
 // oldestFirst orders a message's reports as they must be numbered. Those of one time keep
@@ -64,10 +62,4 @@ func (t *txn) cautiousLast(all []Message) {
 			}
 		}
 	}
-}
-
-// treaty returns the folder's copy, or nil.
-func (t *txn) treaty() *treaty.Treaty {
-	t.isClear(new(client.Observation))
-	return t.terms
 }

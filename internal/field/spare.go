@@ -33,6 +33,11 @@ func (t *txn) keepSpare(f *folder) error {
 	}
 	defer file.Close()
 	if t.Waiting == 0 || t.Spare.Entries > 2*t.Waiting+spareSlack || !t.Spare.endsIn(file) {
+		// It may have the only whole copy of some, and the salvage will need it.
+		if !t.outboxIsWhole() {
+			t.fail(errDamaged)
+			return errDamaged
+		}
 		t.Spare = spare{}
 	}
 	// What lies beyond is from a transaction that failed.
@@ -59,6 +64,14 @@ func (t *txn) keepSpare(f *folder) error {
 	}
 	t.Spare = next
 	return nil
+}
+
+func (t *txn) outboxIsWhole() bool {
+	whole := 0
+	for range t.all(outboxTable) {
+		whole++
+	}
+	return whole == t.Waiting
 }
 
 func (s spare) endsIn(file io.ReaderAt) bool {

@@ -1,9 +1,11 @@
 package field
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"entente/client"
@@ -90,5 +92,31 @@ func TestTheSpareHasEveryWaitingReportAndStaysSmall(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+// Sending the earlier reports has the spare rewritten before the damage is met.
+func TestDamageLateInABacklogLosesNoReport(t *testing.T) {
+	const page, reports = 4096, 2500
+	for how, damage := range map[string]func(page []byte){
+		"zeroed":        func(page []byte) { clear(page) },
+		"with no count": func(page []byte) { clear(page[10:12]) },
+		"changed":       func(page []byte) { page[bytes.Index(page, []byte("road/2480"))]++ },
+	} {
+		store := newStore(t)
+		dir := store.enrol(t)
+		a := mustOpen(t, dir)
+		mustAccept(t, a, keyedRoads(reports)...)
+		spoil(t, dir, databaseName, func(file []byte) []byte {
+			for one := range slices.Chunk(file, page) {
+				if bytes.Contains(one, []byte("road/2480")) {
+					damage(one)
+				}
+			}
+			return file
+		})
+		if must(t, a.Send(t.Context())); len(store.all()) != reports {
+			t.Errorf("with a page %s, %d of %d were saved", how, len(store.all()), reports)
+		}
 	}
 }

@@ -24,14 +24,19 @@ func (a *Agent) fetchVocabulary(ctx context.Context, c *client.Client) error {
 	return a.outbox.update(func(t *tables) error { t.putJSON(metaTable, vocabularyKey, v); return nil })
 }
 
-// isClear reports whether the folder has a treaty that reads a report as no warning, and as no restriction such as "restricted".
-func (t *txn) isClear(o *client.Observation) bool {
+// treaty returns the folder's copy, or nil.
+func (t *txn) treaty() *treaty.Treaty {
 	if t.terms == nil {
 		var v client.Vocabulary
 		t.getJSON(metaTable, vocabularyKey, &v)
 		t.terms, _ = treaty.Parse([]byte(v.Treaty)) // with none, any value may be a warning
 	}
-	if t.terms == nil || o.Withdrawn {
+	return t.terms
+}
+
+// isClear reports whether the folder has a treaty that reads a report as no warning, and as no restriction such as "restricted".
+func (t *txn) isClear(o *client.Observation) bool {
+	if t.treaty() == nil || o.Withdrawn {
 		return false
 	}
 	rule := t.terms.Rule(record.KindOf(o.Thing), o.Attribute)
