@@ -1,7 +1,6 @@
 package importer_test
 
 import (
-	"bytes"
 	"io"
 	"maps"
 	"net/http"
@@ -41,27 +40,14 @@ func (f feed) bothShow(rows ...string) {
 	f.showsAt(f.there, rows...)
 }
 
-// lastHeard has the link fail just after a store has noted a list in its partner's hearing, so none of the list crosses.
-type lastHeard struct {
-	fail   func()
-	failed bool
-}
+// stillHeard answers for a store that heard its partner until the list had been saved.
+type stillHeard struct{}
 
-func (l *lastHeard) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Path != "/v1/loads" {
-		return http.DefaultTransport.RoundTrip(r)
-	} else if l.failed {
+func (stillHeard) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/loads" {
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
 	}
-	l.failed = true
-	defer l.fail()
-	resp, err := http.DefaultTransport.RoundTrip(r)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
-	return &http.Response{StatusCode: resp.StatusCode, Header: resp.Header, Body: io.NopCloser(bytes.NewReader(body))}, err
+	return http.DefaultTransport.RoundTrip(r)
 }
 
 // hearing waits until no store here would take a list for loaded apart.
@@ -240,7 +226,13 @@ func asTheLinkFails(t *testing.T, fail func(r *room)) (f feed, shown string) {
 	loadMonday(f)
 	f.Settle()
 	f.hearing()
-	f.load(f.through(&lastHeard{fail: func() { fail(f.room) }}), wednesday, "A,closed,0", "B,open,9")
+	// The store notes the list before the fault and saves it after, so that none of it can have crossed.
+	source := f.through(stillHeard{})
+	if _, err := f.day.Loading(t.Context(), client.Load{Feed: f.name, Issuer: outside, After: hoursAgo(73), From: hoursAgo(25), To: hoursAgo(25), Whole: true, Newest: true}); err != nil {
+		t.Fatal(err)
+	}
+	fail(f.room)
+	f.load(source, wednesday, "A,closed,0", "B,open,9")
 	f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
 	time.Sleep(5 * time.Second) // a store asks after its lists each second
 	f.Do("heal")
