@@ -79,7 +79,7 @@ func Open(c Config) (*Board, error) {
 	if err := state.AdmitHome(c.Identity.Proof); err != nil {
 		return nil, fmt.Errorf("open board: %w", err)
 	}
-	state = b.reinstate(state, stored)
+	state = b.reinstate(state, slices.Concat(stored, c.Documents))
 	b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	if b.file != nil {
 		if err := b.file.save(state, nil); err != nil {

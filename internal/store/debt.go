@@ -24,7 +24,9 @@ func (s *Store) settle(d *debt, origin string, p record.Partition, losses int, f
 	d.lacking = s.ledger.Lacks(d.lacking...)
 	for _, g := range []*goal{&d.oldest, &d.newest} {
 		if g.needs = s.ledger.Lacks(g.needs...); len(g.needs) == 0 {
-			s.advance(origin, p, losses, g.at, fresh)
+			if !s.mayHaveTwoSites(origin) {
+				s.advance(origin, p, losses, g.at, fresh)
+			}
 			*g = goal{}
 		}
 	}

@@ -105,3 +105,23 @@ func TestARulingAfterARestoreIsNotTakenForALostOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAStolenKeysRevocationOutlastsEveryDiskInAnotherStoresFolder(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		n.stores[1].folder = memdisk.New(4, time.Millisecond)
+		w.boot()
+		n.enrol(n.source("thief"))
+		file := n.backup()
+		w.must(n.at(n.stores[0]).Revoke(w.Context(), "thief"))
+		time.Sleep(time.Second)
+		n.halt()
+		for _, m := range n.stores {
+			emptied(m.disk)
+		}
+		n.loseKey()
+		if n.restore(file); !n.state().RevokedAtHome("thief") {
+			w.Error("the revoked source is back")
+		}
+	})
+}

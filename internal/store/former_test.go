@@ -126,3 +126,37 @@ func TestNothingIsFetchedFromACopyOnFormerMachines(t *testing.T) {
 		w.must(n.holds(counts{})())
 	})
 }
+
+func TestNoImportPointPassesAReportWhileANetworkHasTwoSites(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		oldGateway := a.gateway
+		old, known := a.replaceSite()
+		old.gateway, a.gateway = oldGateway, &machine{name: "new-gateway", targets: oldGateway.targets}
+		w.must(a.operator.Change(found.Change{Add: []found.Spec{{Name: a.gateway.name, Role: trust.RoleGateway, Address: a.gateway.name + ":1"}}, Drain: []string{oldGateway.name}}))
+		a.startOn(emptyDisk)
+		w.must(a.api().AcceptLoss(w.Context()))
+		a.populate(1)
+		w.await(time.Minute, b.holds(counts{a.name: 1}))
+		stop := old.comeBack(known)
+		defer stop()
+		old.launch(oldGateway, known)
+		defer oldGateway.stop()
+		var saved []time.Time // by the network's clock, at the latest
+		for range 60 {
+			a.populate(1)
+			now, err := a.api().Time(w.Context())
+			w.must(err)
+			saved = append(saved, now.Latest)
+			time.Sleep(2 * time.Second)
+			s := b.status()
+			if held, asOf := int(s.Observations[a.name])-1, s.Imports[a.name].AsOf; held < len(saved) && asOf != nil && asOf.After(saved[held].Add(time.Second)) {
+				w.Fatalf("the import point %v has passed a report of %v", asOf, saved[held])
+			}
+		}
+		w.await(5*time.Minute, b.raised("network_copied", true))
+		stop()
+		oldGateway.stop()
+		w.await(5*time.Minute, b.imported(a, saved[len(saved)-1]))
+	})
+}

@@ -95,7 +95,7 @@ func describeLoss(home string, open []charter.Loss) string {
 	var stores []string
 	for _, l := range open {
 		if l.RolledBack {
-			return fmt.Sprintf("%s has been rolled back: a partner holds reports of its own that none of its stores has. %s", home, lossWayOut)
+			return fmt.Sprintf("%s has been rolled back: a partner or a backup holds reports of its own that none of its stores has. %s", home, lossWayOut)
 		}
 		for _, p := range l.Partitions {
 			lost[p] = true

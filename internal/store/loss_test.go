@@ -472,3 +472,22 @@ func TestARetiredStoresDiskCanStillBeBroughtIn(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupShowsARollback(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(10)
+		time.Sleep(5 * time.Second)
+		images := n.snapshot()
+		n.populate(20)
+		file := n.backup()
+		if n.restore(file); n.status().Loss != nil {
+			w.Error("a restore of what is held declares a loss")
+		}
+		n.rollBack(images)
+		n.restore(file)
+		n.answersAfterLoss(charter.Restored)
+		w.await(time.Minute, n.holds(counts{n.name: 30}))
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -81,9 +82,9 @@ func (s *Store) goOnWithWhatRemains(ctx context.Context, past *charter.State) er
 		return nil
 	}
 	found := s.askRemains(ctx, ahead)
-	next := mapForRemains(ahead, found, past)
+	next, err := mapForRemains(ahead, found, past)
 	if next == nil || next.ID < s.layout().id() {
-		return nil
+		return err
 	}
 	loss := charter.Loss{Partitions: allPartitions(), Documents: true}
 	for _, name := range slices.Sorted(maps.Keys(found)) {
@@ -104,8 +105,9 @@ func (s *Store) goOnWithWhatRemains(ctx context.Context, past *charter.State) er
 }
 
 // mapForRemains returns the first map all of whose stores were found, if stores that were not hold up the move to it for good.
-// They do if all the others have been emptied; or if they are a majority somewhere, and the move is known to have ended.
-func mapForRemains(ahead []*placement.Map, found map[string]remains, past *charter.State) *placement.Map {
+// They do if no earlier store was found with its disk; or if they are a majority somewhere, and the move is known to have ended.
+// If it is not, they may only be down, and the error says how an operator shows that they are gone.
+func mapForRemains(ahead []*placement.Map, found map[string]remains, past *charter.State) (*placement.Map, error) {
 	gone := func(m *placement.Map) (names []string) {
 		for _, node := range m.Stores {
 			if _, ok := found[node.Name]; !ok {
@@ -116,16 +118,16 @@ func mapForRemains(ahead []*placement.Map, found map[string]remains, past *chart
 	}
 	i := slices.IndexFunc(ahead, func(m *placement.Map) bool { return len(gone(m)) == 0 })
 	if i <= 0 {
-		return nil
+		return nil, nil
 	}
-	emptied, kept := false, false
-	for name, r := range found {
-		_, wasThere := ahead[0].Store(name)
-		emptied, kept = emptied || r.Emptied, kept || wasThere && !r.Emptied
-	}
+	kept := slices.ContainsFunc(ahead[0].Stores, func(node placement.Node) bool { r, ok := found[node.Name]; return ok && !r.Emptied })
 	ended := past != nil && len(past.MapsInUse()) > 0 && past.MapsInUse()[0].ID >= ahead[i].ID
-	if emptied && !kept || ended && ahead[0].WithoutMajority(gone(ahead[0])) > 0 {
-		return ahead[i]
+	switch stuck := ahead[0].WithoutMajority(gone(ahead[0])) > 0; {
+	case !kept || ended && stuck:
+		return ahead[i], nil
+	case stuck:
+		return nil, fmt.Errorf("%w: some partitions have no majority without %.200s. Start them, on empty directories if need be; "+
+			"if their machines are gone, 'entente node move --offline' gives them others. Empty no disk that is intact", rpc.ErrUnavailable, strings.Join(gone(ahead[0]), ", "))
 	}
-	return nil
+	return nil, nil
 }

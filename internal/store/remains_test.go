@@ -12,6 +12,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/memdisk"
+	"entente/internal/store"
 	"entente/internal/trust"
 )
 
@@ -155,5 +156,48 @@ func TestAPartnerFollowsANetworkThatStartsAgainOnEarlierStores(t *testing.T) {
 		first.stop()
 		a.populate(1)
 		w.await(time.Minute, b.holds(counts{a.name: 14}))
+	})
+}
+
+func TestAllNewStoresMayHaveBeenProvisioned(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(20)
+		n.replaceSite()
+		n.startOn(func(i int) *memdisk.Disk {
+			disk := emptyDisk(i)
+			w.must(store.Provision(disk.Mount()))
+			return disk
+		})
+		w.must(n.api().AcceptLoss(w.Context()))
+		n.answersAfterLoss(charter.Accepted)
+		n.populate(7)
+		w.await(time.Minute, n.holds(counts{n.name: 7}))
+	})
+}
+
+func TestAnIntactDiskIsKeptWhenTheOtherMachinesAreGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(20)
+		file, gone := n.backup(), slices.Clone(n.stores[:2])
+		n.populate(10)
+		time.Sleep(5 * time.Second)
+		for _, m := range gone {
+			m.stop()
+		}
+		w.must(n.operator.Change(found.Change{Drain: []string{gone[0].name, gone[1].name}}))
+		n.restart(n.stores[2], asItIs)
+		if _, err := n.at(n.stores[2]).Restore(w.Context(), bytes.NewReader(file)); err == nil || !strings.Contains(err.Error(), "entente node move") {
+			w.Errorf("a restore gives %v", err)
+		}
+		n.moveWhileOff(gone...)
+		n.awaitMap(2)
+		n.stores[0].stop()
+		n.stores[1].stop()
+		n.stores = n.stores[2:]
+		w.await(time.Minute, n.holds(counts{n.name: 30}))
 	})
 }

@@ -44,7 +44,7 @@ func (s *Store) Load(ctx context.Context, r io.Reader, carried, damaged bool) (a
 	if err := in.Unlock(func(key []byte) ([]byte, error) { return s.decrypt(ctx, key) }); err != nil {
 		return answer.Loaded{}, err
 	}
-	u := &unloader{store: s, maker: in.Label.Network, carried: carried, damaged: damaged}
+	u := &unloader{store: s, maker: in.Label.Network, carried: carried, backup: !carried && !in.Label.Salvaged, damaged: damaged}
 	for {
 		e, err := in.Next()
 		switch {
@@ -75,6 +75,7 @@ type unloader struct {
 	store   *Store
 	maker   string
 	carried bool
+	backup  bool
 	damaged bool
 
 	waiting [record.Partitions][]block.Block
@@ -184,7 +185,7 @@ func (u *unloader) flush(ctx context.Context) error {
 			continue
 		}
 		g.Go(func() error {
-			results, _, err := s.loadQuery().AskAt(ctx, s, s.importerOf, []record.Partition{record.Partition(p)}, false, loadRequest{u.maker, blocks})
+			results, _, err := s.loadQuery().AskAt(ctx, s, s.importerOf, []record.Partition{record.Partition(p)}, false, loadRequest{u.maker, blocks, u.backup})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, r := range results {
@@ -200,6 +201,7 @@ func (u *unloader) flush(ctx context.Context) error {
 type loadRequest struct {
 	Maker  string // the network whose archive it is
 	Blocks []block.Block
+	Backup bool `cbor:",omitempty"`
 }
 
 // unlessCarriable says why a partner's file may not bring a block that a link could not. Home takes back its own whatever sealed them.
@@ -225,6 +227,11 @@ func (s *Store) loadQuery() Query[loadRequest, answer.Loaded] {
 			}
 			return why != nil
 		})
+		if req.Backup {
+			if err := s.checkRestored(blocks); err != nil {
+				return out, err
+			}
+		}
 		spans := spansOf(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))
 		admit := func(blocks ...block.Block) error {

@@ -29,7 +29,23 @@ func (s *Store) checkReturned(partner string, b *block.Block) error {
 	return s.explainReturn(partner, b)
 }
 
-// explainReturn tells the operator why a partner has handed back a block, if no store has it.
+// checkRestored does the same for the first of a backup's blocks of one partition that this store lacks, since a backup shows a rollback as well as a partner.
+func (s *Store) checkRestored(blocks []block.Block) error {
+	i := slices.IndexFunc(blocks, func(b block.Block) bool {
+		return s.isHome(b.Span.Log) && b.Seal != nil && len(s.ledger.Lacks(b.Span)) > 0
+	})
+	if i < 0 || len(s.Board.State().OpenLosses()) > 0 {
+		return nil
+	}
+	b := blocks[i]
+	b.Seal = new(*b.Seal)                                                 // Verify writes to it
+	if c := b.Check(); s.vet(rpc.Endpoint{Node: s.home}, c, nil) == nil { // the load names a bad one
+		return s.explainReturn(s.home, c.Block)
+	}
+	return nil
+}
+
+// explainReturn tells the operator why a partner, or home's backup, has handed back a block, if no store has it.
 // The store that sealed it once held it. Unless that store's disk is known to have been lost
 // since, it is older than it thinks, and so is every store that would have noticed.
 func (s *Store) explainReturn(partner string, b *block.Block) error {
@@ -55,6 +71,7 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	old := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return !lacking[name].Lately })
 	unsure = unsure && len(old) < majority(replicas)
 	switch {
+	case partner == s.home && (unsure || excused || copied): // the operator is already restoring
 	case unsure && (excused || copied || !l.settled()):
 	// One old disk explains it too, as a store that is away may have the block. Storing it
 	// would spoil the evidence, so it waits, but only while the sealer is refilling anyway.
