@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"entente/internal/memnet"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -17,5 +18,23 @@ func TestAFormerSiteGivesNoOldAnswers(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		s, err := old.api().Status(w.Context())
 		knownissue.Shows(t, "former-site-serves-until-told", err == nil && s.Observations[n.name] < 5, "its status is %+v, %v", s, err)
+	})
+}
+
+func TestWhatAFormerSiteConfirmsOutOfReachArrives(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		old, known := n.loseSite()
+		for _, m := range old.stores {
+			for _, present := range n.stores {
+				w.net.Cut(present.name, m.name, memnet.Reset) // to retire its keys comes to the same
+			}
+		}
+		defer old.comeBack(known)()
+		old.populate(5)
+		time.Sleep(2 * time.Minute)
+		err := n.holds(counts{n.name: 5})()
+		knownissue.Shows(t, "former-site-serves-until-told", err != nil, "%v", err)
 	})
 }
