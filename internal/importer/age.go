@@ -63,7 +63,7 @@ func (d *decision) redate() {
 		turned = d.read.Earliest
 	}
 	if len(d.standing) == 0 && slices.ContainsFunc(d.sameThing, d.wasBlank) {
-		at, d.dating = latest(at, turned), undated
+		at = latest(at, turned)
 	}
 	for i := range d.standing {
 		switch l := &d.standing[i]; {
@@ -81,7 +81,6 @@ func (d *decision) redate() {
 	if d.ObservedAt = at; at.After(own) {
 		d.rowTime = own
 	} else {
-		d.dating = stated
 		d.undate()
 	}
 }
@@ -99,10 +98,27 @@ func (d *decision) mayPrecedeItsTurn() bool {
 	})
 }
 
-// maySoften reports whether the report is cautious, and a warning could be graver, or its file has no time. If it is not dated
-// by its row, it may have been seen at any time before the list, so it is given no age and can replace no other witness's word.
+// maySoften reports whether the report is cautious, and a warning could be graver, or its file has no time.
+// The warning of an issuer that is not credible sets nothing aside, and does not hold: it has only its weight, which age would take.
 func (d *decision) maySoften() bool {
+	if issuer, _ := d.treaty.IssuerOf(d.series); d.series != "" && issuer.Class < d.rule.CredibleClass && d.isWarning() {
+		return false
+	}
 	return d.isCautious() && (d.pass.list.At.IsZero() || len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
+}
+
+// reachBack widens the stamp of a report that is dated by its list to cover its row's time, so that it replaces
+// nothing that was seen since. A batch has one accuracy, so the widths go up in steps.
+func (d *decision) reachBack() {
+	const widest = 20 * 365 * 24 * time.Hour
+	gap := d.ObservedAt.Sub(d.rowTime)
+	if gap > widest {
+		d.dating = undated
+		return
+	}
+	for d.vagueness = time.Minute; d.vagueness < gap; {
+		d.vagueness += d.vagueness / 4
+	}
 }
 
 // undate gives no age to a row that follows a partner's redated warning, which the verdict would spare as provably later, even once it is replaced.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,13 +18,25 @@ const batchWeight = 2 << 20
 type sender struct {
 	*comparison
 	token   client.TimeToken
-	batches [datings][]client.Observation
-	rows    [datings][]int // of the batches' observations
+	batches []*batch
 	weight  int
 }
 
+// A batch is reports that one header dates.
+type batch struct {
+	dating       dating
+	vagueness    time.Duration
+	observations []client.Observation
+	rows         []int // of those
+}
+
 func (s *sender) add(ctx context.Context, r *Report) error {
-	s.batches[r.dating], s.rows[r.dating] = append(s.batches[r.dating], r.Observation), append(s.rows[r.dating], r.Row)
+	i := slices.IndexFunc(s.batches, func(b *batch) bool { return b.dating == r.dating && b.vagueness == r.vagueness })
+	if i < 0 {
+		i, s.batches = len(s.batches), append(s.batches, &batch{dating: r.dating, vagueness: r.vagueness})
+	}
+	b := s.batches[i]
+	b.observations, b.rows = append(b.observations, r.Observation), append(b.rows, r.Row)
 	if s.weight += weight(&r.Observation); s.weight < batchWeight {
 		return nil
 	}
@@ -31,11 +44,12 @@ func (s *sender) add(ctx context.Context, r *Report) error {
 }
 
 func (s *sender) flush(ctx context.Context) error {
-	for d, observations := range s.batches {
+	for _, b := range s.batches {
+		observations := b.observations
 		if len(observations) == 0 {
 			continue
 		}
-		header, err := s.header(ctx, dating(d))
+		header, err := s.header(ctx, b)
 		if err != nil {
 			return err
 		}
@@ -48,19 +62,19 @@ func (s *sender) flush(ctx context.Context) error {
 				return fmt.Errorf("save %.80q: %s", observations[i].Thing, result.Error)
 			}
 			if len(result.Warnings) > 0 {
-				s.Warned.add(s.rows[d][i], errors.New(strings.Join(result.Warnings, "; ")))
+				s.Warned.add(b.rows[i], errors.New(strings.Join(result.Warnings, "; ")))
 			}
 		}
-		s.batches[d], s.rows[d] = observations[:0], s.rows[d][:0]
+		b.observations, b.rows = observations[:0], b.rows[:0]
 	}
 	s.weight = 0
 	return nil
 }
 
-func (s *sender) header(ctx context.Context, d dating) (client.Header, error) {
+func (s *sender) header(ctx context.Context, b *batch) (client.Header, error) {
 	// The feed's last words are looked up under the names sent, and a respelt one would seem to have gone.
 	h := client.Header{Boot: s.boot(), Exact: true}
-	switch d {
+	switch b.dating {
 	case imported:
 		h.TimeToken = s.read.Token
 	case stated:
@@ -71,7 +85,7 @@ func (s *sender) header(ctx context.Context, d dating) (client.Header, error) {
 			}
 			s.token = client.TimeToken{Text: now.Token, At: time.Now()}
 		}
-		h.TimeToken, h.TimeTokenAt, h.SentAt, h.Accuracy = s.token.Text, s.token.At, time.Now(), s.mapping.Accuracy.Seconds()
+		h.TimeToken, h.TimeTokenAt, h.SentAt, h.Accuracy = s.token.Text, s.token.At, time.Now(), (s.mapping.Accuracy + b.vagueness).Seconds()
 	}
 	return h, nil
 }

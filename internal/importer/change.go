@@ -33,7 +33,6 @@ const (
 	stated   dating = iota // from the file's time and the mapping's accuracy
 	imported               // between the time token taken before the file was read, and its arrival
 	undated                // only before its arrival
-	datings
 )
 
 // A Report is an observation that an import sends.
@@ -42,12 +41,13 @@ type Report struct {
 	Outcome Outcome `json:"outcome"`
 	Row     int     `json:"row,omitempty"`
 
-	dating   dating
-	original []byte    // the id that a crosswalk replaced, as it is cited
-	rowTime  time.Time // if it is dated otherwise
-	stranded bool      // see Summary
-	beyond   bool      // see Summary
-	lifts    graver    // what it ends
+	dating    dating
+	vagueness time.Duration // added to the mapping's accuracy
+	original  []byte        // the id that a crosswalk replaced, as it is cited
+	rowTime   time.Time     // if it is dated otherwise
+	stranded  bool          // see Summary
+	beyond    bool          // see Summary
+	lifts     graver        // what it ends
 }
 
 // restateAfter is how often a list repeats a value that the verdict goes on outweighing.
@@ -326,7 +326,7 @@ func (d *decision) edition() record.Edition {
 func (d *decision) finish() {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
 	if d.redate(); !d.rowTime.IsZero() && d.maySoften() {
-		d.dating = undated
+		d.reachBack()
 	}
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {

@@ -44,7 +44,7 @@ func (p *pass) rowOf(key answer.Key) (*statement, error) {
 // narrow keeps a fact's going within what the mapping can speak of. If it cannot go, it returns what to do instead.
 // On another loader's thing that the mapping could not have named, warnings stand, and other values end in no all-clear.
 // A partner's crosswalk is its own, so its things are never closed. To withdraw a restriction or a limit is to lift it,
-// so that goes only if the file has no value in its row, and meanwhile follows the row wherever that is more cautious.
+// so that follows its row wherever that is more cautious, and goes only with a row that it has followed, or if the list closes the thing.
 // The loader's own former name for a thing goes, unless its row is more cautious than that would say.
 func (d *decision) narrow() (instead *Report, _ error) {
 	stands := &Report{beyond: slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn })}
@@ -69,6 +69,8 @@ func (d *decision) narrow() (instead *Report, _ error) {
 				return stands, err
 			} else if row != nil {
 				return d.follow(*row, l.ID, true, stands), nil
+			} else if matched := l.Followed && l.List.Mine; !matched && (l.Partners || !d.closesThing()) {
+				return stands, nil // the other's ids may be of another column
 			}
 			fallthrough
 		default:
@@ -76,6 +78,14 @@ func (d *decision) narrow() (instead *Report, _ error) {
 		}
 	}
 	return nil, nil
+}
+
+// closesThing reports whether the thing's going is a hazard in some other fact that the feed has reported.
+func (d *decision) closesThing() bool {
+	return slices.ContainsFunc(d.scope.Attributes(), func(name string) bool {
+		return name != d.Attribute && d.facts[answer.Key{Thing: d.Thing, Attribute: name}] != nil &&
+			d.treaty.Rule(record.KindOf(d.Thing), name).Sense(d.mapping.Gone(name)) == treaty.Hazard
+	})
 }
 
 // ownRow returns the file's word in the row that a claim came from, or nil. The claim cites an id if a crosswalk replaced it.

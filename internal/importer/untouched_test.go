@@ -54,6 +54,35 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, "", "A,open,40,"+thursday)
 		f.shows("A,open,40")
 	},
+	"it outweighs a senior's all-clear from before its row": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.saw(f.chief, "open", 240)
+		f.load(f.day, "", "A,open,40,"+monday)
+		f.load(f.day, "", "A,full,0,"+monday)
+		if shown := f.shown(f.here, "A", "status"); !strings.HasPrefix(shown, "full") {
+			f.Errorf("it shows %s", shown)
+		}
+	},
+	"and is shown beside one from before its list": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,open,40,"+monday)
+		f.saw(f.chief, "open", 49)
+		f.load(f.day, wednesday, "A,full,0,"+monday)
+		if shown := f.shown(f.here, "A", "status"); !strings.HasPrefix(shown, "full") {
+			f.Errorf("it shows %s", shown)
+		}
+	},
+	"a number stands whose row is not found by its id": func(f feed) {
+		f = f.with(noGoneValue...)
+		f.unvouched = true
+		f.walking("X,"+f.thing("G")+"\n").load(f.day, monday, "X,open,5", "C,open,5")
+		f.load(f.night, tuesday, "A,open,2", "C,open,5")
+		shown := f.shown(f.here, "G", "free_beds")
+		if shown == "-" {
+			f.Error("it was lifted, although X may be A")
+		}
+		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", shown == "5", "no list has its row, and it shows %s", shown)
+	},
 	"or into a blank cell": func(f feed) {
 		f = f.with(timedRows...)
 		f.load(f.day, monday, "A,,40,"+monday)

@@ -6,8 +6,8 @@
 
 **Cause.** A row that turns to a warning is dated by its list, so that no older all-clear answers it. That also made it provably later than the crew.
 
-**Fix.** Unless it is the treaty's gravest hazard, such a report has no earliest bound. It holds against all that came before it, and sets nothing aside.
+**Fix.** Unless it is the treaty's gravest hazard, such a report's stamp reaches back to its row's time, so it sets nothing newer aside. The warning of an issuer that is not credible can set nothing aside, and keeps its list's time, or a senior's open from between the two times would outweigh it. It can still outweigh a crew's graver hazard, which is open. A first try gave it no earliest bound: a second model found that a senior's open of ten days before then outweighed it.
 
 **Test.** In `TestNoMishapDropsAClosure`, "a cell that is corrected to a warning softens no graver one that is newer than its row".
 
-**Cost.** Any older report that disagrees contests such a warning, so the fact is queued until the row's time moves on.
+**Cost.** A report since the row's time that disagrees contests such a warning, so the fact is queued until the row's time moves on.

@@ -6,7 +6,7 @@
 
 **Cause.** The importer could not tell a thing that had gone from one that was in the file under another name.
 
-**Fix.** A report cites the id that a crosswalk replaced, so the importer looks that row up. The number is withdrawn only if the row has none, and follows it when it is more cautious. It is never raised, as the crosswalk may have been wrong.
+**Fix.** A report cites the id that a crosswalk replaced, so the importer looks that row up. The number follows it when it is more cautious. A first try withdrew the number if no row had the id: a second model found that this lifted a limit where the loaders' ids differed. So that is still open: such a number stands, unless the list closes its thing. It is never raised, as the crosswalk may have been wrong.
 
 **Test.** In `TestNoMishapDropsAClosure`, "a number under a name that the crosswalk has lost follows its row" and the two stories after it.
 

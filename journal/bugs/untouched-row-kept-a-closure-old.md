@@ -6,8 +6,8 @@
 
 **Cause.** Only a warning that replaced another value of an earlier, dated list was dated by its list.
 
-**Fix.** All of these are now dated by the list, or by the load if it has no time, and have no earliest bound. A file with no time cannot lift such a value unless the row's time has moved on.
+**Fix.** All of these are now dated by the list, or by the load if it has no time, [reaching back to the row's time](corrected-cell-softened-a-hazard.md) where that matters. A file with no time cannot lift such a value unless the row's time has moved on.
 
 **Test.** In `TestWhatIsLeftUntouchedOpensNothing`, "a closure is typed into a row of a file that has no time", "or into a blank cell", "or into a corrected list" and "a row turns to a restriction".
 
-**Cost.** Such a fact is contested by any older report that disagrees. To open it again takes a later time in the row, or `--as-of`.
+**Cost.** Such a fact is contested by a report since the row's time that disagrees. To open it again takes a later time in the row, or `--as-of`.
