@@ -110,14 +110,12 @@ func (d *decision) maySoften() bool {
 // reachBack widens the stamp of a report that is dated by its list to cover its row's time, so that it replaces
 // nothing that was seen since. A batch has one accuracy, so the widths go up in steps.
 func (d *decision) reachBack() {
-	const widest = 20 * 365 * 24 * time.Hour
-	gap := d.ObservedAt.Sub(d.rowTime)
-	if gap > widest {
-		d.dating = undated
-		return
-	}
-	for d.vagueness = time.Minute; d.vagueness < gap; {
+	const widest = 365 * 24 * time.Hour // that a store takes
+	for d.vagueness = time.Minute; d.vagueness < min(d.ObservedAt.Sub(d.rowTime), widest); {
 		d.vagueness += d.vagueness / 4
+	}
+	if d.vagueness+d.mapping.Accuracy > widest {
+		d.dating, d.vagueness = undated, 0
 	}
 }
 

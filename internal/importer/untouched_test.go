@@ -83,6 +83,12 @@ var untouched = map[string]func(f feed){
 		}
 		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", shown == "5", "no list has its row, and it shows %s", shown)
 	},
+	"a row of years ago turns to a warning": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,open,40,"+ago(30000), "B,open,40,"+ago(8500))
+		f.load(f.day, thursday, "A,full,0,"+ago(30000), "B,full,0,"+ago(8500))
+		f.shows("A,full,0", "B,full,0")
+	},
 	"or into a blank cell": func(f feed) {
 		f = f.with(timedRows...)
 		f.load(f.day, monday, "A,,40,"+monday)
