@@ -12,7 +12,10 @@ import (
 // hint says what else a store must know of an observation, to settle its record's lane and stamp.
 func (s *stamper) hint(r *record.Record, o *intake.Observation) query.Hint {
 	device := s.header.Times(o)
-	return query.Hint{Vouched: o.Shareable, Fickle: timeline.Fickle(s.token, device, r.Stamp) || s.backdates(device)}
+	return query.Hint{
+		Vouched: o.Shareable, Fickle: timeline.Fickle(s.token, device, r.Stamp) || s.backdates(device),
+		Unmarked: s.isNote(r, device) && !record.IsBackdated(r.Confidence),
+	}
 }
 
 // commit is Store.Save for a draft's records, once their lanes and stamps are decided. The result

@@ -77,6 +77,12 @@ func (s *stamper) backdates(device timeline.DeviceTimes) bool {
 	return !listing && device.Backdated()
 }
 
+// isNote reports whether a record is a first-hand report that is backdated.
+func (s *stamper) isNote(r *record.Record, device timeline.DeviceTimes) bool {
+	lineage, _ := verdict.LineageOf(r)
+	return lineage == verdict.FirstHand && s.backdates(device)
+}
+
 // mustBeRead reports whether a record is a warning that a mark would hide from a partner.
 func (s *stamper) mustBeRead(r *record.Record) bool {
 	return s.lagging != nil && s.lagging.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns()
@@ -86,12 +92,7 @@ func (s *stamper) mustBeRead(r *record.Record) bool {
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
 	device := s.header.Times(o)
 	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
-	switch lineage, _ := verdict.LineageOf(r); {
-	case lineage != verdict.FirstHand || !s.backdates(device):
-	case s.mustBeRead(r):
-		// With no mark it stands for the lower numbers of its boot, so it must end no earlier than they can.
-		r.Stamp.Latest = timeline.TickAtOrAfter(s.arrival.Latest)
-	default:
+	if s.isNote(r, device) && !s.mustBeRead(r) {
 		r.Confidence |= record.Backdated
 	}
 	if r.Stamp.Earliest == record.NoEarliest {

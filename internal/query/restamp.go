@@ -9,17 +9,18 @@ import (
 	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/storage/run"
 	"entente/internal/store"
-	"entente/internal/verdict"
 )
 
 // A Hint is what a request says of one record, and the record does not.
 type Hint struct {
-	Vouched bool // its sender knows that what it speaks of is shareable
-	Fickle  bool // a new stamp could make it look newer than it did at an earlier try
+	Vouched  bool // its sender knows that what it speaks of is shareable
+	Fickle   bool // a new stamp could make it look newer than it did at an earlier try
+	Unmarked bool // it is backdated, and so fickle, but has no mark of that
 }
 
-// restamp gives a fickle record that is already held the stamp that it has.
+// restamp gives a fickle record that is already held the stamp that it has, and stretches the stamps of unmarked ones.
 func (r *Reader) restamp(ctx context.Context, records []record.Record, hints []Hint, admissions []Admission) {
 	ask := restampAskOf(records, hints, admissions)
 	if len(ask) == 0 {
@@ -101,6 +102,9 @@ func restampIn(shard store.Shard, runs []hintedRun, stamps map[int]record.Stamp)
 		if err != nil {
 			return err
 		}
+		for _, n := range stretchUnmarked(shard, run, hinted.Hints) {
+			stamps[hinted.Places[n]] = run[n].Stamp
+		}
 		for _, n := range outnumberedAmong(shard, run, func(n int) bool { return hinted.Hints[n].Fickle }) {
 			late, places = append(late, run[n]), append(places, hinted.Places[n])
 		}
@@ -127,7 +131,7 @@ func stampOfCopy(shard store.Shard, rec *record.Record, held record.Stamp) recor
 		return stamp
 	}
 	told := shard.Picture.ClaimsOfSession(answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, rec.Teller)
-	if slices.ContainsFunc(told, func(c verdict.Claim) bool { return c.Seq > rec.Seq && said.Graver(new(rule.Read(c.Value))) }) {
+	if slices.ContainsFunc(told, func(c run.Claim) bool { return c.Seq > rec.Seq && said.Graver(new(rule.Read(c.Value))) }) {
 		stamp.Earliest = record.NoEarliest // so it contests its fact, and answers no hazard
 		return stamp
 	}

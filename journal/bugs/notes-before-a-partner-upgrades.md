@@ -6,8 +6,8 @@
 
 **Cause.** The unmarked note superseded the real closure, and the all-clear was provably later than the note.
 
-**Fix.** A warning that must go unmarked ends at its arrival.
+**Fix.** A warning that must go unmarked ends no earlier than the lower numbers of its boot, unless one with another value starts later. The first fix ended it at its arrival in every case. A model acting as a tester showed that an older note of 35 cm then replaced its crew's newer 120 cm.
 
 **Test.** `compat` `TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt`.
 
-**Cost.** Until every partner has upgraded, a warning's age does not show that another's report is the later, so more facts are contested.
+**Cost.** Until every partner has upgraded, such a warning's age may not show that another's report is the later. A lower number that comes after the note is not allowed for, nor is a home-only one, whose time must not show abroad.

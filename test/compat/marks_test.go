@@ -38,6 +38,12 @@ func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
 		if out := must(s.shell("entente why bridge/notes"))(t); !strings.Contains(out, "closed (CONTESTED") {
 			t.Errorf("it shows %s", out)
 		}
+		isMarked(tokenNow(), "road/notes", "closed", 0)
+		check(t, s.lab.Fault(t.Context(), "advance", "15m"))
+		isMarked(tokenNow(), "road/notes", "flooded", 1200)
+		if out := must(s.shell("entente why road/notes"))(t); !strings.Contains(out, "closed (SETTLED") {
+			t.Errorf("after a note of what was seen before it, it shows %s", out)
+		}
 
 		check(t, s.lab.Fault(t.Context(), "heal"))
 		labtest.Await(t, "a marked closure", func() bool { return isMarked(tokenNow(), "bridge/later", "closed", 60) })

@@ -6,12 +6,11 @@ import (
 	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/storage/run"
-	"entente/internal/verdict"
 )
 
 // sessions are a fact's claims, by who made them.
 type sessions struct {
-	claims    map[uint32][]verdict.Claim // by session
+	claims    map[uint32][]run.Claim // by session
 	witnesses map[uint32]bool
 }
 
@@ -25,10 +24,10 @@ func (p *Partition) sessionsOf(key answer.Key) *sessions {
 	var e run.Entry
 	_, err := p.entry(&e, keyOf(key))
 	p.note(err)
-	s := &sessions{map[uint32][]verdict.Claim{}, map[uint32]bool{}}
+	s := &sessions{map[uint32][]run.Claim{}, map[uint32]bool{}}
 	for i := range e.Claims {
 		c := &e.Claims[i]
-		s.claims[c.Teller.Session], s.witnesses[c.Teller.Witness] = append(s.claims[c.Teller.Session], c.Claim), true
+		s.claims[c.Teller.Session], s.witnesses[c.Teller.Witness] = append(s.claims[c.Teller.Session], *c), true
 	}
 	if len(e.Claims) >= p.picture.BusyClaims {
 		p.sessions.Store(key, weak.Make(s))
@@ -37,6 +36,6 @@ func (p *Partition) sessionsOf(key answer.Key) *sessions {
 }
 
 // ClaimsOfSession returns the claims that are kept of a teller's session on a fact. The caller must not change them.
-func (p *Partition) ClaimsOfSession(key answer.Key, teller *record.Teller) []verdict.Claim {
+func (p *Partition) ClaimsOfSession(key answer.Key, teller *record.Teller) []run.Claim {
 	return p.sessionsOf(key).claims[teller.Session]
 }
