@@ -142,7 +142,8 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 	if err := f.doubtZeros(&s); err != nil {
 		return c, survey{}, err
 	}
-	if c.refusing = s.Held > 0; c.line.late {
+	// In a file with no time each row is a list to itself, so one that is held casts no doubt on the others.
+	if c.refusing = s.Held > 0 && !c.list.At.IsZero(); c.line.late {
 		if err := f.doubtLikeness(&s, s.others); err != nil { // only a list of the same things makes one late
 			return c, survey{}, err
 		}

@@ -89,6 +89,13 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, thursday, "A,full,0,"+ago(30000), "B,full,0,"+ago(8500))
 		f.shows("A,full,0", "B,full,0")
 	},
+	"and when it is held there, other rows still open": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.load(f.day, "", "A,open,40,"+monday, "B,closed,0,"+monday)
+		f.load(f.day, "", "A,closed,40,"+monday, "B,closed,0,"+monday)
+		f.fails(importer.ErrUnordered, f.day, "", "A,open,40,"+monday, "B,open,9,"+tuesday)
+		f.shows("A,closed,40", "B,open,9")
+	},
 	"or into a blank cell": func(f feed) {
 		f = f.with(timedRows...)
 		f.load(f.day, monday, "A,,40,"+monday)
