@@ -97,3 +97,20 @@ Three issues left the README with a part that is now a stated limit:
 - `one-shape-counts-for-each-boot`: it still does. The report is saved, and the thing keeps an older shape.
 
 `ruling-on-a-summary-reopens` and `two-tries-make-two-rulings` each have a test of only one of the cases that the README lists.
+
+## Before release 0.2.0, third look
+
+A model that had written none of them read the checks that the next fixes changed, and ran the old form of each that was eased.
+
+| Check | As strict? | Done |
+| --- | --- | --- |
+| The properties of device clocks stop every clock, where they took it away | No. Three fixes help only devices with no clock, so having one can now cost a closure. Promise 9 was narrowed to match. | They do both, and skip the second only where a report holds or counts for want of a clock. Those faults are `renumbered-closure-is-dropped`, `held-all-clear-ends-an-aged-closure` and, newly named, `reset-clock-only-queues-a-closure`. |
+| The retry's property keeps the latest of a report with no reading | No. It rests on stores keeping that stamp, and their test passed with that taken out. | Such a copy must move no weight. `TestARetryWithNoReadingNeitherRevivesNorEndsAClosure` fails if stores stamp it anew. |
+| Who may replace a bulletin, in the new random facts | No. It asked for no credible teller. The old form was wrong too, at 7 seeds of 20,000: by step 4.2, anyone's graver word can put a credible warning back and queue it. | One rule for all facts asks for both, and passes those 20,000. Its author was the reviewer. |
+| Numbers are not respelt under a rule that is not numeric | Yes. It excuses none of the old facts. | |
+| Pruning keeps each last telling | It follows step 1, and a test on a real store shows that they are kept. | |
+| The scripts, and the drill's model | They follow the page. No hazard or queue was given up. | |
+| Tests of damage to an outbox spoil the spare too | Yes. They would otherwise lose nothing. | |
+| The seeded broker allows copies in doubt | It would also allow a second plain copy with no earliest. 32 seeds made none, and up to five copies of a report in all. | Left, as a bridge's replay may rightly make one. |
+
+The retry's property fails at seeds 16057, 18940 and 19112, beyond those that CI runs. A backdated copy with an earlier start is listed as an input there, where the first was superseded.

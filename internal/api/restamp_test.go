@@ -213,3 +213,29 @@ func TestABulletinsWarningThatIsToldAgainIsHeardAgain(t *testing.T) {
 		crew.shows("bridge/1", "status", value)
 	}
 }
+
+// The restarts keep the era, and make the stores forget their recent writes. Only the stamps that are held can then tell a retry from news.
+func TestARetryWithNoReadingNeitherRevivesNorEndsAClosure(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 3, 1, "norvale")
+	home := l.Networks["norvale"]
+	l.Do("advance", "2h")
+	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	token, _ := crew.tokenNow()
+	ended, unsent := crew.row("bridge/1", "status", `"value":"closed"`), crew.row("bridge/2", "status", `"value":"closed"`)
+	allClear := crew.row("bridge/2", "status", `"value":"open"`)
+	crew.batch(token, ended)
+	crew.batch(token, crew.row("bridge/1", "status", `"value":"open"`), allClear)
+	l.Do("advance", "1h")
+	crew.batch(token, unsent)
+	l.Do("advance", "1h")
+	for _, store := range []string{"norvale-store-1", "norvale-store-2", "norvale-store-3"} {
+		l.Do("kill", store)
+		l.Do("start", store)
+		l.Settle()
+	}
+	crew.batch(token, ended, allClear)
+	crew.shows("bridge/1", "status", "open")
+	crew.shows("bridge/2", "status", "closed")
+}

@@ -187,3 +187,15 @@ func TestOnlyItsOwnSeriesLiftsABulletinsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyonesDisputeOfAnAllClearQueuesTheWarningThatItEnded(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	first, second := &record.Extra{Bulletin: "urn:bulletin:dot:1"}, &record.Extra{Bulletin: "urn:bulletin:dot:2"}
+	records := []record.Record{timed("crew", 2, "closed", 1, first), timed("chief", 4, "open", 5, second)}
+	if v := decide(new(verdict.Judge), policy, records); v.Hazard || v.Rank > 0 {
+		t.Errorf("undisputed, it is %s, with the rank %d", gist(v), v.Rank)
+	}
+	if v := decide(new(verdict.Judge), policy, append(records, timed("passer-by", 0, "closed", 6, second))); !v.Hazard || v.Rank == 0 {
+		t.Errorf("disputed, it is %s, with the rank %d", gist(v), v.Rank)
+	}
+}

@@ -178,3 +178,19 @@ func TestANoteOfAnOlderClosureLeavesATokenlessOneHolding(t *testing.T) {
 	}
 	knownissue.Shows(t, "note-unseats-a-tokenless-closure", !v.Hazard, "it is %s", gist(v))
 }
+
+// The device has lost its token with its numbering, and its clock has been reset.
+func TestARenumberedClosureWithNoTokenHoldsThoughItHasAReading(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := []record.Record{untimed(900, "open", 2), untimed(1, "closed", 24*60)}
+	records[0].Stamp.Earliest = 1
+	if v := decide(new(verdict.Judge), p, records); !v.Hazard {
+		t.Errorf("with no readings it is %s", gist(v))
+	}
+	records[0].ObservedAt, records[1].ObservedAt = 2, 1
+	v := decide(new(verdict.Judge), p, records)
+	if v.Rank == 0 {
+		t.Errorf("it is %s, in no queue", gist(v))
+	}
+	knownissue.Shows(t, "reset-clock-only-queues-a-closure", !v.Hazard, "it is %s", gist(v))
+}

@@ -267,18 +267,26 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 				return lineage(y) == verdict.Bulletin && strings.HasPrefix(y.Extra.Bulletin, o.Series) && new(w.rule().Read(y.Value)).Graver(&mine)
 			}))
 		})
-		return true, unseen || some(records, func(y *record.Record) bool {
-			if lineage(y) != verdict.Bulletin || y.Extra.Bulletin == x.Extra.Bulletin && y.Value == x.Value {
+		ofItsIssuer := func(y *record.Record) bool {
+			if lineage(y) != verdict.Bulletin {
 				return false
 			}
 			other, _ := w.policy.Treaty.IssuerOf(y.Extra.Bulletin)
+			return other == body
+		}
+		graver := func(y *record.Record) bool { return new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() }
+		// Anyone's graver word, under x's name or outside its series, leaves x's name no proof that it is the newest.
+		disputed := some(records, func(z *record.Record) bool {
+			return ofItsIssuer(z) && !w.revoked(z) && graver(z) && mayBeNewer(z.Extra.Bulletin, x.Extra.Bulletin)
+		})
+		return true, unseen || some(records, func(y *record.Record) bool {
+			if !ofItsIssuer(y) || y.Extra.Bulletin == x.Extra.Bulletin && y.Value == x.Value {
+				return false
+			}
 			credibleList := strings.Contains(y.Extra.Bulletin, "@") && w.tellerClass(y) >= w.rule().CredibleClass
-			// A lower teller's word must be credible, more cautious, and not older by its name. It sets aside no warning, and leaves x in sight unless that is the older.
-			outOfTurn := new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() && vouched(y) && mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin) &&
-				(flagged || !mayBeNewer(x.Extra.Bulletin, y.Extra.Bulletin))
-			// Where two sources give one name different limits, its serial orders nothing.
-			disputed := w.others && flagged && y.Extra.Bulletin == x.Extra.Bulletin && new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns()
-			return other == body && (w.tellerClass(y) >= w.tellerClass(x) || credibleList || outOfTurn || disputed)
+			// A lower teller's word must be credible and more cautious. It sets aside no warning, and leaves x in sight unless that is the older.
+			newer := mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin) && !mayBeNewer(x.Extra.Bulletin, y.Extra.Bulletin)
+			return w.tellerClass(y) >= w.tellerClass(x) || credibleList || graver(y) && vouched(y) && (newer || flagged && disputed)
 		})
 	})
 }
@@ -348,13 +356,14 @@ func TestDeviceClocksChangeNoWeightAndOpenNothing(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
 		records = w.asStored(records)
 		with := w.decide(records)
-		got := w.decideWithoutReadings(records)
-		sameWeight := func(a, b verdict.Input) bool { return a.Weight == b.Weight }
-		if !slices.EqualFunc(got.Inputs, with.Inputs, sameWeight) || with.Rank == 0 && got.Value != with.Value {
-			return fmt.Errorf("without readings it is %+v", got)
-		}
-		if got.Rank == 0 && with.Rank > 0 {
-			escalations++
+		for clocks, got := range w.withoutReadings(records, with) {
+			sameWeight := func(a, b verdict.Input) bool { return a.Weight == b.Weight }
+			if !slices.EqualFunc(got.Inputs, with.Inputs, sameWeight) || with.Rank == 0 && got.Value != with.Value {
+				return fmt.Errorf("with the clocks %s it is %+v", clocks, got)
+			}
+			if got.Rank == 0 && with.Rank > 0 {
+				escalations++
+			}
 		}
 		return nil
 	})

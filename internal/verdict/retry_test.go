@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"fmt"
 	"testing"
 
 	"entente/internal/record"
@@ -15,13 +16,21 @@ func TestARetryThatAddsNothingChangesNothing(t *testing.T) {
 		retry.Stamp.Era = pick(w, first.Era, first.Era, first.Era, 1)
 		retry.Stamp.Earliest = pick(w, first.Earliest, first.Earliest, first.Earliest+1, -ticksPerMinute, record.NoEarliest)
 		retry.Stamp.Latest = pick(w, first.Latest, 0, 30*ticksPerMinute, 2000*ticksPerMinute, record.NoLatest)
-		if record.IsBackdated(retry.Confidence) || retry.ObservedAt == record.NoReading && retry.Stamp.Earliest != record.NoEarliest {
+		if record.IsBackdated(retry.Confidence) {
 			retry.Stamp.Latest = first.Latest // the rule reads that, so stores give such a retry the stamp that is held
 		}
 		if retry.Stamp == first || !retry.Stamp.AddsNothingTo(first) {
 			return nil
 		}
 		applied++
+		if retry.ObservedAt == record.NoReading && retry.Stamp.Latest != first.Latest {
+			// Stores keep this one's stamp too, but earlier releases did not. Their copies may move no weight.
+			want, got := w.decide(records), w.decide(append(records, retry))
+			if got.Support != want.Support || got.Opposition != want.Opposition {
+				return fmt.Errorf("%s became %s with %+v", gist(want), gist(got), retry)
+			}
+			retry.Stamp.Latest = first.Latest
+		}
 		return w.sameOutcome(records, w.policy, append(records, retry))
 	})
 	if applied == 0 {

@@ -14,11 +14,17 @@ import (
 func TestDeviceClocksHideNoHazardAndClearNoQueue(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
 		narrowest, records := narrowestCopies(records), w.asStored(records)
-		if with, got := w.decide(records), w.decideWithoutReadings(records); got.Hazard && !with.Hazard {
-			return fmt.Errorf("without readings it is %+v", got)
+		with := w.decide(records)
+		for clocks, got := range w.withoutReadings(records, with) {
+			if got.Hazard && !with.Hazard {
+				return fmt.Errorf("with the clocks %s it is %+v", clocks, got)
+			}
 		}
-		if with, got := w.decide(narrowest), w.decideWithoutReadings(narrowest); got.Rank > 0 && with.Rank == 0 || got.Rank/1000 > with.Rank/1000 { // the rest is the class of whoever supports the value
-			return fmt.Errorf("with only the narrowest copies its rank is %d, and without readings it is %+v", with.Rank, got)
+		with = w.decide(narrowest)
+		for clocks, got := range w.withoutReadings(narrowest, with) {
+			if got.Rank > 0 && with.Rank == 0 || got.Rank/1000 > with.Rank/1000 { // the rest is the class of whoever supports the value
+				return fmt.Errorf("with only the narrowest copies its rank is %d, and with the clocks %s it is %+v", with.Rank, clocks, got)
+			}
 		}
 		return nil
 	})
@@ -40,15 +46,27 @@ func (w *world) asStored(records []record.Record) []record.Record {
 	return records
 }
 
-// decideWithoutReadings stops every clock at one time. A device that has none is trusted less to order its reports.
-func (w *world) decideWithoutReadings(records []record.Record) verdict.Verdict {
-	claims, idOf := claimsOf(records)
-	for i := range claims {
-		if claims[i].Reading != record.NoReading {
-			claims[i].Reading = 0
+// withoutReadings returns the verdicts with every clock stopped, and with every clock taken away. It leaves out
+// the second where a report holds or counts only for want of a clock: known_test.go shows what is lost by having one.
+func (w *world) withoutReadings(records []record.Record, with verdict.Verdict) map[string]verdict.Verdict {
+	reading := func(at int64) verdict.Verdict {
+		claims, idOf := claimsOf(records)
+		for i := range claims {
+			if claims[i].Reading != record.NoReading {
+				claims[i].Reading = at
+			}
+		}
+		return new(verdict.Judge).Decide(w.policy, w.thing, w.attribute, claims, idOf)
+	}
+	stopped, gone := reading(0), reading(record.NoReading)
+	for i, in := range gone.Inputs {
+		role := with.Inputs[i].Role
+		standsAgain := record.IsBackdated(records[i].Confidence) && in.Role.Counted() && (role == verdict.RoleReplaced || role == verdict.RoleSuperseded)
+		if standsAgain || in.Flags&^with.Inputs[i].Flags&verdict.ReadsLater != 0 {
+			return map[string]verdict.Verdict{"stopped": stopped}
 		}
 	}
-	return sharedJudge.Decide(w.policy, w.thing, w.attribute, claims, idOf)
+	return map[string]verdict.Verdict{"stopped": stopped, "taken away": gone}
 }
 
 // The importer may prove an order that the origin could not, but only the origin sets its entries aside.

@@ -10,6 +10,6 @@
 
 **Test.** `verdict` `TestADeviceThatRenumbersAndKeepsItsTokenHasItsClosureHeard`; `api` `TestARenumberedClosureUnderAnOldTokenIsShownAndARetryIsNot`.
 
-**Cost.** A closure from such a device that is delivered over 10 s after its all-clear contests the fact until the next report. So does such a retry that an earlier release stored. The properties on clocks now stop every clock, where they took it away, since a device with none is trusted less. The retry's property keeps such a report's latest, as stores do.
+**Cost.** A closure from such a device that is delivered over 10 s after its all-clear contests the fact until the next report. So does such a retry that an earlier release stored. The properties on clocks and retries [had to be eased](../checking-the-checks.md#before-release-020-third-look).
 
 **Still open.** If the device has a clock, and that was reset too, its records are those of an agent's retry, for which no store looks. A repeat of a report that a ruling has weighed has that report's id.
