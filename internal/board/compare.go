@@ -15,6 +15,8 @@ const (
 	// maxBatch bounds the bytes of documents in one message, so that a slow link
 	// that keeps breaking still makes progress.
 	maxBatch = 64 << 10
+	// waryBatch is the first where a whole one may be broken off, and so lost.
+	waryBatch = 16 << 10
 	// maxHomeBatch is the same for calls at home.
 	maxHomeBatch = 8 << 20
 	// maxTags bounds the tags that one message makes a node look at.
@@ -34,6 +36,7 @@ type message struct {
 	Wants     []want             `cbor:"2,keyasint,omitempty"`
 	Documents []charter.Document `cbor:"3,keyasint,omitempty"`
 	More      bool               `cbor:"4,keyasint,omitempty"` // some documents did not fit
+	Most      int                `cbor:"5,keyasint,omitempty"` // bytes of documents to answer with, if less than a batch
 }
 
 func (m *message) empty() bool { return len(m.Offers)+len(m.Wants)+len(m.Documents) == 0 }
@@ -197,7 +200,11 @@ func (v *view) answer(m message) (reply message) {
 			docs = append(docs, v.held[place].Document)
 		}
 	}
-	reply.Documents = trust.FirstBatch(docs, v.batch)
+	batch := v.batch
+	if m.Most > 0 {
+		batch = min(batch, m.Most)
+	}
+	reply.Documents = trust.FirstBatch(docs, batch)
 	reply.More = len(reply.Documents) < len(docs)
 	return reply
 }

@@ -117,6 +117,8 @@ type manner struct {
 	news     []charter.Document // that the peer is thought to lack; opening with it often saves a round trip
 	detail   bool               // a difference is likely
 	onlyTake bool               // give the peer nothing
+	batch    int                // if not 0, the bytes of the first batch each way; later ones double
+	once     bool               // stop after that batch
 }
 
 // exchange brings this node and a peer to the same documents.
@@ -132,6 +134,10 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 		m := message{Offers: v.opening(how.detail), Documents: trust.FirstBatch(how.news, v.batch)}
 		unfinished, progress = false, false
 		for turn := 0; turn < maxTurns && !m.empty(); turn++ {
+			if m.Most = how.batch; how.batch > 0 {
+				first := trust.FirstBatch(m.Documents, how.batch)
+				m.Documents, m.More = first, m.More || len(first) < len(m.Documents)
+			}
 			call, cancel := context.WithTimeout(ctx, timeout)
 			reply, err := exchangeCall.Call(call, to, m)
 			cancel()
@@ -154,10 +160,10 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 			}
 		}
 		// A new treaty may name networks that the opening did not ask about.
-		if len(b.view(with).shelves) == len(v.shelves) && (!unfinished || !progress) {
+		if len(b.view(with).shelves) == len(v.shelves) && (!unfinished || !progress || how.once) {
 			break
 		}
-		how.news, how.detail = nil, true
+		how.news, how.detail, how.batch = nil, true, min(2*how.batch, maxBatch)
 	}
 	if unfinished && with.whole {
 		return errUnfinished

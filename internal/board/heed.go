@@ -46,9 +46,21 @@ func (b *Board) Heed(ctx context.Context, store rpc.Endpoint, governance uint64)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	// Every store comes here at once, and a batch that a cut breaks off is lost. So each takes only a few
+	// documents at first, and leaves more to the envoys for as long as a whole batch would take.
+	if governance != 0 && !known() {
+		began := time.Now()
+		err := b.exchange(ctx, store, with, manner{detail: true, onlyTake: true, batch: fewDocuments, once: true})
+		if err == nil {
+			h.taken.Store(store.URL, governance)
+		} else if !errors.Is(err, errUnfinished) {
+			return err
+		}
+		b.awaitLull(ctx, min(maxBatch/fewDocuments*time.Since(began), longestLull), known)
+	}
 	for !known() {
 		before, began := b.State(), time.Now()
-		err := b.exchange(ctx, store, with, manner{detail: governance != 0, onlyTake: true})
+		err := b.exchange(ctx, store, with, manner{detail: governance != 0, onlyTake: true, batch: waryBatch})
 		if err == nil {
 			h.taken.Store(store.URL, governance)
 		}
@@ -61,7 +73,10 @@ func (b *Board) Heed(ctx context.Context, store rpc.Endpoint, governance uint64)
 	return nil
 }
 
-const longestLull = 10 * time.Second
+const (
+	fewDocuments = 4 << 10 // bytes
+	longestLull  = 10 * time.Second
+)
 
 // awaitLull returns once no document has come for some time, or done is true.
 func (b *Board) awaitLull(ctx context.Context, lull time.Duration, done func() bool) {

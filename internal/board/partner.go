@@ -77,6 +77,7 @@ func (b *Board) meet(ctx context.Context, partner string) {
 	var (
 		linked         []string
 		due, different bool // an exchange is owed; and it will probably find a difference
+		batch          int  // see manner
 		wait           = firstRetry
 	)
 	check := time.NewTimer(b.untilCheck())
@@ -95,16 +96,16 @@ func (b *Board) meet(ctx context.Context, partner string) {
 			wait = firstRetry
 		} else if news := b.takeNews(partner); due || len(news) > 0 {
 			to := b.c.Routes.Endpoint(gateways[rand.N(len(gateways))], partner, "")
-			if err := b.exchange(ctx, to, peer{partner: partner}, manner{news: news, detail: different && len(news) == 0}); err != nil {
+			if err := b.exchange(ctx, to, peer{partner: partner}, manner{news: news, detail: different && len(news) == 0, batch: batch}); err != nil {
 				b.c.Log.Debug("exchange of documents failed", "partner", partner, "error", err)
-				due = true
+				due, batch = true, waryBatch
 				if !b.pause(ctx, wait, rerouted) {
 					return
 				}
 				wait = min(2*wait, checkEvery)
 				continue
 			}
-			due, different, wait = false, false, firstRetry
+			due, different, batch, wait = false, false, 0, firstRetry
 		}
 		select {
 		case <-rerouted:

@@ -203,3 +203,34 @@ func TestARelayCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
 		knownissue.Shows(w.T, "relay-withholds-a-revocation", cleared, "the bridge is clear under a point that is later than the revocation")
 	})
 }
+
+func TestManyRevocationsCrossAThinLinkThatKeepsBreaking(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 10 * time.Millisecond, BytesPerSecond: 200_000 / 8, Fair: true}
+		n, origin := w.pair(3)
+		w.await(time.Minute, n.imported(origin, time.Time{}))
+		w.cut(origin, n, memnet.Reset)
+		var revocations []charter.Document
+		for i := range 600 {
+			revocations = append(revocations, charter.NewRevocation(origin.identity(), fmt.Sprint("tablet ", i)))
+		}
+		origin.publish(revocations...)
+		revoked := origin.now()
+		time.Sleep(10 * time.Second)
+		for spell := 0; n.imported(origin, revoked)() != nil; spell++ {
+			if spell == 20 {
+				w.Fatalf("no import point after %d spells; %d revocations have crossed", spell, len(n.state().Revoked()))
+			}
+			w.cut(origin, n, memnet.Whole)
+			w.await(time.Minute, func() error {
+				if _, up := n.stores[0].Store.LinkedFor(origin.name); !up {
+					return fmt.Errorf("the link is down")
+				}
+				return nil
+			})
+			time.Sleep(7 * time.Second)
+			w.cut(origin, n, memnet.Reset)
+			time.Sleep(time.Second)
+		}
+	})
+}
