@@ -248,8 +248,8 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 		}
 		c.missing, backlog = c.piece.Tiers, schedule.Backlog{All: bytesOf(news)}
 	case r.patch:
-		// It comes in one piece, so that the old one stands until then.
-		c.piece.Scope, c.basis = summary.Opening(key, held, sh.debt.lacking), basis
+		// It comes in one piece, so that the old one stands until then. The urgent tier is in it, so it goes ahead of all history.
+		c.piece.Scope, c.basis, c.kind = summary.Opening(key, held, sh.debt.lacking), basis, schedule.Patch
 	default:
 		return
 	}

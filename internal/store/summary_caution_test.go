@@ -2,15 +2,18 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"entente/client"
 	"entente/internal/federation/summary"
+	"entente/internal/host"
 	"entente/internal/memnet"
 	"entente/internal/record"
 	"entente/internal/treaty"
@@ -438,5 +441,38 @@ func TestAReportWhosePatchIsOverdueQueuesItsFact(t *testing.T) {
 		}
 		w.cut(origin, n, memnet.Whole)
 		w.await(time.Minute, n.bridgeSettles("open"))
+	})
+}
+
+func TestASummaryIsFetchedAgainAheadOfRecordsThatAreAwaited(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 10 * time.Millisecond, BytesPerSecond: 60_000 / 8, Fair: true}
+		origin, n := w.apart(1, 0)
+		_, err := origin.api().Enrol(w.Context(), client.Enrolment{Name: "crew-3", Authority: "crew-3", Level: treaty.ExampleLevel(origin.name, 3)})
+		w.must(err)
+		origin.save(origin.report("crew-3", 3, "bridge/0", "closed"))
+		const things = 12
+		for i := range things {
+			origin.save(origin.noted(60, 8000, fmt.Sprint("bridge/", i), "closed")...)
+		}
+		time.Sleep(10 * time.Second)
+		saved := origin.now()
+		w.cut(origin, n, memnet.Whole)
+		w.await(3*time.Minute, n.reflects(origin, saved))
+		ctx, cancel := context.WithCancel(w.Context())
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer cancel()
+		for i := range things {
+			readers.Go(func() {
+				for host.Sleep(ctx, time.Second) {
+					n.stores[0].Store.AwaitRecords(ctx, fmt.Sprint("bridge/", i))
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		_, err = origin.api().RevokeAs(w.Context(), client.Revocation{Name: "crew-3", Disclose: true})
+		w.must(err)
+		w.await(3*time.Minute, n.reflects(origin, origin.now()))
 	})
 }
