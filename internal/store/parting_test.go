@@ -11,6 +11,7 @@ import (
 	"entente/internal/archive"
 	"entente/internal/memnet"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 )
 
 // unlinked is a check that no link to another network is up.
@@ -360,5 +361,27 @@ func TestALeaversUrgentReportsCrossFirst(t *testing.T) {
 			w.Errorf("%d reports had crossed by the last of the 1,000 urgent ones", held)
 		}
 		w.await(3*time.Minute, a.holds(counts{leaver.name: 2000}))
+	})
+}
+
+func TestALeaversLastReportsShowAsABacklog(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{BytesPerSecond: 200_000 / 8}
+		a, leaver := w.pair(1)
+		w.await(time.Minute, a.imported(leaver, time.Time{}))
+		w.cut(a, leaver, memnet.Reset)
+		const things, each = 20, 10
+		for i := range things {
+			leaver.save(leaver.noted(each, 8000, fmt.Sprint("road/", i), "closed")...)
+		}
+		w.agree(withoutStewards(a.without(leaver)), a, leaver)
+		time.Sleep(5 * time.Second)
+		w.cut(a, leaver, memnet.Whole)
+		shown := false
+		w.await(5*time.Minute, func() error {
+			shown = shown || a.stores[0].Store.Stats().Backlog[leaver.name] > 0
+			return a.holds(counts{leaver.name: things * each})()
+		})
+		knownissue.Shows(w.T, "last-reports-show-no-backlog", !shown, "the backlog was 0 throughout")
 	})
 }

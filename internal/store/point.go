@@ -55,6 +55,16 @@ func (s *Store) advance(origin string, p record.Partition, losses int, to point,
 	}
 }
 
+// adoptLeft gives a partition that began in its present era the point at which a peer, whose records it now holds, left the era before.
+func (st *standing) adoptLeft(origin string, p record.Partition, losses int, peers watermark.Course) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if own := st.course(origin, p); st.losses[p] == losses && own.At.Era == peers.At.Era && own.Left == (point{}) && peers.Left != (point{}) {
+		st.Left[origin] = cmp.Or(st.Left[origin], new([record.Partitions]point))
+		st.Left[origin][p], st.dirty = peers.Left, true
+	}
+}
+
 // allHaveBeenIn reports whether an era is one on which every partition that has a point can fall back. It needs the lock.
 func (st *standing) allHaveBeenIn(origin string, era record.Era) bool {
 	return !slices.ContainsFunc(allPartitions(), func(p record.Partition) bool {

@@ -13,7 +13,6 @@ import (
 	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
-	"entente/internal/testkit/knownissue"
 )
 
 // No crossing relates a partner's two eras. The later has the lower number if the
@@ -195,6 +194,8 @@ func TestARefilledReplicaHasThePointOfTheLastEraWhileTheNextComesIn(t *testing.T
 		if n.stores[1].Store.Stats().Imports[partner.name].AsOf == nil {
 			w.Fatal("a replica that kept its disk has no point")
 		}
-		knownissue.Shows(w.T, "refilled-replica-has-no-point", n.stores[0].Store.Stats().Imports[partner.name].AsOf == nil, "the point is null")
+		if got := n.stores[0].Store.Stats().Imports[partner.name]; got.AsOf == nil || got.Era != before.Era.Name() {
+			w.Errorf("the refilled replica's point is %v of era %q, want era %q", got.AsOf, got.Era, before.Era.Name())
+		}
 	})
 }
