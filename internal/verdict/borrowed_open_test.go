@@ -15,5 +15,5 @@ func TestThePublicInventsAWarningOfAnIssuer(t *testing.T) {
 		return decide(new(verdict.Judge), policy, []record.Record{timed("passer-by", 0, "closed", 1, extra)}).Inputs[0].Weight
 	}
 	own, lent := weigh(nil), weigh(&record.Extra{Bulletin: "urn:bulletin:county:invented"})
-	knownissue.Shows(t, "warning-borrows-an-issuers-weight", lent > own, "its word weighs %v, and as a bulletin %v", own, lent)
+	knownissue.Shows(t, "anyone-lends-weight-to-a-warning", lent > own, "its word weighs %v, and as a bulletin %v", own, lent)
 }

@@ -167,9 +167,12 @@ func (j *Judge) doubt(session []int32) {
 			graver := mildHigher.lifts(&j.claims[i], j.rule)
 			// With no clock and no older token, nothing but its number says that it is the earlier.
 			unordered := graver && reading == record.NoReading && (stamp.Earliest == record.NoEarliest || stamp.Earliest >= tokenHigher)
+			// A graver note may be so old that others have answered it, and not this.
+			unseated := notesHigher.whole && j.rule.Sense(j.claims[i].Value).Warns()
 			switch {
 			case highest:
-			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher), graver && j.outlasts(i, &notesHigher):
+			case reading > higher && higher != record.NoReading, j.seenAfter(j.narrowest(i), &seenHigher), graver && j.outlasts(i, &notesHigher),
+				unseated && j.endsAfter(j.narrowest(i), &endsHigher, true):
 				j.doubted = append(j.doubted, doubted{i, ReadsLater})
 			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
 				// Of a device that sends no token, arrival is all that is known. So its warning holds.

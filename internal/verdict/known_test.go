@@ -168,17 +168,6 @@ func TestAPasserBysBulletinSoftensNoCrewsHazard(t *testing.T) {
 	knownissue.Shows(t, "anyone-lends-weight-to-a-warning", v.Value == records[1].Value && v.Rank == 0, "it is %s, in no queue", gist(v))
 }
 
-func TestANoteOfAnOlderClosureLeavesATokenlessOneHolding(t *testing.T) {
-	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
-	closure, note := untimed(1, "flooded", 110), untimed(2, "closed", 21)
-	note.Confidence, note.Stamp.Earliest = record.Backdated, ticksPerMinute
-	v := decide(new(verdict.Judge), p, []record.Record{closure, note, timed("patrol", 3, "open", 90, nil)})
-	if v.Rank == 0 {
-		t.Errorf("it is %s, in no queue", gist(v))
-	}
-	knownissue.Shows(t, "note-unseats-a-tokenless-closure", !v.Hazard, "it is %s", gist(v))
-}
-
 // The device has lost its token with its numbering, and its clock has been reset.
 func TestARenumberedClosureWithNoTokenHoldsThoughItHasAReading(t *testing.T) {
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})

@@ -7,9 +7,10 @@ import (
 	"strings"
 
 	"entente/internal/record"
+	"entente/internal/treaty"
 )
 
-// doubtTakenBack lists the tellings by which a session took back a bulletin's warning, if it has told the warning
+// doubtTakenBack lists the tellings by which a session took back a bulletin's warning or restriction, if it has told that
 // again since. It reads superseded tellings too, but only the first and last of each value, which a store keeps.
 func (j *Judge) doubtTakenBack(session []int32) {
 	slices.SortStableFunc(session, func(x, y int32) int { return strings.Compare(j.claims[x].Ref, j.claims[y].Ref) })
@@ -25,17 +26,29 @@ func (j *Judge) doubtTakenBack(session []int32) {
 // doubtTakenBackOf takes a session's tellings of one name, from the highest number down.
 func (j *Judge) doubtTakenBackOf(named []int32) {
 	firstWarning, lastWarning := uint64(math.MaxUint64), uint64(0)
-	warners, last := map[*record.Teller]bool{}, map[record.Value]uint64{}
+	warners, first, last := map[*record.Teller]bool{}, map[record.Value]uint64{}, map[record.Value]uint64{}
 	for _, i := range named {
 		c := &j.claims[i]
+		first[c.Value] = c.Seq
 		if last[c.Value] = max(last[c.Value], c.Seq); j.rule.Sense(c.Value).Warns() {
 			firstWarning, lastWarning = c.Seq, max(lastWarning, c.Seq)
 			warners[c.Teller] = cmp.Or(warners[c.Teller], c.Seq == lastWarning)
 		}
 	}
+	// Only the last word counts as a restriction, or each number of a wavering series would queue the fact.
+	word := &j.claims[named[0]]
+	said := j.rule.Read(word.Value)
+	restricts := j.rule.Graded() && said.Sense == treaty.Clear &&
+		!slices.ContainsFunc(named, func(i int32) bool {
+			c := &j.claims[i]
+			return c.Seq == word.Seq && (c.Value != word.Value || c.Teller != word.Teller)
+		})
 	for _, i := range named {
-		if c := &j.claims[i]; warners[c.Teller] && firstWarning < last[c.Value] && last[c.Value] < lastWarning && !j.rule.Sense(c.Value).Warns() {
-			j.doubted = append(j.doubted, doubted{i, ArrivedLater})
+		c := &j.claims[i]
+		between := func(from, to uint64) bool { return from < last[c.Value] && last[c.Value] < to }
+		if warners[c.Teller] && between(firstWarning, lastWarning) && !j.rule.Sense(c.Value).Warns() ||
+			restricts && c.Teller == word.Teller && between(first[word.Value], word.Seq) && said.Graver(new(j.rule.Read(c.Value))) {
+			j.doubted = append(j.doubted, doubted{i, ReadsLater})
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (e *Entry) Sound() bool {
 	case e.Lineage == FirstHand:
 		return m&^(wasReplaced|didReadLater) == 0 || m&^wasReplaced == didArriveLater
 	default:
-		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced) || e.Lineage == Bulletin && m == wasReplaced|didArriveLater
+		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced)
 	}
 }
 
@@ -231,7 +231,8 @@ func (j *Judge) entryOf(i int32) Claim {
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho)
 	if e.kind == unheard {
-		c.Stamp = j.claims[j.narrowest(i)].Stamp
+		// A telling that is taken back weighs as a flagged report does, and earlier releases can read only that.
+		c.Stamp, c.Lineage, c.Ref = j.claims[j.narrowest(i)].Stamp, FirstHand, ""
 	}
 	if c.Stamp.Earliest > c.Stamp.Latest {
 		c.Stamp.Earliest, c.Stamp.Latest = record.NoEarliest, record.NoLatest

@@ -253,9 +253,16 @@ func (h *hearing) wouldLift(x, y bulletin) bool {
 	return !a.Sense.Warns() && (b.Sense.Warns() || a.Sense == treaty.Clear && b.Sense == treaty.Clear && b.Compare(a) < 0)
 }
 
+// mayBeMuted reports whether an unheard entry is a bulletin, and no listing. The graver one that took it out may since have been set aside.
+func (h *hearing) mayBeMuted(i int32) bool {
+	edition, _ := record.EditionOf(h.claims[i].Ref)
+	return h.entries[i].kind == telling && !edition.OfFeed()
+}
+
 // setOutOfTurn keeps in sight a replaced bulletin that may yet be its issuer's newest.
 func (h *hearing) setOutOfTurn(b bulletin) {
 	h.inputs[b.telling].Flags |= ArrivedLater
+	h.notes[b.telling].confidence = 100
 	h.speakAs(&h.notes[b.telling], b.teller)
 	h.doubt(b.telling, ReasonUnheard)
 }

@@ -6,8 +6,10 @@
 
 **Cause.** The first telling supersedes the third, so the all-clear was the issuer's last word.
 
-**Fix.** Stores already keep each value's last telling. The rule reads its number, and takes out the all-clear that it follows. That stays in sight and queues the fact, since the warning may be a replay.
+**Fix.** Stores already keep each value's last telling. The rule reads its number, and takes out the all-clear that it follows. That stays in sight and queues the fact, since the warning may be a replay. A model acting as a tester found that a restriction or limit was left out: one now counts if it is the session's last word on that name.
 
-**Test.** `verdict` `TestOnlyItsOwnTellerTakesBackABulletinsWarning`; `api` `TestABulletinsWarningThatIsToldAgainIsHeardAgain`.
+**Test.** `verdict` `TestOnlyItsOwnTellerTakesBackABulletinsWarning`, `TestARestrictionThatIsToldAgainIsHeardAgain`, `TestARowHasNoMarkedTelling`; `api` `TestABulletinsWarningThatIsToldAgainIsHeardAgain`.
 
-**Cost.** The warning keeps the age of its first telling. `46fe55e` cannot read a summary's row that has such an all-clear.
+**Cost.** The warning keeps the age of its first telling. `46fe55e` refused a quarter of a summary for one row with such a telling, so a row gives it as a flagged report. That release then has its picture, and calls the summary false once the history has come.
+
+**Still open.** `retold-closure-stays-ended`. Under another boot or source, the third telling has the same records as an echo of the first, which must flip nothing. A lesser hazard is not taken out for a graver one that is told again: that keeps the age of its first telling, so the fact could be left with neither.

@@ -19,7 +19,19 @@ func (j *judgement) takenBack(tellings []*claim) {
 			again := slices.MaxFunc(warnings, bySeq).Seq
 			if slices.MinFunc(warnings, bySeq).Seq < last && last < again &&
 				slices.ContainsFunc(warnings, func(y *claim) bool { return y.Seq == again && y.Authority == x.Authority && y.Level == x.Level }) {
-				x.role, x.flag, x.teller = "replaced", "arrived-later", x.class
+				x.role, x.flag, x.teller = "replaced", "reads-later", x.class
+			}
+		}
+		word := slices.MaxFunc(named, bySeq)
+		saying := func(x *claim) []*claim { return where(named, func(c *claim) bool { return c.Value == x.Value }) }
+		byItsTeller := func(c *claim) bool { return c.Authority == word.Authority && c.Level == word.Level }
+		if !j.rule.graded() || !j.rule.clear(word.value) ||
+			slices.ContainsFunc(named, func(c *claim) bool { return c.Seq == word.Seq && (c.Value != word.Value || !byItsTeller(c)) }) {
+			continue
+		}
+		for _, x := range where(left(named), byItsTeller) {
+			if last := slices.MaxFunc(saying(x), bySeq).Seq; slices.MinFunc(saying(word), bySeq).Seq < last && j.rule.saysWorse(word, x) {
+				x.role, x.flag, x.teller = "replaced", "reads-later", x.class
 			}
 		}
 	}

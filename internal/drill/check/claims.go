@@ -275,7 +275,8 @@ func (m *Model) flag(told []*claim) {
 		graver := slices.ContainsFunc(higher, func(y *claim) bool { return r.saysWorse(x, y) })
 		onlyTold := (!x.outdone || newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && graver
 		keptToken := graver && !x.read() && x.bounded() && !slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest > x.Stamp.Earliest })
-		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold || cameLast && graver && !x.read() ||
+		unseated := len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && m.endsAfter(x, higher, true)
+		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold || unseated || cameLast && graver && !x.read() ||
 			cameLast && len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, (*claim).bounded) {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {

@@ -125,6 +125,11 @@ func (j *judgement) decideWithoutRulings() {
 		return credible && (r.hazard(c.value) || r.unlisted(c.value) && !r.unlisted(j.Value) || restricts) &&
 			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
 	})
+	holding = append(holding, where(j.doubted, func(c *claim) bool {
+		outOfTurn := c.flag == "arrived-later" && c.lineage() == "bulletin" && !isListed(c)
+		return outOfTurn && c.teller >= r.CredibleClass && r.restricts(c.value, j.Value) && !r.unlisted(j.Value) &&
+			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
+	})...)
 	j.heard = slices.Concat(j.counted, holding)
 	repeats := where(j.inputs, func(c *claim) bool { return c.role == "repeat" })
 	if len(repeats) > 0 && !slices.ContainsFunc(j.inputs, func(c *claim) bool { return c.lineage() != "repeat" }) {

@@ -71,9 +71,10 @@ func (r rule) lists(c *claim) bool { return r.hazard(c.value) || slices.Contains
 
 // restricts reports whether x is more cautious than v, and does not agree with it, on an attribute that is graded.
 func (r rule) restricts(x, v record.Value) bool {
-	graded := len(r.Hazards) > 0 || r.HazardAt != nil || r.Numeric
-	return graded && x.Kind != record.Withdrawn && v.Kind != record.Withdrawn && r.caution(x, v) < 0 && !r.agrees(x, v)
+	return r.graded() && x.Kind != record.Withdrawn && v.Kind != record.Withdrawn && r.caution(x, v) < 0 && !r.agrees(x, v)
 }
+
+func (r rule) graded() bool { return len(r.Hazards) > 0 || r.HazardAt != nil || r.Numeric }
 
 func (r rule) warning(v record.Value) bool { return r.hazard(v) || r.unlisted(v) }
 

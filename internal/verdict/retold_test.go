@@ -1,0 +1,91 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
+	"entente/internal/verdict"
+)
+
+// inTurn returns a desk's tellings of one bulletin, an hour apart.
+func inTurn(attribute string, values ...record.Value) (records []record.Record) {
+	for i, value := range values {
+		r := timed("desk", 3, "", 1+60*int32(i), &record.Extra{Bulletin: "urn:bulletin:dot:bridge"})
+		r.Thing, r.Attribute, r.Value, r.Seq = "bridge/1", attribute, value, uint64(i+1)
+		records = append(records, r)
+	}
+	return records
+}
+
+func TestARestrictionThatIsToldAgainIsHeardAgain(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for attribute, values := range map[string][2]record.Value{
+		"status":       {record.TextValue("restricted"), record.TextValue("open")},
+		"load_limit_t": {record.NumberValue(5, 0), record.NumberValue(40, 0)},
+	} {
+		records := inTurn(attribute, values[0], values[1], values[0], values[1])
+		if v := decide(new(verdict.Judge), p, records[:3]); v.Value != values[0] || v.Rank == 0 {
+			t.Errorf("told again, it is %s, with the rank %d", gist(v), v.Rank)
+		}
+		if v := decide(new(verdict.Judge), p, records); v.Value != values[1] || v.Rank > 0 {
+			t.Errorf("lifted again, it is %s, with the rank %d", gist(v), v.Rank)
+		}
+	}
+}
+
+// 46fe55e refuses the whole part of a summary that has a telling with any mark.
+func TestARowHasNoMarkedTelling(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := inTurn("status", record.TextValue("closed"), record.TextValue("open"), record.TextValue("closed"))
+	var claims, entries []verdict.Claim
+	for i := range records {
+		claims = append(claims, verdict.ClaimOf(&records[i]))
+	}
+	idOf := func(i int) record.ID { return records[i].ID() }
+	for _, e := range new(verdict.Judge).Row(p, "bridge/1", "status", claims, idOf, verdict.Question{}).Entries {
+		if entries = append(entries, e.Claim); e.Lineage == verdict.Bulletin && e.Marks != verdict.IsEntry {
+			t.Errorf("it has %+v", e)
+		}
+	}
+	if v := new(verdict.Judge).Decide(p, "bridge/1", "status", entries, idOf); !v.Hazard || v.Reasons != verdict.ReasonUnheard {
+		t.Errorf("the row gives %s, queued for %v", gist(v), v.Reasons.Names())
+	}
+}
+
+// Under another boot, these are also the claims of a desk that passes on the first closure late.
+func TestAClosureThatIsToldAgainAfterARestartOrALesserHazard(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := inTurn("status", record.TextValue("closed"), record.TextValue("open"), record.TextValue("closed"))
+	records[2].Teller = record.Intern("norvale", "desk", "restarted", "test", records[0].Teller.Level)
+	v := decide(new(verdict.Judge), p, records)
+	knownissue.Shows(t, "retold-closure-stays-ended", !v.Hazard && v.Rank == 0, "after a restart it is %s, in no queue", gist(v))
+
+	records = inTurn("water_depth_cm", record.NumberValue(100, 0), record.NumberValue(35, 0), record.NumberValue(100, 0))
+	v = decide(new(verdict.Judge), p, records)
+	knownissue.Shows(t, "retold-closure-stays-ended", v.Value == records[1].Value && v.Rank == 0, "it is %s, in no queue", gist(v))
+}
+
+func TestANoteOfAnOlderAndGraverHazardUnseatsNoWarning(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for _, token := range []int32{record.NoEarliest, 0} {
+		warning, note := untimed(1, "flooded", 110), untimed(2, "closed", 21)
+		warning.Stamp.Earliest, note.Confidence, note.Stamp.Earliest = token, record.Backdated, ticksPerMinute
+		if v := decide(new(verdict.Judge), p, []record.Record{warning, note, timed("patrol", 3, "open", 90, nil)}); !v.Hazard || v.Rank == 0 {
+			t.Errorf("from %d it is %s, with the rank %d", token, gist(v), v.Rank)
+		}
+	}
+}
+
+func TestAnAnsweredBulletinMutesNoNewRestrictionOfItsIssuer(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	limits := inTurn("load_limit_t", record.NumberValue(5, 0), record.NumberValue(40, 0), record.NumberValue(10, 0))
+	limits[2].Extra = &record.Extra{Bulletin: "urn:bulletin:dot:survey"}
+	states := inTurn("status", record.TextValue("closed"), record.TextValue("open"), record.TextValue("restricted"), record.TextValue("closed"))
+	for _, records := range [][]record.Record{limits, states} {
+		records[1].Teller, records[1].Extra = record.Intern("norvale", "crew", "b", "test", records[0].Teller.Level), nil
+		if v := decide(new(verdict.Judge), p, records); v.Value != records[2].Value || v.Rank == 0 {
+			t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+		}
+	}
+}
