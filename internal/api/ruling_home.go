@@ -1,10 +1,11 @@
 package api
 
 import (
-	"cmp"
+	"context"
 	"slices"
 
 	"entente/internal/answer"
+	"entente/internal/record"
 	"entente/internal/treaty"
 )
 
@@ -27,31 +28,29 @@ func (f *dossier) givenUp() []answer.Input {
 
 // mayTakeBack reports whether the loss of a ruling opens nothing abroad that the decision does not.
 func (f *dossier) mayTakeBack(ruled treaty.Reading) bool {
-	switch {
-	case !f.rule.Graded() || f.rule.AllClear(ruled.Value) || f.rule.AllClear(f.value.Value) && f.Lasts == 0:
+	if !f.rule.Graded() || f.rule.AllClear(ruled.Value) || f.rule.AllClear(f.value.Value) && f.Lasts == 0 {
 		return true
-	case ruled.Sense.Warns() || f.value.Compare(&ruled) > 0:
-		return false
 	}
-	var warier, laxer bool
-	for _, in := range f.others {
-		if in.HomeOnly || in.Value == nil {
-			continue
-		} else if f.isCredibleHazard(&in) {
-			return true
-		}
-		order := new(f.rule.Read(*in.Value)).Compare(&ruled)
-		warier, laxer = warier || order < 0, laxer || order > 0
-	}
-	return warier && !laxer
+	return f.tightens(ruled) && f.beneath != nil && f.beneath.Compare(&ruled) < 0
 }
 
-// isCredibleHazard reports whether an input is a report that holds, whatever it weighs.
-func (f *dossier) isCredibleHazard(in *answer.Input) bool {
-	member := f.terms.Member(in.Network)
-	if member == nil || !in.Hazard || !isCounted(in) || in.Bulletin != "" {
-		return false
+// tightens reports whether a ruling is no warning, and the decision is at least as cautious.
+func (f *dossier) tightens(ruled treaty.Reading) bool {
+	return !ruled.Sense.Warns() && f.value.Compare(&ruled) <= 0
+}
+
+// lookAbroad finds the value that the other networks would show, if any, without those of its author's rulings that a home-only decision tightens.
+func (s *Server) lookAbroad(ctx context.Context, f *dossier) error {
+	tightened := slices.DeleteFunc(slices.Clone(f.own), func(in answer.Input) bool {
+		return in.HomeOnly || in.Value == nil || !f.tightens(f.rule.Read(*in.Value))
+	})
+	if len(tightened) == 0 || !f.staysHome() {
+		return nil
 	}
-	class, mapped := member.Class(in.Level)
-	return mapped && class >= f.rule.CredibleClass && int(cmp.Or(in.Confidence, 100)) >= f.terms.CredibleConfidence
+	withdrawal := f.record(part{value: record.Value{Kind: record.Withdrawn}}, f.nextSeq(false), idsOf(tightened, false), 0)
+	v, err := s.reader.TrialAbroad(ctx, []record.Record{withdrawal})
+	if v.Status != "" && v.Value.Kind != record.Withdrawn {
+		f.beneath = new(f.rule.Read(v.Value))
+	}
+	return err
 }

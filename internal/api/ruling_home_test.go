@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"entente/client"
+	"entente/internal/lab/labtest"
 )
 
 // The last ruling of each history is home-only. A ruling that ends in "/1h" lasts that long.
@@ -23,6 +24,7 @@ func (c court) inForceAbroad(t *testing.T) {
 		{"bridge", "load_limit_t", "40", "5 3", "5"},
 		{"bridge", "load_limit_t", "40", "5 10", "5"},
 		{"bridge", "load_limit_t", "5", "40 3", "5"},
+		{"bridge", "load_limit_t", "5 60 5", "40 3", "5"},
 	}
 	value := func(word string) (v client.Value) {
 		if v.UnmarshalJSON([]byte(word)) != nil {
@@ -35,12 +37,11 @@ func (c court) inForceAbroad(t *testing.T) {
 		must(t, err)
 		return fact
 	}
-	second := c.Reporter("norvale", "second crew", "Roads")
+	crews := []*labtest.Reporter{c.home, c.Reporter("norvale", "second crew", "Roads"), c.Reporter("norvale", "third crew", "Roads")}
 	for n, h := range histories {
-		thing, crew := fmt.Sprint(h.kind, "/", 100+n), c.home
-		for word := range strings.FieldsSeq(h.reports) {
-			crew.Say(client.Observation{Thing: thing, Attribute: h.attribute, Value: value(word)})
-			crew = second
+		thing := fmt.Sprint(h.kind, "/", 100+n)
+		for k, word := range strings.Fields(h.reports) {
+			crews[k].Say(client.Observation{Thing: thing, Attribute: h.attribute, Value: value(word)})
 		}
 		words := strings.Fields(h.rulings)
 		for k, word := range words {

@@ -60,10 +60,7 @@ func (f *dossier) plan() (p plan, _ error) {
 		return p, nil
 	}
 	for _, part := range parts[len(saved):] {
-		seq, named := uint64(1), idsOf(slices.Concat(part.weighed, part.own), part.homeOnly)
-		if last := f.last(part.homeOnly); last != nil {
-			seq = last.Seq + 1
-		}
+		seq, named := f.nextSeq(part.homeOnly), idsOf(slices.Concat(part.weighed, part.own), part.homeOnly)
 		if len(p.records) > 0 {
 			named = append(named, p.id)
 		}
@@ -100,7 +97,7 @@ func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 		return nil, ""
 	case f.Withdrawn && !ruledAbroad:
 		return []part{home}, client.SharesNothing
-	case !f.Withdrawn && (asked && *f.HomeOnly || !asked && f.private()):
+	case f.staysHome():
 		if givenUp := f.givenUp(); givenUp != nil {
 			parts = []part{{value: record.Value{Kind: record.Withdrawn}, own: givenUp}}
 		}
@@ -113,6 +110,11 @@ func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 	}
 	abroad.note = ""
 	return []part{abroad, home}, client.SharesValue
+}
+
+// staysHome reports whether the decision is a ruling that shares nothing.
+func (f *dossier) staysHome() bool {
+	return !f.Withdrawn && (f.HomeOnly != nil && *f.HomeOnly || f.HomeOnly == nil && f.private())
 }
 
 // private reports whether the decision's value may come from home-only inputs alone.
@@ -165,6 +167,13 @@ func (f *dossier) last(homeOnly bool) (last *answer.Input) {
 		}
 	}
 	return last
+}
+
+func (f *dossier) nextSeq(homeOnly bool) uint64 {
+	if last := f.last(homeOnly); last != nil {
+		return last.Seq + 1
+	}
+	return 1
 }
 
 // idsOf returns the ids of those of some inputs that have one, with or without the home-only ones.

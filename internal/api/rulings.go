@@ -52,6 +52,9 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	var stamped record.Record
 	stamper.stamp(&stamped, new(intake.Observation))
 	dossier.stamp = stamped.Stamp
+	if err := s.lookAbroad(ctx, dossier); err != nil {
+		return out, err
+	}
 	plan, err := dossier.plan()
 	if err == nil {
 		err = s.checkWords(ctx, plan.records)
@@ -82,7 +85,11 @@ func (s *Server) dossierFor(ctx context.Context, d *client.Decision, author trus
 	powerless := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level)
 	switch {
 	case powerless == nil || d.Withdrawn && mayRead(author):
-		return s.recordedDossier(ctx, d, author)
+		f, warning, err := s.recordedDossier(ctx, d, author)
+		if err == nil && !d.Withdrawn { // the treaty may have changed while it waited for records
+			err = mayRule(f.terms, record.KindOf(d.Thing), f.network, author.Level)
+		}
+		return f, warning, err
 	case !d.Withdrawn:
 		return nil, "", powerless
 	}

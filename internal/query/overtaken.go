@@ -32,8 +32,14 @@ func (r *Reader) Write(ctx context.Context, records []record.Record, hints []Hin
 		admissions[i] = Admission{Kept: admissions[i].Kept || a.Kept, Unplaced: a.Unplaced, Err: cmp.Or(a.Err, admissions[i].Err)}
 	}
 	r.restamp(ctx, records, hints, admissions) // being home-only is part of an id, so this comes after
-	unsettled := slices.DeleteFunc(append(reassuring, r.save(ctx, records, admissions)...), func(i int) bool { return admissions[i].Err != nil })
-	r.sendOwed(ctx, admissions, r.withdrawnAtHome(ctx, records, admissions, unsettled))
+	noted := r.save(ctx, records, admissions)
+	unsettled := r.withdrawnAtHome(ctx, records, admissions, slices.DeleteFunc(reassuring, func(i int) bool { return admissions[i].Err != nil }))
+	for _, i := range noted {
+		if admissions[i].Err == nil {
+			unsettled[records[i].Thing] = append(unsettled[records[i].Thing], i)
+		}
+	}
+	r.sendOwed(ctx, admissions, unsettled)
 	return admissions
 }
 
@@ -65,7 +71,7 @@ func (r *Reader) keepOvertaken(ctx context.Context, records []record.Record, adm
 // withdrawnAtHome returns, by thing, those of some records that a home-only withdrawal might take back. It fails those for which it cannot tell.
 func (r *Reader) withdrawnAtHome(ctx context.Context, records []record.Record, admissions []Admission, places []int) map[string][]int {
 	if len(places) == 0 {
-		return nil
+		return map[string][]int{}
 	}
 	ask, parts := withdrawalsAsk{}, make([]record.Partition, len(places))
 	for n, i := range places {
@@ -99,17 +105,17 @@ func fail(admissions []Admission, places []int, err error) {
 	}
 }
 
-// save saves the records that were admitted, and returns the places of the withdrawals that were kept at home.
+// save saves the records that were admitted, and returns the places of the withdrawals and warnings that were kept at home.
 // Each of those first gets a note, so that none is held without one.
-func (r *Reader) save(ctx context.Context, records []record.Record, admissions []Admission) (withdrawals []int) {
+func (r *Reader) save(ctx context.Context, records []record.Record, admissions []Admission) (noted []int) {
 	var notes []record.Record
 	for i, a := range admissions {
-		if a.Err == nil && a.Kept && homeonly.Withdraws(&records[i]) {
-			notes, withdrawals = append(notes, noteOfKeeping(&records[i])), append(withdrawals, i)
+		if a.Err == nil && a.Kept && (homeonly.Withdraws(&records[i]) || homeonly.Warns(&records[i], r.store.Policy())) {
+			notes, noted = append(notes, noteOfKeeping(&records[i])), append(noted, i)
 		}
 	}
 	for n, err := range r.store.Save(ctx, notes) {
-		admissions[withdrawals[n]].Err = err
+		admissions[noted[n]].Err = err
 	}
 	places := make([]int, 0, len(records))
 	for i, a := range admissions {
@@ -124,7 +130,7 @@ func (r *Reader) save(ctx context.Context, records []record.Record, admissions [
 	for n, err := range r.store.Save(ctx, checked) {
 		admissions[places[n]].Err = err
 	}
-	return withdrawals
+	return noted
 }
 
 func pick[T any](all []T, places []int) []T {
@@ -135,7 +141,7 @@ func pick[T any](all []T, places []int) []T {
 	return some
 }
 
-// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal home-only.
+// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal or a warning home-only.
 func noteOfKeeping(w *record.Record) record.Record {
 	return record.Record{
 		Thing: keepingsOf(w.Thing), Attribute: "kept", Value: record.TextValue(w.ID().String()),

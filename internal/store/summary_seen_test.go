@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"entente/client"
 	"entente/internal/memnet"
 	"entente/internal/treaty"
+	"entente/internal/trust"
 )
 
 func TestARulingOnWhatASummaryShowedIsSavedAfterTheHistory(t *testing.T) {
@@ -85,4 +88,32 @@ func TestARulingOnASummaryHoldsWithTheLinkDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARulingThatWaitsForRecordsNeedsItsMandateAfterwards(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.summarised(closedBridge)
+		// With one store to ask, it sends no second try, which would be refused at once.
+		officer := n.client(n.enrol(client.Enrolment{Name: "chief", Authority: "roads", Level: treaty.ExampleLevel(n.name, 4), Role: trust.RoleOfficer}), n.stores[0])
+		seen := n.fact("bridge/1").InputsDigest
+		text, err := n.operator.Draft()
+		w.must(err)
+		w.cut(origin, n, memnet.Silent)
+		answered := make(chan error, 1)
+		go func() {
+			_, err := officer.Rule(w.Context(), opening(seen))
+			answered <- err
+		}()
+		time.Sleep(100 * time.Millisecond)
+		w.agree(bytes.Replace(text, []byte("[[ruling]]\nclass"), fmt.Appendf(nil, "[[ruling]]\nby = [%q]\nclass", origin.name), 1), n, origin)
+		if err := <-answered; !hasStatus(err, http.StatusForbidden) {
+			w.Errorf("the ruling gets %v", err)
+		}
+		time.Sleep(time.Minute)
+		for _, in := range n.fact("bridge/1").Inputs {
+			if in.Ruling != nil {
+				w.Errorf("a try has saved %+v", in)
+			}
+		}
+	})
 }

@@ -20,6 +20,13 @@ func Reassures(r *record.Record, policy *verdict.Policy) bool {
 // Withdraws reports whether a record withdraws reports or tellings.
 func Withdraws(r *record.Record) bool { return r.Value.Kind == record.Withdrawn && isClaim(r) }
 
+// Warns reports whether a record is a first-hand warning, and no row of an import.
+func Warns(r *record.Record, policy *verdict.Policy) bool {
+	lineage, _ := verdict.LineageOf(r)
+	_, _, imported := record.FeedOf(r.Teller)
+	return lineage == verdict.FirstHand && !imported && policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns()
+}
+
 func isClaim(r *record.Record) bool {
 	lineage, _ := verdict.LineageOf(r)
 	return lineage == verdict.FirstHand || lineage == verdict.Bulletin
@@ -41,8 +48,8 @@ func WithdrawalsOf(r *record.Record) Withdrawals {
 	return Withdrawals(h.Sum64())
 }
 
-// A dossier is one claimant's shareable claims on a fact, and its home-only withdrawals.
-type dossier struct{ shared, withdrawals []record.Record }
+// A dossier is one claimant's shareable claims on a fact, and its home-only withdrawals and warnings.
+type dossier struct{ shared, withdrawals, warnings []record.Record }
 
 func (t *Thing) file(r *record.Record) {
 	if !isClaim(r) {
@@ -53,6 +60,8 @@ func (t *Thing) file(r *record.Record) {
 		d.shared = append(d.shared, *r)
 	} else if Withdraws(r) {
 		d.withdrawals = append(d.withdrawals, *r)
+	} else if Warns(r, t.policy) {
+		d.warnings = append(d.warnings, *r)
 	}
 	t.dossiers[t.claimant(r)] = d
 }
@@ -86,9 +95,10 @@ func (t *Thing) standing(some, others []record.Record) []bool {
 
 // Owed returns a shareable twin of each withdrawal that a store kept at home, and for want of which an all-clear stands
 // abroad. The twin has no note, place or citation, so it names nothing that the all-clear has not, but for its bulletin.
+// The twin of a warning that a store kept is a withdrawal too, and so does not say what was seen.
 func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (twins []record.Record) {
 	for _, d := range t.dossiers {
-		for _, w := range d.withdrawals {
+		for _, w := range slices.Concat(d.withdrawals, d.warnings) {
 			if d.shared == nil || !keptByAStore(&w) || namesASecret(&w, d, keptByAStore) {
 				continue
 			}
@@ -96,16 +106,33 @@ func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (twins []record.Rec
 			if twin.HomeOnly, twin.Extra = false, nil; isTelling(&w) {
 				twin.Extra = &record.Extra{Bulletin: w.Extra.Bulletin}
 			}
-			before, after := t.standing(d.shared, nil), t.standing(d.shared, []record.Record{twin})
-			for i := range before {
-				if before[i] && !after[i] && Reassures(&d.shared[i], t.policy) {
-					twins, d.shared = append(twins, twin), append(d.shared, twin)
-					break
-				}
+			twin.Value = record.Value{Kind: record.Withdrawn}
+			if t.owes(&w, t.endedBy(twin, d.shared)) {
+				twins, d.shared = append(twins, twin), append(d.shared, twin)
 			}
 		}
 	}
 	return twins
+}
+
+// endedBy returns those of some claims that stand until a withdrawal comes.
+func (t *Thing) endedBy(withdrawal record.Record, claims []record.Record) (ended []record.Record) {
+	before, after := t.standing(claims, nil), t.standing(claims, []record.Record{withdrawal})
+	for i := range claims {
+		if before[i] && !after[i] {
+			ended = append(ended, claims[i])
+		}
+	}
+	return ended
+}
+
+// owes takes the claims that a record's twin would end. A warning has lifted nothing, so its twin may end no restriction or limit.
+func (t *Thing) owes(w *record.Record, ended []record.Record) bool {
+	if Withdraws(w) {
+		return slices.ContainsFunc(ended, func(r record.Record) bool { return Reassures(&r, t.policy) })
+	}
+	rule := t.policy.Rule(w.Thing, w.Attribute)
+	return ended != nil && !slices.ContainsFunc(ended, func(r record.Record) bool { return !rule.AllClear(r.Value) })
 }
 
 // namesASecret reports whether a withdrawal's bulletin has an id in its name, or is one that a sender marked as home-only.

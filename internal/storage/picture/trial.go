@@ -8,7 +8,8 @@ import (
 )
 
 // Trial is Fact as it would be with some more records of that fact, from a network that has no summary here. It keeps nothing.
-func (p *Partition) Trial(policy *verdict.Policy, added []record.Record, inputs Span) answer.Verdict {
+// If it is for abroad, it leaves out the home-only claims.
+func (p *Partition) Trial(policy *verdict.Policy, added []record.Record, inputs Span, abroad bool) answer.Verdict {
 	key := keyOf(answer.Key{Thing: added[0].Thing, Attribute: added[0].Attribute})
 	extra := []*run.Run{p.picture.load(p.joinBeside(nil, added))}
 	defer release(extra)
@@ -26,7 +27,9 @@ func (p *Partition) Trial(policy *verdict.Policy, added []record.Record, inputs 
 		}
 		c := extra[0].Scan()
 		c.Seek(key)
-		gatherPart(&b.entry, c, false)
+		if gatherPart(&b.entry, c, false); abroad {
+			b.keepShareable()
+		}
 		verdicts = []answer.Verdict{b.explain(policy, inputs)}
 		return nil
 	})
