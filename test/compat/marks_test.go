@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"entente/internal/lab/labtest"
+	"entente/internal/testkit/knownissue"
 )
 
 // Tessaly has signed nothing with this release until the link heals, so for all that Norvale knows it runs an earlier one.
@@ -44,6 +45,10 @@ func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
 		if out := must(s.shell("entente why road/notes"))(t); !strings.Contains(out, "closed (SETTLED") {
 			t.Errorf("after a note of what was seen before it, it shows %s", out)
 		}
+		isMarked(old, "road/old-token", "closed", 0)
+		isMarked(tokenNow(), "road/old-token", "flooded", 1200)
+		out := must(s.shell("entente why road/old-token"))(t)
+		knownissue.Shows(t, "unmarked-note-softens-a-hazard", strings.Contains(out, "flooded (SETTLED"), "an older note has replaced the closure")
 
 		check(t, s.lab.Fault(t.Context(), "heal"))
 		labtest.Await(t, "a marked closure", func() bool { return isMarked(tokenNow(), "bridge/later", "closed", 60) })
