@@ -19,3 +19,6 @@ those barriers, and before each replica judged an import for itself.
 
 A model then timed [the full storm](../docs/performance.md#this-release) at `e1cad10`, where each replica also unpacks an import for itself. Saving it in hourly batches took 1.9 times as long as at `46fe55e`,
 and its merge on fibre 1.7 times, with 2.2 times the processor time. The shares of single fixes in that were not measured.
+
+A model timed the same pair of commands again at `c90b506`, on seed 7301, three times each. Every check passed. A run on fibre with its check took 67 to 69 s against 50 to 52 s,
+and its stores 683 to 726 core-seconds against 238 to 249. The merge's own time was not kept.

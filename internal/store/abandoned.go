@@ -5,13 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"entente/internal/block"
-	"entente/internal/charter"
 	"entente/internal/frontier"
-	"entente/internal/host"
 	"entente/internal/placement"
 	"entente/internal/rpc"
 )
@@ -80,59 +76,15 @@ func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
 	return nil
 }
 
-// callRecall asks such a machine for copies of its reports, now and as it saves more. That changes nothing
-// there, so it is harmless if the caller is a copy in a test room, and the machine is of the real network.
-const callRecall rpc.Method[recall, recalled] = "store/recall"
+// callLook asks such a machine whether it still serves. That changes nothing on either side,
+// so it is harmless if one of the two is a copy in a test room.
+const callLook rpc.Method[frontier.Life, looked] = "store/look"
 
-type recall struct {
-	Life   frontier.Life
-	Map    *placement.Map // to whose replicas they go
-	Losses []charter.Loss // that the caller knows of
-}
-
-type recalled struct {
+type looked struct {
 	Life    frontier.Life
 	Serving bool // it has not heard that it has left
-	Apart   bool // it has had a loss of its own, so it may be the copy, and sends nothing
 }
 
-type recalls struct {
-	to   atomic.Pointer[placement.Map]
-	came host.Signal
-}
-
-func (s *Store) serveRecall(_ context.Context, req recall) (recalled, error) {
-	reply := recalled{Life: s.life, Serving: req.Life != s.life && s.Moved() == nil && s.layout().names(s.name)}
-	reply.Apart = slices.ContainsFunc(s.Board.State().Losses(), func(own charter.Loss) bool {
-		return !slices.ContainsFunc(req.Losses, func(l charter.Loss) bool { return slices.Equal(l.Disks, own.Disks) })
-	})
-	if reply.Serving && !reply.Apart && req.Map != nil {
-		s.recalls.to.Store(req.Map)
-		s.recalls.came.Raise()
-	}
-	return reply, nil
-}
-
-// runRecalls sends the copies, for as long as they are asked for.
-func (s *Store) runRecalls() {
-	var to *placement.Map
-	var asked time.Time
-	for {
-		came, grown := s.recalls.came.Wait(), s.ledger.Changed()
-		if m := s.recalls.to.Swap(nil); m != nil {
-			to, asked = m, time.Now()
-		}
-		if time.Since(asked) > 3*lookForFormerEvery {
-			grown = nil
-		} else if err := s.standDown(to); err != nil {
-			s.Log.Warn("send copies to the stores that have taken this one's place", "error", err)
-		}
-		select {
-		case <-came:
-		case <-grown:
-			host.Sleep(s.ctx, time.Second)
-		case <-s.ctx.Done():
-			return
-		}
-	}
+func (s *Store) serveLook(_ context.Context, caller frontier.Life) (looked, error) {
+	return looked{Life: s.life, Serving: caller != s.life && s.Moved() == nil && s.layout().names(s.name)}, nil
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // A machine that a store has left, or a store that has left the map, may hold reports that the network lacks. Nobody
-// asks it for its alarms, and it may not know that it has left. So the network looks for those that still run, and takes
-// copies of their reports. It tells them nothing: this may be a copy in a test room, and they the real network.
+// asks it for its alarms, and it may not know that it has left. So the network looks for those that still run.
+// It tells them nothing and takes nothing from them: either side may be a copy in a test room.
 
 const lookForFormerEvery = 20 * time.Second
 
@@ -45,7 +45,7 @@ func (s *Store) lookAtFormerAddresses(found formerAlarms) {
 		return
 	}
 	for _, address := range s.Board.State().FormerAddresses(s.name) {
-		remedy, serving := s.recall(s.name, address)
+		remedy, serving := s.askAfter(s.name, address)
 		if message := fmt.Sprintf("%s still runs at its former address, %s. %s", s.name, address, remedy); remedy != "" {
 			if found.moved[s.name] = message; serving {
 				found.serving[s.name] = message
@@ -61,7 +61,7 @@ func (s *Store) lookAtFormerStores(found formerAlarms, since map[string]time.Tim
 		if HasHandedOver(state, name) || !s.layout().holds(s.name, 0) {
 			continue
 		}
-		remedy, serving := s.recall(name, address)
+		remedy, serving := s.askAfter(name, address)
 		if running[name] = remedy != ""; since[name].IsZero() { // it may be about to hear
 			since[name] = time.Now()
 		} else if serving {
@@ -78,13 +78,13 @@ func (s *Store) lookAtFormerStores(found formerAlarms, since map[string]time.Tim
 	}
 }
 
-// recall asks for the reports of another process that runs as a store at an address. It says what to
+// askAfter looks for another process that runs as a store at an address. It says what to
 // do about that process, or nothing if there is none, and whether it may still be serving clients.
-func (s *Store) recall(name, address string) (remedy string, serving bool) {
-	const tell = "Unless this network is a copy, tell it with 'entente sync FOLDER --url' and its URL: it then hands over, and serves no more."
+func (s *Store) askAfter(name, address string) (remedy string, serving bool) {
+	const tell = "Unless either is a copy, tell it with 'entente sync FOLDER --url' and its URL: it then hands over, and serves no more."
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	switch reply, err := callRecall.Call(ctx, rpc.At(s.Transport, name, address), recall{s.life, s.layout().now, s.Board.State().Losses()}); {
+	switch reply, err := callLook.Call(ctx, rpc.At(s.Transport, name, address), s.life); {
 	case errors.Is(err, charter.ErrKeyRetired):
 		return "It may confirm reports that this network lacks. Its key is retired, so it cannot hand them over. " +
 			"Stop it, run 'entente node salvage' there, and restore that file, unless the machine may have been in other hands.", true
@@ -92,8 +92,6 @@ func (s *Store) recall(name, address string) (remedy string, serving bool) {
 		return "", false
 	case !reply.Serving:
 		return "It has heard that it has left, and serves nothing.", false
-	case reply.Apart:
-		return "It has not heard that it has left, and may confirm reports that this network lacks. They are not fetched, as it has had a loss of its own and may be a copy. If it is one, switch it off. " + tell, true
 	}
-	return "It has not heard that it has left, so it may give old answers and serve revoked tokens. The reports that it confirms are fetched. " + tell, true
+	return "It has not heard that it has left, so it may confirm reports that this network lacks, give old answers and serve revoked tokens. " + tell, true
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/memnet"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -21,16 +20,11 @@ func TestAFormerSiteGivesNoOldAnswers(t *testing.T) {
 	})
 }
 
-func TestWhatAFormerSiteConfirmsOutOfReachArrives(t *testing.T) {
+func TestWhatAFormerSiteConfirmsArrives(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
 		old, known := n.loseSite()
-		for _, m := range old.stores {
-			for _, present := range n.stores {
-				w.net.Cut(present.name, m.name, memnet.Reset) // to retire its keys comes to the same
-			}
-		}
 		defer old.comeBack(known)()
 		old.populate(5)
 		time.Sleep(2 * time.Minute)

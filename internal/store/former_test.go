@@ -87,7 +87,7 @@ func (n *network) loseSite() (old *network, known []trust.Document) {
 	return old, known
 }
 
-func TestWhatAFormerSiteConfirmsArrives(t *testing.T) {
+func TestAFormerSiteIsPagedAndNothingIsTakenFromIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
@@ -96,34 +96,15 @@ func TestWhatAFormerSiteConfirmsArrives(t *testing.T) {
 		stop := old.comeBack(known)
 		defer stop()
 		old.populate(50)
-		w.await(time.Minute, n.holds(counts{n.name: 55}))
 		w.await(time.Minute, n.raised("former_store_serves", true))
-		old.populate(1)
-		w.await(3*time.Second, n.holds(counts{n.name: 56}))
+		time.Sleep(time.Minute)
+		w.must(n.holds(counts{})()) // they may be an exercise, or the word of a token that has since been revoked
 		// It might have been the real network, and the new site a copy.
-		if err := old.holds(counts{n.name: 56})(); err != nil || old.state().LatestMap().Version != 1 {
+		if err := old.holds(counts{n.name: 55})(); err != nil || old.state().LatestMap().Version != 1 {
 			w.Errorf("the former site was changed: %v", err)
 		}
 		stop()
 		w.await(time.Minute, n.raised("former_store_serves", false))
-	})
-}
-
-func TestNothingIsFetchedFromACopyOnFormerMachines(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 3)
-		w.boot()
-		n.populate(5)
-		old, known := n.loseSite()
-		for _, m := range old.stores {
-			emptied(m.disk)
-		}
-		defer old.comeBack(known)()
-		w.must(old.api().AcceptLoss(w.Context()))
-		old.populate(50)
-		w.await(time.Minute, n.alarmed("may be a copy"))
-		time.Sleep(time.Minute)
-		w.must(n.holds(counts{})())
 	})
 }
 

@@ -6,10 +6,13 @@
 
 **Cause.** The old stores knew no new address, and nobody asked them for anything.
 
-**Fix.** The network asks each former machine that runs for copies of its reports, and pages. It still tells it nothing. A copy in a test room is made by the same commands, and would stand the real network down.
+**Fix.** In part: the network pages for each former machine that runs. It still tells it nothing. A copy in a test room is made by the same commands, and would stand the real network down.
 Two signs of being the real one were weighed and dropped: a link to a partner, which a copy can win and a storm takes away; and a start after the loss, which a site that was only cut off lacks.
-A machine that has had a loss of its own sends nothing, since old machines may have become the test room.
 
-**Test.** `TestWhatAFormerSiteConfirmsArrives`, `TestNothingIsFetchedFromACopyOnFormerMachines`. What is left is `former-site-serves-until-told`.
+**Tried and undone.** The network also fetched such a machine's reports by itself. A model that tested this found it worse than the bug. An exercise on the old machines ended a real closure,
+reports came without their revocations or under a stolen key, an ended operator token planted a home-only webhook, and a rehearsed restore drew the real network's reports.
+Reports that wait on the old disks can still be handed over, and these could not be taken out. A hand-over that an operator asks for uses the same path, and was not tried for the same faults.
 
-**Cost.** The look at a former machine carries the map. While one serves, it makes up to 256 calls a second. Its reports come up to 20 s late at first, and then about a second.
+**Test.** `TestAFormerSiteIsPagedAndNothingIsTakenFromIt`. What is left is `former-site-serves-until-told`.
+
+**Cost.** One call to each former machine every 20 s.
