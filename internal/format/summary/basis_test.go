@@ -16,4 +16,8 @@ func TestRowsOfAnotherRuleDoNotSuffice(t *testing.T) {
 	if suffices([16]byte(earlier)) || !suffices(summary.Basis(policy, "norvale")) {
 		t.Error("only rows of this rule have every entry that it weighs")
 	}
+	third := summary.Basis(policy, "norvale")
+	if copy(third[:], "rul\x03"); suffices(third) {
+		t.Error("rows of rule 3 suffice")
+	}
 }
