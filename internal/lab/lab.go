@@ -92,12 +92,12 @@ func Open(ctx context.Context, c Config) (_ *Lab, err error) {
 func (l *Lab) create(ctx context.Context, c Config) (err error) {
 	if c.Sites == nil && c.Port == 0 {
 		var release func()
-		if l.sites[0].Port, release, err = ports.Reserve(c.ports()); err != nil {
+		if l.sites[0].Port, release, err = ports.Reserve(c.Ports()); err != nil {
 			return err
 		}
 		l.closers = append(l.closers, release)
 	} else if c.Sites == nil {
-		if err := ports.Free(c.Port, c.ports()); err != nil {
+		if err := ports.Free(c.Port, c.Ports()); err != nil {
 			return err
 		}
 	}

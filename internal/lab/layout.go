@@ -35,8 +35,8 @@ func (l Layout) Check() error {
 
 func (l Layout) nodes() int { return len(l.Networks) * (l.Stores + l.Gateways) }
 
-// ports is how many a lab on one machine needs.
-func (l Layout) ports() int {
+// Ports is how many a lab on one machine needs.
+func (l Layout) Ports() int {
 	return 2*l.nodes() + len(l.Networks)*(len(l.Networks)-1)/2*l.Gateways
 }
 

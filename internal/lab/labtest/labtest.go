@@ -16,6 +16,7 @@ import (
 	"entente/internal/federation/summary"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
+	"entente/internal/lab/ports"
 )
 
 // init turns a test binary that a lab has started into a node.
@@ -59,7 +60,14 @@ func Start(t testing.TB, stores, gateways int, networks ...string) Lab {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	l, err := lab.Up(ctx, lab.Config{Dir: t.TempDir(), Layout: lab.Layout{Networks: networks, Stores: stores, Gateways: gateways}})
+	// The ports outlast the lab, which a test may close and resume.
+	layout := lab.Layout{Networks: networks, Stores: stores, Gateways: gateways}
+	port, release, err := ports.Reserve(layout.Ports())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	l, err := lab.Up(ctx, lab.Config{Dir: t.TempDir(), Layout: layout, Port: port})
 	if err != nil {
 		t.Fatal(err)
 	}
