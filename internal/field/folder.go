@@ -131,15 +131,17 @@ func (f *folder) transact(do func(*tables) error) error {
 	last := f.readNote()
 	return f.withDatabase(last, func(db *bbolt.DB, file *os.File) error {
 		var next note
+		noted := false
 		err := db.Update(func(tx *bbolt.Tx) error {
 			t := &tables{tx: tx}
 			if err := t.checkFormat(); err != nil {
 				return err
 			}
 			// When its newest root is damaged, bbolt goes back one commit without a word.
-			if uint64(tx.ID()) <= last.commit {
+			if uint64(tx.ID()) <= last.commit || !rootsAreWhole(file, db.Info().PageSize) {
 				return errDamaged
 			}
+			noted = uint64(tx.ID()) == last.commit+1
 			err := do(t)
 			switch next.memory = bytes.Clone(t.get(metaTable, []byte(memoryKey))); {
 			case t.err != nil:
@@ -150,11 +152,16 @@ func (f *folder) transact(do func(*tables) error) error {
 				return cmp.Or(err, f.failure)
 			}
 		})
+		if errors.Is(err, errUnchanged) {
+			if noted {
+				return nil
+			}
+			// What it has read may be from a process that was killed before it synced.
+			err = file.Sync()
+		}
 		if err == nil {
 			next.commit, next.freeList = sumFreeList(file)
 			f.writeNote(next)
-		} else if errors.Is(err, errUnchanged) {
-			return nil
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package field
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"hash/fnv"
 	"io"
 	"os"
 )
@@ -37,6 +38,19 @@ func (f *folder) writeNote(n note) {
 		_, _ = file.Write(append(number(n.commit), rest.encode()...))
 		file.Close()
 	}
+}
+
+// rootsAreWhole reports whether both roots of a bbolt file match their checksums.
+func rootsAreWhole(file io.ReaderAt, pageSize int) bool {
+	const rootAt, sumAt = 16, 72
+	for _, at := range []int{0, pageSize} {
+		page, hash := make([]byte, sumAt+8), fnv.New64a()
+		_, err := file.ReadAt(page, int64(at))
+		if hash.Write(page[rootAt:sumAt]); err != nil || hash.Sum64() != binary.NativeEndian.Uint64(page[sumAt:]) {
+			return false
+		}
+	}
+	return true
 }
 
 // sumFreeList returns the commit of a bbolt file's newer root, and a checksum of its list of free

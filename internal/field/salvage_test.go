@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 )
 
@@ -68,4 +69,35 @@ func (s *pretendStore) forget() {
 	defer s.mu.Unlock()
 	clear(s.ids)
 	s.saved = nil
+}
+
+// A kill or a power cut can leave the note behind a commit, whose root is then damaged.
+func TestADamagedRootLosesNothingThoughTheNoteIsBehind(t *testing.T) {
+	for root := range 2 {
+		store := newStore(t)
+		dir := store.enrol(t)
+		a, roads := mustOpen(t, dir), keyedRoads(20)
+		mustAccept(t, a, roads[:10]...)
+		behind, err := os.ReadFile(filepath.Join(dir, lockName))
+		mustAccept(t, a, roads[10:]...)
+		must(t, err, os.WriteFile(filepath.Join(dir, lockName), behind, 0o600))
+		spoil(t, dir, databaseName, func(file []byte) []byte { clear(file[root*os.Getpagesize():][:os.Getpagesize()]); return file })
+		if must(t, mustOpen(t, dir).Send(t.Context())); len(store.all()) != len(roads) {
+			t.Errorf("with root %d damaged, %d of %d were saved", root, len(store.all()), len(roads))
+		}
+	}
+}
+
+// A process that was killed in a commit may not have synced it, and the note is written only after a sync.
+func TestAReportIsAcceptedAgainOnlyOnceItsCommitIsNoted(t *testing.T) {
+	dir := newStore(t).enrol(t)
+	a, roads := mustOpen(t, dir), keyedRoads(1)
+	behind, err := os.ReadFile(filepath.Join(dir, lockName))
+	mustAccept(t, a, roads...)
+	want := a.outbox.readNote()
+	must(t, err, os.WriteFile(filepath.Join(dir, lockName), behind, 0o600))
+	mustAccept(t, a, roads...)
+	if got := a.outbox.readNote(); !reflect.DeepEqual(got, want) {
+		t.Errorf("the note is of commit %d, want %d", got.commit, want.commit)
+	}
 }

@@ -32,14 +32,42 @@ func (t *txn) keepSpare(f *folder) error {
 		return err
 	}
 	defer file.Close()
-	if t.Waiting == 0 || t.Spare.Entries > 2*t.Waiting+spareSlack || !t.Spare.endsIn(file) {
-		// It may have the only whole copy of some, and the salvage will need it.
-		if !t.outboxIsWhole() {
-			t.fail(errDamaged)
-			return errDamaged
-		}
-		t.Spare = spare{}
+	if t.Waiting > 0 && t.Spare.Entries <= 2*t.Waiting+spareSlack && t.Spare.endsIn(file) {
+		return t.extendSpare(file)
 	}
+	// It may have the only whole copy of some, and the salvage will need it.
+	if !t.outboxIsWhole() {
+		t.fail(errDamaged)
+		return errDamaged
+	}
+	if t.Spare = (spare{}); t.Waiting == 0 {
+		return file.Truncate(0)
+	}
+	return t.replaceSpare(f)
+}
+
+// replaceSpare writes the file afresh. The old one stays until the new one is whole.
+func (t *txn) replaceSpare(f *folder) error {
+	name := f.path(spareName + ".new")
+	if err := os.RemoveAll(name); err != nil { // another user may have left it
+		return err
+	}
+	draft, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
+	if err := t.extendSpare(draft); err != nil {
+		return err
+	}
+	if err := os.Rename(name, f.path(spareName)); err != nil {
+		return err
+	}
+	return host.Dir(f.dir).Sync()
+}
+
+// extendSpare appends the entries that the file lacks.
+func (t *txn) extendSpare(file *os.File) (err error) {
 	// What lies beyond is from a transaction that failed.
 	if err := file.Truncate(t.Spare.Bytes); err != nil {
 		return err
@@ -55,10 +83,7 @@ func (t *txn) keepSpare(f *folder) error {
 	if err == nil && next == t.Spare {
 		return nil
 	}
-	if err = cmp.Or(err, out.Flush(), file.Sync()); err == nil && t.Spare.Bytes == 0 {
-		err = host.Dir(f.dir).Sync()
-	}
-	if err != nil {
+	if err = cmp.Or(err, out.Flush(), file.Sync()); err != nil {
 		_ = file.Truncate(t.Spare.Bytes) // the database may need the room
 		return err
 	}

@@ -120,3 +120,20 @@ func TestDamageLateInABacklogLosesNoReport(t *testing.T) {
 		}
 	}
 }
+
+// A process may be killed at any point of the rewriting, so the old file is never written to.
+func TestTheSpareIsWholeWhileItIsRewritten(t *testing.T) {
+	dir := newStore(t).enrol(t)
+	a, roads := mustOpen(t, dir), keyedRoads(20)
+	mustAccept(t, a, roads[:10]...)
+	old := filepath.Join(t.TempDir(), "old")
+	want, err := os.ReadFile(a.outbox.path(spareName))
+	must(t, err, os.Link(a.outbox.path(spareName), old), os.Remove(a.outbox.path(databaseName)))
+	mustAccept(t, a, roads[10:]...)
+	if got, err := os.ReadFile(old); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the old spare was written to (%v)", err)
+	}
+	if file, err := os.ReadFile(a.outbox.path(spareName)); err != nil || len(findEnvelopes(file)[outboxTable]) != len(roads) {
+		t.Errorf("the new spare lacks reports (%v)", err)
+	}
+}

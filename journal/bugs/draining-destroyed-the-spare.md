@@ -6,8 +6,8 @@
 
 **Cause.** Once half had been sent, the spare was emptied, and only then was the outbox read to refill it.
 
-**Fix.** The whole outbox is read and counted first. A new file and a rename would need room that a full disk lacks.
+**Fix.** The whole outbox is read and counted first.
 
 **Test.** `TestDamageLateInABacklogLosesNoReport`.
 
-**Cost.** The outbox is read once more for each rewriting. After a crash in one, reports have one copy until the next commit.
+**Cost.** The outbox is read once more for each rewriting. The rewriting itself [was not safe either](kill-and-damage-lost-accepted-reports.md).
