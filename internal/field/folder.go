@@ -64,7 +64,7 @@ func (f *folder) create() error {
 		if _, err := os.Stat(f.path(databaseName)); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if f.hasSpare() {
+		if f.hadDatabase() {
 			return f.salvage()
 		}
 		return f.replace(func(*tables) {})
@@ -111,7 +111,7 @@ func (f *folder) update(do func(*tables) error) error {
 		switch {
 		case errors.Is(err, errFormat1):
 			err = f.upgrade()
-		case errors.Is(err, errDamaged), errors.Is(err, fs.ErrNotExist) && f.hasSpare():
+		case errors.Is(err, errDamaged), errors.Is(err, fs.ErrNotExist) && f.hadDatabase():
 			err = f.salvage()
 		default:
 			return err

@@ -18,6 +18,14 @@ import (
 // damagedName is where the last damaged database is kept.
 const damagedName = databaseName + ".damaged"
 
+// hadDatabase reports whether the folder has an enrolment or reports to salvage, whatever has become of the database.
+func (f *folder) hadDatabase() bool {
+	return slices.ContainsFunc([]string{membershipName, spareName}, func(name string) bool {
+		info, err := os.Stat(f.path(name))
+		return err == nil && info.Size() > 0
+	})
+}
+
 // salvage replaces a damaged database with one that has every value which is still
 // whole, there or in the spare. Both yield values that were deleted too, and that is
 // harmless: a report that is sent again keeps its id.

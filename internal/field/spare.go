@@ -104,9 +104,3 @@ func (s spare) endsIn(file io.ReaderAt) bool {
 	_, err := file.ReadAt(sum[:], s.Bytes-crc32.Size)
 	return err == nil && binary.BigEndian.Uint32(sum[:]) == s.Sum
 }
-
-// hasSpare reports whether reports may be waiting, whatever has become of the database.
-func (f *folder) hasSpare() bool {
-	info, err := os.Stat(f.path(spareName))
-	return err == nil && info.Size() > 0
-}

@@ -137,3 +137,16 @@ func TestTheSpareIsWholeWhileItIsRewritten(t *testing.T) {
 		t.Errorf("the new spare lacks reports (%v)", err)
 	}
 }
+
+func TestAnIdleAgentThatLosesItsDatabaseKeepsItsSession(t *testing.T) {
+	dir := newStore(t).enrol(t)
+	a := mustOpen(t, dir)
+	must(t, a.outbox.change(func(t *txn) error { t.Session, t.changed = "the broker holds its messages", true; return nil }))
+	must(t, accept(a, "bridge/1"), a.Send(t.Context()), os.Remove(filepath.Join(dir, databaseName)))
+	must(t, mustOpen(t, dir).outbox.look(func(in *txn) error {
+		if in.Session != "the broker holds its messages" {
+			t.Errorf("its session is %q", in.Session)
+		}
+		return nil
+	}))
+}
