@@ -82,6 +82,10 @@ func Open(c Config) (*Board, error) {
 	state = b.reinstate(state, slices.Concat(stored, c.Documents))
 	b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	if b.file != nil {
+		// Word of home's leaving is saved only by Run, with what the store has listed on hearing it.
+		if slices.ContainsFunc(state.Partings(), func(p charter.Parting) bool { return p.Leaving && !slices.Contains(b.stored.Partings(), p) }) && len(stored) > 0 {
+			state = b.stored
+		}
 		if err := b.file.save(state, nil); err != nil {
 			c.Log.Warn("cannot save documents", "error", err)
 		} else {
@@ -194,6 +198,9 @@ func (b *Board) take(docs []charter.Document, add adder) (in intake) {
 	}
 	return in
 }
+
+// Hold adds documents that this store has signed, and leaves it to Run to save and spread them.
+func (b *Board) Hold(docs ...charter.Document) { b.take(docs, (*charter.State).Admit) }
 
 // Publish adds documents, and returns once a majority of the home stores have
 // them on disk. If they govern, every other store then has them too, or its Lease has

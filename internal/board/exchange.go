@@ -114,11 +114,12 @@ var errUnfinished = fmt.Errorf("%w: its last batch of documents had nothing new,
 
 // A manner is how an exchange is held.
 type manner struct {
-	news     []charter.Document // that the peer is thought to lack; opening with it often saves a round trip
-	detail   bool               // a difference is likely
-	onlyTake bool               // give the peer nothing
-	batch    int                // if not 0, the bytes of the first batch each way; later ones double
-	once     bool               // stop after that batch
+	news      []charter.Document // that the peer is thought to lack; opening with it often saves a round trip
+	detail    bool               // a difference is likely
+	onlyTake  bool               // give the peer nothing
+	givesOnce bool               // leave it to the peer to fetch what does not fit, or the same batches would cross twice
+	batch     int                // if not 0, the bytes of the first batch each way; later ones double
+	once      bool               // stop after that batch
 }
 
 // exchange brings this node and a peer to the same documents.
@@ -147,7 +148,7 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 				return err
 			}
 			// A peer that asks again for the same batch is refusing it.
-			if m.More && !slices.EqualFunc(m.Documents, sent, slices.Equal) {
+			if m.More && !how.givesOnce && !slices.EqualFunc(m.Documents, sent, slices.Equal) {
 				sent, progress = m.Documents, true
 			}
 			learned, err := b.receive(ctx, reply.Documents, with)

@@ -96,7 +96,7 @@ func (b *Board) meet(ctx context.Context, partner string) {
 			wait = firstRetry
 		} else if news := b.takeNews(partner); due || len(news) > 0 {
 			to := b.c.Routes.Endpoint(gateways[rand.N(len(gateways))], partner, "")
-			if err := b.exchange(ctx, to, peer{partner: partner}, manner{news: news, detail: different && len(news) == 0, batch: batch}); err != nil {
+			if err := b.exchange(ctx, to, peer{partner: partner}, manner{news: news, detail: different && len(news) == 0, batch: batch, givesOnce: true}); err != nil {
 				b.c.Log.Debug("exchange of documents failed", "partner", partner, "error", err)
 				due, batch = true, waryBatch
 				if !b.pause(ctx, wait, rerouted) {
@@ -111,7 +111,9 @@ func (b *Board) meet(ctx context.Context, partner string) {
 		case <-rerouted:
 		case <-posted:
 		case <-check.C:
-			due = due || len(linked) > 0
+			if !due && len(linked) > 0 {
+				due, batch = true, fewDocuments // another store may be fetching the same
+			}
 			check.Reset(b.untilCheck())
 		case <-ctx.Done():
 			return

@@ -3,6 +3,7 @@ package charter
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 
@@ -224,12 +225,21 @@ func (s *State) StartingDocuments() []Document {
 }
 
 // EverHeld returns the stores to which any home map has given a partition, by name.
-func (s *State) EverHeld(p record.Partition) (names []string) {
+func (s *State) EverHeld(p record.Partition) []string {
+	names, _ := s.HeldUntil(p, math.MaxUint64)
+	return names
+}
+
+// HeldUntil is EverHeld of the maps up to one. It also returns the partition's replicas in the last of those.
+func (s *State) HeldUntil(p record.Partition, last placement.ID) (names, replicas []string) {
 	for _, m := range s.signed {
-		names = append(names, m.Replicas(p)...)
+		if m.ID <= last {
+			replicas = m.Replicas(p)
+			names = append(names, replicas...)
+		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return slices.Compact(names), replicas
 }
 
 // OwnerOf returns the network whose own node held docs, which only a map shows.

@@ -52,8 +52,8 @@ type Head struct {
 }
 
 // An Inventory lists spans that a network held. They include every record in
-// its scope that the network itself had saved before the head's time. It is
-// never changed once built.
+// its scope that the network itself had saved before the head's time, but for
+// the partitions that have a Silence. It is never changed once built.
 type Inventory struct {
 	_       struct{} `cbor:",toarray"`
 	Subject Subject
@@ -118,6 +118,23 @@ func (h Held) Lacks(spans []frontier.Span) (out []frontier.Span) {
 		out = append(out, h[s.Log].Lacks(s.Range).Spans(s.Log)...)
 	}
 	return out
+}
+
+// Silence returns the span by which an inventory says nothing of a partition. No store has its
+// life, so a reader that takes it for records waits for them, and draws no conclusion either.
+func Silence(network string, p record.Partition) frontier.Span {
+	return frontier.Span{Log: frontier.Log{Origin: network, Lane: frontier.Urgent, Partition: p}, Range: frontier.Range{To: 1}}
+}
+
+// Partitions returns what is listed of each partition, and those of which nothing is said.
+func (v *Inventory) Partitions() (listed [record.Partitions][]frontier.Span, silent [record.Partitions]bool) {
+	listed = ByPartition(v.Spans)
+	for p, spans := range listed {
+		if silent[p] = slices.Contains(spans, Silence(v.Subject.Network, record.Partition(p))); silent[p] {
+			listed[p] = nil
+		}
+	}
+	return listed, silent
 }
 
 // ByPartition groups spans, keeping their order.

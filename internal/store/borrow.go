@@ -32,9 +32,10 @@ type borrower struct {
 
 	seen       *inventory.Inventory
 	listed     [record.Partitions][]frontier.Span
-	began      time.Time // when a backlog was first seen
-	before     int64     // what was held then
-	lends      bool      // see relayLends
+	silent     [record.Partitions]bool // of which it says nothing
+	began      time.Time               // when a backlog was first seen
+	before     int64                   // what was held then
+	lends      bool                    // see relayLends
 	asked      time.Time
 	patched    time.Time
 	patchBytes int64   // of the last round
@@ -153,7 +154,8 @@ func (b *borrower) peersOpening() (lacking bool) {
 func (b *borrower) round() (got, failed bool) {
 	s := b.store
 	if v := s.knownInventory(inventory.Subject{Network: b.origin, Scope: inventory.Own}); v != b.seen {
-		b.seen, b.listed = v, inventory.ByPartition(v.Spans)
+		b.seen = v
+		b.listed, b.silent = v.Partitions()
 		for p, r := range b.refusals {
 			if r.astray {
 				b.refusals[p] = refusal{times: r.times}
@@ -292,7 +294,7 @@ func (b *borrower) loan(p record.Partition, f summary.Forecast, patch bool) *loa
 	basis, hopeful := s.summaries.Basis(b.origin), b.refusals[p].times < hopeless
 	l := &loan{Piece: summary.Piece{Tiers: summary.All, At: at}, most: s.Summaries.Most(b.weigh(p, lacking)), fresh: true}
 	switch {
-	case !s.later(b.origin, at, s.importPoint(key).Imported):
+	case !s.later(b.origin, at, s.importPoint(key).Imported) || s.mayHaveTwoSites(b.origin) || b.silent[p]:
 		return nil
 	case chain == nil && s.Summaries.Worth(f) && len(lacking) > 0:
 		l.Scope, l.Tiers = summary.Opening(key, held, lacking), summary.Urgent

@@ -225,7 +225,7 @@ func (im *importer) assign(key summary.Key, chain *summary.Chain, backlog schedu
 	}
 	// The goal's proof carries over: all that was saved before its point is held or offered, unless something has been lost since.
 	at, held := cmp.Or(sh.debt.newest.at, sh.debt.oldest.at), s.frontier(key.Partition, key.Owns)
-	if at == (point{}) || s.standing.lossCounts()[key.Partition] != sh.losses {
+	if at == (point{}) || s.standing.lossCounts()[key.Partition] != sh.losses || s.mayHaveTwoSites(key.Origin) {
 		return
 	}
 	if s.successionOf(key.Origin).hear(at, true); !s.later(key.Origin, at, s.importPoint(key).Imported) {

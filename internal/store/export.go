@@ -257,15 +257,16 @@ func (s *Store) confirm(ctx context.Context, l layout, parts []record.Partition)
 	if s.barrier(ctx, l, parts) == nil {
 		return nil, true
 	}
-	var rest []record.Partition
-	for _, p := range parts {
-		if s.hasMajority(l, p, func(peer *peer) bool { return !s.keeps(l, peer.name, p) }) {
-			rest = append(rest, p)
-		} else {
-			except = append(except, p)
-		}
-	}
+	rest := s.withMajority(l, parts)
+	except = slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return slices.Contains(rest, p) })
 	return except, len(rest) > 0 && len(except) > 0 && s.barrier(ctx, l, rest) == nil
+}
+
+// withMajority returns those of some partitions of which most replicas are believed to be at work.
+func (s *Store) withMajority(l layout, parts []record.Partition) []record.Partition {
+	return slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool {
+		return !s.hasMajority(l, p, func(peer *peer) bool { return !s.keeps(l, peer.name, p) })
+	})
 }
 
 // openingPage gives a bulletin the next of the first offers. It has a point only if nothing is left to tell.

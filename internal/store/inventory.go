@@ -138,6 +138,9 @@ func (s *Store) inquire(q inquiry, path []string) (done <-chan struct{}) {
 func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
 	if q.network == s.home && q.store == "" {
 		v, _, err := s.takeInventory(ctx, q.subject.Scope)
+		if err != nil && q.subject.Scope == inventory.Own && s.Board.State().PartnersReadMarks() {
+			v, _, err = s.takeInventoryOf(ctx, inventory.Own, s.withMajority(s.layout(), allPartitions()))
+		}
 		if err == nil {
 			s.noteInventory(v)
 		}
@@ -231,12 +234,20 @@ func (s *Store) listQuery() Query[inventory.Scope, listing] {
 
 // takeInventory signs what this network holds now, and says which stores listed it.
 func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, []listing, error) {
+	return s.takeInventoryOf(ctx, scope, allPartitions())
+}
+
+// takeInventoryOf is takeInventory, and is silent on all but some partitions.
+func (s *Store) takeInventoryOf(ctx context.Context, scope inventory.Scope, parts []record.Partition) (*inventory.Inventory, []listing, error) {
+	if len(parts) == 0 {
+		return nil, nil, errNoMajority
+	}
 	// The order is the proof: read the clock, then meet a majority, then look.
 	now, err := s.Keeper.Now(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	listings, _, err := s.listQuery().Ask(ctx, s, nil, false, scope)
+	listings, _, err := s.listQuery().Ask(ctx, s, parts, false, scope)
 	if err == nil && scope == inventory.Whole {
 		listings, err = s.listAtMajorities(ctx, listings)
 	}
@@ -247,6 +258,11 @@ func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inve
 		return nil, nil, err
 	}
 	var spans []frontier.Span
+	for p, listed := range setOf(parts) {
+		if !listed {
+			spans = append(spans, inventory.Silence(s.home, record.Partition(p)))
+		}
+	}
 	for _, l := range listings {
 		spans = append(spans, l.Spans...)
 	}

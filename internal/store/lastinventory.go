@@ -12,6 +12,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/frontier"
 	"entente/internal/inventory"
+	"entente/internal/placement"
 	"entente/internal/record"
 	"entente/internal/wire"
 )
@@ -22,6 +23,9 @@ import (
 const (
 	// lastInventoryMemo is the kind of the memo whose body is an inventoryPart.
 	lastInventoryMemo = "last inventory"
+
+	// lastMapMemo is the kind of the memo whose body is a listedUnder.
+	lastMapMemo = "last map"
 
 	// heardWithin is how soon before its last append a store must have known its network to be a member.
 	heardWithin = 5 * time.Second
@@ -36,6 +40,12 @@ type inventoryPart struct {
 	Spans  []frontier.Span
 }
 
+// A listedUnder is the map that was in force at a store when it took its list.
+type listedUnder struct {
+	Treaty string
+	Map    placement.ID
+}
+
 // leaving is what a store keeps in order to list its network's last reports.
 type leaving struct {
 	atStart  []frontier.Span           // on a disk whose documents were whole
@@ -48,6 +58,7 @@ type lastList struct {
 	spans []frontier.Span
 	taken time.Time
 	era   *record.Era // the one that it was in, if it answered for all of its partitions
+	under placement.ID
 }
 
 // watchLeaving follows the opening of the ledger, and precedes any call.
@@ -66,6 +77,10 @@ func (s *Store) watchLeaving() {
 			}
 		}
 	})
+	// A leaving that the folder has brought is not yet on disk. It must not get there without the list.
+	for treaty := range s.governing.leaving.lists.Range {
+		s.Board.Hold(s.listMemos(treaty.(string))...)
+	}
 }
 
 // ownShared returns what is held of home's shared logs.
@@ -88,11 +103,11 @@ func (s *Store) noteAppend() {
 // listAsMember lists the reports that this store can tell were saved before a leaving that it is about to hear of.
 func (s *Store) listAsMember() lastList {
 	l := &s.governing.leaving
-	list, ready := lastList{taken: time.Now()}, s.Ready()
+	list, ready := lastList{taken: time.Now(), under: s.layout().id()}, s.Ready()
 	list.spans = s.ownShared()
 	// One that was paused or cut off may have been given later reports first.
 	if last := l.appended.Load(); last != nil && !s.currentSince(last.Add(-heardWithin)) || s.Board.Damage() != "" && !ready {
-		return lastList{spans: l.atStart}
+		return lastList{spans: l.atStart, under: list.under}
 	}
 	if floor, ok := s.Keeper.Floor(); ok && ready {
 		list.era = &floor.Era
@@ -118,22 +133,40 @@ func (s *Store) timeOfList(list lastList) point {
 
 // noteLastInventory publishes this store's list, unless it has. One that it has lost is empty.
 func (s *Store) noteLastInventory(treaty string) error {
-	const spansInAPart = 4096
 	if s.lastLists(treaty)[s.name] != nil {
 		return nil
 	}
+	memos := s.listMemos(treaty)
+	ctx, cancel := context.WithTimeout(s.ctx, 2*callTimeout)
+	defer cancel()
+	return s.Board.Publish(ctx, memos...) // if that fails they are held here, and gossip spreads them
+}
+
+// listMemos returns this store's list as documents.
+func (s *Store) listMemos(treaty string) (memos []charter.Document) {
+	const spansInAPart = 4096
 	kept, _ := s.governing.leaving.lists.Load(treaty)
 	list, _ := kept.(lastList)
 	at := s.timeOfList(list)
 	v := s.signOwn(at, list.spans)
-	var memos []charter.Document
 	for from := 0; from <= len(v.Spans); from += spansInAPart {
 		part := inventoryPart{Treaty: treaty, Head: v.Head, Number: len(memos), Spans: v.Spans[from:min(from+spansInAPart, len(v.Spans))]}
 		memos = append(memos, charter.NewStatement(s.Identity, lastInventoryMemo, wire.MustMarshal(part), false))
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, 2*callTimeout)
-	defer cancel()
-	return s.Board.Publish(ctx, memos...) // if that fails they are held here, and gossip spreads them
+	if len(v.Spans) > 0 || at != (point{}) {
+		memos = slices.Insert(memos, 0, charter.NewStatement(s.Identity, lastMapMemo, wire.MustMarshal(listedUnder{treaty, list.under}), false))
+	}
+	return memos
+}
+
+// lastMap returns the highest map under which a store listed anything, or gave a time. The stores of later ones came after the leaving.
+func lastMap(state *charter.State, treaty string) (last placement.ID) {
+	for _, memo := range state.Statements(lastMapMemo) {
+		if under := (listedUnder{}); !memo.Shared && wire.Unmarshal(memo.Body, &under) == nil && under.Treaty == treaty {
+			last = max(last, under.Map)
+		}
+	}
+	return cmp.Or(last, state.LatestMap().ID)
 }
 
 // signOwn returns the inventory of some of home's spans, which may overlap.
@@ -188,12 +221,13 @@ func (s *Store) lastInventory(treaty string) *inventory.Inventory {
 			at, timed[name] = s.line(s.home).Shared(at, timeOf(v.Head)), true
 		}
 	}
+	last := lastMap(state, treaty)
 	for _, p := range allPartitions() {
-		// The map may have changed since.
-		silent := slices.DeleteFunc(slices.Clone(state.EverHeld(p)), func(name string) bool {
+		holders, replicas := state.HeldUntil(p, last)
+		silent := slices.DeleteFunc(holders, func(name string) bool {
 			return timed[name] || lists[name] == nil && HasHandedOver(state, name)
 		})
-		if len(silent) >= majority(l.now.Replicas(p)) {
+		if len(silent) >= majority(replicas) {
 			at = point{}
 		}
 	}

@@ -77,11 +77,14 @@ func (s *Store) earn(origin string, r *relaying) {
 			s.inventories.mu.Unlock()
 		}
 		r.seen = v
-		for p, spans := range inventory.ByPartition(v.Spans) {
+		listed, silent := v.Partitions()
+		for p, spans := range listed {
 			if r.losses[p] != losses[p] {
 				r.losses[p], r.debts[p] = losses[p], debt{}
 			}
-			r.debts[p].newest = goal{timeOf(v.Head), spans}
+			if !silent[p] {
+				r.debts[p].newest = goal{timeOf(v.Head), spans}
+			}
 		}
 	}
 	// Only the importer knows that what it holds is on a majority. The others learn from it.

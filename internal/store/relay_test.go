@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"entente/internal/inventory"
 	"entente/internal/memnet"
+	"entente/internal/record"
 	"entente/internal/rpc"
 	"entente/internal/store"
 )
@@ -211,5 +213,44 @@ func TestAMemberIsShownAsRelayedOnlyWhileItIsInReach(t *testing.T) {
 		shows("down but relayed")
 		w.cut(relay, far, memnet.Reset)
 		shows("down")
+	})
+}
+
+func TestRelayedPointsGoOnBesideAPartitionWithNoMajority(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, far := w.found("norvale", 6), w.found("tessaly", 1), w.found("aldmoor", 1)
+		w.link(origin, relay)
+		w.link(relay, far)
+		w.boot()
+		m, thing := origin.state().Map(origin.name), "bridge/1"
+		down := slices.DeleteFunc(slices.Clone(m.Replicas(0)), func(name string) bool { return name == origin.stores[0].name })[:2]
+		for i := 2; slices.ContainsFunc(m.Replicas(record.PartitionOf(thing)), func(name string) bool { return name == down[0] }); i++ {
+			thing = fmt.Sprint("bridge/", i)
+		}
+		origin.save(origin.report("crew", 3, thing, "closed"))
+		w.await(time.Minute, far.imported(origin, origin.now()))
+		for _, store := range origin.stores {
+			if slices.Contains(down, store.name) {
+				store.stop()
+			}
+		}
+		time.Sleep(10 * time.Second)
+		since := origin.now()
+		time.Sleep(time.Minute)
+		if direct := relay.fact(thing).Imports[origin.name].AsOf; !direct.After(since) {
+			w.Fatalf("over the direct link, the point is %v", direct)
+		}
+		if relayed := far.fact(thing).Imports[origin.name].AsOf; !relayed.After(since) {
+			w.Fatalf("a minute after %v, the point of a healthy partition is %v", since, relayed)
+		}
+		if all := far.status().Imports[origin.name]; all.AsOf.After(since) || all.PictureAsOf.After(since) {
+			w.Errorf("the points %+v have passed %v, though a partition has had no majority", all, since)
+		}
+		for _, store := range origin.stores {
+			if slices.Contains(down, store.name) {
+				origin.launch(store, origin.operator.State.Documents())
+			}
+		}
+		w.await(time.Minute, far.imported(origin, origin.now()))
 	})
 }

@@ -9,15 +9,33 @@ import (
 )
 
 // A network that goes back to an earlier map has either started again on earlier stores, or has two sites, which each
-// say that theirs is in force. Neither site can vouch for what the other has saved. So its import points wait to see.
+// say that theirs is in force. Neither site can vouch for what the other has saved. So its import and picture points wait to see.
 
 // twoSitesShowWithin is longer than a site takes to hear what the other has said, and answer.
 const twoSitesShowWithin = 3 * time.Minute
 
+// A siteNote is what a restart must not forget of another network's sites.
+type siteNote struct {
+	Map  placement.ID // under which it last said that it runs
+	Held bool         // its points wait, and after a restart they wait afresh
+}
+
+// openTwoSites follows the loading of the standing.
+func (s *Store) openTwoSites() {
+	if s.standing.Sites == nil {
+		s.standing.Sites = map[string]siteNote{}
+	}
+	for origin, note := range s.standing.Sites {
+		if m := s.Board.State().Map(origin); note.Held || m != nil && m.ID < note.Map {
+			s.wentBack.Store(origin, time.Now())
+		}
+	}
+}
+
 // runTwoSites notes when each other network goes back to an earlier map.
 func (s *Store) runTwoSites() {
 	for last := map[string]placement.ID{}; ; {
-		changed, state := s.Board.Changed(), s.Board.State()
+		changed, state, wait := s.Board.Changed(), s.Board.State(), time.Hour
 		for _, origin := range state.Others() {
 			m := state.Map(origin)
 			if m == nil {
@@ -30,10 +48,22 @@ func (s *Store) runTwoSites() {
 				}
 			}
 			last[origin] = m.ID
+			held := s.mayHaveTwoSites(origin)
+			if s.standing.noteSite(origin, siteNote{m.ID, held}); held {
+				wait = time.Second
+			}
 		}
-		if !pause(s.ctx, time.Hour, changed) {
+		if !pause(s.ctx, wait, changed) {
 			return
 		}
+	}
+}
+
+func (st *standing) noteSite(origin string, note siteNote) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.Sites[origin] != note {
+		st.Sites[origin], st.dirty = note, true
 	}
 }
 

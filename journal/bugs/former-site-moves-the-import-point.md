@@ -10,4 +10,4 @@
 
 **Test.** `TestNoImportPointPassesAReportWhileANetworkHasTwoSites`.
 
-**Cost.** A network that really starts again on earlier stores has its import point held for 3 minutes. Its reports cross meanwhile. While both sites are linked, reports cross only in their site's turns. A partner's store forgets the wait when it restarts, and a summary's picture point is not held.
+**Cost.** A network that really starts again on earlier stores has its import point held for 3 minutes. Its reports cross meanwhile. While both sites are linked, reports cross only in their site's turns. [Two gaps](two-sites-hold-had-gaps.md) were closed later.

@@ -1,0 +1,65 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"entente/internal/charter"
+	"entente/internal/control/setting"
+	"entente/internal/memnet"
+	"entente/internal/placement"
+	"entente/internal/wire"
+)
+
+// hearsOfAFormerSite boots two networks and cuts their link. Then the second hears that the first runs under a map that it has left.
+func (w *world) hearsOfAFormerSite() (origin, n *network) {
+	origin, n = w.pair(3)
+	former := origin.state().Map(origin.name).ID
+	origin.install(origin.add(1)[0])
+	origin.settle(2)
+	w.await(time.Minute, n.imported(origin, origin.now()))
+	w.cut(origin, n, memnet.Reset)
+	origin.storm(20, 2000)
+	time.Sleep(10 * time.Second)
+	n.publish(charter.NewStatement(origin.identity(), "map-in-force", wire.MustMarshal(struct {
+		setting.Edit
+		Map placement.ID
+	}{setting.Edit{Nonce: "former site"}, former}), true))
+	time.Sleep(2 * time.Second)
+	return origin, n
+}
+
+func TestNoPointMovesWhileANetworkMayHaveTwoSites(t *testing.T) {
+	for story, restarts := range map[string]bool{"on a summary": false, "after a restart": true} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				if !restarts {
+					w.lingering(time.Hour)
+				}
+				origin, n := w.hearsOfAFormerSite()
+				if restarts {
+					n.halt()
+					n.start()
+				}
+				mark := origin.now()
+				w.cut(origin, n, memnet.Whole)
+				time.Sleep(40 * time.Second)
+				s := n.status()
+				if at := s.Imports[origin.name]; at.AsOf.After(mark) || at.UrgentAsOf != nil && at.UrgentAsOf.After(mark) {
+					w.Fatalf("the points %+v have passed %v", at, mark)
+				}
+				if held := s.Observations[origin.name]; held != 2000 {
+					w.Fatalf("%d reports have crossed meanwhile, with %+v", held, s.Imports)
+				}
+				if !restarts {
+					return
+				}
+				w.await(3*time.Minute, n.imported(origin, mark))
+				time.Sleep(3 * time.Second)
+				n.halt()
+				n.start()
+				w.await(time.Minute, n.imported(origin, origin.now()))
+			})
+		})
+	}
+}
