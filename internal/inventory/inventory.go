@@ -120,23 +120,6 @@ func (h Held) Lacks(spans []frontier.Span) (out []frontier.Span) {
 	return out
 }
 
-// Silence returns the span by which an inventory says nothing of a partition. No store has its
-// life, so a reader that takes it for records waits for them, and draws no conclusion either.
-func Silence(network string, p record.Partition) frontier.Span {
-	return frontier.Span{Log: frontier.Log{Origin: network, Lane: frontier.Urgent, Partition: p}, Range: frontier.Range{To: 1}}
-}
-
-// Partitions returns what is listed of each partition, and those of which nothing is said.
-func (v *Inventory) Partitions() (listed [record.Partitions][]frontier.Span, silent [record.Partitions]bool) {
-	listed = ByPartition(v.Spans)
-	for p, spans := range listed {
-		if silent[p] = slices.Contains(spans, Silence(v.Subject.Network, record.Partition(p))); silent[p] {
-			listed[p] = nil
-		}
-	}
-	return listed, silent
-}
-
 // ByPartition groups spans, keeping their order.
 func ByPartition(spans []frontier.Span) (groups [record.Partitions][]frontier.Span) {
 	for _, s := range spans {

@@ -137,10 +137,7 @@ func (s *Store) inquire(q inquiry, path []string) (done <-chan struct{}) {
 
 func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
 	if q.network == s.home && q.store == "" {
-		v, _, err := s.takeInventory(ctx, q.subject.Scope)
-		if err != nil && q.subject.Scope == inventory.Own && s.Board.State().PartnersReadMarks() {
-			v, _, err = s.takeInventoryOf(ctx, inventory.Own, s.withMajority(s.layout(), allPartitions()))
-		}
+		v, err := s.inventoryToTell(ctx, q.subject.Scope)
 		if err == nil {
 			s.noteInventory(v)
 		}
@@ -157,6 +154,8 @@ func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
 			err = v.Verify(s.Board.State())
 		}
 		switch {
+		case err == nil && v.LacksRevocations(s.Board.State()):
+			return errors.New("it came without a revocation that it names")
 		case err == nil:
 			s.noteInventory(v)
 			return nil
@@ -230,6 +229,20 @@ func (s *Store) listQuery() Query[inventory.Scope, listing] {
 		}
 		return out, nil
 	}}
+}
+
+// inventoryToTell is takeInventory for other networks. One that gives points through relays has notes, if every member reads them.
+func (s *Store) inventoryToTell(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, error) {
+	v, _, err := s.takeInventory(ctx, scope)
+	if scope != inventory.Own || !s.Board.State().PartnersReadMarks() {
+		return v, err
+	}
+	if err != nil {
+		if v, _, err = s.takeInventoryOf(ctx, scope, s.withMajority(s.layout(), allPartitions())); err != nil {
+			return nil, err
+		}
+	}
+	return inventory.Sign(s.Identity, v.Subject, v.Head.Era, v.Head.MS, append(v.Spans, inventory.Revocations(s.Board.State(), s.home)...)), nil
 }
 
 // takeInventory signs what this network holds now, and says which stores listed it.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"entente/client"
+	"entente/internal/archive"
 	"entente/internal/charter"
 	"entente/internal/memnet"
 	"entente/internal/route"
@@ -199,7 +200,43 @@ func TestARelayCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
 		origin.opensABridge()
 		far.clearsUntil(origin, origin.now())
 		lying.Store(true)
-		_, cleared := far.clearsUntil(origin, origin.revokesCrew())
+		revoked := origin.revokesCrew()
+		time.Sleep(time.Minute)
+		if far.imported(origin, revoked)() == nil {
+			w.Fatalf("the point has passed a revocation, and %d have crossed", len(far.state().Revoked()))
+		}
+		lying.Store(false)
+		if _, cleared := far.clearsUntil(origin, revoked); cleared {
+			w.Error("the bridge is clear under a point that is later than the revocation")
+		}
+	})
+}
+
+func TestANameThatIsRevokedInSecretHoldsUpNoRelayedPoint(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+		w.withLateDocuments(origin, relay, far)
+		origin.crewAt(origin.stores[0])
+		w.await(time.Minute, far.imported(origin, origin.revokesCrew()))
+		if !origin.state().SourceRevoked(origin.name, "crew") || far.state().SourceRevoked(origin.name, "crew") {
+			w.Errorf("the origin has revoked %v, and the far network knows of %v", origin.state().Revoked(), far.state().Revoked())
+		}
+	})
+}
+
+func TestARelaysDriveCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+		w.link(origin, relay)
+		w.boot()
+		origin.opensABridge()
+		revoked := origin.revokesCrew()
+		time.Sleep(time.Second)
+		relay.carryIn(origin.carryOut(relay, true))
+		far.carryIn(rewrite(relay, relay.carryOut(far, true), func(all []archive.Entry) []archive.Entry {
+			return slices.DeleteFunc(all, func(e archive.Entry) bool { return e.Documents != nil })
+		}))
+		cleared := far.imported(origin, revoked)() == nil && far.fact("bridge/1").Clear
 		knownissue.Shows(w.T, "relay-withholds-a-revocation", cleared, "the bridge is clear under a point that is later than the revocation")
 	})
 }

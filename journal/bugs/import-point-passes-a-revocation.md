@@ -18,7 +18,7 @@
 
 Ending a watch whenever the documents change would have needed no digest, but a run of revocations would have starved the import. Letting every store fetch the same documents to the end was tried: 3,000 revocations then held up a link of 1 Mbit/s for over a minute. A store now stands back while another is fetching.
 
-**Still open.** No signature binds an inventory to its origin's documents, so a relay that lies can pass one on without them (`relay-withholds-a-revocation`).
+**Since then.** [An inventory names its origin's revocations](relay-withheld-a-revocation.md), so that a relay cannot leave them out.
 
 **Test.** `TestARevocationInACutCrossesAheadOfTheReportsAndTheirPoint`, `TestAnImportPointWaitsForARevocationOfWhatHasCrossed`, `TestAReplicaTakesARevocationBeforeTheReportsThatCameWithIt`, `TestAPartnerThatGivesNoDigestIsAskedForItsDocumentsBeforeEachPoint`.
 
