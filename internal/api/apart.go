@@ -56,6 +56,9 @@ func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted ans
 			s.sent.add(partner, &sentList{Load: load, saved: watermark.Point{Era: now.Era, MS: now.Latest}, since: time.Now()})
 		}
 	}
+	if slices.Contains(heard, true) && !b.HomeOnly {
+		s.saveLists()
+	}
 	noted.Apart = slices.Contains(heard, false)
 	var docs []charter.Document
 	for i, partner := range partners {

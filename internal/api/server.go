@@ -72,7 +72,9 @@ func New(c Config) *Server {
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
+		sent: sentLists{saving: make(chan struct{}, 1)},
 	}
+	s.loadLists()
 	s.api = describe(s.Mux)
 	s.routeWrites()
 	s.routeReads()

@@ -3,13 +3,13 @@ package api
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"entente/internal/charter"
 	"entente/internal/host"
-	"entente/internal/model/watermark"
 )
 
 // A list that was saved in a partner's hearing may still fail to reach it, and the partner may then load an older
@@ -22,58 +22,6 @@ const (
 	// relayedWithin is how long a list is followed if its partner is heard, but cannot be asked.
 	relayedWithin = 40 * time.Second
 )
-
-type sentList struct {
-	charter.Load
-	saved watermark.Point // no earlier than its reports were
-	since time.Time
-	noted bool // as loaded apart
-}
-
-// sentLists are those that each partner is not known to hold, oldest first.
-type sentLists struct {
-	mu        sync.Mutex
-	byPartner map[string][]*sentList
-	added     host.Signal
-}
-
-func (l *sentLists) add(partner string, list *sentList) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.byPartner == nil {
-		l.byPartner = map[string][]*sentList{}
-	}
-	l.byPartner[partner] = append(l.byPartner[partner], list)
-	l.added.Raise()
-}
-
-// overdue reports whether a partner answers, and has long lacked a list.
-func (l *sentLists) overdue(partner string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.byPartner[partner], func(list *sentList) bool { return list.noted })
-}
-
-func (l *sentLists) all() map[string][]*sentList {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	all := map[string][]*sentList{}
-	for partner, lists := range l.byPartner {
-		if len(lists) > 0 {
-			all[partner] = slices.Clone(lists)
-		}
-	}
-	return all
-}
-
-// update records what has become of a list.
-func (l *sentLists) update(partner string, list *sentList, noted, done bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if list.noted = noted; done {
-		l.byPartner[partner] = slices.DeleteFunc(l.byPartner[partner], func(other *sentList) bool { return other == list })
-	}
-}
 
 // followLists runs until ctx ends.
 func (s *Server) followLists(ctx context.Context) {
@@ -88,10 +36,13 @@ func (s *Server) followLists(ctx context.Context) {
 			return
 		}
 		var partners sync.WaitGroup
-		for partner, lists := range s.sent.all() {
+		followed := s.sent.all()
+		for partner, lists := range followed {
 			partners.Go(func() { s.follow(ctx, partner, lists) })
 		}
-		partners.Wait()
+		if partners.Wait(); !maps.EqualFunc(followed, s.sent.all(), slices.Equal) {
+			s.saveLists()
+		}
 	}
 }
 
@@ -106,7 +57,7 @@ func (s *Server) follow(ctx context.Context, partner string, lists []*sentList) 
 	linked, up := s.Store.LinkedFor(partner)
 	for _, list := range lists {
 		age := time.Since(list.since)
-		switch broke := cut || up && linked < age; {
+		switch broke := cut || list.unwatched || up && linked < age; {
 		case member < 0, !broke && (unasked == nil && holds(list.saved) || unasked != nil && age > relayedWithin):
 			s.sent.update(partner, list, false, true)
 		case list.noted:

@@ -220,15 +220,21 @@ func TestListsThatAreLoadedInACut(t *testing.T) {
 	act("after", func(c cut) func(feed) { return c.after })
 }
 
-// asTheLinkFails returns what is shown of a thing that only an older list has, which the partner loads in the cut.
-func asTheLinkFails(t *testing.T, fail func(r *room)) (f feed, shown string) {
-	f = newRoom(t).feed(t, outside)
+// asTheLinkFails has the partner load an older list in a cut, which has a thing C that the newest lacks, and ends the cut.
+func asTheLinkFails(t *testing.T, fail func(r *room)) feed {
+	f := newRoom(t).feed(t, outside)
 	loadMonday(f)
 	f.Settle()
 	f.hearing()
 	// The store notes the list before the fault and saves it after, so that none of it can have crossed.
-	source := f.through(stillHeard{})
-	if _, err := f.day.Loading(t.Context(), client.Load{Feed: f.name, Issuer: outside, After: hoursAgo(73), From: hoursAgo(25), To: hoursAgo(25), Whole: true, Newest: true}); err != nil {
+	source, access := f.through(stillHeard{}), f.Networks["norvale"].Access()
+	access.URLs = access.URLs[:1]
+	first, err := client.New(access)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if _, err := first.As(f.tokenOf(t, "norvale", "day", officer)).Loading(t.Context(), client.Load{Feed: f.name, Issuer: outside, After: hoursAgo(73), From: hoursAgo(25), To: hoursAgo(25), Whole: true, Newest: true}); err != nil {
 		t.Fatal(err)
 	}
 	fail(f.room)
@@ -236,19 +242,22 @@ func asTheLinkFails(t *testing.T, fail func(r *room)) (f feed, shown string) {
 	f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
 	time.Sleep(5 * time.Second) // a store asks after its lists each second
 	f.Do("heal")
-	f.Settle()
-	f.bothShow("A,closed,0")
-	return f, f.shown(f.here, "C", "status")
+	return f
 }
 
-func TestAListThatIsSavedAsTheLinkFailsHoldsAnOlderOneBack(t *testing.T) {
-	f, _ := asTheLinkFails(t, func(r *room) { r.Do("cut") })
-	f.bothShow("B,open,9", "C,-,-")
+func (f feed) holdsTheOlderListBack() {
+	f.Helper()
+	f.Settle()
+	f.bothShow("A,closed,0", "B,open,9", "C,-,-")
 	f.queued(true, "C")
 }
 
+func TestAListThatIsSavedAsTheLinkFailsHoldsAnOlderOneBack(t *testing.T) {
+	asTheLinkFails(t, func(r *room) { r.Do("cut") }).holdsTheOlderListBack()
+}
+
 func TestAListThatIsSavedAsTheLinkAndItsStoreFail(t *testing.T) {
-	_, shown := asTheLinkFails(t, func(r *room) {
+	asTheLinkFails(t, func(r *room) {
 		stores := r.Select("norvale", lab.Store)
 		for _, store := range stores {
 			r.Do("kill", store.Name)
@@ -257,8 +266,24 @@ func TestAListThatIsSavedAsTheLinkAndItsStoreFail(t *testing.T) {
 		for _, store := range stores {
 			r.Do("start", store.Name)
 		}
+	}).holdsTheOlderListBack()
+}
+
+func TestAListWhoseStoreComesBackAfterTheLink(t *testing.T) {
+	var store string
+	f := asTheLinkFails(t, func(r *room) {
+		store = r.Select("norvale", lab.Store)[0].Name
+		r.Do("kill", store)
+		r.Do("cut")
 	})
+	f.crossed("ABC")
+	shown := f.shown(f.here, "C", "status")
 	knownissue.Shows(t, "list-saved-as-link-and-store-fail", shown == "open", "the newest list lacks C, and it shows %s", shown)
+	f.Do("start", store)
+	for end := time.Now().Add(time.Minute); f.shown(f.there, "C", "status") == "open" && time.Now().Before(end); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	f.holdsTheOlderListBack()
 }
 
 // It holds back nothing that is loaded after it, or a break just after a poll would queue the partner's news.
