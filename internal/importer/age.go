@@ -47,14 +47,23 @@ func (d *decision) isLaterThatDay(l *answer.Listing) bool {
 // isCautious reports whether the report is a warning, or a restriction that is short of the all-clear.
 func (d *decision) isCautious() bool { return d.isWarning() || d.rule.Restricts(d.value) }
 
-// redate keeps a row that has turned to a warning or a restriction from being dated before the change. If the feed has given
+// tightens reports whether the report is cautious, or is a limit that is stricter than any that the feed gives.
+// A limit is a number with no hazard_at, so the weight that it gains is taken from no number that is a hazard.
+func (d *decision) tightens() bool {
+	return d.isCautious() || d.rule.Numeric && d.rule.HazardAt == nil && d.value.Kind == record.Number &&
+		!slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+			return !l.Weak && l.Value.Kind != record.Withdrawn && !d.graver(d.value, l.Value)
+		})
+}
+
+// redate keeps a row that has turned to a warning, a restriction or a stricter limit from being dated before the change. If the feed has given
 // another value for the row's time or a later one, that time is not when this value was seen.
 // No other value is made younger, as it would then end the hazards that others have seen since the row's time.
 func (d *decision) redate() {
 	if !d.timed || d.Own {
 		return
 	}
-	if !d.isCautious() {
+	if !d.tightens() {
 		d.undate()
 		return
 	}
@@ -98,13 +107,13 @@ func (d *decision) mayPrecedeItsTurn() bool {
 	})
 }
 
-// maySoften reports whether the report is cautious, and a warning could be graver, or its file has no time.
+// maySoften reports whether the report tightens, and another could be graver, or its file has no time.
 // The warning of an issuer that is not credible sets nothing aside, and does not hold: it has only its weight, which age would take.
 func (d *decision) maySoften() bool {
 	if issuer, _ := d.treaty.IssuerOf(d.series); d.series != "" && issuer.Class < d.rule.CredibleClass && d.isWarning() {
 		return false
 	}
-	return d.isCautious() && (d.pass.list.At.IsZero() || len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
+	return d.tightens() && (d.pass.list.At.IsZero() || len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
 }
 
 // reachBack widens the stamp of a report that is dated by its list to cover its row's time, so that it replaces

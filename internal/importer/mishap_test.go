@@ -106,7 +106,7 @@ var mishaps = map[string]func(f feed){
 		owner := f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")))
 		owner.load(f.day, monday, "A,open,40", "C,open,5")
 		f.load(f.night, tuesday, "A,full,0", "C,open,5")
-		f.shows("G,-,0")
+		f.shows("G,full,0")
 		owner.load(f.day, wednesday, "C,open,5")
 		f.shows("G,-,-")
 	},

@@ -43,9 +43,11 @@ func (p *pass) rowOf(key answer.Key) (*statement, error) {
 
 // narrow keeps a fact's going within what the mapping can speak of. If it cannot go, it returns what to do instead.
 // On another loader's thing that the mapping could not have named, warnings stand, and other values end in no all-clear.
+// Any value follows a more cautious row, since to withdraw it would uncover what others said before it.
 // A partner's crosswalk is its own, so its things are never closed. To withdraw a restriction or a limit is to lift it,
 // so that follows its row wherever that is more cautious, and goes only with a row that it has followed, or if the list closes the thing.
-// The loader's own former name for a thing goes, unless its row is more cautious than that would say.
+// The loader's own former name for a thing goes, unless its row is more cautious than that would say, or is a restriction or a number
+// that a crosswalk had given that name.
 func (d *decision) narrow() (instead *Report, _ error) {
 	stands := &Report{beyond: slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn })}
 	if !d.scope.Reads(d.Attribute) {
@@ -57,13 +59,20 @@ func (d *decision) narrow() (instead *Report, _ error) {
 		case l.List.Mine && !l.Followed:
 			if row, _, err := d.ownRow(l.ID); err != nil {
 				return stands, err
-			} else if row != nil && d.graver(row.Value, d.value) {
+			} else if row != nil && (d.graver(row.Value, d.value) || d.Withdrawn && l.ID != "" && !d.rule.AllClear(row.Value)) {
 				return d.follow(*row, l.ID, false, stands), nil
 			}
 		case sense.Warns():
 			return stands, nil
 		case !l.Partners && d.rule.Sense(d.value).Warns() && !l.Followed:
-		case sense == treaty.Clear && !d.rule.AllClear(l.Value):
+		case d.rule.AllClear(l.Value):
+			if row, _, err := d.ownRow(l.ID); err != nil {
+				return stands, err
+			} else if row != nil && d.graver(row.Value, l.Value) {
+				return d.follow(*row, l.ID, true, stands), nil
+			}
+			d.say(record.Value{Kind: record.Withdrawn})
+		case sense == treaty.Clear:
 			row, known, err := d.ownRow(l.ID)
 			if !known || err != nil {
 				return stands, err

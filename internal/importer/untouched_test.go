@@ -18,6 +18,28 @@ func (f feed) bridges() feed {
 	return f.with(`"shelter/`, `"bridge/`)
 }
 
+// limits makes the column of beds a bridge's load limit.
+func (f feed) limits() feed {
+	f.kind = "bridge"
+	return f.with(`"shelter/`, `"bridge/`, `"free_beds"`, `"load_limit_t"`)
+}
+
+// sawLimit reports the load limit of A at first hand.
+func (f feed) sawLimit(tonnes int64, hours float64) {
+	f.Helper()
+	f.report(f.night, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "load_limit_t", Value: client.Number(tonnes, 0), ObservedAt: hoursAgo(hours)})
+}
+
+// hasLimit checks that A has a load limit, or is in the queue.
+func (f feed) hasLimit(tonnes string) {
+	f.Helper()
+	if fact, err := f.here.Fact(f.Context(), f.thing("A"), "load_limit_t"); err != nil {
+		f.Fatal(err)
+	} else if fact.Value.String() != tonnes && len(fact.Reasons) == 0 {
+		f.Errorf("its limit is %v and not %s, in no queue", fact.Value, tonnes)
+	}
+}
+
 // isNotOpen checks that A is not open, or is in the queue.
 func (f feed) isNotOpen() {
 	f.Helper()
@@ -127,6 +149,44 @@ var untouched = map[string]func(f feed){
 				f.Errorf("the crew's closure was ended")
 			}
 		}
+	},
+	"a row's limit is lowered": func(f feed) {
+		f = f.limits().with(timedRows...)
+		for _, f := range []feed{f, f.with(partial...).elsewhere()} {
+			f.load(f.day, monday, "A,open,40,"+monday)
+			f.sawLimit(40, 49)
+			for _, cells := range []string{"5," + monday, "5," + monday + ",cracked", "10," + monday} {
+				f.load(f.day, thursday, "A,open,"+cells)
+				f.hasLimit(strings.Split(cells, ",")[0])
+			}
+		}
+	},
+	"and that ends no lower one that a crew has seen since": func(f feed) {
+		f = f.limits().with(timedRows...)
+		f.load(f.day, monday, "A,open,40,"+monday)
+		f.sawLimit(3, 49)
+		f.load(f.day, thursday, "A,open,30,"+monday)
+		if shown := f.shown(f.here, "A", "load_limit_t"); strings.TrimSuffix(shown, "?") != "3" {
+			f.Errorf("it shows %s", shown)
+		}
+	},
+	"a loader's crosswalk loses the row of a limit and a restriction": func(f feed) {
+		f = f.limits().with(noGoneValue...)
+		f.unvouched = true
+		f.saw(f.night, "open", 100)
+		f.sawLimit(40, 100)
+		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,restricted,5", "C,open,40")
+		f.load(f.day, thursday, "X,restricted,5", "C,open,40")
+		f.isNotOpen()
+		f.hasLimit("5")
+	},
+	"a colleague with no crosswalk closes what was open": func(f feed) {
+		f = f.with(noGoneValue...)
+		f.unvouched = true
+		f.saw(f.junior, "open", 100)
+		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open", "C,open")
+		f.load(f.night, thursday, "X,closed", "C,open")
+		f.shows("A,closed,-")
 	},
 	"a confirmed restriction outlasts an older all-clear": func(f feed) {
 		f = f.bridges()
