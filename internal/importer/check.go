@@ -22,21 +22,29 @@ type Problem struct {
 	Error string `json:"error"`
 }
 
+// A rowSet has a bit for each row.
+type rowSet []uint64
+
+func (s rowSet) has(row int) bool { return row/64 < len(s) && s[row/64]>>(row%64)&1 != 0 }
+
+func (s *rowSet) add(row int) {
+	*s = append(*s, make([]uint64, max(0, row/64+1-len(*s)))...)
+	(*s)[row/64] |= 1 << (row % 64)
+}
+
 // Problems are the rows of a file that are wrong in one way.
 type Problems struct {
 	First []Problem // by row
 
 	mu    sync.Mutex
-	wrong []uint64 // a bit for each row
+	wrong rowSet
 	count int
 }
 
 // Count returns how many rows are wrong.
 func (p *Problems) Count() int { return p.count }
 
-func (p *Problems) has(row int) bool {
-	return row/64 < len(p.wrong) && p.wrong[row/64]>>(row%64)&1 != 0
-}
+func (p *Problems) has(row int) bool { return p.wrong.has(row) }
 
 func (p *Problems) add(row int, err error) {
 	p.mu.Lock()
@@ -44,8 +52,7 @@ func (p *Problems) add(row int, err error) {
 	if p.has(row) {
 		return
 	}
-	p.wrong = append(p.wrong, make([]uint64, max(0, row/64+1-len(p.wrong)))...)
-	p.wrong[row/64] |= 1 << (row % 64)
+	p.wrong.add(row)
 	p.count++
 	if at, _ := slices.BinarySearchFunc(p.First, row, func(p Problem, row int) int { return p.Row - row }); at < maxProblems {
 		p.First = slices.Insert(p.First, at, Problem{row, err.Error()})

@@ -12,10 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"entente/client"
 	"entente/internal/export"
 	"entente/internal/importer"
+	"entente/internal/testkit/knownissue"
 )
 
 // A sheet is an export's rows by thing, and then by column.
@@ -119,6 +121,43 @@ func TestEditsOfExports(t *testing.T) {
 				f.Errorf("it gave %v", err)
 			}
 			f.shows("A,closed,-")
+		},
+		"saved again, whatever time its row has": func(f feed) {
+			for name, at := range map[string]string{"none": "", "a partner's that is ahead": time.Now().Add(40 * time.Minute).UTC().Format(time.RFC3339)} {
+				f.things += "-next"
+				f.saw(f.junior, "closed", 1)
+				s := f.export().with("A", "open")
+				s["A"]["reported_by"] = at
+				f.loadSheet(s)
+				f.report(f.night, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed")})
+				s["A"]["authority"] = "saved again"
+				if sent, err := f.openSheet(s).Send(f.Context(), f.day); err != nil || sent.Reports() != 0 {
+					f.Errorf("with a time that is %s it gave %+v, %v", name, sent, err)
+				}
+			}
+		},
+		"in a sheet from before the last edit's": func(f feed) {
+			f.saw(f.junior, "closed", 2)
+			old := f.export().with("A", "open")
+			f.loadSheet(old)
+			fresh := f.export()
+			f.loadSheet(fresh.with("A", "closed"))
+			if _, err := f.openSheet(old).Send(f.Context(), f.day); !errors.Is(err, importer.ErrUnordered) {
+				f.Errorf("it gave %v", err)
+			}
+			f.shows("A,closed,-")
+			f.loadSheet(fresh.with("A", "full"))
+			f.shows("A,full,-")
+		},
+		"loaded again by the next shift": func(f feed) {
+			f.saw(f.junior, "closed", 3)
+			s := f.export().with("A", "open")
+			if _, err := f.openSheet(s).Send(f.Context(), f.day); err != nil {
+				f.Fatal(err)
+			}
+			f.saw(f.chief, "closed", 1)
+			sent, err := f.openSheet(s).Send(f.Context(), f.night)
+			knownissue.Shows(f.T, "next-shift-retypes-a-sheet", err == nil && sent.New == 1, "it gave %+v, %v", sent, err)
 		},
 		"from a summary": func(f feed) {
 			f.saw(f.junior, "closed", 1)

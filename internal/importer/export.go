@@ -1,8 +1,10 @@
 package importer
 
 import (
+	"context"
 	"math"
 	"slices"
+	"time"
 
 	"entente/internal/answer"
 	"entente/internal/importer/mapping"
@@ -44,11 +46,14 @@ func (p *pass) rowToRepeat(rows []*statement) int {
 	for i, s := range slices.Backward(rows) {
 		edition, said := placeInSeries(s.Bulletin), rule.Sense(valueOf(s))
 		witness := [4]string{s.Repeats.Network, s.Repeats.Source, s.Witness, edition.Series}
-		if last := heard[witness]; last != nil && placeInSeries(last.Bulletin).Compare(edition) >= 0 &&
-			(last.Repeats.Boot != s.Repeats.Boot || last.Repeats.Seq > s.Repeats.Seq) {
-			continue
+		if !p.unordered.has(int(s.Seq)) {
+			if last := heard[witness]; last != nil && placeInSeries(last.Bulletin).Compare(edition) >= 0 &&
+				(last.Repeats.Boot != s.Repeats.Boot || last.Repeats.Seq > s.Repeats.Seq) {
+				continue
+			}
+			heard[witness] = s
 		}
-		if heard[witness] = s; said == treaty.Hazard {
+		if said == treaty.Hazard {
 			return i
 		} else if said.Warns() && !rule.Sense(valueOf(rows[chosen])).Warns() {
 			chosen = i
@@ -69,17 +74,26 @@ func placeInSeries(bulletin string) record.Edition {
 }
 
 // edit compares an edited row of an export with the loader's last edit. The same words in a row from after
-// that edit have been typed again. In an older row they may only have been saved again.
+// that edit have been typed again. In that edit's own row, an older one or one with no time, they may only have been saved again.
+// Other words lift nothing from a row that is older than that edit's.
 func (p *pass) edit(s *statement, h *answer.Listed) Report {
-	exported := mapping.TakeExportedTime(s)
 	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h)
-	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) || exported.IsZero() {
+	exported := p.exported[d.Row]
+	// A spreadsheet may have dropped the seconds.
+	minuteOf := func(l answer.Listing) time.Time { return l.Exported.Truncate(time.Minute) }
+	if !exported.IsZero() && slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return exported.Before(minuteOf(l)) && d.graver(l.Value, d.value) }) {
+		return Report{Outcome: Held}
+	}
+	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) {
 		return p.row(s, h)
 	}
-	switch last := &d.standing[0]; {
+	last := &d.standing[0]
+	// A partner's report is labelled by its own clock, so even the row that was edited can seem to be from after the edit.
+	sameRow := last.List.File == p.Digest || exported.Equal(last.Exported) || exported.Equal(minuteOf(*last))
+	switch {
 	case d.place(last) != earlier:
 		return Report{Outcome: Unchanged}
-	case exported.After(d.listOf(last).At) && last.List.File != p.Digest:
+	case exported.After(d.listOf(last).At) && !sameRow:
 	case d.rule.Sense(d.value).Warns() && h.Here&(answer.Contradicted|answer.Outweighed) != 0:
 		return d.ofUnknownAge()
 	default:
@@ -98,7 +112,7 @@ func (d *decision) ofUnknownAge() Report {
 
 // putBack decides about the loader's earlier edit of a row that is now as it was exported.
 // An old export looks the same, so an edit is ended only if that is the cautious course.
-func (p *pass) putBack(s *statement, h *answer.Listed) (reports []Report) {
+func (p *pass) putBack(ctx context.Context, s *statement, h *answer.Listed) error {
 	if p.options.AsOf == "" || len(h.Standing) == 0 || s.Withdrawn {
 		return nil
 	}
@@ -111,7 +125,7 @@ func (p *pass) putBack(s *statement, h *answer.Listed) (reports []Report) {
 		return nil
 	case !end.graver(s.Value, edit.Value):
 		if h.Here == 0 {
-			return []Report{{Outcome: Held}}
+			return p.report(ctx, Report{Outcome: Held}, h)
 		}
 		return nil
 	}
@@ -120,15 +134,12 @@ func (p *pass) putBack(s *statement, h *answer.Listed) (reports []Report) {
 	typed := !s.ObservedAt.After(end.listOf(edit).At) && (h.Here&answer.Contradicted == 0 || end.rule.Sense(s.Value).Warns())
 	if !typed || s.HomeOnly && !edit.HomeOnly {
 		end.finish()
-		reports = append(reports, end.Report)
+		if err := p.report(ctx, end.Report, h); err != nil || !typed {
+			return err
+		}
 	}
-	if typed {
-		next := *h
-		next.Revision += uint64(len(reports))
-		own := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
-			Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, HomeOnly: s.HomeOnly, Note: mapping.EditNote,
-		}}, &next)
-		reports = append(reports, own.ofUnknownAge())
-	}
-	return reports
+	own := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
+		Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, HomeOnly: s.HomeOnly, Note: mapping.EditNote,
+	}}, h)
+	return p.report(ctx, own.ofUnknownAge(), h)
 }

@@ -63,6 +63,9 @@ type File struct {
 	totals  totals
 	ending  []statement // those that Unended may have given
 
+	exported  map[int]time.Time // by row: see mapping.Reading
+	unordered rowSet            // likewise
+
 	asOf     time.Time // zero if it is unknown, or now
 	dateOnly bool      // asOf was given with no time of day
 	untimed  int       // the first row with no time of its own
@@ -102,7 +105,7 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 func (f *File) Close() { f.spool.close() }
 
 func read(ctx context.Context, in io.Reader, name string, o Options) (f *File, err error) {
-	f = &File{Name: name, options: o, mapping: o.Mapping}
+	f = &File{Name: name, options: o, mapping: o.Mapping, exported: map[int]time.Time{}}
 	if f.spool, err = newSpool(); err != nil {
 		return nil, err
 	}
@@ -200,6 +203,12 @@ func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
 func (f *File) keep(row int, r *mapping.Reading) error {
 	if r.Unlisted {
 		f.Unlisted++
+	}
+	if !r.Exported.IsZero() {
+		f.exported[row] = r.Exported
+	}
+	if r.Unordered {
+		f.unordered.add(row)
 	}
 	if r.Unplaced != nil {
 		f.Unplaced.add(row, r.Unplaced)

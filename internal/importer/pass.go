@@ -106,10 +106,8 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 	} else if s.Repeats == nil {
 		return p.report(ctx, p.edit(s, h), h)
 	}
-	for _, r := range p.putBack(s, h) {
-		if err := p.report(ctx, r, h); err != nil {
-			return err
-		}
+	if err := p.putBack(ctx, s, h); err != nil {
+		return err
 	}
 	return p.report(ctx, p.repeat(s, h), h)
 }

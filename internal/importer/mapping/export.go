@@ -99,7 +99,7 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	}
 	if cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation]); r.Edited {
 		if at, _, err := Own.instant(cells[ownReportedBy]); err == nil {
-			o.Witness = at.Format(time.RFC3339Nano)
+			r.Exported = at
 		}
 		if o.Note = EditNote; !exported { // any other row's place is somebody else's word
 			o.Location, err = Own.locate(r, cells)
@@ -115,11 +115,8 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		return err
 	}
 	o.Witness, o.Bulletin = cells[ownWitness].Text, cells[ownBulletin].Text
-	// An echo or a backdated report may be older than its witness's other rows, so it ends none of them.
 	echo := cells[ownRepeats].Text != ""
-	if echo || strings.Contains(cells[ownFlags].Text, answer.FlagBackdated) {
-		o.Witness = "row " + strconv.Itoa(row.Number)
-	}
+	r.Unordered = echo || strings.Contains(cells[ownFlags].Text, answer.FlagBackdated)
 	if when := cmp.Or(cells[ownReportedBy], cells[ownLatest]); when.Text != "" && !echo {
 		if o.ObservedAt, _, err = Own.instant(when); err != nil {
 			return Own.inColumn(ownReportedBy, err)
@@ -130,14 +127,6 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	}
 	r.Observations = append(r.Observations, o)
 	return nil
-}
-
-// TakeExportedTime returns the time of the report that an edited row showed, or none.
-// ReadOwn leaves it in the place of a witness, which an edit does not have.
-func TakeExportedTime(o *intake.Observation) (at time.Time) {
-	at, _ = time.Parse(time.RFC3339Nano, o.Witness)
-	o.Witness = ""
-	return at
 }
 
 // mayBeConverted reports whether a JSON row may have been made from a CSV export, with its apostrophes.
