@@ -26,7 +26,8 @@ type dossier struct {
 	value   treaty.Reading // of the decision
 
 	lossMark string
-	beneath  *treaty.Reading // see lookAbroad
+	// See lookAbroad.
+	beneath, shownAbroad *treaty.Reading
 
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
 	former      []answer.Input // the reports in Weighed that are inputs no longer, or are a twin's

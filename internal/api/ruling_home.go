@@ -28,10 +28,13 @@ func (f *dossier) givenUp() []answer.Input {
 
 // mayTakeBack reports whether the loss of a ruling opens nothing abroad that the decision does not.
 func (f *dossier) mayTakeBack(ruled treaty.Reading) bool {
-	if !f.rule.Graded() || f.rule.AllClear(ruled.Value) || f.rule.AllClear(f.value.Value) && f.Lasts == 0 {
+	switch {
+	case !f.rule.Graded() || f.rule.AllClear(f.value.Value) && f.Lasts == 0:
 		return true
+	case f.beneath != nil && f.shownAbroad != nil && f.shownAbroad.Compare(f.beneath) < 0:
+		return false // a report that is too weak to stand alone has reopened the ruling
 	}
-	return f.tightens(ruled) && f.beneath != nil && f.beneath.Compare(&ruled) < 0
+	return f.rule.AllClear(ruled.Value) || f.tightens(ruled) && f.beneath != nil && f.beneath.Compare(&ruled) < 0
 }
 
 // tightens reports whether a ruling is no warning, and the decision is at least as cautious.
@@ -39,8 +42,8 @@ func (f *dossier) tightens(ruled treaty.Reading) bool {
 	return !ruled.Sense.Warns() && f.value.Compare(&ruled) <= 0
 }
 
-// lookAbroad finds the value that the other networks would show, if any, without those of its author's rulings that a home-only decision tightens.
-func (s *Server) lookAbroad(ctx context.Context, f *dossier) error {
+// lookAbroad finds the values that the other networks show, if any, with and without those of its author's rulings that a home-only decision tightens.
+func (s *Server) lookAbroad(ctx context.Context, f *dossier) (err error) {
 	tightened := slices.DeleteFunc(slices.Clone(f.own), func(in answer.Input) bool {
 		return in.HomeOnly || in.Value == nil || !f.tightens(f.rule.Read(*in.Value))
 	})
@@ -48,9 +51,17 @@ func (s *Server) lookAbroad(ctx context.Context, f *dossier) error {
 		return nil
 	}
 	withdrawal := f.record(part{value: record.Value{Kind: record.Withdrawn}}, f.nextSeq(false), idsOf(tightened, false), 0)
-	v, err := s.reader.TrialAbroad(ctx, []record.Record{withdrawal})
-	if v.Status != "" && v.Value.Kind != record.Withdrawn {
-		f.beneath = new(f.rule.Read(v.Value))
+	shown := func() (*treaty.Reading, error) {
+		v, err := s.reader.TrialAbroad(ctx, []record.Record{withdrawal})
+		if v.Status == "" || v.Value.Kind == record.Withdrawn {
+			return nil, err
+		}
+		return new(f.rule.Read(v.Value)), err
 	}
+	if f.beneath, err = shown(); err != nil {
+		return err
+	}
+	withdrawal.HomeOnly = true // so the trial leaves it out
+	f.shownAbroad, err = shown()
 	return err
 }

@@ -63,3 +63,39 @@ func (c court) inForceAbroad(t *testing.T) {
 		}
 	}
 }
+
+// A passer-by's word is too weak to stand alone, but it has reopened the ruling.
+func (c court) reopenedAbroad(t *testing.T) {
+	operator := c.Operator("norvale")
+	token, err := operator.Enrol(t.Context(), client.Enrolment{Name: "bystander", Authority: "Public", Level: c.Networks["norvale"].Levels[0]})
+	must(t, err)
+	passerBy := c.Reporter("norvale", "the bystander's phone", "Roads")
+	passerBy.Client = operator.As(token)
+	say := func(r *labtest.Reporter, thing, value string) {
+		r.Say(client.Observation{Thing: thing, Value: client.Text(value)})
+	}
+	for thing, h := range map[string]struct {
+		atHome string
+		lasts  bool
+		abroad string
+	}{"bridge/200": {"closed", true, "closed"}, "bridge/201": {"restricted", true, "closed"}, "bridge/202": {"open", false, "closed"}} {
+		decide := func(value string, homeOnly bool) {
+			fact, err := operator.Fact(t.Context(), thing, "status")
+			must(t, err)
+			d := decision(thing, value)
+			if d.Seen, d.HomeOnly = fact.InputsDigest, &homeOnly; homeOnly && !h.lasts {
+				d = forAnHour(d)
+			}
+			rule(t, c.chief, d, "by a ruling")
+		}
+		say(c.home, thing, "open")
+		decide("open", false)
+		say(passerBy, thing, "closed")
+		decide(h.atHome, true)
+		c.Settle()
+		got, err := c.Operator("tessaly").Fact(t.Context(), thing, "status")
+		if must(t, err); got.Value != client.Text(h.abroad) {
+			t.Errorf("%+v: the partner shows %+v", h, got.Summary)
+		}
+	}
+}

@@ -211,3 +211,19 @@ func TestALaterPolicyAccusesNoHonestSummary(t *testing.T) {
 		}
 	}
 }
+
+func TestABulletinThatIsToldAgainIsNoInvention(t *testing.T) {
+	truth := history
+	defer func() { history = truth }()
+	history = slices.Clone(truth)
+	for i, value := range []string{"closed", "open", "closed"} {
+		history[i].Thing, history[i].Value, history[i].Extra = bridge, record.TextValue(value), &record.Extra{Bulletin: "closure notice"}
+	}
+	r, other := newReplica(t), policyOf(t, verdict.Source{Network: origin, Name: "thief"})
+	r.keep(r.signed(other, *r.opening(All, 0, 3)))
+	r.receive(0, 3)
+	r.Look(key, r.known)
+	if lie, err := r.compared(); lie != nil || err != nil {
+		t.Error(lie, err)
+	}
+}
