@@ -19,7 +19,8 @@ type stamper struct {
 	arrival timeline.Reading
 	teller  *record.Teller // of the next record
 
-	lagging *verdict.Policy // set while a partner may run a release that cannot read a marked report
+	policy  *verdict.Policy
+	lagging bool // a partner may run a release that cannot read a marked report
 
 	unbounded []string // the warning for a stamp with no earliest
 }
@@ -43,10 +44,7 @@ func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, er
 	if err != nil {
 		return nil, err
 	}
-	st := &stamper{header: h, arrival: arrival}
-	if !s.Board.State().PartnersReadMarks() {
-		st.lagging = s.Store.Policy()
-	}
+	st := &stamper{header: h, arrival: arrival, policy: s.Store.Policy(), lagging: !s.Board.State().PartnersReadMarks()}
 	if h.TimeToken != "" {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
@@ -85,7 +83,7 @@ func (s *stamper) isNote(r *record.Record, device timeline.DeviceTimes) bool {
 
 // mustBeRead reports whether a record is a warning that a mark would hide from a partner.
 func (s *stamper) mustBeRead(r *record.Record) bool {
-	return s.lagging != nil && s.lagging.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns()
+	return s.lagging && s.policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns()
 }
 
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.

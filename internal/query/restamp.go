@@ -15,12 +15,14 @@ import (
 
 // A Hint is what a request says of one record, and the record does not.
 type Hint struct {
-	Vouched  bool // its sender knows that what it speaks of is shareable
-	Fickle   bool // a new stamp could make it look newer than it did at an earlier try
-	Unmarked bool // it is backdated, and so fickle, but has no mark of that
+	Vouched    bool // its sender knows that what it speaks of is shareable
+	Fickle     bool // a new stamp could make it look newer than it did at an earlier try
+	Unmarked   bool // it is backdated, and so fickle, but has no mark of that
+	Aged       bool // it is backdated by an age
+	MayRestart bool // it is plain and fickle, and its device's clock may be reset with its numbering
 }
 
-// restamp gives a fickle record that is already held the stamp that it has, and stretches the stamps of unmarked ones.
+// restamp gives a fickle record that is already held the stamp that it has, and amends those that would hide a graver report, or be hidden.
 func (r *Reader) restamp(ctx context.Context, records []record.Record, hints []Hint, admissions []Admission) {
 	ask := restampAskOf(records, hints, admissions)
 	if len(ask) == 0 {
@@ -33,6 +35,9 @@ func (r *Reader) restamp(ctx context.Context, records []record.Record, hints []H
 		}
 		for i, stamp := range reply.Stamps {
 			records[i].Stamp = stamp
+		}
+		for _, i := range reply.Marked {
+			records[i].Confidence |= record.Backdated
 		}
 	}
 	for _, runs := range ask {
@@ -57,7 +62,7 @@ func (ask restampAsk) Share(parts []record.Partition) restampAsk { return store.
 func restampAskOf(records []record.Record, hints []Hint, admissions []Admission) restampAsk {
 	things := map[string][]int{}
 	for i, h := range hints {
-		if h.Fickle && records[i].Stamp.Earliest != record.NoEarliest {
+		if h.Unmarked || h.Fickle && records[i].Stamp.Earliest != record.NoEarliest {
 			things[records[i].Thing] = nil
 		}
 	}
@@ -78,6 +83,7 @@ func restampAskOf(records []record.Record, hints []Hint, admissions []Admission)
 type restampReply struct {
 	Partitions []record.Partition   // that it answers for
 	Stamps     map[int]record.Stamp // by index in the batch
+	Marked     []int                // the unmarked ones that must have the mark
 }
 
 var restampQuery = store.Query[restampAsk, restampReply]{
@@ -85,7 +91,7 @@ var restampQuery = store.Query[restampAsk, restampReply]{
 	Run: func(_ context.Context, shards []store.Shard, ask restampAsk) (restampReply, error) {
 		reply := restampReply{Stamps: map[int]record.Stamp{}}
 		for _, shard := range shards {
-			if err := restampIn(shard, ask[shard.Partition], reply.Stamps); err != nil {
+			if err := restampIn(shard, ask[shard.Partition], &reply); err != nil {
 				return restampReply{}, err
 			}
 			reply.Partitions = append(reply.Partitions, shard.Partition)
@@ -94,25 +100,33 @@ var restampQuery = store.Query[restampAsk, restampReply]{
 	},
 }
 
-func restampIn(shard store.Shard, runs []hintedRun, stamps map[int]record.Stamp) error {
+func restampIn(shard store.Shard, runs []hintedRun, reply *restampReply) error {
 	var late []record.Record
-	var places []int
-	for _, hinted := range runs {
+	sent, outnumbered := make([][]record.Record, len(runs)), make([][]int, len(runs))
+	for k, hinted := range runs {
 		run, err := hinted.Run.unpack()
 		if err != nil {
 			return err
 		}
-		for _, n := range stretchUnmarked(shard, run, hinted.Hints) {
-			stamps[hinted.Places[n]] = run[n].Stamp
-		}
-		for _, n := range outnumberedAmong(shard, run, func(n int) bool { return hinted.Hints[n].Fickle }) {
-			late, places = append(late, run[n]), append(places, hinted.Places[n])
-		}
+		sent[k], outnumbered[k] = run, outnumberedAmong(shard, run, func(n int) bool { return hinted.Hints[n].Fickle })
+		late = append(late, pick(run, outnumbered[k])...)
 	}
-	held, err := shard.Stamps(late)
-	for n := range late {
-		if stamp, ok := held[late[n].ID()]; ok {
-			stamps[places[n]] = stampOfCopy(shard, &late[n], stamp)
+	stamps, err := shard.Stamps(late)
+	for k, hinted := range runs {
+		run, held := slices.Clone(sent[k]), map[int]bool{}
+		for _, n := range outnumbered[k] {
+			if stamp, ok := stamps[run[n].ID()]; ok {
+				run[n].Stamp, held[n] = stampOfCopy(shard, &run[n], stamp), true
+			}
+		}
+		keepGraverHeard(shard, run, hinted.Hints, held)
+		for n, place := range hinted.Places {
+			if run[n].Stamp != sent[k][n].Stamp {
+				reply.Stamps[place] = run[n].Stamp
+			}
+			if run[n].Confidence != sent[k][n].Confidence {
+				reply.Marked = append(reply.Marked, place)
+			}
 		}
 	}
 	return err

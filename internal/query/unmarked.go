@@ -1,42 +1,24 @@
 package query
 
 import (
-	"entente/internal/answer"
+	"slices"
+
 	"entente/internal/record"
 	"entente/internal/storage/run"
-	"entente/internal/store"
 	"entente/internal/verdict"
 )
 
-// lookBack keeps a long batch linear. Each stretched record carries the end of those before it.
-const lookBack = 1024
-
-// stretchUnmarked makes each unmarked record of one thing end no earlier than the lower numbers that it stands for.
-// It returns the indexes of those that it has changed.
-func stretchUnmarked(shard store.Shard, records []record.Record, hints []Hint) (changed []int) {
-	told := map[stream][]run.Claim{}
-	for i := range records {
-		if r := &records[i]; hints[i].Unmarked && told[streamOf(r)] == nil {
-			told[streamOf(r)] = append([]run.Claim{}, shard.Picture.ClaimsOfSession(answer.Key{Thing: r.Thing, Attribute: r.Attribute}, r.Teller)...)
-		}
-	}
-	for i := range records {
-		r := &records[i]
-		claims, wanted := told[streamOf(r)]
-		if !wanted {
-			continue
-		}
-		if hints[i].Unmarked {
-			if end := endOfUnmarked(r, claims[max(0, len(claims)-lookBack):]); end != r.Stamp.Latest {
-				r.Stamp.Latest, changed = end, append(changed, i)
-			}
-		}
-		told[streamOf(r)] = append(claims, run.Claim{Claim: verdict.ClaimOf(r), HomeOnly: r.HomeOnly})
-	}
-	return changed
+// softens reports whether an unmarked note would replace a graver report that goes where it does, though neither
+// is provably the later. A date is ordered by that report's reading, if it has one.
+func (a newcomer) softens(aged bool) bool {
+	return slices.ContainsFunc(a.session, func(c run.Claim) bool {
+		return c.Lineage == verdict.FirstHand && c.Seq < a.Seq && (!c.HomeOnly || a.HomeOnly) && (aged || c.Reading == record.NoReading) &&
+			a.graver(c.Value, a.Value) && !a.provablyLater(a.Stamp, c.Stamp) && !a.provablyLater(c.Stamp, a.Stamp)
+	})
 }
 
-// endOfUnmarked keeps the record's own end if a lower number says otherwise and starts later, since only that end shows
+// endOfUnmarked makes an unmarked record end no earlier than the lower numbers that it stands for.
+// It keeps the record's own end if a lower number says otherwise and starts later, since only that end shows
 // which is the newer. A home-only report's time must not show in a shareable stamp.
 func endOfUnmarked(r *record.Record, session []run.Claim) int32 {
 	end := r.Stamp.Latest

@@ -39,8 +39,11 @@ const leastAge = 10 * time.Second
 
 // Backdated reports whether the report says when its thing was seen, which may be long before it was told.
 func (d DeviceTimes) Backdated() bool {
-	return d.Age > leastAge || !d.ObservedAt.IsZero() && (d.Dated || d.Accuracy > 0)
+	return d.Aged() || !d.ObservedAt.IsZero() && (d.Dated || d.Accuracy > 0)
 }
+
+// Aged reports whether it says so by an age.
+func (d DeviceTimes) Aged() bool { return d.Age > leastAge }
 
 // Bracket returns an interval that holds the true time of a report, in the era
 // of arrival, which was read after the report came. The token is nil, or was

@@ -24,8 +24,17 @@ type bulletin struct {
 
 func hasEdition(b bulletin) bool { return b.edition != record.Edition{} }
 
-// countBulletins is step 4. It reads exact stamps. If it lends, an unvouched bulletin keeps its issuer's class.
-func (h *hearing) countBulletins(lends bool) {
+// A loan says which bulletins with no credible teller keep their issuer's class.
+type loan uint8
+
+const (
+	toNone loan = iota
+	toWarnings
+	toAll
+)
+
+// countBulletins is step 4. It reads exact stamps.
+func (h *hearing) countBulletins(lends loan) {
 	slices.SortFunc(h.tellings, h.byTelling)
 	h.bulletins = h.bulletins[:0]
 	var same []int32
@@ -49,7 +58,11 @@ func (h *hearing) countBulletins(lends bool) {
 			issued = h.dropUnvouched(h.dropOutdated(issued))
 		}
 		for _, b := range issued {
-			if in := &h.inputs[b.telling]; !lends && h.isUnvouched(b) && b.teller < in.Class {
+			switch in := &h.inputs[b.telling]; {
+			case int(b.teller) >= min(int(in.Class), h.rule.CredibleClass):
+			case h.warns(b) && lends != toNone:
+				h.lentToWarning = true
+			case h.warns(b), h.isUnvouched(b) && lends != toAll:
 				in.Class, h.lowered = b.teller, append(h.lowered, b.telling)
 			}
 			h.stand(b, issuer)

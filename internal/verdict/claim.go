@@ -96,7 +96,7 @@ func (c *Claim) reading() int64 {
 	return max(c.Reading, record.NoReading+2*unread)
 }
 
-// reach returns the greatest latest bound that a backdated claim can outdo, where their earliest bounds differ.
+// reach returns the greatest latest bound that a backdated claim can outdo, if it has an earliest.
 // With no reading it gave an age, and may end late merely because it was held back. So it takes proof.
 func (c *Claim) reach() int64 {
 	if c.Reading == record.NoReading {

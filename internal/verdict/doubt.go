@@ -166,7 +166,7 @@ func (j *Judge) doubt(session []int32) {
 			reading, stamp := j.claims[i].Reading, j.claims[j.narrowest(i)].Stamp
 			graver := mildHigher.lifts(&j.claims[i], j.rule)
 			// With no clock and no older token, nothing but its number says that it is the earlier.
-			unordered := graver && reading == record.NoReading && (stamp.Earliest == record.NoEarliest || stamp.Earliest >= tokenHigher)
+			unordered := graver && reading == record.NoReading && stamp.Earliest != record.NoEarliest && stamp.Earliest >= tokenHigher
 			// A graver note may be so old that others have answered it, and not this.
 			unseated := notesHigher.whole && j.rule.Sense(j.claims[i].Value).Warns()
 			switch {
@@ -176,8 +176,8 @@ func (j *Judge) doubt(session []int32) {
 				j.doubted = append(j.doubted, doubted{i, ReadsLater})
 			case stamp.Earliest == record.NoEarliest && byArrival(stamp, lastHigher) > 0:
 				// Of a device that sends no token, arrival is all that is known. So its warning holds.
-				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(unordered || !boundedHigher && j.rule.Sense(j.claims[i].Value).Warns(), ReadsLater), ArrivedLater)})
-			case j.endsAfter(j.narrowest(i), &endsHigher, openHigher || unordered && stamp.Earliest != record.NoEarliest):
+				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(graver || !boundedHigher && j.rule.Sense(j.claims[i].Value).Warns(), ReadsLater), ArrivedLater)})
+			case j.endsAfter(j.narrowest(i), &endsHigher, openHigher || unordered):
 				j.doubted = append(j.doubted, doubted{i, cmp.Or(when(stamp.Earliest == record.NoEarliest, ArrivedLater), ReadsLater)})
 			}
 			notes.add(&j.claims[i])

@@ -101,7 +101,7 @@ func (j *Judge) findEntries() {
 	if j.takeLatest(); len(j.summarized) > 0 {
 		j.standIn()
 	}
-	if j.now.mayList {
+	if j.flagEchoes(); j.now.mayList {
 		j.replaceRelisted()
 	}
 	warned := false

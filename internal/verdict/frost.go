@@ -13,7 +13,7 @@ import (
 //
 //   - a first-hand claim in no doubt and of no feed, far behind the credible reports of its own era;
 //   - an echo, while its era has a credible report;
-//   - a retelling of no feed, if an earlier telling and one of as high a class are left in its era.
+//   - a retelling of no feed, if its name has one value, and an earlier telling and one of as high a class are left in its era.
 
 // A Frost is how new a fact's credible reports are, or need to be: the greatest earliest
 // bound among those of each era and tier, under each treaty of a policy.
@@ -46,10 +46,19 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 	for _, i := range j.live {
 		frozen[i] = false
 	}
+	told, disputed := map[string]record.Value{}, map[string]bool{} // step 3.10 reads all of a name that has two values
+	for i := range claims {
+		if c := &claims[i]; c.Lineage == Bulletin {
+			if value, known := told[c.Ref]; known && value != c.Value {
+				disputed[c.Ref] = true
+			}
+			told[c.Ref] = c.Value
+		}
+	}
 	// A copy of a repeat or telling makes no entry, and is tied to the one that does.
 	for i := range frozen {
 		if e, lineage := &j.entries[i], claims[i].Lineage; lineage == Repeat || lineage == Bulletin {
-			frozen[i] = (e.kind == noEntry || e.kind == repeat && e.echo || e.kind == telling) && claims[i].feed() == ""
+			frozen[i] = (e.kind == noEntry || e.kind == repeat && e.echo || e.kind == telling) && claims[i].feed() == "" && !disputed[claims[i].Ref]
 		}
 	}
 	j.eachHearing(claims, func(h *hearing) {
@@ -70,7 +79,7 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 }
 
 // Spent reports of each of the claims that were decided last whether it can never matter again.
-// That is so of all that are superseded, but for the tellings that step 3.9 reads.
+// That is so of all that are superseded, but for the tellings that steps 3.9 and 3.10 read.
 func (j *Judge) Spent(claims []Claim) []bool {
 	type message struct {
 		session uint32

@@ -36,7 +36,7 @@ type hearing struct {
 	holding  []int32 // the warnings that no report has answered
 
 	weak         []int32 // the revoked reports and tellings of hazard that have no credible class
-	lowered      []int32 // the unvouched bulletins that have lost their issuer's class
+	lowered      []int32 // the bulletins that have lost their issuer's class
 	disempowered []int32 // the rulings that only a change of treaty has ended
 
 	floors    []int64 // see row
@@ -48,6 +48,8 @@ type hearing struct {
 	strengths []int64
 	leading   candidate
 	scale     scale
+
+	lentToWarning bool // a warning with no credible teller has a higher class than its teller's
 
 	shown    treaty.Reading
 	reasons  Reasons
@@ -143,14 +145,13 @@ func (h *hearing) anyWarns() bool {
 
 // hear is steps 4 to 10, short of the rank.
 func (h *hearing) hear(v *Verdict) {
-	// Anyone can name an issuer, so its weight goes to an unvouched bulletin only where that leads to more caution.
-	if h.hearReports(v, false); slices.ContainsFunc(h.lowered, h.restricts) {
-		unlent := h.shown
-		h.forget()
-		if h.hearReports(v, true); h.shown.Compare(&unlent) >= 0 || h.rule.Agrees(&h.shown, &unlent) {
-			h.forget()
-			h.hearReports(v, false)
-		}
+	// Anyone can name an issuer, so its weight goes to a bulletin with no credible teller only in the cause of caution.
+	loan := toWarnings
+	if h.hearReports(v, loan); slices.ContainsFunc(h.lowered, h.restricts) {
+		loan = h.hearIfWarier(v, toAll, loan)
+	}
+	if h.lentToWarning && h.anyRestricts() {
+		h.hearIfWarier(v, toNone, loan)
 	}
 	if len(h.rulings) > 0 {
 		h.applyRulings(v)
@@ -160,9 +161,30 @@ func (h *hearing) hear(v *Verdict) {
 	h.queue(v)
 }
 
+// hearIfWarier hears the reports under another loan, and goes back to the last unless that shows a more cautious value.
+// It returns the one that stands.
+func (h *hearing) hearIfWarier(v *Verdict, other, last loan) loan {
+	before := h.shown
+	h.forget()
+	if h.hearReports(v, other); h.shown.Compare(&before) < 0 && !h.rule.Agrees(&h.shown, &before) {
+		return other
+	}
+	h.forget()
+	h.hearReports(v, last)
+	return last
+}
+
+// anyRestricts reports whether any live entry restricts the value shown.
+func (h *hearing) anyRestricts() bool {
+	return slices.ContainsFunc(h.live, func(i int32) bool {
+		h.readValue(i)
+		return h.restricts(i)
+	})
+}
+
 // hearReports is steps 4 to 8.
-func (h *hearing) hearReports(v *Verdict, lends bool) {
-	v.Rule, v.Support, v.Opposition, h.lowered = NoEvidence, 0, 0, h.lowered[:0]
+func (h *hearing) hearReports(v *Verdict, lends loan) {
+	v.Rule, v.Support, v.Opposition, h.lowered, h.lentToWarning = NoEvidence, 0, 0, h.lowered[:0], false
 	h.sort()
 	if len(h.tellings) > 0 {
 		h.countBulletins(lends)

@@ -52,7 +52,7 @@ func TestAnAgedAllClearThatWasHeldBackEndsNoAgedClosure(t *testing.T) {
 	if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	// These are also the records of a sensor that dates its reports by a slow clock.
+	// These are also the records of a sensor that dates its reports by a slow clock. Only overlapping requests leave them.
 	records[0].ObservedAt, records[1].ObservedAt = 60, 61
 	v := decide(new(verdict.Judge), p, records)
 	knownissue.Shows(t, "held-all-clear-ends-an-aged-closure", !v.Hazard && v.Rank == 0, "with readings it is %s, in no queue", gist(v))
@@ -151,7 +151,7 @@ func TestADeviceThatRenumbersAndKeepsItsTokenHasItsClosureHeard(t *testing.T) {
 	if !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	// A clock that was reset too makes them those of an agent's retry, which no store looks for.
+	// A clock that was reset too makes them those of an agent's retry. A store widens the stamp, unless the clock is said to be steady.
 	records[0].ObservedAt, records[1].ObservedAt = 2, 1
 	v = decide(new(verdict.Judge), p, records)
 	knownissue.Shows(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "with readings it is %s, in no queue", gist(v))
@@ -162,10 +162,9 @@ func TestAPasserBysBulletinSoftensNoCrewsHazard(t *testing.T) {
 	records := []record.Record{timed("crew", 3, "closed", 1, nil), timed("passer-by", 0, "full", 60, &record.Extra{Bulletin: "urn:bulletin:county:5"})}
 	records[0].Thing, records[1].Thing = "shelter/1", "shelter/1"
 	v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: terms, Order: stormOrder()}), records)
-	if !v.Hazard {
+	if v.Value != records[0].Value {
 		t.Errorf("it is %s", gist(v))
 	}
-	knownissue.Shows(t, "anyone-lends-weight-to-a-warning", v.Value == records[1].Value && v.Rank == 0, "it is %s, in no queue", gist(v))
 }
 
 // The device has lost its token with its numbering, and its clock has been reset.
@@ -178,8 +177,7 @@ func TestARenumberedClosureWithNoTokenHoldsThoughItHasAReading(t *testing.T) {
 	}
 	records[0].ObservedAt, records[1].ObservedAt = 2, 1
 	v := decide(new(verdict.Judge), p, records)
-	if v.Rank == 0 {
-		t.Errorf("it is %s, in no queue", gist(v))
+	if !v.Hazard || v.Rank == 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	knownissue.Shows(t, "reset-clock-only-queues-a-closure", !v.Hazard, "it is %s", gist(v))
 }

@@ -76,7 +76,7 @@ func (j *Judge) takeLatestOf(stream []int32) {
 		left = append(left, session...)
 	}
 	if !ordered {
-		j.flagTakenBack()
+		j.flagTellings(false)
 		return
 	}
 	// One that a higher number has replaced still proves that its witness spoke again. One that is outnumbered adds nothing to that.

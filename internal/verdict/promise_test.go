@@ -252,6 +252,13 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 		tells := func(y, told *record.Record) bool {
 			return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == told.Extra.Bulletin && w.rule().Read(y.Value).Value == w.rule().Read(told.Value).Value && !w.revoked(y)
 		}
+		// An echo is no bulletin. Its first telling is, and the property is asked of that.
+		if v.Inputs[i].Flags&(verdict.ArrivedLater|verdict.ReadsLater) != 0 && some(records, func(y *record.Record) bool {
+			earlier := y.Stamp.Era < x.Stamp.Era || y.Stamp.Era == x.Stamp.Era && y.Stamp.Earliest <= y.Stamp.Latest && (y.Stamp.Latest < x.Stamp.Latest || x.Stamp.Earliest > x.Stamp.Latest)
+			return tells(y, x) && (earlier || supersedes(y, x)) && y.Teller.Network == x.Teller.Network && y.Teller.Level == x.Teller.Level
+		}) {
+			return false, false
+		}
 		vouched := func(told *record.Record) bool {
 			return some(records, func(y *record.Record) bool { return tells(y, told) && w.tellerClass(y) >= w.rule().CredibleClass })
 		}

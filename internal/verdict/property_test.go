@@ -132,12 +132,17 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 				held = append(slices.DeleteFunc(held, func(h record.Record) bool { return supersedes(&r, &h) }), r)
 			}
 		}
-		kept := slices.DeleteFunc(decide(&sharedJudge, w.policy, records).Inputs,
-			func(in verdict.Input) bool { return in.Role == verdict.RoleSuperseded })
-		if len(kept) != len(held) {
-			return fmt.Errorf("pruning keeps %d claims, and Decide %d", len(held), len(kept))
+		inputs, lasts, retold := decide(&sharedJudge, w.policy, records).Inputs, lastTellings(records), 0
+		for i, in := range inputs { // step 3.10 may flag a last telling, which a store keeps
+			if in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0 && slices.Contains(lasts, records[i]) && !slices.Contains(held, records[i]) {
+				retold++
+			}
 		}
-		return w.sameOutcome(records, w.policy, append(held, lastTellings(records)...))
+		kept := slices.DeleteFunc(inputs, func(in verdict.Input) bool { return in.Role == verdict.RoleSuperseded })
+		if len(kept)-retold != len(held) {
+			return fmt.Errorf("pruning keeps %d claims, and Decide %d", len(held), len(kept)-retold)
+		}
+		return w.sameOutcome(records, w.policy, append(held, lasts...))
 	})
 }
 

@@ -47,16 +47,27 @@ func (j *Judge) doubtTakenBackOf(named []int32) {
 		c := &j.claims[i]
 		between := func(from, to uint64) bool { return from < last[c.Value] && last[c.Value] < to }
 		if warners[c.Teller] && between(firstWarning, lastWarning) && !j.rule.Sense(c.Value).Warns() ||
-			restricts && c.Teller == word.Teller && between(first[word.Value], word.Seq) && said.Graver(new(j.rule.Read(c.Value))) {
+			restricts && c.Teller == word.Teller && between(first[word.Value], word.Seq) && j.outranks(&said, new(j.rule.Read(c.Value))) {
 			j.doubted = append(j.doubted, doubted{i, ReadsLater})
 		}
 	}
 }
 
-// flagTakenBack is step 3.9, for the witness in hand. The warning may be an old one that was replayed, so these stay in sight.
-func (j *Judge) flagTakenBack() {
+// outranks is Graver, but for null: to withdraw a restriction or a limit is to lift it.
+func (j *Judge) outranks(x, y *treaty.Reading) bool {
+	switch {
+	case x.Sense == treaty.NoValue:
+		return j.rule.AllClear(y.Value)
+	case y.Sense == treaty.NoValue:
+		return !j.rule.AllClear(x.Value)
+	}
+	return x.Graver(y)
+}
+
+// flagTellings ends steps 3.9 and 3.10. What is told again may be old and replayed, so these stay in sight.
+func (j *Judge) flagTellings(superseded bool) {
 	for _, d := range j.doubted {
-		if in := &j.inputs[d.claim]; in.Role == undecided {
+		if in := &j.inputs[d.claim]; in.Role == undecided || superseded && in.Role == RoleSuperseded {
 			in.Role, in.Flags, j.entries[d.claim].doubt = RoleReplaced, in.Flags|d.flag, d.flag
 		}
 	}

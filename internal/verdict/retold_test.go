@@ -53,17 +53,58 @@ func TestARowHasNoMarkedTelling(t *testing.T) {
 	}
 }
 
-// Under another boot, these are also the claims of a desk that passes on the first closure late.
-func TestAClosureThatIsToldAgainAfterARestartOrALesserHazard(t *testing.T) {
+// These are also the claims of a desk that passes on the first closure late. Another source's may change no value.
+func TestAClosureThatIsToldAgainAfterARestartOrByAnotherSource(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	closed, open := record.TextValue("closed"), record.TextValue("open")
+	for source, want := range map[string]record.Value{"desk": closed, "other": open} {
+		records := inTurn("status", closed, open, closed, open, closed)
+		for i := 2; i < len(records); i++ {
+			records[i].Teller = record.Intern("norvale", source, "restarted", "test", records[0].Teller.Level)
+		}
+		for told, want := range map[int]record.Value{3: want, 5: closed} {
+			if v := decide(new(verdict.Judge), p, records[:told]); v.Value != want || v.Rank == 0 {
+				t.Errorf("after %d tellings, the last by %s, it is %s, with the rank %d", told, source, gist(v), v.Rank)
+			}
+		}
+		for _, lifter := range []*record.Teller{records[0].Teller, records[2].Teller} {
+			records[3].Teller = lifter
+			if v := decide(new(verdict.Judge), p, records[:4]); v.Value != open || v.Rank > 0 {
+				t.Errorf("lifted again by %s, it is %s, with the rank %d", lifter.Source, gist(v), v.Rank)
+			}
+		}
+	}
+}
+
+func TestAClosureThatIsToldAgainInAnotherNetwork(t *testing.T) {
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	records := inTurn("status", record.TextValue("closed"), record.TextValue("open"), record.TextValue("closed"))
-	records[2].Teller = record.Intern("norvale", "desk", "restarted", "test", records[0].Teller.Level)
+	records[2].Teller = record.Intern("tessaly", "desk", "b", "test", "supervisor")
 	v := decide(new(verdict.Judge), p, records)
-	knownissue.Shows(t, "retold-closure-stays-ended", !v.Hazard && v.Rank == 0, "after a restart it is %s, in no queue", gist(v))
+	knownissue.Shows(t, "retold-closure-stays-ended", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+}
 
-	records = inTurn("water_depth_cm", record.NumberValue(100, 0), record.NumberValue(35, 0), record.NumberValue(100, 0))
-	v = decide(new(verdict.Judge), p, records)
-	knownissue.Shows(t, "retold-closure-stays-ended", v.Value == records[1].Value && v.Rank == 0, "it is %s, in no queue", gist(v))
+func TestABulletinThatIsToldAgainIsHeardWhateverCameBetween(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	null, number := record.Value{Kind: record.Withdrawn}, func(n int64) record.Value { return record.NumberValue(n, 0) }
+	closed, restricted, open := record.TextValue("closed"), record.TextValue("restricted"), record.TextValue("open")
+	for _, c := range []struct {
+		attribute           string
+		grave, milder, seen record.Value
+	}{
+		{"status", closed, open, open}, {"status", restricted, null, open},
+		{"load_limit_t", number(5), number(40), number(40)}, {"load_limit_t", number(5), null, number(40)},
+		{"water_depth_cm", number(100), number(35), number(5)},
+	} {
+		for _, minute := range []int32{-60, 90} {
+			records := append(inTurn(c.attribute, c.grave, c.milder, c.grave), timed("crew", 3, "", minute, nil))
+			records[3].Thing, records[3].Attribute, records[3].Value = "bridge/1", c.attribute, c.seen
+			v := decide(new(verdict.Judge), p, records)
+			if v.Rank == 0 || v.Value != c.grave && (!v.Hazard || v.Value != c.milder) {
+				t.Errorf("%v, and a crew's report at %d: it is %s, with the rank %d", c, minute, gist(v), v.Rank)
+			}
+		}
+	}
 }
 
 func TestANoteOfAnOlderAndGraverHazardUnseatsNoWarning(t *testing.T) {
@@ -84,7 +125,7 @@ func TestAnAnsweredBulletinMutesNoNewRestrictionOfItsIssuer(t *testing.T) {
 	states := inTurn("status", record.TextValue("closed"), record.TextValue("open"), record.TextValue("restricted"), record.TextValue("closed"))
 	for _, records := range [][]record.Record{limits, states} {
 		records[1].Teller, records[1].Extra = record.Intern("norvale", "crew", "b", "test", records[0].Teller.Level), nil
-		if v := decide(new(verdict.Judge), p, records); v.Value != records[2].Value || v.Rank == 0 {
+		if v := decide(new(verdict.Judge), p, records); v.Value != records[len(records)-1].Value || v.Rank == 0 {
 			t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 		}
 	}

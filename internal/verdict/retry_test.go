@@ -2,9 +2,11 @@ package verdict_test
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 
 	"entente/internal/record"
+	"entente/internal/verdict"
 )
 
 // A store relies on this when it does not append a retry.
@@ -35,5 +37,21 @@ func TestARetryThatAddsNothingChangesNothing(t *testing.T) {
 	})
 	if applied == 0 {
 		t.Error("no retry added nothing")
+	}
+}
+
+// The copy starts earlier, as a try does that gives a greater age under the same token.
+func TestAWiderCopyOfAnAgedReportChangesNothing(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for _, value := range []string{"closed", "open"} {
+		records := []record.Record{untimed(1, value, 30), untimed(2, "open", 31)}
+		for i := range records {
+			records[i].Confidence, records[i].Stamp.Earliest = record.Backdated, 0
+		}
+		retry := records[0]
+		retry.Stamp.Earliest = -ticksPerMinute
+		if want, got := outcomeOf(new(verdict.Judge), p, records), outcomeOf(new(verdict.Judge), p, append(records, retry)); !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
 	}
 }

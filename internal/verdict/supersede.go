@@ -58,9 +58,9 @@ func lagBehind(y, x *Claim) lag {
 	return superseded
 }
 
-// follows takes two backdated claims. If they start together they were told under one token, with one age.
+// follows takes two backdated claims. Of two with no earliest, only their ends are known.
 func follows(y, x *Claim) bool {
-	return int64(x.Stamp.Latest) <= y.reach() || y.Stamp.Earliest == x.Stamp.Earliest && x.Stamp.Latest <= y.Stamp.Latest
+	return int64(x.Stamp.Latest) <= y.reach() || y.Stamp.Earliest == record.NoEarliest && x.Stamp.Latest <= y.Stamp.Latest
 }
 
 // fewClaims is the size of session up to which trying every pair is the fastest way.
@@ -154,22 +154,17 @@ func (j *Judge) findLags(session []int32) {
 		j.findOutdone(runners, r)
 		j.findOutdoneByEnd(backdated, r, false)
 		j.findOutdoneByEnd(unread, r, false)
-		j.findOutdoneUnderOneToken(backdated, r)
+		j.findOutdoneWithNoEarliest(backdated, r)
 	}
 }
 
-// findOutdoneUnderOneToken runs together the backdated runners that have one earliest.
-func (j *Judge) findOutdoneUnderOneToken(runners []runner, r *race) {
-	earliest := func(x runner) int32 { return j.claims[x.claim].Stamp.Earliest }
-	slices.SortStableFunc(runners, func(a, b runner) int { return cmp.Compare(earliest(a), earliest(b)) })
-	var alike []runner
-	for len(runners) > 0 {
-		alike, runners = cutFunc(runners, func(a, b runner) bool { return earliest(a) == earliest(b) })
-		for k := range alike {
-			alike[k].reach, alike[k].most = int64(j.claims[alike[k].claim].Stamp.Latest), superseded
-		}
-		j.findOutdoneByEnd(alike, r, true)
+// findOutdoneWithNoEarliest runs together the backdated runners that have none.
+func (j *Judge) findOutdoneWithNoEarliest(runners []runner, r *race) {
+	runners = slices.DeleteFunc(runners, func(x runner) bool { return x.bounded })
+	for k := range runners {
+		runners[k].reach, runners[k].most = int64(j.claims[runners[k].claim].Stamp.Latest), superseded
 	}
+	j.findOutdoneByEnd(runners, r, true)
 }
 
 // findOutdoneByEnd halves backdated runners by their numbers, and runs the higher against the lower in order of their ends.

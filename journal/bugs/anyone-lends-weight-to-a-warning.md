@@ -1,11 +1,15 @@
-# Anyone can lend a warning an issuer's weight (open)
+# Anyone could set a graver warning aside by naming a bulletin
 
-**What.** A passer-by tells "full" under the name of an authoritative issuer's bulletin. It sets a crew's older "closed" aside, and the shelter is settled as full, in no queue.
+**What.** A passer-by told "full" under the name of an authoritative issuer's bulletin. It set a crew's older "closed" aside, and the shelter was settled as full, in no queue.
 
 **Found by** a model that reviewed the rule.
 
-**Cause.** A bulletin's warning has its issuer's class whoever tells it. No issuer signs its bulletins, so a false one has the same records as a true one that only a passer-by has heard.
+**Cause.** A bulletin's warning has its issuer's class whoever tells it.
 
-**Tried, by a model.** Such a warning held, but set nothing aside. The closure was then shown for one half-life. After two hours the warning outweighed it, 8,000 to 2,500, and it was lost in silence as before. Each true warning within a half-life of an all-clear was queued too. Weighing it as its teller was not run: that takes the weight from every true warning that a volunteer's list brings, and only delays the loss.
+**Fix.** The fact is also heard with such warnings at their tellers' classes, and that stands if it is more cautious (step 4.7). A model first let the warning hold but set nothing aside. It then outweighed the closure after two hours.
 
-**Test.** `verdict` `TestAPasserBysBulletinSoftensNoCrewsHazard` and `TestThePublicInventsAWarningOfAnIssuer`, expected to fail.
+**Test.** `verdict` `TestAPasserBysBulletinSoftensNoCrewsHazard`.
+
+**Cost.** A true lesser warning that only a volunteer passes on weighs as that volunteer against a graver one. Such a fact is heard up to twice more.
+
+**Still open.** `anyone-lends-weight-to-a-warning`. Against an all-clear the warning keeps its issuer's weight. No issuer signs its bulletins, so a false one has the records of a true one that only a passer-by has heard. To weigh it as its teller would trade that hazard for an all-clear.

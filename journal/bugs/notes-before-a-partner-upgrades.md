@@ -12,4 +12,4 @@
 
 **Cost.** Until every partner has upgraded, such a warning's age may not show that another's report is the later. A lower number that comes after the note is not allowed for, nor is a home-only one, whose time must not show abroad.
 
-**Still open.** `unmarked-note-softens-a-hazard`. An unmarked note of a lesser warning replaces a graver report that has an older token. Marking it would mend that, and leave the lagging partner unable to read it; that was not tried.
+A note of a lesser warning was [mended later](unmarked-note-softened-a-hazard.md).

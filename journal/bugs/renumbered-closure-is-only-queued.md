@@ -13,4 +13,4 @@ A model first let every warning hold that arrived later. A retry that is stamped
 **Test.** `verdict` `TestADeviceThatRenumbersWithNoTokenOrClockHasItsClosureShown`, `testdata/readings.txt`. The drill's model follows the rule.
 
 **Cost.** The rule changed, within version 3. For such a device, a closure that really came late is shown too, until its next report. So is a retry that an earlier release stamped again, which was only queued.
-A device that had a token before its restart, and has none after, is still only queued.
+A device that had a token before its restart, and has none after, was [mended later](renumbered-closure-with-a-token-and-a-reset-clock.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A closure from such a device that is delivered over 10 s after its all-clear contests the fact until the next report. So does such a retry that an earlier release stored. The properties on clocks and retries [had to be eased](../checking-the-checks.md#before-release-020-third-look).
 
-**Still open.** If the device has a clock, and that was reset too, its records are those of an agent's retry, for which no store looks. A repeat of a report that a ruling has weighed has that report's id.
+A clock that was reset too was [mended later](renumbered-closure-with-a-token-and-a-reset-clock.md).

@@ -12,4 +12,4 @@
 
 **Cost.** The warning keeps the age of its first telling. `46fe55e` refused a quarter of a summary for one row with such a telling, so a row gives it as a flagged report. That release then has its picture, and calls the summary false once the history has come.
 
-**Still open.** `retold-closure-stays-ended`. Under another boot or source, the third telling has the same records as an echo of the first, which must flip nothing. A lesser hazard is not taken out for a graver one that is told again: that keeps the age of its first telling, so the fact could be left with neither.
+Other boots and sources, and lesser hazards, were [mended later](bulletin-told-again-after-a-restart.md).

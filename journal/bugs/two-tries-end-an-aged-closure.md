@@ -12,4 +12,4 @@
 
 **Cost.** Such a device's reopening is contested until a report that is plain, or under a token from after the closure.
 
-**Still open.** With readings, the records are also those of a sensor that dates its reports by a slow clock. Asking proof of it would contest each reopening for as long as the clock is slow. The mark has no room to tell an age from a date: `held-all-clear-ends-an-aged-closure`.
+Reports with readings were [mended later](held-all-clear-with-a-reading.md), and the exception for one token [was removed](wider-copy-became-an-input.md).

@@ -27,6 +27,9 @@ func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
 			}
 			return strings.Contains(fmt.Sprint(held["flags"]), "backdated")
 		}
+		rankOf := func(thing string) int {
+			return decode[struct{ Rank int }](t, s.call("norvale", s.lab.Networks["norvale"].OperatorToken, "/v1/fact?attribute=status&thing="+thing, "")).Rank
+		}
 		old := tokenNow()
 		check(t, s.lab.Fault(t.Context(), "advance", "1h"))
 		isMarked(old, "bridge/notes", "closed", 0)
@@ -46,9 +49,18 @@ func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
 			t.Errorf("after a note of what was seen before it, it shows %s", out)
 		}
 		isMarked(old, "road/old-token", "closed", 0)
-		isMarked(tokenNow(), "road/old-token", "flooded", 1200)
-		out := must(s.shell("entente why road/old-token"))(t)
-		knownissue.Shows(t, "unmarked-note-softens-a-hazard", strings.Contains(out, "flooded (SETTLED"), "an older note has replaced the closure")
+		if !isMarked(tokenNow(), "road/old-token", "flooded", 1200) {
+			t.Error("a note that may be older than a graver report is not marked")
+		}
+		if rankOf("road/old-token") == 0 {
+			t.Error("an older note has replaced the closure, and the fact is in no queue")
+		}
+		seq++
+		isMarked(tokenNow(), "road/overtaken", "flooded", 1200)
+		seq -= 2
+		isMarked(old, "road/overtaken", "closed", 0)
+		seq++
+		knownissue.Shows(t, "unmarked-note-softens-a-hazard", rankOf("road/overtaken") == 0, "a note that came first has replaced the closure")
 
 		check(t, s.lab.Fault(t.Context(), "heal"))
 		labtest.Await(t, "a marked closure", func() bool { return isMarked(tokenNow(), "bridge/later", "closed", 60) })

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -19,7 +20,7 @@ func (j *judgement) takenBack(tellings []*claim) {
 			again := slices.MaxFunc(warnings, bySeq).Seq
 			if slices.MinFunc(warnings, bySeq).Seq < last && last < again &&
 				slices.ContainsFunc(warnings, func(y *claim) bool { return y.Seq == again && y.Authority == x.Authority && y.Level == x.Level }) {
-				x.role, x.flag, x.teller = "replaced", "reads-later", x.class
+				x.role, x.flag, x.teller, x.asReport = "replaced", "reads-later", x.class, true
 			}
 		}
 		word := slices.MaxFunc(named, bySeq)
@@ -30,15 +31,120 @@ func (j *judgement) takenBack(tellings []*claim) {
 			continue
 		}
 		for _, x := range where(left(named), byItsTeller) {
-			if last := slices.MaxFunc(saying(x), bySeq).Seq; slices.MinFunc(saying(word), bySeq).Seq < last && j.rule.saysWorse(word, x) {
-				x.role, x.flag, x.teller = "replaced", "reads-later", x.class
+			if last := slices.MaxFunc(saying(x), bySeq).Seq; slices.MinFunc(saying(word), bySeq).Seq < last && j.rule.outranks(word, x) {
+				x.role, x.flag, x.teller, x.asReport = "replaced", "reads-later", x.class, true
 			}
 		}
 	}
 }
 
+// echoed is step 3.10. It takes superseded tellings too, and may make inputs of them.
+func (j *judgement) echoed(tellings []*claim) {
+	flags := map[*claim]string{}
+	for _, flag := range []string{"arrived-later", "reads-later"} {
+		for _, named := range groupBy(where(tellings, func(c *claim) bool { return !isListed(c) }), func(c *claim) [3]string {
+			if flag == "reads-later" {
+				return [3]string{c.Extra.Bulletin, c.Network, c.witness[1]}
+			}
+			return [3]string{c.Extra.Bulletin, c.Network}
+		}) {
+			after := func(c *claim) []*claim {
+				return where(named, func(y *claim) bool { return y.Source == c.Source && y.Boot == c.Boot && y.Seq >= c.Seq && y != c })
+			}
+			lasts := where(named, func(c *claim) bool {
+				return !slices.ContainsFunc(after(c), func(y *claim) bool { return y.Value == c.Value && (y.Seq > c.Seq || preferred(y, c)) })
+			})
+			for _, x := range where(lasts, func(c *claim) bool { return c.role == "" || c.role == "superseded" }) {
+				milder := where(lasts, func(y *claim) bool { return j.rule.outranks(x, y) })
+				if !slices.ContainsFunc(after(x), func(y *claim) bool { return y.Seq > x.Seq }) && j.retells(x, left(named), milder) &&
+					!j.lifted(x, where(milder, func(y *claim) bool { return y.Level == x.Level })) && !j.followed(x, left(tellings)) {
+					flags[x] = flag
+				}
+			}
+		}
+	}
+	for x, flag := range flags {
+		if x.role == "superseded" {
+			j.inputs = append(j.inputs, x)
+		}
+		x.role, x.flag, x.teller, x.asReport = "replaced", flag, x.class, true
+	}
+}
+
+// followed reports whether the last of a telling's session and series is provably later than it, and later in that series.
+func (j *judgement) followed(x *claim, tellings []*claim) bool {
+	text := func(c *claim) string {
+		if edition, dated := editionOf(c); dated {
+			return edition.Series
+		} else if series, _, numbered := serial(c); numbered {
+			return series
+		}
+		return c.Extra.Bulletin
+	}
+	var last *claim
+	for _, y := range where(tellings, func(y *claim) bool {
+		return y.Network == x.Network && y.Source == x.Source && y.Boot == x.Boot && text(y) == text(x)
+	}) {
+		if last == nil || y.Seq > last.Seq || y.Seq == last.Seq && preferred(y, last) {
+			last = y
+		}
+	}
+	if last == nil || j.exact().leadOf([]*claim{last})(x) == 0 {
+		return false
+	}
+	series, least, xNumbered := serial(x)
+	theirs, number, numbered := serial(last)
+	return revises(last, x) || xNumbered && numbered && theirs == series && number > least
+}
+
+// preferred chooses between two tellings of one session and number.
+func preferred(x, y *claim) bool {
+	if (x.role == "superseded") != (y.role == "superseded") {
+		return y.role == "superseded"
+	}
+	teller := func(c *claim) *record.Teller { return record.Intern(c.Network, c.Source, c.Boot, c.Authority, c.Level) }
+	return record.CompareCopies(x.Stamp, teller(x), y.Stamp, teller(y)) < 0
+}
+
+// retells reports whether step 4 would pass over a telling for the first of its value and level, and a milder one ends no earlier than that.
+func (j *judgement) retells(x *claim, named, milder []*claim) bool {
+	end := func(c *claim) int64 {
+		_, to := j.bounds(c)
+		return to
+	}
+	byEnd := func(a, b *claim) int {
+		return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(end(a), end(b)))
+	}
+	alike := where(named, func(c *claim) bool { return c.value == x.value && c.Level == x.Level })
+	if !j.rule.graded() || len(alike) == 0 {
+		return false
+	}
+	first := slices.MinFunc(alike, byEnd)
+	floor, related := j.Order.Floor(first.era(), end(first), x.era())
+	return slices.ContainsFunc(milder, func(y *claim) bool { return byEnd(first, y) <= 0 }) &&
+		(x.role == "superseded" || byEnd(first, x) < 0 && (!related || floor <= end(x)))
+}
+
+// outranks is saysWorse, where null is above the all-clear alone.
+func (r rule) outranks(x, y *claim) bool {
+	allClear := func(c *claim) bool { return len(r.Clear) > 0 && c.value == r.Clear[len(r.Clear)-1] }
+	if withdrawn(x) || withdrawn(y) {
+		return !withdrawn(x) && !allClear(x) || allClear(y)
+	}
+	return r.saysWorse(x, y)
+}
+
+// lifted reports whether the newest of some tellings is provably later than another.
+func (j *judgement) lifted(x *claim, others []*claim) bool {
+	starts := greatest(others, j.exact().earliest)
+	for era := range starts {
+		maps.DeleteFunc(starts, func(other Era, _ int64) bool { return other.ID < era.ID })
+	}
+	return j.exact().lead(starts, starts, x) > 0
+}
+
 // bulletinsOnce is step 4.
-func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends bool) {
+func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 	give("unmapped", where(tellings, unmapped))
 	type key struct {
 		name  string
@@ -89,8 +195,13 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends bool) {
 		for _, x := range where(rest, func(x *claim) bool { return !warns(x) && !withdrawn(x) && x.teller < r.CredibleClass }) {
 			if vouched {
 				x.role, x.flag = "replaced", "arrived-later"
-			} else if !lends && x.teller < x.class {
+			} else if lends != "to all" && x.teller < x.class {
 				x.class, x.lowered = x.teller, true
+			}
+		}
+		for _, x := range where(rest, func(x *claim) bool { return warns(x) && x.teller < min(x.class, r.CredibleClass) }) {
+			if x.lent = lends != "to none"; !x.lent {
+				x.class = x.teller
 			}
 		}
 	}

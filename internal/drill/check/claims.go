@@ -47,9 +47,11 @@ type claim struct {
 	outnumbered, outdone bool
 	flag                 string // reads-later or arrived-later
 	cold                 bool
-	teller               int // the highest class that told a bulletin
+	teller               int  // the highest class that told a bulletin
+	asReport             bool // it is a telling that step 3 has flagged
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
+	lent                 bool // it is a warning that has that class, and no credible teller
 
 	weighed        []record.ID // by a ruling
 	markedReplaced bool
@@ -211,7 +213,7 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
 				endsNoEarlier := y.Stamp.Latest >= x.Stamp.Latest
-				follows := endsNoEarlier && (y.read() || y.Stamp.Earliest == x.Stamp.Earliest || y.Stamp.Earliest > x.Stamp.Latest)
+				follows := endsNoEarlier && (y.read() || !y.bounded() || y.Stamp.Earliest > x.Stamp.Latest)
 				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || x.Backdated && follows)
 				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
 				arrivedAfter := x.Stamp.Latest > y.Stamp.Earliest && (y.bounded() || x.Stamp.Latest > y.Stamp.Latest)
@@ -276,7 +278,7 @@ func (m *Model) flag(told []*claim) {
 		onlyTold := (!x.outdone || newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && graver
 		keptToken := graver && !x.read() && x.bounded() && !slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest > x.Stamp.Earliest })
 		unseated := len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && m.endsAfter(x, higher, true)
-		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold || unseated || cameLast && graver && !x.read() ||
+		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold || unseated || cameLast && graver ||
 			cameLast && len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, (*claim).bounded) {
 			x.flag = "reads-later"
 		} else if cameLast && len(higher) > 0 {

@@ -47,18 +47,23 @@ func (m *Model) Decide(held []Held) Verdict {
 
 // hear is steps 1 to 9.
 func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
-	j, all := m.hearReports(held, restores, false)
+	j, all := m.hearReports(held, restores, "to warnings")
 	if slices.ContainsFunc(all, func(c *claim) bool { return c.lowered && j.rule.restricts(c.value, j.Value) }) {
-		if lent, itsClaims := m.hearReports(held, restores, true); j.rule.restricts(lent.Value, j.Value) {
+		if lent, itsClaims := m.hearReports(held, restores, "to all"); j.rule.restricts(lent.Value, j.Value) {
 			j, all = lent, itsClaims
+		}
+	}
+	if slices.ContainsFunc(all, func(c *claim) bool { return c.lent }) {
+		if unlent, itsClaims := m.hearReports(held, restores, "to none"); j.rule.restricts(unlent.Value, j.Value) {
+			j, all = unlent, itsClaims
 		}
 	}
 	j.applyRulings()
 	return j, all
 }
 
-// hearReports is steps 1 to 8. If it lends, an unvouched bulletin keeps its issuer's class.
-func (m *Model) hearReports(held []Held, restores, lends bool) (*judgement, []*claim) {
+// hearReports is steps 1 to 8. Lends says which bulletins with no credible teller keep their issuer's class.
+func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgement, []*claim) {
 	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), restores: restores}
 	all := m.claims(held, j.rule)
 	j.inputs = left(all)
@@ -72,7 +77,7 @@ func (j *judgement) weak(c *claim) bool {
 }
 
 // count is steps 3 to 6.
-func (j *judgement) count(all []*claim, lends bool) {
+func (j *judgement) count(all []*claim, lends string) {
 	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
 	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
 	for _, c := range where(j.inputs, func(c *claim) bool { return c.Revoked && isTelling(c) && !unmapped(c) && j.rule.hazard(c.value) }) {
@@ -84,6 +89,7 @@ func (j *judgement) count(all []*claim, lends bool) {
 	j.latestOfFeeds(j.inputs, j.rule)
 	j.cool(j.inputs, j.rule)
 	j.takenBack(where(all, func(c *claim) bool { return isTelling(c) && !isListed(c) }))
+	j.echoed(where(all, func(c *claim) bool { return isTelling(c) && !c.Revoked }))
 	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule, lends)
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })
 	if j.restores {
@@ -126,7 +132,7 @@ func (j *judgement) decideWithoutRulings() {
 			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
 	})
 	holding = append(holding, where(j.doubted, func(c *claim) bool {
-		outOfTurn := c.flag == "arrived-later" && c.lineage() == "bulletin" && !isListed(c)
+		outOfTurn := c.flag == "arrived-later" && c.lineage() == "bulletin" && !isListed(c) && !c.asReport
 		return outOfTurn && c.teller >= r.CredibleClass && r.restricts(c.value, j.Value) && !r.unlisted(j.Value) &&
 			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
 	})...)

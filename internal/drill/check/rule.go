@@ -96,6 +96,8 @@ func (r rule) caution(a, b record.Value) int {
 			return 3, 0
 		case v.Kind == record.Text:
 			return 4, 0
+		case v.Kind == record.Withdrawn:
+			return 8, 0
 		}
 		return 5, -int(v.Mant)
 	}

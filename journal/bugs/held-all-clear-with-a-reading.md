@@ -1,0 +1,16 @@
+# An aged all-clear with a reading ended an aged closure
+
+**What.** A device gave a closure and an older all-clear, each with an age and its clock's reading. The all-clear was held back, and ended the closure in no queue.
+
+**Found by** a model that reviewed the rule.
+
+**Cause.** A record does not say whether its reading is a date of sighting, which orders it, or the time of telling, which does not.
+
+**Fix.** The store knows, and already looks at such a report's fact. Where one would supersede the graver with no proof, the one that comes second loses its earliest. The graver then holds.
+
+**Test.** `api` `TestAnAgedAllClearWithAReadingThatWasHeldBackEndsNoClosure`, in both orders of arrival.
+
+**Cost.** Such a reopening is contested until a report that is provably later.
+
+**Still open.** `held-all-clear-ends-an-aged-closure`. Two requests that overlap do not see each other, and two stamps with no earliest cannot be widened. The rule could mend the first only by asking proof of every dated sensor, which would contest each reopening while its clock is slow.
+It could mend the second only by never ending, or pruning, such a device's closures.
