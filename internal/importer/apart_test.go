@@ -276,7 +276,7 @@ func TestAListWhoseStoreComesBackAfterTheLink(t *testing.T) {
 		r.Do("kill", store)
 		r.Do("cut")
 	})
-	f.crossed("ABC")
+	f.crossed("C")
 	shown := f.shown(f.here, "C", "status")
 	knownissue.Shows(t, "list-saved-as-link-and-store-fail", shown == "open", "the newest list lacks C, and it shows %s", shown)
 	f.Do("start", store)

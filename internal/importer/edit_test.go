@@ -142,12 +142,23 @@ func TestEditsOfExports(t *testing.T) {
 			f.loadSheet(old)
 			fresh := f.export()
 			f.loadSheet(fresh.with("A", "closed"))
-			if _, err := f.openSheet(old).Send(f.Context(), f.day); !errors.Is(err, importer.ErrUnordered) {
-				f.Errorf("it gave %v", err)
+			for _, at := range []string{old["A"]["reported_by"], ""} {
+				old["A"]["reported_by"] = at
+				if _, err := f.openSheet(old).Send(f.Context(), f.day); !errors.Is(err, importer.ErrUnordered) {
+					f.Errorf("with the time %q it gave %v", at, err)
+				}
 			}
 			f.shows("A,closed,-")
 			f.loadSheet(fresh.with("A", "full"))
 			f.shows("A,full,-")
+		},
+		"in a fresh sheet, after an edit of a row whose clock was ahead": func(f feed) {
+			f.saw(f.junior, "open", 2)
+			s := f.export().with("A", "closed")
+			s["A"]["reported_by"] = time.Now().Add(40 * time.Minute).UTC().Format(time.RFC3339)
+			f.loadSheet(s)
+			f.loadSheet(f.export().with("A", "open"))
+			f.shows("A,open,-")
 		},
 		"loaded again by the next shift": func(f feed) {
 			f.saw(f.junior, "closed", 3)

@@ -75,13 +75,14 @@ func placeInSeries(bulletin string) record.Edition {
 
 // edit compares an edited row of an export with the loader's last edit. The same words in a row from after
 // that edit have been typed again. In that edit's own row, an older one or one with no time, they may only have been saved again.
-// Other words lift nothing from a row that is older than that edit's.
+// Other words lift nothing from a row that may be older than both that edit and its row.
 func (p *pass) edit(s *statement, h *answer.Listed) Report {
 	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h)
 	exported := p.exported[d.Row]
-	// A spreadsheet may have dropped the seconds.
-	minuteOf := func(l answer.Listing) time.Time { return l.Exported.Truncate(time.Minute) }
-	if !exported.IsZero() && slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return exported.Before(minuteOf(l)) && d.graver(l.Value, d.value) }) {
+	minute := func(t time.Time) time.Time { return t.Truncate(time.Minute) } // a spreadsheet may have dropped the seconds
+	if slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return exported.Before(minute(l.Exported)) && exported.Before(minute(d.listOf(&l).At)) && d.graver(l.Value, d.value)
+	}) {
 		return Report{Outcome: Held}
 	}
 	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) {
@@ -89,7 +90,7 @@ func (p *pass) edit(s *statement, h *answer.Listed) Report {
 	}
 	last := &d.standing[0]
 	// A partner's report is labelled by its own clock, so even the row that was edited can seem to be from after the edit.
-	sameRow := last.List.File == p.Digest || exported.Equal(last.Exported) || exported.Equal(minuteOf(*last))
+	sameRow := last.List.File == p.Digest || exported.Equal(last.Exported) || exported.Equal(minute(last.Exported))
 	switch {
 	case d.place(last) != earlier:
 		return Report{Outcome: Unchanged}
