@@ -32,7 +32,7 @@ func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document 
 	return root.Document(kindAddresses, next)
 }
 
-// FormerAddresses returns those that a home store has had, and has no longer.
+// FormerAddresses returns those that a home store has had before its last.
 func (s *State) FormerAddresses(store string) (former []string) {
 	if len(s.byKind[kindAddresses]) == 0 {
 		return nil
@@ -44,7 +44,12 @@ func (s *State) FormerAddresses(store string) (former []string) {
 	for _, e := range s.byKind[kindMap] {
 		nodes = append(nodes, e.body.(*layout).Stores...)
 	}
-	now, _ := s.LatestMap().Node(store)
+	var now placement.Node
+	for _, m := range s.signed {
+		if node, named := m.Node(store); named {
+			now = node
+		}
+	}
 	for _, node := range nodes {
 		if node.Name == store && now.Address != "" && node.Address != now.Address && !slices.Contains(former, node.Address) {
 			former = append(former, node.Address)

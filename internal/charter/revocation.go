@@ -163,6 +163,11 @@ func (s *State) Revoked() []verdict.Source { return s.sorted }
 // RevocationsMade counts the names in each kind of home's revocations and retirements, however often each was signed.
 func (s *State) RevocationsMade() int { return len(s.named) + len(s.atHome) }
 
+// MayHaveEndedAnOperator reports whether home has rotated its root, or revoked a name that may be an operator's.
+func (s *State) MayHaveEndedAnOperator() bool {
+	return len(s.Rotations()) > 0 || slices.ContainsFunc(s.byKind[kindTokenRevocation], func(e *entry) bool { return e.Anchor == s.home })
+}
+
 // SourceRevoked reports whether a network has revoked its source of this name.
 func (s *State) SourceRevoked(network, name string) bool {
 	return s.sources[verdict.Source{Network: network, Name: name}]

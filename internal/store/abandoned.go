@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"entente/internal/block"
 	"entente/internal/frontier"
-	"entente/internal/placement"
 	"entente/internal/rpc"
 )
 
@@ -22,33 +20,42 @@ type takeOverRequest struct {
 	Blocks []block.Block
 }
 
-func (s *Store) serveTakeOver(_ context.Context, req takeOverRequest) ([]frontier.Span, error) {
+func (s *Store) serveTakeOver(ctx context.Context, req takeOverRequest) ([]frontier.Span, error) {
 	if err := s.Moved(); err != nil {
 		return nil, err
 	}
 	if len(req.Spans) == 0 || !s.ready(s.layout(), req.Spans[0].Log.Partition) {
 		return nil, errNotReady(s.name)
 	}
+	s.saveDocuments(ctx)
 	err := s.admit("", rpc.Endpoint{Node: s.home}, req.Blocks, func() {})
 	return s.ledger.Lacks(req.Spans...), err
 }
 
-// standDown gives the replicas of a map all of home's reports that this process holds. It keeps its own copies.
-func (s *Store) standDown(to *placement.Map) (err error) {
+// standDown gives the replicas all of home's reports that this process holds. It keeps its own copies.
+func (s *Store) standDown() (withheld error) {
+	l := s.layout()
+	if err := s.swapDocuments(l); err != nil {
+		return err
+	}
 	for _, p := range allPartitions() {
 		spans := s.frontier(p, s.isHome).Minus(nil)
 		if len(spans) == 0 {
 			continue
 		}
-		if !slices.ContainsFunc(to.Replicas(p), func(name string) bool {
-			node, _ := to.Store(name)
-			err = s.standDownTo(rpc.At(s.Transport, name, node.Address), spans)
-			return err == nil
-		}) {
+		var err error
+		for _, name := range l.now.Replicas(p) {
+			if err = s.standDownTo(rpc.At(s.Transport, name, l.address(name)), spans); err == nil {
+				break
+			}
+		}
+		if errors.Is(err, errSuspect) {
+			withheld = err
+		} else if err != nil {
 			return fmt.Errorf("partition %d: %w", p, err)
 		}
 	}
-	return nil
+	return withheld
 }
 
 func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
@@ -61,30 +68,32 @@ func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
 	if err != nil {
 		return err
 	}
-	for _, span := range s.ledger.Split(lacking) {
-		blocks, err := s.ledger.ServeSealed(span)
-		for i := 0; err == nil && i < len(blocks); i++ {
-			lacking, err = call(blocks[i])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if len(lacking) > 0 {
+	err = s.sendLacking(lacking, s.ledger.ServeSealed, func(b block.Block) (err error) {
+		lacking, err = call(b)
+		return err
+	})
+	if err == nil && len(lacking) > 0 {
 		return errors.New(replica.Node + " does not hold all that it was sent")
 	}
-	return nil
+	return err
 }
 
-// callLook asks such a machine whether it still serves. That changes nothing on either side,
-// so it is harmless if one of the two is a copy in a test room.
-const callLook rpc.Method[frontier.Life, looked] = "store/look"
+// callLook asks which process runs at an address, and whether it still serves. That changes nothing
+// on either side, so it is harmless if one of the two is a copy in a test room.
+const callLook rpc.Method[struct{}, looked] = "store/look"
 
 type looked struct {
-	Life    frontier.Life
-	Serving bool // it has not heard that it has left
+	Life     frontier.Life
+	Serving  bool    // it has not heard that it has left
+	Withheld *string `cbor:",omitempty"` // what it does not hand over, and why
 }
 
-func (s *Store) serveLook(_ context.Context, caller frontier.Life) (looked, error) {
-	return looked{Life: s.life, Serving: caller != s.life && s.Moved() == nil && s.layout().names(s.name)}, nil
+func (s *Store) serveLook(context.Context, struct{}) (looked, error) {
+	return looked{s.life, !s.isFormer(), s.withheld.Load()}, nil
+}
+
+func (s *Store) whoRuns(name, address string) (looked, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	return callLook.Call(ctx, rpc.At(s.Transport, name, address), struct{}{})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"entente/internal/frontier"
 	"entente/internal/rpc"
 )
 
@@ -36,27 +35,24 @@ func (s *Store) checkEnds(ctx context.Context, from string) error {
 	return s.checkAddress(rpc.Caller(ctx).Node, from)
 }
 
-const callLife rpc.Method[struct{}, frontier.Life] = "store/life"
-
 // runAddress takes up a new address that leads to this very process, as another name for its machine does.
 // If it leads elsewhere, this one stands down.
 func (s *Store) runAddress() {
 	for handed := false; ; {
 		changed, wait := s.Board.Changed(), time.Hour
 		if to := s.layout().address(s.name); s.Moved() != nil {
-			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-			life, err := callLife.Call(ctx, rpc.At(s.Transport, s.name, to), struct{}{})
-			if wait = time.Second; err == nil && life == s.life {
+			there, err := s.whoRuns(s.name, to)
+			if wait = time.Second; err == nil && there.Life == s.life {
 				s.at.Store(&to)
 			} else if !handed {
-				err = s.standDown(s.layout().now)
+				err = s.standDown()
+				s.noteWithheld(err)
 				if handed = err == nil; handed {
 					s.Log.Info("handed everything over; this machine may be switched off")
 				} else {
 					s.Log.Debug("hand over what this machine holds", "error", err)
 				}
 			}
-			cancel()
 		}
 		if !pause(s.ctx, wait, changed) {
 			return

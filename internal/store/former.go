@@ -1,14 +1,14 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"entente/internal/charter"
-	"entente/internal/rpc"
 )
 
 // A machine that a store has left, or a store that has left the map, may hold reports that the network lacks. Nobody
@@ -44,11 +44,18 @@ func (s *Store) lookAtFormerAddresses(found formerAlarms) {
 	if s.Moved() != nil {
 		return
 	}
-	for _, address := range s.Board.State().FormerAddresses(s.name) {
-		remedy, serving := s.askAfter(s.name, address)
-		if message := fmt.Sprintf("%s still runs at its former address, %s. %s", s.name, address, remedy); remedy != "" {
-			if found.moved[s.name] = message; serving {
-				found.serving[s.name] = message
+	state := s.Board.State()
+	names := []string{s.name}
+	if s.layout().holds(s.name, 0) { // for the stores that have since been drained
+		names = slices.AppendSeq(names, maps.Keys(state.FormerStores()))
+	}
+	for _, name := range names {
+		for _, address := range state.FormerAddresses(name) {
+			remedy, serving := s.askAfter(name, address)
+			if message := fmt.Sprintf("%s still runs at its former address, %s. %s", name, address, remedy); remedy != "" {
+				if found.moved[name] = message; serving {
+					found.serving[name] = message
+				}
 			}
 		}
 	}
@@ -79,17 +86,17 @@ func (s *Store) lookAtFormerStores(found formerAlarms, since map[string]time.Tim
 }
 
 // askAfter looks for another process that runs as a store at an address. It says what to
-// do about that process, or nothing if there is none, and whether it may still be serving clients.
+// do about that process, or nothing if there is none, and whether it may confirm or hold reports that will not come by themselves.
 func (s *Store) askAfter(name, address string) (remedy string, serving bool) {
 	const tell = "Unless either is a copy, tell it with 'entente sync FOLDER --url' and its URL: it then hands over, and serves no more."
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-	defer cancel()
-	switch reply, err := callLook.Call(ctx, rpc.At(s.Transport, name, address), s.life); {
+	switch reply, err := s.whoRuns(name, address); {
 	case errors.Is(err, charter.ErrKeyRetired):
 		return "It may confirm reports that this network lacks. Its key is retired, so it cannot hand them over. " +
 			"Stop it, run 'entente node salvage' there, and restore that file, unless the machine may have been in other hands.", true
 	case err != nil || reply.Life == s.life:
 		return "", false
+	case reply.Withheld != nil:
+		return "It has heard that it has left, and serves nothing. " + *reply.Withheld + ".", true
 	case !reply.Serving:
 		return "It has heard that it has left, and serves nothing.", false
 	}

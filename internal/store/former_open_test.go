@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"entente/client"
+	"entente/internal/charter"
 	"entente/internal/testkit/knownissue"
+	"entente/internal/trust"
 )
 
 func TestAFormerSiteGivesNoOldAnswers(t *testing.T) {
@@ -30,5 +33,23 @@ func TestWhatAFormerSiteConfirmsArrives(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		err := n.holds(counts{n.name: 5})()
 		knownissue.Shows(t, "former-site-serves-until-told", err != nil, "%v", err)
+	})
+}
+
+func TestAnEndedOperatorEnrolsNobodyAtAFormerSite(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		ended, err := n.operator.Root.Token(trust.Claims{Role: trust.RoleOperator, Name: "bob"})
+		w.must(err)
+		old, known := n.loseSite()
+		n.publish(charter.NewTokenRevocation(n.operator.Root, "bob"))
+		defer old.comeBack(known)()
+		token, err := old.client(ended, old.stores...).Enrol(w.Context(), client.Enrolment{Name: "stranger", Role: trust.RoleReader})
+		w.must(err)
+		n.tell(old)
+		time.Sleep(time.Minute)
+		_, err = n.client(token, n.stores...).Status(w.Context())
+		knownissue.Shows(w.T, "former-site-serves-until-told", err == nil, "a reader whom a revoked operator enrolled there gets %v from the network", err)
 	})
 }

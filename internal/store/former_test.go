@@ -7,6 +7,7 @@ import (
 
 	"entente/internal/found"
 	"entente/internal/platform/alarm"
+	"entente/internal/store"
 	"entente/internal/trust"
 )
 
@@ -49,9 +50,14 @@ func TestADrainedStoreThatCannotHandOverIsAmongTheAlarms(t *testing.T) {
 	})
 }
 
+// site returns the network as its present stores would run it on their own.
+func (n *network) site() *network {
+	return &network{world: n.world, name: n.name, operator: n.operator, stores: n.stores, clients: n.clients, seq: 1 << 20}
+}
+
 // replaceSite signs a map of three stores that are all new. It halts the old ones, and returns them with the documents that they have.
 func (n *network) replaceSite() (old *network, known []trust.Document) {
-	old, known = &network{world: n.world, name: n.name, operator: n.operator, stores: n.stores, clients: n.clients, seq: 1 << 20}, n.operator.State.Documents()
+	old, known = n.site(), n.operator.State.Documents()
 	n.halt()
 	n.stores = nil
 	var add, drain found.Change
@@ -105,6 +111,48 @@ func TestAFormerSiteIsPagedAndNothingIsTakenFromIt(t *testing.T) {
 		}
 		stop()
 		w.await(time.Minute, n.raised("former_store_serves", false))
+	})
+}
+
+func TestASiteThatWasLeftByAMoveIsPagedAfterADrainToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.gateway.stop()
+		old := n.site()
+		known := n.moveWhileOff(old.stores...)
+		between := n.stores
+		n.sync()
+		for _, m := range n.add(3, old.stores[0].name, old.stores[1].name, old.stores[2].name) {
+			n.install(m)
+		}
+		n.awaitMap(2)
+		time.Sleep(10 * time.Second)
+		for _, m := range between {
+			m.stop()
+		}
+		n.stores = n.stores[3:]
+		defer old.comeBack(known)()
+		old.populate(5)
+		w.await(time.Minute, n.raised("former_store_serves", true))
+		n.tell(old)
+		w.await(time.Minute, n.holds(counts{n.name: 5}))
+		w.await(time.Minute, n.raised("former_store_serves", false))
+	})
+}
+
+func TestAMachineThatAStoreHasLeftDoesNotSayThatItIsDrained(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 4)
+		w.boot()
+		left := n.stores[3]
+		n.move(left, "elsewhere")
+		n.add(0, left.name)
+		n.settle(2)
+		time.Sleep(time.Minute)
+		if store.HasHandedOver(n.state(), left.name) {
+			w.Error("the store is said to have handed over, though its last machine has not been heard")
+		}
 	})
 }
 

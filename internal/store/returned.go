@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -188,6 +189,17 @@ func livedBefore(life, doubted frontier.Life, store string, replies map[string]h
 		}
 	}
 	return mayHaveLost(doubted, life)
+}
+
+// newLife dates a life after those that declared the losses which its store knows, whatever the wall clocks say. None of them can then excuse its rollback.
+func newLife(state *charter.State) frontier.Life {
+	began := time.Now()
+	for _, loss := range state.Losses() {
+		if after := frontier.Life(loss.Life).Began().Add(time.Second); after.After(began) {
+			began = after
+		}
+	}
+	return frontier.NewLife(began, rand.Uint32())
 }
 
 // mayHaveLost reports whether a disk that was put in doubt as one life began may have held the logs of another.

@@ -76,6 +76,24 @@ func TestALossOnAFastClockExcusesNoLaterRollback(t *testing.T) {
 		w.await(time.Minute, b.holds(counts{a.name: 20}))
 		time.Sleep(3 * time.Second)
 		a.rollBack(images)
+		w.await(time.Minute, a.alarmed("has been rolled back"))
+	})
+}
+
+func TestALossOnAFastClockExcusesNoRollbackOfStoresThatStartedEmpty(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		a.acceptsALossOnAFastClock()
+		for _, m := range a.stores {
+			a.restart(m, emptied)
+			w.await(time.Minute, a.holds(counts{}))
+		}
+		time.Sleep(3 * time.Second)
+		images := a.snapshot()
+		a.populate(20)
+		w.await(time.Minute, b.holds(counts{a.name: 20}))
+		time.Sleep(3 * time.Second)
+		a.rollBack(images)
 		time.Sleep(time.Minute)
 		knownissue.Shows(w.T, "wall-clock-excuses-a-rollback", a.alarmed("has been rolled back")() != nil, "no loss is declared")
 	})

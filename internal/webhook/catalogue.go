@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	hooksThing = store.PrivatePrefix + "webhooks"
+	hooksThing = store.WebhooksThing
 	// The attributes of private things carry the version of their values.
 	numberedAttribute = "hook 1" // a hook, of which the highest number stands; release 0.1.0 wrote these
 	unlinkedAttribute = "hook 2" // an edit whose hook names no account

@@ -11,7 +11,7 @@ Two signs of being the real one were weighed and dropped: a link to a partner, w
 
 **Tried and undone.** The network also fetched such a machine's reports by itself. A model that tested this found it worse than the bug. An exercise on the old machines ended a real closure,
 reports came without their revocations or under a stolen key, an ended operator token planted a home-only webhook, and a rehearsed restore drew the real network's reports.
-Reports that wait on the old disks can still be handed over, and these could not be taken out. A hand-over that an operator asks for uses the same path, and was not tried for the same faults.
+Reports that wait on the old disks can still be handed over, and these could not be taken out. A hand-over that an operator asks for [had the same faults](hand-over-brought-a-strangers-webhook.md).
 
 **Test.** `TestAFormerSiteIsPagedAndNothingIsTakenFromIt`. What is left is `former-site-serves-until-told`.
 
