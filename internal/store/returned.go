@@ -12,6 +12,7 @@ import (
 	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/frontier"
+	"entente/internal/placement"
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
 	"entente/internal/route"
@@ -65,7 +66,12 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	sealer, disk := reply.Receipt, cmp.Or(reply.Caught, &reply.Receipt.Incarnation)
 	// A report can cross before it is saved, so one lost disk explains this much.
 	together := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return followed(loss, life) && followed(loss, disk.Disk) })
-	excused := !asked || !l.holds(key.Node, b.Span.Log.Partition) || sealer.Incarnation.Losses+disk.Losses > 0 || livedBefore(life, disk.Disk, key.Node, lacking) && !together
+	excused := sealer.Incarnation.Losses+disk.Losses > 0 || livedBefore(life, disk.Disk, key.Node, lacking) && !together
+	if partner == s.home && lackedByMost(l, b.Span.Log.Partition, lacking) {
+		unsure = false // a backup's reports were saved, so a store that is away explains nothing
+	} else {
+		excused = excused || !asked || !l.holds(key.Node, b.Span.Log.Partition)
+	}
 	copied := s.madeSinceAStart(b, lacking)
 	// Whoever is away, a majority of old disks is a loss.
 	replicas := l.now.Replicas(b.Span.Log.Partition)
@@ -99,6 +105,17 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 		s.declare(loss)
 	}
 	return nil
+}
+
+// lackedByMost reports whether those of some stores that count for a partition are a majority of its replicas, in every map in use.
+func lackedByMost(l layout, p record.Partition, lacking map[string]holdsReply) bool {
+	return !slices.ContainsFunc(l.maps(), func(m *placement.Map) bool {
+		counted := slices.DeleteFunc(slices.Clone(m.Replicas(p)), func(name string) bool {
+			reply, asked := lacking[name]
+			return !asked || len(reply.Receipt.Uncounted) > 0
+		})
+		return len(counted) < majority(m.Replicas(p))
+	})
 }
 
 // madeSinceAStart reports whether a block has a record that is provably later than the start of

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +57,25 @@ func TestAnUnsavedReportIsNoLossWhateverTheNewDisksDate(t *testing.T) {
 		w.await(time.Minute, a.holds(counts{a.name: 6}))
 		a.isWhole(6)
 	})
+}
+
+func TestABackupShowsARollbackWithAStoreAway(t *testing.T) {
+	for away := range 3 { // one of which has sealed the backup's only report
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 3)
+				w.boot()
+				images := n.snapshot()
+				n.populate(1)
+				file := n.backup()
+				n.rollBack(images)
+				n.stores[away].stop()
+				n.stores = slices.Delete(n.stores, away, away+1)
+				n.restore(file)
+				n.answersAfterLoss(charter.Restored)
+			})
+		})
+	}
 }
 
 // acceptsALossOnAFastClock leaves a network as if a store whose clock was an hour ahead had declared a loss.
