@@ -41,30 +41,47 @@ func (g *growth) count(key answer.Key) *atomic.Uint32 {
 	return &g.counts[maphash.Comparable(pileSeed, key)%uint64(len(g.counts))]
 }
 
-// full reports whether a record's source is known to have its share of the fact. If not, and with take, it counts the record in.
-func (g *growth) full(r *record.Record, take bool) bool {
-	known, ok := g.piles.Load(keyOf(r))
-	if !ok {
+// pileOf returns the pile of a record's fact, or nil.
+func (g *growth) pileOf(r *record.Record) *pile {
+	known, _ := g.piles.Load(keyOf(r))
+	p, _ := known.(*pile)
+	return p
+}
+
+// full reports whether a record's source is known to have its share of the fact.
+func (g *growth) full(r *record.Record) bool {
+	p := g.pileOf(r)
+	if p == nil {
 		return false
 	}
-	p := known.(*pile)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.Full(r.Teller.Source)
+}
+
+// take counts a record into its source's share of the fact. It returns false if that is full.
+func (g *growth) take(r *record.Record) bool {
+	p := g.pileOf(r)
+	if p == nil {
+		return true
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.Full(r.Teller.Source) {
-		return true
+		return false
 	}
-	if lineage, _ := verdict.LineageOf(r); take && lineage != verdict.FirstHand {
+	if lineage, _ := verdict.LineageOf(r); lineage != verdict.FirstHand {
 		p.Own[r.Teller.Source]++
 		p.Left--
 	}
-	return false
+	return true
 }
 
 // putOffOvergrown leaves the reports of such sources for their sender to send again.
 func (d *draft) putOffOvergrown(ctx context.Context) {
 	g, due, piled := &d.growth, map[answer.Key]bool{}, d.growth.piled.Load() > 0
 	for i := range d.records {
-		if r := &d.records[i]; (!piled || !g.full(r, false)) && g.count(keyOf(r)).Add(1) > reportsBetweenLooks {
+		if r := &d.records[i]; (!piled || !g.full(r)) && g.count(keyOf(r)).Add(1) > reportsBetweenLooks {
 			due[keyOf(r)] = true
 		}
 	}
@@ -80,7 +97,7 @@ func (d *draft) putOffOvergrown(ctx context.Context) {
 			continue
 		}
 		r := &d.records[next]
-		if g.full(r, true) && !d.reader.Graces(r.Teller.Source, r) {
+		if !g.take(r) && !d.reader.Graces(r.Teller.Source, r) {
 			d.results[i], r.Teller = intake.Result{Error: tooManyClaims, Retry: true}, nil
 		} else if due[keyOf(r)] {
 			g.count(keyOf(r)).Add(1) // the look has not seen it
