@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
@@ -105,12 +106,12 @@ func fail(admissions []Admission, places []int, err error) {
 	}
 }
 
-// save saves the records that were admitted, and returns the places of the withdrawals and warnings that were kept at home.
+// save saves the records that were admitted, and returns the places of the withdrawals and cautions that were kept at home.
 // Each of those first gets a note, so that none is held without one.
 func (r *Reader) save(ctx context.Context, records []record.Record, admissions []Admission) (noted []int) {
 	var notes []record.Record
 	for i, a := range admissions {
-		if a.Err == nil && a.Kept && (homeonly.Withdraws(&records[i]) || homeonly.Warns(&records[i], r.store.Policy())) {
+		if a.Err == nil && a.Kept && (homeonly.Withdraws(&records[i]) || homeonly.Cautions(&records[i], r.store.Policy())) {
 			notes, noted = append(notes, noteOfKeeping(&records[i])), append(noted, i)
 		}
 	}
@@ -141,7 +142,7 @@ func pick[T any](all []T, places []int) []T {
 	return some
 }
 
-// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal or a warning home-only.
+// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal or a caution home-only.
 func noteOfKeeping(w *record.Record) record.Record {
 	return record.Record{
 		Thing: keepingsOf(w.Thing), Attribute: "kept", Value: record.TextValue(w.ID().String()),
@@ -151,12 +152,20 @@ func noteOfKeeping(w *record.Record) record.Record {
 
 // keepingsOf names the private thing that has a thing's notes. It is of the same partition, so a write needs no other.
 func keepingsOf(thing string) string {
-	digest, p := sha256.Sum256([]byte(thing)), record.PartitionOf(thing)
+	stem, p := stemOfKeepings(thing), record.PartitionOf(thing)
 	for n := 0; ; n++ {
-		if name := fmt.Sprintf("%skept/%x/%d", store.PrivatePrefix, digest[:16], n); record.PartitionOf(name) == p {
+		if name := stem + strconv.Itoa(n); record.PartitionOf(name) == p {
 			return name
 		}
 	}
+}
+
+const keepingsPrefix = store.PrivatePrefix + "kept/"
+
+// stemOfKeepings is keepingsOf up to its last slash, and far cheaper.
+func stemOfKeepings(thing string) string {
+	digest := sha256.Sum256([]byte(thing))
+	return fmt.Sprintf("%s%x/", keepingsPrefix, digest[:16])
 }
 
 // sendOwed saves the withdrawals that are owed on some things. Where it cannot, it fails the thing's records.
@@ -222,7 +231,7 @@ var owedQuery = store.Query[owedAsk, []packedRun]{
 	Run: func(_ context.Context, shards []store.Shard, ask owedAsk) (runs []packedRun, _ error) {
 		for _, shard := range shards {
 			for _, thing := range ask[shard.Partition] {
-				twins, err := owedOn(shard, thing)
+				twins, err := owedOn(shard, thing, "")
 				if err != nil {
 					return nil, err
 				}
@@ -235,7 +244,8 @@ var owedQuery = store.Query[owedAsk, []packedRun]{
 	},
 }
 
-func owedOn(shard store.Shard, thing string) ([]record.Record, error) {
+// owedOn returns the withdrawals that are owed on a thing, by the records of one network or, if none is given, of all.
+func owedOn(shard store.Shard, thing, network string) ([]record.Record, error) {
 	notes, err := shard.History(keepingsOf(thing))
 	if err != nil || len(notes) == 0 {
 		return nil, err
@@ -244,13 +254,10 @@ func owedOn(shard store.Shard, thing string) ([]record.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return owedIn(shard, history, notes), nil
-}
-
-func owedIn(shard store.Shard, history, notes []record.Record) []record.Record {
+	history = slices.DeleteFunc(history, func(r record.Record) bool { return network != "" && r.Teller.Network != network })
 	kept := map[string]bool{}
 	for i := range notes {
 		kept[notes[i].Value.Text] = true
 	}
-	return homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] })
+	return homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] }), nil
 }

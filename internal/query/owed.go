@@ -1,15 +1,14 @@
 package query
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"entente/internal/frontier"
 	"entente/internal/host"
-	"entente/internal/model/homeonly"
 	"entente/internal/record"
 	"entente/internal/store"
 )
@@ -30,56 +29,78 @@ func (r *Reader) SendDebts(ctx context.Context) {
 	}
 }
 
-// A debtBook has a partition's things with home-only withdrawals, and how each stood when it last owed nothing.
+// A debtBook has those of a partition's things that have a note of keeping, and how each stood when it last owed nothing.
 type debtBook struct {
-	read   frontier.Frontier
-	things map[string]debtMark
+	private, home frontier.Frontier // what has been read of each lane
+	things        map[string]*debt  // by stemOfKeepings
+}
+
+type debt struct {
+	thing string // empty until a home-only record of it is found, since a note has only its digest
+	paid  debtMark
 }
 
 type debtMark struct {
 	label  uint64
-	notes  int
 	policy string
 }
 
 // owing returns the things on which home's own all-clears seem to be owed a withdrawal.
 // A partner's do not count, or it could ask for one by telling a bulletin.
-func (b *debtBook) owing(shard store.Shard, home string) (owing map[string][]int, err error) {
-	if b.things == nil {
-		b.things = map[string]debtMark{}
-	}
-	if b.read, err = shard.HomeOnlyBeyond(b.read, func(run []record.Record) {
-		if slices.ContainsFunc(run, func(r record.Record) bool { return homeonly.Withdraws(&r) }) {
-			b.things[strings.Clone(run[0].Thing)] = debtMark{}
-		}
-	}); err != nil {
+func (b *debtBook) owing(shard store.Shard, home string) (map[string][]int, error) {
+	if err := b.catchUp(shard); err != nil {
 		return nil, err
 	}
-	noted := make(map[string]string, len(b.things))
-	for thing := range b.things {
-		noted[keepingsOf(thing)] = thing
-	}
-	notes, err := shard.Histories(slices.Sorted(maps.Keys(noted)))
-	if err != nil {
-		return nil, err
-	}
-	owing = map[string][]int{}
-	for name, notes := range notes {
-		thing := noted[name]
-		now := debtMark{shard.Picture.Label(thing), len(notes), shard.Picture.Policy().Version}
-		if now == b.things[thing] {
+	owing := map[string][]int{}
+	for _, d := range b.things {
+		if d.thing == "" {
 			continue
 		}
-		history, err := shard.History(thing)
+		now := debtMark{shard.Picture.Label(d.thing), shard.Picture.Policy().Version}
+		if now == d.paid {
+			continue
+		}
+		twins, err := owedOn(shard, d.thing, home)
 		if err != nil {
 			return owing, err
 		}
-		history = slices.DeleteFunc(history, func(r record.Record) bool { return r.Teller.Network != home })
-		if owedIn(shard, history, notes) != nil {
-			owing[thing] = nil
+		if twins != nil {
+			owing[d.thing] = nil
 		} else {
-			b.things[thing] = now
+			d.paid = now
 		}
 	}
 	return owing, nil
+}
+
+// catchUp takes in the new notes, and finds their things.
+func (b *debtBook) catchUp(shard store.Shard) (err error) {
+	if b.things == nil {
+		b.things = map[string]*debt{}
+	}
+	var noted []*debt
+	b.private, err = shard.PrivateBeyond(b.private, func(run []record.Record) {
+		if name := run[0].Thing; strings.HasPrefix(name, keepingsPrefix) {
+			stem := strings.Clone(name[:strings.LastIndexByte(name, '/')+1])
+			d := cmp.Or(b.things[stem], new(debt))
+			b.things[stem], d.paid, noted = d, debtMark{}, append(noted, d)
+		}
+	})
+	if err != nil || len(b.things) == 0 {
+		return err
+	}
+	name := func(run []record.Record) {
+		if d := b.things[stemOfKeepings(run[0].Thing)]; d != nil && d.thing == "" {
+			d.thing = strings.Clone(run[0].Thing)
+		}
+	}
+	b.home, err = shard.HomeOnlyBeyond(b.home, name)
+	if err == nil && slices.ContainsFunc(noted, func(d *debt) bool { return d.thing == "" }) {
+		// A record can come before its note, and may have been passed.
+		b.home, err = shard.HomeOnlyBeyond(nil, name)
+	}
+	if err != nil {
+		b.home = nil
+	}
+	return err
 }

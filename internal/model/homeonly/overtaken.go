@@ -20,11 +20,12 @@ func Reassures(r *record.Record, policy *verdict.Policy) bool {
 // Withdraws reports whether a record withdraws reports or tellings.
 func Withdraws(r *record.Record) bool { return r.Value.Kind == record.Withdrawn && isClaim(r) }
 
-// Warns reports whether a record is a first-hand warning, and no row of an import.
-func Warns(r *record.Record, policy *verdict.Policy) bool {
+// Cautions reports whether a record is a first-hand warning or restriction, and no row of an import.
+func Cautions(r *record.Record, policy *verdict.Policy) bool {
 	lineage, _ := verdict.LineageOf(r)
 	_, _, imported := record.FeedOf(r.Teller)
-	return lineage == verdict.FirstHand && !imported && policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns()
+	rule := policy.Rule(r.Thing, r.Attribute)
+	return lineage == verdict.FirstHand && !imported && (rule.Sense(r.Value).Warns() || rule.Restricts(r.Value))
 }
 
 func isClaim(r *record.Record) bool {
@@ -48,8 +49,8 @@ func WithdrawalsOf(r *record.Record) Withdrawals {
 	return Withdrawals(h.Sum64())
 }
 
-// A dossier is one claimant's shareable claims on a fact, and its home-only withdrawals and warnings.
-type dossier struct{ shared, withdrawals, warnings []record.Record }
+// A dossier is one claimant's shareable claims on a fact, and its home-only withdrawals and cautions.
+type dossier struct{ shared, withdrawals, cautions []record.Record }
 
 func (t *Thing) file(r *record.Record) {
 	if !isClaim(r) {
@@ -60,8 +61,8 @@ func (t *Thing) file(r *record.Record) {
 		d.shared = append(d.shared, *r)
 	} else if Withdraws(r) {
 		d.withdrawals = append(d.withdrawals, *r)
-	} else if Warns(r, t.policy) {
-		d.warnings = append(d.warnings, *r)
+	} else if Cautions(r, t.policy) {
+		d.cautions = append(d.cautions, *r)
 	}
 	t.dossiers[t.claimant(r)] = d
 }
@@ -95,10 +96,10 @@ func (t *Thing) standing(some, others []record.Record) []bool {
 
 // Owed returns a shareable twin of each withdrawal that a store kept at home, and for want of which an all-clear stands
 // abroad. The twin has no note, place or citation, so it names nothing that the all-clear has not, but for its bulletin.
-// The twin of a warning that a store kept is a withdrawal too, and so does not say what was seen.
+// The twin of a caution that a store kept is a withdrawal too, and so does not say what was seen.
 func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (twins []record.Record) {
 	for _, d := range t.dossiers {
-		for _, w := range slices.Concat(d.withdrawals, d.warnings) {
+		for _, w := range slices.Concat(d.withdrawals, d.cautions) {
 			if d.shared == nil || !keptByAStore(&w) || namesASecret(&w, d, keptByAStore) {
 				continue
 			}
@@ -126,7 +127,7 @@ func (t *Thing) endedBy(withdrawal record.Record, claims []record.Record) (ended
 	return ended
 }
 
-// owes takes the claims that a record's twin would end. A warning has lifted nothing, so its twin may end no restriction or limit.
+// owes takes the claims that a record's twin would end. A caution has lifted nothing, so its twin may end no restriction or limit.
 func (t *Thing) owes(w *record.Record, ended []record.Record) bool {
 	if Withdraws(w) {
 		return slices.ContainsFunc(ended, func(r record.Record) bool { return Reassures(&r, t.policy) })
