@@ -18,6 +18,8 @@ type tale struct {
 	*fleet
 	told   []toldReport
 	silent map[[2]string]bool // the sources that have withdrawn on a thing, and say no more of it
+	clear  map[[2]string]bool // those whose last word that a partner gets is "open"
+	ended  int                // how many of those a store has had to withdraw
 }
 
 type toldReport struct {
@@ -61,19 +63,50 @@ func (w *tale) next(source string) toldReport {
 	return r
 }
 
+// closure returns a source's secret closure of a thing that it has called open, or else its next report.
+func (w *tale) closure(source string) toldReport {
+	open := slices.IndexFunc(w.told, func(r toldReport) bool { key := [2]string{source, r.Thing}; return w.clear[key] && !w.silent[key] })
+	if open < 0 {
+		return w.next(source)
+	}
+	r := toldReport{source: source, secret: true}
+	r.Observation = client.Observation{Seq: uint64(len(w.told) + 1), Thing: w.told[open].Thing, Attribute: "status", Value: client.Text("closed")}
+	if r.HomeOnly = w.IntN(2) == 0; !r.HomeOnly {
+		r.Note = "see " + w.told[0].id.String()
+	}
+	w.told, w.silent[[2]string{source, r.Thing}] = append(w.told, r), true
+	return r
+}
+
+// crossing returns what a partner gets of a report. A closure that is secret, though its sender
+// did not mark it, leaves the one trace that is allowed: a bare withdrawal of that source's all-clear.
+func (w *tale) crossing(r toldReport) []client.Observation {
+	key, firstHand := [2]string{r.source, r.Thing}, r.Bulletin == "" && r.Repeats == nil
+	switch {
+	case !r.secret:
+		if firstHand {
+			w.clear[key] = r.Value == client.Text("open")
+		}
+		return []client.Observation{r.Observation}
+	case firstHand && !r.HomeOnly && r.Value == client.Text("closed") && w.clear[key]:
+		w.clear[key], w.silent[key] = false, true
+		w.ended++
+		return []client.Observation{{Seq: r.Seq, Thing: r.Thing, Attribute: r.Attribute, Withdrawn: true}}
+	}
+	return nil
+}
+
 // The partner holds and shows, and each role at home that may not see them is told, what it would in a world that never had the secrets.
 func TestAPartnerCannotTellThatThereAreHomeOnlyReports(t *testing.T) {
 	t.Parallel()
 	world := func() *fleet { return newFleet(t, labtest.Start(t, 3, 1, "norvale", "tessaly"), 2, "warden", "desk") }
-	w, innocent := &tale{fleet: world(), silent: map[[2]string]bool{}}, world()
-	for range 80 {
+	w, innocent := &tale{fleet: world(), silent: map[[2]string]bool{}, clear: map[[2]string]bool{}}, world()
+	for _, next := range append(slices.Repeat([]func(string) toldReport{w.next}, 80), w.closure, w.closure, w.closure, w.closure) {
 		source, from := anyOf(w.fleet, w.sources...), len(w.told)
 		whole, open := client.Batch{Header: client.Header{Boot: "b"}}, client.Batch{Header: client.Header{Boot: "b"}}
 		for range 1 + w.IntN(8) {
-			r := w.next(source)
-			if whole.Observations = append(whole.Observations, r.Observation); !r.secret {
-				open.Observations = append(open.Observations, r.Observation)
-			}
+			r := next(source)
+			whole.Observations, open.Observations = append(whole.Observations, r.Observation), append(open.Observations, w.crossing(r)...)
 		}
 		for range w.IntN(3) {
 			dropped, cancel := context.WithTimeout(t.Context(), time.Duration(w.IntN(4000))*time.Microsecond)
@@ -92,8 +125,8 @@ func TestAPartnerCannotTellThatThereAreHomeOnlyReports(t *testing.T) {
 		things[r.Thing] = true
 	}
 	want := innocent.abroad()
-	if len(want) < 100 || len(w.told)-len(want) < 50 {
-		t.Errorf("of %d reports, %d are not secret", len(w.told), len(want))
+	if len(want) < 100 || len(w.told)-len(want) < 50 || w.ended == 0 {
+		t.Errorf("of %d reports, %d are not secret, and %d end an all-clear", len(w.told), len(want), w.ended)
 	}
 	alike(t, "the partner", w.abroad(), want)
 	alike(t, "a reader who asks for what may be handed on", w.toHandOn(things, w.told), innocent.toHandOn(things, w.told))
@@ -119,11 +152,20 @@ func (f *fleet) abroad() answers {
 	told, partner := answers{}, f.Operator("tessaly")
 	must(f.t, partner.Observations(f.t.Context(), func(o *client.Saved) error {
 		fact, err := partner.Fact(f.t.Context(), o.Thing, o.Attribute)
-		if err == nil {
-			told[fmt.Sprint(o.Source, " ", o.Seq, " ", o.ID)] = fmt.Sprint(fact.Status, fact.Value, fact.HomeOnly)
+		if err != nil {
+			return err
 		}
-		return err
+		var inputs []string
+		for _, in := range fact.Inputs {
+			inputs = append(inputs, fmt.Sprint(in.ID, in.Flags)) // which telling stands for a bulletin depends on its stamp
+		}
+		slices.Sort(inputs)
+		told[fmt.Sprint(o.Source, " ", o.Seq, " ", o.ID)] = fmt.Sprint(fact.Status, fact.Value, fact.HomeOnly, fact.Clear, fact.Rank, fact.Reasons, fact.Support, fact.Opposition, inputs)
+		return nil
 	}))
+	status, err := partner.Status(f.t.Context())
+	must(f.t, err)
+	told["the counts"] = fmt.Sprint(status.Observations, status.Facts, status.Contested)
 	return told
 }
 
@@ -139,10 +181,16 @@ func (f *fleet) enrolled(e client.Enrolment) *client.Client {
 // toHandOn is what a reader gets by the routes whose answers may leave the network.
 func (f *fleet) toHandOn(things map[string]bool, reports []toldReport) answers {
 	ctx, told, reader := f.t.Context(), answers{}, f.enrolled(client.Enrolment{Name: "clerk", Role: "reader"})
-	must(f.t, reader.Observations(ctx, func(o *client.Saved) error {
-		told[o.ID.String()] = fmt.Sprint(o.Thing, o.Value, o.Note, o.HomeOnly)
-		return nil
-	}, client.Param("shareable", "true")))
+	roles := map[string]*client.Client{"reader": reader, "operator": f.Operator("norvale")}
+	for _, role := range []string{"officer", "relay"} {
+		roles[role] = f.enrolled(client.Enrolment{Name: role, Role: role, Authority: "Care", Level: f.Networks["norvale"].Levels[0]})
+	}
+	for role, c := range roles {
+		must(f.t, c.Observations(ctx, func(o *client.Saved) error {
+			told[fmt.Sprint(o.ID, " as ", role)] = fmt.Sprint(o.Thing, o.Value, o.Note, o.HomeOnly)
+			return nil
+		}, client.Param("shareable", "true")))
+	}
 	for thing := range things {
 		var lineage strings.Builder
 		if err := reader.Prov(ctx, &lineage, thing); !client.NotFound(err) {
