@@ -25,6 +25,7 @@ type plan struct {
 	records []record.Record // none if the decision has already been saved
 	id      record.ID       // of the part that decides at home
 	shares  string
+	after   []record.ID // its author's records on the fact, but for its own parts
 }
 
 // A part is what one record of a plan says.
@@ -59,6 +60,11 @@ func (f *dossier) plan() (p plan, _ error) {
 		p.id = saved[len(saved)-1].ID
 		return p, nil
 	}
+	// The first try may have come before the fact's first home-only input.
+	if whole := f.alreadySaved([]part{{value: f.value.Value, note: f.Reason, weighed: weighed, basis: basis{Seen: f.Seen}}}); f.HomeOnly == nil && whole != nil {
+		return plan{id: whole[0].ID, shares: client.SharesAll}, nil
+	}
+	p.after = slices.DeleteFunc(idsOf(f.own, true), func(id record.ID) bool { return len(saved) > 0 && id == saved[0].ID })
 	for _, part := range parts[len(saved):] {
 		seq, named := f.nextSeq(part.homeOnly), idsOf(slices.Concat(part.weighed, part.own), part.homeOnly)
 		if len(p.records) > 0 {
@@ -186,8 +192,11 @@ func idsOf(inputs []answer.Input, homeOnly bool) (ids []record.ID) {
 	return ids
 }
 
+func sortedIDs(ids []record.ID) []record.ID {
+	return slices.Compact(slices.SortedFunc(slices.Values(ids), func(a, b record.ID) int { return bytes.Compare(a[:], b[:]) }))
+}
+
 func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) record.Record {
-	named = slices.SortedFunc(slices.Values(named), func(a, b record.ID) int { return bytes.Compare(a[:], b[:]) })
 	lasts := time.Duration(f.Lasts) * time.Second
 	if p.value.Kind == record.Withdrawn {
 		lasts = 0
@@ -199,6 +208,6 @@ func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) reco
 	return record.Record{
 		Thing: f.Thing, Attribute: f.Attribute, Seq: seq, Value: p.value, ObservedAt: record.NoReading, Stamp: f.stamp, HomeOnly: p.homeOnly,
 		Teller: record.Intern(f.network, f.author.Name, bootOf(p.homeOnly), f.author.Authority, f.author.Level),
-		Extra:  &record.Extra{Note: p.note, Cites: string(cites), Ruling: record.NewRulingUnder(treaty, slices.Compact(named), lasts)},
+		Extra:  &record.Extra{Note: p.note, Cites: string(cites), Ruling: record.NewRulingUnder(treaty, sortedIDs(named), lasts)},
 	}
 }

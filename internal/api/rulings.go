@@ -57,6 +57,9 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	}
 	plan, err := dossier.plan()
 	if err == nil {
+		plan, err = s.agreeOn(ctx, dossier, plan)
+	}
+	if err == nil {
 		err = s.checkWords(ctx, plan.records)
 	}
 	if err != nil {

@@ -27,7 +27,8 @@ func TestRulings(t *testing.T) {
 		"together": court.together, "home-only inputs": court.homeOnlyInputs, "home-only values": court.homeOnlyValues,
 		"late requests": court.lateRequests, "retries": court.retries, "overlapping tries": court.overlappingTries,
 		"the powerless": court.powerless, "ids in values": court.idsInValues, "what stays in force abroad": court.inForceAbroad,
-		"what is reopened abroad": court.reopenedAbroad,
+		"what is reopened abroad":         court.reopenedAbroad,
+		"a retry after a home-only input": court.retryAfterAHomeOnlyInput,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := court{Lab: l, home: l.Reporter("norvale", "crew "+name, "Roads"), abroad: l.Reporter("tessaly", "patrol "+name, "Police")}

@@ -150,9 +150,12 @@ func noteOfKeeping(w *record.Record) record.Record {
 	}
 }
 
-// keepingsOf names the private thing that has a thing's notes. It is of the same partition, so a write needs no other.
-func keepingsOf(thing string) string {
-	stem, p := stemOfKeepings(thing), record.PartitionOf(thing)
+// keepingsOf names the private thing that has a thing's notes.
+func keepingsOf(thing string) string { return beside(thing, stemOfKeepings(thing)) }
+
+// beside ends a stem with the first number that puts it in a thing's partition, so that a write needs no other.
+func beside(thing, stem string) string {
+	p := record.PartitionOf(thing)
 	for n := 0; ; n++ {
 		if name := stem + strconv.Itoa(n); record.PartitionOf(name) == p {
 			return name
