@@ -23,6 +23,16 @@ func TestCitingAHomeOnlyReportOfAnotherThing(t *testing.T) {
 	w.say("road/1", "status", fmt.Sprintf(`"value":"closed","cites":"%s"`, secret.ID), intake.KeptHome)
 	w.say("road/2", "status", `"value":"closed","cites":["radio",{"network":"norvale","source":"warden","boot":"b","seq":1}]`, intake.KeptHome)
 	w.say("road/3", "status", fmt.Sprintf(`"value":"closed","cites":"%s"`, known.ID), "")
+
+	// All that the warden has said of this fact is home-only, but what is cited is of another.
+	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
+	crew.say("refuge/1", "status", `"value":"closed","cites":{"network":"norvale","source":"warden","boot":"b","seq":2}`, "")
+
+	// The withdrawal that ends the all-clear takes the next number, which is the secret's.
+	crew.say("road/4", "status", `"value":"open"`, "")
+	crew.say("refuge/3", "status", `"value":"open","home_only":true`, "")
+	crew.say("road/4", "status", fmt.Sprintf(`"value":"closed","cites":"%s"`, secret.ID), intake.KeptHome)
+	w.say("road/4", "status", `"value":"closed","cites":{"network":"norvale","source":"crew","boot":"b","seq":3}`, intake.KeptHome)
 }
 
 // The withdrawal overtakes the report that it takes back, as when the first of two batches has to be sent again.

@@ -17,9 +17,9 @@ import (
 type tale struct {
 	*fleet
 	told   []toldReport
-	silent map[[2]string]bool // the sources that have withdrawn on a thing, and say no more of it
-	clear  map[[2]string]bool // those whose last word that a partner gets is "open"
-	ended  int                // how many of those a store has had to withdraw
+	silent map[[2]string]bool   // the sources that have withdrawn on a thing, and say no more of it
+	clear  map[[2]string]uint64 // the seq of each one's last word that a partner gets, if that is "open"
+	ended  int                  // how many of those a store has had to withdraw
 }
 
 type toldReport struct {
@@ -65,7 +65,7 @@ func (w *tale) next(source string) toldReport {
 
 // closure returns a source's secret closure of a thing that it has called open, or else its next report.
 func (w *tale) closure(source string) toldReport {
-	open := slices.IndexFunc(w.told, func(r toldReport) bool { key := [2]string{source, r.Thing}; return w.clear[key] && !w.silent[key] })
+	open := slices.IndexFunc(w.told, func(r toldReport) bool { key := [2]string{source, r.Thing}; return w.clear[key] > 0 && !w.silent[key] })
 	if open < 0 {
 		return w.next(source)
 	}
@@ -84,14 +84,17 @@ func (w *tale) crossing(r toldReport) []client.Observation {
 	key, firstHand := [2]string{r.source, r.Thing}, r.Bulletin == "" && r.Repeats == nil
 	switch {
 	case !r.secret:
-		if firstHand {
-			w.clear[key] = r.Value == client.Text("open")
+		if firstHand && r.Value == client.Text("open") {
+			w.clear[key] = r.Seq
+		} else if firstHand {
+			w.clear[key] = 0
 		}
 		return []client.Observation{r.Observation}
-	case firstHand && !r.HomeOnly && r.Value == client.Text("closed") && w.clear[key]:
-		w.clear[key], w.silent[key] = false, true
+	case firstHand && !r.HomeOnly && r.Value == client.Text("closed") && w.clear[key] > 0:
+		withdrawal := client.Observation{Seq: w.clear[key] + 1, Thing: r.Thing, Attribute: r.Attribute, Withdrawn: true}
+		w.clear[key], w.silent[key] = 0, true
 		w.ended++
-		return []client.Observation{{Seq: r.Seq, Thing: r.Thing, Attribute: r.Attribute, Withdrawn: true}}
+		return []client.Observation{withdrawal}
 	}
 	return nil
 }
@@ -100,7 +103,7 @@ func (w *tale) crossing(r toldReport) []client.Observation {
 func TestAPartnerCannotTellThatThereAreHomeOnlyReports(t *testing.T) {
 	t.Parallel()
 	world := func() *fleet { return newFleet(t, labtest.Start(t, 3, 1, "norvale", "tessaly"), 2, "warden", "desk") }
-	w, innocent := &tale{fleet: world(), silent: map[[2]string]bool{}, clear: map[[2]string]bool{}}, world()
+	w, innocent := &tale{fleet: world(), silent: map[[2]string]bool{}, clear: map[[2]string]uint64{}}, world()
 	for _, next := range append(slices.Repeat([]func(string) toldReport{w.next}, 80), w.closure, w.closure, w.closure, w.closure) {
 		source, from := anyOf(w.fleet, w.sources...), len(w.told)
 		whole, open := client.Batch{Header: client.Header{Boot: "b"}}, client.Batch{Header: client.Header{Boot: "b"}}

@@ -23,9 +23,13 @@ func Withdraws(r *record.Record) bool { return r.Value.Kind == record.Withdrawn 
 // Cautions reports whether a record is a first-hand warning or restriction, and no row of an import.
 func Cautions(r *record.Record, policy *verdict.Policy) bool {
 	lineage, _ := verdict.LineageOf(r)
-	_, _, imported := record.FeedOf(r.Teller)
 	rule := policy.Rule(r.Thing, r.Attribute)
-	return lineage == verdict.FirstHand && !imported && (rule.Sense(r.Value).Warns() || rule.Restricts(r.Value))
+	return lineage == verdict.FirstHand && !isListed(r) && (rule.Sense(r.Value).Warns() || rule.Restricts(r.Value))
+}
+
+func isListed(r *record.Record) bool {
+	_, _, imported := record.FeedOf(r.Teller)
+	return imported
 }
 
 func isClaim(r *record.Record) bool {
@@ -49,8 +53,8 @@ func WithdrawalsOf(r *record.Record) Withdrawals {
 	return Withdrawals(h.Sum64())
 }
 
-// A dossier is one claimant's shareable claims on a fact, and its home-only withdrawals and cautions.
-type dossier struct{ shared, withdrawals, cautions []record.Record }
+// A dossier is one claimant's claims on a fact in each lane, and again its home-only withdrawals and cautions.
+type dossier struct{ shared, home, withdrawals, cautions []record.Record }
 
 func (t *Thing) file(r *record.Record) {
 	if !isClaim(r) {
@@ -59,7 +63,7 @@ func (t *Thing) file(r *record.Record) {
 	d := t.dossiers[t.claimant(r)]
 	if !r.HomeOnly {
 		d.shared = append(d.shared, *r)
-	} else if Withdraws(r) {
+	} else if d.home = append(d.home, *r); Withdraws(r) {
 		d.withdrawals = append(d.withdrawals, *r)
 	} else if Cautions(r, t.policy) {
 		d.cautions = append(d.cautions, *r)
@@ -75,65 +79,92 @@ func (t *Thing) overtaken(r *record.Record) bool {
 	}
 	kept, alone := *r, []record.Record{*r}
 	kept.HomeOnly = true
-	return t.ids[kept.ID()].home || !t.standing(alone, d.withdrawals)[0] && t.standing(alone, d.shared)[0]
+	return t.ids[kept.ID()].home || !stands(t.inputs(alone, d.withdrawals)[0]) && stands(t.inputs(alone, d.shared)[0])
 }
 
-// standing says which of some claims of one fact are not replaced, beside some others.
-func (t *Thing) standing(some, others []record.Record) []bool {
+// inputs returns what the verdict rule makes of some claims of one fact, beside some others.
+func (t *Thing) inputs(some, others []record.Record) []verdict.Input {
 	all := slices.Concat(some, others)
 	claims := make([]verdict.Claim, len(all))
 	for i := range all {
 		claims[i] = verdict.ClaimOf(&all[i])
 	}
 	v := t.judge.Decide(t.policy, all[0].Thing, all[0].Attribute, claims, func(i int) record.ID { return all[i].ID() })
-	stands := make([]bool, len(some))
-	for i := range stands {
-		role := v.Inputs[i].Role
-		stands[i] = role != verdict.RoleSuperseded && role != verdict.RoleReplaced && role != verdict.RoleCopy
-	}
-	return stands
+	return slices.Clone(v.Inputs[:len(some)])
 }
 
-// Owed returns a shareable twin of each withdrawal that a store kept at home, and for want of which an all-clear stands
-// abroad. The twin has no note, place or citation, so it names nothing that the all-clear has not, but for its bulletin.
-// The twin of a caution that a store kept is a withdrawal too, and so does not say what was seen.
-func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (twins []record.Record) {
+func stands(in verdict.Input) bool {
+	return in.Role != verdict.RoleSuperseded && in.Role != verdict.RoleReplaced && in.Role != verdict.RoleCopy
+}
+
+// inSight includes a claim that is replaced, but may be the later, and so can hold or queue its fact.
+func inSight(in verdict.Input) bool {
+	return stands(in) || in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0
+}
+
+// Owed returns the shareable withdrawals for want of which an all-clear stands abroad, though a store has kept at home what ends it.
+func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Record) {
 	for _, d := range t.dossiers {
-		for _, w := range slices.Concat(d.withdrawals, d.cautions) {
-			if d.shared == nil || !keptByAStore(&w) || namesASecret(&w, d, keptByAStore) {
+		if d.shared == nil {
+			continue
+		}
+		send := func(withdrawal record.Record) {
+			owed, d.shared = append(owed, withdrawal), append(d.shared, withdrawal)
+		}
+		for _, w := range d.withdrawals {
+			if twin := twinOf(w); keptByAStore(&w) && !namesASecret(&w, d, keptByAStore) &&
+				slices.ContainsFunc(t.endedBy(twin, d.shared, stands), func(r record.Record) bool { return Reassures(&r, t.policy) }) {
+				send(twin)
+			}
+		}
+		for _, caution := range d.cautions {
+			if !keptByAStore(&caution) {
 				continue
 			}
-			twin := w
-			if twin.HomeOnly, twin.Extra = false, nil; isTelling(&w) {
-				twin.Extra = &record.Extra{Bulletin: w.Extra.Bulletin}
-			}
-			twin.Value = record.Value{Kind: record.Withdrawn}
-			if t.owes(&w, t.endedBy(twin, d.shared)) {
-				twins, d.shared = append(twins, twin), append(d.shared, twin)
+			for _, r := range t.endedBy(caution, d.shared, stands) {
+				if withdrawal := withdrawalOf(r); Reassures(&r, t.policy) && t.mayStandFor(withdrawal, d) {
+					send(withdrawal)
+				}
 			}
 		}
 	}
-	return twins
+	return owed
 }
 
-// endedBy returns those of some claims that stand until a withdrawal comes.
-func (t *Thing) endedBy(withdrawal record.Record, claims []record.Record) (ended []record.Record) {
-	before, after := t.standing(claims, nil), t.standing(claims, []record.Record{withdrawal})
+// twinOf returns a kept withdrawal with no note, place or citation. It names nothing that an all-clear which it ends has not, but for its bulletin.
+func twinOf(w record.Record) record.Record {
+	twin := w
+	if twin.HomeOnly, twin.Extra = false, nil; isTelling(&w) {
+		twin.Extra = &record.Extra{Bulletin: w.Extra.Bulletin}
+	}
+	return twin
+}
+
+// withdrawalOf takes back one report, under its own stamp and the next number. So it has
+// nothing of the report that was kept, and outnumbers none that is still on its way.
+func withdrawalOf(r record.Record) record.Record {
+	r.Seq, r.Value, r.Extra = r.Seq+1, record.Value{Kind: record.Withdrawn}, nil
+	return r
+}
+
+// endedBy returns those of some claims that count until another comes.
+func (t *Thing) endedBy(other record.Record, claims []record.Record, counts func(verdict.Input) bool) (ended []record.Record) {
+	before, after := t.inputs(claims, nil), t.inputs(claims, []record.Record{other})
 	for i := range claims {
-		if before[i] && !after[i] {
+		if counts(before[i]) && !counts(after[i]) {
 			ended = append(ended, claims[i])
 		}
 	}
 	return ended
 }
 
-// owes takes the claims that a record's twin would end. A caution has lifted nothing, so its twin may end no restriction or limit.
-func (t *Thing) owes(w *record.Record, ended []record.Record) bool {
-	if Withdraws(w) {
-		return slices.ContainsFunc(ended, func(r record.Record) bool { return Reassures(&r, t.policy) })
-	}
-	rule := t.policy.Rule(w.Thing, w.Attribute)
-	return ended != nil && !slices.ContainsFunc(ended, func(r record.Record) bool { return !rule.AllClear(r.Value) })
+// mayStandFor reports whether a withdrawal may stand for a caution. That has lifted nothing, so it may end no warning, restriction or limit, abroad or at home.
+func (t *Thing) mayStandFor(withdrawal record.Record, d dossier) bool {
+	rule := t.policy.Rule(withdrawal.Thing, withdrawal.Attribute)
+	abroad, home := t.endedBy(withdrawal, d.shared, inSight), t.endedBy(withdrawal, slices.Concat(d.shared, d.home), inSight)
+	return abroad != nil && !isListed(&withdrawal) && !slices.ContainsFunc(slices.Concat(abroad, home), func(r record.Record) bool {
+		return r.Value.Kind != record.Withdrawn && !rule.AllClear(r.Value)
+	})
 }
 
 // namesASecret reports whether a withdrawal's bulletin has an id in its name, or is one that a sender marked as home-only.

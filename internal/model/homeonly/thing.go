@@ -2,6 +2,7 @@ package homeonly
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 
 	"entente/internal/record"
@@ -71,7 +72,9 @@ func (t *Thing) add(r *record.Record) {
 func (t *Thing) addNames(r *record.Record) {
 	by := r.Teller
 	note(t.ids, r.ID(), r)
-	note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
+	if r.HomeOnly || r.Value.Kind != record.Withdrawn { // one that a store has made may have the number of another thing's secret
+		note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
+	}
 }
 
 // claimant returns whose claim a record makes or withdraws. Any teller can withdraw an issuer's bulletin.
@@ -125,7 +128,7 @@ func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 	switch {
 	case !NeedsCheck(r):
 		return false
-	case t.ids[kept.ID()].home, slices.ContainsFunc(references, func(ref record.Reference) bool { return t.isHome(ref, r.Attribute, vouched) }):
+	case t.ids[kept.ID()].home, slices.ContainsFunc(references, t.isHome), !vouched && t.mayRepeatASecret(r):
 		return true
 	case isTelling(r) && !vouched && t.tellings[telling{r.Extra.Bulletin, r.Attribute}].onlyHome():
 		return true
@@ -164,16 +167,21 @@ func (t *Thing) listed(attribute string) bool {
 	return named
 }
 
-// isHome reports whether a reference names a home-only report. Unless it is vouched for,
-// one that has yet to arrive is taken to be like all that its source has said on the fact.
-func (t *Thing) isHome(ref record.Reference, attribute string, vouched bool) bool {
+// isHome reports whether a reference names a home-only report of the thing.
+func (t *Thing) isHome(ref record.Reference) bool {
 	if ref.ID != (record.ID{}) {
 		return t.ids[ref.ID].home
 	}
-	if p, held := t.reports[ref]; held {
-		return p.home
-	}
-	return !vouched && t.sources[speaker{network: ref.Network, source: ref.Source, attribute: attribute}].onlyHome()
+	return t.reports[ref].home
+}
+
+// mayRepeatASecret takes an original that has yet to arrive to be like all that its source has said on the fact.
+// Nothing of the kind follows for a citation, which may be of any thing.
+func (t *Thing) mayRepeatASecret(r *record.Record) bool {
+	return r.Extra != nil && slices.ContainsFunc(record.References(json.RawMessage(r.Extra.Repeats)), func(ref record.Reference) bool {
+		_, held := t.reports[ref]
+		return ref.ID == record.ID{} && !held && t.sources[speaker{network: ref.Network, source: ref.Source, attribute: r.Attribute}].onlyHome()
+	})
 }
 
 func (t *Thing) elsewhere(r *record.Record, vouched bool) []Citation {
