@@ -10,6 +10,14 @@
 
 **Test.** `api` `TestAClosureThatIsKeptHomeTakesBackItsSourcesAllClearAbroad`.
 
-**Cost.** The partner learns when the source gave up its all-clear, and holds a withdrawal that the source did not word. Its sender had meant to share more. At home both records are flagged `twin`. A shareable warning with a lower number that comes later still may be ended abroad.
+**Cost.** The partner learns that the source gave up its all-clear, and holds a withdrawal that the source did not word. Its sender had meant to share more. The first form of the fix [ended closures too](stores-withdrawal-ended-a-closure.md), and [missed late all-clears and restrictions](dead-stores-kept-closure-leaves-an-all-clear.md).
 
-**Still open.** `all-clear-outlives-a-kept-closure`. Where the sender marks the closure home-only, any change abroad would show what it asked to hide. A restriction or a number is left standing, since its loss could open the fact further. So is a bulletin, and an all-clear that is saved after the closure.
+**Still open.** `all-clear-outlives-a-kept-closure`. A model tried each case in code.
+
+| What stands abroad | Tried | Result |
+| --- | --- | --- |
+| An all-clear, after a closure that its sender marked | Send the withdrawal all the same | `TestAPartnerCannotTellThatThereAreHomeOnlyReports` fails. No fix can pass it: the partner must hold the same with the report as without it, and without it the all-clear is right. A sender that wants it ended can send a shareable withdrawal first. |
+| A restriction, which is never `clear` | Withdraw it | Beside another source's "open", the fact went from contested `restricted` to settled open. A number would go the same way. |
+| A bulletin's all-clear | Withdraw it under its own name and stamp | It ends nothing. |
+| | Under its own name, and the kept report's stamp | It also ended a closure that the teller had given under that name, and the fact was settled open. |
+| | Under the kept warning's name | It ended the all-clear, and spared another teller's closure in two cases. But it sends abroad a name that only a home-only report has, and says that a warning which stands was withdrawn. Left out. |

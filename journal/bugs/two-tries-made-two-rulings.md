@@ -12,4 +12,4 @@
 
 **Cost.** A ruling that lists an id which is no input reads its thing's history.
 
-**Still open.** A request with neither `seen` nor `weighed` names whatever it finds, or it would be reopened at once. And a fact's first home-only input changes what a ruling shares. Two tries that read on either side of such a change still differ. Only agreement between their stores could stop the second, and they overlap just when one store does not answer. Both rulings say the same, and neither has weight.
+The other ways to two rulings were [fixed later](two-tries-make-two-rulings.md).

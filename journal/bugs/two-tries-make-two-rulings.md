@@ -1,11 +1,13 @@
-# Two tries of one request make two rulings (open)
+# Two tries of one request made two rulings, if the fact changed between them
 
-**What.** Two overlapping tries of one request each save a ruling, under one number, if the fact's inputs change between them and the request has neither `seen` nor `weighed`. They say the same. A withdrawal must name both.
+**What.** Two overlapping tries each saved a ruling, under one number, if the request had neither `seen` nor `weighed`, or the fact got its first home-only input between them. In that case a plain retry, after the first had been saved, also made a second ruling, or got a 409.
 
-**Found by** a model acting as a tester, in a record of clients' calls. `46fe55e` has it too.
+**Found by** a model acting as a tester; the plain retry by the model that fixed it.
 
-**Cause.** Such a ruling names the inputs that its store finds, and they are part of its id.
+**Cause.** What a ruling names and shares is part of its id, and comes from what its store finds.
 
-**Not fixed.** By a model's reasoning, and not by a trial: no fix is possible while any store may save a ruling. The tries must differ, since one that named nothing would be reopened by the reports that it overrules, and one that named the unseen would break the rule's fourth promise. Neither can see the other, and a saved record cannot be taken back. A lock at one store misses the usual case, where the second try goes to another store because the first is stalled. It takes agreement on each ruling's number, which the logs do not have, or refusing requests that the released API allows.
+**Fix.** A model had reasoned that no fix was possible without agreement, which the logs lack. But a save and a read behind the barrier are enough to build it: `query.Agree`. The tries of a request without `seen` agree on one plan, and each saves that under its own stamp. The question is the request, its author's earlier records on the fact, the treaty's version and the last loss. A retry also knows a first try that shared everything.
 
-**Test.** `TestTwoTriesOfOneRequestMakeOneRuling`, expected to fail.
+**Test.** `api` `TestOverlappingTriesOfOneRequestMakeOneRuling`, which found 40 second rulings in two runs of the old code, and `TestRulings/a_retry_after_a_home-only_input`; `query` `TestAllWhoPutOneQuestionGetOneAnswer`.
+
+**Cost.** Such a ruling takes two more saves and reads, of its own partition, and leaves two private records of about its size. A try that failed may still decide what a much later one names, as if it had been saved. Tries on either side of a new treaty or a loss put different questions, and can still differ.
