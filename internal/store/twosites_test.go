@@ -44,12 +44,12 @@ func TestNoPointMovesWhileANetworkMayHaveTwoSites(t *testing.T) {
 				mark := origin.now()
 				w.cut(origin, n, memnet.Whole)
 				time.Sleep(40 * time.Second)
-				s := n.status()
-				if at := s.Imports[origin.name]; at.AsOf.After(mark) || at.UrgentAsOf != nil && at.UrgentAsOf.After(mark) {
+				// It is closed, so its points are those of its own partition.
+				if at := n.fact("bridge/3").Imports[origin.name]; at.AsOf.After(mark) || at.UrgentAsOf != nil && at.UrgentAsOf.After(mark) {
 					w.Fatalf("the points %+v have passed %v", at, mark)
 				}
-				if held := s.Observations[origin.name]; held != 2000 {
-					w.Fatalf("%d reports have crossed meanwhile, with %+v", held, s.Imports)
+				if held := n.status().Observations[origin.name]; held != 2000 {
+					w.Fatalf("%d reports have crossed meanwhile", held)
 				}
 				if !restarts {
 					return
