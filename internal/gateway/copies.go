@@ -69,12 +69,15 @@ func describeCopy(peer rpc.Peer) string {
 		"Have its operator switch the copy off, and then restart the real gateway", peer.Node, peer.Network)
 }
 
-func (c *copies) alarms() map[string]string {
+func (c *copies) alarms() map[string]string { return c.refusedWithin(alarm.Linger) }
+
+// refusedWithin describes, by network, the copies that have lately dialled.
+func (c *copies) refusedWithin(lately time.Duration) map[string]string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	raised := map[string]string{}
 	for peer, known := range c.callers {
-		if time.Since(known.refusedAt) < alarm.Linger {
+		if time.Since(known.refusedAt) < lately {
 			raised[peer.Network] = describeCopy(peer) + "."
 		}
 	}

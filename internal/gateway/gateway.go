@@ -173,6 +173,9 @@ func (g *Gateway) watch(ctx context.Context, known route.Links) (route.Links, er
 
 func (g *Gateway) linkStates() route.Links {
 	links := route.Links(g.Faults())
+	for partner := range g.copies.refusedWithin(time.Minute) {
+		links[route.CopyOf(partner)] = route.Down
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for name := range g.terms.Partners {

@@ -19,6 +19,9 @@ const (
 // unless it has a fault that only an operator can mend. That is then said in place of the state.
 type Links map[string]string
 
+// CopyOf returns the key that Links has, beside the partners' names, while a second site of one keeps dialling.
+func CopyOf(partner string) string { return "copy of " + partner }
+
 // Watch asks a gateway for its links. The answer comes as soon as they differ
 // from the ones sent, and otherwise after Hold. Stores ask without a break, so
 // the same call tells each end that the other is alive.

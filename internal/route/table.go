@@ -64,6 +64,9 @@ func (t *Table) Link(partner string) string {
 	return Down
 }
 
+// HasCopy reports whether any gateway is refusing a second site of partner.
+func (t *Table) HasCopy(partner string) bool { return len(t.inState(CopyOf(partner), Down)) > 0 }
+
 // Faults returns what the gateways say is wrong with their links to partner, sorted.
 func (t *Table) Faults(partner string) (faults []string) {
 	t.mu.Lock()

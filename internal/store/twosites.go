@@ -48,7 +48,7 @@ func (s *Store) runTwoSites() {
 				}
 			}
 			last[origin] = m.ID
-			held := s.mayHaveTwoSites(origin)
+			held := s.wentBackLately(origin)
 			if s.standing.noteSite(origin, siteNote{m.ID, held}); held {
 				wait = time.Second
 			}
@@ -67,7 +67,12 @@ func (st *standing) noteSite(origin string, note siteNote) {
 	}
 }
 
+// mayHaveTwoSites also asks the gateways, since a site that was left by a move has the same map.
 func (s *Store) mayHaveTwoSites(origin string) bool {
+	return s.wentBackLately(origin) || s.Routes.HasCopy(origin)
+}
+
+func (s *Store) wentBackLately(origin string) bool {
 	at, ever := s.wentBack.Load(origin)
 	return ever && time.Since(at.(time.Time)) < twoSitesShowWithin
 }

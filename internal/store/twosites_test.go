@@ -6,6 +6,7 @@ import (
 
 	"entente/internal/charter"
 	"entente/internal/control/setting"
+	"entente/internal/found"
 	"entente/internal/memnet"
 	"entente/internal/placement"
 	"entente/internal/wire"
@@ -62,4 +63,24 @@ func TestNoPointMovesWhileANetworkMayHaveTwoSites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoPointMovesWhileASecondSiteDials(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.pair(1)
+		w.await(time.Minute, n.imported(origin, time.Time{}))
+		second := &network{world: w, name: origin.name, gateway: &machine{name: "second-gateway", targets: origin.gateway.targets}}
+		second.operator = &found.Network{Nodes: map[string]*found.Node{second.gateway.name: origin.operator.Nodes[origin.gateway.name]}}
+		second.launch(second.gateway, origin.operator.State.Documents())
+		defer second.halt()
+		time.Sleep(30 * time.Second)
+		mark := origin.now()
+		origin.populate(5)
+		time.Sleep(90 * time.Second)
+		if w.must(n.holds(counts{origin.name: 5})()); n.imported(origin, mark)() == nil {
+			w.Error("the import point has moved, though the second site may have saved reports")
+		}
+		second.halt()
+		w.await(2*time.Minute, n.imported(origin, mark))
+	})
 }
