@@ -78,7 +78,7 @@ type site struct {
 	stop     func() // the agent, if it runs
 
 	sensors []*sensor
-	notes   []string // each report's own, so that its copies can be counted
+	said    map[string]int // how often, by note and value, so that each report's copies can be counted
 	refused []string
 	probes  int
 }
@@ -141,13 +141,13 @@ func (s *site) held() (all []client.Saved) {
 
 func (s *site) say(by *sensor, value string, retain bool) {
 	by.last, by.count = value, by.count+1
-	// A keyed sensor's messages differ only in their keys, so that one which counts from 1 again repeats itself exactly.
-	extra := fmt.Sprintf(`"key":"%d"`, by.count)
-	if !by.keyed {
-		s.notes = append(s.notes, fmt.Sprint("report ", len(s.notes)))
-		extra = fmt.Sprintf(`"note":%q`, s.notes[len(s.notes)-1])
+	// A keyed sensor's notes follow its keys, so that one which counts from 1 again repeats itself exactly.
+	note, key := fmt.Sprint("report ", len(s.said)), ""
+	if by.keyed {
+		note, key = fmt.Sprint(by.topic, " key ", by.count), fmt.Sprintf(`,"key":"%d"`, by.count)
 	}
-	payload := fmt.Sprintf(`{"thing":%q,"attribute":"status","value":%q,%s}`, by.thing, value, extra)
+	s.said[note+" "+value]++
+	payload := fmt.Sprintf(`{"thing":%q,"attribute":"status","value":%q,"note":%q%s}`, by.thing, value, note, key)
 	if !retain {
 		s.broker.publish(by.topic, payload)
 		return
@@ -215,19 +215,20 @@ func (s *site) checkClosures() {
 func (s *site) checkCounts() {
 	firm, all := map[string]int{}, map[string]int{}
 	for _, o := range s.held() {
-		if all[o.Note]++; !strings.HasSuffix(o.Boot, doubtSuffix) && o.Earliest != nil {
-			firm[o.Note]++
+		report := fmt.Sprint(o.Note, " ", o.Value)
+		if all[report]++; !strings.HasSuffix(o.Boot, doubtSuffix) && o.Earliest != nil {
+			firm[report]++
 		}
 	}
-	for _, note := range s.notes {
-		if all[note] == 0 || firm[note] > 1 {
-			s.t.Errorf("%s was saved %d times, %d of them as news", note, all[note], firm[note])
+	for report, times := range s.said {
+		if all[report] == 0 || firm[report] > times {
+			s.t.Errorf("%s was said %d times, and saved %d times, %d of them as news", report, times, all[report], firm[report])
 		}
 	}
 	status, err := s.open().Status()
 	must(s.t, err)
 	for _, text := range s.refused {
-		if !slices.ContainsFunc(status.Refused, func(r Refusal) bool { return strings.Contains(r.Report, text) }) || all[text] > 0 {
+		if !slices.ContainsFunc(status.Refused, func(r Refusal) bool { return strings.Contains(r.Report, text) }) || all[text+" opne"] > 0 {
 			s.t.Errorf("%s is not shown as refused", text)
 		}
 	}
@@ -244,7 +245,7 @@ func TestSeededFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			name := fmt.Sprint("hub", seed)
-			s := &site{device: enrolDevice(t, l, name), name: name, random: rand.New(rand.NewPCG(seed, 0)), broker: newSavingBroker(t), operator: l.Operator("norvale")}
+			s := &site{device: enrolDevice(t, l, name), name: name, random: rand.New(rand.NewPCG(seed, 0)), broker: newSavingBroker(t), operator: l.Operator("norvale"), said: map[string]int{}}
 			defer s.halt()
 			for i := range 4 {
 				s.sensors = append(s.sensors, &sensor{topic: fmt.Sprint("reports/", i), thing: fmt.Sprintf("bridge/%s-%d", name, i), keyed: i%2 == 0})
