@@ -156,6 +156,21 @@ func TestAMachineThatAStoreHasLeftDoesNotSayThatItIsDrained(t *testing.T) {
 	})
 }
 
+func TestAFormerSiteThatIsToldHandsOverWhatItConfirmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.populate(5)
+		old, known := n.loseSite()
+		defer old.comeBack(known)()
+		old.populate(50)
+		w.await(time.Minute, n.raised("former_store_serves", true))
+		w.must(found.Publish(w.Context(), old.api(), n.operator.Unconfirmed(old.state().Has)))
+		w.await(time.Minute, n.holds(counts{n.name: 55}))
+		w.await(time.Minute, n.raised("former_store_serves", false))
+	})
+}
+
 func TestNoImportPointPassesAReportWhileANetworkHasTwoSites(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)

@@ -23,38 +23,61 @@ func (m modelOrder) Floor(from check.Era, ms int64, to check.Era) (int64, bool) 
 
 // The drill's model is docs/verdict.md written out plainly. It has no
 // overdrafts, earlier treaties, unreadable records or copies, and does not break ties by id.
-func TestAgreesWithTheDrillsModel(t *testing.T) {
-	eachWorld(t, func(w *world, records []record.Record) error {
-		var kept []record.Record
-		var held []check.Held
-		for _, r := range records {
-			lineage, _ := verdict.LineageOf(&r)
-			if lineage == verdict.Unreadable || slices.ContainsFunc(kept, func(k record.Record) bool {
-				return k.ID() == r.ID() || lineage == verdict.Bulletin && k.Teller == r.Teller && k.Seq == r.Seq
-			}) {
-				continue
+func TestAgreesWithTheDrillsModel(t *testing.T) { eachWorld(t, (*world).agreesWithTheModel) }
+
+// Random worlds seldom have one session tell a name three times.
+func TestEveryShortRunOfTellingsAgreesWithTheDrillsModel(t *testing.T) {
+	w := &world{policy: verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})}
+	for attribute, values := range map[string][]record.Value{
+		"status":         {record.TextValue("closed"), record.TextValue("restricted"), record.TextValue("open"), {Kind: record.Withdrawn}},
+		"load_limit_t":   {record.NumberValue(5, 0), record.NumberValue(10, 0), record.NumberValue(40, 0)},
+		"water_depth_cm": {record.NumberValue(100, 0), record.NumberValue(35, 0), record.NumberValue(20, 0), record.NumberValue(0, 0)},
+	} {
+		var extend func(told []record.Value)
+		extend = func(told []record.Value) {
+			if err := w.agreesWithTheModel(inTurn(attribute, told...)); err != nil {
+				t.Fatalf("%s, told as %v: %v", attribute, told, err)
 			}
-			o := check.Observation{Network: r.Teller.Network, Authority: r.Teller.Authority, Level: r.Teller.Level,
-				Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq,
-				Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: record.Percent(r.Confidence)}
-			if r.Extra != nil {
-				o.Extra = *r.Extra
+			for _, value := range values {
+				if len(told) < 5 {
+					extend(append(told, value))
+				}
 			}
-			kept, held = append(kept, r), append(held, check.Held{Observation: o, Stamp: r.Stamp, Backdated: record.IsBackdated(r.Confidence), ID: r.ID(),
-				Revoked: slices.Contains(w.policy.Revoked, verdict.Source{Network: o.Network, Name: o.Source})})
 		}
-		if len(kept) == 0 {
-			return nil
+		extend(nil)
+	}
+}
+
+func (w *world) agreesWithTheModel(records []record.Record) error {
+	var kept []record.Record
+	var held []check.Held
+	for _, r := range records {
+		lineage, _ := verdict.LineageOf(&r)
+		if lineage == verdict.Unreadable || slices.ContainsFunc(kept, func(k record.Record) bool {
+			return k.ID() == r.ID() || lineage == verdict.Bulletin && k.Teller == r.Teller && k.Seq == r.Seq
+		}) {
+			continue
 		}
-		model := check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}
-		for _, o := range w.policy.Overlaps {
-			model.Overlaps = append(model.Overlaps, check.Overlap(o))
+		o := check.Observation{Network: r.Teller.Network, Authority: r.Teller.Authority, Level: r.Teller.Level,
+			Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq,
+			Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: record.Percent(r.Confidence)}
+		if r.Extra != nil {
+			o.Extra = *r.Extra
 		}
-		got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Revoked: w.policy.Revoked, Overlaps: w.policy.Overlaps, Order: w.policy.Order}), kept)
-		want := model.Decide(held)
-		if got.Rule.String() != want.Rule || got.Value != want.Value || int(got.Rank) != want.Rank {
-			return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, rank %d", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Rank)
-		}
+		kept, held = append(kept, r), append(held, check.Held{Observation: o, Stamp: r.Stamp, Backdated: record.IsBackdated(r.Confidence), ID: r.ID(),
+			Revoked: slices.Contains(w.policy.Revoked, verdict.Source{Network: o.Network, Name: o.Source})})
+	}
+	if len(kept) == 0 {
 		return nil
-	})
+	}
+	model := check.Model{Treaty: w.policy.Treaty, Order: modelOrder{w.policy.Order}}
+	for _, o := range w.policy.Overlaps {
+		model.Overlaps = append(model.Overlaps, check.Overlap(o))
+	}
+	got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Revoked: w.policy.Revoked, Overlaps: w.policy.Overlaps, Order: w.policy.Order}), kept)
+	want := model.Decide(held)
+	if got.Rule.String() != want.Rule || got.Value != want.Value || int(got.Rank) != want.Rank {
+		return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, rank %d", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Rank)
+	}
+	return nil
 }
