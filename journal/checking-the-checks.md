@@ -114,3 +114,5 @@ A model that had written none of them read the checks that the next fixes change
 | The seeded broker allows copies in doubt | It would also allow a second plain copy with no earliest. 32 seeds made none, and up to five copies of a report in all. | Left, as a bridge's replay may rightly make one. |
 
 The retry's property fails at seeds 16057, 18940 and 19112, beyond those that CI runs. A backdated copy with an earlier start is listed as an input there, where the first was superseded. That was [mended in the rule](bugs/wider-copy-became-an-input.md).
+
+`TestColdEntriesChangeNothing` fails at seed 11028, before that change and after. Judged with no entry cold, a fact that a ruling with an end settles is also queued for `unknown-age`. That is not mended.

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,7 +20,7 @@ func (j *Judge) flagEchoes() {
 			j.own = append(j.own, i)
 		}
 	}
-	if len(j.own) < 3 || !j.rule.Graded() {
+	if len(j.own) < 3 {
 		return
 	}
 	slices.SortFunc(j.own, func(x, y int32) int {
@@ -27,9 +28,13 @@ func (j *Judge) flagEchoes() {
 		return cmp.Or(strings.Compare(a.Ref, b.Ref), strings.Compare(a.Teller.Network, b.Teller.Network),
 			cmp.Compare(a.Teller.Witness, b.Teller.Witness), j.byStream(x, y))
 	})
-	var named, own []int32
+	var named, own, read []int32
 	for rest := j.own; len(rest) > 0; {
 		named, rest = j.cut(rest, func(a, b *Claim) bool { return a.Ref == b.Ref && a.Teller.Network == b.Teller.Network })
+		if !j.hasTwoValues(named) {
+			continue
+		}
+		read = slices.AppendSeq(read, maps.Keys(j.lastTellings(named)))
 		for more := named; len(more) > 0; {
 			own, more = j.cut(more, func(a, b *Claim) bool { return a.Teller.Witness == b.Teller.Witness })
 			j.doubtEchoes(own, ReadsLater)
@@ -40,6 +45,18 @@ func (j *Judge) flagEchoes() {
 		j.dropFollowed()
 		j.flagTellings(true)
 	}
+	// The verdict may turn on these, so they are inputs.
+	for _, i := range read {
+		if in := &j.inputs[i]; in.Role == RoleSuperseded {
+			in.Role = RoleRetelling
+		}
+	}
+}
+
+// hasTwoValues takes some tellings of one name. It is false of a feed's, and of too few for one to be an echo.
+func (j *Judge) hasTwoValues(named []int32) bool {
+	one := &j.claims[named[0]]
+	return len(named) > 2 && one.feed() == "" && slices.ContainsFunc(named, func(i int32) bool { return j.claims[i].Value != one.Value })
 }
 
 // dropFollowed ends the doubt on a telling whose session has gone on to a later bulletin of its series.
@@ -85,8 +102,7 @@ func isLaterInSeries(name, other string) bool {
 
 // doubtEchoes takes some tellings of one name and network, by session and from the highest number down.
 func (j *Judge) doubtEchoes(named []int32, flag Flags) {
-	one := &j.claims[named[0]]
-	if len(named) < 3 || one.feed() != "" || !slices.ContainsFunc(named, func(i int32) bool { return j.claims[i].Value != one.Value }) {
+	if !j.rule.Graded() || !j.hasTwoValues(named) {
 		return
 	}
 	for _, i := range named {

@@ -133,8 +133,8 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 			}
 		}
 		inputs, lasts, retold := decide(&sharedJudge, w.policy, records).Inputs, lastTellings(records), 0
-		for i, in := range inputs { // step 3.10 may flag a last telling, which a store keeps
-			if in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0 && slices.Contains(lasts, records[i]) && !slices.Contains(held, records[i]) {
+		for i, in := range inputs { // step 3.10 may make an input of a last telling, which a store keeps
+			if in.Role != verdict.RoleSuperseded && slices.Contains(lasts, records[i]) && !slices.Contains(held, records[i]) {
 				retold++
 			}
 		}
@@ -143,6 +143,22 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 			return fmt.Errorf("pruning keeps %d claims, and Decide %d", len(held), len(kept)-retold)
 		}
 		return w.sameOutcome(records, w.policy, append(held, lasts...))
+	})
+}
+
+// Two facts with one digest of inputs must have one verdict. Of tellings that have one number at two levels, step 3.9 reads both.
+func TestWhatIsLeftSupersededChangesNothing(t *testing.T) {
+	eachWorld(t, func(w *world, records []record.Record) error {
+		var rest []record.Record
+		for i, in := range w.decide(records).Inputs {
+			x := &records[i]
+			if in.Role != verdict.RoleSuperseded || lineage(x) == verdict.Bulletin && some(records, func(y *record.Record) bool {
+				return y.Teller.Session == x.Teller.Session && y.Seq == x.Seq && y.Teller != x.Teller
+			}) {
+				rest = append(rest, records[i])
+			}
+		}
+		return w.sameOutcome(records, w.policy, rest)
 	})
 }
 

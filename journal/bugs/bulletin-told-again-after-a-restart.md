@@ -8,8 +8,9 @@
 
 **Fix.** Step 3.10 makes the last telling a flagged entry, with its own stamp and no weight. It holds if one witness told both values, and otherwise queues the fact. Busy facts freeze no telling of such a name.
 Random facts that are full of echoes showed that a ruling on a summary could not name a flagged telling, since a row gives it no name. Its likeness now has none.
+The same cause let a ruling overrule a closure that was told again after it, and let two facts with one digest of inputs differ, at seed 40183 of the simulation. Each last telling of a name that has two values is now an input.
 
-**Test.** `verdict` `TestAClosureThatIsToldAgainAfterARestartOrByAnotherSource`, `TestABulletinThatIsToldAgainIsHeardWhateverCameBetween`, and every property on those facts.
+**Test.** `verdict` `TestAClosureThatIsToldAgainAfterARestartOrByAnotherSource`, `TestABulletinThatIsToldAgainIsHeardWhateverCameBetween`, `TestWhatIsLeftSupersededChangesNothing`, and every property on those facts.
 
 **Cost.** A true late echo of a name that has had two values queues its fact. A busy fact keeps more tellings warm. Neither was measured.
 

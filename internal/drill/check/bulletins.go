@@ -40,7 +40,7 @@ func (j *judgement) takenBack(tellings []*claim) {
 
 // echoed is step 3.10. It takes superseded tellings too, and may make inputs of them.
 func (j *judgement) echoed(tellings []*claim) {
-	flags := map[*claim]string{}
+	flags, read := map[*claim]string{}, []*claim{}
 	for _, flag := range []string{"arrived-later", "reads-later"} {
 		for _, named := range groupBy(where(tellings, func(c *claim) bool { return !isListed(c) }), func(c *claim) [3]string {
 			if flag == "reads-later" {
@@ -54,6 +54,9 @@ func (j *judgement) echoed(tellings []*claim) {
 			lasts := where(named, func(c *claim) bool {
 				return !slices.ContainsFunc(after(c), func(y *claim) bool { return y.Value == c.Value && (y.Seq > c.Seq || preferred(y, c)) })
 			})
+			if slices.ContainsFunc(named, func(c *claim) bool { return c.Value != named[0].Value }) {
+				read = append(read, lasts...)
+			}
 			for _, x := range where(lasts, func(c *claim) bool { return c.role == "" || c.role == "superseded" }) {
 				milder := where(lasts, func(y *claim) bool { return j.rule.outranks(x, y) })
 				if !slices.ContainsFunc(after(x), func(y *claim) bool { return y.Seq > x.Seq }) && j.retells(x, left(named), milder) &&
@@ -63,10 +66,12 @@ func (j *judgement) echoed(tellings []*claim) {
 			}
 		}
 	}
-	for x, flag := range flags {
+	for _, x := range read {
 		if x.role == "superseded" {
-			j.inputs = append(j.inputs, x)
+			x.role, j.inputs = "retelling", append(j.inputs, x)
 		}
+	}
+	for x, flag := range flags {
 		x.role, x.flag, x.teller, x.asReport = "replaced", flag, x.class, true
 	}
 }
