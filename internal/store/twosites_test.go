@@ -77,6 +77,7 @@ func TestNoPointMovesWhileASecondSiteDials(t *testing.T) {
 		mark := origin.now()
 		origin.populate(5)
 		time.Sleep(90 * time.Second)
+		n.carryIn(origin.carryOut(n, true))
 		if w.must(n.holds(counts{origin.name: 5})()); n.imported(origin, mark)() == nil {
 			w.Error("the import point has moved, though the second site may have saved reports")
 		}

@@ -6,8 +6,8 @@
 
 **Cause.** [The hold](former-site-moves-the-import-point.md) began only when a network went back to an earlier map, and a move keeps the map. The gateway that refused the second site told no store.
 
-**Fix.** A gateway says so with the state of its links, until a minute after the last refusal, and the stores hold that network's points.
+**Fix.** A gateway says so with the state of its links, until a minute after the last refusal, and the stores hold that network's points. A second tester's script had a carried file pass the hold, so that now moves no point either.
 
 **Test.** `TestNoPointMovesWhileASecondSiteDials`.
 
-**Cost.** A copy in a test room that dials a partner holds the real network's points too, and its summaries. Reports cross meanwhile. A second site that the partner never meets holds nothing.
+**Cost.** A copy in a test room that dials a partner holds the real network's points too, and its summaries. Reports cross meanwhile, and a file must be loaded again for its point. A second site that the partner never meets holds nothing.

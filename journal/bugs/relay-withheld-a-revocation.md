@@ -19,4 +19,4 @@
 
 **Test.** `TestARelayCannotPassOnAPointWithoutItsRevocations`, `TestANameThatIsRevokedInSecretHoldsUpNoRelayedPoint`. `TestARelaysDriveCannotPassOnAPointWithoutItsRevocations` is expected to fail.
 
-**Cost.** After each revocation the whole list of hashes crosses each relayed link again.
+**Cost.** After each revocation the whole list of hashes crosses each relayed link again. A member that runs commit `a542a6b`, which says `reads-marks` and knows no notes, has its relayed point stand still after a revocation, until it upgrades.
