@@ -87,7 +87,16 @@ func TestASummaryIsShownAndRuledOn(t *testing.T) {
 	b.step("a ruling fetches its records", func() {
 		b.click(".rows a", "road/17")
 		b.see(".verdict", "closed")
-		b.rule("closed", "inspected")
+		// The dialog opens at once unless the records replace a summary on the page. Then they are shown first.
+		b.click("button", "Rule on this")
+		b.until(`document.querySelector("dialog .choice") || document.querySelector(".decide").textContent.includes("Its reports have come")`)
+		if b.run(`!document.querySelector("dialog .choice")`) == "true" {
+			b.until(`!document.querySelector(".verdict").textContent.includes("signed summary")`)
+			b.click("button", "Rule on this")
+		}
+		b.click("dialog .choice", "closed")
+		b.save("inspected")
+		b.gone("dialog")
 		b.see("footer", "Rule ruled")
 	})
 }
