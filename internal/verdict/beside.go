@@ -38,6 +38,7 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 	v := j.decideOthers(thing)
 	if j.hasCaution() && j.now.graverThan(&b.judge.now) {
 		j.now.conclude(&all, true)
+		j.markCopies()
 		return all
 	}
 	if shown := &b.judge.now.shown; !v.Hazard && j.hasCaution() && j.mayFreeRisk(origins, shown) || j.overdueAgainst(shown) {
@@ -46,28 +47,30 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 	for k, i := range b.others {
 		j.inputs[i] = v.Inputs[k]
 	}
-	named := j.entryIDs()
 	for _, i := range b.beside {
 		if j.inputs[i].Role.IsInput() {
 			j.inputs[i] = Input{Role: RoleAwaiting, Class: j.inputs[i].Class}
-			if len(named) > 0 && named[j.idOf(int(i))] {
-				j.inputs[i].Role = RoleCopy
-			}
 		}
 	}
+	j.markCopies()
 	v.Inputs = j.inputs
 	return v
 }
 
-// entryIDs returns the ids that the rows' entries have.
-func (j *Judge) entryIDs() map[record.ID]bool {
+// markCopies takes out of the inputs each claim beside a row that is listed as an entry too, unless it has been given the weight.
+func (j *Judge) markCopies() {
 	var ids []record.ID
 	for _, i := range j.summarized {
 		if id := j.idOf(int(i)); id != (record.ID{}) {
 			ids = append(ids, id)
 		}
 	}
-	return setOf(ids)
+	named := setOf(ids)
+	for _, i := range j.beside {
+		if in := &j.inputs[i]; len(named) > 0 && in.Role.IsInput() && in.Weight == 0 && named[j.idOf(int(i))] {
+			in.Role, in.Flags = RoleCopy, 0
+		}
+	}
 }
 
 func (j *Judge) decideOthers(thing string) Verdict {
