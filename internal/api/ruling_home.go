@@ -31,10 +31,12 @@ func (f *dossier) mayTakeBack(ruled treaty.Reading) bool {
 	switch {
 	case !f.rule.Graded() || f.rule.AllClear(f.value.Value) && f.Lasts == 0:
 		return true
-	case f.beneath != nil && f.shownAbroad != nil && f.shownAbroad.Compare(f.beneath) < 0:
-		return false // a report that is too weak to stand alone has reopened the ruling
+	case f.beneath == nil:
+		return f.rule.AllClear(ruled.Value)
 	}
-	return f.rule.AllClear(ruled.Value) || f.tightens(ruled) && f.beneath != nil && f.beneath.Compare(&ruled) < 0
+	// A report that is too weak to stand alone may show only because it has reopened the ruling.
+	reopened := f.shownAbroad != nil && f.shownAbroad.Compare(f.beneath) < 0
+	return f.tightens(ruled) && f.beneath.Compare(&ruled) < 0 || f.rule.AllClear(ruled.Value) && !reopened
 }
 
 // tightens reports whether a ruling is no warning, and the decision is at least as cautious.

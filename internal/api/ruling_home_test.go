@@ -7,6 +7,7 @@ import (
 
 	"entente/client"
 	"entente/internal/lab/labtest"
+	"entente/internal/testkit/knownissue"
 )
 
 // The last ruling of each history is home-only. A ruling that ends in "/1h" lasts that long.
@@ -66,36 +67,46 @@ func (c court) inForceAbroad(t *testing.T) {
 
 // A passer-by's word is too weak to stand alone, but it has reopened the ruling.
 func (c court) reopenedAbroad(t *testing.T) {
-	operator := c.Operator("norvale")
-	token, err := operator.Enrol(t.Context(), client.Enrolment{Name: "bystander", Authority: "Public", Level: c.Networks["norvale"].Levels[0]})
-	must(t, err)
-	passerBy := c.Reporter("norvale", "the bystander's phone", "Roads")
-	passerBy.Client = operator.As(token)
-	say := func(r *labtest.Reporter, thing, value string) {
-		r.Say(client.Observation{Thing: thing, Value: client.Text(value)})
+	passerBy := func(network string) *labtest.Reporter {
+		operator := c.Operator(network)
+		token, err := operator.Enrol(t.Context(), client.Enrolment{Name: "bystander", Authority: "Public", Level: c.Networks[network].Levels[0]})
+		must(t, err)
+		r := c.Reporter(network, "the bystander's phone", "Roads")
+		r.Client = operator.As(token)
+		return r
 	}
-	for thing, h := range map[string]struct {
-		atHome string
-		lasts  bool
-		abroad string
-	}{"bridge/200": {"closed", true, "closed"}, "bridge/201": {"restricted", true, "closed"}, "bridge/202": {"open", false, "closed"}} {
+	here, there := passerBy("norvale"), passerBy("tessaly")
+	// story returns what the partner shows once a home-only ruling has followed a ruling of "open" and a weak closure.
+	story := func(thing, reported, ruled string, weak *labtest.Reporter, takenBack bool) *client.Fact {
 		decide := func(value string, homeOnly bool) {
-			fact, err := operator.Fact(t.Context(), thing, "status")
+			fact, err := c.Operator("norvale").Fact(t.Context(), thing, "status")
 			must(t, err)
 			d := decision(thing, value)
-			if d.Seen, d.HomeOnly = fact.InputsDigest, &homeOnly; homeOnly && !h.lasts {
+			if d.Seen, d.HomeOnly = fact.InputsDigest, &homeOnly; homeOnly && value == "open" {
 				d = forAnHour(d)
 			}
 			rule(t, c.chief, d, "by a ruling")
 		}
-		say(c.home, thing, "open")
+		c.home.Say(client.Observation{Thing: thing, Value: client.Text(reported)})
 		decide("open", false)
-		say(passerBy, thing, "closed")
-		decide(h.atHome, true)
 		c.Settle()
-		got, err := c.Operator("tessaly").Fact(t.Context(), thing, "status")
-		if must(t, err); got.Value != client.Text(h.abroad) {
-			t.Errorf("%+v: the partner shows %+v", h, got.Summary)
+		weak.Say(client.Observation{Thing: thing, Value: client.Text("closed"), HomeOnly: weak == there})
+		if decide(ruled, true); takenBack {
+			weak.Say(client.Observation{Thing: thing, Withdrawn: true})
+		}
+		c.Settle()
+		fact, err := c.Operator("tessaly").Fact(t.Context(), thing, "status")
+		must(t, err)
+		return fact
+	}
+	for n, ruled := range []string{"closed", "restricted", "open"} {
+		if got := story(fmt.Sprint("bridge/", 200+n), "open", ruled, here, false); !got.Hazard {
+			t.Errorf("after a ruling of %s at home, the partner shows %+v", ruled, got.Summary)
 		}
 	}
+	if got := story("bridge/210", "restricted", "closed", here, true); got.Value != client.Text("restricted") {
+		t.Errorf("the ruling that was given up has come back: %+v", got.Summary)
+	}
+	got := story("bridge/211", "open", "closed", there, false)
+	knownissue.Shows(t, "all-clear-outlives-a-kept-closure", got.Clear, "the partner shows %+v", got.Summary)
 }
