@@ -98,6 +98,7 @@ func (f *folder) replace(fill func(*tables)) error {
 
 var (
 	errDamaged = errors.New("the database is damaged")
+	errOneRoot = fmt.Errorf("%w in a root that hides no report", errDamaged)
 	errFormat1 = errors.New("the database has format 1")
 	// errUnchanged ends a transaction that has nothing to write, and spares the flash.
 	errUnchanged = errors.New("unchanged")
@@ -107,10 +108,12 @@ var (
 // database has to be mended or upgraded first, do may run twice.
 func (f *folder) update(do func(*tables) error) error {
 	err := f.locked(func() error {
-		err := f.transact(do)
+		err := f.transact(do, false)
 		switch {
 		case errors.Is(err, errFormat1):
 			err = f.upgrade()
+		case errors.Is(err, errOneRoot):
+			return f.transact(do, f.salvage() != nil) // on a full disk, only sending can make room
 		case errors.Is(err, errDamaged), errors.Is(err, fs.ErrNotExist) && f.hadDatabase():
 			err = f.salvage()
 		default:
@@ -119,7 +122,7 @@ func (f *folder) update(do func(*tables) error) error {
 		if err != nil {
 			return err
 		}
-		return f.transact(do)
+		return f.transact(do, false)
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.notEnrolled()
@@ -127,7 +130,7 @@ func (f *folder) update(do func(*tables) error) error {
 	return err
 }
 
-func (f *folder) transact(do func(*tables) error) error {
+func (f *folder) transact(do func(*tables) error, oneRootWillDo bool) error {
 	last := f.readNote()
 	return f.withDatabase(last, func(db *bbolt.DB, file *os.File) error {
 		var next note
@@ -138,8 +141,11 @@ func (f *folder) transact(do func(*tables) error) error {
 				return err
 			}
 			// When its newest root is damaged, bbolt goes back one commit without a word.
-			if uint64(tx.ID()) <= last.commit || !rootsAreWhole(file, db.Info().PageSize) {
+			switch whole := rootsAreWhole(file, db.Info().PageSize); {
+			case uint64(tx.ID()) <= last.commit || !whole && !f.spareMatches(t):
 				return errDamaged
+			case !whole && !oneRootWillDo:
+				return errOneRoot
 			}
 			noted = uint64(tx.ID()) == last.commit+1
 			err := do(t)

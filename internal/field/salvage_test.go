@@ -101,3 +101,28 @@ func TestAReportIsAcceptedAgainOnlyOnceItsCommitIsNoted(t *testing.T) {
 		t.Errorf("the note is of commit %d, want %d", got.commit, want.commit)
 	}
 }
+
+// The salvage fails as it would on a full disk, which only sending can make room on.
+func TestADamagedRootThatHidesNoReportStopsNoSending(t *testing.T) {
+	sent := 0
+	for root := range 2 {
+		store := newStore(t)
+		dir := store.enrol(t)
+		roads := keyedRoads(10)
+		mustAccept(t, mustOpen(t, dir), roads...)
+		spoil(t, dir, databaseName, func(file []byte) []byte { clear(file[root*os.Getpagesize():][:os.Getpagesize()]); return file })
+		must(t, os.MkdirAll(filepath.Join(dir, damagedName, "in the way"), 0o700))
+		if a, err := Open(dir, quiet); err == nil {
+			must(t, a.Send(t.Context()))
+			a.Close()
+			sent += len(store.all())
+		}
+		must(t, os.RemoveAll(filepath.Join(dir, damagedName)), mustOpen(t, dir).Send(t.Context()))
+		if len(store.all()) != len(roads) {
+			t.Errorf("with root %d damaged, %d of %d were saved", root, len(store.all()), len(roads))
+		}
+	}
+	if sent != 10 {
+		t.Errorf("%d were sent with no salvage, want those behind the older root", sent)
+	}
+}

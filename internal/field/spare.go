@@ -99,6 +99,19 @@ func (t *txn) outboxIsWhole() bool {
 	return whole == t.Waiting
 }
 
+// spareMatches reports whether the file is as the database's last commit left it, so that no later one has accepted a report.
+func (f *folder) spareMatches(t *tables) bool {
+	var m memory
+	t.getJSON(metaTable, memoryKey, &m)
+	file, err := os.Open(f.path(spareName))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	return err == nil && size == m.Spare.Bytes && m.Spare.endsIn(file)
+}
+
 func (s spare) endsIn(file io.ReaderAt) bool {
 	var sum [crc32.Size]byte
 	_, err := file.ReadAt(sum[:], s.Bytes-crc32.Size)

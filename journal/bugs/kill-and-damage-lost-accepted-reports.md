@@ -10,6 +10,8 @@
 
 **Fix.** A root that fails its checksum starts a salvage, whatever the note says. A transaction that finds the note behind syncs the file and writes the note. The spare is rewritten beside the old one, and renamed.
 
-**Tests.** `TestADamagedRootLosesNothingThoughTheNoteIsBehind`, `TestAReportIsAcceptedAgainOnlyOnceItsCommitIsNoted`, `TestTheSpareIsWholeWhileItIsRewritten`.
+A model that tested this showed that a damaged older root then stopped all sending on a full disk, where no salvage fits. So if the salvage fails, and the spare shows that the root hides no report, the agent goes on.
+
+**Tests.** `TestADamagedRootThatHidesNoReportStopsNoSending`, `TestADamagedRootLosesNothingThoughTheNoteIsBehind`, `TestAReportIsAcceptedAgainOnlyOnceItsCommitIsNoted`, `TestTheSpareIsWholeWhileItIsRewritten`.
 
 **Cost.** Two small reads for each transaction. On a full disk the spare gives up its room only when a copy of what still waits will fit, or nothing waits. Until then sending goes on, and nothing is accepted.
