@@ -202,6 +202,9 @@ func (s *Store) serveInventory(ctx context.Context, req inventoryRequest) (*inve
 		return nil, fmt.Errorf("%w: only the shared logs of a member are listed", rpc.ErrRefused)
 	}
 	if caller != s.home {
+		if s.mayHaveTwoSites(of.Network) {
+			return nil, nil // it would give the caller the point that this network holds back
+		}
 		req.Path = append(req.Path, caller)
 	}
 	if v := s.freshInventory(ctx, of, req.Path); s.later(of.Network, timeOf(v.Head), req.Have) {

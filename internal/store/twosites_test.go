@@ -65,13 +65,43 @@ func TestNoPointMovesWhileANetworkMayHaveTwoSites(t *testing.T) {
 	}
 }
 
+// secondSite starts another gateway that dials as this network.
+func (n *network) secondSite() *network {
+	second := &network{world: n.world, name: n.name, gateway: &machine{name: "second-gateway", targets: n.gateway.targets}}
+	second.operator = &found.Network{Nodes: map[string]*found.Node{second.gateway.name: n.operator.Nodes[n.gateway.name]}}
+	second.launch(second.gateway, n.operator.State.Documents())
+	return second
+}
+
+func TestARelayPassesOnTheReportsOfTwoSitesButNoPoint(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
+		w.link(origin, relay)
+		w.link(relay, far)
+		w.boot()
+		w.await(time.Minute, far.imported(origin, time.Time{}))
+		second := origin.secondSite()
+		defer second.halt()
+		time.Sleep(30 * time.Second)
+		mark := origin.now()
+		origin.populate(5)
+		time.Sleep(90 * time.Second)
+		if w.must(far.holds(counts{origin.name: 5})()); relay.imported(origin, mark)() == nil {
+			w.Fatal("the relay's own import point has moved")
+		}
+		if far.imported(origin, mark)() == nil {
+			w.Error("the import point beyond the relay has moved")
+		}
+		second.halt()
+		w.await(2*time.Minute, far.imported(origin, mark))
+	})
+}
+
 func TestNoPointMovesWhileASecondSiteDials(t *testing.T) {
 	inWorld(t, func(w *world) {
 		origin, n := w.pair(1)
 		w.await(time.Minute, n.imported(origin, time.Time{}))
-		second := &network{world: w, name: origin.name, gateway: &machine{name: "second-gateway", targets: origin.gateway.targets}}
-		second.operator = &found.Network{Nodes: map[string]*found.Node{second.gateway.name: origin.operator.Nodes[origin.gateway.name]}}
-		second.launch(second.gateway, origin.operator.State.Documents())
+		second := origin.secondSite()
 		defer second.halt()
 		time.Sleep(30 * time.Second)
 		mark := origin.now()
