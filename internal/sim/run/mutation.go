@@ -19,7 +19,7 @@ var mutations = map[string][]patch{
 	// A receipt counts though its disk has been lost.
 	"no-void": {{"entente/internal/store/quorum.go", "if v.Incarnation.endedBy(by.Seen[v.from]) {", "if false {"}},
 	// A store deletes a partition without asking whether its replicas have all of it.
-	"no-hand-over": {{"entente/internal/store/strays.go", "err := s.handOver(l, p); err != nil", "err := error(nil); err != nil"}},
+	"no-hand-over": {{"entente/internal/store/strays.go", "err := s.handOver(l, p); err == nil", "err := error(nil); err == nil"}},
 	// A store copies from the last settled map, and not from its rivals.
 	"no-rivals": {{"entente/internal/store/layout.go", "maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"}},
 	// A device's clock is trusted not to drift.
