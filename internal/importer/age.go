@@ -73,6 +73,10 @@ func (d *decision) redate() {
 	}
 	if len(d.standing) == 0 && slices.ContainsFunc(d.sameThing, d.wasBlank) {
 		at = latest(at, turned)
+	} else if d.mayFillABlankRow() {
+		d.rowTime, d.ObservedAt = own, turned
+		d.reachBack()
+		return
 	}
 	for i := range d.standing {
 		switch l := &d.standing[i]; {
@@ -100,6 +104,13 @@ func (d *decision) wasBlank(l answer.Listing) bool {
 	return !l.Weak && l.ObservedAt.Equal(d.ObservedAt) && before
 }
 
+// mayFillABlankRow reports whether a warning is new to the feed, although a whole list has been loaded that is newer than its row.
+// A row with no value leaves no claim, so nothing tells this from an old survey that has been added, and the stamp must cover both.
+// No other value is taken so, since an old survey's would outweigh a junior's stricter one.
+func (d *decision) mayFillABlankRow() bool {
+	return len(d.standing) == 0 && d.isWarning() && !d.previous.Before(d.ObservedAt) && d.listTime().After(d.ObservedAt)
+}
+
 // mayPrecedeItsTurn reports whether the file has no time, and the row's is no later than that of a claim which was dated by its own file.
 func (d *decision) mayPrecedeItsTurn() bool {
 	return d.timed && d.pass.list.At.IsZero() && slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
@@ -118,13 +129,20 @@ func (d *decision) maySoften() bool {
 
 // reachBack widens the stamp of a report that is dated by its list to cover its row's time, so that it replaces
 // nothing that was seen since. A batch has one accuracy, so the widths go up in steps.
+// An accuracy reaches both ways. A limit is dated midway, so that it fades behind a stricter one that is seen after its list.
 func (d *decision) reachBack() {
 	const widest = 365 * 24 * time.Hour // that a store takes
-	for d.vagueness = time.Minute; d.vagueness < min(d.ObservedAt.Sub(d.rowTime), widest); {
+	reach, isLimit := d.ObservedAt.Sub(d.rowTime), !d.isCautious()
+	if isLimit {
+		reach /= 2
+	}
+	for d.vagueness = time.Minute; d.vagueness < min(reach, widest); {
 		d.vagueness += d.vagueness / 4
 	}
 	if d.vagueness+d.mapping.Accuracy > widest {
 		d.dating, d.vagueness = undated, 0
+	} else if isLimit {
+		d.ObservedAt = d.ObservedAt.Add(-d.vagueness.Truncate(time.Second))
 	}
 }
 

@@ -81,6 +81,16 @@ var cuts = map[string]cut{
 		f.bothShow("A,closed,0", "B,open,9")
 		f.queued(false, "AB")
 	}},
+	"a row changes twice under one time": {func(f feed) {
+		f.with(timedRows...).load(f.day, monday, "A,open,,"+monday)
+	}, func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.partner, tuesday, "A,full,,"+tuesday)
+		f.saw(f.night, "open", 25)
+		f.load(f.day, thursday, "A,closed,,"+tuesday)
+	}, func(f feed) {
+		knownissue.Shows(f.T, "unseen-change-keeps-its-rows-age", f.unqueued("status") == "open", "the newest list says closed, and it is open in no queue")
+	}},
 	"an older list opens nothing that a newer one confirms or lacks": {loadMonday, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,8")
 		f.load(f.partner, tuesday, "A,open,40", "B,open,7", "C,open,70")

@@ -47,7 +47,7 @@ func (p *pass) rowOf(key answer.Key) (*statement, error) {
 // A partner's crosswalk is its own, so its things are never closed. To withdraw a restriction or a limit is to lift it,
 // so that follows its row wherever that is more cautious, and goes only with a row that it has followed, or if the list closes the thing.
 // The loader's own former name for a thing goes, unless its row is more cautious than that would say, or is a restriction or a number
-// that a crosswalk had given that name.
+// whose id the crosswalk has lost. A crosswalk that gives the id another name has been corrected.
 func (d *decision) narrow() (instead *Report, _ error) {
 	stands := &Report{beyond: slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return !seq(l.Seq).gone() && l.Value.Kind != record.Withdrawn })}
 	if !d.scope.Reads(d.Attribute) {
@@ -57,19 +57,25 @@ func (d *decision) narrow() (instead *Report, _ error) {
 		switch sense := d.rule.Sense(l.Value); {
 		case d.scope.Names(d.Thing, l.ID != ""):
 		case l.List.Mine && !l.Followed:
-			if row, _, err := d.ownRow(l.ID); err != nil {
+			row, _, err := d.ownRow(l.ID)
+			if err != nil {
 				return stands, err
-			} else if row != nil && (d.graver(row.Value, d.value) || d.Withdrawn && l.ID != "" && !d.rule.AllClear(row.Value)) {
+			} else if row != nil && (d.graver(row.Value, d.value) || d.Withdrawn && isLost(l.ID, row) && !d.rule.AllClear(row.Value)) {
 				return d.follow(*row, l.ID, false, stands), nil
+			} else if isLost(l.ID, row) {
+				d.original = citeRow(l.ID, false)
 			}
 		case sense.Warns():
 			return stands, nil
 		case !l.Partners && d.rule.Sense(d.value).Warns() && !l.Followed:
-		case d.rule.AllClear(l.Value):
-			if row, _, err := d.ownRow(l.ID); err != nil {
+		case d.rule.AllClear(l.Value), l.Value.Kind == record.Withdrawn && l.ID != "":
+			row, _, err := d.ownRow(l.ID)
+			if err != nil {
 				return stands, err
-			} else if row != nil && d.graver(row.Value, l.Value) {
+			} else if row != nil && (d.graver(row.Value, l.Value) || d.rule.Restricts(row.Value)) {
 				return d.follow(*row, l.ID, true, stands), nil
+			} else if isLost(l.ID, row) {
+				d.original = citeRow(l.ID, true)
 			}
 			d.say(record.Value{Kind: record.Withdrawn})
 		case sense == treaty.Clear:
@@ -112,16 +118,25 @@ func (d *decision) follow(row statement, id string, anothers bool, otherwise *Re
 	if slices.ContainsFunc(d.history.Standing, func(l answer.Listing) bool { return l.Value.Kind != record.Withdrawn && !d.graver(row.Value, l.Value) }) {
 		return otherwise
 	}
-	row.Thing, row.HomeOnly, row.Cites = d.Thing, d.HomeOnly, nil
+	row.Thing, row.HomeOnly, row.Cites = d.Thing, d.HomeOnly, citeRow(id, anothers)
+	d.sameThing = nil
+	return new(d.row(&row, d.history))
+}
+
+// isLost reports whether a crosswalk had replaced an id whose row is still listed, and the loader's lacks it.
+// What then goes cites the id, so that a later list can find the row.
+func isLost(id string, row *statement) bool { return id != "" && row != nil && len(row.Cites) == 0 }
+
+// citeRow returns the items, as JSON, that tie a report to a row which the mapping names otherwise.
+func citeRow(id string, anothers bool) (items []byte) {
 	if id != "" {
-		row.Cites, _ = jsontext.AppendQuote(nil, answer.IDCite+id) // it was read from JSON
+		items, _ = jsontext.AppendQuote(nil, answer.IDCite+id) // it was read from JSON
 	}
 	if anothers {
 		if id != "" {
-			row.Cites = append(row.Cites, ',')
+			items = append(items, ',')
 		}
-		row.Cites, _ = jsontext.AppendQuote(row.Cites, answer.FollowedCite)
+		items, _ = jsontext.AppendQuote(items, answer.FollowedCite)
 	}
-	d.sameThing = nil
-	return new(d.row(&row, d.history))
+	return items
 }

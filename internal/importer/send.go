@@ -43,7 +43,8 @@ type comparison struct {
 	byName rowsByName
 
 	line          line
-	refusing      bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
+	previous      time.Time // see survey
+	refusing      bool      // it will fail with ErrUnordered, so it says nothing new unless that is a warning
 	lifted        lifted
 	unnoted       error // see announce
 	correctsApart bool  // it corrects a list that a partner, now out of reach, may have seen
@@ -139,6 +140,7 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 	if s, err = c.survey(ctx); err != nil {
 		return c, s, err
 	}
+	c.previous = s.previous
 	if err := f.doubtZeros(&s); err != nil {
 		return c, survey{}, err
 	}

@@ -27,16 +27,39 @@ func (f feed) limits() feed {
 // sawLimit reports the load limit of A at first hand.
 func (f feed) sawLimit(tonnes int64, hours float64) {
 	f.Helper()
-	f.report(f.night, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "load_limit_t", Value: client.Number(tonnes, 0), ObservedAt: hoursAgo(hours)})
+	f.sawNumber(f.night, "load_limit_t", tonnes, hours)
+}
+
+func (f feed) sawNumber(source *client.Client, attribute string, n int64, hours float64) {
+	f.Helper()
+	f.report(source, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: attribute, Value: client.Number(n, 0), ObservedAt: hoursAgo(hours)})
+}
+
+// unqueued returns a value of A, or "" if the fact is in the queue.
+func (f feed) unqueued(attribute string) string {
+	f.Helper()
+	fact, err := f.here.Fact(f.Context(), f.thing("A"), attribute)
+	if err != nil {
+		f.Fatal(err)
+	} else if len(fact.Reasons) > 0 {
+		return ""
+	}
+	return fact.Value.String()
 }
 
 // hasLimit checks that A has a load limit, or is in the queue.
 func (f feed) hasLimit(tonnes string) {
 	f.Helper()
-	if fact, err := f.here.Fact(f.Context(), f.thing("A"), "load_limit_t"); err != nil {
-		f.Fatal(err)
-	} else if fact.Value.String() != tonnes && len(fact.Reasons) == 0 {
-		f.Errorf("its limit is %v and not %s, in no queue", fact.Value, tonnes)
+	if shown := f.unqueued("load_limit_t"); shown != tonnes && shown != "" {
+		f.Errorf("its limit is %s and not %s, in no queue", shown, tonnes)
+	}
+}
+
+// showsLimit checks the load limit of A, whether or not it is contested.
+func (f feed) showsLimit(tonnes string) {
+	f.Helper()
+	if shown := f.shown(f.here, "A", "load_limit_t"); strings.TrimSuffix(shown, "?") != tonnes {
+		f.Errorf("its limit is %s and not %s", shown, tonnes)
 	}
 }
 
@@ -166,9 +189,68 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, monday, "A,open,40,"+monday)
 		f.sawLimit(3, 49)
 		f.load(f.day, thursday, "A,open,30,"+monday)
-		if shown := f.shown(f.here, "A", "load_limit_t"); strings.TrimSuffix(shown, "?") != "3" {
-			f.Errorf("it shows %s", shown)
+		f.showsLimit("3")
+	},
+	"nor outweighs one that a passer-by has seen since its list": func(f feed) {
+		f = f.limits().with(timedRows...)
+		f.load(f.day, monday, "A,open,60,"+monday)
+		f.sawNumber(f.passerBy, "load_limit_t", 5, 0.3)
+		f.crossed("A")
+		f.load(f.day, ago(4), "A,open,40,"+monday)
+		f.showsLimit("5")
+	},
+	"a row that had no value is closed": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,,,"+monday, "B,open,9,"+monday)
+		f.saw(f.night, "open", 25)
+		f.load(f.day, thursday, "A,closed,,"+monday, "B,open,9,"+monday)
+		if f.unqueued("status") != "" {
+			f.Errorf("it may be an old survey or news, and is %v in no queue", f.status().Value)
 		}
+	},
+	"a row that had no value is given a limit": func(f feed) {
+		f = f.limits().with(timedRows...)
+		f.load(f.day, monday, "A,,,"+monday, "B,open,9,"+monday)
+		f.sawLimit(40, 49)
+		f.load(f.day, thursday, "A,,5,"+monday, "B,open,9,"+monday)
+		knownissue.Shows(f.T, "changed-number-keeps-its-rows-age", f.unqueued("load_limit_t") == "40", "the newest list says 5 t, and it shows 40 in no queue")
+	},
+	"a row's beds are lowered": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,open,80,"+monday)
+		f.sawNumber(f.night, "free_beds", 80, 49)
+		f.load(f.day, thursday, "A,open,3,"+monday)
+		knownissue.Shows(f.T, "changed-number-keeps-its-rows-age", f.unqueued("free_beds") == "80", "the newest list says 3 beds, and it shows 80 in no queue")
+	},
+	"a crosswalk that named the wrong thing is corrected": func(f feed) {
+		f = f.limits().with(noGoneValue...)
+		f.unvouched = true
+		f.saw(f.night, "closed", 100)
+		f.sawLimit(5, 100)
+		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,restricted,40", "C,open,40")
+		f.walking("X,"+f.thing("G")+"\n").load(f.day, thursday, "X,restricted,40", "C,open,40")
+		f.shows("A,closed,-", "G,restricted,-")
+		f.showsLimit("5")
+	},
+	"or has that line taken out": func(f feed) {
+		f = f.limits().with(noGoneValue...)
+		f.unvouched = true
+		f.sawLimit(5, 100)
+		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open,40", "C,open,40")
+		f.load(f.day, tuesday, "X,open,40", "C,open,40")
+		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", f.unqueued("load_limit_t") == "40", "no list names it, and it shows 40 t in no queue")
+		f.unvouched = false
+		f.load(f.day, thursday, "X,open,40", "C,open,40")
+		f.showsLimit("5")
+	},
+	"a corrected crosswalk unties the wrong thing from its row": func(f feed) {
+		f = f.with(noGoneValue...)
+		f.unvouched = true
+		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open", "C,open")
+		f = f.walking("X," + f.thing("G") + "\n")
+		f.load(f.day, tuesday, "X,open", "C,open")
+		f.load(f.day, thursday, "X,closed", "C,open")
+		f.shows("A,-,-", "G,closed,-")
 	},
 	"a loader's crosswalk loses the row of a limit and a restriction": func(f feed) {
 		f = f.limits().with(noGoneValue...)

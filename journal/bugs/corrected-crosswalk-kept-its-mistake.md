@@ -1,0 +1,15 @@
+# A corrected crosswalk left its number on the wrong thing
+
+**What.** A crosswalk gave an id to the wrong bridge, where a crew had said 5 t. It was corrected, and the wrong bridge stayed settled at the list's 40 t. So did `restricted`, over a closure.
+
+**Found by** a model that tested the day's fixes on the real programs.
+
+**Cause.** [The fix for a crosswalk that lacks a row](crosswalk-that-lost-a-row-lifted-it.md) also kept the value when the crosswalk gave the id another name.
+
+**Fix.** The value is kept only if the crosswalk has no line for the id.
+
+**Still open** (`number-outlasts-its-crosswalk`). A wrong line that is taken out looks just like a right one that is lost. Whether a withdrawal is safe depends on others' older reports, which a loader may not read. The summary counts the value, and `--replace` ends it.
+
+**Test.** In `TestWhatIsLeftUntouchedOpensNothing`, "a crosswalk that named the wrong thing is corrected" and the story after it.
+
+**Cost.** A crosswalk that moves an id to a wrong name withdraws the value from the right one.
