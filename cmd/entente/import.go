@@ -97,7 +97,7 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 	case errors.Is(err, importer.ErrLostZeros):
 		return fmt.Errorf("%s: %w, so nothing was reported; save the ids as text, or if they are other things, give --replace", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered) && file.Own:
-		return fmt.Errorf("%s: %w; an earlier edit of yours still stands, so take it back with entente report", file.Name, err)
+		return fmt.Errorf("%s: %w; an edit of yours that it may not have shown still stands, so edit a fresh export, or use entente report", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered):
 		return fmt.Errorf("%s: %w; if it is the newest list, give a later --as-of, or --as-of now", file.Name, err)
 	case errors.Is(err, importer.ErrOvertaken):
@@ -199,6 +199,9 @@ func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Sum
 func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration) (notes []string) {
 	if f.Own {
 		notes = append(notes, "This is Entente's own export, so its unedited rows are repeats: they add no weight, and stay in this network.")
+	}
+	if f.HasAgelessEdits() {
+		notes = append(notes, "Its "+export.TokenColumn+" column does not say when it was exported, so its edits have no known age and end no other report.")
 	}
 	if s.Late {
 		notes = append(notes, "A newer snapshot of this feed has been loaded, so this one changes nothing.")

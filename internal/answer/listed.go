@@ -70,8 +70,6 @@ type Listing struct {
 	Bulletin   string       `json:"bulletin,omitempty"`
 	List       List         `json:"list,omitzero"` // with no time, if it cites none
 	HomeOnly   bool         `json:"home_only,omitempty"`
-	// Exported is the time of the report that its row showed, if it is an edit of an export.
-	Exported time.Time `json:"exported,omitzero"`
 	// Partners says that another network's source loaded it.
 	Partners bool `json:"partners,omitempty"`
 	// ID is its row's, if a crosswalk gave its thing that name.
@@ -112,16 +110,13 @@ const (
 	FollowedCite = "followed"
 )
 
-const listCite, rowCite, exportedCite = "list=", "updated=", "exported="
+const listCite, rowCite = "list=", "updated="
 
 // CiteIssuer returns the item of a trace's cites, as JSON, that says whose feed it is of. Feeds of two issuers may have one name.
 func CiteIssuer(issuer string) string { return `"issuer=` + url.QueryEscape(issuer) + `"` }
 
 // CiteRowTime returns the item of a report's cites that keeps its row's time, if it is dated otherwise.
 func CiteRowTime(at time.Time) string { return rowCite + at.UTC().Format(time.RFC3339Nano) }
-
-// CiteExported returns the item of an edit's cites that keeps Listing.Exported.
-func CiteExported(at time.Time) string { return exportedCite + at.UTC().Format(time.RFC3339Nano) }
 
 // Cite returns the item of a report's cites that names the list, such as "list=2027-01-31T14:30:00Z whole=9f3a61c2".
 func (l List) Cite() string {
@@ -150,9 +145,6 @@ func (l *Listing) ReadCites(cites string) {
 			l.ID = id
 		}
 		l.Followed = l.Followed || item == FollowedCite
-		if text, cited := strings.CutPrefix(item, exportedCite); cited {
-			l.Exported, _ = time.Parse(time.RFC3339Nano, text)
-		}
 		if text, cited := strings.CutPrefix(item, rowCite); cited {
 			if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
 				l.ObservedAt, l.Redated = at, l.ObservedAt

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -49,16 +50,28 @@ func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuer
 		out.markEnd()
 	}
 	var file export.Writer
+	token := s.ExportToken(ctx, in.Stale)
 	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Shareable: in.Shareable, Stale: in.Stale},
 		func(f answer.Freshness, warnings []string) {
 			out.label(f)
-			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f)
+			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f, token)
 		},
 		func(facts []answer.Summary) error { return file.Write(facts) })
 	if err != nil {
 		return err
 	}
 	return file.Close()
+}
+
+// ExportToken returns the time token of rows that are about to be read, or "" if this store has never known the time.
+// An older one only makes their edits count as older, so a read that may be stale waits for no majority, and no other for long.
+func (s *Server) ExportToken(ctx context.Context, stale bool) string {
+	if !stale {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, _ = s.Keeper.Now(ctx)
+	}
+	return s.Keeper.Token()
 }
 
 type caseQuery struct {

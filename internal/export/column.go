@@ -20,6 +20,9 @@ import (
 // Marker is the column by which an export is recognised. It holds Format.
 const Marker = "entente_export"
 
+// TokenColumn holds the network's time token from when a row was exported, if it had one. Any edit of the row is later.
+const TokenColumn = "time_token"
+
 // Format is the version of the columns.
 const Format = "1"
 
@@ -47,7 +50,7 @@ const (
 // A row is a fact, and the cells that all rows of one answer share.
 type row struct {
 	*answer.Summary
-	imports, policy, stale, loss, omits string
+	imports, policy, stale, loss, omits, token string
 }
 
 var valueTypes = map[record.Kind]string{record.Text: "text", record.Number: "number", record.Bool: "boolean"}
@@ -103,6 +106,7 @@ var columns = []column{
 	{"wkt", place, (*row).wkt},
 	{"loss", label, func(r *row) string { return r.loss }},
 	{"omits", label, func(r *row) string { return r.omits }},
+	{TokenColumn, label, func(r *row) string { return r.token }},
 }
 
 // jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.
@@ -150,7 +154,7 @@ func (r *row) wkt() string {
 
 func (r *row) hasValue() bool { return r.Value.Kind < record.Withdrawn }
 
-func rowOf(f answer.Freshness) row {
+func rowOf(f answer.Freshness, token string) row {
 	var points []string
 	for _, network := range slices.Sorted(maps.Keys(f.Imports)) {
 		point := f.Imports[network]
@@ -169,7 +173,7 @@ func rowOf(f answer.Freshness) row {
 		omits = "any home-only reports: a fact that is missing may be a hazard"
 	}
 	// A semicolon would split the cell in spreadsheets that take it for the separator.
-	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale), loss: loss, omits: omits}
+	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale), loss: loss, omits: omits, token: token}
 }
 
 func instant(t *time.Time, none string) string {

@@ -28,9 +28,9 @@ type csvWriter struct {
 
 // NewCSV starts a CSV file. It opens with a byte order mark, without which Excel
 // reads UTF-8 as the local code page.
-func NewCSV(w io.Writer, f answer.Freshness) Writer {
+func NewCSV(w io.Writer, f answer.Freshness, token string) Writer {
 	buffer := bufio.NewWriterSize(w, 64<<10)
-	c := &csvWriter{out: csv.NewWriter(buffer), row: rowOf(f)}
+	c := &csvWriter{out: csv.NewWriter(buffer), row: rowOf(f, token)}
 	// Both fit in the buffer.
 	_, _ = buffer.WriteString("\uFEFF")
 	_ = c.out.Write(Columns())

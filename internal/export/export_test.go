@@ -26,9 +26,9 @@ func fact(thing string, v record.Value) answer.Summary {
 	}
 }
 
-func written(t *testing.T, start func(io.Writer, answer.Freshness) Writer, facts ...answer.Summary) []byte {
+func written(t *testing.T, start func(io.Writer, answer.Freshness, string) Writer, facts ...answer.Summary) []byte {
 	var out bytes.Buffer
-	w := start(&out, fresh)
+	w := start(&out, fresh, "")
 	if err := w.Write(facts); err != nil || w.Close() != nil {
 		t.Fatal(err)
 	}

@@ -37,8 +37,8 @@ type Features struct {
 	EmptyPoints bool
 }
 
-// NewFeatures returns the Features of an answer with this freshness.
-func NewFeatures(f answer.Freshness) *Features { return &Features{row: rowOf(f)} }
+// NewFeatures returns the Features of an answer with this freshness and time token.
+func NewFeatures(f answer.Freshness, token string) *Features { return &Features{row: rowOf(f, token)} }
 
 // Append appends a fact as a GeoJSON feature. Its geometry is null if the thing
 // has no position. Links, if not nil, is the JSON of a member of that name.
@@ -91,10 +91,10 @@ type geoWriter struct {
 }
 
 // NewGeoJSON starts a feature collection, with one feature on each line.
-func NewGeoJSON(w io.Writer, f answer.Freshness) Writer {
+func NewGeoJSON(w io.Writer, f answer.Freshness, token string) Writer {
 	fresh, _ := json.Marshal(f) // plain data always encodes
 	head := append(append([]byte(`{"type":"FeatureCollection","entente":`), fresh...), `,"features":[`...)
-	return &geoWriter{w: w, features: NewFeatures(f), buf: head, gap: "\n"}
+	return &geoWriter{w: w, features: NewFeatures(f, token), buf: head, gap: "\n"}
 }
 
 func (g *geoWriter) Write(facts []answer.Summary) error {

@@ -77,6 +77,8 @@ func (s *sender) header(ctx context.Context, b *batch) (client.Header, error) {
 	switch b.dating {
 	case imported:
 		h.TimeToken = s.read.Token
+	case typed:
+		h.TimeToken = s.made.token
 	case stated:
 		if s.token.Text == "" {
 			now, err := s.source.Time(ctx)

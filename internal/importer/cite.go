@@ -8,15 +8,12 @@ import (
 )
 
 // cite names a report's place in the file, after the manner of RFC 7111, the id that a crosswalk replaced,
-// the row's time if the report has another or is an edit, and the list.
+// the row's time if the report has another, and the list.
 func (f *File) cite(r *Report, list answer.List) []byte {
 	if r.Row == 0 {
 		return citesOf(f.Digest+"#missing", nil, list)
 	}
 	items := r.original
-	if at, edited := f.exported[r.Row]; edited { // an export has no crosswalk
-		items = strconv.AppendQuote(nil, answer.CiteExported(at))
-	}
 	if !r.rowTime.IsZero() {
 		if items = slices.Clone(items); len(items) > 0 {
 			items = append(items, ',')

@@ -17,7 +17,6 @@ import (
 	"entente/client"
 	"entente/internal/export"
 	"entente/internal/importer"
-	"entente/internal/testkit/knownissue"
 )
 
 // A sheet is an export's rows by thing, and then by column.
@@ -25,13 +24,8 @@ type sheet map[string]map[string]string
 
 func (f feed) export() sheet {
 	f.Helper()
-	page, err := f.here.Facts(f.Context(), client.Param("kind", cmp.Or(f.kind, "shelter")))
-	if err != nil {
-		f.Fatal(err)
-	}
 	var out bytes.Buffer
-	w := export.NewCSV(&out, page.Freshness)
-	err = errors.Join(w.Write(page.Facts), w.Close())
+	_, err := f.here.Export(f.Context(), &out, "csv", client.Param("kind", cmp.Or(f.kind, "shelter")), client.Param("home_only", "true"))
 	rows, failure := csv.NewReader(&out).ReadAll()
 	if err := errors.Join(err, failure); err != nil {
 		f.Fatal(err)
@@ -51,6 +45,11 @@ func (f feed) export() sheet {
 
 func (f feed) openSheet(s sheet) *importer.File {
 	f.Helper()
+	return f.openSheetAsOf(s, importer.Now)
+}
+
+func (f feed) openSheetAsOf(s sheet, asOf string) *importer.File {
+	f.Helper()
 	rows := [][]string{export.Columns()}
 	for _, row := range s {
 		var cells []string
@@ -61,7 +60,7 @@ func (f feed) openSheet(s sheet) *importer.File {
 	}
 	var text strings.Builder
 	_ = csv.NewWriter(&text).WriteAll(rows) // a Builder never fails
-	return f.openExport("sheet.csv", text.String())
+	return f.openExportAsOf("sheet.csv", text.String(), asOf)
 }
 
 // openFeatures opens a sheet as a GIS converts it, with each cell as a property.
@@ -77,7 +76,16 @@ func (f feed) openFeatures(s sheet) *importer.File {
 
 func (f feed) openExport(name, text string) *importer.File {
 	f.Helper()
-	file, err := importer.Open(f.Context(), write(f, name, text), importer.Options{AsOf: importer.Now})
+	return f.openExportAsOf(name, text, importer.Now)
+}
+
+func (f feed) openExportAsOf(name, text, asOf string) *importer.File {
+	f.Helper()
+	clock, err := importer.ReadClock(f.Context(), f.day)
+	if err != nil {
+		f.Fatal(err)
+	}
+	file, err := importer.Open(f.Context(), write(f, name, text), importer.Options{AsOf: asOf, Clock: clock})
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -104,6 +112,17 @@ func (s sheet) with(id, value string) sheet {
 
 func TestEditsOfExports(t *testing.T) {
 	r := newRoom(t)
+	t.Run("an all-clear with a stated time", func(t *testing.T) { // first, while the clocks agree
+		f := r.feed(t, "self")
+		for hours, want := range map[int]string{1: "open", 5: "closed"} {
+			f = f.elsewhere()
+			f.saw(f.junior, "closed", 3)
+			if _, err := f.openSheetAsOf(f.export().with("A", "open"), ago(hours)).Send(f.Context(), f.day); err != nil {
+				f.Fatal(err)
+			}
+			f.shows("A," + want + ",-")
+		}
+	})
 	for name, story := range map[string]func(feed){
 		"put back": func(f feed) {
 			f.saw(f.junior, "closed", 1)
@@ -142,14 +161,15 @@ func TestEditsOfExports(t *testing.T) {
 			f.loadSheet(old)
 			fresh := f.export()
 			f.loadSheet(fresh.with("A", "closed"))
-			for _, at := range []string{old["A"]["reported_by"], ""} {
-				old["A"]["reported_by"] = at
-				if _, err := f.openSheet(old).Send(f.Context(), f.day); !errors.Is(err, importer.ErrUnordered) {
-					f.Errorf("with the time %q it gave %v", at, err)
+			ageless := old.with("A", "open")
+			ageless["A"]["time_token"] = ""
+			for name, s := range map[string]sheet{"the old sheet": old, "one with no time": ageless, "a copy of the fresh one": fresh.with("A", "full")} {
+				if _, err := f.openSheet(s).Send(f.Context(), f.day); !errors.Is(err, importer.ErrUnordered) {
+					f.Errorf("%s gave %v", name, err)
 				}
 			}
 			f.shows("A,closed,-")
-			f.loadSheet(fresh.with("A", "full"))
+			f.loadSheet(f.export().with("A", "full"))
 			f.shows("A,full,-")
 		},
 		"in a fresh sheet, after an edit of a row whose clock was ahead": func(f feed) {
@@ -166,9 +186,46 @@ func TestEditsOfExports(t *testing.T) {
 			if _, err := f.openSheet(s).Send(f.Context(), f.day); err != nil {
 				f.Fatal(err)
 			}
-			f.saw(f.chief, "closed", 1)
-			sent, err := f.openSheet(s).Send(f.Context(), f.night)
-			knownissue.Shows(f.T, "next-shift-retypes-a-sheet", err == nil && sent.New == 1, "it gave %+v, %v", sent, err)
+			f.Do("advance", "15m")
+			f.report(f.chief, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("closed")})
+			f.Do("advance", "15m")
+			if _, err := f.openSheet(s).Send(f.Context(), f.night); err != nil {
+				f.Fatal(err)
+			}
+			f.shows("A,closed?,-")
+		},
+		"an all-clear, by what its sheet says of its making": func(f feed) {
+			theirs, err := f.partner.Time(f.Context())
+			if err != nil {
+				f.Fatal(err)
+			}
+			for token, want := range map[string]string{"its own": "open", "": "closed?", "damaged": "closed?", theirs.Token: "closed?"} {
+				f = f.elsewhere()
+				f.saw(f.junior, "closed", 3)
+				s := f.export().with("A", "open")
+				if token != "its own" {
+					s["A"]["time_token"] = token
+				}
+				f.loadSheet(s)
+				f.shows("A," + want + ",-")
+			}
+		},
+		"a restriction that is added again": func(f feed) {
+			f.kind = "bridge"
+			f.report(f.junior, "radio", false, client.Observation{Seq: 1, Thing: f.thing("B"), Attribute: "status", Value: client.Text("open")})
+			add := func(s sheet) {
+				s["A"] = map[string]string{"thing": f.thing("A"), "attribute": "status", "value": "restricted"}
+				f.loadSheet(s)
+			}
+			for i, want := range []string{"restricted", "restricted?"} {
+				add(f.export())
+				f.Do("advance", "1h")
+				f.report(f.night, "radio", false, client.Observation{Seq: uint64(i + 1), Thing: f.thing("A"), Attribute: "status", Value: client.Text("open")})
+				f.Do("advance", "1h")
+				f.shows("A,open,-")
+				add([]sheet{f.export(), {}}[i])
+				f.shows("A," + want + ",-")
+			}
 		},
 		"from a summary": func(f feed) {
 			f.saw(f.junior, "closed", 1)

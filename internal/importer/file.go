@@ -22,6 +22,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/importer/mapping"
 	"entente/internal/importer/table"
+	"entente/internal/intake"
 )
 
 // Now is the AsOf of a file that is true at the moment when it is imported.
@@ -63,8 +64,9 @@ type File struct {
 	totals  totals
 	ending  []statement // those that Unended may have given
 
-	exported  map[int]time.Time // by row: see mapping.Reading
-	unordered rowSet            // likewise
+	made      making
+	showed    map[int]*intake.Reference // by row: see mapping.Reading
+	unordered rowSet                    // likewise
 
 	asOf     time.Time // zero if it is unknown, or now
 	dateOnly bool      // asOf was given with no time of day
@@ -105,7 +107,7 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 func (f *File) Close() { f.spool.close() }
 
 func read(ctx context.Context, in io.Reader, name string, o Options) (f *File, err error) {
-	f = &File{Name: name, options: o, mapping: o.Mapping, exported: map[int]time.Time{}}
+	f = &File{Name: name, options: o, mapping: o.Mapping, showed: map[int]*intake.Reference{}}
 	if f.spool, err = newSpool(); err != nil {
 		return nil, err
 	}
@@ -185,6 +187,7 @@ func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
 	if err := mapping.ReadOwn(r, row); err != nil {
 		return err
 	}
+	f.made.note(r)
 	switch {
 	case r.Edited && f.options.AsOf == "":
 		return errors.New("it has been edited since it was exported: to report that as your own word, say when it was true, with --as-of now or --as-of 2027-01-31T14:30Z")
@@ -204,8 +207,8 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	if r.Unlisted {
 		f.Unlisted++
 	}
-	if !r.Exported.IsZero() {
-		f.exported[row] = r.Exported
+	if r.Showed != nil {
+		f.showed[row] = r.Showed
 	}
 	if r.Unordered {
 		f.unordered.add(row)

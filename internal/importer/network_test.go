@@ -340,13 +340,13 @@ func testExports(t *testing.T, l labtest.Lab) {
 		}
 		return out.String()
 	}
-	csv := func(w io.Writer, p client.Page) export.Writer { return export.NewCSV(w, p.Freshness) }
+	csv := func(w io.Writer, p client.Page) export.Writer { return export.NewCSV(w, p.Freshness, "") }
 	before := d.expect(odd, "status", "settled 007")
 	// The desk's mapping does not make an export first-hand, even for a source that has yet to speak.
 	d.source = enrol(t, l, "norvale", "dispatcher")
 	d.load("facts.csv", facts(csv), importer.Now, 3)
 	d.load("facts.csv", facts(csv), "", 0)
-	d.load("facts.geojson", facts(func(w io.Writer, p client.Page) export.Writer { return export.NewGeoJSON(w, p.Freshness) }), "", 0)
+	d.load("facts.geojson", facts(func(w io.Writer, p client.Page) export.Writer { return export.NewGeoJSON(w, p.Freshness, "") }), "", 0)
 	var lines bytes.Buffer
 	for _, thing := range []string{"echo/" + odd, "echo/b"} {
 		if err := d.reader.Observations(t.Context(), func(o *client.Saved) error { return json.NewEncoder(&lines).Encode(o) }, client.About(thing)); err != nil {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"entente/client"
-	"entente/internal/export"
 	"entente/internal/importer"
 	"entente/internal/lab/labtest"
 )
@@ -225,13 +224,8 @@ func testEditedExport(d *desk, l labtest.Lab) {
 	d = newDesk(d.T, l, "norvale", "sheet", "self")
 	d.load("1.csv", "id,status,people\n1,open,5\n", ago(9), 2)
 	d.say(d.source, "2", "two\r\nlines", false)
-	page, err := d.reader.Facts(d.Context(), client.Param("kind", d.kind))
-	if err != nil {
-		d.Fatal(err)
-	}
 	var out bytes.Buffer
-	w := export.NewCSV(&out, page.Freshness)
-	if err := errors.Join(w.Write(page.Facts), w.Close()); err != nil {
+	if _, err := d.reader.Export(d.Context(), &out, "csv", client.Param("kind", d.kind), client.Param("home_only", "true")); err != nil {
 		d.Fatal(err)
 	}
 	sheet, err := csv.NewReader(&out).ReadAll()

@@ -36,8 +36,8 @@ func (c collection) idOf(k answer.Key) string {
 // It gets every feature of a mixed layer as a point.
 func (c call) fromQGIS() bool { return strings.Contains(c.UserAgent(), "QGIS") }
 
-func (c call) features(fresh answer.Freshness) *export.Features {
-	f := export.NewFeatures(fresh)
+func (c call) features(fresh answer.Freshness, token string) *export.Features {
+	f := export.NewFeatures(fresh, token)
 	f.EmptyPoints = c.fromQGIS()
 	return f
 }
@@ -64,6 +64,7 @@ func items(c call) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
+	token := c.timeToken(c.Context(), req.Stale)
 	page, err := c.read(req)
 	if err != nil {
 		return nil, err
@@ -76,7 +77,7 @@ func items(c call) (any, error) {
 		q.Set("cursor", page.Next)
 		out.Links = append(out.Links, link{c.urlOf(c.collection) + "/items?" + q.Encode(), "next", export.GeoJSONType})
 	}
-	features := c.features(page.Freshness)
+	features := c.features(page.Freshness, token)
 	for i, f := range page.Facts {
 		out.Features = append(out.Features, features.Append(nil, c.collection.idOf(f.Key), &page.Facts[i], nil))
 	}
@@ -94,6 +95,7 @@ func item(c call) (any, error) {
 		return nil, notFound("feature", id)
 	}
 	req.Key, req.Limit = key, 1
+	token := c.timeToken(c.Context(), req.Stale)
 	page, err := c.read(req)
 	if err != nil {
 		return nil, err
@@ -105,5 +107,5 @@ func item(c call) (any, error) {
 	}
 	parent := c.urlOf(c.collection)
 	links, err := json.Marshal([]link{{parent + "/items/" + id, "self", export.GeoJSONType}, {parent, "collection", jsonType}})
-	return json.RawMessage(c.features(page.Freshness).Append(nil, id, &page.Facts[0], links)), err
+	return json.RawMessage(c.features(page.Freshness, token).Append(nil, id, &page.Facts[0], links)), err
 }

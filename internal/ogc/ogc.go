@@ -3,6 +3,7 @@
 package ogc
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -53,6 +54,7 @@ type link struct {
 type call struct {
 	*http.Request
 	reader     *query.Reader
+	timeToken  func(ctx context.Context, stale bool) string
 	base       string // the landing page's URL
 	collection collection
 }
@@ -87,7 +89,7 @@ func Mount(s *api.Server) {
 					return nil, err
 				}
 				defer leave()
-				return res.answer(call{Request: r, reader: s.Reader, base: origin(r) + root})
+				return res.answer(call{Request: r, reader: s.Reader, timeToken: s.ExportToken, base: origin(r) + root})
 			}()
 			if err != nil {
 				s.WriteError(w, err)

@@ -129,10 +129,16 @@ func bodyOf(token []byte) tokenBody {
 
 // TokenLabel returns the date by which the network knows a token's moment, or the zero time. It checks no signature.
 func TokenLabel(s string) time.Time {
+	_, label := TokenMoment(s)
+	return label
+}
+
+// TokenMoment is TokenLabel, with the token's era. Only the labels of one era are sure to be in order.
+func TokenMoment(s string) (record.Era, time.Time) {
 	b, err := tokenEncoding.DecodeString(s)
 	if err != nil || len(b) != tokenSize || b[0] != tokenFormat {
-		return time.Time{}
+		return 0, time.Time{}
 	}
 	body := bodyOf(b)
-	return body.era.Label(time.Duration(body.tick) * record.Tick)
+	return body.era, body.era.Label(time.Duration(body.tick) * record.Tick)
 }

@@ -45,6 +45,7 @@ const (
 	ownWitness
 	ownBulletin
 	ownFlags
+	ownToken
 )
 
 // EditNote is the note of a report that an edited row makes.
@@ -57,7 +58,7 @@ var Own = func() *Mapping {
 	m.place = place{geometry: ownGeometry, longitude: ownLongitude, latitude: ownLatitude, box: none}
 	for i, name := range []string{
 		"thing", "attribute", "network", "source", "boot", "seq", "value", "value_type", export.Marker,
-		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only", "witness", "bulletin", "flags",
+		"reported_by", "latest", "repeats", "location", "geometry", "longitude", "latitude", export.CheckColumn, "number", "home_only", "witness", "bulletin", "flags", export.TokenColumn,
 	} {
 		m.Shape = append(m.Shape, table.Column{Name: name, Optional: i >= ownValue, Verbatim: true})
 	}
@@ -79,10 +80,11 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if v := plain(cells[ownFormat]); v != "" && v != export.Format {
 		return fmt.Errorf("the export is of format %.20q, but this program reads only format %s: upgrade it", v, export.Format)
 	}
+	marked, exported := cells[ownHomeOnly].Text, cells[ownNetwork].Text+cells[ownCheck].Text != ""
+	r.Added, r.Token = !exported, plain(cells[ownToken])
 	if cells[ownNetwork].Text == "" && cells[ownValue].Text == "" {
 		return nil // a fact with no evidence
 	}
-	marked, exported := cells[ownHomeOnly].Text, cells[ownNetwork].Text+cells[ownCheck].Text != ""
 	o := intake.Observation{Thing: cells[ownThing].Text, Attribute: cells[ownAttribute].Text}
 	o.HomeOnly = !strings.EqualFold(marked, "false") && (marked != "" || exported)
 	if cells[ownNetwork].Text == "" && cells[ownType].Text == "" && !row.JSON {
@@ -98,8 +100,8 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		return err
 	}
 	if cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation]); r.Edited {
-		if at, _, err := Own.instant(cells[ownReportedBy]); err == nil {
-			r.Exported = at
+		if showed, err := reference(cells); err == nil {
+			r.Showed = showed
 		}
 		if o.Note = EditNote; !exported { // any other row's place is somebody else's word
 			o.Location, err = Own.locate(r, cells)

@@ -26,14 +26,16 @@ type Reading struct {
 	Unlisted     bool   // there is a crosswalk, and the id is not in it
 	Unplaced     error  // why its location was left out
 	Point        orb.Point
-	Pointed      bool      // its location is that one point
-	MaybeTotal   bool      // it has no place or state, and is named as a row of totals might be
-	MaybeThing   bool      // but so might a thing be, and sums do not settle it
-	Edited       bool      // it is a row of an export that somebody has changed
-	Unproven     bool      // it is a row of an export that has no checksum
-	Unnamed      bool      // it is a row of an export that rests on a summary, and so names no observation
-	Unordered    bool      // it is an export's echo or backdated report, which may be older than its witness's other rows
-	Exported     time.Time // of the report that an edited row showed, if the row says
+	Pointed      bool              // its location is that one point
+	MaybeTotal   bool              // it has no place or state, and is named as a row of totals might be
+	MaybeThing   bool              // but so might a thing be, and sums do not settle it
+	Edited       bool              // it is a row of an export that somebody has changed
+	Unproven     bool              // it is a row of an export that has no checksum
+	Unnamed      bool              // it is a row of an export that rests on a summary, and so names no observation
+	Unordered    bool              // it is an export's echo or backdated report, which may be older than its witness's other rows
+	Added        bool              // it is a row that somebody has added to an export
+	Token        string            // the time token of an export's row
+	Showed       *intake.Reference // the report that an edited row showed, if the row says
 }
 
 // ErrTotal means that a row is one of totals, and is to be passed over.

@@ -1,0 +1,131 @@
+package importer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"entente/internal/answer"
+	"entente/internal/importer/mapping"
+	"entente/internal/intake"
+	"entente/internal/record"
+	"entente/internal/timekeeper"
+)
+
+// A making is when the oldest of an export's rows was exported. Nothing tells a cell that was typed just now from one
+// that was only saved again, so all that is known of any edit is that it is later than this.
+type making struct {
+	seen  bool
+	token string // of no use if at is zero
+	era   record.Era
+	at    time.Time // zero if some row does not say
+}
+
+func (m *making) note(r *mapping.Reading) {
+	if r.Added && r.Token == "" || m.seen && r.Token == m.token {
+		return
+	}
+	if era, at := timekeeper.TokenMoment(r.Token); !m.seen || at.Before(m.at) {
+		*m = making{true, r.Token, era, at}
+	}
+}
+
+// HasAgelessEdits reports whether the file is an edited export that does not say when it was made.
+func (f *File) HasAgelessEdits() bool { return f.Edited > 0 && f.made.at.IsZero() }
+
+// madeAt returns when the export was made, or zero if that was not in the network's present era. It may then be another network's.
+func (c *comparison) madeAt() time.Time {
+	if era, _ := timekeeper.TokenMoment(c.read.Token); era != c.made.era {
+		return time.Time{}
+	}
+	return c.made.at
+}
+
+// labelsOf returns between which labels of the network's timeline a list was true.
+func (c *comparison) labelsOf(l answer.List) (from, to time.Time) {
+	if l.Now {
+		return l.At, l.At
+	}
+	ahead := c.options.Clock.ahead
+	return l.At.Add(min(0, ahead) - c.mapping.Accuracy), l.At.Add(max(0, ahead) + c.mapping.Accuracy)
+}
+
+// follows reports whether the row is known to have been exported after an edit of its loader's.
+func (d *decision) follows(edit *answer.Listing) bool {
+	named := d.me
+	named.Seq = edit.Seq
+	if showed := d.showed[d.Row]; showed != nil && *showed == named {
+		return true
+	}
+	list := d.listOf(edit)
+	_, to := d.labelsOf(list)
+	return !list.At.IsZero() && d.madeAt().After(to)
+}
+
+// edit compares an edited row of an export with the loader's last edit, which a new one replaces whatever their stamps.
+// So a row that may be older lifts nothing, and has its words said again only if they are the more cautious.
+func (p *pass) edit(s *statement, h *answer.Listed) Report {
+	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h)
+	graded := d.rule.Numeric || len(d.rule.Hazards)+len(d.rule.Clear) > 0
+	if graded && slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.graver(l.Value, d.value) && !d.follows(&l) }) {
+		return Report{Outcome: Held}
+	}
+	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) {
+		return p.sinceExport(p.row(s, h))
+	}
+	gainsaid := h.Here&answer.Outweighed != 0 || h.Here&answer.Contradicted != 0 && d.rule.Sense(d.value).Warns()
+	if last := &d.standing[0]; d.place(last) != earlier || !d.follows(last) && !gainsaid {
+		return Report{Outcome: Unchanged}
+	}
+	d.finish()
+	return p.sinceExport(d.Report)
+}
+
+// sinceExport begins an edit's stamp no later than the making of its export, so that it ends only what that could have shown.
+func (p *pass) sinceExport(r Report) Report {
+	from, _ := p.labelsOf(p.list)
+	switch made := p.madeAt(); {
+	case p.made.at.IsZero() || made.IsZero() && !p.list.Now: // a stated time may be the earlier of the two
+		r.dating = undated
+	case p.list.Now || from.After(made):
+		r.dating = typed
+	}
+	return r
+}
+
+// putBack decides about the loader's edit of a row that is as it was exported, and may have been typed back since.
+// An old export looks the same, so the edit is ended only if that is the cautious course, and by a report of no known age.
+func (p *pass) putBack(ctx context.Context, s *statement, h *answer.Listed) error {
+	if p.options.AsOf == "" || len(h.Standing) == 0 || s.Withdrawn {
+		return nil
+	}
+	edit := &h.Standing[0]
+	end := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
+		Thing: s.Thing, Attribute: s.Attribute, Withdrawn: true, HomeOnly: edit.HomeOnly,
+	}}, h)
+	switch {
+	case edit.Value == s.Value || edit.Value.Kind == record.Withdrawn || end.place(edit) == later || end.follows(edit):
+		return nil
+	case !end.graver(s.Value, edit.Value):
+		if h.Here == 0 {
+			return p.report(ctx, Report{Outcome: Held}, h)
+		}
+		return nil
+	case s.HomeOnly && !edit.HomeOnly:
+		if err := p.report(ctx, end.ofUnknownAge(), h); err != nil {
+			return err
+		}
+	}
+	// The report that the row names may have been ended since.
+	own := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
+		Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, HomeOnly: s.HomeOnly, Note: mapping.EditNote,
+	}}, h)
+	return p.report(ctx, own.ofUnknownAge(), h)
+}
+
+// ofUnknownAge finishes a report so that it ends no other witness's.
+func (d *decision) ofUnknownAge() Report {
+	d.finish()
+	d.dating = undated
+	return d.Report
+}
