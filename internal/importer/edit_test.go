@@ -194,6 +194,23 @@ func TestEditsOfExports(t *testing.T) {
 			}
 			f.shows("A,closed?,-")
 		},
+		"a senior's old sheet, beside a junior's newer limit": func(f feed) {
+			f.kind = "bridge"
+			limit := func(seq uint64, tonnes int64) {
+				f.report(f.junior, "radio", false, client.Observation{Seq: seq, Thing: f.thing("A"), Attribute: "load_limit_t", Value: client.Number(tonnes, 0)})
+			}
+			limit(1, 20)
+			s := f.export().with("A", "40")
+			f.Do("advance", "3h")
+			limit(2, 5)
+			f.Do("advance", "1h")
+			if _, err := f.openSheet(s).Send(f.Context(), f.chief); err != nil {
+				f.Fatal(err)
+			}
+			if fact, err := f.here.Fact(f.Context(), f.thing("A"), "load_limit_t"); err != nil || len(fact.Reasons) == 0 {
+				f.Errorf("it is %+v, %v", fact, err)
+			}
+		},
 		"an all-clear, by what its sheet says of its making": func(f feed) {
 			theirs, err := f.partner.Time(f.Context())
 			if err != nil {

@@ -19,6 +19,7 @@ import (
 type story struct {
 	feed
 	*rand.Rand
+	people    []*client.Client // of one rank, since a senior can outweigh a junior by radio too
 	attribute string
 	values    []string // from the most cautious
 	sheets    []*draft
@@ -49,7 +50,7 @@ func (s *story) radio(step int) {
 	if n, err := strconv.ParseInt(s.values[value], 10, 64); err == nil {
 		said = client.Number(n, 0)
 	}
-	s.report([]*client.Client{s.junior, s.night, s.day, s.chief}[who], "radio", false, client.Observation{Seq: uint64(step + 1), Thing: s.thing("A"), Attribute: s.attribute, Value: said})
+	s.report(s.people[who], "radio", false, client.Observation{Seq: uint64(step + 1), Thing: s.thing("A"), Attribute: s.attribute, Value: said})
 	s.log = append(s.log, fmt.Sprintf("%d: person %d says %s", step, who, said))
 	s.answer(value, step)
 	s.say(value, step)
@@ -57,7 +58,7 @@ func (s *story) radio(step int) {
 
 func (s *story) load(step int, d *draft) {
 	who, asOf := s.IntN(2), importer.Now
-	loader := []*client.Client{s.day, s.chief}[who]
+	loader := s.people[who]
 	if s.IntN(4) == 0 {
 		now, err := loader.Time(s.Context())
 		if err != nil {
@@ -71,7 +72,7 @@ func (s *story) load(step int, d *draft) {
 		s.Fatal(err, file.Problems.First)
 	}
 	value := slices.Index(s.values, d.sheet["A"]["value"])
-	s.log = append(s.log, fmt.Sprintf("%d: person %d loads %s in the sheet of %d, as of %s: %d edited, %+v", step, who+2, s.values[value], d.made, asOf, file.Edited, sent))
+	s.log = append(s.log, fmt.Sprintf("%d: person %d loads %s in the sheet of %d, as of %s: %d edited, %+v", step, who, s.values[value], d.made, asOf, file.Edited, sent))
 	if file.Edited > 0 && sent.Reports() > 0 {
 		s.answer(value, d.made)
 		s.say(value, step)
@@ -113,9 +114,7 @@ func (s *story) check() {
 	}
 	shown := slices.Index(s.values, fact.Value.String())
 	for _, w := range s.open {
-		// One hazard can outweigh another, as it would by radio, so long as that still counts.
-		counts := fact.Hazard && slices.ContainsFunc(fact.Inputs, func(in client.Input) bool { return in.Role == "opposes" && in.Value.String() == s.values[w.value] })
-		if len(fact.Reasons) == 0 && !counts && (shown < 0 || shown > w.value) {
+		if len(fact.Reasons) == 0 && (shown < 0 || shown > w.value) {
 			s.Fatalf("%s is %s, in no queue, and nothing answered the %s of step %d:\n%s", s.things, fact.Value, s.values[w.value], w.step, strings.Join(s.log, "\n"))
 		}
 	}
@@ -123,9 +122,10 @@ func (s *story) check() {
 
 func TestNoSheetEndsWhatWasSaidAfterItsExport(t *testing.T) {
 	r := newRoom(t)
+	people := []*client.Client{r.day, r.night, r.person(t, "norvale", "north", officer), r.person(t, "norvale", "south", officer)}
 	var stories []*story
 	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
-		s := &story{feed: r.feed(t, "self"), Rand: rand.New(rand.NewPCG(seed, 0)), attribute: "status", values: []string{"closed", "flooded", "restricted", "open"}}
+		s := &story{feed: r.feed(t, "self"), Rand: rand.New(rand.NewPCG(seed, 0)), people: people, attribute: "status", values: []string{"closed", "flooded", "restricted", "open"}}
 		if s.kind, s.things = "road", fmt.Sprint("seed", seed); seed%2 == 1 {
 			s.kind, s.attribute, s.values = "bridge", "load_limit_t", []string{"5", "20", "40"}
 		}
