@@ -20,6 +20,6 @@ A loader's edits share a boot, so the next replaces the last whatever their stam
 - 115 bytes in each CSV row, and 130 in each feature. The sizes in docs/gis.md are the measured ones plus that. Two exports of one picture differ in the column.
 - Each export, and each page of `/ogc`, reads the time first.
 - An edit is contested if a report against it came after the export, or within the window before it.
-- Edits in NDJSON, in a partner's export, in one from an earlier release, or in a file of added rows alone have no known age.
+- Edits in NDJSON, in a partner's export, in one from an earlier release, or in a file of added rows alone have no known age. With no token at all, the gravest hazard is still as of the file.
 - A second, less cautious edit of one cell takes a fresh export.
 - A row that is put back is always the loader's own report. It used only to withdraw the edit if its `reported_by` was newer.

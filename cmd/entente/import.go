@@ -201,7 +201,7 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		notes = append(notes, "This is Entente's own export, so its unedited rows are repeats: they add no weight, and stay in this network.")
 	}
 	if f.HasAgelessEdits() {
-		notes = append(notes, "Its "+export.TokenColumn+" column does not say when it was exported, so its edits have no known age and end no other report.")
+		notes = append(notes, "Its "+export.TokenColumn+" column does not say when it was exported, so its edits have no known age and end no hazard or limit.")
 	}
 	if s.Late {
 		notes = append(notes, "A newer snapshot of this feed has been loaded, so this one changes nothing.")

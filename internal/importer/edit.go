@@ -71,23 +71,26 @@ func (p *pass) edit(s *statement, h *answer.Listed) Report {
 		return Report{Outcome: Held}
 	}
 	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) {
-		return p.sinceExport(p.row(s, h))
+		return d.sinceExport(p.row(s, h))
 	}
 	gainsaid := h.Here&answer.Outweighed != 0 || h.Here&answer.Contradicted != 0 && d.rule.Sense(d.value).Warns()
 	if last := &d.standing[0]; d.place(last) != earlier || !d.follows(last) && !gainsaid {
 		return Report{Outcome: Unchanged}
 	}
 	d.finish()
-	return p.sinceExport(d.Report)
+	return d.sinceExport(d.Report)
 }
 
 // sinceExport begins an edit's stamp no later than the making of its export, so that it ends only what that could have shown.
-func (p *pass) sinceExport(r Report) Report {
-	from, _ := p.labelsOf(p.list)
-	switch made := p.madeAt(); {
-	case p.made.at.IsZero() || made.IsZero() && !p.list.Now: // a stated time may be the earlier of the two
-		r.dating = undated
-	case p.list.Now || from.After(made):
+func (d *decision) sinceExport(r Report) Report {
+	from, _ := d.labelsOf(d.list)
+	switch made := d.madeAt(); {
+	case d.made.at.IsZero() || made.IsZero() && !d.list.Now: // a stated time may be the earlier of the two
+		// The gravest value can be taken as of the file, since it ends nothing more cautious.
+		if len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0] {
+			r.dating = undated
+		}
+	case d.list.Now || from.After(made):
 		r.dating = typed
 	}
 	return r

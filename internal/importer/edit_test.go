@@ -116,7 +116,7 @@ func TestEditsOfExports(t *testing.T) {
 		f := r.feed(t, "self")
 		for hours, want := range map[int]string{1: "open", 5: "closed"} {
 			f = f.elsewhere()
-			f.saw(f.junior, "closed", 3)
+			f.saw(f.night, "closed", 3)
 			if _, err := f.openSheetAsOf(f.export().with("A", "open"), ago(hours)).Send(f.Context(), f.day); err != nil {
 				f.Fatal(err)
 			}

@@ -13,6 +13,7 @@ import (
 
 	"entente/client"
 	"entente/internal/importer"
+	"entente/internal/testkit/knownissue"
 )
 
 // A story is what people say of one fact, by radio and in sheets. Its times are numbers of steps.
@@ -114,7 +115,12 @@ func (s *story) check() {
 	}
 	shown := slices.Index(s.values, fact.Value.String())
 	for _, w := range s.open {
-		if len(fact.Reasons) == 0 && (shown < 0 || shown > w.value) {
+		// See TestAnOldSheetHalvesItsLoadersVote.
+		halved := slices.ContainsFunc(fact.Inputs, func(in client.Input) bool {
+			return in.Boot == "radio" && in.Role == "opposes" && in.Value.String() == s.values[w.value] &&
+				slices.ContainsFunc(fact.Inputs, func(edit client.Input) bool { return edit.Source == in.Source && edit.Role == "supports" })
+		})
+		if len(fact.Reasons) == 0 && !halved && (shown < 0 || shown > w.value) {
 			s.Fatalf("%s is %s, in no queue, and nothing answered the %s of step %d:\n%s", s.things, fact.Value, s.values[w.value], w.step, strings.Join(s.log, "\n"))
 		}
 	}
@@ -147,4 +153,20 @@ func TestNoSheetEndsWhatWasSaidAfterItsExport(t *testing.T) {
 		}
 		r.Do("advance", []string{"15m", "3h"}[step%2])
 	}
+}
+
+func TestAnOldSheetHalvesItsLoadersVote(t *testing.T) {
+	f := newRoom(t).feed(t, "self")
+	f.kind = "bridge"
+	f.saw(f.junior, "restricted", 3)
+	s := f.export().with("A", "open")
+	f.Do("advance", "15m")
+	f.report(f.day, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("restricted")})
+	if _, err := f.openSheet(s).Send(f.Context(), f.night); err != nil {
+		t.Fatal(err)
+	}
+	f.shows("A,restricted?,-")
+	f.loadSheet(s)
+	fact := f.status()
+	knownissue.Shows(t, "old-sheet-halves-its-loaders-vote", fact.Clear, "it is %v, with the reasons %v", fact.Value, fact.Reasons)
 }
