@@ -24,7 +24,7 @@ func init() {
 type importCmd struct {
 	File        string `arg:"" help:"The file. Its kind is told from its content."`
 	Mapping     string `help:"What its columns mean. Entente's own exports need none." short:"m" placeholder:"FILE"`
-	AsOf        string `help:"When the file was true, if it does not say: a time in the mapping's zone, or now." placeholder:"TIME"`
+	AsOf        string `help:"When the file was true: a time in the mapping's zone, or now. It overrides the file's own." placeholder:"TIME"`
 	DryRun      bool   `help:"Show what would be reported, and send nothing. With no network, the feed is taken to be new." short:"n"`
 	SkipBadRows bool   `help:"Report the good rows of a file that has wrong ones. No thing is then taken to have gone."`
 	Whole       bool   `help:"The snapshot is known to be complete, so what it lacks has gone. Needed for CSV and NDJSON, which mark no end, and for a list that is empty or has lost most of its things."`

@@ -11,7 +11,7 @@ import (
 // the row's time if the report has another, and the list.
 func (f *File) cite(r *Report, list answer.List) []byte {
 	if r.Row == 0 {
-		return citesOf(f.Digest+"#missing", nil, list)
+		return citesOf(f.Digest+"#missing", r.original, list)
 	}
 	items := r.original
 	if !r.rowTime.IsZero() {

@@ -243,6 +243,23 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, thursday, "X,open,40", "C,open,40")
 		f.showsLimit("5")
 	},
+	"a list with no crosswalk says open at first": func(f feed) {
+		f = f.bridges().with(noGoneValue...)
+		f.unvouched = true
+		for _, loader := range []*client.Client{f.day, f.night} {
+			for _, status := range []string{"closed", "restricted"} {
+				f = f.elsewhere()
+				f.saw(f.junior, "open", 100)
+				f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open", "C,open")
+				f.load(loader, tuesday, "X,open", "C,open")
+				if s := f.load(loader, wednesday, "X,open", "C,open"); s.Reports() != 0 {
+					f.Errorf("the same rows gave %+v", s)
+				}
+				f.load(loader, thursday, "X,"+status, "C,open")
+				f.shows("A," + status + ",-")
+			}
+		}
+	},
 	"a corrected crosswalk unties the wrong thing from its row": func(f feed) {
 		f = f.with(noGoneValue...)
 		f.unvouched = true
