@@ -1,6 +1,7 @@
 package homeonly
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 
@@ -121,7 +122,7 @@ func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Reco
 			if !keptByAStore(&caution) {
 				continue
 			}
-			for _, r := range t.endedBy(caution, d.shared, stands) {
+			for _, r := range t.followedBy(caution, d) {
 				if withdrawal := withdrawalOf(r); Reassures(&r, t.policy) && t.mayStandFor(withdrawal, d) {
 					send(withdrawal)
 				}
@@ -156,6 +157,21 @@ func (t *Thing) endedBy(other record.Record, claims []record.Record, counts func
 		}
 	}
 	return ended
+}
+
+// followedBy returns the standing shareable claims that a caution ends. A device that restarts with no time token
+// cannot prove which report is the later, so while the caution is in sight it also follows those that came before it.
+func (t *Thing) followedBy(caution record.Record, d dossier) (earlier []record.Record) {
+	id := caution.ID()
+	place := slices.IndexFunc(d.home, func(r record.Record) bool { return r.Stamp == caution.Stamp && r.ID() == id })
+	before, after := t.inputs(d.shared, nil), t.inputs(d.shared, []record.Record{caution})
+	for i, r := range d.shared {
+		cameBefore := cmp.Or(cmp.Compare(r.Stamp.Era, caution.Stamp.Era), cmp.Compare(r.Stamp.Latest, caution.Stamp.Latest)) <= 0
+		if stands(before[i]) && (!stands(after[i]) || cameBefore && Reassures(&r, t.policy) && inSight(t.inputs(d.home, d.shared)[place])) {
+			earlier = append(earlier, r)
+		}
+	}
+	return earlier
 }
 
 // mayStandFor reports whether a withdrawal may stand for a caution. That has lifted nothing, so it may end no warning, restriction or limit, abroad or at home.
