@@ -27,7 +27,7 @@ func (s *Server) agreeOn(ctx context.Context, f *dossier, own plan) (plan, error
 	}
 	proposed, _ := json.Marshal(proposal{own.shares, len(own.records), record.AppendRows(nil, stampedAs(own.records, record.Stamp{}))}) // it holds only text and numbers
 	agreed, err := s.reader.Agree(ctx, f.Thing, own.records[0].Teller, question, string(proposed))
-	if err != nil {
+	if err != nil || agreed == string(proposed) {
 		return own, err
 	}
 	var won proposal
@@ -38,7 +38,7 @@ func (s *Server) agreeOn(ctx context.Context, f *dossier, own plan) (plan, error
 	if err != nil {
 		return own, err
 	}
-	return plan{records: stampedAs(records, f.stamp), id: records[len(records)-1].ID(), shares: won.Shares}, nil
+	return plan{records: stampedAs(records, f.stamp), id: records[len(records)-1].ID(), shares: won.Shares}, s.checkWords(ctx, records)
 }
 
 func (f *dossier) treatyVersion() int {

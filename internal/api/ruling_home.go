@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"slices"
 
 	"entente/internal/answer"
@@ -37,6 +38,17 @@ func (f *dossier) mayTakeBack(ruled treaty.Reading) bool {
 	// A report that is too weak to stand alone may show only because it has reopened the ruling.
 	reopened := f.shownAbroad != nil && f.shownAbroad.Compare(f.beneath) < 0
 	return f.tightens(ruled) && f.beneath.Compare(&ruled) < 0 || f.rule.AllClear(ruled.Value) && !reopened
+}
+
+// checkAbroad refuses a home-only decision whose withdrawal would ease what the other networks show, and further than it does itself.
+// To leave the earlier ruling with them is no better: it would settle the fact again once the report that reopened it was gone.
+func (f *dossier) checkAbroad() error {
+	eased := func(from *treaty.Reading) bool { return from.Compare(f.beneath) < 0 && !f.rule.Agrees(from, f.beneath) }
+	if !f.rule.Graded() || f.beneath == nil || f.shownAbroad == nil || !eased(f.shownAbroad) || !eased(&f.value) || f.givenUp() == nil {
+		return nil
+	}
+	return problem(http.StatusBadRequest, "home_only: this ruling would stay at home and take back your earlier one, so other networks would go from "+
+		"a contested value to a less cautious one. Share it, or first share a ruling that they may go by, or withdraw your earlier one")
 }
 
 // tightens reports whether a ruling is no warning, and the decision is at least as cautious.

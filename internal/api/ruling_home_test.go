@@ -65,17 +65,19 @@ func (c court) inForceAbroad(t *testing.T) {
 	}
 }
 
+// passerBy enrols a source at its network's lowest level.
+func (c court) passerBy(t *testing.T, network, name string) *labtest.Reporter {
+	operator := c.Operator(network)
+	token, err := operator.Enrol(t.Context(), client.Enrolment{Name: name, Authority: "Public", Level: c.Networks[network].Levels[0]})
+	must(t, err)
+	r := c.Reporter(network, name+"'s phone", "Roads")
+	r.Client = operator.As(token)
+	return r
+}
+
 // A passer-by's word is too weak to stand alone, but it has reopened the ruling.
 func (c court) reopenedAbroad(t *testing.T) {
-	passerBy := func(network string) *labtest.Reporter {
-		operator := c.Operator(network)
-		token, err := operator.Enrol(t.Context(), client.Enrolment{Name: "bystander", Authority: "Public", Level: c.Networks[network].Levels[0]})
-		must(t, err)
-		r := c.Reporter(network, "the bystander's phone", "Roads")
-		r.Client = operator.As(token)
-		return r
-	}
-	here, there := passerBy("norvale"), passerBy("tessaly")
+	here, there := c.passerBy(t, "norvale", "bystander"), c.passerBy(t, "tessaly", "bystander")
 	// story returns what the partner shows once a home-only ruling has followed a ruling of "open" and a weak closure.
 	story := func(thing, reported, ruled string, weak *labtest.Reporter, takenBack bool) *client.Fact {
 		decide := func(value string, homeOnly bool) {
@@ -104,9 +106,54 @@ func (c court) reopenedAbroad(t *testing.T) {
 			t.Errorf("after a ruling of %s at home, the partner shows %+v", ruled, got.Summary)
 		}
 	}
-	if got := story("bridge/210", "restricted", "closed", here, true); got.Value != client.Text("restricted") {
+	if got := story("bridge/210", "restricted", "restricted", here, true); got.Value != client.Text("restricted") {
 		t.Errorf("the ruling that was given up has come back: %+v", got.Summary)
 	}
 	got := story("bridge/211", "open", "closed", there, false)
 	knownissue.Shows(t, "all-clear-outlives-a-kept-closure", got.Clear, "the partner shows %+v", got.Summary)
+
+	c.home.Say(client.Observation{Thing: "bridge/212", Value: client.Text("open")})
+	rule(t, c.chief, c.seen(t, "bridge/212", "open"), "by a ruling")
+	d := c.seen(t, "bridge/212", "closed")
+	d.HomeOnly = new(true)
+	rule(t, c.chief, d, "by a ruling")
+	here.Say(client.Observation{Thing: "bridge/212", Value: client.Text("closed")})
+	c.Settle()
+	got = c.fact(t, "tessaly", "bridge/212")
+	knownissue.Shows(t, "weak-closure-finds-no-ruling", got.Clear && got.Rank == 0, "the partner shows %+v", got.Summary)
+}
+
+// The partner shows a passer-by's word only while it reopens the first ruling, which would outweigh the crew again without it.
+func (c court) easedAbroad(t *testing.T) {
+	weak := c.passerBy(t, "norvale", "onlooker")
+	for attribute, v := range map[string]struct{ reported, ruled, grave client.Value }{
+		"status":       {client.Text("restricted"), client.Text("open"), client.Text("closed")},
+		"load_limit_t": {client.Number(20, 0), client.Number(40, 0), client.Number(3, 0)},
+	} {
+		const thing = "bridge/220"
+		read := func(network string) *client.Fact {
+			c.Settle()
+			fact, err := c.Operator(network).Fact(t.Context(), thing, attribute)
+			must(t, err)
+			return fact
+		}
+		decide := func(value client.Value, homeOnly bool) client.Decision {
+			return client.Decision{Thing: thing, Attribute: attribute, Value: &value, Reason: "inspected", Seen: read("norvale").InputsDigest, HomeOnly: &homeOnly}
+		}
+		c.home.Say(client.Observation{Thing: thing, Attribute: attribute, Value: v.reported})
+		rule(t, c.chief, decide(v.ruled, false), "by a ruling")
+		weak.Say(client.Observation{Thing: thing, Attribute: attribute, Value: v.grave})
+		refused(t, c.chief, decide(v.grave, true), 400, "other networks would go from")
+		if got := read("tessaly"); got.Value != v.grave || got.Rank == 0 {
+			t.Errorf("the partner shows %+v", got.Summary)
+		}
+
+		// What the refusal advises.
+		rule(t, c.chief, decide(v.grave, false), "by a ruling")
+		rule(t, c.chief, decide(v.grave, true), "by a ruling")
+		weak.Say(client.Observation{Thing: thing, Attribute: attribute, Withdrawn: true})
+		if got := read("tessaly"); got.Value != v.grave {
+			t.Errorf("in the end the partner shows %+v", got.Summary)
+		}
+	}
 }

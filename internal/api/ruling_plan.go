@@ -60,9 +60,11 @@ func (f *dossier) plan() (p plan, _ error) {
 		p.id = saved[len(saved)-1].ID
 		return p, nil
 	}
-	// The first try may have come before the fact's first home-only input.
-	if whole := f.alreadySaved([]part{{value: f.value.Value, note: f.Reason, weighed: weighed, basis: basis{Seen: f.Seen}}}); f.HomeOnly == nil && whole != nil {
-		return plan{id: whole[0].ID, shares: client.SharesAll}, nil
+	if first := f.savedWhole(weighed); first != nil {
+		return plan{id: first.ID, shares: client.SharesAll}, nil
+	}
+	if first := f.savedAtHome(parts); first != nil {
+		return plan{id: first.ID, shares: client.SharesNothing}, nil
 	}
 	p.after = slices.DeleteFunc(idsOf(f.own, true), func(id record.ID) bool { return len(saved) > 0 && id == saved[0].ID })
 	for _, part := range parts[len(saved):] {
@@ -74,7 +76,7 @@ func (f *dossier) plan() (p plan, _ error) {
 		r := f.record(part, seq, named, f.versionFor(part))
 		p.id, p.records = r.ID(), append(p.records, r)
 	}
-	return p, f.checkSeen(parts, saved)
+	return p, cmp.Or(f.checkSeen(parts, saved), f.checkAbroad())
 }
 
 // versionFor returns the treaty's version if a part has no effect without it. Earlier releases cannot read one that states it.

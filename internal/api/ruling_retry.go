@@ -29,6 +29,38 @@ func (f *dossier) alreadySaved(parts []part) (saved []*answer.Input) {
 	return saved
 }
 
+// savedWhole returns a first try that came before the fact's first home-only input, or nil.
+func (f *dossier) savedWhole(weighed []answer.Input) *answer.Input {
+	listed := idSet(f.Weighed)
+	saved := f.alreadySaved([]part{{value: f.value.Value, note: f.Reason, weighed: weighed, basis: basis{Seen: f.Seen}}})
+	if saved == nil || f.HomeOnly != nil || slices.ContainsFunc(slices.Concat(weighed, f.own), func(in answer.Input) bool { return in.HomeOnly && listed[in.ID] }) {
+		return nil
+	}
+	return saved[0]
+}
+
+// savedAtHome returns a first try that had nothing to send abroad, though a new request would now have, or nil.
+func (f *dossier) savedAtHome(parts []part) *answer.Input {
+	if len(parts) == 1 || f.Withdrawn || f.HomeOnly != nil && !*f.HomeOnly {
+		return nil
+	}
+	saved := f.alreadySaved(parts[1:])
+	if saved == nil {
+		return nil
+	}
+	abroad, named := parts[0], idSet(saved[0].Ruling.Weighed)
+	abroad.AfterLoss = f.lossMark
+	if withdrawal := f.record(abroad, f.nextSeq(false), idsOf(abroad.own, false), 0); named[withdrawal.ID()] {
+		return nil // it had a withdrawal to send, and only half of it was saved
+	}
+	if !f.staysHome() && slices.ContainsFunc(slices.Concat(f.others, f.own), func(in answer.Input) bool {
+		return named[in.ID] && !in.HomeOnly && in.Value != nil && f.rule.Read(*in.Value) == f.value
+	}) {
+		return nil // its value could have crossed, so it came from a request that said otherwise
+	}
+	return saved[0]
+}
+
 // isRetry reports whether one of the author's records may have come from this request.
 func (f *dossier) isRetry(p part, own *answer.Input) bool {
 	if f.Seen != "" && !f.changed || slices.Contains(f.Weighed, own.ID) {

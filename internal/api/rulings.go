@@ -57,10 +57,10 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	}
 	plan, err := dossier.plan()
 	if err == nil {
-		plan, err = s.agreeOn(ctx, dossier, plan)
-	}
-	if err == nil {
 		err = s.checkWords(ctx, plan.records)
+	}
+	if err == nil { // a plan that is proposed binds later tries, so it has passed every check
+		plan, err = s.agreeOn(ctx, dossier, plan)
 	}
 	if err != nil {
 		return out, err

@@ -29,6 +29,10 @@ func TestRulings(t *testing.T) {
 		"the powerless": court.powerless, "ids in values": court.idsInValues, "what stays in force abroad": court.inForceAbroad,
 		"what is reopened abroad":         court.reopenedAbroad,
 		"a retry after a home-only input": court.retryAfterAHomeOnlyInput,
+		"the same words on a secret":      court.sameWordsOnASecret,
+		"a request after its refusal":     court.requestAfterItsRefusal,
+		"retries at home":                 court.retriesAtHome,
+		"what is eased abroad":            court.easedAbroad,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := court{Lab: l, home: l.Reporter("norvale", "crew "+name, "Roads"), abroad: l.Reporter("tessaly", "patrol "+name, "Police")}
