@@ -2,8 +2,12 @@ package api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"entente/internal/intake"
+	"entente/internal/testkit/knownissue"
 )
 
 // The device restarts with the time that it last saved, and keeps its token.
@@ -58,5 +62,101 @@ func TestAnAgedAllClearWithAReadingThatWasHeldBackEndsNoClosure(t *testing.T) {
 	for _, thing := range []string{"bridge/1", "bridge/2"} {
 		crew.batch(fresh, row(thing, "open", 90, 1))
 		crew.shows(thing, "status", "open")
+	}
+}
+
+// The device has its newer token from before the first all-clear was saved, so the closure is not provably later.
+func TestALateAllClearEndsNoRenumberedClosureWithANewerToken(t *testing.T) {
+	t.Parallel()
+	l, crew, old := loneCrew(t)
+	row := func(value string) string { return crew.row("bridge/1", "status", fmt.Sprintf(`"value":%q`, value)) }
+	closure, late, first := row("closed"), row("open"), row("open")
+	l.Do("advance", "1h")
+	fresh, _ := crew.tokenNow()
+	crew.batch(old, first)
+	l.Do("advance", "10m")
+	crew.batch(fresh, closure)
+	crew.shows("bridge/1", "status", "closed")
+	l.Do("advance", "1m")
+	crew.batch(old, late)
+	crew.shows("bridge/1", "status", "closed")
+}
+
+// note returns the fields of a report that is told at a time, of what was seen ten minutes before.
+func note(value string, told time.Time) string {
+	return fmt.Sprintf(`"value":%s,"observed_at":%q,"age_seconds":600`, value, told.Format(time.RFC3339Nano))
+}
+
+func TestAShareableStampShowsNoHomeOnlyReport(t *testing.T) {
+	t.Parallel()
+	const secret = `"home_only":true,`
+	l, crew, old := loneCrew(t)
+	renumbered := crew.row("bridge/1", "status", `"value":"closed","observed_at":"2001-01-01T00:00:00Z"`)
+	retried := crew.row("bridge/2", "status", `"value":"restricted"`)
+	first := crew.batch(old, retried)[0]
+	l.Do("advance", "1h")
+	fresh, now := crew.tokenNow()
+	crew.batch(old, crew.row("bridge/1", "status", secret+`"value":"open","observed_at":"2002-01-01T00:00:00Z"`),
+		crew.row("bridge/2", "status", secret+`"value":"open"`), crew.row("bridge/3", "status", secret+note(`"closed"`, now)))
+	inBatch, alone := crew.row("bridge/4", "status", `"value":"closed"`), crew.row("bridge/5", "status", `"value":"closed"`)
+	crew.batch(old, crew.row("bridge/4", "status", `"value":"open"`), crew.row("bridge/5", "status", `"value":"open"`))
+	l.Do("advance", "1m")
+	for name, pair := range map[string][]intake.ShownResult{
+		"a lower number": crew.batch(old, renumbered, crew.row("bridge/6", "status", `"value":"closed"`)),
+		"a retry":        {crew.batch(fresh, retried)[0], first},
+		"a note":         crew.batch(fresh, crew.row("bridge/3", "status", note(`"open"`, now)), crew.row("bridge/7", "status", note(`"open"`, now))),
+		"a batch":        crew.batch(old, inBatch, alone, crew.row("bridge/4", "status", secret+`"value":"open"`)),
+	} {
+		if got, want := pair[0].Stamp.Earliest, pair[1].Stamp.Earliest; (got == nil) != (want == nil) || got != nil && !got.Equal(*want) {
+			t.Errorf("%s starts at %v beside a home-only report, and otherwise at %v", name, got, want)
+		}
+	}
+	fact := func(thing string) (hidden bool, sentence string) {
+		f, err := crew.operator.Fact(t.Context(), thing, "status")
+		must(t, err)
+		return !f.Hazard && f.Rank == 0, f.Sentence
+	}
+	hidden, sentence := fact("bridge/1")
+	knownissue.Shows(t, "renumbered-closure-is-dropped", hidden, "after a home-only all-clear: %s", sentence)
+	hidden, sentence = fact("bridge/3")
+	knownissue.Shows(t, "held-all-clear-ends-an-aged-closure", hidden, "after a home-only closure: %s", sentence)
+}
+
+func TestAVolunteersSecondNoteStillOutweighsAnOldReport(t *testing.T) {
+	t.Parallel()
+	l, s := soleSite(t)
+	atLevel := func(name string, level int) *writer {
+		s.topLevel = l.Networks["norvale"].Levels[level]
+		return &writer{site: s, t: t, token: s.source(t, name)}
+	}
+	volunteer, other := atLevel("volunteer", 0), atLevel("crew", 2)
+	stories := map[string][3]string{"status": {`"open"`, `"closed"`, `"restricted"`}, "load_limit_t": {"40", "5", "10"}}
+	for attribute, values := range stories {
+		other.say("bridge/1", attribute, `"value":`+values[0], "")
+		old, _ := volunteer.tokenNow()
+		l.Do("advance", "5h")
+		fresh, now := volunteer.tokenNow()
+		volunteer.batch(old, volunteer.row("bridge/1", attribute, note(values[1], now)))
+		l.Do("advance", "1m")
+		volunteer.batch(fresh, volunteer.row("bridge/1", attribute, note(values[2], now.Add(time.Minute))))
+		f := volunteer.shows("bridge/1", attribute, strings.Trim(values[2], `"`))
+		knownissue.Shows(t, "held-all-clear-ends-an-aged-closure", f.Rank == 0, "the graver note is ended with no proof: %s", f.Sentence)
+	}
+}
+
+func TestAWidenedNoteEndsNoClosureWithNoToken(t *testing.T) {
+	t.Parallel()
+	l, crew, token := loneCrew(t)
+	l.Do("advance", "1h")
+	for thing, order := range map[string][]int{"bridge/1": {1, 2}, "bridge/2": {2, 1}} {
+		_, now := crew.tokenNow()
+		var rows []string
+		for _, value := range []string{`"closed"`, `"restricted"`, `"open"`} {
+			rows = append(rows, crew.row(thing, "status", note(value, now)))
+		}
+		crew.batch("", rows[0])
+		l.Do("advance", "1m")
+		crew.batch(token, rows[order[0]], rows[order[1]])
+		crew.shows(thing, "status", "closed")
 	}
 }

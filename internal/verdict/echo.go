@@ -42,7 +42,9 @@ func (j *Judge) flagEchoes() {
 		j.doubtEchoes(named, ArrivedLater)
 	}
 	if len(j.doubted) > 0 {
-		j.dropFollowed()
+		left := j.open(j.own)
+		j.dropFollowed(left)
+		j.dropSucceeded(left)
 		j.flagTellings(true)
 	}
 	// The verdict may turn on these, so they are inputs.
@@ -60,14 +62,14 @@ func (j *Judge) hasTwoValues(named []int32) bool {
 }
 
 // dropFollowed ends the doubt on a telling whose session has gone on to a later bulletin of its series.
-func (j *Judge) dropFollowed() {
+func (j *Judge) dropFollowed(left []int32) {
 	type run struct {
 		session uint32
 		series  string
 	}
 	runOf := func(i int32) run { return run{j.claims[i].Teller.Session, seriesText(j.claims[i].Ref)} }
 	highest := map[run]int32{}
-	for _, i := range j.open(j.own) {
+	for _, i := range left {
 		seq := j.claims[i].Seq
 		if held, known := highest[runOf(i)]; !known || seq > j.claims[held].Seq || seq == j.claims[held].Seq && j.compareTwins(i, held) < 0 {
 			highest[runOf(i)] = i
@@ -77,6 +79,77 @@ func (j *Judge) dropFollowed() {
 		next, known := highest[runOf(d.claim)]
 		return known && isLaterInSeries(j.claims[next].Ref, j.claims[d.claim].Ref) && j.eras.lead(&j.entries[next].span, &j.entries[d.claim].span) > 0
 	})
+}
+
+// dropSucceeded ends the doubt on a telling if its network has gone on to a later bulletin of its series, under every treaty.
+// Of each name and value it reads only the first telling and the highest class, which are never frozen.
+func (j *Judge) dropSucceeded(left []int32) {
+	type message struct {
+		network, name string
+		value         record.Value
+	}
+	messages := map[message][]int32{}
+	for _, i := range left {
+		if c := &j.claims[i]; c.feed() == "" && j.now.standings[i]&isOverdrawn == 0 {
+			m := message{c.Teller.Network, c.Ref, c.Value}
+			messages[m] = append(messages[m], i)
+		}
+	}
+	stays := map[int32]bool{}
+	for _, t := range append([]*terms{j.policy.terms}, j.policy.past...) {
+		newest := map[shelf]issue{}
+		for _, same := range messages {
+			first := slices.MinFunc(same, func(x, y int32) int { return cmp.Or(j.byEnd(x, y), j.byStart(y, x)) })
+			on, told := j.issueOf(first, t)
+			for _, i := range same {
+				on.class = max(on.class, t.standing(j.claims[i].Teller).class())
+			}
+			if held, known := newest[on]; !known || cmp.Or(told.compare(held), j.byStart(first, held.telling)) > 0 {
+				newest[on] = told
+			}
+		}
+		for _, d := range j.doubted {
+			on, own := j.issueOf(d.claim, t)
+			succeeded := false
+			for on.class = max(on.class, 0); int(on.class) < len(t.Classes) && !succeeded; on.class++ {
+				next, known := newest[on]
+				succeeded = known && next.compare(own) > 0 && j.eras.lead(&j.entries[next.telling].span, &j.entries[d.claim].span) > 0
+			}
+			stays[d.claim] = stays[d.claim] || !succeeded
+		}
+	}
+	j.doubted = slices.DeleteFunc(j.doubted, func(d doubted) bool { return !stays[d.claim] })
+}
+
+// A shelf holds the bulletins of one series that a network has told at one class.
+type shelf struct {
+	network, series string
+	dated           bool
+	class           int8
+}
+
+// An issue is a telling, and its place in its series.
+type issue struct {
+	telling int32
+	edition record.Edition
+	serial  uint64
+}
+
+func (a issue) compare(b issue) int {
+	return cmp.Or(a.edition.Compare(b.edition), cmp.Compare(a.serial, b.serial))
+}
+
+func (j *Judge) issueOf(i int32, t *terms) (shelf, issue) {
+	c := &j.claims[i]
+	on, told := shelf{network: c.Teller.Network, class: t.standing(c.Teller).class()}, issue{telling: i}
+	if edition, dated := record.EditionOf(c.Ref); dated {
+		on.series, on.dated, told.edition = edition.Series, true, edition
+	} else if series, serial, numbered := record.SerialOf(c.Ref); numbered {
+		on.series, told.serial = series, serial
+	} else {
+		on.network = "" // nothing follows such a name
+	}
+	return on, told
 }
 
 // seriesText returns a bulletin's name without its edition or serial.

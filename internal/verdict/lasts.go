@@ -55,8 +55,14 @@ func (h *hearing) mayBeOver() (unsure map[int32]bool, beyond []int32) {
 		return nil, nil
 	}
 	clocks := h.readClocks()
-	byID, inEra, blind := h.byID(clocks), map[int32]int{}, map[int32]bool{}
+	// One that ends before another of its era starts shows no time that the other does not, as a cold one shows none.
+	started := slices.Repeat([]int64{noEarliest}, len(h.eras.here))
 	for _, k := range clocks {
+		started[h.notes[k].era] = max(started[h.notes[k].era], h.notes[k].earliest)
+	}
+	last := slices.DeleteFunc(slices.Clone(clocks), func(k int32) bool { return past(started[h.notes[k].era], &h.notes[k].span) > 0 })
+	byID, inEra, blind := h.byID(last), map[int32]int{}, map[int32]bool{}
+	for _, k := range last {
 		inEra[h.notes[k].era]++
 	}
 	unsure = map[int32]bool{}

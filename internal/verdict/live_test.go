@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -48,5 +49,23 @@ func TestColdEntriesChangeNothing(t *testing.T) {
 	})
 	if allCold == 0 {
 		t.Error("no entry was cold")
+	}
+}
+
+// The networks' eras are not related. The older report is cold in one case, and live in the other.
+func TestAReportOlderThanOneThatARulingNamesDoesNotPutItsEndInDoubt(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{})})
+	abroad := func(source string, minute int32) record.Record {
+		r := timed(source, 3, "open", minute, nil)
+		r.Teller = record.Intern("tessaly", source, "b", "test", "supervisor")
+		return r
+	}
+	named := abroad("crew", 2000)
+	ruling := timed("duty", 3, "open", 1, &record.Extra{Ruling: record.NewTimedRuling([]record.ID{named.ID()}, time.Hour)})
+	for minute, queued := range map[int32]bool{1: false, 1990: false, 2000: true, 2010: true} {
+		v := decide(new(verdict.Judge), p, []record.Record{named, ruling, abroad("patrol", minute)})
+		if v.Rule != verdict.Ruled || (v.Reasons == verdict.ReasonUnknownAge) != queued {
+			t.Errorf("with a report of minute %d it is %s, queued for %v", minute, gist(v), v.Reasons.Names())
+		}
 	}
 }

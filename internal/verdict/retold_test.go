@@ -1,6 +1,8 @@
 package verdict_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"entente/internal/record"
@@ -128,5 +130,40 @@ func TestAnAnsweredBulletinMutesNoNewRestrictionOfItsIssuer(t *testing.T) {
 		if v := decide(new(verdict.Judge), p, records); v.Value != records[len(records)-1].Value || v.Rank == 0 {
 			t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 		}
+	}
+}
+
+func TestALaterBulletinFromAnotherBootOrShiftEndsARetoldClosure(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for _, name := range []string{"urn:bulletin:dot:%d", "urn:bulletin:dot:2027010%dT120000Z"} {
+		telling := func(source, boot string, grade int, serial int, value string, minute int32) record.Record {
+			r := timed(source, grade, value, minute, &record.Extra{Bulletin: fmt.Sprintf(name, serial)})
+			r.Teller, r.Seq = record.Intern("norvale", source, boot, "test", r.Teller.Level), uint64(minute)
+			return r
+		}
+		retold := []record.Record{telling("desk", "b", 2, 2, "closed", 10), telling("desk", "b", 2, 2, "open", 12), telling("desk", "b", 2, 2, "closed", 14)}
+		for story, c := range map[string]struct {
+			then  []record.Record
+			ended bool
+		}{
+			"another boot":     {[]record.Record{telling("desk", "c", 2, 3, "open", 16)}, true},
+			"another shift":    {[]record.Record{telling("night", "b", 2, 3, "open", 16), telling("night", "b", 2, 4, "open", 18)}, true},
+			"a higher class":   {[]record.Record{telling("chief", "b", 3, 3, "open", 16)}, true},
+			"a passer-by":      {[]record.Record{telling("passer-by", "b", 0, 3, "open", 16)}, false},
+			"an older one":     {[]record.Record{telling("night", "b", 2, 1, "open", 16)}, false},
+			"an old one again": {[]record.Record{telling("day", "b", 2, 3, "open", 13), telling("night", "b", 2, 3, "open", 16)}, false},
+		} {
+			records := slices.Concat(retold, c.then)
+			if v := decide(new(verdict.Judge), p, records); v.Hazard == c.ended || c.ended && v.Rank > 0 {
+				t.Errorf("%s, %s: it is %s, with the rank %d", name, story, gist(v), v.Rank)
+			}
+			if err := (&world{policy: p}).agreesWithTheModel(records); err != nil {
+				t.Errorf("%s, %s: %v", name, story, err)
+			}
+		}
+		abroad := telling("desk", "b", 2, 3, "open", 16)
+		abroad.Teller = record.Intern("tessaly", "desk", "b", "test", "supervisor")
+		v := decide(new(verdict.Judge), p, append(retold, abroad))
+		knownissue.Shows(t, "retold-closure-outlasts-its-series", v.Hazard, "after a partner's later bulletin it is %s", gist(v))
 	}
 }

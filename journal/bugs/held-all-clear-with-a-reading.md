@@ -6,7 +6,7 @@
 
 **Cause.** A record does not say whether its reading is a date of sighting, which orders it, or the time of telling, which does not.
 
-**Fix.** The store knows, and already looks at such a report's fact. Where one would supersede the graver with no proof, the one that comes second loses its earliest. The graver then holds.
+**Fix.** The store knows, and already looks at such a report's fact. Where one would supersede the graver with no proof, the one that comes second gets [a wider stamp](widened-note-lost-its-earliest.md). The graver then holds.
 
 **Test.** `api` `TestAnAgedAllClearWithAReadingThatWasHeldBackEndsNoClosure`, in both orders of arrival.
 

@@ -60,7 +60,7 @@ func (j *judgement) echoed(tellings []*claim) {
 			for _, x := range where(lasts, func(c *claim) bool { return c.role == "" || c.role == "superseded" }) {
 				milder := where(lasts, func(y *claim) bool { return j.rule.outranks(x, y) })
 				if !slices.ContainsFunc(after(x), func(y *claim) bool { return y.Seq > x.Seq }) && j.retells(x, left(named), milder) &&
-					!j.lifted(x, where(milder, func(y *claim) bool { return y.Level == x.Level })) && !j.followed(x, left(tellings)) {
+					!j.lifted(x, where(milder, func(y *claim) bool { return y.Level == x.Level })) && !j.followed(x, left(tellings)) && !j.succeeded(x, left(tellings)) {
 					flags[x] = flag
 				}
 			}
@@ -100,6 +100,38 @@ func (j *judgement) followed(x *claim, tellings []*claim) bool {
 	series, least, xNumbered := serial(x)
 	theirs, number, numbered := serial(last)
 	return revises(last, x) || xNumbered && numbered && theirs == series && number > least
+}
+
+// succeeded reports whether a telling's network has first told the latest bulletin of its series, of some class as high, provably later.
+func (j *judgement) succeeded(x *claim, tellings []*claim) bool {
+	later := func(y, x *claim) bool {
+		series, least, xNumbered := serial(x)
+		theirs, number, numbered := serial(y)
+		return revises(y, x) || xNumbered && numbered && theirs == series && number > least
+	}
+	byStart := func(a, b *claim) int {
+		aFrom, _ := j.bounds(a)
+		bFrom, _ := j.bounds(b)
+		return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(aFrom, bFrom))
+	}
+	tellings = where(tellings, func(y *claim) bool { return y.Network == x.Network && later(y, x) })
+	firsts := map[int][]*claim{}
+	for _, same := range groupBy(tellings, func(c *claim) [2]any { return [2]any{c.Extra.Bulletin, c.Value} }) {
+		if class := slices.MaxFunc(same, func(a, b *claim) int { return a.class - b.class }).class; class >= max(x.class, 0) {
+			firsts[class] = append(firsts[class], slices.MinFunc(same, func(a, b *claim) int {
+				_, aTo := j.bounds(a)
+				_, bTo := j.bounds(b)
+				return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(aTo, bTo), byStart(b, a))
+			}))
+		}
+	}
+	for _, peers := range firsts {
+		newest := where(peers, func(y *claim) bool { return !slices.ContainsFunc(peers, func(z *claim) bool { return later(z, y) }) })
+		if j.exact().leadOf([]*claim{slices.MaxFunc(newest, byStart)})(x) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // preferred chooses between two tellings of one session and number.

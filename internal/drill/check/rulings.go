@@ -94,9 +94,12 @@ func (j *judgement) ended(c *claim) bool {
 func (j *judgement) mayBeOver(c *claim) bool {
 	lasts, _ := record.Lasts(c.Extra.Ruling)
 	reports, come := j.clocks()
+	started := greatest(reports, j.coarse().earliest)
 	return lasts > 0 && !j.rule.warning(c.value) && slices.ContainsFunc(reports, func(x *claim) bool {
 		_, related := j.coarse().Floor(c.era(), 0, x.era())
-		return !related && isAnchor(x.era(), come) && !j.weighs(c, x)
+		end, _ := j.coarse().latest(x)
+		start, begun := started[x.era()]
+		return !related && isAnchor(x.era(), come) && (!begun || start <= end) && !j.weighs(c, x)
 	})
 }
 
