@@ -41,6 +41,7 @@ type Board struct {
 	tokens   trust.TokenChecker
 	damage   string // what Open found wrong with the file
 	gather   func(context.Context) error
+	left     func() bool
 	arrived  func(partner, gateway string, added []charter.Held)
 	changing func(was, next *charter.State)
 	stored   *charter.State // what Open found on disk, until BeforeChange

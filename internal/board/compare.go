@@ -77,6 +77,7 @@ type view struct {
 type snapshot struct {
 	state        *charter.State
 	home, shared func() *view
+	lossless     func() *view // see omitsLosses
 	governance   func() uint64
 	drained      bool
 
@@ -87,10 +88,11 @@ func newSnapshot(state *charter.State, node string) *snapshot {
 	_, present := state.Map(state.Home()).Node(node)
 	_, leaving := state.PreviousMap().Node(node)
 	return &snapshot{
-		drained: !present && !leaving,
-		state:   state,
-		home:    sync.OnceValue(func() *view { return newView(state, false) }),
-		shared:  sync.OnceValue(func() *view { return newView(state, true) }),
+		drained:  !present && !leaving,
+		state:    state,
+		home:     sync.OnceValue(func() *view { return newView(state, maxHomeBatch, func(charter.Held) bool { return true }) }),
+		lossless: sync.OnceValue(func() *view { return newView(state, maxHomeBatch, func(h charter.Held) bool { return !h.OfLoss() }) }),
+		shared:   sync.OnceValue(func() *view { return newSharedView(state) }),
 		governance: sync.OnceValue(func() (sum uint64) {
 			for _, h := range state.Held() {
 				if h.Governs() {
@@ -111,11 +113,12 @@ func newSnapshot(state *charter.State, node string) *snapshot {
 	}
 }
 
-func newView(state *charter.State, sharedOnly bool) *view {
-	v := &view{held: state.Held(), batch: maxHomeBatch}
-	if sharedOnly {
-		v.batch = maxBatch
-	}
+func newSharedView(state *charter.State) *view {
+	return newView(state, maxBatch, func(h charter.Held) bool { return h.Shared })
+}
+
+func newView(state *charter.State, batch int, shows func(charter.Held) bool) *view {
+	v := &view{held: state.Held(), batch: batch}
 	byAnchor := map[trust.Anchor]*shelf{}
 	byNumber := map[uint32]*shelf{}
 	for _, anchor := range state.Networks() {
@@ -128,7 +131,7 @@ func newView(state *charter.State, sharedOnly bool) *view {
 		byAnchor[anchor] = byNumber[number]
 	}
 	for place, h := range v.held {
-		if h.Shared || !sharedOnly {
+		if shows(h) {
 			byAnchor[h.Anchor].add(tagOf(h.ID), place)
 		}
 	}

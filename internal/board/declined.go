@@ -90,7 +90,7 @@ func (d *declined) view(now *snapshot, partner string) *view {
 		return now.shared()
 	}
 	if r.of != now {
-		r.of, r.view = now, newView(now.state, true)
+		r.of, r.view = now, newSharedView(now.state)
 		for id, network := range r.networks {
 			if i := slices.IndexFunc(r.view.shelves, func(s *shelf) bool { return s.network == network }); i >= 0 && !now.state.Has(id) {
 				r.view.shelves[i].add(tagOf(id), nowhere)

@@ -44,7 +44,7 @@ func (p peer) adder() adder {
 	case p.partner != "":
 		return (*charter.State).AddShared
 	case p.gateway:
-		return (*charter.State).Admit
+		return admitFromGateway
 	}
 	return (*charter.State).Add
 }
@@ -52,10 +52,13 @@ func (p peer) adder() adder {
 // view returns what a peer is shown.
 func (b *Board) view(p peer) *view {
 	now := b.now.Load()
-	if p.partner == "" {
-		return now.home()
+	switch {
+	case p.partner != "":
+		return b.declined.view(now, p.partner)
+	case b.omitsLosses(p):
+		return now.lossless()
 	}
-	return b.declined.view(now, p.partner)
+	return now.home()
 }
 
 // serve answers one turn.
@@ -124,6 +127,9 @@ type manner struct {
 
 // exchange brings this node and a peer to the same documents.
 func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how manner) error {
+	if err := b.askOfMoves(ctx, to, with, how); err != nil {
+		return err
+	}
 	timeout := callTimeout
 	if with.through = route.GatewayOf(to); with.partner == "" {
 		timeout = homeTimeout

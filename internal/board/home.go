@@ -138,6 +138,9 @@ func (b *Board) pushAll(ctx context.Context, docs []charter.Document, before *ch
 		return rest, nil
 	}
 	self, state, nodes, untold := b.c.Identity.Node, b.State(), map[placement.Node]bool{}, map[string]bool{}
+	if b.hasLeft() {
+		docs = charter.WithoutLosses(docs)
+	}
 	for _, m := range homeMaps(before, state) {
 		for i, n := range slices.Concat(m.Stores, m.Gateways) {
 			if n.Name != self {
@@ -301,7 +304,8 @@ func (b *Board) watch(ctx context.Context, store rpc.Endpoint) bool {
 	return err == nil && theirs == b.sum()
 }
 
-func (b *Board) sum() uint64 { return b.now.Load().home().sum() }
+// sum is of what stores and gateways exchange.
+func (b *Board) sum() uint64 { return b.view(peer{gateway: true}).sum() }
 
 func (b *Board) serveWatch(ctx context.Context, theirs uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, watchHold)

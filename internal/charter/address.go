@@ -102,3 +102,14 @@ func (s *State) readdress(maps []*placement.Map) {
 		maps[i] = &m
 	}
 }
+
+// Moves counts the times that nodes have been given new addresses.
+func (s *State) Moves() int { return len(s.byKind[kindAddresses]) }
+
+// MoveDocuments returns the document of each.
+func (s *State) MoveDocuments() (docs []Document) {
+	for _, e := range s.byKind[kindAddresses] {
+		docs = append(docs, e.Document)
+	}
+	return docs
+}

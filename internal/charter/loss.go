@@ -68,6 +68,17 @@ func (s *State) EndLosses(id *trust.Identity, how string) []Document {
 	return []Document{id.Document(kindLossEnd, end)}
 }
 
+// OfLoss reports whether the document declares or ends a loss.
+func (h Held) OfLoss() bool { return h.Kind == kindLoss || h.Kind == kindLossEnd }
+
+// WithoutLosses returns the documents that do neither.
+func WithoutLosses(docs []Document) []Document {
+	return slices.DeleteFunc(slices.Clone(docs), func(doc Document) bool {
+		e, err := open(doc)
+		return err == nil && e.OfLoss()
+	})
+}
+
 type losses struct{ allLosses, openLosses []Loss }
 
 func (s *State) deriveLosses() {

@@ -110,7 +110,7 @@ func (s *Session) TakeIn(fetched []trust.Document) error {
 	withdrawn := s.withdrawRivals(fetched)
 	// What an unpublished rotation or retirement has voided is rightly left out. A
 	// real contradiction shows when the stores refuse this folder's side of it.
-	_ = s.Add(fetched...)
+	_ = s.Add(s.lessFormerLosses(fetched)...)
 	if len(s.State.Rotations()) != rotations {
 		return errors.New("the root has been rotated since this folder was copied")
 	}
@@ -119,6 +119,17 @@ func (s *Session) TakeIn(fetched []trust.Document) error {
 		return err
 	}
 	return ErrWithdrawn
+}
+
+// lessFormerLosses leaves out the losses of a machine that has not heard of a move. Its store may have left it, with a whole disk.
+func (s *Session) lessFormerLosses(fetched []trust.Document) []trust.Document {
+	if s.State.Moves() == 0 {
+		return fetched
+	}
+	if running, _ := charter.Build(s.State.Anchor(), fetched...); running.Moves() < s.State.Moves() {
+		return charter.WithoutLosses(fetched)
+	}
+	return fetched
 }
 
 // ErrWithdrawn means that Fetch has taken unpublished maps out of the folder. It does not recur.

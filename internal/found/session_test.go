@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"entente/client"
+	"entente/internal/charter"
 	"entente/internal/trust"
 )
 
@@ -27,5 +28,22 @@ func TestATokenIsTriedAgainWhileARotationSpreads(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAFolderTakesNoLossFromAMachineThatHasNotHeardOfAMove(t *testing.T) {
+	n, err := New("norvale", 3, Spec{Name: "store-1", Role: trust.RoleStore, Address: "127.0.0.1:7401", URL: "http://127.0.0.1:7400"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, before := &Session{Network: n, dir: t.TempDir()}, n.State.Documents()
+	loss := charter.NewLoss(n.Nodes["store-1"].Identity, charter.Loss{Disks: []string{"store-1/1/0"}})
+	if err := n.Move(Spec{Name: "store-1", Role: trust.RoleStore, Address: "127.0.0.2:7401", URL: "http://127.0.0.2:7400"}); err != nil {
+		t.Fatal(err)
+	}
+	for want, held := range [][]trust.Document{before, n.State.Documents()} {
+		if err := s.TakeIn(append(held, loss)); err != nil || len(s.State.Losses()) != want {
+			t.Errorf("the folder has %d losses, want %d: %v", len(s.State.Losses()), want, err)
+		}
 	}
 }

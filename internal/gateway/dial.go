@@ -21,10 +21,11 @@ const (
 	afterRefusal = time.Second            // a whole handshake ended in a refusal
 )
 
-// keepDialling keeps one link to a target for as long as ctx lasts.
+// keepDialling keeps one link to a target for as long as ctx lasts. A process that no store uses does not dial: it may be on a
+// machine that the gateway has left, and the partner would take the two for two sites, and refuse one for good.
 func (g *Gateway) keepDialling(ctx context.Context, slot uint16, target Target) {
 	d := dialler{g: g, target: target, trusting: true}
-	for wait := time.Duration(0); host.Sleep(ctx, wait); {
+	for wait := time.Duration(0); host.Sleep(ctx, wait) && g.stores.awaitUse(ctx); {
 		d.link(ctx, slot)
 		if wait = afterFailure; !d.trusting {
 			wait = afterRefusal
@@ -48,6 +49,10 @@ func (d *dialler) link(ctx context.Context, slot uint16) {
 	defer cancel()
 	first, ahead, ok := d.reach(ctx)
 	if !ok {
+		return
+	}
+	if !d.g.stores.inUse() { // reach lasts as long as a cut
+		first.wire.abort()
 		return
 	}
 	l := d.g.newLink(ctx, first.peer, first.conn.ConnectionState().PeerCertificates[0], d.target)

@@ -57,6 +57,8 @@ type Terms struct {
 	Partners map[string]Admission
 	// Stores gives the host:port of each home store.
 	Stores map[string]string
+	// Address is the one at which they call this gateway. After a move it may lead to another process.
+	Address string
 }
 
 // An Admission is what the home operator allows one partner.
@@ -112,7 +114,7 @@ func (g *Gateway) SetTerms(t Terms) {
 		}
 	}
 	g.terms = t
-	g.stores.expect(t.Stores)
+	g.stores.expect(t.Stores, t.Address)
 	g.changed.Raise()
 }
 
@@ -166,6 +168,9 @@ func (g *Gateway) watch(ctx context.Context, known route.Links) (route.Links, er
 		select {
 		case <-changed:
 		case <-hold.Done():
+			if ctx.Err() != nil {
+				g.stores.hungUp()
+			}
 			return links, nil
 		}
 	}
@@ -173,7 +178,7 @@ func (g *Gateway) watch(ctx context.Context, known route.Links) (route.Links, er
 
 func (g *Gateway) linkStates() route.Links {
 	links := route.Links(g.Faults())
-	for partner := range g.copies.refusedWithin(time.Minute) {
+	for partner := range g.copies.refusedWithin(route.CopyLinger) {
 		links[route.CopyOf(partner)] = route.Down
 	}
 	g.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"entente/internal/host"
 	"entente/internal/route"
 	"entente/internal/rpc"
 )
@@ -19,6 +20,11 @@ type presence struct {
 	visits    map[string]*visit
 	turn      int
 	closed    bool
+
+	own       string      // this gateway's address, by the charter
+	lateUntil time.Time   // a call before this may be of a store that has yet to hear of a new one
+	calledAt  time.Time   // of the last call since
+	called    host.Signal // calledAt has changed
 }
 
 // A visit is an unbroken run of calls from one store.
@@ -29,16 +35,19 @@ type visit struct {
 	heard   bool // false while the store is only presumed alive
 }
 
-// expect sets the stores. One that is new is presumed alive until it has had time to call.
-func (p *presence) expect(addresses map[string]string) {
+// expect sets the stores, and the address that they call. One that is new is presumed alive until it has had time to call.
+func (p *presence) expect(addresses map[string]string, own string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.own != "" && p.own != own {
+		p.lateUntil, p.calledAt = time.Now().Add(route.Patience), time.Time{}
+	}
 	for name := range addresses {
 		if p.addresses[name] == "" {
 			p.extend(name)
 		}
 	}
-	p.addresses = addresses
+	p.addresses, p.own = addresses, own
 }
 
 func (p *presence) heard(store string) {
@@ -47,6 +56,36 @@ func (p *presence) heard(store string) {
 	if p.addresses[store] != "" {
 		p.extend(store).heard = true
 	}
+	if now := time.Now(); now.After(p.lateUntil) {
+		p.calledAt = now
+		p.called.Raise()
+	}
+}
+
+// hungUp notes that a store has broken off its call. It may have been the last.
+func (p *presence) hungUp() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.calledAt = time.Time{}
+}
+
+// inUse reports whether some store takes this process for its gateway.
+func (p *presence) inUse() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.calledAt) < route.Patience
+}
+
+// awaitUse reports false if ctx ends first.
+func (p *presence) awaitUse(ctx context.Context) bool {
+	for called := p.called.Wait(); !p.inUse(); called = p.called.Wait() {
+		select {
+		case <-called:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 func (p *presence) extend(store string) *visit {

@@ -206,7 +206,7 @@ func (g *Gateway) partnerStats(name string) PartnerStats {
 	}
 	for _, t := range g.Targets {
 		if t.Network == name && !joined[t] {
-			missing(t, "the first dial has not ended")
+			missing(t, "the first dial has not ended, or no store uses this gateway")
 		}
 	}
 	if len(s.Links) == 0 {

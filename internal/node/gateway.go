@@ -53,11 +53,15 @@ func (n *Node) openGateway(c Config) (err error) {
 	enforce := func() {
 		mu.Lock()
 		defer mu.Unlock()
-		n.Gateway.SetTerms(termsOf(n.Board.State()))
+		state := n.Board.State()
+		terms := termsOf(state)
+		terms.Address = addresses(state, func(m *placement.Map) []placement.Node { return m.Gateways })[c.Identity.Node]
+		n.Gateway.SetTerms(terms)
 	}
 	n.follow(enforce)
 	n.run(n.Board.Run, func(ctx context.Context) {
 		n.catchUp(ctx, c)
+		n.tellMoves(ctx)
 		enforce()
 		n.Gateway.Run(ctx)
 	})
@@ -78,6 +82,16 @@ func (n *Node) catchUp(ctx context.Context, c Config) {
 			}
 		}
 		host.Sleep(ctx, betweenTries)
+	}
+}
+
+// tellMoves comes before the first dial. After a move that was signed offline, the machine that
+// this gateway has left would not hear of it until the partner had taken the two for two sites.
+func (n *Node) tellMoves(ctx context.Context) {
+	if moves := n.Board.State().MoveDocuments(); len(moves) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = n.Board.Publish(ctx, moves...) // gossip reaches the rest
 	}
 }
 

@@ -65,6 +65,7 @@ func (n *Node) openStore(c Config) (err error) {
 		return err
 	}
 	n.Board.GatherWith(n.Store.GatherDocuments)
+	n.Board.HasLeftIf(n.Store.AtFormerAddress)
 	reader := query.New(n.Store)
 	hooks := webhook.New(n.Store, reader, c.Outside)
 	n.API = api.New(api.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Log: c.Log})

@@ -22,6 +22,9 @@ type Links map[string]string
 // CopyOf returns the key that Links has, beside the partners' names, while a second site of one keeps dialling.
 func CopyOf(partner string) string { return "copy of " + partner }
 
+// CopyLinger is how long that key outlasts a dial.
+const CopyLinger = 10 * time.Second
+
 // Watch asks a gateway for its links. The answer comes as soon as they differ
 // from the ones sent, and otherwise after Hold. Stores ask without a break, so
 // the same call tells each end that the other is alive.

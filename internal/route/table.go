@@ -64,8 +64,11 @@ func (t *Table) Link(partner string) string {
 	return Down
 }
 
-// HasCopy reports whether any gateway is refusing a second site of partner.
-func (t *Table) HasCopy(partner string) bool { return len(t.inState(CopyOf(partner), Down)) > 0 }
+// Refusing returns the gateways that are refusing a second site of partner.
+func (t *Table) Refusing(partner string) []string { return t.inState(CopyOf(partner), Down) }
+
+// NotRefusing returns the others that answer.
+func (t *Table) NotRefusing(partner string) []string { return t.inState(CopyOf(partner), "") }
 
 // Faults returns what the gateways say is wrong with their links to partner, sorted.
 func (t *Table) Faults(partner string) (faults []string) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"entente/internal/rpc"
@@ -16,6 +17,11 @@ func (s *Store) address() string { return *s.at.Load() }
 
 // Moved fails if the store's address is no longer that of this process.
 func (s *Store) Moved() error { return s.checkAddress(s.name, s.address()) }
+
+// AtFormerAddress is like Moved, and holds also once the store has been drained.
+func (s *Store) AtFormerAddress() bool {
+	return slices.Contains(s.Board.State().FormerAddresses(s.name), s.address())
+}
 
 func (s *Store) checkAddress(name, address string) error {
 	if now := s.layout().address(name); now != address && now != "" && address != "" {

@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -8,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"entente/internal/charter"
 	"entente/internal/found"
 	"entente/internal/memdisk"
 	"entente/internal/memnet"
@@ -171,4 +174,77 @@ func TestAStoreGoesOnUnderAnotherNameForItsMachine(t *testing.T) {
 		n.stores[2].stop()
 		n.populate(10)
 	})
+}
+
+// moveDisks restarts the network with its first stores on other machines, which have copies of their disks.
+func (n *network) moveDisks(count int) {
+	n.halt()
+	n.stores = slices.Clone(n.stores)
+	for i, m := range n.stores[:count] {
+		to := &machine{name: "new-" + m.name, disk: emptyDisk(i)}
+		to.disk.Restore(m.disk.Copy())
+		n.must(n.operator.Move(found.Spec{Name: m.name, Role: trust.RoleStore, Address: to.name + ":1", URL: "https://" + to.name + ":2"}))
+		n.stores[i], n.operator.Nodes[to.name] = to, n.operator.Nodes[m.name]
+	}
+	n.start()
+}
+
+func TestAStoreThatStayedTakesNoLossFromOldMachines(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		var many []trust.Document // so that an exchange gives before it takes, as gossip does
+		for i := range 300 {
+			many = append(many, charter.NewTokenRevocation(n.operator.Root, fmt.Sprint("clerk-", i)))
+		}
+		n.publish(many...)
+		old, known := n.site(), n.operator.State.Documents()
+		old.stores = old.stores[:2]
+		n.moveDisks(2)
+		n.gateway.stop()
+		site := func(cut memnet.Cut) {
+			for _, m := range old.stores {
+				w.net.Cut(m.name, n.stores[2].name, cut)
+			}
+		}
+		site(memnet.Reset)
+		defer old.comeBack(known)()
+		old.publish(charter.NewLoss(old.identity(), charter.Loss{Disks: []string{"old"}, Documents: true, RolledBack: true}))
+		time.Sleep(10 * time.Second)
+		site(memnet.Whole)
+		w.await(time.Minute, old.alarmed("has been moved"))
+		time.Sleep(10 * time.Second)
+		w.must(n.raised("data_lost", false)())
+	})
+}
+
+func TestALossOfOldMachinesIsNotTheNetworks(t *testing.T) {
+	for story, change := range map[string]func(*memdisk.Disk){"behind": asItIs, "emptied": emptied} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n, partner := w.pair(3)
+				old, known := n.site(), n.operator.State.Documents()
+				n.moveDisks(3)
+				for _, m := range old.stores {
+					change(m.disk)
+				}
+				n.populate(50)
+				w.await(time.Minute, partner.holds(counts{n.name: 50}))
+				n.gateway.stop()
+				defer old.comeBack(known)()
+				_, _ = old.api().CarryIn(w.Context(), bytes.NewReader(partner.carryOut(n, true))) // an open loss may refuse it
+				w.await(time.Minute, old.raised("data_lost", true))
+
+				n.launch(n.gateway, known) // it has stayed, so it meets both sites
+				w.await(time.Minute, old.alarmed("has been moved"))
+				time.Sleep(30 * time.Second)
+				w.must(n.holds(counts{n.name: 50})())
+				if losses := n.state().Losses(); len(losses) > 0 {
+					w.Fatalf("the network has the losses of %q", losses[0].Disks)
+				}
+				n.loseEveryDisk()
+				w.await(time.Minute, n.raised("data_lost", true))
+			})
+		})
+	}
 }

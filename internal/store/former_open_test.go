@@ -6,6 +6,7 @@ import (
 
 	"entente/client"
 	"entente/internal/charter"
+	"entente/internal/memnet"
 	"entente/internal/testkit/knownissue"
 	"entente/internal/trust"
 )
@@ -51,5 +52,21 @@ func TestAnEndedOperatorEnrolsNobodyAtAFormerSite(t *testing.T) {
 		time.Sleep(time.Minute)
 		_, err = n.client(token, n.stores...).Status(w.Context())
 		knownissue.Shows(w.T, "former-site-serves-until-told", err == nil, "a reader whom a revoked operator enrolled there gets %v from the network", err)
+	})
+}
+
+func TestACutDoesNotEndTheHoldOnASecondSite(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.pair(1)
+		w.await(time.Minute, n.imported(origin, time.Time{}))
+		second := origin.secondSite()
+		defer second.halt()
+		time.Sleep(30 * time.Second)
+		mark := origin.now()
+		w.cut(origin, n, memnet.Reset)
+		w.cut(second, n, memnet.Reset)
+		time.Sleep(90 * time.Second)
+		n.carryIn(origin.carryOut(n, true))
+		knownissue.Shows(w.T, "former-site-serves-until-told", n.imported(origin, mark)() == nil, "a drive has moved the import point past %v", mark)
 	})
 }

@@ -416,9 +416,7 @@ func TestAPartnerKeepsTheRealGatewayAndRefusesItsCopy(t *testing.T) {
 		if copied() {
 			w.Error("a restart is taken for a copy")
 		}
-		twin := &network{world: w, name: a.name, gateway: &machine{name: "twin-gateway", targets: a.gateway.targets}}
-		twin.operator = &found.Network{Nodes: map[string]*found.Node{twin.gateway.name: a.operator.Nodes[a.gateway.name]}}
-		twin.launch(twin.gateway, a.operator.State.Documents())
+		twin := a.secondSite()
 		defer twin.halt()
 		time.Sleep(30 * time.Second)
 		if !copied() {

@@ -342,7 +342,7 @@ func (s *Store) tallyQuery() Query[tallyRequest, int] {
 			p := shard.Partition
 			spans := s.ledger.Lacks(groups[p]...)
 			if origin != s.home {
-				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 && !req.Damaged && !s.mayHaveTwoSites(origin) {
+				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 && !req.Damaged && !s.holdsCarriedPoint(origin) {
 					s.advance(origin, p, losses[p], at, false)
 				}
 			}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/found"
 	"entente/internal/memnet"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -38,9 +37,7 @@ func TestACopyThatComesFirstDoesNotShutOutTheRealNetwork(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(1)
 		a.gateway.stop()
-		twin := &network{world: w, name: a.name, gateway: &machine{name: "twin-gateway", targets: a.gateway.targets}}
-		twin.operator = &found.Network{Nodes: map[string]*found.Node{twin.gateway.name: a.operator.Nodes[a.gateway.name]}}
-		twin.launch(twin.gateway, a.operator.State.Documents())
+		twin := a.secondSite()
 		defer twin.halt()
 		time.Sleep(30 * time.Second)
 		a.launch(a.gateway, a.operator.State.Documents())

@@ -14,6 +14,12 @@ import (
 // twoSitesShowWithin is longer than a site takes to hear what the other has said, and answer.
 const twoSitesShowWithin = 3 * time.Minute
 
+// A setback is a network's last going back to an earlier map.
+type setback struct {
+	at   time.Time
+	lone bool // it is known to have followed no other closely, as after a restore
+}
+
 // A siteNote is what a restart must not forget of another network's sites.
 type siteNote struct {
 	Map  placement.ID // under which it last said that it runs
@@ -25,9 +31,11 @@ func (s *Store) openTwoSites() {
 	if s.standing.Sites == nil {
 		s.standing.Sites = map[string]siteNote{}
 	}
-	for origin, note := range s.standing.Sites {
-		if m := s.Board.State().Map(origin); note.Held || m != nil && m.ID < note.Map {
-			s.wentBack.Store(origin, time.Now())
+	for key, note := range s.standing.Sites {
+		if seen, ok := sightingOf(key); ok && note.Held {
+			s.sighted.Store(seen, time.Now())
+		} else if m := s.Board.State().Map(key); note.Held || m != nil && m.ID < note.Map {
+			s.wentBack.Store(key, setback{at: time.Now()})
 		}
 	}
 }
@@ -42,7 +50,8 @@ func (s *Store) runTwoSites() {
 				continue
 			}
 			if m.ID < last[origin] {
-				if before, again := s.wentBack.Swap(origin, time.Now()); again && time.Since(before.(time.Time)) < alarm.Linger {
+				again := time.Since(s.lastSetback(origin).at) < alarm.Linger
+				if s.wentBack.Store(origin, setback{time.Now(), !again}); again {
 					s.Alarms.Note(route.AlarmCopied, origin, "%s keeps going back to an earlier map, so two sites are running as that network, and its import point stands still. "+
 						"Have its operator stand down the former site, or switch off the copy.", origin)
 				}
@@ -59,20 +68,32 @@ func (s *Store) runTwoSites() {
 	}
 }
 
-func (st *standing) noteSite(origin string, note siteNote) {
+func (st *standing) noteSite(key string, note siteNote) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.Sites[origin] != note {
-		st.Sites[origin], st.dirty = note, true
+	if st.Sites[key] != note {
+		st.Sites[key], st.dirty = note, true
 	}
 }
 
 // mayHaveTwoSites also asks the gateways, since a site that was left by a move has the same map.
 func (s *Store) mayHaveTwoSites(origin string) bool {
-	return s.wentBackLately(origin) || s.Routes.HasCopy(origin)
+	return s.wentBackLately(origin) || s.hasSecondSite(origin)
+}
+
+// holdsCarriedPoint lets one setback pass while there is no link. The file itself may have
+// brought word of it, no second site can then show itself, and nothing would bring the point later.
+func (s *Store) holdsCarriedPoint(origin string) bool {
+	linked := len(s.Routes.Gateways(origin)) > 0
+	return s.hasSecondSite(origin) || s.wentBackLately(origin) && (linked || !s.lastSetback(origin).lone)
 }
 
 func (s *Store) wentBackLately(origin string) bool {
-	at, ever := s.wentBack.Load(origin)
-	return ever && time.Since(at.(time.Time)) < twoSitesShowWithin
+	return time.Since(s.lastSetback(origin).at) < twoSitesShowWithin
+}
+
+func (s *Store) lastSetback(origin string) setback {
+	v, _ := s.wentBack.Load(origin)
+	last, _ := v.(setback)
+	return last
 }

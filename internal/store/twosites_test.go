@@ -1,6 +1,9 @@
 package store_test
 
 import (
+	"context"
+	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +12,9 @@ import (
 	"entente/internal/found"
 	"entente/internal/memnet"
 	"entente/internal/placement"
+	"entente/internal/route"
+	"entente/internal/rpc"
+	"entente/internal/trust"
 	"entente/internal/wire"
 )
 
@@ -70,6 +76,13 @@ func (n *network) secondSite() *network {
 	second := &network{world: n.world, name: n.name, gateway: &machine{name: "second-gateway", targets: n.gateway.targets}}
 	second.operator = &found.Network{Nodes: map[string]*found.Node{second.gateway.name: n.operator.Nodes[n.gateway.name]}}
 	second.launch(second.gateway, n.operator.State.Documents())
+	// This stands for the site's own stores.
+	h := n.net.Start("second-store", n.identity().Proof.Peer())
+	routes := route.New(h, slog.New(slog.DiscardHandler))
+	routes.SetGateways(map[string]string{n.gateway.name: second.gateway.name + ":1"})
+	ctx, cancel := context.WithCancel(n.Context())
+	n.running.Go(func() { routes.Run(ctx) })
+	second.stores = []*machine{{stop: sync.OnceFunc(func() { cancel(); h.Kill() })}}
 	return second
 }
 
@@ -113,5 +126,138 @@ func TestNoPointMovesWhileASecondSiteDials(t *testing.T) {
 		}
 		second.halt()
 		w.await(2*time.Minute, n.imported(origin, mark))
+	})
+}
+
+func TestTheHoldOnASecondSiteOutlastsTheGatewayThatMetIt(t *testing.T) {
+	for _, story := range []string{"restarted", "drained"} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, n := w.pair(1)
+				w.await(time.Minute, n.imported(origin, time.Time{}))
+				second := origin.secondSite()
+				time.Sleep(30 * time.Second)
+				mark := origin.now()
+				held := func(when string) {
+					if n.imported(origin, mark)() == nil {
+						w.Fatalf("the import point has moved %s", when)
+					}
+				}
+				n.gateway.stop()
+				second.halt()
+				if story == "restarted" {
+					n.launch(n.gateway, n.operator.State.Documents())
+					time.Sleep(30 * time.Second)
+					held("before the second site could dial again")
+					w.await(time.Minute, n.imported(origin, mark))
+					return
+				}
+				for _, m := range n.stores {
+					n.restart(m, asItIs)
+				}
+				time.Sleep(4 * time.Minute)
+				file := origin.carryOut(n, true)
+				n.carryIn(file)
+				held("by a drive")
+				w.must(n.alarmed("Start the gateway, or drain it")())
+				w.must(n.operator.Change(found.Change{Drain: []string{n.gateway.name}}))
+				n.sync()
+				time.Sleep(90 * time.Second)
+				n.carryIn(file)
+				w.must(n.imported(origin, mark)())
+				w.must(n.raised("network_copied", false)())
+			})
+		})
+	}
+}
+
+func TestADriveMovesThePointOfANetworkThatWentBackOnce(t *testing.T) {
+	for story, linked := range map[string]bool{"with no link": false, "unless a link can show a second site": true} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, n := w.hearsOfAFormerSite()
+				mark := origin.now()
+				if linked {
+					w.cut(origin, n, memnet.Whole)
+				}
+				time.Sleep(10 * time.Second)
+				n.carryIn(origin.carryOut(n, true))
+				if err := n.imported(origin, mark)(); (err != nil) != linked {
+					w.Errorf("the check of the import point gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+// moveGateway starts the gateway on another machine, and returns the one that it has left.
+func (n *network) moveGateway(published bool) (old *machine) {
+	old, n.gateway = n.gateway, &machine{name: "new-gateway", targets: n.gateway.targets}
+	n.must(n.operator.Move(found.Spec{Name: old.name, Role: trust.RoleGateway, Address: n.gateway.name + ":1"}))
+	if published {
+		n.sync()
+	}
+	n.operator.Nodes[n.gateway.name] = n.operator.Nodes[old.name]
+	n.launch(n.gateway, n.operator.State.Documents())
+	return old
+}
+
+func TestTheMachineThatAGatewayHasLeftIsNoSecondSite(t *testing.T) {
+	// Among many stores, gossip is slower than two gateways' dials.
+	for story, stores := range map[string]int{"published": 3, "offline": 24, "out of reach": 3} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, n := w.pair(stores)
+				w.await(time.Minute, n.imported(origin, time.Time{}))
+				if story == "out of reach" {
+					for _, m := range origin.stores {
+						w.net.Cut(m.name, origin.gateway.name, memnet.Reset)
+						w.net.Cut(origin.gateway.name, m.name, memnet.Reset)
+					}
+					time.Sleep(5 * time.Second)
+				}
+				defer origin.moveGateway(story != "offline").stop()
+				time.Sleep(10 * time.Second)
+				w.await(30*time.Second, n.imported(origin, origin.now()))
+			})
+		})
+	}
+}
+
+func TestAGatewayGoesOnUnderAnotherNameForItsMachine(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.pair(1)
+		alias := w.net.Start("alias", rpc.Peer{})
+		defer alias.Kill()
+		alias.Serve("1", origin.gateway.Home)
+		w.cut(origin, n, memnet.Reset)
+		w.must(origin.operator.Move(found.Spec{Name: origin.gateway.name, Role: trust.RoleGateway, Address: "alias:1"}))
+		origin.sync()
+		w.cut(origin, n, memnet.Whole)
+		w.await(30*time.Second, n.imported(origin, origin.now()))
+	})
+}
+
+func TestAFormerSiteThatHasHandedOverHoldsNoPoint(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.pair(3)
+		old := origin.site()
+		origin.halt()
+		known := origin.moveWhileOff(old.stores...)
+		old.gateway = origin.moveGateway(true)
+		w.await(time.Minute, n.imported(origin, origin.now()))
+		defer old.halt()
+		old.comeBack(known)
+		old.populate(5)
+		old.launch(old.gateway, known)
+		time.Sleep(10 * time.Second)
+		mark := origin.now()
+		time.Sleep(30 * time.Second)
+		if n.imported(origin, mark)() == nil {
+			w.Fatal("the import point has moved while there are two sites")
+		}
+		origin.tell(old)
+		w.await(2*time.Minute, n.imported(origin, mark))
+		w.must(n.holds(counts{origin.name: 5})())
 	})
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It passes on none during the hold. Reports still cross.
 
-**Not fixed.** The gateway's finding is kept in memory. After the partner restarts its gateway, the point can move until the second site dials again (2 runs of 7).
+**Fixed [apart](hold-on-two-sites-and-drives.md).** After the partner restarted its gateway, the point could move until the second site dialled again (2 runs of 7).
 
 **Test.** `TestARelayPassesOnTheReportsOfTwoSitesButNoPoint`. **Cost.** The far member's point stands still, and only the relay is paged.

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"entente/internal/route"
+)
+
+// A gateway forgets a partner's second site when it restarts, and says nothing while it is down. So the stores remember.
+
+// secondSiteDialsWithin is longer than two sites take to find a gateway that has come back.
+const secondSiteDialsWithin = time.Minute
+
+// A sighting is a gateway's word that it refuses a second site of a network.
+type sighting struct{ origin, gateway string }
+
+// key is the sighting's among the site notes. No name has a space.
+func (seen sighting) key() string { return seen.origin + " at " + seen.gateway }
+
+func sightingOf(key string) (seen sighting, ok bool) {
+	seen.origin, seen.gateway, ok = strings.Cut(key, " at ")
+	return seen, ok
+}
+
+// runSightings keeps each until its gateway has been answering for a while without it, or has left the map.
+func (s *Store) runSightings() {
+	for {
+		changed, wait := s.Routes.Changed(), time.Hour
+		for _, origin := range s.Board.State().Others() {
+			for _, gateway := range s.Routes.Refusing(origin) {
+				s.sighted.Store(sighting{origin, gateway}, time.Now())
+			}
+		}
+		for seen, at := range s.sighted.Range {
+			s.reviewSighting(seen.(sighting), at.(time.Time))
+			wait = time.Second
+		}
+		if !pause(s.ctx, wait, changed) {
+			return
+		}
+	}
+}
+
+func (s *Store) reviewSighting(seen sighting, at time.Time) {
+	_, named := s.layout().now.Node(seen.gateway)
+	stands := named && s.member(seen.origin) && !slices.Contains(s.Routes.NotRefusing(seen.origin), seen.gateway)
+	held := stands || time.Since(at) < secondSiteDialsWithin
+	if s.standing.noteSite(seen.key(), siteNote{Held: held}); stands {
+		s.sighted.Store(seen, time.Now())
+	} else if !held {
+		s.sighted.Delete(seen)
+	}
+	if stands && !slices.Contains(s.Routes.Refusing(seen.origin), seen.gateway) {
+		s.Alarms.Raise(route.AlarmCopied, seen.key(), "%s was refusing a second site of %s when it last answered, so that network's import point stands still. "+
+			"Start the gateway, or drain it.", seen.gateway, seen.origin)
+	} else {
+		s.Alarms.Clear(route.AlarmCopied, seen.key())
+	}
+}
+
+func (s *Store) hasSecondSite(origin string) bool {
+	if len(s.Routes.Refusing(origin)) > 0 {
+		return true
+	}
+	for seen := range s.sighted.Range {
+		if seen.(sighting).origin == origin {
+			return true
+		}
+	}
+	return false
+}
