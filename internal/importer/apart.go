@@ -7,6 +7,7 @@ import (
 
 	"entente/client"
 	"entente/internal/answer"
+	"entente/internal/record"
 )
 
 // editionTime returns the time that names a list's bulletins. That of a date alone is the day's first moment,
@@ -37,8 +38,18 @@ func (c *comparison) announce(ctx context.Context, s *survey) error {
 	if err != nil {
 		return fmt.Errorf("tell the network of the list: %w", err)
 	}
+	if noted.Apart {
+		c.apartSince = s.after
+	}
 	if c.correctsApart = c.correctsApart || noted.Apart && s.corrects; noted.Refused != "" {
 		c.unnoted = fmt.Errorf("%w: %s", ErrUnnoted, noted.Refused)
 	}
 	return nil
+}
+
+// mayGoUnseen reports whether an overlap sets a claim aside, or will if the partner loads a list in this cut.
+// That befalls a correction from an earlier cut, which is named just after its list.
+func (c *comparison) mayGoUnseen(l *answer.Listing) bool {
+	edition, dated := record.EditionOf(l.Bulletin)
+	return l.Unseen || dated && l.Partners && edition.Stated == c.apartSince.UnixMicro()+1
 }

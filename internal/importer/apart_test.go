@@ -50,11 +50,11 @@ func (stillHeard) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
-// hearing waits until no store here would take a list for loaded apart.
-func (f feed) hearing() {
+// hears waits until no store of a network would take a list for loaded apart.
+func (f feed) hears(network, partner string) {
 	f.Helper()
-	for _, url := range f.Networks["norvale"].URLs {
-		access := f.Networks["norvale"].Access()
+	for _, url := range f.Networks[network].URLs {
+		access := f.Networks[network].Access()
 		access.URLs = []string{url}
 		store, err := client.New(access)
 		if err != nil {
@@ -62,7 +62,7 @@ func (f feed) hearing() {
 		}
 		f.Cleanup(store.Close)
 		for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-			if links, err := store.Links(f.Context()); err == nil && links.Partners["tessaly"].LinkedAt != nil && !links.Partners["tessaly"].Merging {
+			if links, err := store.Links(f.Context()); err == nil && links.Partners[partner].LinkedAt != nil && !links.Partners[partner].Merging {
 				break
 			} else if time.Now().After(end) {
 				f.Fatalf("the links are %+v, %v", links, err)
@@ -235,7 +235,7 @@ func asTheLinkFails(t *testing.T, fail func(r *room)) feed {
 	f := newRoom(t).feed(t, outside)
 	loadMonday(f)
 	f.Settle()
-	f.hearing()
+	f.hears("norvale", "tessaly")
 	// The store notes the list before the fault and saves it after, so that none of it can have crossed.
 	source, access := f.through(stillHeard{}), f.Networks["norvale"].Access()
 	access.URLs = access.URLs[:1]
@@ -286,7 +286,8 @@ func TestAListWhoseStoreComesBackAfterTheLink(t *testing.T) {
 		r.Do("kill", store)
 		r.Do("cut")
 	})
-	f.crossed("C")
+	f.crossed("AC")
+	f.bothShow("A,closed,0")
 	shown := f.shown(f.here, "C", "status")
 	knownissue.Shows(t, "list-saved-as-link-and-store-fail", shown == "open", "the newest list lacks C, and it shows %s", shown)
 	f.Do("start", store)
@@ -299,7 +300,7 @@ func TestAListWhoseStoreComesBackAfterTheLink(t *testing.T) {
 // It holds back nothing that is loaded after it, or a break just after a poll would queue the partner's news.
 func TestAListThatHasCrossedHoldsNoNewerOneBack(t *testing.T) {
 	f := newRoom(t).feed(t, outside)
-	f.hearing()
+	f.hears("norvale", "tessaly")
 	f.load(f.day, importer.Now, "A,closed,0")
 	f.crossed("A")
 	f.Do("cut")
@@ -309,4 +310,21 @@ func TestAListThatHasCrossedHoldsNoNewerOneBack(t *testing.T) {
 	f.Settle()
 	f.bothShow("A,open,40", "C,open,70")
 	f.queued(false, "AC")
+}
+
+// The correction is named just after its list, where the next cut's overlap begins.
+func TestACorrectionFromAnEarlierCutStands(t *testing.T) {
+	f, story := newRoom(t).feed(t, outside), cuts["a correction from before the cut stands"]
+	f.Do("cut")
+	story.before(f)
+	f.Do("heal")
+	f.Settle()
+	f.hears("tessaly", "norvale")
+	f.load(f.partner, monday, "A,open,40")
+	f.Settle()
+	f.Do("cut")
+	story.during(f)
+	f.Do("heal")
+	f.Settle()
+	story.after(f)
 }

@@ -203,7 +203,7 @@ func (d *decision) isNewSighting() bool {
 // standsFor reports whether a claim does all that the report would.
 func (d *decision) standsFor(l *answer.Listing) bool {
 	switch {
-	case !d.says(l) || l.HomeOnly && !d.HomeOnly || l.Unseen && d.place(l) == earlier:
+	case !d.says(l) || l.HomeOnly && !d.HomeOnly || d.mayGoUnseen(l) && d.place(l) == earlier:
 		return false
 	case d.Outcome == Gone || d.Withdrawn || l.Seq == 0: // a summary's entry has no seq
 		return true

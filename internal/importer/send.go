@@ -46,8 +46,9 @@ type comparison struct {
 	previous      time.Time // see survey
 	refusing      bool      // it will fail with ErrUnordered, so it says nothing new unless that is a warning
 	lifted        lifted
-	unnoted       error // see announce
-	correctsApart bool  // it corrects a list that a partner, now out of reach, may have seen
+	unnoted       error     // see announce
+	correctsApart bool      // it corrects a list that a partner, now out of reach, may have seen
+	apartSince    time.Time // the edition at which its overlaps begin, if a partner is out of reach
 }
 
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
