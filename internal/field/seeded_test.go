@@ -86,6 +86,7 @@ type site struct {
 type sensor struct {
 	topic, thing string
 	keyed        bool
+	terse        bool   // its messages of one value differ only in their keys
 	count        int    // for its keys
 	last         string // its true last word
 	retained     string
@@ -145,6 +146,9 @@ func (s *site) say(by *sensor, value string, retain bool) {
 	note, key := fmt.Sprint("report ", len(s.said)), ""
 	if by.keyed {
 		note, key = fmt.Sprint(by.topic, " key ", by.count), fmt.Sprintf(`,"key":"%d"`, by.count)
+	}
+	if by.terse {
+		note = by.topic
 	}
 	s.said[note+" "+value]++
 	payload := fmt.Sprintf(`{"thing":%q,"attribute":"status","value":%q,"note":%q%s}`, by.thing, value, note, key)
@@ -248,7 +252,7 @@ func TestSeededFaults(t *testing.T) {
 			s := &site{device: enrolDevice(t, l, name), name: name, random: rand.New(rand.NewPCG(seed, 0)), broker: newSavingBroker(t), operator: l.Operator("norvale"), said: map[string]int{}}
 			defer s.halt()
 			for i := range 4 {
-				s.sensors = append(s.sensors, &sensor{topic: fmt.Sprint("reports/", i), thing: fmt.Sprintf("bridge/%s-%d", name, i), keyed: i%2 == 0})
+				s.sensors = append(s.sensors, &sensor{topic: fmt.Sprint("reports/", i), thing: fmt.Sprintf("bridge/%s-%d", name, i), keyed: i%2 == 0, terse: i == 2})
 			}
 			s.drain()
 			s.broker.stop(syscall.SIGTERM) // so that it has the session on disk

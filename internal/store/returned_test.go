@@ -95,6 +95,9 @@ func TestALossOnAFastClockExcusesNoLaterRollback(t *testing.T) {
 		a.populate(20)
 		w.await(time.Minute, b.holds(counts{a.name: 20}))
 		time.Sleep(3 * time.Second)
+		if a.alarmed("has been rolled back")() == nil {
+			w.Fatal("a rollback is declared before anything is lost")
+		}
 		a.rollBack(images)
 		w.await(time.Minute, a.alarmed("has been rolled back"))
 	})

@@ -256,6 +256,9 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 		if v.Inputs[i].Flags&(verdict.ArrivedLater|verdict.ReadsLater) != 0 && some(records, func(y *record.Record) bool {
 			earlier := y.Stamp.Era < x.Stamp.Era || y.Stamp.Era == x.Stamp.Era && y.Stamp.Earliest <= y.Stamp.Latest && (y.Stamp.Latest < x.Stamp.Latest || x.Stamp.Earliest > x.Stamp.Latest)
 			return tells(y, x) && (earlier || supersedes(y, x)) && y.Teller.Network == x.Teller.Network && y.Teller.Level == x.Teller.Level
+		}) && some(records, func(y *record.Record) bool {
+			theirs := w.rule().Read(y.Value)
+			return w.differsUnderOneName(y, x) && (mine.Graver(&theirs) || theirs.Sense == treaty.NoValue)
 		}) {
 			return false, false
 		}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"entente/internal/record"
@@ -134,7 +135,10 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 		}
 		inputs, lasts, retold := decide(&sharedJudge, w.policy, records).Inputs, lastTellings(records), 0
 		for i, in := range inputs { // step 3.10 may make an input of a last telling, which a store keeps
-			if in.Role != verdict.RoleSuperseded && slices.Contains(lasts, records[i]) && !slices.Contains(held, records[i]) {
+			weightless := in.Role == verdict.RoleRetelling || in.Role == verdict.RoleOverdrawn ||
+				in.Role == verdict.RoleReplaced && in.Flags&(verdict.ArrivedLater|verdict.ReadsLater) != 0
+			if weightless && slices.Contains(lasts, records[i]) && !slices.Contains(held, records[i]) &&
+				some(records, func(y *record.Record) bool { return w.differsUnderOneName(y, &records[i]) }) {
 				retold++
 			}
 		}
@@ -153,13 +157,20 @@ func TestWhatIsLeftSupersededChangesNothing(t *testing.T) {
 		for i, in := range w.decide(records).Inputs {
 			x := &records[i]
 			if in.Role != verdict.RoleSuperseded || lineage(x) == verdict.Bulletin && some(records, func(y *record.Record) bool {
-				return y.Teller.Session == x.Teller.Session && y.Seq == x.Seq && y.Teller != x.Teller
+				return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == x.Extra.Bulletin &&
+					y.Teller.Session == x.Teller.Session && y.Seq == x.Seq && y.Teller != x.Teller
 			}) {
 				rest = append(rest, records[i])
 			}
 		}
 		return w.sameOutcome(records, w.policy, rest)
 	})
+}
+
+// differsUnderOneName reports whether y gives the name of the telling x another value in x's network, as step 3.10 requires.
+func (w *world) differsUnderOneName(y, x *record.Record) bool {
+	return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == x.Extra.Bulletin && !strings.Contains(x.Extra.Bulletin, "@") &&
+		y.Teller.Network == x.Teller.Network && y.Value != x.Value && !w.revoked(y) && !w.revoked(x)
 }
 
 // lastTellings returns each session's last of each name and value, which a store keeps though it is superseded.
