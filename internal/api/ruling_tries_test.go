@@ -16,6 +16,7 @@ func TestOverlappingTriesOfOneRequestMakeOneRuling(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, labtest.Start(t, 3, 1, "norvale"), 1, "chief")
 	crew := f.Reporter("norvale", "crew", "Roads")
+	answered := 0
 	for i := range 60 {
 		thing := fmt.Sprint("bridge/", i)
 		crew.Say(client.Observation{Thing: thing, Value: client.Text("open")})
@@ -36,7 +37,10 @@ func TestOverlappingTriesOfOneRequestMakeOneRuling(t *testing.T) {
 		last, err := f.stores["chief"][0].Rule(t.Context(), decision(thing, "closed"))
 		must(t, err)
 		for _, ruled := range told {
-			if ruled != nil && (ruled.ID != last.ID || ruled.Shares != last.Shares) {
+			if ruled == nil {
+				continue
+			}
+			if answered++; ruled.ID != last.ID || ruled.Shares != last.Shares {
 				t.Errorf("on %s, tries were told %+v and %+v", thing, ruled, last)
 			}
 		}
@@ -48,6 +52,12 @@ func TestOverlappingTriesOfOneRequestMakeOneRuling(t *testing.T) {
 				}
 			}
 		}
+		if len(byBoot) == 0 {
+			t.Errorf("%s has no ruling", thing)
+		}
+	}
+	if answered <= 60 {
+		t.Errorf("only %d tries were answered, so perhaps no two of one request", answered)
 	}
 }
 
