@@ -131,6 +131,10 @@ func TestAnAnsweredBulletinMutesNoNewRestrictionOfItsIssuer(t *testing.T) {
 			t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 		}
 	}
+	states[3].Stamp = states[0].Stamp
+	if v := decide(new(verdict.Judge), p, states); v.Value != states[2].Value || v.Rank == 0 {
+		t.Errorf("with both tellings of the closure answered it is %s, with the rank %d", gist(v), v.Rank)
+	}
 }
 
 func TestALaterBulletinFromAnotherBootOrShiftEndsARetoldClosure(t *testing.T) {
