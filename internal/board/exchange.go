@@ -123,6 +123,9 @@ type manner struct {
 	givesOnce bool               // leave it to the peer to fetch what does not fit, or the same batches would cross twice
 	batch     int                // if not 0, the bytes of the first batch each way; later ones double
 	once      bool               // stop after that batch
+
+	// When some of a batch has come by another way meanwhile, one store goes on and the others stop.
+	leads, yields bool
 }
 
 // exchange brings this node and a peer to the same documents.
@@ -137,7 +140,7 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 	var sent []charter.Document
 	var unfinished, progress bool
 	for range maxPasses {
-		v := b.view(with)
+		began, v := b.State(), b.view(with)
 		m := message{Offers: v.opening(how.detail), Documents: trust.FirstBatch(how.news, v.batch)}
 		unfinished, progress = false, false
 		for turn := 0; turn < maxTurns && !m.empty(); turn++ {
@@ -156,6 +159,9 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 			// A peer that asks again for the same batch is refusing it.
 			if m.More && !how.givesOnce && !slices.EqualFunc(m.Documents, sent, slices.Equal) {
 				sent, progress = m.Documents, true
+			}
+			if b.gainedAny(reply.Documents, began) {
+				progress, how.once = progress || how.leads, how.once || how.yields
 			}
 			learned, err := b.receive(ctx, reply.Documents, with)
 			if err != nil {
@@ -176,6 +182,15 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 		return errUnfinished
 	}
 	return nil
+}
+
+// gainedAny reports whether any of some documents has come since an earlier state.
+func (b *Board) gainedAny(docs []charter.Document, since *charter.State) bool {
+	state := b.State()
+	return slices.ContainsFunc(docs, func(doc charter.Document) bool {
+		id := doc.ID()
+		return state.Has(id) && !since.Has(id)
+	})
 }
 
 // Governance is a digest of the documents held that govern, which leaves out statements.

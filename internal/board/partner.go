@@ -96,7 +96,9 @@ func (b *Board) meet(ctx context.Context, partner string) {
 			wait = firstRetry
 		} else if news := b.takeNews(partner); due || len(news) > 0 {
 			to := b.c.Routes.Endpoint(gateways[rand.N(len(gateways))], partner, "")
-			if err := b.exchange(ctx, to, peer{partner: partner}, manner{news: news, detail: different && len(news) == 0, batch: batch, givesOnce: true}); err != nil {
+			first := b.rank() == 0
+			how := manner{news: news, detail: different && len(news) == 0, batch: batch, givesOnce: true, leads: first, yields: !first}
+			if err := b.exchange(ctx, to, peer{partner: partner}, how); err != nil {
 				b.c.Log.Debug("exchange of documents failed", "partner", partner, "error", err)
 				due, batch = true, waryBatch
 				if !b.pause(ctx, wait, rerouted) {
