@@ -280,7 +280,7 @@ func (r *Reader) flagTwins(ctx context.Context, facts []answer.Summary, things, 
 
 // flagVerdicts flags the verdicts of one thing.
 func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) error {
-	all, err := r.Doubts(ctx, verdicts, stale, fresh)
+	all, err := r.Doubts(ctx, verdicts, false, stale, fresh)
 	for i := range verdicts {
 		if d, ok := all[verdicts[i].Attribute]; ok {
 			d.Explain(&verdicts[i])
@@ -291,8 +291,8 @@ func (r *Reader) flagVerdicts(ctx context.Context, verdicts []answer.Verdict, st
 
 // Doubts returns, by attribute, what twins hold against some verdicts on one thing, which have just been
 // reached, and amends their freshness. A twin may lie in any partition. While one cannot be read,
-// it fails if a verdict could be an all-clear.
-func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
+// it fails if a verdict could be an all-clear. Verdicts that are for abroad also get the doubts that a partner has, which come first.
+func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, abroad, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
 	var facts []answer.Summary
 	var own []names
 	for i := range verdicts {
@@ -311,17 +311,22 @@ func (r *Reader) Doubts(ctx context.Context, verdicts []answer.Verdict, stale bo
 	for i, s := range facts {
 		// The verdict may not be the picture's, which is no twin of it.
 		folded := spelling.Folded(s.Key)
-		twins := family{facts: k.facts[folded], names: k.names}
-		if !own[i].Whole && isRuled(&s) { // a page of its inputs may lack its rulings
-			own[i].Rulings = k.names[own[i].Of].Rulings
-		}
-		if _, read := k.names[own[i].Of]; !read && len(own[i].Rulings) > 0 && len(twins.facts) > 1 {
-			if twins.names, err = r.readNames(ctx, []family{twins}, nil, stale, fresh); err != nil {
-				return nil, err
+		for _, shared := range []bool{false, true} {
+			if shared && !abroad {
+				break
 			}
-		}
-		if twin := r.against(folded, twins.unweighedBy(own[i]))(&s); twin != nil {
-			all[s.Attribute] = r.doubtOf(twin)
+			twins, its := family{k.sighted(shared)[folded], shared, k.names}, own[i]
+			if its.Of = (sighting{s.Key, shared}); !its.Whole && isRuled(&s) { // a page of its inputs may lack its rulings
+				its.Rulings = k.names[its.Of].Rulings
+			}
+			if _, read := k.names[its.Of]; !read && len(its.Rulings) > 0 && len(twins.facts) > 1 {
+				if twins.names, err = r.readNames(ctx, []family{twins}, nil, stale, fresh); err != nil {
+					return nil, err
+				}
+			}
+			if twin := r.against(folded, twins.unweighedBy(its))(&s); twin != nil {
+				all[s.Attribute] = r.doubtOf(twin)
+			}
 		}
 	}
 	return all, nil

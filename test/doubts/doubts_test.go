@@ -246,6 +246,27 @@ func TestEveryRouteTellsOfTwins(t *testing.T) {
 	}
 }
 
+func TestAFileForAbroadHeedsATwinThatAlsoHasHomeOnlyReports(t *testing.T) {
+	t.Parallel()
+	s := site{labtest.Start(t, 1, 1, "norvale"), t}
+	confirms, ends := placed("bridge/A1", "closed"), placed("bridge/A2", "open")
+	confirms.HomeOnly, ends.HomeOnly = true, true
+	crew := s.Reporter("norvale", "crew", "Roads")
+	crew.Say(placed("bridge/a1", "open"), placed("bridge/a2", "open"), placed("bridge/A1", "closed"), placed("bridge/A2", "closed"))
+	crew.Say(confirms, ends)
+	for _, w := range ways {
+		for _, thing := range []string{"bridge/a1", "bridge/a2"} {
+			if w.shows != shareable {
+				continue
+			}
+			r := s.read(w, thing, "")
+			if v := r.verdict(thing); isSet(v["clear"]) || !isSet(v["rank"]) {
+				t.Errorf("%v shows the twin of a shareable closure as %v", w, v)
+			}
+		}
+	}
+}
+
 func TestEveryRouteTellsOfImportsAndOfBeingStale(t *testing.T) {
 	t.Parallel()
 	s := site{labtest.Start(t, 3, 1, "norvale", "tessaly"), t}
