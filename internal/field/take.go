@@ -173,7 +173,7 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 		case t.spentOn(m.key()) != 0:
 			t.suspects = t.suspect(&m) || t.suspects
 			t.Repeats++
-		case kind == overtaken && t.isClear(&m.Observation):
+		case kind == overtaken && t.isClear(&m.Observation) && !t.isLimit(&m.Observation):
 			problems = errOvertaken // or each reconnection of a bridge would contest the fact
 		case m.dateLost && boot == "":
 			// Such reports are in order among themselves, but not with those that have dates.

@@ -447,3 +447,12 @@ func TestAFloodOfRefusalsPushesOutOnlyItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestARetainedLimitThatReturnsIsSentInDoubt(t *testing.T) {
+	limit := func(tonnes int, id uint16, retain bool) paho.Publish {
+		return paho.Publish{Topic: "a", QoS: 1, PacketID: id, Retain: retain, Payload: fmt.Appendf(nil, `{"thing":"bridge/1","attribute":"load_limit_t","value":%d}`, tonnes)}
+	}
+	f := newFeed(t)
+	f.live(limit(3, 1, true), limit(40, 2, false), limit(3, 3, true))
+	f.expect(func(s saved) string { return fmt.Sprint(strings.HasSuffix(s.Boot, doubtSuffix)) }, "false", "false", "true")
+}
