@@ -130,13 +130,19 @@ func (f *folder) update(do func(*tables) error) error {
 	return err
 }
 
-func (f *folder) transact(do func(*tables) error, oneRootWillDo bool) error {
-	last := f.readNote()
+func (f *folder) transact(do func(*tables) error, oneRootWillDo bool) (err error) {
+	last, t := f.readNote(), new(tables)
+	defer func() {
+		// Damage may be met only in the commit. A salvage would keep the new entries, and do would then make them again.
+		if errors.Is(err, errDamaged) && t.unaccepted != nil {
+			err = cmp.Or(os.Truncate(f.path(spareName), *t.unaccepted), err)
+		}
+	}()
 	return f.withDatabase(last, func(db *bbolt.DB, file *os.File) error {
 		var next note
 		noted := false
 		err := db.Update(func(tx *bbolt.Tx) error {
-			t := &tables{tx: tx}
+			t.tx = tx
 			if err := t.checkFormat(); err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package field
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"hash/crc32"
 	"hash/fnv"
 	"io"
@@ -37,6 +38,17 @@ func (f *folder) writeNote(n note) {
 		rest := envelope{metaTable, n.commit, binary.BigEndian.AppendUint32(nil, n.freeList), n.memory}
 		_, _ = file.Write(append(number(n.commit), rest.encode()...))
 		file.Close()
+	}
+}
+
+// noteWaiting lowers the note's count of waiting entries, before the spare drops those that were sent.
+// If the process is killed before its next note, a salvage would otherwise count them as lost.
+func (f *folder) noteWaiting(waiting int) {
+	var m memory
+	if n := f.readNote(); json.Unmarshal(n.memory, &m) == nil && waiting < m.Waiting {
+		m.Waiting = waiting
+		n.memory, _ = json.Marshal(m) // it has just been read from JSON
+		f.writeNote(n)
 	}
 }
 

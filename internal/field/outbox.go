@@ -72,6 +72,7 @@ type txn struct {
 	*tables
 	memory
 	now, wall time.Time
+	committed uint64 // Last, as the transaction found it
 
 	// What the broker's messages have brought in this transaction:
 	aside    string          // a boot for those in doubt
@@ -87,6 +88,7 @@ func (o *outbox) change(do func(*txn) error) error {
 		t := &txn{tables: in, wall: o.wall()}
 		t.getJSON(metaTable, memoryKey, &t.memory)
 		before := t.memory
+		t.committed = t.Last
 		t.Clock.advance(o.uptime(), t.wall, t.Waiting == 0, &t.State.Token)
 		t.now, o.now = t.Clock.Reads, t.Clock.Reads
 		t.settleIn(o)

@@ -40,6 +40,7 @@ func (t *txn) keepSpare(f *folder) error {
 		t.fail(errDamaged)
 		return errDamaged
 	}
+	f.noteWaiting(t.Waiting - int(t.Last-t.committed))
 	if t.Spare = (spare{}); t.Waiting == 0 {
 		return file.Truncate(0)
 	}
@@ -74,6 +75,9 @@ func (t *txn) extendSpare(file *os.File) (err error) {
 	}
 	next, out := t.Spare, bufio.NewWriter(io.NewOffsetWriter(file, t.Spare.Bytes))
 	for key, value := range t.from(outboxTable, number(next.Last+1)) {
+		if t.unaccepted == nil && binary.BigEndian.Uint64(key) > t.committed {
+			t.unaccepted = new(next.Bytes)
+		}
 		stored := envelope{outboxTable, uint64(t.tx.ID()), key, value}.encode()
 		if _, err = out.Write(stored); err != nil {
 			break

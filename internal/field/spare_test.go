@@ -150,3 +150,48 @@ func TestAnIdleAgentThatLosesItsDatabaseKeepsItsSession(t *testing.T) {
 		return nil
 	}))
 }
+
+// bbolt looks at how many pages one spans only as it frees it.
+func TestDamageThatIsMetInACommitSavesAReportOnce(t *testing.T) {
+	const overflowAt = 12
+	for page := 2; page < 12; page++ {
+		store := newStore(t)
+		dir := store.enrol(t)
+		a, roads := mustOpen(t, dir), keyedRoads(4)
+		for _, m := range roads[:3] {
+			mustAccept(t, a, m)
+		}
+		spoil(t, dir, databaseName, func(file []byte) []byte {
+			if at := page*os.Getpagesize() + overflowAt; at < len(file) {
+				file[at] = 8
+			}
+			return file
+		})
+		mustAccept(t, a, roads[3])
+		if must(t, a.Send(t.Context())); len(store.all()) != len(roads) {
+			t.Errorf("with page %d damaged, %d reports were saved as %d", page, len(roads), len(store.all()))
+		}
+	}
+}
+
+// The commit fails, as if the process were killed once it had rewritten the spare.
+func TestReportsThatWereSentAreNotCountedAsLost(t *testing.T) {
+	const sent = 2 * spareSlack
+	for _, left := range []int{0, 5} {
+		dir := newStore(t).enrol(t)
+		a := mustOpen(t, dir)
+		mustAccept(t, a, keyedRoads(sent+left)...)
+		a.outbox.failure = os.ErrInvalid
+		_ = a.outbox.change(func(t *txn) error {
+			for place := range uint64(sent) {
+				t.remove(outboxTable, number(t.Last-place))
+			}
+			t.Waiting = left
+			return nil
+		})
+		must(t, os.Remove(filepath.Join(dir, databaseName)))
+		if s := statusOf(t, mustOpen(t, dir)); s.Lost != 0 || s.Waiting != left {
+			t.Errorf("with %d unsent, %d are waiting and %d lost", left, s.Waiting, s.Lost)
+		}
+	}
+}

@@ -39,6 +39,8 @@ type tables struct {
 	tx      *bbolt.Tx
 	changed bool
 	err     error
+	// unaccepted is where this transaction's own entries begin in the spare, if it has put any there.
+	unaccepted *int64
 }
 
 func (t *tables) fail(err error) { t.err = cmp.Or(t.err, err) }
