@@ -39,6 +39,13 @@ func (t *txn) oweRecalls(e *client.Entry, by word) {
 	}
 }
 
+// oweLateRecall is for an all-clear on e's fact that came after a withdrawal, and is from before it. Nothing would contest it.
+func (t *txn) oweLateRecall(e *client.Entry, allClear *word, by word) {
+	by.Place = allClear.Place
+	t.askLater(recall{Thing: e.Thing, Attribute: e.Attribute, Witness: e.Witness, Only: allClear.Boot, By: by, Fact: factOf(&e.Observation)})
+	t.warn("report %d is an all-clear from before a withdrawal of %.100q of %.100q, which therefore ends it", allClear.Seq, e.Attribute, e.Thing)
+}
+
 // A reminder is the network's answer to a recall.
 type reminder struct {
 	recall

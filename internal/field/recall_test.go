@@ -118,3 +118,47 @@ func TestAWithdrawalOfAnyAgeUncoversNoAllClearOfAnEarlierBoot(t *testing.T) {
 		t.Errorf("the bridge is %s %s", fact.Status, fact.Value.Text)
 	}
 }
+
+// dated is a status with a date, unless that is zero. With no value it is a withdrawal.
+func dated(thing, value string, at time.Time) Message {
+	m := Message{Observation: client.Observation{Thing: thing, Attribute: "status", Withdrawn: value == "", ObservedAt: at}}
+	if value != "" {
+		m.Value = client.Text(value)
+	}
+	return m
+}
+
+func TestAWithdrawalLeavesNoOlderAllClear(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	a, old := enrolDevice(t, l, "crew").open(), time.Now().Add(-10*time.Minute)
+	send := func(all ...Message) {
+		mustAccept(t, a, all...)
+		must(t, a.Send(t.Context()))
+	}
+	send(dated("bridge/1", "closed", time.Now()), dated("bridge/2", "closed", time.Now()), dated("bridge/3", "restricted", time.Now()))
+	time.Sleep(3 * time.Second) // so that the withdrawals are provably later than those
+	send(dated("bridge/1", "", time.Time{}), dated("bridge/3", "", time.Time{}))
+	send(dated("bridge/1", "open", old), dated("bridge/3", "open", old))
+	send(dated("bridge/2", "open", old), dated("bridge/2", "", time.Time{}))
+	send(dated("road/1", "open", old), dated("bridge/4", "", time.Time{}), dated("bridge/4", "open", old))
+	for _, thing := range []string{"bridge/1", "bridge/2", "bridge/3", "bridge/4"} {
+		fact, err := l.Operator("norvale").Fact(t.Context(), thing, "status")
+		if must(t, err); fact.Status != "unknown" {
+			t.Errorf("%s is %s %s", thing, fact.Status, fact.Value.Text)
+		}
+	}
+}
+
+func TestAClosureAfterAWithdrawalIsWhereItSays(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	a := enrolDevice(t, l, "crew").open()
+	wrong, right := dated("bridge/1", "restricted", time.Now()), dated("bridge/1", "closed", time.Time{})
+	wrong.Location, right.Location = []byte(`{"type":"Point","coordinates":[1,2]}`), []byte(`{"type":"Point","coordinates":[10,60]}`)
+	mustAccept(t, a, wrong, dated("bridge/1", "", time.Time{}), right)
+	time.Sleep(time.Second) // the dated report ends at its arrival, which is then after the closure
+	must(t, a.Send(t.Context()))
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	if must(t, err); fact.Position == nil || fact.Position.Lat != 60 {
+		t.Errorf("the bridge is %s at %v", fact.Value.Text, fact.Position)
+	}
+}

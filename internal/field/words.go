@@ -180,14 +180,17 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 		case x.Pooled || x.Place > next.Place:
 		case e.Withdrawn && next.Fresh && next.Date.IsZero() && x.earliest().After(next.After):
 			next.After = x.earliest()
-		case x.Value == "" && next.Clear && next.predates(&x): // nothing would contest it
-			x.Place = next.Place
-			t.askLater(recall{Thing: e.Thing, Attribute: e.Attribute, Witness: e.Witness, Only: e.Boot, By: x, Fact: fact})
-			t.warn("report %d is an all-clear from before a withdrawal of %.100q of %.100q, which therefore ends it", e.Seq, e.Attribute, e.Thing)
+		case x.Value == "" && next.Clear && next.predates(&x):
+			t.oweLateRecall(e, &next, x)
 		}
 	}
 	if e.Withdrawn {
 		t.oweRecalls(e, next)
+		for _, x := range words {
+			if x.Place > next.Place && x.Clear && x.predates(&next) { // it was sent out of turn
+				t.oweLateRecall(e, &x, next)
+			}
+		}
 	}
 	if i := slices.IndexFunc(words, func(w word) bool { return w.Boot == next.Boot }); i < 0 {
 		words = append(words, next)
@@ -218,7 +221,7 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 
 func (t *txn) withdraw(fact *client.Entry, w, later *word, witness string, homeOnly bool) {
 	o := client.Observation{Seq: w.Seq + 1, Thing: fact.Thing, Attribute: fact.Attribute, Witness: witness, Withdrawn: true, HomeOnly: homeOnly}
-	if later.Value != "" {
+	if o.Note = record.FollowingNote; later.Value != "" {
 		o.Note = record.ReplacedNote
 	}
 	t.enqueue(&client.Entry{Boot: w.Boot, Observation: o})

@@ -157,16 +157,31 @@ func best(policy *verdict.Policy, bids []bid) (_ geometry.Place, leader bid) {
 
 // standsAmong returns the test of whether a bid has not been withdrawn.
 func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
-	withdrawn := lasts[voice]{}
+	withdrawn, byPost, byVoice := lasts[voice]{}, map[run.Post]bid{}, map[voice][]bid{}
 	for _, b := range bids {
 		if !b.Known() {
 			for v := b.voice(policy); v.class >= 0; v.class-- {
 				withdrawn.note(v, b.at)
 			}
+			if v := b.voice(policy); b.Lineage == verdict.FirstHand {
+				byPost[b.Post], byVoice[v] = b, append(byVoice[v], b)
+			}
 		}
 	}
 	return func(b bid) bool {
-		return len(withdrawn) == 0 || !withdrawn.cover(b.voice(policy), b.at)
+		if len(withdrawn) == 0 {
+			return true
+		}
+		// Within a post, pruning has gone by the numbers. They hold across a boot's two lanes too.
+		v, otherLane := b.voice(policy), b.Post
+		otherLane.HomeOnly = !b.HomeOnly
+		switch own, has := byPost[otherLane]; {
+		case has && own.Seq > b.Seq && own.At == 0:
+			return false
+		case has && own.Seq < b.Seq && b.Known():
+			return !slices.ContainsFunc(byVoice[v], func(w bid) bool { return w.Post != otherLane && b.at.compare(w.at) <= 0 })
+		}
+		return !withdrawn.cover(v, b.at)
 	}
 }
 

@@ -66,6 +66,7 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 	}
 	listed, unlisted := record.Extra{Bulletin: "urn:bulletin:dot:1"}, record.Extra{Bulletin: "https://dot.example/1"}
 	policy := policyWith(t, "1", inStep(), verdict.Source{Network: thief.Network, Name: thief.Source})
+	following := told(withdrawn(said(officer, 2, 9, "")), record.Extra{Note: record.FollowingNote})
 	type all = []record.Record
 	for name, c := range map[string]struct {
 		records all
@@ -83,6 +84,10 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"replaced after a boot":  {all{said(officer, 1, 1, here), report(rebooted, 1, 2, "open"), told(withdrawn(said(officer, 2, 3, "")), record.Extra{Note: record.ReplacedNote})}, here},
 		"withdrawn after a boot": {all{said(officer, 1, 1, there), withdrawn(report(rebooted, 1, 2, ""))}, ""},
 		"withdrawn, then said":   {all{withdrawn(report(officer, 1, 1, "")), said(rebooted, 1, 2, here)}, here},
+		"a following withdrawal": {all{said(officer, 1, 8, there), said(rebooted, 1, 2, here), following}, here},
+		"following, at home":     {all{atHome(said(officer, 1, 8, there)), following}, ""},
+		"said again at home":     {all{withdrawn(report(officer, 1, 1, "")), atHome(said(officer, 2, 1, here))}, here},
+		"and withdrawn again":    {all{withdrawn(report(officer, 1, 3, "")), atHome(said(officer, 2, 1, here)), withdrawn(report(rebooted, 1, 2, ""))}, ""},
 		"another's withdrawal":   {all{said(crew, 1, 0, here), withdrawn(report(officer, 1, 2, ""))}, here},
 		"a bulletin withdrawn": {all{
 			told(said(crew, 1, 0, here), record.Extra{Bulletin: "urn:bulletin:dot:1"}), withdrawn(told(said(officer, 1, 9, ""), record.Extra{Bulletin: "urn:bulletin:dot:2"})),

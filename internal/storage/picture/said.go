@@ -14,16 +14,21 @@ import (
 
 // Said returns what each of a witness's boots says of a fact, when judged alone. That need not be its last report, which may have been seen before another.
 // A graver one that is unanswered comes before the value shown, since to withdraw the boot would end both.
+// But one that another boot has ended hides none that still counts.
 func (p *Partition) Said(key answer.Key, network, source, witness string) (all []answer.LastReport) {
 	b, policy := takeBench(), p.Policy()
 	defer benches.GiveBack(b)
 	_, err := p.entry(&b.entry, keyOf(key))
 	p.note(err)
-	boots := map[string][]run.Claim{}
+	var own []run.Claim
+	boots, highest := map[string][]run.Claim{}, map[string]uint64{}
 	for _, c := range b.entry.Claims {
 		if t := c.Teller; t.Network == network && t.Source == source && t.WitnessName == witness && c.Lineage == verdict.FirstHand {
-			boots[t.Boot] = append(boots[t.Boot], c)
+			own, boots[t.Boot], highest[t.Boot] = append(own, c), append(boots[t.Boot], c), max(highest[t.Boot], c.Seq)
 		}
+	}
+	if len(boots) > 1 {
+		maps.Copy(boots, b.inSightByBoot(policy, own))
 	}
 	rule := policy.Rule(key.Thing, key.Attribute)
 	for _, boot := range slices.Sorted(maps.Keys(boots)) {
@@ -40,11 +45,41 @@ func (p *Partition) Said(key answer.Key, network, source, witness string) (all [
 		slices.SortStableFunc(claims, func(x, y run.Claim) int { return cmp.Compare(y.Seq, x.Seq) })
 		if i := slices.IndexFunc(claims, func(c run.Claim) bool { return rule.Read(c.Value).Value == value }); i >= 0 && value.Kind != record.Withdrawn {
 			c := &claims[i]
-			r := answer.LastReport{Boot: boot, Seq: claims[0].Seq, Value: c.Value, HomeOnly: c.HomeOnly, Era: c.Stamp.Era.Name()}
+			r := answer.LastReport{Boot: boot, Seq: highest[boot], Value: c.Value, HomeOnly: c.HomeOnly, Era: c.Stamp.Era.Name()}
 			r.Value.Text = strings.Clone(r.Value.Text)
 			r.Earliest, r.Latest = c.Stamp.Labels()
 			all = append(all, r)
 		}
 	}
 	return all
+}
+
+// inSightByBoot returns those of a witness's claims that stand or may be the later, at home or abroad.
+func (b *bench) inSightByBoot(policy *verdict.Policy, own []run.Claim) map[string][]run.Claim {
+	inSight := make([]bool, len(own))
+	for abroad, policy := range map[bool]*verdict.Policy{false: policy, true: policy.Abroad()} {
+		var places []int
+		b.entry.Claims = b.entry.Claims[:0]
+		for i, c := range own {
+			if !abroad || !c.HomeOnly {
+				places, b.entry.Claims = append(places, i), append(b.entry.Claims, c)
+			}
+		}
+		if places == nil {
+			continue
+		}
+		for i, in := range b.weigh(policy).Inputs[:len(places)] {
+			ended := in.Role == verdict.RoleSuperseded || in.Role == verdict.RoleReplaced || in.Role == verdict.RoleCopy
+			if !ended || in.Flags&(verdict.ReadsLater|verdict.ArrivedLater|verdict.Unanswered) != 0 {
+				inSight[places[i]] = true
+			}
+		}
+	}
+	boots := map[string][]run.Claim{}
+	for i, c := range own {
+		if inSight[i] {
+			boots[c.Teller.Boot] = append(boots[c.Teller.Boot], c)
+		}
+	}
+	return boots
 }

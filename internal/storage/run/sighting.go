@@ -64,6 +64,8 @@ func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 		if s.Place = d.place; !s.Known() {
 			return all
 		}
+	} else if lineage == verdict.FirstHand && r.Extra != nil && r.Extra.Note == record.FollowingNote {
+		s.At = 0 // only its number says what it follows
 	}
 	return append(all, s)
 }
