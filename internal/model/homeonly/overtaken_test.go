@@ -8,6 +8,7 @@ import (
 
 	"entente/internal/model/homeonly"
 	"entente/internal/record"
+	"entente/internal/storage/picture"
 	"entente/internal/testkit/knownissue"
 	"entente/internal/treaty"
 	"entente/internal/verdict"
@@ -84,4 +85,25 @@ func TestAWithdrawalForAKeptCautionOpensNothing(t *testing.T) {
 		t.Errorf("only %d withdrawals were sent", sent)
 	}
 	knownissue.Shows(t, "stores-withdrawal-hides-a-late-report", late != "", "%s", late)
+}
+
+func TestThePlaceOfAThingWhoseAllClearAStoreHasWithdrawn(t *testing.T) {
+	open := record.Record{
+		Thing: "bridge/7", Attribute: "status", Teller: record.Intern("norvale", "crew", "a", "crew", treaty.ExampleLevel("norvale", 3)),
+		Seq: 1, Value: record.TextValue("open"), ObservedAt: record.NoReading, Stamp: record.Stamp{Era: 1, Latest: 4},
+	}
+	closed := open
+	closed.Seq, closed.Value, closed.HomeOnly, closed.Stamp.Latest = 3, record.TextValue("closed"), true, 8
+	open.Extra = &record.Extra{Location: `{"type":"Point","coordinates":[10,60]}`}
+	policy, held := examplePolicy(t), []record.Record{open, closed}
+	owed := homeonly.NewThing(policy, held).Owed(func(*record.Record) bool { return true })
+	p := picture.New(policy).Partition(record.PartitionOf(open.Thing))
+	for _, r := range slices.Concat(held, owed) {
+		p.Apply([]record.Record{r})
+	}
+	v := p.Thing(policy, open.Thing, "", 1, picture.Span{Limit: 1})[0]
+	if len(owed) != 1 || !v.Hazard {
+		t.Fatalf("after %s the bridge is %v", listed(owed), v.Value)
+	}
+	knownissue.Shows(t, "stores-withdrawal-takes-a-place", v.Position == nil, "the closed bridge is at %v", v.Position)
 }
