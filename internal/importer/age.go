@@ -47,23 +47,14 @@ func (d *decision) isLaterThatDay(l *answer.Listing) bool {
 // isCautious reports whether the report is a warning, or a restriction that is short of the all-clear.
 func (d *decision) isCautious() bool { return d.isWarning() || d.rule.Restricts(d.value) }
 
-// tightens reports whether the report is cautious, or is a limit that is stricter than any that the feed gives.
-// A limit is a number with no hazard_at, so the weight that it gains is taken from no number that is a hazard.
-func (d *decision) tightens() bool {
-	return d.isCautious() || d.rule.Numeric && d.rule.HazardAt == nil && d.value.Kind == record.Number &&
-		!slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
-			return !l.Weak && l.Value.Kind != record.Withdrawn && !d.graver(d.value, l.Value)
-		})
-}
-
-// redate keeps a row that has turned to a warning, a restriction or a stricter limit from being dated before the change. If the feed has given
+// redate keeps a row that has turned to a warning or a restriction from being dated before the change. If the feed has given
 // another value for the row's time or a later one, that time is not when this value was seen.
 // No other value is made younger, as it would then end the hazards that others have seen since the row's time.
 func (d *decision) redate() {
 	if !d.timed || d.Own {
 		return
 	}
-	if !d.tightens() {
+	if !d.isCautious() {
 		d.undate()
 		return
 	}
@@ -73,10 +64,6 @@ func (d *decision) redate() {
 	}
 	if len(d.standing) == 0 && slices.ContainsFunc(d.sameThing, d.wasBlank) {
 		at = latest(at, turned)
-	} else if d.mayFillABlankRow() {
-		d.rowTime, d.ObservedAt = own, turned
-		d.reachBack()
-		return
 	}
 	for i := range d.standing {
 		switch l := &d.standing[i]; {
@@ -104,13 +91,6 @@ func (d *decision) wasBlank(l answer.Listing) bool {
 	return !l.Weak && l.ObservedAt.Equal(d.ObservedAt) && before
 }
 
-// mayFillABlankRow reports whether a warning is new to the feed, although a whole list has been loaded that is newer than its row.
-// A row with no value leaves no claim, so nothing tells this from an old survey that has been added, and the stamp must cover both.
-// No other value is taken so, since an old survey's would outweigh a junior's stricter one.
-func (d *decision) mayFillABlankRow() bool {
-	return len(d.standing) == 0 && d.isWarning() && !d.previous.Before(d.ObservedAt) && d.listTime().After(d.ObservedAt)
-}
-
 // mayPrecedeItsTurn reports whether the file has no time, and the row's is no later than that of a claim which was dated by its own file.
 func (d *decision) mayPrecedeItsTurn() bool {
 	return d.timed && d.pass.list.At.IsZero() && slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
@@ -118,31 +98,24 @@ func (d *decision) mayPrecedeItsTurn() bool {
 	})
 }
 
-// maySoften reports whether the report tightens, and another could be graver, or its file has no time.
+// maySoften reports whether the report is cautious, and a warning could be graver, or its file has no time.
 // The warning of an issuer that is not credible sets nothing aside, and does not hold: it has only its weight, which age would take.
 func (d *decision) maySoften() bool {
 	if issuer, _ := d.treaty.IssuerOf(d.series); d.series != "" && issuer.Class < d.rule.CredibleClass && d.isWarning() {
 		return false
 	}
-	return d.tightens() && (d.pass.list.At.IsZero() || len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
+	return d.isCautious() && (d.pass.list.At.IsZero() || len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0])
 }
 
 // reachBack widens the stamp of a report that is dated by its list to cover its row's time, so that it replaces
 // nothing that was seen since. A batch has one accuracy, so the widths go up in steps.
-// An accuracy reaches both ways. A limit is dated midway, so that it fades behind a stricter one that is seen after its list.
 func (d *decision) reachBack() {
 	const widest = 365 * 24 * time.Hour // that a store takes
-	reach, isLimit := d.ObservedAt.Sub(d.rowTime), !d.isCautious()
-	if isLimit {
-		reach /= 2
-	}
-	for d.vagueness = time.Minute; d.vagueness < min(reach, widest); {
+	for d.vagueness = time.Minute; d.vagueness < min(d.ObservedAt.Sub(d.rowTime), widest); {
 		d.vagueness += d.vagueness / 4
 	}
 	if d.vagueness+d.mapping.Accuracy > widest {
 		d.dating, d.vagueness = undated, 0
-	} else if isLimit {
-		d.ObservedAt = d.ObservedAt.Add(-d.vagueness.Truncate(time.Second))
 	}
 }
 

@@ -43,8 +43,7 @@ type comparison struct {
 	byName rowsByName
 
 	line          line
-	previous      time.Time // see survey
-	refusing      bool      // it will fail with ErrUnordered, so it says nothing new unless that is a warning
+	refusing      bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
 	lifted        lifted
 	unnoted       error     // see announce
 	correctsApart bool      // it corrects a list that a partner, now out of reach, may have seen
@@ -141,7 +140,6 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 	if s, err = c.survey(ctx); err != nil {
 		return c, s, err
 	}
-	c.previous = s.previous
 	if err := f.doubtZeros(&s); err != nil {
 		return c, survey{}, err
 	}

@@ -45,7 +45,6 @@ type survey struct {
 	common   int        // of those, that the file has too
 	apartAt  time.Time  // of the newest of those lists
 	wholeAt  time.Time  // of the newest whole list since, which had or ended all that was listed before it
-	previous time.Time  // of the newest other whole list of the same names and attributes that is no newer than the file
 	after    time.Time  // the edition of the newest list that is no newer than the file, and as widely shared
 	lacks    answer.Key // the first fact that would go
 	last     answer.Key // the last that would be reported
@@ -152,9 +151,6 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		}
 		if !p.Own && !p.list.At.IsZero() {
 			s.line = s.line.join(p.lineOf(list, p.present))
-			if list.Whole && list.Scope == p.scope.Digest && list.File != p.list.File && p.placeOf(list, p.list, p.present) != later {
-				s.previous = latest(s.previous, list.At)
-			}
 			if at := p.editionTime(list); !at.After(p.editionTime(p.list)) && (p.mapping.HomeOnly || !list.HomeOnly) {
 				s.after = latest(s.after, at)
 				s.corrects = s.corrects || at.Equal(p.editionTime(p.list)) && list.File != p.list.File
@@ -203,7 +199,7 @@ func (s *survey) merge(t *survey) {
 	s.line, s.anchor, s.dropped = s.line.join(t.line), s.anchor.or(t.anchor), max(s.dropped, t.dropped)
 	s.apartAt, s.wholeAt, s.after = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt), latest(s.after, t.after)
 	s.known, s.apart, s.common, s.unheard = s.known+t.known, s.apart+t.apart, s.common+t.common, s.unheard && t.unheard
-	s.previous, s.corrects = latest(s.previous, t.previous), s.corrects || t.corrects
+	s.corrects = s.corrects || t.corrects
 	s.zeros.merge(&t.zeros)
 	s.others.merge(t.others)
 	s.going.merge(t.going)

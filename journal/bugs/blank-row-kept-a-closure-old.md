@@ -1,4 +1,4 @@
-# A closure that was typed into a blank row was set aside
+# A closure that was typed into a blank row was set aside (open)
 
 **What.** A row had a time and no value. A crew said open. The row was given `closed` under the same time, and the fact stayed settled open. So it was with 5 t against a crew's 40.
 
@@ -6,10 +6,6 @@
 
 **Cause.** [A blank cell](untouched-row-kept-a-closure-old.md) was known only by a claim from another of its row's cells.
 
-**Fix.** A warning that is new to a snapshot, with a time before an earlier whole list of the same mapping, is stamped from its row's time to its list's.
+**Tried,** and undone: to stamp a snapshot's new warning from its row's time to its list's, if the row predates an earlier whole list. Nothing tells such a row from an old survey that has been added, which is the commoner. That one then [hid a graver hazard, or lost to an older all-clear](added-row-lost-its-own-time.md). A number or a restriction would do the same.
 
-**Still open** (`changed-number-keeps-its-rows-age`). Nothing tells such a row from an old survey that has been added. An old survey's 40 t would then outweigh a junior's newer 5 t, as [a lowered limit did](lowered-limit-outweighed-a-later-one.md), and `restricted` a junior's closure. So those keep the row's time. So does any value with `missing = "unchanged"`, where no list shows that the row had none.
-
-**Test.** In `TestWhatIsLeftUntouchedOpensNothing`, "a row that had no value is closed" and the story after it.
-
-**Cost.** An old warning that is added to a snapshot queues its fact, if a report since the row's time disagrees.
+**Test.** `blank-row-keeps-a-closure-old`, in "a row that had no value is closed" of `TestWhatIsLeftUntouchedOpensNothing`, and `changed-number-keeps-its-rows-age` in the story after it.

@@ -6,7 +6,7 @@
 
 **Cause.** A number whose attribute has a `hazard_at` [keeps its row's time](corrected-cell-ended-a-newer-hazard.md), unless it is a hazard.
 
-**Tried,** and not kept: to date it [as a limit is](lowered-limit-kept-its-age.md). The row was 72 hours old, the report 25 and the list one.
+**Tried,** and not kept: to date it [from its row to its list](lowered-limit-kept-its-age.md). The row was 72 hours old, the report 25 and the list one.
 
 | Report | List goes from 80 to | Today | As tried |
 | --- | --- | --- | --- |

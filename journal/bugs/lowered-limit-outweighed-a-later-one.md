@@ -6,8 +6,8 @@
 
 **Cause.** [The limit's stamp](lowered-limit-kept-its-age.md) reached back by an accuracy, which widens both ways, so it also ran on to its arrival.
 
-**Fix.** A limit is dated about midway, so that its stamp ends at its list's time.
+**Fix.** A limit keeps its row's time. A stamp that ended at the list's time still outweighed a junior's stricter limit from between the two.
 
-**Test.** In `TestWhatIsLeftUntouchedOpensNothing`, "nor outweighs one that a passer-by has seen since its list".
+**Test.** In `TestWhatIsLeftUntouchedOpensNothing`, "nor outweighs one that a passer-by has seen since its row or its list".
 
-**Cost.** Its `observed_at` is neither the row's time nor the list's; it cites both. A junior's stricter limit from between the two can still be outweighed, and then queues the fact.
+**Cost.** A lowered limit [loses to a laxer report since its row's time](lowered-limit-kept-its-age.md).
