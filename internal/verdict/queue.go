@@ -89,16 +89,20 @@ func (h *hearing) troubles(i int32) bool {
 
 // mayBeStale weighs the ballots again, with each that is no more cautious than the value shown as old as its
 // stamp allows, and reports whether the more cautious ones then weigh as much as the rest.
-// Their own weight is already the most that their stamps allow.
+// Their own weight is already the most that their stamps allow. A vague stamp can hide
+// a number's whole fading, so beside one it is enough that the fact might be contested.
 func (h *hearing) mayBeStale() bool {
 	warier := func(b *ballot) bool { return h.values[b.claim].Compare(&h.shown) < 0 && !h.agrees(b.claim, &h.shown) }
 	if h.scale.where(h.ballots, warier) == 0 {
 		return false
 	}
 	h.later.reset()
+	vague, numbered := false, false
 	for k := range h.ballots {
-		if n := &h.notes[h.ballots[k].claim]; warier(&h.ballots[k]) {
+		n := &h.notes[h.ballots[k].claim]
+		if vague = vague || n.earliest+numberHalfLife < n.latest; warier(&h.ballots[k]) {
 			h.later.add(n.era, n.latest)
+			numbered = numbered || h.valueAt(k).IsNumber()
 		}
 	}
 	const weightless = 63
@@ -107,17 +111,21 @@ func (h *hearing) mayBeStale() bool {
 		if warier(b) {
 			continue
 		}
-		n := &h.notes[b.claim]
+		n, halfLife := &h.notes[b.claim], h.rule.HalfLife.Milliseconds()
+		if vague && numbered && h.valueAt(k).IsNumber() {
+			halfLife = min(halfLife, numberHalfLife)
+		}
 		for _, era := range h.later.anchorsOf(&h.eras) {
 			if from, to := h.eras.floor(n.era, n.earliest, era), h.later.marks[era].newest; from == noEarliest || to == noLatest {
 				b.halvings = weightless
 			} else {
-				b.halvings = max(b.halvings, (to-from)/h.rule.HalfLife.Milliseconds())
+				b.halvings = max(b.halvings, (to-from)/halfLife)
 			}
 		}
 	}
 	h.vote()
-	return h.scale.where(h.ballots, warier) >= h.scale.where(h.ballots, func(b *ballot) bool { return !warier(b) })
+	doubt, rest := h.scale.where(h.ballots, warier), h.scale.where(h.ballots, func(b *ballot) bool { return !warier(b) })
+	return doubt >= rest || vague && (100*rest < int64(h.rule.Margin)*doubt || rest < clearMargin*h.scale.where(h.ballots, (*ballot).isHazard))
 }
 
 // heed queues the fact for what a hearing under an earlier treaty left unanswered,

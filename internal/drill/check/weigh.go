@@ -59,7 +59,17 @@ func (m *Model) mayBeStale(counted []*claim, r rule, shown record.Value) bool {
 		}
 		return math.MaxInt64, true
 	})
+	vague := slices.ContainsFunc(counted, func(c *claim) bool {
+		from, starts := k.earliest(c)
+		to, ends := k.latest(c)
+		return !starts || !ends || to-from > numberHalfLifeMS
+	})
+	numbered := slices.ContainsFunc(split[true], func(c *claim) bool { return r.isNumber(c.value) })
 	for _, x := range split[false] {
+		halfLife := r.HalfLife.Milliseconds()
+		if vague && numbered && r.isNumber(x.value) {
+			halfLife = min(halfLife, numberHalfLifeMS)
+		}
 		for era, to := range newest {
 			from, starts := k.earliest(x)
 			switch floor, related := k.Floor(x.era(), from, era); {
@@ -67,10 +77,12 @@ func (m *Model) mayBeStale(counted []*claim, r rule, shown record.Value) bool {
 			case !starts || !related || to == math.MaxInt64:
 				halvings[x] = 63
 			default:
-				halvings[x] = max(halvings[x], (to-floor)/r.HalfLife.Milliseconds())
+				halvings[x] = max(halvings[x], (to-floor)/halfLife)
 			}
 		}
 	}
 	m.weigh(counted, halvings)
-	return r.strength(split[true]) >= max(1, r.strength(split[false]))
+	warier, rest := r.strength(split[true]), r.strength(split[false])
+	hazards := r.strength(where(counted, func(c *claim) bool { return r.hazard(c.value) }))
+	return warier >= max(1, rest) || vague && (100*rest < int64(r.Margin)*warier || rest < 4*hazards)
 }
