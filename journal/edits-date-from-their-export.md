@@ -10,8 +10,8 @@ Nothing in a sheet tells a cell that was typed just now from one that was only s
 | A column with the export's date | Rejected unbuilt. Spreadsheets rewrite dates, and a partner's export has another clock's. |
 | **A column with a time token** | Chosen. The store checks it as it checks any device's, so one that is foreign, damaged or from before a power cut only loses the lower bound. |
 
-An edit's stamp runs from the file's oldest token to its arrival. That is true whoever loads it, and however often. The verdict does the rest: a newer closure holds, and a newer limit that is outweighed queues the fact for `unknown-age`.
-Hazards are dated alike, or an old `flooded` would end a newer `closed`.
+An edit's stamp runs from the file's oldest token to its `--as-of`. That is true whoever loads it, and however often. The verdict does the rest: a newer closure holds, and a newer limit that is outweighed queues the fact for `unknown-age`.
+Hazards are dated alike, or an old `flooded` would end a newer `closed`. An edit that loses to a less cautious value [is said again](bugs/sheet-hid-a-stricter-limit.md).
 
 A loader's edits share a boot, so the next replaces the last whatever their stamps. The importer therefore refuses a less cautious edit, unless the token is of the present era and later than the last edit, or the row names that edit.
 
@@ -20,6 +20,5 @@ A loader's edits share a boot, so the next replaces the last whatever their stam
 - 115 bytes in each CSV row, and 130 in each feature. The sizes in docs/gis.md are the measured ones plus that. Two exports of one picture differ in the column.
 - Each export, and each page of `/ogc`, reads the time first.
 - An edit is contested if a report against it came after the export, or within the window before it.
-- Edits in NDJSON, in a partner's export, in one from an earlier release, or in a file of added rows alone have no known age. With no token at all, the gravest hazard is still as of the file.
+- Edits in NDJSON, in a partner's export, in one from an earlier release, or in a file of added rows alone have no known age. The gravest hazard is still as of the file.
 - A second, less cautious edit of one cell takes a fresh export.
-- A row that is put back is always the loader's own report. It used only to withdraw the edit if its `reported_by` was newer.

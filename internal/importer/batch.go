@@ -78,7 +78,7 @@ func (s *sender) header(ctx context.Context, b *batch) (client.Header, error) {
 	case imported:
 		h.TimeToken = s.read.Token
 	case typed:
-		h.TimeToken = s.made.token
+		h = s.typedHeader(h)
 	case stated:
 		if s.token.Text == "" {
 			now, err := s.source.Time(ctx)

@@ -33,7 +33,7 @@ const (
 	stated   dating = iota // from the file's time and the mapping's accuracy
 	imported               // between the time token taken before the file was read, and its arrival
 	undated                // only before its arrival
-	typed                  // between the making of the export that it edits, and its arrival
+	typed                  // between the making of the export that it edits, and the file's time
 )
 
 // A Report is an observation that an import sends.

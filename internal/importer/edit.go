@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/importer/mapping"
 	"entente/internal/intake"
@@ -71,29 +72,64 @@ func (p *pass) edit(s *statement, h *answer.Listed) Report {
 		return Report{Outcome: Held}
 	}
 	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) {
-		return d.sinceExport(p.row(s, h))
+		r := p.row(s, h)
+		return d.sinceExport(r, r.Outcome == New || r.Outcome == Changed)
 	}
 	gainsaid := h.Here&answer.Outweighed != 0 || h.Here&answer.Contradicted != 0 && d.rule.Sense(d.value).Warns()
-	if last := &d.standing[0]; d.place(last) != earlier || !d.follows(last) && !gainsaid {
+	last := &d.standing[0]
+	if d.place(last) != earlier || !d.follows(last) && !gainsaid {
 		return Report{Outcome: Unchanged}
 	}
 	d.finish()
-	return d.sinceExport(d.Report)
+	return d.sinceExport(d.Report, d.follows(last))
 }
 
 // sinceExport begins an edit's stamp no later than the making of its export, so that it ends only what that could have shown.
-func (d *decision) sinceExport(r Report) Report {
+// It is news unless its loader may have loaded it before.
+func (d *decision) sinceExport(r Report, news bool) Report {
 	from, _ := d.labelsOf(d.list)
-	switch made := d.madeAt(); {
-	case d.made.at.IsZero() || made.IsZero() && !d.list.Now: // a stated time may be the earlier of the two
-		// The gravest value can be taken as of the file, since it ends nothing more cautious.
-		if len(d.rule.Hazards) == 0 || d.rule.Read(d.value).Value != d.rule.Hazards[0] {
-			r.dating = undated
-		}
-	case d.list.Now || from.After(made):
-		r.dating = typed
+	// The gravest value can be taken as of the file, since it ends nothing more cautious.
+	gravest := len(d.rule.Hazards) > 0 && d.rule.Read(d.value).Value == d.rule.Hazards[0]
+	if made := d.madeAt(); made.IsZero() && gravest || !d.list.Now && !from.After(made) {
+		return r
+	}
+	if r.dating = typed; news {
+		d.newEdits.Store(d.Row, true)
 	}
 	return r
+}
+
+// typedHeader dates edits between the making of their export and the file's time.
+func (c *comparison) typedHeader(h client.Header) client.Header {
+	if c.list.Now || !c.madeAt().IsZero() { // or the stated time may be the earlier of the two
+		h.TimeToken = c.made.token
+	}
+	if !c.list.Now { // these readings give an upper bound alone, which holds if either clock is right
+		h.Steady, h.SentAt = true, time.Now().Add(min(0, c.options.Clock.ahead)-c.mapping.Accuracy)
+	}
+	return h
+}
+
+// restateOutweighed says again, as of the file's time, each new edit that has lost to a less cautious value.
+// For such an edit the cautious reading of its stamp is the latest.
+func (c *comparison) restateOutweighed(ctx context.Context) error {
+	_, err := c.eachPass(ctx, workers, true, func(ctx context.Context, p *pass, statements []*statement) error {
+		out := &sender{comparison: c}
+		for _, s := range statements {
+			h := p.facts[answer.Key{Thing: s.Thing, Attribute: s.Attribute}]
+			if _, news := c.newEdits.Load(int(s.Seq)); !news || h == nil || challengeTo(s, h)&answer.Outweighed == 0 {
+				continue
+			}
+			if d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h); d.confirms() {
+				d.finish()
+				if err := out.add(ctx, &d.Report); err != nil {
+					return err
+				}
+			}
+		}
+		return out.flush(ctx)
+	})
+	return err
 }
 
 // putBack decides about the loader's edit of a row that is as it was exported, and may have been typed back since.
@@ -114,6 +150,8 @@ func (p *pass) putBack(ctx context.Context, s *statement, h *answer.Listed) erro
 			return p.report(ctx, Report{Outcome: Held}, h)
 		}
 		return nil
+	case end.mayBeUntouched(s, edit):
+		return p.report(ctx, end.ofUnknownAge(), h)
 	case s.HomeOnly && !edit.HomeOnly:
 		if err := p.report(ctx, end.ofUnknownAge(), h); err != nil {
 			return err
@@ -124,6 +162,21 @@ func (p *pass) putBack(ctx context.Context, s *statement, h *answer.Listed) erro
 		Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, HomeOnly: s.HomeOnly, Note: mapping.EditNote,
 	}}, h)
 	return p.report(ctx, own.ofUnknownAge(), h)
+}
+
+// mayBeUntouched reports whether a row must not be given its loader's weight: it shows a report that seems newer
+// than the edit, or it is no warning, and what another witness has said since may be more cautious.
+func (d *decision) mayBeUntouched(s *statement, edit *answer.Listing) bool {
+	return d.madeAt().IsZero() && s.ObservedAt.After(d.listOf(edit).At) ||
+		challengeTo(s, d.history)&(answer.Contradicted|answer.Outweighed) == answer.Contradicted && !d.rule.Sense(s.Value).Warns()
+}
+
+// challengeTo returns how the loader's edit fares among those whom a row would reach. No home-only report decides what is shared.
+func challengeTo(s *statement, h *answer.Listed) answer.Challenge {
+	if s.HomeOnly {
+		return h.Here
+	}
+	return h.Abroad
 }
 
 // ofUnknownAge finishes a report so that it ends no other witness's.

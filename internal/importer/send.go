@@ -42,6 +42,8 @@ type comparison struct {
 	places sync.Map    // see placeBesideNow
 	byName rowsByName
 
+	newEdits sync.Map // by row: see sinceExport
+
 	line          line
 	refusing      bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
 	lifted        lifted
@@ -78,6 +80,9 @@ func (c *comparison) sendUntilShown(ctx context.Context, s survey) (Summary, err
 			total = sent
 		} else {
 			total.add(Summary{New: sent.New, Changed: sent.Changed, Gone: sent.Gone, Restated: sent.Restated})
+		}
+		if err == nil && c.Edited > 0 && sent.Reports() > 0 {
+			err = c.restateOutweighed(ctx)
 		}
 		if err != nil || c.Own || sent.Reports() == 0 && c.line.traced {
 			return total, cmp.Or(err, total.held())

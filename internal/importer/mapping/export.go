@@ -80,13 +80,14 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	if v := plain(cells[ownFormat]); v != "" && v != export.Format {
 		return fmt.Errorf("the export is of format %.20q, but this program reads only format %s: upgrade it", v, export.Format)
 	}
-	marked, exported := cells[ownHomeOnly].Text, cells[ownNetwork].Text+cells[ownCheck].Text != ""
+	marked, exported := record.Fold(cells[ownHomeOnly].Text), cells[ownNetwork].Text+cells[ownCheck].Text != ""
 	r.Added, r.Token = !exported, plain(cells[ownToken])
 	if cells[ownNetwork].Text == "" && cells[ownValue].Text == "" {
 		return nil // a fact with no evidence
 	}
 	o := intake.Observation{Thing: cells[ownThing].Text, Attribute: cells[ownAttribute].Text}
-	o.HomeOnly = !strings.EqualFold(marked, "false") && (marked != "" || exported)
+	homeOnly, legible := booleans[marked]
+	o.HomeOnly = homeOnly != record.BoolValue(false) && (marked != "" || exported)
 	if cells[ownNetwork].Text == "" && cells[ownType].Text == "" && !row.JSON {
 		cells[ownType].Text = "text" // somebody has filled in a fact that had no value
 		if _, err := record.ParseNumber(cells[ownValue].Text); err == nil {
@@ -100,6 +101,9 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		return err
 	}
 	if cells[ownGeometry] = cmp.Or(cells[ownGeometry], cells[ownLocation]); r.Edited {
+		if marked != "" && !legible {
+			return Own.inColumn(ownHomeOnly, fmt.Errorf("%.40q is not true or false", cells[ownHomeOnly].Text))
+		}
 		if showed, err := reference(cells); err == nil {
 			r.Showed = showed
 		}
