@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"entente/client"
 	"entente/internal/archive"
 )
 
@@ -40,6 +41,9 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	err = writeWholeAs(path, func(w io.Writer) error { return api.Backup(ctx, w) }, func(draft, target string) string {
 		why := supersedes(draft, target)
 		if why == nil {
+			why = stillHolds(ctx, api, target)
+		}
+		if why == nil {
 			return target
 		}
 		path = target + time.Now().UTC().Format(".20060102T150405Z")
@@ -66,6 +70,28 @@ func supersedes(newer, older string) error {
 	}
 	if records, documents := was.Beyond(now); records > 0 || documents > 0 {
 		return fmt.Errorf("it has at least %d records and %d documents that the new backup lacks", records, documents)
+	}
+	return nil
+}
+
+// stillHolds says why not, if the network has lost records that a backup has. Extents cannot show that of a store
+// that ran on through a loss, since what it saved afterwards makes up its count.
+func stillHolds(ctx context.Context, api *client.Client, backup string) error {
+	f, err := os.Open(backup)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	if status, err := api.Status(ctx, client.Stale()); err == nil && status.Loss == nil {
+		return nil // which spares reading the file
+	}
+	switch records, err := api.Lacks(ctx, f); {
+	case err != nil && !errors.Is(err, archive.ErrNotArchive):
+		return fmt.Errorf("it cannot be compared with the network: %w", err)
+	case records > 0:
+		return fmt.Errorf("it has %d records that the network lacks", records)
 	}
 	return nil
 }
