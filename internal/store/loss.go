@@ -25,6 +25,21 @@ func diskName(store string, i incarnation) string {
 	return fmt.Sprintf("%s/%016x/%d", store, uint64(i.Disk), i.Losses)
 }
 
+// declaredDisks returns the incarnations in which a store has been part of a loss of a partition.
+func declaredDisks(state *charter.State, store string, p record.Partition) (disks []incarnation) {
+	for _, loss := range state.Losses() {
+		for _, name := range loss.Disks {
+			if rest, ok := strings.CutPrefix(name, store+"/"); ok && slices.Contains(loss.Partitions, p) {
+				var i incarnation
+				if _, err := fmt.Sscanf(rest, "%x/%d", &i.Disk, &i.Losses); err == nil {
+					disks = append(disks, i)
+				}
+			}
+		}
+	}
+	return disks
+}
+
 // lossOf returns the loss that an old store must declare before it counts again for a partition,
 // given that it has heard from every replica, and too few of them have kept their disks.
 func (h hearing) lossOf(own incarnation) *charter.Loss {

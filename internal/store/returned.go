@@ -64,17 +64,23 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	}
 	reply, asked := lacking[key.Node]
 	sealer, disk := reply.Receipt, cmp.Or(reply.Caught, &reply.Receipt.Incarnation)
+	lostSince := func(i incarnation) bool {
+		together := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return followed(loss, life) && followed(loss, i.Disk) })
+		return i.damagedSince(life) || livedBefore(life, i.Disk, key.Node, lacking) && !together
+	}
 	// A report can cross before it is saved, so one lost disk explains this much.
-	together := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return followed(loss, life) && followed(loss, disk.Disk) })
-	excused := sealer.Incarnation.Losses+disk.Losses > 0 || livedBefore(life, disk.Disk, key.Node, lacking) && !together
-	if partner == s.home && lackedByMost(l, b.Span.Log.Partition, lacking) {
-		unsure = false // a backup's reports were saved, so a store that is away explains nothing
+	excused := sealer.Incarnation.damagedSince(life) || lostSince(*disk)
+	p := b.Span.Log.Partition
+	replicas := l.now.Replicas(p)
+	if (partner == s.home || l.settled() && slices.Equal(replicas, []string{key.Node})) && lackedByMost(l, p, lacking) {
+		// A backup's reports were saved, as were a sole replica's. Only a loss explains that they are gone.
+		excused = excused && slices.ContainsFunc(declaredDisks(state, key.Node, p), lostSince)
+		unsure = unsure && partner != s.home
 	} else {
-		excused = excused || !asked || !l.holds(key.Node, b.Span.Log.Partition)
+		excused = excused || !asked || !l.holds(key.Node, p)
 	}
 	copied := s.madeSinceAStart(b, lacking)
 	// Whoever is away, a majority of old disks is a loss.
-	replicas := l.now.Replicas(b.Span.Log.Partition)
 	old := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return !lacking[name].Lately })
 	unsure = unsure && len(old) < majority(replicas)
 	switch {
