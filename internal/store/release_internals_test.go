@@ -1,0 +1,19 @@
+package store
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"entente/internal/federation/attest"
+	"entente/internal/record"
+	"entente/internal/rpc"
+)
+
+// BeWatched serves a partner's watch for a moment, as this release asks for one or as an earlier one did.
+func (s *Store) BeWatched(partner string, upgraded bool) {
+	ctx, cancel := context.WithTimeout(rpc.WithCaller(s.ctx, rpc.Peer{Network: partner}), time.Second)
+	defer cancel()
+	req := watchRequest{Holding: s.holding([]record.Partition{0}, isShared), Challenge: attest.NewChallenge().Bytes(), Digests: upgraded}
+	_ = s.serveWatch(ctx, req, io.Discard) // it ends with ctx
+}
