@@ -28,7 +28,7 @@ func TestCitingAHomeOnlyReportOfAnotherThing(t *testing.T) {
 	crew := &writer{site: s, t: t, token: s.source(t, "crew")}
 	crew.say("refuge/1", "status", `"value":"closed","cites":{"network":"norvale","source":"warden","boot":"b","seq":2}`, "")
 
-	// The withdrawal that ends the all-clear takes the next number, which is the secret's.
+	// The secret has the number after that of a shareable report on the fact.
 	crew.say("road/4", "status", `"value":"open"`, "")
 	crew.say("refuge/3", "status", `"value":"open","home_only":true`, "")
 	crew.say("road/4", "status", fmt.Sprintf(`"value":"closed","cites":"%s"`, secret.ID), intake.KeptHome)

@@ -19,7 +19,7 @@ type tale struct {
 	told   []toldReport
 	silent map[[2]string]bool   // the sources that have withdrawn on a thing, and say no more of it
 	clear  map[[2]string]uint64 // the seq of each one's last word that a partner gets, if that is "open"
-	ended  int                  // how many of those a store has had to withdraw
+	ended  int                  // how many of those a closure has followed that a store kept at home
 }
 
 type toldReport struct {
@@ -78,8 +78,7 @@ func (w *tale) closure(source string) toldReport {
 	return r
 }
 
-// crossing returns what a partner gets of a report. A closure that is secret, though its sender
-// did not mark it, leaves the one trace that is allowed: a bare withdrawal of that source's all-clear.
+// crossing returns what a partner gets of a report.
 func (w *tale) crossing(r toldReport) []client.Observation {
 	key, firstHand := [2]string{r.source, r.Thing}, r.Bulletin == "" && r.Repeats == nil
 	switch {
@@ -91,10 +90,8 @@ func (w *tale) crossing(r toldReport) []client.Observation {
 		}
 		return []client.Observation{r.Observation}
 	case firstHand && !r.HomeOnly && r.Value == client.Text("closed") && w.clear[key] > 0:
-		withdrawal := client.Observation{Seq: w.clear[key] + 1, Thing: r.Thing, Attribute: r.Attribute, Withdrawn: true}
 		w.clear[key], w.silent[key] = 0, true
 		w.ended++
-		return []client.Observation{withdrawal}
 	}
 	return nil
 }

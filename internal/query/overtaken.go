@@ -106,12 +106,12 @@ func fail(admissions []Admission, places []int, err error) {
 	}
 }
 
-// save saves the records that were admitted, and returns the places of the withdrawals and cautions that were kept at home.
+// save saves the records that were admitted, and returns the places of the withdrawals that were kept at home.
 // Each of those first gets a note, so that none is held without one.
 func (r *Reader) save(ctx context.Context, records []record.Record, admissions []Admission) (noted []int) {
 	var notes []record.Record
 	for i, a := range admissions {
-		if a.Err == nil && a.Kept && (homeonly.Withdraws(&records[i]) || homeonly.Cautions(&records[i], r.store.Policy())) {
+		if a.Err == nil && a.Kept && homeonly.Withdraws(&records[i]) {
 			notes, noted = append(notes, noteOfKeeping(&records[i])), append(noted, i)
 		}
 	}
@@ -142,7 +142,7 @@ func pick[T any](all []T, places []int) []T {
 	return some
 }
 
-// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal or a caution home-only.
+// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal home-only.
 func noteOfKeeping(w *record.Record) record.Record {
 	return record.Record{
 		Thing: keepingsOf(w.Thing), Attribute: "kept", Value: record.TextValue(w.ID().String()),

@@ -104,42 +104,8 @@ func TestAWithdrawalFollowsAnAllClearWhoseStoreDied(t *testing.T) {
 	})
 }
 
-// citing saves a home-only report of another thing, and returns a crew's unsaved report that mentions it.
-func (n *network) citing(thing, value string) record.Record {
-	secret := n.report("warden", 2, "depot/1", "closed")
-	secret.HomeOnly = true
-	n.save(secret)
-	r := n.report("crew", 2, thing, value)
-	r.Stamp.Earliest, r.Extra = 1, &record.Extra{Note: "see " + secret.ID().String()}
-	return r
-}
-
-// The all-clear was delayed, or its store died before the second look.
-func TestAWithdrawalFollowsAnAllClearThatIsSavedAfterAKeptClosure(t *testing.T) {
-	withNetwork(t, func(n *network) {
-		late := map[bool]record.Record{}
-		for _, marked := range []bool{false, true} {
-			thing := fmt.Sprint("bridge/", marked)
-			late[marked] = n.report("crew", 2, thing, "open")
-			closure := n.citing(thing, "closed")
-			closure.HomeOnly = marked
-			n.write(2, closure)
-		}
-		time.Sleep(time.Minute)
-		n.save(late[false], late[true])
-		n.stores[4].stop()
-		time.Sleep(time.Minute)
-		for marked, allClear := range late {
-			shared := n.abroad(allClear.Thing)
-			if hasWithdrawal(shared) == marked || len(shared) > 2 || slices.ContainsFunc(shared, func(r record.Record) bool { return r.Extra != nil }) {
-				t.Errorf("with a closure whose home_only was %t, the partner gets %+v", marked, shared)
-			}
-		}
-	})
-}
-
-// The closure's store died before its second look. A replica may get the note and the closure in either order, and far apart.
-func TestAWithdrawalFollowsAKeptClosureWhoseStoreDied(t *testing.T) {
+// The withdrawal's store died before its second look. A replica may get the note and the withdrawal in either order, and far apart.
+func TestATwinFollowsAKeptWithdrawalWhoseStoreDied(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		// This sends each replica through its home-only records between the two.
 		other := 0
@@ -148,15 +114,16 @@ func TestAWithdrawalFollowsAKeptClosureWhoseStoreDied(t *testing.T) {
 		}
 		for _, noteFirst := range []bool{false, true} {
 			thing := fmt.Sprint("bridge/", !noteFirst)
-			n.write(1, n.report("crew", 2, thing, "open"))
-			first := n.citing(thing, "closed")
+			allClear, first := n.overtaking(thing)
+			n.write(1, allClear)
 			first.HomeOnly = true
 			second := query.NoteOfKeeping(&first)
 			if noteFirst {
 				first, second = second, first
 			}
 			n.save(first)
-			n.write(1, n.citing(fmt.Sprint("road/", other), "closed"))
+			_, kept := n.overtaking(fmt.Sprint("road/", other))
+			n.write(1, kept)
 			time.Sleep(time.Minute)
 			if hasWithdrawal(n.abroad(thing)) {
 				t.Errorf("the all-clear of %s is withdrawn too soon", thing)

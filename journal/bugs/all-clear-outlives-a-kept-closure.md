@@ -21,3 +21,5 @@
 | A bulletin's all-clear | Withdraw it under its own name and stamp | It ends nothing. |
 | | Under its own name, and the kept report's stamp | It also ended a closure that the teller had given under that name, and the fact was settled open. |
 | | Under the kept warning's name | It ended the all-clear, and spared another teller's closure in two cases. But it sends abroad a name that only a home-only report has, and says that a warning which stands was withdrawn. Left out. |
+
+**Since undone.** The withdrawal for a kept closure [was removed](store-spoke-in-a-sources-name.md), with its tests.

@@ -11,3 +11,5 @@
 **Test.** `query` `TestAWithdrawalFollowsAnAllClearThatIsSavedAfterAKeptClosure` and `TestAWithdrawalFollowsAKeptClosureWhoseStoreDied`; `api` `TestAClosureThatIsKeptHomeTakesBackItsSourcesAllClearAbroad`.
 
 **Cost.** The late all-clear stands for up to 30 s. A store reads its private logs once after each start. It no longer reads every note each time, or keeps the names of things that have none.
+
+**Since undone.** The withdrawal for a kept closure [was removed](store-spoke-in-a-sources-name.md), with its tests.

@@ -11,3 +11,5 @@
 **Test.** `api` `TestARestartedDevicesKeptClosureTakesBackItsAllClearAbroad`.
 
 **Cost.** An older closure that comes late withdraws a newer all-clear, at home too, until the device reports again. More withdrawals also meet [`stores-withdrawal-hides-a-late-report`](stores-withdrawal-ended-a-closure.md): in 100,000 seeds, 78 checks showed it where 69 had, and no other failed.
+
+**Since undone.** The withdrawal for a kept closure [was removed](store-spoke-in-a-sources-name.md), with its tests.

@@ -13,3 +13,5 @@
 **Cost.** Its number may also be that of a report on another fact.
 
 **Still open.** `stores-withdrawal-hides-a-late-report`. In 30,000 seeds, the checks that failed fell from 336 to 28. In each of those, one report is backdated, and one is saved after the withdrawal. The rule keeps a warning in sight if it is graver than a lower number that stands, and a restriction if it is graver than a backdated "open". The withdrawal has an equal number, and is graver than a restriction. It cannot have a lower number or an earlier stamp, or it would end nothing. To mend that takes a change of the rule, which was not tried.
+
+**Since undone.** The withdrawal for a kept closure [was removed](store-spoke-in-a-sources-name.md), with its tests.

@@ -11,3 +11,5 @@
 **Test.** Of seven faults put into the product, it caught six. The seventh let a report through unchecked when its sender hung up, which `TestARetellingThatCannotBeCheckedIsNotAdmitted` is for.
 
 **Cost.** None.
+
+**Since undone.** The withdrawal for a kept closure [was removed](store-spoke-in-a-sources-name.md), with its tests.

@@ -1,7 +1,6 @@
 package homeonly
 
 import (
-	"cmp"
 	"hash/fnv"
 	"slices"
 
@@ -20,18 +19,6 @@ func Reassures(r *record.Record, policy *verdict.Policy) bool {
 
 // Withdraws reports whether a record withdraws reports or tellings.
 func Withdraws(r *record.Record) bool { return r.Value.Kind == record.Withdrawn && isClaim(r) }
-
-// Cautions reports whether a record is a first-hand warning or restriction, and no row of an import.
-func Cautions(r *record.Record, policy *verdict.Policy) bool {
-	lineage, _ := verdict.LineageOf(r)
-	rule := policy.Rule(r.Thing, r.Attribute)
-	return lineage == verdict.FirstHand && !isListed(r) && (rule.Sense(r.Value).Warns() || rule.Restricts(r.Value))
-}
-
-func isListed(r *record.Record) bool {
-	_, _, imported := record.FeedOf(r.Teller)
-	return imported
-}
 
 func isClaim(r *record.Record) bool {
 	lineage, _ := verdict.LineageOf(r)
@@ -54,8 +41,8 @@ func WithdrawalsOf(r *record.Record) Withdrawals {
 	return Withdrawals(h.Sum64())
 }
 
-// A dossier is one claimant's claims on a fact in each lane, and again its home-only withdrawals and cautions.
-type dossier struct{ shared, home, withdrawals, cautions []record.Record }
+// A dossier is one claimant's claims on a fact in each lane, and again its home-only withdrawals.
+type dossier struct{ shared, home, withdrawals []record.Record }
 
 func (t *Thing) file(r *record.Record) {
 	if !isClaim(r) {
@@ -66,8 +53,6 @@ func (t *Thing) file(r *record.Record) {
 		d.shared = append(d.shared, *r)
 	} else if d.home = append(d.home, *r); Withdraws(r) {
 		d.withdrawals = append(d.withdrawals, *r)
-	} else if Cautions(r, t.policy) {
-		d.cautions = append(d.cautions, *r)
 	}
 	t.dossiers[t.claimant(r)] = d
 }
@@ -98,34 +83,16 @@ func stands(in verdict.Input) bool {
 	return in.Role != verdict.RoleSuperseded && in.Role != verdict.RoleReplaced && in.Role != verdict.RoleCopy
 }
 
-// inSight includes a claim that is replaced, but may be the later, and so can hold or queue its fact.
-func inSight(in verdict.Input) bool {
-	return stands(in) || in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0
-}
-
 // Owed returns the shareable withdrawals for want of which an all-clear stands abroad, though a store has kept at home what ends it.
 func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Record) {
 	for _, d := range t.dossiers {
 		if d.shared == nil {
 			continue
 		}
-		send := func(withdrawal record.Record) {
-			owed, d.shared = append(owed, withdrawal), append(d.shared, withdrawal)
-		}
 		for _, w := range d.withdrawals {
 			if twin := twinOf(w); keptByAStore(&w) && !namesASecret(&w, d, keptByAStore) &&
-				slices.ContainsFunc(t.endedBy(twin, d.shared, stands), func(r record.Record) bool { return Reassures(&r, t.policy) }) {
-				send(twin)
-			}
-		}
-		for _, caution := range d.cautions {
-			if !keptByAStore(&caution) {
-				continue
-			}
-			for _, r := range t.followedBy(caution, d) {
-				if withdrawal := withdrawalOf(r); Reassures(&r, t.policy) && t.mayStandFor(withdrawal, d) {
-					send(withdrawal)
-				}
+				slices.ContainsFunc(t.endedBy(twin, d.shared), func(r record.Record) bool { return Reassures(&r, t.policy) }) {
+				owed, d.shared = append(owed, twin), append(d.shared, twin)
 			}
 		}
 	}
@@ -141,46 +108,15 @@ func twinOf(w record.Record) record.Record {
 	return twin
 }
 
-// withdrawalOf takes back one report, under its own stamp and the next number. So it has
-// nothing of the report that was kept, and outnumbers none that is still on its way.
-func withdrawalOf(r record.Record) record.Record {
-	r.Seq, r.Value, r.Extra = r.Seq+1, record.Value{Kind: record.Withdrawn}, nil
-	return r
-}
-
-// endedBy returns those of some claims that count until another comes.
-func (t *Thing) endedBy(other record.Record, claims []record.Record, counts func(verdict.Input) bool) (ended []record.Record) {
+// endedBy returns those of some claims that stand until another comes.
+func (t *Thing) endedBy(other record.Record, claims []record.Record) (ended []record.Record) {
 	before, after := t.inputs(claims, nil), t.inputs(claims, []record.Record{other})
 	for i := range claims {
-		if counts(before[i]) && !counts(after[i]) {
+		if stands(before[i]) && !stands(after[i]) {
 			ended = append(ended, claims[i])
 		}
 	}
 	return ended
-}
-
-// followedBy returns the standing shareable claims that a caution ends. A device that restarts with no time token
-// cannot prove which report is the later, so while the caution is in sight it also follows those that came before it.
-func (t *Thing) followedBy(caution record.Record, d dossier) (earlier []record.Record) {
-	id := caution.ID()
-	place := slices.IndexFunc(d.home, func(r record.Record) bool { return r.Stamp == caution.Stamp && r.ID() == id })
-	before, after := t.inputs(d.shared, nil), t.inputs(d.shared, []record.Record{caution})
-	for i, r := range d.shared {
-		cameBefore := cmp.Or(cmp.Compare(r.Stamp.Era, caution.Stamp.Era), cmp.Compare(r.Stamp.Latest, caution.Stamp.Latest)) <= 0
-		if stands(before[i]) && (!stands(after[i]) || cameBefore && Reassures(&r, t.policy) && inSight(t.inputs(d.home, d.shared)[place])) {
-			earlier = append(earlier, r)
-		}
-	}
-	return earlier
-}
-
-// mayStandFor reports whether a withdrawal may stand for a caution. That has lifted nothing, so it may end no warning, restriction or limit, abroad or at home.
-func (t *Thing) mayStandFor(withdrawal record.Record, d dossier) bool {
-	rule := t.policy.Rule(withdrawal.Thing, withdrawal.Attribute)
-	abroad, home := t.endedBy(withdrawal, d.shared, inSight), t.endedBy(withdrawal, slices.Concat(d.shared, d.home), inSight)
-	return abroad != nil && !isListed(&withdrawal) && !slices.ContainsFunc(slices.Concat(abroad, home), func(r record.Record) bool {
-		return r.Value.Kind != record.Withdrawn && !rule.AllClear(r.Value)
-	})
 }
 
 // namesASecret reports whether a withdrawal's bulletin has an id in its name, or is one that a sender marked as home-only.

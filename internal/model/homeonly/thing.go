@@ -72,9 +72,7 @@ func (t *Thing) add(r *record.Record) {
 func (t *Thing) addNames(r *record.Record) {
 	by := r.Teller
 	note(t.ids, r.ID(), r)
-	if r.HomeOnly || r.Value.Kind != record.Withdrawn { // one that a store has made may have the number of another thing's secret
-		note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
-	}
+	note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
 }
 
 // claimant returns whose claim a record makes or withdraws. Any teller can withdraw an issuer's bulletin.
