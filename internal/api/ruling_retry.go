@@ -49,6 +49,9 @@ func (f *dossier) savedAtHome(parts []part) *answer.Input {
 		return nil
 	}
 	abroad, named := parts[0], idSet(saved[0].Ruling.Weighed)
+	if shared := f.last(false); shared != nil && named[shared.ID] && shared.Value != nil && f.rule.Read(*shared.Value) == f.value {
+		return nil // it may be the home part of a ruling that stands abroad
+	}
 	abroad.AfterLoss = f.lossMark
 	if withdrawal := f.record(abroad, f.nextSeq(false), idsOf(abroad.own, false), 0); named[withdrawal.ID()] {
 		return nil // it had a withdrawal to send, and only half of it was saved
@@ -102,9 +105,12 @@ func (f *dossier) checkSeen(parts []part, saved []*answer.Input) error {
 	for _, in := range saved {
 		known[in.ID] = true
 	}
+	last := parts[len(parts)-1]
+	whole := last // as it would have been saved before the fact's first home-only input
+	whole.homeOnly = last.homeOnly && f.HomeOnly != nil && *f.HomeOnly
 	// A request that says nothing of what was seen may still add words that are new, and undo nothing.
 	adds := len(f.Weighed) == 0 && !f.Withdrawn && !slices.ContainsFunc(f.own, func(in answer.Input) bool {
-		return !known[in.ID] && f.isRetry(parts[len(parts)-1], &in)
+		return !known[in.ID] && (f.isRetry(last, &in) || f.isRetry(whole, &in))
 	})
 	for _, in := range f.lastWords() {
 		if !known[in.ID] && (!adds || f.undoes(&in)) {
