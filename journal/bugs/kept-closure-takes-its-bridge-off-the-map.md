@@ -11,3 +11,5 @@
 **Test.** `homeonly` `TestThePlaceOfAThingWhoseAllClearAStoreHasWithdrawn` shows `stores-withdrawal-takes-a-place`.
 
 **Cost.** The closure is in every list that has no box. A later located report places the thing again.
+
+**Since fixed.** The withdrawal [was removed](store-spoke-in-a-sources-name.md), with this test.
