@@ -2,12 +2,15 @@ package api
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"slices"
 	"time"
 
 	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/model/watermark"
+	"entente/internal/query"
 	"entente/internal/record"
 	"entente/internal/trust"
 	"entente/internal/verdict"
@@ -39,6 +42,9 @@ func unnamed(in answer.Input) bool { return in.ID == record.ID{} }
 // what a summary showed would be reopened by the records behind it.
 func (s *Server) recordedDossier(ctx context.Context, d *client.Decision, author trust.Claims) (_ *dossier, warning string, _ error) {
 	shown, err := s.dossier(ctx, d, author)
+	if errors.Is(err, query.ErrNotFound) && (d.Seen != "" || len(d.Weighed) > 0) {
+		return nil, "", problem(http.StatusConflict, "%v here. A partner's report can reach another store first, so check the name and read it again", err)
+	}
 	if err != nil || !shown.onSummary {
 		return shown, "", err
 	}

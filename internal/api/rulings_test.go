@@ -111,6 +111,9 @@ func refused(t *testing.T, by *client.Client, d client.Decision, status int, det
 }
 
 func (c court) refusals(t *testing.T) {
+	early := decision("bridge/not-yet-here", "closed")
+	early.Weighed = []client.ID{{1}}
+	refused(t, c.chief, early, 409, "read it again")
 	c.contest("bridge/1", "closed", false)
 	c.home.Say(client.Observation{Thing: "line/1", Value: client.Text("down")}, client.Observation{Thing: "ferry/1", Value: client.Text("open")},
 		client.Observation{Thing: "bridge/1", Attribute: "water_depth_cm", Value: client.Number(5, 0)})
