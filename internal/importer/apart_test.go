@@ -233,10 +233,6 @@ func TestListsThatAreLoadedInACut(t *testing.T) {
 // asTheLinkFails has the partner load an older list in a cut, which has a thing C that the newest lacks, and ends the cut.
 func asTheLinkFails(t *testing.T, fail func(r *room)) feed {
 	f := newRoom(t).feed(t, outside)
-	loadMonday(f)
-	f.Settle()
-	f.hears("norvale", "tessaly")
-	// The store notes the list before the fault and saves it after, so that none of it can have crossed.
 	source, access := f.through(stillHeard{}), f.Networks["norvale"].Access()
 	access.URLs = access.URLs[:1]
 	first, err := client.New(access)
@@ -244,8 +240,18 @@ func asTheLinkFails(t *testing.T, fail func(r *room)) feed {
 		t.Fatal(err)
 	}
 	defer first.Close()
-	if _, err := first.As(f.tokenOf(t, "norvale", "day", officer)).Loading(t.Context(), client.Load{Feed: f.name, Issuer: outside, After: hoursAgo(73), From: hoursAgo(25), To: hoursAgo(25), Whole: true, Newest: true}); err != nil {
-		t.Fatal(err)
+	// The store notes the list before the fault and saves it after, so that none of it can have crossed.
+	// One that it takes for loaded apart is not the case in hand, and spoils its feed.
+	for try, apart := 0, true; apart; try++ {
+		f = f.elsewhere()
+		loadMonday(f)
+		f.Settle()
+		f.hears("norvale", "tessaly")
+		noted, err := first.As(f.tokenOf(t, "norvale", "day", officer)).Loading(t.Context(), client.Load{Feed: f.name, Issuer: outside, After: hoursAgo(73), From: hoursAgo(25), To: hoursAgo(25), Whole: true, Newest: true})
+		if err != nil || noted.Apart && try == 2 {
+			t.Fatal(noted, err)
+		}
+		apart = noted.Apart
 	}
 	fail(f.room)
 	f.load(source, wednesday, "A,closed,0", "B,open,9")
@@ -279,6 +285,13 @@ func TestAListThatIsSavedAsTheLinkAndItsStoreFail(t *testing.T) {
 	}).holdsTheOlderListBack()
 }
 
+func (f feed) awaitNotOpenAbroad(id string) {
+	f.Helper()
+	for end := time.Now().Add(time.Minute); f.shown(f.there, id, "status") == "open" && time.Now().Before(end); {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
 func TestAListWhoseStoreComesBackAfterTheLink(t *testing.T) {
 	var store string
 	f := asTheLinkFails(t, func(r *room) {
@@ -286,14 +299,15 @@ func TestAListWhoseStoreComesBackAfterTheLink(t *testing.T) {
 		r.Do("kill", store)
 		r.Do("cut")
 	})
-	f.crossed("AC")
+	// Each side lacks some reports on A, so its counts can be equal while none has crossed.
+	f.awaitNotOpenAbroad("A")
+	f.crossed("A")
+	f.crossed("C")
 	f.bothShow("A,closed,0")
 	shown := f.shown(f.here, "C", "status")
 	knownissue.Shows(t, "list-saved-as-link-and-store-fail", shown == "open", "the newest list lacks C, and it shows %s", shown)
 	f.Do("start", store)
-	for end := time.Now().Add(time.Minute); f.shown(f.there, "C", "status") == "open" && time.Now().Before(end); {
-		time.Sleep(100 * time.Millisecond)
-	}
+	f.awaitNotOpenAbroad("C")
 	f.holdsTheOlderListBack()
 }
 
