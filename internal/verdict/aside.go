@@ -112,7 +112,10 @@ func (h *hearing) overtaken(n *note, tier uint8) bool {
 }
 
 // fresh reports whether step 5 would leave an entry standing.
-func (h *hearing) fresh(i int32) bool { return !h.overtaken(&h.notes[i], h.notes[i].tier) }
+func (h *hearing) fresh(i int32) bool {
+	n := &h.notes[i]
+	return n.retimes || !h.overtaken(n, n.tier)
+}
 
 // setAside is step 5. It leaves the floors for later steps.
 func (h *hearing) setAside() {

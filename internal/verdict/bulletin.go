@@ -162,6 +162,38 @@ func (h *hearing) bulletinOf(tellings []int32) bulletin {
 	return b
 }
 
+// doubtRetimed keeps in sight a revoked telling that may be the first of a bulletin which still stands. An echo
+// times that bulletin now, so it may seem to have answered a warning or a restriction that is the newer.
+func (h *hearing) doubtRetimed() {
+	type message struct {
+		name  string
+		value record.Value
+	}
+	messageOf := func(i int32) message { return message{h.claims[i].Ref, h.values[i].Value} }
+	stands, atRisk := map[message]int32{}, false
+	for _, i := range h.live {
+		if kind := h.entries[i].kind; kind == report || kind == telling || kind == unheard {
+			h.readValue(i)
+			atRisk = atRisk || h.values[i].Sense.Warns() && !h.agrees(i, &h.shown) || h.restricts(i)
+			if kind == telling && h.inputs[i].Role == RoleWithdrawal {
+				stands[messageOf(i)] = i
+			}
+		}
+	}
+	for _, i := range h.counted {
+		if h.entries[i].kind == telling {
+			stands[messageOf(i)] = i
+		}
+	}
+	for _, i := range h.untold {
+		echo, told := stands[messageOf(i)]
+		if n := &h.notes[i]; atRisk && told && h.eras.lead(&n.span, &h.notes[echo].span) == 0 {
+			n.retimes = true
+			h.doubt(i, when(n.reason == 0, ReasonRevoked))
+		}
+	}
+}
+
 // dropEarlier is step 4.3, for one issuer's bulletins from the highest teller down.
 func (h *hearing) dropEarlier(issued []bulletin) []bulletin {
 	asHigh := h.tellings[:0]

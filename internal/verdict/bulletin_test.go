@@ -199,3 +199,24 @@ func TestAnyonesDisputeOfAnAllClearQueuesTheWarningThatItEnded(t *testing.T) {
 		t.Errorf("disputed, it is %s, with the rank %d", gist(v), v.Rank)
 	}
 }
+
+func TestOnlyALaterWithdrawalOfItsSeriesEndsABulletinsLimit(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for attribute, values := range map[string][2]record.Value{
+		"status":       {record.TextValue("open"), record.TextValue("restricted")},
+		"load_limit_t": {record.NumberValue(40, 0), record.NumberValue(3, 0)},
+	} {
+		for name, ends := range map[string]bool{"5": false, "survey": false, "7": true} {
+			for _, grade := range []int{3, 4} {
+				records := []record.Record{timed("passer-by", 0, "", 1, nil), timed("desk", 3, "", 60, &record.Extra{Bulletin: "urn:bulletin:dot:6"}),
+					timed("late", grade, "", 61, &record.Extra{Bulletin: "urn:bulletin:dot:" + name})}
+				for i, value := range []record.Value{values[0], values[1], {Kind: record.Withdrawn}} {
+					records[i].Thing, records[i].Attribute, records[i].Value = "bridge/1", attribute, value
+				}
+				if v := decide(new(verdict.Judge), policy, records); (v.Value == values[1]) == ends || (v.Rank == 0) != ends {
+					t.Errorf("after %s, told at the grade %d, it is %s, with the rank %d", name, grade, gist(v), v.Rank)
+				}
+			}
+		}
+	}
+}

@@ -36,6 +36,10 @@ func (j *Judge) flagEchoes() {
 		}
 		read = slices.AppendSeq(read, maps.Keys(j.lastTellings(named)))
 		for more := named; len(more) > 0; {
+			own, more = j.cut(more, sameSession)
+			j.doubtOldEchoes(own)
+		}
+		for more := named; len(more) > 0; {
 			own, more = j.cut(more, func(a, b *Claim) bool { return a.Teller.Witness == b.Teller.Witness })
 			j.doubtEchoes(own, ReadsLater)
 		}

@@ -36,6 +36,7 @@ type hearing struct {
 	holding  []int32 // the warnings that no report has answered
 
 	weak         []int32 // the revoked reports and tellings of hazard that have no credible class
+	untold       []int32 // the revoked, mapped tellings of no hazard
 	lowered      []int32 // the bulletins that have lost their issuer's class
 	disempowered []int32 // the rulings that only a change of treaty has ended
 
@@ -70,6 +71,7 @@ type note struct {
 	credible   bool    // by that class
 	reason     Reasons // for which it may queue the fact
 	holds      bool    // it is among the holding
+	retimes    bool    // its revocation may have made a bulletin seem newer, so it counts as fresh
 	named      bool    // by a ruling that settles the fact
 }
 
@@ -153,6 +155,9 @@ func (h *hearing) hear(v *Verdict) {
 	if h.lentToWarning && h.anyRestricts() {
 		h.hearIfWarier(v, toNone, loan)
 	}
+	if len(h.untold) > 0 {
+		h.doubtRetimed()
+	}
 	if len(h.rulings) > 0 {
 		h.applyRulings(v)
 	}
@@ -209,7 +214,7 @@ func (h *hearing) forget() {
 
 // sort notes each live entry's time and class, and lists it for the step that takes it up.
 func (h *hearing) sort() {
-	h.tellings, h.rulings, h.others = h.tellings[:0], h.rulings[:0], h.others[:0]
+	h.tellings, h.rulings, h.others, h.untold = h.tellings[:0], h.rulings[:0], h.others[:0], h.untold[:0]
 	h.reasons, h.danger, h.pending, h.weak = 0, false, false, h.weak[:0]
 	resize(&h.counted, len(h.live))
 	plain := h.note(h.counted)
@@ -277,6 +282,8 @@ func (h *hearing) sortRevoked(i int32) {
 	if hazard && c.Lineage == Bulletin {
 		issuer, _ := h.terms.IssuerOf(c.Ref)
 		h.speakAs(n, max(n.voice, int8(issuer.Class))) // as it held
+	} else if n.voice != NoClass && c.Lineage == Bulletin {
+		h.untold = append(h.untold, i)
 	}
 	switch {
 	case int(n.voice) >= h.rule.CredibleClass:

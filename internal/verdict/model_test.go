@@ -1,7 +1,9 @@
 package verdict_test
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -45,6 +47,27 @@ func TestEveryShortRunOfTellingsAgreesWithTheDrillsModel(t *testing.T) {
 			}
 		}
 		extend(nil)
+	}
+}
+
+// Nor do they often give such tellings ages that run against their numbers.
+func TestRunsOfAgedTellingsAgreeWithTheModelAndCanBePruned(t *testing.T) {
+	w := &world{Rand: rand.New(rand.NewPCG(1, 0)), policy: verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})}
+	for range *seeds {
+		records := inTurn("status", make([]record.Value, 3+w.IntN(5))...)
+		for i := range records {
+			records[i].Value = pick(w, record.TextValue("closed"), record.TextValue("restricted"), record.TextValue("open"), record.Value{Kind: record.Withdrawn})
+			records[i].Stamp = timed("desk", 3, "", 1+30*w.Int32N(6), nil).Stamp
+		}
+		kept := lastTellings(records)
+		for _, x := range records {
+			if !some(records, func(y *record.Record) bool { return supersedes(y, &x) }) {
+				kept = append(kept, x)
+			}
+		}
+		if err := errors.Join(w.agreesWithTheModel(records), w.sameOutcome(records, w.policy, kept)); err != nil {
+			t.Fatalf("%+v: %v", records, err)
+		}
 	}
 }
 

@@ -284,7 +284,10 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			other, _ := w.policy.Treaty.IssuerOf(y.Extra.Bulletin)
 			return other == body
 		}
-		graver := func(y *record.Record) bool { return new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() }
+		graver := func(y *record.Record) bool {
+			limits := w.rule().Graded() && w.sense(y) == treaty.Clear && !w.rule().AllClear(y.Value) // so a withdrawal lifts it
+			return new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() || limits && mine.Sense == treaty.NoValue
+		}
 		// Anyone's graver word, under x's name or outside its series, leaves x's name no proof that it is the newest.
 		disputed := some(records, func(z *record.Record) bool {
 			return ofItsIssuer(z) && !w.revoked(z) && graver(z) && mayBeNewer(z.Extra.Bulletin, x.Extra.Bulletin)

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -48,6 +49,45 @@ func (j *Judge) doubtTakenBackOf(named []int32) {
 		between := func(from, to uint64) bool { return from < last[c.Value] && last[c.Value] < to }
 		if warners[c.Teller] && between(firstWarning, lastWarning) && !j.rule.Sense(c.Value).Warns() ||
 			restricts && c.Teller == word.Teller && between(first[word.Value], word.Seq) && j.outranks(&said, new(j.rule.Read(c.Value))) {
+			j.doubted = append(j.doubted, doubted{i, ReadsLater})
+		}
+	}
+}
+
+// doubtOldEchoes takes a session's tellings of one name, from the highest number down. The highest is not its last word
+// if it is provably the older, so it does not undo what the session had told again.
+func (j *Judge) doubtOldEchoes(named []int32) {
+	if !j.rule.Graded() || !j.hasTwoValues(named) {
+		return
+	}
+	lasts := slices.SortedFunc(maps.Keys(j.lastTellings(named)), func(x, y int32) int {
+		if c := j.byStream(x, y); c != 0 {
+			return c
+		}
+		return j.compareTwins(x, y)
+	})
+	word, last := int32(-1), map[record.Value]uint64{}
+	for _, i := range lasts {
+		if last[j.claims[i].Value] = j.claims[i].Seq; word < 0 || j.eras.lead(&j.entries[i].span, &j.entries[word].span) > 0 {
+			word = i
+		}
+	}
+	if word < 0 || j.claims[word].Value.Kind == record.Withdrawn {
+		return
+	}
+	w := &j.claims[word]
+	said := j.rule.Read(w.Value)
+	lifts := func(i int32) bool { return j.outranks(&said, new(j.rule.Read(j.claims[i].Value))) }
+	alike := slices.DeleteFunc(slices.Clone(named), func(i int32) bool { return j.claims[i].Value != w.Value })
+	from := j.claims[alike[len(alike)-1]].Seq
+	if from == w.Seq || !slices.ContainsFunc(lasts, func(i int32) bool { return j.claims[i].Seq > w.Seq && lifts(i) }) {
+		return
+	}
+	if first, told := j.firstByLevel(alike)[w.Teller.Level]; told && j.addsNothingTo(word, first) {
+		j.doubted = append(j.doubted, doubted{word, ReadsLater})
+	}
+	for _, i := range named {
+		if c := &j.claims[i]; j.inputs[i].Role == undecided && c.Teller == w.Teller && last[c.Value] > from && lifts(i) && !j.rule.Sense(c.Value).Warns() {
 			j.doubted = append(j.doubted, doubted{i, ReadsLater})
 		}
 	}

@@ -171,3 +171,36 @@ func TestALaterBulletinFromAnotherBootOrShiftEndsARetoldClosure(t *testing.T) {
 		knownissue.Shows(t, "retold-closure-outlasts-its-series", v.Hazard, "after a partner's later bulletin it is %s", gist(v))
 	}
 }
+
+func TestAnEchoWithItsTrueAgeEndsNothingThatWasToldAgain(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	closed, open, heavy := record.TextValue("closed"), record.TextValue("open"), record.NumberValue(40, 0)
+	for _, c := range []struct {
+		attribute           string
+		grave, milder, seen record.Value
+	}{
+		{"status", closed, open, open}, {"status", closed, record.Value{Kind: record.Withdrawn}, open},
+		{"status", record.TextValue("restricted"), open, open}, {"load_limit_t", record.NumberValue(5, 0), heavy, heavy},
+	} {
+		records := inTurn(c.attribute, c.grave, c.milder, c.grave, c.milder, c.milder)
+		records[3].Stamp = records[1].Stamp
+		crew := timed("crew", 3, "", 90, nil)
+		crew.Thing, crew.Attribute, crew.Value = "bridge/1", c.attribute, c.seen
+		for _, story := range [][]record.Record{records[:4], append(records[:4:4], crew)} {
+			if v := decide(new(verdict.Judge), p, story); v.Value != c.grave || v.Rank == 0 {
+				t.Errorf("%v, with %d claims: it is %s, with the rank %d", c, len(story), gist(v), v.Rank)
+			}
+			if err := (&world{policy: p}).agreesWithTheModel(story); err != nil {
+				t.Errorf("%v, with %d claims: %v", c, len(story), err)
+			}
+		}
+		if v := decide(new(verdict.Judge), p, records); v.Value != c.milder || v.Rank > 0 {
+			t.Errorf("%v: lifted anew, it is %s, with the rank %d", c, gist(v), v.Rank)
+		}
+	}
+	// A store keeps only the first and last telling of a value, so an echo of the first closure takes the place of the second.
+	records := inTurn("status", closed, open, closed, closed, open)
+	records[3].Stamp, records[4].Stamp = records[0].Stamp, records[1].Stamp
+	v := decide(new(verdict.Judge), p, records)
+	knownissue.Shows(t, "two-echoes-end-a-retold-closure", !v.Hazard && v.Rank == 0, "after echoes of both it is %s, in no queue", gist(v))
+}

@@ -207,17 +207,15 @@ func (h *hearing) dropUnordered(issued []bulletin, warns func(bulletin) bool) []
 	var peers []bulletin
 	for rest := issued; len(rest) > 0; {
 		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
-		grave := false // a withdrawal lifts a warning, but is graver than any clear value
 		able := h.tellings[:0]
 		for _, b := range standing {
 			if int(b.teller) >= min(int(peers[0].teller), h.rule.CredibleClass) {
-				able, grave = append(able, b.telling), grave || h.warns(b)
+				able = append(able, b.telling)
 			}
 		}
 		later := h.horizonOf(able)
 		for _, b := range peers {
-			lifts := !warns(b) && (grave || h.values[b.telling].Sense != treaty.NoValue)
-			if len(able) > 0 && lifts && (mixed || b.series != standing[0].series) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
+			if len(able) > 0 && !warns(b) && (mixed || b.series != standing[0].series) && later.lead(&h.eras, &h.entries[b.telling].span) == 0 {
 				h.setOutOfTurn(b)
 			} else {
 				kept = append(kept, b)
@@ -228,7 +226,7 @@ func (h *hearing) dropUnordered(issued []bulletin, warns func(bulletin) bool) []
 }
 
 // dropUnorderedLimits is dropUnordered for an attribute that warns only by how cautious its numbers are, as a load limit does.
-// It takes for a warning each number that the mildest of the issuer's last words would lift.
+// It takes for a warning each number that the mildest of the issuer's last words would lift. Then, against a withdrawal, it takes every value.
 func (h *hearing) dropUnorderedLimits(issued []bulletin) []bulletin {
 	if len(issued) < 2 || !h.rule.Numeric || h.rule.HazardAt != nil {
 		return issued
@@ -239,17 +237,25 @@ func (h *hearing) dropUnorderedLimits(issued []bulletin) []bulletin {
 			mildest = v
 		}
 	}
-	if mildest == nil {
+	if mildest != nil {
+		issued = h.dropUnordered(issued, func(b bulletin) bool {
+			return h.withholds(b) || h.values[b.telling].IsNumber() && h.values[b.telling].Compare(mildest) < 0 && !h.agrees(b.telling, mildest)
+		})
+	}
+	withdraws := func(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+	if !slices.ContainsFunc(issued, withdraws) {
 		return issued
 	}
-	return h.dropUnordered(issued, func(b bulletin) bool {
-		return h.withholds(b) || h.values[b.telling].IsNumber() && h.values[b.telling].Compare(mildest) < 0 && !h.agrees(b.telling, mildest)
-	})
+	return h.dropUnordered(issued, func(b bulletin) bool { return !withdraws(b) })
 }
 
 // wouldLift reports whether x is no warning, and y is a warning or a more cautious clear value, such as "restricted".
+// A withdrawal lifts any clear value but the all-clear.
 func (h *hearing) wouldLift(x, y bulletin) bool {
 	a, b := &h.values[x.telling], &h.values[y.telling]
+	if a.Sense == treaty.NoValue && b.Sense == treaty.Clear {
+		return h.rule.Graded() && !h.rule.AllClear(b.Value)
+	}
 	return !a.Sense.Warns() && (b.Sense.Warns() || a.Sense == treaty.Clear && b.Sense == treaty.Clear && b.Compare(a) < 0)
 }
 

@@ -95,3 +95,31 @@ func TestAnUnvouchedBulletinHasItsIssuersWeightOnlyForCaution(t *testing.T) {
 		}
 	}
 }
+
+func TestRevokingABulletinsFirstTellerQueuesWhatItsEchoThenEnds(t *testing.T) {
+	basis := verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()}
+	before := verdict.NewPolicy(basis)
+	basis.Revoked = []verdict.Source{{Network: "norvale", Name: "first"}}
+	after := verdict.NewPolicy(basis)
+	depth := func(source string, grade int, cm int64, minute int32, extra *record.Extra) record.Record {
+		r := timed(source, grade, "", minute, extra)
+		r.Attribute, r.Value = "water_depth_cm", record.NumberValue(cm, 0)
+		return r
+	}
+	old := &record.Extra{Bulletin: "urn:bulletin:rivers:1"}
+	for grade := range 2 {
+		restriction := []record.Record{timed("first", grade, "open", 1, old), timed("desk", 3, "restricted", 30, old), timed("desk", 3, "open", 60, old)}
+		restriction[2].Seq++
+		for _, records := range [][]record.Record{restriction, {depth("first", grade, 0, 1, old), depth("gauge", 1, 80, 30, nil), depth("desk", 3, 0, 60, old)}} {
+			if v := decide(new(verdict.Judge), before, records); v.Value != records[1].Value {
+				t.Errorf("before the revocation it is %s", gist(v))
+			}
+			if v := decide(new(verdict.Judge), after, records); v.Reasons != verdict.ReasonRevoked || v.Inputs[0].Flags&verdict.Unanswered == 0 {
+				t.Errorf("with a teller of grade %d it is %s, queued for %v", grade, gist(v), v.Reasons.Names())
+			}
+			if v := decide(new(verdict.Judge), after, []record.Record{records[0], records[2]}); v.Rank > 0 {
+				t.Errorf("with nothing to end, it is queued for %v", v.Reasons.Names())
+			}
+		}
+	}
+}

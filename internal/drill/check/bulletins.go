@@ -64,6 +64,13 @@ func (j *judgement) echoed(tellings []*claim) {
 					flags[x] = flag
 				}
 			}
+			for _, session := range groupBy(named, func(c *claim) [2]string { return [2]string{c.Source, c.Boot} }) {
+				for _, x := range j.behindOldEchoes(session, where(session, func(c *claim) bool { return slices.Contains(lasts, c) })) {
+					if !j.followed(x, left(tellings)) && !j.succeeded(x, left(tellings)) {
+						flags[x] = "reads-later"
+					}
+				}
+			}
 		}
 	}
 	for _, x := range read {
@@ -74,6 +81,55 @@ func (j *judgement) echoed(tellings []*claim) {
 	for x, flag := range flags {
 		x.role, x.flag, x.teller, x.asReport = "replaced", flag, x.class, true
 	}
+}
+
+// behindOldEchoes returns those of a session's tellings of one name that are in doubt because its highest number is not its newest.
+func (j *judgement) behindOldEchoes(session, lasts []*claim) []*claim {
+	slices.SortFunc(lasts, func(a, b *claim) int {
+		if a.Seq > b.Seq || a.Seq == b.Seq && preferred(a, b) {
+			return -1
+		}
+		return 1
+	})
+	word := lasts[0]
+	for _, c := range lasts[1:] {
+		if j.exact().leadOf([]*claim{c})(word) > 0 {
+			word = c
+		}
+	}
+	saidBefore := func(x *claim) bool {
+		return slices.ContainsFunc(session, func(c *claim) bool { return c.Value == word.Value && c.Seq < x.Seq })
+	}
+	milder := where(lasts, func(c *claim) bool { return j.rule.outranks(word, c) && saidBefore(c) })
+	if !j.rule.graded() || withdrawn(word) || !saidBefore(word) || !slices.ContainsFunc(milder, func(c *claim) bool { return c.Seq > word.Seq }) {
+		return nil
+	}
+	doubted := where(left(session), func(x *claim) bool {
+		return x.Authority == word.Authority && x.Level == word.Level && !j.rule.warning(x.value) &&
+			slices.ContainsFunc(milder, func(c *claim) bool { return c.Value == x.Value })
+	})
+	if alike := where(left(session), func(c *claim) bool { return c.Value == word.Value }); j.retells(word, alike, alike) {
+		doubted = append(doubted, word)
+	}
+	return doubted
+}
+
+// retiming returns the revoked tellings that may be the first of a bulletin that stands, if some entry is warier than step 8's value.
+func (j *judgement) retiming() []*claim {
+	r := j.rule
+	if !slices.ContainsFunc(j.inputs, func(c *claim) bool {
+		live := c.lineage() == "bulletin" || c.lineage() == "first-hand" && !c.cold && (c.role != "replaced" || c.flag != "")
+		return live && !c.Revoked && (r.warning(c.value) && j.disagrees(c) || r.restricts(c.value, j.Value))
+	}) {
+		return nil
+	}
+	tellings := where(j.inputs, func(c *claim) bool { return c.lineage() == "bulletin" })
+	return where(tellings, func(x *claim) bool {
+		return x.Revoked && !unmapped(x) && !r.hazard(x.value) && slices.ContainsFunc(tellings, func(y *claim) bool {
+			return y.Extra.Bulletin == x.Extra.Bulletin && y.value == x.value && (y.role == "withdrawal" || slices.Contains(j.counted, y)) &&
+				j.coarse().leadOf([]*claim{x})(y) == 0
+		})
+	})
 }
 
 // followed reports whether the last of a telling's session and series is provably later than it, and later in that series.
@@ -171,6 +227,14 @@ func (r rule) outranks(x, y *claim) bool {
 	return r.saysWorse(x, y)
 }
 
+// eases reports whether x, which is no warning, would lift a clear y.
+func (r rule) eases(x, y *claim) bool {
+	if withdrawn(x) {
+		return r.graded() && r.clear(y.value) && r.outranks(y, x)
+	}
+	return r.clear(y.value) && r.caution(y.value, x.value) < 0
+}
+
 // lifted reports whether the newest of some tellings is provably later than another.
 func (j *judgement) lifted(x *claim, others []*claim) bool {
 	starts := greatest(others, j.exact().earliest)
@@ -203,7 +267,7 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 		for n, newest := range []func(*claim, []*claim, rule) *claim{newestOfALowerTeller, highestNumbered} {
 			for _, x := range issued {
 				top := newest(x, issued, r)
-				if top == nil || warns(x) || !warns(top) && (!r.clear(x.value) || !r.clear(top.value) || r.caution(top.value, x.value) >= 0) {
+				if top == nil || warns(x) || !warns(top) && !r.eases(x, top) {
 					continue
 				}
 				if m.exact().leadOf([]*claim{x})(top) > 0 {
@@ -223,6 +287,9 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 			m.unordered(left(issued), r, warns, func(c *claim) bool {
 				return withholds(c) || r.isNumber(c.value) && r.restricts(c.value, limits[len(limits)-1])
 			})
+		}
+		if r.Numeric && r.HazardAt == nil {
+			m.unordered(left(issued), r, warns, func(c *claim) bool { return !withdrawn(c) })
 		}
 		last := m.lastOfIssuer(left(issued), warns)
 		give("replaced", where(left(issued), func(x *claim) bool { return !slices.Contains(last, x) }))
@@ -263,7 +330,7 @@ func (m *Model) unordered(issued []*claim, r rule, warns, wary func(*claim) bool
 		return !wary(x) && slices.ContainsFunc(unended, func(y *claim) bool { return seriesOf[y] != seriesOf[x] })
 	}) {
 		able := where(unended, func(y *claim) bool { return y.teller >= min(x.teller, r.CredibleClass) })
-		if len(able) > 0 && m.exact().leadOf(able)(x) == 0 && (!withdrawn(x) || slices.ContainsFunc(able, warns)) {
+		if len(able) > 0 && m.exact().leadOf(able)(x) == 0 {
 			x.role, x.flag = "replaced", "arrived-later"
 		}
 	}

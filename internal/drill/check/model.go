@@ -29,6 +29,7 @@ type judgement struct {
 	counted, heard []*claim
 	doubted        []*claim // fresh, and either flagged or of an unlisted issuer
 	rulings        []*claim // those that step 9 takes
+	retimers       []*claim // see retiming
 	settling       []*claim
 	awaited        *record.Value
 }
@@ -58,6 +59,7 @@ func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
 			j, all = unlent, itsClaims
 		}
 	}
+	j.retimers = j.retiming()
 	j.applyRulings()
 	return j, all
 }

@@ -23,6 +23,7 @@ func (j *judgement) causes() []*claim {
 	return where(slices.Concat(
 		where(j.counted, unsure),
 		where(j.doubted, j.disagrees),
+		where(j.retimers, func(*claim) bool { return !r.hazard(j.Value) }),
 		where(j.inputs, func(c *claim) bool { return c.role == "unmapped" || repeatedHazard(c) || revoked(c) }),
 	), func(c *claim) bool {
 		return !slices.ContainsFunc(j.settling, func(ruling *claim) bool { return j.weighs(ruling, c) })
