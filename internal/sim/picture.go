@@ -102,7 +102,7 @@ func (h *history) summarised(what string, n *network, thing string, in answer.In
 	made := false
 	for _, r := range h.reports {
 		if r.network == in.Network && r.source == in.Source && r.Thing == thing && r.Attribute == "status" && !r.HomeOnly &&
-			r.authority == in.Authority && r.level == in.Level && r.Bulletin == in.Bulletin && r.Withdrawn == in.Withdrawn &&
+			r.authority == in.Authority && r.level == in.Level && (r.Bulletin == in.Bulletin || h.mayLoseItsName(r, in)) && r.Withdrawn == in.Withdrawn &&
 			(r.Withdrawn || *in.Value == r.Value) &&
 			// A summary does not say what a repeat repeats, so only its role tells one, until it is replaced.
 			(in.Role == "replaced" || (r.Repeats == nil) == (in.Role != "repeat")) {
@@ -115,6 +115,22 @@ func (h *history) summarised(what string, n *network, thing string, in answer.In
 		h.breach("P2", "%s: no partner made %+v %v", what, in, in.Value)
 	}
 	return latest
+}
+
+// mayLoseItsName reports whether an input may be a telling that step 3.9 or 3.10 of the rule has flagged, which a summary gives
+// with no bulletin. That takes three shareable tellings of the name in its network, with two values among them.
+func (h *history) mayLoseItsName(r *report, in answer.Input) bool {
+	flagged := slices.Contains(in.Flags, "reads-later") || slices.Contains(in.Flags, "arrived-later")
+	if in.Bulletin != "" || in.Role != "replaced" || !flagged {
+		return false
+	}
+	tellings, differ := 0, false
+	for _, other := range h.reports {
+		if other.network == r.network && other.Thing == r.Thing && other.Attribute == r.Attribute && other.Bulletin == r.Bulletin && !other.HomeOnly {
+			tellings, differ = tellings+1, differ || other.Value != r.Value
+		}
+	}
+	return tellings > 2 && differ
 }
 
 // mayBeCold reports whether its network may have set a report aside, so that a summary leaves it out.

@@ -17,4 +17,4 @@ The same rule stopped the first envoy when the partner's push had overtaken its 
 
 **Test.** That one, and `TestTheFirstEnvoyGoesOnWhenItsBatchIsOvertaken`.
 
-**Cost.** If the first envoy is down, the other two can both stop. What is left then waits for a store that needs it, or for the next check.
+**Cost.** If the first envoy is down, the other two can both stop. What is left then waits for a store that needs it, or for the next check. A model acting as a tester timed that on real processes: behind 1,500 revocations on 1 Mbit/s, a closure waited 32 s, against 20 before.
