@@ -160,3 +160,22 @@ func TestAWidenedNoteEndsNoClosureWithNoToken(t *testing.T) {
 		crew.shows(thing, "status", "closed")
 	}
 }
+
+func TestAStoreKeepsARestrictionHeardBesideItsWithdrawal(t *testing.T) {
+	t.Parallel()
+	l, crew, old := loneCrew(t)
+	crew.topLevel = l.Networks["norvale"].Levels[0]
+	passerBy := &writer{site: crew.site, t: t, token: crew.source(t, "passer-by")}
+	passerBy.say("bridge/1", "status", `"value":"open"`, "")
+	passerBy.say("bridge/2", "status", `"value":"open"`, "")
+	again := crew.row("bridge/2", "status", `"value":"restricted"`)
+	crew.batch(old, again, crew.row("bridge/2", "status", `"withdrawn":true`))
+	l.Do("advance", "1h")
+	fresh, now := crew.tokenNow()
+	crew.batch(old, crew.row("bridge/1", "status", note(`"restricted"`, now)))
+	l.Do("advance", "20m")
+	heldBack := fmt.Sprintf(`"withdrawn":true,"observed_at":%q,"age_seconds":960`, now.Add(time.Minute).Format(time.RFC3339Nano))
+	crew.batch(fresh, again, crew.row("bridge/1", "status", heldBack))
+	crew.shows("bridge/1", "status", "restricted")
+	crew.shows("bridge/2", "status", "restricted")
+}

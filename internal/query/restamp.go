@@ -146,7 +146,7 @@ func stampOfCopy(shard store.Shard, rec *record.Record, held record.Stamp) recor
 	}
 	told := shard.Picture.ClaimsOfSession(answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, rec.Teller)
 	if slices.ContainsFunc(told, func(c run.Claim) bool {
-		return c.Seq > rec.Seq && (!c.HomeOnly || rec.HomeOnly) && said.Graver(new(rule.Read(c.Value)))
+		return c.Seq > rec.Seq && (!c.HomeOnly || rec.HomeOnly) && rule.Lifts(c.Value, rec.Value)
 	}) {
 		stamp.Earliest = record.NoEarliest // so it contests its fact, and answers no hazard
 		return stamp

@@ -81,8 +81,7 @@ type newcomer struct {
 }
 
 func (a newcomer) graver(x, y record.Value) bool {
-	rule := a.policy.Rule(a.Thing, a.Attribute)
-	return new(rule.Read(x)).Graver(new(rule.Read(y)))
+	return a.policy.Rule(a.Thing, a.Attribute).Lifts(y, x)
 }
 
 // provablyLater takes two stamps of the report's network.

@@ -84,6 +84,12 @@ func (r *Rule) AllClear(v record.Value) bool {
 	return len(r.Clear) > 0 && r.Read(v).Value == r.Clear[len(r.Clear)-1]
 }
 
+// Lifts reports whether y, in the place of x, would take caution away: x is graver, or is a restriction or limit that y withdraws.
+func (r *Rule) Lifts(y, x record.Value) bool {
+	said := r.Read(x)
+	return said.Graver(new(r.Read(y))) || y.Kind == record.Withdrawn && said.Sense == Clear && r.Graded() && !r.AllClear(x)
+}
+
 // Restricts reports whether a value is listed between the hazards and the all-clear, such as "restricted".
 func (r *Rule) Restricts(v record.Value) bool {
 	return len(r.Hazards) > 0 && slices.Contains(r.Clear, r.Read(v).Value) && !r.AllClear(v)

@@ -80,7 +80,7 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 	}
 	issued = h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))
 	issued = h.dropReplaced(h.dropUnorderedLimits(h.dropUnordered(h.dropUnordered(issued, h.warns), h.withholds)))
-	if listings == nil {
+	if h.doubtWithdrawn(issued); listings == nil {
 		return issued
 	}
 	slices.SortStableFunc(issued, func(a, b bulletin) int { return cmp.Compare(b.teller, a.teller) })

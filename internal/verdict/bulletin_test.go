@@ -220,3 +220,16 @@ func TestOnlyALaterWithdrawalOfItsSeriesEndsABulletinsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawalThatIsNotProvablyLaterQueuesItsAllClear(t *testing.T) {
+	policy := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for name, queued := range map[string]bool{"16": false, "17": true, "18": true, "survey": false} {
+		for _, token := range []int32{record.NoEarliest, 0} {
+			records := toldInTurn([2]string{"17", "open"}, [2]string{name, ""})
+			records[0].Stamp.Earliest, records[1].Stamp.Earliest, records[1].Value = token, token, record.Value{Kind: record.Withdrawn}
+			if v := decide(new(verdict.Judge), policy, records); v.Rank > 0 != queued {
+				t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)
+			}
+		}
+	}
+}

@@ -118,6 +118,7 @@ type notebook struct {
 // mildest is the least grave value of some claims, and the number of the last.
 type mildest struct {
 	begun bool
+	null  bool // one of them is
 	value treaty.Reading
 	seq   uint64
 }
@@ -126,11 +127,12 @@ func (m *mildest) add(c *Claim, rule *treaty.Rule) {
 	if said := rule.Read(c.Value); !m.begun || m.value.Graver(&said) {
 		m.value = said
 	}
-	m.begun, m.seq = true, c.Seq
+	m.begun, m.null, m.seq = true, m.null || c.Value.Kind == record.Withdrawn, c.Seq
 }
 
+// lifts reports whether a claim is graver than one of them, or is a restriction or limit that one withdraws.
 func (m *mildest) lifts(c *Claim, rule *treaty.Rule) bool {
-	return m.begun && new(rule.Read(c.Value)).Graver(&m.value)
+	return m.begun && new(rule.Read(c.Value)).Graver(&m.value) || m.null && rule.Lifts(record.Value{Kind: record.Withdrawn}, c.Value)
 }
 
 func (n *notebook) add(c *Claim) {

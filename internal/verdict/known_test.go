@@ -181,3 +181,21 @@ func TestARenumberedClosureWithNoTokenHoldsThoughItHasAReading(t *testing.T) {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
 }
+
+// The limit was set at 120, under a token of 60. The withdrawal was noted after it, and dates from about 90.
+func TestABackdatedWithdrawalEndsNoLimitThatMayBeNewer(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for attribute, values := range map[string][2]record.Value{
+		"status":       {record.TextValue("open"), record.TextValue("restricted")},
+		"load_limit_t": {record.NumberValue(40, 0), record.NumberValue(3, 0)},
+	} {
+		records := []record.Record{timed("passer-by", 0, "", 1, nil), untimed(1, "", 120), untimed(2, "", 94)}
+		records[1].Stamp.Earliest, records[2].Stamp.Earliest, records[2].Confidence = 60*ticksPerMinute, 88*ticksPerMinute, record.Backdated
+		for i, value := range []record.Value{values[0], values[1], {Kind: record.Withdrawn}} {
+			records[i].Thing, records[i].Attribute, records[i].Value = "bridge/1", attribute, value
+		}
+		if v := decide(new(verdict.Judge), p, records); v.Value != values[1] || v.Rank == 0 {
+			t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+		}
+	}
+}

@@ -249,6 +249,38 @@ func (h *hearing) dropUnorderedLimits(issued []bulletin) []bulletin {
 	return h.dropUnordered(issued, func(b bulletin) bool { return !withdraws(b) })
 }
 
+// doubtWithdrawn ends step 4.4. A withdrawal casts no vote, so it queues the fact if it may be meant for a clear bulletin that is left.
+func (h *hearing) doubtWithdrawn(issued []bulletin) {
+	withdraws := func(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+	if !h.rule.Graded() || !slices.ContainsFunc(issued, withdraws) {
+		return
+	}
+	type run struct {
+		horizon
+		oldest string // by name
+	}
+	runs := map[series]*run{}
+	for _, b := range issued {
+		if h.values[b.telling].Sense != treaty.Clear {
+			continue
+		}
+		s, name, e := h.seriesOf(b), h.claims[b.telling].Ref, &h.entries[b.telling]
+		if runs[s] == nil {
+			runs[s] = &run{oldest: name}
+			runs[s].reset()
+		}
+		if runs[s].add(e.era, e.earliest); isLaterInSeries(runs[s].oldest, name) {
+			runs[s].oldest = name
+		}
+	}
+	for _, b := range issued {
+		if r := runs[h.seriesOf(b)]; r != nil && withdraws(b) && !isLaterInSeries(r.oldest, h.claims[b.telling].Ref) &&
+			r.lead(&h.eras, &h.entries[b.telling].span) == 0 {
+			h.setOutOfTurn(b)
+		}
+	}
+}
+
 // wouldLift reports whether x is no warning, and y is a warning or a more cautious clear value, such as "restricted".
 // A withdrawal lifts any clear value but the all-clear.
 func (h *hearing) wouldLift(x, y bulletin) bool {
@@ -265,7 +297,7 @@ func (h *hearing) mayBeMuted(i int32) bool {
 	return h.entries[i].kind == telling && !edition.OfFeed()
 }
 
-// setOutOfTurn keeps in sight a replaced bulletin that may yet be its issuer's newest.
+// setOutOfTurn keeps in sight a replaced or null bulletin that may yet be its issuer's newest.
 func (h *hearing) setOutOfTurn(b bulletin) {
 	h.inputs[b.telling].Flags |= ArrivedLater
 	h.notes[b.telling].confidence = 100

@@ -293,6 +293,7 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 		}
 		last := m.lastOfIssuer(left(issued), warns)
 		give("replaced", where(left(issued), func(x *claim) bool { return !slices.Contains(last, x) }))
+		m.doubtWithdrawn(left(issued), r)
 		m.latestLists(listings, left(issued), r)
 		rest := left(slices.Concat(listings, issued))
 		vouched := slices.ContainsFunc(rest, func(y *claim) bool { return warns(y) && y.teller >= r.CredibleClass })
@@ -310,6 +311,26 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 		}
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
+}
+
+// doubtWithdrawn is the end of step 4.4.
+func (m *Model) doubtWithdrawn(issued []*claim, r rule) {
+	for _, x := range where(issued, withdrawn) {
+		text, number, numbered := serial(x)
+		edition, dated := editionOf(x)
+		alike := where(issued, func(y *claim) bool {
+			itsText, _, itsNumbered := serial(y)
+			itsEdition, itsDated := editionOf(y)
+			return r.clear(y.value) &&
+				(y.Extra.Bulletin == x.Extra.Bulletin || numbered && itsNumbered && itsText == text || dated && itsDated && itsEdition.Series == edition.Series)
+		})
+		if r.graded() && slices.ContainsFunc(alike, func(y *claim) bool {
+			_, its, _ := serial(y)
+			return !revises(y, x) && (!numbered || its <= number)
+		}) && m.exact().leadOf(alike)(x) == 0 {
+			x.flag = "arrived-later"
+		}
+	}
 }
 
 // unordered is the end of step 4.2, where the wary bulletins stand for the warnings.

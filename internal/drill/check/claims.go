@@ -274,7 +274,7 @@ func (m *Model) flag(told []*claim) {
 		stampedLater := len(higher) > 0 && len(groupBy(higher, (*claim).era)) <= 4 &&
 			!slices.ContainsFunc(higher, func(y *claim) bool { return !m.stampedAfter(x, y) })
 		r := m.ruleFor(x.Thing, x.Attribute)
-		graver := slices.ContainsFunc(higher, func(y *claim) bool { return r.saysWorse(x, y) })
+		graver := slices.ContainsFunc(higher, func(y *claim) bool { return r.liftedBy(x, y) })
 		onlyTold := (!x.outdone || newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && graver
 		keptToken := graver && !x.read() && x.bounded() && !slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest > x.Stamp.Earliest })
 		unseated := len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && m.endsAfter(x, higher, true)
@@ -291,12 +291,14 @@ func (m *Model) flag(told []*claim) {
 	}
 	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" && !x.outnumbered }) {
 		if slices.ContainsFunc(told, func(y *claim) bool {
-			return y.role == "" && y.Boot == x.Boot && y.Seq < x.Seq && m.ruleFor(x.Thing, x.Attribute).saysWorse(x, y)
+			return y.role == "" && y.Boot == x.Boot && y.Seq < x.Seq && m.ruleFor(x.Thing, x.Attribute).liftedBy(x, y)
 		}) {
 			x.flag = "reads-later"
 		}
 	}
 }
+
+func (r rule) liftedBy(x, y *claim) bool { return r.saysWorse(x, y) || withdrawn(y) && r.eases(y, x) }
 
 // saidBefore reports whether a claim is an all-clear, as its session's highest number was in a lower era.
 func (m *Model) saidBefore(x *claim, told []*claim) bool {
