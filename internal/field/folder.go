@@ -148,7 +148,7 @@ func (f *folder) transact(do func(*tables) error, oneRootWillDo bool) (err error
 			}
 			// When its newest root is damaged, bbolt goes back one commit without a word.
 			switch whole := rootsAreWhole(file, db.Info().PageSize); {
-			case uint64(tx.ID()) <= last.commit || !whole && !f.spareMatches(t):
+			case uint64(tx.ID()) <= last.commit || f.lacksValues(t, last) || !whole && !f.spareMatches(t):
 				return errDamaged
 			case !whole && !oneRootWillDo:
 				return errOneRoot
@@ -177,6 +177,17 @@ func (f *folder) transact(do func(*tables) error, oneRootWillDo bool) (err error
 		}
 		return err
 	})
+}
+
+// lacksValues reports whether the database has lost its enrolment or its memory. Neither is ever removed,
+// and each is copied only after its commit. A damaged page can hide them and seem whole.
+func (f *folder) lacksValues(t *tables, last note) bool {
+	meta := t.bucket(metaTable)
+	if meta.Get([]byte(membershipKey)) == nil {
+		_, err := os.Stat(f.path(membershipName))
+		return err == nil
+	}
+	return len(last.memory) > 0 && meta.Get([]byte(memoryKey)) == nil
 }
 
 // withDatabase turns each way in which bbolt meets a damaged page into errDamaged.

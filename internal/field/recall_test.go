@@ -8,6 +8,7 @@ import (
 
 	"entente/client"
 	"entente/internal/lab/labtest"
+	"entente/internal/record"
 	"entente/internal/uptime"
 )
 
@@ -160,5 +161,60 @@ func TestAClosureAfterAWithdrawalIsWhereItSays(t *testing.T) {
 	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
 	if must(t, err); fact.Position == nil || fact.Position.Lat != 60 {
 		t.Errorf("the bridge is %s at %v", fact.Value.Text, fact.Position)
+	}
+}
+
+func keptHome(m Message) Message {
+	m.HomeOnly = true
+	return m
+}
+
+func located(m Message) Message {
+	m.Location = []byte(`{"type":"Point","coordinates":[1,2]}`)
+	return m
+}
+
+func TestAWithdrawalThatStandsOnlyAbroadHidesNoOlderAllClear(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	a, old := enrolDevice(t, l, "crew").open(), time.Now().Add(-10*time.Minute)
+	send := func(all ...Message) {
+		mustAccept(t, a, all...)
+		must(t, a.Send(t.Context()))
+	}
+	send(dated("bridge/1", "", time.Now()))
+	time.Sleep(3 * time.Second) // so that the next withdrawal is provably later
+	send(keptHome(dated("bridge/1", "", time.Time{})))
+	send(dated("bridge/1", "open", old))
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	if must(t, err); fact.Status != "unknown" {
+		t.Errorf("the bridge is %s %s", fact.Status, fact.Value.Text)
+	}
+}
+
+// noteAfter returns the note with which the agent ends a dated report, whose backlog has a plain one next, and then the rest.
+func noteAfter(t *testing.T, rest ...Message) string {
+	store := newStore(t)
+	a := store.device(t).open()
+	mustAccept(t, a, located(dated("bridge/1", "restricted", time.Now())), dated("bridge/1", "closed", time.Time{}))
+	mustAccept(t, a, rest...)
+	must(t, a.Send(t.Context()))
+	all := store.all()
+	return all[len(all)-1].Note
+}
+
+func TestAWithdrawalTakesThePlaceOfAReportThatItsBacklogReplaced(t *testing.T) {
+	withdrawal := dated("bridge/1", "", time.Time{})
+	others := withdrawal
+	others.Witness = "another"
+	if note := noteAfter(t, withdrawal); note != record.FollowingNote {
+		t.Errorf("the dated report ends with the note %q", note)
+	}
+	for name, m := range map[string]Message{
+		"home-only": keptHome(withdrawal), "older": dated("bridge/1", "", time.Now().Add(-time.Hour)),
+		"of another thing": dated("bridge/2", "", time.Time{}), "another witness's": others,
+	} {
+		if noteAfter(t, m) == record.FollowingNote {
+			t.Errorf("a withdrawal that is %s takes the place", name)
+		}
 	}
 }

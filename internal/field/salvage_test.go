@@ -126,3 +126,19 @@ func TestADamagedRootThatHidesNoReportStopsNoSending(t *testing.T) {
 		t.Errorf("%d were sent with no salvage, want those behind the older root", sent)
 	}
 }
+
+// A page whose count of values is lowered hides the last of them, and is sound otherwise.
+func TestDamageThatHidesTheEnrolmentOrTheMemoryLosesNothing(t *testing.T) {
+	for _, hidden := range []string{membershipKey, memoryKey} {
+		store := newStore(t)
+		dir := store.enrol(t)
+		must(t, accept(mustOpen(t, dir), "bridge/1", "bridge/2"))
+		spoil(t, dir, databaseName, func(file []byte) []byte {
+			return bytes.ReplaceAll(file, []byte(hidden+envelopeMark), []byte(hidden[:len(hidden)-1]+"z"+envelopeMark))
+		})
+		a := mustOpen(t, dir)
+		if must(t, accept(a, "bridge/3"), a.Send(t.Context())); len(store.all()) != 3 {
+			t.Errorf("with the %s hidden, %d of 3 were saved", hidden, len(store.all()))
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/storage/run"
+	"entente/internal/treaty"
 	"entente/internal/verdict"
 )
 
@@ -27,18 +28,35 @@ func (p *Partition) Said(key answer.Key, network, source, witness string) (all [
 			own, boots[t.Boot], highest[t.Boot] = append(own, c), append(boots[t.Boot], c), max(highest[t.Boot], c.Seq)
 		}
 	}
+	var views [2]map[string][]run.Claim
 	if len(boots) > 1 {
-		maps.Copy(boots, b.inSightByBoot(policy, own))
+		home, abroad := b.inSight(policy, own, true), b.inSight(policy.Abroad(), own, false)
+		maps.Copy(boots, claimsByBoot(own, home, abroad))
+		views[0], views[1] = claimsByBoot(own, home), claimsByBoot(own, abroad)
 	}
 	rule := policy.Rule(key.Thing, key.Attribute)
-	for _, boot := range slices.Sorted(maps.Keys(boots)) {
-		claims := boots[boot]
+	says := func(claims []run.Claim) (shown treaty.Reading, given bool) {
+		if claims == nil {
+			return shown, false
+		}
 		b.entry.Claims = append(b.entry.Claims[:0], claims...)
 		found := b.weigh(policy)
-		shown := rule.Read(found.Value)
+		shown = rule.Read(found.Value)
 		for i, in := range found.Inputs[:len(claims)] {
 			if read := rule.Read(b.entry.Claims[i].Value); in.Flags&verdict.Unanswered != 0 && read.Graver(&shown) {
 				shown = read
+			}
+		}
+		return shown, shown.Sense != treaty.NoValue
+	}
+	for _, boot := range slices.Sorted(maps.Keys(boots)) {
+		claims := boots[boot]
+		shown, given := says(claims)
+		if !given { // a withdrawal that counts on one side alone hides nothing from the other
+			for _, view := range views {
+				if read, has := says(view[boot]); has && (!given || read.Graver(&shown)) {
+					claims, shown, given = view[boot], read, true
+				}
 			}
 		}
 		value := shown.Value
@@ -54,30 +72,31 @@ func (p *Partition) Said(key answer.Key, network, source, witness string) (all [
 	return all
 }
 
-// inSightByBoot returns those of a witness's claims that stand or may be the later, at home or abroad.
-func (b *bench) inSightByBoot(policy *verdict.Policy, own []run.Claim) map[string][]run.Claim {
-	inSight := make([]bool, len(own))
-	for abroad, policy := range map[bool]*verdict.Policy{false: policy, true: policy.Abroad()} {
-		var places []int
-		b.entry.Claims = b.entry.Claims[:0]
-		for i, c := range own {
-			if !abroad || !c.HomeOnly {
-				places, b.entry.Claims = append(places, i), append(b.entry.Claims, c)
-			}
-		}
-		if places == nil {
-			continue
-		}
-		for i, in := range b.weigh(policy).Inputs[:len(places)] {
-			ended := in.Role == verdict.RoleSuperseded || in.Role == verdict.RoleReplaced || in.Role == verdict.RoleCopy
-			if !ended || in.Flags&(verdict.ReadsLater|verdict.ArrivedLater|verdict.Unanswered) != 0 {
-				inSight[places[i]] = true
-			}
+// inSight marks those of a witness's claims that stand or may be the later, at home or else abroad.
+func (b *bench) inSight(policy *verdict.Policy, own []run.Claim, atHome bool) []bool {
+	marks := make([]bool, len(own))
+	var places []int
+	b.entry.Claims = b.entry.Claims[:0]
+	for i, c := range own {
+		if atHome || !c.HomeOnly {
+			places, b.entry.Claims = append(places, i), append(b.entry.Claims, c)
 		}
 	}
+	if places == nil {
+		return marks
+	}
+	for i, in := range b.weigh(policy).Inputs[:len(places)] {
+		ended := in.Role == verdict.RoleSuperseded || in.Role == verdict.RoleReplaced || in.Role == verdict.RoleCopy
+		marks[places[i]] = !ended || in.Flags&(verdict.ReadsLater|verdict.ArrivedLater|verdict.Unanswered) != 0
+	}
+	return marks
+}
+
+// claimsByBoot returns the claims that any of the views marks.
+func claimsByBoot(own []run.Claim, views ...[]bool) map[string][]run.Claim {
 	boots := map[string][]run.Claim{}
 	for i, c := range own {
-		if inSight[i] {
+		if slices.ContainsFunc(views, func(marks []bool) bool { return marks[i] }) {
 			boots[c.Teller.Boot] = append(boots[c.Teller.Boot], c)
 		}
 	}
