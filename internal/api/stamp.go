@@ -44,7 +44,7 @@ func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, er
 	if err != nil {
 		return nil, err
 	}
-	st := &stamper{header: h, arrival: arrival, policy: s.Store.Policy(), lagging: !s.Store.PartnersReadMarks()}
+	st := &stamper{header: h, arrival: arrival, policy: s.Store.Policy(), lagging: !s.Board.State().PartnersReadMarks()}
 	if h.TimeToken != "" {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.

@@ -101,7 +101,6 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	if err := req.Holding.check(); err != nil {
 		return err
 	}
-	s.readsMarks.Store(rpc.Caller(ctx).Network, req.Digests) // the two came in one release
 	w, err := attest.Answer(w, s.Identity, req.Challenge, req.attested(rpc.Caller(ctx).Network))
 	if err != nil {
 		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,14 +26,4 @@ func (s *Store) watchReleases() func(rpc.Peer) {
 		return raised
 	})
 	return func(caller rpc.Peer) { met.Store(caller.Node, time.Now()) }
-}
-
-// PartnersReadMarks reports whether every partner has said that it reads the mark of a
-// backdated report, and none has shown this store that it has gone back to a release that does not.
-func (s *Store) PartnersReadMarks() bool {
-	state := s.Board.State()
-	return state.PartnersReadMarks() && !slices.ContainsFunc(state.Partners(), func(partner string) bool {
-		reads, watched := s.readsMarks.Load(partner)
-		return watched && !reads.(bool)
-	})
 }

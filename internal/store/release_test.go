@@ -11,31 +11,41 @@ import (
 	"entente/internal/treaty"
 )
 
+// marksAnAgedClosure saves one, and reports whether it has the mark that 46fe55e cannot read.
+func (n *network) marksAnAgedClosure() (marked bool) {
+	crew := n.client(n.enrol(client.Enrolment{Name: "crew", Authority: "crew", Level: treaty.ExampleLevel(n.name, 2)}), n.stores...)
+	device, err := client.NewDevice(crew, client.DeviceConfig{Boot: "b1"})
+	n.must(err)
+	n.must(device.Observe(client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text("closed"), Age: 30}))
+	n.must(device.Flush(n.Context(), func(*client.Entry, client.Result) {}))
+	n.must(n.api().Observations(n.Context(), func(o *client.Saved) error {
+		marked = marked || slices.Contains(o.Flags, "backdated")
+		return nil
+	}))
+	return marked
+}
+
 func TestAPartnerThatGoesBackAReleaseCanReadClosures(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(1)
 		w.await(time.Minute, b.imported(a, time.Time{}))
-		crew := a.client(a.enrol(client.Enrolment{Name: "crew", Authority: "crew", Level: treaty.ExampleLevel(a.name, 2)}), a.stores...)
-		device, err := client.NewDevice(crew, client.DeviceConfig{Boot: "b1"})
-		w.must(err)
-		isMarked := func(thing string) (marked bool) {
-			w.must(device.Observe(client.Observation{Thing: thing, Attribute: "status", Value: client.Text("closed"), Age: 30}))
-			w.must(device.Flush(w.Context(), func(*client.Entry, client.Result) {}))
-			w.must(a.api().Observations(w.Context(), func(o *client.Saved) error {
-				marked = marked || o.Thing == thing && slices.Contains(o.Flags, "backdated")
-				return nil
-			}))
-			return marked
-		}
+		w.await(time.Minute, a.imported(b, time.Time{}))
 		w.cut(a, b, memnet.Reset)
 		time.Sleep(5 * time.Second)
-		before := isMarked("bridge/1")
-		if a.stores[0].Store.BeWatched(b.name, false); isMarked("bridge/2") {
-			w.Error("a closure is marked after the partner has gone back")
+		a.stores[0].Store.BeWatched(b.name)
+		knownissue.Shows(w.T, "going-back-hides-a-closure", a.marksAnAgedClosure(), "a closure has a mark that the partner cannot read")
+	})
+}
+
+func TestAWatchFromBeforeAnUpgradeLeavesNoWarningUnmarked(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		w.await(time.Minute, a.imported(b, time.Time{}))
+		time.Sleep(10 * time.Second)
+		w.cut(a, b, memnet.Reset) // as if the upgraded partner watched another store
+		time.Sleep(5 * time.Second)
+		if a.stores[0].Store.BeWatched(b.name); !a.marksAnAgedClosure() {
+			w.Error("a closure is not marked, though every partner has said that it reads marks")
 		}
-		if a.stores[0].Store.BeWatched(b.name, true); !isMarked("bridge/3") {
-			w.Error("a closure is not marked after it has upgraded again")
-		}
-		knownissue.Shows(w.T, "going-back-hides-a-closure", before, "a closure from before it linked again has a mark that it cannot read")
 	})
 }

@@ -6,12 +6,10 @@
 
 **Cause.** `reads-marks` cannot be taken back, so warnings kept getting a mark that the old release cannot read.
 
-**Fix.** A watch already shows which release asks for it. A store marks no warning while a partner's last watch was of an earlier one.
+**Tried, and undone.** A watch shows which release asks for it, so a store marked no warning while a partner's last watch was of an earlier one.
+That missed every store which the partner does not watch (two of three, if it has one store), and closures that were already sealed. It also [caused a worse bug](stale-watch-left-warnings-unmarked.md).
+Sharing what one store has seen with the others was not tried. Never marking a warning would make `unmarked-note-softens-a-hazard` everybody's.
+
+**Left.** `going-back-hides-a-closure`. Upgrading again shows the closures.
 
 **Test.** `TestAPartnerThatGoesBackAReleaseCanReadClosures`.
-
-**Left.** `going-back-hides-a-closure`. On real processes, closures saved through each of three stores after the link returned were read. One from before the partner went back, and one from while it was down, were not.
-They are sealed with their mark, so only upgrading again helps, which showed all five closed. A store also marks warnings from its own restart until that partner watches it.
-Never marking a warning would make `unmarked-note-softens-a-hazard` everybody's.
-
-**Cost.** None to formats or the link. `unmarked-note-softens-a-hazard` applies again while the partner is back.
