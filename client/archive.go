@@ -39,7 +39,7 @@ func (c *Client) Restore(ctx context.Context, r io.Reader) (Loaded, error) {
 }
 
 // Lacks returns how many of the records that a backup lists the network does not hold. It adds none, and ends no loss.
-// The count is zero if the backup has no list that the network can read and believe.
+// The count is zero if the list is missing or damaged. It fails if the network cannot open the list, or does not believe it.
 func (c *Client) Lacks(ctx context.Context, backup io.Reader) (int64, error) {
 	in, err := archive.NewReader(backup)
 	if err != nil {
@@ -59,9 +59,8 @@ func (c *Client) Lacks(ctx context.Context, backup io.Reader) (int64, error) {
 	}
 	u := &upload{client: c, path: "/v1/restore", label: in.Label, partial: true}
 	u.send(ctx, last...)
-	err = u.calls.Wait()
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusBadRequest {
-		return 0, nil
+	if err = u.calls.Wait(); err == nil && len(u.loaded.Refused) > 0 {
+		err = errors.New(u.loaded.Refused[0])
 	}
 	return u.loaded.Lacking, err
 }

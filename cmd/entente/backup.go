@@ -47,7 +47,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 			return target
 		}
 		path = target + time.Now().UTC().Format(".20060102T150405Z")
-		kept = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file; if not, move it away", c.File, why)
+		kept = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file. "+
+			"If not, or if backups still fail after that, move it away", c.File, why)
 		return path
 	})
 	if err != nil {

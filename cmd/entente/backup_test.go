@@ -8,10 +8,12 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"entente/internal/lab"
 	"entente/internal/lab/labtest"
+	"entente/internal/testkit/knownissue"
 )
 
 // The proxy repeats the first backup, which stands for one whose later reports make up the count of those that were lost.
@@ -34,7 +36,14 @@ func TestABackupIsKeptWhileTheNetworkLacksItsRecords(t *testing.T) {
 		}
 		return err
 	}
-	server := httptest.NewServer(proxy)
+	var keyless atomic.Bool // as once the store has been replaced or rekeyed
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if keyless.Load() && r.URL.Path == "/v1/restore" {
+			http.Error(w, `{"status":400,"title":"Bad Request","detail":"no store in reach has a key to it"}`, http.StatusBadRequest)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
 	defer server.Close()
 
 	operators, _ := newOperators(t, "norvale")
@@ -48,6 +57,11 @@ func TestABackupIsKeptWhileTheNetworkLacksItsRecords(t *testing.T) {
 	for range 2 { // asking restores nothing
 		person.refused(`entente backup nightly`, "records that the network lacks")
 	}
+	_, err = person.shell(`head -c -300 nightly > cut; entente backup cut`)
+	knownissue.Shows(t, "damaged-backup-is-replaced", err == nil, "a backup over one that has lost its end gave %v", err)
+	keyless.Store(true)
+	person.refused(`entente backup nightly`, "move it away")
+	keyless.Store(false)
 	person.must(`entente restore nightly; entente backup nightly`)
 	person.must(`head -c -300 nightly > short; entente backup short; echo text > other; entente backup other; entente backup new`)
 }

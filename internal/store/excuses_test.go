@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"entente/internal/archive"
 	"entente/internal/charter"
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
+	"entente/internal/trust"
 )
 
 func (n *network) backupThrough(m *machine) []byte {
@@ -78,6 +81,10 @@ func (n *network) acceptsBadBlocks(p record.Partition) {
 	for _, m := range n.stores {
 		m.Store.FindBadBlock(p)
 	}
+	n.acceptsTheLoss()
+}
+
+func (n *network) acceptsTheLoss() {
 	n.await(time.Minute, n.alarmed("may have lost"))
 	n.must(n.api().AcceptLoss(n.Context()))
 	time.Sleep(10 * time.Second)
@@ -130,4 +137,131 @@ func TestARestoreDoesNotDeclareABadBlockAgain(t *testing.T) {
 		}
 		n.answersAfterLoss(charter.Accepted)
 	})
+}
+
+func TestABadBlockOfAnEarlierReleaseExcusesOnlyTheLivesBeforeItsLoss(t *testing.T) {
+	for name, later := range map[string]bool{"the same life": false, "a later one": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 1)
+				w.boot()
+				n.stores[0].Store.FindUndatedBadBlock(record.PartitionOf("bridge/77"))
+				n.acceptsTheLoss()
+				images := n.snapshot()
+				if later {
+					n.rollBack(images)
+				}
+				n.save(n.report("crew", 2, "bridge/77", "closed"))
+				file := n.backup()
+				time.Sleep(3 * time.Second)
+				n.rollBack(images)
+				n.restore(file)
+				if loss := n.status().Loss; loss.RolledBack != later {
+					w.Errorf("the last loss is %+v", loss)
+				}
+			})
+		})
+	}
+}
+
+func TestALossOfOnePartitionHidesNoRollbackOfTheRest(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		time.Sleep(3 * time.Second)
+		images := n.snapshot()
+		n.populate(20)
+		file := n.backup()
+		time.Sleep(3 * time.Second)
+		n.rollBack(images)
+		n.acceptsBadBlocks(0)
+		n.restore(file)
+		if loss := n.status().Loss; !loss.RolledBack {
+			w.Errorf("the last loss is %+v", loss)
+		}
+	})
+}
+
+func TestARestoreDoesNotDeclareARetiredStoresBadBlockAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		n.acceptsBadBlocks(record.PartitionOf("bridge/77"))
+		images, old, keys := n.snapshot(), n.stores[0], n.identity().Keyring()
+		n.save(n.report("crew", 2, "bridge/77", "closed"))
+		file := n.backup()
+		time.Sleep(3 * time.Second)
+		n.rollBack(images)
+		n.install(n.add(1, old.name)[0])
+		n.stores = n.stores[1:]
+		n.settle(2)
+		old.stop()
+		w.must(n.operator.Add(n.state().Documents()...))
+		_, err := n.operator.Retire(old.name, false)
+		w.must(err)
+		n.publish(n.operator.State.Documents()...)
+		opened, err := archive.Readdress(bytes.NewReader(file), keys, []trust.PublicKey{n.identity().PublicKey()})
+		w.must(err)
+		if loaded, err := n.api().Restore(w.Context(), opened); err != nil || loaded.Added != 1 {
+			w.Errorf("restored %+v, %v", loaded, err)
+		}
+		n.answersAfterLoss(charter.Accepted)
+	})
+}
+
+func TestHealedBlocksExcuseNoRollbackOfTheSameLife(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		for _, m := range a.stores {
+			m.Store.FindBadBlock(0)
+			time.Sleep(30 * time.Second)
+		}
+		images := a.snapshot()
+		a.populate(20)
+		w.await(time.Minute, b.holds(counts{a.name: 20}))
+		time.Sleep(3 * time.Second)
+		a.rollBack(images)
+		w.await(time.Minute, a.alarmed("has handed back"))
+		time.Sleep(10 * time.Second)
+		knownissue.Shows(w.T, "bad-block-excuses-a-rollback", len(a.state().Losses()) == 0, "the losses are %v", a.state().Losses())
+	})
+}
+
+func TestReportsThatAnEarlierReleaseLostToBadBlocksComeBackAsNoRollback(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		for _, m := range a.stores {
+			m.Store.FindUndatedBadBlock(record.PartitionOf("bridge/77"))
+			time.Sleep(30 * time.Second)
+		}
+		// This leaves the disks as if the report had crossed unsaved, and a bad block had held it.
+		images := a.snapshot()
+		a.save(a.report("crew", 2, "bridge/77", "closed"))
+		w.await(time.Minute, b.holds(counts{a.name: 1}))
+		time.Sleep(3 * time.Second)
+		a.rollBack(images)
+		time.Sleep(time.Minute)
+		knownissue.Shows(w.T, "undated-block-is-taken-for-a-rollback", len(a.state().Losses()) > 0, "%d losses are declared", len(a.state().Losses()))
+	})
+}
+
+func TestALossThatAnEarlierReleaseDeclaredIsNoRollbackWhenItIsHandedBack(t *testing.T) {
+	for name, stores := range map[string]int{"one store": 1, "three": 3} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b := w.pair(stores)
+				for _, m := range a.stores {
+					m.Store.FindUndatedBadBlock(record.PartitionOf("bridge/77"))
+				}
+				a.acceptsTheLoss()
+				images := a.snapshot()
+				a.save(a.report("crew", 2, "bridge/77", "closed"))
+				w.await(time.Minute, b.holds(counts{a.name: 1}))
+				time.Sleep(3 * time.Second)
+				a.rollBack(images)
+				w.await(time.Minute, a.holds(counts{a.name: 1}))
+				a.answersAfterLoss(charter.Accepted)
+			})
+		})
+	}
 }

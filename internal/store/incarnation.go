@@ -32,6 +32,9 @@ func (i incarnation) damagedSince(life frontier.Life) bool {
 	return i.Losses > 0 && i.Losses >= uint64(life.Began().UnixMicro())
 }
 
+// undated reports whether Losses is an earlier release's count of bad blocks, which is no time.
+func (i incarnation) undated() bool { return i.Losses > 0 && i.Losses < 1<<32 }
+
 func freshIncarnation() incarnation {
 	return incarnation{Disk: frontier.NewLife(time.Now(), rand.Uint32())}
 }

@@ -11,6 +11,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/charter"
+	"entente/internal/frontier"
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -26,12 +27,16 @@ func diskName(store string, i incarnation) string {
 }
 
 // declaredDisks returns the incarnations in which a store has been part of a loss of a partition.
+// Undated damage gets the time of its loss.
 func declaredDisks(state *charter.State, store string, p record.Partition) (disks []incarnation) {
 	for _, loss := range state.Losses() {
 		for _, name := range loss.Disks {
 			if rest, ok := strings.CutPrefix(name, store+"/"); ok && slices.Contains(loss.Partitions, p) {
 				var i incarnation
 				if _, err := fmt.Sscanf(rest, "%x/%d", &i.Disk, &i.Losses); err == nil {
+					if i.undated() {
+						i.Losses = uint64(max(loss.At.UnixMicro(), frontier.Life(loss.Life).Began().UnixMicro()))
+					}
 					disks = append(disks, i)
 				}
 			}

@@ -52,8 +52,9 @@ func (s *Store) checkRestored(blocks []block.Block) error {
 // since, it is older than it thinks, and so is every store that would have noticed.
 func (s *Store) explainReturn(partner string, b *block.Block) error {
 	state, l, life := s.Board.State(), s.layout(), b.Span.Log.Life
+	p := b.Span.Log.Partition
 	if slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool {
-		return mayHaveLost(frontier.Life(loss.Life), life) && !followed(loss, life)
+		return mayHaveLost(frontier.Life(loss.Life), life) && !followed(loss, life) && slices.Contains(loss.Partitions, p)
 	}) {
 		return nil
 	}
@@ -68,13 +69,13 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 		together := slices.ContainsFunc(state.Losses(), func(loss charter.Loss) bool { return followed(loss, life) && followed(loss, i.Disk) })
 		return i.damagedSince(life) || livedBefore(life, i.Disk, key.Node, lacking) && !together
 	}
+	inALoss := slices.ContainsFunc(declaredDisks(state, key.Node, p), lostSince)
 	// A report can cross before it is saved, so one lost disk explains this much.
-	excused := sealer.Incarnation.damagedSince(life) || lostSince(*disk)
-	p := b.Span.Log.Partition
+	excused := sealer.Incarnation.damagedSince(life) || lostSince(*disk) || disk.undated() && inALoss
 	replicas := l.now.Replicas(p)
 	if (partner == s.home || l.settled() && slices.Equal(replicas, []string{key.Node})) && lackedByMost(l, p, lacking) {
 		// A backup's reports were saved, as were a sole replica's. Only a loss explains that they are gone.
-		excused = excused && slices.ContainsFunc(declaredDisks(state, key.Node, p), lostSince)
+		excused = (excused || !asked) && inALoss
 		unsure = unsure && partner != s.home
 	} else {
 		excused = excused || !asked || !l.holds(key.Node, p)

@@ -80,8 +80,11 @@ func TestABackupShowsARollbackWithAStoreAway(t *testing.T) {
 
 // acceptsALossOnAFastClock leaves a network as if a store whose clock was an hour ahead had declared a loss.
 func (n *network) acceptsALossOnAFastClock() {
-	ahead := time.Now().Add(time.Hour)
-	n.publish(charter.NewLoss(n.identity(), charter.Loss{Disks: []string{"gone/0/0"}, Partitions: []record.Partition{0}, Life: uint64(frontier.NewLife(ahead, 1)), At: ahead}))
+	ahead, all := time.Now().Add(time.Hour), make([]record.Partition, record.Partitions)
+	for p := range all {
+		all[p] = record.Partition(p)
+	}
+	n.publish(charter.NewLoss(n.identity(), charter.Loss{Disks: []string{"gone/0/0"}, Partitions: all, Life: uint64(frontier.NewLife(ahead, 1)), At: ahead}))
 	n.must(n.api().AcceptLoss(n.Context()))
 	time.Sleep(3 * time.Second)
 }

@@ -11,6 +11,6 @@ Counting gaps in the label was weighed and not built: it would also refuse for r
 
 **Test.** `TestABackupIsKeptWhileTheNetworkLacksItsRecords`.
 
-**Left.** The counts alone decide if the earlier file's inventory is damaged, is encrypted to no present store, or was signed by a key since retired as stolen.
+**Left.** `damaged-backup-is-replaced`: the counts alone decide if the earlier file's inventory is damaged or cut off.
 
 **Cost.** After any loss, each backup reads the file that it replaces. The Go client gains `Lacks`. No format changed.

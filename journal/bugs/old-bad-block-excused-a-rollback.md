@@ -10,6 +10,6 @@
 
 **Test.** `TestABadBlockExcusesNoRollbackOfALaterLife`, `TestABadBlockInOnePartitionExcusesNoRollbackOfASoleStore`.
 
-**Left.** Among several replicas, a rollback still raises only a ticket if each store that sent the returned reports had a bad block after their writer started, by wall clocks.
+**Left.** `bad-block-excuses-a-rollback`: among several replicas, a rollback still raises only a ticket if each store that sent the returned reports had a bad block after their writer started, by wall clocks.
 
-**Cost.** No field changed. A count that an earlier release left excuses nothing, so a report that crossed unsaved, was lost to a bad block before the upgrade and comes back after it is taken for a rollback.
+**Cost.** No field changed. A count that an earlier release left excuses only [through a declared loss](accepted-loss-returned-as-a-rollback.md), so among several replicas a report that crossed unsaved, was lost to a bad block before the upgrade and comes back after it is taken for a rollback: `undated-block-is-taken-for-a-rollback`.
