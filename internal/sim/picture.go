@@ -118,19 +118,45 @@ func (h *history) summarised(what string, n *network, thing string, in answer.In
 }
 
 // mayLoseItsName reports whether an input may be a telling that step 3.9 or 3.10 of the rule has flagged, which a summary gives
-// with no bulletin. That takes three shareable tellings of the name in its network, with two values among them.
+// with no bulletin. Either it echoes a telling of its level beside a milder one, or its session told a graver one before it, and
+// again. The flag reads-later rests on its own source's tellings alone. The rule's conditions on stamps are not checked.
 func (h *history) mayLoseItsName(r *report, in answer.Input) bool {
-	flagged := slices.Contains(in.Flags, "reads-later") || slices.Contains(in.Flags, "arrived-later")
-	if in.Bulletin != "" || in.Role != "replaced" || !flagged {
+	own := slices.Contains(in.Flags, "reads-later")
+	if in.Bulletin != "" || in.Role != "replaced" || !own && !slices.Contains(in.Flags, "arrived-later") {
 		return false
 	}
-	tellings, differ := 0, false
-	for _, other := range h.reports {
-		if other.network == r.network && other.Thing == r.Thing && other.Attribute == r.Attribute && other.Bulletin == r.Bulletin && !other.HomeOnly {
-			tellings, differ = tellings+1, differ || other.Value != r.Value
+	var echoes, milder, toldAgain bool
+	graver := map[int]bool{}
+	for _, other := range h.reports { // a session's are in order
+		if other == r || other.network != r.network || other.Thing != r.Thing || other.Attribute != r.Attribute ||
+			other.Bulletin != r.Bulletin || other.HomeOnly || own && other.source != r.source {
+			continue
+		}
+		session := other.source == r.source && other.boot == r.boot
+		follows := session && other.seq > r.seq
+		switch g := gravity(other); {
+		case g == gravity(r):
+			echoes = echoes || other.level == r.level && !follows
+		case g < gravity(r):
+			milder = milder || own || !follows
+		case session && own && gravity(r) < warning:
+			g = min(g, warning) // any warning tells another again
+			toldAgain, graver[g] = toldAgain || graver[g], graver[g] || !follows
 		}
 	}
-	return tellings > 2 && differ
+	return echoes && milder || toldAgain
+}
+
+// warning is the least gravity of a warning.
+const warning = 3
+
+// gravity ranks a status as step 3.9 does under the example treaty, which lists none of these values for a line.
+func gravity(r *report) int {
+	open, restricted, closed := client.Text("open"), client.Text("restricted"), client.Text("closed")
+	if strings.HasPrefix(r.Thing, "line/") && !r.Withdrawn {
+		return warning + slices.Index([]client.Value{restricted, open, closed}, r.Value)
+	}
+	return slices.Index([]client.Value{open, {}, restricted, closed}, r.Value)
 }
 
 // mayBeCold reports whether its network may have set a report aside, so that a summary leaves it out.
