@@ -32,8 +32,8 @@ func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document 
 	return root.Document(kindAddresses, next)
 }
 
-// FormerAddresses returns those that a home store has had before its last.
-func (s *State) FormerAddresses(store string) (former []string) {
+// FormerAddresses returns those that a home node has had before its last.
+func (s *State) FormerAddresses(name string) (former []string) {
 	if len(s.byKind[kindAddresses]) == 0 {
 		return nil
 	}
@@ -42,16 +42,16 @@ func (s *State) FormerAddresses(store string) (former []string) {
 		nodes = append(nodes, e.body.(*addresses).Nodes...)
 	}
 	for _, e := range s.byKind[kindMap] {
-		nodes = append(nodes, e.body.(*layout).Stores...)
+		nodes = append(append(nodes, e.body.(*layout).Stores...), e.body.(*layout).Gateways...)
 	}
 	var now placement.Node
 	for _, m := range s.signed {
-		if node, named := m.Node(store); named {
+		if node, named := m.Node(name); named {
 			now = node
 		}
 	}
 	for _, node := range nodes {
-		if node.Name == store && now.Address != "" && node.Address != now.Address && !slices.Contains(former, node.Address) {
+		if node.Name == name && now.Address != "" && node.Address != now.Address && !slices.Contains(former, node.Address) {
 			former = append(former, node.Address)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"entente/internal/gateway"
 	"entente/internal/host"
 	"entente/internal/placement"
+	"entente/internal/route"
 	"entente/internal/rpc"
 	"entente/internal/trust"
 )
@@ -47,7 +49,7 @@ func (n *Node) openGateway(c Config) (err error) {
 	n.Alarms.Register(home)
 	n.Board.Register(home, nil)
 	n.Gateway.Register(home)
-	n.Home = home
+	n.Home = n.refuseLateWatches(c.Identity.Node, home)
 
 	var mu sync.Mutex // keeps older terms from overtaking newer
 	enforce := func() {
@@ -66,6 +68,17 @@ func (n *Node) openGateway(c Config) (err error) {
 		n.Gateway.Run(ctx)
 	})
 	return nil
+}
+
+// refuseLateWatches keeps a store that missed this gateway's move from putting its old machine back in use, which would then dial.
+func (n *Node) refuseLateWatches(name string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == rpc.Version+string(route.Watch) && slices.Contains(n.Board.State().FormerAddresses(name), r.Host) {
+			rpc.WriteError(w, fmt.Errorf("%w: %s has been moved from %s", rpc.ErrOutdated, name, r.Host))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // catchUp returns once a home store has brought the board up to date. A gateway

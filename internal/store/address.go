@@ -48,6 +48,9 @@ func (s *Store) runAddress() {
 		changed, wait := s.Board.Changed(), time.Hour
 		if to := s.layout().address(s.name); s.Moved() != nil {
 			there, err := s.whoRuns(s.name, to)
+			if err == nil && there.Life != s.life {
+				s.standing.forgetPeers()
+			}
 			if wait = time.Second; err == nil && there.Life == s.life {
 				s.at.Store(&to)
 			} else if !handed {

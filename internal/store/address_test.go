@@ -248,3 +248,27 @@ func TestALossOfOldMachinesIsNotTheNetworks(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreThatMovesBackToItsOldDiskIsNoLoss(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		old, known := n.site(), n.operator.State.Documents()
+		n.moveDisks(3)
+		n.populate(50)
+		n.gateway.stop()
+		stop := old.comeBack(known)
+		n.tell(old)
+		time.Sleep(20 * time.Second)
+		stop()
+
+		back := old.stores[2]
+		n.stores[2].stop()
+		n.move(back, back.name)
+		n.stores[2] = back
+		n.launch(back, n.operator.State.Documents())
+		time.Sleep(20 * time.Second)
+		w.must(n.raised("data_lost", false)())
+		w.must(n.holds(counts{n.name: 50})())
+	})
+}

@@ -53,6 +53,16 @@ func (st *standing) remember(name string, m mark) {
 	}
 }
 
+// forgetPeers is for a disk whose store runs on another. Its last peers may have been
+// old machines too, and their marks would put the real ones in doubt if the store came back.
+func (st *standing) forgetPeers() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.dirty = st.dirty || len(st.Peers) > 0
+	clear(st.Peers)
+	clear(st.PeerDoubts)
+}
+
 // livesOf returns the lives that a peer is remembered to have had, on any disk. The caller holds the lock.
 func (st *standing) livesOf(name string) []frontier.Life {
 	lives := slices.Clone(st.Former[name])

@@ -8,7 +8,7 @@ import (
 	"entente/internal/route"
 )
 
-// A gateway forgets a partner's second site when it restarts, and says nothing while it is down. So the stores remember.
+// A gateway forgets a partner's second site when it restarts, and says nothing while it is down. So the stores remember, and tell each other.
 
 // secondSiteDialsWithin is longer than two sites take to find a gateway that has come back.
 const secondSiteDialsWithin = time.Minute
@@ -27,7 +27,7 @@ func sightingOf(key string) (seen sighting, ok bool) {
 // runSightings keeps each until its gateway has been answering for a while without it, or has left the map.
 func (s *Store) runSightings() {
 	for {
-		changed, wait := s.Routes.Changed(), time.Hour
+		changed := s.Routes.Changed()
 		for _, origin := range s.Board.State().Others() {
 			for _, gateway := range s.Routes.Refusing(origin) {
 				s.sighted.Store(sighting{origin, gateway}, time.Now())
@@ -35,17 +35,36 @@ func (s *Store) runSightings() {
 		}
 		for seen, at := range s.sighted.Range {
 			s.reviewSighting(seen.(sighting), at.(time.Time))
-			wait = time.Second
 		}
-		if !pause(s.ctx, wait, changed) {
+		if !pause(s.ctx, time.Second, changed) {
 			return
 		}
 	}
 }
 
-func (s *Store) reviewSighting(seen sighting, at time.Time) {
+func (s *Store) sightings() (keys []string) {
+	for seen := range s.sighted.Range {
+		keys = append(keys, seen.(sighting).key())
+	}
+	return keys
+}
+
+// hearSightings takes only those that stand, or stores would hand one back and forth for ever.
+func (s *Store) hearSightings(keys []string) {
+	for _, key := range keys {
+		if seen, ok := sightingOf(key); ok && s.sightingStands(seen) {
+			s.sighted.Store(seen, time.Now())
+		}
+	}
+}
+
+func (s *Store) sightingStands(seen sighting) bool {
 	_, named := s.layout().now.Node(seen.gateway)
-	stands := named && s.member(seen.origin) && !slices.Contains(s.Routes.NotRefusing(seen.origin), seen.gateway)
+	return named && s.member(seen.origin) && !slices.Contains(s.Routes.NotRefusing(seen.origin), seen.gateway)
+}
+
+func (s *Store) reviewSighting(seen sighting, at time.Time) {
+	stands := s.sightingStands(seen)
 	held := stands || time.Since(at) < secondSiteDialsWithin
 	if s.standing.noteSite(seen.key(), siteNote{Held: held}); stands {
 		s.sighted.Store(seen, time.Now())

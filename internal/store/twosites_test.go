@@ -261,3 +261,57 @@ func TestAFormerSiteThatHasHandedOverHoldsNoPoint(t *testing.T) {
 		w.must(n.holds(counts{origin.name: 5})())
 	})
 }
+
+func TestAStoreThatWasDownLearnsOfASecondSiteFromItsPeers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.found("norvale", 1), w.found("tessaly", 3)
+		w.link(origin, n)
+		w.boot()
+		w.await(time.Minute, n.imported(origin, time.Time{}))
+		n.stores[2].stop()
+		second := origin.secondSite()
+		time.Sleep(30 * time.Second)
+		mark := origin.now()
+		n.gateway.stop()
+		second.halt()
+		n.restart(n.stores[2], asItIs)
+		time.Sleep(5 * time.Second)
+		n.carryIn(origin.carryOut(n, true))
+		time.Sleep(5 * time.Second)
+		if n.imported(origin, mark)() == nil {
+			w.Fatal("a drive has moved the import point")
+		}
+		n.launch(n.gateway, n.operator.State.Documents())
+		time.Sleep(30 * time.Second)
+		if n.imported(origin, mark)() == nil {
+			w.Fatal("the import point has moved before the second site could dial again")
+		}
+		w.await(time.Minute, n.imported(origin, mark))
+	})
+}
+
+func TestAStoreThatMissedAGatewaysMoveMakesNoSecondSite(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.pair(3)
+		w.await(time.Minute, n.imported(origin, time.Time{}))
+		late, known := origin.stores[2], origin.operator.State.Documents()
+		late.stop()
+		old := origin.moveGateway(true)
+		defer old.stop()
+		time.Sleep(10 * time.Second)
+
+		// This stands for the store until it hears of the move.
+		h := w.net.Start("late-store", origin.identity().Proof.Peer())
+		defer h.Kill()
+		routes := route.New(h, slog.New(slog.DiscardHandler))
+		routes.SetGateways(map[string]string{old.name: old.name + ":1"})
+		ctx, cancel := context.WithTimeout(w.Context(), 5*time.Second)
+		defer cancel()
+		routes.Run(ctx)
+
+		origin.launch(late, known)
+		time.Sleep(10 * time.Second)
+		w.await(30*time.Second, n.imported(origin, origin.now()))
+		w.must(n.raised("network_copied", false)())
+	})
+}
