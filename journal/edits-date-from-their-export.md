@@ -10,7 +10,7 @@ Nothing in a sheet tells a cell that was typed just now from one that was only s
 | A column with the export's date | Rejected unbuilt. Spreadsheets rewrite dates, and a partner's export has another clock's. |
 | **A column with a time token** | Chosen. The store checks it as it checks any device's, so one that is foreign, damaged or from before a power cut only loses the lower bound. |
 
-An edit's stamp runs from the file's oldest token to its `--as-of`. That is true whoever loads it, and however often. The verdict does the rest: a newer closure holds, and a newer limit that is outweighed queues the fact for `unknown-age`.
+An edit's stamp runs from the file's oldest token to its `--as-of`. That is true whoever loads it, and however often. The verdict does the rest: a newer closure holds against an all-clear, and a newer limit or graver hazard that is outweighed queues the fact for `unknown-age`.
 Hazards are dated alike, or an old `flooded` would end a newer `closed`. An edit that loses to a less cautious value [is said again](bugs/sheet-hid-a-stricter-limit.md).
 
 A loader's edits share a boot, so the next replaces the last whatever their stamps. The importer therefore refuses a less cautious edit, unless the token is of the present era and later than the last edit, or the row names that edit.

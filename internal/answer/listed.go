@@ -57,6 +57,7 @@ const (
 	Vacated                            // what contradicts it is that the thing has gone from another list of the body
 	Lapsed                             // a ruling holds against the feed's more cautious value, only because no report has come since its end
 	Exposed                            // the feed's restriction is shown, and no ruling or graver claim would suffer if it were said again
+	Eased                              // all that contradicts it is less cautious, which only a credible caller is told
 )
 
 // A Listing is one claim of a feed, without its teller.

@@ -40,3 +40,30 @@ func TestAStoreThatKeepsAClosureAtHomeSaysNothingInItsSourcesName(t *testing.T) 
 		knownissue.Shows(t, "all-clear-outlives-a-kept-closure", f.Clear, "abroad: %s", f.Sentence)
 	}
 }
+
+// The device sends no time token, so nothing proves which of its two reports is the later.
+func TestARestartedDevicesKeptClosureShowsAtHome(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
+	c, device := court{Lab: l}, l.Reporter("norvale", "gate", "Roads")
+	device.Say(client.Observation{Thing: "line/1", Value: client.Text("down"), HomeOnly: true})
+	secret := fmt.Appendf(nil, "%q", c.fact(t, "norvale", "line/1").Inputs[0].ID)
+	say := func(thing, boot string, seq uint64, value string, cites []byte) {
+		receipt, err := device.Report(t.Context(), &client.Batch{Header: client.Header{Boot: boot}, Observations: []client.Observation{
+			{Seq: seq, Thing: thing, Attribute: "status", Value: client.Text(value), Cites: cites},
+		}})
+		if must(t, err); receipt.Results[0].Error != "" {
+			t.Fatal(receipt.Results[0].Error)
+		}
+	}
+	for thing, restart := range map[string]struct{ boot, value string }{
+		"bridge/1": {"second", "closed"}, "bridge/2": {"second", "restricted"}, "bridge/3": {"first", "closed"},
+	} {
+		say(thing, "first", 5, "open", nil)
+		l.Do("advance", "1m")
+		say(thing, restart.boot, 1, restart.value, secret)
+		if f := c.fact(t, "norvale", thing); f.Value != client.Text(restart.value) {
+			t.Errorf("%s at home: %s", thing, f.Sentence)
+		}
+	}
+}

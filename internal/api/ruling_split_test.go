@@ -27,6 +27,23 @@ func TestRulingsThatHaveAPartAtHome(t *testing.T) {
 		d.HomeOnly = new(true)
 		refused(t, c.chief, d, 409, "read it again")
 	})
+	t.Run("a retry at home, under a shared ruling of the same value", func(t *testing.T) {
+		say(c.home, "bridge/4", "open", false)
+		rule(t, c.chief, decision("bridge/4", "open"), "by a ruling")
+		weak := c.member(t, "passer-by", len(l.Networks["norvale"].Levels)-1)
+		tell := func(o client.Observation) {
+			o.Thing, o.Attribute = "bridge/4", "status"
+			_, err := weak.Report(t.Context(), &client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{o}})
+			must(t, err)
+		}
+		tell(client.Observation{Seq: 1, Value: client.Text("closed")})
+		d := c.seen(t, "bridge/4", "open")
+		d.Lasts, d.HomeOnly = 36000, new(true)
+		rule(t, c.chief, d, "by a ruling")
+		tell(client.Observation{Seq: 2, Withdrawn: true})
+		_, err := c.chief.Rule(t.Context(), d)
+		knownissue.Shows(t, "private-rulings-retry-is-refused", err != nil, "%v", err)
+	})
 	t.Run("a late retry renews nothing", func(t *testing.T) {
 		say(c.home, "bridge/2", "open", false)
 		d := decision("bridge/2", "closed")

@@ -326,19 +326,36 @@ func TestAListThatHasCrossedHoldsNoNewerOneBack(t *testing.T) {
 	f.queued(false, "AC")
 }
 
+const correction = "a correction from before the cut stands"
+
+// inASecondCut has the partner correct a list in one cut, and then runs during in the next.
 // The correction is named just after its list, where the next cut's overlap begins.
-func TestACorrectionFromAnEarlierCutStands(t *testing.T) {
-	f, story := newRoom(t).feed(t, outside), cuts["a correction from before the cut stands"]
+func inASecondCut(t *testing.T, during func(feed)) feed {
+	f := newRoom(t).feed(t, outside)
 	f.Do("cut")
-	story.before(f)
+	cuts[correction].before(f)
 	f.Do("heal")
 	f.Settle()
 	f.hears("tessaly", "norvale")
 	f.load(f.partner, monday, "A,open,40")
 	f.Settle()
 	f.Do("cut")
-	story.during(f)
+	during(f)
 	f.Do("heal")
 	f.Settle()
-	story.after(f)
+	return f
+}
+
+func TestACorrectionFromAnEarlierCutStands(t *testing.T) {
+	cuts[correction].after(inASecondCut(t, cuts[correction].during))
+}
+
+func TestACorrectionWhoseOwnNetworkHasTheNewerList(t *testing.T) {
+	f := inASecondCut(t, func(f feed) {
+		f.load(f.day, monday, "A,open,40")
+		f.load(f.partner, wednesday, "A,open,40")
+	})
+	shown := f.shown(f.here, "A", "status")
+	knownissue.Shows(t, "later-cut-undoes-a-correction", shown != "open", "each list says open, and it shows %s", shown)
+	f.queued(true, "A")
 }

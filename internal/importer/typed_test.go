@@ -109,6 +109,15 @@ func TestNoSheetHidesAStricterLimit(t *testing.T) {
 		l.loads(l.chief, s, importer.Now)
 		l.isFive()
 	})
+	withEachToken("a row put back after a laxer report", func(l *limit, token string) {
+		l.says(l.junior, 5)
+		s := l.sheet(token)
+		l.loads(l.night, s.with("A", "20"), importer.Now)
+		l.Do("advance", "5m")
+		l.says(l.junior, 60)
+		l.loads(l.night, s, importer.Now)
+		l.isFive()
+	})
 	withEachToken("a row from after the edit", func(l *limit, token string) {
 		l.says(l.junior, 30)
 		l.loads(l.chief, l.export().with("A", "40"), importer.Now)
@@ -143,6 +152,40 @@ func TestAnOutweighedEditEndsAnUnseenReport(t *testing.T) {
 	l.loads(l.junior, s, importer.Now)
 	tonnes, queued := l.shown()
 	knownissue.Shows(t, "outweighed-edit-is-dated-anew", tonnes != 5 && !queued, "it is %d t (queued: %t)", tonnes, queued)
+}
+
+func TestAnEditThatASecretOutweighsQueuesItsFact(t *testing.T) {
+	l := newLimit(newRoom(t).feed(t, "self"))
+	l.said(l.junior, 40, 9)
+	s := l.export().with("A", "5")
+	secret := l.of(40)
+	secret.HomeOnly = true
+	l.report(l.chief, "radio", false, secret)
+	l.Do("advance", "50m")
+	l.loads(l.junior, s, importer.Now)
+	tonnes, queued := l.shown()
+	if tonnes != 5 && !queued {
+		t.Errorf("it is %d t, in no queue", tonnes)
+	}
+	knownissue.Shows(t, "graver-edit-only-queues", tonnes != 5, "it is %d t", tonnes)
+}
+
+func TestAnUntouchedRowBesideAnUnseenReportQueuesItsFact(t *testing.T) {
+	l := newLimit(newRoom(t).feed(t, "self"))
+	l.says(l.junior, 20)
+	s := l.export()
+	l.loads(l.chief, s.with("A", "40"), importer.Now)
+	l.Do("advance", "5h")
+	unseen := l.of(5)
+	unseen.HomeOnly = true
+	l.report(l.junior, "radio", false, unseen)
+	l.Do("advance", "1h")
+	l.loads(l.chief, s, importer.Now)
+	tonnes, queued := l.shown()
+	if tonnes != 5 && !queued {
+		t.Errorf("it is %d t, in no queue", tonnes)
+	}
+	knownissue.Shows(t, "untouched-row-outweighs-the-unseen", tonnes != 5, "it is %d t", tonnes)
 }
 
 func TestAnEditsHomeOnlyIsReadOrRefused(t *testing.T) {

@@ -231,6 +231,15 @@ var untouched = map[string]func(f feed){
 	"a row that had no value is closed": func(f feed) {
 		f = f.with(timedRows...)
 		f.load(f.day, monday, "A,,,"+monday, "B,open,9,"+monday)
+		f.saw(f.night, "open", 25)
+		f.load(f.day, thursday, "A,closed,,"+monday, "B,open,9,"+monday)
+		if f.unqueued("status") != "" {
+			f.Errorf("it may be an old survey or news, and is %v in no queue", f.status().Value)
+		}
+	},
+	"and a chief has seen it open since the row's time": func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, monday, "A,,,"+monday, "B,open,9,"+monday)
 		f.saw(f.chief, "open", 25)
 		f.load(f.day, thursday, "A,closed,,"+monday, "B,open,9,"+monday)
 		knownissue.Shows(f.T, "blank-row-keeps-a-closure-old", f.unqueued("status") == "open", "the newest list says closed, and it is open in no queue")

@@ -51,7 +51,7 @@ func (h *hearing) queue(v *Verdict) {
 	if v.Rule == Ruled {
 		h.doubtEnds()
 	}
-	if v.Rule == Margin && !v.Hazard && h.mayBeStale() {
+	if v.Rule == Margin && h.mayBeStale(v.Hazard) {
 		h.reasons, h.danger = h.reasons|ReasonUnknownAge, true
 	}
 }
@@ -91,7 +91,8 @@ func (h *hearing) troubles(i int32) bool {
 // stamp allows, and reports whether the more cautious ones then weigh as much as the rest.
 // Their own weight is already the most that their stamps allow. A vague stamp can hide
 // a number's whole fading, so beside one it is enough that the fact might be contested.
-func (h *hearing) mayBeStale() bool {
+// A hazard is doubted only beside such a stamp.
+func (h *hearing) mayBeStale(hazard bool) bool {
 	warier := func(b *ballot) bool { return h.values[b.claim].Compare(&h.shown) < 0 && !h.agrees(b.claim, &h.shown) }
 	if h.scale.where(h.ballots, warier) == 0 {
 		return false
@@ -104,6 +105,9 @@ func (h *hearing) mayBeStale() bool {
 			h.later.add(n.era, n.latest)
 			numbered = numbered || h.valueAt(k).IsNumber()
 		}
+	}
+	if hazard && !vague {
+		return false
 	}
 	const weightless = 63
 	for k := range h.ballots {
@@ -125,7 +129,7 @@ func (h *hearing) mayBeStale() bool {
 	}
 	h.vote()
 	doubt, rest := h.scale.where(h.ballots, warier), h.scale.where(h.ballots, func(b *ballot) bool { return !warier(b) })
-	return doubt >= rest || vague && (100*rest < int64(h.rule.Margin)*doubt || rest < clearMargin*h.scale.where(h.ballots, (*ballot).isHazard))
+	return doubt >= rest || vague && (100*rest < int64(h.rule.Margin)*doubt || !hazard && rest < clearMargin*h.scale.where(h.ballots, (*ballot).isHazard))
 }
 
 // heed queues the fact for what a hearing under an earlier treaty left unanswered,

@@ -8,6 +8,8 @@
 
 **Fix.** A newer list that is loaded apart always says again what a partner has so named.
 
+**Still open** (`later-cut-undoes-a-correction`). That mends one direction. If the network that made the correction loads the newer list, and its partner the corrected old one, the shelter is still shown as closed, and queued. Saying one's own correction again might mend it, and was not tried.
+
 **Test.** `TestACorrectionFromAnEarlierCutStands`.
 
 **Cost.** One more report for each corrected value. If neither side has a newer list in the second cut, the more cautious value still stands, queued until the next list: a second correction would have the same time in its name.

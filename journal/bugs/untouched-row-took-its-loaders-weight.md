@@ -10,4 +10,6 @@
 
 **Test.** `TestNoSheetHidesAStricterLimit`, "an untouched row" and "a row from after the edit".
 
-**Cost.** A limit that was truly typed back, after another witness has spoken, takes a fresh export.
+**Cost.** A limit that was truly typed back, after another witness has given one stricter than the edit, takes a fresh export. At first the guard also [eased a fact](row-put-back-eased-its-fact.md).
+
+**Still open** (`untouched-row-outweighs-the-unseen`). If the crew's 5 t is home-only or has not crossed, the row still takes its loader's weight: 20 t, queued. The import cannot know of the one, and to heed the other would tell of it abroad. Never to take such a row would lose limits that were typed back.

@@ -61,7 +61,7 @@ func (j *judgement) rank(all []*claim, opened bool) {
 	give("opposes", opposing)
 
 	causes, contested := j.causes(), j.Status == "contested"
-	stale := j.Rule == "margin" && !r.hazard(j.Value) && j.mayBeStale(j.counted, r, j.Value) || slices.ContainsFunc(j.settling, j.mayBeOver) ||
+	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || slices.ContainsFunc(j.settling, j.mayBeOver) ||
 		j.showsMisfit(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
 	inDoubt := contested || stale || pending

@@ -83,6 +83,9 @@ func (m *Model) mayBeStale(counted []*claim, r rule, shown record.Value) bool {
 	}
 	m.weigh(counted, halvings)
 	warier, rest := r.strength(split[true]), r.strength(split[false])
+	if r.hazard(shown) {
+		return vague && (warier >= max(1, rest) || 100*rest < int64(r.Margin)*warier)
+	}
 	hazards := r.strength(where(counted, func(c *claim) bool { return r.hazard(c.value) }))
 	return warier >= max(1, rest) || vague && (100*rest < int64(r.Margin)*warier || rest < 4*hazards)
 }

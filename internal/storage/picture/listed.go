@@ -269,6 +269,7 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 	if len(hidden) > 0 {
 		challenge |= answer.Displaced
 	}
+	eased := !discreet
 	for _, c := range others {
 		if r.isSibling(c) && c.Seq&record.GoneBit == 0 && !slices.Contains(f.Siblings, c.Value) {
 			f.Siblings = append(f.Siblings, c.Value)
@@ -279,7 +280,11 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (cha
 			if challenge |= answer.Contradicted; r.isSibling(c) && c.Seq&record.GoneBit != 0 {
 				challenge |= answer.Vacated
 			}
+			eased = eased && !slices.ContainsFunc(feeds, func(w *run.Claim) bool { return !new(r.rule.Read(w.Value)).Graver(&said) })
 		}
+	}
+	if eased && challenge&answer.Contradicted != 0 {
+		challenge |= answer.Eased
 	}
 	return challenge
 }
