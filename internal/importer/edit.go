@@ -167,8 +167,11 @@ func (p *pass) putBack(ctx context.Context, s *statement, h *answer.Listed) erro
 // mayBeUntouched reports whether a row must not be given its loader's weight: it shows a report that seems newer
 // than the edit, or it is no warning, and what another witness has said since may be more cautious.
 func (d *decision) mayBeUntouched(s *statement, edit *answer.Listing) bool {
+	if challengeTo(s, d.history)&answer.Eased != 0 {
+		return false // to withdraw the edit would leave only less cautious reports
+	}
 	return d.madeAt().IsZero() && s.ObservedAt.After(d.listOf(edit).At) ||
-		challengeTo(s, d.history)&(answer.Contradicted|answer.Outweighed|answer.Eased) == answer.Contradicted && !d.rule.Sense(s.Value).Warns()
+		challengeTo(s, d.history)&(answer.Contradicted|answer.Outweighed) == answer.Contradicted && !d.rule.Sense(s.Value).Warns()
 }
 
 // challengeTo returns how the loader's edit fares among those whom a row would reach. No home-only report decides what is shared.

@@ -173,6 +173,7 @@ func TestAnEditThatASecretOutweighsQueuesItsFact(t *testing.T) {
 func TestAnUntouchedRowBesideAnUnseenReportQueuesItsFact(t *testing.T) {
 	l := newLimit(newRoom(t).feed(t, "self"))
 	l.says(l.junior, 20)
+	l.Do("advance", "1h")
 	s := l.export()
 	l.loads(l.chief, s.with("A", "40"), importer.Now)
 	l.Do("advance", "5h")

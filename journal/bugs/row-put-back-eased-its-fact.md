@@ -10,4 +10,4 @@
 
 **Test.** `TestNoSheetHidesAStricterLimit`, "a row put back after a laxer report".
 
-**Cost.** A credible loader learns one more bit of what others have said. A row that was only left untouched can outweigh the newer, laxer report. A row that seems newer than the edit, in a file whose token orders nothing, still only withdraws it.
+**Cost.** A credible loader learns one more bit of what others have said. A row that was only left untouched can outweigh the newer, laxer report. A loader who is not credible is told nothing, and fares as before.
