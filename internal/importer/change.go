@@ -164,7 +164,7 @@ func (d *decision) settle() {
 	case copied != "":
 		d.finish()
 		d.Bulletin = copied
-	case !inDoubt || lifts == nil:
+	case !inDoubt || lifts == nil && !d.blanksALimit():
 		d.lifts = graver{here: lifts, abroad: d.gravest(false)}
 		d.finish()
 	case agreed:
@@ -174,6 +174,12 @@ func (d *decision) settle() {
 	default:
 		d.Outcome = Older
 	}
+}
+
+// blanksALimit reports whether the report is a blank cell where the feed has a restriction or a number.
+func (d *decision) blanksALimit() bool {
+	return d.Withdrawn && d.Outcome != Gone &&
+		slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && d.rule.Lifts(d.value, l.Value) })
 }
 
 func (d *decision) place(l *answer.Listing) place { return d.placeOf(d.listOf(l), d.list, d.present) }

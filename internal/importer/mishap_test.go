@@ -67,6 +67,25 @@ var mishaps = map[string]func(f feed){
 		}
 		f.showsAt(f.there, "G,-,2", "H,full,-")
 	},
+	"a blank in a list that may be the older ends no limit": func(f feed) {
+		f = f.limits()
+		f.load(f.day, importer.Now, "A,open,3", "B,open,9")
+		f.fails(importer.ErrUnordered, f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "A,open,", "B,open,9")
+		f.showsLimit("3")
+	},
+	"a list that may be the older lacks a limit's row": func(f feed) {
+		f = f.limits().with(noGoneValue...)
+		f.sawLimit(40, 150)
+		f.load(f.day, importer.Now, "A,open,3", "B,open,9")
+		f.load(f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "B,open,9")
+		knownissue.Shows(f.T, "unordered-list-drops-a-limit", f.unqueued("load_limit_t") == "40", "the newer list says 3 t, and it shows 40 in no queue")
+	},
+	"a blank row with a date alone stands beside a timed one": func(f feed) {
+		f = dated(f.limits().with(timedRows...))
+		f.sawLimit(40, 150)
+		f.load(f.day, ago(20), "A,open,,"+dateOf(96), "A,open,3,"+dateOf(96)+" 18:00", "B,open,9,"+dateOf(96))
+		knownissue.Shows(f.T, "blank-row-hides-a-timed-limit", f.unqueued("load_limit_t") == "40", "the list says 3 t, and it shows 40 in no queue")
+	},
 	"a loader that lacks the crosswalk lifts no restriction or limit": func(f feed) {
 		if f.issuer == "self" {
 			return // no partner loads it

@@ -79,7 +79,7 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 		}
 	}
 	issued = h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))
-	issued = h.dropReplaced(h.dropUnorderedLimits(h.dropUnordered(h.dropUnordered(issued, h.warns), h.withholds)))
+	issued = h.dropReplaced(h.dropUnorderedLimits(h.dropUnorderedOrWithdrawn(h.dropUnordered(issued, h.warns), h.withholds)))
 	if h.doubtWithdrawn(issued); listings == nil {
 		return issued
 	}

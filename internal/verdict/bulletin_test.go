@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"testing"
+	"time"
 
 	"entente/internal/record"
 	"entente/internal/timeline"
@@ -230,6 +231,46 @@ func TestAWithdrawalThatIsNotProvablyLaterQueuesItsAllClear(t *testing.T) {
 			if v := decide(new(verdict.Judge), policy, records); v.Rank > 0 != queued {
 				t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)
 			}
+		}
+	}
+}
+
+func TestAWithdrawalThatIsSetAsideStillEndsItsOwnSeries(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	light, heavy, restricted := record.NumberValue(3, 0), record.NumberValue(40, 0), record.TextValue("restricted")
+	for _, c := range []struct {
+		attribute, withdrawn string
+		survey, notice       record.Value
+	}{
+		{"load_limit_t", "notice-1", light, heavy}, {"load_limit_t", "notice-2", light, heavy}, {"load_limit_t", "other", light, heavy},
+		{"load_limit_t", "notice-1", heavy, light}, {"status", "notice-1", restricted, record.TextValue("closed")},
+	} {
+		records := inTurn(c.attribute, c.survey, c.notice, record.Value{Kind: record.Withdrawn})
+		for i, name := range []string{"survey", "notice-1", c.withdrawn} {
+			records[i].Extra.Bulletin = "urn:bulletin:dot:" + name
+		}
+		if v := decide(new(verdict.Judge), p, records); v.Value != c.survey || v.Rank == 0 {
+			t.Errorf("%v: it is %s, with the rank %d", c, gist(v), v.Rank)
+		}
+		if err := (&world{policy: p}).agreesWithTheModel(records); err != nil {
+			t.Errorf("%v: %v", c, err)
+		}
+	}
+}
+
+func TestABlankInAnotherCopyOfAnEditionEndsNoLimit(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	for attribute, limit := range map[string]record.Value{"status": record.TextValue("restricted"), "load_limit_t": record.NumberValue(3, 0)} {
+		records := inTurn(attribute, limit, record.Value{Kind: record.Withdrawn})
+		records[1].Teller, records[1].Stamp = timed("night", 3, "", 1, nil).Teller, records[0].Stamp
+		for i := range records {
+			records[i].Extra.Bulletin = record.FeedEdition("urn:bulletin:dot:bridges@", time.Unix(1_790_000_000, 0)).Name()
+		}
+		if v := decide(new(verdict.Judge), p, records); v.Value != limit || v.Rank == 0 {
+			t.Errorf("%s is %s, with the rank %d", attribute, gist(v), v.Rank)
+		}
+		if err := (&world{policy: p}).agreesWithTheModel(records); err != nil {
+			t.Errorf("%s: %v", attribute, err)
 		}
 	}
 }

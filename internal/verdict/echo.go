@@ -42,6 +42,7 @@ func (j *Judge) flagEchoes() {
 		for more := named; len(more) > 0; {
 			own, more = j.cut(more, func(a, b *Claim) bool { return a.Teller.Witness == b.Teller.Witness })
 			j.doubtEchoes(own, ReadsLater)
+			j.doubtOldEchoesAfterRestart(own)
 		}
 		j.doubtEchoes(named, ArrivedLater)
 	}

@@ -140,7 +140,7 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 	for _, x := range listings {
 		y, _ := newest.over(x.edition.Series, min(int(x.teller), h.rule.CredibleClass))
 		abroad := h.claims[x.telling].Teller.Network != h.claims[y.telling].Teller.Network
-		if y.edition == x.edition && (!isNull(y) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) {
+		if y.edition == x.edition && (!isNull(y) || h.wouldLift(y, x) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) {
 			kept = append(kept, x)
 		}
 	}
@@ -148,7 +148,7 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 }
 
 // dropStranded is the end of step 4.6, for the listings that are left from the newest down. A withdrawal
-// whose teller's class was too low to end a clear value of its feed is kept in sight.
+// that has not ended a clear value of its feed, of its own edition or an earlier one, is kept in sight.
 func (h *hearing) dropStranded(kept []bulletin) []bulletin {
 	isNull := func(b bulletin) bool { return isListed(b) && h.values[b.telling].Sense == treaty.NoValue }
 	if !slices.ContainsFunc(kept, isNull) {
@@ -162,7 +162,7 @@ func (h *hearing) dropStranded(kept []bulletin) []bulletin {
 	}
 	return slices.DeleteFunc(kept, func(b bulletin) bool {
 		stands, found := oldest[b.edition.Series]
-		stranded := found && isNull(b) && b.edition.Revises(stands)
+		stranded := found && isNull(b) && !stands.Revises(b.edition)
 		if stranded {
 			h.setOutOfTurn(b)
 		}

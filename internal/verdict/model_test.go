@@ -53,11 +53,16 @@ func TestEveryShortRunOfTellingsAgreesWithTheDrillsModel(t *testing.T) {
 // Nor do they often give such tellings ages that run against their numbers.
 func TestRunsOfAgedTellingsAgreeWithTheModelAndCanBePruned(t *testing.T) {
 	w := &world{Rand: rand.New(rand.NewPCG(1, 0)), policy: verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})}
-	for range *seeds {
+	for run := range 2 * *seeds {
 		records := inTurn("status", make([]record.Value, 3+w.IntN(5))...)
 		for i := range records {
 			records[i].Value = pick(w, record.TextValue("closed"), record.TextValue("restricted"), record.TextValue("open"), record.Value{Kind: record.Withdrawn})
 			records[i].Stamp = timed("desk", 3, "", 1+30*w.Int32N(6), nil).Stamp
+		}
+		if run >= *seeds {
+			for i := 1 + w.IntN(len(records)-1); i < len(records); i++ {
+				records[i].Teller = restarted(records[i].Teller)
+			}
 		}
 		kept := lastTellings(records)
 		for _, x := range records {

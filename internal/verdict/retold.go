@@ -60,27 +60,20 @@ func (j *Judge) doubtOldEchoes(named []int32) {
 	if !j.rule.Graded() || !j.hasTwoValues(named) {
 		return
 	}
-	lasts := slices.SortedFunc(maps.Keys(j.lastTellings(named)), func(x, y int32) int {
-		if c := j.byStream(x, y); c != 0 {
-			return c
-		}
-		return j.compareTwins(x, y)
-	})
-	word, last := int32(-1), map[record.Value]uint64{}
-	for _, i := range lasts {
-		if last[j.claims[i].Value] = j.claims[i].Seq; word < 0 || j.eras.lead(&j.entries[i].span, &j.entries[word].span) > 0 {
-			word = i
-		}
-	}
-	if word < 0 || j.claims[word].Value.Kind == record.Withdrawn {
+	word, lasts := j.wordBehindEcho(named)
+	if word < 0 {
 		return
+	}
+	last := map[record.Value]uint64{}
+	for _, i := range lasts {
+		last[j.claims[i].Value] = j.claims[i].Seq
 	}
 	w := &j.claims[word]
 	said := j.rule.Read(w.Value)
 	lifts := func(i int32) bool { return j.outranks(&said, new(j.rule.Read(j.claims[i].Value))) }
 	alike := slices.DeleteFunc(slices.Clone(named), func(i int32) bool { return j.claims[i].Value != w.Value })
 	from := j.claims[alike[len(alike)-1]].Seq
-	if from == w.Seq || !slices.ContainsFunc(lasts, func(i int32) bool { return j.claims[i].Seq > w.Seq && lifts(i) }) {
+	if from == w.Seq {
 		return
 	}
 	if first, told := j.firstByLevel(alike)[w.Teller.Level]; told && j.addsNothingTo(word, first) {
@@ -91,6 +84,53 @@ func (j *Judge) doubtOldEchoes(named []int32) {
 			j.doubted = append(j.doubted, doubted{i, ReadsLater})
 		}
 	}
+}
+
+// doubtOldEchoesAfterRestart takes a witness's tellings of one name, by session: what one has told again, another may have told first.
+func (j *Judge) doubtOldEchoesAfterRestart(named []int32) {
+	if !j.rule.Graded() || !j.hasTwoValues(named) {
+		return
+	}
+	alike, firsts := map[record.Value][]int32{}, map[record.Value]map[string]int32{}
+	for _, i := range named {
+		alike[j.claims[i].Value] = append(alike[j.claims[i].Value], i)
+	}
+	for value, tellings := range alike {
+		firsts[value] = j.firstByLevel(tellings)
+	}
+	var session []int32
+	for rest := named; len(rest) > 0; {
+		session, rest = j.cut(rest, sameSession)
+		if word, _ := j.wordBehindEcho(session); word >= 0 && j.inputs[word].Role == undecided {
+			w := &j.claims[word]
+			if first, told := firsts[w.Value][w.Teller.Level]; told && j.addsNothingTo(word, first) {
+				j.doubted = append(j.doubted, doubted{word, ReadsLater})
+			}
+		}
+	}
+}
+
+// wordBehindEcho returns a session's lasts of one name, and the newest of them if a higher number would lift it, or else -1.
+func (j *Judge) wordBehindEcho(named []int32) (word int32, lasts []int32) {
+	lasts = slices.SortedFunc(maps.Keys(j.lastTellings(named)), func(x, y int32) int {
+		if c := j.byStream(x, y); c != 0 {
+			return c
+		}
+		return j.compareTwins(x, y)
+	})
+	word = -1
+	for _, i := range lasts {
+		if word < 0 || j.eras.lead(&j.entries[i].span, &j.entries[word].span) > 0 {
+			word = i
+		}
+	}
+	if word < 0 || j.claims[word].Value.Kind == record.Withdrawn || !slices.ContainsFunc(lasts, func(i int32) bool {
+		c, w := &j.claims[i], &j.claims[word]
+		return c.Seq > w.Seq && j.outranks(new(j.rule.Read(w.Value)), new(j.rule.Read(c.Value)))
+	}) {
+		return -1, lasts
+	}
+	return word, lasts
 }
 
 // outranks is Graver, but for null: to withdraw a restriction or a limit is to lift it.

@@ -204,3 +204,22 @@ func TestAnEchoWithItsTrueAgeEndsNothingThatWasToldAgain(t *testing.T) {
 	v := decide(new(verdict.Judge), p, records)
 	knownissue.Shows(t, "two-echoes-end-a-retold-closure", !v.Hazard && v.Rank == 0, "after echoes of both it is %s, in no queue", gist(v))
 }
+
+func restarted(t *record.Teller) *record.Teller {
+	return record.Intern(t.Network, t.Source, t.Boot+"-next", t.Authority, t.Level)
+}
+
+func TestAnEchoAfterARestartEndsNoRetoldClosure(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	closed, open := record.TextValue("closed"), record.TextValue("open")
+	for restart := range 4 {
+		records := inTurn("status", closed, open, closed, open)
+		records[3].Stamp = records[1].Stamp
+		for i := restart; i < len(records); i++ {
+			records[i].Teller = restarted(records[i].Teller)
+		}
+		if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
+			t.Errorf("with a restart after %d tellings it is %s, with the rank %d", restart, gist(v), v.Rank)
+		}
+	}
+}

@@ -113,6 +113,8 @@ func (h *hearing) seriesOf(b bulletin) series {
 
 func (h *hearing) warns(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
 
+func (h *hearing) withdraws(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+
 // withholds reports whether a bulletin is a warning, or a listed value short of the all-clear.
 func (h *hearing) withholds(b bulletin) bool {
 	v := &h.values[b.telling]
@@ -225,34 +227,67 @@ func (h *hearing) dropUnordered(issued []bulletin, warns func(bulletin) bool) []
 	return kept
 }
 
+// dropUnorderedOrWithdrawn is dropUnordered for restrictions and limits. A withdrawal that it sets aside still ends those of its own series.
+func (h *hearing) dropUnorderedOrWithdrawn(issued []bulletin, warns func(bulletin) bool) []bulletin {
+	if !slices.ContainsFunc(issued, h.withdraws) {
+		return h.dropUnordered(issued, warns)
+	}
+	h.findSeries(issued, warns)
+	all, kept := slices.Clone(issued), map[int32]bool{}
+	issued = h.dropUnordered(issued, warns)
+	for _, b := range issued {
+		kept[b.telling] = true
+	}
+	runs, withdrawn := map[series][]bulletin{}, map[series]bool{}
+	for _, b := range all {
+		if aside := h.withdraws(b) && !kept[b.telling]; aside || warns(b) {
+			runs[b.series], withdrawn[b.series] = append(runs[b.series], b), withdrawn[b.series] || aside
+		}
+	}
+	last := map[int32]bool{}
+	for _, run := range runs {
+		for _, b := range h.dropReplaced(run) {
+			last[b.telling] = true
+		}
+	}
+	return slices.DeleteFunc(issued, func(b bulletin) bool { return warns(b) && withdrawn[b.series] && !last[b.telling] })
+}
+
 // dropUnorderedLimits is dropUnordered for an attribute that warns only by how cautious its numbers are, as a load limit does.
-// It takes for a warning each number that the mildest of the issuer's last words would lift. Then, against a withdrawal, it takes every value.
+// Against a withdrawal it takes every value for a warning. The numbers that this uncovers are then compared anew.
 func (h *hearing) dropUnorderedLimits(issued []bulletin) []bulletin {
 	if len(issued) < 2 || !h.rule.Numeric || h.rule.HazardAt != nil {
 		return issued
 	}
+	if issued = h.dropMilderLimits(issued); !slices.ContainsFunc(issued, h.withdraws) {
+		return issued
+	}
+	before := len(issued)
+	if issued = h.dropUnorderedOrWithdrawn(issued, func(b bulletin) bool { return !h.withdraws(b) }); len(issued) == before {
+		return issued
+	}
+	return h.dropMilderLimits(issued)
+}
+
+// dropMilderLimits takes for a warning each number that the mildest of the issuer's last words would lift.
+func (h *hearing) dropMilderLimits(issued []bulletin) []bulletin {
 	var mildest *treaty.Reading
 	for _, b := range h.dropReplaced(append(h.spare[:0], issued...)) {
 		if v := &h.values[b.telling]; v.IsNumber() && (mildest == nil || mildest.Compare(v) < 0) {
 			mildest = v
 		}
 	}
-	if mildest != nil {
-		issued = h.dropUnordered(issued, func(b bulletin) bool {
-			return h.withholds(b) || h.values[b.telling].IsNumber() && h.values[b.telling].Compare(mildest) < 0 && !h.agrees(b.telling, mildest)
-		})
-	}
-	withdraws := func(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
-	if !slices.ContainsFunc(issued, withdraws) {
+	if mildest == nil {
 		return issued
 	}
-	return h.dropUnordered(issued, func(b bulletin) bool { return !withdraws(b) })
+	return h.dropUnorderedOrWithdrawn(issued, func(b bulletin) bool {
+		return h.withholds(b) || h.values[b.telling].IsNumber() && h.values[b.telling].Compare(mildest) < 0 && !h.agrees(b.telling, mildest)
+	})
 }
 
 // doubtWithdrawn ends step 4.4. A withdrawal casts no vote, so it queues the fact if it may be meant for a clear bulletin that is left.
 func (h *hearing) doubtWithdrawn(issued []bulletin) {
-	withdraws := func(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
-	if !h.rule.Graded() || !slices.ContainsFunc(issued, withdraws) {
+	if !h.rule.Graded() || !slices.ContainsFunc(issued, h.withdraws) {
 		return
 	}
 	type run struct {
@@ -274,7 +309,7 @@ func (h *hearing) doubtWithdrawn(issued []bulletin) {
 		}
 	}
 	for _, b := range issued {
-		if r := runs[h.seriesOf(b)]; r != nil && withdraws(b) && !isLaterInSeries(r.oldest, h.claims[b.telling].Ref) &&
+		if r := runs[h.seriesOf(b)]; r != nil && h.withdraws(b) && !isLaterInSeries(r.oldest, h.claims[b.telling].Ref) &&
 			r.lead(&h.eras, &h.entries[b.telling].span) == 0 {
 			h.setOutOfTurn(b)
 		}

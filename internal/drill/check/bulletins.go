@@ -65,7 +65,8 @@ func (j *judgement) echoed(tellings []*claim) {
 				}
 			}
 			for _, session := range groupBy(named, func(c *claim) [2]string { return [2]string{c.Source, c.Boot} }) {
-				for _, x := range j.behindOldEchoes(session, where(session, func(c *claim) bool { return slices.Contains(lasts, c) })) {
+				own := where(left(named), func(c *claim) bool { return c.witness == session[0].witness })
+				for _, x := range j.behindOldEchoes(own, session, where(session, func(c *claim) bool { return slices.Contains(lasts, c) })) {
 					if !j.followed(x, left(tellings)) && !j.succeeded(x, left(tellings)) {
 						flags[x] = "reads-later"
 					}
@@ -84,7 +85,8 @@ func (j *judgement) echoed(tellings []*claim) {
 }
 
 // behindOldEchoes returns those of a session's tellings of one name that are in doubt because its highest number is not its newest.
-func (j *judgement) behindOldEchoes(session, lasts []*claim) []*claim {
+// own are its witness's tellings of that name that are left.
+func (j *judgement) behindOldEchoes(own, session, lasts []*claim) []*claim {
 	slices.SortFunc(lasts, func(a, b *claim) int {
 		if a.Seq > b.Seq || a.Seq == b.Seq && preferred(a, b) {
 			return -1
@@ -101,14 +103,18 @@ func (j *judgement) behindOldEchoes(session, lasts []*claim) []*claim {
 		return slices.ContainsFunc(session, func(c *claim) bool { return c.Value == word.Value && c.Seq < x.Seq })
 	}
 	milder := where(lasts, func(c *claim) bool { return j.rule.outranks(word, c) && saidBefore(c) })
-	if !j.rule.graded() || withdrawn(word) || !saidBefore(word) || !slices.ContainsFunc(milder, func(c *claim) bool { return c.Seq > word.Seq }) {
+	if !j.rule.graded() || withdrawn(word) || !slices.ContainsFunc(milder, func(c *claim) bool { return c.Seq > word.Seq }) {
 		return nil
 	}
 	doubted := where(left(session), func(x *claim) bool {
-		return x.Authority == word.Authority && x.Level == word.Level && !j.rule.warning(x.value) &&
+		return saidBefore(word) && x.Authority == word.Authority && x.Level == word.Level && !j.rule.warning(x.value) &&
 			slices.ContainsFunc(milder, func(c *claim) bool { return c.Value == x.Value })
 	})
-	if alike := where(left(session), func(c *claim) bool { return c.Value == word.Value }); j.retells(word, alike, alike) {
+	retells := func(tellings []*claim) bool {
+		alike := where(tellings, func(c *claim) bool { return c.Value == word.Value })
+		return j.retells(word, alike, alike)
+	}
+	if saidBefore(word) && retells(left(session)) || word.role == "" && retells(own) {
 		doubted = append(doubted, word)
 	}
 	return doubted
@@ -282,14 +288,20 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 		withholds := func(c *claim) bool {
 			return warns(c) || slices.Contains(r.Clear, c.value) && c.value != r.Clear[len(r.Clear)-1]
 		}
-		m.unordered(left(issued), r, warns, withholds)
-		if limits := r.values(where(m.lastOfIssuer(left(issued), warns), func(c *claim) bool { return r.isNumber(c.value) })); r.Numeric && r.HazardAt == nil && len(limits) > 0 {
-			m.unordered(left(issued), r, warns, func(c *claim) bool {
-				return withholds(c) || r.isNumber(c.value) && r.restricts(c.value, limits[len(limits)-1])
-			})
+		m.unorderedOrWithdrawn(left(issued), r, warns, withholds)
+		compareLimits := func() {
+			if limits := r.values(where(m.lastOfIssuer(left(issued), warns), func(c *claim) bool { return r.isNumber(c.value) })); len(limits) > 0 {
+				m.unorderedOrWithdrawn(left(issued), r, warns, func(c *claim) bool {
+					return withholds(c) || r.isNumber(c.value) && r.restricts(c.value, limits[len(limits)-1])
+				})
+			}
 		}
 		if r.Numeric && r.HazardAt == nil {
-			m.unordered(left(issued), r, warns, func(c *claim) bool { return !withdrawn(c) })
+			compareLimits()
+			before := left(issued)
+			if m.unorderedOrWithdrawn(before, r, warns, func(c *claim) bool { return !withdrawn(c) }); len(left(issued)) < len(before) {
+				compareLimits()
+			}
 		}
 		last := m.lastOfIssuer(left(issued), warns)
 		give("replaced", where(left(issued), func(x *claim) bool { return !slices.Contains(last, x) }))
@@ -353,6 +365,19 @@ func (m *Model) unordered(issued []*claim, r rule, warns, wary func(*claim) bool
 		able := where(unended, func(y *claim) bool { return y.teller >= min(x.teller, r.CredibleClass) })
 		if len(able) > 0 && m.exact().leadOf(able)(x) == 0 {
 			x.role, x.flag = "replaced", "arrived-later"
+		}
+	}
+}
+
+// unorderedOrWithdrawn is unordered, where a withdrawal that it replaces still ends the wary bulletins of its series.
+func (m *Model) unorderedOrWithdrawn(issued []*claim, r rule, warns, wary func(*claim) bool) {
+	m.unordered(issued, r, warns, wary)
+	warnings := where(issued, wary)
+	concerned := where(issued, func(c *claim) bool { return wary(c) || withdrawn(c) && c.role == "replaced" })
+	for _, run := range groupBy(concerned, func(c *claim) string { return series(c, !wary(c), warnings) }) {
+		if slices.ContainsFunc(run, withdrawn) {
+			last := m.lastOfIssuer(run, warns)
+			give("replaced", where(left(run), func(x *claim) bool { return !slices.Contains(last, x) }))
 		}
 	}
 }

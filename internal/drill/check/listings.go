@@ -123,10 +123,10 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 	}))
 	give("replaced", where(listings, func(x *claim) bool {
 		y := newest(x, "@", listings)
-		return (byEdition(y, x) > 0 || withdrawn(y) && graver(y, x)) && (x.Network == y.Network || !spared(x, y))
+		return (byEdition(y, x) > 0 || withdrawn(y) && graver(y, x) && !r.eases(y, x)) && (x.Network == y.Network || !spared(x, y))
 	}))
 	for _, y := range where(left(listings), withdrawn) {
-		if slices.ContainsFunc(left(listings), func(x *claim) bool { return gravity(x) == 2 && revises(y, x) }) {
+		if slices.ContainsFunc(left(listings), func(x *claim) bool { return gravity(x) == 2 && (revises(y, x) || y.Extra.Bulletin == x.Extra.Bulletin) }) {
 			y.role, y.flag = "replaced", "arrived-later"
 		}
 	}
