@@ -6,7 +6,7 @@
 
 **Cause.** Steps 3.9 and 3.10 took a session's highest number for its last word, whatever its stamp.
 
-**Fix.** Step 3.10 also takes for that word a lower number that is provably later, and flags it and what it took back. It reads only the tellings that a store already keeps.
+**Fix.** Step 3.10 also takes for that word a lower number that is provably later, and flags it and what it took back. It reads only the tellings that a store already keeps. A restart needed [a second fix](echo-after-a-restart-ended-a-closure.md).
 
 **Tests.** `TestAnEchoWithItsTrueAgeEndsNothingThatWasToldAgain`, and `TestRunsOfAgedTellingsAgreeWithTheModelAndCanBePruned` for pruning.
 

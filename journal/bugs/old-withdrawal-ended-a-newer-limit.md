@@ -6,7 +6,7 @@
 
 **Cause.** Step 4.2 took null to be graver than every clear value, so it guarded only warnings from a withdrawal. The same held for a withdrawal of another series.
 
-**Fix.** There, a withdrawal lifts any clear value but the all-clear. One that is older, or that would end a restriction or limit of another series, ends nothing and queues the fact.
+**Fix.** There, a withdrawal lifts any clear value but the all-clear. One that is older, or that would end a restriction or limit of another series, leaves that in place and queues the fact. This at first let [a withdrawn limit show](withdrawn-limit-showed.md).
 
 **Test.** `TestOnlyALaterWithdrawalOfItsSeriesEndsABulletinsLimit`. `TestOnlyAsHighATellerReplacesABulletin` had the same mistake, and now takes a limit to be more cautious than a withdrawal.
 
