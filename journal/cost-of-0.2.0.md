@@ -17,8 +17,11 @@ that commit took a hundredth of the storm from 26 s to 51 s, in one run each on 
 The full storm was merged at `f5b3c58`, once, over three `storm` links: urgent things in 2.5 s, the picture in 12.5 s and the history in 71 s. That was before
 those barriers, and before each replica judged an import for itself.
 
-A model then timed [the full storm](../docs/performance.md#this-release) at `e1cad10`, where each replica also unpacks an import for itself. Saving it in hourly batches took 1.9 times as long as at `46fe55e`,
-and its merge on fibre 1.7 times, with 2.2 times the processor time. The shares of single fixes in that were not measured.
+A model then timed the full storm at `e1cad10`, where each replica also unpacks an import for itself. Saving it in hourly batches took 1.9 times as long as at `46fe55e`,
+and its merge on fibre 1.7 times (21.5 to 24.0 s), with 2.2 times the processor time. The shares of single fixes in that were not measured.
 
 A model timed the same pair of commands again at `c90b506`, on seed 7301, three times each. Every check passed. A run on fibre with its check took 67 to 69 s against 50 to 52 s,
 and its stores 683 to 726 core-seconds against 238 to 249. The merge's own time was not kept.
+
+A model timed it [once more](../docs/performance.md#this-release) at `2815dbe`, with every check passing. The merge took 1.9 times as long in the first pair, and 2.6 and 2.7 times in the next two.
+In those two the processors waited 14 and 22 s for the host, against 0.2 s. But a like wait slowed `46fe55e` by only 4%, so the host may not be the whole cause. That was not traced.

@@ -150,7 +150,9 @@ func (c *ruleCmd) explain(ctx context.Context, reader *client.Client, refusal er
 			break
 		}
 		fact, err := reader.Fact(ctx, c.Thing, c.Attribute, client.Limit(allInputs))
-		if err != nil {
+		if client.NotFound(err) {
+			break
+		} else if err != nil {
 			return fmt.Errorf("not saved: %w; here those are --weighed and --seen", refusal)
 		}
 		t := terminal.NewTable(os.Stderr)

@@ -2,12 +2,16 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"entente/internal/archive"
 	"entente/internal/charter"
+	"entente/internal/memdisk"
 	"entente/internal/record"
 	"entente/internal/testkit/knownissue"
 	"entente/internal/trust"
@@ -261,6 +265,38 @@ func TestALossThatAnEarlierReleaseDeclaredIsNoRollbackWhenItIsHandedBack(t *test
 				a.rollBack(images)
 				w.await(time.Minute, a.holds(counts{a.name: 1}))
 				a.answersAfterLoss(charter.Accepted)
+			})
+		})
+	}
+}
+
+func TestAnEarlierLossHidesNoRollbackWhileTheSealerIsAway(t *testing.T) {
+	for away := range 3 { // one of which has written the report that is lost
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 3)
+				w.boot()
+				n.populate(1)
+				file, sealer := n.backup(), n.stores[away]
+				n.rollBack(make([]memdisk.Image, 3))
+				n.restore(file)
+				time.Sleep(10 * time.Second)
+				n.rollBack(n.snapshot())
+				n.populate(20)
+				for _, m := range n.stores { // so that each remembers the others' lives
+					n.must(errors.Join(m.Store.Save(w.Context(), []record.Record{n.report("crew", 2, "road/77", "open")})...))
+				}
+				time.Sleep(30 * time.Second)
+				images := n.snapshot()
+				n.save(n.report("crew", 2, "bridge/77", "closed"))
+				file = n.backupThrough(sealer)
+				sealer.stop()
+				n.stores = slices.Delete(n.stores, away, away+1)
+				n.rollBack(slices.Delete(images, away, away+1))
+				n.restore(file)
+				if loss := n.status().Loss; !loss.RolledBack {
+					w.Errorf("the last loss is %+v", loss)
+				}
 			})
 		})
 	}

@@ -75,7 +75,7 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	replicas := l.now.Replicas(p)
 	if (partner == s.home || l.settled() && slices.Equal(replicas, []string{key.Node})) && lackedByMost(l, p, lacking) {
 		// A backup's reports were saved, as were a sole replica's. Only a loss explains that they are gone.
-		excused = (excused || !asked) && inALoss
+		excused = (excused || !asked && key.Retired) && inALoss
 		unsure = unsure && partner != s.home
 	} else {
 		excused = excused || !asked || !l.holds(key.Node, p)

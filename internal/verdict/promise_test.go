@@ -289,7 +289,7 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			if w.rule().HazardAt != nil && new(w.rule().Read(y.Value)).IsNumber() {                  // a harmless depth outlasts only its own series' older withdrawal
 				limits = limits && !mayBeNewer(x.Extra.Bulletin, y.Extra.Bulletin)
 			}
-			return new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() || limits && mine.Sense == treaty.NoValue
+			return w.sense(y) != treaty.NoValue && new(w.rule().Read(y.Value)).Graver(&mine) && !mine.Sense.Warns() || limits && mine.Sense == treaty.NoValue
 		}
 		// Anyone's graver word, under x's name or outside its series, leaves x's name no proof that it is the newest.
 		disputed := some(records, func(z *record.Record) bool {
