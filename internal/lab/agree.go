@@ -93,7 +93,8 @@ func (c *Cluster) Agreement(ctx context.Context, stores []Node) (*client.Status,
 			case s.PolicyVersion != first.PolicyVersion:
 				return fmt.Errorf("%s and %s have different policy versions", stores[i].Name, stores[0].Name)
 			case s.PictureDigest != first.PictureDigest || s.Facts != first.Facts || s.Contested != first.Contested:
-				return fmt.Errorf("%s and %s hold the same under one policy, but their pictures differ", stores[i].Name, stores[0].Name)
+				return fmt.Errorf("%s and %s hold the same under one policy, but their pictures differ: %s with %d facts and %d queued, against %s with %d and %d",
+					stores[i].Name, stores[0].Name, s.PictureDigest, s.Facts, s.Contested, first.PictureDigest, first.Facts, first.Contested)
 			}
 		}
 		return nil

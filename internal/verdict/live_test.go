@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"entente/internal/record"
+	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
@@ -68,4 +69,20 @@ func TestAReportOlderThanOneThatARulingNamesDoesNotPutItsEndInDoubt(t *testing.T
 			t.Errorf("with a report of minute %d it is %s, queued for %v", minute, gist(v), v.Reasons.Names())
 		}
 	}
+}
+
+// A report with no latest bound is no clock, and yet makes cold the one that was.
+func TestAnEndlessReportLeavesARulingsEndInDoubt(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{})})
+	ruling := timed("duty", 3, "open", 1, &record.Extra{Ruling: record.NewTimedRuling(nil, time.Hour)})
+	clock, endless := timed("patrol", 3, "open", 1, nil), timed("crew", 3, "open", 2000, nil)
+	for _, r := range []*record.Record{&clock, &endless} {
+		r.Teller = record.Intern("tessaly", r.Teller.Source, "b", "test", "supervisor")
+	}
+	endless.Stamp.Latest = record.NoLatest
+	if v := decide(new(verdict.Judge), p, []record.Record{ruling, clock}); v.Reasons != verdict.ReasonUnknownAge {
+		t.Fatalf("without it the fact is %s, queued for %v", gist(v), v.Reasons.Names())
+	}
+	v := decide(new(verdict.Judge), p, []record.Record{ruling, clock, endless})
+	knownissue.Shows(t, "endless-report-ends-a-doubt", v.Rank == 0, "it is %s, queued for %v", gist(v), v.Reasons.Names())
 }
