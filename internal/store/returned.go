@@ -75,7 +75,7 @@ func (s *Store) explainReturn(partner string, b *block.Block) error {
 	replicas := l.now.Replicas(p)
 	if (partner == s.home || l.settled() && slices.Equal(replicas, []string{key.Node})) && lackedByMost(l, p, lacking) {
 		// A backup's reports were saved, as were a sole replica's. Only a loss explains that they are gone.
-		excused = (excused || !asked && key.Retired) && inALoss
+		excused = (excused || !asked) && inALoss
 		unsure = unsure && partner != s.home
 	} else {
 		excused = excused || !asked || !l.holds(key.Node, p)
@@ -207,8 +207,9 @@ func livedBefore(life, doubted frontier.Life, store string, replies map[string]h
 	if at >= 0 && doubt >= 0 {
 		return at < doubt
 	}
+	_, answered := replies[store] // if not, nothing shows that its disk lacks the life
 	for _, reply := range replies {
-		if at < 0 && doubted != 0 && slices.Contains(reply.Lives, life) {
+		if answered && at < 0 && doubted != 0 && slices.Contains(reply.Lives, life) {
 			return true // it ran on another disk
 		}
 	}

@@ -20,3 +20,10 @@ func TestADisksLivesAreInTheOrderInWhichTheyRan(t *testing.T) {
 		t.Error("a doubt does not excuse the loss of what was written before it, on a fast clock")
 	}
 }
+
+func TestALifeThatOnlyAPeerRemembersNeedNotBeOfAnEarlierDisk(t *testing.T) {
+	lost, since := frontier.NewLife(time.Now(), 1), frontier.NewLife(time.Now().Add(time.Hour), 1)
+	if livedBefore(since, lost, "sealer", map[string]holdsReply{"peer": {Lives: []frontier.Life{since}}}) {
+		t.Error("a loss excuses a later life, whose store has not answered")
+	}
+}

@@ -4,10 +4,10 @@
 
 **Found by** a model acting as a tester of [the fix](retired-stores-loss-was-declared-again.md) that caused it, on real processes.
 
-**Cause.** That fix let declared losses decide when a block's sealer could not be asked. It meant a retired store, and also took in one that was only down.
+**Cause.** That fix let declared losses decide when a block's sealer could not be asked. With no answer from the sealer, any life that a peer remembered was taken to have run on the lost disk.
 
-**Fix.** They decide only if the sealer's key is retired.
+**Fix.** That is concluded only from the sealer's own answer. The first fix let the losses decide only for a retired key. Another tester showed that this left the bug for a retired store, and declared a false rollback for one that was only off.
 
-**Test.** `store` `TestAnEarlierLossHidesNoRollbackWhileTheSealerIsAway`.
+**Test.** `store` `TestAnEarlierLossHidesNoRollbackWhileTheSealerIsAway` and `TestALifeThatOnlyAPeerRemembersNeedNotBeOfAnEarlierDisk`.
 
-**Cost.** None.
+**Cost.** With the sealer away, wall clocks order the two lives.
