@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"time"
 
 	"entente/client"
 	"entente/internal/archive"
+	"entente/internal/charter"
 )
 
 func init() {
@@ -85,10 +87,14 @@ func stillHolds(ctx context.Context, api *client.Client, backup string) error {
 		return err
 	}
 	defer f.Close()
-	if status, err := api.Status(ctx, client.Stale()); err == nil && status.Loss == nil {
+	status, err := api.Status(ctx, client.Stale())
+	if err == nil && status.Loss == nil {
 		return nil // which spares reading the file
 	}
-	switch records, err := api.Lacks(ctx, f); {
+	restored := err == nil && status.Loss.Ended == charter.Restored
+	records, err := api.Lacks(ctx, f)
+	switch refusal, refused := errors.AsType[*client.Error](err); {
+	case restored && refused && refusal.Status == http.StatusBadRequest: // no store has its key, so the counts decide
 	case err != nil && !errors.Is(err, archive.ErrNotArchive):
 		return fmt.Errorf("it cannot be compared with the network: %w", err)
 	case records > 0:

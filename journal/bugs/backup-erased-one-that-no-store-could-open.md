@@ -11,3 +11,5 @@
 **Test.** `TestABackupIsKeptWhileTheNetworkLacksItsRecords`.
 
 **Cost.** In a network that has ever had a loss, each backup to such a file's name fails until it is moved, even after a restore. The new backup is still written, under another name.
+
+**Narrowed.** The fix also refused every backup after a whole restore onto new keys, which `TestABackupOutlivesEveryMachineAndKey` caught in CI. The test is unchanged. If a restore ended the last loss, the counts decide again. So the bug remains if that restore was of an older file.
