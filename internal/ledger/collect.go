@@ -6,6 +6,7 @@ import (
 
 	"entente/internal/record"
 	"entente/internal/shelf"
+	"entente/internal/threshold"
 )
 
 func (l *Ledger) allPieces() (all []*piece) {
@@ -56,7 +57,6 @@ func (l *Ledger) Collect(minLive float64) (bool, error) {
 }
 
 func (l *Ledger) wasteful(minLive float64) []uint32 {
-	const worthwhile = 256 << 10
 	sizes, live := l.packs.Manifest(nil).Sizes, map[uint32]uint32{}
 	for _, p := range l.allPieces() {
 		at := p.place.Load()
@@ -66,7 +66,7 @@ func (l *Ledger) wasteful(minLive float64) []uint32 {
 	}
 	numbers := l.packs.Damaged()
 	for number, size := range sizes {
-		if used := live[number]; float64(used) < minLive*float64(size) && size-used > worthwhile {
+		if used := live[number]; float64(used) < minLive*float64(size) && size-used > threshold.WorthCollecting {
 			numbers = append(numbers, number)
 		}
 	}

@@ -7,10 +7,11 @@ import (
 	"entente/internal/record"
 	"entente/internal/spare"
 	"entente/internal/storage/run"
+	"entente/internal/threshold"
 )
 
 // ManyRecords is the number from which some blocks of one partition and origin are worth a Reduction.
-const ManyRecords = 1024
+const ManyRecords = threshold.ManyRecords
 
 // A Reduction is all that a replica needs of some blocks besides their bytes. Each makes its own,
 // and their importer does so while it verifies them. See journal/one-pass.md.

@@ -6,11 +6,12 @@ import (
 	"entente/internal/block"
 	"entente/internal/column"
 	"entente/internal/frontier"
+	"entente/internal/threshold"
 )
 
 // SmallBlock is the size under which a block packs badly, so that it is worth
 // joining with its neighbours before it is sent.
-const SmallBlock = 4096
+const SmallBlock = threshold.SmallBlock
 
 // Split divides spans where large blocks end, by records or by bytes, so that each can be fetched by
 // itself and be sent as it lies on disk.

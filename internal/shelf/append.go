@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"entente/internal/threshold"
 )
 
 const (
-	segmentSize  = 32 << 20 // a segment ends at the first commit past this
-	commitSize   = 2 << 20  // a commit takes no further large request past this
+	segmentSize  = threshold.Segment // a segment ends at the first commit past this
+	commitSize   = 2 << 20           // a commit takes no further large request past this
 	smallRequest = 256 << 10
 )
 

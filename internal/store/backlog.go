@@ -4,14 +4,14 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/column"
 	"entente/internal/federation/schedule"
 	"entente/internal/frontier"
 	"entente/internal/ledger"
+	"entente/internal/threshold"
 )
 
 // largestJob is the number of records past which no further span joins a fetch.
-const largestJob = column.MaxRecords / 4
+const largestJob = threshold.LargestJob
 
 // usualBytes is what a span is taken to weigh when its holder has not said.
 func usualBytes(span frontier.Span) int64 { return 8 * int64(span.Len()) }

@@ -20,6 +20,7 @@ import (
 	"entente/internal/record"
 	"entente/internal/route"
 	"entente/internal/rpc"
+	"entente/internal/threshold"
 	"entente/internal/wire"
 )
 
@@ -76,7 +77,7 @@ const (
 	// Whatever a bulletin holds is ahead of the next urgent report, so it is kept small.
 	mostEnclosed = 64 << 10
 	mostRoom     = 4 * mostEnclosed
-	mostOffers   = 1 << 14
+	mostOffers   = threshold.MostOffers
 )
 
 // An export is the sending end of a watch.

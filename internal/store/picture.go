@@ -12,6 +12,7 @@ import (
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
 	"entente/internal/storage/picture"
+	"entente/internal/threshold"
 )
 
 var alarmPictureWrong = alarm.Declare("picture_wrong", alarm.Page)
@@ -91,7 +92,7 @@ func (s *Store) eachUntended(tidy bool, tend func(*picture.Partition) error) err
 }
 
 // auditEvery is the wait before each partition's audit at a store that holds them all, so that all have had one within an hour.
-const auditEvery = 12 * time.Second
+const auditEvery = threshold.AuditEvery
 
 // auditPicture checks against this store's own logs the layers that are picture.Partition.Unchecked.
 func (s *Store) auditPicture() {

@@ -11,6 +11,7 @@ import (
 	"entente/internal/frontier"
 	"entente/internal/ledger"
 	"entente/internal/rpc"
+	"entente/internal/threshold"
 )
 
 // callSeal asks for the origin's seal on each of some spans. Live reports cross
@@ -96,7 +97,7 @@ func (s *Store) runJoinImports() {
 			continue
 		}
 		byOrigin := map[string][]frontier.Span{}
-		for _, span := range s.ledger.Joins(noJoins, ledger.Thrift{Growth: 2, Pieces: 32}) {
+		for _, span := range s.ledger.Joins(noJoins, ledger.Thrift{Growth: 2, Pieces: threshold.ImportedPieces}) {
 			if !s.forked(span.Log) && !s.summarised(span.Log) {
 				byOrigin[span.Log.Origin] = append(byOrigin[span.Log.Origin], span)
 			}

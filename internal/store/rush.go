@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"entente/internal/ledger"
+	"entente/internal/threshold"
 )
 
 const (
 	// rushFades is how long after a large block has come or gone the store still counts as merging.
-	rushFades = 5 * time.Second
+	rushFades = threshold.RushFades
 	// longestRush is the most that other work waits. A merge that takes longer waits for its
 	// link and not for a processor, and a partner could otherwise fetch one block for ever.
 	longestRush = 10 * time.Minute

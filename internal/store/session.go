@@ -16,6 +16,7 @@ import (
 	"entente/internal/host"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/threshold"
 	"entente/internal/trust"
 )
 
@@ -209,7 +210,7 @@ func (s *Store) verifyPartner(ctx context.Context, from rpc.Endpoint, partner st
 }
 
 // mostWants bounds an importer's queue. A watch that offers more is opened again when half of it has been fetched.
-const mostWants = 1 << 20
+const mostWants = threshold.MostWants
 
 // receive stores and queues what has come. The first delivery of a watch replaces the offers of the last, which it repeats.
 func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {

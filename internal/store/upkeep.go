@@ -11,6 +11,7 @@ import (
 	"entente/internal/ledger"
 	"entente/internal/record"
 	"entente/internal/rpc"
+	"entente/internal/threshold"
 )
 
 // The tail is measured in column.Size, which is close to what it takes of memory.
@@ -81,7 +82,7 @@ func (s *Store) runUpkeep() {
 
 const (
 	quiet      = 2 * time.Second
-	flushEvery = time.Minute
+	flushEvery = threshold.FlushEvery
 )
 
 func (u *upkeep) look(now time.Time) {
@@ -128,7 +129,7 @@ func (u *upkeep) step() (worked bool, err error) {
 
 // list writes the manifest before a start could have much to do without it.
 func (u *upkeep) list(now time.Time, idle bool) error {
-	const little, much = 256 << 10, 32 << 20
+	const little, much = threshold.LittleUnlisted, threshold.MuchUnlisted
 	if n := u.store.ledger.Unlisted(); n > much || n > little && idle || n > 0 && now.Sub(u.listed) > flushEvery {
 		u.listed = now
 		return u.store.ledger.Checkpoint()
@@ -193,7 +194,7 @@ func (u *upkeep) count() error {
 
 // scrub checks the next partition, if that is due. A start reads no pack, so the first round does not wait.
 func (u *upkeep) scrub(now time.Time) (worked bool, err error) {
-	const scrubEvery = 15 * time.Second // one partition, so all in about an hour
+	const scrubEvery = threshold.ScrubEvery // one partition, so all in about an hour
 	first, p := u.scrubs < record.Partitions, record.Partition(u.scrubs)
 	if !first && now.Sub(u.scrubbed) <= scrubEvery {
 		return false, nil

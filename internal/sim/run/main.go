@@ -36,8 +36,11 @@ var (
 	mutate = flag.String("mutate", "", fmt.Sprint("break the product, and succeed only if some seed notices: ", slices.Sorted(maps.Keys(mutations))))
 )
 
-// variants are the builds that seeds take in turn.
-var variants = [][]patch{nil, miniature, stalls, slices.Concat(miniature, stalls)}
+// variants are the builds that seeds take in turn. Package threshold says what the tag does.
+var variants = []struct {
+	tags    string
+	patches []patch
+}{{}, {tags: "miniature"}, {patches: stalls}, {tags: "miniature", patches: stalls}}
 
 func main() {
 	flag.Parse()
@@ -69,7 +72,8 @@ func run(ctx context.Context) error {
 	builds.SetLimit(*jobs)
 	for seed := first; seed <= last && seed < first+len(variants); seed++ {
 		builds.Go(func() error {
-			return build(ctx, binaryFor(seed), slices.Concat(exactRuntime, variants[seed%len(variants)], mutation))
+			v := variants[seed%len(variants)]
+			return build(ctx, binaryFor(seed), v.tags, slices.Concat(exactRuntime, v.patches, mutation))
 		})
 	}
 	if err := builds.Wait(); err != nil {

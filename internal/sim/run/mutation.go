@@ -25,22 +25,3 @@ var mutations = map[string][]patch{
 	// A device's clock is trusted not to drift.
 	"no-drift": {{"entente/internal/timeline/bracket.go", "(1e6 + DevicePPM)", "1e6"}},
 }
-
-// miniature shrinks the product's thresholds, so that a story of a thousand
-// reports meets the code for millions: large blocks, joins, collection and scrubbing.
-// A new value ends in a comment that swallows the old one.
-var miniature = []patch{
-	{"entente/internal/ledger/serve.go", "const SmallBlock = ", "const SmallBlock = 6 //"},
-	{"entente/internal/ledger/reduce.go", "const ManyRecords = ", "const ManyRecords = 3 //"},
-	{"entente/internal/ledger/collect.go", "const worthwhile = ", "const worthwhile = 1 << 10 //"},
-	{"entente/internal/shelf/append.go", "= 32 << 20", "= 8 << 10"},
-	{"entente/internal/store/backlog.go", "const largestJob = ", "const largestJob = 48 + 0*column.MaxRecords //"},
-	{"entente/internal/store/upkeep.go", "flushEvery = ", "flushEvery = 2 * time.Second //"},
-	{"entente/internal/store/upkeep.go", "scrubEvery = ", "scrubEvery = time.Millisecond //"},
-	{"entente/internal/store/upkeep.go", "const little, much = ", "const little, much = 64, 4 << 10 //"},
-	{"entente/internal/store/picture.go", "const auditEvery = ", "const auditEvery = time.Second //"},
-	{"entente/internal/store/rush.go", "rushFades = ", "rushFades = 0 //"},
-	{"entente/internal/store/reseal.go", "Pieces: 32", "Pieces: 3"},
-	{"entente/internal/store/export.go", "mostOffers   = ", "mostOffers = 5 //"},
-	{"entente/internal/store/session.go", "const mostWants = ", "const mostWants = 16 //"},
-}

@@ -87,13 +87,13 @@ func writeOverlay(ctx context.Context, prefix string, patches []patch) (string, 
 	return prefix + ".json", os.WriteFile(prefix+".json", text, 0o600)
 }
 
-// build compiles the simulation's tests with the patches.
-func build(ctx context.Context, binary string, patches []patch) error {
+// build compiles the simulation's tests with the build tags and the patches.
+func build(ctx context.Context, binary, tags string, patches []patch) error {
 	overlay, err := writeOverlay(ctx, binary, patches)
 	if err != nil {
 		return err
 	}
-	out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, "entente/internal/sim").CombinedOutput()
+	out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-tags", tags, "-overlay", overlay, "-o", binary, "entente/internal/sim").CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("build the simulation: %w\n%s", err, out)
 	}
