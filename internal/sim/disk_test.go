@@ -12,6 +12,7 @@ import (
 // withBadDisk tells a story once for each way in which a disk can stop taking
 // writes. The store of b that it befalls still answers pings.
 func withBadDisk(t *testing.T, story func(w *world, a, b *network, well *machine)) {
+	sideBySide(t)
 	for name, spoil := range map[string]func(*machine) (mend func()){
 		"hung": func(m *machine) func() { m.disk.Pause(true); return func() { m.disk.Pause(false) } },
 		"full": func(m *machine) func() { m.disk.SetRoom(0); return func() { m.disk.SetRoom(-1) } },

@@ -186,6 +186,7 @@ func TestSlowFlappingLinkConverges(t *testing.T) {
 }
 
 func TestEchoesDieOut(t *testing.T) {
+	sideBySide(t)
 	for _, top := range []topology{ring, diamond} {
 		t.Run(top.name, func(t *testing.T) {
 			scenarioIn(t, top, func(w *world) {

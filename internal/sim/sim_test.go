@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	seeds   = flag.String("seeds", "", "the seeds to run: N, or FIRST-LAST")
+	seeds   = flag.String("seeds", "", "the seeds to run: FIRST-LAST, each in a process of its own, or N, in this one")
 	records = flag.String("records", filepath.Join(os.TempDir(), "entente-sim-failures"), "where the record of a failing run is saved; empty for nowhere")
 	verbose = flag.String("log", "", "print the nodes' logs from this level up: debug, info or warn")
 )
@@ -34,14 +34,23 @@ func TestMain(m *testing.M) {
 // TestSeeds tells the story of each seed.
 func TestSeeds(t *testing.T) { eachSeed(t, "1-4", anyStory) }
 
-// eachSeed tells a story with the seeds of the flag, or else the usual ones.
+// eachSeed tells a story with the seeds of the flag, or else the usual ones. Call it once in a test or subtest.
 func eachSeed(t *testing.T, usual string, story func(*world)) {
 	var first, last uint64
 	if n, _ := fmt.Sscanf(cmp.Or(*seeds, usual), "%d-%d", &first, &last); n == 0 {
 		t.Fatalf("-seeds %q is not N or FIRST-LAST", *seeds)
 	}
+	if testing.Short() {
+		t.Skip("simulates whole networks")
+	}
+	sideBySide(t)
 	for seed := first; seed <= max(first, last); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if !inThisProcess() {
+				t.Parallel()
+				inOwnProcess(t, seed)
+				return
+			}
 			cryptotest.SetGlobalRandom(t, seed)
 			defer func() {
 				if t.Failed() {
