@@ -18,7 +18,7 @@ type hearing struct {
 	from      *docket
 	shift     shift
 	claims    *snapshot
-	reached   run.Cursors // of the layers with claims that were judged, and that the shift touches
+	reached   run.Cursors // of the layers with claims that the shift touches
 	sheets    run.Cursors
 	bench     *bench
 	writer    *run.Writer
@@ -83,15 +83,14 @@ func (h *hearing) hear() error {
 	return cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), h.claims.leading.Err(), err)
 }
 
-// leads reports whether a layer's keys are to be visited.
-func (h *hearing) leads(l *layer) (leads bool, err error) {
-	cursor := h.claims.cursors[slices.Index(h.claims.layers, l)]
-	if l.first <= h.from.Serial { // otherwise all its keys have new labels
-		if leads, err = h.shift.reaches(l); leads {
-			h.reached = append(h.reached, cursor)
-		}
+// leads reports whether a layer's keys are to be visited. Even a new layer may hold claims that
+// have been judged: a checkpoint saves the verdicts on recent claims, which a restart then replays.
+func (h *hearing) leads(l *layer) (bool, error) {
+	reached, err := h.shift.reaches(l)
+	if reached {
+		h.reached = append(h.reached, h.claims.cursors[slices.Index(h.claims.layers, l)])
 	}
-	return leads || h.isNew(l) || h.everything(), err
+	return reached || h.isNew(l) || h.everything(), err
 }
 
 // hearKey gives a key a row with the label of its claims.

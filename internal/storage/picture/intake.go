@@ -126,7 +126,7 @@ func (p *partition) addLayer(generation uint64, l *layer) error {
 	fresh, current := frontier.Count(p.seen.lacks(l.Spans...)), p.generation.Load() == generation
 	if fresh > 0 && current {
 		p.serial++
-		l.first, l.Serial, l.Unchecked = p.serial, p.serial, fresh < frontier.Count(l.Spans)
+		l.Serial, l.Unchecked = p.serial, fresh < frontier.Count(l.Spans)
 		p.layers, p.unsaved = append(slices.Clip(p.layers), l), true
 		p.seen.add(l.Spans...)
 		p.unjudged += fresh

@@ -75,8 +75,6 @@ type contents struct {
 	Serial uint64 // of the last of its claims to arrive
 	// Unchecked says that its labels may count some records twice, or that an earlier release took it from another replica.
 	Unchecked bool
-
-	first uint64 // no claim of it arrived before this serial
 }
 
 // A table is one origin's recent claims.

@@ -10,7 +10,7 @@ import (
 
 // sheetFormat is the version of a sheet's rows. It rises with any change to them, or
 // to what a finding makes of a verdict. Sheets of another are judged again.
-const sheetFormat = 5
+const sheetFormat = 6
 
 // A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type sheet struct {

@@ -32,7 +32,7 @@ type stance struct {
 func newEdition(policy *verdict.Policy, number uint64) *edition {
 	terms := []any{verdict.RuleVersion, sheetFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
 	if len(policy.Overlaps) > 0 {
-		terms = append(terms, policy.Overlaps)
+		terms = append(terms, policy.Overlaps, append([]verdict.Overlap{}, policy.Kept...))
 	}
 	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps(), Skews: policy.Order.Skews()}
 	for _, source := range policy.Revoked {
