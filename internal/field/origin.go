@@ -55,11 +55,20 @@ func (t *txn) becomeCopy() {
 	}
 }
 
-// sameMachine reports whether each kind of identifier that both have has a value in common.
+// identifiers are the kinds by which a machine is known, from the surest down. A board keeps its serial number when a card
+// is changed. Makers give many machines one firmware id, so that needs the cards to agree. A stateless system makes up a
+// machine id at each boot, as machine-id(5) says, so that counts only where there is nothing else.
+var identifiers = [][]string{{"board"}, {"firmware", "network"}, {"machine"}}
+
+// sameMachine goes by the surest kinds of identifier that both have. Each of those must have a value in common.
 func sameMachine(a, b map[string][]string) bool {
-	for kind, values := range a {
-		if len(b[kind]) > 0 && !slices.ContainsFunc(values, func(v string) bool { return slices.Contains(b[kind], v) }) {
-			return false
+	known := func(kind string) bool { return len(a[kind]) > 0 && len(b[kind]) > 0 }
+	differs := func(kind string) bool {
+		return known(kind) && !slices.ContainsFunc(a[kind], func(v string) bool { return slices.Contains(b[kind], v) })
+	}
+	for _, kinds := range identifiers {
+		if slices.ContainsFunc(kinds, known) {
+			return !slices.ContainsFunc(kinds, differs)
 		}
 	}
 	return true
@@ -69,7 +78,7 @@ func sameMachine(a, b map[string][]string) bool {
 func readHardware() map[string][]string {
 	ids := map[string][]string{}
 	add := func(kind, path string) {
-		if id, _ := os.ReadFile(path); len(id) > 0 {
+		if id, _ := os.ReadFile(path); strings.Trim(string(id), "0fF-\x00\n") != "" { // one that was never set is all zeros or ones
 			ids[kind] = append(ids[kind], fmt.Sprintf("%.8x", sha256.Sum256(id)))
 		}
 	}
