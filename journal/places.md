@@ -42,3 +42,17 @@ RFC 7946 reads an edge from 179 to -179 as 358° long. Nobody in Fiji means that
 **GIS programs.** GDAL 3.6 typed `number` as text when its first page had none. It reads a JSON Schema, under the link relation `describedBy` in that spelling.
 I assumed that real shapes in `things` would do for QGIS too. QGIS 3.22 ignored the schema, typed the layer Point, and after one road sorted first typed it
 LineString. Hence `markers`, `lines`, `areas` and `numbers`, which it types rightly. On its other layers `number` can still be text.
+
+## A backdated report's place
+
+Places went by the ends of stamps, and within a boot by numbers. A dated report's stamp ends at its arrival, and its number says only when it was told. So an older dated withdrawal took a closure off the map, and an older dated place outlasted a withdrawal.
+
+| Option | Result |
+| --- | --- |
+| Count a backdated report from the start of its stamp | Tried first, and it mended both stories. But a dated stamp starts at its token. Offline under one token, a closure dated at 30 then starts at 0, and a withdrawal made at 10 takes its place. |
+| Change only the time | Misses one boot, where pruning goes by numbers: the agent numbers an aged withdrawal among its plain reports. |
+| **Count a date for as far as the stamp allows, and keep a boot's backdated sightings apart, ordered by time** | Chosen. A wrong clock can move a sighting only within its true interval. |
+
+An age gives no date. Such a place counts from the end of its stamp, as a plain one does, and such a withdrawal from the start, so that it takes no place which may be newer.
+
+**Cost.** A sensor whose clock is set back keeps its last place until its dates catch up. An aged withdrawal with no time token takes no place.

@@ -3,13 +3,9 @@ package field
 import (
 	"crypto/sha256"
 	"testing"
-	"time"
 
 	"github.com/eclipse/paho.golang/paho"
 
-	"entente/client"
-	"entente/internal/lab/labtest"
-	"entente/internal/record"
 	"entente/internal/testkit/knownissue"
 )
 
@@ -66,51 +62,6 @@ func TestAFolderOfFormat1WhosePacketIDsFormat2HasAllUsedAgain(t *testing.T) {
 		t.Fatalf("a folder of format 2 sent %+v", all)
 	}
 	knownissue.Shows(t, "pooled-claims-after-format-2", len(all) == 1, "the topic's report came with %d withdrawals of the bare source's", len(all)-1)
-}
-
-func TestAWithdrawalFarBehindAReplacedReportInOneBacklog(t *testing.T) {
-	store := newStore(t)
-	a := store.device(t).open()
-	mustAccept(t, a, located(dated("bridge/1", "restricted", time.Now())), dated("bridge/1", "closed", time.Time{}), dated("bridge/1", "", time.Time{}))
-	_, err := a.sender.queue.Page(0, 2) // the first page ends before the withdrawal
-	must(t, err, a.sender.queue.Settle(make([]client.Result, 2)), a.Send(t.Context()))
-	all := store.all()
-	note := all[len(all)-1].Note
-	knownissue.Shows(t, "replaced-place-outlasts-a-withdrawal", note == record.ReplacedNote, "the dated report ends with the note %q", note)
-}
-
-func TestAWithdrawalThatIsDatedBeforeALocatedClosure(t *testing.T) {
-	l := labtest.Start(t, 1, 1, "norvale")
-	a := enrolDevice(t, l, "crew").open()
-	mustAccept(t, a, located(dated("bridge/1", "closed", time.Time{})))
-	must(t, a.Send(t.Context()))
-	time.Sleep(time.Second) // so that the stamps end apart
-	mustAccept(t, a, dated("bridge/1", "", time.Now().Add(-10*time.Minute)))
-	must(t, a.Send(t.Context()))
-	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
-	if must(t, err); fact.Value.Text != "closed" {
-		t.Fatalf("the bridge is %s %s", fact.Status, fact.Value.Text)
-	}
-	knownissue.Shows(t, "dated-withdrawal-takes-a-newer-place", fact.Position == nil, "the closure is at %v", fact.Position)
-}
-
-// Release 46fe55e reads no note, so there a withdrawal takes each of its source's places whose stamp ends no later.
-func TestTheAgentsOwnWithdrawalEndsAfterACorrectedClosure(t *testing.T) {
-	a := enrolDevice(t, labtest.Start(t, 1, 1, "norvale"), "crew").open()
-	mustAccept(t, a, dated("bridge/1", "restricted", time.Now()), dated("bridge/1", "", time.Time{}), located(dated("bridge/1", "closed", time.Time{})))
-	var closure, own record.Stamp
-	for range 2 {
-		time.Sleep(time.Second) // so that the stamps end apart
-		_, err := a.flush(t.Context(), func(e *client.Entry, r client.Result) {
-			if e.Value.Text == "closed" {
-				closure = r.Stamp
-			} else if e.Note == record.FollowingNote {
-				own = r.Stamp
-			}
-		})
-		must(t, err)
-	}
-	knownissue.Shows(t, "old-partner-loses-a-corrected-place", own.Latest > closure.Latest, "the closure ends at %d, and the withdrawal at %d", closure.Latest, own.Latest)
 }
 
 // Nothing tells this from a bridge's replay, and the withdrawal would not contest a limit that is too high.

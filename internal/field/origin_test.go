@@ -1,6 +1,7 @@
 package field
 
 import (
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +17,7 @@ import (
 type device struct {
 	t                  *testing.T
 	dir, boot, network string
+	skipped            time.Duration // see pass
 }
 
 func enrolDevice(t *testing.T, l labtest.Lab, name string) *device {
@@ -33,12 +35,24 @@ func (d *device) open() *Agent { return d.openOn(func(*outbox) {}) }
 func (d *device) openOn(prepare func(*outbox)) *Agent {
 	box := newOutbox(d.dir)
 	prepare(box)
-	box.uptime = func() uptime.Reading { return uptime.Reading{Boot: d.boot, Elapsed: uptime.Now().Elapsed} }
-	box.hardware = func() map[string][]string { return map[string][]string{"image": {"the same"}, "card": {d.network}} }
+	box.uptime = func() uptime.Reading { return uptime.Reading{Boot: d.boot, Elapsed: uptime.Now().Elapsed + d.skipped} }
+	box.hardware = func() map[string][]string {
+		ids := readHardware() // as at enrolment
+		if ids["network"] = append(ids["network"], "a card"); d.network != "" {
+			ids["network"], ids["board"] = []string{d.network}, nil
+		}
+		return ids
+	}
 	a, err := open(box, quiet)
 	must(d.t, err)
 	d.t.Cleanup(a.Close)
 	return a
+}
+
+// pass lets time go by for the device's uptime and for its network.
+func (d *device) pass(l labtest.Lab, span time.Duration) {
+	d.skipped += span
+	l.Do("advance", span.String())
 }
 
 func (d *device) say(thing, value string) *device {
@@ -104,12 +118,37 @@ func TestRebootsRestoresAndClones(t *testing.T) {
 		},
 	} {
 		other := clone(enrol(strings.TrimPrefix(thing, "bridge/")))
-		time.Sleep(time.Second)
+		other.pass(l, time.Minute)
 		other.say("road/2", "open").send()
 		other.say(thing, "open").send()
 		expect("a clone cannot take back the other's closure", thing, "contested closed")
 		if status, err := other.open().Status(); err != nil || status.Witness == "" || len(status.Notices) != 1 {
 			t.Errorf("the clone's status is %+v, %v", status, err)
+		}
+	}
+}
+
+func TestAMachineIsKnownByItsSurestIdentifiers(t *testing.T) {
+	ids := func(text string) map[string][]string {
+		all, err := url.ParseQuery(text)
+		must(t, err)
+		return all
+	}
+	for _, c := range []struct {
+		why, was, now string
+		same          bool
+	}{
+		{"a stateless board", "machine=1&board=1", "machine=2&board=1", true},
+		{"a stateless PC", "machine=1&firmware=1&network=1", "machine=2&firmware=1&network=1", true},
+		{"one whose firmware only root can read", "machine=1&network=1", "machine=2&network=1", true},
+		{"a board with a new modem", "machine=1&board=1&network=1", "machine=1&board=1&network=2", true},
+		{"a PC with a second card", "network=1", "network=2&network=1", true},
+		{"an image on another board", "machine=1&board=1&network=1", "machine=1&board=2&network=1", false},
+		{"an image on a PC of the same make", "machine=1&firmware=1&network=1", "machine=1&firmware=1&network=2", false},
+		{"a clone with no hardware to tell", "machine=1&network=1", "machine=2", false},
+	} {
+		if got := sameMachine(ids(c.was), ids(c.now)); got != c.same {
+			t.Errorf("%s: the same machine is %v", c.why, got)
 		}
 	}
 }

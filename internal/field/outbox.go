@@ -81,9 +81,6 @@ type txn struct {
 	dropped  int
 
 	terms *treaty.Treaty // once isClear has read it
-
-	// replaced has, by fact, the withdrawals with record.ReplacedNote that this transaction has made.
-	replaced map[string][]replacement
 }
 
 func (o *outbox) change(do func(*txn) error) error {

@@ -8,7 +8,6 @@ import (
 
 	"entente/client"
 	"entente/internal/lab/labtest"
-	"entente/internal/record"
 	"entente/internal/uptime"
 )
 
@@ -107,12 +106,12 @@ func TestAWithdrawalOfAnyAgeUncoversNoAllClearOfAnEarlierBoot(t *testing.T) {
 	l := labtest.Start(t, 1, 1, "norvale")
 	d := enrolDevice(t, l, "hub")
 	d.say("bridge/1", "open").send()
-	time.Sleep(2 * time.Second)
+	d.pass(l, 2*time.Second)
 	d.boot = "second"
 	a := d.open()
 	must(t, a.Refresh(t.Context()))
 	d.say("bridge/1", "closed").send()
-	_, err := a.acceptAll([]Message{{Observation: client.Observation{Thing: "bridge/1", Attribute: "status", Withdrawn: true}}}, []timing{{came: uptime.Now().Elapsed}})
+	_, err := a.acceptAll([]Message{{Observation: client.Observation{Thing: "bridge/1", Attribute: "status", Withdrawn: true}}}, []timing{{came: uptime.Now().Elapsed + d.skipped}})
 	must(t, err, a.Send(t.Context()))
 	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
 	if must(t, err); fact.Status != "unknown" {
@@ -131,13 +130,14 @@ func dated(thing, value string, at time.Time) Message {
 
 func TestAWithdrawalLeavesNoOlderAllClear(t *testing.T) {
 	l := labtest.Start(t, 1, 1, "norvale")
-	a, old := enrolDevice(t, l, "crew").open(), time.Now().Add(-10*time.Minute)
+	d := enrolDevice(t, l, "crew")
+	a, old := d.open(), time.Now().Add(-10*time.Minute)
 	send := func(all ...Message) {
 		mustAccept(t, a, all...)
 		must(t, a.Send(t.Context()))
 	}
 	send(dated("bridge/1", "closed", time.Now()), dated("bridge/2", "closed", time.Now()), dated("bridge/3", "restricted", time.Now()))
-	time.Sleep(3 * time.Second) // so that the withdrawals are provably later than those
+	d.pass(l, 3*time.Second) // so that the withdrawals are provably later than those
 	send(dated("bridge/1", "", time.Time{}), dated("bridge/3", "", time.Time{}))
 	send(dated("bridge/1", "open", old), dated("bridge/3", "open", old))
 	send(dated("bridge/2", "open", old), dated("bridge/2", "", time.Time{}))
@@ -152,11 +152,12 @@ func TestAWithdrawalLeavesNoOlderAllClear(t *testing.T) {
 
 func TestAClosureAfterAWithdrawalIsWhereItSays(t *testing.T) {
 	l := labtest.Start(t, 1, 1, "norvale")
-	a := enrolDevice(t, l, "crew").open()
+	d := enrolDevice(t, l, "crew")
+	a := d.open()
 	wrong, right := dated("bridge/1", "restricted", time.Now()), dated("bridge/1", "closed", time.Time{})
 	wrong.Location, right.Location = []byte(`{"type":"Point","coordinates":[1,2]}`), []byte(`{"type":"Point","coordinates":[10,60]}`)
 	mustAccept(t, a, wrong, dated("bridge/1", "", time.Time{}), right)
-	time.Sleep(time.Second) // the dated report ends at its arrival, which is then after the closure
+	d.pass(l, time.Second) // the dated report ends at its arrival, which is then after the closure
 	must(t, a.Send(t.Context()))
 	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
 	if must(t, err); fact.Position == nil || fact.Position.Lat != 60 {
@@ -176,45 +177,18 @@ func located(m Message) Message {
 
 func TestAWithdrawalThatStandsOnlyAbroadHidesNoOlderAllClear(t *testing.T) {
 	l := labtest.Start(t, 1, 1, "norvale")
-	a, old := enrolDevice(t, l, "crew").open(), time.Now().Add(-10*time.Minute)
+	d := enrolDevice(t, l, "crew")
+	a, old := d.open(), time.Now().Add(-10*time.Minute)
 	send := func(all ...Message) {
 		mustAccept(t, a, all...)
 		must(t, a.Send(t.Context()))
 	}
 	send(dated("bridge/1", "", time.Now()))
-	time.Sleep(3 * time.Second) // so that the next withdrawal is provably later
+	d.pass(l, 3*time.Second) // so that the next withdrawal is provably later
 	send(keptHome(dated("bridge/1", "", time.Time{})))
 	send(dated("bridge/1", "open", old))
 	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
 	if must(t, err); fact.Status != "unknown" {
 		t.Errorf("the bridge is %s %s", fact.Status, fact.Value.Text)
-	}
-}
-
-// noteAfter returns the note with which the agent ends a dated report, whose backlog has a plain one next, and then the rest.
-func noteAfter(t *testing.T, rest ...Message) string {
-	store := newStore(t)
-	a := store.device(t).open()
-	mustAccept(t, a, located(dated("bridge/1", "restricted", time.Now())), dated("bridge/1", "closed", time.Time{}))
-	mustAccept(t, a, rest...)
-	must(t, a.Send(t.Context()))
-	all := store.all()
-	return all[len(all)-1].Note
-}
-
-func TestAWithdrawalTakesThePlaceOfAReportThatItsBacklogReplaced(t *testing.T) {
-	withdrawal := dated("bridge/1", "", time.Time{})
-	others := withdrawal
-	others.Witness = "another"
-	if note := noteAfter(t, withdrawal); note != record.FollowingNote {
-		t.Errorf("the dated report ends with the note %q", note)
-	}
-	for name, m := range map[string]Message{
-		"home-only": keptHome(withdrawal), "older": dated("bridge/1", "", time.Now().Add(-time.Hour)),
-		"of another thing": dated("bridge/2", "", time.Time{}), "another witness's": others,
-	} {
-		if noteAfter(t, m) == record.FollowingNote {
-			t.Errorf("a withdrawal that is %s takes the place", name)
-		}
 	}
 }

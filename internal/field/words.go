@@ -186,7 +186,6 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	}
 	if e.Withdrawn {
 		t.oweRecalls(e, next)
-		t.takeReplacedPlaces(fact, &next)
 		for _, x := range words {
 			if x.Place > next.Place && x.Clear && x.predates(&next) { // it was sent out of turn
 				t.oweLateRecall(e, &x, next)
@@ -225,34 +224,7 @@ func (t *txn) withdraw(fact *client.Entry, w, later *word, witness string, homeO
 	if o.Note = record.FollowingNote; later.Value != "" {
 		o.Note = record.ReplacedNote
 	}
-	e := client.Entry{Boot: w.Boot, Observation: o}
-	if t.enqueue(&e); o.Note == record.ReplacedNote {
-		if t.replaced == nil {
-			t.replaced = map[string][]replacement{}
-		}
-		of := string(factOf(&o))
-		t.replaced[of] = append(t.replaced[of], replacement{entry: e, place: t.Last, cause: later.Place})
-	}
-}
-
-// A replacement is a withdrawal that leaves its boot's locations standing.
-type replacement struct {
-	entry        client.Entry
-	place, cause uint64 // in the outbox: its own, and that of the report which it follows
-}
-
-// takeReplacedPlaces has the replacements that a withdrawal comes after take their boots' locations too. A dated report's location
-// counts from its arrival, which may be after the withdrawal was made. Only this transaction's can change: any other may have been sent.
-func (t *txn) takeReplacedPlaces(fact []byte, by *word) {
-	if !by.Fresh || !by.Date.IsZero() {
-		return
-	}
-	for _, r := range t.replaced[string(fact)] {
-		if r.cause < by.Place && (by.Shared || r.entry.HomeOnly) {
-			r.entry.Note = record.FollowingNote
-			t.put(outboxTable, number(r.place), encodeEntry(&r.entry))
-		}
-	}
+	t.enqueue(&client.Entry{Boot: w.Boot, Observation: o})
 }
 
 // factsKept bounds the values of wordsTable and heardTable together.

@@ -6,6 +6,6 @@
 
 **Cause.** Places go by the ends of stamps, and a dated report's stamp can end at its arrival.
 
-**Still open.** Two fixes were weighed, and neither was built. To order places by dates would change stored pictures and summaries, and trust a device's clock. To give the withdrawal a note that leaves places would keep those that it should take.
+**Fix.** [The date counts](../places.md#a-backdated-reports-place), within the stamp.
 
-**Test.** The known issue `dated-withdrawal-takes-a-newer-place`.
+**Test.** `field` `TestAWithdrawalTakesTheOlderPlacesAndNoOthers`; `picture` `TestAThingIsWhereItsBestReportSays`.

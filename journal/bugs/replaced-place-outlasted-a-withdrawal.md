@@ -6,10 +6,8 @@
 
 **Cause.** The agent ended the dated report with the note that leaves places. That report's stamp ends at its arrival, after the real withdrawal's.
 
-**Fix.** A withdrawal with no date or age changes that note to `withdrawn in another boot`, if the same transaction made the entry. A home-only one changes no shareable entry.
+**Fix.** A dated report's place [counts from its date](../places.md#a-backdated-reports-place), so the real withdrawal takes it.
 
-**Still open** if the withdrawal is in a later page of the backlog. By then the entry may have been sent. A second one would need a number that can outnumber a copied folder's closure, and more in the folder's format.
+A first fix had the agent change the note of its own withdrawal, if the same transaction had made it. That missed a withdrawal in a later page of the backlog, and is gone.
 
-**Test.** `field` `TestAWithdrawalTakesThePlaceOfAReportThatItsBacklogReplaced`, and the known issue `replaced-place-outlasts-a-withdrawal`.
-
-**Cost.** A transaction keeps its own withdrawals in memory.
+**Test.** `field` `TestAWithdrawalTakesTheOlderPlacesAndNoOthers`; `picture` `TestAThingIsWhereItsBestReportSays`.

@@ -59,6 +59,9 @@ func history(rng *rand.Rand) []record.Record {
 		if !ruled && r.Extra != nil && r.Extra.Ruling != "" {
 			r.Extra = nil
 		}
+		if r.Extra == nil && i%5 == 0 {
+			r.Confidence |= record.Backdated
+		}
 		if rng.IntN(40) < located {
 			r.Extra = new(*cmp.Or(r.Extra, new(record.Extra)))
 			if r.Extra.Location = fmt.Sprintf(`{"type":"Point","coordinates":[%d,50]}`, rng.IntN(100)); rng.IntN(50) == 0 {

@@ -107,6 +107,9 @@ func tangle(rng *rand.Rand, n, sources int) []record.Record {
 				&record.Extra{Unknown: "?"},
 				&record.Extra{Location: fmt.Sprintf(`{"type":"Point","coordinates":[%d,50]}`, rng.IntN(100))})
 		}
+		if (source+int(seq))%5 == 0 {
+			r.Confidence |= record.Backdated
+		}
 		records = append(records, r)
 	}
 	return records

@@ -39,7 +39,8 @@ func voiceKey(s *run.Sighting) uint32 {
 func (p *livePlace) admits(policy *verdict.Policy, sightings []run.Sighting) bool {
 	for i := range sightings {
 		s := &sightings[i]
-		if seq, heard := p.highest[s.Teller.Index]; heard && s.Seq <= seq || s.Shape != "" && p.mayHaveWithdrawn(s, timeOf(policy, s)) {
+		seq, heard := p.highest[s.Teller.Index]
+		if heard && (s.Seq <= seq || s.Backdated && !s.IsPoint()) || s.Shape != "" && p.mayHaveWithdrawn(s, timeOf(policy, s)) {
 			return false
 		}
 	}

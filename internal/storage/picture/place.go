@@ -157,14 +157,14 @@ func best(policy *verdict.Policy, bids []bid) (_ geometry.Place, leader bid) {
 
 // standsAmong returns the test of whether a bid has not been withdrawn.
 func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
-	withdrawn, byPost, byVoice := lasts[voice]{}, map[run.Post]bid{}, map[voice][]bid{}
+	withdrawn, byBoot, byVoice := lasts[voice]{}, map[run.Post][]bid{}, map[voice][]bid{}
 	for _, b := range bids {
 		if !b.Known() {
 			for v := b.voice(policy); v.class >= 0; v.class-- {
 				withdrawn.note(v, b.at)
 			}
 			if v := b.voice(policy); b.Lineage == verdict.FirstHand {
-				byPost[b.Post], byVoice[v] = b, append(byVoice[v], b)
+				byBoot[b.boot()], byVoice[v] = append(byBoot[b.boot()], b), append(byVoice[v], b)
 			}
 		}
 	}
@@ -172,17 +172,22 @@ func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
 		if len(withdrawn) == 0 {
 			return true
 		}
-		// Within a post, pruning has gone by the numbers. They hold across a boot's two lanes too.
-		v, otherLane := b.voice(policy), b.Post
-		otherLane.HomeOnly = !b.HomeOnly
-		switch own, has := byPost[otherLane]; {
-		case has && own.Seq > b.Seq && own.At == 0:
+		// Within a post, pruning has put them in order. Between a boot's posts, no withdrawal takes the place of a higher number.
+		toldBefore := func(w bid) bool { return w.Teller == b.Teller && w.Seq < b.Seq }
+		switch v, own := b.voice(policy), byBoot[b.boot()]; {
+		case slices.ContainsFunc(own, func(w bid) bool { return w.Seq > b.Seq && w.At == 0 && !w.Backdated }):
 			return false
-		case has && own.Seq < b.Seq && b.Known():
-			return !slices.ContainsFunc(byVoice[v], func(w bid) bool { return w.Post != otherLane && b.at.compare(w.at) <= 0 })
+		case b.Known() && slices.ContainsFunc(own, toldBefore):
+			return !slices.ContainsFunc(byVoice[v], func(w bid) bool { return !toldBefore(w) && b.at.compare(w.at) <= 0 })
+		default:
+			return !withdrawn.cover(v, b.at)
 		}
-		return !withdrawn.cover(v, b.at)
 	}
+}
+
+// boot returns what the posts have in common that are numbered together.
+func (b bid) boot() run.Post {
+	return run.Post{Attribute: b.Attribute, Teller: b.Teller, Lineage: b.Lineage}
 }
 
 func (b bid) compare(other bid) int {

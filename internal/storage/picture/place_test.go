@@ -41,6 +41,19 @@ func atHome(r record.Record) record.Record {
 	return r
 }
 
+// aged gives a report an age, and a stamp that starts in some minute.
+func aged(r record.Record, from int32) record.Record {
+	r.Confidence, r.ObservedAt, r.Stamp.Earliest = record.Backdated, record.NoReading, from*int32(time.Minute/record.Tick)
+	return r
+}
+
+// dated gives a report the date of some minute. Its stamp runs from a token of minute 0 to its arrival.
+func dated(r record.Record, minute int32) record.Record {
+	r = aged(r, 0)
+	r.ObservedAt = r.Stamp.Era.Label(time.Duration(minute) * time.Minute).UnixMicro()
+	return r
+}
+
 func about(r record.Record, attribute string, v record.Value) record.Record {
 	r.Attribute, r.Value = attribute, v
 	return r
@@ -89,6 +102,19 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"said again at home":     {all{withdrawn(report(officer, 1, 1, "")), atHome(said(officer, 2, 1, here))}, here},
 		"and withdrawn again":    {all{withdrawn(report(officer, 1, 3, "")), atHome(said(officer, 2, 1, here)), withdrawn(report(rebooted, 1, 2, ""))}, ""},
 		"another's withdrawal":   {all{said(crew, 1, 0, here), withdrawn(report(officer, 1, 2, ""))}, here},
+		"an older dated place":   {all{said(crew, 1, 20, here), dated(said(crew, 2, 60, there), 10)}, here},
+		"a newer dated place":    {all{said(otherCrew, 1, 20, there), dated(said(crew, 2, 60, here), 30)}, here},
+		"dates against numbers":  {all{dated(said(crew, 1, 60, here), 30), dated(said(crew, 2, 60, there), 10)}, here},
+		"a date after arrival":   {all{dated(said(crew, 1, 10, there), 900), said(otherCrew, 1, 20, here)}, here},
+		"withdrawn by a date":    {all{said(officer, 1, 20, there), dated(withdrawn(report(rebooted, 1, 60, "")), 30)}, ""},
+		"by an older date":       {all{said(officer, 1, 20, here), dated(withdrawn(report(rebooted, 1, 60, "")), 10)}, here},
+		"in its own boot":        {all{said(officer, 1, 20, here), dated(withdrawn(report(officer, 2, 60, "")), 10)}, here},
+		"with a date too":        {all{dated(said(officer, 1, 60, here), 20), dated(withdrawn(report(officer, 2, 60, "")), 10)}, here},
+		"withdrawn by an age":    {all{said(officer, 1, 20, there), aged(withdrawn(report(officer, 2, 60, "")), 30)}, ""},
+		"by an age in doubt":     {all{said(officer, 1, 20, here), aged(withdrawn(report(officer, 2, 60, "")), 10)}, here},
+		"a dated place, taken":   {all{dated(said(officer, 1, 60, there), 1), withdrawn(report(rebooted, 1, 10, ""))}, ""},
+		"a dated place, spared":  {all{dated(said(officer, 1, 60, here), 30), withdrawn(report(rebooted, 1, 10, ""))}, here},
+		"a dated place follows":  {all{dated(said(officer, 1, 60, there), 30), following}, ""},
 		"a bulletin withdrawn": {all{
 			told(said(crew, 1, 0, here), record.Extra{Bulletin: "urn:bulletin:dot:1"}), withdrawn(told(said(officer, 1, 9, ""), record.Extra{Bulletin: "urn:bulletin:dot:2"})),
 		}, ""},

@@ -19,7 +19,7 @@ type Sighting struct {
 	Post
 	geometry.Place
 	Seq      uint64
-	At       int64  // see LabelMS
+	At       int64  // see seenAt
 	Bulletin string // if that is its lineage
 }
 
@@ -30,6 +30,7 @@ type Post struct {
 	Teller    *record.Teller
 	Lineage   verdict.Lineage
 	HomeOnly  bool
+	Backdated bool // so its sightings go by their times, and not by their numbers
 }
 
 // IsPoint reports whether the sighting is of one point.
@@ -43,6 +44,25 @@ func LabelMS(s record.Stamp) int64 {
 	return max(0, s.Era.Label(time.Duration(s.Latest)*record.Tick).UnixMilli())
 }
 
+// seenAt estimates, as a label, when a record's thing was seen. That is the end of its stamp, unless it is backdated. A date
+// then counts for as far as the stamp allows, and a withdrawal with an age takes only what is surely older.
+func seenAt(r *record.Record) int64 {
+	var start int64
+	if r.Stamp.Earliest != record.NoEarliest {
+		start = LabelMS(record.Stamp{Era: r.Stamp.Era, Latest: r.Stamp.Earliest})
+	}
+	switch end := LabelMS(r.Stamp); {
+	case !record.IsBackdated(r.Confidence):
+		return end
+	case r.ObservedAt != record.NoReading:
+		return min(max(start, time.UnixMicro(r.ObservedAt).UnixMilli()), end)
+	case r.Value.Kind == record.Withdrawn:
+		return start
+	default:
+		return end
+	}
+}
+
 func speaksOfPlace(r *record.Record) bool {
 	if r.Value.Kind == record.Withdrawn {
 		return r.Extra == nil || r.Extra.Note != record.ReplacedNote
@@ -53,7 +73,7 @@ func speaksOfPlace(r *record.Record) bool {
 // appendSighting takes a record that speaksOfPlace. A location that is nowhere says nothing.
 func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 	lineage, ref := verdict.LineageOf(r)
-	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly}, Seq: r.Seq, At: LabelMS(r.Stamp)}
+	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly, record.IsBackdated(r.Confidence)}, Seq: r.Seq, At: seenAt(r)}
 	if lineage == verdict.Bulletin {
 		s.Bulletin = ref
 	}
@@ -82,8 +102,8 @@ func PruneSightings(all []Sighting) []Sighting {
 			return cmp.Compare(a.Teller.Index, b.Teller.Index)
 		}
 		// Of two copies the earlier stands, so that a retry does not make a sighting newer.
-		return cmp.Or(strings.Compare(a.Attribute, b.Attribute), cmp.Compare(a.Lineage, b.Lineage),
-			cmp.Compare(bit(a.HomeOnly, 1), bit(b.HomeOnly, 1)), cmp.Compare(b.Seq, a.Seq), cmp.Compare(bit(a.IsPoint(), 1), bit(b.IsPoint(), 1)),
+		return cmp.Or(strings.Compare(a.Attribute, b.Attribute),
+			cmp.Compare(a.marks(), b.marks()), cmp.Compare(b.turn(), a.turn()), cmp.Compare(b.Seq, a.Seq), cmp.Compare(bit(a.IsPoint(), 1), bit(b.IsPoint(), 1)),
 			cmp.Compare(a.At, b.At), ComparePlaces(a.Place, b.Place), strings.Compare(a.Bulletin, b.Bulletin))
 	})
 	kept := all[:0]
@@ -93,6 +113,16 @@ func PruneSightings(all []Sighting) []Sighting {
 		}
 	}
 	return kept
+}
+
+// turn orders a post's sightings before their numbers do.
+func (s *Sighting) turn() int64 { return s.At * int64(bit(s.Backdated, 1)) }
+
+// A post's marks are stored as one byte, with its lineage between these.
+const postHomeOnly, postBackdated = 1, 1 << 7
+
+func (p *Post) marks() uint8 {
+	return uint8(p.Lineage)<<1 | bit(p.HomeOnly, postHomeOnly) | bit(p.Backdated, postBackdated)
 }
 
 // Place writes a place, which may be nowhere.
@@ -122,7 +152,7 @@ func (r *Reader) Place(p *geometry.Place) {
 func (w *Writer) Sightings(all []Sighting) {
 	for i := range all {
 		s := &all[i]
-		w.Byte(uint8(s.Lineage)<<1 | bit(s.HomeOnly, 1))
+		w.Byte(s.marks())
 		w.Word(s.Attribute)
 		w.Teller(s.Teller)
 		w.Number(s.Seq)
@@ -137,7 +167,8 @@ func (w *Writer) Sightings(all []Sighting) {
 func (r *Reader) Sightings(all []Sighting) []Sighting {
 	for r.More() {
 		marks := r.Byte()
-		s := Sighting{Post: Post{r.Word(), r.Teller(), verdict.Lineage(marks >> 1), marks&1 != 0}, Seq: r.Number(), At: int64(r.Number())}
+		post := Post{r.Word(), r.Teller(), verdict.Lineage(marks &^ postBackdated >> 1), marks&postHomeOnly != 0, marks&postBackdated != 0}
+		s := Sighting{Post: post, Seq: r.Number(), At: int64(r.Number())}
 		if r.Place(&s.Place); s.Lineage == verdict.Bulletin {
 			s.Bulletin = r.Text()
 		}
