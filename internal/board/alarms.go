@@ -2,6 +2,7 @@ package board
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"entente/internal/platform/alarm"
@@ -11,6 +12,7 @@ var (
 	alarmBudgetHalf    = alarm.Declare("budget_half_spent", alarm.Ticket)
 	alarmBudgetSpent   = alarm.Declare("budget_spent", alarm.Page)
 	alarmOverdrawn     = alarm.Declare("partner_overdrawn", alarm.Page)
+	alarmRosterRefused = alarm.Declare("roster_refused", alarm.Ticket)
 	alarmRivalRotation = alarm.Declare("rival_rotation", alarm.Page)
 	alarmRivalRoots    = alarm.Declare("rival_roots", alarm.Ticket)
 )
@@ -36,6 +38,18 @@ func (b *Board) watchState() {
 			}
 			troubles[network] = fmt.Sprintf("%s is over its budget of documents (%s), so only its hazards count. Its operator can retire a stolen key that signed them; or raise budget_scale in a new treaty.",
 				network, strings.Join(kinds, ", "))
+		}
+		return troubles
+	})
+	b.c.Alarms.Watch(alarmRosterRefused, func() map[string]string {
+		state, troubles := b.State(), map[string]string{}
+		for network, lacking := range state.RefusedRosters() {
+			effect := "Only those of the maps that its stores have begun are taken."
+			if m := state.Map(network); len(lacking) > 0 && (m == nil || m.ID < slices.Max(lacking)) {
+				effect = fmt.Sprintf("That of its map %d is not held, so imports may stand still.", slices.Max(lacking).Version())
+			}
+			troubles[network] = fmt.Sprintf("%s is over its budget of rosters, which say where its partitions are. %s Unless it has had thousands of maps, "+
+				"its root key has been misused: tell its operator. A new treaty can raise budget_scale.", network, effect)
 		}
 		return troubles
 	})

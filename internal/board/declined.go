@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"entente/internal/charter"
+	"entente/internal/placement"
 	"entente/internal/trust"
 )
 
@@ -40,10 +41,17 @@ type terms struct {
 	votes  int
 	// A rotation may keep what an earlier one left out.
 	rotations int
+	// A roster that was past its budget is wanted once its map has been named.
+	rosters placement.ID
 }
 
 func termsOf(state *charter.State) terms {
 	t := terms{treaty: state.TreatyDigest(), rotations: state.RotationsHeld()}
+	for _, lacking := range state.RefusedRosters() {
+		for _, id := range lacking {
+			t.rosters ^= id
+		}
+	}
 	for _, d := range state.Drafts() {
 		if slices.Contains(d.Signed, state.Home()) {
 			t.votes++

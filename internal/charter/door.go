@@ -21,6 +21,9 @@ func (s *State) Admit(docs ...Document) (*State, error) { return s.admit(docs, a
 
 func (s *State) admit(docs []Document, by way) (*State, error) {
 	next, refused := s.add(docs, by)
+	if len(next.RefusedRosters()) > 0 {
+		next, refused = next.add(docs, by) // the word that names a roster is taken after it
+	}
 	why := s.undoneBy(next)
 	if why == nil {
 		return next, refused
@@ -135,7 +138,7 @@ func (s *State) door(e *entry, before *State) error {
 			why = ErrBudget
 		}
 	}
-	if limit == 0 || spent <= limit || e.Anchor == s.home && e.rules().vital && e.way == atDoor || s.agreed(e) {
+	if limit == 0 || spent <= limit || e.Anchor == s.home && e.rules().vital && e.way == atDoor || s.agreed(e) || s.needsRoster(e, before) {
 		return nil
 	}
 	return fmt.Errorf("%w: one network's documents of this kind may take %d MiB at most", why, limit>>20)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 )
 
 // An ID names a placement, and orders placements: by version, then by digest. Two
@@ -26,6 +27,12 @@ func (m *Map) Identify() {
 		fmt.Fprintf(h, "%q\n", store.Name)
 	}
 	m.ID = ID(m.Version)<<digestBits | ID(binary.BigEndian.Uint64(h.Sum(nil))>>(64-digestBits))
+}
+
+// MakeID is the inverse of Version and Digest. It reports whether they could be a map's.
+func MakeID(version int, digest string) (ID, bool) {
+	rest, err := strconv.ParseUint(digest, 16, digestBits)
+	return ID(version)<<digestBits | ID(rest), err == nil && 0 < version && version <= MaxVersion
 }
 
 // Version returns the version of the map that has this ID.

@@ -25,8 +25,13 @@ type delivery struct {
 	at      point
 	except  []record.Partition
 	opening bool // it has some of the first offers, which come before any point
-	// governance is the digest of the sender's documents, or 0 if it gives none.
-	governance uint64
+	notices
+}
+
+// notices is what a watch has said between its bulletins. Each stands until the next of its kind.
+type notices struct {
+	governance uint64 // the digest of the sender's documents, or 0 if it gives none
+	shortfall
 }
 
 // Up to these sizes a span is news: one that was written since the watch began, and any other.
@@ -53,7 +58,7 @@ func (b *bulletin) open() (delivery, error) {
 // absorb adds the delivery that came next.
 func (d *delivery) absorb(next delivery) {
 	d.blocks, d.wants = append(d.blocks, next.blocks...), append(d.wants, next.wants...)
-	d.coming, d.governance = append(d.coming, next.coming...), next.governance
+	d.coming, d.notices = append(d.coming, next.coming...), next.notices
 	if next.at != (point{}) {
 		d.at, d.except = next.at, next.except
 	}
@@ -66,11 +71,11 @@ func readBulletins(ctx context.Context, in *zstd.Decoder, room int64, patience t
 	go func() {
 		defer close(inbox)
 		defer in.Close()
-		var governance uint64
+		var said notices
 		for t := (tempo{room: room}); *failure == nil; overdue.Reset(patience) {
 			var b bulletin
 			asked := time.Now()
-			if *failure = receiveBulletin(in, &b, &governance); *failure != nil {
+			if *failure = receiveBulletin(in, &b, &said); *failure != nil {
 				return
 			}
 			overdue.Stop()
@@ -78,7 +83,7 @@ func readBulletins(ctx context.Context, in *zstd.Decoder, room int64, patience t
 			if *failure = err; err != nil {
 				return
 			}
-			d.governance, *failure = governance, t.note(&b, time.Since(asked))
+			d.notices, *failure = said, t.note(&b, time.Since(asked))
 			select {
 			case inbox <- d:
 			case <-ctx.Done():
@@ -89,16 +94,21 @@ func readBulletins(ctx context.Context, in *zstd.Decoder, room int64, patience t
 	return inbox, failure
 }
 
-// receiveBulletin reads the next bulletin, and the digest that may come before it.
-func receiveBulletin(in io.Reader, b *bulletin, governance *uint64) error {
-	var message cbor.RawMessage
-	if err := rpc.Receive(in, &message); err != nil {
-		return err
+// receiveBulletin reads the next bulletin, and the notices that come before it. They are a number and a map, and it is an array.
+func receiveBulletin(in io.Reader, b *bulletin, said *notices) error {
+	const kindsOfNotice = 2
+	for range kindsOfNotice {
+		var message cbor.RawMessage
+		if err := rpc.Receive(in, &message); err != nil {
+			return err
+		}
+		if now := (shortfall{}); wire.Unmarshal(message, &now) == nil {
+			said.shortfall = now
+		} else if wire.Unmarshal(message, &said.governance) != nil {
+			return wire.Unmarshal(message, b)
+		}
 	}
-	if wire.Unmarshal(message, governance) == nil {
-		return rpc.Receive(in, b)
-	}
-	return wire.Unmarshal(message, b)
+	return rpc.Receive(in, b)
 }
 
 // A tempo follows a watch by its sender's clock, so that a slow link is not held against the sender.

@@ -37,11 +37,17 @@ type watchRequest struct {
 	Challenge []byte   // see package attest
 	// Digests asks for the sender's Board.GovernanceFor, as a message of its own, ahead of each bulletin for which it has changed.
 	Digests bool `cbor:",omitempty"`
+	// Shortfalls asks for a shortfall, likewise. Without it a watcher learns only that those partitions have no point.
+	Shortfalls bool `cbor:",omitempty"`
 }
+
+// A shortfall names the partitions of a watch that its store cannot serve now, because it
+// is copying or refilling them or does not hold them. It stands until the next.
+type shortfall struct{ Unserved []record.Partition }
 
 // attested returns what the answer to a watcher's request is bound to.
 func (req watchRequest) attested(watcher string) []byte {
-	req.Digests = false // an earlier release does not know of it, and a watcher is safe without them
+	req.Digests, req.Shortfalls = false, false // an earlier release does not know of them, and a watcher is safe without
 	return wire.MustMarshal([]any{watcher, req})
 }
 
@@ -59,7 +65,7 @@ type bulletin struct {
 	// At, unless zero, is a time before which all that the sender's network saved
 	// in these partitions has been sent or offered, or is coming.
 	At     point
-	Except []record.Partition // of which At says nothing, since they have no majority
+	Except []record.Partition // of which At says nothing, since they have no majority or are not served
 }
 
 func (b *bulletin) seals() int {
@@ -89,6 +95,8 @@ type export struct {
 	prompt, rest []frontier.Frontier
 	room         *rate.Limiter
 	restAt       time.Time
+	served       partitionSet    // those whose first offers have been drawn up
+	shortfall    shortfall       // as last told
 	governance   uint64          // as last told
 	opening      []frontier.Span // the first offers, while they take more than one bulletin
 	recent       []frontier.Span // left out of those, to be enclosed next
@@ -126,6 +134,9 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 			b.At, b.Except = point{}, nil
 		}
 		if err := e.tellGovernance(ctx, out); err != nil {
+			return err
+		}
+		if err := e.tellShortfall(out); err != nil {
 			return err
 		}
 		b.GapMS, sent = uint32(time.Since(sent).Milliseconds()), time.Now()
@@ -170,6 +181,20 @@ func (e *export) tellGovernance(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
+func (e *export) tellShortfall(out io.Writer) error {
+	unserved := e.asked(func(p record.Partition) bool { return !e.served[p] })
+	if !e.Shortfalls || slices.Equal(unserved, e.shortfall.Unserved) {
+		return nil
+	}
+	e.shortfall = shortfall{unserved}
+	return rpc.Send(out, e.shortfall)
+}
+
+// asked returns those of the watch's partitions that pass a test.
+func (e *export) asked(test func(record.Partition) bool) []record.Partition {
+	return slices.DeleteFunc(slices.Clone(e.Holding.Partitions), func(p record.Partition) bool { return !test(p) })
+}
+
 func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool {
 	for start := time.Now(); host.Sleep(ctx, gap); gap = 50 * time.Millisecond {
 		changed := e.store.ledger.Changed()
@@ -177,7 +202,7 @@ func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool
 			return true
 		}
 		for i, p := range e.Holding.Partitions {
-			if len(e.store.frontier(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
+			if e.served[p] && len(e.store.frontier(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
 				return true
 			}
 		}
@@ -186,61 +211,88 @@ func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool
 	return false
 }
 
+// next returns the next bulletin. A partition is served from the moment that this store is ready for it, and until then
+// holds up no other. If one ceases to be ready the watch ends, since what was offered of it may no longer be there.
 func (e *export) next(ctx context.Context) (b bulletin, err error) {
-	const restEvery = 10 * time.Second
-	s, parts := e.store, e.Holding.Partitions
+	s := e.store
 	l, losses := s.layout(), s.standing.lossCounts()
-	if slices.ContainsFunc(parts, func(p record.Partition) bool { return !s.ready(l, p) }) {
-		return b, errNotReady(s.name)
+	ready := e.asked(func(p record.Partition) bool { return s.ready(l, p) })
+	isReady := setOf(ready)
+	unready := e.asked(func(p record.Partition) bool { return !isReady[p] })
+	if len(ready) == 0 && len(unready) > 0 || slices.ContainsFunc(unready, func(p record.Partition) bool { return e.served[p] }) {
+		return b, fmt.Errorf("%w: %s: %w", rpc.ErrUnavailable, s.name, errUnserved)
 	}
 	if len(e.opening) > 0 {
 		return e.openingPage(b), nil
 	}
-	if e.prompt == nil {
+	first := e.prompt == nil
+	if first {
+		e.prompt, e.rest = make([]frontier.Frontier, len(e.Holding.Partitions)), make([]frontier.Frontier, len(e.Holding.Partitions))
 		s.freshenFloor(ctx)
+	} else {
+		// The first offers of those that join now follow this bulletin.
+		unready = e.asked(func(p record.Partition) bool { return !e.served[p] })
 	}
 	// The order is the proof: read the clock, then meet a majority, then look.
 	if now, ok := s.Keeper.Floor(); ok {
-		if except, ok := s.confirm(ctx, l, parts); ok {
-			b.At, b.Except = point{Era: now.Era, MS: now.Earliest}, except
+		if except, ok := s.confirm(ctx, l, ready); ok {
+			b.At, b.Except = point{Era: now.Era, MS: now.Earliest}, append(except, unready...)
 		}
 	}
-	first, tellRest := e.prompt == nil, time.Since(e.restAt) > restEvery
-	if first {
-		e.prompt, e.rest = make([]frontier.Frontier, len(parts)), make([]frontier.Frontier, len(parts))
-	}
-	state, watcher := s.Board.State(), rpc.Caller(ctx).Network
-	fresh := e.recent
-	e.recent = nil
-	for i, p := range parts {
-		shared := s.frontier(p, func(log frontier.Log) bool { return isShared(log) && !state.Withholds(log.Origin, watcher) })
-		prompt := shared.Only(e.isPrompt)
-		if first {
-			b.Offers = append(b.Offers, shared.Beyond(e.Holding.Summaries[i])...)
-		} else {
-			fresh = append(fresh, prompt.Minus(e.prompt[i])...)
-		}
-		if e.prompt[i] = prompt; tellRest {
-			rest := shared.Only(func(log frontier.Log) bool { return !e.isPrompt(log) })
-			if !first {
-				b.Offers = append(b.Offers, rest.Minus(e.rest[i])...)
-			}
-			e.rest[i], e.restAt = rest, time.Now()
-		}
-	}
-	if err := e.enclose(&b, fresh); err != nil {
+	opening, fresh, rest := e.look(isReady, rpc.Caller(ctx).Network)
+	b.Offers = rest
+	if err := e.enclose(&b, append(e.recent, fresh...)); err != nil {
 		return b, err
 	}
 	if s.standing.lossCounts() != losses {
 		return b, errNotReady(s.name)
 	}
-	if !first {
-		return e.offer(b, s.ledger.Split(b.Offers)), nil
+	if e.recent = nil; first {
+		opening, e.recent = s.splitRecent(opening)
 	}
-	b.Offers, e.recent = s.splitRecent(b.Offers)
-	e.opening = s.ledger.Split(b.Offers)
+	e.opening = s.ledger.Split(opening)
 	slices.SortStableFunc(e.opening, byLane)
-	return e.openingPage(b), nil
+	if first {
+		return e.openingPage(b), nil
+	}
+	return e.offer(b, s.ledger.Split(b.Offers)), nil
+}
+
+// look returns what the watcher has yet to be told of some partitions: the first offers of those that
+// have not been served before, and of the others what is new in the prompt logs and, now and then, in the rest.
+func (e *export) look(ready partitionSet, watcher string) (opening, fresh, rest []frontier.Span) {
+	const restEvery = 10 * time.Second
+	tellRest := time.Since(e.restAt) > restEvery
+	if tellRest {
+		e.restAt = time.Now()
+	}
+	for i, p := range e.Holding.Partitions {
+		if !ready[p] {
+			continue
+		}
+		all := e.exportable(p, watcher)
+		prompt := all.Only(e.isPrompt)
+		if e.served[p] {
+			fresh = append(fresh, prompt.Minus(e.prompt[i])...)
+		} else {
+			opening = append(opening, all.Beyond(e.Holding.Summaries[i])...)
+		}
+		if tellRest || !e.served[p] {
+			others := all.Only(func(log frontier.Log) bool { return !e.isPrompt(log) })
+			if e.served[p] {
+				rest = append(rest, others.Minus(e.rest[i])...)
+			}
+			e.rest[i] = others
+		}
+		e.prompt[i], e.served[p] = prompt, true
+	}
+	return opening, fresh, rest
+}
+
+// exportable returns what a watcher may be offered of a partition.
+func (e *export) exportable(p record.Partition, watcher string) frontier.Frontier {
+	state := e.store.Board.State()
+	return e.store.frontier(p, func(log frontier.Log) bool { return isShared(log) && !state.Withholds(log.Origin, watcher) })
 }
 
 // freshenFloor has the time confirmed, which an idle store last did seconds ago. A summary

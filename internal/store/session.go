@@ -48,10 +48,11 @@ type session struct {
 }
 
 var (
-	errNoPoint = errors.New("it cannot reach a majority of its replicas")
-	errLagging = errors.New("its news comes too slowly")
-	errOverdue = errors.New("another link would be faster")
-	errRenew   = errors.New("it is to be opened afresh")
+	errNoPoint  = errors.New("it cannot reach a majority of its replicas")
+	errUnserved = errors.New("it is copying or refilling some partition that was asked for, or does not hold it")
+	errLagging  = errors.New("its news comes too slowly")
+	errOverdue  = errors.New("another link would be faster")
+	errRenew    = errors.New("it is to be opened afresh")
 )
 
 // run keeps the watch open, and gives up on the partner's store if that, and
@@ -141,7 +142,7 @@ func (se *session) watch(gateway string) error {
 	im.mu.Unlock()
 	defer overdue.Stop()
 	challenge := attest.NewChallenge()
-	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes(), true}
+	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes(), true, true}
 	stream, err := callWatch.Open(ctx, from, req)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -252,16 +253,19 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 	if d.at != (point{}) {
 		im.hearTime(d.at)
 	}
-	except := setOf(d.except)
+	except, unserved := setOf(d.except), setOf(d.Unserved)
 	for _, p := range se.plan.parts {
-		switch sh := &im.shares[p]; {
+		sh := &im.shares[p]
+		switch sh.unserved = unserved[p]; {
+		case sh.unserved:
+			sh.untold = fmt.Errorf("watching %s: %w", se.from, errUnserved)
 		case d.at == point{} && d.opening:
 			sh.told = im.linkTime
 		case d.at == point{}:
 		case except[p]:
 			sh.untold = fmt.Errorf("watching %s: %w", se.from, errNoPoint)
 		default:
-			if sh.told, sh.untold = im.linkTime, nil; !se.overflowed {
+			if sh.told, sh.untold, sh.tries = im.linkTime, nil, 0; !se.overflowed {
 				sh.debt.newest = goal{d.at, sh.debt.lacking}
 			}
 		}

@@ -51,6 +51,9 @@ type progress struct {
 	shunned map[string]time.Time // when each of the partner's stores last let the partition down
 	shunAt  time.Duration
 	shuns   int
+
+	unserved bool // the store that is watched has said that it cannot serve the partition
+	tries    int  // stores that have been left for that reason since the last point
 }
 
 // choose returns the replica at the partner that has gone longest without fault, and of those the nearest.
@@ -62,7 +65,17 @@ func (sh *share) shun() {
 	if sh.shunned == nil {
 		sh.shunned = map[string]time.Time{}
 	}
-	sh.shunned[sh.from] = time.Now()
+	sh.shunned[sh.from], sh.unserved = time.Now(), false
+}
+
+// leaveIfUnserved shuns a store that cannot serve the partition. Each move opens two watches afresh, so if one
+// store after another cannot, it waits ever longer at each. The store takes the partition up if it can meanwhile.
+func (sh *share) leaveIfUnserved(linkTime time.Duration) {
+	const firstWait, mostDoublings = 125 * time.Millisecond, 9
+	if sh.unserved && linkTime-sh.shunAt >= firstWait<<min(sh.tries, mostDoublings) {
+		sh.shun()
+		sh.shunAt, sh.tries = linkTime, sh.tries+1
+	}
 }
 
 // setBack notes that a span has failed to come. The caller holds im.mu.
@@ -137,6 +150,7 @@ func (im *importer) examine() {
 		if watched++; im.linkTime-sh.told >= asideFor {
 			untold++
 		}
+		sh.leaveIfUnserved(im.linkTime)
 		wait := stallAfter << min(sh.shuns, mostShuns)
 		if still >= stallAfter && im.linkTime-sh.shunAt >= wait {
 			sh.shun()
