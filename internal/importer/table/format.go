@@ -21,7 +21,7 @@ const (
 	asOther // a percentage or a time of day, so what is held is not the number that is seen
 )
 
-// A format is a style's number format. A built-in one has one section, with no code.
+// A format is a style's number format. A built-in one has one section, mostly with no code.
 type format []section
 
 // A section is the part of a format that shows some of the numbers.
@@ -38,18 +38,23 @@ var (
 	condition  = regexp.MustCompile(`^((?:\[\w+\])*)\[(<=|>=|<>|[<>=])\s*([-+.\dEe]+)\s*\]`)
 )
 
-// formatOf knows the built-in formats by the numbers that excelize.NewStyle lists.
-func formatOf(style *excelize.Style) (f format) {
-	if style.CustomNumFmt == nil {
-		switch n := style.NumFmt; {
-		case 14 <= n && n <= 17 || n == 22 || 27 <= n && n <= 31 || n == 36 || 50 <= n && n <= 58:
-			return format{{shows: asDate}}
-		case n == 9 || n == 10 || 18 <= n && n <= 21 || 32 <= n && n <= 35 || 45 <= n && n <= 47:
-			return format{{shows: asOther}}
-		}
-		return format{{}}
+// builtIn knows the built-in formats by the numbers that excelize.NewStyle lists.
+func builtIn(n int) format {
+	switch {
+	case 14 <= n && n <= 17 || n == 22 || 27 <= n && n <= 31 || n == 36 || 50 <= n && n <= 58 || 71 <= n && n <= 74 || n == 77 || n == 81:
+		return format{{shows: asDate}}
+	case n == 9 || n == 10 || 18 <= n && n <= 21 || 45 <= n && n <= 47:
+		return format{{shows: asOther}}
+	case n == 67 || n == 68: // the library shows these, and the next, as plain numbers
+		return formatOf("0.00%")
+	case 32 <= n && n <= 35 || 75 <= n && n <= 80:
+		return formatOf("h:mm:ss")
 	}
-	code, start := *style.CustomNumFmt, 0
+	return format{{}}
+}
+
+func formatOf(code string) (f format) {
+	start := 0
 	for _, at := range sectionEnd.FindAllStringIndex(code, -1) {
 		if code[at[0]] == ';' {
 			f, start = append(f, sectionOf(code[start:at[0]])), at[1]

@@ -26,8 +26,6 @@ type sheet struct {
 	header    *header
 	headerRow int
 	from1904  bool
-	// uncalculated means that its writer left formulas to the next spreadsheet that opens it.
-	uncalculated bool
 
 	*worksheet
 	formats   map[int]format // by style
@@ -52,12 +50,7 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 	if err != nil {
 		return About{}, err
 	}
-	s.from1904 = properties.Date1904 != nil && *properties.Date1904
-	calculation, err := book.GetCalcProps()
-	if err != nil {
-		return About{}, err
-	}
-	s.uncalculated = calculation.FullCalcOnLoad != nil && *calculation.FullCalcOnLoad
+	s.from1904 = is(properties.Date1904, true)
 	for _, listed := range book.WorkBook.Sheets.Sheet {
 		if listed.Name == s.name {
 			s.worksheet, err = readWorksheet(zipped, listed.ID, func(column int) bool { return slices.Contains(s.header.places, column) })
@@ -66,6 +59,10 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 	if err != nil {
 		return About{}, fmt.Errorf("sheet %q cannot be read (open the workbook in a spreadsheet, and save it): %w", s.name, err)
 	}
+	s.rules = slices.DeleteFunc(s.rules, func(r rule) bool { return !s.rewords(r.style) })
+	if c := book.WorkBook.CalcPr; c != nil {
+		s.stale = s.stale || is(c.FullCalcOnLoad, true) || is(c.ForceFullCalc, true) || is(c.CalcCompleted, false) || c.CalcMode == "manual"
+	}
 	for i, column := range s.header.columns {
 		if column.Visible && s.hides(s.header.places[i]) {
 			return About{}, fmt.Errorf("the column %q is hidden, so it may be out of date: show it, or remove it", column.Name)
@@ -73,6 +70,8 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 	}
 	return s.readRows(yield)
 }
+
+func is(flag *bool, want bool) bool { return flag != nil && *flag == want }
 
 // A cover is a merged range, which shows its first cell in each of the others, whatever they hold.
 type cover struct {
@@ -84,8 +83,8 @@ func (s *sheet) readRows(yield func(*Row) error) (About, error) {
 	h := s.header
 	about, covers := About{Ends: true, Absent: h.absent()}, make([]cover, len(h.columns))
 	row, formulas := Row{Shape: h.shape, Cells: make([]Cell, len(h.columns))}, map[int]bool{}
-	for at, c := range s.cells {
-		if c.Formula != nil && s.neverWorkedOut(c) {
+	for at := range s.cells {
+		if s.checkFormula(at) != nil {
 			formulas[at.row] = true
 		}
 	}
@@ -187,10 +186,10 @@ func (s *sheet) cell(column Column, at address, shown []string) (c Cell, err err
 	if at.column < len(shown) {
 		c.Text = column.text(shown[at.column])
 	}
-	h := s.cells[at]
-	if h.Formula != nil && s.neverWorkedOut(h) {
-		return c, errors.New("its formula has never been worked out: open the workbook in a spreadsheet, and save it")
+	if err := s.checkFormula(at); err != nil {
+		return c, err
 	}
+	h := s.cells[at]
 	f := s.format(h.Style)
 	if !h.isNumber() {
 		if len(f) > 3 && f[3].code == "" && (h.text() != "" || h.Kind == "inlineStr") {
@@ -202,8 +201,12 @@ func (s *sheet) cell(column Column, at address, shown []string) (c Cell, err err
 	if err != nil || h.Kind == "d" {
 		return Cell{Text: Clean(h.text())}, nil //nolint:nilerr // it is text, or a date spelt as text
 	}
+	if slices.ContainsFunc(s.rules, func(r rule) bool { return r.has(at) }) {
+		return c, errors.New("conditional formatting may show it as something else: remove that rule's number format")
+	}
 	section, asLibrary, err := f.section(n)
-	if err == nil && !asLibrary {
+	// The library formats no cell of the first style, and takes a built-in format that it lacks for General.
+	if err == nil && (!asLibrary || section.code != "" && (h.Style == 0 || section.shows == asOther)) {
 		c.Text, err = s.formatter.show(n, section.code)
 		c.Text = column.text(c.Text)
 	}
@@ -216,30 +219,48 @@ func (s *sheet) cell(column Column, at address, shown []string) (c Cell, err err
 	case section.shows == asDate:
 		c.Date, err = excelize.ExcelDateToTime(n, s.from1904)
 		c.Date = c.Date.Round(time.Second)
-	case section.shows == asNumber:
+	case section.shows == asNumber && strings.ContainsFunc(c.Text, unicode.IsDigit): // a 0 that shows as "no data" is no number
 		const spreadsheetDigits = 15
 		c.Number = strconv.FormatFloat(n, 'g', spreadsheetDigits, 64)
 	}
 	return c, err
 }
 
-// neverWorkedOut reports whether a formula's cell holds no result. Programs that write
-// workbooks leave nothing there, or 0. A spreadsheet stores even an empty result, as text.
-func (s *sheet) neverWorkedOut(h held) bool {
-	if h.Kind == "inlineStr" {
-		return false
+// checkFormula fails if a cell's formula holds no result, or one that may be left from before its inputs changed.
+// Programs that write workbooks leave nothing there, or the old result. A spreadsheet stores even an empty result, as text.
+func (s *sheet) checkFormula(at address) error {
+	switch h := s.cells[at]; {
+	case h.Formula != nil && h.Kind != "inlineStr" && (h.Value == nil || h.text() == "" && h.Kind != "str"):
+		return errors.New("its formula has never been worked out: open the workbook in a spreadsheet, and save it")
+	case s.stale && (h.Formula != nil || slices.ContainsFunc(s.arrays, func(a span) bool { return a.has(at) })):
+		return errors.New("its formula's result may be out of date: open the workbook in a spreadsheet, and save it with automatic calculation, or as CSV")
 	}
-	return h.Value == nil || h.text() == "" && (h.Kind != "str" || s.uncalculated) || h.text() == "0" && h.Kind != "s" && s.uncalculated
+	return nil
 }
 
+// format looks among the workbook's own formats first, since some programs give theirs the numbers of built-in ones.
 func (s *sheet) format(style int) format {
 	f, known := s.formats[style]
-	if !known {
-		f = format{{}} // as a style that the workbook lacks is shown
-		if found, err := s.book.GetStyle(style); err == nil {
-			f = formatOf(found)
-		}
-		s.formats[style] = f
+	if known {
+		return f
 	}
+	id, styles := 0, s.book.Styles // a style that the workbook lacks is shown as General
+	if styles.CellXfs != nil && 0 <= style && style < len(styles.CellXfs.Xf) && styles.CellXfs.Xf[style].NumFmtID != nil {
+		id = *styles.CellXfs.Xf[style].NumFmtID
+	}
+	if f = builtIn(id); styles.NumFmts != nil {
+		for _, own := range slices.Backward(styles.NumFmts.NumFmt) {
+			if own.NumFmtID == id {
+				f = formatOf(own.FormatCode)
+			}
+		}
+	}
+	s.formats[style] = f
 	return f
+}
+
+// rewords reports whether a style of conditional formatting has a number format with words, sections or a percentage.
+func (s *sheet) rewords(style int) bool {
+	all := s.book.Styles.Dxfs
+	return all != nil && 0 <= style && style < len(all.Dxfs) && all.Dxfs[style].NumFmt != nil && strings.ContainsAny(all.Dxfs[style].NumFmt.FormatCode, `"\;%`)
 }

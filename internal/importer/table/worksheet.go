@@ -3,6 +3,7 @@ package table
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -20,6 +21,15 @@ type worksheet struct {
 	cells  map[address]held // the numbers, the formulas and the formatted cells of the wanted columns
 	merged map[int][]span   // the merged ranges, by their first row
 	hidden []columns
+	arrays []span // the ranges that one formula fills
+	rules  []rule
+	stale  bool // the results that its formulas hold are not known to be current
+}
+
+// A rule is conditional formatting, which gives a range another style.
+type rule struct {
+	span
+	style int
 }
 
 // An address counts rows from 1, and columns from 0 as a header's places do.
@@ -27,11 +37,23 @@ type address struct{ row, column int }
 
 type span struct{ first, last address }
 
+func spanOf(name string) (span, error) {
+	from, to, _ := strings.Cut(name, ":")
+	first, badFirst := addressOf(from)
+	last, badLast := addressOf(cmp.Or(to, from))
+	return span{first, last}, errors.Join(badFirst, badLast)
+}
+
+func (s span) has(at address) bool {
+	return s.first.row <= at.row && at.row <= s.last.row && s.first.column <= at.column && at.column <= s.last.column
+}
+
 // columns are a run of a sheet's columns, counted from 1.
 type columns struct {
-	First  int  `xml:"min,attr"`
-	Last   int  `xml:"max,attr"`
-	Hidden bool `xml:"hidden,attr"`
+	First  int      `xml:"min,attr"`
+	Last   int      `xml:"max,attr"`
+	Hidden bool     `xml:"hidden,attr"`
+	Width  *float64 `xml:"width,attr"`
 }
 
 func (w *worksheet) hides(place int) bool {
@@ -40,10 +62,15 @@ func (w *worksheet) hides(place int) bool {
 
 // held is a cell as ECMA-376 stores it.
 type held struct {
-	Style   int       `xml:"s,attr"`
-	Kind    string    `xml:"t,attr"`
-	Formula *struct{} `xml:"f"`
-	Value   *string   `xml:"v"`
+	Style   int      `xml:"s,attr"`
+	Kind    string   `xml:"t,attr"`
+	Formula *formula `xml:"f"`
+	Value   *string  `xml:"v"`
+}
+
+type formula struct {
+	Kind  string `xml:"t,attr"`
+	Range string `xml:"ref,attr"`
 }
 
 // readWorksheet reads the sheet to which the workbook links under an id.
@@ -104,23 +131,53 @@ func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, w
 		if err == nil && (at.row != left.row || at.column <= left.column) {
 			return errors.New("its cells are stored out of order")
 		}
-		if err != nil || !wanted(at.column) {
-			return errors.Join(err, in.Skip())
-		}
 		var h held
-		if err = in.DecodeElement(&h, &start); h.Formula != nil || h.Style != 0 || h.isNumber() {
+		if err = errors.Join(err, in.DecodeElement(&h, &start)); wanted(at.column) && (h.Formula != nil || h.Style != 0 || h.isNumber()) {
 			w.cells[*at] = h
 		}
+		if f := h.Formula; f != nil && f.Kind != "shared" && strings.Contains(f.Range, ":") {
+			filled, bad := spanOf(f.Range)
+			w.arrays, err = append(w.arrays, filled), errors.Join(err, bad)
+		}
+	case "sheetCalcPr":
+		var calculation struct {
+			OnLoad bool `xml:"fullCalcOnLoad,attr"`
+		}
+		err = in.DecodeElement(&calculation, &start)
+		w.stale = calculation.OnLoad
+	case "conditionalFormatting":
+		return w.takeRules(in, start)
 	case "col":
 		var c columns
-		if err = in.DecodeElement(&c, &start); c.Hidden {
+		if err = in.DecodeElement(&c, &start); c.Hidden || c.Width != nil && *c.Width == 0 {
 			w.hidden = append(w.hidden, c)
 		}
 	case "mergeCell":
-		if from, to, isRange := strings.Cut(name, ":"); isRange {
-			first, badFirst := addressOf(from)
-			last, badLast := addressOf(to)
-			w.merged[first.row], err = append(w.merged[first.row], span{first, last}), errors.Join(badFirst, badLast)
+		if strings.Contains(name, ":") {
+			merged, bad := spanOf(name)
+			w.merged[merged.first.row], err = append(w.merged[merged.first.row], merged), bad
+		}
+	}
+	return err
+}
+
+func (w *worksheet) takeRules(in *xml.Decoder, start xml.StartElement) error {
+	var all struct {
+		Ranges string `xml:"sqref,attr"`
+		Rules  []struct {
+			Style *int `xml:"dxfId,attr"`
+		} `xml:"cfRule"`
+	}
+	err := in.DecodeElement(&all, &start)
+	for name := range strings.FieldsSeq(all.Ranges) {
+		covered, bad := spanOf(name)
+		if bad != nil { // whole rows or columns, as in B:B
+			covered = span{last: address{excelize.TotalRows, excelize.MaxColumns}}
+		}
+		for _, r := range all.Rules {
+			if r.Style != nil {
+				w.rules = append(w.rules, rule{covered, *r.Style})
+			}
 		}
 	}
 	return err
