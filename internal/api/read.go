@@ -54,7 +54,7 @@ type FilterParams struct {
 	Value     string    `query:"value" doc:"Any of these values of the verdict, with commas between."`
 	Authority string    `query:"authority" doc:"An input from any of these authorities, with commas between."`
 	Status    string    `query:"status" doc:"Any of settled, contested, hearsay and unknown, with commas between."`
-	BBox      []float64 `query:"bbox" doc:"West, south, east and north, in degrees. It touches the thing's shape."`
+	BBox      []float64 `query:"bbox" doc:"West, south, east and north, in degrees. It touches the thing's shape. A thing with no place may be in it, so its facts pass unless they are known to be harmless."`
 }
 
 // TreatyParam replays a verdict.

@@ -43,9 +43,7 @@ func (c call) features(fresh answer.Freshness, token string) *export.Features {
 }
 
 func (c call) read(req query.ListRequest) (answer.Page, error) {
-	if req.BBox == nil && !req.Unplaced {
-		req.BBox = world
-	}
+	req.Mapped = !req.Unplaced
 	req.Shapes = req.Shapes && (req.Sort != 0 || !c.fromQGIS())
 	list := c.reader.Facts
 	if c.collection.perThing {

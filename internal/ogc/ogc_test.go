@@ -93,6 +93,13 @@ func TestFeatures(t *testing.T) {
 			}
 		}
 	})
+	t.Run("a layer warns of what it cannot draw", func(t *testing.T) {
+		for url, want := range map[string]bool{things: true, things + "?bbox=9,59,11,61": true, things + "?kind=bridge": false, facts + "?bbox=9,59,11,61": false} {
+			if got := s.read(t, url).Warnings; strings.Contains(fmt.Sprint(got), "no place") != want {
+				t.Errorf("%s warns %q", url, got)
+			}
+		}
+	})
 	t.Run("filters", func(t *testing.T) {
 		for url, want := range map[string][]string{
 			things + "?bbox=9,59,11,61":                       {"bridge/1"},

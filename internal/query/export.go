@@ -68,7 +68,7 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	if count.Hazards > 0 && !req.Shareable {
 		return fmt.Errorf("hazards that rest on home-only reports: %d; %w", count.Hazards, ErrWhoseFile)
 	}
-	warnings, err := r.warnings(ctx, filter, count.Facts > 0, req.Stale)
+	warnings, err := r.warnings(ctx, filter, count.Facts > 0 && filter.Box == nil, req.Stale)
 	if err != nil {
 		return err
 	}

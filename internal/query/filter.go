@@ -25,7 +25,8 @@ type Filter struct {
 	Authority string // the authority of any input
 	Status    string // settled, contested, hearsay or unknown
 	// BBox is west, south, east and north in degrees, and touches the thing's shape.
-	// Things without a place never pass. West is above east across the antimeridian.
+	// West is above east across the antimeridian. A thing with no place may be in any box, so
+	// its facts pass unless they are known to be harmless.
 	BBox []float64
 }
 
@@ -46,7 +47,7 @@ var fields = []field{
 }
 
 func (f Filter) check() (out picture.Filter, err error) {
-	out = picture.Filter{Text: f.Text, Thing: f.Thing, Kind: f.Kind, Attribute: f.Attribute, Value: f.Value, Authority: f.Authority}
+	out = picture.Filter{Text: f.Text, Thing: f.Thing, Kind: f.Kind, Attribute: f.Attribute, Value: f.Value, Authority: f.Authority, Unplaced: picture.WaryUnplaced}
 	for _, field := range fields {
 		if len(picture.Items(*field.of(&out))) > maxItems {
 			return out, fmt.Errorf("%w: %s: a list may have %d items", rpc.ErrRefused, field.name, maxItems)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,7 +21,8 @@ type ListRequest struct {
 	Filter
 	Key        answer.Key         // if given, exactly this thing, or this fact
 	Shapes     bool               // give each fact its thing's Geometry; a page may then end before Limit
-	Unplaced   bool               // things without a position pass BBox too
+	Unplaced   bool               // every fact of a thing with no place passes BBox
+	Mapped     bool               // no thing with no place is listed; a warning tells of those that BBox would pass
 	Sort       geometry.Sort      // if given, only things whose shapes have such parts
 	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
 	Numbers    bool               // only facts whose value is a number
@@ -116,7 +118,15 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	ask.Filter.Sort, ask.Filter.Numbers, ask.Filter.Chosen = req.Sort, req.Numbers, req.Chosen
 	// An empty part of the network says nothing of a filter.
 	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}
-	if ask.Filter.Key, ask.Filter.Unplaced = req.Key, req.Unplaced; req.Key.Thing != "" {
+	switch {
+	case req.Mapped:
+		if ask.Filter.Unplaced = picture.NoUnplaced; ask.Filter.Box == nil {
+			ask.Filter.Box, _ = geometry.NewBox(-180, -90, 180, 90) // it is on the globe
+		}
+	case req.Unplaced || kind == listOfEscalated: // a twin may queue a fact that looks harmless
+		ask.Filter.Unplaced = picture.AllUnplaced
+	}
+	if ask.Filter.Key = req.Key; req.Key.Thing != "" {
 		req.Partitions = []record.Partition{record.PartitionOf(req.Key.Thing)}
 	} else if req.Thing != "" && len(req.Partitions) == 0 {
 		for _, thing := range append(picture.Items(req.Thing), req.Thing) {
@@ -146,9 +156,23 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 		}
 	}
 	if err == nil && doubt {
-		page.Warnings, err = r.warnings(ctx, ask.Filter, page.Total > 0, req.Stale)
+		found := slices.ContainsFunc(page.Facts, func(s answer.Summary) bool { return ask.Filter.Box == nil || s.Position != nil })
+		page.Warnings, err = r.warnings(ctx, ask.Filter, found, req.Stale)
+	}
+	if err == nil && doubt && req.Mapped {
+		err = r.warnOfUnmapped(ctx, &page, ask.Filter, req.Stale)
 	}
 	return page, err
+}
+
+// warnOfUnmapped says if a map lacks what could be anywhere on it.
+func (r *Reader) warnOfUnmapped(ctx context.Context, page *answer.Page, f picture.Filter, stale bool) error {
+	f.Unplaced, f.Sort = picture.OnlyWaryUnplaced, 0
+	matched, _, err := matchedQuery.ask(ctx, r, nil, stale, []term{{Filter: f}})
+	if err == nil && matched[0] != unmatched {
+		page.Warnings = append(page.Warnings, "this layer lacks things that have no place, and some are not known to be safe: the layer facts has them")
+	}
+	return err
 }
 
 // listFlagged reads a page with the doubts that twins cast. The queue and the choice of a thing's fact must know of them all beforehand.

@@ -45,8 +45,8 @@ func TestAnExportIsFilteredAsItsReaderSeesIt(t *testing.T) {
 			want   []string
 			warns  bool
 		}{
-			{query.Filter{BBox: []float64{9.9, 59, 10.1, 61}}, []string{"road/1"}, true},
-			{query.Filter{BBox: []float64{10.9, 59, 11.1, 61}}, nil, true},
+			{query.Filter{BBox: []float64{9.9, 59, 10.1, 61}}, []string{"road/1", "road/2"}, true}, // the second has no place
+			{query.Filter{BBox: []float64{10.9, 59, 11.1, 61}}, []string{"road/2"}, true},
 			{query.Filter{Authority: "unit-authority"}, nil, true},
 			{query.Filter{Authority: "crew-authority", Kind: "shelter"}, []string{"shelter/7"}, false},
 			{query.Filter{Value: "closed", Status: "settled"}, []string{"road/1", "road/2"}, true},

@@ -26,12 +26,23 @@ type Filter struct {
 	Sort      geometry.Sort    // the thing's shape has such parts
 	Numbers   bool             // the verdict's value is a number
 	Whole     bool             // each list is only one word, commas and all
-	Unplaced  bool             // a thing with no place passes Box too
+	Unplaced  Unplaced         // which facts of a thing with no place pass Box
 	// Shareable also yields the rows that may pass only without their home-only reports. See Row.Shareable.
 	Shareable bool
 	// Chosen has View.Things choose among all of a thing's facts, and only then apply the filter.
 	Chosen bool
 }
+
+// Unplaced says what a box makes of a thing with no place, which could be anywhere.
+type Unplaced uint8
+
+// The choices.
+const (
+	NoUnplaced Unplaced = iota // as on a map
+	AllUnplaced
+	WaryUnplaced     // all its facts but those that are known to be harmless
+	OnlyWaryUnplaced // and no thing that has a place
+)
 
 // Items returns what a list has between its commas, without the spaces around each.
 // A word passes the list if it is any of these in any letter case, or the whole
@@ -114,13 +125,31 @@ func (s *sieve) thing(name string, place *choice) bool {
 }
 
 func (s *sieve) placed(place geometry.Place) bool {
-	return (s.Sort == 0 || place.Shape.Has(s.Sort)) && (s.Box == nil || s.Unplaced && !place.Known() || s.Box.Touches(place))
+	switch {
+	case s.Sort != 0 && !place.Shape.Has(s.Sort):
+		return false
+	case s.Box == nil:
+		return true
+	case !place.Known():
+		return s.Unplaced != NoUnplaced
+	}
+	return s.Unplaced != OnlyWaryUnplaced && s.Box.Touches(place)
 }
 
 func (s *sieve) fact(r *listed) bool {
 	return (s.Key.Attribute == "" || r.key.Attribute == s.Key.Attribute) &&
 		(s.attributes == nil || s.attributes.hasName(r.key.Attribute)) &&
-		(s.Shareable && r.marks&revealsHome != 0 || s.verdict(r))
+		(s.Shareable && (r.marks&revealsHome != 0 || r.place.shown != r.place.shared) || s.verdictAt(r, r.place.shown))
+}
+
+// verdictAt tests the verdict of a thing whose place has passed.
+func (s *sieve) verdictAt(r *listed, place geometry.Place) bool {
+	return s.verdict(r) && (s.Box == nil || s.Unplaced < WaryUnplaced || place.Known() || !r.harmless())
+}
+
+// harmless reports whether a verdict is an all-clear, a number short of its hazard or a description, in no queue. Any other number may be a limit.
+func (r *listed) harmless() bool {
+	return r.concern == verdict.AllClear || r.concern == verdict.SafeReading || r.concern == verdict.Descriptive && r.rank == 0 && r.value.Kind != record.Number
 }
 
 func (s *sieve) verdict(r *listed) bool {

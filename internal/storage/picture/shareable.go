@@ -13,7 +13,7 @@ func (r Row) Shared() bool { return r.marks&revealsHome == 0 && r.place.shown ==
 
 // Passes reports whether the row passes its filter as readers at home see it. Only under Filter.Shareable may it not.
 func (r Row) Passes() bool {
-	return r.sieve.placed(r.place.shown) && r.sieve.verdict(r.listed)
+	return r.sieve.placed(r.place.shown) && r.sieve.verdictAt(r.listed, r.place.shown)
 }
 
 // OnlyLoadedBack reports whether all that is home-only in the row is what an export said of it, and that changes nothing.
@@ -63,7 +63,7 @@ func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
 	place := detached(r.place.shared)
 	s.Position, s.Geometry, s.HomeOnly = nil, place.Shape, false
 	(&choice{place, place}).situate(&s)
-	return s, r.sieve.placed(place) && r.sieve.verdict(shared), alike
+	return s, r.sieve.placed(place) && r.sieve.verdictAt(shared, place), alike
 }
 
 // Verdict judges the row's fact again, with or without its home-only reports, and lists some of its inputs.
