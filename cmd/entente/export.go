@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode"
 
 	"entente/client"
 	"entente/internal/terminal"
@@ -70,14 +71,14 @@ func (e *escaper) Close() (err error) {
 }
 
 type exportCmd struct {
-	Format    string   `help:"csv or geojson. The default follows the name of --out, or else is csv." enum:"csv,geojson," default:""`
+	Format    string   `help:"csv or geojson. The default follows the name of --out, and is csv if that has no extension." enum:"csv,geojson," default:""`
 	Thing     []string `help:"Only these things." sep:"none"`
 	Kind      []string `help:"Only things of these kinds, such as road,bridge." sep:"none"`
 	Attribute []string `help:"Only these attributes." sep:"none"`
 	Value     []string `help:"Only these values, such as closed,flooded." sep:"none"`
 	Status    []string `help:"Only these: settled, contested, hearsay, unknown." sep:"none"`
 	Authority []string `help:"Only facts with an input from these authorities." sep:"none"`
-	BBox      string   `help:"Only things that touch this box, in degrees." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
+	BBox      string   `help:"Only things that touch this box, in degrees, and the hazards and limits of those with no place." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
 	HomeOnly  bool     `help:"Include what rests on home-only reports. The file must then stay in your network."`
 	Shareable bool     `help:"The file is for another network, so it may lack home-only hazards."`
 	fileFlags
@@ -94,11 +95,24 @@ Examples:
   entente export --dir demo --kind road,bridge --value closed,flooded --home-only -o closures.csv`
 }
 
+// format returns the one asked for, or else the one that the file's name promises.
+func (c *exportCmd) format() (string, error) {
+	switch extension := strings.ToLower(filepath.Ext(c.Out)); {
+	case c.Format != "":
+		return c.Format, nil
+	case extension == ".geojson" || extension == ".json":
+		return "geojson", nil
+	case extension == ".csv" || extension == ".txt" || len(extension) < 2 || !unicode.IsLetter(rune(extension[1])): // as in picture.2027-01-02
+		return "csv", nil
+	default:
+		return "", fmt.Errorf("an export is CSV or GeoJSON, not %s: end the name in .csv or .geojson, or give --format", extension)
+	}
+}
+
 func (c *exportCmd) Run(ctx context.Context) error {
-	if extension := strings.ToLower(filepath.Ext(c.Out)); c.Format == "" && strings.HasSuffix(extension, "json") {
-		c.Format = "geojson"
-	} else if c.Format == "" {
-		c.Format = "csv"
+	format, err := c.format()
+	if err != nil {
+		return err
 	}
 	var filter []client.ReadOption
 	for name, list := range map[string][]string{
@@ -116,7 +130,7 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	}
 	return c.fetch(filter, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
 		lines := &lineCounter{Writer: w}
-		exported, err := reader.ExportLabelled(ctx, lines, c.Format, options...)
+		exported, err := reader.ExportLabelled(ctx, lines, format, options...)
 		if err == nil && lines.n == 1 { // a CSV file's labels are in its rows
 			t := terminal.NewTable(os.Stderr)
 			t.Row("The file has no rows.")

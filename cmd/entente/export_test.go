@@ -44,6 +44,23 @@ func TestTakingDataOutFromATerminal(t *testing.T) {
 	}
 }
 
+func TestAnExportIsWhatItsNameSays(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]string{
+		"": "csv", "-": "csv", "a.CSV": "csv", "v1.x/picture": "csv", "picture.2027-01-02": "csv", "a.geojson": "geojson", "a.json": "geojson",
+		"a.xlsx": "", "a.parquet": "", "a.kml": "", "a.gpkg": "", "a.csv.gz": "", "a.ndjson": "", "a.topojson": "", "a.tsv": "",
+	} {
+		c := exportCmd{fileFlags: fileFlags{Out: name}}
+		if got, err := c.format(); got != want || (err != nil) != (want == "") {
+			t.Errorf("%q gave %q, %v; want %q", name, got, err, want)
+		}
+		c.Format = "geojson"
+		if got, err := c.format(); got != "geojson" || err != nil {
+			t.Errorf("with --format, %q gave %q, %v", name, got, err)
+		}
+	}
+}
+
 func TestATerminalIsShownALastLineWithNoEnd(t *testing.T) {
 	var screen strings.Builder
 	e := &escaper{w: &screen}
