@@ -12,3 +12,11 @@ and the library keeps the shared strings, the styles and the showing of numbers.
 
 Hidden rows are still read, since a filter hides rows that have not gone. So are hidden ids and coordinates, which people hide to make room.
 An attribute's hidden column is refused: like a hidden sheet, it may be last week's.
+
+**A format's number says nothing of whose it is.** SheetJS numbers its own from 60, and the library's `GetStyle` took those for built-in ones, so a cell that showed "closed" was read as open.
+The workbook's own list now comes first. A test of every number from 0 to 169 replaced the guess that only 59 to 81 mattered. The same reading of the library found three more: it formats
+no cell of the first style, shows Thai and Chinese built-in times as plain numbers, and knows nothing of conditional formats. A 0 that shows as "no data" was imported as 0, and is now words.
+
+**A stored result is trusted only if nothing in the workbook doubts it.** Refusing only 0 and blank missed programs that fill in a template and keep its old results. Any formula that is read, or a cell that one
+fills, is now refused under `fullCalcOnLoad` (the workbook's or the sheet's), `forceFullCalc`, an unfinished calculation or manual mode. Working them out was not tried again: see above.
+An old `calcId` also makes Excel calculate, but sound files have any or none. A program that changes inputs and sets no flag cannot be told from a spreadsheet.

@@ -224,6 +224,7 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		{f.Unproven, "Rows with no " + export.CheckColumn + ", in which an edit would not count (report it with entente report)"},
 		{f.Problems.Count(), "Wrong rows skipped"},
 		{f.Asides, "Totals and remarks passed over"},
+		{f.Lapsed, "Rows that are not in force, by their own dates or status"},
 		{f.Unplaced.Count(), "Wrong locations left out"},
 		{f.Strays.Count(), "Points far from the others"},
 		{f.Warned.Count(), "Rows saved with a warning"},

@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,6 +45,7 @@ type File struct {
 	Rows     int      // that are data
 	Asides   int      // rows that are not: totals and remarks
 	Unlisted int      // rows whose ids the crosswalk lacks
+	Lapsed   int      // rows that are outside their periods
 	Own      bool     // it is one of Entente's own exports, so its rows are repeats
 	Edited   int      // rows of an export that somebody has changed, which are first-hand
 	AtHome   int      // those of them that are home-only
@@ -133,8 +135,8 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 		shapes, where = append(shapes, m.Shape), m.File
 	}
 	var reading mapping.Reading
-	f.about, err = table.ReadFrom(in, f.Name, where, shapes, func(row *table.Row) error {
-		f.Rows, f.Own = f.Rows+1, row.Shape == 0
+	var ended []table.Row // which wait for the file's time, as that may come after them
+	take := func(row *table.Row) error {
 		err := row.Err
 		if err == nil && f.Own {
 			err = f.readOwn(&reading, row)
@@ -145,6 +147,9 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 			f.noteEnd(row, &reading)
 		}
 		switch {
+		case errors.Is(err, mapping.ErrPastItsEnd):
+			ended = append(ended, *row)
+			ended[len(ended)-1].Cells = slices.Clone(row.Cells)
 		case errors.Is(err, mapping.ErrTotal):
 			f.totals.passed()
 		case err != nil:
@@ -153,7 +158,18 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 			return cmp.Or(f.keep(row.Number, &reading), ctx.Err())
 		}
 		return ctx.Err()
+	}
+	f.about, err = table.ReadFrom(in, f.Name, where, shapes, func(row *table.Row) error {
+		f.Rows, f.Own = f.Rows+1, row.Shape == 0
+		return take(row)
 	})
+	if err == nil && ended != nil {
+		err = f.date(now)
+		m = m.AsOf(cmp.Or(f.asOf, now))
+	}
+	for i := 0; i < len(ended) && err == nil; i++ {
+		err = take(&ended[i])
+	}
 	if errors.Is(err, table.ErrColumns) && m == nil {
 		return errNoMapping
 	} else if err != nil {
@@ -206,6 +222,9 @@ func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
 func (f *File) keep(row int, r *mapping.Reading) error {
 	if r.Unlisted {
 		f.Unlisted++
+	}
+	if r.Lapsed {
+		f.Lapsed++
 	}
 	if r.Showed != nil {
 		f.showed[row] = r.Showed

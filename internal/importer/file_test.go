@@ -209,8 +209,8 @@ func TestExampleMappings(t *testing.T) {
 		"japan-shelters": {"ID,名称,人数_5月1日時点,緯度,経度,想定収容人数\nA1,公民館,１２,37,137,\n", "2026-05-01 09:00",
 			`shelter/nanao-A1 name="公民館" T @[137,37]}|shelter/nanao-A1 population=12 T`},
 		"nbi-bridges": {"STATE_CODE_001,STRUCTURE_NUMBER_008,FACILITY_CARRIED_007,LAT_016,LONG_017,OPEN_CLOSED_POSTED_041\n" +
-			"01,0042   ,'MILL ROAD ',32300000,086150900,P\n01,0043,'',32990000,0,K\n", asOf,
-			`bridge/nbi-01/0042 name="MILL ROAD" T|bridge/nbi-01/0042 status="restricted" T @[-86.2525,32.5]}|bridge/nbi-01/0043 status="closed" T`},
+			"01,0042   ,'MILL ROAD ',32300000,086150900,P\n01,0043,'',32990000,0,K\n01,0044,'',0,0,B\n", asOf,
+			`bridge/nbi-01/0042 name="MILL ROAD" T|bridge/nbi-01/0042 status="restricted" T @[-86.2525,32.5]}|bridge/nbi-01/0043 status="closed" T|bridge/nbi-01/0044 status="restricted" T`},
 		"road-closures": {`{"features": [{"properties": {"road_id": "HILL ROAD", "road_status": "Road Closed", "gps_lat": -35.10, "gps_lon": 173.5},
 			"geometry": {"coordinates": [173.50, -35.1], "type": "Point"}}], "metadata": {"data_freshness_utc": "` + asOf + `"}}`, "",
 			`road/fndc-HILL ROAD/-35.1/173.5 status="closed" T @[173.5,-35.1]}`},

@@ -21,7 +21,10 @@ type attribute struct {
 	column int
 	kind   string
 	words  map[string]record.Value // by folded text; when set, nothing else is allowed
+	ranked []string                // the folded words, most cautious first, if the mapping orders them
 	gone   record.Value
+
+	periodic bool // it holds only within its row's period
 }
 
 func (m *Mapping) readAttribute(s settings.Setting, seen map[string]bool) {
@@ -32,7 +35,7 @@ func (m *Mapping) readAttribute(s settings.Setting, seen map[string]bool) {
 		s.Get("column").Want("the name of a column")
 	}
 	if values := s.Get("values"); values.Present() {
-		a.words = readWords(values)
+		a.words, a.ranked = readWords(values)
 		if s.Get("type").Present() {
 			s.Get("type").Fail("cannot go with values, which give their own types")
 		}
@@ -61,12 +64,20 @@ var booleans = func() map[string]record.Value {
 	return map[string]record.Value{"true": yes, "yes": yes, "y": yes, "1": yes, "false": no, "no": no, "n": no, "0": no}
 }()
 
-func readWords(s settings.Setting) map[string]record.Value {
+// readWords takes a table of what words mean, or a list of words that mean themselves.
+func readWords(s settings.Setting) (words map[string]record.Value, ranked []string) {
+	words = map[string]record.Value{}
+	if _, listed := s.Value.([]any); listed {
+		for _, word := range s.List(1, settings.Unlimited) {
+			ranked = append(ranked, record.Fold(word.Text()))
+			words[record.Fold(word.Text())] = value(word)
+		}
+		return words, ranked
+	}
 	entries, _ := s.Value.(map[string]any)
 	if len(entries) == 0 {
-		s.Want(`a table of what the file says and what that means, such as { A = "open", K = "closed" }`)
+		s.Want(`a table of what the file says and what that means, such as { A = "open", K = "closed" }, or a list of words from the most cautious`)
 	}
-	words := map[string]record.Value{}
 	for _, key := range slices.Sorted(maps.Keys(entries)) {
 		v := value(s.Get(key))
 		if other, ok := words[record.Fold(key)]; ok && other != v {
@@ -74,7 +85,7 @@ func readWords(s settings.Setting) map[string]record.Value {
 		}
 		words[record.Fold(key)] = v
 	}
-	return words
+	return words, nil
 }
 
 func value(s settings.Setting) record.Value {
@@ -91,6 +102,16 @@ func value(s settings.Setting) record.Value {
 // value reads a cell that is not blank.
 func (m *Mapping) value(a *attribute, c table.Cell) (record.Value, error) {
 	switch {
+	case a.ranked != nil:
+		first := len(a.ranked) - 1
+		for _, item := range c.Items() {
+			i := slices.Index(a.ranked, record.Fold(plain(item)))
+			if i < 0 {
+				return record.Value{}, fmt.Errorf("%.40q is not one of %.200s", item.Text, fmt.Sprintf("%q", a.ranked))
+			}
+			first = min(first, i)
+		}
+		return a.words[a.ranked[first]], nil
 	case a.words != nil:
 		v, ok := a.words[c.Text]
 		if !ok {

@@ -3,6 +3,7 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -45,6 +46,8 @@ type Mapping struct {
 
 	decimal, quote string
 	blanks         []string
+	blankNumbers   []record.Value
+	period         *period
 	time, note     int
 	place          place
 	attributes     []attribute
@@ -67,7 +70,7 @@ func read(top settings.Setting, folder string) *Mapping {
 	if s := top.Get("format"); s.Whole(settings.Unlimited) != format {
 		s.Fail("is %d, but this program reads only format %d: upgrade it", s.Value, format)
 	}
-	top.Table("format", "feed", "issuer", "missing", "home_only", "note", "file", "thing", "time", "location", "attribute")
+	top.Table("format", "feed", "issuer", "missing", "home_only", "note", "file", "thing", "time", "location", "attribute", "period")
 	m := &Mapping{Feed: name(top.Get("feed"), intake.MaxName/2), HomeOnly: top.Get("home_only").Flag()}
 	m.readIssuer(top.Get("issuer"))
 	m.Snapshot = top.Get("missing").Choice("unchanged", "gone") == 1
@@ -81,6 +84,9 @@ func read(top settings.Setting, folder string) *Mapping {
 	seen := map[string]bool{}
 	for _, s := range top.Get("attribute").List(1, 1000) {
 		m.readAttribute(s, seen)
+	}
+	if s := top.Get("period"); s.Present() {
+		m.readPeriod(s.Table("attributes", "start", "end", "intervals", "end_verified", "status", "in_force"))
 	}
 	return m
 }
@@ -191,7 +197,11 @@ func (m *Mapping) readFile(s settings.Setting) {
 	m.File.Rows, m.File.Sheet = optional(s.Get("rows")), optional(s.Get("sheet"))
 	m.decimal, m.quote = choice(s.Get("decimal"), ".", ","), optional(s.Get("quote"))
 	for _, blank := range s.Get("blank").List(0, settings.Unlimited) {
-		m.blanks = append(m.blanks, table.Clean(blank.Text()))
+		word := table.Clean(value(blank).String())
+		if n, err := cell.Number(word, cmp.Or(m.decimal, ".")); err == nil {
+			m.blankNumbers = append(m.blankNumbers, n)
+		}
+		m.blanks = append(m.blanks, word)
 	}
 	if e := s.Get("encoding"); e.Present() {
 		var err error

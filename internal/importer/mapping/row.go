@@ -24,6 +24,7 @@ type Reading struct {
 	Observations []intake.Observation
 	Original     string // the row's own id, if a crosswalk gave the thing another name
 	Unlisted     bool   // there is a crosswalk, and the id is not in it
+	Lapsed       bool   // it is outside its period, so some of its values are left out
 	Unplaced     error  // why its location was left out
 	Point        orb.Point
 	Pointed      bool              // its location is that one point
@@ -66,6 +67,15 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			return m.inColumn(m.time, err)
 		}
 	}
+	phase, err := m.phaseOf(cells, now)
+	if err != nil {
+		return err
+	}
+	for i := range m.attributes {
+		if a := &m.attributes[i]; a.periodic && phase != current && cells[a.column].Text != "" {
+			cells[a.column], r.Lapsed = table.Cell{}, true
+		}
+	}
 	location, err := m.locate(r, cells)
 	if r.Unplaced = err; err != nil && !m.place.lenient {
 		return err
@@ -84,7 +94,7 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 				o.Location, location = location, nil
 			}
 		}
-		if !o.Withdrawn || m.Snapshot {
+		if !o.Withdrawn || m.Snapshot && (!a.periodic || phase != outside) {
 			r.Observations = append(r.Observations, o)
 		}
 	}
@@ -122,13 +132,22 @@ func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
 	if q := m.quote; q != "" && len(c.Text) >= 2*len(q) && strings.HasPrefix(c.Text, q) && strings.HasSuffix(c.Text, q) {
 		c.Text = strings.TrimSpace(c.Text[len(q) : len(c.Text)-len(q)])
 	}
-	if slices.ContainsFunc(m.blanks, func(blank string) bool { return strings.EqualFold(blank, c.Text) }) {
+	if slices.ContainsFunc(m.blanks, func(blank string) bool { return strings.EqualFold(blank, c.Text) }) || m.isBlankNumber(c) {
 		return table.Cell{}, nil
 	}
 	if (strings.HasPrefix(c.Text, "#") || strings.HasPrefix(c.Text, "Err:")) && spreadsheetError.MatchString(c.Text) {
 		return c, fmt.Errorf("%s is a spreadsheet's error, not a value", c.Text)
 	}
 	return c, nil
+}
+
+// isBlankNumber reports whether a cell has a number that means blank, however it is spelt: -9999.0 is -9999.
+func (m *Mapping) isBlankNumber(c table.Cell) bool {
+	if len(m.blankNumbers) == 0 {
+		return false
+	}
+	n, err := m.value(&attribute{kind: "number"}, c)
+	return err == nil && slices.Contains(m.blankNumbers, n)
 }
 
 // month matches the short names of months in the larger languages that have Latin letters.

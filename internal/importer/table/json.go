@@ -263,7 +263,10 @@ func (c Column) cell(v gjson.Result) Cell {
 		for _, item := range v.Array() {
 			items = append(items, c.cell(item).Text)
 		}
-		return Cell{Text: strings.Join(items, ", ")}
+		if !slices.ContainsFunc(items, func(item string) bool { return item != "" }) {
+			return Cell{}
+		}
+		return Cell{Text: strings.Join(items, itemMark), list: true}
 	default:
 		return Cell{Text: c.text(v.String()), Truth: v.IsBool()}
 	}

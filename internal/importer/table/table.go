@@ -63,7 +63,21 @@ type Cell struct {
 	Number string    // if the file itself types it as a number, that number as JSON spells it
 	Date   time.Time // if a workbook shows it as a date, that reading of a clock, labelled UTC
 	Truth  bool      // it is JSON's true or false
+	list   bool      // it is a JSON list, whose Text has the items with commas between
 }
+
+// Items returns those of a JSON list of words or times, or else the cell itself. It leaves out the blank.
+func (c Cell) Items() (items []Cell) {
+	if items = []Cell{c}; c.list {
+		items = nil
+		for text := range strings.SplitSeq(c.Text, itemMark) {
+			items = append(items, Cell{Text: text})
+		}
+	}
+	return slices.DeleteFunc(items, func(item Cell) bool { return item.Text == "" })
+}
+
+const itemMark = ", "
 
 // A Row is valid until the function that it was passed to returns.
 type Row struct {
