@@ -107,10 +107,18 @@ func (l *Ledger) Frontier(p record.Partition) frontier.Frontier {
 
 // Shown returns what is held of a partition's home logs, with all that the picture has been offered of them.
 func (l *Ledger) Shown(p record.Partition) frontier.Frontier {
-	turn := l.partitions[p].homeTurn
+	return l.shown(p, l.partitions[p].homeTurn)
+}
+
+// ShownImports is Shown for other networks' logs.
+func (l *Ledger) ShownImports(p record.Partition) frontier.Frontier {
+	return l.shown(p, l.partitions[p].importTurn)
+}
+
+func (l *Ledger) shown(p record.Partition, turn chan struct{}) frontier.Frontier {
 	turn <- struct{}{}
 	<-turn
-	return l.Frontier(p).Only(func(log frontier.Log) bool { return log.Origin == l.Home })
+	return l.Frontier(p).Only(func(log frontier.Log) bool { return l.turn(log) == turn })
 }
 
 // Lacks returns the parts of spans that are not held.

@@ -21,15 +21,16 @@ import (
 // that was saved at home in them before the call. Every saved record is on a
 // majority, so it is enough to catch up with any majority, unless that has lost its disks.
 func (s *Store) barrier(ctx context.Context, l layout, parts []record.Partition) error {
-	if err := s.catchUp(ctx, l, parts); err != nil {
+	if err := s.catchUp(ctx, l, parts, nil); err != nil {
 		return err
 	}
 	return s.unlessWhole(parts)
 }
 
-func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition) error {
+// catchUp meets a majority of each partition, and notes in gaps how their imports differ.
+func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
 	if len(parts) == 1 {
-		return s.meetMajority(ctx, l, parts)
+		return s.meetMajority(ctx, l, parts, gaps)
 	}
 	groups := map[string][]record.Partition{}
 	for _, p := range parts {
@@ -38,13 +39,13 @@ func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition)
 	}
 	var g errgroup.Group
 	for _, group := range groups {
-		g.Go(func() error { return s.meetMajority(ctx, l, group) })
+		g.Go(func() error { return s.meetMajority(ctx, l, group, gaps) })
 	}
 	return g.Wait()
 }
 
 // meetMajority is catchUp for partitions that have the same replicas.
-func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition) error {
+func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
 	replicas := l.now.Replicas(parts[0])
 	need := majority(replicas)
 	var healthy, slow, doubtful []*peer
@@ -70,7 +71,7 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 				giveUp = (*peer).stalled
 			}
 			meet := func() {
-				_, err := attend(ctx, p, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts) })
+				_, err := attend(ctx, p, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts, gaps) })
 				outcomes <- err
 			}
 			if need == 1 {
@@ -121,11 +122,12 @@ func (s *Store) keepUnlessStuck(ctx context.Context, l layout, blocks []block.Bl
 }
 
 // meet catches up with one replica's home logs.
-func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition) error {
-	reply, err := p.compareHome(ctx, parts)
+func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition, gaps *importGaps) error {
+	m, err := p.compare(ctx, parts)
 	if err != nil {
 		return err
 	}
+	reply := &m.reply
 	if err := s.learnFrom(ctx, p, reply.Governance); err != nil {
 		return err
 	}
@@ -137,6 +139,7 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
 		return errNotReady(p.name)
 	}
+	gaps.note(p, m, mine)
 	return s.pull(ctx, l, p, slices.DeleteFunc(s.ledger.Lacks(reply.Offers...), func(span frontier.Span) bool { return !mine[span.Log.Partition] }))
 }
 

@@ -159,5 +159,10 @@ func (s *Store) HasImported(thing string) bool {
 
 // MeetMajority is the barrier of one partition.
 func (s *Store) MeetMajority(ctx context.Context, p record.Partition) error {
-	return s.meetMajority(ctx, s.layout(), []record.Partition{p})
+	return s.meetMajority(ctx, s.layout(), []record.Partition{p}, nil)
+}
+
+// Imported returns how many records of other networks the store holds in a thing's partition.
+func (s *Store) Imported(thing string) int {
+	return frontier.Count(s.frontier(record.PartitionOf(thing), s.isImported).Minus(nil))
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"entente/internal/frontier"
 	"entente/internal/host"
 	"entente/internal/record"
 )
@@ -37,28 +38,30 @@ func (all *meetings) turnToFetch(p record.Partition) chan struct{} {
 	return all.fetching[p]
 }
 
-// A meeting is one comparison of home logs, which begins after all who share it have asked.
+// A meeting is one comparison of logs, which begins after all who share it have asked.
 type meeting struct {
 	parts partitionSet
 	done  chan struct{}
-	reply compareReply
-	err   error
+	// imported is what this store held of other networks' logs when it asked.
+	imported map[record.Partition]frontier.Frontier
+	reply    compareReply
+	err      error
 }
 
-// compareHome returns a comparison with the peer that began after this call, and
+// compare returns a comparison with the peer that began after this call, and
 // that covers at least the partitions. Others may be reading the same reply.
-func (p *peer) compareHome(ctx context.Context, parts []record.Partition) (*compareReply, error) {
+func (p *peer) compare(ctx context.Context, parts []record.Partition) (*meeting, error) {
 	for {
 		m, first := p.meetings.join(parts)
 		if first {
 			p.hold(ctx, m)
-			return &m.reply, m.err
+			return m, m.err
 		}
 		select {
 		case <-m.done:
 			// Whoever held it may have given up for a reason of its own.
 			if !errors.Is(m.err, errLeft) {
-				return &m.reply, m.err
+				return m, m.err
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -99,7 +102,12 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 	all.next, all.began = nil, time.Now()
 	all.mu.Unlock()
 	parts := partitionsWhere(func(p record.Partition) bool { return m.parts[p] })
-	if m.reply, m.err = call(ctx, p, callCompare, compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome)}); m.err != nil && ctx.Err() != nil {
+	req := compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome), Imported: holding{Partitions: parts}}
+	m.imported = s.importsOf(parts)
+	for _, p := range parts {
+		req.Imported.Summaries = append(req.Imported.Summaries, m.imported[p].Summary())
+	}
+	if m.reply, m.err = call(ctx, p, callCompare, req); m.err != nil && ctx.Err() != nil {
 		m.err = errLeft
 	}
 }

@@ -67,7 +67,7 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 // unconfirmed returns the partitions in which no majority gives a receipt for some spans now.
 func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span, giveUp func(*peer) bool, fetch bool) ([]record.Partition, error) {
 	return s.quorum(l, spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
-		req := holdsRequest{From: s.address(), Map: l.id(), Spans: pick(spans, share), Fetch: fetch && !to.self()}
+		req := holdsRequest{From: s.address(), Map: l.id(), Spans: pick(spans, share), Fetch: fetch && !to.self(), Governance: s.Board.Governance()}
 		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
 			return ask(ctx, to, giveUp, callHolds, s.serveHolds, req)
 		})

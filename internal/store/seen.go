@@ -1,10 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,35 +34,27 @@ func seenBy(ctx context.Context) *reach {
 	return seen
 }
 
-const (
-	// seenPatience is how long a read waits for other replicas' imports.
-	seenPatience = time.Second
-	// seenRecords is the most that it fetches from one. More is a backlog, which the import points cover.
-	seenRecords = 20_000
-)
-
-// catchUpWithImports is a barrier for partners' logs. An import point alone would not do:
-// a live report is shown seconds before any point covers it. Nor can the points be insisted
-// on, since each partition has its own, and they stand still while the link is down. So the
+// catchUpWithBacklog is for what the barrier leaves out: a backlog in a merge, and the summary that stands for one.
+// The points cannot be insisted on, since each partition has its own, and they stand still while the link is down. So the
 // read is passed on only if another replica has reached a point that this one has not, by records or by a summary.
-func (s *Store) catchUpWithImports(ctx context.Context, l layout, parts []record.Partition, seen *reach) error {
+func (s *Store) catchUpWithBacklog(ctx context.Context, l layout, parts []record.Partition, seen *reach) error {
 	if seen == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, seenPatience)
+	ctx, cancel := context.WithTimeout(ctx, importPatience)
 	defer cancel()
 	var others errgroup.Group
 	for _, name := range replicasOf(l, parts) {
 		shared := slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !slices.Contains(l.now.Replicas(p), name) })
 		if p := s.peer(name); !p.self() && !p.suspect() && len(shared) > 0 {
-			others.Go(func() error { return s.meetOverImports(ctx, p, shared, seen) })
+			others.Go(func() error { return s.meetOverImports(ctx, l, p, shared, seen) })
 		}
 	}
 	return others.Wait()
 }
 
 // meetOverImports fails only if the peer should answer in this store's place.
-func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Partition, seen *reach) error {
+func (s *Store) meetOverImports(ctx context.Context, l layout, p *peer, parts []record.Partition, seen *reach) error {
 	reply, err := ask(ctx, p, (*peer).suspect, callImported, nil, s.holding(parts, s.isImported))
 	if err != nil {
 		return nil //nolint:nilerr // what it alone holds was never on a majority
@@ -74,21 +64,7 @@ func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Par
 			return errNotReady(s.name)
 		}
 	}
-	lacking := s.ledger.Lacks(reply.Offers...)
-	slices.SortFunc(lacking, func(a, b frontier.Span) int {
-		return cmp.Or(cmp.Compare(a.Log.Lane, b.Log.Lane), cmp.Compare(a.Len(), b.Len()))
-	})
-	var wanted []frontier.Span
-	room := seenRecords
-	for _, span := range lacking {
-		if span.Len() <= room {
-			wanted, room = append(wanted, span), room-span.Len()
-		}
-	}
-	if len(wanted) > 0 && s.learnFrom(ctx, p, reply.Governance) == nil {
-		_ = s.fetch(ctx, p.endpoint(), wanted, s.keep) // what is still lacking shows below
-	}
-	if len(s.ledger.Lacks(lacking...)) == 0 {
+	if s.learnFrom(ctx, p, reply.Governance) == nil && s.takeImports(ctx, l, p, s.ledger.Lacks(reply.Offers...)) {
 		return nil
 	}
 	own := s.importPoints(parts).Imports
@@ -99,8 +75,6 @@ func (s *Store) meetOverImports(ctx context.Context, p *peer, parts []record.Par
 	}
 	return nil
 }
-
-func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
 
 const callImported rpc.Method[holding, importedReply] = "store/imported"
 
