@@ -12,6 +12,15 @@ Counting every repeat was tried later. A follower's count was then right, and a 
 `Device` does in each process, was still writing when the test stopped it at 200. An exact count and a quiet feed exclude each other while each echo is an input, and a count of inputs that weigh nothing
 is the smaller harm. The count cannot leave repeats out either: the console's rulings rest on it. What would do is a rule that folds one witness's repeats of one original across its boots.
 
+Lists now count as the feed does, so the two agree, and only a verdict that lists its inputs counts every repeat. The repeat that leads a hearsay fact can still be an earlier one of the same value:
+
+| Option | Why not |
+| --- | --- |
+| A new lead is news | A relay that is a fact's only teller replaces its own repeat with each echo, and wakes the feed for ever. |
+| The same, with the oldest repeat leading | That relay's newest is also its oldest. Two such relays take turns. |
+| Lists name no lead | An exported row with no network loads back as an edit, which would turn hearsay into evidence. |
+| Lists name a source, but no boot or number | Such a row is not loaded back at all, so a retold closure would not travel in an export. |
+
 A relay's report with no `repeats` could be refused, or matched to the input that it echoes. Refusing loses a relayed closure, and matching would give a retry another id.
 It is saved as a repeat of an unknown original.
 

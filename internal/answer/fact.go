@@ -83,7 +83,7 @@ type Summary struct {
 	ReportedBy  *time.Time     `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline."`
 	ReportedEra string         `json:"reported_era,omitempty" doc:"The era of reported_by. Subtract it only from a time of that era: the gap between two eras may be of any length."`
 	FromSummary bool           `json:"from_summary,omitempty" doc:"A partner's summary stands in for its reports on the fact, which are still to come."`
-	InputCount  int            `json:"input_count"`
+	InputCount  int            `json:"input_count" doc:"Lists and the change feed count at most eight repeats. A verdict that lists its inputs counts them all."`
 	HomeOnly    bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
 	Position    *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`
 	Geometry    geometry.Shape `json:"geometry,omitempty" doc:"The thing's line, area or parts, as GeoJSON. Lists leave it out."`

@@ -3,6 +3,7 @@ package query_test
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"testing"
 
 	"entente/internal/answer"
@@ -39,7 +40,7 @@ func TestFromNowBesideACursorSkipsNothing(t *testing.T) {
 	})
 }
 
-func TestAFollowerCountsEveryRepeat(t *testing.T) {
+func TestAListCountsRepeatsAsTheFeedDoes(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		var held answer.Summary
 		var req query.ChangesRequest
@@ -55,7 +56,10 @@ func TestAFollowerCountsEveryRepeat(t *testing.T) {
 			}
 		}
 		listed := must(n.reader(0).Facts(n.Context(), query.ListRequest{}))(n).Facts[0]
-		knownissue.Shows(n, "feed-lags-on-repeats", held.InputCount != listed.InputCount, "a follower counts %d inputs, and a list %d", held.InputCount, listed.InputCount)
+		whole := must(n.reader(0).Fact(n.Context(), query.FactRequest{Thing: listed.Thing, Attribute: listed.Attribute}))(n)
+		if !reflect.DeepEqual(held, listed) || listed.InputCount != 9 || whole.InputCount != 11 || len(whole.Inputs) != 11 {
+			n.Errorf("a follower counts %d inputs, a list %d, and the fact %d", held.InputCount, listed.InputCount, whole.InputCount)
+		}
 	})
 }
 

@@ -50,17 +50,20 @@ func (s *Store) fingerprint(p record.Partition) fingerprint {
 	return fingerprint{}
 }
 
-// runCrossChecks takes each peer in turn, and each store of each partner that could show up a third.
+// runCrossChecks takes each peer in turn, for its records and its pictures, and each store of each partner that could show up a third.
 func (s *Store) runCrossChecks() {
 	const every, mostOnALink = 2 * time.Minute, 32
-	var examined [record.Partitions]time.Time
+	var examined, rebuilt [record.Partitions]time.Time
 	for turn := 0; pause(s.ctx, every, nil); turn++ {
 		state, l := s.Board.State(), s.layout()
 		held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
 		peers := slices.DeleteFunc(replicasOf(l, held), func(name string) bool { return name == s.name })
-		if len(peers) > 0 && len(state.Others()) > 0 {
+		if len(peers) > 0 {
 			peer := s.peer(peers[turn%len(peers)])
-			s.crossCheck(peer.endpoint(), slices.DeleteFunc(held, func(p record.Partition) bool { return !l.holds(peer.name, p) }), &examined)
+			both := slices.DeleteFunc(held, func(p record.Partition) bool { return !l.holds(peer.name, p) })
+			if s.checkPictures(peer, both, &rebuilt); len(state.Others()) > 0 {
+				s.crossCheck(peer.endpoint(), both, &examined)
+			}
 		}
 		for _, partner := range state.Partners() {
 			gateways, theirs, led := s.Routes.Gateways(partner), state.Map(partner), partitionsWhere(s.leads)

@@ -87,3 +87,8 @@ func (s *Store) TakesAnothersWord() bool {
 
 // NoteSpoiled is how the picture tells its store why it rebuilds a partition.
 func (s *Store) NoteSpoiled(why error) { s.noteSpoiled(0, why) }
+
+// Imagine puts into the store's picture a claim that is in no log.
+func (s *Store) Imagine(r record.Record) {
+	s.picture.Partition(record.PartitionOf(r.Thing)).Apply([]record.Record{r})
+}

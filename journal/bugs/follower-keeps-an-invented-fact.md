@@ -10,4 +10,7 @@
 
 **Test.** `TestAFollowerKeepsNoFactThatASummaryInvented`.
 
-**Cost.** Such a follower reads everything again, but [only where some summary has failed](cursor-expires-after-an-honest-summary.md). Old cursors still work. A picture that has since had another summary in that partition still carries on.
+**Cost.** Such a follower reads everything again, but [only where some summary has failed](cursor-expires-after-an-honest-summary.md). Old cursors still work.
+
+**Missed at first.** A picture that had since had *another* summary in that partition carried on, and the follower kept the fact. Now only the picture that gave the mark does, and only if it has not been rebuilt since.
+Expiring every cursor at each false summary was not built: it needs a statement for each lie, so a liar could fill the documents, and it would restart followers that had been told. The test is `TestALaterSummaryHidesNoFactThatAnEarlierOneInvented`.

@@ -1,39 +1,17 @@
 package main
 
 import (
-	"encoding/json"
 	"net/http"
-	"reflect"
 )
 
 // checkCopies: a follower ends with what a fresh list gives.
 func (c *checker) checkCopies() {
 	for _, cp := range c.Copies {
 		for name, fresh := range cp.Fresh {
-			c.expect(followed, cp.Kept[name] == fresh || c.lacksOnlyRepeats(cp.Kept[name], fresh), "the follower of %s kept %q, but a fresh list has %s", cp.Network, cp.Kept[name], fresh)
+			c.expect(followed, cp.Kept[name] == fresh, "the follower of %s kept %q, but a fresh list has %s", cp.Network, cp.Kept[name], fresh)
 		}
 		c.expect(followed, len(cp.Kept) == len(cp.Fresh), "the follower of %s kept %d facts of %d", cp.Network, len(cp.Kept), len(cp.Fresh))
 	}
-}
-
-// lacksOnlyRepeats reports whether two versions of a fact differ only in their count
-// of inputs, and by no more than its repeats past the eighth, of which the feed does not tell.
-func (c *checker) lacksOnlyRepeats(kept, fresh string) bool {
-	var old, now map[string]any
-	if json.Unmarshal([]byte(kept), &old) != nil || json.Unmarshal([]byte(fresh), &now) != nil {
-		return false
-	}
-	untold := -8.0
-	for _, r := range c.Reports {
-		if r.Repeats != nil && r.Thing == now["thing"] && r.Attribute == now["attribute"] {
-			untold++
-		}
-	}
-	had, _ := old["input_count"].(float64)
-	has, _ := now["input_count"].(float64)
-	delete(old, "input_count")
-	delete(now, "input_count")
-	return had < has && has-had <= untold && reflect.DeepEqual(old, now)
 }
 
 // checkRevocation: at rest the source has no token and no weight anywhere. No other source is ever touched.

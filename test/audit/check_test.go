@@ -280,21 +280,3 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		t.Errorf("only these were shown able to fail: %v", caught)
 	}
 }
-
-func TestAFollowerMayLackOnlyRepeatsPastTheEighth(t *testing.T) {
-	c := checker{Record: &Record{}}
-	for range 9 {
-		c.Reports = append(c.Reports, &Report{Content: Content{Thing: "road/1", Attribute: "status", Repeats: &Name{}}})
-	}
-	const fresh = `{"thing":"road/1","attribute":"status","value":"closed","input_count":12}`
-	for kept, allowed := range map[string]bool{
-		strings.Replace(fresh, "12", "11", 1):                            true,
-		strings.Replace(fresh, "12", "10", 1):                            false,
-		strings.NewReplacer("12", "11", "closed", "open").Replace(fresh): false,
-		"": false,
-	} {
-		if c.lacksOnlyRepeats(kept, fresh) != allowed {
-			t.Errorf("%s: want %v", kept, allowed)
-		}
-	}
-}

@@ -128,7 +128,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
 	scale := policy.Rule(key.Thing, key.Attribute)
-	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, f.Concern == verdict.AllClear
+	v.InputCount, v.HomeOnly, v.Hazard, v.Clear = int(f.inputs), f.reveals, f.Hazard, f.Concern == verdict.AllClear
 	if span.Offset >= v.InputCount {
 		return v
 	}

@@ -25,10 +25,10 @@ func (v View) Now() Mark {
 	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News, OnSummary: v.onSummary}
 }
 
-// Continues reports whether Changes can bring a follower up to date, whatever a summary said. A picture that has been
-// made since a summary ended cannot say which of the facts that the follower holds went with it.
+// Continues reports whether Changes can bring a follower up to date, whatever a summary said. Only the picture that
+// told it of a summary's facts, and has not been rebuilt since, is sure to know which of them have gone.
 func (v View) Continues(after Mark) bool {
-	return !after.OnSummary || v.read.summarised.Load() || after.State == v.feed.News
+	return !after.OnSummary || after.State == v.feed.News || after.Life == v.read.picture.life && after.Count >= v.read.remembers.Load()
 }
 
 // Changes returns up to limit facts that changed after a mark, oldest change

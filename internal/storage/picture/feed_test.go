@@ -2,6 +2,7 @@ package picture
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"entente/internal/answer"
@@ -71,5 +72,31 @@ func TestNoFollowerKeepsTheMarkOfASummaryThatHasEnded(t *testing.T) {
 				t.Errorf("seed %d: %v still rests on the summary", seed, key)
 			}
 		}
+	}
+}
+
+func TestALaterSummaryHidesNoFactThatAnEarlierOneInvented(t *testing.T) {
+	policy := policyWith(t, "v1", inStep())
+	invented, later := report(tellerOf(1, 2, 3), 1, 60, "open"), report(tellerOf(1, 2, 3), 2, 70, "closed")
+	later.Attribute = "power"
+	for name, next := range map[string]func(*Partition) *Partition{
+		"the same picture": func(p *Partition) *Partition { return p },
+		"a rebuilt one":    func(p *Partition) *Partition { p.reset(p.generation.Load()); return p },
+		"another":          func(*Partition) *Partition { return filled(policy) },
+	} {
+		p := filled(policy)
+		summarize(t, p, summary.All, nil, []record.Record{invented}, nil)
+		var mark Mark
+		p.Read(func(v View) { _, mark, _ = v.Changes(mark, 10) })
+		p.Retire(partner)
+		p = next(p)
+		summarize(t, p, summary.All, nil, []record.Record{later}, nil)
+		p.Read(func(v View) {
+			facts, _, _ := v.Changes(mark, 10)
+			takenBack := slices.ContainsFunc(facts, func(s answer.Summary) bool { return s.Key == bridge && s.InputCount == 0 })
+			if v.Continues(mark) != takenBack || takenBack != (name == "the same picture") {
+				t.Errorf("%s tells %+v, and says that the follower may go on: %t", name, facts, v.Continues(mark))
+			}
+		})
 	}
 }

@@ -17,6 +17,7 @@ type finding struct {
 	hash       uint64 // of the fact, the verdict and its inputs; zero with no claims
 	news       uint64 // like hash, but blind to what is only said again, and not to a summary
 	inputs     uint32
+	untold     uint32         // the repeats among them that no list counts
 	lead       *record.Teller // or nil
 	reportedBy uint32
 	leadSeq    uint64
@@ -31,7 +32,7 @@ type finding struct {
 func (f *finding) outcome() outcome {
 	return outcome{
 		value: f.Value, lead: f.lead, leadSeq: f.leadSeq, leadEra: f.leadEra, hash: f.hash, news: f.news, reportedBy: f.reportedBy,
-		inputs: f.inputs, rank: f.Rank, reasons: f.Reasons, rule: f.Rule, concern: f.Concern,
+		inputs: f.inputs - f.untold, rank: f.Rank, reasons: f.Reasons, rule: f.Rule, concern: f.Concern,
 		marks: mark(f.Rank > 0, isEscalated) | mark(f.spansEras, spansEras) | mark(f.Hazard, showsHazard) | mark(f.reveals, revealsHome) |
 			mark(f.summarized, restsOnSummary) | mark(f.Concern == verdict.AllClear, showsClear),
 	}
@@ -93,6 +94,7 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	f.hash = hashVerdict(key, &f.Verdict, sum)
 	if f.news = f.hash; echoes > 0 {
 		shown := 2 * min(echoes, countedEchoes)
+		f.untold = uint32(echoes - min(echoes, countedEchoes))
 		if f.reveals {
 			shown++
 		}
@@ -128,8 +130,8 @@ func (b *bench) nextToNote(i int) int {
 	return i
 }
 
-// countedEchoes is how many repeats of a fact are news for their number alone. Otherwise a
-// system that follows the change feed, and writes back what it reads, would wake it for ever.
+// countedEchoes is how many repeats of a fact the lists and the change feed count. Otherwise a
+// system that follows the feed, and writes back what it reads, would wake it for ever.
 const countedEchoes = 8
 
 // firstToSay returns the first input listed that says the value shown. That may

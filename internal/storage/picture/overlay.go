@@ -123,7 +123,6 @@ func (p *partition) swap(generation uint64, c change) error {
 		o.Serial = p.serial
 	}
 	p.overlays = append(overlays, c.fresh...)
-	p.summarised.Store(true)
 	p.mu.Unlock()
 	release(c.covered)
 	return nil

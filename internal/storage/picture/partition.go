@@ -36,8 +36,8 @@ type partition struct {
 	overlaid   atomic.Uint64 // the last generation to have been given its overlays
 	drops      atomic.Uint64
 	opened     atomic.Bool
-	summarised atomic.Bool // a summary has stood since the last reset, so the feed knows which facts went with it
-	wary       atomic.Bool // a run was damaged, so new ones stay in memory until a checkpoint
+	remembers  atomic.Uint64 // the first change since the last reset, or zero
+	wary       atomic.Bool   // a run was damaged, so new ones stay in memory until a checkpoint
 
 	// mu guards the rest. It is never held across a call to the disk, or while a fact is judged.
 	mu       sync.Mutex
@@ -153,7 +153,7 @@ func (p *partition) reset(generation uint64) bool {
 	layers, sheets := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets
 	p.layers, p.recent, p.seen, p.caughtUp = nil, map[string]*table{}, coverage{}, nil
 	p.unsaved, p.overlays = true, nil
-	p.summarised.Store(false)
+	p.remembers.Store(p.docket.Changes + 1)
 	p.docket = &docket{standing: standing{Changes: p.docket.Changes}} // so that no Mark is used twice
 	p.mu.Unlock()
 	release(layers)

@@ -91,7 +91,7 @@ func TestAFollowerEndsEqualToAFreshRead(t *testing.T) {
 			for more := true; more; {
 				more = poll(p)
 			}
-			if want := look(p).Stored; !reflect.DeepEqual(withoutEchoes(p, held), withoutEchoes(p, want)) {
+			if want := look(p).Stored; !reflect.DeepEqual(withoutRetellers(held), withoutRetellers(want)) {
 				t.Errorf("follower holds %+v\nwant %+v", held, want)
 			}
 		}
@@ -103,13 +103,10 @@ func TestAFollowerEndsEqualToAFreshRead(t *testing.T) {
 	})
 }
 
-// withoutEchoes blanks what the feed does not tell: which repeat leads, and how many there are of very many.
-func withoutEchoes(p *Partition, facts map[answer.Key]answer.Summary) map[answer.Key]answer.Summary {
+// withoutRetellers blanks what the feed does not tell: which repeat leads.
+func withoutRetellers(facts map[answer.Key]answer.Summary) map[answer.Key]answer.Summary {
 	out := map[answer.Key]answer.Summary{}
 	for key, s := range facts {
-		v, _ := p.Fact(p.Policy(), key, allOf)
-		repeats := slices.DeleteFunc(v.Inputs, func(in answer.Input) bool { return in.Repeats == nil })
-		s.InputCount = min(s.InputCount, v.InputCount-len(repeats)+countedEchoes)
 		if s.Status == "hearsay" {
 			s.Network, s.Authority, s.Source, s.Boot, s.Seq, s.ReportedBy = "", "", "", "", 0, nil
 		}

@@ -27,6 +27,8 @@ type stance struct {
 	Order   [32]byte     // its digest
 	Caps    []timeline.Cap
 	Skews   timeline.Skews
+
+	hash uint64 // of the rest, or zero for one that was read from the disk
 }
 
 func newEdition(policy *verdict.Policy, number uint64) *edition {
@@ -40,6 +42,7 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	}
 	slices.Sort(s.Revoked)
 	s.Revoked = slices.Compact(s.Revoked)
+	s.hash = xxh3.Hash(wire.MustMarshal(s))
 	return &edition{policy, number, s}
 }
 
