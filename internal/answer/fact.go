@@ -134,6 +134,7 @@ type Provenance struct {
 	Latest     *time.Time      `json:"latest" doc:"On the origin network's timeline. Null when unbounded."`
 	Era        string          `json:"era" doc:"The era of earliest and latest. Compare times only within one era of one network."`
 	Confidence uint8           `json:"confidence,omitempty"`
+	Doubt      bool            `json:"doubt,omitempty" doc:"Its sender could not tell whether this is the newest word, so it has no weight."`
 	Withdrawn  bool            `json:"withdrawn,omitempty"`
 	HomeOnly   bool            `json:"home_only,omitempty"`
 	Repeats    json.RawMessage `json:"repeats,omitempty"`

@@ -18,7 +18,7 @@ var Words = Glossary{
 		"pending-ruling":     "A ruling awaits the other networks",
 		"unmapped":           "A report's level has no class",
 		"unreadable":         "A report is in a later format",
-		"unheard":            "A device or outside body that disagrees may have restarted its numbering",
+		"unheard":            "A list, device or outside body disagrees, and nothing shows which is the newer",
 		"repeated-hazard":    "A warning was passed on, and its original has not arrived",
 		"unlisted-issuer":    "An outside body that the treaty does not list disagrees",
 		"revoked":            "A source has been revoked",
@@ -48,6 +48,7 @@ var Words = Glossary{
 		"unauthorised": "A ruling whose author the treaty does not empower.",
 		"ended":        "A ruling whose stated end has provably passed.",
 		"overdrawn":    "Its network has signed more than its budget allows, so only that network's hazards count.",
+		"doubt":        "Its sender could not tell whether this is the newest word. It has no weight, and queues a fact that shows otherwise.",
 		"awaiting":     "It came after its network's summary, and counts once that network has said what it replaces.",
 	},
 	Flags: map[string]string{

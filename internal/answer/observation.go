@@ -55,6 +55,9 @@ func ProvenanceOf(r *record.Record, id record.ID) Provenance {
 		ID: id, Network: t.Network, Authority: t.Authority, Source: t.Source, Level: t.Level, Boot: t.Boot, Seq: r.Seq,
 		Witness: t.WitnessName, Era: r.Stamp.Era.Name(), Confidence: record.Percent(r.Confidence), Withdrawn: r.Value.Kind == record.Withdrawn, HomeOnly: r.HomeOnly,
 	}
+	if p.Doubt = record.IsDoubt(r.Confidence); p.Doubt {
+		p.Confidence = 0
+	}
 	p.Earliest, p.Latest = r.Stamp.Labels()
 	// RFC 3339 cannot spell other years, and a partner's record may hold any reading.
 	if at := time.UnixMicro(r.ObservedAt).UTC(); r.ObservedAt != record.NoReading && 0 <= at.Year() && at.Year() <= 9999 {
@@ -68,6 +71,14 @@ func ProvenanceOf(r *record.Record, id record.ID) Provenance {
 		}
 	}
 	return p
+}
+
+// StoredConfidence returns the confidence as a record has it, but for the mark of a backdated one.
+func (p *Provenance) StoredConfidence() uint8 {
+	if p.Doubt {
+		return record.Doubt
+	}
+	return p.Confidence
 }
 
 // rawJSON passes stored JSON through. A partner's record may hold anything

@@ -76,7 +76,7 @@ func (f *dossier) nameByLikeness(grain time.Duration) {
 		}
 		until := time.Duration(latest.MS) * time.Millisecond
 		if until += (grain - until%grain) % grain; !latest.Era.Label(until).After(*point) {
-			like := record.LikenessOf(in.Network, in.Source, in.Witness, in.Authority, in.Level, in.Bulletin, *in.Value, in.Confidence, latest.Era)
+			like := record.LikenessOf(in.Network, in.Source, in.Witness, in.Authority, in.Level, in.Bulletin, *in.Value, in.StoredConfidence(), latest.Era)
 			in.ID = like.Until(int32(until / record.Tick))
 		}
 	}
@@ -110,7 +110,7 @@ type saying struct {
 }
 
 func sayingOf(in *answer.Input) saying {
-	s := saying{in.Network, in.Source, in.Witness, in.Era, in.Bulletin, record.Value{Kind: record.Withdrawn}, in.Confidence, in.Ruling != nil, in.Repeats != nil}
+	s := saying{in.Network, in.Source, in.Witness, in.Era, in.Bulletin, record.Value{Kind: record.Withdrawn}, in.StoredConfidence(), in.Ruling != nil, in.Repeats != nil}
 	if in.Value != nil {
 		s.value = *in.Value
 	}

@@ -51,6 +51,7 @@ type Observation struct {
 	Age        float64         `json:"age_seconds,omitzero" minimum:"0" doc:"The thing was seen this long before the observation was made, to within a tenth: as for a radio message that is typed in late."`
 	Witness    string          `json:"witness,omitzero" doc:"Who or what, behind this source, saw it: such as one sensor. One witness's report never replaces another's."`
 	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100" doc:"In percent. A number with a decimal point, up to 1.0, is read as a fraction."`
+	Doubt      bool            `json:"doubt,omitzero" doc:"The sender cannot tell whether this is the newest word. It has no weight and ends nothing, and queues the fact if that shows otherwise."`
 	Withdrawn  bool            `json:"withdrawn,omitzero" doc:"The source takes back its claim on this fact."`
 	HomeOnly   bool            `json:"home_only,omitzero" doc:"Never leaves this network."`
 	Shareable  bool            `json:"shareable,omitzero" doc:"The sender knows that what this repeats, tells or weighs may leave the network, though the network cannot tell."`

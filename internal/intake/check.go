@@ -86,10 +86,26 @@ func (o *Observation) Record(r *record.Record) error {
 		Thing: o.Thing, Attribute: o.Attribute, Seq: o.Seq, Value: value,
 		ObservedAt: Reading(o.ObservedAt), Confidence: uint8(o.Confidence), HomeOnly: o.HomeOnly,
 	}
+	if o.Doubt {
+		if err := o.checkDoubt(); err != nil {
+			return err
+		}
+		r.Confidence = record.Doubt
+	}
 	if o.hasExtra() {
 		r.Extra, err = o.extra()
 	}
 	return err
+}
+
+func (o *Observation) checkDoubt() error {
+	if o.Confidence != 0 || o.Repeats != nil || o.Ruling != nil {
+		return bad("doubt", "has no weight, so it cannot have confidence, repeats or ruling")
+	}
+	if edition, _ := record.EditionOf(o.Bulletin); o.Bulletin != "" && !edition.OfFeed() {
+		return bad("doubt", "can name only a bulletin that is the edition of a list, as in ISSUER:FEED@20270102T120000Z")
+	}
+	return nil
 }
 
 var errConfidence = bad("confidence", "must be a number from 1 to 100")
@@ -186,6 +202,7 @@ func (o *Observation) Retell() error {
 		return bad("ruling", "a source that only retells cannot rule")
 	}
 	if o.Repeats == nil && o.Bulletin == "" {
+		o.Doubt = false // a repeat has no weight either
 		o.Repeats = &Reference{Network: record.Unnamed, Source: record.Unnamed, Boot: record.Unnamed}
 	}
 	return nil

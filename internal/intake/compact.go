@@ -36,6 +36,7 @@ const (
 	isDated
 	hasAge
 	isShareable
+	isDoubt
 	unknownFlag
 )
 
@@ -69,7 +70,8 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 			flag(o.Withdrawn, isWithdrawn) | flag(o.HomeOnly, isHomeOnly) |
 			flag(len(o.Note)+len(o.Location)+len(o.Cites)+len(o.Bulletin) > 0, hasTexts) |
 			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling) |
-			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge) | flag(o.Shareable, isShareable)
+			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge) | flag(o.Shareable, isShareable) |
+			flag(o.Doubt, isDoubt)
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, flags), int64(o.Seq-seq))
 		seq = o.Seq
 		dst = append(appendText(appendText(dst, o.Thing), o.Attribute), byte(o.Value.Kind))
@@ -149,7 +151,7 @@ func (c *cursor) observation(o *Observation) {
 	c.bad = c.bad || flags >= unknownFlag
 	c.seq += uint64(c.varint())
 	*o = Observation{Seq: c.seq, Withdrawn: flags&isWithdrawn != 0, HomeOnly: flags&isHomeOnly != 0, Dated: flags&isDated != 0}
-	o.Shareable = flags&isShareable != 0
+	o.Shareable, o.Doubt = flags&isShareable != 0, flags&isDoubt != 0
 	o.Thing, o.Attribute, o.Value.Kind = c.text(), c.text(), record.Kind(c.byte())
 	if o.Value.Kind == record.Text {
 		o.Value.Text = c.text()

@@ -43,7 +43,7 @@ type Record struct {
 	ObservedAt int64 // the device's own clock, in Unix microseconds, or NoReading
 	Stamp      Stamp
 	Extra      *Extra // nil when every field of it would be empty
-	Confidence uint8  // 1 to 100, or 0 when not given, plus Backdated: see Percent
+	Confidence uint8  // 1 to 100, or 0 when not given, plus Backdated: see Percent. Or Doubt
 	HomeOnly   bool
 }
 

@@ -121,7 +121,7 @@ func (j *Judge) mayUpset(origin string, beside []int32, inSight bool) bool {
 	row := j.indexOf(origin)
 	return slices.ContainsFunc(beside, func(b int32) bool {
 		switch c := &j.claims[b]; {
-		case c.Lineage == Unreadable || c.Teller.Network != origin:
+		case c.Lineage == Unreadable || c.Lineage == Doubt || c.Teller.Network != origin:
 			return false
 		case c.Lineage == Bulletin:
 			return inSight && row.told[c.Ref] // it may be a copy, which another stamp times

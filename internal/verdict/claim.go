@@ -12,7 +12,11 @@
 // The first two read nothing of another network, except to find the originals of repeats.
 package verdict
 
-import "entente/internal/record"
+import (
+	"cmp"
+
+	"entente/internal/record"
+)
 
 // A Lineage says how a report came to its source.
 type Lineage uint8
@@ -24,11 +28,12 @@ const (
 	Bulletin           // retells an outside message
 	Ruling             // decides a fact, for someone whom the treaty may empower
 	Unreadable         // holds something that this program cannot interpret
+	Doubt              // says what may be so, and has no weight
 )
 
 // String returns the lineage's name.
 func (l Lineage) String() string {
-	return [...]string{"first-hand", "repeat", "bulletin", "ruling", "unreadable"}[l]
+	return [...]string{"first-hand", "repeat", "bulletin", "ruling", "unreadable", "doubt"}[l]
 }
 
 // A Claim is the part of a stamped observation that a verdict reads.
@@ -41,7 +46,7 @@ type Claim struct {
 	Confidence uint8 // as in a record
 	Lineage    Lineage
 	Marks      Marks  // none unless it is an entry of a summary
-	Ref        string // Extra.Repeats, Bulletin or Ruling, for those lineages
+	Ref        string // Extra.Repeats, Bulletin or Ruling, for those lineages; a doubt's Bulletin
 }
 
 // ClaimOf returns the claim that a record makes. It shares the record's strings.
@@ -53,8 +58,10 @@ func ClaimOf(r *record.Record) Claim {
 // LineageOf returns the Lineage and Ref of a record's claim.
 func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 	switch e := r.Extra; {
-	case r.Value.Kind > record.Withdrawn || record.Percent(r.Confidence) > 100 || e != nil && e.Unknown != "":
+	case r.Value.Kind > record.Withdrawn || e != nil && e.Unknown != "":
 		return Unreadable, ""
+	case record.Percent(r.Confidence) > 100:
+		return lineageOfUncounted(r)
 	case e == nil:
 		return FirstHand, ""
 	case e.Repeats != "":
@@ -71,7 +78,15 @@ func LineageOf(r *record.Record) (lineage Lineage, ref string) {
 	}
 }
 
-// confidence is from 1 to 100, or above for an unreadable claim.
+// lineageOfUncounted takes a record whose confidence is no percentage.
+func lineageOfUncounted(r *record.Record) (lineage Lineage, ref string) {
+	if e := cmp.Or(r.Extra, &record.Extra{}); record.IsDoubt(r.Confidence) && e.Repeats == "" && e.Ruling == "" {
+		return Doubt, e.Bulletin
+	}
+	return Unreadable, ""
+}
+
+// confidence is from 1 to 100, or above for a doubt or an unreadable claim.
 func (c *Claim) confidence() uint8 {
 	percent := record.Percent(c.Confidence)
 	return percent + 100*uint8(count(percent == 0))

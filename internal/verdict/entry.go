@@ -24,6 +24,7 @@ type entry struct {
 
 	lag         lag
 	toNarrowest int32 // added to the claim's index, gives that of its narrowest copy
+	toListing   int32 // likewise, that of the listing of an own feed that a doubt confirms
 	before      int32 // one more than the index of the claim that it follows, or 0
 }
 
@@ -39,6 +40,7 @@ const (
 	unheard // replaced, but in doubt
 	revoked
 	unreadable
+	weightless // a doubt
 )
 
 // read notes each claim's time, and the fact's eras. It takes each claim for a
@@ -104,6 +106,7 @@ func (j *Judge) findEntries() {
 	if j.flagEchoes(); j.now.mayList {
 		j.replaceRelisted()
 	}
+	j.endDoubts()
 	warned := false
 	for _, i := range j.odd {
 		e := &j.entries[i]
@@ -111,7 +114,8 @@ func (j *Judge) findEntries() {
 			j.inputs[i].Role = idleRoles[e.kind]
 		}
 		// What a telling, ruling or repeat means depends on other networks, so it never goes cold.
-		e.lasts = e.lasts || e.kind == repeat || e.kind != noEntry && (j.claims[i].Lineage == Ruling || j.claims[i].Lineage == Bulletin)
+		e.lasts = e.lasts || e.kind == repeat || e.kind != noEntry && (j.claims[i].Lineage == Ruling || j.claims[i].Lineage == Bulletin) ||
+			e.kind == weightless && j.claims[i].Ref != ""
 		e.echo = e.kind == repeat && (j.claims[i].Marks&isEcho != 0 || !j.rule.Sense(j.claims[i].Value).Warns())
 		warned = warned || e.kind == repeat && !e.echo
 	}
@@ -141,7 +145,7 @@ func (j *Judge) kindOf(i int32) entryKind {
 	case c.Lineage == FirstHand && null:
 		return withdrawal
 	}
-	return [...]entryKind{FirstHand: report, Repeat: repeat, Bulletin: telling, Ruling: ruling, Unreadable: unreadable}[c.Lineage]
+	return [...]entryKind{FirstHand: report, Repeat: repeat, Bulletin: telling, Ruling: ruling, Unreadable: unreadable, Doubt: weightless}[c.Lineage]
 }
 
 // A slot is one of a hash table of witnesses and lineages. It is free if its claim is of an earlier fact.

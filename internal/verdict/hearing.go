@@ -32,6 +32,7 @@ type hearing struct {
 	counted  []int32 // standing, and after step 5 counted
 	tellings []int32
 	rulings  []int32
+	doubts   []int32
 	others   []int32 // those that may queue the fact without being counted
 	holding  []int32 // the warnings that no report has answered
 
@@ -64,6 +65,7 @@ type hearing struct {
 type note struct {
 	span               // to the grain
 	issuer     int32   // a bulletin's, numbered from 1 within the fact
+	confirms   int32   // a doubt's listing, or itself
 	member     uint16  // the bloc's network: standing.member, or 0 for a bulletin
 	confidence uint8   // 1 to 100
 	tier       uint8   // the row of the claims that can set it aside
@@ -100,7 +102,7 @@ func (h *hearing) readValue(i int32) { h.rule.ReadInto(&h.values[i], &h.claims[i
 // idleRoles are the roles of entries to which no later step gives another.
 var idleRoles = [...]Role{
 	report: RoleSetAside, telling: RoleRetelling, repeat: RoleRepeat, ruling: RoleUnauthorised,
-	withdrawal: RoleWithdrawal, unheard: RoleReplaced, revoked: RoleRevoked, unreadable: RoleUnreadable,
+	withdrawal: RoleWithdrawal, unheard: RoleReplaced, revoked: RoleRevoked, unreadable: RoleUnreadable, weightless: RoleDoubt,
 }
 
 // tierOf returns the row of the claims that can set aside one of a class.
@@ -128,7 +130,7 @@ func (h *hearing) barred(i int32) Role {
 func (h *hearing) bar(i int32) Role {
 	kind, value := h.entries[i].kind, h.claims[i].Value
 	switch {
-	case kind == repeat || kind == revoked || kind == unreadable:
+	case kind == repeat || kind == revoked || kind == unreadable || kind == weightless:
 		return undecided
 	case h.standings[i]&isUnmapped == 0:
 		return when(h.rule.Sense(value) != treaty.Hazard, RoleOverdrawn)
@@ -160,6 +162,9 @@ func (h *hearing) hear(v *Verdict) {
 	}
 	if len(h.rulings) > 0 {
 		h.applyRulings(v)
+	}
+	if len(h.doubts) > 0 {
+		h.weighDoubts(v)
 	}
 	v.Status, v.Value, v.Hazard = v.Rule.Status(), h.shown.Value, h.shown.Sense == treaty.Hazard
 	h.label(v)
@@ -215,7 +220,7 @@ func (h *hearing) forget() {
 // sort notes each live entry's time and class, and lists it for the step that takes it up.
 func (h *hearing) sort() {
 	h.tellings, h.rulings, h.others, h.untold = h.tellings[:0], h.rulings[:0], h.others[:0], h.untold[:0]
-	h.reasons, h.danger, h.pending, h.weak = 0, false, false, h.weak[:0]
+	h.reasons, h.danger, h.pending, h.weak, h.doubts = 0, false, false, h.weak[:0], h.doubts[:0]
 	resize(&h.counted, len(h.live))
 	plain := h.note(h.counted)
 	odd := h.counted[plain:]
@@ -273,6 +278,8 @@ func (h *hearing) sortOdd(i int32) {
 		h.sortRevoked(i)
 	case e.kind == unreadable:
 		h.doubt(i, ReasonUnreadable)
+	case e.kind == weightless:
+		h.doubts = append(h.doubts, i)
 	}
 }
 
@@ -306,7 +313,7 @@ func (h *hearing) doubt(i int32, reason Reasons) {
 // hearsay is the first line of step 8.
 func (h *hearing) hearsay(v *Verdict) {
 	h.shown = h.rule.Read(record.Value{Kind: record.Withdrawn})
-	if slices.ContainsFunc(h.live, func(i int32) bool { return h.entries[i].kind != repeat && h.entries[i].kind != unreadable }) {
+	if !h.onlyRetold() {
 		return
 	}
 	for _, i := range h.live {
@@ -315,6 +322,14 @@ func (h *hearing) hearsay(v *Verdict) {
 			h.showCautious(i)
 		}
 	}
+}
+
+// onlyRetold reports whether no live entry is a witness's own word, a telling or a ruling.
+func (f *fact) onlyRetold() bool {
+	return !slices.ContainsFunc(f.live, func(i int32) bool {
+		kind := f.entries[i].kind
+		return kind != repeat && kind != unreadable && f.claims[i].Lineage != Doubt
+	})
 }
 
 // showCautious shows the most cautious of some entries' values, if it is more so than the one shown.

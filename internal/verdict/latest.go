@@ -41,6 +41,10 @@ func (j *Judge) takeLatest() {
 				j.own = append(j.own, i)
 			}
 		}
+		if j.claims[last].Lineage == Doubt {
+			j.pruneDoubts(j.own)
+			continue
+		}
 		slices.SortFunc(j.own, j.byStream)
 		var stream []int32
 		for rest := j.own; len(rest) > 0; {

@@ -23,12 +23,18 @@ func (j *Judge) isImported(i int32) bool {
 	return j.now.standings[i]&isImporter != 0 && j.claims[i].Lineage == FirstHand && j.claims[i].Marks == 0
 }
 
+// isOwnDoubt reports whether a claim is a doubt of an authority's own feed, and no entry of a row.
+func (j *Judge) isOwnDoubt(i int32) bool {
+	c := &j.claims[i]
+	return j.now.standings[i]&isLister != 0 && c.Lineage == Doubt && c.Marks == 0 && c.edition().Series == ""
+}
+
 // replaceRelisted is step 3.8. It adds the claims that it looks at to the odd ones.
 func (j *Judge) replaceRelisted() {
 	j.own = j.own[:0]
 	for n := range j.claims {
 		i := int32(n)
-		if !j.isImported(i) || j.now.standings[i]&isRevoked != 0 {
+		if !j.isImported(i) && !j.isOwnDoubt(i) || j.now.standings[i]&isRevoked != 0 {
 			continue
 		}
 		if j.inputs[i].Role == RoleSetAside { // no step has had a reason to look at it
@@ -61,7 +67,28 @@ func (j *Judge) replaceRelisted() {
 				j.told = append(j.told, x)
 			}
 		}
+		doubts := slices.DeleteFunc(slices.Clone(feed), func(i int32) bool { return !j.isOwnDoubt(i) || j.inputs[i].Role != undecided })
+		feed = slices.DeleteFunc(feed, j.isOwnDoubt)
 		j.flagStranded(feed)
+		j.findConfirmed(doubts, feed)
+	}
+}
+
+// findConfirmed ties each of a feed's open doubts to the newest listing that is left with its value.
+func (j *Judge) findConfirmed(doubts, feed []int32) {
+	if len(doubts) == 0 {
+		return
+	}
+	saying := map[record.Value][]int32{}
+	for _, x := range feed {
+		if value := j.rule.Read(j.claims[x].Value).Value; j.inputs[x].Role == undecided {
+			saying[value] = append(saying[value], x)
+		}
+	}
+	for _, i := range doubts {
+		if listings := saying[j.rule.Read(j.claims[i].Value).Value]; len(listings) > 0 {
+			j.entries[i].toListing = slices.MaxFunc(listings, func(x, y int32) int { return cmp.Or(cmp.Compare(j.revision(x), j.revision(y)), j.byName(x, y)) }) - i
+		}
 	}
 }
 
@@ -83,12 +110,12 @@ func (j *Judge) flagStranded(feed []int32) {
 // mayHaveSeen reports whether y's import could have seen x. One of a later era has a lower
 // revision only if its own import did not see y, as when that was lost and has been handed back.
 func (j *Judge) mayHaveSeen(y, x int32) bool {
-	return !j.isOwnListing(x) || j.claims[y].Stamp.Era >= j.claims[x].Stamp.Era
+	return j.revision(x) == 0 || j.claims[y].Stamp.Era >= j.claims[x].Stamp.Era
 }
 
-// revision is above 0 for a listing, and 0 for what an earlier release imported.
+// revision is above 0 for a listing or a doubt, and 0 for what an earlier release imported.
 func (j *Judge) revision(i int32) uint64 {
-	return when(j.isOwnListing(i), 1+record.Revision(j.claims[i].Seq))
+	return when(j.now.standings[i]&isLister != 0, 1+record.Revision(j.claims[i].Seq))
 }
 
 // MayRelist reports whether, under every treaty that has been in force, y is credible for an attribute or of as high a class as x.
@@ -188,4 +215,49 @@ func (l leaders) over(key string, class int) (bulletin, bool) {
 		}
 	}
 	return bulletin{}, false
+}
+
+// standingListings returns, by series, the listings of outside feeds that step 4 has left, each with its teller class.
+func (h *hearing) standingListings() map[string][]bulletin {
+	type message struct {
+		name  string
+		value record.Value
+	}
+	tellers, standing := map[message]int8{}, map[string][]bulletin{}
+	for _, i := range h.live {
+		if h.entries[i].kind == telling && h.barred(i) == undecided {
+			m := message{h.claims[i].Ref, h.values[i].Value}
+			tellers[m] = max(tellers[m], h.standings[i].class())
+		}
+	}
+	for _, i := range h.live {
+		if role := h.inputs[i].Role; h.entries[i].kind == telling && (role == RoleSetAside || role == RoleWithdrawal) {
+			if e := h.claims[i].edition(); e.Series != "" {
+				standing[e.Series] = append(standing[e.Series], bulletin{telling: i, edition: e, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
+			}
+		}
+	}
+	for _, listings := range standing {
+		slices.SortFunc(listings, func(a, b bulletin) int {
+			return cmp.Or(b.edition.Compare(a.edition), cmp.Compare(b.teller, a.teller), h.byMessage(a.telling, b.telling))
+		})
+	}
+	return standing
+}
+
+// amongListings takes a doubt of an outside feed, and that feed's standing listings from the newest down.
+// It returns the one that the doubt confirms, or the doubt itself, and whether one has ended it as in step 4.6.
+func (h *hearing) amongListings(doubt int32, teller int8, listings []bulletin) (confirms int32, ended bool) {
+	const mostCompared = 64 // so that no list makes this quadratic; to read fewer only queues more
+	edition, said := h.claims[doubt].edition(), &h.values[doubt]
+	confirms = doubt
+	for _, y := range slices.Backward(listings[:min(len(listings), mostCompared)]) {
+		if h.values[y.telling] == *said {
+			confirms = y.telling
+		}
+		abroad := h.claims[doubt].Teller.Network != h.claims[y.telling].Teller.Network
+		spared := abroad && said.Graver(&h.values[y.telling]) && h.eras.lead(&h.notes[doubt].span, &h.entries[y.telling].span) > 0
+		ended = ended || y.edition.Revises(edition) && int(y.teller) >= min(int(teller), h.least) && !spared
+	}
+	return confirms, ended
 }

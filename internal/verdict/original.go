@@ -130,7 +130,7 @@ func (j *Judge) holds(originals []original) []bool {
 	}
 	for i, session := range s.sessions {
 		c, key := &j.claims[i], session>>record.BootKeyBits<<record.BootKeyBits
-		if _, named := slices.BinarySearch(s.sought, key); !named || j.inputs[i].Role == RoleSuperseded || c.Marks != 0 {
+		if _, named := slices.BinarySearch(s.sought, key); !named || j.inputs[i].Role == RoleSuperseded || c.Marks != 0 || c.Lineage == Doubt {
 			continue
 		}
 		if j.rule.Sense(c.Value).Warns() {

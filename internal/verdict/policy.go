@@ -16,7 +16,7 @@ type Source struct{ Network, Name string }
 
 // RuleVersion numbers the rule of docs/verdict.md. It is part of every policy's
 // version, so verdicts and summaries that were stored under another rule are made again.
-const RuleVersion = 4
+const RuleVersion = 5
 
 // A Basis is everything besides claims that a verdict depends on.
 type Basis struct {

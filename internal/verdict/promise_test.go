@@ -230,6 +230,9 @@ func TestSayingItAgainChangesNothing(t *testing.T) {
 		case alone(x, records) && !isListing(x): // less surely, or without its token, or after a reboot
 			again.Teller = record.Intern(x.Teller.Network, x.Teller.Source, pick(w, x.Teller.Boot, "next"), "test", x.Teller.Level)
 			again.Seq, again.Confidence, again.Stamp.Earliest = x.Seq+1, pick(w, x.Confidence, 1), pick(w, x.Stamp.Earliest, record.NoEarliest)
+			if lineage(x) == verdict.Doubt {
+				again = doubtOf(again)
+			}
 		default:
 			return nil
 		}
@@ -321,7 +324,9 @@ func mayBeNewer(y, x string) bool {
 
 func TestARepeatChangesNoValueAndQueuesAnUnheardHazard(t *testing.T) {
 	eachWorld(t, func(w *world, records []record.Record) error {
-		records[0].Extra = nil
+		if records[0].Extra = nil; lineage(&records[0]) == verdict.Doubt {
+			records[0].Confidence = 0 // it takes a report to keep the fact from being hearsay
+		}
 		want, repeat := w.decide(records), w.record(nil)
 		original := record.Record{Teller: record.Intern("tessaly", "far-away", "a", "test", "customer"), Seq: 7}
 		repeat.Teller, repeat.Extra = record.Intern("norvale", "desk", "a", "test", "public"), repeatOf(&original)

@@ -148,6 +148,12 @@ func (h *hearing) heed(then *hearing, v *Verdict) {
 	if quiet && h.showsNoHazard(v) && then.shown.Sense == treaty.Hazard {
 		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 	}
+	for _, i := range then.doubts {
+		if then.notes[i].reason != 0 {
+			h.flagUnanswered(i)
+			h.flagUnanswered(then.notes[i].confirms)
+		}
+	}
 	for _, i := range then.holding {
 		if sense := h.rule.Sense(h.claims[i].Value); then.values[i].Sense.Warns() {
 			take(i, sense == treaty.Hazard || then.values[i].Sense == treaty.Hazard || sense == treaty.Unlisted && h.shown.Sense != treaty.Unlisted)

@@ -18,7 +18,7 @@ func TestARetryThatAddsNothingChangesNothing(t *testing.T) {
 		retry.Stamp.Era = pick(w, first.Era, first.Era, first.Era, 1)
 		retry.Stamp.Earliest = pick(w, first.Earliest, first.Earliest, first.Earliest+1, -ticksPerMinute, record.NoEarliest)
 		retry.Stamp.Latest = pick(w, first.Latest, 0, 30*ticksPerMinute, 2000*ticksPerMinute, record.NoLatest)
-		if record.IsBackdated(retry.Confidence) {
+		if record.IsBackdated(retry.Confidence) || record.IsDoubt(retry.Confidence) {
 			retry.Stamp.Latest = first.Latest // the rule reads that, so stores give such a retry the stamp that is held
 		}
 		if retry.Stamp == first || !retry.Stamp.AddsNothingTo(first) {

@@ -52,13 +52,13 @@ type Entry struct {
 // Sound reports whether a Judge can take an entry that came from anyone.
 func (e *Entry) Sound() bool {
 	switch m := e.Marks &^ (IsEntry | wasRevoked); {
-	case e.Marks&IsEntry == 0 || e.Lineage > Unreadable || !e.Value.Canonical():
+	case e.Marks&IsEntry == 0 || e.Lineage > Doubt || !e.Value.Canonical():
 		return false
 	case m.IsAnswer():
 		return e.Lineage == Unreadable && (m == answersNames && len(e.Ref)%prefixSize == 0 || m&^isEcho == answersOriginal)
 	case e.Lineage == Unreadable:
 		return m == 0 || m == isToken
-	case e.Value.Kind > record.Withdrawn || e.Confidence > 100:
+	case e.Value.Kind > record.Withdrawn || e.Confidence > 100 && e.Lineage != Doubt:
 		return false
 	case e.Lineage == Ruling:
 		_, readable := record.Weighed(e.Ref)
@@ -76,6 +76,8 @@ type Row struct {
 	Entries []Entry
 	// Of says which claim each entry stands for. Tokens and answers have no place in it.
 	Of []int32
+	// RuledAs says likewise by whose id a ruling names each entry.
+	RuledAs []int32
 	// Verdict is that on the network's own claims.
 	Verdict Verdict
 }
@@ -88,8 +90,9 @@ func (j *Judge) Row(p *Policy, thing, attribute string, claims []Claim, idOf fun
 	r := &j.row
 	r.Verdict = j.decideLive()
 	r.Entries, r.Of = r.Entries[:0], j.worthSending(append(r.Of[:0], j.live...))
+	r.RuledAs = r.RuledAs[:0]
 	for _, i := range r.Of {
-		r.Entries = append(r.Entries, Entry{Claim: j.entryOf(i)})
+		r.Entries, r.RuledAs = append(r.Entries, Entry{Claim: j.entryOf(i)}), append(r.RuledAs, i+j.entries[i].toListing)
 	}
 	j.addTokens()
 	j.giveIDs(q)
@@ -113,7 +116,7 @@ func (j *Judge) worthSending(live []int32) []int32 {
 	if !slices.ContainsFunc(live, func(i int32) bool { return j.entries[i].kind == repeat || j.entries[i].kind == telling }) {
 		return live
 	}
-	hearsay, retold := j.row.Verdict.Rule == OnlyRepeats, j.retellings(live)
+	hearsay, retold := j.onlyRetold(), j.retellings(live)
 	return slices.DeleteFunc(live, func(i int32) bool { return retold[i] || j.entries[i].echo && !hearsay })
 }
 
@@ -122,7 +125,7 @@ func (j *Judge) worthSending(live []int32) []int32 {
 func (j *Judge) appendLurking(list []int32) []int32 {
 	from := len(list)
 	for _, i := range j.odd {
-		if j.entries[i].kind == noEntry && j.inputs[i].Role == RoleReplaced && j.claims[i].Lineage != Ruling && j.rule.Sense(j.claims[i].Value) == treaty.Hazard {
+		if j.entries[i].kind == noEntry && j.inputs[i].Role == RoleReplaced && j.claims[i].Lineage != Ruling && j.claims[i].Lineage != Doubt && j.rule.Sense(j.claims[i].Value) == treaty.Hazard {
 			list = append(list, i)
 		}
 	}
@@ -279,7 +282,7 @@ func (j *Judge) giveIDs(q Question) {
 		return
 	}
 	for k, i := range j.row.Of {
-		if id := j.idOf(int(i)); wanted[prefixOf(id)] {
+		if id := j.ruledAs(i); wanted[prefixOf(id)] {
 			j.row.Entries[k].ID = id
 		}
 	}

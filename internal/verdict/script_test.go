@@ -30,7 +30,7 @@ var update = flag.Bool("update", false, "rewrite the expected output of the scri
 //	cap NETWORK TIME
 //	decide                      print the verdict; the indented lines are the expected output
 //
-// The keys are seq, boot, era, reads (the device's clock), backdated, confidence, copies (from that many sources), cites, repeats, bulletin, weighed, lasts, under and unknown.
+// The keys are seq, boot, era, reads (the device's clock), backdated, doubt, confidence, copies (from that many sources), cites, repeats, bulletin, weighed, lasts, under and unknown.
 // A ruling that lasts, even 0s, is in format 2. What a repeat names is a report, or any other word.
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
@@ -115,6 +115,9 @@ func (s *script) report(name string, words []string) {
 	r.Stamp.Era, r.Confidence = record.Era(must(strconv.Atoi(keys["era"]))), uint8(must(strconv.Atoi(keys["confidence"])))
 	if _, ok := keys["backdated"]; ok {
 		r.Confidence |= record.Backdated
+	}
+	if _, ok := keys["doubt"]; ok {
+		r.Confidence = record.Doubt
 	}
 	r.ObservedAt = record.NoReading
 	if reads, ok := keys["reads"]; ok {

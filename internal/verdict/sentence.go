@@ -57,7 +57,7 @@ var reasonClauses = [...]string{
 	"a ruling awaits agreement",
 	"a report comes from a level that the treaty does not map",
 	"a report is in a format that this release cannot read",
-	"a device or outside body that says otherwise may have restarted its numbering",
+	"a list, device or outside body says otherwise, and may be the newer",
 	"a warning was passed on whose original has not arrived",
 	"an outside body that the treaty does not list says otherwise",
 	"a source that spoke on it has been revoked",

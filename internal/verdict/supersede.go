@@ -24,6 +24,9 @@ import (
 //
 // No ruling is superseded, since only a policy can tell whether it is one of hazard.
 func Supersedes(y, x *Claim) bool {
+	if x.Lineage == Doubt {
+		return y.Lineage == Doubt && outlasts(y, x)
+	}
 	if y.Confirms() || x.Confirms() {
 		return reconfirms(y, x)
 	}

@@ -27,7 +27,7 @@ func TiesOf(c *Claim) (t Ties) {
 	const aSource, aWitness, aNumber, aBulletin, aTelling = 0, 1, 2, 3, 4
 	source := c.Teller.SessionKey >> record.BootKeyBits
 	switch c.Lineage {
-	case FirstHand:
+	case FirstHand, Doubt:
 		t.Has[0] = tieOf(aSource, source, 0)
 		if t.Needs[0] = t.Has[0]; c.Teller.WitnessName != "" {
 			t.Has[1] = tieOf(aWitness, uint64(c.Teller.Witness), 0)

@@ -120,7 +120,7 @@ const (
 	ReasonPendingRuling             // a ruling that says otherwise waits for the other members
 	ReasonUnmapped                  // an input's level has no class
 	ReasonUnreadable                // an input is in a later format
-	ReasonUnheard                   // a replaced report that says otherwise may be its device's newest
+	ReasonUnheard                   // a doubt, or a replaced report, says otherwise and may be the newest
 	ReasonRepeatedHazard            // a warning was passed on, and its original has not arrived
 	ReasonUnlistedIssuer            // a bulletin says otherwise, and the treaty does not list its issuer
 	ReasonRevoked                   // a source that spoke on it has been revoked
@@ -166,6 +166,7 @@ const (
 	RoleEnded        // a ruling whose stated end has provably passed
 	RoleOverdrawn    // it is no hazard, and its network is overdrawn
 	RoleAwaiting     // it is beside a row, and counts once a patch has come
+	RoleDoubt        // it has no weight, and while it is fresh it queues a fact that disagrees
 )
 
 // IsInput reports whether a claim with this role belongs in the fact's list of
@@ -179,5 +180,5 @@ func (r Role) Counted() bool { return r == RoleSupports || r == RoleOpposes }
 func (r Role) String() string {
 	return [...]string{"undecided", "superseded", "copy", "supports", "opposes", "set-aside", "replaced",
 		"withdrawal", "repeat", "retelling", "revoked", "unmapped", "unreadable",
-		"ruling", "pending", "reopened", "overruled", "unauthorised", "ended", "overdrawn", "awaiting"}[r]
+		"ruling", "pending", "reopened", "overruled", "unauthorised", "ended", "overdrawn", "awaiting", "doubt"}[r]
 }

@@ -151,7 +151,7 @@ func (h *hearing) ageNumbers(counted []int64) {
 }
 
 // vote weighs the ballots by their halvings. A witness has one vote for each of its
-// values, that of its heaviest claim, divided by the number of those values.
+// values, that of its heaviest claim, divided by the number of those values unless it is for the most cautious.
 func (h *hearing) vote() {
 	ballots, sharing := h.ballots, 0
 	for k := range ballots {
@@ -179,8 +179,11 @@ func (h *hearing) vote() {
 				values++
 			}
 		}
+		gravest := slices.MinFunc(own, func(a, b *ballot) int { return h.values[a.claim].Compare(&h.values[b.claim]) })
 		for _, b := range own {
-			b.weight /= values
+			if b != gravest {
+				b.weight /= values
+			}
 		}
 	}
 }

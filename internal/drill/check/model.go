@@ -31,6 +31,10 @@ type judgement struct {
 	rulings        []*claim // those that step 9 takes
 	retimers       []*claim // see retiming
 	settling       []*claim
+	revokedDoubts  []*claim
+	reports        []*claim // those that step 3 has left
+	listings       []*claim // those of outside feeds that step 4 has left
+	doubting       []*claim // the doubts that queue the fact
 	awaited        *record.Value
 }
 
@@ -42,7 +46,7 @@ func (m *Model) Decide(held []Held) Verdict {
 		restored, _ := m.hear(held, true)
 		opened = j.rule.hazard(restored.Value)
 	}
-	j.rank(all, opened)
+	j.rank(held[0].Thing, all, opened)
 	return j.Verdict
 }
 
@@ -61,13 +65,14 @@ func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
 	}
 	j.retimers = j.retiming()
 	j.applyRulings()
+	j.weighDoubts(held, all)
 	return j, all
 }
 
 // hearReports is steps 1 to 8. Lends says which bulletins with no credible teller keep their issuer's class.
 func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgement, []*claim) {
 	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), restores: restores}
-	all := m.claims(held, j.rule)
+	all := m.claims(slices.DeleteFunc(slices.Clone(held), isDoubt), j.rule)
 	j.inputs = left(all)
 	j.count(all, lends)
 	j.decideWithoutRulings()
@@ -89,10 +94,12 @@ func (j *judgement) count(all []*claim, lends string) {
 	}
 	j.latestOfWitnesses(where(left(j.inputs), func(c *claim) bool { return !isTelling(c) && !isOwnListing(c) }))
 	j.latestOfFeeds(j.inputs, j.rule)
+	j.reports = where(left(j.inputs), func(c *claim) bool { return c.lineage() == "first-hand" })
 	j.cool(j.inputs, j.rule)
 	j.takenBack(where(all, func(c *claim) bool { return isTelling(c) && !isListed(c) }))
 	j.echoed(where(all, func(c *claim) bool { return isTelling(c) && !c.Revoked }))
 	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule, lends)
+	j.listings = where(j.inputs, func(c *claim) bool { return isTelling(c) && isListed(c) && (c.role == "" || c.role == "withdrawal") })
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })
 	if j.restores {
 		give("", where(j.inputs, j.weak))

@@ -23,6 +23,7 @@ func (j *judgement) causes() []*claim {
 	return where(slices.Concat(
 		where(j.counted, unsure),
 		where(j.doubted, j.disagrees),
+		where(j.revokedDoubts, revoked),
 		where(j.retimers, func(*claim) bool { return !r.hazard(j.Value) }),
 		where(j.inputs, func(c *claim) bool { return c.role == "unmapped" || repeatedHazard(c) || revoked(c) }),
 	), func(c *claim) bool {
@@ -54,13 +55,13 @@ func (j *judgement) echoes(repeat *claim) bool {
 }
 
 // rank is step 10. The fact is opened if it would show a hazard, but for the revocation of weak sources.
-func (j *judgement) rank(all []*claim, opened bool) {
+func (j *judgement) rank(thing string, all []*claim, opened bool) {
 	r := j.rule
 	supporting, opposing := r.sides(j.counted, j.Value)
 	give("supports", supporting)
 	give("opposes", opposing)
 
-	causes, contested := j.causes(), j.Status == "contested"
+	causes, contested := append(j.causes(), j.doubting...), j.Status == "contested"
 	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || slices.ContainsFunc(j.settling, j.mayBeOver) ||
 		j.showsMisfit(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
@@ -71,7 +72,7 @@ func (j *judgement) rank(all []*claim, opened bool) {
 		}
 	}
 	if inDoubt || len(causes) > 0 {
-		kind, _, hasKind := strings.Cut(all[0].Thing, "/")
+		kind, _, hasKind := strings.Cut(thing, "/")
 		j.Rank = 1
 		add(8000, contested)
 		add(4000, stale || r.hazard(j.Value) || j.awaited != nil && r.hazard(*j.awaited) ||

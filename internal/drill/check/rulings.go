@@ -13,10 +13,12 @@ func isRuling(c *claim) bool { return c.lineage() == "ruling" }
 func (c *claim) names(other *claim) bool { return slices.Contains(c.weighed, other.ID) }
 
 // weighs is names for any input. A report or a telling can also be named by its likeness.
-func (m *Model) weighs(ruling, c *claim) bool {
+func (m *Model) weighs(ruling, c *claim) bool { return ruling.names(c) || m.likens(ruling, c) }
+
+func (m *Model) likens(ruling, c *claim) bool {
 	s, lineage := c.Stamp, c.lineage()
-	if ruling.names(c) || lineage != "first-hand" && lineage != "bulletin" || s.Latest == record.NoLatest || s.Earliest > s.Latest {
-		return ruling.names(c)
+	if lineage != "first-hand" && lineage != "bulletin" || s.Latest == record.NoLatest || s.Earliest > s.Latest {
+		return false
 	}
 	_, witness, _ := strings.Cut(c.Boot, "\xff")
 	bulletin := c.Extra.Bulletin

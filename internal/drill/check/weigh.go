@@ -39,7 +39,10 @@ func (m *Model) weigh(counted []*claim, halvings map[*claim]int64) {
 				return cmp.Or(cmp.Compare(a.weight, b.weight), a.class-b.class, cmp.Compare(a.Network, b.Network),
 					cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(aTo, bTo), cmp.Compare(aFrom, bFrom), byName(b, a))
 			})
-			vote := heaviest.weight / int64(len(values))
+			vote := heaviest.weight
+			if heaviest.value != m.ruleFor(heaviest.Thing, heaviest.Attribute).values(own)[0] {
+				vote /= int64(len(values))
+			}
 			for _, c := range same {
 				c.weight = 0
 			}

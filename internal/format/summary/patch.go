@@ -102,7 +102,7 @@ type Draft struct {
 // DraftOf returns the draft of a row. idOf is that of the claims that it was made from.
 func DraftOf(r verdict.Row, idOf func(i int) record.ID) Draft {
 	d := Draft{slices.Clone(r.Entries), make([]bool, len(r.Entries))}
-	for k, i := range r.Of {
+	for k, i := range r.RuledAs {
 		d.entries[k].ID, d.named[k] = idOf(int(i)), r.Entries[k].ID != record.ID{}
 	}
 	return d

@@ -94,7 +94,7 @@ func pruneSession(session []Claim) []Claim {
 	}
 	// A claim can be spent only by one of its own lineage and reference, and a confirmation only by another.
 	refOf := func(c *Claim) string {
-		if c.Confirms() {
+		if c.Confirms() || c.Lineage == verdict.Doubt {
 			return ""
 		}
 		return c.Ref

@@ -182,7 +182,7 @@ func (r *Reader) mould(eras []era) (m mould) {
 	if m.marks&isNegative != 0 {
 		m.sign = -1
 	}
-	if m.lineage > verdict.Unreadable {
+	if m.lineage > verdict.Doubt {
 		r.fail()
 	}
 	return m

@@ -64,6 +64,9 @@ func seenAt(r *record.Record) int64 {
 }
 
 func speaksOfPlace(r *record.Record) bool {
+	if record.IsDoubt(r.Confidence) {
+		return false
+	}
 	if r.Value.Kind == record.Withdrawn {
 		return r.Extra == nil || r.Extra.Note != record.ReplacedNote
 	}
