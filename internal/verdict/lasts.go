@@ -15,13 +15,13 @@ func (h *hearing) ended(i int32) bool {
 	return lasts > 0 && past(h.row(h.tiers)[n.era], &n.span) > lasts.Milliseconds()
 }
 
-// readClocks returns the live reports and bulletins that have a latest bound, and makes them the set in hand.
-// That bound is a time that has come, whatever they say and however old they may be.
+// readClocks returns the live reports and bulletins that have a bound, and makes them the set in hand.
+// The latest, or else the earliest, is a time that has come, whatever they say and however old they may be.
 func (h *hearing) readClocks() (clocks []int32) {
 	h.later.reset()
 	for _, k := range h.live {
-		if n, lineage := &h.notes[k], h.claims[k].Lineage; (lineage == FirstHand || lineage == Bulletin && h.inputs[k].Role != RoleRetelling) && n.latest != noLatest {
-			h.later.add(n.era, n.latest-h.grain)
+		if n, lineage := &h.notes[k], h.claims[k].Lineage; (lineage == FirstHand || lineage == Bulletin && h.inputs[k].Role != RoleRetelling) && (n.latest != noLatest || n.earliest != noEarliest) {
+			h.later.add(n.era, either(n.latest == noLatest, n.earliest, n.latest-h.grain))
 			clocks = append(clocks, k)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
@@ -71,7 +70,7 @@ func TestAReportOlderThanOneThatARulingNamesDoesNotPutItsEndInDoubt(t *testing.T
 	}
 }
 
-// A report with no latest bound is no clock, and yet makes cold the one that was.
+// A report with no latest bound makes cold an earlier clock, so it must be one itself.
 func TestAnEndlessReportLeavesARulingsEndInDoubt(t *testing.T) {
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{})})
 	ruling := timed("duty", 3, "open", 1, &record.Extra{Ruling: record.NewTimedRuling(nil, time.Hour)})
@@ -83,6 +82,7 @@ func TestAnEndlessReportLeavesARulingsEndInDoubt(t *testing.T) {
 	if v := decide(new(verdict.Judge), p, []record.Record{ruling, clock}); v.Reasons != verdict.ReasonUnknownAge {
 		t.Fatalf("without it the fact is %s, queued for %v", gist(v), v.Reasons.Names())
 	}
-	v := decide(new(verdict.Judge), p, []record.Record{ruling, clock, endless})
-	knownissue.Shows(t, "endless-report-ends-a-doubt", v.Rank == 0, "it is %s, queued for %v", gist(v), v.Reasons.Names())
+	if v := decide(new(verdict.Judge), p, []record.Record{ruling, clock, endless}); v.Reasons != verdict.ReasonUnknownAge {
+		t.Errorf("with it the fact is %s, queued for %v", gist(v), v.Reasons.Names())
+	}
 }

@@ -131,8 +131,8 @@ func (f *fact) ruledAs(i int32) record.ID { return f.idOf(int(i + f.entries[i].t
 
 // weighDoubts is step 10, for the live doubts.
 func (h *hearing) weighDoubts(v *Verdict) {
-	shown, listings := h.shown, h.standingListings()
-	var open, asked []int32
+	shown, holding, listings := h.shown, len(h.holding), h.standingListings()
+	var open []int32
 	for _, i := range h.doubts {
 		n, s, edition := &h.notes[i], h.standings[i], h.claims[i].edition()
 		teller, confirms := n.voice, i+h.entries[i].toListing
@@ -146,12 +146,12 @@ func (h *hearing) weighDoubts(v *Verdict) {
 				continue
 			}
 		}
-		n.confirms, open, asked = confirms, append(open, i), append(asked, i, when(edition.Series != "", confirms-i)+i)
+		n.confirms, open = confirms, append(open, i)
 	}
-	answered := h.answered(v, asked)
+	h.markAnswered(v, open)
 	for _, i := range open {
 		n, said := &h.notes[i], &h.values[i]
-		if n.named = answered[i] || h.entries[n.confirms].kind == telling && answered[n.confirms]; !h.fresh(i) {
+		if !h.fresh(i) {
 			continue
 		}
 		n.reason = ReasonUnheard
@@ -166,8 +166,11 @@ func (h *hearing) weighDoubts(v *Verdict) {
 			h.showCautious(i)
 		}
 	}
-	switch {
-	case h.shown == shown || v.Rule.Status() == Contested:
+	if len(h.holding) == holding {
+		return
+	}
+	switch h.showCautious(h.counted...); {
+	case v.Rule.Status() == Contested:
 	case v.Rule == Ruled:
 		v.Rule = Reopened
 		for _, i := range h.live {
@@ -181,12 +184,9 @@ func (h *hearing) weighDoubts(v *Verdict) {
 	default:
 		v.Rule = HazardHeld
 	}
-	if v.Rule.Status() == Contested && h.shown != shown {
-		h.showCautious(h.counted...)
-	}
 }
 
-// warier reports whether a value is safer to act on than another. Any but the all-clear is, than none.
+// warier reports whether a value is safer to act on than another. None is warier than a clear value, and any but the all-clear than none.
 func (h *hearing) warier(x, than *treaty.Reading) bool {
 	switch {
 	case !h.rule.Graded() || x.Sense == treaty.Unlisted && than.Sense == treaty.Unlisted:
@@ -194,33 +194,46 @@ func (h *hearing) warier(x, than *treaty.Reading) bool {
 	case than.Sense == treaty.NoValue:
 		return !h.rule.AllClear(x.Value)
 	}
-	return x.Compare(than) < 0
+	return x.Graver(than)
 }
 
-// answered returns those of some entries that are named by rulings which settle the fact, or which did until reports took over their value.
-func (h *hearing) answered(v *Verdict, entries []int32) map[int32]bool {
+// markAnswered notes the doubts that are named by rulings which settle the fact, or which did until reports took over their value.
+// A ruling answers none that comes after its stated end.
+func (h *hearing) markAnswered(v *Verdict, doubts []int32) {
 	rulings := slices.DeleteFunc(slices.Clone(h.rulings), func(i int32) bool {
 		role := h.inputs[i].Role
 		return (role != RoleRuling || v.Rule != Ruled) && (role != RoleSetAside || !h.agrees(i, &h.shown))
 	})
-	if len(rulings) == 0 || v.Rule != Ruled && !h.suffice(rulings, false) {
-		return nil
+	if v.Rule != Ruled && len(rulings) > 0 && !h.suffice(rulings, false) {
+		rulings = nil
 	}
-	// The index serves only for likenesses, since several doubts and their listing can go by one id.
-	answered, byName := map[int32]bool{}, h.byID(entries)
-	clear(byName.byID)
-	named := map[record.ID]bool{}
-	for _, ruling := range rulings {
-		for _, i := range h.named(ruling, byName) {
-			answered[i] = true
+	// Several doubts can go by one name, which is their listing's.
+	var entries []int32
+	byName, through := map[record.ID][]int32{}, map[int32][]int32{}
+	for _, i := range doubts {
+		if h.notes[i].named = false; len(rulings) == 0 {
+			continue
 		}
+		entries, through[i], byName[h.ruledAs(i)] = append(entries, i), append(through[i], i), append(byName[h.ruledAs(i)], i)
+		if listing := h.notes[i].confirms; h.entries[listing].kind == telling {
+			entries, through[listing], byName[h.ruledAs(listing)] = append(entries, listing), append(through[listing], i), append(byName[h.ruledAs(listing)], i)
+		}
+	}
+	byLikeness := index{byLikeness: h.byID(entries).byLikeness}
+	delete(byName, record.ID{})
+	for _, ruling := range rulings {
+		var named []int32
 		weighed, _ := record.Weighed(h.claims[ruling].Ref)
 		for _, id := range weighed {
-			named[id] = id != record.ID{}
+			named = append(named, byName[id]...)
+		}
+		for _, like := range h.named(ruling, byLikeness) {
+			named = append(named, through[like]...)
+		}
+		lasts, _ := record.Lasts(h.claims[ruling].Ref)
+		for _, i := range named {
+			n := &h.notes[i]
+			n.named = n.named || lasts == 0 || h.eras.lead(&n.span, &h.notes[ruling].span) <= lasts.Milliseconds()
 		}
 	}
-	for _, i := range entries {
-		answered[i] = answered[i] || named[h.ruledAs(i)]
-	}
-	return answered
 }

@@ -82,7 +82,7 @@ func (j *judgement) sinceDoubted(d *claim, all []*claim) (confirms *claim, ended
 		})
 	}
 	reports := where(all, func(y *claim) bool { return y.lineage() == "first-hand" && sameWitness(y, d) && !isOwnListing(y) })
-	return nil, j.exact().leadOf(where(reports, func(y *claim) bool { return !y.outnumbered }))(d) > 0 || slices.ContainsFunc(reports, func(y *claim) bool {
+	return nil, j.exact().leadOf(where(reports, func(y *claim) bool { return !y.outnumbered && !y.outdone }))(d) > 0 || slices.ContainsFunc(reports, func(y *claim) bool {
 		outnumbers := !y.Backdated && y.Stamp.Era == d.Stamp.Era && y.Stamp.Earliest >= d.Stamp.Earliest
 		return y.Boot == d.Boot && y.Seq > d.Seq && (outnumbers || imported && y.Stamp.Era >= d.Stamp.Era)
 	})
@@ -103,6 +103,7 @@ func (j *judgement) weighDoubts(held []Held, all []*claim) {
 			answering = nil
 		}
 	}
+	var holding []*claim
 	for _, d := range j.doubtsOf(held) {
 		if d.Revoked {
 			d.role, d.cold, j.revokedDoubts = "revoked", j.coldDoubt(d), append(j.revokedDoubts, d)
@@ -115,6 +116,9 @@ func (j *judgement) weighDoubts(held []Held, all []*claim) {
 			credible = credible || class >= r.CredibleClass && r.hazard(d.value)
 		}
 		answered := slices.ContainsFunc(answering, func(ruling *claim) bool {
+			if lasts, _ := record.Lasts(ruling.Extra.Ruling); lasts > 0 && j.coarse().leadOf([]*claim{d})(ruling) > lasts.Milliseconds() {
+				return false
+			}
 			if confirms != nil && !isListed(d) {
 				return ruling.names(confirms) || j.likens(ruling, d)
 			}
@@ -124,14 +128,16 @@ func (j *judgement) weighDoubts(held []Held, all []*claim) {
 			continue
 		}
 		j.doubting = append(j.doubting, d)
-		warier := r.Graded() && !withdrawn(d) && r.caution(d.value, j.Value) < 0 && (!r.unlisted(d.value) || !r.unlisted(shown)) &&
-			(shown.Kind != record.Withdrawn || !r.AllClear(d.value))
-		if credible && warier && (!r.AnyClassAnswers || !j.overtaken(d, j.Treaty.CredibleClass)) {
-			j.Value = d.value
+		warier := r.saysWorse(d, &claim{Held: &Held{Observation: Observation{Value: shown}}, value: shown}) && (!r.unlisted(d.value) || !r.unlisted(shown))
+		if shown.Kind == record.Withdrawn {
+			warier = !r.AllClear(d.value)
+		}
+		if r.Graded() && credible && warier && (!r.AnyClassAnswers || !j.overtaken(d, j.Treaty.CredibleClass)) {
+			holding = append(holding, d)
 		}
 	}
 	switch {
-	case j.Value == shown:
+	case len(holding) == 0:
 		return
 	case j.Rule == "ruled":
 		give("reopened", j.settling)
@@ -139,7 +145,8 @@ func (j *judgement) weighDoubts(held []Held, all []*claim) {
 	case j.Status != "contested":
 		j.Rule = "hazard-held"
 	}
-	j.Status, j.Value = "contested", r.values(append(slices.Clip(j.counted), &claim{value: j.Value}))[0]
+	heard := slices.Concat(j.counted, holding, []*claim{{value: shown}})
+	j.Status, j.Value = "contested", r.values(where(heard, func(c *claim) bool { return c.value.Kind != record.Withdrawn }))[0]
 }
 
 // coldDoubt reports whether a doubt's own network has set it aside, as it would a report.

@@ -75,12 +75,15 @@ func (m mandate) suffice(rulings []*claim) bool {
 func (j *judgement) clocks() ([]*claim, map[Era]int64) {
 	k := j.coarse()
 	reports := where(j.inputs, func(x *claim) bool {
-		_, bounded := k.latest(x)
-		return bounded && !x.cold && (x.lineage() == "first-hand" && (x.role != "replaced" || x.flag != "") || x.lineage() == "bulletin" && x.role != "retelling")
+		_, starts := k.earliest(x)
+		_, ends := k.latest(x)
+		return (starts || ends) && !x.cold && (x.lineage() == "first-hand" && (x.role != "replaced" || x.flag != "") || x.lineage() == "bulletin" && x.role != "retelling")
 	})
 	return reports, greatest(reports, func(x *claim) (int64, bool) {
-		ms, _ := k.latest(x)
-		return ms - k.grain, true
+		if ms, ends := k.latest(x); ends {
+			return ms - k.grain, true
+		}
+		return k.earliest(x)
 	})
 }
 
@@ -99,9 +102,9 @@ func (j *judgement) mayBeOver(c *claim) bool {
 	started := greatest(reports, j.coarse().earliest)
 	return lasts > 0 && !j.rule.warning(c.value) && slices.ContainsFunc(reports, func(x *claim) bool {
 		_, related := j.coarse().Floor(c.era(), 0, x.era())
-		end, _ := j.coarse().latest(x)
+		end, ends := j.coarse().latest(x)
 		start, begun := started[x.era()]
-		return !related && isAnchor(x.era(), come) && (!begun || start <= end) && !j.weighs(c, x)
+		return !related && isAnchor(x.era(), come) && (!begun || !ends || start <= end) && !j.weighs(c, x)
 	})
 }
 
