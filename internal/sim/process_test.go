@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"bytes"
-	"flag"
 	"fmt"
-	"os"
 	"os/exec"
-	"regexp"
 	"strconv"
-	"strings"
 	"testing"
+
+	"entente/internal/testkit/ownprocess"
 )
 
 // A seed also fixes crypto/rand, which belongs to the whole process. So stories can
@@ -30,21 +27,10 @@ func sideBySide(t *testing.T) {
 
 // inOwnProcess has a new process run the test with one seed, and takes on its outcome.
 func inOwnProcess(t *testing.T, seed uint64) {
-	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", only, "-seeds", fmt.Sprint(seed))
-	for _, name := range []string{"log", "records", "test.gocoverdir"} {
-		cmd.Args = append(cmd.Args, "-"+name, flag.Lookup(name).Value.String())
-	}
-	// A story keeps about one thread busy. A second lets goroutines truly race, and more only spin.
-	cmd.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
-	out, err := cmd.CombinedOutput()
-	fmt.Fprint(t.Output(), string(framing.ReplaceAll(out, nil)))
-	if err != nil {
-		t.Fatalf("the story's process ended with %v", err)
-	} else if !bytes.Contains(out, []byte("--- PASS: "+t.Name()+" ")) {
-		t.Fatal("the story's process did not run this test")
-	}
+	ownprocess.Run(t, func(cmd *exec.Cmd) {
+		ownprocess.PassOn(cmd, "log", "records")
+		cmd.Args = append(cmd.Args, "-seeds", fmt.Sprint(seed))
+		// A story keeps about one thread busy. A second lets goroutines truly race, and more only spin.
+		cmd.Env = append([]string{"GOMAXPROCS=2"}, cmd.Env...)
+	})
 }
-
-// framing matches the lines in which a test binary says what it ran, which this one says again.
-var framing = regexp.MustCompile(`(?m)^ *(=== (RUN|NAME) .*|--- (PASS|FAIL): .*|PASS|FAIL)\n`)
