@@ -42,6 +42,7 @@ type drill struct {
 
 // Run conducts a drill. A broken promise is in the report; an error means that
 // the drill could not go on, and the report then has what came before.
+// The nodes' files outlast a drill that fails, unless it was interrupted.
 func Run(ctx context.Context, o Options, progress io.Writer) (*Report, error) {
 	if err := o.complete(); err != nil {
 		return nil, err
@@ -53,16 +54,20 @@ func Run(ctx context.Context, o Options, progress io.Writer) (*Report, error) {
 		if dir, err = os.MkdirTemp("", "entente-drill-"); err != nil {
 			return nil, err
 		}
-		defer os.RemoveAll(dir) //nolint:errcheck // a leftover is in the temporary directory
 	}
-	ctx, abort := context.WithCancelCause(ctx)
+	running, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	err := d.run(ctx, abort, dir)
+	err := d.run(running, abort, dir)
 	if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
+		err = cmp.Or(context.Cause(running), err)
 		d.report.Problems = append(d.report.Problems, "the drill stopped: "+err.Error())
 	}
 	d.report.finish()
+	if !d.report.OK && d.lab != nil && ctx.Err() == nil {
+		d.report.Kept = dir // the failure may not come again
+	} else if o.Dir == "" {
+		_ = os.RemoveAll(dir) // a leftover is in the temporary directory
+	}
 	return d.report, err
 }
 
@@ -80,7 +85,7 @@ func (d *drill) run(ctx context.Context, abort func(error), dir string) (err err
 	if d.History == 0 {
 		first = linksim.Profile{} // nothing crosses until the merge has rewired the links
 	}
-	if d.lab, err = lab.Open(ctx, lab.Config{Layout: d.layout(), Dir: dir, Link: first, Sites: d.sites}); err != nil {
+	if d.lab, err = lab.Open(ctx, lab.Config{Layout: d.layout(), Dir: dir, Port: int(d.Port), Link: first, Sites: d.sites}); err != nil {
 		return err
 	}
 	defer d.lab.Close()

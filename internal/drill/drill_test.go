@@ -3,9 +3,9 @@ package drill
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +14,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"entente/internal/drill/part"
-	_ "entente/internal/lab/labtest" // lets this binary be a node
+	"entente/internal/lab/labtest"
+	"entente/internal/lab/ports"
 )
 
 func TestMain(m *testing.M) {
@@ -37,6 +38,7 @@ func options(t *testing.T, flags string) (o Options) {
 
 func pass(t *testing.T, o Options) *Report {
 	t.Helper()
+	labtest.TakeTurn(t)
 	report, err := Run(t.Context(), o, t.Output())
 	if report != nil {
 		report.Print(t.Output())
@@ -54,6 +56,7 @@ func pass(t *testing.T, o Options) *Report {
 }
 
 func TestTwoStormsInTheField(t *testing.T) {
+	t.Parallel()
 	r := pass(t, options(t, "--workload field --storms 2 --step 1h"))
 	if c := r.Merges[0].Check; r.Observations != 24_000 || len(r.Earlier) != 1 || r.Storm.DuringCut != 12_000 || c.Unbounded == 0 {
 		t.Errorf("got %+v and %+v", r, c)
@@ -61,6 +64,7 @@ func TestTwoStormsInTheField(t *testing.T) {
 }
 
 func TestThePictureOnOneThinLinkThatDrops(t *testing.T) {
+	t.Parallel()
 	r := pass(t, options(t, "--stores 1 --gateways 2 --links 1 --link thin --until picture --writes 5 --drop-every 20s --drop-for 1s"))
 	if m := r.Merges[0]; r.MergeSeconds != 0 || r.UrgentPictureSeconds <= 0 || r.PictureSeconds < max(r.UrgentPictureSeconds, m.PictureWireSeconds) {
 		t.Errorf("got %+v", m)
@@ -68,16 +72,19 @@ func TestThePictureOnOneThinLinkThatDrops(t *testing.T) {
 }
 
 func TestDrillAndAgain(t *testing.T) {
-	dir := t.TempDir()
-	if r := pass(t, options(t, "--kill-gateway --dir "+dir)); r.Observations != 12_000 || len(r.Merges[0].Trouble) != 1 {
+	t.Parallel()
+	// The second drill needs the ports of the first.
+	place := fmt.Sprint(" --dir ", labtest.Dir(t), " --port ", labtest.Ports(t, 50))
+	if r := pass(t, options(t, "--kill-gateway"+place)); r.Observations != 12_000 || len(r.Merges[0].Trouble) != 1 {
 		t.Errorf("got %d observations and the trouble %v", r.Observations, r.Merges[0].Trouble)
 	}
-	if r := pass(t, options(t, "--again --pause-store --restart --retreaty --burst 2000 --dir "+dir)); r.TreatySeconds == 0 || r.BurstPerSecond == 0 {
+	if r := pass(t, options(t, "--again --pause-store --restart --retreaty --burst 2000"+place)); r.TreatySeconds == 0 || r.BurstPerSecond == 0 {
 		t.Errorf("measurements are missing: %+v", r)
 	}
 }
 
 func TestHistoryWithThreeNetworks(t *testing.T) {
+	t.Parallel()
 	r := pass(t, options(t, "--history 2 --networks a,b,c --stores 1 --gateways 1 --workload uuid"))
 	if r.Storm.DuringCut == 0 || r.Storm.DuringCut > r.Observations/20 {
 		t.Errorf("%d of %d observations were saved during a 12-minute cut", r.Storm.DuringCut, r.Observations)
@@ -85,47 +92,32 @@ func TestHistoryWithThreeNetworks(t *testing.T) {
 }
 
 func TestResize(t *testing.T) {
+	t.Parallel()
 	if m := pass(t, options(t, "--gateways 1 --resize 4,3")).Merges[0]; len(m.Moves) != 2 || m.SoakWrite.Calls == 0 {
 		t.Errorf("the moves did not happen under traffic: %+v", m)
 	}
 }
 
 func TestFaults(t *testing.T) {
+	t.Parallel()
 	if r := pass(t, options(t, "--faults --fault-time 6s")); len(r.Faults.Injected) < 5 || r.Faults.Writes == 0 || r.Faults.Reads == 0 {
 		t.Errorf("too little happened: %+v", r.Faults)
 	}
 }
 
-// freeRow returns an address that starts a row of free ports.
-func freeRow(t *testing.T) string {
-	for range 100 {
-		first, free := 2000+10*rand.IntN(700), 0
-		for port := first; port < first+4; port++ {
-			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-				l.Close()
-				free++
-			}
-		}
-		if free == 4 {
-			return fmt.Sprint("127.0.0.1:", first)
-		}
-	}
-	t.Fatal("no free ports")
-	return ""
-}
-
 func TestAcrossMachines(t *testing.T) {
+	t.Parallel()
 	o := options(t, "--stores 1 --gateways 1 --secret a-secret-for-this-test")
-	for len(o.Hosts) < 9 {
-		if address := freeRow(t); !slices.Contains(o.Hosts, address) {
-			o.Hosts = append(o.Hosts, address)
-		}
+	const hosts, portsEach = 9, 4
+	labtest.TakeTurn(t)
+	for first := labtest.Ports(t, hosts*portsEach); len(o.Hosts) < hosts; first += portsEach {
+		o.Hosts = append(o.Hosts, ports.Address(first))
 	}
 	var parts sync.WaitGroup
 	t.Cleanup(parts.Wait)
 	for i := 1; i < len(o.Hosts); i++ {
 		mine := o
-		mine.Index, mine.Dir = i, t.TempDir()
+		mine.Index, mine.Dir = i, labtest.Dir(t)
 		parts.Go(func() {
 			if err := ServePart(t.Context(), mine); err != nil {
 				t.Error(err)
@@ -143,6 +135,48 @@ func TestAcrossMachines(t *testing.T) {
 	}
 	pass(t, o)
 	parts.Wait() // the conductor dismisses them
+}
+
+func TestOnlyAFailedDrillKeepsItsFolder(t *testing.T) {
+	labtest.TakeTurn(t)
+	temporary := t.TempDir()
+	t.Setenv("TMPDIR", temporary)
+	o := options(t, "--stores 1 --gateways 1")
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	report, _ := Run(ctx, o, onLine{"enrolling", interrupt})
+	if left, err := os.ReadDir(temporary); err != nil || report.OK || report.Kept != "" || len(left) > 0 {
+		t.Fatalf("an interrupted drill said %v, and left %v (%v)", report.Problems, left, err)
+	}
+
+	// Another program takes the first store's port just before the store starts.
+	o.Port = uint16(labtest.Ports(t, o.layout().Ports()))
+	report, _ = Run(t.Context(), o, onLine{"starting", func() {
+		squatter, err := net.Listen("tcp", ports.Address(int(o.Port)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { squatter.Close() })
+	}})
+	var printed strings.Builder
+	report.Print(&printed)
+	logs, _ := filepath.Glob(filepath.Join(report.Kept, "logs", "*"))
+	if report.OK || len(logs) == 0 || !strings.HasSuffix(printed.String(), " kept in "+report.Kept+"\n") {
+		t.Errorf("a failed drill left the logs %v, and printed:\n%s", logs, &printed)
+	}
+}
+
+// onLine acts when a drill's progress has some text.
+type onLine struct {
+	text string
+	act  func()
+}
+
+func (o onLine) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), o.text) {
+		o.act()
+	}
+	return len(line), nil
 }
 
 func TestBadOptions(t *testing.T) {

@@ -53,6 +53,7 @@ type Options struct {
 
 	Dir   string `type:"path" group:"Files and machines:" placeholder:"D" help:"Keep the nodes' files and logs here, with a snapshot from before link-up."`
 	Again bool   `group:"Files and machines:" help:"Skip the storm, and merge again from the snapshot in --dir."`
+	Port  uint16 `group:"Files and machines:" placeholder:"FIRST" help:"The first of a row of loopback ports, for a drill on one machine. The default is any that are free."`
 
 	Hosts  []string `group:"Files and machines:" placeholder:"HOST[:PORT]" help:"Run across these machines. Start the same command on each."`
 	Index  int      `group:"Files and machines:" placeholder:"I" help:"Which of --hosts this is, from 0. Machine 0 conducts and reports."`

@@ -50,6 +50,9 @@ func (r *Report) Print(w io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, " ", problem)
 	}
+	if r.Kept != "" {
+		fmt.Fprintln(w, "The nodes' files and logs are kept in", r.Kept)
+	}
 }
 
 type lineFunc = func(label, format string, args ...any)

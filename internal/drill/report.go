@@ -14,6 +14,7 @@ import (
 type Report struct {
 	OK       bool     `json:"ok"`
 	Problems []string `json:"problems,omitempty"`
+	Kept     string   `json:"kept,omitempty"` // the folder of a drill that failed
 
 	// These repeat the first merge.
 	MergeSeconds         float64 `json:"merge_seconds"`

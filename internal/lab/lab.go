@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,6 +82,9 @@ func Open(ctx context.Context, c Config) (_ *Lab, err error) {
 	l.Cluster, err = readCluster(l.Dir, planFile)
 	if l.Resumed = err == nil; errors.Is(err, fs.ErrNotExist) {
 		err = l.create(ctx, c)
+	} else if err == nil && c.Sites == nil && len(l.Nodes) > 0 {
+		first, _ := netip.ParseAddrPort(l.Nodes[0].Outward) // any other address has no row
+		l.closers = append(l.closers, ports.Reclaim(int(first.Port())))
 	}
 	if err != nil {
 		return nil, err

@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"entente/internal/lab/ports"
+
 	"entente/internal/host"
 	"entente/internal/socket"
 )
@@ -170,11 +172,7 @@ func (l *Link) Close() {
 	l.mu.Lock()
 	l.cut()
 	for _, listener := range l.listeners {
-		// A child that is being started has a copy of the socket, which would keep the port after Close alone.
-		if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
-		}
-		listener.Close()
+		ports.Close(listener)
 	}
 	l.mu.Unlock()
 	l.work.Wait()

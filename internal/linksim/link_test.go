@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"entente/internal/lab/ports"
 )
 
 // serve runs a link to a server that handles each connection, and returns a way to dial it.
@@ -155,7 +157,12 @@ func BenchmarkRate(b *testing.B) {
 func TestAClosedLinksPortIsFreeWhileAChildHoldsItsSocket(t *testing.T) {
 	old, next := New(Profile{}), New(Profile{})
 	defer next.Close()
-	address, err := old.Forward(A, "127.0.0.1:0", "127.0.0.1:1")
+	port, release, err := ports.Reserve(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	address, err := old.Forward(A, ports.Address(port), "127.0.0.1:1")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,6 @@ import (
 	"entente/internal/federation/summary"
 	"entente/internal/lab"
 	"entente/internal/lab/machine"
-	"entente/internal/lab/ports"
 )
 
 // init turns a test binary that a lab has started into a node.
@@ -55,19 +54,15 @@ type Lab struct {
 }
 
 // Start runs networks on free ports until the test ends, with their links up.
-// `entente fault --dir` works on the lab's Dir, which has a cluster.json.
+// `entente fault --dir` works on the lab's Dir, which has a cluster.json. Under -short it skips the test.
 func Start(t testing.TB, stores, gateways int, networks ...string) Lab {
 	t.Helper()
+	TakeTurn(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	// The ports outlast the lab, which a test may close and resume.
 	layout := lab.Layout{Networks: networks, Stores: stores, Gateways: gateways}
-	port, release, err := ports.Reserve(layout.Ports())
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(release)
-	l, err := lab.Up(ctx, lab.Config{Dir: t.TempDir(), Layout: layout, Port: port})
+	l, err := lab.Up(ctx, lab.Config{Dir: Dir(t), Layout: layout, Port: Ports(t, layout.Ports())})
 	if err != nil {
 		t.Fatal(err)
 	}

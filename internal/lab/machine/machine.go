@@ -96,6 +96,8 @@ func (m *Machine) Close() {
 		all.Go(l.Close)
 	}
 	all.Wait()
+	// A child that is being started has a copy of the lock, which Close alone would leave held.
+	_ = unix.Flock(int(m.lock.Fd()), unix.LOCK_UN) // fails only after an earlier Close
 	m.lock.Close()
 }
 
