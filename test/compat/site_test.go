@@ -18,10 +18,11 @@ import (
 
 	"entente/internal/lab"
 	"entente/internal/lab/labtest"
+	"entente/internal/testkit/ownprocess"
 )
 
-// desk is where the corpus's webhook posts. The networks' addresses are signed into
-// their maps, so listening here is also the lock on the ports above it.
+// desk is where the corpus's webhook posts. The networks' addresses are signed into their maps,
+// so where a test cannot have ports of its own, listening here is also the lock on those above it.
 const desk = "127.0.0.1:9398"
 
 // A site is a working copy of one release's corpus.
@@ -32,22 +33,26 @@ type site struct {
 	lab      *lab.Lab
 }
 
-// eachRelease runs a test on a copy of every release's folder in a corpus.
+// eachRelease runs a test on a copy of every release's folder in a corpus, side by side.
 func eachRelease(t *testing.T, corpus string, test func(*testing.T, *site)) {
-	bin := t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", bin, "entente/cmd/entente").CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, out)
-	}
+	t.Parallel()
+	labtest.Install(t) // so that the processes find it in Go's cache
 	for _, release := range must(os.ReadDir(corpus))(t) {
 		t.Run(release.Name(), func(t *testing.T) {
-			s := &site{t: t, release: release.Name(), dir: t.TempDir(), bin: bin}
-			check(t, os.CopyFS(s.dir, os.DirFS(filepath.Join(corpus, release.Name()))))
-			for _, link := range must(filepath.Glob(s.path("lab/data/*/documents.new")))(t) { // git keeps no empty folder
-				check(t, os.Mkdir(filepath.Join(filepath.Dir(link), must(os.Readlink(link))(t)), 0o700))
-			}
-			test(t, s)
+			t.Parallel()
+			ownprocess.WithOwnPorts(t, func() { test(t, copySite(t, corpus, release.Name())) })
 		})
 	}
+}
+
+func copySite(t *testing.T, corpus, release string) *site {
+	labtest.TakeTurn(t)
+	s := &site{t: t, release: release, dir: labtest.Dir(t), bin: labtest.Install(t)}
+	check(t, os.CopyFS(s.dir, os.DirFS(filepath.Join(corpus, release))))
+	for _, link := range must(filepath.Glob(s.path("lab/data/*/documents.new")))(t) { // git keeps no empty folder
+		check(t, os.Mkdir(filepath.Join(filepath.Dir(link), must(os.Readlink(link))(t)), 0o700))
+	}
+	return s
 }
 
 // start runs every node, with the link still cut.
