@@ -9,6 +9,7 @@ import (
 )
 
 func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]
@@ -48,6 +49,7 @@ func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {
 }
 
 func TestABackupOutlivesEveryMachineAndKey(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]

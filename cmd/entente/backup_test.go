@@ -18,6 +18,7 @@ import (
 
 // The proxy repeats the first backup, which stands for one whose later reports make up the count of those that were lost.
 func TestABackupIsKeptWhileTheNetworkLacksItsRecords(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	store := l.Select("norvale", lab.Store)[0]
 	to, err := url.Parse(store.URL)

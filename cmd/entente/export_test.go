@@ -11,6 +11,7 @@ import (
 )
 
 func TestTakingDataOutFromATerminal(t *testing.T) {
+	t.Parallel()
 	const roots = `--root "$(cat "$NORVALE"/root.pub)" --root "$(cat "$TESSALY"/root.pub)"`
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestPublishingARotationSucceedsThoughItEndsTheCallersToken(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]

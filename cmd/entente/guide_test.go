@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"entente/internal/lab/labtest"
 	"entente/internal/lab/ports"
 )
 
@@ -23,12 +24,9 @@ type operator struct {
 	env          []string
 }
 
-// newOperators builds the binary, and gives each network's operator a directory.
+// newOperators installs the binary, and gives each network's operator a directory.
 func newOperators(t *testing.T, networks ...string) (operators map[string]*operator, mail string) {
-	bin, mail := t.TempDir(), t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", bin, ".").CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, out)
-	}
+	bin, mail := labtest.Install(t), t.TempDir()
 	operators = map[string]*operator{}
 	for _, network := range networks {
 		dir := t.TempDir()
@@ -82,11 +80,7 @@ func (o *operator) refused(script, cause string) {
 func onLoopback(t *testing.T, steps [][2]string) (scripts []string) {
 	const most = 50
 	// They stay reserved to the end, since the guide starts some nodes late.
-	first, release, err := ports.Reserve(most)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(release)
+	first := labtest.Ports(t, most)
 	var addresses []string
 	for _, step := range steps {
 		scripts = append(scripts, regexp.MustCompile(`[a-z0-9.-]+\.example:\d+`).ReplaceAllStringFunc(step[1], func(address string) string {
@@ -103,6 +97,8 @@ func onLoopback(t *testing.T, steps [][2]string) (scripts []string) {
 }
 
 func TestDeploymentGuide(t *testing.T) {
+	t.Parallel()
+	labtest.TakeTurn(t)
 	guide, err := os.ReadFile("../../docs/deployment.md")
 	if err != nil {
 		t.Fatal(err)
@@ -148,6 +144,7 @@ func TestDeploymentGuide(t *testing.T) {
 }
 
 func TestTreatyByMailAlone(t *testing.T) {
+	t.Parallel()
 	operators, _ := newOperators(t, "norvale", "tessaly", "ostia")
 	for _, o := range operators {
 		o.must(`echo 'store = [{name = "s", address = "127.0.0.1:1", url = "http://127.0.0.1:2"}]' > nodes.toml

@@ -9,6 +9,7 @@ import (
 )
 
 func TestImportingFromATerminal(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale")
 	operators, _ := newOperators(t, "norvale")
 	example, err := filepath.Abs("../../examples/mappings/own-shelters")

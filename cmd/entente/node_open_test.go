@@ -11,6 +11,7 @@ import (
 )
 
 func TestAMachineThatHasHandedOverPagesNobodyOnceItsKeyIsRetired(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]

@@ -15,6 +15,7 @@ import (
 )
 
 func TestMovingReplacingAndSalvagingStores(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]
@@ -69,6 +70,7 @@ func TestMovingReplacingAndSalvagingStores(t *testing.T) {
 }
 
 func TestANetworkOfOneStoreCallsOffThoseThatWereNeverInstalled(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]
@@ -90,6 +92,7 @@ func TestANetworkOfOneStoreCallsOffThoseThatWereNeverInstalled(t *testing.T) {
 }
 
 func TestAFolderKeptOffTheNetworkRetiresADrainedStore(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 4, 1, "norvale", "tessaly")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]
@@ -108,6 +111,7 @@ func TestAFolderKeptOffTheNetworkRetiresADrainedStore(t *testing.T) {
 }
 
 func TestANetworkSaysThatAnOldMachineRunsUnderARetiredKey(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]
@@ -128,6 +132,7 @@ func TestANetworkSaysThatAnOldMachineRunsUnderARetiredKey(t *testing.T) {
 }
 
 func TestMachinesWhoseKeysWereRetiredWhileTheyWereOffServeNothing(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]

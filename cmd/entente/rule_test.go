@@ -8,6 +8,7 @@ import (
 )
 
 func TestPreviewingAndRulingFromATerminal(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]

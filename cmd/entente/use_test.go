@@ -8,6 +8,7 @@ import (
 )
 
 func TestReportingAndReadingFromATerminal(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]

@@ -10,6 +10,7 @@ import (
 )
 
 func TestWhyAndVerifyShowTheProvenOrder(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]
