@@ -58,8 +58,14 @@ func run(ctx context.Context) error {
 		return fmt.Errorf("-seeds %q is not N or FIRST-LAST", *seeds)
 	}
 	last = max(first, last)
-	mutation, known := mutations[*mutate]
-	if !known && *mutate != "" {
+	patches := exactRuntime
+	if m, known := mutations[*mutate]; known {
+		p, err := m.locate(ctx)
+		if err != nil {
+			return err
+		}
+		patches = slices.Concat(patches, []patch{p})
+	} else if *mutate != "" {
 		return fmt.Errorf("no mutation is named %q", *mutate)
 	}
 	dir, err := os.MkdirTemp("", "entente-sim")
@@ -67,24 +73,28 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	binaryFor := func(seed int) string { return filepath.Join(dir, strconv.Itoa(seed%len(variants))) }
-	var builds errgroup.Group
-	builds.SetLimit(*jobs)
-	for seed := first; seed <= last && seed < first+len(variants); seed++ {
-		builds.Go(func() error {
-			v := variants[seed%len(variants)]
-			return build(ctx, binaryFor(seed), v.tags, slices.Concat(exactRuntime, v.patches, mutation))
-		})
-	}
-	if err := builds.Wait(); err != nil {
-		return err
+	var binaries []func() (string, error) // each is built when a seed first needs it
+	for i, v := range variants {
+		binaries = append(binaries, sync.OnceValues(func() (string, error) {
+			binary := filepath.Join(dir, strconv.Itoa(i))
+			return binary, build(ctx, binary, v.tags, slices.Concat(patches, v.patches))
+		}))
 	}
 
 	total := totals{counts: map[string]int{}}
-	var group errgroup.Group
+	group, going := errgroup.WithContext(ctx)
 	group.SetLimit(*jobs)
-	for seed := first; seed <= last && ctx.Err() == nil && !total.enough(); seed++ {
-		group.Go(func() error { return total.runSeed(ctx, binaryFor(seed), seed, first == last) })
+	for _, seed := range inOrder(first, last) {
+		group.Go(func() error {
+			if going.Err() != nil || total.enough() {
+				return nil
+			}
+			binary, err := binaries[seed%len(variants)]()
+			if err != nil {
+				return err
+			}
+			return total.runSeed(going, binary, seed, first == last)
+		})
 	}
 	err = errors.Join(group.Wait(), ctx.Err())
 	fmt.Printf("%d seeds, %d failed, %.2f CPU seconds each; %v\n", total.ran, total.failed, total.cpu.Seconds()/float64(max(total.ran, 1)), total.counts)
@@ -97,6 +107,20 @@ func run(ctx context.Context) error {
 		return errors.New("replay one with: go run ./internal/sim/run -seeds N -log info")
 	}
 	return nil
+}
+
+// inOrder lists a range of seeds. With -first, some of one variant come before any
+// of the next, since a build costs as much as ten seeds and may never be needed.
+func inOrder(first, last int) (seeds []int) {
+	for seed := first; seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	if *early {
+		for some := range slices.Chunk(seeds, 20*len(variants)) {
+			slices.SortStableFunc(some, func(a, b int) int { return a%len(variants) - b%len(variants) })
+		}
+	}
+	return seeds
 }
 
 type totals struct {

@@ -5,12 +5,19 @@ import (
 	"testing"
 )
 
-// A patch names the product's text, so an edit there can leave it behind.
+// A mutation names the product's text, so an edit there can leave it behind.
 func TestPatchesFitTheProduct(t *testing.T) {
-	for _, patches := range mutations {
-		if _, err := writeOverlay(t.Context(), filepath.Join(t.TempDir(), "overlay"), patches); err != nil {
-			t.Error(err)
-		}
+	for name, m := range mutations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, err := m.locate(t.Context())
+			if err == nil {
+				_, err = writeOverlay(t.Context(), filepath.Join(t.TempDir(), "overlay"), []patch{p})
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
