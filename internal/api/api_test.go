@@ -32,6 +32,7 @@ type site struct {
 }
 
 func TestAPI(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	home := l.Networks["norvale"]
 	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}

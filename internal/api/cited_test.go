@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"entente/client"
 	"entente/internal/intake"
@@ -14,6 +13,7 @@ import (
 )
 
 func TestCitingAHomeOnlyReportOfAnotherThing(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale")
 	home := l.Networks["norvale"]
 	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
@@ -37,13 +37,14 @@ func TestCitingAHomeOnlyReportOfAnotherThing(t *testing.T) {
 
 // The withdrawal overtakes the report that it takes back, as when the first of two batches has to be sent again.
 func TestAWithdrawalKeptAtHomeCanMarkAnotherFactByItsPlace(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	home := l.Networks["norvale"]
 	s := site{l, l.Operator("norvale"), home.URLs[0], home.OperatorToken, home.Levels[len(home.Levels)-1]}
 	office, warden := &writer{site: s, t: t, token: s.source(t, "office")}, &writer{site: s, t: t, token: s.source(t, "warden")}
 	const at = `,"location":{"type":"Point","coordinates":[%d,60]}`
 	office.say("road/1", "water_depth_cm", fmt.Sprintf(`"value":5`+at, 10), "")
-	time.Sleep(3 * time.Second)
+	l.Do("advance", "3s")
 	warden.say("road/1", "status", `"value":"open","home_only":true`, "")
 	late := warden.row("road/1", "status", fmt.Sprintf(`"value":"closed","age_seconds":2`+at, 11))
 	warden.say("road/1", "status", `"withdrawn":true`, intake.KeptHome)

@@ -22,6 +22,7 @@ import (
 // The pretend store saves at a fixed rate, first come first served. Like a real
 // one, it has wasted its work on any batch that takes it over three seconds.
 func TestACrowdGetsTheStoresFullRate(t *testing.T) {
+	t.Parallel()
 	for _, perSecond := range []int{20_000, 1_000_000} {
 		synctest.Test(t, func(t *testing.T) {
 			const devices, rows, seconds = 4000, 200, 20

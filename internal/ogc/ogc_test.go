@@ -63,6 +63,7 @@ func at(thing string, lon, lat float64) client.Observation {
 }
 
 func TestFeatures(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	s := site{l, l.Networks["norvale"].URLs[0] + "/ogc", l.Networks["norvale"].OperatorToken}
 	crew := l.Reporter("norvale", "crew-7", "County Roads")

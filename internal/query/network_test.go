@@ -42,6 +42,7 @@ type machine struct {
 func storeName(i int) string { return fmt.Sprint("store-", i) }
 
 func withNetwork(t *testing.T, test func(n *network)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{T: t, net: memnet.New(1, func(string, string) memnet.Path { return memnet.Path{Delay: 200 * time.Microsecond} })}
 		var specs []found.Spec

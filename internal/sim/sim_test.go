@@ -16,6 +16,8 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"time"
+
+	"entente/internal/testkit/ownprocess"
 )
 
 var (
@@ -28,6 +30,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400) // a story keeps little and discards much
 	}
+	ownprocess.GiveWay()
 	m.Run()
 }
 

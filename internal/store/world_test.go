@@ -79,6 +79,9 @@ type machine struct {
 }
 
 func inWorld(t *testing.T, story func(w *world)) {
+	if testing.Short() {
+		t.Skip("simulates whole networks")
+	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		near := memnet.Path{Delay: 500 * time.Microsecond}

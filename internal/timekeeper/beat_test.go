@@ -6,6 +6,7 @@ import (
 )
 
 func TestBusyStoresReadTheTimeTogetherAndALoneCallerWaitsForNobody(t *testing.T) {
+	t.Parallel()
 	simulate(t, 21, []int{8}, func(w *world) {
 		stores := w.sites[0].stores
 		time.Sleep(3 * time.Second)

@@ -15,6 +15,7 @@ import (
 const year = 365 * 24 * time.Hour
 
 func TestCrossingsAreFewAndPrompt(t *testing.T) {
+	t.Parallel()
 	simulate(t, 1, []int{3, 3}, func(w *world) {
 		n, ts := w.sites[0], w.sites[1]
 		time.Sleep(time.Second)
@@ -62,6 +63,7 @@ func TestCrossingsAreFewAndPrompt(t *testing.T) {
 }
 
 func TestAnotherMemberCrossesForAPausedOne(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3, 3}, func(w *world) {
 		time.Sleep(time.Second)
 		for _, s := range w.sites {
@@ -227,6 +229,7 @@ func TestAPartnerCannotCapOrForgeOurEra(t *testing.T) {
 }
 
 func TestRelayedStampsNeverStall(t *testing.T) {
+	t.Parallel()
 	simulate(t, 4, []int{3, 1, 3}, func(w *world) {
 		ours, theirs := w.sites[0].stores[0], w.sites[2].stores[0]
 		w.link(w.sites[0], w.sites[1], true)

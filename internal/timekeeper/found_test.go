@@ -16,6 +16,7 @@ import (
 // A member keeps a promise for promiseLife. Founders that fail must leave longer
 // gaps than that, or they can take the members' promises from each other for ever.
 func TestFailedFoundersLeaveEachOtherRoom(t *testing.T) {
+	t.Parallel()
 	simulate(t, 1, []int{3}, func(w *world) {
 		const watched = 20 * time.Second
 		var attempts [3]atomic.Int64
@@ -54,6 +55,7 @@ func TestFailedFoundersLeaveEachOtherRoom(t *testing.T) {
 }
 
 func TestAStoreOnAnOlderDiskDoesNotReadTheEraThatWasLeft(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		first := stores[0].now()
@@ -73,6 +75,7 @@ func TestAStoreOnAnOlderDiskDoesNotReadTheEraThatWasLeft(t *testing.T) {
 
 // However long the store needs to enter the later era, it gets no time from the earlier one.
 func TestASlowStoreOnAnOlderDiskTellsNoTimeOfTheEraThatWasLeft(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3}, func(w *world) {
 		stores, ctx := w.sites[0].stores, w.t.Context()
 		first := stores[0].now()
@@ -102,6 +105,7 @@ func TestASlowStoreOnAnOlderDiskTellsNoTimeOfTheEraThatWasLeft(t *testing.T) {
 
 // Each of two stores that cannot reach each other wants the third in an era that it can read.
 func TestStoresThatShareOnlyAThirdDoNotChurnEras(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3}, func(w *world) {
 		splitByAThird(w)
 		stop := load(200*time.Millisecond, w.sites[0].stores[1])
@@ -114,6 +118,7 @@ func TestStoresThatShareOnlyAThirdDoNotChurnEras(t *testing.T) {
 
 // A faulty clock can pull an era as far as the healthy ones are apart.
 func TestAWallClockThatIsOnlyCloseStartsNoClockAhead(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		stores[0].now()
@@ -136,6 +141,7 @@ func TestAWallClockThatIsOnlyCloseStartsNoClockAhead(t *testing.T) {
 
 // Slow answers hide how far apart the others are, and the middle of them may be past the broken clock.
 func TestARestartedMemberTakesNoClockFromASlowRound(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		stores[0].now()
@@ -155,6 +161,7 @@ func TestARestartedMemberTakesNoClockFromASlowRound(t *testing.T) {
 }
 
 func TestARestartedMemberThatIsFarFromTheRestGetsAClockInTheEnd(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		stores[0].now()
@@ -173,6 +180,7 @@ func TestARestartedMemberThatIsFarFromTheRestGetsAClockInTheEnd(t *testing.T) {
 }
 
 func TestStoresThatShareOnlyAThirdSettleOnOneEra(t *testing.T) {
+	t.Parallel()
 	simulate(t, 2, []int{3}, func(w *world) {
 		splitByAThird(w)
 		stop := load(200*time.Millisecond, w.sites[0].stores[1])

@@ -29,6 +29,7 @@ func (w *world) wantLabelled(o observed) {
 }
 
 func TestStartsAtOnceWithTrueLabels(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 2, 3, 4, 5, 8} {
 		simulate(t, 1, []int{size}, func(w *world) {
 			for _, s := range w.sites[0].stores {
@@ -89,6 +90,7 @@ func runAt(rate float64) func(*store) func() {
 }
 
 func TestOneFaultyStoreCostsNothing(t *testing.T) {
+	t.Parallel()
 	for name, fault := range minorityFaults {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 2, []int{3}, func(w *world) {
@@ -112,6 +114,7 @@ func TestOneFaultyStoreCostsNothing(t *testing.T) {
 }
 
 func TestAdvanceChangesNoEra(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3, 8} {
 		simulate(t, 3, []int{size}, func(w *world) {
 			site, rng := w.sites[0], rand.New(rand.NewPCG(3, 0))
@@ -143,6 +146,7 @@ func TestAdvanceChangesNoEra(t *testing.T) {
 }
 
 func TestMinorityTellsNoTime(t *testing.T) {
+	t.Parallel()
 	simulate(t, 4, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		stores[0].now()
@@ -162,6 +166,7 @@ func TestMinorityTellsNoTime(t *testing.T) {
 }
 
 func TestPowerCutLeavesOnlyLater(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3} {
 		simulate(t, 5, []int{size}, func(w *world) {
 			s := w.sites[0].stores[0]
@@ -188,6 +193,7 @@ func TestPowerCutLeavesOnlyLater(t *testing.T) {
 }
 
 func TestRestartWithOneStoreDead(t *testing.T) {
+	t.Parallel()
 	simulate(t, 6, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		stores[1].now()
@@ -205,6 +211,7 @@ func TestRestartWithOneStoreDead(t *testing.T) {
 
 // With one member dead, the other two cannot tell which of them drifts.
 func TestTwoThatDisagreeStartAnEraAndKeepTokens(t *testing.T) {
+	t.Parallel()
 	simulate(t, 7, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		old := stores[1].now()
@@ -234,6 +241,7 @@ func TestTwoThatDisagreeStartAnEraAndKeepTokens(t *testing.T) {
 
 // A faulty clock that lies between two healthy ones is the median, until they close in.
 func TestFaultyMedianDoesNotSetThePace(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []float64{1.5, 50} {
 		simulate(t, 13, []int{3}, func(w *world) {
 			stores := w.sites[0].stores
@@ -252,6 +260,7 @@ func TestFaultyMedianDoesNotSetThePace(t *testing.T) {
 }
 
 func TestOneWrongWallClockDoesNotMislabel(t *testing.T) {
+	t.Parallel()
 	simulate(t, 8, []int{3}, func(w *world) {
 		w.each((*store).kill)
 		w.sites[0].stores[0].skew = -57 * 365 * 24 * time.Hour
@@ -261,6 +270,7 @@ func TestOneWrongWallClockDoesNotMislabel(t *testing.T) {
 }
 
 func TestCommitteeFollowsTheMap(t *testing.T) {
+	t.Parallel()
 	simulate(t, 9, []int{1}, func(w *world) {
 		site := w.sites[0]
 		old := site.stores[0].now()
@@ -283,6 +293,7 @@ func TestCommitteeFollowsTheMap(t *testing.T) {
 }
 
 func TestHundredStores(t *testing.T) {
+	t.Parallel()
 	simulate(t, 10, []int{100}, func(w *world) {
 		site := w.sites[0]
 		time.Sleep(3 * time.Second)
@@ -330,6 +341,7 @@ func TestHundredStores(t *testing.T) {
 
 // Two machines on one host are frozen and thawed together, and agree with each other.
 func TestTwoStoresFrozenTogetherConfirmNoStaleTime(t *testing.T) {
+	t.Parallel()
 	simulate(t, 14, []int{8}, func(w *world) {
 		stores := w.sites[0].stores
 		for i, a := range stores {
@@ -350,6 +362,7 @@ func TestTwoStoresFrozenTogetherConfirmNoStaleTime(t *testing.T) {
 }
 
 func TestHalvesOfALargeNetworkRejoin(t *testing.T) {
+	t.Parallel()
 	simulate(t, 11, []int{12}, func(w *world) {
 		stores := w.sites[0].stores
 		divide := func(cut memnet.Cut) {
@@ -382,6 +395,7 @@ func TestHalvesOfALargeNetworkRejoin(t *testing.T) {
 }
 
 func TestNewerFileIsRefused(t *testing.T) {
+	t.Parallel()
 	simulate(t, 12, []int{1}, func(w *world) {
 		s := w.sites[0].stores[0]
 		c := s.keeper.c
@@ -399,6 +413,7 @@ func TestNewerFileIsRefused(t *testing.T) {
 // TestRandomFaults keeps one fault at a time on each of two networks, on top of
 // drift at the bound, wrong wall clocks, advances, power cuts and a flapping link.
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	var faults []string
 	for name := range minorityFaults {
 		faults = append(faults, name)

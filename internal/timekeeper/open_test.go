@@ -8,6 +8,7 @@ import (
 )
 
 func TestASoleStoreThatFrozeInACutGivesNoFalseOrder(t *testing.T) {
+	t.Parallel()
 	simulate(t, 1, []int{1, 1}, func(w *world) {
 		ours, theirs := w.sites[0].stores[0], w.sites[1].stores[0]
 		ours.now()
@@ -29,6 +30,7 @@ func TestASoleStoreThatFrozeInACutGivesNoFalseOrder(t *testing.T) {
 
 // The healthy clocks drift apart between polls, and the faulty one passes from behind both to ahead of both.
 func TestOneFaultyClockOfThreeStretchesNoGap(t *testing.T) {
+	t.Parallel()
 	simulate(t, 1, []int{3}, func(w *world) {
 		stores := w.sites[0].stores
 		stores[0].now()

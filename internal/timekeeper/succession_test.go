@@ -22,6 +22,7 @@ func forEach(stores []*store, do func(*store)) {
 }
 
 func TestASiteThatLostPowerFirstAndHasItBackFirstUnordersNothing(t *testing.T) {
+	t.Parallel()
 	for _, restartMeanwhile := range []bool{false, true} {
 		simulate(t, 3, []int{9}, func(w *world) {
 			site, rest := w.sites[0].stores[6:], w.sites[0].stores[:6]
@@ -55,6 +56,7 @@ func TestASiteThatLostPowerFirstAndHasItBackFirstUnordersNothing(t *testing.T) {
 
 // The stores' disks have the era after a power cut, and its crossing never reached the documents.
 func TestASecondPowerCutUnordersNothing(t *testing.T) {
+	t.Parallel()
 	simulate(t, 3, []int{3}, func(w *world) {
 		s := w.sites[0]
 		before := s.stores[0].now()
@@ -75,6 +77,7 @@ func TestASecondPowerCutUnordersNothing(t *testing.T) {
 }
 
 func TestAFastClockMislabelsNoEraButItsOwn(t *testing.T) {
+	t.Parallel()
 	const fast = 5 * 365 * 24 * time.Hour
 	for _, stores := range []int{1, 3} {
 		simulate(t, 3, []int{stores}, func(w *world) {

@@ -73,6 +73,7 @@ func largeFact(n int, change func(int, *verdict.Claim)) []verdict.Claim {
 }
 
 func TestLargeFacts(t *testing.T) {
+	t.Parallel()
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	for _, shape := range shapes {
 		if v := new(verdict.Judge).Decide(p, "bridge/1", "level", largeFact(50_000, shape.change), largeID); v.Rule != shape.want {

@@ -27,6 +27,7 @@ func sameVerdict(got, want verdict.Verdict) error {
 
 // With one era in each network, and crossings that agree, a report is later than all that the ones it covers are later than.
 func TestColdEntriesChangeNothing(t *testing.T) {
+	t.Parallel()
 	allCold := 0
 	eachWorld(t, func(w *world, records []record.Record) error {
 		for i := range records {
@@ -38,7 +39,7 @@ func TestColdEntriesChangeNothing(t *testing.T) {
 		})
 		want := w.decide(records)
 		claims, idOf := claimsOf(records)
-		got, cold := sharedJudge.DecideWithCold(w.policy, w.thing, w.attribute, claims, idOf)
+		got, cold := w.judge().DecideWithCold(w.policy, w.thing, w.attribute, claims, idOf)
 		allCold += cold
 		for i, in := range got.Inputs {
 			if in.Weight != want.Inputs[i].Weight || in.Role != want.Inputs[i].Role {

@@ -25,7 +25,10 @@ func (m modelOrder) Floor(from check.Era, ms int64, to check.Era) (int64, bool) 
 
 // The drill's model is docs/verdict.md written out plainly. It has no
 // overdrafts, earlier treaties, unreadable records or copies, and does not break ties by id.
-func TestAgreesWithTheDrillsModel(t *testing.T) { eachWorld(t, (*world).agreesWithTheModel) }
+func TestAgreesWithTheDrillsModel(t *testing.T) {
+	t.Parallel()
+	eachWorld(t, (*world).agreesWithTheModel)
+}
 
 // Random worlds seldom have one session tell a name three times.
 func TestEveryShortRunOfTellingsAgreesWithTheDrillsModel(t *testing.T) {
@@ -52,6 +55,7 @@ func TestEveryShortRunOfTellingsAgreesWithTheDrillsModel(t *testing.T) {
 
 // Nor do they often give such tellings ages that run against their numbers.
 func TestRunsOfAgedTellingsAgreeWithTheModelAndCanBePruned(t *testing.T) {
+	t.Parallel()
 	w := &world{Rand: rand.New(rand.NewPCG(1, 0)), policy: verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})}
 	for run := range 2 * *seeds {
 		records := inTurn("status", make([]record.Value, 3+w.IntN(5))...)
@@ -102,7 +106,7 @@ func (w *world) agreesWithTheModel(records []record.Record) error {
 	for _, o := range w.policy.Overlaps {
 		model.Overlaps = append(model.Overlaps, check.Overlap(o))
 	}
-	got := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Revoked: w.policy.Revoked, Overlaps: w.policy.Overlaps, Order: w.policy.Order}), kept)
+	got := decide(w.judge(), verdict.NewPolicy(verdict.Basis{Treaty: w.policy.Treaty, Revoked: w.policy.Revoked, Overlaps: w.policy.Overlaps, Order: w.policy.Order}), kept)
 	want := model.Decide(held)
 	if got.Rule.String() != want.Rule || got.Value != want.Value || int(got.Rank) != want.Rank {
 		return fmt.Errorf("%v by %v, rank %d; the model says %v by %s, rank %d", got.Value, got.Rule, got.Rank, want.Value, want.Rule, want.Rank)

@@ -131,6 +131,7 @@ func TestAnUnlistedValueIsNoVoteForTheAllClear(t *testing.T) {
 }
 
 func TestSpellingChangesNothing(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		want := w.decide(records)
 		claims, idOf := claimsOf(records)
@@ -140,7 +141,7 @@ func TestSpellingChangesNothing(t *testing.T) {
 				claims[i].Value = record.TextValue(pick(w, "", " ", "\ufeff") + strings.ToUpper(c.Value.String()) + pick(w, "", "\u00a0"))
 			}
 		}
-		if got := sharedJudge.Decide(w.policy, w.thing, w.attribute, claims, idOf); gist(got) != gist(want) || got.Rank < want.Rank && len(w.policy.Earlier) == 0 {
+		if got := w.judge().Decide(w.policy, w.thing, w.attribute, claims, idOf); gist(got) != gist(want) || got.Rank < want.Rank && len(w.policy.Earlier) == 0 {
 			return fmt.Errorf("respelt, it is %s with rank %d", gist(got), got.Rank)
 		}
 		return nil
@@ -214,6 +215,7 @@ func TestUnknownAgeIsNotYouth(t *testing.T) {
 }
 
 func TestSayingItAgainChangesNothing(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		records = without(records, verdict.Ruling, verdict.Repeat, verdict.Unreadable) // a ruling has not weighed what is said again
 		want, x := w.decide(records), &records[w.IntN(len(records))]
@@ -323,6 +325,7 @@ func mayBeNewer(y, x string) bool {
 }
 
 func TestARepeatChangesNoValueAndQueuesAnUnheardHazard(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		if records[0].Extra = nil; lineage(&records[0]) == verdict.Doubt {
 			records[0].Confidence = 0 // it takes a report to keep the fact from being hearsay
@@ -354,18 +357,19 @@ func TestARepeatChangesNoValueAndQueuesAnUnheardHazard(t *testing.T) {
 }
 
 func TestWitnessesOfOneSourceAreAsSeparateSources(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		if w.lists {
 			return nil // a feed is one witness, whichever sources load it
 		}
 		records = without(records, verdict.Repeat, verdict.Bulletin) // whose tellers break ties by name
 		p := w.with(func(b *verdict.Basis) { b.Revoked = nil })
-		want := decide(&sharedJudge, p, records)
+		want := decide(w.judge(), p, records)
 		claims, idOf := claimsOf(records)
 		for i, c := range claims {
 			claims[i].Teller = record.Intern(c.Teller.Network, "agent", record.JoinBoot(c.Teller.Boot, c.Teller.Source), "test", c.Teller.Level)
 		}
-		if got := sharedJudge.Decide(p, w.thing, w.attribute, claims, idOf); gist(got) != gist(want) || got.Rank != want.Rank {
+		if got := w.judge().Decide(p, w.thing, w.attribute, claims, idOf); gist(got) != gist(want) || got.Rank != want.Rank {
 			return fmt.Errorf("as topics of one agent it is %s with rank %d", gist(got), got.Rank)
 		}
 		return nil
@@ -373,6 +377,7 @@ func TestWitnessesOfOneSourceAreAsSeparateSources(t *testing.T) {
 }
 
 func TestDeviceClocksChangeNoWeightAndOpenNothing(t *testing.T) {
+	t.Parallel()
 	escalations := 0
 	eachWorld(t, func(w *world, records []record.Record) error {
 		records = w.asStored(records)
@@ -409,6 +414,7 @@ func TestANewTreatyOpensNothingInSilence(t *testing.T) {
 }
 
 func TestJoiningAndLeavingChangeNoReportsWeight(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		records = without(records, verdict.Ruling)
 		both, one := w.policy.Treaty, *w.policy.Treaty
@@ -423,6 +429,7 @@ func TestJoiningAndLeavingChangeNoReportsWeight(t *testing.T) {
 // Whatever has queued a fact, the members' rulings clear it if they name the
 // counted inputs, the other rulings, and the inputs that are flagged unanswered.
 func TestRulingsCanClearAnyQueue(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		w.policy = w.with(func(b *verdict.Basis) { b.Overdrawn = nil })
 		var weighed []record.ID
@@ -447,6 +454,7 @@ func TestRulingsCanClearAnyQueue(t *testing.T) {
 }
 
 func TestAnOverdrawnPartnersRevocationsAndAllClearsCountForNothing(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		w.policy = w.with(func(b *verdict.Basis) { b.Overdrawn = []string{"tessaly"} })
 		for i, in := range w.decide(records).Inputs {

@@ -21,9 +21,6 @@ type outcome struct {
 	inputs map[record.Sum][]verdict.Input
 }
 
-// sharedJudge is reused by every property, so that scratch left from one fact would show in the next.
-var sharedJudge verdict.Judge
-
 func outcomeOf(judge *verdict.Judge, p *verdict.Policy, records []record.Record) outcome {
 	o := outcome{decide(judge, p, records), map[record.Sum][]verdict.Input{}}
 	for i, in := range o.Inputs {
@@ -36,7 +33,7 @@ func outcomeOf(judge *verdict.Judge, p *verdict.Policy, records []record.Record)
 }
 
 func (w *world) sameOutcome(records []record.Record, p *verdict.Policy, others []record.Record) error {
-	want, got := outcomeOf(new(verdict.Judge), w.policy, records), outcomeOf(&sharedJudge, p, others)
+	want, got := outcomeOf(new(verdict.Judge), w.policy, records), outcomeOf(w.judge(), p, others)
 	if !reflect.DeepEqual(got, want) {
 		return fmt.Errorf("got %+v, want %+v", got, want)
 	}
@@ -50,6 +47,7 @@ func (w *world) shuffled(records []record.Record) []record.Record {
 }
 
 func TestOrderAndDuplicationChangeNothing(t *testing.T) {
+	t.Parallel()
 	rules, reasons := map[verdict.Rule]bool{}, verdict.Reasons(0)
 	eachWorld(t, func(w *world, records []record.Record) error {
 		v := w.decide(records)
@@ -68,6 +66,7 @@ func TestOrderAndDuplicationChangeNothing(t *testing.T) {
 }
 
 func TestTellerNumbersChangeNothing(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		mask, elsewhere, tellers := w.Uint32N(256), slices.Clone(records), map[*record.Teller]*record.Teller{}
 		for i, r := range records {
@@ -85,6 +84,7 @@ func TestTellerNumbersChangeNothing(t *testing.T) {
 // Crossings that contradict each other can make each of two claims provably the
 // later. Neither then replaces the other, and at least one counts, whether they are of one source or of two.
 func TestClaimsThatAreEachTheLaterLeaveOneCounted(t *testing.T) {
+	t.Parallel()
 	circles := 0
 	eachWorld(t, func(w *world, _ []record.Record) error {
 		const at = 1792_000
@@ -96,7 +96,7 @@ func TestClaimsThatAreEachTheLaterLeaveOneCounted(t *testing.T) {
 			}
 			circles++
 			for _, second := range []string{"ann", "bo"} {
-				v := sharedJudge.Decide(w.policy, w.thing, "status", []verdict.Claim{
+				v := w.judge().Decide(w.policy, w.thing, "status", []verdict.Claim{
 					{Teller: record.Intern("norvale", "ann", "1", "test", "officer"), Stamp: record.Stamp{Era: 1, Earliest: at / 250, Latest: at / 250}},
 					{Teller: record.Intern("norvale", second, "2", "test", "officer"), Stamp: record.Stamp{Era: era, Earliest: at / 250, Latest: at / 250}},
 				}, nil)
@@ -117,6 +117,7 @@ func supersedes(y, x *record.Record) bool {
 }
 
 func TestPruningOnArrivalChangesNothing(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		if w.IntN(4) == 0 { // one long session, which is not compared in pairs
 			for i := range records {
@@ -133,7 +134,7 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 				held = append(slices.DeleteFunc(held, func(h record.Record) bool { return supersedes(&r, &h) }), r)
 			}
 		}
-		inputs, lasts, retold := decide(&sharedJudge, w.policy, records).Inputs, lastTellings(records), 0
+		inputs, lasts, retold := decide(w.judge(), w.policy, records).Inputs, lastTellings(records), 0
 		for i, in := range inputs { // step 3.10 may make an input of a last telling, which a store keeps
 			weightless := in.Role == verdict.RoleRetelling || in.Role == verdict.RoleOverdrawn ||
 				in.Role == verdict.RoleReplaced && in.Flags&(verdict.ArrivedLater|verdict.ReadsLater) != 0
@@ -152,6 +153,7 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 
 // Two facts with one digest of inputs must have one verdict. Of tellings that have one number at two levels, step 3.9 reads both.
 func TestWhatIsLeftSupersededChangesNothing(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		var rest []record.Record
 		for i, in := range w.decide(records).Inputs {
@@ -183,8 +185,9 @@ func lastTellings(records []record.Record) []record.Record {
 }
 
 func TestEveryVerdictIsWellFormed(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
-		v := decide(&sharedJudge, w.policy, records)
+		v := decide(w.judge(), w.policy, records)
 		if (v.Status == verdict.Unknown) != (v.Value.Kind == record.Withdrawn) || v.Status == verdict.Contested && v.Rank == 0 || (v.Rank > 0) != (v.Reasons != 0) {
 			return fmt.Errorf("verdict %+v", v)
 		}
@@ -217,7 +220,7 @@ func TestAFloodOfWeakSourcesCannotWin(t *testing.T) {
 			}
 			records = append(records, r)
 		}
-		if v := decide(&sharedJudge, p, records); v.Status != verdict.Contested && v.Value != records[0].Value {
+		if v := decide(w.judge(), p, records); v.Status != verdict.Contested && v.Value != records[0].Value {
 			t.Fatalf("seed %d: %d weak sources won: %s", seed, len(records)-1, v.Sentence())
 		}
 	}
@@ -246,7 +249,7 @@ func TestNumbersAreExact(t *testing.T) {
 		if gap.Cmp(big.NewRat(5, 1)) <= 0 || gap.Mul(gap, big.NewRat(10, 1)).Cmp(new(big.Rat).Abs(rat(high))) <= 0 {
 			want = verdict.Settled
 		}
-		v := sharedJudge.Decide(p, "line/1", "load_amps", []verdict.Claim{
+		v := w.judge().Decide(p, "line/1", "load_amps", []verdict.Claim{
 			{Teller: record.Intern("norvale", "a", "1", "test", "public"), Value: low},
 			{Teller: record.Intern("tessaly", "a", "1", "test", "customer"), Value: high}}, nil)
 		if v.Status != want || v.Value != high {
@@ -256,8 +259,9 @@ func TestNumbersAreExact(t *testing.T) {
 }
 
 func TestWithoutATreatyNothingCounts(t *testing.T) {
-	eachWorld(t, func(_ *world, records []record.Record) error {
-		if v := decide(&sharedJudge, verdict.NewPolicy(verdict.Basis{}), records); v.Status != verdict.Unknown && v.Status != verdict.Hearsay {
+	t.Parallel()
+	eachWorld(t, func(w *world, records []record.Record) error {
+		if v := decide(w.judge(), verdict.NewPolicy(verdict.Basis{}), records); v.Status != verdict.Unknown && v.Status != verdict.Hearsay {
 			return fmt.Errorf("verdict %+v", v)
 		}
 		return nil

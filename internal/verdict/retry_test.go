@@ -11,6 +11,7 @@ import (
 
 // A store relies on this when it does not append a retry.
 func TestARetryThatAddsNothingChangesNothing(t *testing.T) {
+	t.Parallel()
 	applied := 0
 	eachWorld(t, func(w *world, records []record.Record) error {
 		retry := records[w.IntN(len(records))]

@@ -65,7 +65,7 @@ func (m *merge) row(network string, records []record.Record, q verdict.Question)
 	if len(claims) == 0 {
 		return nil
 	}
-	return slices.Clone(sharedJudge.Row(m.atHome(network), m.thing, m.attribute, claims, idOf, q).Entries)
+	return slices.Clone(m.judge().Row(m.atHome(network), m.thing, m.attribute, claims, idOf, q).Entries)
 }
 
 // send takes a row through the codec, and leaves it with the importer.
@@ -117,7 +117,7 @@ func (m *merge) fetch(records []record.Record) (err error) {
 func (m *merge) patch(network string, before, after []record.Record, q verdict.Question) error {
 	made := func(records []record.Record, q verdict.Question) summary.Draft {
 		claims, idOf := claimsOf(from(network, records))
-		return summary.DraftOf(sharedJudge.Row(m.atHome(network), m.thing, m.attribute, claims, idOf, q), idOf)
+		return summary.DraftOf(m.judge().Row(m.atHome(network), m.thing, m.attribute, claims, idOf, q), idOf)
 	}
 	if len(from(network, after)) == 0 {
 		return nil
@@ -135,7 +135,7 @@ func (m *merge) patch(network string, before, after []record.Record, q verdict.Q
 func (m *merge) ask(records []record.Record) (err error) {
 	for _, network := range m.partners() {
 		claims, idOf := m.held()
-		if q := sharedJudge.Ask(m.policy, m.thing, m.attribute, claims, idOf, network); !q.Empty() {
+		if q := m.judge().Ask(m.policy, m.thing, m.attribute, claims, idOf, network); !q.Empty() {
 			err = errors.Join(err, m.patch(network, records, records, q))
 		}
 	}
@@ -158,7 +158,7 @@ func (m *merge) held() ([]verdict.Claim, func(int) record.ID) {
 
 func (m *merge) early() verdict.Verdict {
 	claims, idOf := m.held()
-	return sharedJudge.Decide(m.policy, m.thing, m.attribute, claims, idOf)
+	return m.judge().Decide(m.policy, m.thing, m.attribute, claims, idOf)
 }
 
 // A vote is a counted input, and who is credited with it.
@@ -233,6 +233,7 @@ func (m *merge) hidesNoLimit(records []record.Record) error {
 }
 
 func TestEarlyPictureEqualsTheWholeMerge(t *testing.T) {
+	t.Parallel()
 	waited := 0
 	eachFederation(t, func(m *merge, records []record.Record) error {
 		if err := m.fetch(records); err != nil {
@@ -250,6 +251,7 @@ func TestEarlyPictureEqualsTheWholeMerge(t *testing.T) {
 }
 
 func TestEarlyPictureFollowsLaterReportsAndRulings(t *testing.T) {
+	t.Parallel()
 	eachFederation(t, func(m *merge, records []record.Record) error {
 		cut := 1 + m.IntN(len(records))
 		if err := errors.Join(m.fetch(records[:cut]), m.ask(records[:cut])); err != nil {
@@ -277,6 +279,7 @@ func TestEarlyPictureFollowsLaterReportsAndRulings(t *testing.T) {
 
 // An officer rules on the records, and the ruling holds wherever rows stand in for them.
 func TestRulingAfterTheSummaryHolds(t *testing.T) {
+	t.Parallel()
 	ruled := 0
 	eachFederation(t, func(m *merge, records []record.Record) error {
 		var weighed []record.ID
@@ -305,6 +308,7 @@ func TestRulingAfterTheSummaryHolds(t *testing.T) {
 }
 
 func TestRevocationAfterTheSummaryHidesNoHazard(t *testing.T) {
+	t.Parallel()
 	eachFederation(t, func(m *merge, records []record.Record) error {
 		if err := errors.Join(m.fetch(records), m.ask(records)); err != nil {
 			return err
@@ -434,6 +438,7 @@ func TestAnEntrysOwnRecordIsNotListedBesideIt(t *testing.T) {
 
 // An officer rules on rows alone, by the likenesses of some of their entries. The records then give the same verdict.
 func TestRulingByLikenessGivesTheWholeMerge(t *testing.T) {
+	t.Parallel()
 	ruled := 0
 	eachFederation(t, func(m *merge, records []record.Record) error {
 		if err := m.fetch(records); err != nil {

@@ -12,6 +12,7 @@ import (
 // A device's clock can only keep a report in sight, on a queued fact as on any other. That may be the narrowest
 // copy of a retried report, without which a wider copy would queue the fact. So the queue is judged without those.
 func TestDeviceClocksHideNoHazardAndClearNoQueue(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		narrowest, records := narrowestCopies(records), w.asStored(records)
 		with := w.decide(records)
@@ -74,7 +75,7 @@ func TestARowsEntriesNeverGoCold(t *testing.T) {
 	m := plainMerge(t)
 	records := []record.Record{m.says("s1", "a", 2, "closed", 1, nil), m.says("s2", "a", 4, "open", 600, nil)}
 	cold := func(claims []verdict.Claim, idOf func(int) record.ID) int {
-		_, n := sharedJudge.DecideWithCold(m.policy, m.thing, m.attribute, claims, idOf)
+		_, n := m.judge().DecideWithCold(m.policy, m.thing, m.attribute, claims, idOf)
 		return n
 	}
 	if n := cold(claimsOf(records)); n != 1 {

@@ -84,6 +84,7 @@ func must(t testing.TB, err error) {
 }
 
 func TestEscalationsReachPeople(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
 	operator, ours, theirs := l.Operator("norvale"), newDesk(t, 2), newDesk(t, 0)
 	must(t, operator.SetWebhook(t.Context(), ours.Webhook))

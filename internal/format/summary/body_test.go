@@ -138,6 +138,7 @@ func decode(body []byte) (things []summary.Thing, _ error) {
 }
 
 func TestAnySoundThingsComeBackTheSame(t *testing.T) {
+	t.Parallel()
 	policies := []*verdict.Policy{examplePolicy(t, storm.Workload{}), verdict.NewPolicy(verdict.Basis{})}
 	for seed := range uint64(400) {
 		want := oddThings(seed)

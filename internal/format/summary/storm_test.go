@@ -225,6 +225,7 @@ func crossStorm(tb testing.TB, config storm.Config, variant storm.Variant, parti
 }
 
 func TestEveryWorkloadsEarlyPictureIsItsWholeMerge(t *testing.T) {
+	t.Parallel()
 	for _, variant := range storm.Variants {
 		c := crossStorm(t, storm.Config{Seed: 5, Sources: 200, Things: 10_000, Observations: 300_000}, variant, 12)
 		if c.counts["facts"] < 500 || variant == storm.Field && c.counts["asks"] == 0 {

@@ -76,6 +76,7 @@ func history(rng *rand.Rand) []record.Record {
 }
 
 func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
+	t.Parallel()
 	all, frozen := policies(t), map[string]int{}
 	first := policyWith(t, "1", inStep())
 	stricter := new(*first.Treaty)
