@@ -19,30 +19,32 @@ const briefWrite = 1 << 10
 
 // pools keep each kind of work from crowding out the others, and each source from crowding out the rest.
 type pools struct {
-	writes  *admission.Brisk // of brief batches
-	calls   *admission.Brisk // reads of one thing, and all else that is brief
-	uploads *gate            // by bytes
-	readers chan struct{}    // one for each upload that is being checked and stamped
-	bodies  *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
-	scans   *admission.Pool  // by number: reads of many things
-	answers answers
-	streams *admission.Pool // by number
-	codes   *admission.Pool // by number, and shared between addresses: one-time codes that are being tried
+	writes   *admission.Brisk // of brief batches
+	calls    *admission.Brisk // reads of one thing, and all else that is brief
+	uploads  *gate            // by bytes
+	readers  chan struct{}    // one for each upload that is being checked and stamped
+	bodies   *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
+	receipts *admission.Pool  // by bytes: the results of large batches, until they have been sent
+	scans    *admission.Pool  // by number: reads of many things
+	answers  answers
+	streams  *admission.Pool // by number
+	codes    *admission.Pool // by number, and shared between addresses: one-time codes that are being tried
 }
 
 func newPools(b *budget.Budget, share int) pools {
 	cores := int64(cmp.Or(share, runtime.GOMAXPROCS(0)))
 	return pools{
 		// Writes spend most of their time waiting for the beat of the network, and for its disks.
-		writes:  admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
-		calls:   admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
-		uploads: newGate(b.Scale(maxWindow)),
-		readers: make(chan struct{}, max(1, cores/2)),
-		bodies:  admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
-		scans:   admission.New(max(4, min(cores/2, b.Scale(16)))),
-		answers: answers{admission.New(b.Scale(128 << 20)), admission.New(b.Scale(384 << 20))},
-		streams: admission.New(b.Scale(64)),
-		codes:   admission.New(64),
+		writes:   admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
+		calls:    admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
+		uploads:  newGate(b.Scale(maxWindow)),
+		readers:  make(chan struct{}, max(1, cores/2)),
+		bodies:   admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
+		receipts: admission.New(b.Scale(256 << 20)),
+		scans:    admission.New(max(4, min(cores/2, b.Scale(16)))),
+		answers:  answers{admission.New(b.Scale(128 << 20)), admission.New(b.Scale(384 << 20))},
+		streams:  admission.New(b.Scale(64)),
+		codes:    admission.New(64),
 	}
 }
 

@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"entente/client"
 	"entente/internal/control/fairshare"
@@ -82,7 +79,8 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 
 // take saves a batch that has wholly arrived, once there is room for the work. It also returns the batch's version.
 func (s *Server) take(r *http.Request, source trust.Claims, body []byte) (*intake.Receipt, byte, error) {
-	leave, err := s.admitWrite(r.Context(), source.Name, len(body))
+	size := len(body)
+	leave, err := s.admitWrite(r.Context(), source.Name, size)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -98,7 +96,7 @@ func (s *Server) take(r *http.Request, source trust.Claims, body []byte) (*intak
 	if err != nil {
 		return nil, 0, malformed(err)
 	}
-	receipt, err := s.save(r.Context(), source, batch)
+	receipt, err := s.saveInParts(r.Context(), source, batch, size)
 	return receipt, batch.Version, err
 }
 
@@ -109,12 +107,8 @@ func malformed(err error) error {
 	return problem(http.StatusBadRequest, "request: %v", err)
 }
 
-// save checks, stamps and saves a batch.
-func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Reader) (*intake.Receipt, error) {
-	stamper, err := s.newStamper(ctx, &batch.Header)
-	if err != nil {
-		return nil, err
-	}
+// save checks, stamps and saves a batch, or a part of one. See saveInParts for afterGap.
+func (s *Server) save(ctx context.Context, source trust.Claims, stamper *stamper, batch *intake.Reader, afterGap bool) ([]intake.Result, error) {
 	d := draft{
 		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, hints: make([]query.Hint, batch.Count),
 		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
@@ -127,13 +121,16 @@ func (s *Server) save(ctx context.Context, source trust.Claims, batch *intake.Re
 	if err := d.respell(ctx); err != nil {
 		return nil, err
 	}
+	if afterGap {
+		d.putOffCitations()
+	}
 	if d.putOffOvergrown(ctx); len(d.records) > 0 {
 		s.meters.stamped(d.records[0].Stamp)
 		if err := s.settle(d.results, d.records, d.commit(ctx)); err != nil {
 			return nil, err
 		}
 	}
-	return &intake.Receipt{Results: d.results, TimeToken: s.Keeper.Token()}, nil
+	return d.results, nil
 }
 
 // read checks and stamps each observation. Large batches take turns at it: all that are
@@ -200,23 +197,5 @@ func (s *Server) settle(results []intake.Result, records []record.Record, failur
 	if settled == 0 {
 		return last
 	}
-	return nil
-}
-
-func writeReceipt(w http.ResponseWriter, receipt *intake.Receipt, version byte) (err error) {
-	const usualResult = 22
-	var out []byte
-	if version > 0 {
-		w.Header().Set("Content-Type", intake.CompactType)
-		out = receipt.AppendCompact(make([]byte, 0, 16+len(receipt.TimeToken)+usualResult*len(receipt.Results)), version)
-	} else {
-		w.Header().Set("Content-Type", jsonType)
-		if out, err = json.Marshal(receipt, jsontext.AllowInvalidUTF8(true)); err != nil {
-			return err
-		}
-		out = append(out, '\n')
-	}
-	w.Header().Set("Content-Length", strconv.Itoa(len(out)))
-	_, _ = w.Write(out) // a client that has gone sends the batch again
 	return nil
 }

@@ -102,4 +102,6 @@ type Reader struct {
 	// Next fills in the next observation, which has yet to be checked. A
 	// *FieldError spoils only that observation; any other error, the batch.
 	Next func(*Observation) error
+	// Rewind has Next begin again.
+	Rewind func()
 }

@@ -129,7 +129,8 @@ func ReadCompact(body []byte) (*Reader, error) {
 	if r.Count = c.count(shortestRow); r.Count > MaxRows {
 		return nil, ErrTooManyRows
 	}
-	left := r.Count
+	left, start := r.Count, *c
+	r.Rewind = func() { left, *c = r.Count, start }
 	r.Next = func(o *Observation) error {
 		c.observation(o)
 		left--

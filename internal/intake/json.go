@@ -53,7 +53,7 @@ func ReadJSON(body []byte) (*Reader, error) {
 		return nil, bad("observations", "is required")
 	}
 	var row jsonRow
-	return &Reader{Header: in.Header, Count: len(rows), Next: func(o *Observation) error {
+	return &Reader{Header: in.Header, Count: len(rows), Rewind: func() { rows = in.Observations.rows }, Next: func(o *Observation) error {
 		raw := rows[0]
 		rows = rows[1:]
 		err := row.read(raw, &row, o)
