@@ -88,9 +88,9 @@ func newTransport(secure *tls.Config) *http.Transport {
 	const buffer = 2048
 	// Go's default of 15 seconds has a store answer hundreds of probes a second for its idle devices.
 	probes := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute}
-	dialer := &net.Dialer{Timeout: 10 * time.Second, KeepAliveConfig: probes}
+	connect := socket.Racing(net.Dialer{Timeout: 10 * time.Second, KeepAliveConfig: probes})
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialer.DialContext(ctx, network, address)
+		conn, err := connect(ctx, network, address)
 		socket.LimitUnsent(conn, 2*piece) // or the kernel takes a whole upload at once, and its progress cannot be seen
 		return conn, err
 	}

@@ -3,13 +3,14 @@ package field
 import (
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"net"
 	"net/url"
 	"sync/atomic"
 
 	"github.com/eclipse/paho.golang/autopaho"
 	"github.com/eclipse/paho.golang/packets"
+
+	"entente/internal/socket"
 )
 
 // A connection is one connection to the broker.
@@ -60,11 +61,10 @@ func (c *connection) pass(a arrival) arrival {
 func (l *listener) dial(ctx context.Context, config autopaho.ClientConfig, broker *url.URL) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout)
 	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if broker.Scheme == "mqtts" {
-		dial = (&tls.Dialer{Config: config.TlsCfg}).DialContext
+	conn, err := socket.Racing(net.Dialer{})(ctx, "tcp", broker.Host)
+	if err == nil && broker.Scheme == "mqtts" {
+		conn, err = socket.Secure(ctx, conn, config.TlsCfg, broker.Hostname())
 	}
-	conn, err := dial(ctx, "tcp", broker.Host)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ type dialler struct {
 	target   Target
 	trusting bool // the last answer was not no, so the pool is opened before the next has come
 	segment  int  // an index into segments
+	turn     int  // of the name's addresses
 	dials    sync.WaitGroup
 }
 
@@ -56,7 +58,7 @@ func (d *dialler) link(ctx context.Context, slot uint16) {
 		return
 	}
 	l := d.g.newLink(ctx, first.peer, first.conn.ConnectionState().PeerCertificates[0], d.target)
-	l.hello.Slot, l.segment, l.pool.ahead = slot, first.segment, ahead
+	l.hello.Slot, l.address, l.segment, l.pool.ahead = slot, first.address, first.segment, ahead
 	rand.Read(l.hello.Link[copy(l.hello.Link[:], l.g.process[:]):])
 	trouble := troubleOf(l.run(first.wire, first.conn, d.trusting))
 	d.g.note(d.target, trouble)
@@ -81,15 +83,16 @@ type dialled struct {
 	wire    *wire
 	conn    *tls.Conn
 	peer    rpc.Peer
+	address string
 	segment int
 	err     error
 }
 
 // start dials in the background. The outcome is sent to results, unless ctx ends first.
-func (d *dialler) start(ctx context.Context, results chan<- dialled, connected func()) {
+func (d *dialler) start(ctx context.Context, results chan<- dialled, dial func(segment int) dialled) {
 	segment := d.segment
 	d.dials.Go(func() {
-		outcome := d.g.dial(ctx, d.target, segment, connected)
+		outcome := dial(segment)
 		select {
 		case results <- outcome:
 		case <-ctx.Done():
@@ -100,17 +103,18 @@ func (d *dialler) start(ctx context.Context, results chan<- dialled, connected f
 	})
 }
 
-// reach dials until a handshake succeeds. Dials overlap: a timeout short enough
+// reach dials until a handshake succeeds, at each of the name's addresses in turn. Dials overlap: a timeout short enough
 // for a link that has just returned would be too short for a slow one. If the far end
 // is far, the pool is dialled as soon as it answers at all, and will come on ahead.
 func (d *dialler) reach(life context.Context) (_ dialled, ahead chan dialled, ok bool) {
 	const far = 50 * time.Millisecond
 	ctx, cancel := context.WithCancel(life)
 	defer cancel()
-	results, shaking := make(chan dialled), make(chan struct{}, 1)
+	results, shaking := make(chan dialled), make(chan string, 1)
 	next := time.NewTimer(0)
 	defer next.Stop()
 	var isFar <-chan time.Time
+	var answering string
 	for hanging, mayLead := 0, d.trusting; ; {
 		select {
 		case <-next.C:
@@ -118,18 +122,24 @@ func (d *dialler) reach(life context.Context) (_ dialled, ahead chan dialled, ok
 				d.g.note(d.target, Trouble{NoRoute, "dials get no answer"})
 			}
 			next.Reset(afterSilence)
-			d.start(ctx, results, func() { nudge(shaking) })
-		case <-shaking:
+			turn := d.turn
+			d.turn++
+			d.start(ctx, results, func(segment int) dialled { return d.g.dialName(ctx, d.target, turn, segment, shaking) })
+		case address := <-shaking:
 			if mayLead && isFar == nil {
-				isFar = time.After(far)
+				isFar, answering = time.After(far), address
 			}
 		case <-isFar:
 			ahead, mayLead, isFar = make(chan dialled), false, nil
+			to := Target{d.target.Network, answering}
 			for range 2 * d.g.Pool {
-				d.start(life, ahead, func() {})
+				d.start(life, ahead, func(segment int) dialled { return d.g.dial(life, to, segment, nil) })
 			}
 		case outcome := <-results:
 			if outcome.err == nil {
+				if outcome.address != answering {
+					ahead = nil // those went to another address
+				}
 				return outcome, ahead, true
 			}
 			if outcome.wire != nil {
@@ -153,8 +163,23 @@ func (d *dialler) reach(life context.Context) (_ dialled, ahead chan dialled, ok
 	}
 }
 
-// dial opens one connection to a target. It calls connected before the handshake of TLS.
-func (g *Gateway) dial(ctx context.Context, target Target, segment int, connected func()) (d dialled) {
+// dialName is dial for one of the addresses of a target's name.
+func (g *Gateway) dialName(ctx context.Context, target Target, turn, segment int, connected chan<- string) dialled {
+	if g.Resolve != nil {
+		lookUp, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		all, err := g.Resolve(lookUp, target.Address)
+		if err != nil {
+			return dialled{err: err}
+		}
+		slices.Sort(all) // a name server may rotate them, and keep one from ever having its turn
+		target.Address = all[turn%len(all)]
+	}
+	return g.dial(ctx, target, segment, connected)
+}
+
+// dial opens one connection to a target. Before the handshake of TLS it sends the address to connected, if that has room.
+func (g *Gateway) dial(ctx context.Context, target Target, segment int, connected chan<- string) (d dialled) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	raw, err := g.Dial(socket.WithSegment(ctx, segments[segment]), target.Address)
@@ -162,7 +187,7 @@ func (g *Gateway) dial(ctx context.Context, target Target, segment int, connecte
 		return dialled{err: err}
 	}
 	socket.Tune(raw)
-	d.wire, d.segment = &wire{Conn: raw}, segment
+	d.wire, d.address, d.segment = &wire{Conn: raw}, target.Address, segment
 	config := g.tlsConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if d.peer, err = g.admit(state.PeerCertificates[0]); err == nil && d.peer.Network != target.Network {
@@ -171,7 +196,10 @@ func (g *Gateway) dial(ctx context.Context, target Target, segment int, connecte
 		return err
 	}
 	d.conn = tls.Client(d.wire, config)
-	connected()
+	select {
+	case connected <- target.Address:
+	default:
+	}
 	if d.err = d.conn.HandshakeContext(ctx); d.err != nil {
 		d.wire.abort()
 	}
@@ -200,7 +228,7 @@ func (l *link) openOne(u use) bool {
 			return false
 		}
 	} else {
-		d = l.g.dial(l.ctx, l.target, l.segment, func() {})
+		d = l.g.dial(l.ctx, Target{l.target.Network, l.address}, l.segment, nil)
 	}
 	if d.err != nil {
 		return false

@@ -38,6 +38,8 @@ type Config struct {
 	// Targets are the partners' gateways to dial, with Dial.
 	Targets []Target
 	Dial    func(ctx context.Context, address string) (net.Conn, error)
+	// Resolve gives the addresses of a target's name, at least one. If it is nil, names are dialled as they are.
+	Resolve func(ctx context.Context, address string) ([]string, error)
 	// Pool is the number of connections opened for each direction when a link
 	// comes up. Zero means enough for ten calls; more are opened as they are needed.
 	Pool int

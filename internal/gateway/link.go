@@ -23,6 +23,7 @@ type link struct {
 	peer        rpc.Peer
 	certificate *x509.Certificate
 	target      Target // with no address at the listener's end
+	address     string // the one of the target's that answered; its others may lead to other gateways
 	hello       hello
 	segment     int // the index into segments with which the dialler connects
 

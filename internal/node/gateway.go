@@ -41,7 +41,7 @@ func (n *Node) openGateway(c Config) (err error) {
 			}
 			return peer, err
 		},
-		Listener: c.Listener, Targets: c.Targets, Dial: c.Dial, Pool: c.Pool,
+		Listener: c.Listener, Targets: c.Targets, Dial: c.Dial, Resolve: c.Resolve, Pool: c.Pool,
 		Transport: c.Transport, Log: c.Log,
 	})
 	n.Gateway.WatchFaults(n.Alarms)

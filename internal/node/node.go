@@ -53,6 +53,7 @@ type Config struct {
 	// For a gateway; see gateway.Config.
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	Resolve  func(ctx context.Context, address string) ([]string, error)
 	Targets  []gateway.Target
 	Pool     int
 }

@@ -26,6 +26,7 @@ import (
 	"entente/internal/platform/budget"
 	"entente/internal/platform/strain"
 	"entente/internal/rpc"
+	"entente/internal/socket"
 	"entente/internal/trunk"
 	"entente/internal/trust"
 	"entente/internal/uptime"
@@ -63,7 +64,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	defer hangUp()
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds,
-		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Summaries: hooks.Summaries, Dial: gateway.DialTCP,
+		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Summaries: hooks.Summaries, Dial: gateway.DialTCP, Resolve: socket.Resolve,
 		Console: console.Config{Basemap: filepath.Join(folder, console.BasemapFile), SetLinks: hooks.SetLinks},
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
 	}
@@ -81,7 +82,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 			return err
 		}
 		defer lock.Close()
-		c.DataDir, c.Folder, c.Outside = dir, host.Dir(folder), http.DefaultTransport
+		c.DataDir, c.Folder, c.Outside = dir, host.Dir(folder), outsideTransport()
 		if c.Disk = host.Dir(dir); hooks.WrapDisk != nil {
 			c.Disk = hooks.WrapDisk(c.Disk)
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"entente/internal/socket"
 	"entente/internal/trunk"
 	"entente/internal/trust"
 )
@@ -21,7 +22,7 @@ func homeTransport(gate *trust.Gate, hooks Hooks) *http.Transport {
 	if hooks.Dial == nil {
 		// The probes find a peer that lost power while a call waited on it.
 		probes := net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 2 * time.Second, Count: 3}
-		hooks.Dial = (&net.Dialer{Timeout: homeHandshake, KeepAliveConfig: probes}).DialContext
+		hooks.Dial = socket.Racing(net.Dialer{Timeout: homeHandshake, KeepAliveConfig: probes})
 	}
 	return &http.Transport{
 		DialContext:         hooks.Dial,
@@ -31,6 +32,13 @@ func homeTransport(gate *trust.Gate, hooks Hooks) *http.Transport {
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     2 * time.Minute,
 	}
+}
+
+// outsideTransport reaches the receivers of webhooks.
+func outsideTransport() *http.Transport {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.DialContext = socket.Racing(net.Dialer{Timeout: 30 * time.Second})
+	return t
 }
 
 // briefCalls are the methods that go by trunk: those that single writes and reads wait

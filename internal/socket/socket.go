@@ -1,2 +1,2 @@
-// Package socket sets and reads what Linux knows of a TCP connection on a link.
+// Package socket dials names, and sets and reads what Linux knows of a TCP connection on a link.
 package socket
