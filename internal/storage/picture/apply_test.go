@@ -92,6 +92,14 @@ func TestVerdictsAreThoseOfEveryRecordUnpruned(t *testing.T) {
 			if fact.Status != v.Status.String() || fact.Value != v.Value || len(fact.Inputs) != len(want) || !maps.Equal(have, want) {
 				t.Errorf("%v is %s %v from %v\nwant %s %v from %v", key, fact.Status, fact.Value, have, v.Status, v.Value, want)
 			}
+			repeats := 0
+			for i, in := range v.Inputs {
+				repeats += int(mark(in.Role.IsInput() && claims[i].Lineage == verdict.Repeat, 1))
+			}
+			if fact.InputCount != len(want) {
+				t.Errorf("%v counts %d inputs of %d", key, fact.InputCount, len(want))
+			}
+			fact.InputCount -= max(0, repeats-countedEchoes) // as a list counts them
 			if !reflect.DeepEqual(got.Stored[key], fact.Summary) || got.Escalated[key] != (v.Rank > 0) {
 				t.Errorf("stored %+v, but judged afresh %+v", got.Stored[key], fact.Summary)
 			}

@@ -128,7 +128,10 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
 	}
 	scale := policy.Rule(key.Thing, key.Attribute)
-	v.InputCount, v.HomeOnly, v.Hazard, v.Clear = int(f.inputs), f.reveals, f.Hazard, f.Concern == verdict.AllClear
+	if span.Limit > 0 { // otherwise it is for a list, which counts few repeats
+		v.InputCount = int(f.inputs)
+	}
+	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, f.Concern == verdict.AllClear
 	if span.Offset >= v.InputCount {
 		return v
 	}
