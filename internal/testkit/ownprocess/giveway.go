@@ -7,7 +7,7 @@ import (
 )
 
 // GiveWay lowers the priority of this process, and of those that it starts. It is for the TestMain of
-// a package whose tests fill every core in simulated time, while other packages' keep real deadlines.
+// a package whose tests fill every core and keep no real deadline, while other packages' tests do.
 func GiveWay() {
 	const nice = 10
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice) // fails only if it is lower already

@@ -1,0 +1,37 @@
+package labtest
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestNoMoreTestsHaveATurnThanThereAreCores(t *testing.T) {
+	const cores = 2
+	t.Setenv("TMPDIR", t.TempDir())
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+	var inside, entered atomic.Int32
+	var all sync.WaitGroup
+	for i := range 4 * cores {
+		all.Go(func() {
+			t.Run(fmt.Sprint(i), func(t *testing.T) {
+				TakeTurn(t)
+				if n := inside.Add(1); n > cores {
+					t.Errorf("%d tests have a turn", n)
+				}
+				defer inside.Add(-1)
+				// Each stays until all turns are taken, and then needs no other for a subtest.
+				full := (entered.Add(1) + cores - 1) / cores * cores
+				Await(t, "every turn to be taken", func() bool { return entered.Load() >= full })
+				start := time.Now()
+				if t.Run("within", func(t *testing.T) { TakeTurn(t) }); time.Since(start) >= longestWait {
+					t.Error("a subtest waited for its own test's turn")
+				}
+			})
+		})
+	}
+	all.Wait()
+}
