@@ -102,7 +102,7 @@ func (h *history) summarised(what string, n *network, thing string, in answer.In
 	made := false
 	for _, r := range h.reports {
 		if r.network == in.Network && r.source == in.Source && r.Thing == thing && r.Attribute == "status" && !r.HomeOnly &&
-			r.authority == in.Authority && r.level == in.Level && (r.Bulletin == in.Bulletin || h.mayLoseItsName(r, in)) && r.Withdrawn == in.Withdrawn &&
+			r.authority == in.Authority && r.level == in.Level && r.Bulletin == in.Bulletin && r.Withdrawn == in.Withdrawn &&
 			(r.Withdrawn || *in.Value == r.Value) &&
 			// A summary does not say what a repeat repeats, so only its role tells one, until it is replaced.
 			(in.Role == "replaced" || (r.Repeats == nil) == (in.Role != "repeat")) {
@@ -115,48 +115,6 @@ func (h *history) summarised(what string, n *network, thing string, in answer.In
 		h.breach("P2", "%s: no partner made %+v %v", what, in, in.Value)
 	}
 	return latest
-}
-
-// mayLoseItsName reports whether an input may be a telling that step 3.9 or 3.10 of the rule has flagged, which a summary gives
-// with no bulletin. Either it echoes a telling of its level beside a milder one, or its session told a graver one before it, and
-// again. The flag reads-later rests on its own source's tellings alone. The rule's conditions on stamps are not checked.
-func (h *history) mayLoseItsName(r *report, in answer.Input) bool {
-	own := slices.Contains(in.Flags, "reads-later")
-	if in.Bulletin != "" || in.Role != "replaced" || !own && !slices.Contains(in.Flags, "arrived-later") {
-		return false
-	}
-	var echoes, milder, toldAgain bool
-	graver := map[int]bool{}
-	for _, other := range h.reports { // a session's are in order
-		if other == r || other.network != r.network || other.Thing != r.Thing || other.Attribute != r.Attribute ||
-			other.Bulletin != r.Bulletin || other.HomeOnly || own && other.source != r.source {
-			continue
-		}
-		session := other.source == r.source && other.boot == r.boot
-		follows := session && other.seq > r.seq
-		switch g := gravity(other); {
-		case g == gravity(r):
-			echoes = echoes || other.level == r.level && !follows
-		case g < gravity(r):
-			milder = milder || own || !follows
-		case session && own && gravity(r) < warning:
-			g = min(g, warning) // any warning tells another again
-			toldAgain, graver[g] = toldAgain || graver[g], graver[g] || !follows
-		}
-	}
-	return echoes && milder || toldAgain
-}
-
-// warning is the least gravity of a warning.
-const warning = 3
-
-// gravity ranks a status as step 3.9 does under the example treaty, which lists none of these values for a line.
-func gravity(r *report) int {
-	open, restricted, closed := client.Text("open"), client.Text("restricted"), client.Text("closed")
-	if strings.HasPrefix(r.Thing, "line/") && !r.Withdrawn {
-		return warning + slices.Index([]client.Value{restricted, open, closed}, r.Value)
-	}
-	return slices.Index([]client.Value{open, {}, restricted, closed}, r.Value)
 }
 
 // mayBeCold reports whether its network may have set a report aside, so that a summary leaves it out.

@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"entente/client"
-	"entente/internal/answer"
 	"entente/internal/memnet"
 	"entente/internal/node"
 )
@@ -67,43 +65,6 @@ func TestThePictureCrossesFirst(t *testing.T) {
 			w.t.Errorf("no summary was put to the test: %+v", w.tally())
 		}
 	})
-}
-
-func TestOnlyAFlaggedTellingMayLoseItsName(t *testing.T) {
-	for _, c := range []struct {
-		thing, tellings, flag string // a telling is source/level/value, and a star marks the input's
-		may                   bool
-	}{
-		{"road/1", "a/1/restricted a/1/open *b/1/restricted", "arrived-later", true},
-		{"road/1", "a/1/restricted a/1/open *b/1/restricted", "reads-later", false},
-		{"road/1", "a/1/restricted a/1/open *b/1/restricted", "unanswered", false},
-		{"road/1", "a/1/restricted a/1/open *b/2/restricted", "arrived-later", false},
-		{"road/1", "a/1/open a/1/restricted *b/1/open", "arrived-later", false},
-		{"line/1", "a/1/open a/1/restricted *b/1/open", "arrived-later", true},
-		{"road/1", "a/1/closed *b/1/closed b/1/open", "arrived-later", false},
-		{"road/1", "a/1/open *a/1/closed a/1/open", "reads-later", false},
-		{"road/1", "a/1/closed *a/1/open a/1/closed", "reads-later", true},
-		{"road/1", "a/1/closed *a/1/open a/1/closed", "arrived-later", false},
-		{"road/1", "a/1/closed *a/1/open b/1/closed", "reads-later", false},
-		{"road/1", "a/1/closed *a/1/open a/1/restricted", "reads-later", false},
-		{"road/1", "*a/1/open a/1/closed a/1/closed", "reads-later", false},
-		{"line/1", "a/1/closed *a/1/open a/1/closed", "reads-later", false},
-	} {
-		var h history
-		var marked *report
-		for telling := range strings.FieldsSeq(c.tellings) {
-			parts := strings.Split(strings.TrimPrefix(telling, "*"), "/")
-			r := &report{key: key{source: parts[0], seq: uint64(len(h.reports))}, level: parts[1], Observation: status(c.thing, parts[2])}
-			r.Bulletin, h.reports = "urn:bulletin:1", append(h.reports, r)
-			if telling[0] == '*' {
-				marked = r
-			}
-		}
-		in := answer.Input{Role: "replaced", Provenance: answer.Provenance{Flags: []string{c.flag}}}
-		if may := h.mayLoseItsName(marked, in); may != c.may {
-			t.Errorf("%s, %s, flagged %s: got %t", c.thing, c.tellings, c.flag, may)
-		}
-	}
 }
 
 func (w *world) summariesUnderFaults(federations ...topology) {

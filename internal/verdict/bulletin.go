@@ -12,14 +12,19 @@ import (
 
 // A bulletin is one name and value, however many have told it.
 type bulletin struct {
+	place
 	telling  int32 // the one that times it
+	span           // that telling's, but see addRetold
 	teller   int8  // the highest class that told it
 	issuer   treaty.Issuer
 	listed   bool
-	behind   bool           // a later one is told by as high a class
-	edition  record.Edition // zero if its name has none
-	series   series         // see findSeries
-	networks []string       // that told it, if the policy has overlaps
+	networks []string // that told it, if the policy has overlaps
+
+	retold   bool // it is no bulletin, but a later telling of one that may have been taken back
+	insisted bool // by a witness that has told another value too, and none since
+	disputed bool // it would lift a bulletin of its name that its teller cannot take back
+	ended    bool // by a later one, in the step in hand
+	out      bool // it is a last word of its series, and has lost its vote
 }
 
 func hasEdition(b bulletin) bool { return b.edition != record.Edition{} }
@@ -37,23 +42,25 @@ const (
 func (h *hearing) countBulletins(lends loan) {
 	slices.SortFunc(h.tellings, h.byTelling)
 	h.bulletins = h.bulletins[:0]
-	var same []int32
+	var named, same []int32
 	for rest := h.tellings; len(rest) > 0; {
-		same, rest = cutFunc(rest, func(a, b int32) bool { return h.byMessage(a, b) == 0 })
-		h.bulletins = append(h.bulletins, h.bulletinOf(same))
+		named, rest = h.cut(rest, func(a, b *Claim) bool { return a.Ref == b.Ref })
+		from := len(h.bulletins)
+		for more := named; len(more) > 0; {
+			same, more = cutFunc(more, func(a, b int32) bool { return h.byMessage(a, b) == 0 })
+			h.bulletins = append(h.bulletins, h.bulletinOf(same))
+		}
+		if len(h.bulletins) > from+1 && h.claims[named[0]].feed() == "" {
+			h.addRetold(named, from)
+		}
 	}
-	slices.SortFunc(h.bulletins, func(a, b bulletin) int {
-		return cmp.Or(strings.Compare(a.issuer.Prefix, b.issuer.Prefix), cmp.Compare(b.teller, a.teller))
-	})
+	slices.SortFunc(h.bulletins, func(a, b bulletin) int { return strings.Compare(a.issuer.Prefix, b.issuer.Prefix) })
 	var issued []bulletin
 	for rest, issuer := h.bulletins, int32(1); len(rest) > 0; issuer++ {
 		issued, rest = cutFunc(rest, func(a, b bulletin) bool { return a.issuer.Prefix == b.issuer.Prefix })
-		for _, b := range issued {
-			h.inputs[b.telling].Role, h.inputs[b.telling].Class = RoleReplaced, int8(b.issuer.Class)
-		}
 		if len(issued) > 1 || len(h.policy.overlaps) > 0 {
 			for k, b := range issued {
-				issued[k].edition, _ = record.EditionOf(h.claims[b.telling].Ref)
+				issued[k].place, h.notes[b.telling].issuer = placeOf(h.claims[b.telling].Ref), issuer
 			}
 			issued = h.dropUnvouched(h.dropOutdated(issued))
 		}
@@ -70,7 +77,7 @@ func (h *hearing) countBulletins(lends loan) {
 	}
 }
 
-// dropOutdated is steps 4.2 to 4.6, for one issuer's bulletins from the highest teller down.
+// dropOutdated is steps 4.3 to 4.6, for one issuer's bulletins.
 func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 	var listings []bulletin
 	for _, b := range issued {
@@ -78,9 +85,7 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 			listings = append(listings, b)
 		}
 	}
-	issued = h.dropOutOfTurn(h.dropBelowCredible(slices.DeleteFunc(issued, isListed)))
-	issued = h.dropReplaced(h.dropUnorderedLimits(h.dropUnorderedOrWithdrawn(h.dropUnordered(issued, h.warns), h.withholds)))
-	if h.doubtWithdrawn(issued); listings == nil {
+	if issued = h.lastWords(slices.DeleteFunc(issued, isListed)); listings == nil {
 		return issued
 	}
 	slices.SortStableFunc(issued, func(a, b bulletin) int { return cmp.Compare(b.teller, a.teller) })
@@ -105,14 +110,6 @@ func (h *hearing) dropUnvouched(issued []bulletin) []bulletin {
 	})
 }
 
-// dropReplaced is steps 4.3 and 4.4.
-func (h *hearing) dropReplaced(issued []bulletin) []bulletin {
-	if issued = h.dropEarlier(issued); slices.ContainsFunc(issued, hasEdition) {
-		return h.dropRevised(issued)
-	}
-	return issued
-}
-
 func (h *hearing) byMessage(x, y int32) int {
 	if c := strings.Compare(h.claims[x].Ref, h.claims[y].Ref); c != 0 {
 		return c
@@ -125,11 +122,10 @@ func (h *hearing) byTelling(x, y int32) int {
 		return c
 	}
 	a, b := &h.claims[x], &h.claims[y]
-	if c := cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), strings.Compare(a.Teller.Network, b.Teller.Network),
-		cmp.Compare(h.entries[x].latest, h.entries[y].latest), cmp.Compare(h.entries[y].earliest, h.entries[x].earliest)); c != 0 {
+	if c := cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), strings.Compare(a.Teller.Network, b.Teller.Network)); c != 0 {
 		return c
 	}
-	return h.byName(x, y)
+	return h.byEnd(x, y, 1)
 }
 
 // byName breaks a tie between two inputs in the same way on every node.
@@ -158,7 +154,9 @@ func (h *hearing) bulletinOf(tellings []int32) bulletin {
 			b.networks = append(b.networks, network)
 		}
 	}
+	b.span = h.entries[b.telling].span
 	b.issuer, b.listed = h.terms.IssuerOf(h.claims[b.telling].Ref)
+	h.inputs[b.telling].Role, h.inputs[b.telling].Class = RoleReplaced, int8(b.issuer.Class)
 	return b
 }
 
@@ -192,74 +190,6 @@ func (h *hearing) doubtRetimed() {
 			h.doubt(i, when(n.reason == 0, ReasonRevoked))
 		}
 	}
-}
-
-// dropEarlier is step 4.3, for one issuer's bulletins from the highest teller down.
-func (h *hearing) dropEarlier(issued []bulletin) []bulletin {
-	asHigh := h.tellings[:0]
-	var peers []bulletin
-	for rest := issued; len(rest) > 0; {
-		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
-		for _, b := range peers {
-			asHigh = append(asHigh, b.telling)
-		}
-		later := h.horizonOf(asHigh)
-		for k, b := range peers {
-			peers[k].behind = later.lead(&h.eras, &h.entries[b.telling].span) > 0
-		}
-	}
-	if slices.ContainsFunc(issued, hasEdition) {
-		h.spareNewerEditions(issued)
-	}
-	return keepOrAll(issued, func(b bulletin) bool { return b.behind })
-}
-
-// spareNewerEditions keeps a bulletin that is behind an older edition, told late. An
-// all-clear is not kept against a warning, or one dated far ahead would silence its issuer.
-func (h *hearing) spareNewerEditions(issued []bulletin) {
-	type kind struct {
-		series string
-		warns  bool
-	}
-	oldest := map[kind]record.Edition{}
-	for _, b := range issued {
-		if k := (kind{b.edition.Series, h.values[b.telling].Sense.Warns()}); !b.behind && b.edition != (record.Edition{}) {
-			if other, ok := oldest[k]; !ok || other.Revises(b.edition) {
-				oldest[k] = b.edition
-			}
-		}
-	}
-	for n, b := range issued {
-		revises := func(warns bool) bool {
-			old, ok := oldest[kind{b.edition.Series, warns}]
-			return ok && b.edition != (record.Edition{}) && b.edition.Revises(old)
-		}
-		issued[n].behind = b.behind && !revises(false) && (!revises(true) || !h.values[b.telling].Sense.Warns())
-	}
-}
-
-// dropRevised is step 4.4.
-func (h *hearing) dropRevised(issued []bulletin) []bulletin {
-	slices.SortFunc(issued, func(a, b bulletin) int {
-		return cmp.Or(strings.Compare(a.edition.Series, b.edition.Series),
-			count(b.edition.Revises(a.edition))-count(a.edition.Revises(b.edition)), cmp.Compare(b.teller, a.teller))
-	})
-	// Along a series, only a higher teller than all before is left, or another value of an edition that is.
-	kept := issued[:0]
-	var highest, revising int8
-	var last record.Edition
-	for _, b := range issued {
-		switch {
-		case len(kept) == 0 || b.edition.Series != last.Series:
-			highest, revising = NoClass, NoClass
-		case b.edition != last:
-			revising = highest
-		}
-		if last, highest = b.edition, max(highest, b.teller); b.teller > revising || b.edition == (record.Edition{}) {
-			kept = append(kept, b)
-		}
-	}
-	return kept
 }
 
 // stand makes a bulletin its issuer's claim.

@@ -63,7 +63,8 @@ func TestOnlyItsOwnTellerTakesBackABulletinsWarning(t *testing.T) {
 	for _, name := range []string{"5", "6"} {
 		end := timed("one", 3, "open", 15, &record.Extra{Bulletin: "urn:bulletin:dot:" + name})
 		end.Seq = 4
-		if v := decide(new(verdict.Judge), policy, []record.Record{warning, retraction, again, end}); v.Hazard || v.Rank > 0 {
+		// Under the old name it may be an echo of the retraction.
+		if v := decide(new(verdict.Judge), policy, []record.Record{warning, retraction, again, end}); v.Hazard || (v.Rank > 0) != (name == "5") {
 			t.Errorf("ended by %s, it is %s, with the rank %d", name, gist(v), v.Rank)
 		}
 	}

@@ -113,7 +113,7 @@ func (h *hearing) hold(v *Verdict) {
 		if n.reason == ReasonUnlistedIssuer {
 			h.speakAs(n, n.voice) // it has been weighed as its issuer, and warns as its teller
 		}
-		warns := n.reason == ReasonUnlistedIssuer || n.reason == ReasonUnheard && (h.entries[i].doubt == ReadsLater || h.mayBeMuted(i))
+		warns := n.reason == ReasonUnlistedIssuer || n.reason == ReasonUnheard && (h.entries[i].doubt == ReadsLater || n.mayHold)
 		if warns && (h.values[i].Sense.Warns() || n.reason == ReasonUnheard && h.restricts(i)) && !n.holds && h.fresh(i) {
 			h.holdIfUnanswered(i)
 		}

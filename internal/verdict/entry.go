@@ -103,7 +103,7 @@ func (j *Judge) findEntries() {
 	if j.takeLatest(); len(j.summarized) > 0 {
 		j.standIn()
 	}
-	if j.flagEchoes(); j.now.mayList {
+	if j.now.mayList {
 		j.replaceRelisted()
 	}
 	j.endDoubts()

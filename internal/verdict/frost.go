@@ -46,7 +46,7 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 	for _, i := range j.live {
 		frozen[i] = false
 	}
-	told, disputed := map[string]record.Value{}, map[string]bool{} // step 3.10 reads all of a name that has two values
+	told, disputed := map[string]record.Value{}, map[string]bool{} // step 4.2 reads the newest tellings of a name that has two values
 	for i := range claims {
 		if c := &claims[i]; c.Lineage == Bulletin {
 			if value, known := told[c.Ref]; known && value != c.Value {
@@ -78,24 +78,11 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 	return frozen
 }
 
-// Spent reports of each of the claims that were decided last whether it can never matter again.
-// That is so of all that are superseded, but for the tellings that steps 3.9 and 3.10 read.
+// Spent reports of each of the claims that were decided last whether it is superseded, and so can never matter again.
 func (j *Judge) Spent(claims []Claim) []bool {
-	type message struct {
-		session uint32
-		name    string
-		value   record.Value
-	}
-	messageOf := func(c *Claim) message { return message{c.Teller.Session, c.Ref, c.Value} }
-	spent, last := make([]bool, len(claims)), map[message]uint64{}
-	for i := range claims {
-		if c := &claims[i]; c.Lineage == Bulletin && c.feed() == "" {
-			last[messageOf(c)] = max(last[messageOf(c)], c.Seq)
-		}
-	}
-	for i := range claims {
-		c := &claims[i]
-		spent[i] = j.inputs[i].Role == RoleSuperseded && (c.Lineage != Bulletin || c.feed() != "" || c.Seq < last[messageOf(c)])
+	spent := make([]bool, len(claims))
+	for i := range spent {
+		spent[i] = j.inputs[i].Role == RoleSuperseded
 	}
 	return spent
 }

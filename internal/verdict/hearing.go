@@ -43,13 +43,14 @@ type hearing struct {
 
 	floors    []int64 // see row
 	bulletins []bulletin
-	spare     []bulletin
 	ballots   []ballot
 	alike     bool // the ballots all have one value
 	shared    []*ballot
 	strengths []int64
 	leading   candidate
 	scale     scale
+
+	undisputed horizon // see endInSeries
 
 	lentToWarning bool // a warning with no credible teller has a higher class than its teller's
 
@@ -72,8 +73,9 @@ type note struct {
 	voice      int8    // the class with which it warns
 	credible   bool    // by that class
 	reason     Reasons // for which it may queue the fact
+	mayHold    bool    // step 4 has flagged it, and it holds as if it read later
 	holds      bool    // it is among the holding
-	retimes    bool    // its revocation may have made a bulletin seem newer, so it counts as fresh
+	retimes    bool    // a bulletin may only seem to be the newer, so it counts as fresh
 	named      bool    // by a ruling that settles the fact
 }
 
@@ -199,7 +201,9 @@ func (h *hearing) hearReports(v *Verdict, lends loan) {
 	if len(h.tellings) > 0 {
 		h.countBulletins(lends)
 	}
-	h.setAside()
+	if h.setAside(); len(h.tellings) > 1 && len(h.others) > 0 {
+		h.keepFlaggedFresh()
+	}
 	h.weigh()
 	if len(h.counted) > 0 {
 		h.count(v)

@@ -62,9 +62,6 @@ func (j *Judge) takeLatestOf(stream []int32) {
 	var session []int32
 	for more := stream; len(more) > 0; {
 		if session, more = j.cut(more, sameSession); len(session) > 1 {
-			if lineage == Bulletin && standing&isRevoked == 0 {
-				j.doubtTakenBack(session)
-			}
 			session = j.foldCopies(j.dropSuperseded(session))
 		}
 		if j.isOwnListing(session[0]) {
@@ -80,7 +77,6 @@ func (j *Judge) takeLatestOf(stream []int32) {
 		left = append(left, session...)
 	}
 	if !ordered {
-		j.flagTellings(false)
 		return
 	}
 	// One that a higher number has replaced still proves that its witness spoke again. One that is outnumbered adds nothing to that.

@@ -167,7 +167,7 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 	for _, x := range listings {
 		y, _ := newest.over(x.edition.Series, min(int(x.teller), h.rule.CredibleClass))
 		abroad := h.claims[x.telling].Teller.Network != h.claims[y.telling].Teller.Network
-		if y.edition == x.edition && (!isNull(y) || h.wouldLift(y, x) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) {
+		if y.edition == x.edition && (!isNull(y) || h.rule.Lifts(h.claims[y.telling].Value, h.claims[x.telling].Value) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) {
 			kept = append(kept, x)
 		}
 	}
@@ -233,7 +233,7 @@ func (h *hearing) standingListings() map[string][]bulletin {
 	for _, i := range h.live {
 		if role := h.inputs[i].Role; h.entries[i].kind == telling && (role == RoleSetAside || role == RoleWithdrawal) {
 			if e := h.claims[i].edition(); e.Series != "" {
-				standing[e.Series] = append(standing[e.Series], bulletin{telling: i, edition: e, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
+				standing[e.Series] = append(standing[e.Series], bulletin{telling: i, place: place{edition: e}, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
 			}
 		}
 	}

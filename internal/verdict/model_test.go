@@ -68,13 +68,7 @@ func TestRunsOfAgedTellingsAgreeWithTheModelAndCanBePruned(t *testing.T) {
 				records[i].Teller = restarted(records[i].Teller)
 			}
 		}
-		kept := lastTellings(records)
-		for _, x := range records {
-			if !some(records, func(y *record.Record) bool { return supersedes(y, &x) }) {
-				kept = append(kept, x)
-			}
-		}
-		if err := errors.Join(w.agreesWithTheModel(records), w.sameOutcome(records, w.policy, kept)); err != nil {
+		if err := errors.Join(w.agreesWithTheModel(records), w.sameOutcome(records, w.policy, pruned(records))); err != nil {
 			t.Fatalf("%+v: %v", records, err)
 		}
 	}

@@ -20,8 +20,8 @@ func (f *fact) byID(list []int32) index {
 			if x.byLikeness == nil {
 				x.byLikeness = make(map[record.Likeness][]int32, len(list))
 			}
-			t, name := c.Teller, when(f.entries[i].kind != unheard, c.Ref) // as a row gives it
-			like := record.LikenessOf(t.Network, t.Source, t.WitnessName, t.Authority, t.Level, name, c.Value, c.Confidence, f.timing(i).Era)
+			t := c.Teller
+			like := record.LikenessOf(t.Network, t.Source, t.WitnessName, t.Authority, t.Level, c.Ref, c.Value, c.Confidence, f.timing(i).Era)
 			x.byLikeness[like] = append(x.byLikeness[like], i)
 		}
 	}

@@ -257,13 +257,11 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 		tells := func(y, told *record.Record) bool {
 			return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == told.Extra.Bulletin && w.rule().Read(y.Value).Value == w.rule().Read(told.Value).Value && !w.revoked(y)
 		}
-		// An echo is no bulletin. Its first telling is, and the property is asked of that.
-		if v.Inputs[i].Flags&(verdict.ArrivedLater|verdict.ReadsLater) != 0 && some(records, func(y *record.Record) bool {
-			earlier := y.Stamp.Era < x.Stamp.Era || y.Stamp.Era == x.Stamp.Era && y.Stamp.Earliest <= y.Stamp.Latest && (y.Stamp.Latest < x.Stamp.Latest || x.Stamp.Earliest > x.Stamp.Latest)
-			return tells(y, x) && (earlier || supersedes(y, x)) && y.Teller.Network == x.Teller.Network && y.Teller.Level == x.Teller.Level
+		// What is retold is no bulletin. Its first telling is, and the property is asked of that.
+		if v.Inputs[i].Flags&(verdict.ArrivedLater|verdict.ReadsLater) != 0 && int(v.Inputs[i].Class) == w.tellerClass(x) && some(records, func(y *record.Record) bool {
+			return y != x && tells(y, x)
 		}) && some(records, func(y *record.Record) bool {
-			theirs := w.rule().Read(y.Value)
-			return w.differsUnderOneName(y, x) && (mine.Graver(&theirs) || theirs.Sense == treaty.NoValue)
+			return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == x.Extra.Bulletin && !tells(y, x) && !w.revoked(y)
 		}) {
 			return false, false
 		}
@@ -305,11 +303,21 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 				return false
 			}
 			credibleList := strings.Contains(y.Extra.Bulletin, "@") && w.tellerClass(y) >= w.rule().CredibleClass
-			// A lower teller's word must be credible and more cautious. It sets aside no warning, and leaves x in sight unless that is the older.
+			// A lower teller's word must be credible and more cautious. It sets aside no warning, and leaves x in sight unless that is the older, by name or by proof.
 			newer := mayBeNewer(y.Extra.Bulletin, x.Extra.Bulletin) && !mayBeNewer(x.Extra.Bulletin, y.Extra.Bulletin)
-			return w.tellerClass(y) >= w.tellerClass(x) || credibleList || graver(y) && vouched(y) && (newer || flagged && disputed)
+			return w.tellerClass(y) >= w.tellerClass(x) || credibleList || graver(y) && vouched(y) && (newer || w.startsAfter(y, x) || flagged && (disputed || !w.startsAfter(x, y)))
 		})
 	})
+}
+
+// startsAfter reports whether y is provably later than x, by their exact stamps.
+func (w *world) startsAfter(y, x *record.Record) bool {
+	floor, related := w.policy.Order.Floor(eraOf(y), 250*int64(y.Stamp.Earliest), eraOf(x))
+	end := 250 * int64(x.Stamp.Latest)
+	if limit, capped := w.policy.Order.Cap(eraOf(x)); capped {
+		end = min(end, limit)
+	}
+	return related && y.Stamp.Earliest != record.NoEarliest && floor > end
 }
 
 // mayBeNewer reports whether one bulletin's name is not earlier in another's series.

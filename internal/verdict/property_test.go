@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"entente/internal/record"
@@ -116,6 +115,21 @@ func supersedes(y, x *record.Record) bool {
 	return verdict.Supersedes(new(verdict.ClaimOf(y)), new(verdict.ClaimOf(x)))
 }
 
+// pruned is step 1. It takes two to supersede a telling: one before it, and one after.
+func pruned(records []record.Record) []record.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(x record.Record) bool {
+		alike := func(y *record.Record) bool {
+			return lineage(&x) == verdict.Bulletin && lineage(y) == verdict.Bulletin && y.Teller == x.Teller && y.Stamp.Era == x.Stamp.Era && y.Value == x.Value &&
+				y.Extra.Bulletin == x.Extra.Bulletin && !new(verdict.ClaimOf(&x)).Confirms() && !new(verdict.ClaimOf(y)).Confirms()
+		}
+		before := func(y *record.Record) bool { return alike(y) && y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest }
+		after := func(y *record.Record) bool {
+			return alike(y) && y.Seq > x.Seq && y.Stamp.Latest >= x.Stamp.Latest && (record.IsBackdated(x.Confidence) || !record.IsBackdated(y.Confidence))
+		}
+		return some(records, func(y *record.Record) bool { return supersedes(y, &x) }) || some(records, before) && some(records, after)
+	})
+}
+
 func TestPruningOnArrivalChangesNothing(t *testing.T) {
 	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
@@ -130,57 +144,27 @@ func TestPruningOnArrivalChangesNothing(t *testing.T) {
 		}
 		var held []record.Record
 		for _, r := range w.shuffled(records) {
-			if !slices.ContainsFunc(held, func(h record.Record) bool { return supersedes(&h, &r) }) {
-				held = append(slices.DeleteFunc(held, func(h record.Record) bool { return supersedes(&r, &h) }), r)
-			}
+			held = pruned(append(held, r))
 		}
-		inputs, lasts, retold := decide(w.judge(), w.policy, records).Inputs, lastTellings(records), 0
-		for i, in := range inputs { // step 3.10 may make an input of a last telling, which a store keeps
-			weightless := in.Role == verdict.RoleRetelling || in.Role == verdict.RoleOverdrawn ||
-				in.Role == verdict.RoleReplaced && in.Flags&(verdict.ArrivedLater|verdict.ReadsLater) != 0
-			if weightless && slices.Contains(lasts, records[i]) && !slices.Contains(held, records[i]) &&
-				some(records, func(y *record.Record) bool { return w.differsUnderOneName(y, &records[i]) }) {
-				retold++
-			}
+		kept := slices.DeleteFunc(decide(w.judge(), w.policy, records).Inputs, func(in verdict.Input) bool { return in.Role == verdict.RoleSuperseded })
+		if len(kept) != len(held) {
+			return fmt.Errorf("pruning keeps %d claims, and Decide %d", len(held), len(kept))
 		}
-		kept := slices.DeleteFunc(inputs, func(in verdict.Input) bool { return in.Role == verdict.RoleSuperseded })
-		if len(kept)-retold != len(held) {
-			return fmt.Errorf("pruning keeps %d claims, and Decide %d", len(held), len(kept)-retold)
-		}
-		return w.sameOutcome(records, w.policy, append(held, lasts...))
+		return w.sameOutcome(records, w.policy, held)
 	})
 }
 
-// Two facts with one digest of inputs must have one verdict. Of tellings that have one number at two levels, step 3.9 reads both.
+// Two facts with one digest of inputs must have one verdict.
 func TestWhatIsLeftSupersededChangesNothing(t *testing.T) {
 	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		var rest []record.Record
 		for i, in := range w.decide(records).Inputs {
-			x := &records[i]
-			if in.Role != verdict.RoleSuperseded || lineage(x) == verdict.Bulletin && some(records, func(y *record.Record) bool {
-				return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == x.Extra.Bulletin &&
-					y.Teller.Session == x.Teller.Session && y.Seq == x.Seq && y.Teller != x.Teller
-			}) {
+			if in.Role != verdict.RoleSuperseded {
 				rest = append(rest, records[i])
 			}
 		}
 		return w.sameOutcome(records, w.policy, rest)
-	})
-}
-
-// differsUnderOneName reports whether y gives the name of the telling x another value in x's network, as step 3.10 requires.
-func (w *world) differsUnderOneName(y, x *record.Record) bool {
-	return lineage(y) == verdict.Bulletin && y.Extra.Bulletin == x.Extra.Bulletin && !strings.Contains(x.Extra.Bulletin, "@") &&
-		y.Teller.Network == x.Teller.Network && y.Value != x.Value && !w.revoked(y) && !w.revoked(x)
-}
-
-// lastTellings returns each session's last of each name and value, which a store keeps though it is superseded.
-func lastTellings(records []record.Record) []record.Record {
-	return slices.DeleteFunc(slices.Clone(records), func(x record.Record) bool {
-		return lineage(&x) != verdict.Bulletin || some(records, func(y *record.Record) bool {
-			return lineage(y) == verdict.Bulletin && y.Teller.Session == x.Teller.Session && y.Extra.Bulletin == x.Extra.Bulletin && y.Value == x.Value && y.Seq > x.Seq
-		})
 	})
 }
 

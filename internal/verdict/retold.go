@@ -2,153 +2,137 @@ package verdict
 
 import (
 	"cmp"
-	"maps"
-	"math"
 	"slices"
-	"strings"
 
 	"entente/internal/record"
-	"entente/internal/treaty"
 )
 
-// doubtTakenBack lists the tellings by which a session took back a bulletin's warning or restriction, if it has told that
-// again since. It reads superseded tellings too, but only the first and last of each value, which a store keeps.
-func (j *Judge) doubtTakenBack(session []int32) {
-	slices.SortStableFunc(session, func(x, y int32) int { return strings.Compare(j.claims[x].Ref, j.claims[y].Ref) })
-	var named []int32
-	for rest := session; len(rest) > 0; {
-		named, rest = j.cut(rest, func(a, b *Claim) bool { return a.Ref == b.Ref })
-		if len(named) > 2 && j.claims[named[0]].feed() == "" {
-			j.doubtTakenBackOf(named)
+// A bulletin is as old as its first telling. Where one name has been told with two values, a later
+// telling of one is an echo, or says it anew. Nothing can tell which, so it has no weight and stays in sight.
+
+// A strand is the tellings of one name, value as sent, era and level. A witness that has told the name with two values has strands
+// of its own. Step 4 reads only each strand's first telling and its newest, so a row needs no other.
+type strand struct {
+	name, network, level string
+	value                record.Value
+	era                  record.Era
+	witness              uint32
+	own                  bool // it is that witness's
+}
+
+// eachEnd visits, in order, those of some tellings that are the first or the newest of their strands. Listings have no newest.
+func (f *fact) eachEnd(tellings []int32, visit func(i int32, newest, own bool)) {
+	type voice struct {
+		name    string
+		witness uint32
+	}
+	said, wavers := map[voice]record.Value{}, map[voice]bool{}
+	for _, i := range tellings {
+		c := &f.claims[i]
+		v := voice{c.Ref, c.Teller.Witness}
+		if value, told := said[v]; told && value != c.Value && c.feed() == "" {
+			wavers[v] = true
+		}
+		said[v] = c.Value
+	}
+	strandOf := func(i int32) strand {
+		c := &f.claims[i]
+		own := wavers[voice{c.Ref, c.Teller.Witness}]
+		return strand{c.Ref, c.Teller.Network, c.Teller.Level, c.Value, c.Stamp.Era, when(own, c.Teller.Witness), own}
+	}
+	ends := map[strand]struct{ first, newest int32 }{}
+	for _, i := range tellings {
+		e, known := ends[strandOf(i)]
+		if !known || f.byEnd(i, e.first, 1) < 0 {
+			e.first = i
+		}
+		if !known || f.byEnd(i, e.newest, -1) < 0 {
+			e.newest = i
+		}
+		ends[strandOf(i)] = e
+	}
+	for _, i := range tellings {
+		s := strandOf(i)
+		if newest := i == ends[s].newest && f.claims[i].feed() == ""; newest || i == ends[s].first {
+			visit(i, newest, s.own)
 		}
 	}
 }
 
-// doubtTakenBackOf takes a session's tellings of one name, from the highest number down.
-func (j *Judge) doubtTakenBackOf(named []int32) {
-	firstWarning, lastWarning := uint64(math.MaxUint64), uint64(0)
-	warners, first, last := map[*record.Teller]bool{}, map[record.Value]uint64{}, map[record.Value]uint64{}
-	for _, i := range named {
-		c := &j.claims[i]
-		first[c.Value] = c.Seq
-		if last[c.Value] = max(last[c.Value], c.Seq); j.rule.Sense(c.Value).Warns() {
-			firstWarning, lastWarning = c.Seq, max(lastWarning, c.Seq)
-			warners[c.Teller] = cmp.Or(warners[c.Teller], c.Seq == lastWarning)
-		}
+// byEnd orders the tellings of one era by their latest bounds: upward for a direction of 1, and downward for -1.
+func (f *fact) byEnd(x, y int32, direction int) int {
+	a, b := &f.entries[x], &f.entries[y]
+	if c := cmp.Or(direction*cmp.Compare(a.latest, b.latest), cmp.Compare(b.earliest, a.earliest)); c != 0 {
+		return c
 	}
-	// Only the last word counts as a restriction, or each number of a wavering series would queue the fact.
-	word := &j.claims[named[0]]
-	said := j.rule.Read(word.Value)
-	restricts := j.rule.Graded() && said.Sense == treaty.Clear &&
-		!slices.ContainsFunc(named, func(i int32) bool {
-			c := &j.claims[i]
-			return c.Seq == word.Seq && (c.Value != word.Value || c.Teller != word.Teller)
-		})
-	for _, i := range named {
-		c := &j.claims[i]
-		between := func(from, to uint64) bool { return from < last[c.Value] && last[c.Value] < to }
-		if warners[c.Teller] && between(firstWarning, lastWarning) && !j.rule.Sense(c.Value).Warns() ||
-			restricts && c.Teller == word.Teller && between(first[word.Value], word.Seq) && j.outranks(&said, new(j.rule.Read(c.Value))) {
-			j.doubted = append(j.doubted, doubted{i, ReadsLater})
-		}
-	}
+	return f.byName(x, y)
 }
 
-// doubtOldEchoes takes a session's tellings of one name, from the highest number down. The highest is not its last word
-// if it is provably the older, so it does not undo what the session had told again.
-func (j *Judge) doubtOldEchoes(named []int32) {
-	if !j.rule.Graded() || !j.hasTwoValues(named) {
-		return
-	}
-	word, lasts := j.wordBehindEcho(named)
-	if word < 0 {
-		return
-	}
-	last := map[record.Value]uint64{}
-	for _, i := range lasts {
-		last[j.claims[i].Value] = j.claims[i].Seq
-	}
-	w := &j.claims[word]
-	said := j.rule.Read(w.Value)
-	lifts := func(i int32) bool { return j.outranks(&said, new(j.rule.Read(j.claims[i].Value))) }
-	alike := slices.DeleteFunc(slices.Clone(named), func(i int32) bool { return j.claims[i].Value != w.Value })
-	from := j.claims[alike[len(alike)-1]].Seq
-	if from == w.Seq {
-		return
-	}
-	if first, told := j.firstByLevel(alike)[w.Teller.Level]; told && j.addsNothingTo(word, first) {
-		j.doubted = append(j.doubted, doubted{word, ReadsLater})
-	}
-	for _, i := range named {
-		if c := &j.claims[i]; j.inputs[i].Role == undecided && c.Teller == w.Teller && last[c.Value] > from && lifts(i) && !j.rule.Sense(c.Value).Warns() {
-			j.doubted = append(j.doubted, doubted{i, ReadsLater})
+// addRetold is step 4.2, for the tellings of one name. Its bulletins are the last from a place on, and it adds to them.
+func (h *hearing) addRetold(tellings []int32, from int) {
+	end, k := len(h.bulletins), from
+	for _, i := range tellings {
+		// A telling of another era may be the true first, if the eras are related loosely or not at all.
+		k += count(h.byMessage(i, h.bulletins[k].telling) != 0)
+		b, e := &h.bulletins[k], &h.entries[i]
+		if e.era != b.era && e.latest != noLatest {
+			b.earliest = min(b.earliest, h.eras.floor(e.era, e.latest, b.era))
 		}
 	}
-}
-
-// doubtOldEchoesAfterRestart takes a witness's tellings of one name, by session: what one has told again, another may have told first.
-func (j *Judge) doubtOldEchoesAfterRestart(named []int32) {
-	if !j.rule.Graded() || !j.hasTwoValues(named) {
-		return
-	}
-	alike, firsts := map[record.Value][]int32{}, map[record.Value]map[string]int32{}
-	for _, i := range named {
-		alike[j.claims[i].Value] = append(alike[j.claims[i].Value], i)
-	}
-	for value, tellings := range alike {
-		firsts[value] = j.firstByLevel(tellings)
-	}
-	var session []int32
-	for rest := named; len(rest) > 0; {
-		session, rest = j.cut(rest, sameSession)
-		if word, _ := j.wordBehindEcho(session); word >= 0 && j.inputs[word].Role == undecided {
-			w := &j.claims[word]
-			if first, told := firsts[w.Value][w.Teller.Level]; told && j.addsNothingTo(word, first) {
-				j.doubted = append(j.doubted, doubted{word, ReadsLater})
-			}
+	last := h.lastValue(tellings, h.bulletins[from:])
+	h.eachEnd(tellings, func(i int32, newest, own bool) {
+		if newest {
+			b := h.bulletins[from]
+			b.telling, b.span, b.teller, b.retold, b.insisted = i, h.entries[i].span, h.standings[i].class(), true, own
+			h.bulletins = append(h.bulletins, b)
 		}
-	}
-}
-
-// wordBehindEcho returns a session's lasts of one name, and the newest of them if a higher number would lift it, or else -1.
-func (j *Judge) wordBehindEcho(named []int32) (word int32, lasts []int32) {
-	lasts = slices.SortedFunc(maps.Keys(j.lastTellings(named)), func(x, y int32) int {
-		if c := j.byStream(x, y); c != 0 {
-			return c
-		}
-		return j.compareTwins(x, y)
 	})
-	word = -1
-	for _, i := range lasts {
-		if word < 0 || j.eras.lead(&j.entries[i].span, &j.entries[word].span) > 0 {
-			word = i
+	witnessOf := func(b bulletin) uint32 { return h.claims[b.telling].Teller.Witness }
+	slices.SortFunc(h.bulletins[end:], func(a, b bulletin) int { return cmp.Compare(witnessOf(a), witnessOf(b)) })
+	var own []bulletin
+	for rest := h.bulletins[end:]; len(rest) > 0; {
+		own, rest = cutFunc(rest, func(a, b bulletin) bool { return witnessOf(a) == witnessOf(b) })
+		later := h.horizonWhere(own, func(bulletin) bool { return true })
+		for k, b := range own {
+			own[k].insisted = b.insisted && !h.leads(later, b)
 		}
 	}
-	if word < 0 || j.claims[word].Value.Kind == record.Withdrawn || !slices.ContainsFunc(lasts, func(i int32) bool {
-		c, w := &j.claims[i], &j.claims[word]
-		return c.Seq > w.Seq && j.outranks(new(j.rule.Read(w.Value)), new(j.rule.Read(c.Value)))
+	h.bulletins = h.bulletins[:end+len(slices.DeleteFunc(h.bulletins[end:], func(b bulletin) bool {
+		return h.inputs[b.telling].Role != RoleRetelling || last >= 0 && h.byMessage(b.telling, last) == 0
+	}))]
+	h.findDisputed(h.bulletins[from:end], h.bulletins[end:])
+}
+
+// lastValue returns the telling of the bulletin that was first told provably after every telling of its name's other values, or -1.
+func (h *hearing) lastValue(tellings []int32, named []bulletin) int32 {
+	last := named[0]
+	isLater := func(b bulletin) bool { return h.eras.lead(&b.span, &last.span) > 0 }
+	for _, b := range named {
+		if isLater(b) {
+			last = b
+		}
+	}
+	if slices.ContainsFunc(named, isLater) || slices.ContainsFunc(tellings, func(i int32) bool {
+		return h.byMessage(i, last.telling) != 0 && h.eras.lead(&last.span, &h.entries[i].span) == 0
 	}) {
-		return -1, lasts
+		return -1
 	}
-	return word, lasts
+	return last.telling
 }
 
-// outranks is Graver, but for null: to withdraw a restriction or a limit is to lift it.
-func (j *Judge) outranks(x, y *treaty.Reading) bool {
-	switch {
-	case x.Sense == treaty.NoValue:
-		return j.rule.AllClear(y.Value)
-	case y.Sense == treaty.NoValue:
-		return !j.rule.AllClear(x.Value)
+// findDisputed takes a name's bulletins from the most cautious down. Under one name only its own teller takes a graver one back, unless it insists on that again.
+func (h *hearing) findDisputed(named, retold []bulletin) {
+	sourceOf := func(b bulletin) Source {
+		return Source{h.claims[b.telling].Teller.Network, h.claims[b.telling].Teller.Source}
 	}
-	return x.Graver(y)
-}
-
-// flagTellings ends steps 3.9 and 3.10. What is told again may be old and replayed, so these stay in sight.
-func (j *Judge) flagTellings(superseded bool) {
-	for _, d := range j.doubted {
-		if in := &j.inputs[d.claim]; in.Role == undecided || superseded && in.Role == RoleSuperseded {
-			in.Role, in.Flags, j.entries[d.claim].doubt = RoleReplaced, in.Flags|d.flag, d.flag
+	only, disputed, gravest := sourceOf(named[0]), false, int32(-1) // gravest is of what that source insists on
+	for _, b := range retold {
+		if b.insisted && sourceOf(b) == only && (gravest < 0 || h.byMessage(b.telling, gravest) < 0) {
+			gravest = b.telling
 		}
+	}
+	for k, b := range named {
+		disputed = disputed || sourceOf(b) != only || gravest >= 0 && h.byMessage(gravest, b.telling) < 0
+		named[k].disputed = disputed && h.lifts(b, named[0])
 	}
 }

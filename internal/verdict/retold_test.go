@@ -1,12 +1,12 @@
 package verdict_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/verdict"
 )
 
@@ -30,27 +30,20 @@ func TestARestrictionThatIsToldAgainIsHeardAgain(t *testing.T) {
 		if v := decide(new(verdict.Judge), p, records[:3]); v.Value != values[0] || v.Rank == 0 {
 			t.Errorf("told again, it is %s, with the rank %d", gist(v), v.Rank)
 		}
-		if v := decide(new(verdict.Judge), p, records); v.Value != values[1] || v.Rank > 0 {
+		if v := decide(new(verdict.Judge), p, records); v.Value != values[1] || v.Reasons != verdict.ReasonUnheard {
 			t.Errorf("lifted again, it is %s, with the rank %d", gist(v), v.Rank)
 		}
 	}
 }
 
-// 46fe55e refuses the whole part of a summary that has a telling with any mark.
-func TestARowHasNoMarkedTelling(t *testing.T) {
-	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
-	records := inTurn("status", record.TextValue("closed"), record.TextValue("open"), record.TextValue("closed"))
-	var claims, entries []verdict.Claim
-	for i := range records {
-		claims = append(claims, verdict.ClaimOf(&records[i]))
+func TestARowKeepsWhatWasToldAgain(t *testing.T) {
+	m, closed, open := plainMerge(t), record.TextValue("closed"), record.TextValue("open")
+	m.thing = "bridge/1"
+	records := inTurn("status", closed, closed, open, closed, closed)
+	if err := errors.Join(m.fetch(records), m.equalsWhole(records)); err != nil || len(m.rows["norvale"]) != 3 {
+		t.Fatal(err, m.rows)
 	}
-	idOf := func(i int) record.ID { return records[i].ID() }
-	for _, e := range new(verdict.Judge).Row(p, "bridge/1", "status", claims, idOf, verdict.Question{}).Entries {
-		if entries = append(entries, e.Claim); e.Lineage == verdict.Bulletin && e.Marks != verdict.IsEntry {
-			t.Errorf("it has %+v", e)
-		}
-	}
-	if v := new(verdict.Judge).Decide(p, "bridge/1", "status", entries, idOf); !v.Hazard || v.Reasons != verdict.ReasonUnheard {
+	if v := m.early(); !v.Hazard || v.Reasons != verdict.ReasonUnheard {
 		t.Errorf("the row gives %s, queued for %v", gist(v), v.Reasons.Names())
 	}
 }
@@ -71,7 +64,7 @@ func TestAClosureThatIsToldAgainAfterARestartOrByAnotherSource(t *testing.T) {
 		}
 		for _, lifter := range []*record.Teller{records[0].Teller, records[2].Teller} {
 			records[3].Teller = lifter
-			if v := decide(new(verdict.Judge), p, records[:4]); v.Value != open || v.Rank > 0 {
+			if v := decide(new(verdict.Judge), p, records[:4]); v.Value != open || v.Reasons != verdict.ReasonUnheard {
 				t.Errorf("lifted again by %s, it is %s, with the rank %d", lifter.Source, gist(v), v.Rank)
 			}
 		}
@@ -82,8 +75,9 @@ func TestAClosureThatIsToldAgainInAnotherNetwork(t *testing.T) {
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	records := inTurn("status", record.TextValue("closed"), record.TextValue("open"), record.TextValue("closed"))
 	records[2].Teller = record.Intern("tessaly", "desk", "b", "test", "supervisor")
-	v := decide(new(verdict.Judge), p, records)
-	knownissue.Shows(t, "retold-closure-stays-ended", !v.Hazard && v.Rank == 0, "it is %s, in no queue", gist(v))
+	if v := decide(new(verdict.Judge), p, records); v.Reasons != verdict.ReasonUnheard || v.Inputs[2].Flags&verdict.Unanswered == 0 {
+		t.Errorf("it is %s, queued for %v", gist(v), v.Reasons.Names())
+	}
 }
 
 func TestABulletinThatIsToldAgainIsHeardWhateverCameBetween(t *testing.T) {
@@ -131,7 +125,7 @@ func TestAnAnsweredBulletinMutesNoNewRestrictionOfItsIssuer(t *testing.T) {
 			t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 		}
 	}
-	states[3].Stamp = states[0].Stamp
+	states[3].Stamp, states[2].Stamp.Earliest = timed("desk", 3, "", 30, nil).Stamp, 20*ticksPerMinute
 	if v := decide(new(verdict.Judge), p, states); v.Value != states[2].Value || v.Rank == 0 {
 		t.Errorf("with both tellings of the closure answered it is %s, with the rank %d", gist(v), v.Rank)
 	}
@@ -167,8 +161,9 @@ func TestALaterBulletinFromAnotherBootOrShiftEndsARetoldClosure(t *testing.T) {
 		}
 		abroad := telling("desk", "b", 2, 3, "open", 16)
 		abroad.Teller = record.Intern("tessaly", "desk", "b", "test", "supervisor")
-		v := decide(new(verdict.Judge), p, append(retold, abroad))
-		knownissue.Shows(t, "retold-closure-outlasts-its-series", v.Hazard, "after a partner's later bulletin it is %s", gist(v))
+		if v := decide(new(verdict.Judge), p, append(retold, abroad)); v.Hazard || v.Rank > 0 {
+			t.Errorf("after a partner's later bulletin it is %s, with the rank %d", gist(v), v.Rank)
+		}
 	}
 }
 
@@ -194,15 +189,15 @@ func TestAnEchoWithItsTrueAgeEndsNothingThatWasToldAgain(t *testing.T) {
 				t.Errorf("%v, with %d claims: %v", c, len(story), err)
 			}
 		}
-		if v := decide(new(verdict.Judge), p, records); v.Value != c.milder || v.Rank > 0 {
+		if v := decide(new(verdict.Judge), p, records); v.Value != c.milder || v.Reasons != verdict.ReasonUnheard {
 			t.Errorf("%v: lifted anew, it is %s, with the rank %d", c, gist(v), v.Rank)
 		}
 	}
-	// A store keeps only the first and last telling of a value, so an echo of the first closure takes the place of the second.
 	records := inTurn("status", closed, open, closed, closed, open)
 	records[3].Stamp, records[4].Stamp = records[0].Stamp, records[1].Stamp
-	v := decide(new(verdict.Judge), p, records)
-	knownissue.Shows(t, "two-echoes-end-a-retold-closure", !v.Hazard && v.Rank == 0, "after echoes of both it is %s, in no queue", gist(v))
+	if v := decide(new(verdict.Judge), p, pruned(records)); !v.Hazard || v.Rank == 0 {
+		t.Errorf("after echoes of both it is %s, with the rank %d", gist(v), v.Rank)
+	}
 }
 
 func restarted(t *record.Teller) *record.Teller {
@@ -221,5 +216,26 @@ func TestAnEchoAfterARestartEndsNoRetoldClosure(t *testing.T) {
 		if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
 			t.Errorf("with a restart after %d tellings it is %s, with the rank %d", restart, gist(v), v.Rank)
 		}
+	}
+}
+
+// The eras are not related, so nothing says that the partner's telling is not the first.
+func TestAnEchoEndsNothingIfItsFirstTellingMayBeOfAnotherEra(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)})
+	records := inTurn("status", record.TextValue("open"), record.TextValue("closed"), record.TextValue("open"))
+	records[0].Teller = record.Intern("tessaly", "desk", "b", "test", "supervisor")
+	if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
+		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	}
+}
+
+func TestAnOldBulletinThatIsToldLateSetsNoNewerOneAside(t *testing.T) {
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t, amendments[1]...), Order: stormOrder()})
+	records := []record.Record{timed("helper", 1, "closed", 1, &record.Extra{Bulletin: "urn:bulletin:dot:6"}), timed("desk", 3, "open", 60, &record.Extra{Bulletin: "urn:bulletin:dot:5"})}
+	if v := decide(new(verdict.Judge), p, records); v.Reasons != verdict.ReasonUnheard {
+		t.Errorf("it is %s, queued for %v", gist(v), v.Reasons.Names())
+	}
+	if v := decide(new(verdict.Judge), p, append(records, timed("crew", 3, "open", 120, nil))); v.Hazard || v.Rank > 0 {
+		t.Errorf("once a crew has looked it is %s, with the rank %d", gist(v), v.Rank)
 	}
 }

@@ -116,8 +116,8 @@ func (j *Judge) worthSending(live []int32) []int32 {
 	if !slices.ContainsFunc(live, func(i int32) bool { return j.entries[i].kind == repeat || j.entries[i].kind == telling }) {
 		return live
 	}
-	hearsay, retold := j.onlyRetold(), j.retellings(live)
-	return slices.DeleteFunc(live, func(i int32) bool { return retold[i] || j.entries[i].echo && !hearsay })
+	hearsay, spare := j.onlyRetold(), j.middleTellings(live)
+	return slices.DeleteFunc(live, func(i int32) bool { return spare[i] || j.entries[i].echo && !hearsay })
 }
 
 // appendLurking appends the hazards that were replaced by their number alone. They change
@@ -203,30 +203,15 @@ func (f *fact) newestFirst(x, y int32) int {
 	return f.byName(x, y)
 }
 
-// retellings returns the tellings that follow another of their message, era and level in
-// step 4.1. Any other must cross however old it is, or a retelling elsewhere would revive it.
-func (j *Judge) retellings(live []int32) (retold map[int32]bool) {
-	type message struct {
-		name, level string
-		value       record.Value
-		era         record.Era
-	}
-	if len(j.now.tellings) < 2 {
-		return nil
-	}
-	first := map[message]int32{}
-	retold = map[int32]bool{}
-	for _, i := range live {
-		if c := &j.claims[i]; j.entries[i].kind == telling && j.now.standings[i]&(isUnmapped|isOverdrawn) == 0 {
-			m := message{c.Ref, c.Teller.Level, c.Value, c.Stamp.Era}
-			if held, told := first[m]; told && j.entries[held].latest == j.entries[i].latest {
-				retold[i] = true
-			} else if first[m] = i; told {
-				retold[held] = true
-			}
-		}
-	}
-	return retold
+// middleTellings returns those that are at neither end of a strand. Any other must cross however old
+// it is: a retelling elsewhere would revive its bulletin, or another network may have told another value.
+func (j *Judge) middleTellings(live []int32) map[int32]bool {
+	tellings := slices.DeleteFunc(slices.Clone(live), func(i int32) bool {
+		return j.entries[i].kind != telling || j.now.standings[i]&(isUnmapped|isOverdrawn) != 0
+	})
+	middle := setOf(tellings)
+	j.eachEnd(tellings, func(i int32, _, _ bool) { delete(middle, i) })
+	return middle
 }
 
 func (j *Judge) entryOf(i int32) Claim {
@@ -234,8 +219,7 @@ func (j *Judge) entryOf(i int32) Claim {
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho)
 	if e.kind == unheard {
-		// A telling that is taken back weighs as a flagged report does, and earlier releases can read only that.
-		c.Stamp, c.Lineage, c.Ref = j.claims[j.narrowest(i)].Stamp, FirstHand, ""
+		c.Stamp = j.claims[j.narrowest(i)].Stamp
 	}
 	if c.Stamp.Earliest > c.Stamp.Latest {
 		c.Stamp.Earliest, c.Stamp.Latest = record.NoEarliest, record.NoLatest

@@ -343,14 +343,16 @@ func (m *merge) says(source, boot string, grade int, value string, minute int32,
 	}
 }
 
-// The row leaves out the second telling. Once the first's lowly source is revoked, no other reason would queue the fact.
+// The row leaves out the second telling. Once the others' lowly sources are revoked, no other reason would queue the fact.
 func TestRevokedTellerMayHaveHiddenARetelling(t *testing.T) {
 	m, bulletin := plainMerge(t), &record.Extra{Bulletin: "urn:bulletin:1"}
-	records := []record.Record{m.says("s1", "a", 0, "closed", 1, bulletin), m.says("s2", "a", 0, "closed", 2, bulletin)}
-	if err := m.fetch(records); err != nil || len(m.rows["norvale"]) != 1 {
+	records := []record.Record{m.says("s1", "a", 0, "closed", 1, bulletin), m.says("s2", "a", 0, "closed", 2, bulletin), m.says("s3", "a", 0, "closed", 3, bulletin)}
+	if err := m.fetch(records); err != nil || len(m.rows["norvale"]) != 2 {
 		t.Fatal(err, m.rows)
 	}
-	m.policy = m.with(func(b *verdict.Basis) { b.Revoked = []verdict.Source{{Network: "norvale", Name: "s1"}} })
+	m.policy = m.with(func(b *verdict.Basis) {
+		b.Revoked = []verdict.Source{{Network: "norvale", Name: "s1"}, {Network: "norvale", Name: "s3"}}
+	})
 	if err := m.hidesNoHazard(records); err != nil || !m.decide(records).Hazard {
 		t.Error(err, gist(m.decide(records)))
 	}

@@ -22,7 +22,8 @@ import (
 // Nor does the number of a backdated y say that it was seen after x. So it supersedes only
 // another that is backdated and that it follows. A plain x may end late merely because it came late.
 //
-// No ruling is superseded, since only a policy can tell whether it is one of hazard.
+// No ruling is superseded, since only a policy can tell whether it is one of hazard. Nor does any one
+// claim supersede a telling that is no confirmation: that takes two, and Decide finds them.
 func Supersedes(y, x *Claim) bool {
 	if x.Lineage == Doubt {
 		return y.Lineage == Doubt && outlasts(y, x)
@@ -30,12 +31,8 @@ func Supersedes(y, x *Claim) bool {
 	if y.Confirms() || x.Confirms() {
 		return reconfirms(y, x)
 	}
-	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || x.Lineage == Ruling || y.Ref != x.Ref {
+	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || x.Lineage == Ruling || x.Lineage == Bulletin || y.Ref != x.Ref {
 		return false
-	}
-	if x.Lineage == Bulletin {
-		return y.Teller == x.Teller && y.Stamp.Era == x.Stamp.Era && y.Value == x.Value &&
-			y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
 	}
 	return lagBehind(y, x) == superseded
 }
@@ -74,7 +71,7 @@ func (j *Judge) dropSuperseded(session []int32) []int32 {
 	lineage := j.claims[session[0]].Lineage
 	switch {
 	case lineage == Bulletin:
-		return j.dropLaterTellings(session)
+		return j.dropMiddleTellings(session)
 	case len(session) > fewClaims:
 		j.findLags(session)
 	default:
@@ -92,27 +89,53 @@ func (j *Judge) dropSuperseded(session []int32) []int32 {
 	return j.open(session)
 }
 
-func (j *Judge) dropLaterTellings(session []int32) []int32 {
-	// In this order, if any telling supersedes another, the last one kept does.
+// dropMiddleTellings leaves a session's first telling of each name and value, and its newest.
+func (j *Judge) dropMiddleTellings(session []int32) []int32 {
+	byMessage := func(a, b *Claim) int {
+		return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), cmp.Compare(a.Ref, b.Ref), byValueAndEra(a, b))
+	}
 	slices.SortFunc(session, func(x, y int32) int {
 		a, b := &j.claims[x], &j.claims[y]
 		if a.Confirms() || b.Confirms() {
 			return byConfirmation(a, b)
 		}
-		return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), cmp.Compare(a.Ref, b.Ref), byValueAndEra(a, b),
-			cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
+		return cmp.Or(byMessage(a, b), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
 	})
-	kept := session[0]
-	for _, i := range session[1:] {
-		if Supersedes(&j.claims[kept], &j.claims[i]) {
-			j.inputs[i].Role = RoleSuperseded
+	var alike []int32
+	rest := session
+	for len(rest) > 0 && !j.claims[rest[0]].Confirms() {
+		alike, rest = j.cut(rest, func(a, b *Claim) bool { return !b.Confirms() && byMessage(a, b) == 0 })
+		j.dropBetween(alike)
+	}
+	for kept, k := 0, 1; k < len(rest); k++ {
+		if reconfirms(&j.claims[rest[kept]], &j.claims[rest[k]]) {
+			j.inputs[rest[k]].Role = RoleSuperseded
 		} else {
-			kept = i
+			kept = k
 		}
 	}
 	session = j.open(session)
 	slices.SortFunc(session, j.byStream)
 	return session
+}
+
+// dropBetween takes a teller's tellings of one message and era, by latest bound and then number. A backdated one may end
+// late only because it was sent again, so it stands for no plain one.
+func (j *Judge) dropBetween(alike []int32) {
+	var highest, highestPlain uint64 // the numbers of those that end later
+	for _, i := range slices.Backward(alike) {
+		c := &j.claims[i]
+		if c.Seq < max(highestPlain, when(c.backdated(), highest)) {
+			j.inputs[i].Role = RoleSuperseded
+		}
+		highest, highestPlain = max(highest, c.Seq), max(highestPlain, when(!c.backdated(), c.Seq))
+	}
+	lowest := j.claims[alike[0]].Seq
+	for _, i := range alike {
+		if seq := j.claims[i].Seq; seq <= lowest {
+			j.inputs[i].Role, lowest = undecided, seq
+		}
+	}
 }
 
 // A runner is a claim in findLags.

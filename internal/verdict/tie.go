@@ -41,7 +41,7 @@ func TiesOf(c *Claim) (t Ties) {
 		t.Needs = [3]Tie{t.Has[0], t.Has[1], tieOf(aSource, original, 0)}
 	case Bulletin:
 		name := maphash.String(tieSeed, c.Ref)
-		t.Has = [3]Tie{tieOf(aNumber, source, c.Seq), tieOf(aBulletin, name, 0), tieOf(aTelling, maphash.String(tieSeed, seriesText(c.Ref)), uint64(c.Teller.Session))}
+		t.Has = [3]Tie{tieOf(aNumber, source, c.Seq), tieOf(aBulletin, name, 0), tieOf(aTelling, name, uint64(c.Teller.Session))}
 		t.Needs[0], t.Needs[1], t.Unseats = t.Has[0], t.Has[2], t.Has[1]
 	default:
 		t.Needs[0] = tieOf(aNumber, source, c.Seq) // a repeat of it is no echo once it is superseded

@@ -187,7 +187,7 @@ const anchorsPerNetwork = 4
 
 // A horizon stands for a set of claims in the question "by how much is some
 // member provably later than x?". Floor is monotonic, so it needs only the
-// greatest earliest bound in each era. Add every member before asking.
+// greatest earliest bound in each era. Add every member before calling lead, which remembers its answers.
 type horizon struct {
 	marks   []mark  // by place
 	anchors []int32 // the eras that have members; cut down to the anchors when first asked
@@ -223,7 +223,7 @@ func (h *horizon) add(era int32, earliest int64) {
 		m.newest = max(m.newest, earliest)
 		return
 	}
-	m.held, m.newest = true, earliest
+	m.held, m.newest, h.trimmed = true, earliest, false
 	h.anchors, h.touched = append(h.anchors, era), append(h.touched, era)
 }
 
@@ -235,16 +235,14 @@ func (h *horizon) lead(e *eras, x *span) int64 {
 	return past(h.ask(e, x.era), x)
 }
 
-// ask works out, once, the least that an era can have read when the set was complete.
+// ask works out the least that an era can have read when the set was complete.
 func (h *horizon) ask(e *eras, era int32) int64 {
 	anchors := h.anchorsOf(e)
 	m := h.mark(era)
-	m.asked, m.floor = true, noEarliest
-	if m.held {
-		m.floor = m.newest
-	} else {
+	if !m.held && !m.asked {
 		h.touched = append(h.touched, era)
 	}
+	m.asked, m.floor = true, either(m.held, m.newest, noEarliest)
 	for _, from := range anchors {
 		m.floor = max(m.floor, e.floor(from, h.marks[from].newest, era))
 	}

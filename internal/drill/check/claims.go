@@ -48,7 +48,7 @@ type claim struct {
 	flag                 string // reads-later or arrived-later
 	cold                 bool
 	teller               int  // the highest class that told a bulletin
-	asReport             bool // it is a telling that step 3 has flagged
+	mayHold              bool // it is a telling that step 4 has flagged, and that can hold
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
 	lent                 bool // it is a warning that has that class, and no credible teller
@@ -209,7 +209,9 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 				if k.confirms {
 					return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
 				} else if k.lineage == "bulletin" {
-					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest
+					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest && slices.ContainsFunc(group, func(z *claim) bool {
+						return z.Seq > x.Seq && z.Stamp.Latest >= x.Stamp.Latest && (x.Backdated || !z.Backdated)
+					})
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
 				endsNoEarlier := y.Stamp.Latest >= x.Stamp.Latest

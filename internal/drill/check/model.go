@@ -74,7 +74,7 @@ func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgemen
 	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), restores: restores}
 	all := m.claims(slices.DeleteFunc(slices.Clone(held), isDoubt), j.rule)
 	j.inputs = left(all)
-	j.count(all, lends)
+	j.count(lends)
 	j.decideWithoutRulings()
 	return j, all
 }
@@ -84,7 +84,7 @@ func (j *judgement) weak(c *claim) bool {
 }
 
 // count is steps 3 to 6.
-func (j *judgement) count(all []*claim, lends string) {
+func (j *judgement) count(lends string) {
 	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
 	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
 	for _, c := range where(j.inputs, func(c *claim) bool { return c.Revoked && isTelling(c) && !unmapped(c) && j.rule.hazard(c.value) }) {
@@ -96,8 +96,6 @@ func (j *judgement) count(all []*claim, lends string) {
 	j.latestOfFeeds(j.inputs, j.rule)
 	j.reports = where(left(j.inputs), func(c *claim) bool { return c.lineage() == "first-hand" })
 	j.cool(j.inputs, j.rule)
-	j.takenBack(where(all, func(c *claim) bool { return isTelling(c) && !isListed(c) }))
-	j.echoed(where(all, func(c *claim) bool { return isTelling(c) && !c.Revoked }))
 	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule, lends)
 	j.listings = where(j.inputs, func(c *claim) bool { return isTelling(c) && isListed(c) && (c.role == "" || c.role == "withdrawal") })
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })
@@ -119,7 +117,9 @@ func (j *judgement) count(all []*claim, lends string) {
 		where(j.inputs, func(c *claim) bool {
 			return c.flag != "" && !isTelling(c) && !unmapped(c) && !c.cold && !j.overtaken(c, c.class)
 		}),
-		where(j.inputs, func(c *claim) bool { return c.flag != "" && isTelling(c) && !unmapped(c) && !j.overtaken(c, c.teller) }),
+		where(j.inputs, func(c *claim) bool {
+			return c.flag != "" && isTelling(c) && !unmapped(c) && (!j.overtaken(c, c.teller) || j.behindItsIssuer(c))
+		}),
 		where(standing, func(c *claim) bool { return c.unlistedIssuer && !j.overtaken(c, c.teller) }))
 }
 
@@ -141,8 +141,8 @@ func (j *judgement) decideWithoutRulings() {
 			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
 	})
 	holding = append(holding, where(j.doubted, func(c *claim) bool {
-		outOfTurn := c.flag == "arrived-later" && c.lineage() == "bulletin" && !isListed(c) && !c.asReport
-		return outOfTurn && c.teller >= r.CredibleClass && r.restricts(c.value, j.Value) && !r.unlisted(j.Value) &&
+		warns := r.hazard(c.value) || !r.unlisted(j.Value) && (r.unlisted(c.value) || r.restricts(c.value, j.Value))
+		return c.mayHold && c.teller >= r.CredibleClass && warns &&
 			(!r.AnyClassAnswers || !j.overtaken(c, j.Treaty.CredibleClass))
 	})...)
 	j.heard = slices.Concat(j.counted, holding)

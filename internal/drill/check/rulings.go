@@ -21,11 +21,7 @@ func (m *Model) likens(ruling, c *claim) bool {
 		return false
 	}
 	_, witness, _ := strings.Cut(c.Boot, "\xff")
-	bulletin := c.Extra.Bulletin
-	if c.asReport {
-		bulletin = ""
-	}
-	own := record.LikenessOf(c.Network, c.Source, witness, c.Authority, c.Level, bulletin, c.Value, c.Confidence, s.Era)
+	own := record.LikenessOf(c.Network, c.Source, witness, c.Authority, c.Level, c.Extra.Bulletin, c.Value, c.Confidence, s.Era)
 	grain := m.Treaty.Grain.Milliseconds() / tickMS
 	return slices.ContainsFunc(ruling.weighed, func(name record.ID) bool {
 		like, until := name.Likeness()

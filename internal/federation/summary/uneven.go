@@ -126,11 +126,7 @@ func (h *Holder) inventions(said *format.Rows, spans []frontier.Span, of func(th
 		for i := 0; i < len(run) && of(run[0].Thing); i++ {
 			c := verdict.ClaimOf(&run[i])
 			who, when := keys(run[i].Thing, run[i].Attribute, &c)
-			if c.Lineage == verdict.Bulletin {
-				c.Lineage = verdict.FirstHand // as the entry of a telling that is taken back has it
-			}
-			whoElse, whenElse := keys(run[i].Thing, run[i].Attribute, &c)
-			for _, key := range [...]uint64{who, when, whoElse, whenElse} {
+			for _, key := range [...]uint64{who, when} {
 				if earliest, known := newest[key]; !known || earliest < c.Stamp.Earliest {
 					newest[key] = c.Stamp.Earliest
 				}

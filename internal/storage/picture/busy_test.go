@@ -160,14 +160,14 @@ func TestAWriteToABusyFactCostsOnlyItsLiveClaims(t *testing.T) {
 func TestASupersededHomeOnlyTellingStaysSoInABusyFact(t *testing.T) {
 	policy := policyWith(t, "1", inStep())
 	var records []record.Record
-	for i, source := range []int{1, 2, 2} {
+	for i, source := range []int{1, 2, 2, 2} {
 		r := report(tellerOf(0, source, 3), uint64(i), int32(10*i), "closed")
 		r.Extra, r.HomeOnly = &record.Extra{Bulletin: "urn:bulletin:1"}, i == 2
 		records = append(records, r)
 	}
 	p := Open(Config{Limits: Limits{BusyClaims: 1}}, policy).Partition(0)
 	p.Apply(records)
-	if v, _ := p.Fact(policy, bridge, Span{Limit: 10}); v.InputCount != 2 || v.HomeOnly {
+	if v, _ := p.Fact(policy, bridge, Span{Limit: 10}); v.InputCount != 3 || v.HomeOnly {
 		t.Errorf("the inputs are %+v", v.Inputs)
 	}
 }

@@ -85,11 +85,9 @@ func (p *pruner) link(claims []Claim) {
 // fewClaims is the size of session up to which trying every pair is the fastest way.
 const fewClaims = 16
 
-// pruneSession drops the copies, and what a claim that is as shareable supersedes. The last
-// telling of each bulletin stays all the same, so that a session's highest number is known.
-// A confirmation need not, as only a higher number supersedes it.
+// pruneSession drops the copies, and what claims that are as shareable supersede.
 func pruneSession(session []Claim) []Claim {
-	if len(session) <= fewClaims {
+	if inPairs(session) {
 		return pruneFew(session)
 	}
 	// A claim can be spent only by one of its own lineage and reference, and a confirmation only by another.
@@ -114,28 +112,34 @@ func pruneSession(session []Claim) []Claim {
 			kept = append(kept, session[places[len(kept)-from]])
 		}
 		alike := kept[from:]
-		if places = places[len(alike):]; len(alike) > fewClaims {
-			alike = pruneLarge(alike)
-		} else {
+		if places = places[len(alike):]; inPairs(alike) {
 			alike = pruneFew(alike)
+		} else {
+			alike = pruneLarge(alike)
 		}
 		kept = kept[:from+len(alike)]
 	}
 	return session[:copy(session, kept)]
 }
 
+// inPairs reports whether pruneFew can take some claims. It cannot find the telling that lies between two others.
+func inPairs(claims []Claim) bool {
+	tellings := 0
+	for i := 0; i < len(claims) && i < fewClaims; i++ {
+		tellings += int(bit(claims[i].Lineage == verdict.Bulletin && !claims[i].Confirms(), 1))
+	}
+	return len(claims) <= fewClaims && tellings < 3
+}
+
 func pruneFew(session []Claim) []Claim {
 	var spent [fewClaims]bool
 	for i := range session {
-		x, superseded, last := &session[i], false, session[i].Lineage == verdict.Bulletin && !session[i].Confirms()
+		x := &session[i]
 		for k := range session {
 			if y := &session[k]; k != i && y.HomeOnly == x.HomeOnly {
-				superseded = superseded || verdict.Supersedes(&y.Claim, &x.Claim)
-				last = last && (y.Seq <= x.Seq || messageOf(y) != messageOf(x))
-				spent[i] = spent[i] || k < i && y.Seq == x.Seq && y.identity() == x.identity()
+				spent[i] = spent[i] || verdict.Supersedes(&y.Claim, &x.Claim) || k < i && y.Seq == x.Seq && y.identity() == x.identity()
 			}
 		}
-		spent[i] = spent[i] || superseded && !last
 	}
 	return without(session, spent[:])
 }
@@ -150,15 +154,6 @@ func without(claims []Claim, spent []bool) []Claim {
 	return kept
 }
 
-// A message is what all tellings of one bulletin share.
-type message struct {
-	lineage verdict.Lineage
-	ref     string
-	value   record.Value
-}
-
-func messageOf(c *Claim) message { return message{c.Lineage, c.Ref, c.Value} }
-
 // anyPolicy serves to ask the rule what is superseded, which no policy changes.
 var anyPolicy = sync.OnceValue(func() *verdict.Policy { return verdict.NewPolicy(verdict.Basis{}) })
 
@@ -169,7 +164,7 @@ func pruneLarge(session []Claim) []Claim {
 	judge := judges.Get().(*verdict.Judge)
 	defer judges.Put(judge)
 	slices.SortFunc(session, func(a, b Claim) int { return cmp.Compare(a.Seq, b.Seq) })
-	spent, seen, last := make([]bool, len(session)), map[identity]bool{}, map[message]uint64{}
+	spent, seen := make([]bool, len(session)), map[identity]bool{}
 	claims := make([]verdict.Claim, len(session))
 	for i := range session {
 		c := &session[i]
@@ -177,14 +172,10 @@ func pruneLarge(session []Claim) []Claim {
 			id := c.identity()
 			spent[i], seen[id] = seen[id], true
 		}
-		if claims[i] = c.Claim; c.Lineage == verdict.Bulletin {
-			last[messageOf(c)] = max(last[messageOf(c)], c.Seq)
-		}
+		claims[i] = c.Claim
 	}
 	for i, in := range judge.Decide(anyPolicy(), "", "", claims, func(int) record.ID { return record.ID{} }).Inputs {
-		if c := &session[i]; in.Role == verdict.RoleSuperseded && (c.Lineage != verdict.Bulletin || c.Confirms() || c.Seq < last[messageOf(c)]) {
-			spent[i] = true
-		}
+		spent[i] = spent[i] || in.Role == verdict.RoleSuperseded
 	}
 	return without(session, spent)
 }
