@@ -104,18 +104,6 @@ func (s *State) bearsOut(word *settled, maps []*placement.Map) bool {
 	})
 }
 
-// shown returns a document as others see it. The roster of a map that waits stays
-// home until that has begun, since a partner on an earlier release would follow it at once.
-func (s *State) shown(e *entry) Held {
-	h := e.Held
-	if e.Kind == kindRoster && e.Anchor == s.home {
-		h.Shared = !slices.ContainsFunc(s.MapsAhead(), func(m *placement.Map) bool {
-			return m.ID == e.body.(*layout).m.ID && m.Waits && !slices.Contains(s.inUse, m)
-		})
-	}
-	return h
-}
-
 type layouts struct {
 	maps    map[string]*placement.Map   // in force
 	signed  []*placement.Map            // home's, by ID

@@ -85,21 +85,19 @@ func testRivals(t *testing.T, wait bool) {
 	}
 }
 
-// Earlier releases know nothing of waiting, and follow whatever map or roster they can read.
+// A store that has yet to be upgraded may know nothing of waiting, and follow whatever map it can read.
 func TestNoEarlierReleaseCanFollowAMapThatWaits(t *testing.T) {
-	a, _ := allies()
-	before := a.State
+	a, b := allies()
 	check(a.Change(found.Change{Add: []found.Spec{storeSpec("s4")}}))
-	docs := charter.NewMap(a.Root, a.State.LatestMap())
-	if bytes.Contains(docs[0], []byte(`"partitions"`)) || !bytes.Contains(docs[1], []byte(`"partitions"`)) {
-		t.Error("an earlier release must be able to read the roster, and not the map")
+	next := a.State.LatestMap()
+	if docs := charter.NewMap(a.Root, next); bytes.Contains(docs[0], []byte(`"partitions"`)) {
+		t.Error("an earlier release can read the map")
 	}
-	isRoster := func(doc charter.Document) bool { return doc.ID() == docs[1].ID() }
-	if slices.ContainsFunc(a.Public(), isRoster) || slices.ContainsFunc(a.State.Since(before), func(h charter.Held) bool { return h.Shared && isRoster(h.Document) }) {
-		t.Error("the roster is shared while its map waits")
+	if check(b.Adopt(a.Public()...)); b.State.Map(a.Name()).ID == next.ID {
+		t.Error("a partner follows the roster while its map waits")
 	}
-	check(a.Add(charter.NewBegun(store(a), a.State.LatestMap().ID)))
-	if !slices.ContainsFunc(a.Public(), isRoster) {
-		t.Error("the roster is not shared once its map has begun")
+	check(a.Add(charter.NewBegun(store(a), next.ID)))
+	if check(b.Adopt(a.Public()...)); b.State.Map(a.Name()).ID != next.ID {
+		t.Error("a partner does not follow the roster once its map has begun")
 	}
 }

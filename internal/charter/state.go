@@ -215,7 +215,7 @@ func (s *State) derive(changed func(kind string) bool) {
 	s.list = sync.OnceValue(func() []Held {
 		list := make([]Held, 0, len(s.held))
 		for _, e := range slices.SortedFunc(maps.Values(s.held), compareEntries) {
-			list = append(list, s.shown(e))
+			list = append(list, e.Held)
 		}
 		return list
 	})
@@ -291,7 +291,7 @@ func (s *State) Since(old *State) []Held {
 	slices.SortFunc(added, compareEntries)
 	list := make([]Held, len(added))
 	for i, e := range added {
-		list[i] = s.shown(e)
+		list[i] = e.Held
 	}
 	return list
 }

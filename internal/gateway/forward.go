@@ -78,6 +78,7 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 		to:     rpc.Endpoint{Transport: g.Transport, URL: "https://" + address + rpc.Version},
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
 		ask:    l.partner.inward, answer: l.partner.outward, turn: turn, piece: piece, pieceTime: time.Second,
+		answered: func(status int) { l.partner.hear(r.PathValue("method"), status) },
 	}.forward(w, r, open, alive)
 }
 
@@ -104,8 +105,9 @@ type hop struct {
 	header      http.Header
 	ask, answer *rate.Limiter
 	turn        turn
-	piece       func() int    // the most to write at a turn
-	pieceTime   time.Duration // see nextPiece
+	piece       func() int       // the most to write at a turn
+	pieceTime   time.Duration    // see nextPiece
+	answered    func(status int) // may be nil
 }
 
 // forward makes the call r, and breaks it off if any of lives ends.
@@ -121,6 +123,9 @@ func (h hop) forward(w http.ResponseWriter, r *http.Request, lives ...context.Co
 		return
 	}
 	defer resp.Body.Close()
+	if h.answered != nil {
+		h.answered(resp.StatusCode)
+	}
 	bare(w)
 	if resp.ContentLength >= 0 {
 		w.Header().Set("Content-Length", strconv.FormatInt(resp.ContentLength, 10))

@@ -276,7 +276,7 @@ func TestAnotherReleaseIsRefusedAndNamed(t *testing.T) {
 				}()
 			}
 			p.within(time.Second, "the store is told", func() bool {
-				return strings.Contains(fmt.Sprint(stays.routes.Faults(s.name)), "until both networks run the same release")
+				return strings.Contains(fmt.Sprint(stays.routes.Faults(s.name)), "until the older network is upgraded")
 			})
 		})
 	}

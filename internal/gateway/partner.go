@@ -3,11 +3,14 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"entente/internal/route"
 	"entente/internal/rpc"
 )
 
@@ -33,6 +36,22 @@ type partner struct {
 	sent, received    atomic.Int64 // bytes on the wire
 	callsIn, callsOut atomic.Int64
 	linkUps           atomic.Int64
+	refusedAt         atomic.Pointer[time.Time] // when a store last refused its watch for its release; nil if one has been served since
+}
+
+// hear notes a store's answer to one of the partner's calls. Only stores can tell release 46fe55e from the next.
+func (p *partner) hear(method string, status int) {
+	if status == rpc.Status(rpc.ErrTooOld) {
+		p.refusedAt.Store(new(time.Now()))
+	} else if method == route.LiveCall && status == http.StatusOK {
+		p.refusedAt.Store(nil)
+	}
+}
+
+// tooOld reports whether the partner has lately been refused for its release. It asks again every few seconds.
+func (p *partner) tooOld() bool {
+	at := p.refusedAt.Load()
+	return at != nil && time.Since(*at) < time.Minute
 }
 
 func newPartner(name string) *partner {

@@ -64,7 +64,7 @@ const (
 	Refused      Kind = "refused"       // the machine answers, but no gateway does
 	WrongKey     Kind = "wrong key"     // one end does not accept the other's key
 	NotInTreaty  Kind = "not in treaty" // one end's treaty does not name the other
-	WrongVersion Kind = "wrong version" // the two ends speak different link protocols
+	WrongVersion Kind = "wrong version" // one end's release is too old for the other
 	SmallPackets Kind = "small packets" // only those cross
 	Paused       Kind = "paused"        // an operator has paused the link
 	Lost         Kind = "lost"          // a link ended, and the next is not up yet
@@ -78,7 +78,7 @@ func (k Kind) refusal() bool { return k == WrongKey || k == NotInTreaty || k == 
 const noApplicationProtocol = tls.AlertError(120)
 
 func wrongVersion(other string) Trouble {
-	return Trouble{WrongVersion, "this gateway speaks " + protocol + " and the other end " + other + "; the link counts as cut until both networks run the same release"}
+	return Trouble{WrongVersion, "this gateway speaks " + protocol + " and the other end " + other + "; the link counts as cut until the older network is upgraded"}
 }
 
 func troubleOf(err error) Trouble {
@@ -194,6 +194,8 @@ func (g *Gateway) partnerStats(name string) PartnerStats {
 			link.Trouble = Trouble{Paused, "the partner's operator has paused the link"}
 		} else if l.ours == signalNarrow || l.theirs == signalNarrow {
 			link.Trouble = troubleSmallPackets
+		} else if p.tooOld() {
+			link.Trouble = Trouble{WrongVersion, name + " runs too old a release: " + rpc.ErrTooOld.Error()}
 		}
 		s.Links = append(s.Links, link)
 	}

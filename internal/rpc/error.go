@@ -20,6 +20,8 @@ var (
 	ErrForbidden = errors.New("forbidden")
 	// ErrOutdated means that the caller acted on old knowledge. Refresh it and try again.
 	ErrOutdated = errors.New("outdated")
+	// ErrTooOld means that one of two networks runs a release with which the other exchanges no reports. The operators of both read it.
+	ErrTooOld = errors.New("no reports cross until the network that runs Entente 46fe55e or earlier is upgraded")
 )
 
 var errTooLarge = fmt.Errorf("message is over %d MiB", MaxMessage>>20)
@@ -36,6 +38,7 @@ var statuses = []struct {
 	{ErrRefused, http.StatusBadRequest},
 	{ErrForbidden, http.StatusForbidden},
 	{ErrOutdated, http.StatusConflict},
+	{ErrTooOld, http.StatusUpgradeRequired},
 }
 
 // Status returns the HTTP status that stands for err.

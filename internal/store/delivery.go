@@ -30,7 +30,7 @@ type delivery struct {
 
 // notices is what a watch has said between its bulletins. Each stands until the next of its kind.
 type notices struct {
-	governance uint64 // the digest of the sender's documents, or 0 if it gives none
+	governance uint64 // the digest of the sender's documents, which only a release that is too old leaves out
 	shortfall
 }
 

@@ -86,7 +86,7 @@ func TestAStoreGivesAPausedPartnerNothingThoughItsGatewayHasNotHeard(t *testing.
 		log := frontier.Log{Origin: n.name, Lane: frontier.Bulk}
 		calls := map[string]func() (io.ReadCloser, error){
 			"watch": func() (io.ReadCloser, error) {
-				return store.CallWatch.Open(w.Context(), to, store.WatchRequest{Challenge: attest.NewChallenge().Bytes()})
+				return store.CallWatch.Open(w.Context(), to, store.WatchRequest{Digests: true, Challenge: attest.NewChallenge().Bytes()})
 			},
 			"fetch": func() (io.ReadCloser, error) {
 				return store.CallFetch.Open(w.Context(), to, store.FetchRequest{Spans: []frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}})

@@ -35,9 +35,10 @@ type watchRequest struct {
 	Relay     []string // third networks to which the watcher has no link of its own
 	Room      int64    // bytes a second of blocks to enclose, up to mostRoom; the rest are only offered
 	Challenge []byte   // see package attest
-	// Digests asks for the sender's Board.GovernanceFor, as a message of its own, ahead of each bulletin for which it has changed.
+	// Digests is always set. Release 46fe55e, which is refused, is known by leaving it out, and 1d8e3fed sends no digest without it.
 	Digests bool `cbor:",omitempty"`
-	// Shortfalls asks for a shortfall, likewise. Without it a watcher learns only that those partitions have no point.
+	// Shortfalls asks for a shortfall ahead of each bulletin for which it has changed. Release 1d8e3fed
+	// does not, and learns only that those partitions have no point.
 	Shortfalls bool `cbor:",omitempty"`
 }
 
@@ -47,7 +48,7 @@ type shortfall struct{ Unserved []record.Partition }
 
 // attested returns what the answer to a watcher's request is bound to.
 func (req watchRequest) attested(watcher string) []byte {
-	req.Digests, req.Shortfalls = false, false // an earlier release does not know of them, and a watcher is safe without
+	req.Digests, req.Shortfalls = false, false // 1d8e3fed attests neither, and a watcher is safe without them
 	return wire.MustMarshal([]any{watcher, req})
 }
 
@@ -107,6 +108,9 @@ func (e *export) isPrompt(log frontier.Log) bool {
 }
 
 func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) error {
+	if !req.Digests {
+		return rpc.ErrTooOld
+	}
 	if err := req.Holding.check(); err != nil {
 		return err
 	}
@@ -165,20 +169,13 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	}
 }
 
-// tellGovernance lets the watcher take new documents before the next bulletin. An earlier release would not, so it is given them.
+// tellGovernance sends the digest of this store's documents, at first and whenever it has changed, so that the watcher takes them before the next bulletin.
 func (e *export) tellGovernance(ctx context.Context, out io.Writer) error {
-	s, watcher := e.store, rpc.Caller(ctx)
 	was := e.governance
-	if e.governance = s.Board.GovernanceFor(watcher.Network); e.governance == was {
+	if e.governance = e.store.Board.GovernanceFor(rpc.Caller(ctx).Network); e.governance == was {
 		return nil
 	}
-	if e.Digests {
-		return rpc.Send(out, e.governance)
-	}
-	if s.Board.SyncWith(ctx, s.Routes.Endpoint(watcher.Gateway, watcher.Network, "")) != nil {
-		e.governance = was
-	}
-	return nil
+	return rpc.Send(out, e.governance)
 }
 
 func (e *export) tellShortfall(out io.Writer) error {

@@ -234,10 +234,10 @@ func (s *Store) listQuery() Query[inventory.Scope, listing] {
 	}}
 }
 
-// inventoryToTell is takeInventory for other networks. One that gives points through relays has notes, if every member reads them.
+// inventoryToTell is takeInventory for other networks. One that gives points through relays has notes.
 func (s *Store) inventoryToTell(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, error) {
 	v, _, err := s.takeInventory(ctx, scope)
-	if scope != inventory.Own || !s.Board.State().PartnersReadMarks() {
+	if scope != inventory.Own {
 		return v, err
 	}
 	if err != nil {

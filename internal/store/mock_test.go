@@ -30,6 +30,7 @@ type mock struct {
 	news    []store.Bulletin
 	shelf   []block.Block
 	fetches map[frontier.Log]int
+	tooOld  bool                                                             // it sends no digest of its documents, as 46fe55e does not
 	raw     func(w io.Writer)                                                // takes over a watch, if set
 	serve   func(ctx context.Context, span frontier.Span, w io.Writer) error // takes over a fetch of what is not on the shelf, if set
 }
@@ -103,7 +104,11 @@ func (m *mock) watch(ctx context.Context, req store.WatchRequest, w io.Writer) e
 	for told := 0; err == nil; {
 		var news []store.Bulletin
 		var raw func(io.Writer)
-		m.change(func() { news, told, raw = slices.Clone(m.news[told:]), len(m.news), m.raw })
+		var tooOld bool
+		m.change(func() { news, told, raw, tooOld = slices.Clone(m.news[told:]), len(m.news), m.raw, m.tooOld })
+		if !tooOld {
+			_ = rpc.Send(out, m.stores[0].Board.GovernanceFor(rpc.Caller(ctx).Network)) // Flush reports it
+		}
 		if raw != nil {
 			raw(out)
 			return out.Close()

@@ -161,22 +161,6 @@ func TestAReplicaTakesARevocationBeforeTheReportsThatCameWithIt(t *testing.T) {
 	})
 }
 
-// A mock, like an earlier release, does not say when its documents have changed.
-func TestAPartnerThatGivesNoDigestIsAskedForItsDocumentsBeforeEachPoint(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n, m := w.found("norvale", 3), w.mock("tessaly")
-		n.delayCalls(time.Minute, isPartnersForDocuments)
-		w.link(n, m.network)
-		w.boot()
-		w.await(time.Minute, n.imported(m.network, time.Time{}))
-		m.publish(charter.NewRevocation(m.identity(), "crew"))
-		w.await(time.Minute, n.imported(m.network, m.now()))
-		if len(n.state().Revoked()) == 0 {
-			w.Error("the import point is later than a revocation that has not crossed")
-		}
-	})
-}
-
 func TestARelayCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
 	inWorld(t, func(w *world) {
 		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)

@@ -172,6 +172,9 @@ func (se *session) watch(gateway string) error {
 		if !ok {
 			return cmp.Or(context.Cause(ctx), *failure)
 		}
+		if d.governance == 0 {
+			return rpc.ErrTooOld
+		}
 		if first && time.Since(began) > chokedAfter {
 			im.mu.Lock()
 			im.scheduler.Choked()

@@ -6,7 +6,7 @@
 
 **Cause.** That release passes over `waits`.
 
-**Fix.** The roster stays home until its map has begun. The map itself calls its partitions `planned`, so that release refuses it.
+**Fix.** The roster stayed home until its map had begun, for as long as partners on that release were served. The map itself calls its partitions `planned`, so that release refuses it.
 
 **Test.** `TestNoEarlierReleaseCanFollowAMapThatWaits`.
 
