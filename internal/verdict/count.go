@@ -27,7 +27,7 @@ func (h *hearing) count(v *Verdict) {
 	}
 	v.Opposition = h.scale.of(ballots[:leader.from], ballots[leader.to:])
 	switch {
-	case v.Support == 0 || 100*v.Support < int64(h.rule.Margin)*v.Opposition,
+	case !h.outweighs(v),
 		h.shown.Sense != treaty.Hazard && v.Support < clearMargin*v.Opposition && v.Support < clearMargin*h.scale.where(ballots, (*ballot).isHazard):
 		v.Rule = NoMargin
 	case h.strongDissent(leader):
@@ -35,6 +35,20 @@ func (h *hearing) count(v *Verdict) {
 	default:
 		v.Rule = Margin
 	}
+}
+
+// outweighs reports whether the leader has the margin. A witness with two values gives it only an even share,
+// so that none settles by itself what it cannot order.
+func (h *hearing) outweighs(v *Verdict) bool {
+	support := v.Support
+	if h.split {
+		even := slices.Clone(h.ballots[h.leading.from:h.leading.to])
+		for k := range even {
+			even[k].weight -= even[k].spare
+		}
+		support = h.scale.of(even)
+	}
+	return support > 0 && 100*support >= int64(h.rule.Margin)*v.Opposition
 }
 
 func (h *hearing) leader() candidate {
@@ -118,7 +132,7 @@ func (h *hearing) hold(v *Verdict) {
 			h.holdIfUnanswered(i)
 		}
 	}
-	outweighed := v.Rule != NoMargin || v.Support > 0 && 100*v.Support >= int64(h.rule.Margin)*v.Opposition
+	outweighed := v.Rule != NoMargin || h.outweighs(v)
 	if len(h.holding) > 0 && h.shown.Sense != treaty.Hazard && outweighed {
 		v.Rule = HazardHeld
 	}

@@ -45,6 +45,7 @@ type hearing struct {
 	bulletins []bulletin
 	ballots   []ballot
 	alike     bool // the ballots all have one value
+	split     bool // some witness has voted for two values
 	shared    []*ballot
 	strengths []int64
 	leading   candidate

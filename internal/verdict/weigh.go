@@ -19,6 +19,7 @@ const numberHalfLife = int64(10 * time.Minute / time.Millisecond)
 // A ballot is a counted claim, ready to be sorted and summed.
 type ballot struct {
 	weight   int64
+	spare    int64 // what of that is above an even share of its witness's vote
 	halvings int64
 	minor    int64 // with major, the value's place in the order of ballots
 	major    int32
@@ -156,9 +157,9 @@ func (h *hearing) vote() {
 	ballots, sharing := h.ballots, 0
 	for k := range ballots {
 		b := &ballots[k]
-		b.weight, sharing = int64(b.fresh)>>uint64(b.halvings), sharing+count(b.shares)
+		b.weight, b.spare, sharing = int64(b.fresh)>>uint64(b.halvings), 0, sharing+count(b.shares)
 	}
-	if sharing < 2 {
+	if h.split = false; sharing < 2 {
 		return
 	}
 	h.shared = h.shared[:0]
@@ -181,8 +182,10 @@ func (h *hearing) vote() {
 		}
 		gravest := slices.MinFunc(own, func(a, b *ballot) int { return h.values[a.claim].Compare(&h.values[b.claim]) })
 		for _, b := range own {
-			if b != gravest {
-				b.weight /= values
+			if share := b.weight / values; b == gravest {
+				b.spare, h.split = b.weight-share, h.split || values > 1
+			} else {
+				b.weight = share
 			}
 		}
 	}

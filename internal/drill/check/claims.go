@@ -43,6 +43,7 @@ type claim struct {
 	confidence int64
 	role       string
 	weight     int64
+	share      int64 // its weight, had its witness's vote been split evenly
 
 	outnumbered, outdone bool
 	flag                 string // reads-later or arrived-later

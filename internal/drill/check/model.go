@@ -160,13 +160,15 @@ func (j *judgement) decideWithoutRulings() {
 func (r rule) decide(counted []*claim, held bool, leader record.Value) string {
 	agreeing, others := r.sides(counted, leader)
 	support, highest := r.strength(agreeing), 0
+	var even []*claim
 	for _, c := range agreeing {
-		highest = max(highest, c.class)
+		highest, even = max(highest, c.class), append(even, new(*c))
+		even[len(even)-1].weight = c.share
 	}
 	lower := where(others, func(c *claim) bool { return c.class < highest })
 	hazards := where(counted, func(c *claim) bool { return r.hazard(c.value) })
 	switch {
-	case len(others) > 0 && (support == 0 || 100*support < int64(r.Margin)*r.strength(others)):
+	case len(others) > 0 && (r.strength(even) == 0 || 100*r.strength(even) < int64(r.Margin)*r.strength(others)):
 		return "no-margin"
 	case !r.hazard(leader) && held:
 		return "hazard-held"

@@ -40,13 +40,13 @@ func (m *Model) weigh(counted []*claim, halvings map[*claim]int64) {
 					cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(aTo, bTo), cmp.Compare(aFrom, bFrom), byName(b, a))
 			})
 			vote := heaviest.weight
-			if heaviest.value != m.ruleFor(heaviest.Thing, heaviest.Attribute).values(own)[0] {
-				vote /= int64(len(values))
-			}
 			for _, c := range same {
-				c.weight = 0
+				c.weight, c.share = 0, 0
 			}
-			heaviest.weight = vote
+			heaviest.weight, heaviest.share = vote/int64(len(values)), vote/int64(len(values))
+			if heaviest.value == m.ruleFor(heaviest.Thing, heaviest.Attribute).values(own)[0] {
+				heaviest.weight = vote
+			}
 		}
 	}
 }
