@@ -63,10 +63,12 @@ func (h *hearing) mayBeSure(b ballot) bool {
 }
 
 // showsMisfit reports whether a credible claim has the value shown, which does not fit an attribute that has hazards.
-// It may be a hazard misspelt, or an error code, and may have set a hazard aside.
+// It may be a hazard misspelt, or an error code, and may have set a hazard aside. On a scale of numbers any claim counts,
+// since a sensor's mark for no reading replaces its own flood, whatever its class.
 func (h *hearing) showsMisfit() bool {
 	return h.shown.Sense == treaty.Unlisted && (len(h.rule.Hazards) > 0 || h.rule.HazardAt != nil) &&
-		slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.notes[b.claim].credible && h.agrees(b.claim, &h.shown) }) && h.rule.Misfit(h.shown.Value) != nil
+		(h.rule.HazardAt != nil || slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.notes[b.claim].credible && h.agrees(b.claim, &h.shown) })) &&
+		h.rule.Misfit(h.shown.Value) != nil
 }
 
 func (h *hearing) flagUnanswered(i int32) {

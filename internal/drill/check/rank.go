@@ -35,7 +35,7 @@ func (j *judgement) causes() []*claim {
 func (j *judgement) showsMisfit(supporting []*claim) bool {
 	r := j.rule
 	return j.Status == "settled" && j.Rule != "ruled" && (len(r.Hazards) > 0 || r.HazardAt != nil) && r.unlisted(j.Value) && r.Misfit(j.Value) != nil &&
-		slices.ContainsFunc(supporting, func(c *claim) bool { return j.credible(c, r) || c.unlistedIssuer && c.teller >= r.CredibleClass })
+		(r.HazardAt != nil || slices.ContainsFunc(supporting, func(c *claim) bool { return j.credible(c, r) || c.unlistedIssuer && c.teller >= r.CredibleClass }))
 }
 
 func (j *judgement) disagrees(c *claim) bool { return !j.rule.agrees(c.value, j.Value) }
