@@ -17,6 +17,19 @@ func Of(lists ...[]Span) (f Frontier) {
 	return f
 }
 
+// Plus returns the frontier with some spans of its partition added.
+func (f Frontier) Plus(spans ...Span) Frontier {
+	f = slices.Clone(f)
+	for _, span := range spans {
+		i, found := slices.BinarySearchFunc(f, span.Log, func(e Entry, log Log) int { return CompareLogs(e.Log, log) })
+		if !found {
+			f = slices.Insert(f, i, Entry{})
+		}
+		f[i] = NewEntry(span.Log, f[i].Held.Plus(span.Range))
+	}
+	return f
+}
+
 // Spans returns all that is held.
 func (f Frontier) Spans() []Span { return f.Minus(nil) }
 

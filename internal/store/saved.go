@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"entente/internal/frontier"
+	"entente/internal/inventory"
 	"entente/internal/record"
 	"entente/internal/rpc"
 )
@@ -32,14 +34,34 @@ func (s *Store) shown(parts []record.Partition) shown {
 func (s *Store) unsaved(all shown) (spans []frontier.Span) {
 	for p := range record.Partitions {
 		if f := all[record.Partition(p)]; len(f) > 0 {
-			var saved frontier.Frontier
-			if known := s.saved[p].Load(); known != nil {
-				saved = *known
-			}
-			spans = append(spans, f.Minus(saved)...)
+			spans = append(spans, f.Minus(s.savedOf(record.Partition(p)))...)
 		}
 	}
 	return spans
+}
+
+// saved is what is known to be saved of one partition's home logs. It only grows.
+type saved struct {
+	mu sync.Mutex
+	frontier.Frontier
+}
+
+func (s *Store) savedOf(p record.Partition) frontier.Frontier {
+	s.saved[p].mu.Lock()
+	defer s.saved[p].mu.Unlock()
+	return s.saved[p].Frontier
+}
+
+// noteSaved takes spans to be saved, but for those of some partitions.
+func (s *Store) noteSaved(spans []frontier.Span, but []record.Partition) {
+	short := setOf(but)
+	for p, some := range inventory.ByPartition(spans) {
+		if len(some) > 0 && !short[p] {
+			s.saved[p].mu.Lock()
+			s.saved[p].Frontier = s.saved[p].Plus(some...)
+			s.saved[p].mu.Unlock()
+		}
+	}
 }
 
 // ensureSaved returns once a majority of each partition's replicas has all that was shown. With
@@ -52,12 +74,7 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	short, why := s.unconfirmed(ctx, l, spans, (*peer).stalled, insist)
-	lacksMajority := setOf(short)
-	for _, p := range partitionsOf(spans) {
-		if f := all[p]; !lacksMajority[p] {
-			s.saved[p].Store(&f)
-		}
-	}
+	s.noteSaved(spans, short)
 	if len(short) > 0 {
 		return fmt.Errorf("%s: %w (%v)", s.name, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
 	}
@@ -71,8 +88,7 @@ func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span
 		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
 			return ask(ctx, to, giveUp, callHolds, s.serveHolds, req)
 		})
-		reply.Receipt.Uncounted = append(reply.Receipt.Uncounted, partitionsOf(reply.Lacking)...)
-		return reply.Receipt, err
+		return reply.counted(), err
 	})
 }
 
