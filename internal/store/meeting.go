@@ -102,12 +102,15 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 	all.next, all.began = nil, time.Now()
 	all.mu.Unlock()
 	parts := partitionsWhere(func(p record.Partition) bool { return m.parts[p] })
-	req := compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome), Imported: holding{Partitions: parts}}
+	req := compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome), Imported: holding{Partitions: parts}, Question: s.question(parts)}
 	m.imported = s.importsOf(parts)
 	for _, p := range parts {
 		req.Imported.Summaries = append(req.Imported.Summaries, m.imported[p].Summary())
 	}
-	if m.reply, m.err = call(ctx, p, callCompare, req); m.err != nil && ctx.Err() != nil {
+	asked := time.Now()
+	if m.reply, m.err = call(ctx, p, callCompare, req); m.err == nil {
+		p.hearAnswer(asked, req.Question, m.reply.Answer)
+	} else if ctx.Err() != nil {
 		m.err = errLeft
 	}
 }
