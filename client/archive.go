@@ -38,33 +38,6 @@ func (c *Client) Restore(ctx context.Context, r io.Reader) (Loaded, error) {
 	return c.load(ctx, r, "/v1/restore")
 }
 
-// Lacks returns how many of the records that a backup lists the network does not hold. It adds none, and ends no loss.
-// The count is zero if the list is missing or damaged. It fails if the network cannot open the list, or does not believe it.
-func (c *Client) Lacks(ctx context.Context, backup io.Reader) (int64, error) {
-	in, err := archive.NewReader(backup)
-	if err != nil {
-		return 0, err
-	}
-	var last []archive.Frame // the network's own inventory ends a backup
-	for err == nil || errors.Is(err, archive.ErrDamaged) {
-		var e archive.Frame
-		if e, err = in.NextFrame(); err == nil {
-			last = []archive.Frame{e}
-		} else if !errors.Is(err, io.EOF) {
-			last = nil
-		}
-	}
-	if in.Label.Salvaged {
-		return 0, nil
-	}
-	u := &upload{client: c, path: "/v1/restore", label: in.Label, partial: true}
-	u.send(ctx, last...)
-	if err = u.calls.Wait(); err == nil && len(u.loaded.Refused) > 0 {
-		err = errors.New(u.loaded.Refused[0])
-	}
-	return u.loaded.Lacking, err
-}
-
 // CarryIn is Restore for an archive that a partner's CarryOut wrote.
 func (c *Client) CarryIn(ctx context.Context, r io.Reader) (Loaded, error) {
 	return c.load(ctx, r, "/v1/carry")
@@ -108,11 +81,10 @@ func (c *Client) load(ctx context.Context, r io.Reader, path string) (Loaded, er
 }
 
 type upload struct {
-	client  *Client
-	path    string
-	label   archive.Label
-	calls   errgroup.Group
-	partial bool // some of the archive is left out on purpose
+	client *Client
+	path   string
+	label  archive.Label
+	calls  errgroup.Group
 
 	mu     sync.Mutex
 	loaded Loaded
@@ -125,7 +97,7 @@ func (u *upload) send(ctx context.Context, entries ...archive.Frame) {
 	}
 	r := &request{method: http.MethodPost, path: u.path, contentType: archive.MediaType}
 	u.mu.Lock()
-	if u.partial || len(u.loaded.Refused) > 0 {
+	if len(u.loaded.Refused) > 0 {
 		r.query = url.Values{"damaged": {"true"}}
 	}
 	u.mu.Unlock()

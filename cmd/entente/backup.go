@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
-	"entente/client"
 	"entente/internal/archive"
-	"entente/internal/charter"
 )
 
 func init() {
@@ -20,7 +18,7 @@ func init() {
 }
 
 type backupCmd struct {
-	File string `arg:"" type:"path" help:"The file to write. It is replaced only by a whole backup that lacks nothing which it has."`
+	File string `arg:"" type:"path" help:"The file to write. It is replaced only by a whole backup that lacks nothing which it has. One that cannot be read, or is from before a loss, is renamed."`
 	remote
 }
 
@@ -38,82 +36,85 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var kept error
+	var refused error
 	path := c.File
 	err = writeWholeAs(path, func(w io.Writer) error { return api.Backup(ctx, w) }, func(draft, target string) string {
-		why := supersedes(draft, target)
-		if why == nil {
-			why = stillHolds(ctx, api, target)
+		if refused = makeWay(draft, target); refused != nil {
+			path = datedName(target)
+			return path
 		}
-		if why == nil {
-			return target
-		}
-		path = target + time.Now().UTC().Format(".20060102T150405Z")
-		kept = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file. "+
-			"If not, or if backups still fail after that, move it away", c.File, why)
-		return path
+		return target
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(kept, announceFile(path))
+	if refused != nil {
+		refused = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file. "+
+			"If not, or if backups still fail after that, move it away", c.File, refused)
+	}
+	return errors.Join(refused, announceFile(path))
 }
 
-// supersedes says why a new backup may not replace a file.
-func supersedes(newer, older string) error {
-	was, err := readExtent(older)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrNotArchive) {
+// makeWay fails if a new backup must not take the name of an earlier file. It renames one that it cannot show to be needless.
+func makeWay(newer, older string) error {
+	if info, err := os.Stat(older); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
 		return nil
-	} else if err != nil {
-		return fmt.Errorf("it cannot be compared with the new backup: %w", err)
 	}
-	now, err := readExtent(newer)
+	now, err := readLabel(newer)
 	if err != nil {
 		return fmt.Errorf("the new backup cannot be read: %w", err)
 	}
-	if records, documents := was.Beyond(now); records > 0 || documents > 0 {
+	was, err := readLabel(older)
+	if errors.Is(err, errCarried) {
+		return err
+	} else if err != nil {
+		return setAside(older, fmt.Sprintf("it cannot be read as a backup (%v)", err))
+	}
+	if records, documents := was.Extent.Beyond(now.Extent); records > 0 || documents > 0 {
 		return fmt.Errorf("it has at least %d records and %d documents that the new backup lacks", records, documents)
 	}
-	return nil
-}
-
-// stillHolds says why not, if the network has lost records that a backup has. Extents cannot show that of a store
-// that ran on through a loss, since what it saved afterwards makes up its count.
-func stillHolds(ctx context.Context, api *client.Client, backup string) error {
-	f, err := os.Open(backup)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer f.Close()
-	status, err := api.Status(ctx, client.Stale())
-	if err == nil && status.Loss == nil {
-		return nil // which spares reading the file
-	}
-	restored := err == nil && status.Loss.Ended == charter.Restored
-	records, err := api.Lacks(ctx, f)
-	switch refusal, refused := errors.AsType[*client.Error](err); {
-	case restored && refused && refusal.Status == http.StatusBadRequest: // no store has its key, so the counts decide
-	case err != nil && !errors.Is(err, archive.ErrNotArchive):
-		return fmt.Errorf("it cannot be compared with the network: %w", err)
-	case records > 0:
-		return fmt.Errorf("it has %d records that the network lacks", records)
+	// Counts prove nothing across a loss, since what was saved afterwards may make them up.
+	if was.Losses != now.Losses {
+		return setAside(older, "it is from before a loss, and may have the only copy of some reports")
 	}
 	return nil
 }
 
-func readExtent(path string) (*archive.Extent, error) {
+func setAside(path, why string) error {
+	aside := datedName(path)
+	if err := os.Rename(path, aside); err != nil {
+		return fmt.Errorf("%s, and it cannot be renamed: %w", why, err)
+	}
+	fmt.Printf("The earlier %s is kept as %s, because %s.\n", filepath.Base(path), aside, why)
+	return nil
+}
+
+// datedName adds the time to a path, or the first second after it that gives a name which is free.
+func datedName(path string) string {
+	for at := time.Now().UTC(); ; at = at.Add(time.Second) {
+		name := path + at.Format(".20060102T150405Z")
+		if _, err := os.Lstat(name); err != nil {
+			return name
+		}
+	}
+}
+
+var errCarried = errors.New("it is no backup")
+
+// readLabel returns a backup's label, with its whole extent.
+func readLabel(path string) (archive.Label, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return archive.Label{}, err
 	}
 	defer f.Close()
 	a, err := archive.NewReader(f)
 	if err != nil {
-		return nil, err
+		return archive.Label{}, err
 	} else if a.Label.For != "" {
-		return nil, fmt.Errorf("it is no backup, but %s", a.Label)
+		return archive.Label{}, fmt.Errorf("%w, but %s", errCarried, a.Label)
 	}
-	return a.Extent()
+	label := a.Label
+	label.Extent, err = a.Extent()
+	return label, err
 }

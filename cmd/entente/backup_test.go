@@ -2,67 +2,80 @@ package main
 
 import (
 	"bytes"
-	"io"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"sync"
-	"sync/atomic"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"entente/internal/archive"
+	"entente/internal/found"
+	"entente/internal/frontier"
 	"entente/internal/lab"
 	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
+	"entente/internal/trust"
 )
 
-// The proxy repeats the first backup, which stands for one whose later reports make up the count of those that were lost.
-func TestABackupIsKeptWhileTheNetworkLacksItsRecords(t *testing.T) {
+func TestNoBackupFromBeforeALossIsOverwritten(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	store := l.Select("norvale", lab.Store)[0]
-	to, err := url.Parse(store.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var once sync.Once
-	var first []byte
-	proxy := httputil.NewSingleHostReverseProxy(to)
-	proxy.ModifyResponse = func(r *http.Response) (err error) {
-		if r.Request.URL.Path == "/v1/backup" && r.StatusCode == http.StatusOK {
-			defer r.Body.Close()
-			once.Do(func() { first, err = io.ReadAll(r.Body) })
-			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(first)), -1
-			r.Header.Del("Content-Length")
-		}
-		return err
-	}
-	var keyless atomic.Bool // as once the store has been replaced or rekeyed
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if keyless.Load() && r.URL.Path == "/v1/restore" {
-			http.Error(w, `{"status":400,"title":"Bad Request","detail":"no store in reach has a key to it"}`, http.StatusBadRequest)
-			return
-		}
-		proxy.ServeHTTP(w, r)
-	}))
-	defer server.Close()
-
 	operators, _ := newOperators(t, "norvale")
 	person := operators["norvale"]
-	person.env = append(person.env, "ENTENTE_URL="+server.URL, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "DATA="+store.Dir)
-	person.must(`ENTENTE_URL=` + store.URL + ` entente report bridge/1 status closed --token= --dir ` + l.Dir + `; entente backup nightly`)
+	person.env = append(person.env, "ENTENTE_URL="+store.URL, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "DATA="+store.Dir)
+	person.must(`entente report bridge/1 status closed --token= --dir ` + l.Dir + `; entente backup nightly; cp nightly first`)
 	l.Do("kill", store.Name)
 	person.must(`rm $DATA/*`)
 	l.Do("start", store.Name)
 	person.must(`until entente status --stale; do sleep 0.2; done; entente accept-loss`)
-	for range 2 { // asking restores nothing
-		person.refused(`entente backup nightly`, "records that the network lacks")
+	person.refused(`entente backup nightly`, "that the new backup lacks")
+	person.must(`cmp nightly first && rm nightly.* && entente restore nightly`)
+	person.must(`entente backup nightly && cmp nightly.* first && rm nightly.*`)
+	person.must(`entente backup nightly && ! ls nightly.*`)
+}
+
+func TestAnEarlierFileIsReplacedOnlyIfItsLabelShowsItNeedless(t *testing.T) {
+	t.Parallel()
+	network, err := found.New("norvale", 3, found.Spec{Name: "store", Role: trust.RoleStore, Address: "store:1"})
+	if err != nil {
+		t.Fatal(err)
 	}
-	_, err = person.shell(`head -c -300 nightly > cut; entente backup cut`)
-	knownissue.Shows(t, "damaged-backup-is-replaced", err == nil, "a backup over one that has lost its end gave %v", err)
-	keyless.Store(true)
-	person.refused(`entente backup nightly`, "move it away")
-	keyless.Store(false)
-	person.must(`entente restore nightly; entente backup nightly`)
-	person.must(`head -c -300 nightly > short; entente backup short; echo text > other; entente backup other; entente backup new`)
+	backup := func(records int64, losses string) []byte {
+		var file bytes.Buffer
+		label := archive.Label{Network: "norvale", Extent: &archive.Extent{Records: map[frontier.Life]int64{1: records}}, Losses: losses}
+		w, err := archive.NewWriter(&file, label, network.Nodes["store"].Identity, network.State.Recipients("norvale"))
+		if err != nil || w.Close() != nil {
+			t.Fatal(err)
+		}
+		return file.Bytes()
+	}
+	beforeLoss, spoilt := backup(5, ""), backup(5, "one")
+	spoilt[len(archive.FirstLine)+12] ^= 1
+	for name, c := range map[string]struct {
+		earlier        []byte
+		aside, refused bool
+	}{
+		"a smaller one":                       {earlier: backup(5, "one")},
+		"an empty file":                       {},
+		"a fuller one":                        {earlier: backup(7, "one"), refused: true},
+		"one whose count a loss has made up":  {earlier: beforeLoss, aside: true},
+		"the same, without its end":           {earlier: beforeLoss[:len(beforeLoss)-20], aside: true},
+		"one whose label is damaged":          {earlier: spoilt, aside: true},
+		"one whose first sector reads as nil": {earlier: slices.Concat(make([]byte, 64), beforeLoss[64:]), aside: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			older, newer := filepath.Join(t.TempDir(), "nightly"), filepath.Join(t.TempDir(), "draft")
+			if os.WriteFile(older, c.earlier, 0o600) != nil || os.WriteFile(newer, backup(6, "one"), 0o600) != nil {
+				t.Fatal("cannot write")
+			}
+			err := makeWay(newer, older)
+			aside, _ := filepath.Glob(older + ".*")
+			if (err != nil) != c.refused || len(aside) == 1 != c.aside {
+				t.Fatalf("it gives %v, and sets aside %v", err, aside)
+			}
+			if kept, _ := os.ReadFile(append(aside, older)[0]); !bytes.Equal(kept, c.earlier) {
+				t.Error("the earlier file has changed")
+			}
+		})
+	}
 }

@@ -14,7 +14,7 @@ import (
 // writeWhole replaces a file only once write has succeeded, and never a backup.
 func writeWhole(path string, write func(io.Writer) error) error {
 	return writeWholeAs(path, func(w io.Writer) error {
-		if _, err := readExtent(path); err == nil {
+		if _, err := readLabel(path); err == nil {
 			return fmt.Errorf("%s is a backup, which another kind of file must not replace; give another name", path)
 		}
 		return write(w)

@@ -42,6 +42,8 @@ type Label struct {
 	Key     []byte  `cbor:",omitempty"` // of the entries, encrypted to those who may read them
 	// Revoked counts a backup's revocations by name. The documents that follow a loss make up the Extent's count, and not this.
 	Revoked int `cbor:",omitempty"`
+	// Losses differs between two backups of a network that has lost data between them.
+	Losses string `cbor:",omitempty"`
 	// Salvaged means that it has what one stopped store held, and so no inventory.
 	Salvaged bool `cbor:",omitempty"`
 }

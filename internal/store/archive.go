@@ -49,7 +49,7 @@ func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, s
 	label, state := archive.Label{Network: s.home, For: partner}, s.Board.State()
 	if partner == "" {
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h charter.Held) bool { return h.Anchor != state.Anchor() })
-		label.Extent, label.Revoked = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade()
+		label.Extent, label.Revoked, label.Losses = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade(), state.LossMark()
 	}
 	out := &archiver{store: s, backup: partner == "", takes: func(h charter.Held) bool { return h.Shared || partner == "" }}
 	if out.Writer, err = archive.NewWriter(w, label, s.Identity, state.Recipients(cmp.Or(partner, s.home))); err != nil {
