@@ -126,7 +126,9 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 	}
 	if f.Loss != nil {
 		what := "lost its disks"
-		if f.Loss.RolledBack {
+		if f.Loss.Suspected {
+			what = "may have been rolled back"
+		} else if f.Loss.RolledBack {
 			what = "was rolled back"
 		}
 		t.Row("LOSS", fmt.Sprintf("the network %s, so reports from before %s may be missing (%s)",

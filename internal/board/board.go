@@ -43,8 +43,8 @@ type Board struct {
 	gather   func(context.Context) error
 	left     func() bool
 	arrived  func(partner, gateway string, added []charter.Held)
-	changing func(was, next *charter.State)
-	stored   *charter.State // what Open found on disk, until BeforeChange
+	changing []func(was, next *charter.State)
+	stored   *charter.State // what Open found on disk, for BeforeChange
 	declined declined
 	heedings sync.Map // partner -> *heeding
 
@@ -118,7 +118,7 @@ func (b *Board) TellArrivals(to func(partner, gateway string, added []charter.He
 // folder has added to its disk. Call it before Register and Run. f must not wait for anything.
 func (b *Board) BeforeChange(f func(was, next *charter.State)) {
 	f(b.stored, b.State())
-	b.changing, b.stored = f, nil
+	b.changing = append(b.changing, f)
 }
 
 // GatherWith gives the board its store's way to get every document that was
@@ -189,8 +189,9 @@ func (b *Board) take(docs []charter.Document, add adder) (in intake) {
 	state, refused := add(old.state, docs...)
 	state = b.reinstate(state, old.state.Voided(state))
 	if in.refused = refused; state != old.state {
-		if in.added = state.Since(old.state); b.changing != nil {
-			b.changing(old.state, state)
+		in.added = state.Since(old.state)
+		for _, f := range b.changing {
+			f(old.state, state)
 		}
 		b.now.Store(newSnapshot(state, b.c.Identity.Node))
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"entente/internal/frontier"
 	"entente/internal/record"
 	"entente/internal/trust"
 )
@@ -21,16 +22,38 @@ type Loss struct {
 	Partitions []record.Partition `json:"partitions"`
 	Documents  bool               `json:"documents,omitempty"` // revocations may be gone too
 	RolledBack bool               `json:"rolled_back,omitempty"`
-	Life       uint64             `json:"life"` // of the store that declared it
+	Life       uint64             `json:"life"` // that of the store which declared it, or a later one that it took
 	At         time.Time          `json:"at"`   // by that store's wall clock
+	Suspicion  *Suspicion         `json:"suspicion,omitempty"`
 
 	Ended string `json:"-"` // how, or empty while it is open
+}
+
+// A Suspicion makes a Loss one that may not have happened. It stops no read. It
+// ends as any loss does, and then counts as one, unless it is first allayed.
+type Suspicion struct {
+	Awaited []string `json:"awaited,omitempty"` // the stores that are away, and may have what the others lack
+	Clue    []byte   `json:"clue"`              // what that is, in the stores' own terms
+}
+
+// Date returns a time after which no life began that the loss took anything from, if the wall clocks are right.
+func (l *Loss) Date() time.Time {
+	if began := frontier.Life(l.Life).Began(); began.After(l.At) {
+		return began
+	}
+	return l.At
+}
+
+// Allay returns the document by which an awaited store says that it has the clue of a suspicion.
+func (l *Loss) Allay(id *trust.Identity) Document {
+	return id.Document(kindLossEnd, lossEnd{Disks: l.Disks, How: allayed})
 }
 
 // The ways in which a Loss ends.
 const (
 	Restored = "restored"
 	Accepted = "accepted"
+	allayed  = "allayed"
 )
 
 func (l *Loss) check() error {
@@ -46,7 +69,7 @@ type lossEnd struct {
 }
 
 func (e *lossEnd) check() error {
-	if e.How != Restored && e.How != Accepted {
+	if e.How != Restored && e.How != Accepted && e.How != allayed {
 		return errors.New("it does not say how the loss ended")
 	}
 	return nil
@@ -55,10 +78,10 @@ func (e *lossEnd) check() error {
 // NewLoss returns the document that declares a loss.
 func NewLoss(id *trust.Identity, l Loss) Document { return id.Document(kindLoss, l) }
 
-// EndLosses returns the document that ends every open loss, or nothing if there is none.
+// EndLosses returns the document that ends every open loss and suspicion, or nothing if there is none.
 func (s *State) EndLosses(id *trust.Identity, how string) []Document {
 	end := lossEnd{How: how}
-	for _, l := range s.OpenLosses() {
+	for _, l := range slices.Concat(s.openLosses, s.suspicions) {
 		end.Disks = append(end.Disks, l.Disks...)
 	}
 	if slices.Sort(end.Disks); end.Disks == nil {
@@ -79,7 +102,10 @@ func WithoutLosses(docs []Document) []Document {
 	})
 }
 
-type losses struct{ allLosses, openLosses []Loss }
+type losses struct {
+	allLosses, openLosses, suspicions []Loss
+	lastLoss                          time.Time
+}
 
 func (s *State) deriveLosses() {
 	ended := map[string]string{}
@@ -95,19 +121,34 @@ func (s *State) deriveLosses() {
 		for _, disk := range l.Disks {
 			l.Ended = min(l.Ended, ended[disk])
 		}
-		if s.allLosses = append(s.allLosses, l); l.Ended == "" {
-			s.openLosses = append(s.openLosses, l)
+		if l.Date().After(s.lastLoss) {
+			s.lastLoss = l.Date()
+		}
+		switch {
+		case l.Suspicion != nil && l.Ended == allayed:
+		case l.Suspicion != nil && l.Ended == "":
+			s.suspicions = append(s.suspicions, l)
+		case l.Ended == "":
+			s.allLosses, s.openLosses = append(s.allLosses, l), append(s.openLosses, l)
+		default:
+			s.allLosses = append(s.allLosses, l)
 		}
 	}
 }
 
+// Suspicions returns the suspected losses that have not ended. They are not among Losses.
+func (s *State) Suspicions() []Loss { return s.suspicions }
+
+// LastLoss returns the latest Date of any loss or suspicion, or the zero time.
+func (s *State) LastLoss() time.Time { return s.lastLoss }
+
 // Losses returns all that home has declared. The caller must not change them.
 func (s *State) Losses() []Loss { return s.allLosses }
 
-// LossMark differs after each loss, and is empty before any.
+// LossMark differs after each loss and during each suspicion, and is empty before any.
 func (s *State) LossMark() string {
 	var disks []string
-	for _, l := range s.allLosses {
+	for _, l := range slices.Concat(s.allLosses, s.suspicions) {
 		disks = append(disks, l.Disks...)
 	}
 	if slices.Sort(disks); disks == nil {

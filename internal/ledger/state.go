@@ -134,14 +134,6 @@ func (l *Ledger) Mark() Mark {
 // end rises with each synced write to either shelf. A restore or a hand-over is acknowledged with only packs written.
 func (l *Ledger) end() uint64 { return l.wal.End() + l.packs.End() }
 
-// Lives returns the latest of those that have run on this disk, in order.
-func (l *Ledger) Lives() (lives []frontier.Life) {
-	for _, m := range l.lives {
-		lives = append(lives, m.Life)
-	}
-	return lives
-}
-
 // Reached reports whether this disk has everything that was written up to a
 // mark. If not, it is an older copy, or another disk altogether.
 func (l *Ledger) Reached(m Mark) bool {

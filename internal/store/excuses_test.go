@@ -13,7 +13,6 @@ import (
 	"entente/internal/charter"
 	"entente/internal/memdisk"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/trust"
 )
 
@@ -125,17 +124,28 @@ func TestABadBlockExcusesNoRollbackOfALaterLife(t *testing.T) {
 	}
 }
 
+// losesAReportToBadBlocks saves a report, and then leaves every disk as if an unreadable block had held it.
+func (n *network) losesAReportToBadBlocks(meanwhile func()) {
+	images := n.snapshot()
+	n.save(n.report("crew", 2, "bridge/77", "closed"))
+	meanwhile()
+	n.gateway.stop()
+	for _, m := range n.stores {
+		m.stop()
+	}
+	for i, m := range n.stores {
+		n.restart(m, backTo(images[i]))
+	}
+	n.acceptsBadBlocks(record.PartitionOf("bridge/77"))
+	n.launch(n.gateway, n.operator.State.Documents())
+}
+
 func TestARestoreDoesNotDeclareABadBlockAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 1)
 		w.boot()
-		// This leaves the disk as if the block had held the report.
-		n.acceptsBadBlocks(record.PartitionOf("bridge/77"))
-		images := n.snapshot()
-		n.save(n.report("crew", 2, "bridge/77", "closed"))
-		file := n.backup()
-		time.Sleep(3 * time.Second)
-		n.rollBack(images)
+		var file []byte
+		n.losesAReportToBadBlocks(func() { file = n.backup() })
 		if loaded := n.restore(file); loaded.Added != 1 {
 			w.Errorf("restored %+v", loaded)
 		}
@@ -143,16 +153,15 @@ func TestARestoreDoesNotDeclareABadBlockAgain(t *testing.T) {
 	})
 }
 
-func TestABadBlockOfAnEarlierReleaseExcusesOnlyTheLivesBeforeItsLoss(t *testing.T) {
-	for name, later := range map[string]bool{"the same life": false, "a later one": true} {
+func TestABadBlockExcusesNoRollbackThatABackupShowsOfALaterReport(t *testing.T) {
+	for name, restarted := range map[string]bool{"the same process": false, "a later one": true} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				n := w.found("norvale", 1)
 				w.boot()
-				n.stores[0].Store.FindUndatedBadBlock(record.PartitionOf("bridge/77"))
-				n.acceptsTheLoss()
+				n.acceptsBadBlocks(record.PartitionOf("bridge/77"))
 				images := n.snapshot()
-				if later {
+				if restarted {
 					n.rollBack(images)
 				}
 				n.save(n.report("crew", 2, "bridge/77", "closed"))
@@ -160,7 +169,7 @@ func TestABadBlockOfAnEarlierReleaseExcusesOnlyTheLivesBeforeItsLoss(t *testing.
 				time.Sleep(3 * time.Second)
 				n.rollBack(images)
 				n.restore(file)
-				if loss := n.status().Loss; loss.RolledBack != later {
+				if loss := n.status().Loss; !loss.RolledBack {
 					w.Errorf("the last loss is %+v", loss)
 				}
 			})
@@ -190,12 +199,9 @@ func TestARestoreDoesNotDeclareARetiredStoresBadBlockAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 1)
 		w.boot()
-		n.acceptsBadBlocks(record.PartitionOf("bridge/77"))
-		images, old, keys := n.snapshot(), n.stores[0], n.identity().Keyring()
-		n.save(n.report("crew", 2, "bridge/77", "closed"))
-		file := n.backup()
-		time.Sleep(3 * time.Second)
-		n.rollBack(images)
+		var file []byte
+		n.losesAReportToBadBlocks(func() { file = n.backup() })
+		old, keys := n.stores[0], n.identity().Keyring()
 		n.install(n.add(1, old.name)[0])
 		n.stores = n.stores[1:]
 		n.settle(2)
@@ -225,44 +231,16 @@ func TestHealedBlocksExcuseNoRollbackOfTheSameLife(t *testing.T) {
 		w.await(time.Minute, b.holds(counts{a.name: 20}))
 		time.Sleep(3 * time.Second)
 		a.rollBack(images)
-		w.await(time.Minute, a.alarmed("has handed back"))
-		time.Sleep(10 * time.Second)
-		knownissue.Shows(w.T, "bad-block-excuses-a-rollback", len(a.state().Losses()) == 0, "the losses are %v", a.state().Losses())
+		a.refusesAsLost("has been rolled back")
 	})
 }
 
-func TestReportsThatAnEarlierReleaseLostToBadBlocksComeBackAsNoRollback(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, b := w.pair(3)
-		for _, m := range a.stores {
-			m.Store.FindUndatedBadBlock(record.PartitionOf("bridge/77"))
-			time.Sleep(30 * time.Second)
-		}
-		// This leaves the disks as if the report had crossed unsaved, and a bad block had held it.
-		images := a.snapshot()
-		a.save(a.report("crew", 2, "bridge/77", "closed"))
-		w.await(time.Minute, b.holds(counts{a.name: 1}))
-		time.Sleep(3 * time.Second)
-		a.rollBack(images)
-		time.Sleep(time.Minute)
-		knownissue.Shows(w.T, "undated-block-is-taken-for-a-rollback", len(a.state().Losses()) > 0, "%d losses are declared", len(a.state().Losses()))
-	})
-}
-
-func TestALossThatAnEarlierReleaseDeclaredIsNoRollbackWhenItIsHandedBack(t *testing.T) {
+func TestADeclaredLossIsNoRollbackWhenItIsHandedBack(t *testing.T) {
 	for name, stores := range map[string]int{"one store": 1, "three": 3} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				a, b := w.pair(stores)
-				for _, m := range a.stores {
-					m.Store.FindUndatedBadBlock(record.PartitionOf("bridge/77"))
-				}
-				a.acceptsTheLoss()
-				images := a.snapshot()
-				a.save(a.report("crew", 2, "bridge/77", "closed"))
-				w.await(time.Minute, b.holds(counts{a.name: 1}))
-				time.Sleep(3 * time.Second)
-				a.rollBack(images)
+				a.losesAReportToBadBlocks(func() { w.await(time.Minute, b.holds(counts{a.name: 1})) })
 				w.await(time.Minute, a.holds(counts{a.name: 1}))
 				a.answersAfterLoss(charter.Accepted)
 			})

@@ -236,7 +236,11 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 			b.At, b.Except = point{Era: now.Era, MS: now.Earliest}, append(except, unready...)
 		}
 	}
-	opening, fresh, rest := e.look(isReady, rpc.Caller(ctx).Network)
+	offerable, unsaved := s.offerable(ctx, l, ready)
+	if b.At != (point{}) {
+		b.Except = append(b.Except, unsaved...)
+	}
+	opening, fresh, rest := e.look(offerable, rpc.Caller(ctx).Network)
 	b.Offers = rest
 	if err := e.enclose(&b, append(e.recent, fresh...)); err != nil {
 		return b, err
@@ -257,17 +261,18 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 
 // look returns what the watcher has yet to be told of some partitions: the first offers of those that
 // have not been served before, and of the others what is new in the prompt logs and, now and then, in the rest.
-func (e *export) look(ready partitionSet, watcher string) (opening, fresh, rest []frontier.Span) {
+func (e *export) look(offerable map[record.Partition]frontier.Frontier, watcher string) (opening, fresh, rest []frontier.Span) {
 	const restEvery = 10 * time.Second
-	tellRest := time.Since(e.restAt) > restEvery
+	state, tellRest := e.store.Board.State(), time.Since(e.restAt) > restEvery
 	if tellRest {
 		e.restAt = time.Now()
 	}
 	for i, p := range e.Holding.Partitions {
-		if !ready[p] {
+		all, ready := offerable[p]
+		if !ready {
 			continue
 		}
-		all := e.exportable(p, watcher)
+		all = all.Only(func(log frontier.Log) bool { return !state.Withholds(log.Origin, watcher) })
 		prompt := all.Only(e.isPrompt)
 		if e.served[p] {
 			fresh = append(fresh, prompt.Minus(e.prompt[i])...)
@@ -284,12 +289,6 @@ func (e *export) look(ready partitionSet, watcher string) (opening, fresh, rest 
 		e.prompt[i], e.served[p] = prompt, true
 	}
 	return opening, fresh, rest
-}
-
-// exportable returns what a watcher may be offered of a partition.
-func (e *export) exportable(p record.Partition, watcher string) frontier.Frontier {
-	state := e.store.Board.State()
-	return e.store.frontier(p, func(log frontier.Log) bool { return isShared(log) && !state.Withholds(log.Origin, watcher) })
 }
 
 // freshenFloor has the time confirmed, which an idle store last did seconds ago. A summary

@@ -13,27 +13,13 @@ import (
 type incarnation struct {
 	_      struct{}      `cbor:",toarray"`
 	Disk   frontier.Life // when the whole disk was last put in doubt
-	Losses uint64        // rises whenever a part of it has been since; see damage
+	Losses uint64        // rises whenever a part of it has been since. An earlier release raised it to the time
 }
 
 // endedBy reports whether the disk that was at i has lost something by the time of later.
 func (i incarnation) endedBy(later incarnation) bool {
 	return later != incarnation{} && (later.Disk != i.Disk || later.Losses > i.Losses)
 }
-
-// damage notes that a part of the disk was lost in the present life. Losses rises at least to the
-// wall clock's microsecond, so that it also says which lives the damage cannot have touched.
-func (i *incarnation) damage(present frontier.Life) {
-	i.Losses = max(i.Losses+1, uint64(max(time.Now().UnixMicro(), present.Began().UnixMicro())))
-}
-
-// damagedSince reports whether a part of the disk has been lost since a life began.
-func (i incarnation) damagedSince(life frontier.Life) bool {
-	return i.Losses > 0 && i.Losses >= uint64(life.Began().UnixMicro())
-}
-
-// undated reports whether Losses is an earlier release's count of bad blocks, which is no time.
-func (i incarnation) undated() bool { return i.Losses > 0 && i.Losses < 1<<32 }
 
 func freshIncarnation() incarnation {
 	return incarnation{Disk: frontier.NewLife(time.Now(), rand.Uint32())}

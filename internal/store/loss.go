@@ -11,7 +11,6 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/charter"
-	"entente/internal/frontier"
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
 	"entente/internal/rpc"
@@ -24,25 +23,6 @@ const lossWayOut = "Restore a backup with 'entente restore', or go on without wh
 // diskName is how a charter.Loss names a store's incarnation.
 func diskName(store string, i incarnation) string {
 	return fmt.Sprintf("%s/%016x/%d", store, uint64(i.Disk), i.Losses)
-}
-
-// declaredDisks returns the incarnations in which a store has been part of a loss of a partition.
-// Undated damage gets the time of its loss.
-func declaredDisks(state *charter.State, store string, p record.Partition) (disks []incarnation) {
-	for _, loss := range state.Losses() {
-		for _, name := range loss.Disks {
-			if rest, ok := strings.CutPrefix(name, store+"/"); ok && slices.Contains(loss.Partitions, p) {
-				var i incarnation
-				if _, err := fmt.Sscanf(rest, "%x/%d", &i.Disk, &i.Losses); err == nil {
-					if i.undated() {
-						i.Losses = uint64(max(loss.At.UnixMicro(), frontier.Life(loss.Life).Began().UnixMicro()))
-					}
-					disks = append(disks, i)
-				}
-			}
-		}
-	}
-	return disks
 }
 
 // lossOf returns the loss that an old store must declare before it counts again for a partition,
@@ -90,7 +70,10 @@ func (s *Store) runLosses() {
 }
 
 func (s *Store) newLoss(l charter.Loss) charter.Document {
-	l.Life, l.At = uint64(s.life), time.Now().UTC().Truncate(time.Second)
+	if now := time.Now(); now.After(l.At) {
+		l.At = now
+	}
+	l.Life, l.At = max(l.Life, uint64(s.writingLife())), l.At.UTC().Truncate(time.Second)
 	return charter.NewLoss(s.Identity, l)
 }
 
@@ -115,7 +98,7 @@ func describeLoss(home string, open []charter.Loss) string {
 	var stores []string
 	for _, l := range open {
 		if l.RolledBack {
-			return fmt.Sprintf("%s has been rolled back: a partner or a backup holds reports of its own that none of its stores has. %s", home, lossWayOut)
+			return fmt.Sprintf("%s has been rolled back: a partner, a backup or a device holds something of its own that none of its stores has. %s", home, lossWayOut)
 		}
 		for _, p := range l.Partitions {
 			lost[p] = true
@@ -135,6 +118,8 @@ func (s *Store) lossAlarms() map[string]string {
 		return map[string]string{s.home: describeLoss(s.home, open) + "."}
 	} else if err := s.unlessStranded(); err != nil {
 		return map[string]string{s.home: strings.TrimPrefix(err.Error(), rpc.ErrUnavailable.Error()+": ") + "."}
+	} else if suspected := s.Board.State().Suspicions(); len(suspected) > 0 {
+		return map[string]string{s.home: describeSuspicion(s.home, suspected[0]) + "."}
 	}
 	return nil
 }
@@ -185,7 +170,7 @@ func (s *Store) KnowsRevocations() error {
 	return s.unlessLost(func(l charter.Loss) bool { return l.Documents })
 }
 
-// lastLoss labels answers with an open loss, or else the latest. It is nil if there has been none.
+// lastLoss labels answers with an open loss, or else a suspected one, or else the latest. It is nil if there has been none.
 func (s *Store) lastLoss() (last *answer.Loss) {
 	if s.unlessStranded() != nil {
 		return &answer.Loss{At: s.life.Began().UTC()}
@@ -193,11 +178,14 @@ func (s *Store) lastLoss() (last *answer.Loss) {
 	state := s.Board.State()
 	losses := state.OpenLosses()
 	if len(losses) == 0 {
+		losses = state.Suspicions()
+	}
+	if len(losses) == 0 {
 		losses = state.Losses()
 	}
 	for _, l := range losses {
 		if last == nil || l.At.After(last.At) {
-			last = &answer.Loss{At: l.At, RolledBack: l.RolledBack, Ended: l.Ended}
+			last = &answer.Loss{At: l.At, RolledBack: l.RolledBack, Suspected: l.Suspicion != nil, Ended: l.Ended}
 		}
 	}
 	return last
@@ -228,7 +216,7 @@ func (s *Store) EndLoss(ctx context.Context, how string) error {
 		return err
 	}
 	state := s.Board.State()
-	if len(state.Losses()) == 0 {
+	if len(state.Losses())+len(state.Suspicions()) == 0 {
 		return ErrNoLoss
 	}
 	return s.Board.Publish(ctx, state.EndLosses(s.Identity, how)...)

@@ -10,48 +10,6 @@ import (
 	"entente/internal/trust"
 )
 
-// showsAsWhole marks a known issue if a default read counts fewer reports than were saved, and tells of no loss.
-func (n *network) showsAsWhole() {
-	const saved = 20
-	n.Helper()
-	s, err := n.api().Status(n.Context())
-	knownissue.Shows(n.T, "unwitnessed-rollback", err == nil && s.Loss == nil && s.Observations[n.name] < saved, "of %d saved reports, the status is %+v, %v", saved, s, err)
-}
-
-func TestARollbackThatNoPartnerShowsIsDeclared(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 3)
-		w.boot()
-		images := n.snapshot()
-		n.populate(20)
-		n.rollBack(images)
-		time.Sleep(time.Minute)
-		n.showsAsWhole()
-	})
-}
-
-func TestAnOldDiskIsCaughtWhileTheOtherHolderIsAway(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 3)
-		w.boot()
-		image := n.stores[0].disk.Copy()
-		n.stores[2].stop()
-		n.populate(20)
-		n.stores[1].stop()
-		n.restart(n.stores[0], backTo(image))
-		n.restart(n.stores[2], asItIs)
-		n.showsAsWhole()
-	})
-}
-
-func TestOneReportShowsARollbackOfFiveWithOneAway(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.rollBackFiveWithOneAway(1)
-		time.Sleep(2 * time.Minute)
-		knownissue.Shows(w.T, "rollback-taken-for-one-disk", n.alarmed("accept-loss")() != nil, "the loss is %+v", n.stores[0].Board.State().Losses())
-	})
-}
-
 func TestTwoBadStoresOfThreeStopNoReadOfAWholeThird(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)

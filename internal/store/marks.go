@@ -3,7 +3,6 @@ package store
 import (
 	"slices"
 
-	"entente/internal/frontier"
 	"entente/internal/ledger"
 )
 
@@ -42,8 +41,7 @@ func (st *standing) remember(name string, m mark) {
 	if known := st.PeerDoubts[name]; m.At == (ledger.Mark{}) || m.Doubts < known {
 		return
 	} else if m.Doubts > known {
-		former := st.livesOf(name)
-		st.PeerDoubts[name], st.Peers[name], st.Former[name] = m.Doubts, nil, former[max(len(former)-2*livesKept, 0):]
+		st.PeerDoubts[name], st.Peers[name] = m.Doubts, nil
 	}
 	marks := st.Peers[name]
 	if i := slices.IndexFunc(marks, func(known ledger.Mark) bool { return known.Life == m.At.Life }); i < 0 {
@@ -61,27 +59,6 @@ func (st *standing) forgetPeers() {
 	st.dirty = st.dirty || len(st.Peers) > 0
 	clear(st.Peers)
 	clear(st.PeerDoubts)
-}
-
-// livesOf returns the lives that a peer is remembered to have had, on any disk. The caller holds the lock.
-func (st *standing) livesOf(name string) []frontier.Life {
-	lives := slices.Clone(st.Former[name])
-	for _, m := range st.Peers[name] {
-		if !slices.Contains(lives, m.Life) {
-			lives = append(lives, m.Life)
-		}
-	}
-	return lives
-}
-
-// knownLives returns, of this store, the lives of its present disk in order, and of a peer those that it remembers.
-func (s *Store) knownLives(name string) []frontier.Life {
-	if name == s.name {
-		return s.ledger.Lives()
-	}
-	s.standing.mu.Lock()
-	defer s.standing.mu.Unlock()
-	return s.standing.livesOf(name)
 }
 
 func (st *standing) memoryOf(name string) memory {

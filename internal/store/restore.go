@@ -228,9 +228,7 @@ func (s *Store) loadQuery() Query[loadRequest, answer.Loaded] {
 			return why != nil
 		})
 		if req.Backup {
-			if err := s.checkRestored(blocks); err != nil {
-				return out, err
-			}
+			s.checkRestored(blocks)
 		}
 		spans := spansOf(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))

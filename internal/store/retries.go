@@ -12,12 +12,13 @@ import (
 	"entente/internal/record"
 )
 
-// retries is what this life has lately written. A record that is sent again takes no second place in a
+// retries is what this process has lately written. A record that is sent again takes no second place in a
 // log if its first copy says all that it does, and a majority say that they hold that copy now.
 // Forgetting costs only a second copy. See journal/retries.md.
 type retries struct {
 	mu       sync.Mutex
-	buckets  []bucket // by id; their number is a power of two
+	buckets  []bucket        // by id; their number is a power of two
+	lives    []frontier.Life // in which it has written
 	added    int
 	underWay map[*attempt]bool
 }
@@ -30,6 +31,7 @@ type written struct {
 	stamp    record.Stamp
 	position uint64
 	teller   uint32 // from its hash, since an id leaves out authority and level
+	life     uint16 // among lives
 	lane     frontier.Lane
 }
 
@@ -58,10 +60,13 @@ func (r *retries) begin(spans []frontier.Span, records []record.Record, ids []re
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.makeRoom(len(records), int(most))
-	i := 0
+	i, life := 0, slices.Index(r.lives, spans[0].Log.Life)
+	if life < 0 {
+		life, r.lives = len(r.lives), append(r.lives, spans[0].Log.Life)
+	}
 	for _, span := range spans {
 		for at := span.Range.From; at < span.Range.To; at, i = at+1, i+1 {
-			r.add(written{ids[i], records[i].Stamp, at, uint32(records[i].Teller.Hash), span.Log.Lane})
+			r.add(written{ids[i], records[i].Stamp, at, uint32(records[i].Teller.Hash), uint16(life), span.Log.Lane})
 		}
 	}
 	r.underWay[a] = true
@@ -126,7 +131,7 @@ func (s *Store) savedBefore(l layout, records []record.Record, parts []record.Pa
 		if saved == nil {
 			saved = make([]bool, len(records))
 		}
-		log := frontier.Log{Origin: s.home, Life: s.life, Partition: parts[i], Lane: first.lane}
+		log := frontier.Log{Origin: s.home, Life: s.retries.lives[first.life], Partition: parts[i], Lane: first.lane}
 		saved[i], copies = true, append(copies, frontier.Span{Log: log, Range: frontier.Range{From: first.position, To: first.position + 1}})
 	})
 	if saved == nil {

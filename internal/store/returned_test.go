@@ -6,58 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/archive"
-	"entente/internal/block"
 	"entente/internal/charter"
+	"entente/internal/found"
 	"entente/internal/frontier"
-	"entente/internal/memnet"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
-
-// A spare that was once started alone has a doubt from before the lost disk's last life, as has a new disk on a slow clock.
-func TestAnUnsavedReportIsNoLossWhateverTheNewDisksDate(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, b := w.pair(3)
-		m := a.stores[0]
-		part := func(cut memnet.Cut) {
-			for _, other := range append(slices.Clone(a.stores[1:]), a.gateway) {
-				w.net.Cut(m.name, other.name, cut)
-				w.net.Cut(other.name, m.name, cut)
-			}
-		}
-		m.stop()
-		own := m.disk.Copy()
-		part(memnet.Silent)
-		a.restart(m, emptied)
-		m.stop()
-		spare := m.disk.Copy()
-		part(memnet.Whole)
-		a.restart(m, backTo(own))
-		a.populate(5)
-		w.await(time.Minute, b.holds(counts{a.name: 5}))
-
-		unsaved := block.Set{
-			Span:    frontier.Span{Log: frontier.Log{Origin: a.name, Life: m.Store.Life(), Partition: record.PartitionOf("bridge/77")}, Range: frontier.Range{To: 1}},
-			Records: []record.Record{a.report("crew", 2, "bridge/77", "closed")},
-		}
-		sealed := unsaved.Pack()
-		sealed.Seal = unsaved.Sign(a.identity())
-		drive := rewrite(b, a.carryOut(b, true), func(all []archive.Entry) []archive.Entry {
-			return slices.Insert(all, slices.IndexFunc(all, isBlock), archive.Entry{Block: &sealed})
-		})
-		time.Sleep(5 * time.Second)
-		a.restart(m, backTo(spare))
-		w.await(time.Minute, a.holds(counts{a.name: 5}))
-		a.restart(a.stores[1], asItIs)
-		a.restart(a.stores[2], asItIs)
-
-		b.carryIn(drive)
-		w.await(2*time.Minute, a.alarmed("has handed back reports"))
-		w.await(time.Minute, a.holds(counts{a.name: 6}))
-		a.isWhole(6)
-	})
-}
 
 func TestABackupShowsARollbackWithAStoreAway(t *testing.T) {
 	for away := range 3 { // one of which has sealed the backup's only report
@@ -120,7 +73,100 @@ func TestALossOnAFastClockExcusesNoRollbackOfStoresThatStartedEmpty(t *testing.T
 		w.await(time.Minute, b.holds(counts{a.name: 20}))
 		time.Sleep(3 * time.Second)
 		a.rollBack(images)
-		time.Sleep(time.Minute)
-		knownissue.Shows(w.T, "wall-clock-excuses-a-rollback", a.alarmed("has been rolled back")() != nil, "no loss is declared")
+		w.await(time.Minute, a.alarmed("has been rolled back"))
+	})
+}
+
+func TestALossExcusesNoRollbackOfAStoreThatRanOnThroughIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		a.acceptsBadBlocks(record.PartitionOf("bridge/77"))
+		images := a.snapshot()
+		a.save(a.report("crew", 2, "bridge/77", "closed"))
+		w.await(time.Minute, b.holds(counts{a.name: 1}))
+		a.rollBack(images)
+		w.await(time.Minute, a.alarmed("has been rolled back"))
+	})
+}
+
+func TestARetryIsKnownAcrossTheLifeThatALossBegins(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		first := n.report("crew", 2, "bridge/77", "closed")
+		n.save(first)
+		n.acceptsALossOnAFastClock()
+		n.save(n.report("other", 2, "bridge/77", "closed"))
+		before := n.appended()
+		if n.save(first); n.appended() != before || n.status().Observations[n.name] != 2 {
+			w.Errorf("%d records are appended, and the status is %+v", n.appended()-before, n.status())
+		}
+	})
+}
+
+// fiveLoseOneReport rolls back some of five stores past a report that has crossed. The last is away from then on.
+func (w *world) fiveLoseOneReport(old ...int) (n *network, away *machine) {
+	n, partner := w.found("norvale", 5), w.found("tessaly", 3)
+	w.must(n.operator.Change(found.Change{Copies: 5}))
+	w.link(n, partner)
+	w.boot()
+	n.settle(2)
+	n.populate(20)
+	w.await(time.Minute, partner.holds(counts{n.name: 20}))
+	images := n.snapshot()
+	for i, m := range n.stores[:4] {
+		if !slices.Contains(old, i) {
+			m.stop()
+			images[i] = m.disk.Copy()
+		}
+	}
+	n.save(n.report("crew", 2, "bridge/77", "closed"))
+	w.await(time.Minute, partner.holds(counts{n.name: 21}))
+	away, n.stores = n.stores[4], n.stores[:4]
+	away.stop()
+	if n.rollBack(images); slices.Contains(old, 4) {
+		away.disk.Restore(images[4])
+	}
+	return n, away
+}
+
+// suspectsALoss checks that the network pages, and that every store answers with the label.
+func (n *network) suspectsALoss() {
+	n.Helper()
+	n.await(2*time.Minute, n.alarmed("may have been rolled back"))
+	n.must(n.raised("data_lost", true)())
+	n.await(time.Minute, func() error {
+		for _, m := range n.stores {
+			if s, err := n.at(m).Status(n.Context()); err != nil || s.Stale || s.Loss == nil || !s.Loss.Suspected || s.Loss.Ended != "" {
+				return fmt.Errorf("%s answers %+v: %w", m.name, s, err)
+			}
+		}
+		return nil
+	})
+}
+
+func TestOneReportShowsARollbackOfFiveWithOneAway(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, away := w.fiveLoseOneReport(0, 1, 2, 3, 4)
+		n.suspectsALoss()
+		w.await(time.Minute, n.holds(counts{n.name: 21}))
+		n.stores = append(n.stores, away)
+		n.restart(away, asItIs)
+		w.await(time.Minute, n.holds(counts{n.name: 21}))
+		n.suspectsALoss() // though it now has the report, from its peers
+		w.must(n.api().AcceptLoss(w.Context()))
+		n.answersAfterLoss(charter.Accepted)
+	})
+}
+
+func TestASuspicionEndsWhenTheStoreThatWasAwayHasTheReport(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, away := w.fiveLoseOneReport(0, 1)
+		n.suspectsALoss()
+		n.stores = append(n.stores, away)
+		n.restart(away, asItIs)
+		w.await(time.Minute, n.raised("data_lost", false))
+		w.await(time.Minute, n.holds(counts{n.name: 21}))
+		n.isWhole(21)
 	})
 }

@@ -74,6 +74,10 @@ type Keeper struct {
 	gates     map[string]chan struct{}
 	claims    map[string]map[record.Era]int32 // the greatest lower bound admitted, by origin
 	unsaved   bool
+	reached   map[record.Era]time.Duration // the floor of each of the last eras that this disk was in
+	onDisk    mark                         // the floor in the time file
+	surprises map[string]Moment
+	surprised host.Signal
 
 	wantNow, wantTend, wantSave nudge
 	tended                      host.Signal // after each good poll of the era
@@ -101,6 +105,8 @@ func New(c Config) (*Keeper, error) {
 		rank:        -1,
 		gates:       map[string]chan struct{}{},
 		claims:      map[string]map[record.Era]int32{},
+		reached:     map[record.Era]time.Duration{},
+		surprises:   map[string]Moment{},
 		wantNow:     make(nudge, 1),
 		wantTend:    make(nudge, 1),
 		wantSave:    make(nudge, 1),

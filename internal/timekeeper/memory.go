@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"time"
 
 	"entente/internal/host"
@@ -25,8 +26,8 @@ const (
 	// saveGap is the least time between saves. After a power cut, the old era's
 	// last reports, this many, are not provably earlier than the new era's first.
 	saveGap = time.Second
-	// idleSaveGap is how far an era may run on unsaved while nothing is stamped.
-	idleSaveGap = time.Minute
+	// idleSaveGap is how far an era may run on unsaved while nothing is stamped. With a poll's period it is within tokenLead.
+	idleSaveGap = 4 * time.Second
 )
 
 type memory struct {
@@ -34,6 +35,8 @@ type memory struct {
 	Era    *era
 	Floor  *time.Duration
 	Claims map[string]map[record.Era]int32
+	// Reached has the floors of the last eras, by which a store knows its own tokens.
+	Reached map[record.Era]time.Duration `cbor:",omitempty"`
 }
 
 func withChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)) }
@@ -59,10 +62,12 @@ func (k *Keeper) recall() error {
 	if m.Claims != nil {
 		k.claims = m.Claims
 	}
+	maps.Copy(k.reached, m.Reached)
 	if m.Era != nil {
 		k.current = k.trackOf(*m.Era)
 		if m.Floor != nil {
 			k.current.raiseFloor(*m.Floor)
+			k.noteFloor()
 			k.recalled = append(k.recalled, mark{m.Era.ID, *m.Floor})
 		}
 		k.recalled = append(k.recalled, m.Era.After...)
@@ -76,11 +81,13 @@ func (k *Keeper) remember(ctx context.Context) {
 	for running := true; running; {
 		running = await(ctx, 0, k.wantSave, k.tended.Wait())
 		k.mu.Lock()
-		m, floor := memory{Format: format, Claims: k.claims}, saved
+		k.noteFloor()
+		m, floor := memory{Format: format, Claims: k.claims, Reached: k.reached}, saved
 		if t := k.current; t != nil {
-			m.Era = &t.era
+			m.Era = new(t.era)
 			if t.hasFloor {
-				floor, m.Floor = t.floor, &t.floor
+				floor = t.floor
+				m.Floor = &floor
 			}
 		}
 		var b []byte
@@ -92,13 +99,15 @@ func (k *Keeper) remember(ctx context.Context) {
 			continue
 		}
 		gap := saveGap
-		if err := host.WriteFile(k.c.Disk, FileName, withChecksum(b)); err != nil {
+		err := host.WriteFile(k.c.Disk, FileName, withChecksum(b))
+		k.mu.Lock()
+		if err != nil {
 			k.c.Log.Warn("save the time file", "error", err)
-			k.mu.Lock()
-			k.unsaved = true
-			k.mu.Unlock()
-			gap = 10 * saveGap
+			k.unsaved, gap = true, 10*saveGap
+		} else if m.Floor != nil {
+			k.onDisk = mark{m.Era.ID, floor}
 		}
+		k.mu.Unlock()
 		saved = floor
 		host.Sleep(ctx, gap)
 	}

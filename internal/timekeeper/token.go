@@ -17,11 +17,13 @@ import (
 
 // A token is, in unpadded base64url: a format byte, an era (8 bytes), a tick that
 // the era had reached (4), a store's key ID (8), and that key's signature of the rest.
+// It is signed for backedPurpose if that store's time file was within tokenLead of it, as it is unless the disk fails.
 const (
-	tokenFormat  = 1
-	tokenPurpose = "time token"
-	tokenSigned  = 1 + 8 + 4 + len(trust.KeyID{})
-	tokenSize    = tokenSigned + ed25519.SignatureSize
+	tokenFormat   = 1
+	tokenPurpose  = "time token"
+	backedPurpose = "backed time token"
+	tokenSigned   = 1 + 8 + 4 + len(trust.KeyID{})
+	tokenSize     = tokenSigned + ed25519.SignatureSize
 )
 
 // checkedTokens is how many tokens each of the cache's two generations holds.
@@ -33,9 +35,12 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 var ErrBadToken = errors.New("unusable time token")
 
 type tokenBody struct {
-	era  record.Era
-	tick int32
+	era    record.Era
+	tick   int32
+	backer string // the store that signed it, if it is backed
 }
+
+func (b tokenBody) moment() Moment { return Moment{b.era, int64(b.tick) * timeline.TickMS} }
 
 // tokens spares signatures: a store issues one token for each tick.
 type tokens struct {
@@ -52,7 +57,12 @@ func (k *Keeper) Token() string {
 	if !ok {
 		return ""
 	}
-	body := tokenBody{floor.Era, timeline.TickAtOrBefore(floor.Earliest)}
+	body, purpose := tokenBody{era: floor.Era, tick: timeline.TickAtOrBefore(floor.Earliest)}, tokenPurpose
+	k.mu.Lock()
+	if k.backs(body.moment()) {
+		body.backer, purpose = k.c.Identity.Node, backedPurpose
+	}
+	k.mu.Unlock()
 	c := &k.tokens
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -60,7 +70,7 @@ func (k *Keeper) Token() string {
 		key := k.c.Identity.KeyID()
 		b := binary.BigEndian.AppendUint64([]byte{tokenFormat}, uint64(body.era))
 		b = append(binary.BigEndian.AppendUint32(b, uint32(body.tick)), key[:]...)
-		c.last, c.text = body, tokenEncoding.EncodeToString(append(b, k.c.Identity.Sign(tokenPurpose, b)...))
+		c.last, c.text = body, tokenEncoding.EncodeToString(append(b, k.c.Identity.Sign(purpose, b)...))
 		c.note(c.text, body)
 	}
 	return c.text
@@ -80,8 +90,11 @@ func (k *Keeper) ReadToken(s string, in record.Era) (*timeline.Reading, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadToken, err)
 	}
-	earliest := int64(body.tick) * timeline.TickMS
+	earliest := body.moment().MS
 	if body.era != in {
+		if body.backer != "" {
+			k.witness(body.backer, body.moment())
+		}
 		var related bool
 		if earliest, related = k.Order().Floor(k.key(body.era), earliest, k.key(in)); !related {
 			return nil, fmt.Errorf("%w: no clock survived from its era to this one", ErrBadToken)
@@ -112,11 +125,13 @@ func (k *Keeper) checkToken(s string) (tokenBody, error) {
 	case b[0] != tokenFormat:
 		return body, fmt.Errorf("it has format %d, and this program reads %d", b[0], tokenFormat)
 	}
-	key := trust.KeyID(b[13:tokenSigned])
-	if err := k.c.Board.State().Verify(k.c.Identity.Network, key, tokenPurpose, b[:tokenSigned], b[tokenSigned:]); err != nil {
+	state, home, id := k.c.Board.State(), k.c.Identity.Network, trust.KeyID(b[13:tokenSigned])
+	if body = bodyOf(b); state.Verify(home, id, backedPurpose, b[:tokenSigned], b[tokenSigned:]) == nil {
+		key, _ := state.Key(home, id)
+		body.backer = key.Node
+	} else if err := state.Verify(home, id, tokenPurpose, b[:tokenSigned], b[tokenSigned:]); err != nil {
 		return body, err
 	}
-	body = bodyOf(b)
 	c.mu.Lock()
 	c.note(strings.Clone(s), body)
 	c.mu.Unlock()
@@ -124,7 +139,7 @@ func (k *Keeper) checkToken(s string) (tokenBody, error) {
 }
 
 func bodyOf(token []byte) tokenBody {
-	return tokenBody{record.Era(binary.BigEndian.Uint64(token[1:])), int32(binary.BigEndian.Uint32(token[9:]))}
+	return tokenBody{era: record.Era(binary.BigEndian.Uint64(token[1:])), tick: int32(binary.BigEndian.Uint32(token[9:]))}
 }
 
 // TokenLabel returns the date by which the network knows a token's moment, or the zero time. It checks no signature.
