@@ -31,6 +31,9 @@ func printVerdict(t terminal.Table, v *answer.Verdict, past ...answer.Input) {
 			t.Row("  Also: " + answer.Words.Reasons[reason] + ".")
 		}
 	}
+	if v.Withheld != nil {
+		t.Row(fmt.Sprintf("  OTHER NETWORKS SHOW %.40s. Tell them with 'entente rule --share', or accept that with 'entente acknowledge'.", v.Withheld.Abroad))
+	}
 	if len(v.Inputs) > 0 {
 		printInputs(t, slices.Concat(v.Inputs, past))
 	}

@@ -73,7 +73,7 @@ type Summary struct {
 	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
-	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard or twin."`
+	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, withheld or twin."`
 	Case        string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
 	Network     string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
 	Authority   string         `json:"authority,omitempty" doc:"The authority of the leading input."`
@@ -99,6 +99,14 @@ type Verdict struct {
 	Inputs       []Input `json:"inputs"`
 	InputsDigest string  `json:"inputs_digest" doc:"Covers the verdict and all its inputs. Pages with one digest belong together."`
 	NextOffset   int     `json:"next_offset,omitempty" doc:"The offset of the next page of inputs. Absent on the last."`
+
+	Withheld *Withheld `json:"withheld,omitempty" doc:"Present while the fact is queued as withheld."`
+}
+
+// Withheld says what other networks make of a fact, for lack of its home-only reports.
+type Withheld struct {
+	Abroad record.Value `json:"abroad" doc:"The value without home-only reports, which is the less cautious."`
+	Mark   string       `json:"-" cbor:"mark"` // the witness of an acknowledgement of it
 }
 
 // A Fact is the answer about one fact.

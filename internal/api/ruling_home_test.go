@@ -7,7 +7,6 @@ import (
 
 	"entente/client"
 	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
 )
 
 // The last ruling of each history is home-only. A ruling that ends in "/1h" lasts that long.
@@ -109,8 +108,8 @@ func (c court) reopenedAbroad(t *testing.T) {
 	if got := story("bridge/210", "restricted", "restricted", here, true); got.Value != client.Text("restricted") {
 		t.Errorf("the ruling that was given up has come back: %+v", got.Summary)
 	}
-	got := story("bridge/211", "open", "closed", there, false)
-	knownissue.Shows(t, "all-clear-outlives-a-kept-closure", got.Clear, "the partner shows %+v", got.Summary)
+	story("bridge/211", "open", "closed", there, false)
+	c.isWithheld(t, "bridge/211", "closed", "open")
 
 	c.home.Say(client.Observation{Thing: "bridge/212", Value: client.Text("open")})
 	rule(t, c.chief, c.seen(t, "bridge/212", "open"), "by a ruling")
@@ -119,8 +118,7 @@ func (c court) reopenedAbroad(t *testing.T) {
 	rule(t, c.chief, d, "by a ruling")
 	here.Say(client.Observation{Thing: "bridge/212", Value: client.Text("closed")})
 	c.Settle()
-	got = c.fact(t, "tessaly", "bridge/212")
-	knownissue.Shows(t, "weak-closure-finds-no-ruling", got.Clear && got.Rank == 0, "the partner shows %+v", got.Summary)
+	c.isWithheld(t, "bridge/212", "closed", "open")
 }
 
 // The partner shows a passer-by's word only while it reopens the first ruling, which would outweigh the crew again without it.

@@ -22,6 +22,7 @@ import (
 
 func (s *Server) routeRulings() {
 	route(s, "POST /v1/rulings", Sources, "Settle a fact by decision", s.rule)
+	route(s, "POST /v1/acknowledgements", Access{trust.RoleOfficer}, "Accept that other networks show a less cautious value", s.acknowledge)
 }
 
 func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out client.Ruled, err error) {

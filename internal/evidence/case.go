@@ -38,6 +38,9 @@ type Case struct {
 // under the policy that the documents of state give.
 func Judge(state *charter.State, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
 	policy := state.Policy(timekeeper.OrderOf(state))
+	if !homeOnly {
+		policy = policy.Abroad()
+	}
 	c := &Case{Thing: thing, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
 	c.PolicyVersion = policy.Version
 	claims := picture.New(policy).Partition(record.PartitionOf(thing))
@@ -68,7 +71,8 @@ type Omission struct {
 // Shareable returns the case without its home-only reports, noting what that changes.
 func (c *Case) Shareable() (*Case, error) {
 	receipts := slices.DeleteFunc(slices.Clone(c.receipts), func(r block.Receipt) bool { return !r.Span.Log.Lane.Shared() })
-	if len(receipts) == len(c.receipts) {
+	omits := len(receipts) < len(c.receipts)
+	if !omits && len(c.policy.Kept) == 0 {
 		whole := *c
 		whole.HomeOnly = false
 		return &whole, nil
@@ -77,7 +81,7 @@ func (c *Case) Shareable() (*Case, error) {
 	if err != nil {
 		return nil, err
 	}
-	shared.Freshness, shared.Omission.HomeOnly = c.Freshness, true
+	shared.Freshness, shared.Omission.HomeOnly = c.Freshness, omits
 	atHome := map[string]*answer.Verdict{}
 	for i := range c.Verdicts {
 		atHome[c.Verdicts[i].Attribute] = &c.Verdicts[i]

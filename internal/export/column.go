@@ -107,6 +107,7 @@ var columns = []column{
 	{"loss", label, func(r *row) string { return r.loss }},
 	{"omits", label, func(r *row) string { return r.omits }},
 	{TokenColumn, label, func(r *row) string { return r.token }},
+	{"reasons", label, func(r *row) string { return strings.Join(r.Reasons, " ") }},
 }
 
 // jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.

@@ -24,6 +24,9 @@ func (h *Header) Check() error {
 	if !(0 <= h.Accuracy && h.Accuracy <= maxSeconds) {
 		return bad("accuracy_seconds", "must be between 0 and %d", maxSeconds)
 	}
+	if h.Boot == record.AcknowledgementBoot {
+		return bad("boot", "is kept for POST /v1/acknowledgements")
+	}
 	return CheckName("boot", h.Boot, MaxName)
 }
 

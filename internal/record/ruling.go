@@ -18,6 +18,9 @@ const (
 // RulingBoot is the boot of the rulings that a store numbers for their author.
 const RulingBoot = "rulings"
 
+// AcknowledgementBoot is that of officers' acknowledgements, which only a store may write.
+const AcknowledgementBoot = "entente:acknowledgements"
+
 // MaxLasts is the latest end that a ruling can state.
 const MaxLasts = 10 * 365 * 24 * time.Hour
 

@@ -66,4 +66,5 @@ var reasonClauses = [...]string{
 	"an earlier treaty would not have let it pass",
 	"it rests on a summary, and more of the history could change it",
 	"a report of danger has a confidence of 1, which may have been meant as certainty, or the value does not fit and may be a danger misspelt",
+	"other networks are not told of its home-only reports, and show a less cautious value",
 }

@@ -132,6 +132,10 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 		v.InputCount = int(f.inputs)
 	}
 	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, f.Concern == verdict.AllClear
+	if w := f.withheld; w != nil {
+		v.Withheld = &answer.Withheld{Abroad: w.abroad, Mark: w.mark}
+		v.Withheld.Abroad.Text = strings.Clone(w.abroad.Text)
+	}
 	if span.Offset >= v.InputCount {
 		return v
 	}
@@ -187,7 +191,7 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 }
 
 func (b *bench) outcome(policy *verdict.Policy) answer.Outcome {
-	v := b.decide(policy)
+	v := b.weigh(policy)
 	return answer.Outcome{
 		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
 		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear,

@@ -26,6 +26,8 @@ type finding struct {
 	homeOnly   bool // some claim is
 	summarized bool // some claim is a summary's entry
 	reveals    bool // some input is home-only
+	withheld   *withholding
+	leadClaim  int
 }
 
 // outcome returns the parts of a row that one verdict gives.
@@ -40,13 +42,30 @@ func (f *finding) outcome() outcome {
 
 // weigh judges the fact. The finding's Inputs are valid until the bench judges again.
 func (b *bench) weigh(policy *verdict.Policy) (f finding) {
-	claims, key := b.entry.Claims, b.key()
-	if b.authorities.clear(); len(claims) == 0 {
+	if len(b.entry.Claims) == 0 {
+		b.authorities.clear()
 		f.Value.Kind = record.Withdrawn
 		b.receded = b.receded || b.cold.frost != nil
 		return f
 	}
-	f.Verdict = b.decide(policy)
+	if f = b.find(policy, b.decide(policy)); !f.homeOnly {
+		return f
+	}
+	if b.hideAcknowledgements(f.Inputs) {
+		f = b.find(policy, f.Verdict)
+	}
+	if withheld := b.withhold(policy, &f.Verdict, f.leadClaim); withheld != nil {
+		f = b.find(policy, f.Verdict)
+		f.withheld, f.reveals = withheld, true
+	}
+	return f
+}
+
+// find goes through the inputs of the verdict that was decided last.
+func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
+	claims, key := b.entry.Claims, b.key()
+	b.authorities.clear()
+	f.Verdict = v
 	b.inputs = f.Inputs
 	f.spansEras = b.judge.Eras() > 1
 	b.details = slices.Grow(b.details[:0], len(claims))[:len(claims)]
@@ -87,7 +106,7 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 		!inputs[lead].Role.Counted() && f.Status == verdict.Contested {
 		lead = b.firstToSay(policy.Rule(key.Thing, key.Attribute), &f)
 	}
-	if f.Status != verdict.Unknown {
+	if f.leadClaim = lead; f.Status != verdict.Unknown {
 		f.lead, f.reportedBy = claims[lead].Teller, uint32((run.LabelMS(claims[lead].Stamp)+999)/1000)
 		f.leadSeq, f.leadEra = claims[lead].Seq, claims[lead].Stamp.Era
 	}

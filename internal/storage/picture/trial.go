@@ -29,6 +29,7 @@ func (p *Partition) Trial(policy *verdict.Policy, added []record.Record, inputs 
 		c.Seek(key)
 		if gatherPart(&b.entry, c, false); abroad {
 			b.keepShareable()
+			policy = policy.Abroad()
 		}
 		verdicts = []answer.Verdict{b.explain(policy, inputs)}
 		return nil

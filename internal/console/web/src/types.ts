@@ -65,7 +65,7 @@ export type Report = Interval & {
 };
 
 export type Input = Report & { class: string; weight: number; role: string; aligned?: Interval; from_summary?: boolean };
-export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; twins?: Key[] };
+export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; withheld?: { abroad: Value }; twins?: Key[] };
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
 export type Page = Freshness & { facts: Summary[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };

@@ -2,9 +2,10 @@ import { useState } from "preact/hooks";
 import { call } from "../api";
 import { refresh, useAction } from "../live";
 import { Problem } from "../marks";
-import { describeMandate, mandateOf, rulingLevels } from "../meaning";
+import { describeMandate, mandateOf, own, rulingLevels } from "../meaning";
 import { useSituation } from "../situation";
 import type { Freshness, Key, Member, Verdict } from "../types";
+import { Acknowledge } from "./acknowledge";
 import { Ruling, type Author } from "./ruling";
 
 /**
@@ -47,6 +48,7 @@ export function Decide({ fact }: { fact: Verdict & Freshness }) {
   const { me, terms } = useSituation();
   // The dialog keeps the inputs as they were when it opened: a ruling must not claim to have weighed what came after.
   const [opened, setOpened] = useState<{ seen: Verdict; twins: Verdict[]; author: Author }>();
+  const [accepting, setAccepting] = useState<{ seen: Verdict; author: Author }>();
   const action = useAction();
   const mandate = mandateOf(terms, fact.thing);
   const levels = rulingLevels(terms, me.network, fact.thing);
@@ -56,12 +58,17 @@ export function Decide({ fact }: { fact: Verdict & Freshness }) {
     const [seen, twins] = await Promise.all([asSeen(fact, me, author), twinsOf(fact)]);
     setOpened({ seen, twins, author });
   });
+  // An acknowledgement needs no mandate.
+  const anyLevel = me.role === "operator" ? (level ?? own(terms?.levels, me.network)?.[0]?.name) : me.role === "officer" ? me.level : undefined;
+  const accept = (at: string) => action.run(async () => setAccepting({ seen: fact, author: await authorFor(me, at) }));
   return terms ? (
     <div class="decide">
       {level && <button class={fact.rank ? "primary" : ""} data-key="r" onClick={() => open(level)}>{action.busy ? "Fetching its reports…" : "Rule on this…"}</button>}
+      {fact.withheld && anyLevel && <button onClick={() => accept(anyLevel)}>Acknowledge…</button>}
       <p class="quiet small">{mandate ? `Who may rule: ${describeMandate(terms, mandate)}.` : "The treaty lets nobody rule on this."}</p>
       <Problem error={action.error} />
       {opened && <Ruling {...opened} now={fact} closed={() => setOpened(undefined)} />}
+      {accepting && <Acknowledge {...accepting} closed={() => setAccepting(undefined)} />}
     </div>
   ) : null;
 }

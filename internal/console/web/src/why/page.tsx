@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { count, listed, moment } from "../format";
 import { useLive } from "../live";
-import { Caveat, Icon, Name, Shown, Tag } from "../marks";
+import { Caveat, Icon, Name, Said, Shown, Tag } from "../marks";
 import { markOf, own, reasonsOf } from "../meaning";
 import { adjust, whyHref, type Route } from "../route";
 import { staleNetworks, useSituation } from "../situation";
@@ -69,6 +69,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
               <p class="sentence" role="status">{fact.sentence}</p>
               {fact.status === "contested" && fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
               {fact.status === "contested" && reasonsOf(situation.glossary, fact).slice(1).map((reason) => <p key={reason}><b>Also:</b> {reason}.</p>)}
+              {fact.withheld && <p><b>Other networks show <Said value={fact.withheld.abroad} />.</b> Share a ruling, or acknowledge that.</p>}
               <Gaps imports={fact.imports} />
             </div>
             {!treaty && <Decide fact={fact} />}

@@ -7,7 +7,7 @@ import { Decimal, type Glossary, type Report } from "../types";
 export function Says({ report }: { report: Report }) {
   return (
     <>
-      <span class="shown">{report.hazard && <Icon name="hazard" />}{report.withdrawn ? <i>takes it back</i> : <Said value={report.value} />}</span>
+      <span class="shown">{report.hazard && <Icon name="hazard" />}{report.withdrawn ? <i>{report.boot === "entente:acknowledgements" ? "leaves other networks untold" : "takes it back"}</i> : <Said value={report.value} />}</span>
       {report.confidence !== undefined && report.confidence < 100 && <div class="quiet small">{report.confidence}% sure</div>}
     </>
   );

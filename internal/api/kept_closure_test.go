@@ -6,7 +6,6 @@ import (
 
 	"entente/client"
 	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
 )
 
 func TestAStoreThatKeepsAClosureAtHomeSaysNothingInItsSourcesName(t *testing.T) {
@@ -33,11 +32,7 @@ func TestAStoreThatKeepsAClosureAtHomeSaysNothingInItsSourcesName(t *testing.T) 
 		}
 	}
 	for _, o := range kept {
-		if f := c.fact(t, "norvale", o.Thing); f.Value != o.Value || f.Rank > 0 {
-			t.Errorf("at home: %s", f.Sentence)
-		}
-		f := c.fact(t, "tessaly", o.Thing)
-		knownissue.Shows(t, "all-clear-outlives-a-kept-closure", f.Clear, "abroad: %s", f.Sentence)
+		c.isWithheld(t, o.Thing, o.Value.Text, "open")
 	}
 }
 
