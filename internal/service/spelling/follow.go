@@ -162,12 +162,14 @@ func (s *Speller) readPage(caller context.Context, needed care) (more bool, _ ma
 		from[p] = bookmark{s.read[p].Bookmark, s.names.watched[p].Load(), needed >= exact}
 	}
 	pages, imports, missed := s.oddQuery().Sweep(ctx, s.store, from)
+	var lacks []finding
 	for _, page := range pages {
-		odd, err := s.learn(ctx, page.Keys)
+		odd, lacking, err := s.learn(ctx, page.Keys)
 		if err != nil {
 			missed = err
 			continue
 		}
+		lacks = append(lacks, lacking...)
 		// Only here: every later page is asked for with these among the watched.
 		for _, key := range odd {
 			s.names.check(key)
@@ -175,15 +177,21 @@ func (s *Speller) readPage(caller context.Context, needed care) (more bool, _ ma
 		maps.Copy(s.read, page.Read)
 		more = more || page.More
 	}
+	// A replica that lacks a plain form may be behind the one whose bookmark has already passed it.
+	for _, f := range lacks {
+		if p := record.PartitionOf(f.Plain.Thing); s.read[p].Life != 0 && s.read[p].Life != f.Life {
+			s.read[p], more = bookmark{}, true
+		}
+	}
 	if missed != nil {
 		missed = fmt.Errorf("%w: names that are spelt alike could not be looked for: %s", rpc.ErrUnavailable, missed.Error())
 	}
 	return more, imports, missed
 }
 
-// learn notes keys that are held. It looks for the plain forms of the odd ones that are unchecked, and returns those.
+// learn notes keys that are held. It looks for the plain forms of the odd ones that are unchecked, and returns those, and the forms that it did not find.
 // Any plain form that comes after that is found by oddQuery.
-func (s *Speller) learn(ctx context.Context, keys []answer.Key) (odd []answer.Key, _ error) {
+func (s *Speller) learn(ctx context.Context, keys []answer.Key) (odd []answer.Key, lacking []finding, _ error) {
 	var asked []search
 	for _, key := range keys {
 		if unchecked := s.names.note(key); !unchecked {
@@ -198,29 +206,39 @@ func (s *Speller) learn(ctx context.Context, keys []answer.Key) (odd []answer.Ke
 			asked = append(asked, search{key, fact})
 		}
 	}
-	plain, err := ask(ctx, s.store, s.searchQuery(), asked, func(q search) string { return q.Plain.Thing })
-	for _, key := range plain {
-		s.names.note(key)
+	findings, err := ask(ctx, s.store, s.searchQuery(), asked, func(q search) string { return q.Plain.Thing })
+	for _, f := range findings {
+		if f.Held {
+			s.names.note(f.Plain)
+		} else {
+			lacking = append(lacking, f)
+		}
 	}
-	return odd, err
+	return odd, lacking, err
 }
 
 // A search is for a plain form of an odd key.
 type search struct{ Odd, Plain answer.Key }
 
-// searchQuery returns the plain forms that are held. The replica watches for the others from then on.
-func (s *Speller) searchQuery() store.Query[questions[search], found[answer.Key]] {
-	return store.Query[questions[search], found[answer.Key]]{
+// A finding is whether one replica holds a plain form.
+type finding struct {
+	Plain answer.Key
+	Held  bool
+	Life  uint64 // as in that replica's bookmarks
+}
+
+// searchQuery looks for plain forms. The replica watches for those that it lacks from then on.
+func (s *Speller) searchQuery() store.Query[questions[search], found[finding]] {
+	return store.Query[questions[search], found[finding]]{
 		Name: "plain-forms",
-		Run: func(_ context.Context, shards []store.Shard, asked questions[search]) (held found[answer.Key], _ error) {
+		Run: func(_ context.Context, shards []store.Shard, asked questions[search]) (findings found[finding], _ error) {
 			for _, shard := range shards {
 				for _, q := range asked[shard.Partition] {
-					if s.names.note(q.Odd); shard.Picture.Holds(q.Plain) {
-						held = append(held, q.Plain)
-					}
+					s.names.note(q.Odd)
+					findings = append(findings, finding{q.Plain, shard.Picture.Holds(q.Plain), shard.Picture.Life()})
 				}
 			}
-			return held, nil
+			return findings, nil
 		},
 	}
 }
@@ -228,7 +246,7 @@ func (s *Speller) searchQuery() store.Query[questions[search], found[answer.Key]
 // Kin returns every spelling of those of some held keys' things that may have twins, or twin attributes.
 // It knows of those that CatchUp has learnt.
 func (s *Speller) Kin(ctx context.Context, keys []answer.Key) ([]string, error) {
-	_, err := s.learn(ctx, keys)
+	_, _, err := s.learn(ctx, keys)
 	return s.names.kin(keys), err
 }
 

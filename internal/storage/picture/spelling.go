@@ -18,6 +18,9 @@ type Bookmark struct {
 	Thing string
 }
 
+// Life returns that of the bookmarks which this picture gives.
+func (p *Partition) Life() uint64 { return p.picture.life }
+
 // OddNames returns the keys that differ from their folded form, and any others that also
 // accepts, among those that came after a bookmark. Of a thing that is odd it may give only one.
 // It reads a bounded stretch at a time, and does not wait for records that the partition has yet to pull.
