@@ -59,6 +59,9 @@ In the other the original then comes, home-only. What has crossed cannot be call
 Its write failed, and the retry was kept at home. But each of the three stores that held the partition had sealed the first try, and spread it once it was back. So no check can help: a store cannot tell a sealed block that was refused from
 one that was saved, whose other holder has lost its disk. The first try told nothing that was secret when it came, and the two share one vote. To give them one id, the stores would have to agree on each such report's lane before any writes it. That was not built.
 
+**Their senders are told.** After a home-only report is saved, one look at its fact finds a shareable repeat of it, or a try with its number, and the receipt warns. The look fails no write, and waits a second at most.
+It reads the picture and not the history, or a system that writes back every fact would make each home-only write read one. So it misses a repeat that has been superseded, or that is on another fact.
+
 ## An all-clear that its withdrawal overtook
 
 A withdrawal stays at home if all that it takes back is home-only. An all-clear that it overtook then crossed, and nothing abroad ever took it back.

@@ -55,5 +55,8 @@ func (d *draft) commit(ctx context.Context) []error {
 			d.warn(results[i], "location: the report is saved without it, since the thing has as many long values and shapes as the stores can judge")
 		}
 	}
+	for _, i := range d.reader.Betrayed(ctx, d.records, failures) {
+		d.warn(results[i], intake.AlreadyShared)
+	}
 	return failures
 }

@@ -9,7 +9,6 @@ import (
 	"entente/client"
 	"entente/internal/intake"
 	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
 )
 
 func TestCitingAHomeOnlyReportOfAnotherThing(t *testing.T) {
@@ -57,21 +56,30 @@ func TestAWithdrawalKeptAtHomeCanMarkAnotherFactByItsPlace(t *testing.T) {
 	}
 }
 
-func TestARepeatBeforeItsHomeOnlyOriginalStaysHome(t *testing.T) {
+func TestAHomeOnlyReportWhoseRepeatCameFirstIsWarnedOfThat(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, labtest.Start(t, 1, 1, "norvale"), 4, "desk")
 	saved := f.save("desk", client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{
 		{Seq: 1, Thing: "refuge/1", Attribute: "status", Value: client.Text("open"), Repeats: &client.Reference{Network: "norvale", Source: "desk", Boot: "early", Seq: 1}},
 	}})
-	f.save("desk", client.Batch{Header: client.Header{Boot: "early"}, Observations: []client.Observation{
+	secrets := f.save("desk", client.Batch{Header: client.Header{Boot: "early"}, Observations: []client.Observation{
 		{Seq: 1, Thing: "refuge/1", Attribute: "status", Value: client.Text("open"), HomeOnly: true},
+		{Seq: 2, Thing: "refuge/1", Attribute: "status", Value: client.Text("closed"), HomeOnly: true},
+		{Seq: 3, Thing: "refuge/2", Attribute: "status", Value: client.Text("open"), HomeOnly: true},
 	}})
+	for i, result := range secrets {
+		if slices.Contains(result.Warnings, intake.AlreadyShared) != (i == 0) {
+			t.Errorf("report %d has the warnings %q", i+1, result.Warnings)
+		}
+	}
 	crosses := false
 	must(t, f.Operator("norvale").Observations(t.Context(), func(o *client.Saved) error {
 		crosses = crosses || o.ID == saved[0].ID && !o.HomeOnly
 		return nil
 	}))
-	knownissue.Shows(t, "early-repeat-of-a-secret-crosses", crosses, "the repeat %v is shareable", saved[0].ID)
+	if !crosses {
+		t.Errorf("the repeat %v was kept at home, though nothing was secret when it came", saved[0].ID)
+	}
 }
 
 func TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome(t *testing.T) {

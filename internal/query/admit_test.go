@@ -2,10 +2,10 @@ package query_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 func (n *network) telling(source string, homeOnly bool) []record.Record {
@@ -31,13 +31,18 @@ func TestARetellingThatCannotBeCheckedIsNotAdmitted(t *testing.T) {
 }
 
 // The first store is paused between its check and its write.
-func TestTwoTriesAtOnceGetOneLane(t *testing.T) {
+func TestATryThatIsKeptAtHomeIsToldThatTheOtherCrosses(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		first := n.telling("desk", false)
 		second := []record.Record{first[0]}
 		n.check(n.reader(0).Admit(n.Context(), first, []bool{false})[0].Err)
 		n.save(n.telling("liaison", true)...)
 		n.check(n.reader(1).Admit(n.Context(), second, []bool{false})[0].Err)
-		knownissue.Shows(t, "two-tries-get-two-lanes", first[0].ID() != second[0].ID(), "it would be saved as %v and as %v", first[0].ID(), second[0].ID())
+		n.save(first...)
+		n.save(second...)
+		saved := slices.Concat(first, second, n.telling("liaison", true))
+		if betrayed := n.reader(1).Betrayed(n.Context(), saved, make([]error, len(saved))); !slices.Equal(betrayed, []int{1}) {
+			t.Errorf("the warning goes to %v, and the kept try is 1", betrayed)
+		}
 	})
 }
