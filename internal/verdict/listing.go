@@ -139,6 +139,7 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 	for _, y := range listings {
 		newest.add(y.edition.Series, y)
 		newest.add(record.Folder(y.edition.Series), y)
+		h.addEnder(newest, y)
 	}
 	// The stamps show that x, which is the graver, is also the later, whatever the names say.
 	spared := func(x, y bulletin) bool {
@@ -167,11 +168,30 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 	for _, x := range listings {
 		y, _ := newest.over(x.edition.Series, min(int(x.teller), h.rule.CredibleClass))
 		abroad := h.claims[x.telling].Teller.Network != h.claims[y.telling].Teller.Network
-		if y.edition == x.edition && (!isNull(y) || h.rule.Lifts(h.claims[y.telling].Value, h.claims[x.telling].Value) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) {
+		if y.edition == x.edition && (!isNull(y) || h.rule.Lifts(h.claims[y.telling].Value, h.claims[x.telling].Value) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) &&
+			!h.hasEnded(newest, x, &h.entries[x.telling].span) {
 			kept = append(kept, x)
 		}
 	}
 	return h.dropStranded(kept)
+}
+
+// The newest listing may be of a row whose time lies long before its list's, and so spare what was ended before it.
+// Two more listings of a series are therefore asked: the newest of a claim's own network, and the newest withdrawal.
+
+// addEnder takes listings from the newest down.
+func (h *hearing) addEnder(enders leaders, y bulletin) {
+	if enders.add(y.edition.Series+"\x00"+h.claims[y.telling].Teller.Network, y); h.values[y.telling].Sense == treaty.NoValue {
+		enders.add(y.edition.Series+"\x00", y)
+	}
+}
+
+// hasEnded reports whether one of those is a later edition than a listing or a doubt, and does not spare it.
+func (h *hearing) hasEnded(enders leaders, x bulletin, at *span) bool {
+	least := min(int(x.teller), h.rule.CredibleClass)
+	own, spoke := enders.over(x.edition.Series+"\x00"+h.claims[x.telling].Teller.Network, least)
+	null, withdrew := enders.over(x.edition.Series+"\x00", least)
+	return spoke && own.edition.Revises(x.edition) || withdrew && null.edition.Revises(x.edition) && h.eras.lead(at, &h.entries[null.telling].span) == 0
 }
 
 // dropStranded is the end of step 4.6, for the listings that are left from the newest down. A withdrawal
@@ -218,7 +238,8 @@ func (l leaders) over(key string, class int) (bulletin, bool) {
 }
 
 // standingListings returns, by series, the listings of outside feeds that step 4 has left, each with its teller class.
-func (h *hearing) standingListings() map[string][]bulletin {
+// It also returns the enders among all their tellings.
+func (h *hearing) standingListings() (map[string][]bulletin, leaders) {
 	type message struct {
 		name  string
 		value record.Value
@@ -230,27 +251,34 @@ func (h *hearing) standingListings() map[string][]bulletin {
 			tellers[m] = max(tellers[m], h.standings[i].class())
 		}
 	}
+	var all []bulletin
 	for _, i := range h.live {
-		if role := h.inputs[i].Role; h.entries[i].kind == telling && (role == RoleSetAside || role == RoleWithdrawal) {
-			if e := h.claims[i].edition(); e.Series != "" {
-				standing[e.Series] = append(standing[e.Series], bulletin{telling: i, place: place{edition: e}, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
-			}
+		if e := h.claims[i].edition(); e.Series != "" && h.entries[i].kind == telling && h.barred(i) == undecided {
+			all = append(all, bulletin{telling: i, place: place{edition: e}, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
 		}
 	}
-	for _, listings := range standing {
-		slices.SortFunc(listings, func(a, b bulletin) int {
-			return cmp.Or(b.edition.Compare(a.edition), cmp.Compare(b.teller, a.teller), h.byMessage(a.telling, b.telling))
-		})
+	slices.SortFunc(all, func(a, b bulletin) int {
+		return cmp.Or(b.edition.Compare(a.edition), cmp.Compare(b.teller, a.teller), h.byMessage(a.telling, b.telling))
+	})
+	enders := leaders{}
+	for _, y := range all {
+		role := h.inputs[y.telling].Role
+		if role == RoleSetAside || role == RoleWithdrawal {
+			standing[y.edition.Series] = append(standing[y.edition.Series], y)
+		}
+		if role != RoleRetelling {
+			h.addEnder(enders, y)
+		}
 	}
-	return standing
+	return standing, enders
 }
 
 // amongListings takes a doubt of an outside feed, and that feed's standing listings from the newest down.
 // It returns the one that the doubt confirms, or the doubt itself, and whether one has ended it as in step 4.6.
-func (h *hearing) amongListings(doubt int32, teller int8, listings []bulletin) (confirms int32, ended bool) {
+func (h *hearing) amongListings(doubt int32, teller int8, listings []bulletin, enders leaders) (confirms int32, ended bool) {
 	const mostCompared = 64 // so that no list makes this quadratic; to read fewer only queues more
 	edition, said := h.claims[doubt].edition(), &h.values[doubt]
-	confirms = doubt
+	confirms, ended = doubt, h.hasEnded(enders, bulletin{telling: doubt, place: place{edition: edition}, teller: teller}, &h.notes[doubt].span)
 	for _, y := range slices.Backward(listings[:min(len(listings), mostCompared)]) {
 		if h.values[y.telling] == *said {
 			confirms = y.telling

@@ -114,7 +114,7 @@ func (j *Judge) findOriginals() {
 }
 
 // holds reports of each original whether it is an input, or a later first-hand report or
-// confirmation of that boot is. One that gives no warning is no original of a repeat that does, which was edited or
+// listing of that boot is. One that gives no warning is no original of a repeat that does, which was edited or
 // misnumbered. Only so is the answer the same after pruning.
 func (j *Judge) holds(originals []original) []bool {
 	s := &j.search
@@ -136,7 +136,7 @@ func (j *Judge) holds(originals []original) []bool {
 		if j.rule.Sense(c.Value).Warns() {
 			s.warning = append(s.warning, keyed{key, j.nameOf(int32(i))})
 		}
-		if c.Lineage == FirstHand || c.Confirms() {
+		if c.Lineage == FirstHand || c.feed() != "" && strings.HasPrefix(c.Teller.Boot, record.ListBoot) {
 			s.firstHand = append(s.firstHand, keyed{key, j.nameOf(int32(i))})
 		}
 	}

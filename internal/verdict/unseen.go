@@ -39,9 +39,9 @@ func (h *hearing) dropUnseen(listings []bulletin) []bulletin {
 				}
 			}
 			for _, x := range all {
-				if said := &h.values[x.telling]; o.hides(x) && !said.Sense.Warns() {
+				if said := &h.values[x.telling]; o.hides(x) {
 					y, found := seen.over(series, min(int(x.teller), h.rule.CredibleClass))
-					if found && x.edition.Revises(y.edition) && h.values[y.telling].Graver(said) || !found && o.Whole && null.Graver(said) {
+					if found && x.edition.Revises(y.edition) && h.rule.Lifts(said.Value, h.values[y.telling].Value) || !found && o.Whole && null.Graver(said) {
 						unseen[x.telling] = true
 					}
 				}

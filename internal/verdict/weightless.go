@@ -131,7 +131,8 @@ func (f *fact) ruledAs(i int32) record.ID { return f.idOf(int(i + f.entries[i].t
 
 // weighDoubts is step 10, for the live doubts.
 func (h *hearing) weighDoubts(v *Verdict) {
-	shown, holding, listings := h.shown, len(h.holding), h.standingListings()
+	shown, holding := h.shown, len(h.holding)
+	listings, enders := h.standingListings()
 	var open []int32
 	for _, i := range h.doubts {
 		n, s, edition := &h.notes[i], h.standings[i], h.claims[i].edition()
@@ -141,7 +142,7 @@ func (h *hearing) weighDoubts(v *Verdict) {
 			h.speakAs(n, max(teller, int8(issuer.Class)))
 			n.credible = n.credible && (int(teller) >= h.least || h.values[i].Sense == treaty.Hazard)
 			var ended bool
-			if confirms, ended = h.amongListings(i, teller, listings[edition.Series]); ended {
+			if confirms, ended = h.amongListings(i, teller, listings[edition.Series], enders); ended {
 				h.inputs[i].Role = RoleReplaced
 				continue
 			}

@@ -58,7 +58,9 @@ func (j *judgement) sinceDoubted(d *claim, all []*claim) (confirms *claim, ended
 		if same := where(standing, func(y *claim) bool { return y.value == d.value }); len(same) > 0 {
 			confirms = same[0]
 		}
-		return confirms, slices.ContainsFunc(standing, func(y *claim) bool {
+		told := where(j.inputs, func(y *claim) bool { return isListed(y) && y.toldBy != nil })
+		ended := hasEnded(d, d.class, told, j.rule, func(y *claim) bool { return j.laterToTheGrain(d, y) })
+		return confirms, ended || slices.ContainsFunc(standing, func(y *claim) bool {
 			spared := y.Network != d.Network && j.rule.saysWorse(d, y) && j.laterToTheGrain(d, y)
 			return listEdition(y).Revises(edition) && y.teller >= min(d.class, j.rule.CredibleClass) && !spared
 		})

@@ -102,9 +102,9 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 		})
 	}
 	unseen := where(listings, func(x *claim) bool {
-		return gravity(x) > 0 && slices.ContainsFunc(m.Overlaps, func(o Overlap) bool {
+		return slices.ContainsFunc(m.Overlaps, func(o Overlap) bool {
 			y := newest(x, "@", where(listings, func(y *claim) bool { return !o.hides(y) }))
-			return o.hides(x) && (y != nil && byEdition(x, y) > 0 && graver(y, x) || y == nil && o.Whole && !withdrawn(x))
+			return o.hides(x) && (y != nil && byEdition(x, y) > 0 && (graver(y, x) || withdrawn(x) && r.eases(x, y)) || y == nil && o.Whole && gravity(x) == 2)
 		})
 	})
 	for _, x := range unseen {
@@ -123,11 +123,20 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 	}))
 	give("replaced", where(listings, func(x *claim) bool {
 		y := newest(x, "@", listings)
-		return (byEdition(y, x) > 0 || withdrawn(y) && graver(y, x) && !r.eases(y, x)) && (x.Network == y.Network || !spared(x, y))
+		return (byEdition(y, x) > 0 || withdrawn(y) && graver(y, x) && !r.eases(y, x)) && (x.Network == y.Network || !spared(x, y)) ||
+			hasEnded(x, x.teller, listings, r, func(y *claim) bool { return m.exact().leadOf([]*claim{x})(y) > 0 })
 	}))
 	for _, y := range where(left(listings), withdrawn) {
 		if slices.ContainsFunc(left(listings), func(x *claim) bool { return gravity(x) == 2 && (revises(y, x) || y.Extra.Bulletin == x.Extra.Bulletin) }) {
 			y.role, y.flag = "replaced", "arrived-later"
 		}
 	}
+}
+
+// hasEnded reports whether a later edition is of a listing's or a doubt's own network, or is the newest withdrawal and not provably earlier.
+func hasEnded(x *claim, teller int, listings []*claim, r rule, follows func(y *claim) bool) bool {
+	later := where(listings, func(y *claim) bool { return revises(y, x) && y.teller >= min(teller, r.CredibleClass) })
+	nulls := where(later, withdrawn)
+	return slices.ContainsFunc(later, func(y *claim) bool { return y.Network == x.Network }) ||
+		len(nulls) > 0 && !follows(slices.MaxFunc(nulls, func(a, b *claim) int { return listEdition(a).Compare(listEdition(b)) }))
 }

@@ -49,7 +49,7 @@ func (j *judgement) echoes(repeat *claim) bool {
 	is := func(c *claim) bool {
 		boot, _, _ := strings.Cut(c.Boot, "\xff")
 		return c.Network == original.Network && c.Source == original.Source && boot == original.Boot &&
-			(c.Seq == original.Seq && j.rule.warning(c.value) || c.Seq > original.Seq && (c.lineage() == "first-hand" || confirmed(c) != ""))
+			(c.Seq == original.Seq && j.rule.warning(c.value) || c.Seq > original.Seq && (c.lineage() == "first-hand" || isListed(c) && strings.HasPrefix(c.Boot, "import:2:")))
 	}
 	return json.Unmarshal([]byte(repeat.Extra.Repeats), &original) == nil && !is(repeat) && slices.ContainsFunc(j.inputs, is)
 }
