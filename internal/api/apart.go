@@ -13,6 +13,7 @@ import (
 	"entente/internal/charter"
 	"entente/internal/intake"
 	"entente/internal/model/watermark"
+	"entente/internal/query"
 	"entente/internal/record"
 	"entente/internal/trust"
 )
@@ -50,14 +51,16 @@ func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted ans
 	if err != nil {
 		return noted, err
 	}
+	var uncrossed []query.Uncrossed
 	for i, partner := range partners {
-		if heard[i] = heard[i] && !s.sent.overdue(partner); heard[i] && !b.HomeOnly {
+		overdue, _ := s.overdue.Load(partner)
+		if heard[i] = heard[i] && overdue != true; heard[i] && !b.HomeOnly {
 			load.By = kinds[0]
-			s.sent.add(partner, &sentList{Load: load, saved: watermark.Point{Era: now.Era, MS: now.Latest}, since: time.Now()})
+			uncrossed = append(uncrossed, query.Uncrossed{Load: load, Partner: partner, Saved: watermark.Point{Era: now.Era, MS: now.Latest}})
 		}
 	}
-	if slices.Contains(heard, true) && !b.HomeOnly {
-		s.saveLists()
+	if err := s.reader.NoteUncrossed(ctx, uncrossed); err != nil {
+		return noted, err
 	}
 	noted.Apart = slices.Contains(heard, false)
 	var docs []charter.Document

@@ -60,7 +60,7 @@ type Server struct {
 	cases       *semaphore.Weighted // evidence that is being put together
 	meters      meters
 	growth      growth
-	sent        sentLists
+	overdue     sync.Map // by partner: whether it answers, and has long lacked a list
 }
 
 // New returns the API of a store.
@@ -72,9 +72,7 @@ func New(c Config) *Server {
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
-		sent: sentLists{saving: make(chan struct{}, 1)},
 	}
-	s.loadLists()
 	s.api = describe(s.Mux)
 	s.routeWrites()
 	s.routeReads()

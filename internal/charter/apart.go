@@ -115,7 +115,7 @@ func compareOverlaps(a, b verdict.Overlap) int {
 		cmp.Compare(a.From, b.From), cmp.Compare(a.Until, b.Until), cmp.Compare(strconv.FormatBool(a.Whole), strconv.FormatBool(b.Whole)))
 }
 
-// A Load is one list of an outside feed, as home loads it. A store saves it as JSON until the list has crossed.
+// A Load is one list of an outside feed, as home loads it. It is noted as JSON until the list has crossed.
 type Load struct {
 	Series   string
 	After    time.Time // the newest list that it sees and that is no newer

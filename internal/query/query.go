@@ -67,7 +67,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 	}{
 		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, releasedQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
-		r.withdrawalsQuery(), owedQuery, restampQuery, ballotsQuery, namesQuery, betrayedQuery,
+		r.withdrawalsQuery(), owedQuery, restampQuery, ballotsQuery, closedQuery, namesQuery, betrayedQuery,
 	} {
 		q.Register(r.store, home)
 	}
